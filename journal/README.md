@@ -14,6 +14,7 @@ The open ones are in the README's [known issues](../README.md#known-issues). [pa
 - [second-dimension](second-dimension.md): what Red Stuff buys over plain Reed-Solomon, and its price in space.
 - [certificate](certificate.md): what a certificate says, and how a stripe is verified.
 - [store](store.md): a node's disk: one log, a file for each range of extents, and an LSM tree beside them.
+- [doubts](doubts.md): why a node destroys nothing on its own guess, and every place that frees bytes.
 - [page-cache](page-cache.md): why the log is written through the page cache, and how little of it stays there.
 - [huge-pages](huge-pages.md): what halved uploads on one machine, and why nothing uses pages of 2 MiB.
 - [fsck](fsck.md): a job that resumes, and dating every blob's last check without a write for each.

@@ -80,6 +80,14 @@ IDs in one row are the same bug. Those like `store-2` come from the reviews of t
 | [words-1](words-1.md) | fixed | Blobs on dead disks passed for saved | `what_lies_on_disks_that_fail_every_read_does_not_pass_for_saved` | a field; 503 for `HEAD` just after a rebuild |
 | [core-2](core-2.md), [words-2](words-2.md) | fixed | A fresh copy was dropped for one with no margin | `beyond_f_no_upload_is_confirmed_on_a_copy_that_is_not_safe` | beyond f, a round for each upload |
 | [clients-9](clients-9.md) | fixed | A refused `DeleteBucket` had aborted uploads | `a_buckets_uploads_are_abandoned_a_page_at_a_time` | none |
+| [slivers-1](slivers-1.md) | fixed | Zeros left in the page cache had sound slivers forgotten | `zeros_that_stay_in_the_cache_have_nothing_doubted_and_nothing_set_aside` | a field in the log and the index |
+| [disks-3](disks-3.md) | fixed | A start punched out records for such zeros | `nor_if_they_meet_a_start_or_outlast_one` | torn writes keep their space for `--delete-after` |
+| [slivers-2](slivers-2.md) | fixed | The file system's own errors passed for missing files | `a_disk_that_gives_zeros_for_its_identity_does_not_answer` | none |
+| [slivers-3](slivers-3.md) | fixed | A dead disk answered from the cache, so errors counted as damage | `reads_that_lie_for_a_while_cost_a_running_store_no_sliver` | a system call for each direct read |
+| [fleet-1](fleet-1.md) | fixed | Uploads were certified into bare mount points | `the_fleets_script_waits_for_a_disk_that_it_has_had` | two `stat` calls a put; a file of notes |
+| [slivers-4](slivers-4.md), disks-4 | fixed | Rot in the log's records passed every change | `what_has_been_read_back_needs_no_rotten_block_after_a_restart` | each change reads what a start does |
+| [disks-8](disks-8.md) | fixed | Rot in a trailer passed every change | `a_lost_index_costs_no_sliver_of_a_file_whose_last_trailer_has_rotted` | a seek for each file in each change |
+| [disks-2](disks-2.md) | fixed | Without an index, a dead file displaced its successor | `a_file_that_could_not_be_deleted_does_not_displace_its_successor` | none |
 | [life-2](life-2.md) | fixed | A grace ran out while no hold could be made | `a_hold_is_made_though_no_node_has_vouched_for_the_ledger` | an outage delays deletion; fields in two documents |
 | [life-3](life-3.md) | fixed | Two uptimes made SQLite's clock run fast | `coordinators_whose_uptimes_differ_do_not_make_the_clock_run_fast` | none |
 | [ledger-1](ledger-1.md) | fixed | After an empty object, boto3 took a failed upload for saved | `an_empty_object_leaves_boto3_and_the_aws_cli_no_status_for_their_next_upload` | a reconnect after an empty object |
@@ -189,6 +197,7 @@ IDs in one row are the same bug. Those like `store-2` come from the reviews of t
 | [security-12](security-12.md) | fixed | A new join secret locked a fleet out of its ledger | `the_ledger_has_tls_and_a_password_that_outlasts_a_change_of_the_join_secret` | one more file |
 | | | **Fixed: hangs, refusals and waste** | | |
 | [E5d](E5d.md) | fixed | An advance in an outage that was noticed late replaced healthy nodes | `an_outage_that_a_crashed_coordinator_notices_late_gets_no_healthy_node_replaced` | a death just before an outage waits for its end |
+| [slivers-7](slivers-7.md) | fixed | What was deleted during a read fault kept its space | `space_that_a_read_fault_kept_from_coming_back_comes_back_after_it` | none |
 | [gateway-16](gateway-16.md) | fixed | Committed uploads kept their memory, so others were refused | `uploads_that_wait_for_the_mark_leave_their_memory_to_others` | none |
 | [D8](D8.md) | fixed | A transfer that had begun failed after 20 s without memory | `a_transfer_that_has_begun_waits_for_as_long_as_the_queue_moves` | beyond f, a 503 can come later |
 | [D6](D6.md) | fixed | An upload waited 20 s for a hung disk, though other holders were back | `an_upload_that_waits_for_a_hung_disk_goes_on_when_another_holder_is_back` | a stalled stripe is sent again to failed holders |

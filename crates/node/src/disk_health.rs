@@ -8,7 +8,7 @@ use protocol::{fleet::DiskCondition, to_node::Put};
 use store::Store;
 use tokio::time::{Instant, sleep};
 
-use crate::{background::Threads, watchdog::Watchdog};
+use crate::{background::Threads, serve::unblock, watchdog::Watchdog};
 
 /// A disk that keeps one call waiting for as long as an upload may has failed. The store times
 /// them: a request for many, or behind many, can be overdue on a disk that is only busy.
@@ -66,6 +66,10 @@ impl Outcomes {
             self.worked <= Some(last)
                 || last >= first + dead_after && last.elapsed() < dead_after / 2
         })
+    }
+
+    fn has_just_failed(&self) -> bool {
+        self.failed.is_some_and(|(_, last)| self.worked <= Some(last))
     }
 
     fn needs_check(&self, every: Duration) -> bool {
@@ -137,7 +141,9 @@ impl DiskHealth {
                 state.full_at = Some(Instant::now());
                 state.note_write(true);
             }
-            Err(error @ (store::Error::Disk(_) | store::Error::Stopped)) => {
+            Err(
+                error @ (store::Error::Disk(_) | store::Error::Stopped | store::Error::OutOfPlace),
+            ) => {
                 if !state.writes.is_failing(state.dead_after) {
                     tracing::error!("a write failed: {error}");
                 }
@@ -180,7 +186,11 @@ impl DiskHealth {
                     worked = threads.clone().run(move || store.check_reads()) => worked,
                     never = meanwhile => never,
                 };
-                self.state.lock().note_read(worked);
+                let mut state = self.state.lock();
+                if worked && state.reads.has_just_failed() {
+                    self.store.look_again_soon();
+                }
+                state.note_read(worked);
             }
             sleep((every / 8).mul_f64(rand::random_range(0.5..1.0))).await;
         }
@@ -189,10 +199,23 @@ impl DiskHealth {
     async fn check_writes(&self, every: Duration) {
         if self.state.lock().writes.needs_check(every) {
             let store = self.store.clone();
-            let check = self.writes.watch(async move { store.check_writes().await });
+            let check = self.writes.watch(async move {
+                check_place(&store).await?;
+                store.check_writes().await
+            });
             check.await.iter().for_each(|outcome| self.note_write(outcome));
         }
     }
+}
+
+/// Comes before every put. The store goes on using a directory that a disk has been mounted over,
+/// but what it saved there would be gone with the next start.
+pub async fn check_place(store: &Store) -> Result<(), store::Error> {
+    if host::simulated().is_some() {
+        return Ok(()); // A simulated disk has no path.
+    }
+    let store = store.clone();
+    unblock(move || store.check_place()).await.unwrap_or(Err(store::Error::Stopped))
 }
 
 #[cfg(test)]

@@ -83,7 +83,8 @@ impl Node {
     }
 
     fn held_page(&self, slice: Slice, from: Extent, stripes: usize) -> HeldPage {
-        let held = Axis::BOTH.map(|axis| self.store.held(slice, axis).within(from..));
+        // What is doubted may be sound, and must not pass for absent.
+        let held = Axis::BOTH.map(|axis| self.store.stored(slice, axis).within(from..));
         let ends = held.iter().filter_map(|held| held.select(stripes as u64));
         let next = ends.min().map(|number| number.extent().max(from.next()));
         let [primaries, secondaries] = held.map(|held| match next {

@@ -21,10 +21,15 @@ impl Node {
         call: InventoryQuery,
     ) -> Result<Vec<Holding>, RpcError> {
         self.check_can_serve_repairs()?;
-        // A salvage may end or begin meanwhile.
-        let was_salvaging = self.store.is_salvaging();
+        let (slices, stripes) = (self.slices_of(call.volume), call.stripes.clone());
+        let may_have_more = || {
+            let is_doubted = |&slice| self.store.doubts_any(slice, &stripes);
+            self.store.is_salvaging() || self.store.has_set_aside() || slices.iter().any(is_doubted)
+        };
+        // That may end or begin meanwhile.
+        let might = may_have_more();
         let mut holdings = self.holdings(call)?;
-        if was_salvaging || self.store.is_salvaging() {
+        if might || may_have_more() {
             holdings.push(Holding { is_salvaging: true, ..Holding::default() });
         }
         Ok(holdings)

@@ -237,7 +237,8 @@ impl LocalState {
                 }
             }
         }
-        let is_unread = |&&it: &&Slice| !self.unread.is_read(it) || self.handover.holds_up(it);
+        let is_read = |it| self.unread.is_read(it) && self.unread.is_restartable(it);
+        let is_unread = |&&it: &&Slice| !is_read(it) || self.handover.holds_up(it);
         let unread = self.assignments.unread.iter().filter(is_unread);
         readiness.unread = unread.copied().collect();
         (readiness, slivers)

@@ -131,6 +131,8 @@ impl Node {
             unscrubbed.as_secs_f64(),
         );
         sink.counter("rotten_slivers", "Slivers that failed their checksum", stats.rotten);
+        let help = "Slivers that could not be read or found, and have proved sound";
+        sink.counter("recovered_slivers", help, stats.recovered);
         sink.counter("scrubs", "Finished passes over the disk", self.counts.scrubs.load(Relaxed));
         sink.counter(
             "whole_stripe_decodes",

@@ -31,7 +31,7 @@ impl Node {
         let rebuilt = *self.unchecked_rebuild.wait().await;
         let slices = self.state.lock().unchecked.clone();
         for slice in slices {
-            let [primaries, secondaries] = Axis::BOTH.map(|axis| self.store.held(slice, axis));
+            let [primaries, secondaries] = Axis::BOTH.map(|axis| self.store.stored(slice, axis));
             let mut left = primaries | secondaries;
             while !left.is_empty() {
                 let page = StripeSet::from_iter(left.iter().take(STRIPES_A_CALL));

@@ -67,8 +67,11 @@ fn lay_out(
 ) -> io::Result<(Arc<dyn File>, Append)> {
     // No items are a way to ask for one.
     let needs_table = items.is_empty() || old.recent_with(items) > shared.limits.recent_pieces;
-    let table =
-        needs_table.then(|| Reader::new(shared, Purpose::Control).table(old)).transpose()?;
+    let mut reader = Reader::new(shared, Purpose::Control);
+    let table = needs_table.then(|| reader.table(old)).transpose()?;
+    // A guess takes the real one's place only after an audit has read every sliver by it.
+    let is_proved = items.is_empty() && old.doubted.is_empty();
+    let table = table.filter(|table| !reader.has_guessed || is_proved && old.is_covered_by(table));
     let handle = shared.data_dir.create(old.name())?;
     let append = old.append(items, table.as_deref(), handle.size()?, shared.salt);
     Ok((handle, append))

@@ -9,6 +9,7 @@ use std::{
     collections::{BTreeMap, BTreeSet, HashMap},
     io, mem,
     ops::Range,
+    sync::Arc,
 };
 
 use parking_lot::Mutex;
@@ -16,12 +17,14 @@ use protocol::{Purpose, StripeNumber, StripeSet};
 
 use crate::{
     DiskKind, Limits, Shared,
+    aside::Remnant,
     blank::{self, is_blank},
     data_dir::{DataDir, Name},
     key::{Entry, Partition},
     read::{Reader, Suspect},
     reclaim::Reclaimer,
     record::Segment,
+    scan,
     slice_file::SliceFile,
     writer::Writer,
 };
@@ -55,7 +58,7 @@ impl Flaws {
     fn has_missing_slice_file(&self, shared: &Shared) -> bool {
         let names = self.names.lock().clone();
         names.into_iter().any(|name| {
-            matches!(name, Name::Slice(partition, _) if length(shared, partition, name).is_some())
+            matches!(name, Name::Slice(partition, _) if file(shared, partition, name).is_some())
                 && matches!(shared.data_dir.size(name), Ok(0))
         })
     }
@@ -80,8 +83,23 @@ pub fn probe_first_files(shared: &Shared) -> io::Result<()> {
 
 fn probe(shared: &Shared, count: usize) -> io::Result<()> {
     let speedup = if shared.limits.kind == DiskKind::Flash { FLASH_SPEEDUP } else { 1 };
-    let is_flawed = |data_dir: &DataDir, name, len| Ok(is_blank(data_dir, name, len));
+    let is_flawed = |shared: &Shared, name, len| Ok(has_new_zeros(shared, name, len));
     go_round(shared, &shared.flaws.probed, count * speedup, is_flawed).map(drop)
+}
+
+fn has_new_zeros(shared: &Shared, name: Name, len: u64) -> bool {
+    is_blank(&shared.data_dir, name, end_of_known_zeros(shared, name), len)
+}
+
+/// Of what is set aside at a segment's beginning.
+fn end_of_known_zeros(shared: &Shared, name: Name) -> u64 {
+    let mut aside = shared.aside.lock().within(name);
+    aside.sort_by_key(|range| range.start);
+    let next_data = |offset| shared.data_dir.open(name).ok()??.next_data(offset).ok()?;
+    aside.iter().fold(0, |end, range| match next_data(end) {
+        Some(data) if range.contains(&data) => range.end,
+        _ => end,
+    })
 }
 
 /// Notes the flawed files after the `last`, until it has met so many sound ones. False if there
@@ -90,7 +108,7 @@ fn go_round(
     shared: &Shared,
     last: &Mutex<Option<Name>>,
     mut sound: usize,
-    is_flawed: fn(&DataDir, Name, u64) -> io::Result<bool>,
+    is_flawed: fn(&Shared, Name, u64) -> io::Result<bool>,
 ) -> io::Result<bool> {
     let (all, start, mut is_any) = (lengths(shared), *last.lock(), false);
     let (before, after) = all.split_at(all.partition_point(|&(name, _)| Some(name) <= start));
@@ -99,7 +117,7 @@ fn go_round(
             break;
         }
         *last.lock() = Some(name);
-        if is_flawed(&shared.data_dir, name, len)? {
+        if is_flawed(shared, name, len)? {
             shared.flaws.note(name);
             is_any = true;
         } else {
@@ -113,12 +131,13 @@ fn go_round(
 fn lengths(shared: &Shared) -> Vec<(Name, u64)> {
     let segments = shared.segments.lengths().into_iter();
     let mut all = Vec::from_iter(segments.map(|(segment, len)| (Name::Segment(segment), len)));
-    all.extend(shared.index.read().files().map(|file| (file.name(), file.len)));
+    let index = shared.index.read();
+    all.extend(index.files().filter(|it| !it.is_all_doubted()).map(|it| (it.name(), it.len)));
     all
 }
 
-fn is_short(data_dir: &DataDir, name: Name, len: u64) -> io::Result<bool> {
-    Ok(data_dir.size(name)? < len)
+fn is_short(shared: &Shared, name: Name, len: u64) -> io::Result<bool> {
+    Ok(shared.data_dir.size(name)? < len)
 }
 
 /// How much of a partition is looked at. Each includes those before it.
@@ -126,6 +145,8 @@ fn is_short(data_dir: &DataDir, name: Name, len: u64) -> io::Result<bool> {
 pub enum Depth {
     Memtable,
     File,
+    /// It also gets a new trailer.
+    Trailer,
     /// The slivers at the file's end are read, since their write may have been torn.
     LastAppend,
     /// All its slivers are read, since its trailer has been zeroed.
@@ -139,6 +160,8 @@ pub struct Audit {
     /// they should have, so that a restart begins again.
     short: BTreeMap<Segment, u64>,
     blank: BTreeSet<Segment>,
+    /// Where the zeros at each such segment's beginning end. They are set aside once all is done.
+    zeros: BTreeMap<Segment, Range<u64>>,
 }
 
 impl Audit {
@@ -150,7 +173,10 @@ impl Audit {
     }
 
     pub fn is_done(&self) -> bool {
-        self.left.is_empty() && self.short.is_empty() && self.blank.is_empty()
+        self.left.is_empty()
+            && self.short.is_empty()
+            && self.blank.is_empty()
+            && self.zeros.is_empty()
     }
 
     /// Takes in the flaws that are real. A file that was rightly deleted can seem to have one.
@@ -163,10 +189,15 @@ impl Audit {
         let (mut depth, mut is_any) = (None, false);
         let names = mem::take(&mut *shared.flaws.names.lock());
         for name in names {
-            let is_blank = |len| is_blank(&shared.data_dir, name, len);
+            let is_blank = |len| has_new_zeros(shared, name, len);
             match name {
-                Name::Slice(partition, _) if let Some(len) = length(shared, partition, name) => {
-                    self.add([partition], if is_blank(len) { Depth::Slivers } else { Depth::File });
+                Name::Slice(partition, _) if let Some(file) = file(shared, partition, name) => {
+                    let depth = match scan::has_trailer(shared, &file, Purpose::Control) {
+                        Ok(false) if is_blank(file.len) => Depth::Slivers,
+                        Ok(false) => Depth::Trailer,
+                        Ok(true) | Err(_) => Depth::File,
+                    };
+                    self.add([partition], depth);
                     is_any = true;
                 }
                 Name::Segment(segment) if let Some(len) = shared.segments.length(segment) => {
@@ -177,7 +208,8 @@ impl Audit {
                         let needed = if segment.is_kept { Depth::File } else { Depth::Memtable };
                         depth = depth.max(Some(needed));
                     }
-                    if size >= len && is_blank(len) && !is_emptied(shared, reclaimer, segment) {
+                    let is_new = size >= len && !self.zeros.contains_key(&segment);
+                    if is_new && is_blank(len) && !is_emptied(shared, reclaimer, segment) {
                         self.blank.insert(segment);
                         is_any = true;
                     }
@@ -203,31 +235,30 @@ fn is_emptied(shared: &Shared, reclaimer: &Reclaimer, segment: Segment) -> bool 
         && file.is_some_and(|file| matches!(file.next_data(0), Ok(None)))
 }
 
-/// `None` unless this is the partition's file.
-fn length(shared: &Shared, partition: Partition, name: Name) -> Option<u64> {
-    shared.index.read().file(partition).filter(|file| file.name() == name).map(|file| file.len)
+/// `None` unless this is the partition's file, and the store still vouches for something in it.
+fn file(shared: &Shared, partition: Partition, name: Name) -> Option<Arc<SliceFile>> {
+    shared.index.read().file(partition).filter(|file| file.name() == name && !file.is_all_doubted())
 }
 
 impl Writer {
-    /// Audits as much as one step of a removal would take, and forgets what is gone in one commit.
+    /// Audits as much as one step of a removal would take, and doubts what is gone in one commit.
     pub fn audit_step(&mut self) -> io::Result<()> {
         if let Some(segment) = self.audit.blank.pop_first() {
             let name = Name::Segment(segment);
-            let error = blank::drop_zeros(&self.shared.data_dir, name).err();
-            tracing::warn!(?error, "{name} begins with zeros");
-            self.audit.add(self.shared.index.read().partitions(), Depth::File);
-            if error.is_none() {
-                // It may be short now.
-                self.shared.flaws.note(name);
-                self.audit.plan(&self.shared, &self.reclaimer);
-                self.audit.blank.remove(&segment);
+            let start = end_of_known_zeros(&self.shared, name);
+            match blank::end_of_zeros(&self.shared.data_dir, name, start)? {
+                Some(end) if end <= start => return Ok(()),
+                Some(end) => _ = self.audit.zeros.insert(segment, start..end),
+                None => _ = self.audit.short.insert(segment, 0),
             }
+            tracing::warn!("{name} begins with zeros");
+            self.audit.add(self.shared.index.read().partitions(), Depth::File);
             return Ok(());
         }
         let Limits { step_partitions, step_stripes, .. } = self.shared.limits;
         let (mut suspects, mut done, mut slivers, mut files) = (Vec::new(), Vec::new(), 0, 0);
         for (&partition, &depth) in self.audit.left.iter().take(Limits::FLASH.step_partitions) {
-            let findings = examine(&self.shared, partition, depth)?;
+            let findings = examine(&self.shared, partition, depth, &self.audit.zeros)?;
             suspects.extend(findings.suspects);
             done.push((partition, findings.needs_table));
             slivers += findings.slivers;
@@ -242,8 +273,11 @@ impl Writer {
             self.audit.left.remove(&partition);
             self.mend(partition, needs_table);
         }
-        if self.audit.left.is_empty() && !self.audit.short.is_empty() {
+        if self.audit.left.is_empty() && !self.audit.is_done() {
             self.checkpoints.make_due();
+            for (segment, Range { start, end }) in mem::take(&mut self.audit.zeros) {
+                self.shared.aside.lock().add([Remnant::Blocks { segment, start, end }]);
+            }
             for (segment, size) in mem::take(&mut self.audit.short) {
                 self.shared.segments.accept_loss(segment, size);
             }
@@ -256,6 +290,7 @@ impl Writer {
     fn mend(&mut self, partition: Partition, needs_table: bool) {
         let Some(file) = self.shared.index.read().file(partition) else { return };
         if needs_table
+            && !file.is_all_doubted()
             && let Err(error) = self.append([(partition, Vec::new())].into(), Purpose::Control)
         {
             self.shared.warn(format_args!("couldn't mend {}: {error}", file.name()));
@@ -271,13 +306,19 @@ pub struct Findings {
     slivers: u64,
 }
 
-pub fn examine(shared: &Shared, partition: Partition, depth: Depth) -> io::Result<Findings> {
+pub fn examine(
+    shared: &Shared,
+    partition: Partition,
+    depth: Depth,
+    zeros: &BTreeMap<Segment, Range<u64>>,
+) -> io::Result<Findings> {
     let mut reader = Reader::new(shared, Purpose::Control).around_cache().walking_headers();
-    let mut data = DataRuns { data_dir: &shared.data_dir, known: HashMap::new() };
+    let mut data = DataRuns { data_dir: &shared.data_dir, zeros, known: HashMap::new() };
     let entries = Vec::from_iter(shared.index.read().memtable(partition).map(|it| it.entry));
     let absent = entries.iter().filter(|entry| !data.has_sliver(entry, None));
     let mut doubted = StripeSet::from_iter(absent.map(|entry| entry.stripe.id.number));
-    let file = shared.index.read().file(partition).filter(|_| depth >= Depth::File);
+    let file = shared.index.read().file(partition);
+    let file = file.filter(|file| depth >= Depth::File && !file.is_all_doubted());
     let (mut is_short, mut slivers) = (false, entries.len() as u64);
     if let Some(file) = file {
         is_short = shared.data_dir.size(file.name())? < file.len;
@@ -289,7 +330,8 @@ pub fn examine(shared: &Shared, partition: Partition, depth: Depth) -> io::Resul
         reader.read([partition.key(number)]);
     }
     let Reader { suspects, is_table_flawed, error, .. } = reader;
-    let needs_table = is_short || is_table_flawed || depth == Depth::Slivers;
+    let needs_table =
+        is_short || is_table_flawed || matches!(depth, Depth::Trailer | Depth::Slivers);
     error.map_or(Ok(Findings { suspects, needs_table, slivers }), Err)
 }
 
@@ -301,13 +343,17 @@ fn doubted_in(
     reader: &mut Reader,
     data: &mut DataRuns,
 ) -> io::Result<StripeSet> {
+    let table = reader.table(file)?;
+    if reader.has_guessed {
+        return Ok(&file.held - &file.doubted);
+    }
     let last_append = match depth {
         Depth::LastAppend => file.len.saturating_sub(2 * shared.limits.step_bytes as u64),
         Depth::Slivers => 0,
-        Depth::Memtable | Depth::File => u64::MAX,
+        Depth::Memtable | Depth::File | Depth::Trailer => u64::MAX,
     };
-    let mut doubted = file.held.clone();
-    for (piece, places) in file.cover(&reader.table(file)?, &file.held).into_iter().rev() {
+    let mut doubted = &file.held - &file.doubted;
+    for (piece, places) in file.cover(&table, &doubted).into_iter().rev() {
         let numbers = places.iter().map(|place| piece.extent.stripe(place));
         if piece.has_slivers && piece.range().end > last_append {
             continue;
@@ -329,6 +375,7 @@ fn doubted_in(
 /// Where files have data. One question to the file system answers for all up to the next hole.
 struct DataRuns<'a> {
     data_dir: &'a DataDir,
+    zeros: &'a BTreeMap<Segment, Range<u64>>,
     /// The last answer for each file.
     known: HashMap<Name, Range<u64>>,
 }
@@ -339,6 +386,10 @@ impl DataRuns<'_> {
     }
 
     fn has(&mut self, name: Name, range: Range<u64>) -> bool {
+        if name.segment().and_then(|it| self.zeros.get(&it)).is_some_and(|it| range.start < it.end)
+        {
+            return false;
+        }
         let run = self.known.entry(name).or_default();
         if !run.contains(&range.start) {
             // An error is left for the read to meet.

@@ -1,7 +1,7 @@
 //! Files that have kept their length and lost their bytes. One read shows that: where a segment's
 //! first record or a slice file's trailer must begin, there are zeros or nothing.
 
-use std::{io, slice};
+use std::io;
 
 use protocol::Purpose;
 
@@ -14,12 +14,12 @@ use crate::{
 const HARMLESS_ZEROS: u64 = 1 << 20;
 const READ_AT_ONCE: u64 = 1 << 20;
 
-/// `len` is the least that it should have. An error is left for the reads of its slivers to meet.
-pub fn is_blank(data_dir: &DataDir, name: Name, len: u64) -> bool {
-    probe(data_dir, name, len).unwrap_or(false)
+/// `len` is the least that it should have. A segment is looked at `from` this offset on. An error is left for the reads of its slivers to meet.
+pub fn is_blank(data_dir: &DataDir, name: Name, from: u64, len: u64) -> bool {
+    probe(data_dir, name, from, len).unwrap_or(false)
 }
 
-fn probe(data_dir: &DataDir, name: Name, len: u64) -> io::Result<bool> {
+fn probe(data_dir: &DataDir, name: Name, from: u64, len: u64) -> io::Result<bool> {
     let has_zeros = |name, start, most| {
         zeros(data_dir, name, start, most).map(|(count, is_all)| count > 0 && is_all)
     };
@@ -27,22 +27,20 @@ fn probe(data_dir: &DataDir, name: Name, len: u64) -> io::Result<bool> {
         Name::Slice(..) => has_zeros(name, len, BLOCK)?,
         Name::Segment(segment) if segment.is_kept => {
             let Some(file) = data_dir.open(name)? else { return Ok(false) };
-            file.next_data(0)?.map_or(Ok(true), |start| has_zeros(name, start, HARMLESS_ZEROS))?
+            let has_zeros = |start| has_zeros(name, start, HARMLESS_ZEROS);
+            file.next_data(from)?.map_or(Ok(from == 0), has_zeros)?
         }
         // The slivers of other segments are in memory, and a start checks them all.
         _ => false,
     })
 }
 
-/// Makes a hole of the zeros that a segment begins with, which an audit can see. If that is all of
-/// it, it is cut to nothing, which a restart can see too.
-pub fn drop_zeros(data_dir: &DataDir, name: Name) -> io::Result<()> {
-    let Some(file) = data_dir.open(name)? else { return Ok(()) };
-    let (count, is_all) = zeros(data_dir, name, 0, u64::MAX)?;
-    if is_all && count == file.size()? {
-        return data_dir.gate.write(Purpose::Control, 0, || file.truncate(0));
-    }
-    data_dir.punch(&*file, slice::from_ref(&(0..count / BLOCK * BLOCK)))
+/// Where the zeros end that a segment has `from` this offset on. `None` if it is all holes.
+pub fn end_of_zeros(data_dir: &DataDir, name: Name, from: u64) -> io::Result<Option<u64>> {
+    let Some(file) = data_dir.open(name)? else { return Ok(None) };
+    let Some(start) = file.next_data(from)? else { return Ok((from > 0).then_some(from)) };
+    let (count, _) = zeros(data_dir, name, start, u64::MAX)?;
+    Ok(Some((start + count) / BLOCK * BLOCK))
 }
 
 /// How many zeros there are from `start` on, up to `most`, and whether nothing else ends them.

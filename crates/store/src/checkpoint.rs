@@ -10,6 +10,7 @@ use serde::{Deserialize, Serialize};
 
 use crate::{
     Shared,
+    aside::Remnant,
     data_dir::{DataDir, Name},
     flush::Flush,
     identity::Owner,
@@ -39,6 +40,8 @@ pub struct Checkpoint {
     /// For when both identity files have rotted.
     #[serde(default)]
     pub owner: Option<Owner>,
+    #[serde(default)]
+    pub aside: Vec<Remnant>,
 }
 
 impl Checkpoint {
@@ -69,8 +72,8 @@ pub struct Checkpoints {
     index: IndexFile,
     /// Of the checkpoint that the store started from.
     position: Position,
-    /// The one that the last checkpoint named.
-    saved_index: Name,
+    /// As the last checkpoint named it.
+    saved_index: IndexFile,
     /// The slice files that the index lacks as they are now.
     changed: BTreeSet<Partition>,
     /// Since the one under way began, and before.
@@ -80,10 +83,23 @@ pub struct Checkpoints {
     /// checkpoint, and those of removals until replay starts after them.
     file_records: Vec<Position>,
     removal_records: Vec<Position>,
+    /// The records since the last checkpoint, but for those of puts.
+    unsaved_records: Vec<Position>,
+    afresh: Afresh,
     /// After a failure, wait for a commit to show that the disk works.
     paused: bool,
     /// The newest checkpoint, for as long as it has no mark.
     unowned: Option<Checkpoint>,
+    /// The one that the store started from, with what the start has set aside, until that is saved.
+    amended: Option<Checkpoint>,
+}
+
+/// The checkpoint that leaves nothing to an older record, or an older index.
+#[derive(Clone, Copy, PartialEq)]
+enum Afresh {
+    Unwanted,
+    Wanted,
+    Underway,
 }
 
 impl Checkpoints {
@@ -93,19 +109,21 @@ impl Checkpoints {
         let (index, position) =
             newest.as_ref().map(|it| (it.index, it.position)).unwrap_or_default();
         let (changed, tail, underway, file_records, removal_records, paused) = Default::default();
-        let saved_index = index.name();
         let mut checkpoints = Checkpoints {
             shared,
             register,
             index,
             position,
-            saved_index,
+            saved_index: index,
             changed,
             tail,
             underway,
             file_records,
             removal_records,
+            unsaved_records: Vec::new(),
+            afresh: Afresh::Unwanted,
             paused,
+            amended: None,
             unowned: newest.clone().filter(Checkpoint::has_no_mark),
         };
         checkpoints.save_owner();
@@ -117,6 +135,24 @@ impl Checkpoints {
         self.finish(Position::default(), Vec::new(), Lost::default()).map(drop)
     }
 
+    /// The start has passed over something. What is committed from now on builds on that, so the next
+    /// replay must pass over it too.
+    pub fn amend(&mut self, started_from: &mut Checkpoint) {
+        let aside = self.shared.aside.lock().all();
+        if aside != started_from.aside {
+            started_from.aside = aside;
+            started_from.owner = Some(self.shared.owner.lock().clone());
+            self.amended = Some(started_from.clone());
+            // If this fails, each commit tries again.
+            self.save_amended().ok();
+        }
+    }
+
+    /// Comes before every commit.
+    pub fn save_amended(&mut self) -> io::Result<()> {
+        self.amended.clone().map_or(Ok(()), |it| self.save(it))
+    }
+
     pub fn note(&mut self, record: &Record) {
         self.paused = false;
         self.save_owner();
@@ -124,6 +160,8 @@ impl Checkpoints {
         // A restart replays records that a checkpoint has seen already.
         if *position >= self.position {
             self.tail.records += 1;
+            self.unsaved_records
+                .extend((!matches!(header.change, Change::Put(_))).then_some(position));
             self.tail.slivers += record.entries().count();
             self.tail.removals += usize::from(matches!(header.change, Change::Forget { .. }));
             self.tail.bytes +=
@@ -148,6 +186,20 @@ impl Checkpoints {
         self.make_due();
     }
 
+    pub fn start_afresh(&mut self) {
+        (self.afresh, self.paused) = (Afresh::Wanted, false);
+    }
+
+    /// The index that a restart would load, and the records that it would need beside those of the
+    /// memtables. `None` until a fresh start has ended, which each call has tried again.
+    pub fn needs(&mut self) -> Option<(IndexFile, BTreeSet<Position>)> {
+        if self.afresh != Afresh::Unwanted {
+            self.paused = false;
+            return None;
+        }
+        Some((self.saved_index, self.unsaved_records.iter().copied().collect()))
+    }
+
     pub fn make_due(&mut self) {
         if self.underway.is_none() {
             self.tail.records += self.shared.limits.tail_records;
@@ -158,12 +210,17 @@ impl Checkpoints {
     /// make. This begins one that flushes nothing, and so leaves nothing more to compact.
     pub fn free_file_records(&mut self) {
         if self.file_records.len() >= self.shared.limits.tail_removals {
-            self.underway.get_or_insert_default();
+            self.save_soon();
         }
     }
 
+    pub fn save_soon(&mut self) {
+        self.underway.get_or_insert_default();
+    }
+
     pub fn has_work(&self) -> bool {
-        !self.paused && (self.underway.is_some() || self.lateness() >= 1)
+        let is_wanted = self.afresh == Afresh::Wanted || self.lateness() >= 1;
+        !self.paused && (self.underway.is_some() || is_wanted)
     }
 
     /// Commits have been outrunning it, and must wait.
@@ -173,9 +230,18 @@ impl Checkpoints {
 
     /// The flush of the checkpoint under way, which begins here if there is none. `end` is the log's.
     pub fn flush(&mut self, end: Position) -> &mut Flush {
+        let is_afresh = self.underway.is_none() && self.afresh == Afresh::Wanted;
+        if is_afresh {
+            // Unless an earlier try has begun the next one.
+            if self.index.name() == self.saved_index.name() {
+                self.rewrite_index();
+            }
+            self.afresh = Afresh::Underway;
+        }
         let Checkpoints { shared, underway, tail, .. } = self;
         let begin = || {
-            let flush = Flush::plan(&shared.index.read(), end.segment.number, &shared.limits);
+            let index = shared.index.read();
+            let flush = Flush::plan(&index, end.segment.number, is_afresh, &shared.limits);
             (flush, mem::take(tail))
         };
         &mut underway.get_or_insert_with(begin).0
@@ -186,6 +252,9 @@ impl Checkpoints {
         self.paused = true;
         self.tail = self.whole_tail();
         self.underway = None;
+        if self.afresh == Afresh::Underway {
+            self.afresh = Afresh::Wanted;
+        }
     }
 
     /// Takes a step after the flush. True once the index has every slice file as it is now.
@@ -213,6 +282,7 @@ impl Checkpoints {
         to_reclaim.extend(self.file_records.iter().chain(&self.removal_records[..expired]));
         let kept_segments = Some(self.shared.segments.kept());
         let damaged = self.shared.damaged.lock().all();
+        let aside = self.shared.aside.lock().all();
         let checkpoint = Checkpoint {
             replay_from,
             position,
@@ -222,14 +292,20 @@ impl Checkpoints {
             kept_segments,
             damaged,
             owner: Some(self.shared.owner.lock().clone()),
+            aside,
         };
         self.shared.data_dir.disk.sync_names()?;
         self.save(checkpoint)?;
         self.shared.segments.note_checkpoint(replay_from.segment, &self.shared.data_dir);
-        if self.saved_index != index.name() {
-            self.shared.data_dir.discard(self.saved_index);
+        self.shared.discard_leftovers();
+        if self.saved_index.name() != index.name() {
+            self.shared.discard(self.saved_index.name());
         }
-        (self.index, self.saved_index, self.underway) = (index, index.name(), None);
+        (self.index, self.saved_index, self.underway) = (index, index, None);
+        self.unsaved_records.clear();
+        if self.afresh == Afresh::Underway {
+            self.afresh = Afresh::Unwanted;
+        }
         Ok((
             replay_from,
             self.file_records.drain(..).chain(self.removal_records.drain(..expired)).collect(),
@@ -239,13 +315,14 @@ impl Checkpoints {
     fn save(&mut self, checkpoint: Checkpoint) -> io::Result<()> {
         self.register.save(&encoding::encode(&checkpoint))?;
         self.unowned = Some(checkpoint).filter(Checkpoint::has_no_mark);
+        self.amended = None;
         Ok(())
     }
 
     /// Saves the newest checkpoint again, once the node has joined. A new one would flush a few
     /// entries into a file for each slice. If this fails, the next record has it tried again.
     fn save_owner(&mut self) {
-        let Some(newest) = &self.unowned else { return };
+        let Some(newest) = self.amended.as_ref().or(self.unowned.as_ref()) else { return };
         let owner = Some(self.shared.owner.lock().clone());
         if newest.owner != owner {
             _ = self.save(Checkpoint { owner, ..newest.clone() });

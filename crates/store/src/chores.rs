@@ -6,7 +6,7 @@ use std::{collections::HashMap, io, mem, sync::atomic::Ordering::SeqCst};
 use protocol::Purpose;
 
 use crate::{
-    BLOCK, Error,
+    BLOCK, Error, Sliver,
     compact::{self, Progress, Remedy, Rewrite, Space},
     queue::Chores,
     reclaim,
@@ -42,7 +42,7 @@ impl Writer {
             self.checkpoints.make_due();
         }
         self.is_resting &= !self.audit.plan(&self.shared, &self.reclaimer);
-        // What the audit hasn't forgotten yet, readers have forgotten one file at a time. Those
+        // What the audit hasn't doubted yet, readers doubt one file at a time. Those
         // commits make checkpoints due, so the audit would never get its turn after them.
         let is_auditing = !self.is_resting && !self.audit.is_done();
         let must_wait = self.checkpoints.has_work() && self.checkpoints.is_overdue();
@@ -101,11 +101,23 @@ impl Writer {
     }
 
     fn salvage(&mut self) -> Result<(), Error> {
-        let Some(Find { slivers, suspects, to_reclaim, end }) = self.salvage.next(&self.shared)?
+        let Some(Find { slivers, suspects, to_reclaim, unread, end }) =
+            self.salvage.next(&self.shared)?
         else {
             return Ok(());
         };
         self.settle(suspects);
+        self.put_found(slivers)?;
+        self.salvage.pass(end, unread, &self.shared);
+        // At once, or the walk would keep the reclaimer busy, and removals waiting, until its end.
+        let steps = to_reclaim.len().div_ceil(reclaim::RECORDS_PER_STEP);
+        self.reclaimer.examine(to_reclaim);
+        (0..steps).for_each(|_| self.reclaimer.step(&self.shared, self.log.end(), &self.salvage));
+        Ok(())
+    }
+
+    /// Puts again those of these that aren't held, in a record for each list.
+    pub fn put_found(&mut self, slivers: Vec<Vec<Sliver>>) -> Result<(), Error> {
         let (mut staged, mut puts) = (HashMap::new(), Vec::new());
         for of_one_record in slivers {
             let mut new = Vec::new();
@@ -118,11 +130,7 @@ impl Writer {
             puts.extend(Some(new).filter(|new| !new.is_empty()));
         }
         self.write(&puts, false, Purpose::Control)?;
-        self.salvage.pass(end);
-        // At once, or the walk would keep the reclaimer busy, and removals waiting, until its end.
-        let steps = to_reclaim.len().div_ceil(reclaim::RECORDS_PER_STEP);
-        self.reclaimer.examine(to_reclaim);
-        (0..steps).for_each(|_| self.reclaimer.step(&self.shared, self.log.end(), &self.salvage));
+        self.shared.counters.recovered.add(puts.iter().map(|it| it.len() as u64).sum());
         Ok(())
     }
 
@@ -138,8 +146,11 @@ impl Writer {
         let worst = space.needs_remedy(&limits).then(|| compact::worst_file(&self.shared));
         let Some(file) = worst.flatten() else { return Ok(false) };
         match space.remedy(file.len, &limits) {
-            Remedy::Rewrite => self.rewrite = Some(Rewrite::new(file, self.next_generation())),
-            Remedy::Punch => {
+            // What is doubted can't be copied.
+            Remedy::Rewrite if file.doubted.is_empty() => {
+                self.rewrite = Some(Rewrite::new(file, self.next_generation()))
+            }
+            Remedy::Rewrite | Remedy::Punch => {
                 self.set_file(file.partition, Some(compact::punch(&self.shared, &file)?))
             }
         }
@@ -150,7 +161,7 @@ impl Writer {
         match rewrite.step(&self.shared) {
             Ok(Progress::Unfinished) => self.rewrite = Some(rewrite),
             Ok(Progress::Rotten(suspects)) => {
-                self.rewrite = Some(rewrite);
+                self.shared.data_dir.discard(rewrite.new.name());
                 self.settle(suspects);
             }
             Ok(Progress::Finished(file)) => {

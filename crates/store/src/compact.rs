@@ -5,14 +5,14 @@
 
 use std::{io, sync::Arc};
 
-use protocol::Purpose;
+use protocol::{Purpose, StripeSet};
 
 use crate::{
     BLOCK, Limits, Shared,
     append::append,
+    key::Partition,
     read::{Reader, Suspect},
     reclaim::holes,
-    record::Removal,
     slice_file::SliceFile,
 };
 
@@ -58,16 +58,19 @@ pub fn worst_file(shared: &Shared) -> Option<Arc<SliceFile>> {
     let index = shared.index.read();
     let share =
         |file: &&Arc<SliceFile>| (u128::from(file.dead) << 20) / u128::from(file.len.max(1));
-    index.files().filter(|file| file.garbage() >= BLOCK).max_by_key(share).cloned()
+    let aside = shared.aside.lock();
+    let has_garbage = |file: &&Arc<SliceFile>| file.garbage() >= BLOCK && !aside.has(file.name());
+    index.files().filter(has_garbage).max_by_key(share).cloned()
 }
 
-/// Punches out all that no held sliver needs, and gives the file as it then is.
+/// Punches out all that no stored sliver needs, and gives the file as it then is.
 pub fn punch(shared: &Shared, file: &SliceFile) -> io::Result<SliceFile> {
+    if shared.aside.lock().has(file.name()) {
+        return Ok(file.clone());
+    }
     let mut reader = Reader::new(shared, Purpose::Control);
-    let mut needed = vec![file.table.clone()];
-    let pieces = file.cover(&reader.table(file)?, &file.held);
-    let found: u64 = pieces.iter().map(|(_, places)| places.len() as u64).sum();
-    for (piece, places) in pieces {
+    let (table, mut needed) = (reader.table(file)?, vec![file.table.clone()]);
+    for (piece, places) in file.cover(&table, &file.held) {
         needed.push(piece.second_header());
         if places == piece.places() || !piece.has_slivers {
             needed.push(piece.range());
@@ -81,7 +84,8 @@ pub fn punch(shared: &Shared, file: &SliceFile) -> io::Result<SliceFile> {
         }));
     }
     // Without its table there is no telling what is needed.
-    if let (true, Some(handle)) = (found == file.held.len(), shared.data_dir.open(file.name())?) {
+    let is_known = !reader.has_guessed && file.is_covered_by(&table);
+    if let (true, Some(handle)) = (is_known, shared.data_dir.open(file.name())?) {
         shared.data_dir.punch(&*handle, &holes(0..file.len, needed))?;
         shared.data_dir.gate.write(Purpose::Control, 0, || handle.sync())?;
     }
@@ -97,12 +101,12 @@ pub struct Rewrite {
 
 pub enum Progress {
     Unfinished,
-    /// These must be forgotten before it can go on.
+    /// These can't be copied, so the old file has to stay.
     Rotten(Vec<Suspect>),
     /// It takes effect when this is committed.
     Finished(SliceFile),
-    /// The old file has been emptied.
-    Needless,
+    /// The old file has been emptied, or has something doubted or set aside.
+    Abandoned,
 }
 
 impl Rewrite {
@@ -110,18 +114,23 @@ impl Rewrite {
         Rewrite { new: SliceFile::new(old.partition, generation), old }
     }
 
-    pub fn note(&mut self, removal: &Removal) {
-        if removal.partition == self.new.partition {
-            self.new.held -= &removal.numbers;
+    /// These have been removed or replaced.
+    pub fn note(&mut self, partition: Partition, numbers: &StripeSet) {
+        if partition == self.new.partition {
+            self.new.held -= numbers;
         }
     }
 
     pub fn step(&mut self, shared: &Shared) -> io::Result<Progress> {
         let partition = self.old.partition;
         let now = shared.index.read().file(partition);
-        let Some(now) = now.filter(|now| now.generation == self.old.generation) else {
-            return Ok(Progress::Needless);
+        let Some(now) = now.filter(|now| now.name() == self.old.name() && now.doubted.is_empty())
+        else {
+            return Ok(Progress::Abandoned);
         };
+        if shared.aside.lock().has(now.name()) {
+            return Ok(Progress::Abandoned);
+        }
         if shared.data_dir.size(self.new.name())? < self.new.len {
             return Err(io::Error::other(format!("{} was cut short", self.new.name())));
         }
@@ -133,6 +142,9 @@ impl Rewrite {
         if let Some(error) = reader.error {
             return Err(error);
         }
+        if reader.has_guessed && reader.suspects.is_empty() {
+            return Err(io::Error::other(format!("{} has lost its table", now.name())));
+        }
         if !items.is_empty() {
             let appended = append(shared, &[(self.new.clone(), items)], Purpose::Control)?;
             self.new = appended.files().next().expect("there was one batch");
@@ -140,6 +152,9 @@ impl Rewrite {
         Ok(match rest {
             _ if !reader.suspects.is_empty() => Progress::Rotten(reader.suspects),
             Some(_) => Progress::Unfinished,
+            None if now.held != self.new.held => {
+                return Err(io::Error::other(format!("{} lacks slivers", self.new.name())));
+            }
             None => {
                 // It is unlikely to grow, so it needn't keep space to grow into.
                 if let Some(handle) = shared.data_dir.open(self.new.name())? {

@@ -1,6 +1,12 @@
 //! The files of a store, by name, with a bounded number kept open.
 
-use std::{collections::HashMap, fmt, io, ops::Range, sync::Arc, time::Duration};
+use std::{
+    collections::{BTreeSet, HashMap},
+    fmt, io, mem,
+    ops::Range,
+    sync::Arc,
+    time::Duration,
+};
 
 use bytes::Bytes;
 use parking_lot::Mutex;
@@ -86,6 +92,8 @@ pub struct DataDir {
     pub writes: Calls,
     /// Locked across opening and deleting, so that it never holds a file that we have deleted.
     open: Mutex<HashMap<Name, Arc<dyn File>>>,
+    /// Files that are yet to be deleted.
+    leftovers: Mutex<BTreeSet<Name>>,
 }
 
 impl DataDir {
@@ -97,6 +105,7 @@ impl DataDir {
             writes,
             gate: Gate::new(limits.kind),
             open: Mutex::default(),
+            leftovers: Mutex::default(),
         }
     }
 
@@ -107,6 +116,7 @@ impl DataDir {
 
     /// A file to write to.
     pub fn create(&self, name: Name) -> io::Result<Arc<dyn File>> {
+        self.leftovers.lock().remove(&name);
         self.get_named(name, true)
     }
 
@@ -128,8 +138,8 @@ impl DataDir {
         if !parts.any(is_zeros) || cache == Cache::Only || matches!(name, Name::Identity(_)) {
             return Ok(bytes);
         }
-        // Zeros have slivers forgotten and files cut, and a disk that gives them for everything may
-        // yet recover. So they count only between two reads that give something else.
+        // Zeros have slivers doubted and healed, and a disk that gives them for everything may yet
+        // recover. So they count only between two reads that give something else.
         self.check_for_zeros()?;
         let bytes = self.read_unconfirmed(name, range, Cache::Bypass, purpose)?;
         self.check_for_zeros().map(|()| bytes)
@@ -186,7 +196,7 @@ impl DataDir {
     }
 
     /// A bad sector and a disk that is briefly away give the same error, and the first has slivers
-    /// forgotten. So an error means damage only if it comes again after the disk has answered.
+    /// doubted. So an error means damage only if it comes again after the disk has answered.
     fn unless_lost<T: Default>(&self, ask: impl Fn() -> io::Result<T>) -> io::Result<T> {
         let may_be_lost = |error: &io::Error| match error.kind() {
             io::ErrorKind::NotFound => !self.is_moved_away(),
@@ -220,11 +230,12 @@ impl DataDir {
         });
     }
 
-    /// Whether the disk itself, and not the page cache, gives a byte of either identity file.
+    /// Whether the disk itself, and not the page cache, gives the start of either identity file.
     pub fn answers(&self) -> bool {
         let read =
-            |side| self.read_once(Name::Identity(side), 0, 1, Cache::Bypass, Purpose::Control);
-        (0..2).any(|side| read(side).is_ok()) && !self.is_moved_away()
+            |side| self.read_once(Name::Identity(side), 0, 16, Cache::Bypass, Purpose::Control);
+        let is_something = |bytes: Bytes| bytes.iter().any(|&byte| byte != 0);
+        (0..2).any(|side| read(side).is_ok_and(is_something)) && !self.is_moved_away()
     }
 
     /// The parts meet at the start of a block, so that the disk never has to go back.
@@ -278,11 +289,24 @@ impl DataDir {
         unless_missing(self.disk.rename(&from.to_string(), &to.to_string())).map(drop)
     }
 
-    /// Deletes a file that nothing needs. If that fails, the next start tries again.
+    /// Deletes a file that nothing needs. If that fails, it is among the leftovers.
     pub fn discard(&self, name: Name) {
         if let Err(error) = self.delete(name) {
             tracing::warn!(%error, "couldn't delete {name}");
+            self.postpone(name);
         }
+    }
+
+    pub fn postpone(&self, name: Name) {
+        self.leftovers.lock().insert(name);
+    }
+
+    pub fn has_leftovers(&self) -> bool {
+        !self.leftovers.lock().is_empty()
+    }
+
+    pub fn take_leftovers(&self) -> BTreeSet<Name> {
+        mem::take(&mut self.leftovers.lock())
     }
 
     pub fn delete(&self, name: Name) -> io::Result<()> {

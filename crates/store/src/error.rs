@@ -24,6 +24,8 @@ pub enum Error {
     OtherRoot(StripeId),
     #[error("a sliver of {0} bytes is too large to store")]
     TooLarge(usize),
+    #[error("the data directory has been moved, unmounted or covered, so a restart won't find it")]
+    OutOfPlace,
     #[error("the disk is full")]
     Full,
     #[error("the disk failed: {0}")]

@@ -32,7 +32,7 @@ pub struct Flush(VecDeque<Gathered>);
 
 impl Flush {
     /// `segment` is the number of the one that is being written.
-    pub fn plan(index: &Index, segment: u32, limits: &Limits) -> Flush {
+    pub fn plan(index: &Index, segment: u32, is_all_due: bool, limits: &Limits) -> Flush {
         let mut extents: Vec<Gathered> = Vec::new();
         for (partition, item) in index.unflushed() {
             let extent = item.number().extent();
@@ -40,7 +40,7 @@ impl Flush {
                 .last()
                 .is_none_or(|last| (last.partition, last.extent) != (partition, extent))
             {
-                let (first, last, bytes, is_complete) = (u32::MAX, 0, 0, false);
+                let (first, last, bytes, is_complete) = (u32::MAX, 0, 0, is_all_due);
                 extents.push(Gathered { partition, extent, first, last, bytes, is_complete });
             }
             let it = extents.last_mut().expect("there is one now");

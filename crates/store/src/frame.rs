@@ -106,3 +106,19 @@ pub fn read<T: DeserializeOwned>(
     let body = decode(seed, &bytes);
     Ok(body.and_then(|body| Some((encoding::decode(body).ok()?, size(body.len())))))
 }
+
+/// The size of such a frame, if both of its copies are sound.
+pub fn whole_size(
+    seed: Seed,
+    most: usize,
+    mut read: impl FnMut(u64) -> io::Result<Bytes>,
+) -> io::Result<Option<usize>> {
+    let mut bytes = read(BLOCK)?;
+    let Some(size) = claimed_lens(&bytes).find(|&len| len <= most).map(size) else {
+        return Ok(None);
+    };
+    if size > bytes.len() {
+        bytes = read(size as u64)?;
+    }
+    Ok(bytes.get(..size).filter(|it| is_whole(it) && decode(seed, it).is_some()).map(<[u8]>::len))
+}

@@ -3,6 +3,7 @@
 
 use std::{
     collections::{BTreeMap, BTreeSet},
+    mem,
     ops::{Bound, RangeInclusive},
     sync::Arc,
 };
@@ -11,6 +12,7 @@ use protocol::{Axis, Extent, Slice, StripeNumber, StripeSet};
 use rand::seq::IteratorRandom;
 
 use crate::{
+    data_dir::Name,
     key::{Item, Key, Partition},
     record::{Position, Removal},
     slice_file::SliceFile,
@@ -44,8 +46,9 @@ struct Contents {
     file: Option<Arc<SliceFile>>,
     memtable: BTreeMap<StripeNumber, Item>,
     memtable_bytes: u64,
-    /// Both of them.
+    /// Each stripe of either is in one of these two.
     held: StripeSet,
+    doubted: StripeSet,
 }
 
 impl Contents {
@@ -66,6 +69,14 @@ impl Contents {
         self.file.take_if(|file| file.held.is_empty());
         self.held = self.file.as_ref().map(|file| file.held.clone()).unwrap_or_default();
         self.held.extend(self.memtable.keys().copied());
+        self.doubted &= &self.held;
+        self.held -= &self.doubted;
+        if let Some(file) = &mut self.file {
+            let doubted = &self.doubted & &file.held;
+            if file.doubted != doubted {
+                Arc::make_mut(file).doubted = doubted;
+            }
+        }
     }
 }
 
@@ -78,6 +89,8 @@ pub struct Index {
     unflushed: BTreeSet<Partition>,
     stored_bytes: u64,
     garbage_bytes: u64,
+    /// The slice files that it has had, and no longer has.
+    dropped: BTreeSet<Name>,
 }
 
 impl Index {
@@ -93,6 +106,21 @@ impl Index {
         self.partitions.get(&key.partition()).is_some_and(|it| it.held.contains(key.number))
     }
 
+    pub fn doubts(&self, key: Key) -> bool {
+        self.partitions.get(&key.partition()).is_some_and(|it| it.doubted.contains(key.number))
+    }
+
+    pub fn doubted(&self, partition: Partition) -> StripeSet {
+        self.partitions.get(&partition).map(|it| it.doubted.clone()).unwrap_or_default()
+    }
+
+    pub fn doubts_any(&self, slice: Slice, of: &StripeSet) -> bool {
+        let (Some(first), Some(last)) = (of.min(), of.max()) else { return false };
+        let all = Axis::BOTH.map(|axis| self.range(slice, axis, first.extent()..=last.extent()));
+        all.into_iter().flatten().any(|it| !it.doubted.is_disjoint(of))
+    }
+
+    /// Also for one that is doubted.
     pub fn source(&self, key: Key) -> Option<Source> {
         let Contents { file, memtable, .. } = self.partitions.get(&key.partition())?;
         match memtable.get(&key.number) {
@@ -106,6 +134,13 @@ impl Index {
         let mut held = StripeSet::new();
         self.range(slice, axis, extents).for_each(|contents| held |= &contents.held);
         held
+    }
+
+    /// The same with all that is doubted there.
+    pub fn stored(&self, slice: Slice, axis: Axis, extents: RangeInclusive<Extent>) -> StripeSet {
+        let mut stored = self.held(slice, axis, extents.clone());
+        self.range(slice, axis, extents).for_each(|contents| stored |= &contents.doubted);
+        stored
     }
 
     pub fn held_of(&self, slice: Slice, axis: Axis, of: &StripeSet) -> StripeSet {
@@ -128,7 +163,8 @@ impl Index {
     }
 
     pub fn random_key(&self) -> Option<Key> {
-        let (partition, Contents { held, .. }) = self.partitions.iter().choose(&mut rand::rng())?;
+        let holding = self.partitions.iter().filter(|(_, it)| !it.held.is_empty());
+        let (partition, Contents { held, .. }) = holding.choose(&mut rand::rng())?;
         Some(partition.key(held.select(rand::random_range(0..held.len()))?))
     }
 
@@ -140,8 +176,22 @@ impl Index {
         self.partitions.values().filter_map(|contents| contents.file.as_ref())
     }
 
+    pub fn files_of(&self, slice: Slice) -> Vec<Arc<SliceFile>> {
+        let all = Axis::BOTH.map(|axis| self.range(slice, axis, Extent(0)..=Extent::MAX));
+        all.into_iter().flatten().filter_map(|it| it.file.clone()).collect()
+    }
+
+    /// Nothing needs these, once what dropped them is durable.
+    pub fn take_dropped(&mut self) -> BTreeSet<Name> {
+        mem::take(&mut self.dropped)
+    }
+
     pub fn partitions(&self) -> impl Iterator<Item = Partition> {
         self.partitions.keys().copied()
+    }
+
+    pub fn with_doubts(&self) -> impl Iterator<Item = Partition> {
+        self.partitions.iter().filter(|(_, it)| !it.doubted.is_empty()).map(|(&it, _)| it)
     }
 
     pub fn with_memtables(&self) -> impl Iterator<Item = Partition> {
@@ -157,16 +207,14 @@ impl Index {
         self.unflushed.iter().flat_map(|&it| self.memtable(it).map(move |item| (it, item)))
     }
 
-    /// It replaces any other copy. There is one only if it is damaged and not yet forgotten, or
+    /// It replaces any other copy. There is one only if it is doubted or has lost its entry, or
     /// when the log is replayed over a rebuilt index.
     pub fn insert(&mut self, key: Key, item: Item) {
         self.change(key.partition(), |contents| {
-            if !contents.held.insert(key.number) {
+            if contents.doubted.remove(key.number) | !contents.held.insert(key.number) {
                 contents.drop_from_memtable(&StripeSet::from_iter([key.number]));
-                if let Some(file) = contents.file.as_mut().map(Arc::make_mut)
-                    && file.held.remove(key.number)
-                {
-                    file.bytes = file.bytes.saturating_sub(item.entry.len.into());
+                if let Some(file) = contents.file.as_mut().map(Arc::make_mut) {
+                    file.supersede(&item.entry);
                 }
             }
             contents.memtable_bytes += u64::from(item.entry.len);
@@ -176,8 +224,26 @@ impl Index {
 
     pub fn set_file(&mut self, partition: Partition, file: Option<SliceFile>) {
         self.change(partition, |contents| {
-            file.iter().for_each(|file| contents.drop_from_memtable(&file.held));
+            if let Some(SliceFile { held, doubted, .. }) = &file {
+                contents.drop_from_memtable(held);
+                contents.doubted = &(&contents.doubted - held) | &(doubted & held);
+            }
             contents.file = file.map(Arc::new);
+            contents.recount();
+        });
+    }
+
+    /// Puts may have replaced all that it had.
+    pub fn drop_file_if_empty(&mut self, partition: Partition) {
+        self.change(partition, Contents::recount);
+    }
+
+    pub fn set_doubted(&mut self, partition: Partition, numbers: &StripeSet, is_doubted: bool) {
+        self.change(partition, |contents| {
+            match is_doubted {
+                true => contents.doubted |= numbers,
+                false => contents.doubted -= numbers,
+            }
             contents.recount();
         });
     }
@@ -216,7 +282,13 @@ impl Index {
     fn change(&mut self, partition: Partition, change: impl FnOnce(&mut Contents)) {
         let contents = self.partitions.entry(partition).or_default();
         let (bytes, garbage) = (contents.bytes(), contents.garbage());
+        let name = |contents: &Contents| contents.file.as_ref().map(|file| file.name());
+        let before = name(contents);
         change(contents);
+        if before != name(contents) {
+            self.dropped.extend(before);
+            name(contents).inspect(|name| _ = self.dropped.remove(name));
+        }
         let update = |total: u64, old, new| total.wrapping_sub(old).wrapping_add(new);
         self.stored_bytes = update(self.stored_bytes, bytes, contents.bytes());
         self.garbage_bytes = update(self.garbage_bytes, garbage, contents.garbage());
@@ -224,7 +296,7 @@ impl Index {
             true => self.unflushed.remove(&partition),
             false => self.unflushed.insert(partition),
         };
-        if contents.held.is_empty() {
+        if contents.held.is_empty() && contents.doubted.is_empty() {
             self.partitions.remove(&partition);
         }
     }

@@ -25,7 +25,7 @@ const READ_AT_ONCE: u64 = 16 << 20;
 
 type Frame = Vec<(Partition, Option<SliceFile>)>;
 
-#[derive(Clone, Copy, Default, Serialize, Deserialize)]
+#[derive(Clone, Copy, Default, PartialEq, Serialize, Deserialize)]
 pub struct IndexFile {
     generation: u32,
     len: u64,
@@ -63,6 +63,20 @@ impl IndexFile {
             offset += (size as u64).next_multiple_of(BLOCK);
         }
         Ok(if window.has_met_bad_block.get() { Loaded::FromSecondCopy } else { Loaded::Sound })
+    }
+
+    /// Whether both copies of all of it are sound.
+    pub fn is_whole(&self, shared: &Shared) -> io::Result<bool> {
+        let window = Window::new(&shared.data_dir, Cache::Bypass, Purpose::Scrub);
+        let mut offset = 0;
+        while offset < self.len {
+            let read = |len| window.read_frame(self.name(), offset..self.len.min(offset + len));
+            match frame::whole_size(self.seed(shared, offset), MAX_FRAME_BYTES, read)? {
+                Some(size) => offset += (size as u64).next_multiple_of(BLOCK),
+                None => return Ok(false),
+            }
+        }
+        Ok(true)
     }
 
     pub fn is_worth_rewriting(&self, shared: &Shared) -> bool {

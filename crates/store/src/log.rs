@@ -136,7 +136,9 @@ impl Log {
     /// No replay will begin before this segment.
     pub fn release_before(&mut self, first_needed: Segment) {
         while let Some(segment) = self.closed.pop_front_if(|segment| *segment < first_needed) {
-            self.spare.push_back(segment);
+            let name = Name::Segment(segment);
+            let is_set_aside = self.shared.aside.lock().has(name);
+            if is_set_aside { self.shared.discard(name) } else { self.spare.push_back(segment) }
         }
         let wanted = if self.end.segment.is_kept { 0 } else { SPARE_SEGMENTS };
         for segment in self.spare.drain(..self.spare.len().saturating_sub(wanted)) {
@@ -166,8 +168,9 @@ impl Log {
             self.close_segment();
         }
         let (data_dir, name) = (&self.shared.data_dir, Name::Segment(self.end.segment));
-        if let Some(spare) = self.spare.pop_front() {
+        if let Some(&spare) = self.spare.front() {
             data_dir.rename(Name::Segment(spare), name)?;
+            self.spare.pop_front();
         }
         let file = data_dir.create(name)?;
         data_dir.disk.sync_names()?;

@@ -38,6 +38,26 @@ struct Inode {
     platter: Image,
     dirty: BTreeSet<u64>,
     unsynced_holes: Vec<Range<u64>>,
+    /// The blocks for which the cache has the zeros that a lying disk gave it.
+    misread: BTreeSet<u64>,
+}
+
+/// Reads that go wrong, though no stored byte has changed. No probe shows it, since the identity
+/// files are spared, as they are when a file system answers for them from its cache.
+#[derive(Clone, Copy, Debug)]
+pub struct Lie {
+    /// Otherwise it gives zeros, and the cache keeps them.
+    pub error: Option<Errno>,
+    /// The share of the blocks that it strikes: always the same ones.
+    pub share: f64,
+    pub seed: u64,
+}
+
+impl Lie {
+    fn strikes(&self, inode: usize, block: u64) -> bool {
+        SmallRng::seed_from_u64(self.seed ^ (inode as u64) << 40 ^ block << 16)
+            .random_bool(self.share)
+    }
 }
 
 impl Inode {
@@ -102,6 +122,9 @@ pub struct State {
     pub fails_reads: Option<Errno>,
     /// Every read gives zeros.
     pub reads_zeros: bool,
+    pub lie: Option<Lie>,
+    /// Files can't be deleted.
+    pub fails_deletes: bool,
     /// No read can be served without waiting for the disk.
     pub is_cold: bool,
     /// For the next store that opens it.
@@ -169,6 +192,7 @@ impl State {
             let blocks = inode.platter.size.div_ceil(BLOCK);
             inode.platter.blocks.split_off(&blocks);
             inode.cache = inode.platter.clone();
+            inode.misread.clear();
         }
         let all: BTreeSet<_> =
             self.names.keys().chain(self.durable_names.keys()).cloned().collect();
@@ -202,6 +226,7 @@ impl State {
             return Err(io::ErrorKind::StorageFull.into());
         }
         self.inodes[inode].dirty.insert(number);
+        self.inodes[inode].misread.remove(&number);
         Ok(self.inodes[inode].cache.block_mut(number))
     }
 }
@@ -232,6 +257,8 @@ impl MemoryDisk {
             fails_writes: false,
             fails_reads: None,
             reads_zeros: false,
+            lie: None,
+            fails_deletes: false,
             is_cold: false,
             limits: Limits::FLASH,
         })))
@@ -280,6 +307,9 @@ impl Disk for MemoryDisk {
     fn delete(&self, name: &str) -> io::Result<()> {
         let mut state = self.state();
         state.step()?;
+        if state.fails_deletes {
+            return Err(Errno::ACCESS.into());
+        }
         state.names.remove(name).map(drop).ok_or(io::ErrorKind::NotFound.into())
     }
 
@@ -354,21 +384,34 @@ impl File for MemoryFile {
         } else if let Some(reads) = &mut state.cached_reads {
             reads.push((self.name.clone(), offset..offset + len as u64));
         }
-        let inode = &state.inodes[self.inode];
+        let size = state.inodes[self.inode].cache.size;
         if state.reads_zeros {
-            return Ok(vec![0; len.min(inode.cache.size.saturating_sub(offset) as usize)].into());
+            return Ok(vec![0; len.min(size.saturating_sub(offset) as usize)].into());
         }
+        let lie = state.lie.filter(|_| !self.name.starts_with("identity"));
         let mut bytes = Vec::new();
-        for (number, range) in
-            by_block(offset..(offset + len as u64).min(inode.cache.size).max(offset))
-        {
+        for (number, range) in by_block(offset..(offset + len as u64).min(size).max(offset)) {
             if state.is_bad(&self.name, number) {
                 state.bad_reads += 1;
                 // Linux has its own error for this, which only the page cache turns into `EIO`.
                 return Err(if cache == Cache::Bypass { Errno::NODATA } else { Errno::IO }.into());
             }
+            let inode = &mut state.inodes[self.inode];
             let is_clean =
                 inode.cache.blocks.contains_key(&number) && !inode.dirty.contains(&number);
+            let lie = lie.filter(|it| is_clean && it.strikes(self.inode, number));
+            if let Some(error) = lie.and_then(|it| it.error) {
+                return Err(error.into());
+            }
+            if cache == Cache::Bypass {
+                inode.misread.remove(&number);
+            } else if lie.is_some() {
+                inode.misread.insert(number);
+            }
+            if lie.is_some() || inode.misread.contains(&number) {
+                bytes.resize(bytes.len() + range.len(), 0);
+                continue;
+            }
             let image =
                 if cache == Cache::Bypass && is_clean { &inode.platter } else { &inode.cache };
             bytes.extend(&image.blocks.get(&number).map_or(&[0; _], |block| &**block)[range]);

@@ -3,7 +3,7 @@
 //! Nothing counts references. To learn which blocks of a record are still needed, we read its
 //! header and ask the index about each sliver, so examining a record is always safe to repeat.
 
-use std::{collections::BTreeSet, io, ops::Range};
+use std::{collections::BTreeSet, io, ops::Range, sync::atomic::Ordering::SeqCst};
 
 use protocol::Purpose;
 
@@ -25,13 +25,18 @@ pub struct Reclaimer {
     waiting: BTreeSet<Position>,
     /// Records that have been examined, but whose holes a power cut could still undo.
     unsynced: Vec<Position>,
-    /// Records whose examination failed. Checkpoints keep them for the next start.
+    /// Records whose examination failed. Checkpoints keep them, and they are tried again.
     failed: BTreeSet<Position>,
 }
 
 impl Reclaimer {
     pub fn examine(&mut self, records: impl IntoIterator<Item = Position>) {
         self.waiting.extend(records);
+    }
+
+    /// For when the disk has shown that it works.
+    pub fn try_again(&mut self) {
+        self.waiting.append(&mut self.failed);
     }
 
     pub fn is_done(&self) -> bool {
@@ -51,6 +56,7 @@ impl Reclaimer {
             if let Err(error) = self.reclaim(shared, end, salvage, position) {
                 tracing::warn!(%error, "couldn't give space back");
                 self.failed.extend(self.unsynced.drain(..));
+                shared.has_unreclaimed.store(true, SeqCst);
             }
         }
     }
@@ -88,22 +94,25 @@ impl Reclaimer {
     }
 }
 
-/// The runs of blocks that no held sliver touches. Header and footer stay until the last one goes.
+/// The runs of blocks that nothing stored or set aside touches. Header and footer stay until the last one goes.
 fn unused_blocks(
     shared: &Shared,
     salvage: &Salvage,
     record: &Record,
 ) -> io::Result<Vec<Range<u64>>> {
-    let (mut reader, mut needed) = (Reader::new(shared, Purpose::Control), Vec::new());
+    let (mut reader, all) = (Reader::new(shared, Purpose::Control), record.range());
+    let mut needed = shared.aside.lock().within(Name::Segment(record.position.segment));
+    needed.retain(|aside| aside.start < all.end && all.start < aside.end);
     for (key, _, range) in record.entries() {
         let is_needed = match reader.look_up(key)? {
             Lookup::Absent => salvage.wants(key, record.position),
-            Lookup::Found(found) => found.entry.record() == Some(record.position),
+            Lookup::Found(found) => {
+                found.entry.record() == Some(record.position) || reader.has_guessed
+            }
             Lookup::Lost(_) => true,
         };
         needed.extend(is_needed.then_some(range));
     }
-    let all = record.range();
     if !needed.is_empty() {
         needed.push(all.start..all.start + u64::from(record.header_size));
         needed.push(all.end - record.footer_size()..all.end);

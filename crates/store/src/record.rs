@@ -4,19 +4,21 @@
 //! header, as a frame | sliver | sliver | … | zeros, up to the next block
 //! ```
 //!
-//! One whose header answers for slivers in other blocks ends with a footer, for when the header is on
-//! a bad sector: one more copy, its length, and the record's first block.
+//! One whose header answers for slivers in other blocks ends with a footer, for when the header is
+//! damaged: one more copy, its length, and the record's first block.
 
-use std::{io, mem, ops::Range};
+use std::{collections::BTreeSet, io, mem, ops::Range};
 
 use protocol::{Axis, Purpose, Shard, Stripe, StripeSet};
 use serde::{Deserialize, Serialize};
 
 use crate::{
-    BLOCK, Sliver,
+    BLOCK, Cache, Sliver,
+    aside::Unread,
     data_dir::Name,
     frame::{self, Seed},
     key::{Entry, Key, Partition},
+    removal::Unwanted,
     slice_file::SliceFile,
     window::Window,
 };
@@ -82,9 +84,18 @@ pub enum Change {
         /// Nobody asked for it.
         #[serde(default)]
         is_damage: bool,
+        #[serde(default)]
+        doubts: Doubts,
     },
     /// A slice file has been written and synced.
     File(SliceFile),
+}
+
+/// The slivers that are [doubted](crate::doubts) from now on, and those that no longer are.
+#[derive(Clone, Debug, Default, Serialize, Deserialize)]
+pub struct Doubts {
+    pub raised: Unwanted,
+    pub cleared: Unwanted,
 }
 
 #[derive(Clone, Debug, Serialize, Deserialize)]
@@ -114,13 +125,9 @@ impl Change {
         Change::Put(runs.map(|run| (run[0].stripe, run.iter().map(list).collect())).collect())
     }
 
-    /// Those whose slice file it may change.
-    pub fn partitions(&self) -> Vec<Partition> {
-        match self {
-            Change::Put(_) => Vec::new(),
-            Change::Forget { removals, .. } => removals.iter().map(|it| it.partition).collect(),
-            Change::File(file) => vec![file.partition],
-        }
+    pub fn forget(removals: Vec<Removal>, records: BTreeSet<Position>, is_damage: bool) -> Change {
+        let (records, doubts) = (Vec::from_iter(records), Doubts::default());
+        Change::Forget { removals, records, is_entry_lost: false, is_damage, doubts }
     }
 
     /// A large repair's slivers are only in their slice file. A flush's can be replayed without it.
@@ -155,8 +162,19 @@ impl Record {
         Some(Record { position, header, header_size, size })
     }
 
-    /// The record at `position`, if a sound header is there.
+    /// The record that should be at `position`, if its header or its footer is sound.
     pub fn read(window: &Window, salt: u64, position: Position) -> io::Result<Option<Record>> {
+        Record::read_next(window, salt, position, &mut Unread::default())
+    }
+
+    /// The same for a walk through a segment, which notes a block that begins none. A record is
+    /// likely only after another, or on a bad sector, so no other block has a footer looked for.
+    pub fn read_next(
+        window: &Window,
+        salt: u64,
+        position: Position,
+        unread: &mut Unread,
+    ) -> io::Result<Option<Record>> {
         let (name, start) = (Name::Segment(position.segment), position.offset());
         let read = |len| window.read_frame(name, start..start + len);
         let had_met_one = window.has_met_bad_block.replace(false);
@@ -164,11 +182,27 @@ impl Record {
         let is_bad = window.has_met_bad_block.get();
         window.has_met_bad_block.set(had_met_one || is_bad);
         let found = match found? {
-            // Not for zeros: that record was torn, or has been given back.
-            None if is_bad => find_footer(window, salt, position)?,
+            // It has been given back.
+            None if window.is_hole(name, start)? => return Ok(None),
+            None if window.cache == Cache::Use => {
+                return Record::read_next(&window.around_cache(), salt, position, unread);
+            }
+            None if is_bad || !unread.is_in_run => find_footer(window, salt, position)?,
             found => found,
         };
-        Ok(found.and_then(|(header, size)| Record::new(position, header, size)))
+        let record = found.and_then(|(header, size)| Record::new(position, header, size));
+        match record {
+            Some(_) => unread.is_in_run = false,
+            None => unread.block(position),
+        }
+        Ok(record)
+    }
+
+    /// Whether it is there as it was written.
+    pub fn has_whole_header(window: &Window, salt: u64, position: Position) -> io::Result<bool> {
+        let (name, start) = (Name::Segment(position.segment), position.offset());
+        let read = |len| window.read_frame(name, start..start + len);
+        Ok(frame::whole_size(position.seed(salt), MAX_HEADER_BYTES, read)?.is_some())
     }
 
     /// Its blocks, as offsets in the segment.

@@ -2,7 +2,8 @@
 //!
 //! In a kept segment, replay reads only headers, except in the last commit. That one may be torn,
 //! so its slivers are checked against the disk itself. Other segments are read whole, and checked.
-//! Last, an [audit](crate::audit) forgets what has gone from the disk since.
+//! Last, an [audit](crate::audit) doubts what has gone from the disk since. It deletes only what it
+//! knows to be unused, and [sets aside](crate::aside) whatever else it finds.
 
 use std::{
     collections::BTreeSet,
@@ -17,17 +18,19 @@ use crate::{
     BLOCK, Cache,
     DiskKind::Flash,
     Shared,
+    aside::{Remnant, Unread},
     audit::{self, Depth},
     checkpoint::{Checkpoint, Checkpoints},
     data_dir::Name,
+    doubts::Backoff,
     index::{Index, Source},
     index_file::Loaded,
     key::{Item, Key, Partition},
     log::Log,
-    record::{Change, Position, Record, Segment},
+    record::{Change, Doubts, Position, Record, Segment},
+    removal::Unwanted,
     salvage::Lost,
     scan,
-    slice_file::SliceFile,
     window::Window,
     writer::Writer,
 };
@@ -38,7 +41,7 @@ const STEPS_AT_START: usize = 64;
 
 pub fn recover(shared: Arc<Shared>) -> io::Result<Writer> {
     let names = BTreeSet::from_iter(shared.data_dir.list()?);
-    let (mut checkpoints, newest) = Checkpoints::open(shared.clone())?;
+    let (mut checkpoints, mut newest) = Checkpoints::open(shared.clone())?;
     let loaded = match &newest {
         Some(newest) => newest.index.load(&shared)?,
         None if names.iter().any(|name| matches!(name, Name::Slice(..) | Name::Segment(_))) => {
@@ -55,8 +58,10 @@ pub fn recover(shared: Arc<Shared>) -> io::Result<Writer> {
         to_salvage,
         kept_segments,
         damaged,
+        aside,
         ..
-    } = newest.unwrap_or_default();
+    } = newest.clone().unwrap_or_default();
+    shared.aside.lock().add(aside.iter().copied());
     shared.damaged.lock().note(damaged);
     let segments = Vec::from_iter(names.iter().filter_map(|name| name.segment()));
     // Without a checkpoint every kept segment would be in the tail, and every entry in memory.
@@ -90,7 +95,12 @@ pub fn recover(shared: Arc<Shared>) -> io::Result<Writer> {
         writer: &mut writer,
         shared: &shared,
         // A trailer may name a copy that has since been removed, and put again.
-        indexed_until: if has_index { position } else { Position::default() },
+        indexed_until: match (has_index, has_checkpoint) {
+            (true, _) => position,
+            (false, true) => Position::default(),
+            (false, false) => end_of_last_gap(&tail),
+        },
+        passed_over: aside.iter().copied().filter(|it| is_after(it, position)).collect(),
         has_met_bad_block: false,
     };
     for &segment in &tail {
@@ -102,13 +112,25 @@ pub fn recover(shared: Arc<Shared>) -> io::Result<Writer> {
             tracing::warn!(%error, "couldn't look at {}", Name::Segment(segment));
         }
     }
-    replace_missing_files(&mut writer, &names)?;
+    let unflushed = Vec::from_iter(shared.index.read().with_memtables());
+    unflushed.into_iter().for_each(|it| shared.index.write().drop_file_if_empty(it));
+    let generations =
+        names.iter().filter_map(|it| if let Name::Slice(_, it) = it { Some(*it) } else { None });
+    let in_index = shared.index.read().files().map(|file| file.generation).max();
+    writer.generation = generations.chain(in_index).max().unwrap_or(0);
+    let missing = replace_missing_files(&mut writer, &names)?;
+    set_files_aside(&shared, &names, has_index, &missing)?;
+    newest.iter_mut().for_each(|newest| writer.checkpoints.amend(newest));
+    if !missing.is_empty() {
+        writer.doubt(missing, true);
+    }
+    let with_doubts = Vec::from_iter(shared.index.read().with_doubts());
+    shared.doubted.lock().extend(with_doubts.into_iter().map(|it| (it, Backoff::new())));
 
     for &name in &names {
         let is_needed = match name {
             Name::Segment(segment) => segment.is_kept || segment >= replay_from.segment,
-            Name::Slice(partition, generation) => {
-                writer.generation = writer.generation.max(generation);
+            Name::Slice(partition, _) => {
                 shared.index.read().file(partition).is_some_and(|file| file.name() == name)
             }
             Name::Index(_) => has_index && name == index.name(),
@@ -116,7 +138,7 @@ pub fn recover(shared: Arc<Shared>) -> io::Result<Writer> {
             Name::Edits(_) | Name::Condemned => true,
         };
         if !is_needed {
-            shared.data_dir.discard(name);
+            shared.discard(name);
         }
     }
 
@@ -141,6 +163,7 @@ pub fn recover(shared: Arc<Shared>) -> io::Result<Writer> {
     // Only now, or a segment that is all holes would pass for one that these have emptied.
     writer.reclaimer.examine(to_reclaim);
     (0..STEPS_AT_START).try_for_each(|_| writer.audit_step())?;
+    newest.iter_mut().for_each(|newest| writer.checkpoints.amend(newest));
     shared.is_salvaging.store(!writer.salvage.is_done(), SeqCst);
     Ok(writer)
 }
@@ -167,43 +190,91 @@ fn rebuild_index(writer: &mut Writer, names: &BTreeSet<Name>) -> io::Result<()> 
     *writer.shared.index.write() = Index::default();
     let partition = |name: &Name| if let Name::Slice(it, _) = *name { Some(it) } else { None };
     for partition in BTreeSet::from_iter(names.iter().filter_map(partition)) {
-        adopt(writer, names, partition)?;
+        adopt(writer, names, partition, 0)?;
     }
     writer.salvage.look_for(Lost { may_be_any: true, ..Lost::default() });
     writer.checkpoints.rewrite_index();
     Ok(())
 }
 
-/// A file may be missing because it was compacted, and the record of that is lost.
-fn replace_missing_files(writer: &mut Writer, names: &BTreeSet<Name>) -> io::Result<()> {
+/// A file may be missing because it was compacted, and the record of that is lost. Gives what was
+/// in the others.
+fn replace_missing_files(writer: &mut Writer, names: &BTreeSet<Name>) -> io::Result<Unwanted> {
     let index = writer.shared.index.read();
-    let missing = index.files().filter(|file| !names.contains(&file.name()));
+    let missing = index.files().filter(|it| !names.contains(&it.name()) && !it.is_all_doubted());
     let missing = Vec::from_iter(missing.cloned());
     drop(index);
     if let Some(first) = missing.first() {
         tracing::warn!(count = missing.len(), first = %first.name(), "slice files are missing");
     }
+    let mut lost = Unwanted::new();
     for file in missing {
-        if !adopt(writer, names, file.partition)? {
-            writer.forget_damaged(&[(file.partition, file.held.clone())].into(), true);
+        if !adopt(writer, names, file.partition, file.generation)? {
+            lost.insert(file.partition, file.held.clone());
+        }
+    }
+    Ok(lost)
+}
+
+/// Takes the partition's newest file that has a trailer, from this generation on. An older one may
+/// be a leftover, and a newer one unfinished. So all else that they have is searched.
+fn adopt(
+    writer: &mut Writer,
+    names: &BTreeSet<Name>,
+    partition: Partition,
+    least_generation: u32,
+) -> io::Result<bool> {
+    let (shared, mut is_adopted) = (writer.shared.clone(), false);
+    let first = Name::Slice(partition, least_generation);
+    for &name in names.range(first..=Name::Slice(partition, u32::MAX)).rev() {
+        let mut is_understood = false;
+        if !is_adopted && let Some(handle) = shared.data_dir.open(name)? {
+            handle.sync()?;
+            let size = handle.size()?;
+            if let Some((file, end)) = scan::trailer(&shared, name, size, Purpose::Control)? {
+                writer.set_file(partition, Some(file));
+                (is_adopted, is_understood) = (true, end == size);
+            }
+        }
+        shared.aside.lock().add(Remnant::file(name, true).filter(|_| !is_understood));
+    }
+    writer.audit.add([partition], Depth::File);
+    Ok(is_adopted)
+}
+
+/// A record that has been missed may be that of a new file, or of an append.
+fn set_files_aside(
+    shared: &Shared,
+    names: &BTreeSet<Name>,
+    has_index: bool,
+    missing: &Unwanted,
+) -> io::Result<()> {
+    let dropped = shared.index.write().take_dropped();
+    let has_missed_any = shared.aside.lock().has_blocks();
+    for &name in names.difference(&dropped) {
+        let Name::Slice(partition, _) = name else { continue };
+        let file = shared.index.read().file(partition).filter(|file| file.name() == name);
+        let may_have_more = match file {
+            Some(file) => has_missed_any && shared.data_dir.size(name)? > file.expected_size(),
+            None => has_missed_any || !has_index || missing.contains_key(&partition),
+        };
+        let mut aside = shared.aside.lock();
+        if may_have_more && !aside.has(name) {
+            aside.add(Remnant::file(name, false));
         }
     }
     Ok(())
 }
 
-/// Takes the partition's oldest file that has a trailer. A newer one may be unfinished.
-fn adopt(writer: &mut Writer, names: &BTreeSet<Name>, partition: Partition) -> io::Result<bool> {
-    let mut names = names.range(Name::Slice(partition, 0)..=Name::Slice(partition, u32::MAX));
-    let file =
-        names.find_map(|&name| read_trailer(&writer.shared, name).transpose()).transpose()?;
-    writer.audit.add([partition], Depth::File);
-    Ok(file.map(|file| writer.set_file(partition, Some(file))).is_some())
+fn is_after(remnant: &Remnant, position: Position) -> bool {
+    matches!(*remnant, Remnant::Blocks { segment, start, .. }
+        if (segment, start) >= (position.segment, position.offset()))
 }
 
-fn read_trailer(shared: &Shared, name: Name) -> io::Result<Option<SliceFile>> {
-    let Some(file) = shared.data_dir.open(name)? else { return Ok(None) };
-    file.sync()?;
-    scan::trailer(shared, name, file.size()?, Purpose::Control)
+/// What lies before it has been kept too long, and what came next may have undone its removals.
+fn end_of_last_gap(tail: &[Segment]) -> Position {
+    let last_run = tail.chunk_by(|a, b| a.number + 1 == b.number).next_back();
+    Position { segment: last_run.map(|it| it[0]).unwrap_or_default(), block: 0 }
 }
 
 struct Replay<'a> {
@@ -211,33 +282,38 @@ struct Replay<'a> {
     shared: &'a Shared,
     /// The records before this are replayed only for the memtables' sake.
     indexed_until: Position,
+    /// What an earlier start has set aside, though the index lacks it.
+    passed_over: Vec<Remnant>,
     /// Then the record of a removal may be lost, though it has left holes.
     has_met_bad_block: bool,
 }
 
 impl Replay<'_> {
-    /// Replays one segment from `start`, and punches out whatever lies between a kept one's records.
+    /// Replays one segment from `start`, and sets aside whatever lies between its records.
     fn segment(&mut self, start: Position) -> io::Result<()> {
-        let Shared { data_dir, salt, .. } = self.shared;
+        let Shared { data_dir, salt, limits, .. } = self.shared;
         let (name, is_kept) = (Name::Segment(start.segment), start.segment.is_kept);
         let Some(file) = data_dir.open(name)? else { return Ok(()) };
         // A killed process leaves writes in the cache, and we vouch only for what is durable.
         file.sync()?;
-        // The cache also goes on showing bytes whose sync has failed.
+        // The cache also goes on showing bytes whose sync has failed, and what a failing disk gave.
         let mut platter = Window::new(data_dir, Cache::Bypass, Purpose::Control);
         if !is_kept {
             platter.load(name, start.offset()..file.size()?, Cache::Bypass);
         }
-        let cached = Window::new(data_dir, Cache::Use, Purpose::Control);
-        let (mut commit, mut debris) = (Vec::<Record>::new(), Vec::new());
+        let (mut commit, mut unread) = (Vec::<Record>::new(), Unread::default());
+        let passed_over = self.passed_over.iter().map(|it| it.place());
+        let passed_over = Vec::from_iter(passed_over.filter(|it| it.0 == name).map(|it| it.1));
         let mut offset = start.offset();
         while let Some(data) = file.next_data(offset)? {
+            if let Some(range) = passed_over.iter().find(|range| range.contains(&data)) {
+                (offset, unread.is_in_run) = (range.end, false);
+                continue;
+            }
             let Ok(block) = u32::try_from(data / BLOCK) else { break };
             let position = Position { block, ..start };
-            let window = if is_kept { &cached } else { &platter };
-            let Some(record) = Record::read(window, *salt, position)? else {
+            let Some(record) = Record::read_next(&platter, *salt, position, &mut unread)? else {
                 offset = position.offset() + BLOCK;
-                debris.push(position.offset()..offset);
                 continue;
             };
             if is_kept && commit.last().is_some_and(|it| it.header.commit != record.header.commit) {
@@ -251,36 +327,40 @@ impl Replay<'_> {
             offset = record.range().end;
             commit.push(record);
         }
+        // A segment that was used before has stale blocks after its end, where no commit begins.
+        if let Some(&Remnant::Blocks { start, .. }) = unread.remnants.last()
+            && !is_kept
+            && unread.is_in_run
+            && start >= limits.segment_bytes
+            && platter.read(name, start..start + BLOCK)?.iter().take(8).any(|&byte| byte != 0)
+        {
+            unread.remnants.pop();
+        }
         for record in commit {
             platter.load(name, record.range(), Cache::Bypass);
-            match Record::read(&platter, *salt, record.position)? {
-                Some(_) => self.apply_checked(&record, &platter)?,
-                None => debris.push(record.range()),
-            }
+            self.apply_checked(&record, &platter, &mut unread)?;
         }
-        // What follows a header that can't be read is no debris, if a slice file has its entries.
-        let has_bad_block = platter.has_met_bad_block.get() || cached.has_met_bad_block.get();
-        self.has_met_bad_block |= has_bad_block;
-        if is_kept && !debris.is_empty() && !has_bad_block {
-            let runs = debris.chunk_by(|a, b| a.end == b.start);
-            data_dir
-                .punch(&*file, &Vec::from_iter(runs.map(|it| it[0].start..it[it.len() - 1].end)))?;
-            // Once a checkpoint has passed them, nothing would look at these blocks again.
-            file.sync()?;
-        }
+        self.has_met_bad_block |= platter.has_met_bad_block.get();
+        self.shared.aside.lock().add(unread.remnants);
         Ok(())
     }
 
     /// Applies a record without those of its slivers that aren't whole on the disk.
-    fn apply_checked(&mut self, record: &Record, platter: &Window) -> io::Result<()> {
+    fn apply_checked(
+        &mut self,
+        record: &Record,
+        platter: &Window,
+        unread: &mut Unread,
+    ) -> io::Result<()> {
         let (segment, mut items) = (record.position.segment, Vec::new());
         for (key, entry, range) in record.entries() {
-            let sliver = platter.read(Name::Segment(segment), range)?;
+            let sliver = platter.read(Name::Segment(segment), range.clone())?;
             if entry.matches(&sliver) {
                 let bytes = (!segment.is_kept).then(|| Bytes::copy_from_slice(&sliver));
                 items.push((key, Item { entry, bytes }));
-            } else if segment.is_kept {
-                self.writer.reclaimer.examine([record.position]);
+            } else {
+                unread.sliver(self.shared, record.position, range)?;
+                self.writer.reclaimer.examine(segment.is_kept.then_some(record.position));
             }
         }
         self.apply(record, items);
@@ -295,8 +375,16 @@ impl Replay<'_> {
                 items
                     .retain(|(key, _)| !matches!(index.read().source(*key), Some(Source::File(_))));
             }
-            Change::Forget { removals, .. } if is_indexed => {
-                removals.iter().for_each(|removal| index.write().remove_from_memtable(removal));
+            Change::Forget { removals, doubts: Doubts { raised, cleared }, .. } if is_indexed => {
+                let mut index = index.write();
+                removals.iter().for_each(|removal| index.remove_from_memtable(removal));
+                for (doubts, is_doubted) in [(raised, true), (cleared, false)] {
+                    for (&partition, numbers) in doubts {
+                        let unflushed = index.memtable(partition).map(Item::number).collect();
+                        index.set_doubted(partition, &(numbers & &unflushed), is_doubted);
+                    }
+                }
+                drop(index);
                 return self.writer.checkpoints.note(record);
             }
             Change::File(logged) => {

@@ -75,6 +75,18 @@ impl Register {
     }
 }
 
+/// Whether both of its files are sound. One that is being written may not seem so.
+pub fn is_whole(data_dir: &DataDir, name: fn(u8) -> Name) -> io::Result<bool> {
+    let is_whole = |name| {
+        let bytes =
+            data_dir.read(name, 0..data_dir.size(name)?, Cache::Bypass, Purpose::Control)?;
+        io::Result::Ok(
+            frame::decode(0, &bytes).is_some_and(|it| bytes.starts_with(&frame::encode(0, it))),
+        )
+    };
+    Ok(is_whole(name(0))? && is_whole(name(1))?)
+}
+
 #[derive(PartialEq, Eq, PartialOrd, Ord)]
 struct Found {
     generation: u64,

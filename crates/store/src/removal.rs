@@ -17,7 +17,7 @@ use crate::{
 
 pub type Unwanted = BTreeMap<Partition, StripeSet>;
 
-/// Which of the unwanted slivers are held, and the records that they lie in.
+/// Which of the unwanted slivers are held or doubted, and the records that they lie in.
 pub fn locate(
     shared: &Shared,
     unwanted: &Unwanted,
@@ -25,7 +25,8 @@ pub fn locate(
     let (mut removals, mut records) = (Vec::new(), BTreeSet::new());
     for (&partition, numbers) in unwanted {
         let index = shared.index.read();
-        let numbers = index.held_of(partition.slice, partition.axis, numbers);
+        let held = index.held_of(partition.slice, partition.axis, numbers);
+        let numbers = &held | &(&index.doubted(partition) & numbers);
         let unflushed = index.memtable(partition).filter(|item| numbers.contains(item.number()));
         records.extend(unflushed.filter_map(|item| item.entry.record()));
         let file = index.file(partition);

@@ -2,6 +2,7 @@
 //!
 //! It walks every kept segment. Each lost sliver that is sound there is put again, and then the old
 //! record gives its space back. One that is removed meanwhile comes back, to be collected again.
+//! What it can't read is set aside.
 
 use std::{
     collections::{BTreeMap, BTreeSet},
@@ -13,6 +14,7 @@ use serde::{Deserialize, Serialize};
 
 use crate::{
     BLOCK, Cache, Shared, Sliver,
+    aside::Unread,
     data_dir::Name,
     key::{Key, Partition},
     read::{Lookup, Reader, Suspect},
@@ -60,6 +62,8 @@ pub struct Salvage {
     /// What is left of the walk: it is at this offset in the last of these, which are in order.
     segments: Vec<Segment>,
     offset: u64,
+    /// The walk has read no record since the last block that it set aside.
+    is_in_run: bool,
 }
 
 /// What some records have to offer.
@@ -71,6 +75,7 @@ pub struct Find {
     pub suspects: Vec<Suspect>,
     /// The records in which space may have been kept only for the walk's sake.
     pub to_reclaim: Vec<Position>,
+    pub unread: Unread,
     /// The offset after the last record.
     pub end: u64,
 }
@@ -110,20 +115,23 @@ impl Salvage {
         let file = shared.data_dir.open(Name::Segment(segment))?;
         let window = Window::new(&shared.data_dir, Cache::Use, Purpose::Control);
         let (mut find, mut bytes) = (Find { end: self.offset, ..Find::default() }, 0);
+        find.unread.is_in_run = self.is_in_run;
         for _ in 0..RECORDS_PER_STEP {
             let data = file.as_ref().map(|file| file.next_data(find.end)).transpose()?.flatten();
             let block = data.and_then(|data| u32::try_from(data / BLOCK).ok());
             let Some(block) = block.filter(|_| bytes < shared.limits.step_bytes) else { break };
             let position = Position { segment, block };
             find.end = position.offset() + BLOCK;
-            if let Some(record) = Record::read(&window, shared.salt, position)? {
+            if let Some(record) =
+                Record::read_next(&window, shared.salt, position, &mut find.unread)?
+            {
                 self.search(shared, &window, &record, &mut find)?;
                 (find.end, bytes) = (record.range().end, bytes + record.size as usize);
             }
         }
         if find.end == self.offset {
             self.segments.pop();
-            self.offset = 0;
+            (self.offset, self.is_in_run) = (0, false);
             return Ok(None);
         }
         // The copies that are to replace these must be good.
@@ -133,8 +141,13 @@ impl Salvage {
         error.map_or(Ok(Some(Find { suspects, ..find })), Err)
     }
 
-    pub fn pass(&mut self, end: u64) {
-        self.offset = end;
+    pub fn pass(&mut self, end: u64, unread: Unread, shared: &Shared) {
+        let mut aside = shared.aside.lock();
+        match self.is_in_run {
+            true => aside.go_on(self.offset, unread.remnants),
+            false => aside.add(unread.remnants),
+        }
+        (self.offset, self.is_in_run) = (end, unread.is_in_run);
     }
 
     fn search(
@@ -149,10 +162,16 @@ impl Salvage {
         for (key, entry, range) in record.entries().filter(|(key, ..)| self.wants(*key, position)) {
             if !matches!(entries.look_up(key)?, Lookup::Found(found) if found.entry == entry) {
                 has_strays = true;
-                let bytes = window.read(Name::Segment(position.segment), range)?;
+                let name = Name::Segment(position.segment);
+                let mut bytes = window.read(name, range.clone())?;
+                if !entry.matches(&bytes) {
+                    bytes = window.read_again(name, range.clone())?;
+                }
                 if entry.matches(&bytes) {
                     let (stripe, shard, axis) = (entry.stripe, key.slice.shard, key.axis);
                     slivers.push(Sliver { stripe, shard, axis, bytes });
+                } else if !shared.index.read().holds(key) {
+                    find.unread.sliver(shared, position, range)?;
                 }
             }
         }

@@ -20,13 +20,14 @@ const LONGEST_TRAILER: u64 = 1 << 20;
 /// Above that of a piece with every place of its extent.
 const LONGEST_HEADER: u64 = 64 << 10;
 
-/// The last sound one that ends by `end`. It isn't always the last, since an append can be cut short.
+/// The last sound one that ends by `end`, and where it does. It isn't always the last, since an
+/// append can be cut short.
 pub fn trailer(
     shared: &Shared,
     name: Name,
     end: u64,
     purpose: Purpose,
-) -> io::Result<Option<SliceFile>> {
+) -> io::Result<Option<(SliceFile, u64)>> {
     let Name::Slice(partition, generation) = name else { return Ok(None) };
     let mut window = Window::new(&shared.data_dir, Cache::Bypass, purpose);
     let mut loaded_from = u64::MAX;
@@ -44,10 +45,22 @@ pub fn trailer(
         let seed = SliceFile::new(partition, generation).seed(shared.salt, start);
         let found: Option<SliceFile> = frame::parse(seed, &window.read_frame(name, start..at)?);
         if let Some(file) = found.filter(|file| file.name() == name) {
-            return Ok(Some(file));
+            return Ok(Some((file, end)));
         }
     }
     Ok(None)
+}
+
+/// Whether the file's own trailer is whole, with the offset that leads to it.
+pub fn has_trailer(shared: &Shared, file: &SliceFile, purpose: Purpose) -> io::Result<bool> {
+    let (name, start) = (file.name(), file.len);
+    let mut window = Window::new(&shared.data_dir, Cache::Bypass, purpose);
+    window.load(name, start..file.expected_size().max(start.saturating_add(BLOCK)), Cache::Bypass);
+    let read = |len: u64| window.read_frame(name, start..start.saturating_add(len));
+    let size = frame::whole_size(file.seed(shared.salt, start), LONGEST_TRAILER as usize, read)?;
+    let Some(size) = size else { return Ok(false) };
+    let end = (start + size as u64 + TRAILER_OFFSET).next_multiple_of(BLOCK);
+    Ok(window.read(name, end - TRAILER_OFFSET..end)? == start.to_le_bytes()[..])
 }
 
 /// What a lost table had: the pieces that an earlier trailer knows of, and those whose headers
@@ -56,7 +69,7 @@ pub fn table(shared: &Shared, file: &SliceFile, purpose: Purpose) -> io::Result<
     let (name, window) = (file.name(), Window::new(&shared.data_dir, Cache::Bypass, purpose));
     let end = file.table.start.min(shared.data_dir.size(name)?);
     let (mut pieces, mut start, mut before) = (Vec::new(), 0, end);
-    while let Some(earlier) = trailer(shared, name, before, purpose)? {
+    while let Some((earlier, _)) = trailer(shared, name, before, purpose)? {
         let seed = file.seed(shared.salt, earlier.table.start);
         let table = match earlier.table.is_empty() {
             true => Some(Vec::new()),
@@ -68,20 +81,22 @@ pub fn table(shared: &Shared, file: &SliceFile, purpose: Purpose) -> io::Result<
         }
         before = earlier.table.start.min(before - BLOCK);
     }
-    pieces.extend(pieces_in(shared, file, start..end, &window)?);
+    pieces.extend(pieces_in(shared, file, start..end, end, &window)?);
     Ok(pieces)
 }
 
 /// It tries every offset, since a torn append or a hole leaves no way from one header to the next.
-fn pieces_in(
+/// They begin in the range, and end by `limit`.
+pub fn pieces_in(
     shared: &Shared,
     file: &SliceFile,
     range: Range<u64>,
+    limit: u64,
     window: &Window,
 ) -> io::Result<Vec<Piece>> {
     let mut pieces = Vec::new();
     for start in range.clone().step_by(SEARCHED_AT_ONCE as usize) {
-        let end = range.end.min(start + SEARCHED_AT_ONCE + LONGEST_HEADER);
+        let end = limit.min(start + SEARCHED_AT_ONCE + LONGEST_HEADER);
         let bytes = window.read_frame(file.name(), start..end)?;
         pieces.extend((0..bytes.len().min(SEARCHED_AT_ONCE as usize)).filter_map(|at| {
             let (header, offset) = (frame::plausible(&bytes[at..])?, start + at as u64);

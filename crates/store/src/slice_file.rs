@@ -44,6 +44,9 @@ pub struct SliceFile {
     pub table: Range<u64>,
     /// The pieces since the table. Of two that have a stripe, the later one counts.
     pub recent: Vec<Piece>,
+    /// Those of `held` that are [doubted](crate::doubts).
+    #[serde(default)]
+    pub doubted: StripeSet,
 }
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
@@ -116,7 +119,7 @@ pub struct Append {
 
 impl SliceFile {
     pub fn new(partition: Partition, generation: u32) -> SliceFile {
-        let (held, table, recent) = Default::default();
+        let (held, table, recent, doubted) = Default::default();
         SliceFile {
             partition,
             generation,
@@ -127,6 +130,7 @@ impl SliceFile {
             punched: 0,
             table,
             recent,
+            doubted,
         }
     }
 
@@ -142,6 +146,32 @@ impl SliceFile {
     /// The space that compacting it, or punching it, would give back.
     pub fn garbage(&self) -> u64 {
         self.dead.saturating_sub(self.punched)
+    }
+
+    pub fn is_all_doubted(&self) -> bool {
+        self.held.is_subset(&self.doubted)
+    }
+
+    /// Lets go of a sliver that has a newer copy.
+    pub fn supersede(&mut self, entry: &Entry) {
+        let share = self.len.saturating_sub(self.dead) / self.held.len().max(1);
+        if self.held.remove(entry.stripe.id.number) {
+            self.bytes = self.bytes.saturating_sub(entry.len.into());
+            self.dead = self.dead.saturating_add(share);
+            self.doubted.remove(entry.stripe.id.number);
+        }
+    }
+
+    /// Whether every one of its slivers is in one of these pieces, or in a recent one.
+    pub fn is_covered_by(&self, table: &[Piece]) -> bool {
+        let found = self.cover(table, &self.held).into_iter().map(|it| it.1.len() as u64);
+        found.sum::<u64>() == self.held.len()
+    }
+
+    /// Where the file ends, if nothing follows its trailer. A removal since may put this a little off.
+    pub fn expected_size(&self) -> u64 {
+        let trailer = frame::of(0, self).len() as u64 + TRAILER_OFFSET;
+        self.len.saturating_add(trailer).div_ceil(BLOCK).saturating_mul(BLOCK)
     }
 
     /// The pieces that have these stripes, newest first, each with the places that it answers for.

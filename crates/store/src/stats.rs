@@ -9,10 +9,12 @@ const PURPOSES: usize = Purpose::ALL.len();
 /// All but `stored_bytes` count from when the store was opened.
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq)]
 pub struct Stats {
-    /// The bytes of the slivers held. A slice that has lost entries is estimated, until it empties.
+    /// The bytes of the slivers held or doubted. A slice that has lost entries is estimated, until it empties.
     pub stored_bytes: u64,
-    /// Slivers found rotten, and forgotten.
+    /// Slivers found rotten or wrong.
     pub rotten: u64,
+    /// Slivers that were doubted, set aside or without an entry, and have proved sound.
+    pub recovered: u64,
     /// Reads that failed for another reason, which says nothing about the data.
     pub read_errors: u64,
     read: [u64; PURPOSES],
@@ -39,7 +41,7 @@ impl Counter {
         self.0.fetch_add(amount, Relaxed);
     }
 
-    fn get(&self) -> u64 {
+    pub fn get(&self) -> u64 {
         self.0.load(Relaxed)
     }
 }
@@ -47,6 +49,7 @@ impl Counter {
 #[derive(Default)]
 pub(crate) struct Counters {
     pub rotten: Counter,
+    pub recovered: Counter,
     pub read_errors: Counter,
     read: [Counter; PURPOSES],
     written: [Counter; PURPOSES],
@@ -65,6 +68,7 @@ impl Counters {
         Stats {
             stored_bytes,
             rotten: self.rotten.get(),
+            recovered: self.recovered.get(),
             read_errors: self.read_errors.get(),
             read: self.read.each_ref().map(Counter::get),
             written: self.written.each_ref().map(Counter::get),

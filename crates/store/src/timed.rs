@@ -84,6 +84,10 @@ impl<D: Disk> Disk for Timed<D> {
         self.writes.time(|| self.inner.sync_names())
     }
 
+    fn is_in_place(&self) -> io::Result<bool> {
+        self.inner.is_in_place()
+    }
+
     fn capacity(&self) -> io::Result<u64> {
         self.inner.capacity()
     }

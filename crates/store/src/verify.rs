@@ -1,4 +1,4 @@
-//! Checking what is held against the disk itself. What is rotten is forgotten.
+//! Checking what is held against the disk itself. What is rotten is doubted.
 
 use protocol::{Axis, Purpose, Slice, StripeNumber, StripeSet};
 

@@ -27,6 +27,11 @@ impl<'a> Window<'a> {
         Window { data_dir, purpose, cache, loaded: None, has_met_bad_block: Cell::new(false) }
     }
 
+    /// Another, for what has made no sense in this one. The cache keeps what a failing disk gave it.
+    pub fn around_cache(&self) -> Window<'a> {
+        Window::new(self.data_dir, Cache::Bypass, self.purpose)
+    }
+
     /// An error is left for the short reads to report.
     pub fn load(&mut self, name: Name, range: Range<u64>, cache: Cache) {
         if !self.has(name, &range) {
@@ -45,7 +50,13 @@ impl<'a> Window<'a> {
     }
 
     pub fn read_again(&self, name: Name, range: Range<u64>) -> io::Result<Bytes> {
-        self.data_dir.read(name, range, self.cache, self.purpose)
+        self.data_dir.read(name, range, Cache::Bypass, self.purpose)
+    }
+
+    /// Also if the file is missing, or ends before that.
+    pub fn is_hole(&self, name: Name, offset: u64) -> io::Result<bool> {
+        let data = self.data_dir.open(name)?.map(|file| file.next_data(offset)).transpose()?;
+        Ok(data.flatten().is_none_or(|data| data >= offset + BLOCK))
     }
 
     pub fn read(&self, name: Name, range: Range<u64>) -> io::Result<Bytes> {

@@ -16,12 +16,13 @@ use crate::{
     audit::{self, Audit, Depth},
     checkpoint::Checkpoints,
     compact::{self, Rewrite, Space},
+    doubts::Backoff,
     key::{Entry, Item, Key, Partition},
     log::Log,
-    queue::{Doubt, Put, Remove, Reply},
-    read::{Lookup, Reader, Suspect},
+    queue::{Put, Remove, Reply},
+    read::{Lookup, Reader},
     reclaim::Reclaimer,
-    record::{Change, Record, Removal},
+    record::{Change, Doubts, Record, Removal},
     removal::{Unwanted, locate},
     reserve::Reserve,
     salvage::{Lost, Salvage},
@@ -53,12 +54,7 @@ impl Writer {
     /// Waits until there is something to do. False once the store is closed.
     pub fn take_turn(&mut self) -> bool {
         let Some(turn) = self.shared.queue.next_turn(self.chores()) else { return false };
-        for Doubt { suspects, settled } in turn.doubts {
-            self.settle(suspects);
-            drop(settled);
-            // It may be a spot check's, with an audit that has failed waiting for another try.
-            self.is_resting = false;
-        }
+        turn.errands.into_iter().for_each(|errand| errand(self));
         self.put(turn.uploads);
         let (bulk, small) = turn.repairs.into_iter().partition(|put| put.is_bulk);
         self.put(small);
@@ -98,16 +94,19 @@ impl Writer {
                 let mut index = self.shared.index.write();
                 for (key, item) in items {
                     // Its file loses the damaged copy, or a replay would prefer that to this one.
-                    if index.holds(key) {
+                    if index.source(key).is_some() {
                         self.checkpoints.note_changed(key.partition());
+                        let replaced = [key.number].into();
+                        self.rewrite.iter_mut().for_each(|it| it.note(key.partition(), &replaced));
                     }
                     index.insert(key, item);
                 }
             }
-            Change::Forget { removals, records, is_entry_lost, is_damage } => {
+            Change::Forget { removals, records, is_entry_lost, is_damage, doubts } => {
                 let slices = removals.iter().filter(|_| *is_damage).map(|it| it.partition.slice);
                 self.shared.damaged.lock().note(slices);
                 self.stop_holding(removals, *is_entry_lost);
+                self.apply_doubts(doubts, *is_entry_lost);
                 self.reclaimer.examine(records.iter().copied());
             }
             Change::File(file) => self.set_file(file.partition, Some(file.clone())),
@@ -119,6 +118,26 @@ impl Writer {
         self.shared.index.write().set_file(partition, file);
     }
 
+    pub fn apply_doubts(&mut self, Doubts { raised, cleared }: &Doubts, is_entry_lost: bool) {
+        self.shared.is_salvaging.fetch_or(is_entry_lost, SeqCst);
+        self.shared.damaged.lock().note(raised.keys().map(|partition| partition.slice));
+        for (doubts, is_doubted) in [(raised, true), (cleared, false)] {
+            for (&partition, numbers) in doubts {
+                self.shared.index.write().set_doubted(partition, numbers, is_doubted);
+                if self.shared.index.read().file(partition).is_some() {
+                    self.checkpoints.note_changed(partition);
+                }
+            }
+        }
+        for (&partition, numbers) in raised {
+            self.shared.doubted.lock().insert(partition, Backoff::new());
+            if is_entry_lost {
+                self.salvage.look_for(Lost::of(partition, numbers.clone()));
+            }
+        }
+    }
+
+    /// Only an earlier version's removals have lost their entries.
     fn stop_holding(&mut self, removals: &[Removal], is_entry_lost: bool) {
         self.shared.is_salvaging.fetch_or(is_entry_lost, SeqCst);
         for removal @ Removal { partition, numbers, .. } in removals {
@@ -127,7 +146,7 @@ impl Writer {
                 self.checkpoints.note_changed(*partition);
             }
             index.remove(removal);
-            self.rewrite.iter_mut().for_each(|rewrite| rewrite.note(removal));
+            self.rewrite.iter_mut().for_each(|rewrite| rewrite.note(*partition, numbers));
             if is_entry_lost {
                 self.salvage.look_for(Lost::of(*partition, numbers.clone()));
             }
@@ -142,10 +161,8 @@ impl Writer {
         purpose: Purpose,
     ) -> io::Result<()> {
         let slivers = Vec::from_iter(changes.iter().map(|&(_, slivers)| slivers));
+        self.checkpoints.save_amended()?;
         for (record, slivers) in self.log.commit(changes, purpose)?.iter().zip(slivers) {
-            let file = |shared: &Shared, it| shared.index.read().file(it).map(|file| file.name());
-            let touched = record.header.change.partitions();
-            let before = Vec::from_iter(touched.iter().map(|&it| file(&self.shared, it)));
             // A copy, since a sliver may be a small part of a large message.
             let is_gathered = !record.position.segment.is_kept;
             let items = record.entries().zip(slivers).map(|((key, entry, _), sliver)| {
@@ -158,14 +175,14 @@ impl Writer {
                 )
             });
             self.apply(record, items.collect());
-            for (partition, before) in touched.into_iter().zip(before) {
-                if let Some(unused) = before.filter(|&it| file(&self.shared, partition) != Some(it))
-                {
-                    self.shared.data_dir.discard(unused);
-                }
-            }
         }
+        self.discard_dropped_files();
         Ok(())
+    }
+
+    fn discard_dropped_files(&self) {
+        let dropped = self.shared.index.write().take_dropped();
+        dropped.into_iter().for_each(|name| self.shared.discard(name));
     }
 
     /// Adds these, which are in order, to their partitions' files.
@@ -180,7 +197,8 @@ impl Writer {
             if let Some(file) = file
                 && self.shared.data_dir.size(file.name())? < file.len
             {
-                self.settle(audit::examine(&self.shared, partition, Depth::File)?.suspects);
+                let findings = audit::examine(&self.shared, partition, Depth::File, &[].into())?;
+                self.settle(findings.suspects);
             }
         }
         self.append(items, purpose)
@@ -192,9 +210,21 @@ impl Writer {
         items: BTreeMap<Partition, Vec<Item>>,
         purpose: Purpose,
     ) -> io::Result<()> {
-        let mut with_file = |(partition, items)| {
+        let mut with_file = |(partition, items): (_, Vec<Item>)| {
             let file = self.shared.index.read().file(partition).map(Arc::unwrap_or_clone);
-            (file.unwrap_or_else(|| SliceFile::new(partition, self.next_generation())), items)
+            let mut file =
+                file.unwrap_or_else(|| SliceFile::new(partition, self.next_generation()));
+            // A flush takes its doubts with it, and a repair ends them.
+            let doubted = self.shared.index.read().doubted(partition);
+            for item in &items {
+                file.supersede(&item.entry);
+                if item.entry.in_log.is_some() && doubted.contains(item.number()) {
+                    file.doubted.insert(item.number());
+                }
+            }
+            let numbers = items.iter().map(Item::number).collect();
+            self.rewrite.iter_mut().for_each(|rewrite| rewrite.note(partition, &numbers));
+            (file, items)
         };
         let batches = Vec::from_iter(items.into_iter().map(&mut with_file));
         let appended = append(&self.shared, &batches, purpose)?;
@@ -235,7 +265,7 @@ impl Writer {
         answer(replies, &written);
     }
 
-    /// Forgets our copies of these unless they are sound, since a put will skip those that we hold.
+    /// Doubts our copies of these unless they are sound, since a put will skip those that we hold.
     fn check_held(&mut self, slivers: &[Sliver]) -> Result<(), Error> {
         let mut reader = Reader::new(&self.shared, Purpose::Control).around_cache();
         let is_offered = |entry: &Entry| slivers.iter().any(|it| it.stripe == entry.stripe);
@@ -269,7 +299,8 @@ impl Writer {
             if same.iter().chain(&partner).any(|&root| root != stripe.root) {
                 return Err(Error::OtherRoot(stripe.id));
             }
-            is_new.push(same.is_none());
+            let is_first = !ours.contains_key(&key) && !staged.contains_key(&key);
+            is_new.push(same.is_none() || is_first && self.shared.index.read().doubts(key));
             ours.insert(key, stripe.root);
         }
         staged.extend(ours);
@@ -289,9 +320,24 @@ impl Writer {
         }
         self.reserve.fill(&self.shared.data_dir, self.shared.stored_bytes())?;
         self.catch_up()?;
-        if !is_bulk {
-            return self
-                .commit(puts.iter().map(|it| (Change::put(it), &it[..])).collect(), purpose);
+        let mut replaced = Unwanted::new();
+        for key in puts.iter().flatten().map(Key::of) {
+            if self.shared.index.read().doubts(key) {
+                replaced.entry(key.partition()).or_default().insert(key.number);
+            }
+        }
+        let (_, mut records) = locate(&self.shared, &replaced)?;
+        records.retain(|record| record.segment.is_kept);
+        if !is_bulk || !records.is_empty() {
+            let mut changes = Vec::from_iter(puts.iter().map(|it| (Change::put(it), &it[..])));
+            // The doubted copies give their space back.
+            changes.extend(
+                (!records.is_empty()).then(|| (Change::forget(vec![], records, false), &[][..])),
+            );
+            self.commit(changes, purpose)?;
+            replaced.keys().for_each(|&it| self.shared.index.write().drop_file_if_empty(it));
+            self.discard_dropped_files();
+            return Ok(());
         }
         let mut items = BTreeMap::<_, Vec<_>>::new();
         for sliver in puts.iter().flatten() {
@@ -314,62 +360,30 @@ impl Writer {
             }
             replies.push(reply);
         }
-        match self.forget(&unwanted, false, false) {
+        match self.forget(&unwanted, false) {
             Ok(()) => self.removed.extend(replies),
             failed => answer(replies, &failed),
         }
     }
 
-    /// Forgets the suspects that haven't moved. The others were not rotten: the reader raced us.
-    pub fn settle(&mut self, mut suspects: Vec<Suspect>) {
-        suspects.retain(|it| {
-            self.shared.index.read().source(it.key).is_some_and(|now| now.version() == it.version)
-        });
-        if let Some(first) = suspects.first() {
-            tracing::warn!(count = suspects.len(), first = ?first.key, "forgetting rotten slivers");
+    /// Even if the log can't say so, it stops vouching for it.
+    pub fn forget_wrong(&mut self, key: Key) {
+        if !self.shared.index.read().holds(key) {
+            return;
         }
-        for is_entry_lost in [true, false] {
-            let mut rotten = Unwanted::new();
-            for Suspect { key, .. } in
-                suspects.iter().filter(|it| it.is_entry_lost == is_entry_lost)
-            {
-                let is_new = rotten.entry(key.partition()).or_default().insert(key.number);
-                self.shared.counters.rotten.add(is_new.into());
-            }
-            if !rotten.is_empty() {
-                self.forget_damaged(&rotten, is_entry_lost);
-            }
-        }
-    }
-
-    /// Even if the log can't say so, it stops vouching for them.
-    pub fn forget_damaged(&mut self, damaged: &Unwanted, is_entry_lost: bool) {
-        self.shared.damaged.lock().note(damaged.keys().map(|partition| partition.slice));
-        if self.forget(damaged, true, is_entry_lost).is_err()
-            && let Ok((removals, _)) = locate(&self.shared, damaged)
+        tracing::warn!(?key, "forgetting a wrong sliver");
+        self.shared.counters.rotten.add(1);
+        self.shared.damaged.lock().note([key.slice]);
+        let wrong = [(key.partition(), [key.number].into())].into();
+        if self.forget(&wrong, true).is_err()
+            && let Ok((removals, _)) = locate(&self.shared, &wrong)
         {
-            self.stop_holding(&removals, is_entry_lost);
+            self.stop_holding(&removals, false);
         }
     }
 
-    fn forget(
-        &mut self,
-        unwanted: &Unwanted,
-        is_damage: bool,
-        is_entry_lost: bool,
-    ) -> Result<(), Error> {
-        let (removals, mut records) = locate(&self.shared, unwanted)?;
-        let is_short = Space::of(&self.shared)?.is_short(&self.shared.limits);
-        // A segment that isn't kept will be used again, and is better without holes.
-        records.retain(|record| !is_entry_lost && (record.segment.is_kept || is_short));
-        // With nothing to forget we commit all the same, so that no failed put can come back.
-        let records = Vec::from_iter(records);
-        let change = (!removals.is_empty()).then_some(Change::Forget {
-            removals,
-            records,
-            is_entry_lost,
-            is_damage,
-        });
+    /// For a change that a full disk must not hold up.
+    pub fn commit_from_reserve(&mut self, change: Option<Change>) -> Result<(), Error> {
         let mut needed = BLOCK;
         loop {
             let changes = change.iter().map(|change| (change.clone(), &[][..]));
@@ -377,9 +391,19 @@ impl Writer {
                 Err(Error::Full) if self.reserve.spend(&self.shared.data_dir, needed)? => {
                     needed *= 2
                 }
-                outcome => break outcome?,
+                outcome => return outcome,
             }
         }
+    }
+
+    fn forget(&mut self, unwanted: &Unwanted, is_damage: bool) -> Result<(), Error> {
+        let (removals, mut records) = locate(&self.shared, unwanted)?;
+        let is_short = Space::of(&self.shared)?.is_short(&self.shared.limits);
+        // A segment that isn't kept will be used again, and is better without holes.
+        records.retain(|record| record.segment.is_kept || is_short);
+        // With nothing to forget we commit all the same, so that no failed put can come back.
+        let change = (!removals.is_empty()).then(|| Change::forget(removals, records, is_damage));
+        self.commit_from_reserve(change)?;
         // At once, so that the reserve gets back what this took.
         for &partition in unwanted.keys().filter(|_| is_short) {
             let file = self.shared.index.read().file(partition);

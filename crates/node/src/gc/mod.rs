@@ -205,7 +205,7 @@ impl GarbageCollector {
         state: &Mutex<LocalState>,
         slice: Slice,
     ) -> Option<(u64, StripeSet)> {
-        let axes = Axis::BOTH.map(|axis| self.store.held(slice, axis));
+        let axes = Axis::BOTH.map(|axis| self.store.stored(slice, axis));
         let first_from =
             |from| axes.iter().filter_map(|it| Some(it.extents_from(from).next()?.0)).min();
         let (mut stripes, mut condemned) = (0, StripeSet::new());

@@ -1,11 +1,12 @@
 //! Reading what is stored, to find rot before an editor or a rebuild does. A sliver that fails the
-//! store's checksum or its gateway's is forgotten, and the healing loop then finds it missing.
+//! store's checksum is doubted, and one that fails its gateway's is forgotten. Either is healed.
 //!
 //! One loop goes through the slices, slowly by default, and at full speed while an `fsck` asks for
 //! that. It keeps its place in the ledger, where each slice's record also dates the blobs' fixity.
 //! [Another](read_back) reads every slice once after each switch, for the change to finish on.
 
 mod read_back;
+mod restartable;
 mod runner;
 mod schedule;
 mod unread;
@@ -54,6 +55,7 @@ pub struct Scrubber {
     hurried: Notify,
     /// There are slices to read back.
     listed: Notify,
+    to_verify: Notify,
     /// A step of that waits for the disk.
     pub is_reading_back: AtomicBool,
     /// Every slice has had a pass that began at or after this commit number, and the ledger knows.
@@ -70,6 +72,7 @@ impl Scrubber {
             wanted: Mutex::default(),
             hurried: Notify::new(),
             listed: Notify::new(),
+            to_verify: Notify::new(),
             is_reading_back: AtomicBool::new(false),
             scrubbed: watch::Sender::default(),
             schedule: Mutex::default(),

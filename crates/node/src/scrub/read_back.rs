@@ -49,6 +49,7 @@ impl Node {
         for &slice in &assignments.unread {
             unread.list(slice, |axis| self.store.held(slice, axis));
             self.scrubber.listed.notify_one();
+            self.scrubber.to_verify.notify_one();
         }
         unread.drop_garbage(|volume, stripes| garbage(volumes.get(&volume)?, stripes));
     }

@@ -53,7 +53,9 @@ async fn a_leaver_that_is_still_salvaging_is_not_released_and_brings_a_lost_blob
         let disk = fleet.nodes[0].disk.copy();
         lose(&disk, "slice");
         disk.state().room = 0;
-        store::Store::open(disk, "node-0").unwrap().slices().is_empty()
+        let store = store::Store::open(disk, "node-0").unwrap();
+        let holds = |slice| Axis::BOTH.iter().any(|&it| !store.held(slice, it).is_empty());
+        !store.slices().into_iter().any(holds)
     };
     await_status(&client, lists_nothing_without_them).await;
 

@@ -8,6 +8,7 @@
 //! config/NAME.toml  written at each start, so that no password is on a command line
 //! config/NAME.secret  a node's own secret, renewed at each start
 //! data/NAME/
+//! mounts            those of these directories that were on disks of their own, if any
 //! logs/NAME.log
 //! ```
 
@@ -27,7 +28,7 @@ use serde_json::json;
 use tempfile::NamedTempFile;
 
 use super::{
-    Shape,
+    Shape, mounts,
     pid::{self, Pid},
     ports::{self, Block},
 };
@@ -300,6 +301,12 @@ impl ClusterDir {
 
     /// Makes ready all that a process needs to start, and gives the path of its configuration.
     pub async fn configure(&mut self, index: usize) -> Result<PathBuf> {
+        let own = format!("data/{}", self.process(index).name);
+        match self.process(index).role {
+            Role::Coordinator => mounts::check_and_note(&self.dir, &["ledger"])?,
+            Role::Gateway => {}
+            Role::Node => mounts::check_and_note(&self.dir, &["data", &own])?,
+        }
         let mut config = toml::Table::new();
         let mut set = |key: &str, value: &dyn ToString| {
             config.insert(key.into(), value.to_string().into());

@@ -2,6 +2,7 @@
 
 mod cluster_dir;
 mod launch;
+mod mounts;
 mod pid;
 mod ports;
 mod recovery;

@@ -17,7 +17,7 @@ use protocol::report::Status;
 use crate::harness::{Cluster, Ran, eventually, files};
 
 /// Killing the script would leave its processes behind.
-struct Machine(Child);
+pub struct Machine(pub Child);
 
 impl Drop for Machine {
     fn drop(&mut self) {

@@ -36,6 +36,7 @@ mod lost_bytes;
 mod lost_edits;
 mod lost_ledger;
 mod margin;
+mod mounts;
 mod node_secrets;
 mod openapi;
 mod operating;

@@ -1,6 +1,8 @@
 //! Each change has every holder read back what it holds.
 
-use crate::harness::{Blob, Cluster, eventually, nodes};
+use std::{fs, os::unix::fs::FileExt};
+
+use crate::harness::{Blob, Cluster, eventually, files, nodes};
 
 const TEN_NODES: &str = "--nodes 10 --shards 10 --tolerate 1";
 
@@ -26,6 +28,27 @@ fn rot_that_nobody_reads_is_healed_by_the_next_change_under_red_stuff() {
 #[test]
 fn rot_that_nobody_reads_is_healed_by_the_next_change_on_the_grid() {
     rot_does_not_add_up("--code grid --disk-kind flash");
+}
+
+/// A large repair's record on a hard disk is all that names its slivers, and lies apart from them.
+#[test]
+fn rot_in_the_log_is_gone_after_the_next_change() {
+    let cluster = Cluster::up("--nodes 4 --shards 4 --tolerate 1 --disk-kind hdd");
+    let blobs = [Blob::random(4_000_000)];
+    cluster.put(&blobs[0]);
+    let newcomers = cluster.replace(&nodes(0..4));
+    cluster.change();
+    for path in newcomers.iter().flat_map(|it| files(&cluster.process(it).data_dir)) {
+        if path.file_name().unwrap().to_string_lossy().starts_with("wal") {
+            let file = fs::File::options().write(true).open(path).unwrap();
+            file.write_all_at(&vec![0x55; file.metadata().unwrap().len() as usize], 0).unwrap();
+        }
+    }
+    cluster.change();
+    cluster.kill(&nodes(0..8));
+    cluster.start(&newcomers);
+    cluster.await_healed(&blobs);
+    cluster.read_back(&blobs);
 }
 
 #[test]

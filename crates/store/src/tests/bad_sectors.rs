@@ -46,6 +46,11 @@ fn a_table_on_a_bad_sector_is_rebuilt_and_written_again() {
             let shared = if kind == Hdd { 1 } else { BLOCK / 100 };
             let lost = count - store.held(slice(0), Axis::Primary).len();
             assert!(lost <= if block == file.table.start / BLOCK { shared } else { 0 }, "{lost}");
+            // A table that lacks a doubted sliver must not take the place of one that may have it.
+            if lost > 0 {
+                store.put_now(&all, Purpose::Rebuild);
+                store.scrub(2 << 20);
+            }
             store.finish_chores();
             assert!(store.index().files().all(|now| now.table != file.table));
         }

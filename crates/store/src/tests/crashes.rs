@@ -82,7 +82,10 @@ fn assert_recovers(disk: &MemoryDisk, model: &mut Model) {
     // So that the removal has something to do, and waits for all the space to be back.
     model.put(&store, &[keys(&[0])]).unwrap();
     model.remove(&store, &SHARDS, &NUMBERS).unwrap();
-    store.finish_chores();
+    // It ends the wait for what has been set aside, none of which may come back.
+    store.look_again_now(Some(Duration::ZERO));
+    model.check(&store);
+    assert!(!store.has_set_aside());
     // Those that are spare, and those since the last checkpoint.
     assert!(names(disk, "wal").len() <= 8);
     let extents = disk.state().extents();

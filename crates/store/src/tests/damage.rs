@@ -419,7 +419,8 @@ fn an_unreadable_block_does_not_cost_the_slivers_fetched_with_it() {
     disk.state().bad_block = Some(("log-00000001".into(), 4));
     let read = store.read(&stripe, Axis::Primary, &SHARDS.map(Shard), Purpose::Download);
     assert!(read == [Some(bytes.clone()), None, Some(bytes)]);
-    assert_eq!((store.slices(), store.stats().rotten), (vec![slice(0), slice(2)], 1));
+    let held = SHARDS.map(|shard| store.held(slice(shard), Axis::Primary).len());
+    assert_eq!((held, store.stats().rotten), ([1, 0, 1], 1));
 }
 
 #[test]

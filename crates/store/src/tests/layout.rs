@@ -198,6 +198,17 @@ fn a_compaction_keeps_up_with_what_happens_to_its_file() {
     let at = store.reader(Purpose::Control).find(key(29, 7)).unwrap().range.start;
     disk.state().rot(&old[0], at, 1);
     store.finish_chores();
+    // The file stays for the sake of what is doubted, until that has gone and there is more to gain.
+    assert!(names(&disk, "slice") == old && !holds(&store, key(29, 7)));
+    store.wait(store.remove(slice(0), set(&[key(29, 7)]))).unwrap();
+    put(whole(30..60).into_iter().map(plain).collect());
+    remove(30..60);
+    while store.1.lock().rewrite.as_ref().is_none_or(|it| it.new.held.len() < 40) {
+        store.1.lock().take_turn();
+    }
+    remove(0..5);
+    put(whole(0..4).into_iter().map(changed).collect());
+    store.finish_chores();
 
     assert!(names(&disk, "slice").iter().all(|name| !old.contains(name)));
     drop(store);

@@ -1,0 +1,188 @@
+//! Slivers that have failed a check. No probe can tell rot from a disk whose reads lie for a while,
+//! and a wrong guess on every node would lose the stripe. So such a sliver is only *doubted*.
+//!
+//! It counts as lacking, and is neither served nor acknowledged. But its entry and its bytes stay
+//! until a put replaces it or it is removed, and it is read again, less and less often.
+
+use std::{collections::BTreeMap, sync::Arc, time::Duration};
+
+use protocol::{Purpose, StripeSet};
+use tokio::time::Instant;
+
+use crate::{
+    Shared, Store,
+    key::Partition,
+    read::{Reader, Suspect},
+    record::{Change, Doubts},
+    removal::Unwanted,
+    search,
+    writer::Writer,
+};
+
+const SHORTEST_PAUSE: Duration = Duration::from_secs(1);
+const LONGEST_PAUSE: Duration = Duration::from_secs(600);
+/// A real bad sector takes seconds to fail, and gets no more of the disk's time than one part in this.
+const LEAST_REST: u32 = 20;
+
+/// When something is to be read again.
+#[derive(Clone, Copy)]
+pub struct Backoff {
+    pub since: Instant,
+    /// `None` until the first time.
+    next: Option<Instant>,
+}
+
+impl Backoff {
+    pub fn new() -> Backoff {
+        Backoff { since: Instant::now(), next: None }
+    }
+
+    pub fn is_new(&self) -> bool {
+        self.next.is_none()
+    }
+
+    /// After a round that `began` then.
+    pub fn put_off(&mut self, began: Instant) {
+        let pause = (self.since.elapsed() / 4).clamp(SHORTEST_PAUSE, LONGEST_PAUSE);
+        self.next = Some(Instant::now() + pause.max(began.elapsed() * LEAST_REST));
+    }
+
+    fn hurry(&mut self) {
+        self.next = self.next.map(|_| Instant::now());
+    }
+}
+
+pub fn due<K: Copy>(backoffs: &BTreeMap<K, Backoff>) -> Vec<K> {
+    let now = Some(Instant::now());
+    backoffs.iter().filter(|(_, it)| it.next <= now).map(|(&key, _)| key).collect()
+}
+
+impl Store {
+    /// Whether [`Store::look_again`] has anything to do.
+    pub fn should_look_again(&self) -> bool {
+        let Shared { doubted, aside, .. } = &*self.0.shared;
+        !due(&doubted.lock()).is_empty() || !due(aside.lock().backoffs()).is_empty()
+    }
+
+    /// Reads again, from the disk itself, what is doubted or set aside and is due for that. What
+    /// proves sound is held from then on, and the answer says whether there was any. Blocks, until
+    /// it is done or `must_stop`.
+    ///
+    /// What has been set aside for longer than `free_after`, and still makes no sense, is freed.
+    pub fn look_again(&self, free_after: Option<Duration>, must_stop: &dyn Fn() -> bool) -> bool {
+        let shared = &self.0.shared;
+        let before = shared.counters.recovered.get();
+        // Also between the steps of a search, which can be long.
+        let goes_on = || {
+            read_doubted(shared, must_stop);
+            !must_stop()
+        };
+        if goes_on() {
+            search::run(shared, free_after, &goes_on);
+        }
+        shared.counters.recovered.get() > before
+    }
+
+    /// Makes all of it due, since the disk has begun to work again.
+    pub fn look_again_soon(&self) {
+        self.0.shared.doubted.lock().values_mut().for_each(Backoff::hurry);
+        self.0.shared.aside.lock().backoffs().values_mut().for_each(Backoff::hurry);
+    }
+}
+
+fn read_doubted(shared: &Arc<Shared>, must_stop: &dyn Fn() -> bool) {
+    let (began, partitions) = (Instant::now(), due(&shared.doubted.lock()));
+    for &partition in &partitions {
+        let mut left = shared.index.read().doubted(partition);
+        while !left.is_empty() && !must_stop() {
+            read_some(shared, partition, &mut left);
+        }
+    }
+    let mut backoffs = shared.doubted.lock();
+    for partition in partitions {
+        if shared.index.read().doubted(partition).is_empty() {
+            backoffs.remove(&partition);
+        }
+        backoffs.entry(partition).and_modify(|it| it.put_off(began));
+    }
+}
+
+/// Takes those that it has read out of `left`.
+fn read_some(shared: &Arc<Shared>, partition: Partition, left: &mut StripeSet) {
+    let Shared { index, limits, .. } = &**shared;
+    let version = |number| Some((number, index.read().source(partition.key(number))?.version()));
+    let versions = BTreeMap::from_iter(left.iter().take(limits.step_stripes).filter_map(version));
+    let mut reader = Reader::new(shared, Purpose::Scrub).looking_again();
+    let (items, rest) = reader.read_in_order(
+        (partition.slice, partition.axis),
+        versions.keys().copied(),
+        limits.step_bytes,
+    );
+    let is_done = |number: &_| rest.is_none_or(|rest| *number < rest);
+    *left -= &left.iter().take(limits.step_stripes).take_while(is_done).collect();
+    let sound = Vec::from_iter(items.iter().map(|it| (it.number(), versions[&it.number()])));
+    if !sound.is_empty() {
+        shared.queue.ask(move |writer| {
+            let version =
+                |it| Some(writer.shared.index.read().source(partition.key(it))?.version());
+            let unmoved = sound.into_iter().filter(|&(it, read)| version(it) == Some(read));
+            writer.clear(partition, unmoved.map(|it| it.0).collect());
+        });
+    }
+}
+
+impl Writer {
+    /// Doubts the suspects that haven't moved. The others were not rotten: the reader raced us.
+    pub fn settle(&mut self, mut suspects: Vec<Suspect>) {
+        suspects.retain(|it| {
+            let index = self.shared.index.read();
+            index.holds(it.key)
+                && index.source(it.key).is_some_and(|now| now.version() == it.version)
+        });
+        if let Some(first) = suspects.first() {
+            tracing::warn!(count = suspects.len(), first = ?first.key, "doubting rotten slivers");
+        }
+        for is_entry_lost in [true, false] {
+            let mut rotten = Unwanted::new();
+            for Suspect { key, .. } in
+                suspects.iter().filter(|it| it.is_entry_lost == is_entry_lost)
+            {
+                let is_new = rotten.entry(key.partition()).or_default().insert(key.number);
+                self.shared.counters.rotten.add(is_new.into());
+            }
+            if !rotten.is_empty() {
+                self.doubt(rotten, is_entry_lost);
+            }
+        }
+    }
+
+    pub fn doubt(&mut self, raised: Unwanted, is_entry_lost: bool) {
+        self.record_doubts(Doubts { raised, cleared: Unwanted::new() }, is_entry_lost);
+    }
+
+    fn clear(&mut self, partition: Partition, mut sound: StripeSet) {
+        sound &= &self.shared.index.read().doubted(partition);
+        if !sound.is_empty() {
+            let count = sound.len();
+            self.shared.warn(format_args!("{count} doubted slivers of {partition:?} are sound"));
+            self.shared.counters.recovered.add(count);
+            let cleared = [(partition, sound)].into();
+            self.record_doubts(Doubts { raised: Unwanted::new(), cleared }, false);
+        }
+    }
+
+    /// They take effect even if the log can't say so.
+    fn record_doubts(&mut self, doubts: Doubts, is_entry_lost: bool) {
+        let (removals, records) = Default::default();
+        let change = Change::Forget {
+            removals,
+            records,
+            is_entry_lost,
+            is_damage: true,
+            doubts: doubts.clone(),
+        };
+        if self.commit_from_reserve(Some(change)).is_err() {
+            self.apply_doubts(&doubts, is_entry_lost);
+        }
+    }
+}

@@ -1,0 +1,102 @@
+//! Checking what only a restart reads: the log's tail, the index, the checkpoint and the trailers.
+//! Rot there costs nothing until then, and so would add up unseen. What is flawed is written afresh.
+
+use std::{collections::BTreeSet, io};
+
+use protocol::{Purpose, Slice};
+
+use crate::{
+    Cache, Shared, Store,
+    data_dir::Name,
+    index_file::IndexFile,
+    record::{Position, Record},
+    register, scan,
+    window::Window,
+    writer::Writer,
+};
+
+/// On a hard disk the records lie too close together to be worth a request each.
+const READ_AT_ONCE: u64 = 2 << 20;
+
+impl Store {
+    /// Whether a restart would find the checkpoint, the index and every record that it must replay.
+    /// If not, a checkpoint begins that needs none of them, and a later call will say so. Blocks.
+    pub fn verify_log_and_index(&self) -> bool {
+        let shared = &self.0.shared;
+        let needs = || shared.queue.ask(|writer| writer.needs());
+        let Some(Some((index, records))) = needs() else { return false };
+        let read = || -> io::Result<_> {
+            let is_sound =
+                index.is_whole(shared)? && register::is_whole(&shared.data_dir, Name::Checkpoint)?;
+            Ok((is_sound, unreadable(shared, &records)?))
+        };
+        match read() {
+            Ok((true, flawed)) if flawed.is_empty() => true,
+            Ok((is_sound, flawed)) => {
+                let mend = move |writer: &mut Writer| {
+                    // A checkpoint may have ended meanwhile, and made them needless.
+                    let Some((now, records)) = writer.needs() else { return false };
+                    let is_flawed = !is_sound && now == index || !flawed.is_disjoint(&records);
+                    if is_flawed {
+                        tracing::warn!("the log or the index has rotted, and is being replaced");
+                        writer.checkpoints.start_afresh();
+                    }
+                    is_sound && !is_flawed
+                };
+                shared.queue.ask(mend) == Some(true)
+            }
+            Err(error) => self.refuse(&error),
+        }
+    }
+
+    /// The same for the trailers of a slice's files, from which a lost index is rebuilt.
+    pub fn verify_trailers(&self, slice: Slice) -> bool {
+        let (shared, files) = (&self.0.shared, self.index().files_of(slice));
+        let mut is_sound = true;
+        for file in files.iter().filter(|file| !file.is_all_doubted()) {
+            match scan::has_trailer(shared, file, Purpose::Scrub) {
+                Ok(true) => {}
+                Ok(false) => {
+                    shared.flaws.note(file.name());
+                    is_sound = false;
+                }
+                Err(error) => return self.refuse(&error),
+            }
+        }
+        if !is_sound {
+            shared.queue.doubt(Vec::new());
+        }
+        is_sound
+    }
+
+    fn refuse(&self, error: &io::Error) -> bool {
+        self.0.shared.warn(format_args!("couldn't read: {error}"));
+        self.0.shared.counters.read_errors.add(1);
+        false
+    }
+}
+
+impl Writer {
+    /// `None` while they are being replaced.
+    fn needs(&mut self) -> Option<(IndexFile, BTreeSet<Position>)> {
+        let (index, mut records) = self.checkpoints.needs()?;
+        records.extend(self.shared.index.read().unflushed().filter_map(|it| it.1.entry.record()));
+        Some((index, records))
+    }
+}
+
+fn unreadable(shared: &Shared, records: &BTreeSet<Position>) -> io::Result<BTreeSet<Position>> {
+    let mut window = Window::new(&shared.data_dir, Cache::Bypass, Purpose::Scrub);
+    let (mut flawed, mut loaded) = (BTreeSet::new(), None);
+    for &position in records {
+        let (segment, start) = (position.segment, position.offset());
+        if !segment.is_kept && loaded <= Some((segment, start)) {
+            window.load(Name::Segment(segment), start..start + READ_AT_ONCE, Cache::Bypass);
+            loaded = Some((segment, start + READ_AT_ONCE));
+        }
+        if !Record::has_whole_header(&window, shared.salt, position)? {
+            flawed.insert(position);
+        }
+    }
+    Ok(flawed)
+}

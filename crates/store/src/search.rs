@@ -1,0 +1,284 @@
+//! Searching what has been [set aside](crate::aside), on the caller's thread and around the cache.
+//! Each sound sliver that isn't held is put again. One that had been removed is collected again.
+
+use std::{
+    io,
+    ops::Range,
+    sync::{Arc, atomic::Ordering::SeqCst},
+    time::Duration,
+};
+
+use protocol::Purpose;
+use tokio::time::Instant;
+
+use crate::{
+    BLOCK, Cache, Shared, Sliver,
+    aside::{Remnant, Unread},
+    data_dir::Name,
+    doubts::due,
+    frame,
+    key::{Entry, Key, Partition},
+    read::Reader,
+    reclaim::holes,
+    record::{Change, Position, Record, Segment},
+    scan,
+    slice_file::SliceFile,
+    window::Window,
+    writer::Writer,
+};
+
+const READ_AT_ONCE: u64 = 2 << 20;
+
+/// Searches what is due, and frees what has been given its last chance.
+pub fn run(shared: &Arc<Shared>, free_after: Option<Duration>, goes_on: &dyn Fn() -> bool) {
+    let (began, remnants) = (Instant::now(), due(shared.aside.lock().backoffs()));
+    let mut expired = Vec::new();
+    for &remnant in &remnants {
+        let age = shared.aside.lock().backoffs().get(&remnant).map(|it| it.since.elapsed());
+        match Search::new(shared, goes_on).of(remnant) {
+            Ok(true) if free_after.is_some() && age >= free_after => expired.push(remnant),
+            Ok(_) => {}
+            Err(error) => shared.warn(format_args!("couldn't search what is set aside: {error}")),
+        }
+    }
+    if !expired.is_empty()
+        && let Err(error) = free(shared, expired, goes_on)
+    {
+        shared.warn(format_args!("couldn't free what is set aside: {error}"));
+    }
+    for remnant in remnants {
+        shared.aside.lock().backoffs().entry(remnant).and_modify(|it| it.put_off(began));
+    }
+}
+
+struct Search<'a> {
+    shared: &'a Shared,
+    goes_on: &'a dyn Fn() -> bool,
+    window: Window<'a>,
+    unread: Unread,
+    /// The records that it has read, whose space may have been kept only for its sake.
+    records: Vec<Position>,
+    found: Vec<Vec<Sliver>>,
+}
+
+impl<'a> Search<'a> {
+    fn new(shared: &'a Shared, goes_on: &'a dyn Fn() -> bool) -> Search<'a> {
+        let window = Window::new(&shared.data_dir, Cache::Bypass, Purpose::Scrub);
+        let (unread, records, found) = Default::default();
+        Search { shared, goes_on, window, unread, records, found }
+    }
+
+    /// True if it is still set aside as it was.
+    fn of(mut self, remnant: Remnant) -> io::Result<bool> {
+        match remnant {
+            _ if self.shared.data_dir.size(remnant.place().0)? == 0 => return Ok(true),
+            Remnant::Blocks { segment, start, end } => self.blocks(segment, start..end)?,
+            Remnant::Slivers { record, start, end } => {
+                match Record::read(&self.window, self.shared.salt, record)? {
+                    Some(record) => self
+                        .record(&record, |it| !it.is_empty() && (start..end).contains(&it.start))?,
+                    None => return Ok(true),
+                }
+            }
+            // Nothing tells whether all of it has been understood.
+            Remnant::File { partition, generation, is_searched } => {
+                if is_searched {
+                    self.file(&SliceFile::new(partition, generation))?;
+                }
+                return self.put_found().map(|()| true);
+            }
+        }
+        self.put_found()?;
+        let Search { shared, unread: Unread { remnants: left, .. }, records, .. } = self;
+        let is_same = left == [remnant];
+        if !is_same {
+            shared.queue.ask(move |writer| writer.release(remnant, left, records));
+        }
+        Ok(is_same)
+    }
+
+    fn blocks(&mut self, segment: Segment, range: Range<u64>) -> io::Result<()> {
+        let name = Name::Segment(segment);
+        let file = self.shared.data_dir.open(name)?.ok_or(io::ErrorKind::NotFound)?;
+        let (mut offset, mut loaded) = (range.start, 0);
+        while let Some(data) = file.next_data(offset)?.filter(|&data| data < range.end) {
+            let position = Position { segment, block: (data / BLOCK) as u32 };
+            if data >= loaded {
+                self.put_found()?;
+                loaded = range.end.min(position.offset() + READ_AT_ONCE);
+                self.window.load(name, position.offset()..loaded, Cache::Bypass);
+            }
+            match Record::read_next(&self.window, self.shared.salt, position, &mut self.unread)? {
+                Some(record) => {
+                    self.record(&record, |_| true)?;
+                    offset = record.range().end;
+                }
+                None => offset = position.offset() + BLOCK,
+            }
+        }
+        Ok(())
+    }
+
+    fn record(
+        &mut self,
+        record: &Record,
+        is_wanted: impl Fn(&Range<u64>) -> bool,
+    ) -> io::Result<()> {
+        if let Change::File(file) = &record.header.change {
+            self.unread.remnants.extend(Remnant::file(file.name(), true));
+        }
+        let mut slivers = Vec::new();
+        for (key, entry, range) in record.entries() {
+            if is_wanted(&range) && !self.read(key, entry, None, &mut slivers)? {
+                self.unread.sliver(self.shared, record.position, range)?;
+            }
+        }
+        self.found.push(slivers);
+        self.records.push(record.position);
+        Ok(())
+    }
+
+    /// From its end, since of two pieces that have a stripe the later one counts.
+    fn file(&mut self, file: &SliceFile) -> io::Result<()> {
+        let (name, size) = (file.name(), self.shared.data_dir.size(file.name())?);
+        for start in (0..size.div_ceil(READ_AT_ONCE)).rev().map(|it| it * READ_AT_ONCE) {
+            let range = start..size.min(start + READ_AT_ONCE);
+            for piece in scan::pieces_in(self.shared, file, range, size, &self.window)?.iter().rev()
+            {
+                let seed = file.seed(self.shared.salt, piece.header().start);
+                let header = self.window.read_frame(name, piece.header())?;
+                let (entries, mut slivers) =
+                    (frame::parse::<Vec<Entry>>(seed, &header).unwrap_or_default(), Vec::new());
+                for (entry, at) in
+                    entries.iter().filter_map(|it| piece.find(&entries, it.stripe.id.number))
+                {
+                    let key = file.partition.key(entry.stripe.id.number);
+                    self.read(key, entry, Some((name, at)), &mut slivers)?;
+                }
+                self.found.push(slivers);
+            }
+            self.put_found()?;
+        }
+        Ok(())
+    }
+
+    /// Adds the sliver to the list, unless it is held already. False if it is needed, and unsound.
+    fn read(
+        &self,
+        key: Key,
+        entry: Entry,
+        in_file: Option<(Name, u64)>,
+        slivers: &mut Vec<Sliver>,
+    ) -> io::Result<bool> {
+        let is_held = self.shared.index.read().holds(key);
+        let Some((name, range)) = entry.location(in_file).filter(|_| !is_held) else {
+            return Ok(true);
+        };
+        let bytes = self.window.read(name, range)?;
+        let (is_sound, shard) = (entry.matches(&bytes), key.slice.shard);
+        slivers.extend(is_sound.then_some(Sliver {
+            stripe: entry.stripe,
+            shard,
+            axis: key.axis,
+            bytes,
+        }));
+        Ok(is_sound)
+    }
+
+    fn put_found(&mut self) -> io::Result<()> {
+        let found = Vec::from_iter(self.found.drain(..).filter(|it| !it.is_empty()));
+        if !found.is_empty() {
+            let put = self.shared.queue.ask(|writer| writer.put_found(found));
+            put.ok_or_else(stopped)?.map_err(io::Error::other)?;
+        }
+        if (self.goes_on)() { Ok(()) } else { Err(stopped()) }
+    }
+}
+
+fn stopped() -> io::Error {
+    io::Error::other("the store is closing")
+}
+
+fn free(shared: &Shared, expired: Vec<Remnant>, goes_on: &dyn Fn() -> bool) -> io::Result<()> {
+    // A salvage has yet to say what is needed, and a search of a disk that is away was none.
+    if shared.is_salvaging.load(SeqCst) || !shared.data_dir.answers() {
+        return Ok(());
+    }
+    let (in_log, others): (Vec<_>, _) = expired
+        .into_iter()
+        .partition(|it| matches!(it, Remnant::Blocks { segment, .. } if segment.is_kept));
+    shared.queue.ask(|writer| {
+        for remnant in others {
+            let record =
+                if let Remnant::Slivers { record, .. } = remnant { Some(record) } else { None };
+            writer.release(remnant, Vec::new(), Vec::from_iter(record));
+        }
+    });
+    if in_log.is_empty() {
+        return Ok(());
+    }
+    // A record whose header has rotted may still have slivers that entries point to.
+    let (partitions, mut needed) = (Vec::from_iter(shared.index.read().partitions()), Vec::new());
+    let is_in_question = |(name, range): &(Name, Range<u64>)| {
+        let mut places = in_log.iter().map(|it| it.place());
+        places.any(|it| it.0 == *name && it.1.start < range.end && range.start < it.1.end)
+    };
+    for partition in partitions {
+        let entries = entries_in_log(shared, partition)?;
+        needed.extend(entries.iter().filter_map(|it| it.location(None)).filter(is_in_question));
+        goes_on().then_some(()).ok_or_else(stopped)?;
+    }
+    let punch =
+        move |writer: &mut Writer| in_log.iter().try_for_each(|&it| writer.punch(it, &needed));
+    shared.queue.ask(punch).ok_or_else(stopped)?
+}
+
+/// It fails unless it has read them all.
+fn entries_in_log(shared: &Shared, partition: Partition) -> io::Result<Vec<Entry>> {
+    let index = shared.index.read();
+    let mut entries = Vec::from_iter(index.memtable(partition).map(|it| it.entry));
+    let Some(file) = index.file(partition) else { return Ok(entries) };
+    drop(index);
+    let (mut reader, mut left) = (Reader::new(shared, Purpose::Scrub), file.held.len());
+    for (piece, places) in file.cover(&reader.table(&file)?, &file.held).into_iter().rev() {
+        if piece.has_slivers {
+            left -= places.len() as u64;
+            continue;
+        }
+        let header = reader.header(&file, &piece)?;
+        let found = places.iter().filter_map(|it| piece.find(&header, piece.extent.stripe(it)));
+        entries.extend(found.map(|(entry, _)| entry).inspect(|_| left -= 1));
+    }
+    match left {
+        0 if !reader.has_guessed => Ok(entries),
+        _ => Err(io::Error::other(format!("{} has entries that can't be read", file.name()))),
+    }
+}
+
+impl Writer {
+    /// Of this only so much is still set aside, and these records may have space to give.
+    fn release(&mut self, remnant: Remnant, left: Vec<Remnant>, records: Vec<Position>) {
+        self.shared.aside.lock().replace(remnant, left);
+        self.reclaimer.examine(records.into_iter().filter(|it| it.segment.is_kept));
+        self.shared.discard_leftovers();
+        self.checkpoints.save_soon();
+        // A slice file may be compacted now.
+        self.is_resting = false;
+    }
+
+    fn punch(&mut self, remnant: Remnant, needed: &[(Name, Range<u64>)]) -> io::Result<()> {
+        let ((name, range), data_dir) = (remnant.place(), &self.shared.data_dir);
+        let mut needed =
+            Vec::from_iter(needed.iter().filter(|it| it.0 == name).map(|it| it.1.clone()));
+        needed.extend(self.shared.aside.lock().within(name).into_iter().filter(|it| *it != range));
+        if let Some(file) = data_dir.open(name)? {
+            data_dir.punch(&*file, &holes(range.clone(), needed))?;
+            data_dir.gate.write(Purpose::Control, 0, || file.sync())?;
+        }
+        // The segment may be empty now.
+        let block = (range.start / BLOCK) as u32;
+        let first = name.segment().map(|segment| Position { segment, block });
+        self.release(remnant, Vec::new(), Vec::from_iter(first));
+        Ok(())
+    }
+}

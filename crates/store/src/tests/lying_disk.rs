@@ -1,0 +1,227 @@
+//! Reads that go wrong for a while, though no stored byte changes and no probe can tell.
+
+use rustix::io::Errno;
+
+use super::*;
+use crate::{BLOCK, memory::Lie};
+
+fn lies() -> impl Iterator<Item = Lie> {
+    let shares = (0..24).map(|seed| (seed, [1.0, 0.5, 0.2, 0.05][seed as usize % 4]));
+    shares.flat_map(|(seed, share)| [None, Some(Errno::IO)].map(|error| Lie { error, share, seed }))
+}
+
+/// Some slivers are in slice files, some only in the log, and some in a repair that only the log
+/// knows of. Others have been removed, and put again.
+fn used(kind: DiskKind, seed: u64) -> (MemoryDisk, Model) {
+    let (disk, mut model) = (disk_of(kind, seed), Model::new(seed));
+    let store = Stepped::open(&disk);
+    (0..30).for_each(|_| model.act(&store).unwrap());
+    store.finish_chores();
+    drop(store);
+    make_lazy(&disk);
+    disk.state().limits.bulk_bytes = Limits::tiny(kind).bulk_bytes;
+    let store = Stepped::open(&disk);
+    (0..8).for_each(|_| model.act(&store).unwrap());
+    disk.state().limits = Limits::tiny(kind);
+    (disk, model)
+}
+
+fn with_each_lie(trial: impl Fn(&MemoryDisk, &Model, Lie)) {
+    for (kind, lie) in KINDS.into_iter().flat_map(|kind| lies().map(move |lie| (kind, lie))) {
+        println!("{kind:?}, {lie:?}");
+        let (disk, model) = used(kind, lie.seed);
+        trial(&disk, &model, lie);
+    }
+}
+
+/// All that a node does: it reads, checks, takes puts and removals, and makes checkpoints. What
+/// has been set aside has yet to wait for an hour.
+fn work(store: &Stepped) {
+    for purpose in [Purpose::Download, Purpose::Scrub] {
+        keys(&NUMBERS).into_iter().for_each(|key| _ = reads(store, key, purpose));
+    }
+    store.check_reads();
+    // In the same files as the others.
+    let more = Vec::from_iter(100..112);
+    for (&number, purpose) in more.iter().zip([Purpose::Upload, Purpose::Copy].into_iter().cycle())
+    {
+        _ = store.wait(store.put(slivers(&keys(&[number])), purpose));
+    }
+    let numbers = StripeSet::from_iter(more.into_iter().map(numbered));
+    store.wait(join_all(SHARDS.map(|shard| store.remove(slice(shard), numbers.clone()))));
+    store.verify_log_and_index();
+    store.slices().into_iter().for_each(|slice| _ = store.verify_trailers(slice));
+    store.look_again_now(Some(Duration::from_secs(3600)));
+}
+
+fn assert_all_comes_back(disk: &MemoryDisk, store: Stepped, model: &Model) {
+    let lost = |store: &Stepped| {
+        Vec::from_iter(model.held().into_iter().filter(|&it| !reads(store, it, Purpose::Download)))
+    };
+    disk.state().lie = None;
+    store.look_again_now(Some(Duration::ZERO));
+    assert_eq!(lost(&store), []);
+    assert!(!store.has_set_aside());
+    drop(store);
+    disk.state().cut_power();
+    assert_eq!(lost(&Stepped::open(disk)), [], "after a restart");
+}
+
+#[test]
+fn reads_that_lie_for_a_while_cost_a_running_store_no_sliver() {
+    with_each_lie(|disk, model, lie| {
+        let store = Stepped::open(disk);
+        disk.state().lie = Some(lie);
+        work(&store);
+        assert_all_comes_back(disk, store, model);
+    });
+}
+
+#[test]
+fn nor_if_they_meet_a_start_or_outlast_one() {
+    with_each_lie(|disk, model, lie| {
+        disk.state().lie = Some(lie);
+        for _ in 0..1 + lie.seed / 4 % 2 {
+            work(&Stepped::open(disk));
+        }
+        assert_all_comes_back(disk, Stepped::open(disk), model);
+    });
+}
+
+/// The next start can read the records that the last one had to do without.
+#[test]
+fn nor_if_they_end_between_two_starts() {
+    with_each_lie(|disk, model, lie| {
+        for puts in [0, 1, 3] {
+            let disk = disk.copy();
+            disk.state().lie = Some(lie);
+            let (store, more) = (Stepped::open(&disk), keys(&Vec::from_iter(100..100 + puts)));
+            store.put_all(&more, Purpose::Copy);
+            drop(store);
+            disk.state().lie = None;
+            let mut model = model.clone();
+            model.promises.extend(more.into_iter().map(|key| (key, Promise::Held)));
+            assert_all_comes_back(&disk, Stepped::open(&disk), &model);
+        }
+    });
+}
+
+#[test]
+fn nor_if_they_meet_the_rebuilding_of_an_index_or_a_salvage() {
+    with_each_lie(|disk, model, lie| {
+        let is_flash = disk.state().limits.kind == Flash;
+        let lost = if is_flash && lie.seed / 4 % 2 == 0 { "slice" } else { "index" };
+        names(disk, lost).iter().for_each(|name| disk.delete(name).unwrap());
+        disk.state().lie = Some(lie);
+        let store = Stepped::open(disk);
+        work(&store);
+        assert_all_comes_back(disk, store, model);
+    });
+}
+
+/// Every other block has been read, so no sliver and no header is all zeros.
+#[test]
+fn zeros_that_stay_in_the_cache_have_nothing_doubted_and_nothing_set_aside() {
+    for (kind, seed) in KINDS.into_iter().flat_map(|kind| (0..8).map(move |seed| (kind, seed))) {
+        let (disk, model) = used(kind, seed);
+        let poison = || {
+            disk.state().lie = Some(Lie { error: None, share: 0.5, seed });
+            for name in disk.list().unwrap() {
+                disk.open(&name, false).unwrap().read(0, 1 << 30, crate::Cache::Use).unwrap();
+            }
+            disk.state().lie = None;
+        };
+        poison();
+        let store = Stepped::open(&disk);
+        poison();
+        assert!(model.held().into_iter().all(|key| reads(&store, key, Purpose::Download)));
+        assert_eq!((store.stats().rotten, kind == Flash && store.has_set_aside()), (0, false));
+    }
+}
+
+/// A file system whose own blocks are zeros gives errors that look like damage.
+#[test]
+fn a_disk_that_gives_zeros_for_its_identity_does_not_answer() {
+    let disk = disk_of(Hdd, 0);
+    let store = Stepped::open(&disk);
+    assert!(store.0.0.shared.data_dir.answers());
+    disk.state().reads_zeros = true;
+    assert!(!store.0.0.shared.data_dir.answers());
+}
+
+fn with_a_rotten_sliver(kind: DiskKind) -> (MemoryDisk, Stepped, Vec<Sliver>) {
+    let all = Vec::from_iter((0..8).map(|extent| long_sliver(0, extent)));
+    let disk = saved(kind, all.chunks(8));
+    let store = Stepped::open(&disk);
+    let found = store.reader(Purpose::Control).find(Key::of(&all[0])).unwrap();
+    disk.state().bad_block = Some((found.name.to_string(), found.range.start / BLOCK + 2));
+    store.scrub(1 << 20);
+    assert_eq!(assert_truthful(&store, &all), 7);
+    (disk, store, all)
+}
+
+#[test]
+fn a_doubted_sliver_is_lacking_and_is_still_there_to_be_collected() {
+    for kind in KINDS {
+        let (disk, store, all) = with_a_rotten_sliver(kind);
+        let first = StripeSet::from([all[0].stripe.id.number]);
+        let others = store.held(slice(0), Axis::Primary);
+        store.wait(store.remove(slice(0), others)).unwrap();
+        store.look_again_now(Some(Duration::ZERO));
+        assert_eq!(store.lacking(slice(0), Axis::Primary, &first), first);
+        assert_eq!(store.stored(slice(0), Axis::Primary), first);
+        assert!(store.doubts_any(slice(0), &first) && store.slices() == [slice(0)]);
+        assert!(disk.state().blocks_used() < 40, "it keeps the space of the others");
+
+        store.wait(store.remove(slice(0), first)).unwrap();
+        disk.state().bad_block = None;
+        store.look_again_now(None);
+        assert_eq!((store.slices(), names(&disk, "slice")), (vec![], vec![]));
+    }
+}
+
+#[test]
+fn a_doubted_sliver_that_is_replaced_is_counted_once_and_leaves_nothing_behind() {
+    for (kind, purpose) in
+        KINDS.into_iter().flat_map(|it| [(it, Purpose::Upload), (it, Purpose::Copy)])
+    {
+        let (disk, store, all) = with_a_rotten_sliver(kind);
+        store.put_now(&all[..1], purpose);
+        drop(store);
+        let store = Stepped::open(&disk);
+        assert_eq!((assert_truthful(&store, &all), store.stats().stored_bytes), (8, 160_000));
+        disk.state().bad_block = None;
+        store.wait(store.remove(slice(0), store.stored(slice(0), Axis::Primary))).unwrap();
+        store.look_again_now(Some(Duration::ZERO));
+        let blocks = disk.state().extents().iter().filter(|it| it.0.starts_with("log")).count();
+        assert!(blocks < 4 && names(&disk, "slice").is_empty(), "{blocks} blocks are left");
+    }
+}
+
+#[tokio::test(start_paused = true)]
+async fn a_real_bad_sector_is_read_less_and_less_often() {
+    let (disk, store, _) = with_a_rotten_sliver(Hdd);
+    let mut looks = 0;
+    for _ in 0..3600 {
+        let before = disk.state().bad_reads;
+        store.look_again(None, &|| false);
+        looks += usize::from(disk.state().bad_reads > before);
+        tokio::time::advance(Duration::from_secs(1)).await;
+    }
+    assert!((10..50).contains(&looks), "it was read {looks} times in an hour");
+}
+
+#[test]
+fn space_that_a_read_fault_kept_from_coming_back_comes_back_after_it() {
+    let (all, disk) = ([long_sliver(0, 0), long_sliver(0, 1)], disk_of(Flash, 0));
+    make_lazy(&disk);
+    let store = Stepped::open(&disk);
+    all.chunks(1).for_each(|one| store.put_now(one, Purpose::Upload));
+    let before = disk.state().blocks_used();
+    disk.state().fails_reads = Some(Errno::IO);
+    store.wait(store.remove(slice(0), [all[0].stripe.id.number].into())).unwrap();
+    disk.state().fails_reads = None;
+    assert!(store.check_reads());
+    store.finish_chores();
+    assert!(disk.state().blocks_used() < before);
+}

@@ -1,0 +1,52 @@
+# A node destroys nothing on its own guess
+
+The store used to forget a sliver that failed its checksum, and a start punched out whatever didn't parse. Probes of the disk were to tell rot from a
+fault that passes. There were [four](bugs/slivers-1.md) [ways](bugs/slivers-2.md) [round](bugs/slivers-3.md) [them](bugs/disks-3.md), and on shared storage
+every node made the same wrong guess. The probes are still there, since they save needless repair. Nothing is lost if they are wrong.
+
+**Doubted.** A sliver that fails a check keeps its entry and its bytes. It counts as lacking, so it is healed, and is never served, acknowledged or handed over.
+Garbage collection, the check for strays and a rebuild's scan still see it. The doubt is in the log, and then in the index with the rest of its file's description:
+a list in the checkpoint would be 40 MB for a whole disk, and be written with every 32 MB of repair. It is read again around the cache within a second,
+then after a quarter of its age, and at least every 10 minutes. That is also done at each start, and when a disk that failed its spot check passes one.
+Such reading takes at most a twentieth of the time, so a run of bad sectors can lengthen the pauses.
+
+**Set aside.** Blocks of the log that begin no record, slivers in its last commit that fail their checksum, and slice files that a missed record may name are listed in the checkpoint.
+They are searched on the same schedule, and what is found is put again. They are freed once they have made no sense for `--delete-after`, by a node that may delete.
+A restart begins that wait again. A hard disk's last segment is set aside if it has stale blocks, since those can't be told from garbage.
+
+What a start has passed over, the next one passes over too. Later records were written without knowing of it, and an earlier one that turned up would change their meaning.
+So the start saves its checkpoint again with the list, before it commits anything.
+
+A slice file that the index doesn't name is only kept, and is searched once its record turns up. Adopting it was weighed: but it is usually a put that failed, or an unfinished compaction,
+and a removal that was acknowledged since would be undone. If the index is lost, every file that isn't wholly understood is searched.
+
+**A table that was pieced together** may lack a sliver's newest piece, and lead to an older copy. The first version trusted one that had some piece for every sliver, and
+`reads_that_lie_for_a_while_cost_a_running_store_no_sliver` lost three slivers by it. Now nothing is freed on its word, and it is saved only after every sliver has been read by it.
+
+**What only a restart reads** is verified after each switch: the records in the log's tail, the index, the checkpoint and each file's trailer. If any is flawed, all is flushed and the index rewritten,
+or the file gets a new trailer, and then it is verified again. Writing it all afresh at every switch was weighed. It is simpler, but a full disk could never finish a change.
+
+## Every place that frees bytes
+
+| where | what | why it may |
+| --- | --- | --- |
+| `Writer::remove` | slivers | the ledger has condemned them, or named another root for their number |
+| `Writer::forget_wrong` | one sliver | it passes its checksum, so it was read rightly, and is proved wrong against its stripe |
+| `Writer::write` | a doubted copy | its replacement is synced first |
+| `Reclaimer::reclaim` | a record's blocks | the header was read, and the index places none of those slivers there. It keeps what is doubted, set aside, wanted by a salvage, or known only by a guessed table |
+| `Writer::commit` | a slice file | a synced record has emptied it, or replaced it with its compaction |
+| `Rewrite::step` | the old file | the new one has every sliver, each verified as it was copied (on flash, every entry). A file with doubts, a guessed table or anything set aside isn't rewritten |
+| `compact::punch` | dead pieces | the real table names none of them, and a piece whose header can't be read stays whole |
+| `Log::release_before` | a `wal-N` | a checkpoint needs none of it, and none of it is set aside |
+| `Segments::delete_empty` | a `log-N` | the file system says that it is all holes |
+| `Log::trim`, `Appended::undo`, `go_on_with` | a write of our own | it failed or was abandoned, and was never acknowledged |
+| `recover` | files | a replayed record has dropped them; or the index and the whole log were read, and neither names them; or they are an older index, or a `wal-N` from before the checkpoint |
+| `search::free` | what was set aside | it has made no sense for `--delete-after`, nor just now, and the disk answers. In a `log-N`, all entries are read first, and what they point to stays |
+| `Edits::forget` | a file of edits | it has no row from the oldest on |
+| `Reserve::spend`, `condemned::save` | the reserve, the collector's notes | they hold no sliver |
+
+## What is left
+
+- A sliver that is found again may be one that was removed. It is collected again.
+- A doubted sliver of a lost stripe stays until its blob is deleted. Its file gets holes, and no compaction.
+- A previous holder that has doubted a sliver counts against f until it is released, even if the doubt has ended.
