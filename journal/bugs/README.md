@@ -285,6 +285,15 @@ IDs in one row are the same bug. Those like `store-2` come from the reviews of t
 | [net-6](net-6.md) | fixed | A commit whose wait for the standby was cancelled passed for replicated | `a_commit_whose_wait_for_a_standby_is_cancelled_proves_nothing` | none |
 | [net-7](net-7.md) | fixed | A start dropped the live ledger's tables, once its user had a schema | `a_new_schema_does_not_hide_the_ledger` | none |
 | [rebuild-1](rebuild-1.md) | fixed | After a failover, reads went to the old primary | `neither_a_start_nor_a_read_goes_to_a_deposed_primary` | a start may wait a second |
+| [fleet-4](fleet-4.md) | fixed | "Can unplug" named the machine that had the ledger | `a_machine_that_has_another_role_is_not_safe_to_unplug` | none |
+| [fleet-5](fleet-5.md) | fixed | A node stored another cluster's slivers as its own | `a_cluster_with_the_same_secret_has_neither_its_slivers_nor_its_certificates_taken` | a field in `Put` |
+| [access-9](access-9.md), words-8 | fixed | `verify` passed another cluster's certificate | `a_cluster_with_the_same_secret_has_neither_its_slivers_nor_its_certificates_taken` | none |
+| [fleet-6](fleet-6.md), admin-3 | fixed | `scripts/fleet`'s third ledger fell behind for good | `the_chain_of_ledgers_outlasts_a_new_disk_a_stale_pid_and_a_wrong_clock` | room for a second copy |
+| [fleet-7](fleet-7.md) | fixed | `scripts/fleet up DIR DIR` emptied the configuration, and so dropped TLS | `it_neither_empties_its_own_files_nor_ignores_a_setting` | none |
+| [admin-4](admin-4.md) | fixed | `scripts/fleet` overrode `domain` in `node.toml` | `it_neither_empties_its_own_files_nor_ignores_a_setting` | such keys are refused |
+| [admin-2](admin-2.md) | fixed | An interrupted local command left processes that nobody knew of | `a_local_command_that_is_killed_leaves_no_process_that_the_directory_lacks` | none |
+| [admin-5](admin-5.md) | fixed | After a power cut `scripts/fleet`'s ledger took another process for its server | `the_chain_of_ledgers_outlasts_a_new_disk_a_stale_pid_and_a_wrong_clock` | none |
+| [admin-6](admin-6.md) | fixed | A ledger machine whose clock was ahead kept certificates that nobody took | `the_chain_of_ledgers_outlasts_a_new_disk_a_stale_pid_and_a_wrong_clock` | none |
 | | | **Fixed: the command line and S3** | | |
 | [s3-1](s3-1.md), life-8 | fixed | A completion that failed after 2 s was a 200, which SDKs took for saved | `a_completion_that_waits_in_vain_for_the_ledger_gets_a_real_503` | a late error is a broken connection |
 | [clients-3](clients-3.md) | fixed | Behind nginx, a gateway that died in a long completion gave a clean 200 | `a_completion_that_fails_after_its_early_200_ends_short_of_its_length` | none |

@@ -11,3 +11,5 @@
 **Test.** `a_role_refuses_a_setting_that_it_would_ignore`.
 
 **Cost.** A role whose file has such a key no longer starts, so the three can't share one file.
+
+The flags under "If the ledger is new" still count only then. A coordinator logs a warning if the ledger has others. To refuse would keep a cluster down after a rebuild with no backup.

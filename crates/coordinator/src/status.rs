@@ -48,6 +48,8 @@ impl Coordinator {
         self.name_lost_stripes(&liveness, &mut status).await;
         status.public_keys.sort_by_key(|key| *key == self.notary.public_key());
         status.processes = self.processes.report();
+        let others = processes::hosts(&status.processes).chain(self.ledger.hosts());
+        status.unplug = machines_with_retired(&status.nodes, others);
         status.warnings.extend(processes::warnings(&status.processes));
         Ok(status)
     }
@@ -185,7 +187,7 @@ fn status(cache: &LedgerCache, liveness: &Liveness, change: Option<Progress>) ->
         changes: fleet.changes.iter().map(|change| past(change, now)).collect(),
         lost_blobs: vec![],
         warnings,
-        unplug: machines_with_retired(&nodes),
+        unplug: vec![],
         processes: vec![],
         nodes,
         left_out: fleet.left_out.keys().cloned().collect(),
@@ -205,7 +207,11 @@ fn past(change: &Change, now: Duration) -> PastChange {
     }
 }
 
-fn machines_with_retired(nodes: &[NodeStatus]) -> Vec<Machine> {
+/// `others` are the hosts of the processes that are not nodes.
+fn machines_with_retired<'a>(
+    nodes: &[NodeStatus],
+    others: impl Iterator<Item = &'a str>,
+) -> Vec<Machine> {
     let mut machines = BTreeMap::<_, Machine>::new();
     for node in nodes.iter().filter(|node| !node.is_history()) {
         let empty = || Machine { host: node.host().into(), retired: vec![], in_use: 0 };
@@ -215,7 +221,19 @@ fn machines_with_retired(nodes: &[NodeStatus]) -> Vec<Machine> {
             _ => machine.in_use += 1,
         }
     }
-    machines.into_values().filter(|machine| !machine.retired.is_empty()).collect()
+    machines.retain(|_, machine| !machine.retired.is_empty());
+    for other in others {
+        let same =
+            machines.values_mut().filter(|it| short(&it.host).eq_ignore_ascii_case(short(other)));
+        same.for_each(|machine| machine.in_use += 1);
+    }
+    machines.into_values().collect()
+}
+
+/// A host's name without its domain.
+fn short(host: &str) -> &str {
+    let is_address = host.parse::<std::net::IpAddr>().is_ok();
+    host.split_once('.').filter(|_| !is_address).map_or(host, |(name, _)| name)
 }
 
 fn waiting_for(fleet: &Fleet, blocker: Option<Blocker>) -> String {

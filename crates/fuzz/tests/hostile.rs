@@ -92,7 +92,8 @@ fn a_small_call_cannot_make_a_node_do_unbounded_work() {
     let (rig, volume) = (Rig::start(), Volume(0));
     let stripe =
         Sealed::new(vec![0; 10_000], None).named(StripeId { volume, number: StripeNumber(0) });
-    let put = |stripe, sent| Put { epoch: Epoch(1), stripe, sent, sent_before: vec![] };
+    let put =
+        |stripe, sent| Put { epoch: Epoch(1), stripe, sent, sent_before: vec![], cluster: None };
     rig.call(&rig.node, &put(stripe, vec![Shard(0)])).unwrap();
 
     let (again, axis) = (vec![Shard(0); 4 << 20], Axis::Primary);
@@ -149,14 +150,26 @@ fn a_sliver_that_fails_its_checksum_is_neither_acknowledged_nor_stored() {
         let (rig, shards) = (Rig::start_with(code), vec![Shard(0)]);
         let stripe = Sealed::new(vec![0; 10_000], None)
             .named(StripeId { volume: Volume(0), number: StripeNumber(0) });
-        let put = Put { epoch: Epoch(1), stripe, sent: shards.clone(), sent_before: vec![] };
+        let put = Put {
+            epoch: Epoch(1),
+            stripe,
+            sent: shards.clone(),
+            sent_before: vec![],
+            cluster: None,
+        };
         let right = rig.body(&put);
         for at in [0, right.len() - 1] {
             let mut wrong = right.clone();
             wrong[at] ^= 1;
             assert_invalid(rig.send(&rig.node, &put, wrong));
         }
-        let again = Put { epoch: Epoch(1), stripe, sent: vec![], sent_before: shards.clone() };
+        let again = Put {
+            epoch: Epoch(1),
+            stripe,
+            sent: vec![],
+            sent_before: shards.clone(),
+            cluster: None,
+        };
         assert_eq!(rig.call(&rig.node, &again).unwrap().shards, []);
         assert_eq!(rig.send(&rig.node, &put, right).unwrap().shards, shards);
     }
@@ -167,7 +180,8 @@ fn a_stripe_is_not_padded_to_a_length_that_it_never_had() {
     let (rig, shards) = (Rig::start(), vec![Shard(0)]);
     let stripe = Sealed::new(vec![0; 10_000], None)
         .named(StripeId { volume: Volume(0), number: StripeNumber(0) });
-    let put = Put { epoch: Epoch(1), stripe, sent: shards.clone(), sent_before: vec![] };
+    let put =
+        Put { epoch: Epoch(1), stripe, sent: shards.clone(), sent_before: vec![], cluster: None };
     rig.call(&rig.node, &put).unwrap();
 
     let degraded_read = |stripe| DegradedRead { stripe, shards: shards.clone(), rows: vec![0, 1] };

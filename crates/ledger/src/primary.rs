@@ -84,6 +84,7 @@ pub async fn fleet_of(db: &mut SqlConnection) -> Result<Option<Fleet>> {
 pub struct Server {
     pub place: usize,
     pub lineage: Lineage,
+    pub inode: Option<(u64, u64)>,
 }
 
 impl Database {
@@ -99,7 +100,7 @@ impl Database {
                 let timeline = Timeline::of(&mut db).await;
                 lineage = Lineage::of(&mut db, timeline).await?;
             }
-            Ok((db, Server { place, lineage }))
+            Ok((db, Server { place, lineage, inode: self.inode() }))
         };
         let mut asked = FuturesUnordered::from_iter(self.places().map(ask));
         let (mut deadline, mut found, mut failure) = (Instant::now() + time_limit, vec![], None);
@@ -148,7 +149,7 @@ impl Database {
                 let timeline = timeline.filter(|&it| it > current().timeline)?;
                 let (lineage, current) = (Lineage::of(&mut db, timeline).await.ok()?, current());
                 let is_later = lineage.rank(current) > current.rank(current);
-                is_later.then_some((db, Server { place, lineage }))
+                is_later.then_some((db, Server { place, lineage, inode: None }))
             };
             match timeout(CONNECT_WITHIN, ask).await {
                 Ok(Some(found)) => return found,

@@ -143,6 +143,22 @@ async fn founding_drops_no_table(db: &Scratch) {
     db.execute("SELECT author FROM commits");
 }
 
+/// As when its disk is mounted over the empty one.
+#[tokio::test(flavor = "multi_thread", worker_threads = 2)]
+async fn so_it_is_for_a_file_that_takes_the_path_of_the_open_one() {
+    let (disk, mount_point) = (Scratch::sqlite(), Scratch::sqlite());
+    let real = found(&disk.url()).await;
+    real.close().await;
+    let ledger = open(&mount_point.url()).await;
+    let (Scratch::Sqlite(from), Scratch::Sqlite(to)) = (&disk, &mount_point) else {
+        unreachable!()
+    };
+    let covered = tempfile::tempdir().unwrap();
+    std::fs::rename(to, &covered).and_then(|()| std::fs::rename(from, to)).unwrap();
+    retried(async || commit(&ledger).await).await;
+    assert_eq!(ledger.cache().view().fleet.cluster, real.cache().view().fleet.cluster);
+}
+
 #[tokio::test(flavor = "multi_thread", worker_threads = 2)]
 async fn a_new_schema_does_not_hide_the_ledger() {
     let db = Scratch::postgres();

@@ -79,6 +79,9 @@ pub struct Put {
     pub sent: Vec<Shard>,
     /// Shards that were sent in an earlier epoch, to be acknowledged again if they are still held.
     pub sent_before: Vec<Shard>,
+    /// Another cluster may have the same join secret, and one of this one's addresses.
+    #[serde(default)]
+    pub cluster: Option<ClusterId>,
 }
 
 impl Put {

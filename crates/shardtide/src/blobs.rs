@@ -104,7 +104,10 @@ impl Command {
                 let Certificate { id, cluster, .. } = certificate;
                 let rest = size.map_or("which it has deleted".into(), |it| format!("{it} bytes"));
                 let verdict = format!("Valid: cluster {cluster} saved {id}, {rest}.");
-                output.show(&json!({"valid": true, "id": id, "size": size}), verdict)
+                output.show(
+                    &json!({"valid": true, "id": id, "size": size, "cluster": cluster}),
+                    verdict,
+                )
             }
         }
     }
@@ -115,6 +118,9 @@ impl Command {
 async fn verify_online(api: &Api, certificate: &Certificate) -> Result<Option<u64>> {
     let (status, &Certificate { id, size, key, .. }) = (api.status().await?, certificate);
     certificate.verify(&status.public_keys)?;
+    // The keys depend on the join secret alone, which two clusters may share.
+    let (theirs, ours) = (certificate.cluster, status.cluster);
+    ensure!(theirs == ours, "the certificate is from cluster {theirs}, and this is cluster {ours}");
     if status.public_keys.last() == Some(&key) {
         return Ok(Some(size));
     }
@@ -124,7 +130,6 @@ async fn verify_online(api: &Api, certificate: &Certificate) -> Result<Option<u6
              secret never got out, verify it with --key {key}"
         )
     };
-    ensure!(certificate.cluster == status.cluster, unconfirmed("names another cluster"));
     match api.get::<BlobReferences>(&format!("/v1/blobs/{id}/references")).await {
         Ok(known) if known.size == size => Ok(Some(size)),
         Ok(_) => bail!(unconfirmed("the blob has another size")),

@@ -123,6 +123,15 @@ impl Coordinator {
     }
 }
 
+/// As their names have them: `HOST:PORT` by default, and `NAME at HOST` for a standby.
+pub fn hosts(processes: &[ProcessStatus]) -> impl Iterator<Item = &str> {
+    let wanted = processes.iter().filter(|process| process.state != ProcessState::Stopped);
+    wanted.map(|ProcessStatus { name, .. }| match name.split_once(" at ") {
+        Some((_, host)) => host.split(' ').next().unwrap_or(host),
+        None => name.rsplit_once(':').map_or(&name[..], |(host, _)| host),
+    })
+}
+
 /// One warning for each role that has dead processes, and one for gateways that aren't ready.
 pub fn warnings(processes: &[ProcessStatus]) -> Vec<String> {
     let dead = ProcessRole::ALL.into_iter().filter_map(|role| {

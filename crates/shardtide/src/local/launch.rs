@@ -10,7 +10,7 @@ use std::{
 
 use anyhow::{Context, Result, bail};
 use tokio::{
-    io::AsyncReadExt,
+    io::{AsyncReadExt, AsyncWriteExt},
     process::{Child, Command},
     time::{Instant, timeout_at},
 };
@@ -19,6 +19,10 @@ use super::{cluster_dir::ClusterDir, pid::Pid};
 
 /// Of the processes that didn't start, how many are named.
 const NAMED: usize = 10;
+
+/// Runs its arguments once it has read a line. So if this process ends before it has saved their
+/// pids, however it ends, nothing is left running that no later command would know of.
+const ONCE_TOLD: &str = r#"read -r _ && exec "$@" </dev/null"#;
 
 /// Starts those of these processes that aren't running. They outlive this process.
 pub async fn launch(cluster_dir: &mut ClusterDir, indices: &[usize]) -> Result<Starting> {
@@ -33,12 +37,10 @@ pub async fn launch(cluster_dir: &mut ClusterDir, indices: &[usize]) -> Result<S
     };
     let spawned = spawned.await;
     // Even after a failure, or `local down` would miss what did start.
-    if let Err(error) = cluster_dir.save() {
-        // No later command could find them, and they would keep their directories and their ports.
-        for (_, child) in &mut children {
-            child.kill().await?;
-        }
-        return Err(error);
+    cluster_dir.save()?;
+    for (_, child) in &mut children {
+        // One that has been killed is reported with the others.
+        child.stdin.take().expect("it is piped").write_all(b"\n").await.ok();
     }
     spawned?;
     let describe = |(index, child)| {
@@ -74,10 +76,12 @@ async fn spawn(cluster_dir: &mut ClusterDir, index: usize) -> Result<Child> {
     let config = cluster_dir.configure(index).await?;
     let log = File::options().create(true).append(true).open(cluster_dir.log_file(index))?;
     let process = cluster_dir.process(index);
-    let child = Command::new(env::current_exe()?)
+    let child = Command::new("/bin/sh")
+        .args(["-c", ONCE_TOLD, "sh"])
+        .arg(env::current_exe()?)
         .args([process.role.name(), "--config"])
         .arg(config)
-        .stdin(Stdio::null())
+        .stdin(Stdio::piped())
         .stdout(Stdio::piped())
         .stderr(log)
         // Out of reach of the terminal's Ctrl-C.

@@ -14,7 +14,7 @@ use nix::{
 
 use protocol::report::Status;
 
-use crate::harness::{Cluster, Ran, eventually, files};
+use crate::harness::{Cluster, Ran, eventually, files, psql};
 
 /// Killing the script would leave its processes behind.
 pub struct Machine(pub Child);
@@ -66,7 +66,7 @@ fn a_machine_with_only_nodes_gets_neither_the_join_secret_nor_the_ledgers_passwo
     let net = format!("127.253.{}", rand::random::<u8>());
     fs::create_dir(cluster.path("fleet")).unwrap();
     let write = |name, text: String| fs::write(cluster.path(name), text).unwrap();
-    write("fleet/hosts", format!("{net}.1 coordinator gateway\n{net}.2 node node\n"));
+    write("fleet/hosts", format!("{net}.1 coordinator gateway\n{net}.2 node node rack=r1\n"));
     write("fleet/coordinator.toml", "ledger = 'sqlite://hunter2.db'\n".into());
     for file in ["fleet/secret", "fleet/ledger-password"] {
         cluster.run(&format!("secret {file}")).ok();
@@ -99,6 +99,75 @@ fn a_machine_with_only_nodes_gets_neither_the_join_secret_nor_the_ledgers_passwo
     let status = format!("status --endpoint http://{net}.1:7400 --token {}", token.trim());
     eventually("they have joined with their own secrets", || {
         let status: Status = cluster.operate(&status).json();
+        assert!(status.nodes.iter().all(|node| node.domain == "r1"));
         status.nodes.len() == 2 && status.secret_warnings.is_empty()
     });
+}
+
+fn script(cluster: &Cluster, args: &str) -> Command {
+    let mut script = Command::new(concat!(env!("CARGO_MANIFEST_DIR"), "/../../scripts/fleet"));
+    script.args(args.split(' ')).current_dir(cluster.path(""));
+    script.env("SHARDTIDE", env!("CARGO_BIN_EXE_shardtide"));
+    script
+}
+
+#[test]
+fn it_neither_empties_its_own_files_nor_ignores_a_setting() {
+    let cluster = Cluster::unstarted();
+    fs::create_dir_all(cluster.path("machines/s1")).unwrap();
+    let write = |name, text| fs::write(cluster.path("machines/s1").join(name), text).unwrap();
+    let refuses = |args, why| Ran::of(&mut script(&cluster, args)).fails(1, why);
+    write("hosts", "s1 node\n");
+    write("node.toml", "threads = 1\n");
+    refuses("up machines/s1 machines/s1 s1", "two folders");
+    refuses("pack machines/s1 machines", "would be made anew");
+    assert_eq!(fs::read(cluster.path("machines/s1/node.toml")).unwrap(), b"threads = 1\n");
+    for (setting, why) in [("domain = 'r1'", "rack=NAME"), (" 'metrics'='10.0.0.1:1'", "metrics")] {
+        write("node.toml", setting);
+        refuses("up machines/s1 data s1", why);
+        refuses("pack machines/s1 others", why);
+    }
+}
+
+#[test]
+fn the_chain_of_ledgers_outlasts_a_new_disk_a_stale_pid_and_a_wrong_clock() {
+    let cluster = Cluster::unstarted();
+    fs::set_permissions(cluster.path(""), fs::Permissions::from_mode(0o755)).unwrap();
+    let net = format!("127.252.{}", rand::random::<u8>());
+    fs::create_dir(cluster.path("fleet")).unwrap();
+    let hosts = String::from_iter([1, 2, 3].map(|it| format!("{net}.{it} ledger\n")));
+    fs::write(cluster.path("fleet/hosts"), hosts).unwrap();
+    cluster.run("secret fleet/ledger-password").ok();
+    let read = |name| fs::read_to_string(cluster.path(name)).unwrap();
+    let up = |number| {
+        let mut up = script(&cluster, &format!("up fleet data-{number} {net}.{number}"));
+        Machine(up.stderr(Stdio::null()).spawn().unwrap())
+    };
+    let sql = |number, sql: &str| {
+        let password = read("fleet/ledger-password");
+        psql(&format!("postgres://shardtide:{}@{net}.{number}/postgres", password.trim()), sql)
+    };
+    let reaches_the_third = |table: &str| {
+        eventually(&format!("the third has {table}"), || {
+            sql(1, &format!("SET synchronous_commit = off; CREATE TABLE {table} ()"));
+            sql(3, &format!("SELECT count(*) FROM {table}")) == "0"
+        })
+    };
+    let (_first, second, third) = (up(1), up(2), up(3));
+    reaches_the_third("at_first");
+    let mut dates = Command::new("openssl");
+    dates.args(["x509", "-noout", "-startdate", "-in"]).arg(cluster.path("data-3/tls/server.pem"));
+    assert!(Ran::of(&mut dates).ok().contains("1970"));
+
+    drop(third);
+    let stale = cluster.path("data-3/ledger/postmaster.pid");
+    fs::write(&stale, read("data-1/ledger/postmaster.pid").lines().next().unwrap()).unwrap();
+    fs::set_permissions(stale, fs::Permissions::from_mode(0o644)).unwrap();
+    let _third = up(3);
+    reaches_the_third("after_a_power_cut");
+
+    drop(second);
+    fs::remove_dir_all(cluster.path("data-2")).unwrap();
+    let _second = up(2);
+    reaches_the_third("after_a_new_disk");
 }

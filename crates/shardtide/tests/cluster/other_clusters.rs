@@ -8,9 +8,10 @@ use std::{
 use ledger::testing::Scratch;
 use nix::{sys::signal::Signal, unistd::Pid};
 use protocol::{
-    Epoch,
+    ClusterId, Epoch, Sealed, StripeId, StripeNumber, Volume,
     report::Status,
     to_coordinator::{Advance, GetStatus},
+    to_node::Put,
 };
 use tokio::runtime::Runtime;
 use wire::Network;
@@ -178,6 +179,69 @@ fn no_command_on_a_copy_of_a_running_cluster_touches_the_original() {
 
     fs::rename(cluster.path("cluster"), cluster.path("renamed")).unwrap();
     cluster.run("local down --dir renamed").ok();
+}
+
+#[test]
+fn a_cluster_with_the_same_secret_has_neither_its_slivers_nor_its_certificates_taken() {
+    let (cluster, _) = up_with_a_blob("");
+    fs::write(cluster.path("in"), "master").unwrap();
+    fs::write(cluster.path("saved"), cluster.operate("put in").ok()).unwrap();
+    cluster.operate("verify saved").ok();
+    let first = cluster.status().cluster;
+    cluster.local("down").ok();
+    empty(&cluster, "ledger");
+    empty(&cluster, "data");
+    let state = cluster.path("cluster/local.json");
+    let mut as_if_new: serde_json::Value =
+        serde_json::from_slice(&fs::read(&state).unwrap()).unwrap();
+    as_if_new["stage"] = "new".into();
+    fs::write(state, as_if_new.to_string()).unwrap();
+    cluster.local("up --detach").ok();
+
+    cluster.operate("verify saved").fails(1, &format!("from cluster {first}"));
+    let (secrets, address) = (cluster.secret().parse().unwrap(), cluster.node("node-0").address);
+    let id = StripeId { volume: Volume(0), number: StripeNumber(0) };
+    let stripe = Sealed::new(vec![1], None).named(id);
+    let put = |cluster: ClusterId| {
+        let (epoch, cluster) = (Epoch(1), Some(cluster));
+        let put = Put { epoch, stripe, sent: vec![], sent_before: vec![], cluster };
+        let send = async { Network::new(&secrets).peer(&address).call(&put).await };
+        Runtime::new().unwrap().block_on(send)
+    };
+    assert!(put(cluster.status().cluster).is_ok() && put(first).is_err());
+}
+
+#[test]
+fn a_local_command_that_is_killed_leaves_no_process_that_the_directory_lacks() {
+    let cluster = Cluster::up(SMALL);
+    // Opening it holds the command up, once it has started one node.
+    Ran::of(Command::new("mkfifo").arg(cluster.path("cluster/logs/node-5.log"))).ok();
+    let adding = Running::of(&mut cluster.command("local add 2 --dir cluster"));
+    eventually("it has come to the second", || cluster.path("cluster/config/node-5.toml").exists());
+    drop(adding);
+    fs::remove_file(cluster.path("cluster/logs/node-5.log")).unwrap();
+    cluster.local("down").ok();
+    let config = cluster.path("cluster/config").display().to_string();
+    eventually("nothing is left", || {
+        Ran::of(Command::new("pgrep").args(["-f", &config])).code == 1
+    });
+}
+
+#[test]
+fn a_machine_that_has_another_role_is_not_safe_to_unplug() {
+    let cluster = Cluster::up("--nodes 6 --shards 4 --tolerate 1");
+    let host = cluster.node("node-0").host().to_owned();
+    let flags = format!("--name {host}:7410 --listen {host}:7410 --metrics {host}:7510");
+    let mut second =
+        cluster.command(&format!("coordinator --config cluster/config/coordinator-0.toml {flags}"));
+    let _second = Running::of(second.stdout(Stdio::null()).stderr(Stdio::null()));
+    cluster.operate("retire node-0 node-1").ok();
+    cluster.change();
+    let status = wait_for("both have retired", || {
+        let has_heard = |it: &Status| it.processes.iter().any(|it| it.name.starts_with(&host));
+        Some(cluster.status()).filter(|it| it.unplug.len() == 2 && has_heard(it))
+    });
+    assert!(status.unplug.iter().all(|machine| (machine.in_use > 0) == (machine.host == host)));
 }
 
 #[test]

@@ -1,0 +1,15 @@
+# fleet-6: `scripts/fleet`'s third ledger fell behind for good
+
+**Found by** an independent test of `scripts/fleet` and local clusters and, as admin-3, one of the operator's tools.
+
+**Seen.** After a long absence, or a new disk in the second, the third never followed again. The next failover then left every commit waiting for it.
+
+**Cause.** The server before it no longer had the WAL that it needed, and a standby was made only if its folder was missing.
+
+**Fix.** `up` watches its standby's log for that error, and copies it anew. The old copy goes only once the new one is whole. A slot would have filled the second's disk, or died with it.
+
+**Test.** `the_chain_of_ledgers_outlasts_a_new_disk_a_stale_pid_and_a_wrong_clock`.
+
+**Cost.** Room for a second copy, for a while.
+
+**What is left.** `status` still doesn't see the third, so it doesn't tell that its machine is off.
