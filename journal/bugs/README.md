@@ -319,6 +319,29 @@ IDs in one row are the same bug. Those like `store-2` come from the reviews of t
 | [rebuild-6](rebuild-6.md), restore-8 | fixed | A rebuild brought back blobs that were deleted long ago | `a_blob_that_the_backup_has_as_deleted_comes_back_only_for_a_later_edit` | none |
 | [restore-9](restore-9.md) | fixed | The change that a rebuild began ran out of time, and gave up on every node | `the_change_begins_when_the_rebuild_ends` | none |
 | [recovery-2h](recovery-2h.md), restore-4 | fixed | Newcomers that missed their switch stood for their shards in a rebuild | `newcomers_that_missed_their_switch_do_not_stand_for_their_shards` | none |
+| [cli-8](cli-8.md) | fixed | `put -r` and `get` sent everything again after an interruption | `put_sends_no_small_file_twice_and_get_keeps_what_it_has_when_it_is_refused` | one more request for a small file |
+| [cli-9](cli-9.md) | fixed | `put` failed for good after it had been suspended for two minutes | `a_timeout_or_a_limit_on_requests_may_pass_even_if_that_cannot_be_logged` | none |
+| [cli-13](cli-13.md) | fixed | `put` and `get` panicked in an outage if their log could not be written | `a_timeout_or_a_limit_on_requests_may_pass_even_if_that_cannot_be_logged` | none |
+| [cli-14](cli-14.md) | fixed | `token revoke` said "revoked" when a proxy had only redirected it | `no_proxy_or_cache_can_say_done_or_not_found` | one header |
+| [cli-11](cli-11.md) | fixed | A 404 that was about no blob made `get` exit with 3 | `no_proxy_or_cache_can_say_done_or_not_found` | none |
+| [cli-4](cli-4.md) | fixed | A browser said for ever that a revived blob was deleted | `test_no_cache_may_answer_in_a_gateways_place` | none |
+| [cli-5](cli-5.md) | fixed | Behind nginx, a fixity report that was cut short ended with exit 0 | `a_long_report_is_never_sent_so_that_a_cut_could_pass_for_its_end` | a long report is refused in HTTP/1.0 |
+| [s3-2](s3-2.md) | fixed | A copy took another object if a space in its source was sent as `+` | `test_a_plus_in_a_copys_source_is_a_space` | none |
+| [s3-3](s3-3.md) | fixed | A 304 announced a body that never came | `test_not_modified_announces_no_body` | none |
+| [s3-8](s3-8.md) | fixed | Metadata lost the text between two encoded words | `test_metadata_comes_back_as_it_was_sent` | none |
+| [s3-9](s3-9.md) | fixed | Weak ETags, lists and `*` were misjudged, and a batch delete of an emoji was refused | `test_weak_tags_lists_and_stars` | none |
+| [clients-8](clients-8.md) | fixed | A link that signed its body's SHA-256 took any other bytes | `test_a_hash_that_a_link_signs_is_checked_or_refused` | none |
+| [clients-11](clients-11.md) | fixed | An upload with `Transfer-Encoding: gzip, chunked` was certified as the compressed bytes | `test_the_http_api_obeys_or_refuses_too` | ignored headers are refused |
+| [clients-12](clients-12.md) | fixed | A refused upload that took over 2 s to send never got its 503 | `test_a_refusal_reaches_a_client_that_sends_slowly_before_it_reads` | none |
+| [clients-4](clients-4.md) | fixed | Behind HAProxy, a put that was refused before its body spoiled the client's next request | `test_only_its_connections_end_ends_the_refusal_of_a_body_that_will_not_come` | none |
+| [clients-13](clients-13.md) | fixed | `put` could never save a large file behind a near proxy that buffers | `an_upload_that_has_stalled_once_gets_the_time_that_a_proxy_could_take_to_pass_it_on` | a second stall is noticed late |
+| [clients-14](clients-14.md) | fixed | Attributes within the limits were refused | `test_attributes_within_the_limits_are_stored` | none |
+| [wire-1](wire-1.md) | fixed | Two `get`s into a shared folder wrote into one file | `two_gets_that_share_a_partial_file_do_not_spoil_it` | none |
+| [wire-2](wire-2.md) | fixed | `put` exited with 0 for a file that was still growing, on a share that caches attributes | `put_asks_a_share_anew_how_its_files_are` | none |
+| [wire-3](wire-3.md) | fixed | On a slow line `put` starved its own probe, and never finished | `a_probe_that_waits_behind_an_uploads_own_bytes_does_not_end_it` | none |
+| [wire-4](wire-4.md) | fixed | The console showed one blob's health under another's ID | `a_slow_answer_about_one_blob_is_not_shown_for_the_next` | none |
+| [wire-5](wire-5.md) | fixed | AWS's CRT client could not download an empty object | `test_a_range_of_an_empty_object_is_told_its_size` | none |
+| [wire-6](wire-6.md) | fixed | `put` gave up at a second hiccup, though it had been sending in between | `a_try_that_was_sending_starts_the_time_again_but_not_for_ever` | none |
 | | | **Breaks no promise** | | |
 | [F2](F2.md), D7 | no promise broken | What a token's role allows: deleting any name, undoing a takedown, using up a gateway | – | – |
 | [A5](A5.md) | no promise broken | Old copies are released before a successor's fault has shown; a compaction's file is committed unread | – | – |

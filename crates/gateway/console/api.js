@@ -9,14 +9,21 @@ export const token = {
 // Without a limit, a frozen gateway would leave old figures looking current.
 const TIMEOUT_MS = 10_000;
 
+// Only a gateway's answer to this very request counts, and nothing that a proxy or a cache says.
 export async function call(method, path, body) {
+  const echo = String(Math.random());
   const response = await fetch(`/v1/${path}`, {
     method,
-    headers: { Authorization: `Bearer ${token.get()}`, "Content-Type": "application/json" },
+    headers: { Authorization: `Bearer ${token.get()}`, "Content-Type": "application/json", "Shardtide-Echo": echo },
     body: JSON.stringify(body),
+    cache: "no-store",
+    redirect: "error",
     signal: AbortSignal.timeout(TIMEOUT_MS),
   });
-  const answer = await response.json().catch(() => ({ detail: response.statusText }));
+  const answer = await response.json().catch(() => null);
+  if (answer === null || response.headers.get("Shardtide-Echo") !== echo) {
+    throw new Error(`no gateway has answered, but something else has, with ${response.status}`);
+  }
   if (!response.ok) throw Object.assign(new Error(answer.detail), { status: response.status });
   return answer;
 }

@@ -3,14 +3,18 @@
 import { get } from "./api.js";
 import { $, count, few, make, number, show, size, time } from "./page.js";
 
+let newest;
+
 export async function lookUp() {
-  const blob = `blobs/${$("blob-id").value.trim()}`;
+  const id = $("blob-id").value.trim();
+  const own = (newest = Symbol());
   show("blob", make("p.quiet", "Asking the nodes…"));
   try {
-    const parts = ["certificate", "health", "references"].map((part) => get(`${blob}/${part}`));
-    show("blob", describe(...(await Promise.all(parts))));
+    const parts = ["certificate", "health", "references"].map((part) => get(`blobs/${encodeURIComponent(id)}/${part}`));
+    const answers = await Promise.all(parts);
+    if (own === newest) show("blob", make("p.quiet", id), describe(...answers));
   } catch (error) {
-    show("blob", make("p.bad", error.message));
+    if (own === newest) show("blob", make("p.bad", error.message));
   }
 }
 

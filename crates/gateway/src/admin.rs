@@ -6,25 +6,20 @@ use axum::{
 };
 use protocol::{
     AccessKey, ContentId, Grant, Role, TokenHash, new_token,
-    report::{Advanced, BlobHealth, Created, Forecast, Status},
+    report::{Advanced, BlobHealth, Created, Forecast, Revoked, Status},
     to_coordinator::{
         Advance, GetStatus, GrantToken, Maintain, PlanEpoch, PreviewEpoch, Retire, RevokeToken,
         SetRepairRate,
     },
 };
-use serde::{Deserialize, Serialize};
-use utoipa::{IntoParams, ToSchema};
+use serde::Deserialize;
+use utoipa::IntoParams;
 
 use crate::{
     Answer, Via,
     auth::{Admin, Reader, token_in},
     json::Json,
 };
-
-#[derive(Serialize, ToSchema)]
-pub struct Revoked {
-    revoked: String,
-}
 
 /// See the epoch, the nodes and any change in progress
 #[utoipa::path(get, path = "/v1/status", responses((status = 200, body = Status)))]

@@ -16,6 +16,7 @@ use utoipa::ToSchema;
 use crate::{
     Answer, Gateway, Via,
     auth::{Reader, Writer},
+    conditions,
     json::Json,
     problem::Problem,
     range::{self, Wanted},
@@ -36,10 +37,8 @@ impl<S: Sync> FromRequest<S> for Incoming {
     type Rejection = Problem;
 
     async fn from_request(request: Request, _: &S) -> Result<Incoming, Problem> {
-        // A part of a file would be taken for the whole (RFC 9110, section 14.5).
-        if request.headers().contains_key(header::CONTENT_RANGE) {
-            let why = "Content-Range is not supported; send the whole, or upload in parts";
-            return Err(Problem::new(StatusCode::BAD_REQUEST, why));
+        if request.uri().query().is_some_and(|query| !query.is_empty()) {
+            return Err(Problem::new(StatusCode::BAD_REQUEST, "an upload takes no parameters"));
         }
         Ok(Incoming(request.into_body().into_data_stream()))
     }
@@ -133,7 +132,19 @@ pub async fn get(
 ) -> Result<Response, Problem> {
     let blob = gateway.client.find(id).await?;
     let size = blob.size;
+    let etag = format!("\"{id}\"");
+    let lists = |condition| conditions::lists(&headers, condition, &etag);
+    let validators =
+        [(header::ETAG, etag.clone()), (header::CACHE_CONTROL, "private, no-cache".into())];
+    if lists("if-match") == Some(false) {
+        return Err(Problem::new(StatusCode::PRECONDITION_FAILED, "a blob's ETag is its ID"));
+    }
+    if lists("if-none-match") == Some(true) {
+        gateway.client.check_not_lost(id).await?;
+        return Ok((StatusCode::NOT_MODIFIED, validators, s3::no_body()).into_response());
+    }
     let asked = headers.get(header::RANGE).and_then(|value| value.to_str().ok());
+    let asked = asked.filter(|_| lists("if-range") != Some(false));
     let (status, range) = match asked.map_or(Wanted::Whole, |asked| range::parse(asked, size)) {
         Wanted::Whole => (StatusCode::OK, 0..size),
         Wanted::Part(range) => (StatusCode::PARTIAL_CONTENT, range),
@@ -152,7 +163,6 @@ pub async fn get(
         (header::CONTENT_LENGTH, (range.end - range.start).to_string()),
         (header::CONTENT_TYPE, "application/octet-stream".into()),
         (header::ACCEPT_RANGES, "bytes".into()),
-        (header::ETAG, format!("\"{id}\"")),
     ];
     let body = match method {
         Method::HEAD => gateway.client.check_not_lost(id).await.map(|()| Body::empty())?,
@@ -164,7 +174,7 @@ pub async fn get(
             }
         }
     };
-    Ok((status, part, headers, body).into_response())
+    Ok((status, part, validators, headers, body).into_response())
 }
 
 /// Get a blob's certificate

@@ -5,14 +5,14 @@ use std::time::Duration;
 use axum::{
     body::Body,
     extract::{Path, Query, State},
-    http::{StatusCode, header},
+    http::{StatusCode, Version, header},
     response::{IntoResponse, Response},
 };
 use futures::{StreamExt, stream};
 use protocol::{
     ContentId,
-    catalog::{PAGE, Page, Walk},
-    fixity::{Fixity, GetFixity, ListFixity},
+    catalog::{PAGE, Walk},
+    fixity::{Fixity, FixityPage, GetFixity, ListFixity, ObjectFixity},
     fsck::{CancelFsck, Finding, FsckJob, GetFsck, ListFindings, ListFscks, StartFsck},
 };
 use serde::Deserialize;
@@ -124,49 +124,54 @@ pub struct Keys {
     /// The last key of a report that was cut short.
     #[serde(default)]
     after: String,
+    /// Give one page, in JSON.
+    #[serde(default)]
+    paged: bool,
 }
 
 /// Get the fixity of a bucket's objects, as CSV
 ///
 /// The columns are `key`, `id`, `size`, `certified` and `last_checked`, which is empty if the blob
-/// has not been checked yet. A report that can't go on ends without its last chunk.
+/// has not been checked yet. A report that can't go on ends without its last chunk. HTTP/1.0 has no
+/// chunks, so there a report of over one page gets 400, and has to be asked for `paged`.
 #[utoipa::path(
     get, path = "/v1/buckets/{bucket}/fixity", params(("bucket" = String, Path), Keys),
-    responses((status = 200, body = String, content_type = "text/csv")),
+    responses((status = 200, content((String = "text/csv"), (FixityPage = "application/json")))),
 )]
 pub async fn report(
     State(gateway): Via,
     _: Reader,
+    version: Version,
     Path(bucket): Path<String>,
-    Query(Keys { prefix, after }): Query<Keys>,
+    Query(Keys { prefix, after, paged }): Query<Keys>,
 ) -> Result<Response, Problem> {
     let walk = Walk { bucket, prefix, delimiter: String::new(), after, limit: PAGE };
-    let first = gateway.client.ask(&ListFixity { walk: walk.clone() }).await?;
-    let head = format!("key,id,size,certified,last_checked\n{}", rows(&first));
-    let rest = stream::try_unfold(next(walk, &first), move |walk| {
-        let client = gateway.client.clone();
+    let first = FixityPage::from(gateway.client.ask(&ListFixity { walk: walk.clone() }).await?);
+    if paged {
+        return Ok(Json(first).into_response());
+    }
+    let head = format!("{}\n{}", ObjectFixity::COLUMNS, rows(&first));
+    let rest = stream::try_unfold(first.next.clone(), move |after| {
+        let (client, walk) = (gateway.client.clone(), walk.clone());
         async move {
-            let Some(walk) = walk else { return Ok::<_, client::Error>(None) };
-            let list = ListFixity { walk: walk.clone() };
-            let page = client.ask_with_retries(&list).await?;
-            Ok(Some((rows(&page), next(walk, &page))))
+            let Some(after) = after else { return Ok::<_, client::Error>(None) };
+            let list = ListFixity { walk: Walk { after, ..walk } };
+            let page = FixityPage::from(client.ask_with_retries(&list).await?);
+            Ok(Some((rows(&page), page.next)))
         }
     });
-    let body = Body::from_stream(stream::iter([Ok(head)]).chain(rest));
+    let body = match first.next {
+        None => Body::from(head),
+        Some(_) if version == Version::HTTP_10 => {
+            let why = "in HTTP/1.0 a report that is cut would pass for whole; use `shardtide fixity` \
+                or `paged=true`, or have the proxy speak HTTP/1.1";
+            return Err(Problem::new(StatusCode::BAD_REQUEST, why));
+        }
+        Some(_) => Body::from_stream(stream::iter([Ok(head)]).chain(rest)),
+    };
     Ok(([(header::CONTENT_TYPE, "text/csv; charset=utf-8")], body).into_response())
 }
 
-fn next(walk: Walk, page: &Page<Fixity>) -> Option<Walk> {
-    let (last, _) = page.entries.last().filter(|_| page.truncated)?;
-    Some(Walk { after: last.clone(), ..walk })
-}
-
-/// Only a key can need quotes (RFC 4180), so it always has them.
-fn rows(page: &Page<Fixity>) -> String {
-    let rows = page.entries.iter().filter_map(|(key, fixity)| {
-        let Fixity { id, size, certified, last_checked } = (*fixity)?;
-        let last_checked = last_checked.map(|date| date.to_string()).unwrap_or_default();
-        Some(format!("\"{}\",{id},{size},{certified},{last_checked}\n", key.replace('"', "\"\"")))
-    });
-    rows.collect()
+fn rows(page: &FixityPage) -> String {
+    page.objects.iter().map(|object| object.row() + "\n").collect()
 }

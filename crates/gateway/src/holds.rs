@@ -1,7 +1,7 @@
 //! Blobs' references: holds, dropping them, and the grace period in which that can be undone.
 
 use axum::{
-    extract::{Path, Query, State},
+    extract::{Path, Query, RawQuery, State},
     http::StatusCode,
 };
 use protocol::{
@@ -75,7 +75,12 @@ pub async fn hold(
     State(gateway): Via,
     writer: Writer,
     Path(id): Path<ContentId>,
+    RawQuery(query): RawQuery,
 ) -> Answer<BlobReferences> {
+    // Such as `holder`, which dropping a hold takes.
+    if query.is_some_and(|query| !query.is_empty()) {
+        return Err(Problem::new(StatusCode::BAD_REQUEST, "a hold takes no parameters"));
+    }
     gateway
         .client
         .commit_blob(CommitBlob { id, source: None, reference: Reference::Hold(writer.0.name) })

@@ -3,8 +3,10 @@
 mod admin;
 mod auth;
 mod blobs;
+mod conditions;
 mod console;
 mod expect;
+mod freshness;
 mod fsck;
 mod heartbeat;
 mod holds;
@@ -26,6 +28,8 @@ use std::sync::Arc;
 
 use axum::{Router, extract::State, middleware, response::Response, routing::get};
 use client::Client;
+pub use freshness::ECHO;
+pub use problem::{NO_SUCH_REQUEST, PROBLEM_JSON};
 use protocol::Secrets;
 pub use server::{Server, Tls};
 use tokio::net::TcpListener;
@@ -134,11 +138,13 @@ impl Gateway {
         routes
             .route("/openapi.json", get(async || api))
             .merge(console::routes())
+            .layer(middleware::from_fn(conditions::refuse_unsupported))
             .layer(middleware::map_response_with_state(self.clone(), charge_answer))
             .layer(middleware::map_response(problem::from_rejection))
             .layer(middleware::from_fn_with_state(self.clone(), revocation::guard))
             .layer(middleware::from_fn_with_state(self.clone(), metrics::observe))
             .layer(middleware::from_fn_with_state(self.clone(), requests::identify))
+            .layer(middleware::from_fn(freshness::mark))
             .with_state(self.clone())
     }
 }

@@ -10,6 +10,9 @@ use telemetry::RequestContext;
 
 pub const PROBLEM_JSON: &str = "application/problem+json";
 
+/// A 404 that says this is about no blob.
+pub const NO_SUCH_REQUEST: &str = "the API has no such request";
+
 #[derive(Debug)]
 pub struct Problem {
     status: StatusCode,
@@ -96,7 +99,7 @@ pub async fn from_rejection(response: Response) -> Response {
     let status = response.status();
     let text = to_bytes(response.into_body(), 4096).await.unwrap_or_default();
     match String::from_utf8_lossy(&text) {
-        text if text.is_empty() => Problem::new(status, "the API has no such request"),
+        text if text.is_empty() => Problem::new(status, NO_SUCH_REQUEST),
         text => Problem::new(status, text),
     }
     .into_response()

@@ -144,6 +144,40 @@ pub fn last_checked(
     by_scrub.max(by_fsck).map(|date| date.max(certified.date))
 }
 
+/// A page of a bucket's report, in the HTTP API.
+#[derive(Serialize, Deserialize, ToSchema)]
+pub struct FixityPage {
+    pub objects: Vec<ObjectFixity>,
+    /// What to ask for the next page `after`. The last page has none.
+    pub next: Option<String>,
+}
+
+#[derive(Serialize, Deserialize, ToSchema)]
+pub struct ObjectFixity {
+    pub key: String,
+    #[serde(flatten)]
+    pub fixity: Fixity,
+}
+
+impl From<Page<Fixity>> for FixityPage {
+    fn from(page: Page<Fixity>) -> FixityPage {
+        let next = page.entries.last().filter(|_| page.truncated).map(|(key, _)| key.clone());
+        let object = |(key, fixity): (_, Option<_>)| Some(ObjectFixity { key, fixity: fixity? });
+        FixityPage { objects: page.entries.into_iter().filter_map(object).collect(), next }
+    }
+}
+
+impl ObjectFixity {
+    pub const COLUMNS: &str = "key,id,size,certified,last_checked";
+
+    /// In CSV. Only a key can need quotes (RFC 4180), so it always has them.
+    pub fn row(&self) -> String {
+        let Fixity { id, size, certified, last_checked } = self.fixity;
+        let last_checked = last_checked.map(|date| date.to_string()).unwrap_or_default();
+        format!("\"{}\",{id},{size},{certified},{last_checked}", self.key.replace('"', "\"\""))
+    }
+}
+
 #[cfg(test)]
 mod tests {
     use super::*;

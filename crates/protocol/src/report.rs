@@ -231,3 +231,8 @@ pub struct Advanced {
 pub struct Created {
     pub token: String,
 }
+
+#[derive(Serialize, Deserialize, ToSchema)]
+pub struct Revoked {
+    pub revoked: String,
+}

@@ -15,8 +15,9 @@ use wire::Ticket;
 
 use crate::{
     body::HeldBody,
+    detour::Verified,
     operations::{self, ONLY, Operation},
-    terms::{Result, fail, parameters},
+    terms::{Result, fail, header, parameters},
 };
 
 #[derive(Clone)]
@@ -49,8 +50,10 @@ impl S3Auth for Keys {
 #[async_trait::async_trait]
 impl S3Access for Keys {
     async fn check(&self, request: &mut S3AccessContext<'_>) -> S3Result<()> {
-        let signer = request.credentials().ok_or(s3_error!(AccessDenied, "sign the request"))?;
-        let (_, token, Grant { name, role }) = self.find(&signer.access_key).await?;
+        let earlier = request.extensions_mut().get().map(|it: &Verified| it.access_key.clone());
+        let signer = request.credentials().map(|it| it.access_key.clone()).or(earlier);
+        let signer = signer.ok_or(s3_error!(AccessDenied, "sign the request"))?;
+        let (_, token, Grant { name, role }) = self.find(&signer).await?;
         let connection = request.extensions_mut().get::<Arc<Ticket>>().map(Arc::as_ref);
         self.client.authenticate(token, connection);
         request.extensions_mut().insert(role);
@@ -76,6 +79,10 @@ fn require_supported(operation: &Operation, headers: &HeaderMap, uri: &Uri) -> R
     // A part of a file would be taken for the whole (RFC 9110, section 14.5).
     if operation.role > Role::Read && headers.contains_key(CONTENT_RANGE) {
         fail!(InvalidRequest, "Content-Range is not supported; send the whole, or upload in parts");
+    }
+    // Only the last coding is undone, and the others' bytes would be stored.
+    if header(headers, "transfer-encoding").is_some_and(|it| !it.eq_ignore_ascii_case("chunked")) {
+        fail!(NotImplemented, "the only Transfer-Encoding is chunked");
     }
     let headers = headers.iter().map(|(name, value)| (name.to_string(), value.as_bytes().into()));
     let headers = headers.filter(|(name, _)| name.starts_with("x-amz-") || name.starts_with("if-"));

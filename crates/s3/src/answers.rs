@@ -1,7 +1,7 @@
 //! Answers that are made whole, on either of a gateway's ports, and may then lie unread.
 
 use axum::{
-    body::{HttpBody, to_bytes},
+    body::{Body, HttpBody, to_bytes},
     response::Response,
 };
 use bytes::Bytes;
@@ -33,6 +33,11 @@ pub async fn charge_answer(client: &Client, answer: Response) -> client::Result<
     let bytes = to_bytes(body, usize::MAX).await;
     let bytes = bytes.map_err(|why| client::Error::unavailable(Cause::Other, why))?;
     Ok(Response::from_parts(head, Bytes::from_owner(Charged { bytes, _permit }).into()))
+}
+
+/// For a 304. A body whose length is known would be announced, and some clients then wait for it.
+pub fn no_body() -> Body {
+    Body::from_stream(futures::stream::empty::<Result<Bytes, axum::Error>>())
 }
 
 #[cfg(test)]

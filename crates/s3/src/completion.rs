@@ -2,6 +2,7 @@
 
 use std::{collections::BTreeSet, pin::pin, time::Duration};
 
+use axum::http::HeaderMap;
 use base64::{Engine, prelude::BASE64_STANDARD};
 use futures::{FutureExt, TryFutureExt};
 use md5::{Digest, Md5};
@@ -11,6 +12,7 @@ use protocol::catalog::{
 use s3s::{
     S3Request, S3Response,
     dto::{CompleteMultipartUploadInput, CompleteMultipartUploadOutput, CompletedPart},
+    header::CONTENT_MD5,
 };
 use tokio::{sync::oneshot, time::timeout};
 
@@ -18,6 +20,7 @@ use crate::{
     Archive,
     checksum::{self, ALGORITHMS, Hasher, fields},
     early::Unfinished,
+    incoming::Incoming,
     multipart::Target,
     terms::{self, Error, Reply, Result, about, etag, fail},
 };
@@ -46,7 +49,7 @@ impl Archive {
             let mut output = CompleteMultipartUploadOutput {
                 location,
                 bucket: Some(bucket),
-                key: Some(key),
+                key: terms::repeated(key),
                 e_tag: etag(tag),
                 checksum_type: checksum.map(|c| checksum::kind(c.parts.is_some())),
                 ..Default::default()
@@ -73,6 +76,10 @@ impl Archive {
     /// object than was made doesn't.
     async fn complete_once(self, request: Request, slow: Slow) -> Result<Object> {
         let input = &request.input;
+        // Its checksums are the object's, and not its own body's.
+        let md5 = request.headers.get(CONTENT_MD5);
+        let md5 = HeaderMap::from_iter(md5.map(|md5| (CONTENT_MD5, md5.clone())));
+        Incoming::verify_xml(&request.extensions, md5).await?;
         let target = Target::new(&input.bucket, &input.key, &input.upload_id)?;
         // Asked first, since that the upload is gone is a denial, which would wait for the nodes.
         if let Some(object) = self.completed(&target, &request).await? {

@@ -17,7 +17,7 @@ use telemetry::RequestContext;
 use crate::{
     Domains,
     body::HeldBody,
-    charge_answer, chunks, early, head, signing,
+    charge_answer, chunks, early, head, no_body, signing,
     terms::{CONTENT_ID, Error, header, set},
 };
 
@@ -47,12 +47,15 @@ async fn finish(outcome: Result<Response, S3Error>, is_read: bool) -> Response {
         StatusCode::OK if response.headers().contains_key(name::CONTENT_RANGE) => {
             *response.status_mut() = StatusCode::PARTIAL_CONTENT;
         }
+        StatusCode::NOT_MODIFIED => return response.map(|_| no_body()),
         _ => {}
     }
-    match is_read && response.headers().contains_key(CONTENT_ID) {
-        true => response,
-        false => escape_returns(with_request_id(response).await).await,
+    if is_read && response.headers().contains_key(CONTENT_ID) {
+        return response;
     }
+    // A cache may keep a 404 or a listing unless it is told not to.
+    set(response.headers_mut(), "cache-control", "no-store");
+    escape_returns(with_request_id(response).await).await
 }
 
 /// The answer that S3 gives for one of our errors.
@@ -88,6 +91,12 @@ async fn with_request_id(response: Response) -> Response {
     let mut xml = String::from_utf8_lossy(&xml).into_owned();
     if !xml.contains("<RequestId>") {
         xml = xml.replace("</Error>", &format!("<RequestId>{}</RequestId></Error>", request.id()));
+    }
+    // AWS's CRT client begins with a range, and learns from this that an object is empty.
+    let range = header(&head.headers, name::CONTENT_RANGE);
+    if let Some(size) = range.and_then(|range| range.strip_prefix("bytes */")) {
+        xml = xml
+            .replace("</Error>", &format!("<ActualObjectSize>{size}</ActualObjectSize></Error>"));
     }
     Response::from_parts(head, xml.into())
 }

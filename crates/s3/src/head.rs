@@ -8,7 +8,7 @@ use std::collections::BTreeSet;
 
 use axum::http::{HeaderMap, HeaderName, HeaderValue, request::Parts};
 
-use crate::terms::{Result, fail, parameters};
+use crate::terms::{Result, fail, header, parameters, set};
 
 /// Leaves every header with one value, which is text, and refuses a repeated parameter.
 pub fn normalise(head: &mut Parts) -> Result<()> {
@@ -28,8 +28,27 @@ pub fn normalise(head: &mut Parts) -> Result<()> {
         }
     }
     head.headers = headers;
-    if seen.contains("Signature") {
+    let is_version_2 = seen.contains("Signature");
+    if is_version_2 {
         move_parameters_to_headers(head)?;
+    }
+    show_payload_hash(head, is_version_2)
+}
+
+/// `s3s` checks a body against its SHA-256 only if that is in a header, and only in version 4.
+fn show_payload_hash(Parts { uri, headers, .. }: &mut Parts, is_version_2: bool) -> Result<()> {
+    let (name, claims) = ("x-amz-content-sha256", |hash: &str| hash != "UNSIGNED-PAYLOAD");
+    let mut in_url =
+        parameters(uri).filter(|(it, hash)| it == "X-Amz-Content-Sha256" && claims(hash));
+    if let Some((_, hash)) = in_url.next() {
+        let given = header(headers, name).filter(|given| claims(given));
+        if given.is_some_and(|given| given != hash) || hex::decode(&*hash).is_err() {
+            fail!(InvalidArgument, "X-Amz-Content-Sha256 must be the body's one SHA-256");
+        }
+        set(headers, name, &hash);
+    }
+    if is_version_2 && header(headers, name).is_some_and(claims) {
+        fail!(NotImplemented, "a version 2 URL can't sign {name}; use Content-MD5, or version 4");
     }
     Ok(())
 }
@@ -45,7 +64,7 @@ fn move_parameters_to_headers(Parts { uri, headers, .. }: &mut Parts) -> Result<
             continue;
         }
         let (Ok(header), Ok(value)) =
-            (HeaderName::try_from(&*name), HeaderValue::try_from(value.trim_ascii()))
+            (HeaderName::try_from(&*name), HeaderValue::from_bytes(value.trim_ascii().as_bytes()))
         else {
             fail!(InvalidArgument, "the parameter {name:?} can't stand for a header");
         };

@@ -3,7 +3,7 @@
 
 use std::{result, time::Duration};
 
-use axum::http::HeaderMap;
+use axum::http::{Extensions, HeaderMap, header::CONTENT_LENGTH};
 use base64::{Engine, prelude::BASE64_STANDARD};
 use bytes::Bytes;
 use futures::{
@@ -16,6 +16,7 @@ use s3s::{S3Error, S3ErrorCode, StdError, TrailingHeaders, dto::StreamingBlob, s
 use tokio::{sync::mpsc, task::JoinHandle, time::timeout};
 
 use crate::{
+    body::HeldBody,
     checksum::{self, Hasher},
     chunks,
     terms::{Error, Result, fail, header},
@@ -73,6 +74,16 @@ impl Incoming {
         let claims = Claims::of(headers)?;
         let digester = Digester::new(claims.checksum.as_ref().map(|(algorithm, _)| *algorithm));
         Ok(Incoming { claims, trailers, digester, ..incoming })
+    }
+
+    /// Checks a request's XML against what these headers claim of it.
+    pub async fn verify_xml(extensions: &Extensions, mut claims: HeaderMap) -> Result<()> {
+        let xml = extensions.get().map(HeldBody::xml).unwrap_or_default();
+        claims.insert(CONTENT_LENGTH, xml.len().into());
+        let xml = StreamingBlob::wrap(stream::iter([Ok::<_, std::io::Error>(xml)]));
+        let mut incoming = Incoming::sent(Some(xml), &claims, None)?;
+        while incoming.next().await?.is_some() {}
+        incoming.verify().await.map(drop)
     }
 
     /// Bytes of which nothing is claimed.

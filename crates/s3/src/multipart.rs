@@ -63,7 +63,7 @@ impl Archive {
         self.client.edit(BeginMultipart(multipart)).await?;
         Ok(S3Response::new(CreateMultipartUploadOutput {
             bucket: Some(input.bucket),
-            key: Some(input.key),
+            key: terms::repeated(input.key),
             upload_id: Some(id.to_string()),
             checksum_algorithm: algorithm.map(checksum::name_of),
             checksum_type: algorithm.map(|_| checksum::kind(composite)),
@@ -91,7 +91,7 @@ impl Archive {
         S3Request { input, headers, .. }: S3Request<UploadPartCopyInput>,
     ) -> Reply<UploadPartCopyOutput> {
         let target = Target::new(&input.bucket, &input.key, &input.upload_id)?;
-        let (_, source, _) = self.source(&input.copy_source, &headers).await?;
+        let (_, source, _) = self.source(&headers).await?;
         let range = match input.copy_source_range.as_deref().map(Range::parse) {
             None => 0..source.size,
             Some(Ok(Range::Int { first, last: Some(last) })) if last < source.size => {
@@ -154,7 +154,7 @@ impl Archive {
         });
         Ok(S3Response::new(ListPartsOutput {
             bucket: Some(input.bucket),
-            key: Some(input.key),
+            key: terms::repeated(input.key),
             upload_id: Some(input.upload_id),
             checksum_algorithm: upload.algorithm.map(checksum::name_of),
             checksum_type: upload.algorithm.map(|_| checksum::kind(upload.composite)),

@@ -4,7 +4,7 @@
 use protocol::Role::{self, Read, Write};
 use s3s::{S3Request, S3Response, S3Result, dto::*};
 
-use crate::Archive;
+use crate::{Archive, detour};
 
 pub struct Operation {
     pub role: Role,
@@ -60,7 +60,7 @@ macro_rules! operations {
         #[async_trait::async_trait]
         impl s3s::S3 for Archive {$(
             async fn $method(&self, request: S3Request<$input>) -> S3Result<S3Response<$output>> {
-                Ok(Archive::$method(self, request).await?)
+                Ok(Archive::$method(self, detour::restore(request)).await?)
             }
         )*}
     };

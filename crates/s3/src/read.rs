@@ -5,7 +5,7 @@ use std::{
     time::{Duration, SystemTime, UNIX_EPOCH},
 };
 
-use axum::http::HeaderMap;
+use axum::http::{HeaderMap, HeaderValue};
 use bytes::Bytes;
 use futures::{StreamExt, TryStreamExt, stream::BoxStream};
 use protocol::catalog::{Attributes, GetObject, Name, Object};
@@ -13,7 +13,7 @@ use s3s::{S3Error, S3Request, S3Response, dto::*, s3_error};
 
 use crate::{
     Archive, checksum,
-    terms::{self, Reply, Result, STORED, about, fail, header, parameters, set},
+    terms::{self, Reply, Result, STORED, Tag, about, fail, header, parameters, set},
 };
 
 /// A stored page runs no scripts and sends no forms in a browser. A video's tab has to keep its
@@ -84,6 +84,10 @@ impl Archive {
         if !is_wanted(&object, asked, "")? {
             // That tells whoever has a copy that the archive has the same.
             self.client.check_not_lost(object.blob).await?;
+            let is_for_caches = |name: &str| ["cache-control", "expires"].contains(&name);
+            for (name, value) in attributes.headers.iter().filter(|(name, _)| is_for_caches(name)) {
+                set(&mut headers, name, value);
+            }
             let mut unchanged = s3_error!(NotModified);
             unchanged.set_headers(headers);
             return Err(unchanged.into());
@@ -94,7 +98,12 @@ impl Archive {
         let range = match range.filter(|_| header(asked, "if-range").is_none_or(same)) {
             Some(range) => {
                 let Some(range) = range.check(size).ok().filter(|range| !range.is_empty()) else {
-                    fail!(InvalidRange, "the range lies outside the object's {size} bytes");
+                    let mut refusal =
+                        s3_error!(InvalidRange, "the range lies outside the object's {size} bytes");
+                    set(&mut headers, "content-range", &format!("bytes */{size}"));
+                    set(&mut headers, "content-type", "application/xml");
+                    refusal.set_headers(headers);
+                    return Err(refusal.into());
                 };
                 let shown = format!("bytes {}-{}/{size}", range.start, range.end - 1);
                 set(&mut headers, "content-range", &shown);
@@ -115,6 +124,9 @@ impl Archive {
         attributes.headers.iter().for_each(|(name, value)| set(&mut headers, name, value));
         for (name, value) in parameters(uri) {
             if let Some(name) = name.strip_prefix("response-").filter(|n| STORED.contains(n)) {
+                if HeaderValue::from_bytes(value.as_bytes()).is_err() {
+                    fail!(InvalidRequest, "response-{name} is nothing that a header can have");
+                }
                 set(&mut headers, name, &value);
             }
         }
@@ -125,13 +137,11 @@ impl Archive {
     }
 
     /// What a copy is to be made of, if it meets the request's conditions.
-    pub async fn source(
-        &self,
-        source: &CopySource,
-        headers: &HeaderMap,
-    ) -> Result<(Name, Object, Attributes)> {
-        let name = match source {
-            CopySource::Bucket { bucket, key, version_id }
+    pub async fn source(&self, headers: &HeaderMap) -> Result<(Name, Object, Attributes)> {
+        // S3 reads a plus as a space, and `s3s` doesn't.
+        let source = header(headers, "x-amz-copy-source").unwrap_or_default().replace('+', "%20");
+        let name = match &CopySource::parse(&source) {
+            Ok(CopySource::Bucket { bucket, key, version_id })
                 if version_id.as_deref().is_none_or(|version| version == "null") =>
             {
                 terms::name(bucket, key)?
@@ -151,8 +161,12 @@ impl Archive {
 fn is_wanted(object: &Object, headers: &HeaderMap, prefix: &str) -> Result<bool> {
     let given = |name| header(headers, format!("{prefix}{name}"));
     let matches = |name| {
-        let is_ours = |etag: &str| ["*", &object.etag].contains(&etag.trim().trim_matches('"'));
-        given(name).map(|etags| etags.split(',').any(is_ours))
+        let is_ours = |tag| match tag {
+            Tag::Any => true,
+            Tag::Strong(etag) => etag == object.etag,
+            Tag::Weak(etag) => etag == object.etag && name == "if-none-match",
+        };
+        given(name).map(|etags| Tag::list(etags).any(is_ours))
     };
     let changed_since = |name| {
         let since = Timestamp::parse(TimestampFormat::HttpDate, given(name)?).ok()?;

@@ -9,7 +9,7 @@ use protocol::{
 };
 use s3s::{
     S3Error, S3ErrorCode, S3Response,
-    dto::{ETag, ETagCondition, Metadata, Owner},
+    dto::{ETag, Metadata, Owner},
 };
 use telemetry::RequestContext;
 
@@ -122,7 +122,9 @@ pub fn parameters(uri: &Uri) -> impl Iterator<Item = (Cow<'_, str>, Cow<'_, str>
 
 /// Leaves out a value that no header can have.
 pub fn set(headers: &mut HeaderMap, name: &str, value: &str) {
-    if let (Ok(name), Ok(value)) = (HeaderName::try_from(name), HeaderValue::try_from(value)) {
+    if let (Ok(name), Ok(value)) =
+        (HeaderName::try_from(name), HeaderValue::from_bytes(value.as_bytes()))
+    {
         headers.insert(name, value);
     }
 }
@@ -156,8 +158,16 @@ pub fn attributes(headers: &HeaderMap, metadata: Option<Metadata>) -> Result<Att
         }
         (!value.is_empty()).then(|| (name.to_owned(), value))
     });
-    let metadata = metadata.into_iter().flatten().collect();
-    let attributes = Attributes { headers: stored.collect(), metadata };
+    // `s3s` decodes RFC 2047's words, and loses their charset and any text between them. That is
+    // exact only for what it would have written itself, so all else is kept as it was sent.
+    let metadata = headers.keys().filter_map(|name| {
+        let (field, sent) = (name.as_str().strip_prefix("x-amz-meta-")?, header(headers, name)?);
+        let is_ours = |word: &str| word.starts_with("=?UTF-8?B?") && word.ends_with("?=");
+        let decoded = metadata.as_ref().and_then(|decoded| decoded.get(field));
+        let decoded = decoded.filter(|it| !it.is_ascii() && sent.split(' ').all(is_ours));
+        Some((field.to_owned(), decoded.map_or(sent, String::as_str).to_owned()))
+    });
+    let attributes = Attributes { headers: stored.collect(), metadata: metadata.collect() };
     let len = |(name, value): (&String, &String)| name.len() + value.len();
     if attributes.metadata.iter().map(len).sum::<usize>() > 2 << 10
         || attributes.headers.iter().map(len).sum::<usize>() > 6 << 10
@@ -167,17 +177,49 @@ pub fn attributes(headers: &HeaderMap, metadata: Option<Metadata>) -> Result<Att
     Ok(attributes)
 }
 
+/// One of the ETags that a condition lists.
+#[derive(PartialEq)]
+pub enum Tag<'a> {
+    Any,
+    Strong(&'a str),
+    Weak(&'a str),
+}
+
+impl Tag<'_> {
+    /// Many clients leave the quotes out.
+    pub fn list(text: &str) -> impl Iterator<Item = Tag<'_>> {
+        text.split(',').map(|tag| match (tag.trim(), tag.trim().strip_prefix("W/")) {
+            ("*", _) => Tag::Any,
+            (_, Some(weak)) => Tag::Weak(weak.trim_matches('"')),
+            (strong, None) => Tag::Strong(strong.trim_matches('"')),
+        })
+    }
+
+    /// As in `If-Match`, where a weak one matches nothing.
+    pub fn expected(self) -> Expect {
+        match self {
+            Tag::Any => Expect::Something,
+            Tag::Strong(etag) => Expect::Etag(etag.into()),
+            Tag::Weak(etag) => Expect::Etag(format!("W/{etag}")),
+        }
+    }
+}
+
 /// A write's condition.
 pub fn expect(headers: &HeaderMap) -> Result<Expect> {
-    let condition = |name| {
-        let parsed = headers.get(name).map(|v| ETagCondition::parse_http_header(v.as_bytes()));
-        parsed.transpose().map_err(|_| s3s::s3_error!(InvalidArgument, "{name} is malformed"))
-    };
-    Ok(match (condition("if-match")?, condition("if-none-match")?) {
-        (None, None) => Expect::Anything,
-        (None, Some(ETagCondition::Any)) => Expect::Nothing,
-        (Some(ETagCondition::Any), None) => Expect::Something,
-        (Some(ETagCondition::ETag(etag)), None) => Expect::Etag(etag.into_value()),
-        _ => fail!(NotImplemented, "a write takes either If-Match, or If-None-Match: *"),
+    let tags = |name| Vec::from_iter(header(headers, name).into_iter().flat_map(Tag::list));
+    let mut must_match = tags("if-match");
+    Ok(match (must_match.len(), &tags("if-none-match")[..]) {
+        (0, []) => Expect::Anything,
+        (0, [Tag::Any]) => Expect::Nothing,
+        (1, []) => must_match.remove(0).expected(),
+        _ => fail!(NotImplemented, "a write takes either one If-Match, or If-None-Match: *"),
     })
+}
+
+/// A key that an answer only repeats. It is left out if XML can't carry it, or the client could not
+/// read that its request has worked.
+pub fn repeated(key: String) -> Option<String> {
+    let is_legal = |it| matches!(it, '\t' | '\n' | '\r' | ' '..='\u{fffd}' | '\u{10000}'..);
+    key.chars().all(is_legal).then_some(key)
 }

@@ -1,7 +1,6 @@
 //! Putting, copying and deleting objects.
 
 use axum::http::HeaderMap;
-use futures::{StreamExt, stream};
 use protocol::catalog::{
     self, Answer, Attributes, CatalogError, CommitBlob, DeleteObjects, Duplicate, Expect,
     GetBucket, GetObject, Name, Naming, PAGE, Reference,
@@ -10,10 +9,9 @@ use s3s::{S3Request, S3Response, dto::*};
 
 use crate::{
     Archive,
-    body::HeldBody,
     checksum::{self, fields},
     incoming::{Incoming, Verified},
-    terms::{self, Reply, Result, about, code_of, etag, fail},
+    terms::{self, Reply, Result, Tag, about, code_of, etag, fail},
 };
 
 impl Archive {
@@ -88,7 +86,7 @@ impl Archive {
         let mut failed = None;
         // The source's bytes may have gone only because it has just been deleted or replaced.
         loop {
-            let source = self.source(&input.copy_source, &headers).await?;
+            let source = self.source(&headers).await?;
             let version = (source.1.blob, source.1.modified);
             if let Some((_, why)) = failed.filter(|(tried, _)| *tried == version) {
                 return Err(terms::Error::from(why));
@@ -175,11 +173,7 @@ impl Archive {
         &self,
         S3Request { input, headers, extensions, .. }: S3Request<DeleteObjectsInput>,
     ) -> Reply<DeleteObjectsOutput> {
-        let xml = extensions.get().map(HeldBody::xml);
-        let xml = StreamingBlob::wrap(stream::iter(xml).map(Ok::<_, std::io::Error>));
-        let mut incoming = Incoming::sent(Some(xml), &headers, None)?;
-        while incoming.next().await?.is_some() {}
-        incoming.verify().await?;
+        Incoming::verify_xml(&extensions, headers).await?;
 
         let Delete { objects, quiet } = input.delete;
         if !(1..=PAGE).contains(&objects.len()) {
@@ -238,7 +232,12 @@ fn doomed(bucket: &str, object: &ObjectIdentifier) -> Result<(String, Expect)> {
     if last_modified_time.is_some() || size.is_some() || has_version {
         fail!(NotImplemented, "an object is deleted by its key, and on no condition but its ETag");
     }
-    let expect = e_tag.as_ref().map_or(Expect::Anything, |etag| Expect::Etag(etag.value().into()));
+    let expect = match e_tag {
+        None => Expect::Anything,
+        Some(ETag::Strong(any)) if any == "*" => Tag::Any.expected(),
+        Some(ETag::Strong(etag)) => Tag::Strong(etag).expected(),
+        Some(ETag::Weak(etag)) => Tag::Weak(etag).expected(),
+    };
     Ok((terms::name(bucket, key)?.key, expect))
 }
 

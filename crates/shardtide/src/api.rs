@@ -1,39 +1,24 @@
 //! Calling the gateways' HTTP API: choosing one, noticing that it has gone, and trying again.
 
-use std::{
-    fs,
-    path::PathBuf,
-    sync::{
-        Arc,
-        atomic::{AtomicU32, Ordering::Relaxed},
-    },
-    time::Duration,
-};
+use std::{fs, path::PathBuf, sync::Arc, time::Duration};
 
 use anyhow::{Context, Result, anyhow};
 use futures::{FutureExt, future::select_ok};
 use parking_lot::Mutex;
 use protocol::{Cause, catalog::Since, report::Status};
 use reqwest::{
-    Certificate, Client, Method, RequestBuilder, Response, StatusCode, Url, header::AUTHORIZATION,
+    Certificate, Client, Method, RequestBuilder, Response, StatusCode, Url,
+    header::{AUTHORIZATION, CACHE_CONTROL, CONTENT_TYPE},
+    redirect::Policy,
 };
 use serde::{Deserialize, Serialize, de::DeserializeOwned};
 use tokio::time::{sleep, timeout};
 
 use crate::{
     failure::{Failure, later, may_pass, usage},
+    progress::{PROBE_EVERY, PROBE_WITHIN, Progress},
     retry::RetryDeadline,
 };
-
-/// An upload may rightly take hours, so requests have no time limit. Instead the
-/// gateway is asked this often whether it is still there,
-const PROBE_EVERY: Duration = Duration::from_secs(2);
-/// and given this long to say so.
-const PROBE_WITHIN: Duration = Duration::from_secs(8);
-
-/// Behind a load balancer another gateway may answer the probes, so a request is also given up
-/// once none of its bytes has moved for this long. A sound gateway refuses well before that.
-pub const STALLED_AFTER: Duration = Duration::from_secs(60);
 
 /// Where the cluster is.
 #[derive(clap::Args)]
@@ -83,7 +68,7 @@ impl Api {
             // Plain HTTP works on a machine that has no list of authorities.
             own => Client::builder().tls_certs_only(own.unwrap_or_default()),
         };
-        let http = http.no_proxy().build()?;
+        let http = http.no_proxy().redirect(Policy::none()).build()?;
         let gateway = |url: &Url| Gateway {
             http: http.clone(),
             base: url.as_str().trim_end_matches('/').into(),
@@ -131,7 +116,7 @@ impl Api {
         let mut retry_deadline = RetryDeadline::new(self.time_limit);
         let mut pause = Duration::from_millis(100);
         loop {
-            match self.round(&mut work).await {
+            match self.round(&mut work, &mut retry_deadline).await {
                 Ok(done) => return Ok(done),
                 Err(error) => retry_deadline.retry_or_fail(error)?,
             }
@@ -142,18 +127,27 @@ impl Api {
     }
 
     /// Tries each gateway once, the quickest to answer first.
-    async fn round<T>(&self, work: &mut impl AsyncFnMut(&Gateway) -> Result<T>) -> Result<T> {
+    async fn round<T>(
+        &self,
+        work: &mut impl AsyncFnMut(&Gateway) -> Result<T>,
+        retry_deadline: &mut RetryDeadline,
+    ) -> Result<T> {
         let mut untried: Vec<_> = self.gateways.iter().collect();
         let mut refusal = None;
         while !untried.is_empty() {
             let gateway = match self.choose(&untried).await {
-                Ok(gateway) => &Gateway { progress: Progress::default(), ..gateway.clone() },
+                Ok(gateway) => {
+                    &Gateway { progress: gateway.progress.for_new_work(), ..gateway.clone() }
+                }
                 Err(silence) => return Err(refusal.unwrap_or(silence)),
             };
             let outcome = tokio::select! {
                 outcome = work(gateway) => outcome,
                 silence = gateway.silence() => Err(silence),
             };
+            if gateway.progress.was_sending_for_long() {
+                retry_deadline.start_again();
+            }
             match outcome {
                 Err(error) if may_pass(&error) && self.is_for_commands => {
                     return Err(later(format!(
@@ -197,10 +191,14 @@ impl Api {
         self.ask(|to| to.request(Method::GET, path)).await
     }
 
-    /// Makes a request whose answer says nothing more than that it was done.
-    pub async fn tell(&self, method: Method, path: &str, body: &impl Serialize) -> Result<()> {
-        let request = |to: &Gateway| to.request(method.clone(), path).json(body);
-        self.attempt(async |to| send(request(to)).await.map(drop)).await
+    /// It is done only if the answer is a `T`.
+    pub async fn tell<T: DeserializeOwned>(
+        &self,
+        method: Method,
+        path: &str,
+        body: &impl Serialize,
+    ) -> Result<T> {
+        self.ask(|to| to.request(method.clone(), path).json(body)).await
     }
 
     pub async fn post<T: DeserializeOwned>(&self, path: &str, body: &impl Serialize) -> Result<T> {
@@ -221,22 +219,6 @@ pub struct Gateway {
     pub progress: Progress,
 }
 
-/// Counts the probes since bytes last moved. A clock would also count the time for which this
-/// process was suspended.
-#[derive(Clone, Default)]
-pub struct Progress(Arc<AtomicU32>);
-
-impl Progress {
-    /// Work that sends or receives a long body must call this as it goes.
-    pub fn note(&self) {
-        self.0.store(0, Relaxed);
-    }
-
-    fn has_stalled_by_this_probe(&self) -> bool {
-        PROBE_EVERY * (self.0.fetch_add(1, Relaxed) + 1) > STALLED_AFTER
-    }
-}
-
 impl Gateway {
     pub fn request(&self, method: Method, path: &str) -> RequestBuilder {
         self.http.request(method, format!("{}{path}", self.base)).bearer_auth(&self.token)
@@ -252,15 +234,8 @@ impl Gateway {
     }
 
     async fn silence(&self) -> anyhow::Error {
-        loop {
-            sleep(PROBE_EVERY).await;
-            if let Err(silence) = self.probe().await {
-                return silence;
-            }
-            if self.progress.has_stalled_by_this_probe() {
-                return later(format!("a request to {} has stalled", self.base));
-            }
-        }
+        let silence = self.progress.watch(|| self.probe()).await;
+        silence.unwrap_or_else(|| later(format!("a request to {} has stalled", self.base)))
     }
 }
 
@@ -274,7 +249,7 @@ pub struct Problem {
 
 /// Sends a request. Any answer but success is an error, with the gateway's own words.
 pub async fn send(request: RequestBuilder) -> Result<Response> {
-    success(dated(request).await?.send().await.map_err(cut_off)?).await
+    success(exchange(dated(request).await?).await?).await
 }
 
 /// Gives an edit the ledger's time, so that it undoes no later one if it is given up and arrives all
@@ -289,7 +264,7 @@ async fn dated(request: RequestBuilder) -> Result<RequestBuilder> {
     });
     let request = RequestBuilder::from_parts(http, request);
     let Some(ask) = ask else { return Ok(request) };
-    let answer = ask.send().await.map_err(cut_off)?;
+    let answer = exchange(ask).await?;
     // It is a cluster of an earlier version.
     if answer.status() == StatusCode::NOT_FOUND {
         return Ok(request);
@@ -298,26 +273,47 @@ async fn dated(request: RequestBuilder) -> Result<RequestBuilder> {
     Ok(request.header(Since::HEADER, since.to_string()))
 }
 
+/// Gives a gateway's answer to this very request, and nothing that a proxy or a cache says instead.
+pub async fn exchange(request: RequestBuilder) -> Result<Response> {
+    let echo = rand::random::<u64>().to_string();
+    let request = request.header(gateway::ECHO, &echo).header(CACHE_CONTROL, "no-cache");
+    let response = request.send().await.map_err(cut_off)?;
+    let (status, headers) = (response.status(), response.headers());
+    let is_gateways = match headers.get(gateway::ECHO) {
+        Some(echoed) => *echoed == echo,
+        // An earlier version repeats nothing.
+        None if status.is_success() => headers.contains_key("x-request-id"),
+        None => headers.get(CONTENT_TYPE).is_some_and(|kind| kind == gateway::PROBLEM_JSON),
+    };
+    if is_gateways {
+        return Ok(response);
+    }
+    let origin = response.url().origin().ascii_serialization();
+    let why = format!("{origin} has answered {status}, but that is no gateway's answer");
+    // Another gateway may do better, but not with a request that is refused for what it is.
+    let is_final = matches!(status.as_u16(), 400..=403 | 405..=407 | 411..=415);
+    Err(if is_final { anyhow!(why) } else { later(why) })
+}
+
 pub async fn success(response: Response) -> Result<Response> {
     let status = response.status();
     if status.is_success() {
         return Ok(response);
     }
-    let why = match response.json().await {
+    let body = response.bytes().await.map_err(cut_off)?;
+    let why = match serde_json::from_slice(&body) {
         Ok(Problem { detail, cause: Some(cause), request_id: Some(id) }) => {
             format!("{detail} (cause: {}; request {id})", cause.label())
         }
-        Ok(Problem { detail, .. }) => detail,
-        Err(_) => status.to_string(),
+        Ok(Problem { detail, request_id: Some(_), .. }) => detail,
+        _ => return Err(later(format!("the answer is {status}, in no gateway's words"))),
     };
     Err(match status {
-        StatusCode::NOT_FOUND => Failure::NotFound(why).into(),
+        StatusCode::NOT_FOUND if why != gateway::NO_SUCH_REQUEST => Failure::NotFound(why).into(),
         StatusCode::GONE => Failure::Gone(why).into(),
         StatusCode::CONFLICT => Failure::Conflict(why).into(),
-        // The last two come from a load balancer whose gateway has gone.
-        StatusCode::SERVICE_UNAVAILABLE | StatusCode::BAD_GATEWAY | StatusCode::GATEWAY_TIMEOUT => {
-            later(why)
-        }
+        // The second comes if this process was suspended.
+        StatusCode::SERVICE_UNAVAILABLE | StatusCode::REQUEST_TIMEOUT => later(why),
         _ => anyhow!(why),
     })
 }

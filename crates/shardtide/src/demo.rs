@@ -67,7 +67,7 @@ async fn show(dir: &Path, api: &Api) -> Result<()> {
     println!("\n3. Replacing two nodes. The plan:");
     let joining = local::add(dir, LEAVING.len()).await?;
     let retire = Retire { names: LEAVING.map(String::from).into(), undo: false };
-    api.for_commands().await?.tell(Method::POST, "/v1/nodes/retire", &retire).await?;
+    api.for_commands().await?.tell::<Retire>(Method::POST, "/v1/nodes/retire", &retire).await?;
     let forecast: Forecast = api.get("/v1/epoch/plan").await?;
     indent(&epoch::describe_forecast(&forecast));
 

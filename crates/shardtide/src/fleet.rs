@@ -94,7 +94,10 @@ impl Command {
             Command::Retire { choice, undo, output, cluster } => {
                 let api = cluster.open()?;
                 let retire = Retire { names: choice.names(&api).await?, undo };
-                api.for_commands().await?.tell(Method::POST, "/v1/nodes/retire", &retire).await?;
+                api.for_commands()
+                    .await?
+                    .tell::<Retire>(Method::POST, "/v1/nodes/retire", &retire)
+                    .await?;
                 let outcome = match undo {
                     true => "will stay",
                     false => "will leave at the next epoch; `shardtide epoch plan` shows how",
@@ -106,7 +109,7 @@ impl Command {
                 let maintain = Maintain { names: choice.names(&api).await?, seconds };
                 api.for_commands()
                     .await?
-                    .tell(Method::POST, "/v1/nodes/maintenance", &maintain)
+                    .tell::<Maintain>(Method::POST, "/v1/nodes/maintenance", &maintain)
                     .await?;
                 let names = few(&maintain.names, 8);
                 let done = match seconds {
@@ -121,7 +124,7 @@ impl Command {
                     .open()?
                     .for_commands()
                     .await?
-                    .tell(Method::PUT, "/v1/repair-rate", &set)
+                    .tell::<SetRepairRate>(Method::PUT, "/v1/repair-rate", &set)
                     .await?;
                 let rate =
                     rate.0.map_or("the derived rate".into(), |it| format!("up to {}/s", size(it)));

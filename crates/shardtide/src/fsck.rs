@@ -1,7 +1,8 @@
 //! `fsck` and `fixity`: checking what is stored, and showing when it was last checked.
 
 use std::{
-    io::{self, IsTerminal, Write},
+    io::{self, IsTerminal},
+    mem,
     time::Duration,
 };
 
@@ -9,14 +10,14 @@ use anyhow::{Result, bail, ensure};
 use indicatif::ProgressBar;
 use protocol::{
     ContentId,
+    fixity::{FixityPage, ObjectFixity},
     fsck::{Finding, Fsck, FsckJob, FsckScope, FsckState, StartFsck},
 };
 use reqwest::Method;
-use tokio::time::timeout;
 
 use crate::{
-    api::{Api, Connection, STALLED_AFTER, cut_off, send},
-    failure::{later, usage},
+    api::{Api, Connection},
+    failure::usage,
     output::{self, Output, few, percent, printable, size},
 };
 
@@ -36,6 +37,8 @@ pub enum Command {
         /// Go on from the last key of a report that was cut short
         #[arg(long, value_name = "KEY", default_value = "", hide_default_value = true)]
         after: String,
+        #[command(flatten)]
+        output: Output,
         #[command(flatten)]
         cluster: Connection,
     },
@@ -75,7 +78,9 @@ impl Command {
     pub async fn run(self) -> Result<()> {
         match self {
             Command::Fsck(args) => args.run().await,
-            Command::Fixity { url, after, cluster } => report(&cluster.open()?, &url, &after).await,
+            Command::Fixity { url, after, output, cluster } => {
+                report(&cluster.open()?, &url, after, output).await
+            }
         }
     }
 }
@@ -174,31 +179,27 @@ async fn list_findings(api: &Api, id: u32, output: Output) -> Result<()> {
     }
 }
 
-async fn report(api: &Api, url: &str, after: &str) -> Result<()> {
+/// Page by page, since behind a proxy a stream that is cut may look whole.
+async fn report(api: &Api, url: &str, mut after: String, output: Output) -> Result<()> {
     let (bucket, prefix) = bucket_and_prefix(url)?;
-    let (path, query) =
-        (format!("/v1/buckets/{bucket}/fixity"), [("prefix", prefix), ("after", after)]);
-    let mut report =
-        api.attempt(async |to| send(to.request(Method::GET, &path).query(&query)).await).await?;
-    let stalled = |_| later("the report has stalled");
-    let mut unprinted = vec![];
-    while let Some(chunk) =
-        timeout(STALLED_AFTER, report.chunk()).await.map_err(stalled)?.map_err(cut_off)?
-    {
-        unprinted.extend(chunk);
-        let whole_lines = unprinted.iter().rposition(|&byte| byte == b'\n').map_or(0, |at| at + 1);
-        let mut rows = Vec::from_iter(unprinted.drain(..whole_lines));
-        // A file gets the keys exactly as they are.
-        if io::stdout().is_terminal() {
-            let lines = String::from_utf8_lossy(&rows);
-            rows = String::from_iter(lines.lines().map(|line| printable(line) + "\n")).into();
+    let (path, mut needs_head) = (format!("/v1/buckets/{bucket}/fixity"), !output.is_json());
+    loop {
+        let query = [("prefix", prefix), ("after", &after), ("paged", "true")];
+        let page: FixityPage = api.ask(|to| to.request(Method::GET, &path).query(&query)).await?;
+        if mem::take(&mut needs_head) {
+            output.show(&(), ObjectFixity::COLUMNS)?;
         }
-        match io::stdout().write_all(&rows) {
-            Err(error) if error.kind() == io::ErrorKind::BrokenPipe => break,
-            written => written?,
+        for object in &page.objects {
+            // A file gets the keys exactly as they are.
+            let row =
+                if io::stdout().is_terminal() { printable(object.row()) } else { object.row() };
+            if !output.offer(object, row)? {
+                return Ok(());
+            }
         }
+        let Some(next) = page.next else { return Ok(()) };
+        after = next;
     }
-    Ok(())
 }
 
 fn describe_counts(Fsck { blobs, degraded, unreadable }: Fsck) -> String {

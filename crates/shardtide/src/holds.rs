@@ -89,7 +89,10 @@ impl Command {
                     let grace_seconds = grace.map(|time| time.as_secs());
                     let abandon_seconds = abandon_after.map(|time| time.as_secs());
                     let change = ChangeRetention { grace_seconds, abandon_seconds };
-                    api.for_commands().await?.tell(Method::PATCH, "/v1/retention", &change).await?;
+                    api.for_commands()
+                        .await?
+                        .tell::<Retention>(Method::PATCH, "/v1/retention", &change)
+                        .await?;
                 }
                 let now: Retention = api.get("/v1/retention").await?;
                 let [grace, abandon] = [now.grace_seconds, now.abandon_seconds].map(time);

@@ -26,6 +26,7 @@ mod output;
 mod parameters;
 mod privacy;
 mod process;
+mod progress;
 mod retry;
 mod roles;
 mod status;

@@ -5,10 +5,11 @@ use std::path::PathBuf;
 use anyhow::Result;
 use clap::builder::{PossibleValuesParser, TypedValueParser};
 use protocol::{
-    AccessKey, Grant, Role, TokenHash, new_token, report::Created, to_coordinator::GrantToken,
+    AccessKey, Grant, Role, TokenHash, new_token,
+    report::{Created, Revoked},
+    to_coordinator::GrantToken,
 };
 use reqwest::{Method, Url};
-use serde_json::json;
 
 use crate::{
     api::Connection,
@@ -116,8 +117,9 @@ impl Command {
                 // A name may hold characters that a path must escape.
                 let mut url = Url::parse("http://gateway/v1/tokens")?;
                 url.path_segments_mut().expect("it has a path").push(&name);
-                cluster.open()?.for_commands().await?.tell(Method::DELETE, url.path(), &()).await?;
-                output.show(&json!({"revoked": name}), format!("{name} is revoked."))
+                let api = cluster.open()?.for_commands().await?;
+                let done: Revoked = api.tell(Method::DELETE, url.path(), &()).await?;
+                output.show(&done, format!("{} is revoked.", done.revoked))
             }
         }
     }

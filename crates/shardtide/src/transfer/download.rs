@@ -5,11 +5,14 @@ use std::io::Write;
 use anyhow::{Context, Result, ensure};
 use indicatif::ProgressBar;
 use protocol::ContentId;
-use reqwest::{Method, StatusCode, header::RANGE};
+use reqwest::{
+    Method, StatusCode,
+    header::{ETAG, HeaderValue, RANGE},
+};
 
 use crate::{
-    api::{Api, Gateway, cut_off, success},
-    failure::may_pass,
+    api::{Api, Gateway, cut_off, exchange, success},
+    failure::{later, may_pass},
 };
 
 /// What has been received is of no use, and must not be resumed.
@@ -64,10 +67,17 @@ impl<W: Write> Download<'_, W> {
         if from > 0 {
             request = request.header(RANGE, format!("bytes={from}-"));
         }
-        let response = request.send().await.map_err(cut_off)?;
+        let response = exchange(request).await?;
         let (status, spoiled) = (response.status(), |why: &str| Spoiled(why.into()));
         ensure!(status != StatusCode::RANGE_NOT_SATISFIABLE, spoiled("the blob is shorter"));
         let mut response = success(response).await?;
+        // A page from a proxy must not spoil what has come so far.
+        let is_blob =
+            |tag: &HeaderValue| tag.to_str().is_ok_and(|it| it.contains(&self.id.to_string()));
+        ensure!(
+            response.headers().get(ETAG).is_some_and(is_blob),
+            later("the answer is not the blob")
+        );
         ensure!(
             from == 0 || status == StatusCode::PARTIAL_CONTENT,
             spoiled("the gateway ignored a request for a range")

@@ -3,8 +3,8 @@
 
 use std::{
     fs::File,
-    io::{self, Seek},
-    iter,
+    io::{self, Read, Seek},
+    iter, mem,
     os::{fd::AsFd, unix::fs::FileTypeExt},
     path::{Path, PathBuf},
 };
@@ -37,42 +37,39 @@ pub async fn download_into(api: &Api, id: ContentId, path: &Path) -> Result<u64>
     // The rename is to replace what a link leads to, and never the link.
     let output = if path.is_symlink() { path.canonicalize() } else { std::path::absolute(path) };
     let output = output.with_context(unwritable)?;
-    let partial = Partial::beside(&output, id).await.with_context(unwritable)?;
-    let outcome = fill(api, id, &partial.file, bar).await;
-    let is_empty = partial.file.metadata().is_ok_and(|found| found.len() == 0);
-    match &outcome {
-        Ok(_) => partial.publish().with_context(unwritable)?,
-        Err(error) if is_empty || error.is::<Spoiled>() || is_not_found(error) => partial.remove(),
-        Err(_) => {}
-    }
-    outcome
-}
-
-/// Adds what the file lacks of the blob, and makes sure that its disk has all of it.
-async fn fill(api: &Api, id: ContentId, file: &File, bar: &ProgressBar) -> Result<u64> {
-    // Without its last byte it is never whole, so there is always a range to ask for.
-    let mut kept = file.metadata()?.len().saturating_sub(1);
+    let mut may_start_afresh = true;
     loop {
-        let filled = async {
-            let own = file.try_clone()?;
-            let received = blocking(move || keep_only(kept, own).map_err(Spoiled::by)).await?;
-            let size = download_rest(api, id, received, file, bar).await?;
-            let own = file.try_clone()?;
-            blocking(move || check_on_disk(id, own).map_err(Spoiled::by)).await?;
-            anyhow::Ok(size)
+        let partial = Partial::beside(&output, id).await.with_context(unwritable)?;
+        let is_empty = |it: &Partial| it.file.metadata().is_ok_and(|found| found.len() == 0);
+        let is_resumed = !is_empty(&partial);
+        let error = match fill(api, id, &partial.file, bar).await {
+            Ok(size) => return partial.publish().map(|()| size).with_context(unwritable),
+            Err(error) => error,
         };
-        match filled.await {
-            // What was there may have been spoiled, as by a power cut.
-            Err(error) if kept > 0 && error.is::<Spoiled>() => kept = 0,
-            outcome => return outcome,
+        if is_empty(&partial) || error.is::<Spoiled>() || is_not_found(&error) {
+            partial.remove();
+        }
+        // What was there may have been spoiled, as by a power cut.
+        if !(is_resumed && error.is::<Spoiled>() && mem::take(&mut may_start_afresh)) {
+            return Err(error);
         }
     }
 }
 
-fn keep_only(len: u64, mut file: File) -> Result<blake3::Hasher> {
-    file.set_len(len)?;
-    file.rewind()?;
-    Ok(blake3::Hasher::new().update_reader(file)?.clone())
+/// Adds what the file lacks of the blob, and makes sure that its disk has all of it.
+async fn fill(api: &Api, id: ContentId, file: &File, bar: &ProgressBar) -> Result<u64> {
+    let own = file.try_clone()?;
+    let received = blocking(move || hash_beginning(own).map_err(Spoiled::by)).await?;
+    let size = download_rest(api, id, received, file, bar).await?;
+    let own = file.try_clone()?;
+    blocking(move || check_on_disk(id, own).map_err(Spoiled::by)).await?;
+    Ok(size)
+}
+
+/// Leaves the file's position after it. Without the last byte there is always a range to ask for.
+fn hash_beginning(file: File) -> Result<blake3::Hasher> {
+    let len = file.metadata()?.len().saturating_sub(1);
+    Ok(blake3::Hasher::new().update_reader(file.take(len))?.clone())
 }
 
 /// Linux reports a failed write once, perhaps to another process, and goes on serving its bytes

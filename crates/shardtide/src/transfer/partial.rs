@@ -1,7 +1,9 @@
 //! The hidden file in which a blob gathers. It outlives an interruption, for the next `get` to go on.
 //!
 //! Every `get` of the blob uses the same name, and anybody may remove it. So only the open file is
-//! trusted, and never its name.
+//! trusted, and never its name. On a share whose locks hold on one machine only, two may even have
+//! it open at once. So it is never cut or appended to, and a byte is only ever written in its own
+//! place: neither can then spoil what the other has verified.
 
 use std::{
     fs::{self, File, Metadata, Permissions, TryLockError},
@@ -29,7 +31,7 @@ impl Partial {
             path.set_extension(us.to_string());
         }
         let mut options = File::options();
-        options.read(true).append(true).create(true).custom_flags(nix::libc::O_NOFOLLOW);
+        options.read(true).write(true).create(true).custom_flags(nix::libc::O_NOFOLLOW);
         // No more people can read it than can read the file that it will replace.
         options.mode(mode_of(output).map_or(0o666, |mode| mode | 0o600));
         loop {

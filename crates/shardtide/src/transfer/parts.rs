@@ -6,16 +6,16 @@ use std::{
     num::NonZeroU64,
     ops::Range,
     os::unix::fs::FileExt,
-    sync::Arc,
+    sync::{Arc, OnceLock},
     time::{Duration, Instant},
 };
 
-use anyhow::{Context, Result, ensure};
+use anyhow::{Context, Result, bail, ensure};
 use futures::{StreamExt, stream, stream::FuturesUnordered};
 use indicatif::ProgressBar;
 use protocol::{
     Certificate, ContentId,
-    catalog::{Multipart, SavedPart},
+    catalog::{BlobReferences, Multipart, SavedPart},
     report::{BlobHealth, Saved},
 };
 use reqwest::{Body, Method, header::CONTENT_LENGTH};
@@ -23,7 +23,7 @@ use serde_json::json;
 
 use super::CHUNK;
 use crate::{
-    api::{Api, Gateway, cut_off, json, send, success},
+    api::{Api, Gateway, exchange, json, send, success},
     failure::{is_conflict, is_not_found, later},
 };
 
@@ -83,7 +83,7 @@ pub async fn hold(api: &Api, id: ContentId) -> Result<Option<Saved>> {
     let held = async {
         let health: BlobHealth = api.get(&format!("/v1/blobs/{id}/health")).await?;
         if health.is_safe() {
-            api.tell(Method::PUT, &format!("/v1/blobs/{id}/hold"), &()).await?;
+            api.tell::<BlobReferences>(Method::PUT, &format!("/v1/blobs/{id}/hold"), &()).await?;
         }
         anyhow::Ok(health.is_safe())
     };
@@ -137,15 +137,20 @@ impl Upload<'_> {
         let began = Instant::now();
         let send_once = async |to: &Gateway| {
             let (file, end, progress) = (self.file.clone(), range.end, to.progress.clone());
+            let unreadable = Arc::new(OnceLock::new());
+            let failed = unreadable.clone();
             let chunks = stream::iter(range.clone().step_by(CHUNK as usize)).map(move |at| {
-                progress.note();
                 let mut chunk = vec![0; CHUNK.min(end - at) as usize];
-                file.read_exact_at(&mut chunk, at).map(|()| chunk)
+                progress.note_sent(chunk.len() as u64);
+                let read = file.read_exact_at(&mut chunk, at).map(|()| chunk);
+                read.inspect_err(|why| _ = failed.set(why.to_string()))
             });
             let request = to.request(Method::PUT, &path).header(CONTENT_LENGTH, end - range.start);
             let answer = send(request.body(Body::wrap_stream(chunks))).await;
             // That also breaks the connection, but no retry will help.
-            ensure!(self.file.metadata()?.len() >= end, "it has shrunk while it was being sent");
+            if let Some(why) = unreadable.get() {
+                bail!("can't read it: {why}");
+            }
             answer.map(drop)
         };
         self.api.attempt(send_once).await?;
@@ -156,7 +161,7 @@ impl Upload<'_> {
 
 /// With the size of part that fills a stripe.
 async fn saved_parts(at: &Gateway, path: &str) -> Result<(Vec<SavedPart>, NonZeroU64)> {
-    let response = at.request(Method::GET, path).send().await.map_err(cut_off)?;
+    let response = exchange(at.request(Method::GET, path)).await?;
     let size = response.headers().get(Multipart::PART_SIZE_HEADER);
     let size = size.and_then(|size| size.to_str().ok()?.parse().ok());
     // A refusal gives the size if the parts' nodes are away, and others could take them.

@@ -2,7 +2,7 @@
 //! passed over in silence, and each gets a last look after all have been saved.
 
 use std::{
-    collections::BTreeMap,
+    collections::{BTreeMap, BTreeSet},
     path::{Path, PathBuf},
 };
 
@@ -36,10 +36,21 @@ pub async fn put(
     let mut failures = Failures::default();
     // With `None` for one whose failure has been reported.
     let mut tried: BTreeMap<Input, Option<Snapshot>> = BTreeMap::new();
+    // What can't be listed holds up no other file, and is named once.
+    let mut unlisted = BTreeSet::new();
+    let mut list = |argument: &Path, failures: &mut Failures| {
+        let is_news =
+            |it: &Result<_>| it.as_ref().err().is_none_or(|why| unlisted.insert(why.to_string()));
+        Vec::from_iter(
+            inputs(argument, recursive)
+                .into_iter()
+                .filter(is_news)
+                .filter_map(|it| failures.note(it)),
+        )
+    };
     let mut put_off = 0;
     for argument in arguments {
-        // What can't be listed holds up no other file, and is named in the last look.
-        for (nth, input) in inputs(argument, recursive).into_iter().flatten().enumerate() {
+        for (nth, input) in list(argument, &mut failures).into_iter().enumerate() {
             let outcome = match put_off {
                 0 => save(api, &input, &show).await,
                 OUTAGE.. if nth > 0 => Err(later("not tried, since the files before it failed")),
@@ -61,8 +72,8 @@ pub async fn put(
         let check = saved.map_or(Ok(()), |saved| saved.check_bytes(input));
         *saved = failures.note(check.with_context(|| name(input))).and(*saved);
     }
-    for input in arguments.iter().flat_map(|argument| inputs(argument, recursive)) {
-        let Some(input) = failures.note(input).filter(|input| !is_report(input)) else { continue };
+    let now = Vec::from_iter(arguments.iter().flat_map(|argument| list(argument, &mut failures)));
+    for input in now.into_iter().filter(|input| !is_report(input)) {
         let check = match tried.get(&input) {
             Some(saved) => saved.map_or(Ok(()), |saved| saved.check_stamp(&input)),
             None => Err(anyhow!("it appeared meanwhile, and has not been saved")),

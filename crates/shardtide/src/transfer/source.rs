@@ -1,18 +1,23 @@
 //! What `put` reads, and whether that is still all there is once it has been saved.
 
 use std::{
-    fs::{self, File, Metadata},
+    fs::{File, Metadata},
     io::{self, Read, Seek, SeekFrom},
     os::{
         fd::AsFd,
-        unix::fs::{FileTypeExt, MetadataExt},
+        unix::fs::{FileTypeExt, MetadataExt, OpenOptionsExt},
     },
     path::{Path, PathBuf},
 };
 
 use anyhow::{Context, Result, ensure};
 use indicatif::ProgressBar;
+use nix::libc::O_NONBLOCK;
 use protocol::ContentId;
+use rustix::{
+    fs::{AtFlags, StatxFlags, statx},
+    io::Errno,
+};
 
 use super::copy_and_hash;
 
@@ -43,17 +48,20 @@ impl Input {
         }
     }
 
-    fn open(&self) -> io::Result<File> {
-        match self {
-            Input::Standard => io::stdin().as_fd().try_clone_to_owned().map(File::from),
-            Input::Path(path) => File::open(path),
-        }
-    }
-
-    fn metadata(&self) -> io::Result<Metadata> {
-        match self {
-            Input::Standard => self.open()?.metadata(),
-            Input::Path(path) => fs::metadata(path),
+    fn open(&self, flags: i32) -> io::Result<(File, Metadata)> {
+        let file = match self {
+            Input::Standard => io::stdin().as_fd().try_clone_to_owned()?.into(),
+            Input::Path(path) => File::options().read(true).custom_flags(flags).open(path)?,
+        };
+        // A share may otherwise go by a size and dates that it has cached, and end a read there.
+        match statx(
+            &file,
+            "",
+            AtFlags::EMPTY_PATH | AtFlags::STATX_FORCE_SYNC,
+            StatxFlags::BASIC_STATS,
+        ) {
+            Ok(_) | Err(Errno::NOSYS) => file.metadata().map(|found| (file, found)),
+            Err(error) => Err(error.into()),
         }
     }
 }
@@ -92,16 +100,21 @@ pub struct Snapshot {
 
 impl Snapshot {
     pub fn check_stamp(&self, input: &Input) -> Result<()> {
-        ensure!(self.stamp.is_none() || self.stamp == Stamp::of(&input.metadata()?), CHANGED);
-        Ok(())
+        self.stamp.map_or(Ok(()), |_| self.open_again(input).map(drop))
+    }
+
+    fn open_again(&self, input: &Input) -> Result<File> {
+        // Or a pipe in its place would keep this waiting.
+        let (file, found) = input.open(O_NONBLOCK)?;
+        ensure!(self.stamp == Stamp::of(&found), CHANGED);
+        Ok(file)
     }
 
     /// Passes a file that has gone, which its folder no longer holds.
     pub fn check_bytes(&self, input: &Input) -> Result<()> {
-        let (Some(start), Ok(_)) = (self.start, input.metadata()) else { return Ok(()) };
-        // Or a pipe in its place could keep this waiting.
-        self.check_stamp(input)?;
-        let mut file = input.open()?;
+        let is_gone = matches!(input, Input::Path(path) if path.try_exists().is_ok_and(|is| !is));
+        let Some(start) = self.start.filter(|_| !is_gone) else { return Ok(()) };
+        let mut file = self.open_again(input)?;
         file.seek(SeekFrom::Start(start))?;
         let (id, _) = copy_and_hash(file, io::sink()).context("can't read it again")?;
         ensure!(id == self.id, CHANGED);
@@ -118,8 +131,7 @@ pub struct Source {
 
 impl Source {
     pub fn open(input: &Input, bar: &ProgressBar) -> Result<Source> {
-        let mut file = input.open()?;
-        let found = file.metadata()?;
+        let (mut file, found) = input.open(0)?;
         ensure!(!found.is_dir(), "it is a folder; `put -r` saves the files in it");
         let can_be_read_again = found.is_file() || found.file_type().is_block_device();
         let start = can_be_read_again.then(|| file.stream_position()).transpose()?;

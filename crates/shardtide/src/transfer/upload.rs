@@ -10,7 +10,7 @@ use protocol::{ContentId, report::Saved};
 use reqwest::{Body, Method, header::CONTENT_LENGTH};
 
 use super::{CHUNK, parts};
-use crate::api::{Api, Progress};
+use crate::{api::Api, progress::Progress};
 
 /// About a stripe. An interruption would lose as much of a part.
 const MOST_IN_ONE_REQUEST: u64 = 24_000_000;
@@ -61,7 +61,7 @@ fn body(bytes: Bytes, bar: ProgressBar, progress: Progress) -> Body {
     Body::wrap_stream(stream::iter((0..bytes.len()).step_by(CHUNK as usize)).map(move |at| {
         let end = bytes.len().min(at + CHUNK as usize);
         bar.set_position(end as u64);
-        progress.note();
+        progress.note_sent((end - at) as u64);
         io::Result::Ok(bytes.slice(at..end))
     }))
 }

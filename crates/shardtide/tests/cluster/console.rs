@@ -1,6 +1,6 @@
 //! The web console, in a real browser that can reach nothing but the gateway.
 
-use crate::harness::{Browser, Cluster, nodes};
+use crate::harness::{Blob, Browser, Cluster, nodes, pause};
 
 #[test]
 fn an_admin_takes_a_change_through_a_crash() {
@@ -63,4 +63,20 @@ fn an_admin_takes_a_change_through_a_crash() {
     assert_eq!(browser.text("#retire").unwrap(), "");
     cluster.kill(&["coordinator-0".into()]);
     browser.sees("#outage", "out of date");
+}
+
+#[test]
+fn a_slow_answer_about_one_blob_is_not_shown_for_the_next() {
+    let (cluster, blob) = (Cluster::up("--nodes 10 --dead-after 1h"), Blob::random(1000));
+    cluster.put(&blob);
+    let browser = Browser::open(&cluster.listing().gateways[0]);
+    browser.enter("#token", &cluster.listing().token);
+    browser.sees("#change", "No change is running");
+    cluster.freeze(&nodes(0..1));
+    browser.enter("#blob-id", &blob.id);
+    browser.enter("#blob-id", &Blob::random(1000).id);
+    browser.sees("#blob .bad", "");
+    cluster.thaw(&nodes(0..1));
+    pause(2.0);
+    assert!(!browser.has("#blob details"), "{:?}", browser.text("#blob"));
 }

@@ -78,7 +78,7 @@ fn whoever_asks_to_continue_is_told_to_or_is_told_that_the_connection_ends() {
         (s3, "PUT /reels/a", 0, format!("{continued}400")),
         (api, &hold, 5, "HTTP/1.1 200".into()),
         (api, "GET /v1/status", 5, "HTTP/1.1 200".into()),
-        (s3, "PUT /reels/a", 5, "HTTP/1.1 400".into()),
+        (s3, "PUT /reels/a", 5, "HTTP/1.0 400".into()),
     ] {
         let said = last_words(connect(port, head(request, length).as_bytes()));
         assert!(said.starts_with(&beginning), "{request}: {said}");

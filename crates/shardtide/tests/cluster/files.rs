@@ -84,6 +84,13 @@ fn put_and_get_believe_neither_dates_nor_their_temporary_files() {
 }
 
 #[test]
+fn put_asks_a_share_anew_how_its_files_are() {
+    let script = "echo 1 > master; strace -f -y -o calls -e trace=statx,write shardtide put master
+        grep -A99 'write(1' calls | grep 'master>.*FORCE_SYNC'";
+    shell(&Cluster::up(SMALL), script);
+}
+
+#[test]
 fn put_lists_every_name_exactly_and_takes_no_file_for_standard_input() {
     let cluster = Cluster::up(SMALL);
     let script = r#"mkdir day; cd day
@@ -144,6 +151,21 @@ fn get_puts_only_its_own_file_in_place_and_only_as_its_disk_has_it() {
     fs::write(&partial, &blob.bytes()[..50_001]).unwrap();
     run_while(&cluster, &get, || fs::write(&partial, [0; 50_000]).unwrap()).ok();
     assert!(fs::read(&copy).unwrap() == blob.bytes());
+}
+
+/// As on a share that keeps locks to each machine.
+#[test]
+fn two_gets_that_share_a_partial_file_do_not_spoil_it() {
+    let (cluster, blob) = (Cluster::up(SMALL), Blob::random(100_000));
+    cluster.put(&blob);
+    let partial = cluster.path(&format!(".shardtide-{}", blob.id));
+    let get = run_while(&cluster, &format!("get {} -o copy", blob.id), || {
+        // The other has all of it, and has given it its own output's name.
+        fs::write(&partial, blob.bytes()).unwrap();
+        fs::rename(&partial, cluster.path("other")).unwrap();
+    });
+    get.fails(1, "");
+    assert!(fs::read(cluster.path("other")).unwrap() == blob.bytes());
 }
 
 #[test]

@@ -43,6 +43,7 @@ mod operating;
 mod other_clusters;
 mod overload;
 mod processes;
+mod proxies;
 mod reading_back;
 mod refusals;
 mod repair_traffic;

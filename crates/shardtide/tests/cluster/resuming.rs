@@ -76,6 +76,21 @@ fn put_and_get_send_nothing_again_that_was_saved() {
 }
 
 #[test]
+fn put_sends_no_small_file_twice_and_get_keeps_what_it_has_when_it_is_refused() {
+    let (cluster, blob) = (Cluster::up(SMALL), Blob::random(1_000_000));
+    cluster.put(&blob);
+    fs::write(cluster.path("frame"), blob.bytes()).unwrap();
+    fs::write(cluster.path(&format!(".shardtide-{}", blob.id)), &blob.bytes()[..900_000]).unwrap();
+    let get = format!("get {} -o copy", blob.id);
+    cluster.run(&format!("{get} --token wrong")).fails(1, "token");
+    let line = Line::to(&cluster.listing().gateways[0], u64::MAX);
+    for command in ["put frame", &get] {
+        cluster.run(&format!("{command} --endpoint {}", line.url)).ok();
+    }
+    assert!(line.passed() < 500_000, "{}", line.passed());
+}
+
+#[test]
 fn put_goes_on_through_another_gateway() {
     let cluster = Cluster::up("--gateways 2");
     let part = Blob::part() as u64;

@@ -1,0 +1,139 @@
+//! Sound requests that `s3s` would refuse: it takes only a date for `Expires`, only ASCII in the
+//! other stored headers and in their `response-` overrides, and no reference to an emoji in XML.
+//!
+//! All of those are signed, so they can't be mended beforehand. Such a request passes `s3s` twice:
+//! as it came, for its signature, and then mended and unsigned, to be parsed and carried out.
+
+use axum::{
+    body::{Body, to_bytes},
+    http::{Extensions, HeaderMap, Method, Request, Uri, header::AUTHORIZATION},
+};
+use futures::stream;
+use s3s::{
+    S3Request, S3Response, S3Result, TrailingHeaders, route::S3Route, s3_error, service::S3Service,
+};
+
+use crate::terms::{STORED, parameters};
+
+/// Has the service for the second pass.
+pub struct Detour(pub S3Service);
+
+/// What the first pass has verified. It travels in the extensions, where no client can put it.
+#[derive(Clone)]
+pub struct Verified {
+    pub access_key: String,
+    uri: Uri,
+    headers: HeaderMap,
+    trailers: Option<TrailingHeaders>,
+}
+
+/// An operation sees its request's head as it was sent.
+pub fn restore<T>(mut request: S3Request<T>) -> S3Request<T> {
+    if let Some(Verified { uri, headers, trailers, .. }) = request.extensions.remove() {
+        (request.uri, request.headers, request.trailing_headers) = (uri, headers, trailers);
+    }
+    request
+}
+
+#[async_trait::async_trait]
+impl S3Route for Detour {
+    fn is_match(
+        &self,
+        method: &Method,
+        uri: &Uri,
+        headers: &HeaderMap,
+        _: &mut Extensions,
+    ) -> bool {
+        let is_odd = |name| headers.get(name).is_some_and(|value| value.to_str().is_err());
+        deletes_a_batch(method, uri)
+            || headers.contains_key("expires")
+            || parameters(uri).any(|(name, _)| is_override(&name))
+            || STORED.into_iter().any(is_odd)
+    }
+
+    async fn call(&self, signed: S3Request<s3s::Body>) -> S3Result<S3Response<s3s::Body>> {
+        let S3Request { input, method, uri, mut headers, mut extensions, .. } = signed;
+        let signer = signed.credentials.ok_or(s3_error!(AccessDenied, "sign the request"))?;
+        let (access_key, trailers) = (signer.access_key, signed.trailing_headers);
+        extensions.insert(Verified {
+            access_key,
+            uri: uri.clone(),
+            headers: headers.clone(),
+            trailers,
+        });
+        STORED
+            .into_iter()
+            .chain([AUTHORIZATION.as_str()])
+            .for_each(|name| _ = headers.remove(name));
+
+        // It can be read only once the second pass has released it.
+        let body = match deletes_a_batch(&method, &uri) {
+            true => s3s::Body::http_body_unsync(Body::from_stream(stream::once(async {
+                to_bytes(Body::new(input), usize::MAX).await.map(|xml| spell_out(&xml))
+            }))),
+            false => input,
+        };
+        let (mut head, ()) = Request::new(()).into_parts();
+        (head.method, head.uri, head.headers, head.extensions) =
+            (method, mended(uri), headers, extensions);
+        let answer = self.0.call(Request::from_parts(head, body)).await;
+        let failed = |_| s3_error!(ServiceUnavailable, "the answer could not be put into XML");
+        let (head, output) = answer.map_err(failed)?.into_parts();
+        let (status, headers, extensions) = (Some(head.status), head.headers, head.extensions);
+        Ok(S3Response { output, status, headers, extensions })
+    }
+}
+
+fn deletes_a_batch(method: &Method, uri: &Uri) -> bool {
+    method == Method::POST && parameters(uri).any(|(name, _)| name == "delete")
+}
+
+fn is_override(parameter: &str) -> bool {
+    parameter.strip_prefix("response-").is_some_and(|name| STORED.contains(&name))
+}
+
+fn mended(uri: Uri) -> Uri {
+    let is_hidden = |pair: &str| {
+        let mut parsed = form_urlencoded::parse(pair.as_bytes());
+        parsed
+            .any(|(name, _)| name == "Signature" || name == "X-Amz-Signature" || is_override(&name))
+    };
+    let rest = uri.query().unwrap_or_default().split('&').filter(|pair| !is_hidden(pair));
+    let target = format!("{}?{}", uri.path(), Vec::from_iter(rest).join("&"));
+    let mut parts = uri.into_parts();
+    parts.path_and_query = Some(target.try_into().expect("it is made of a URI's pieces"));
+    parts.try_into().expect("only its query has changed")
+}
+
+/// Replaces each reference to a character beyond U+FFFF with that character. Blanks at the end keep
+/// the length.
+fn spell_out(xml: &[u8]) -> Vec<u8> {
+    let referred = |piece: &[u8]| {
+        let end = piece.iter().position(|&byte| byte == b';')?;
+        let number = str::from_utf8(piece[..end].strip_prefix(b"#")?).ok()?;
+        let number =
+            number.strip_prefix('x').map_or(number.parse(), |it| u32::from_str_radix(it, 16));
+        Some((char::from_u32(number.ok()?).filter(|&it| it > '\u{ffff}')?, end + 1))
+    };
+    let mut pieces = xml.split(|&byte| byte == b'&');
+    let mut mended = pieces.next().unwrap_or_default().to_vec();
+    for piece in pieces {
+        let (character, len) = referred(piece).unwrap_or(('&', 0));
+        mended.extend(character.encode_utf8(&mut [0; 4]).as_bytes().iter().chain(&piece[len..]));
+    }
+    mended.resize(xml.len(), b' ');
+    mended
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn only_references_beyond_the_first_plane_are_spelled_out() {
+        let kept = "&amp;#127916; &#60; &#xFFFF; &#x110000; &#; &#127916 &";
+        let xml = format!("&#127916;&#x1F3AC; {kept}");
+        let mended = String::from_utf8(spell_out(xml.as_bytes())).unwrap();
+        assert_eq!((mended.trim_end(), mended.len()), (&*format!("🎬🎬 {kept}"), xml.len()));
+    }
+}
