@@ -342,6 +342,10 @@ IDs in one row are the same bug. Those like `store-2` come from the reviews of t
 | [wire-4](wire-4.md) | fixed | The console showed one blob's health under another's ID | `a_slow_answer_about_one_blob_is_not_shown_for_the_next` | none |
 | [wire-5](wire-5.md) | fixed | AWS's CRT client could not download an empty object | `test_a_range_of_an_empty_object_is_told_its_size` | none |
 | [wire-6](wire-6.md) | fixed | `put` gave up at a second hiccup, though it had been sending in between | `a_try_that_was_sending_starts_the_time_again_but_not_for_ever` | none |
+| [names-1](names-1.md) | fixed | `put -r` exited with 0 without a folder that it could not list, if that had gone by the end | `put_saves_all_of_a_folder_or_fails_and_names_what_it_left_out` | none |
+| [names-4](names-4.md) | fixed | An `UploadPartCopy` that took over 60 s could never succeed | `a_slow_copy_of_a_part_keeps_its_client_waiting` | a late error is a broken connection |
+| [wire-7](wire-7.md) | fixed | Links that boto3 makes were refused | `test_a_default_link_may_be_for_a_bucket` | none |
+| [client-leads](client-leads.md) | fixed, but three | The leads that the tests of the command line and S3 left | – | – |
 | | | **Breaks no promise** | | |
 | [F2](F2.md), D7 | no promise broken | What a token's role allows: deleting any name, undoing a takedown, using up a gateway | – | – |
 | [A5](A5.md) | no promise broken | Old copies are released before a successor's fault has shown; a compaction's file is committed unread | – | – |

@@ -6,7 +6,7 @@
 
 **Cause.** It begins with a range, and knows an empty object by the error's `ActualObjectSize`.
 
-**Fix.** A 416 has that, and `Content-Range`.
+**Fix.** A 416 has that, and `Content-Range`. The client then asks for `partNumber=1`, which is served for an empty object.
 
 **Test.** `test_a_range_of_an_empty_object_is_told_its_size`, in [`test_meanings.py`](../../crates/shardtide/tests/s3/test_meanings.py).
 

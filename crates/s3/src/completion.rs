@@ -1,25 +1,23 @@
 //! Completing a multipart upload.
 
-use std::{collections::BTreeSet, pin::pin, time::Duration};
+use std::collections::BTreeSet;
 
 use axum::http::HeaderMap;
 use base64::{Engine, prelude::BASE64_STANDARD};
-use futures::{FutureExt, TryFutureExt};
 use md5::{Digest, Md5};
 use protocol::catalog::{
     CatalogError, Checksum, GetCompleted, Multipart, Naming, Object, Part, Reference,
 };
 use s3s::{
-    S3Request, S3Response,
+    S3Request,
     dto::{CompleteMultipartUploadInput, CompleteMultipartUploadOutput, CompletedPart},
     header::CONTENT_MD5,
 };
-use tokio::{sync::oneshot, time::timeout};
 
 use crate::{
     Archive,
     checksum::{self, ALGORITHMS, Hasher, fields},
-    early::Unfinished,
+    early::{self, Early},
     incoming::Incoming,
     multipart::Target,
     terms::{self, Error, Reply, Result, about, etag, fail},
@@ -30,13 +28,6 @@ type Request = S3Request<CompleteMultipartUploadInput>;
 /// Of every part but the last, as in S3.
 const LEAST_PART: u64 = 5 << 20;
 
-/// Reading parts back may take longer than a client waits in silence. After this much of it the
-/// answer begins [early](crate::early). Every other wait is short, and ends in a real status.
-const SILENT_FOR: Duration = Duration::from_secs(2);
-
-/// Told the ETag and the checksum that the object will have, if the answer has to begin early.
-type Slow = oneshot::Sender<(String, Option<Checksum>)>;
-
 impl Archive {
     pub async fn complete_multipart_upload(
         &self,
@@ -45,36 +36,26 @@ impl Archive {
         let (bucket, key) = (request.input.bucket.clone(), request.input.key.clone());
         // Relative to the request's host, which may name the bucket.
         let location = Some(request.uri.path().to_owned());
-        let output = |tag: &str, checksum: Option<&Checksum>| {
+        let archive = self.clone();
+        let complete = async move |early| {
+            let object = archive.complete_once(request, early).await?;
             let mut output = CompleteMultipartUploadOutput {
                 location,
                 bucket: Some(bucket),
                 key: terms::repeated(key),
-                e_tag: etag(tag),
-                checksum_type: checksum.map(|c| checksum::kind(c.parts.is_some())),
+                e_tag: etag(&object.etag),
+                checksum_type: object.checksum.as_ref().map(|c| checksum::kind(c.parts.is_some())),
                 ..Default::default()
             };
-            checksum::fill(fields!(output &mut), checksum);
-            output
+            checksum::fill(fields!(output &mut), object.checksum.as_ref());
+            Ok(about(object.blob, output))
         };
-        let (slow, is_slow) = oneshot::channel();
-        let mut completion = self.clone().complete_once(request, slow).boxed();
-        tokio::select! {
-            biased;
-            object = &mut completion => {
-                object.map(|it| about(it.blob, output(&it.etag, it.checksum.as_ref())))
-            }
-            Ok((tag, checksum)) = is_slow => {
-                let mut answer = S3Response::new(output(&tag, checksum.as_ref()));
-                answer.extensions.insert(Unfinished::new(completion.map_ok(drop).err_into()));
-                Ok(answer)
-            }
-        }
+        early::answer(complete, |output| output).await
     }
 
     /// A client whose answer was lost asks again, and gets the same. One that asks for another
     /// object than was made doesn't.
-    async fn complete_once(self, request: Request, slow: Slow) -> Result<Object> {
+    async fn complete_once(self, request: Request, early: Early) -> Result<Object> {
         let input = &request.input;
         // Its checksums are the object's, and not its own body's.
         let md5 = request.headers.get(CONTENT_MD5);
@@ -85,7 +66,7 @@ impl Archive {
         if let Some(object) = self.completed(&target, &request).await? {
             return Ok(object);
         }
-        let refusal = match self.complete(&target, &request, slow).await {
+        let refusal = match self.complete(&target, &request, early).await {
             Err(Error(why)) if why.status_code().is_some_and(|code| code.is_client_error()) => why,
             outcome => return outcome,
         };
@@ -108,7 +89,7 @@ impl Archive {
         }
     }
 
-    async fn complete(&self, target: &Target, request: &Request, slow: Slow) -> Result<Object> {
+    async fn complete(&self, target: &Target, request: &Request, early: Early) -> Result<Object> {
         let named = request.input.multipart_upload.iter().flat_map(|it| it.parts.iter().flatten());
         let named = BTreeSet::from_iter(named.filter_map(|part| part.part_number));
         let is_named = |number| named.contains(&(number as i32));
@@ -123,14 +104,7 @@ impl Archive {
         self.precheck(&name, &expect).await?;
 
         let md5s: Vec<_> = parts.iter().filter_map(|part| part.md5).collect();
-        let mut identifying = pin!(self.client.identify(&parts));
-        let id = match timeout(SILENT_FOR, &mut identifying).await {
-            Ok(id) => id?,
-            Err(_) => {
-                slow.send((etag_of(&md5s), checksum.clone())).ok();
-                identifying.await?
-            }
-        };
+        let id = early.if_slow(self.client.identify(&parts)).await?;
         let staged = self.client.assemble(target.id, &parts, id).await?;
         let object = Object {
             blob: staged.id,

@@ -18,7 +18,7 @@ use crate::{
     Domains,
     body::HeldBody,
     charge_answer, chunks, early, head, no_body, signing,
-    terms::{CONTENT_ID, Error, header, set},
+    terms::{CONTENT_ID, Error, header, parameters, set},
 };
 
 #[derive(Clone)]
@@ -31,12 +31,35 @@ pub struct Front {
 pub async fn serve(State(front): State<Front>, request: Request) -> Response {
     let is_read = matches!(*request.method(), Method::GET | Method::HEAD);
     let client = front.client.clone();
-    let response = finish(forward(front, request).await, is_read).await;
+    let as_signed = with_slash(&front.domains, &request);
+    let outcome = match (forward(front.clone(), request).await, as_signed) {
+        (Ok(answer), Some(again)) if answer.status() == StatusCode::FORBIDDEN => {
+            forward(front, again).await
+        }
+        (outcome, _) => outcome,
+    };
+    let response = finish(outcome, is_read).await;
     // This comes last, since a copy of the answer would not be counted.
     match charge_answer(&client, response).await {
-        Ok(response) => early::hold_back(response).await,
+        Ok(response) => early::fill_in(response),
         Err(why) => finish(Err(Error::from(why).into()), is_read).await,
     }
+}
+
+/// For a version 2 link to a bucket boto3 signs `/BUCKET/`, and sends `/BUCKET`.
+fn with_slash(domains: &Domains, request: &Request) -> Option<Request> {
+    let uri = request.uri();
+    let is_link =
+        request.method().is_safe() && parameters(uri).any(|(name, _)| name == "Signature");
+    if !is_link || uri.path().ends_with('/') || domains.names_object(uri, request.headers()) {
+        return None;
+    }
+    let mut again = Request::new(Body::empty());
+    *again.uri_mut() = format!("{}/?{}", uri.path(), uri.query()?).parse().ok()?;
+    *again.method_mut() = request.method().clone();
+    *again.headers_mut() = request.headers().clone();
+    *again.extensions_mut() = request.extensions().clone();
+    Some(again)
 }
 
 async fn finish(outcome: Result<Response, S3Error>, is_read: bool) -> Response {
@@ -67,17 +90,23 @@ fn answer_of(error: S3Error) -> Response {
     error.to_http_response().expect("an error is plain XML").map(Body::new)
 }
 
-/// For any answer but an object's own bytes. `s3s` writes a key's carriage return as it is, and an
-/// XML parser reads that as a line feed.
-async fn escape_returns(response: Response) -> Response {
-    let escape = |xml: Bytes| match xml.contains(&b'\r') {
+/// `s3s` writes a key's carriage return as it is, and an XML parser reads that as a line feed.
+pub fn escape_returns_in(xml: Bytes) -> Bytes {
+    match xml.contains(&b'\r') {
         true => Vec::from_iter(xml.split(|&byte| byte == b'\r')).join(&b"&#13;"[..]).into(),
         false => xml,
-    };
+    }
+}
+
+/// For any answer but an object's own bytes.
+async fn escape_returns(response: Response) -> Response {
     let (head, body) = response.into_parts();
     let body = match body.size_hint().exact() {
-        Some(_) => escape(axum::body::to_bytes(body, usize::MAX).await.unwrap_or_default()).into(),
-        None => Body::from_stream(body.into_data_stream().map_ok(escape)),
+        Some(_) => {
+            escape_returns_in(axum::body::to_bytes(body, usize::MAX).await.unwrap_or_default())
+                .into()
+        }
+        None => Body::from_stream(body.into_data_stream().map_ok(escape_returns_in)),
     };
     Response::from_parts(head, body)
 }

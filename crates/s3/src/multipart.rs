@@ -12,6 +12,7 @@ use s3s::{S3Request, S3Response, dto::*};
 use crate::{
     Archive,
     checksum::{self, fields},
+    early::{self, Early},
     incoming::{Incoming, Verified},
     listing,
     terms::{self, Reply, Result, etag, fail, owner},
@@ -78,7 +79,7 @@ impl Archive {
         let S3Request { input, headers, trailing_headers, .. } = request;
         let target = Target::new(&input.bucket, &input.key, &input.upload_id)?;
         let incoming = Incoming::sent(input.body, &headers, trailing_headers)?;
-        let part = self.save_part(target, input.part_number, incoming).await?;
+        let part = self.save_part(target, input.part_number, incoming, None).await?;
         let mut output =
             UploadPartOutput { e_tag: etag(&hex::encode(part.md5)), ..Default::default() };
         checksum::fill(fields!(output &mut), part.checksum.as_ref());
@@ -88,7 +89,16 @@ impl Archive {
     /// A stripe has one owner, so the bytes are read and saved again.
     pub async fn upload_part_copy(
         &self,
+        request: S3Request<UploadPartCopyInput>,
+    ) -> Reply<UploadPartCopyOutput> {
+        let copy = |early| self.clone().copy_part(request, early);
+        early::answer(copy, |output| output.copy_part_result.unwrap_or_default()).await
+    }
+
+    async fn copy_part(
+        self,
         S3Request { input, headers, .. }: S3Request<UploadPartCopyInput>,
+        early: Early,
     ) -> Reply<UploadPartCopyOutput> {
         let target = Target::new(&input.bucket, &input.key, &input.upload_id)?;
         let (_, source, _) = self.source(&headers).await?;
@@ -102,7 +112,7 @@ impl Archive {
         let size = range.end - range.start;
         let blob = self.client.find_with_retries(source.blob).await?;
         let incoming = Incoming::of(self.client.open(blob, range).await?.err_into().boxed(), size)?;
-        let part = self.save_part(target, input.part_number, incoming).await?;
+        let part = self.save_part(target, input.part_number, incoming, Some(early)).await?;
         let mut result = CopyPartResult {
             e_tag: etag(&hex::encode(part.md5)),
             last_modified: Some(host::now().into()),
@@ -113,15 +123,28 @@ impl Archive {
         Ok(S3Response::new(UploadPartCopyOutput { copy_part_result, ..Default::default() }))
     }
 
-    async fn save_part(&self, to: Target, number: i32, mut incoming: Incoming) -> Result<Verified> {
+    async fn save_part(
+        &self,
+        to: Target,
+        number: i32,
+        mut incoming: Incoming,
+        early: Option<Early>,
+    ) -> Result<Verified> {
         let number = number.try_into().unwrap_or(0);
         let mut part = self.client.upload_part(to.id, number, incoming.size).await?;
         to.check(&part.multipart)?;
         if let Some(algorithm) = part.multipart.algorithm {
             incoming.require(algorithm)?;
         }
-        while let Some(bytes) = part.wait_for(incoming.next()).await?? {
-            part.write(bytes).await?;
+        let fill = async {
+            while let Some(bytes) = part.wait_for(incoming.next()).await?? {
+                part.write(bytes).await?;
+            }
+            Result::Ok(())
+        };
+        match early {
+            Some(early) => early.if_slow(fill).await?,
+            None => fill.await?,
         }
         let verified = incoming.verify().await?;
         part.finish(Some(verified.md5), verified.checksum.clone()).await?;

@@ -26,7 +26,7 @@ const SOURCE: &str = "x-amz-copy-source x-amz-copy-source-if-match x-amz-copy-so
     x-amz-copy-source-if-modified-since x-amz-copy-source-if-unmodified-since";
 /// `x-amz-te` only offers an encoding.
 const READ: &str = "if-match if-none-match if-modified-since if-unmodified-since if-range \
-    x-amz-te x-amz-checksum-mode ?x-amz-checksum-mode ?versionId ?response-cache-control \
+    x-amz-te x-amz-checksum-mode ?x-amz-checksum-mode ?versionId ?partNumber ?response-cache-control \
     ?response-content-disposition ?response-content-encoding ?response-content-language \
     ?response-content-type ?response-expires";
 const WALK: &str = "?prefix ?delimiter ?encoding-type";

@@ -78,6 +78,11 @@ impl Archive {
     ) -> Result<Found> {
         let (object, attributes) = self.client.ask(&GetObject(name)).await?;
         let (etag, modified) = (format!("\"{}\"", object.etag), http_date(object.modified));
+        // That is how AWS's CRT client asks for an object once it knows that it is empty.
+        if parameters(uri).any(|(name, it)| name == "partNumber" && (it != "1" || object.size > 0))
+        {
+            fail!(NotImplemented, "?partNumber is not supported here");
+        }
         let mut headers = HeaderMap::new();
         set(&mut headers, "etag", &etag);
         set(&mut headers, "last-modified", &modified);

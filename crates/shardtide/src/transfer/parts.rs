@@ -62,11 +62,12 @@ pub async fn upload(
         Err(error) if is_conflict(&error) => upload.resume().await,
         outcome => outcome,
     };
+    let is_overtaken = |error: &anyhow::Error| is_not_found(error) || is_conflict(error);
     let saved = match outcome {
         // The upload is over: the same file was being put twice, or it has expired.
-        Err(error) if is_not_found(&error) => match hold(api, id).await? {
+        Err(error) if is_overtaken(&error) => match hold(api, id).await? {
             Some(saved) => saved,
-            None => upload.resume().await.map_err(|error| match is_not_found(&error) {
+            None => upload.resume().await.map_err(|error| match is_overtaken(&error) {
                 true => later(format!("{error:#}")),
                 false => error,
             })?,

@@ -51,6 +51,10 @@ fn put_saves_all_of_a_folder_or_fails_and_names_what_it_left_out() {
     let said = shell(&cluster, script);
     assert!(said.contains("day/bad/three") && said.ends_with("exit 1\n"), "{said}");
 
+    shell(&cluster, "ln -s /not/mounted day/bad");
+    let clear_away = || fs::remove_file(cluster.path("day/bad")).unwrap();
+    put_while(&cluster, "-r day", clear_away).fails(1, "day/bad");
+
     let add_a_file = || fs::write(cluster.path("day/late"), "4").unwrap();
     put_while(&cluster, "-r day", add_a_file).fails(1, "day/late");
 }

@@ -1,4 +1,4 @@
-"""Completions that take long. The argument names the class, for which the cluster has been prepared."""
+"""Completions and copies that take long. The argument names the class, for which the cluster has been prepared."""
 
 import os
 import signal
@@ -68,6 +68,15 @@ class SlowDisks(unittest.TestCase):
         upload, answer = self.early_answer("crashed", "1.0")
         send_signal("gateway-0", signal.SIGKILL)
         self.assertRaises(IncompleteRead, answer.read)
+
+
+class SlowCopy(unittest.TestCase):
+    def test(self):
+        source = {"Bucket": "reels", "Key": "source"}
+        etag = s3.put_object(**source, Body=os.urandom(20 * MIB))["ETag"]
+        answer = s3.upload_part_copy(**begin("copy")[0], PartNumber=1, CopySource=source)
+        self.assertEqual(answer["CopyPartResult"]["ETag"], etag)
+        self.assertIn("x-accel-buffering", answer["ResponseMetadata"]["HTTPHeaders"])
 
 
 unittest.main()

@@ -95,6 +95,13 @@ class Meanings(Case):
         answer = self.signed("GET", "/a", range="bytes=0-9")
         self.assertEqual((answer.status, answer.getheader("content-range")), (416, "bytes */0"))
         self.assertIn(b"<ActualObjectSize>0</ActualObjectSize>", answer.body)
+        self.assertEqual(self.read("a", PartNumber=1), b"")
+
+    def test_a_default_link_may_be_for_a_bucket(self):
+        for method, call in ("GET", "list_objects"), ("GET", "list_objects_v2"), ("HEAD", "head_bucket"):
+            link = self.s3.generate_presigned_url(call, {"Bucket": self.bucket})
+            self.assertEqual(ask(method, link).status, 200, call)
+            self.assertEqual(ask(method, link.replace(self.bucket, "other")).status, 403)
 
     def test_a_detour_skips_no_check(self):
         path, odd = f"/{self.bucket}/a", {"expires": "0"}

@@ -1,0 +1,16 @@
+# The leads that the tests of the command line and S3 left
+
+| lead | what became of it |
+| --- | --- |
+| `get` adopts another user's partial file, or changes its output's mode | fixed with [cli-6](cli-6.md) |
+| `get` to a stalled pipe ignores SIGTERM; its output isn't synced | fixed with [cli-2](cli-2.md) |
+| the HTTP API ignores a read's conditions | fixed with [clients-11](clients-11.md) |
+| a proxy's cache may serve a blob | fixed with [cli-4](cli-4.md) |
+| `fixity` has no `--json` | fixed with [cli-5](cli-5.md) |
+| a completion loses its condition while it reads back | fixed with [s3-1](s3-1.md) |
+| a read error in mid-part exits with 75 | it exits with 1, and says so. Not tested |
+| `put` retries a 409 only once | it then looks for the blob, tries once more, and exits with 75. Not tested |
+| boto3 can't read the answers about an upload whose key has a control character | they leave the key out. No XML can carry it, so in a batch delete it can't be named, and listings need `encoding-type` |
+| a head of over 32 KiB gets a 431 with no request ID | left. hyper answers before there is a request, and has no hook there |
+| a native finish that reads its parts back is silent | left. No time is promised, the API says how to avoid the reading, and `put` does |
+| `CreateMultipartUpload` of the type `multipart/form-data` gets 501 | left. It is a clear refusal, and `s3s` would take it for a form |
