@@ -285,6 +285,7 @@ IDs in one row are the same bug. Those like `store-2` come from the reviews of t
 | [net-6](net-6.md) | fixed | A commit whose wait for the standby was cancelled passed for replicated | `a_commit_whose_wait_for_a_standby_is_cancelled_proves_nothing` | none |
 | [net-7](net-7.md) | fixed | A start dropped the live ledger's tables, once its user had a schema | `a_new_schema_does_not_hide_the_ledger` | none |
 | [rebuild-1](rebuild-1.md) | fixed | After a failover, reads went to the old primary | `neither_a_start_nor_a_read_goes_to_a_deposed_primary` | a start may wait a second |
+| [revive-3](revive-3.md) | fixed | A coordinator stayed with a primary that had come up empty | `a_primary_that_came_up_empty_is_left_for_a_standby_that_is_promoted` | none |
 | [fleet-4](fleet-4.md) | fixed | "Can unplug" named the machine that had the ledger | `a_machine_that_has_another_role_is_not_safe_to_unplug` | none |
 | [fleet-5](fleet-5.md) | fixed | A node stored another cluster's slivers as its own | `a_cluster_with_the_same_secret_has_neither_its_slivers_nor_its_certificates_taken` | a field in `Put` |
 | [access-9](access-9.md), words-8 | fixed | `verify` passed another cluster's certificate | `a_cluster_with_the_same_secret_has_neither_its_slivers_nor_its_certificates_taken` | none |

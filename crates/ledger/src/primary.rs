@@ -61,6 +61,10 @@ impl Lineage {
         (is_ours, self.cluster.is_some(), self.rebuilt, self.timeline)
     }
 
+    pub fn is_founded(self) -> bool {
+        self.cluster.is_some()
+    }
+
     /// Whether it is that ledger, or a later copy.
     pub fn continues(self, known: Lineage) -> bool {
         known.cluster.is_some() && self.rank(known) >= known.rank(known)

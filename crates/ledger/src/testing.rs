@@ -7,9 +7,11 @@ use std::{
     process::{Command, Stdio},
 };
 
+use protocol::{Blob, CertifiedStripe, ContentId, Epoch, Sealed, Session, StripeId, Volume};
 use tempfile::TempDir;
 
 pub use crate::made_up::MadeUpLiveSets;
+use crate::{Owner, Result, Txn};
 
 /// The user `nobody`, since PostgreSQL won't run as root.
 const NOBODY: u32 = 65534;
@@ -36,6 +38,20 @@ macro_rules! on_both_databases {
             }
         }
     )*};
+}
+
+/// Records a blob of one stripe, which no node has.
+pub async fn add_blob(txn: &mut Txn, id: ContentId) -> Result<Blob> {
+    let (session, volume) = (Session(rand::random()), Volume(0));
+    txn.renew_session(session);
+    let lease = txn.grant_lease(session, volume).await?.expect("a block is left");
+    let number = lease.extent(0).stripe(0);
+    let stripe = Sealed::new(vec![1], None).named(StripeId { volume, number });
+    let stripes = vec![CertifiedStripe { stripe, epoch: Epoch(1), shards: 8 }];
+    let blob = Blob { id, size: 1, stripes };
+    txn.add_blob_row(&blob);
+    txn.add_stripes(Owner::Blob(id), &blob.stripes).await?;
+    Ok(blob)
 }
 
 impl Scratch {

@@ -4,11 +4,11 @@ use std::time::Duration;
 
 use futures::{FutureExt, future::join_all};
 use ledger::{
-    Error, Ledger, Owner, on_both_databases,
-    testing::{Postgres, Scratch},
+    Error, Ledger, on_both_databases,
+    testing::{self, Postgres, Scratch},
 };
 use protocol::{
-    Blob, ClusterId, Code, ContentId, Epoch,
+    ClusterId, Code, ContentId, Epoch,
     fleet::{Fleet, Settings},
 };
 use sqlx::{AnyConnection, Connection, query_scalar, raw_sql};
@@ -62,11 +62,7 @@ async fn found(url: &str) -> Ledger {
 }
 
 async fn add_blob(ledger: &Ledger) -> Result<(), Error> {
-    let add = ledger.decide(|txn| {
-        txn.add_blob(&Blob { id: BLOB, size: 0, stripes: vec![] }, Owner::Nobody);
-        Ok(())
-    });
-    add.await
+    ledger.transact(vec![], |txn| testing::add_blob(txn, BLOB).boxed()).await.map(drop)
 }
 
 async fn commit(ledger: &Ledger) -> Result<(), Error> {
@@ -214,5 +210,20 @@ async fn neither_a_start_nor_a_read_goes_to_a_deposed_primary() {
     for ledger in &ledgers {
         let read = |_| retried(async || ledger.reader().blob(BLOB).await);
         assert!(join_all((0..10).map(read)).await.iter().all(Option::is_some));
+    }
+}
+
+#[tokio::test(flavor = "multi_thread", worker_threads = 2)]
+async fn a_primary_that_came_up_empty_is_left_for_a_standby_that_is_promoted() {
+    let (lost, empty) = (Postgres::start(), Postgres::start());
+    let real = found(&lost.url()).await.cache().view().fleet.cluster;
+    let standby = lost.standby();
+    drop(lost);
+    let ledger = open(&Postgres::url_of(&[empty.dir(), standby.dir()])).await;
+    standby.promote();
+    let began = std::time::Instant::now();
+    while commit(&ledger).await.is_err() || ledger.cache().view().fleet.cluster != real {
+        assert!(began.elapsed() < Duration::from_secs(60), "it stays with the empty one");
+        sleep(Duration::from_millis(100)).await;
     }
 }

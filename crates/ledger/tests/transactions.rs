@@ -5,7 +5,7 @@ use std::time::Duration;
 use futures::{FutureExt, future::join_all};
 use ledger::{
     Assembled, Error, Ledger, Owner, Remains, Text, on_both_databases,
-    testing::{Postgres, Scratch},
+    testing::{Postgres, Scratch, add_blob},
 };
 use protocol::{
     Blob, CertifiedStripe, ClusterId, Code, CommitNumber, ContentId, Epoch, History,
@@ -147,13 +147,7 @@ async fn no_text_is_taken_for_sql(db: &Scratch) {
 
 async fn a_lookup_passes_bulk_reads_that_are_stuck(db: &Scratch) {
     let (ledger, id) = (open(db).await, ContentId([1; 32]));
-    let blob = Blob { id, size: 0, stripes: vec![] };
-    let added = blob.clone();
-    let add = ledger.decide(move |txn| {
-        txn.add_blob(&added, Owner::Nobody);
-        Ok(())
-    });
-    add.await.unwrap();
+    let blob = ledger.transact(vec![], move |txn| add_blob(txn, id).boxed()).await.unwrap();
 
     // More than there are connections. Polled once and never again, a read keeps its
     // connection or its place in the queue, and doesn't even time out.

@@ -99,7 +99,9 @@ pub async fn bring_up(cluster_dir: &mut ClusterDir, new: bool) -> Result<Status>
     let mut rest = [cluster_dir.all(Role::Gateway), cluster_dir.all(Role::Node)].concat();
     rest.retain(|&index| !retired.contains(&cluster_dir.process(index).name));
     cluster_dir.move_ousted_gateways().await?;
-    excuse(launch(cluster_dir, &rest).await?.wait(TIMEOUT).await?.all_ready())?;
+    let launched = launch(cluster_dir, &rest).await?.wait(TIMEOUT).await?.all_ready();
+    let have_all_joined = launched.is_ok();
+    excuse(launched)?;
 
     if founding {
         coordinators.grant_token(cluster_dir).await?;
@@ -108,7 +110,10 @@ pub async fn bring_up(cluster_dir: &mut ClusterDir, new: bool) -> Result<Status>
         cluster_dir.reach(Stage::Founding(before.cluster))?;
         coordinators.ask(&Advance { from: Some(Epoch(0)), ..Advance::default() }, TIMEOUT).await?;
     }
-    cluster_dir.reach(Stage::Founded(before.cluster))?;
+    // Where the directory doesn't say whose it is, only its nodes can.
+    if have_all_joined || cluster_dir.stage() != Stage::FoundedEarlier {
+        cluster_dir.reach(Stage::Founded(before.cluster))?;
+    }
     for gateway in cluster_dir.gateways() {
         let api = cluster_dir.api(std::slice::from_ref(&gateway))?;
         await_ready(&api).await.with_context(|| format!("{gateway} isn't ready"))?;
