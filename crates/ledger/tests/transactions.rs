@@ -122,11 +122,12 @@ async fn a_failed_transaction_leaves_nothing(db: &Scratch) {
 
 async fn a_write_that_fails_at_the_commit_leaves_nothing(db: &Scratch) {
     let ledger = open(db).await;
-    let [first, twice] = [IdempotencyKey([1; 16]), IdempotencyKey([2; 16])];
+    let first = IdempotencyKey([1; 16]);
     let note = ledger.transact(vec![], move |txn| {
-        [first, twice, twice]
-            .into_iter()
-            .for_each(|idempotency_key| txn.note_answer(idempotency_key, &7u8));
+        txn.note_answer(first, &7u8);
+        let twice = Blob { id: ContentId([2; 32]), size: 0, stripes: vec![] };
+        txn.add_blob_row(&twice);
+        txn.add_blob_row(&twice);
         async { Ok(()) }.boxed()
     });
     assert!(note.await.is_err());

@@ -114,9 +114,12 @@ fn a_nodes_files_open_only_a_nodes_calls_and_a_retired_ones_only_its_farewell() 
         }
 
         let config = format!("--config cluster/config/{name}.toml");
-        for command in ["token create thief --role admin", "gateway", "secret node new new"] {
+        for command in ["token create thief --role admin", "secret node new new"] {
             cluster.run(&format!("{command} {config}")).fails(1, "is a node's secret");
         }
+        let join = format!("--secret-file cluster/config/{name}.secret --coordinators");
+        let gateway = format!("gateway {join} {}", cluster.coordinator());
+        cluster.run(&gateway).fails(1, "is a node's secret");
         cluster.run(&format!("node {config} --name new --data-dir new")).fails(1, "the secret of");
         for line in secret_file_of(&cluster, name).lines() {
             let request = cluster.anonymous(Method::GET, &blob.path());
