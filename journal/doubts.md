@@ -8,7 +8,7 @@ every node made the same wrong guess. The probes are still there, since they sav
 Garbage collection, the check for strays and a rebuild's scan still see it. The doubt is in the log, and then in the index with the rest of its file's description:
 a list in the checkpoint would be 40 MB for a whole disk, and be written with every 32 MB of repair. It is read again around the cache within a second,
 then after a quarter of its age, and at least every 10 minutes. That is also done at each start, and when a disk that failed its spot check passes one.
-Such reading takes at most a twentieth of the time, so a run of bad sectors can lengthen the pauses.
+A pause is also twenty times what the reading took, up to an hour, so that bad sectors don't keep the disk busy.
 
 **Set aside.** Blocks of the log that begin no record, slivers in its last commit that fail their checksum, and slice files that a missed record may name are listed in the checkpoint.
 They are searched on the same schedule, and what is found is put again. They are freed once they have made no sense for `--delete-after`, by a node that may delete.
@@ -20,11 +20,18 @@ So the start saves its checkpoint again with the list, before it commits anythin
 A slice file that the index doesn't name is only kept, and is searched once its record turns up. Adopting it was weighed: but it is usually a put that failed, or an unfinished compaction,
 and a removal that was acknowledged since would be undone. If the index is lost, every file that isn't wholly understood is searched.
 
+**Strays.** What turns up may be another upload's sliver, which a rebuild of the ledger had removed. So a find, or a lost index, withdraws the disk's note that its roots were checked.
+In a cluster that has been rebuilt the node then asks the ledger for every root again, and counts against f meanwhile (`a_sliver_that_comes_back_has_the_roots_checked_again`).
+
+**A previous holder** that doubts a stripe, or has anything set aside, answers as one that is salvaging. So it isn't released if the stripe seems lost (`a_leaver_that_doubts_a_stripe_is_not_released_and_brings_a_lost_blob_back`).
+
 **A table that was pieced together** may lack a sliver's newest piece, and lead to an older copy. The first version trusted one that had some piece for every sliver, and
 `reads_that_lie_for_a_while_cost_a_running_store_no_sliver` lost three slivers by it. Now nothing is freed on its word, and it is saved only after every sliver has been read by it.
 
 **What only a restart reads** is verified after each switch: the records in the log's tail, the index, the checkpoint and each file's trailer. If any is flawed, all is flushed and the index rewritten,
 or the file gets a new trailer, and then it is verified again. Writing it all afresh at every switch was weighed. It is simpler, but a full disk could never finish a change.
+
+The store's tests and the simulator (`--storm lying-disks`) have a disk whose reads give zeros or errors, for some blocks or all, and whose cache keeps the zeros. It always answers for the identity, so no probe helps.
 
 ## Every place that frees bytes
 
@@ -48,5 +55,6 @@ or the file gets a new trailer, and then it is verified again. Writing it all af
 ## What is left
 
 - A sliver that is found again may be one that was removed. It is collected again.
+- The list has at most 65,536 places. What a salvage can't read beyond that is not searched again.
 - A doubted sliver of a lost stripe stays until its blob is deleted. Its file gets holes, and no compaction.
 - A previous holder that has doubted a sliver counts against f until it is released, even if the doubt has ended.

@@ -30,7 +30,7 @@ A checkpoint appends the files that changed. If it is lost, it is rebuilt from t
 **Compaction** rewrites the file with the largest share of garbage while garbage is over a ninth of what is stored. Under 3% free it
 punches holes instead, since it has no room to rewrite. A removal must write before it frees anything, so a [reserve](full-disks.md) is kept for it.
 
-**Rot.** All but the slivers is written twice over. A sliver that fails its checksum is forgotten, durably, and healed. On flash, slivers whose
+**Rot.** All but the slivers is written twice over. A sliver that fails its checksum is [doubted](doubts.md), durably, and healed. On flash, slivers whose
 entries are lost are found again by a walk of the log. A lost table is [pieced together](bugs/store-6.md) from the headers, and a file that is
 missing or short is found by an [audit](bugs/store-2.md).
 

@@ -83,6 +83,7 @@ IDs in one row are the same bug. Those like `store-2` come from the reviews of t
 | [slivers-1](slivers-1.md) | fixed | Zeros left in the page cache had sound slivers forgotten | `zeros_that_stay_in_the_cache_have_nothing_doubted_and_nothing_set_aside` | a field in the log and the index |
 | [disks-3](disks-3.md) | fixed | A start punched out records for such zeros | `nor_if_they_meet_a_start_or_outlast_one` | torn writes keep their space for `--delete-after` |
 | [slivers-2](slivers-2.md) | fixed | The file system's own errors passed for missing files | `a_disk_that_gives_zeros_for_its_identity_does_not_answer` | none |
+| [leads-1](leads-1.md) | fixed | An empty identity file answered for a dead disk | `an_empty_identity_file_does_not_answer_for_a_disk` | none |
 | [slivers-3](slivers-3.md) | fixed | A dead disk answered from the cache, so errors counted as damage | `reads_that_lie_for_a_while_cost_a_running_store_no_sliver` | a system call for each direct read |
 | [fleet-1](fleet-1.md) | fixed | Uploads were certified into bare mount points | `the_fleets_script_waits_for_a_disk_that_it_has_had` | two `stat` calls a put; a file of notes |
 | [slivers-4](slivers-4.md), disks-4 | fixed | Rot in the log's records passed every change | `what_has_been_read_back_needs_no_rotten_block_after_a_restart` | each change reads what a start does |
@@ -197,6 +198,8 @@ IDs in one row are the same bug. Those like `store-2` come from the reviews of t
 | [security-12](security-12.md) | fixed | A new join secret locked a fleet out of its ledger | `the_ledger_has_tls_and_a_password_that_outlasts_a_change_of_the_join_secret` | one more file |
 | | | **Fixed: hangs, refusals and waste** | | |
 | [E5d](E5d.md) | fixed | An advance in an outage that was noticed late replaced healthy nodes | `an_outage_that_a_crashed_coordinator_notices_late_gets_no_healthy_node_replaced` | a death just before an outage waits for its end |
+| [disks-5](disks-5.md) | fixed | A hard disk at its quota never gave deleted space back | `a_hard_disk_that_has_met_a_quota_gives_deleted_space_back` | none |
+| [disks-6](disks-6.md) | fixed | A node that restarted with no free inodes could never delete | `a_store_that_starts_with_no_free_inodes_can_be_emptied` | none |
 | [slivers-7](slivers-7.md) | fixed | What was deleted during a read fault kept its space | `space_that_a_read_fault_kept_from_coming_back_comes_back_after_it` | none |
 | [gateway-16](gateway-16.md) | fixed | Committed uploads kept their memory, so others were refused | `uploads_that_wait_for_the_mark_leave_their_memory_to_others` | none |
 | [D8](D8.md) | fixed | A transfer that had begun failed after 20 s without memory | `a_transfer_that_has_begun_waits_for_as_long_as_the_queue_moves` | beyond f, a 503 can come later |

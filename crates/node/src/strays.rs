@@ -18,17 +18,29 @@ const RETRY_PAUSE: Duration = Duration::from_secs(1);
 impl Node {
     /// To be called before each heartbeat response is adopted.
     pub(crate) fn doubt_roots(&self, rebuilt: Option<CommitNumber>) {
-        if let Some(rebuilt) = rebuilt.filter(|&it| it != self.store.roots_checked())
-            && !self.unchecked_rebuild.initialized()
-        {
+        let rebuilt = rebuilt.filter(|&it| it != self.store.roots_checked());
+        let wanted = rebuilt.map(|it| (it, self.store.roots_doubted()));
+        if wanted.is_some() && wanted != *self.unchecked_rebuild.borrow() {
             self.state.lock().unchecked = BTreeSet::from_iter(self.store.slices());
-            self.unchecked_rebuild.set(rebuilt).ok();
+            self.unchecked_rebuild.send_replace(wanted);
         }
     }
 
-    /// Never returns.
+    /// Never returns. It begins again if the store has found a sliver that it had lost.
     pub(crate) async fn check_roots(self: &Arc<Self>) {
-        let rebuilt = *self.unchecked_rebuild.wait().await;
+        let mut wanted = self.unchecked_rebuild.subscribe();
+        loop {
+            let check = *wanted.borrow_and_update();
+            tokio::select! {
+                biased;
+                _ = wanted.changed() => {}
+                _ = self.check_roots_once(check) => {}
+            }
+        }
+    }
+
+    async fn check_roots_once(self: &Arc<Self>, check: Option<(CommitNumber, u64)>) {
+        let Some((rebuilt, doubted)) = check else { return std::future::pending().await };
         let slices = self.state.lock().unchecked.clone();
         for slice in slices {
             let [primaries, secondaries] = Axis::BOTH.map(|axis| self.store.stored(slice, axis));
@@ -48,7 +60,15 @@ impl Node {
         self.news.notify_one();
         // If that fails, the next run checks again.
         let store = self.store.clone();
-        unblock(move || store.record_roots_checked(rebuilt)).await.ok();
+        let record = move || {
+            if store.roots_doubted() == doubted
+                && store.record_roots_checked(rebuilt).is_ok()
+                && store.roots_doubted() != doubted
+            {
+                store.record_roots_checked(CommitNumber(0)).ok();
+            }
+        };
+        unblock(record).await.ok();
         std::future::pending().await
     }
 

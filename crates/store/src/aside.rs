@@ -2,7 +2,11 @@
 //! whose reads lie looks the same. So it is kept, and [searched again](crate::search), until the node
 //! says that it has waited long enough. Checkpoints have the list.
 
-use std::{collections::BTreeMap, io, ops::Range};
+use std::{
+    collections::{BTreeMap, BTreeSet},
+    io,
+    ops::Range,
+};
 
 use serde::{Deserialize, Serialize};
 
@@ -13,6 +17,10 @@ use crate::{
     key::Partition,
     record::{Position, Segment},
 };
+
+/// About 1 MB of each checkpoint, and several for each file of a 20 TB disk. Only a salvage can find
+/// more, as in a copy whose holes have been filled.
+const MOST_REMNANTS: usize = 1 << 16;
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
 pub enum Remnant {
@@ -81,24 +89,28 @@ impl Unread {
 
 /// Only the writer adds to it, or takes from it.
 #[derive(Default)]
-pub struct Aside(BTreeMap<Remnant, Backoff>);
+pub struct Aside {
+    backoffs: BTreeMap<Remnant, Backoff>,
+    /// The same, and no set is empty.
+    by_file: BTreeMap<Name, BTreeSet<Remnant>>,
+}
 
 impl Aside {
     pub fn add(&mut self, remnants: impl IntoIterator<Item = Remnant>) {
         for remnant in remnants {
-            self.0.entry(remnant).or_insert_with(Backoff::new);
+            self.backoffs.entry(remnant).or_insert_with(Backoff::new);
+            self.by_file.entry(remnant.place().0).or_default().insert(remnant);
         }
     }
 
     /// The same for a walk whose last step ended at this offset, among blocks that it couldn't read.
     pub fn go_on(&mut self, offset: u64, mut remnants: Vec<Remnant>) {
+        let last = |segment| self.of(Name::Segment(segment)).find(|it| it.place().1.end == offset);
         if let Some(Remnant::Blocks { segment, start, .. }) = remnants.first_mut()
             && *start == offset
-            && let name = Name::Segment(*segment)
-            && let Some(&last @ Remnant::Blocks { start: first, .. }) =
-                self.0.keys().find(|it| it.place().0 == name && it.place().1.end == offset)
+            && let Some(last @ Remnant::Blocks { start: first, .. }) = last(*segment)
         {
-            self.0.remove(&last);
+            self.replace(last, Vec::new());
             *start = first;
         }
         self.add(remnants);
@@ -106,38 +118,53 @@ impl Aside {
 
     /// A search has left this much of it.
     pub fn replace(&mut self, remnant: Remnant, left: Vec<Remnant>) {
-        self.0.remove(&remnant);
+        let name = remnant.place().0;
+        self.backoffs.remove(&remnant);
+        if let Some(others) = self.by_file.get_mut(&name)
+            && others.remove(&remnant)
+            && others.is_empty()
+        {
+            self.by_file.remove(&name);
+        }
         self.add(left);
     }
 
     pub fn all(&self) -> Vec<Remnant> {
-        self.0.keys().copied().collect()
+        self.backoffs.keys().copied().collect()
     }
 
     pub fn backoffs(&mut self) -> &mut BTreeMap<Remnant, Backoff> {
-        &mut self.0
+        &mut self.backoffs
     }
 
     pub fn is_empty(&self) -> bool {
-        self.0.is_empty()
+        self.backoffs.is_empty()
+    }
+
+    pub fn is_full(&self) -> bool {
+        self.backoffs.len() >= MOST_REMNANTS
     }
 
     pub fn awaits_first_search(&self) -> bool {
-        self.0.values().any(Backoff::is_new)
+        self.backoffs.values().any(Backoff::is_new)
     }
 
     /// Whether a record may have been missed.
     pub fn has_blocks(&self) -> bool {
-        self.0.keys().any(|it| matches!(it, Remnant::Blocks { .. }))
+        self.backoffs.keys().any(|it| matches!(it, Remnant::Blocks { .. }))
     }
 
     /// The parts of a file that must stay as they are.
     pub fn within(&self, name: Name) -> Vec<Range<u64>> {
-        self.0.keys().map(|it| it.place()).filter(|it| it.0 == name).map(|it| it.1).collect()
+        self.of(name).map(|it| it.place().1).collect()
     }
 
     pub fn has(&self, name: Name) -> bool {
-        self.0.keys().any(|it| it.place().0 == name)
+        self.by_file.contains_key(&name)
+    }
+
+    fn of(&self, name: Name) -> impl Iterator<Item = Remnant> {
+        self.by_file.get(&name).into_iter().flatten().copied()
     }
 }
 

@@ -67,6 +67,9 @@ impl Writer {
             did_any.map(drop).map_err(Error::from)
         };
         self.shared.is_salvaging.store(!self.salvage.is_done(), SeqCst);
+        if matches!(outcome, Err(Error::Full)) && !self.shared.has_refused.swap(true, SeqCst) {
+            self.is_resting = false;
+        }
         if let Err(error) = outcome {
             self.shared.warn(format_args!("the store's background work failed: {error}"));
         }
@@ -129,7 +132,13 @@ impl Writer {
             }
             puts.extend(Some(new).filter(|new| !new.is_empty()));
         }
+        if puts.is_empty() {
+            return Ok(());
+        }
+        // Before, in case of a crash, and after, for a check that has begun meanwhile.
+        self.shared.identity.doubt_roots();
         self.write(&puts, false, Purpose::Control)?;
+        self.shared.identity.doubt_roots();
         self.shared.counters.recovered.add(puts.iter().map(|it| it.len() as u64).sum());
         Ok(())
     }

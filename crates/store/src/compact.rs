@@ -3,7 +3,10 @@
 //! The worst file is rewritten, a step at a time, and the old one deleted, so that both what is
 //! held and what is free stay in long runs. Only a disk with no room for that gets holes.
 
-use std::{io, sync::Arc};
+use std::{
+    io,
+    sync::{Arc, atomic::Ordering::Relaxed},
+};
 
 use protocol::{Purpose, StripeSet};
 
@@ -21,6 +24,8 @@ pub struct Space {
     pub stored: u64,
     pub garbage: u64,
     pub available: u64,
+    /// A write has found no room. A quota or a thin volume doesn't show in what is available.
+    pub is_refused: bool,
 }
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
@@ -32,13 +37,19 @@ pub enum Remedy {
 impl Space {
     pub fn of(shared: &Shared) -> io::Result<Space> {
         let available = shared.data_dir.disk.available()?;
+        let is_refused = shared.has_refused.load(Relaxed);
         let index = shared.index.read();
-        Ok(Space { stored: index.stored_bytes(), garbage: index.garbage_bytes(), available })
+        Ok(Space {
+            stored: index.stored_bytes(),
+            garbage: index.garbage_bytes(),
+            available,
+            is_refused,
+        })
     }
 
     /// Whether space must come back at once, whatever that leaves behind.
     pub fn is_short(self, limits: &Limits) -> bool {
-        self.available < self.stored / 32 + limits.slack_bytes
+        self.is_refused || self.available < self.stored / 32 + limits.slack_bytes
     }
 
     pub fn needs_remedy(self, limits: &Limits) -> bool {
@@ -181,7 +192,7 @@ mod tests {
             (1, 100, 50, None),
             (1, 99, 0, Some(Punch)),
         ] {
-            let space = Space { stored: 3200, garbage, available };
+            let space = Space { stored: 3200, garbage, available, is_refused: false };
             let remedy = space.needs_remedy(&limits).then(|| space.remedy(len, &limits));
             assert_eq!(remedy, expected, "{space:?}");
         }

@@ -4,9 +4,13 @@
 //! It counts as lacking, and is neither served nor acknowledged. But its entry and its bytes stay
 //! until a put replaces it or it is removed, and it is read again, less and less often.
 
-use std::{collections::BTreeMap, sync::Arc, time::Duration};
+use std::{
+    collections::BTreeMap,
+    sync::{Arc, atomic::Ordering::SeqCst},
+    time::Duration,
+};
 
-use protocol::{Purpose, StripeSet};
+use protocol::{CommitNumber, Purpose, StripeSet};
 use tokio::time::Instant;
 
 use crate::{
@@ -21,8 +25,10 @@ use crate::{
 
 const SHORTEST_PAUSE: Duration = Duration::from_secs(1);
 const LONGEST_PAUSE: Duration = Duration::from_secs(600);
-/// A real bad sector takes seconds to fail, and gets no more of the disk's time than one part in this.
+/// A real bad sector takes seconds to fail. So the pause is also this many times what the reading
+/// took, unless that would be longer still than the next.
 const LEAST_REST: u32 = 20;
+const LONGEST_REST: Duration = Duration::from_secs(3600);
 
 /// When something is to be read again.
 #[derive(Clone, Copy)]
@@ -43,8 +49,12 @@ impl Backoff {
 
     /// After a round that `began` then.
     pub fn put_off(&mut self, began: Instant) {
+        if self.since > began || self.next > Some(began) {
+            return; // It has been made due meanwhile.
+        }
         let pause = (self.since.elapsed() / 4).clamp(SHORTEST_PAUSE, LONGEST_PAUSE);
-        self.next = Some(Instant::now() + pause.max(began.elapsed() * LEAST_REST));
+        self.next =
+            Some(Instant::now() + pause.max(LONGEST_REST.min(began.elapsed() * LEAST_REST)));
     }
 
     fn hurry(&mut self) {
@@ -80,7 +90,12 @@ impl Store {
         if goes_on() {
             search::run(shared, free_after, &goes_on);
         }
-        shared.counters.recovered.get() > before
+        let has_found_any = shared.counters.recovered.get() > before;
+        // The fault may have ended in the middle of this round.
+        if has_found_any {
+            self.look_again_soon();
+        }
+        has_found_any
     }
 
     /// Makes all of it due, since the disk has begun to work again.
@@ -91,7 +106,7 @@ impl Store {
 }
 
 fn read_doubted(shared: &Arc<Shared>, must_stop: &dyn Fn() -> bool) {
-    let (began, partitions) = (Instant::now(), due(&shared.doubted.lock()));
+    let (partitions, began) = (due(&shared.doubted.lock()), Instant::now());
     for &partition in &partitions {
         let mut left = shared.index.read().doubted(partition);
         while !left.is_empty() && !must_stop() {
@@ -166,6 +181,11 @@ impl Writer {
             let count = sound.len();
             self.shared.warn(format_args!("{count} doubted slivers of {partition:?} are sound"));
             self.shared.counters.recovered.add(count);
+            // Also during a check, which has yet to be recorded.
+            let Shared { identity, has_unchecked_doubts, .. } = &*self.shared;
+            if has_unchecked_doubts.load(SeqCst) || identity.roots_checked() == CommitNumber(0) {
+                identity.doubt_roots();
+            }
             let cleared = [(partition, sound)].into();
             self.record_doubts(Doubts { raised: Unwanted::new(), cleared }, false);
         }

@@ -1,6 +1,12 @@
 //! Whose data directory this is, and the newest ledger that it has seen.
 
-use std::{io, sync::Arc};
+use std::{
+    io,
+    sync::{
+        Arc,
+        atomic::{AtomicU64, Ordering::SeqCst},
+    },
+};
 
 use parking_lot::Mutex;
 use protocol::{
@@ -72,6 +78,8 @@ pub struct Identity {
     /// Only until the memo says that their change has finished, since each mark rewrites them.
     successors: Mutex<Successors>,
     roots_checked: Mutex<CommitNumber>,
+    /// How often that has been withdrawn in this run.
+    pub roots_doubted: AtomicU64,
 }
 
 impl Identity {
@@ -121,6 +129,7 @@ impl Identity {
             marks: Mutex::new(marks),
             successors: Mutex::new(successors),
             roots_checked: Mutex::new(roots_checked),
+            roots_doubted: AtomicU64::new(0),
         })
     }
 
@@ -227,6 +236,16 @@ impl Identity {
         Saved { roots_checked, ..self.saved() }.save(&mut register)?;
         *self.roots_checked.lock() = roots_checked;
         Ok(())
+    }
+
+    /// A sliver comes back that no check of the roots has seen, or that one has removed. If the disk
+    /// doesn't take this, the next mark has it.
+    pub fn doubt_roots(&self) {
+        let mut register = self.register.lock();
+        self.roots_doubted.fetch_add(1, SeqCst);
+        if std::mem::take(&mut *self.roots_checked.lock()) != CommitNumber(0) {
+            self.saved().save(&mut register).ok();
+        }
     }
 
     fn saved(&self) -> Saved {

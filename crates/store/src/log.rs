@@ -133,6 +133,17 @@ impl Log {
         self.trim().and(test)
     }
 
+    /// Has this empty file become the segment that it has yet to make. False if there is no need, or
+    /// no such file.
+    pub fn begin_in(&mut self, empty: Name) -> io::Result<bool> {
+        let (data_dir, name) = (&self.shared.data_dir, Name::Segment(self.end.segment));
+        if self.file.is_some() || data_dir.open(name)?.is_some() || data_dir.open(empty)?.is_none()
+        {
+            return Ok(false);
+        }
+        data_dir.rename(empty, name).map(|()| true)
+    }
+
     /// No replay will begin before this segment.
     pub fn release_before(&mut self, first_needed: Segment) {
         while let Some(segment) = self.closed.pop_front_if(|segment| *segment < first_needed) {

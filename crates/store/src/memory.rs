@@ -46,8 +46,8 @@ struct Inode {
 /// files are spared, as they are when a file system answers for them from its cache.
 #[derive(Clone, Copy, Debug)]
 pub struct Lie {
-    /// Otherwise it gives zeros, and the cache keeps them.
-    pub error: Option<Errno>,
+    /// With an I/O error. Otherwise it gives zeros, and the cache keeps them.
+    pub fails: bool,
     /// The share of the blocks that it strikes: always the same ones.
     pub share: f64,
     pub seed: u64,
@@ -123,6 +123,10 @@ pub struct State {
     /// Every read gives zeros.
     pub reads_zeros: bool,
     pub lie: Option<Lie>,
+    /// How many blocks we may take, though more seem free.
+    pub quota: usize,
+    /// How many files there may be.
+    pub inodes_allowed: usize,
     /// Files can't be deleted.
     pub fails_deletes: bool,
     /// No read can be served without waiting for the disk.
@@ -222,7 +226,8 @@ impl State {
 
     fn take_block(&mut self, inode: usize, number: u64) -> io::Result<&mut Block> {
         let is_new = !self.inodes[inode].cache.blocks.contains_key(&number);
-        if is_new && self.room != usize::MAX && self.blocks_used() >= self.room {
+        let most = self.room.min(self.quota);
+        if is_new && most != usize::MAX && self.blocks_used() >= most {
             return Err(io::ErrorKind::StorageFull.into());
         }
         self.inodes[inode].dirty.insert(number);
@@ -258,6 +263,8 @@ impl MemoryDisk {
             fails_reads: None,
             reads_zeros: false,
             lie: None,
+            quota: usize::MAX,
+            inodes_allowed: usize::MAX,
             fails_deletes: false,
             is_cold: false,
             limits: Limits::FLASH,
@@ -296,6 +303,9 @@ impl Disk for MemoryDisk {
         let mut state = self.state();
         if create && !state.names.contains_key(name) {
             state.step()?;
+            if state.names.len() >= state.inodes_allowed {
+                return Err(io::ErrorKind::StorageFull.into());
+            }
             let inode = state.inodes.len();
             state.inodes.push(Inode::default());
             state.names.insert(name.into(), inode);
@@ -400,8 +410,8 @@ impl File for MemoryFile {
             let is_clean =
                 inode.cache.blocks.contains_key(&number) && !inode.dirty.contains(&number);
             let lie = lie.filter(|it| is_clean && it.strikes(self.inode, number));
-            if let Some(error) = lie.and_then(|it| it.error) {
-                return Err(error.into());
+            if lie.is_some_and(|it| it.fails) {
+                return Err(Errno::IO.into());
             }
             if cache == Cache::Bypass {
                 inode.misread.remove(&number);

@@ -246,7 +246,8 @@ impl Record {
     }
 }
 
-/// It gives up at a second bad block, or each of a run of them would have all the rest read again.
+/// It gives up at the next record. And at a second bad block, or each of a run of them would have all
+/// the rest read again.
 fn find_footer(
     window: &Window,
     salt: u64,
@@ -257,6 +258,11 @@ fn find_footer(
     for start in (first..first + MAX_RECORD_BYTES).step_by(SEARCHED_AT_ONCE as usize) {
         let bytes = window.read(name, start..start + SEARCHED_AT_ONCE)?;
         for at in (0..SEARCHED_AT_ONCE).step_by(BLOCK as usize) {
+            let next = Position { block: ((start + at) / BLOCK) as u32, ..position };
+            let header = bytes.get(at as usize..).and_then(frame::plausible);
+            if header.is_some_and(|it| frame::decode(next.seed(salt), it).is_some()) {
+                return Ok(None);
+            }
             let end = start + at + BLOCK - FOOTER_TAIL;
             let tail = match bytes.get((end - start) as usize..(at + BLOCK) as usize) {
                 Some(tail) => bytes.slice_ref(tail),

@@ -125,6 +125,7 @@ pub fn recover(shared: Arc<Shared>) -> io::Result<Writer> {
         writer.doubt(missing, true);
     }
     let with_doubts = Vec::from_iter(shared.index.read().with_doubts());
+    shared.has_unchecked_doubts.store(!with_doubts.is_empty(), SeqCst);
     shared.doubted.lock().extend(with_doubts.into_iter().map(|it| (it, Backoff::new())));
 
     for &name in &names {
@@ -188,6 +189,7 @@ fn take_in(shared: &Shared, segment: Segment, was_replayed: bool) -> io::Result<
 fn rebuild_index(writer: &mut Writer, names: &BTreeSet<Name>) -> io::Result<()> {
     tracing::warn!("the index is damaged, so it is being rebuilt from the slice files");
     *writer.shared.index.write() = Index::default();
+    writer.shared.identity.doubt_roots();
     let partition = |name: &Name| if let Name::Slice(it, _) = *name { Some(it) } else { None };
     for partition in BTreeSet::from_iter(names.iter().filter_map(partition)) {
         adopt(writer, names, partition, 0)?;
@@ -211,6 +213,13 @@ fn replace_missing_files(writer: &mut Writer, names: &BTreeSet<Name>) -> io::Res
     for file in missing {
         if !adopt(writer, names, file.partition, file.generation)? {
             lost.insert(file.partition, file.held.clone());
+        } else {
+            // The trailer that could be read may not be its last.
+            let adopted = writer.shared.index.read().file(file.partition);
+            let rest = adopted.map_or(file.held.clone(), |it| &file.held - &it.held);
+            if !rest.is_empty() {
+                writer.salvage.look_for(Lost::of(file.partition, rest));
+            }
         }
     }
     Ok(lost)

@@ -134,6 +134,10 @@ impl Salvage {
             (self.offset, self.is_in_run) = (0, false);
             return Ok(None);
         }
+        // What can't be listed for another search is kept all the same.
+        if !find.unread.remnants.is_empty() && shared.aside.lock().is_full() {
+            find.to_reclaim.clear();
+        }
         // The copies that are to replace these must be good.
         let mut reader = Reader::new(shared, Purpose::Control).around_cache().walking_headers();
         reader.read(BTreeSet::from_iter(find.slivers.iter().flatten().map(Key::of)));
@@ -144,6 +148,7 @@ impl Salvage {
     pub fn pass(&mut self, end: u64, unread: Unread, shared: &Shared) {
         let mut aside = shared.aside.lock();
         match self.is_in_run {
+            _ if aside.is_full() => {}
             true => aside.go_on(self.offset, unread.remnants),
             false => aside.add(unread.remnants),
         }

@@ -31,7 +31,7 @@ const READ_AT_ONCE: u64 = 2 << 20;
 
 /// Searches what is due, and frees what has been given its last chance.
 pub fn run(shared: &Arc<Shared>, free_after: Option<Duration>, goes_on: &dyn Fn() -> bool) {
-    let (began, remnants) = (Instant::now(), due(shared.aside.lock().backoffs()));
+    let (remnants, began) = (due(shared.aside.lock().backoffs()), Instant::now());
     let mut expired = Vec::new();
     for &remnant in &remnants {
         let age = shared.aside.lock().backoffs().get(&remnant).map(|it| it.since.elapsed());
@@ -124,8 +124,11 @@ impl<'a> Search<'a> {
         record: &Record,
         is_wanted: impl Fn(&Range<u64>) -> bool,
     ) -> io::Result<()> {
-        if let Change::File(file) = &record.header.change {
-            self.unread.remnants.extend(Remnant::file(file.name(), true));
+        match &record.header.change {
+            Change::File(file) => self.unread.remnants.extend(Remnant::file(file.name(), true)),
+            // What it removed is back, and may be a stray.
+            Change::Forget { .. } => self.shared.identity.doubt_roots(),
+            Change::Put(_) => {}
         }
         let mut slivers = Vec::new();
         for (key, entry, range) in record.entries() {

@@ -16,6 +16,7 @@ use crate::{
     audit::{self, Audit, Depth},
     checkpoint::Checkpoints,
     compact::{self, Rewrite, Space},
+    data_dir::Name,
     doubts::Backoff,
     key::{Entry, Item, Key, Partition},
     log::Log,
@@ -260,6 +261,9 @@ impl Writer {
         for (purpose, bytes) in sizes.into_iter().filter(|_| written.is_ok()) {
             self.shared.counters.written(purpose).add(bytes);
         }
+        if !accepted.is_empty() {
+            self.shared.has_refused.store(matches!(written, Err(Error::Full)), SeqCst);
+        }
         // A full disk may have garbage to give up.
         self.is_resting = false;
         answer(replies, &written);
@@ -391,6 +395,8 @@ impl Writer {
                 Err(Error::Full) if self.reserve.spend(&self.shared.data_dir, needed)? => {
                     needed *= 2
                 }
+                // There may be no inode for this run's segment.
+                Err(Error::Full) if self.log.begin_in(Name::Reserve)? => {}
                 outcome => return outcome,
             }
         }

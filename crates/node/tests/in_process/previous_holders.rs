@@ -10,7 +10,10 @@ use protocol::{
     report::{NodeState, Status},
     to_coordinator::Retire,
 };
-use store::{Disk, Limits, memory::MemoryDisk};
+use store::{
+    Disk, Limits,
+    memory::{Lie, MemoryDisk},
+};
 use tokio::time::sleep;
 
 use crate::rig::{ADVANCE, InMemory, await_retirement, await_status, change, save, settings};
@@ -75,6 +78,35 @@ async fn a_leaver_that_is_still_salvaging_is_not_released_and_brings_a_lost_blob
     assert_eq!(status.nodes[0].state, NodeState::Retiring);
 
     disks[0].state().room = usize::MAX;
+    await_retirement(&client, 1).await;
+    client.refresh_view().await.unwrap();
+    let blob = client.find(id).await.unwrap();
+    let read: Vec<_> = client.download(blob.clone(), 0..blob.size).try_collect().await.unwrap();
+    assert!(read.concat() == bytes);
+}
+
+#[tokio::test(flavor = "multi_thread", worker_threads = 2)]
+async fn a_leaver_that_doubts_a_stripe_is_not_released_and_brings_a_lost_blob_back() {
+    let mut fleet = InMemory::form(settings(NEVER), Limits::FLASH).await;
+    let (client, bytes) = (fleet.client.clone(), vec![7; 100_000]);
+    let id = save_everywhere(&fleet, bytes.clone()).await;
+    let (leaver, disks) = (fleet.nodes[0].store.clone(), [1, 2].map(|nth| fleet.stop(nth)));
+    fleet.nodes[0].disk.state().lie = Some(Lie { fails: false, share: 1.0, seed: 0 });
+    for slice in leaver.slices() {
+        leaver.verify(slice, &leaver.held(slice, Axis::Primary), usize::MAX);
+    }
+    for (nth, disk) in (1..).zip(disks) {
+        lose(&disk, "log");
+        fleet.start(nth, disk).await;
+    }
+    fleet.start(4, MemoryDisk::new(4)).await;
+    retire_the_first(&client).await;
+    change(&client).await;
+    change(&client).await;
+    let status = await_status(&client, |status| status.lost_blobs == [id]).await;
+    assert_eq!(status.nodes[0].state, NodeState::Retiring);
+
+    fleet.nodes[0].disk.state().lie = None;
     await_retirement(&client, 1).await;
     client.refresh_view().await.unwrap();
     let blob = client.find(id).await.unwrap();

@@ -302,6 +302,37 @@ fn a_disk_that_stays_full_can_be_emptied_a_stripe_at_a_time() {
     }
 }
 
+#[test]
+fn a_hard_disk_that_has_met_a_quota_gives_deleted_space_back() {
+    let disk = disk_of(Hdd, 0);
+    disk.state().quota = 600;
+    let store = Stepped::open(&disk);
+    let put = |extent| store.wait(store.put(vec![long_sliver(0, extent)], Purpose::Copy));
+    let stored = (0..).take_while(|&extent| put(extent).is_ok()).count() as u64;
+    // A restart forgets that it has.
+    drop(store);
+    let store = Stepped::open(&disk);
+    let unwanted = (0..stored).filter(|it| it % 3 > 0).map(|it| Extent(it).stripe(0));
+    store.wait(store.remove(slice(0), unwanted.collect())).unwrap();
+    store.finish_chores();
+    let used = disk.state().blocks_used();
+    assert!(used < 400, "{used} of 600 blocks are in use");
+}
+
+#[test]
+fn a_store_that_starts_with_no_free_inodes_can_be_emptied() {
+    for kind in KINDS {
+        let all = Vec::from_iter((0..10).map(|extent| long_sliver(0, extent)));
+        let disk = saved(kind, all.chunks(5));
+        let (store, files) = (Stepped::open(&disk), disk.list().unwrap().len());
+        disk.state().inodes_allowed = files;
+        store.wait(store.remove(slice(0), store.held(slice(0), Axis::Primary))).unwrap();
+        drop(store);
+        disk.state().cut_power();
+        assert_eq!((Stepped::open(&disk).slices(), names(&disk, "slice")), (vec![], vec![]));
+    }
+}
+
 /// It writes beyond the end of the log, which on a hard disk is often in a spare segment.
 #[test]
 fn a_speed_test_that_is_cut_short_or_fails_at_any_step_harms_nothing() {

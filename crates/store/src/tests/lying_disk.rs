@@ -7,7 +7,7 @@ use crate::{BLOCK, memory::Lie};
 
 fn lies() -> impl Iterator<Item = Lie> {
     let shares = (0..24).map(|seed| (seed, [1.0, 0.5, 0.2, 0.05][seed as usize % 4]));
-    shares.flat_map(|(seed, share)| [None, Some(Errno::IO)].map(|error| Lie { error, share, seed }))
+    shares.flat_map(|(seed, share)| [false, true].map(|fails| Lie { fails, share, seed }))
 }
 
 /// Some slivers are in slice files, some only in the log, and some in a repair that only the log
@@ -125,7 +125,7 @@ fn zeros_that_stay_in_the_cache_have_nothing_doubted_and_nothing_set_aside() {
     for (kind, seed) in KINDS.into_iter().flat_map(|kind| (0..8).map(move |seed| (kind, seed))) {
         let (disk, model) = used(kind, seed);
         let poison = || {
-            disk.state().lie = Some(Lie { error: None, share: 0.5, seed });
+            disk.state().lie = Some(Lie { fails: false, share: 0.5, seed });
             for name in disk.list().unwrap() {
                 disk.open(&name, false).unwrap().read(0, 1 << 30, crate::Cache::Use).unwrap();
             }
@@ -137,6 +137,40 @@ fn zeros_that_stay_in_the_cache_have_nothing_doubted_and_nothing_set_aside() {
         assert!(model.held().into_iter().all(|key| reads(&store, key, Purpose::Download)));
         assert_eq!((store.stats().rotten, kind == Flash && store.has_set_aside()), (0, false));
     }
+}
+
+/// It may be a stray, which a rebuild of the ledger had removed.
+#[test]
+fn a_sliver_that_comes_back_has_the_roots_checked_again() {
+    for (kind, loses_index) in KINDS.into_iter().flat_map(|it| [(it, false), (it, true)]) {
+        let disk = disk_of(kind, 0);
+        make_lazy(&disk);
+        let store = Stepped::open(&disk);
+        store.put_now(&[long_sliver(0, 0)], Purpose::Upload);
+        store.record_roots_checked(CommitNumber(5)).unwrap();
+        drop(store);
+        if loses_index {
+            names(&disk, "checkpoint").iter().for_each(|name| disk.delete(name).unwrap());
+        } else {
+            let log = [names(&disk, "log"), names(&disk, "wal")].concat().remove(0);
+            disk.state().bad_block = Some((log, 0));
+        }
+        let store = Stepped::open(&disk);
+        disk.state().bad_block = None;
+        store.look_again_now(None);
+        assert_eq!(store.slices(), [slice(0)]);
+        drop(store);
+        assert_eq!(Stepped::open(&disk).roots_checked(), CommitNumber(0));
+    }
+}
+
+#[test]
+fn an_empty_identity_file_does_not_answer_for_a_disk() {
+    let disk = disk_of(Hdd, 0);
+    let store = Stepped::open(&disk);
+    disk.state().cut_file("identity-0", 0);
+    disk.state().bad_block = Some(("identity-1".into(), 0));
+    assert!(!store.0.0.shared.data_dir.answers());
 }
 
 /// A file system whose own blocks are zeros gives errors that look like damage.

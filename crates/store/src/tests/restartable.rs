@@ -77,6 +77,24 @@ fn a_record_whose_header_has_rotted_is_found_by_its_footer() {
     }
 }
 
+/// It has zeros wherever a record has been removed.
+#[test]
+fn a_start_on_a_copy_without_holes_looks_for_no_footer_beyond_the_next_record() {
+    let disk = disk_of(Flash, 0);
+    make_lazy(&disk);
+    let store = Stepped::open(&disk);
+    (0..400).for_each(|extent| store.put_now(&[long_sliver(0, extent)], Purpose::Upload));
+    let unwanted = (0..400).step_by(2).map(|extent| Extent(extent).stripe(0));
+    store.wait(store.remove(slice(0), unwanted.collect())).unwrap();
+    drop(store);
+    let file = disk.open("log-00000001", false).unwrap();
+    file.write(0, &[&file.read(0, 1 << 30, crate::Cache::Use).unwrap()]).unwrap();
+    let before = disk.state().direct_bytes;
+    assert_eq!(Stepped::open(&disk).held(slice(0), Axis::Primary).len(), 200);
+    let bytes = disk.state().direct_bytes - before;
+    assert!(bytes < 150 << 20, "it read {bytes} bytes of a log of 8 MB");
+}
+
 #[test]
 fn a_lost_index_costs_no_sliver_of_a_file_whose_last_trailer_has_rotted() {
     for appends in [1, 4] {
