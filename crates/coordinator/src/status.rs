@@ -67,6 +67,9 @@ impl Coordinator {
                     status.lost_blobs.push(*id);
                     names.insert(format!("blob {id}"))
                 }
+                Ok([(_, Owner::Nobody)]) => {
+                    names.insert(format!("stripe {stripe} of several blobs, which `fsck` lists,"))
+                }
                 Ok(_) => names.insert(format!("stripe {stripe} of an unfinished upload")),
                 Err(_) => names.insert(format!("stripe {stripe}")),
             };

@@ -10,7 +10,7 @@ pub enum Owner {
     Upload(UploadId),
     Blob(ContentId),
     Multipart(MultipartId),
-    /// Ledger recovery found it in several blobs. It is never dropped.
+    /// Ledger recovery found it in several blobs, and could not copy it. It is never dropped.
     Nobody,
 }
 

@@ -218,7 +218,7 @@ async fn a_recovery_replaces_the_blobs_and_a_shared_stripe_outlives_either(db: &
         for (page, &id) in ids.iter().rev().enumerate() {
             let shared = (page > 0).then_some((stripe.id, shared)).into_iter().collect();
             let assembled = Assembled { blobs: vec![blob(id)], shared, chosen: vec![] };
-            remains.add_blobs(&[], |_| (assembled, ())).await.unwrap();
+            remains.add_blobs(assembled, &()).await.unwrap();
         }
         remains.prune(commit_number, None, 100, |_, _| ()).await.unwrap();
         remains.finish(|_| fleet, None).await.unwrap();

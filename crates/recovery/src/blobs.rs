@@ -12,45 +12,64 @@ use protocol::{Blob, CertifiedStripe, ContentId, Root};
 #[derive(Default)]
 struct Duplicates(Vec<Candidate>);
 
+/// A place in a blob that needs a stripe of its own, as strong as this one.
+pub struct Wanted {
+    pub best: CertifiedStripe,
+    /// A weaker one with that root, which no blob has.
+    pub free: Option<CertifiedStripe>,
+}
+
 impl Duplicates {
     fn best(&self) -> &CertifiedStripe {
         &self.0[0].certified
     }
 
     /// A blob that was never certified, or was being deleted, may lack its own or have a weaker one.
-    /// Which blob that is can't be known, so none gets less than the best, and they share if need be.
-    fn take(&mut self, assembled: &mut Assembled) -> CertifiedStripe {
-        let (are_several, most) = (self.0.len() > 1, self.best().shards);
-        let mut strongest = self.0.iter_mut().take_while(|it| it.certified.shards == most);
-        let Some(free) = strongest.find(|candidate| !candidate.is_taken) else {
-            assembled.shared.insert(self.best().stripe.id, *self.best());
-            return *self.best();
-        };
-        free.is_taken = true;
-        assembled.chosen.extend(are_several.then_some(free.certified.stripe.id));
-        free.certified
+    /// Which blob that is can't be known, so none gets less than the best. Until another has been
+    /// made, they share it.
+    fn take(&mut self, assembled: &mut Assembled, wanted: &mut Vec<Wanted>) -> CertifiedStripe {
+        let (are_several, best) = (self.0.len() > 1, *self.best());
+        let free = self.0.iter_mut().find(|candidate| !candidate.is_taken).map(|free| {
+            free.is_taken = true;
+            free.certified
+        });
+        match free {
+            Some(free) if free.shards == best.shards => {
+                assembled.chosen.extend(are_several.then_some(free.stripe.id));
+                free
+            }
+            _ => {
+                assembled.shared.insert(best.stripe.id, best);
+                wanted.push(Wanted { best, free });
+                best
+            }
+        }
     }
 }
 
 /// A manifest that lacks a stripe makes no blob: its upload failed, or its blob was deleted.
 /// The manifests are in the order of their blobs' IDs.
-pub fn assemble(manifests: &[FoundManifest], mut candidates: Vec<Candidate>) -> Assembled {
+pub fn assemble(
+    manifests: &[FoundManifest],
+    mut candidates: Vec<Candidate>,
+) -> (Assembled, Vec<Wanted>) {
     candidates.sort_by_key(|it| Reverse(it.certified.shards));
     let mut by_root = BTreeMap::<Root, Duplicates>::new();
     for candidate in candidates {
         by_root.entry(candidate.certified.stripe.root).or_default().0.push(candidate);
     }
-    let mut assembled = Assembled::default();
+    let (mut assembled, mut wanted) = (Assembled::default(), vec![]);
     for uploads in manifests.chunk_by(|a, b| a.manifest.id == b.manifest.id) {
         let whole = uploads.iter().filter_map(|it| Some((strength(it, &by_root)?, it)));
         let Some((_, upload)) = whole.min_by_key(|(strength, _)| Reverse(*strength)) else {
             continue;
         };
-        let take = |root| by_root.get_mut(&root).expect("checked above").take(&mut assembled);
+        let take =
+            |root| by_root.get_mut(&root).expect("checked above").take(&mut assembled, &mut wanted);
         let stripes = upload.roots().map(take).collect();
         assembled.blobs.push(Blob { id: upload.manifest.id, size: upload.manifest.size, stripes });
     }
-    assembled
+    (assembled, wanted)
 }
 
 /// The blobs of which [`assemble`] would make any.
@@ -94,7 +113,7 @@ mod tests {
 
     /// Each blob's stripes, and the shared ones.
     fn numbers(manifests: &[FoundManifest], stripes: Vec<Candidate>) -> (Vec<Vec<u64>>, Vec<u64>) {
-        let Assembled { blobs, shared, .. } = assemble(manifests, stripes);
+        let (Assembled { blobs, shared, .. }, _) = assemble(manifests, stripes);
         let of = |blob: &Blob| blob.stripes.iter().map(|it| it.stripe.id.number.0).collect();
         (blobs.iter().map(of).collect(), shared.keys().map(|id| id.number.0).collect())
     }

@@ -33,7 +33,7 @@ use client::Client;
 use futures::future::try_join_all;
 use ledger::Remains;
 use protocol::{
-    Access, ContentId, Extent, Lease, Secrets, StripeId, Volume,
+    Access, ContentId, Extent, Lease, Root, Secrets, StripeId, Volume,
     catalog::BlobReferences,
     edits::RowId,
     fleet::{Fleet, Settings},
@@ -44,6 +44,7 @@ use wire::Network;
 
 pub use crate::progress::Abandoned;
 use crate::{
+    blobs::Wanted,
     edits::Record,
     fleet::NewFleet,
     nodes::Nodes,
@@ -156,6 +157,8 @@ struct Rebuild {
     client: Arc<Client>,
     fleet: NewFleet,
     has_taken_over: bool,
+    /// The roots of stripes that several blobs need, and of which no copy could be made.
+    uncopied: BTreeSet<Root>,
     progress: Progress,
     /// About how many stripes a page has.
     page: usize,
@@ -241,6 +244,7 @@ impl Rebuild {
             client,
             fleet,
             has_taken_over,
+            uncopied: BTreeSet::new(),
             progress,
             page,
             consent,
@@ -437,20 +441,56 @@ impl Rebuild {
                 ));
             }
         }
-        let added = self.remains.add_blobs(&manifests, |candidates| {
-            let assembled = blobs::assemble(&manifests, candidates);
-            progress.blobs += assembled.blobs.len() as u64;
-            progress.bytes += assembled.blobs.iter().map(|blob| blob.size).sum::<u64>();
-            let mut incomplete = BTreeSet::from_iter(manifests.iter().map(|it| it.manifest.id));
-            assembled.blobs.iter().for_each(|blob| _ = incomplete.remove(&blob.id));
-            for id in &incomplete {
-                (self.consent.tell)(format!("Giving up blob {id}, which lacks a stripe"));
+        let (mut assembled, wanted) =
+            blobs::assemble(&manifests, self.remains.candidates(&manifests).await?);
+        if !wanted.is_empty() {
+            self.unshare(wanted).await?;
+            progress.last_block = self.progress.last_block;
+            (assembled, _) =
+                blobs::assemble(&manifests, self.remains.candidates(&manifests).await?);
+        }
+        for id in assembled.shared.keys() {
+            (self.consent.tell)(format!("Sharing stripe {id}, which can't be copied"));
+        }
+        progress.blobs += assembled.blobs.len() as u64;
+        progress.bytes += assembled.blobs.iter().map(|blob| blob.size).sum::<u64>();
+        let mut incomplete = BTreeSet::from_iter(manifests.iter().map(|it| it.manifest.id));
+        assembled.blobs.iter().for_each(|blob| _ = incomplete.remove(&blob.id));
+        for id in &incomplete {
+            (self.consent.tell)(format!("Giving up blob {id}, which lacks a stripe"));
+        }
+        progress.abandoned.incomplete_blobs += incomplete.len() as u64;
+        progress.abandoned.note(incomplete.into_iter());
+        self.remains.add_blobs(assembled, &progress).await?;
+        Ok(progress)
+    }
+
+    /// Makes a stripe for each place in a blob that would otherwise share one. All else takes a
+    /// stripe to have one blob, which names it when it is lost, and drops it.
+    async fn unshare(&mut self, mut wanted: Vec<Wanted>) -> Result<()> {
+        wanted.sort_by_key(|it| it.best.stripe.root);
+        let (block, mut copies) = (self.unused_block(), vec![]);
+        for (nth, Wanted { best, free }) in (0..).zip(wanted) {
+            let volume = best.stripe.id.volume;
+            let new = StripeId { volume, number: Lease { volume, block }.extent(nth).stripe(0) };
+            self.progress.last_block = Lease::of(new).block;
+            copies.push((best, free.map_or(new, |it| it.stripe.id)));
+        }
+        for copies in copies.chunk_by(|a, b| a.0.stripe.root == b.0.stripe.root) {
+            // One first, since there may be very many, and each would fail alike.
+            let (first, others) = copies.split_at(1);
+            for page in [first].into_iter().chain(others.chunks(MENDED_A_PAGE)) {
+                if self.uncopied.contains(&page[0].0.stripe.root) {
+                    break;
+                }
+                let ids = Vec::from_iter(page.iter().map(|&(_, id)| id));
+                self.remains.reserve(&ids, &self.progress).await?;
+                let made = mend::duplicate(&self.client, page).await;
+                self.uncopied.extend(made.is_empty().then_some(page[0].0.stripe.root));
+                self.remains.note_mended(&made, &self.progress).await?;
             }
-            progress.abandoned.incomplete_blobs += incomplete.len() as u64;
-            progress.abandoned.note(incomplete.into_iter());
-            (assembled, progress)
-        });
-        Ok(added.await?)
+        }
+        Ok(())
     }
 
     async fn keep_spares(&mut self, after: Option<StripeId>) -> Result<Progress> {

@@ -72,6 +72,21 @@ pub async fn note_roots_checked(nodes: &Nodes, rebuilt: CommitNumber) -> Result<
         .map_or(Ok(()), Err)
 }
 
+/// Stores each of these under the number beside it, and gives those that are then as strong.
+pub async fn duplicate(
+    client: &Arc<Client>,
+    all: &[(CertifiedStripe, StripeId)],
+) -> Vec<CertifiedStripe> {
+    let copy = |&(best, id): &(CertifiedStripe, StripeId)| async move {
+        // It counts as no stronger, or every other with its root would then be too weak.
+        let is_stored = client.mend(&best, id).await.is_ok_and(|shards| shards >= best.shards);
+        is_stored.then_some(CertifiedStripe { stripe: Stripe { id, ..best.stripe }, ..best })
+    };
+    let copies = Vec::from_iter(all.iter().map(copy));
+    let copies: Vec<_> = stream::iter(copies).buffered(STRIPES_AT_ONCE).collect().await;
+    copies.into_iter().flatten().collect()
+}
+
 /// Gives them with the shards that they are on now. One that fails stays as it was found.
 pub async fn strengthen(client: &Arc<Client>, weak: Vec<CertifiedStripe>) -> Vec<CertifiedStripe> {
     let mend = |found: CertifiedStripe| async move {

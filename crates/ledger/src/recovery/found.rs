@@ -180,16 +180,19 @@ impl Remains {
         rows.iter().map(|(body,)| decode(body)).collect()
     }
 
-    /// Records on how many shards these stripes are now. No blob may have taken them yet.
+    /// Records on how many shards these stripes are now. They may be new, and no blob has taken them.
     pub async fn note_mended(
         &mut self,
         stripes: &[CertifiedStripe],
         progress: &impl Serialize,
     ) -> Result<()> {
-        const UPDATE: &str = "UPDATE found_stripes SET rank = $2, body = $3 WHERE id = $1";
+        const UPSERT: &str = "INSERT INTO found_stripes VALUES ($1, $2, $3, $4)
+                              ON CONFLICT (id) DO UPDATE SET rank = excluded.rank, body = excluded.body";
         let mut db = self.begin_collecting().await?;
         for found @ CertifiedStripe { stripe, shards, .. } in stripes {
-            db.write(sql!(UPDATE, key(stripe.id), -i64::from(*shards), encode(found)));
+            let (root, rank) = (prefix(stripe.root), -i64::from(*shards));
+            db.write(sql!(UPSERT, key(stripe.id), root, rank, encode(found)));
+            db.send_if_long().await?;
         }
         self.commit_collected(db, progress).await
     }

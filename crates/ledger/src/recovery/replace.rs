@@ -50,7 +50,7 @@ const CLEARED: &[&str] = &[
 #[derive(Default)]
 pub struct Assembled {
     pub blobs: Vec<Blob>,
-    /// Stripes that are in more than one place, so that no one blob's deletion may drop them.
+    /// Stripes that are in more than one place, since they could not be copied, so that no one blob's deletion may drop them.
     pub shared: BTreeMap<StripeId, CertifiedStripe>,
     /// Stripes that these blobs have taken, and that have duplicates.
     pub chosen: Vec<StripeId>,
@@ -90,24 +90,33 @@ impl Remains {
         self.commit(txn, progress).await
     }
 
-    /// Records the blobs that `assemble` makes of the stripes that these manifests may mean.
-    pub async fn add_blobs<P: Serialize>(
-        &mut self,
-        manifests: &[FoundManifest],
-        assemble: impl FnOnce(Vec<Candidate>) -> (Assembled, P),
-    ) -> Result<P> {
-        let found = self.stripes_for(manifests).await?;
+    /// The stripes that these manifests may mean.
+    pub async fn candidates(&mut self, manifests: &[FoundManifest]) -> Result<Vec<Candidate>> {
+        let (found, mut candidates) = (self.stripes_for(manifests).await?, vec![]);
         let mut txn = self.begin().await?;
-        txn.add_closed_leases(found.iter().map(|it| Lease::of(it.stripe.id)).collect()).await?;
-        let mut candidates = vec![];
+        txn.fetch_leases(found.iter().map(|it| Lease::of(it.stripe.id)).collect()).await?;
         for certified in found {
-            candidates
-                .push(Candidate { is_taken: txn.is_live(certified.stripe.id).await?, certified });
+            let is_live = |(row, _): &mut (LeaseRow, bool)| {
+                row.live().map(|live| live.contains(certified.stripe.id.number))
+            };
+            let is_taken = txn.leases.get_mut(&Lease::of(certified.stripe.id)).map(is_live);
+            candidates.push(Candidate { is_taken: is_taken.transpose()? == Some(true), certified });
         }
-        let (assembled, progress) = assemble(candidates);
-        txn.add_assembled(assembled).await?;
-        self.commit(txn, &progress).await?;
-        Ok(progress)
+        self.end(txn).await?;
+        Ok(candidates)
+    }
+
+    pub async fn add_blobs(&mut self, blobs: Assembled, progress: &impl Serialize) -> Result<()> {
+        let mut txn = self.begin().await?;
+        txn.add_assembled(blobs).await?;
+        self.commit(txn, progress).await
+    }
+
+    /// Has no gateway ever use these stripes' numbers.
+    pub async fn reserve(&mut self, stripes: &[StripeId], progress: &impl Serialize) -> Result<()> {
+        let mut txn = self.begin().await?;
+        txn.add_closed_leases(stripes.iter().map(|&id| Lease::of(id)).collect()).await?;
+        self.commit(txn, progress).await
     }
 
     /// Keeps those of the next stripes that no blob has taken, for as long as any unfinished upload's,
@@ -221,6 +230,10 @@ impl Remains {
 
     pub(super) async fn commit(&mut self, mut txn: Txn, progress: &impl Serialize) -> Result<()> {
         txn.db.write(self.save(progress));
+        self.end(txn).await
+    }
+
+    async fn end(&mut self, txn: Txn) -> Result<()> {
         let (connection, update) = txn.commit().await?;
         (self.db, self.view) = (Some(connection.into_inner()), Some(update.view));
         self.commit_number = update.head.commit_number;

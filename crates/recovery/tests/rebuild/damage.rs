@@ -34,6 +34,37 @@ async fn no_blob_is_left_with_weaker_stripes_than_it_had() {
     assert!(blob.stripes.iter().all(|it| it.shards == 4), "{blob:?}");
 }
 
+/// Three blobs begin alike. One's copy is on every shard, one's lacks a shard, and one has none.
+/// The rebuild is killed after every page.
+#[tokio::test(flavor = "multi_thread")]
+async fn blobs_that_begin_alike_each_get_a_stripe_of_their_own() {
+    let (archive, db) = (Archive::start().await, Scratch::sqlite());
+    let opening = Sealed::new((0..100_000).map(|it| (it % 251) as u8).collect(), None);
+    for (blob, shards) in [(0, 4), (1, 3), (2, 0)] {
+        let (id, earlier) = (stripe_id(blob, 0), vec![opening.named(stripe_id(blob, 0)).root]);
+        let manifest = Manifest { id: blob_id(blob), size: 100_000, earlier };
+        archive.put(encoded(&opening, id).into_iter().filter(|it| it.shard.0 < shards)).await;
+        archive.put(encoded(&Sealed::new(vec![], Some(&manifest)), stripe_id(blob, 1))).await;
+    }
+    while rebuild(&db, &archive.addresses, 1).await.is_err() {}
+
+    let ledger = open(&db).await;
+    let fleet = ledger.cache().view().fleet.clone();
+    for blob in (0..3).map(blob_id) {
+        let first = ledger.reader().blob(blob).await.unwrap().unwrap().stripes[0];
+        let id = first.stripe.id;
+        let owners = ledger.reader().stripes(id.volume, [id.number].into()).await.unwrap();
+        assert_eq!((first.shards, owners[0].1), (4, ledger::Owner::Blob(blob)));
+        for Sliver { stripe, shard, axis, bytes } in encoded(&opening, id) {
+            let mut nodes = fleet.assignments(id.volume)[shard.index()].nodes();
+            let read = |node: protocol::NodeId| {
+                archive.stores[node.index()].read(&stripe, axis, &[shard], Purpose::Download)
+            };
+            assert!(nodes.any(|node| read(node) == [Some(bytes.clone())]));
+        }
+    }
+}
+
 /// A ledger that had gone back has leased the numbers again, and the f shards that had missed each
 /// certified stripe have taken a refused upload's slivers in its place.
 #[tokio::test(flavor = "multi_thread")]
