@@ -317,12 +317,13 @@ IDs in one row are the same bug. Those like `store-2` come from the reviews of t
 | [restore-1](restore-1.md) | fixed | A rebuilt ledger denied, and then deleted, what the old one confirmed after the scan | `it_does_not_finish_if_a_node_has_followed_a_ledger_since_the_scan` | 503 until another rebuild |
 | [outside-1](outside-1.md) | fixed | A rebuild pointed a blob at its discarded copy, on retired nodes | `no_blob_and_no_slice_is_left_with_a_retired_node` | leaving a node out repeats the count |
 | [restore-6](restore-6.md) | fixed | A rebuild of a full fleet made retired nodes the only holders of their old shards | `nor_in_a_fleet_that_is_too_full_for_any_plan` | none |
-| [rebuild-2](rebuild-2.md), ops-5, admin-1 | fixed | A rebuild that lacked an earlier join secret had the nodes delete their record of edits | `edits_are_believed_under_every_join_secret_that_the_nodes_remember` | none |
-| [restore-7](restore-7.md) | fixed | The row of an overwrite that was never answered deleted a confirmed name in a later rebuild | `an_overwrite_that_was_never_confirmed_deletes_no_name_when_its_blob_has_gone` | none |
+| [rebuild-2](rebuild-2.md), ops-5, admin-1, leads-4, leads-8 | fixed | A rebuild that lacked an earlier join secret had the nodes delete their record of edits | `edits_are_believed_under_every_join_secret_that_the_nodes_remember` | none |
+| [restore-7](restore-7.md), revive-1 | fixed | The row of an overwrite that was never answered deleted a confirmed name in a later rebuild | `an_overwrite_that_was_never_confirmed_deletes_no_name_when_its_blob_has_gone` | none |
 | [rebuild-3](rebuild-3.md), ops-6 | fixed | `ledger rebuild --dir` brought a revoked admin's token back | `what_a_rebuild_gives_up_is_not_denied_and_comes_back_with_its_disks` | a new token |
 | [rebuild-6](rebuild-6.md), restore-8 | fixed | A rebuild brought back blobs that were deleted long ago | `a_blob_that_the_backup_has_as_deleted_comes_back_only_for_a_later_edit` | none |
 | [restore-9](restore-9.md) | fixed | The change that a rebuild began ran out of time, and gave up on every node | `the_change_begins_when_the_rebuild_ends` | none |
 | [rebuild-4](rebuild-4.md), rebuild-5 | fixed | The loss of a stripe that a rebuild had shared named no blob, and never ended | `blobs_that_begin_alike_each_get_a_stripe_of_their_own` | such stripes are copied |
+| [leads-3](leads-3.md) | fixed | A rebuild called the leavers that it had left out retired | `leavers_that_may_have_what_is_missing_do_not_pass_for_retired` | none |
 | [recovery-2h](recovery-2h.md), restore-4 | fixed | Newcomers that missed their switch stood for their shards in a rebuild | `newcomers_that_missed_their_switch_do_not_stand_for_their_shards` | none |
 | [cli-8](cli-8.md) | fixed | `put -r` and `get` sent everything again after an interruption | `put_sends_no_small_file_twice_and_get_keeps_what_it_has_when_it_is_refused` | one more request for a small file |
 | [cli-9](cli-9.md) | fixed | `put` failed for good after it had been suspended for two minutes | `a_timeout_or_a_limit_on_requests_may_pass_even_if_that_cannot_be_logged` | none |

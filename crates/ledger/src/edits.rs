@@ -55,6 +55,11 @@ pub(crate) fn stored(rows: Vec<(Vec<u8>, Vec<u8>)>) -> Result<Vec<StoredRow>> {
     rows.into_iter().map(|(id, body)| Ok((decode(&id)?, body))).collect()
 }
 
+pub(crate) fn row_after(previous: RowId) -> Row {
+    let id = previous.next(host::now());
+    Row { id, previous, outcomes: vec![], retirements: vec![], tokens_from: None }
+}
+
 /// Before any row, if there is none.
 pub(crate) fn id_or_first(id: Option<Vec<u8>>) -> Result<RowId> {
     id.map_or(Ok(RowId::default()), |id| decode(&id))
@@ -93,7 +98,7 @@ impl Txn {
             return Ok(());
         }
         let previous = self.newest_edit().await?.unwrap_or_default();
-        let row = Row { id: previous.next(host::now()), previous, outcomes: vec![], retirements };
+        let row = Row { retirements, ..row_after(previous) };
         self.insert_row(row).await.map(drop)
     }
 
@@ -121,11 +126,10 @@ impl Txn {
         previous: RowId,
         outcomes: Vec<Outcome>,
     ) -> Result<RowId> {
-        let id = previous.next(host::now());
-        self.insert_row(Row { id, previous, outcomes, retirements: vec![] }).await
+        self.insert_row(Row { outcomes, ..row_after(previous) }).await
     }
 
-    async fn insert_row(&mut self, row: Row) -> Result<RowId> {
+    pub(crate) async fn insert_row(&mut self, row: Row) -> Result<RowId> {
         const INSERT: &str = "INSERT INTO edits VALUES ($1, $2, $3, $4)";
         let (commit_number, now) = (self.changes().0 as i64, self.ms_ago(Duration::ZERO));
         if has_a_token(&row) {
@@ -137,7 +141,7 @@ impl Txn {
         Ok(row.id)
     }
 
-    async fn newest_edit(&mut self) -> Result<Option<RowId>> {
+    pub(crate) async fn newest_edit(&mut self) -> Result<Option<RowId>> {
         self.value(Prefetch::newest_edit()).await
     }
 

@@ -74,6 +74,10 @@ pub struct Row {
     pub outcomes: Vec<Outcome>,
     #[serde(default)]
     pub retirements: Vec<Retirement>,
+    /// A rebuild has dropped the tokens from before this. Nobody can revoke them any more, so no later
+    /// one may bring them back.
+    #[serde(default)]
+    pub tokens_from: Option<RowId>,
 }
 
 /// A node's secret has ended, or will when the node has left. A rebuild needs that before it plans

@@ -18,9 +18,8 @@ use crate::{
 
 /// The next rows, without what no replay is to do.
 ///
-/// A row that a later history has bypassed may never have been confirmed, and its blob been collected
-/// since. If its blob can't be found though at most f shards are missing, that is so, or else a later
-/// row has let the blob go. Either way it must not take the place of a value that was confirmed.
+/// If an earlier rebuild didn't find a row, the cluster has since been served without it, and its
+/// blob may have been deleted. That must not take the place of the value that everybody has seen.
 pub async fn rows_after(
     remains: &mut Remains,
     progress: &Progress,
@@ -38,7 +37,7 @@ pub async fn rows_after(
             if whole(remains, &manifests).await?.is_empty() {
                 row.outcomes.retain(|it| it.claims() != Some(blob));
                 tell(format!(
-                    "Skipping an edit of {} that later ones went on without, for blob {blob}, which \
+                    "Skipping an edit of {} that an earlier rebuild went on without, for blob {blob}, which \
                      is gone",
                     row.id
                 ));

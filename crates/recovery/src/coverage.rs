@@ -189,7 +189,7 @@ fn absent(nodes: &Nodes, remains: &Remains, presumed: &Presumed) -> BTreeMap<Vol
     let presumed = BTreeSet::from_iter(presumed.flat_map(|(_, slices)| slices));
     let is_there = |slice| has_a_copy(slice) || presumed.contains(&slice);
     let mut absent = BTreeMap::<_, Absent>::new();
-    // It has the record of edits, even if it has no stripe. But that alone refuses no list.
+    // It has the record of edits, even if it has no stripe.
     let is_first_unused = volumes.insert(Volume(0));
     for volume in volumes {
         for shard in (0..nodes.high_water_mark.code.shards() as u16).map(Shard) {
@@ -203,7 +203,13 @@ fn absent(nodes: &Nodes, remains: &Remains, presumed: &Presumed) -> BTreeMap<Vol
         }
     }
     let tolerance = nodes.high_water_mark.code.tolerance();
-    if is_first_unused && absent.range(Volume(1)..).all(|(_, it)| it.shards <= tolerance) {
+    // Without stripes nothing shows that holders which have no memo yet are there.
+    let is_known = custodians.keys().next().is_some_and(|it| it.volume == Volume(0));
+    let lacks_rows = is_known && absent.get(&Volume(0)).is_some_and(|it| it.shards > 2 * tolerance);
+    if is_first_unused
+        && !lacks_rows
+        && absent.range(Volume(1)..).all(|(_, it)| it.shards <= tolerance)
+    {
         absent.remove(&Volume(0));
     }
     absent

@@ -9,7 +9,7 @@ use anyhow::{Result, bail};
 use futures::future::try_join_all;
 use ledger::Remains;
 use protocol::{
-    ClusterId, PublicKey, Serial,
+    ClusterId, CommitNumber, PublicKey, Serial,
     edits::{ListEdits, Place, Row, RowId, RowPage},
     encoding,
 };
@@ -32,6 +32,34 @@ pub struct Record {
     unsigned: BTreeMap<RowId, String>,
     /// For each secret, the last row that has a retirement of it, and whether that is an undoing.
     retirements: BTreeMap<Serial, (RowId, bool)>,
+    /// By the commit number at which the ledger had last been rebuilt.
+    histories: BTreeMap<CommitNumber, Pages>,
+    /// An earlier rebuild has dropped the tokens that are older.
+    tokens_from: Option<RowId>,
+}
+
+/// What the ledger had between two rebuilds, as far as the nodes' pages show.
+#[derive(Default)]
+struct Pages {
+    rows: BTreeSet<RowId>,
+    /// It had no other rows after each key, and up to its value. No two touch.
+    spans: BTreeMap<RowId, RowId>,
+}
+
+impl Pages {
+    fn add(&mut self, mut after: RowId, mut through: RowId) {
+        while let Some((&start, &end)) = self.spans.range(..=through).next_back()
+            && end >= after
+        {
+            self.spans.remove(&start);
+            (after, through) = (after.min(start), through.max(end));
+        }
+        self.spans.insert(after, through);
+    }
+
+    fn covers(&self, id: RowId) -> bool {
+        self.spans.range(..id).next_back().is_some_and(|(_, &through)| id <= through)
+    }
 }
 
 /// Edits may be missing between these two.
@@ -58,6 +86,8 @@ impl Record {
             is_on_the_nodes: false,
             unsigned,
             retirements,
+            histories: BTreeMap::new(),
+            tokens_from: None,
         };
         let mut places = Vec::from_iter(nodes.all.iter().map(|node| (node, Place::default())));
         while !places.is_empty() {
@@ -86,19 +116,23 @@ impl Record {
     /// Gives the rows that are new, each with its bytes.
     fn add(&mut self, page: &RowPage, node: &str) -> Vec<(Row, Vec<u8>)> {
         let rows = page.rows.iter().filter_map(|it| Some((encoding::decode::<Row>(it).ok()?, it)));
-        let is_new = |row: &Row| row.id > self.vouched && !self.rows.contains_key(&row.id);
-        let new = rows.filter(|(row, _)| is_new(row)).map(|(row, bytes)| (row, bytes.clone()));
-        let new = Vec::from_iter(new);
-        if !new.is_empty() && !page.is_signed(self.cluster, &self.trusted) {
-            self.unsigned.extend(new.iter().map(|(row, _)| (row.id, node.to_owned())));
+        let mut rows = Vec::from_iter(rows.filter(|(row, _)| row.id > self.vouched));
+        let ids = Vec::from_iter(rows.iter().map(|(row, _)| row.id));
+        rows.retain(|(row, _)| !self.rows.contains_key(&row.id));
+        if !rows.is_empty() && !page.is_signed(self.cluster, &self.trusted) {
+            self.unsigned.extend(rows.iter().map(|(row, _)| (row.id, node.to_owned())));
             return vec![];
         }
-        new.iter().for_each(|(row, _)| self.note(row));
-        new
+        let history = self.histories.entry(page.rebuilt).or_default();
+        history.rows.extend(ids);
+        history.add(page.after, page.through);
+        rows.iter().for_each(|(row, _)| self.note(row));
+        rows.into_iter().map(|(row, bytes)| (row, bytes.clone())).collect()
     }
 
     fn note(&mut self, row: &Row) {
         self.rows.insert(row.id, row.previous);
+        self.tokens_from = self.tokens_from.max(row.tokens_from);
         for it in &row.retirements {
             let last = self.retirements.entry(it.serial).or_default();
             *last = (row.id, it.is_undone).max(*last);
@@ -111,19 +145,18 @@ impl Record {
         standing.map(|(&serial, _)| serial).collect()
     }
 
-    /// Where a history has gone on without some rows. Either those were never confirmed, or that
-    /// history had gone back. In order, and no two touch.
+    /// The rows that a later rebuild didn't find, and that its ledger has gone on without. That a row
+    /// branches off shows nothing: so do all the real ones, from a ledger that had gone back.
     fn bypassed(&self) -> Vec<Range<RowId>> {
-        let mut spans = Vec::<Range<RowId>>::new();
-        for (&end, &previous) in &self.rows {
-            let mut between = self.rows.range(..end).rev().map(|it| *it.0);
-            if between.next().is_some_and(|last| last > previous) {
-                let mut after = self.rows.range(previous..).map(|it| *it.0);
-                let mut start = after.find(|&it| it > previous).expect("the last is one");
-                while let Some(earlier) = spans.pop_if(|it| it.end >= start) {
-                    start = start.min(earlier.start);
-                }
-                spans.push(start..end);
+        let is_bypassed = |id: RowId| {
+            let mut since = self.histories.values().skip_while(|it| !it.rows.contains(&id));
+            since.any(|it| it.covers(id) && !it.rows.contains(&id))
+        };
+        let (mut spans, mut start) = (vec![], None);
+        for id in self.rows.keys().copied().chain([RowId::MAX]) {
+            match is_bypassed(id) {
+                true => _ = start.get_or_insert(id),
+                false => spans.extend(start.take().map(|start| start..id)),
             }
         }
         spans
@@ -164,6 +197,11 @@ impl Record {
     ) -> Result<()> {
         let gaps = self.gaps();
         progress.gap = gaps.iter().map(|gap| gap.before).max();
+        let all = progress.may_lack_last_edits.then_some(RowId::MAX);
+        progress.tokens_from = progress.gap.max(all).max(self.tokens_from);
+        if let Some(from) = self.tokens_from {
+            (consent.tell)(format!("An earlier rebuild has dropped the tokens from before {from}"));
+        }
         progress.has_a_record = has_backup || self.is_on_the_nodes;
         progress.has_every_edit = gaps.is_empty();
         let end = "of the last moments, which only the missing nodes may have";

@@ -154,7 +154,12 @@ pub fn recover(
     let scanned = |it: &Node| Scanned { disk: it.disk, mark: it.high_water_mark.commit_number };
     fleet.history = History::recovered(commit_number, nodes.all.iter().map(scanned).collect());
     // Those that are unplugged or wiped too, or they could come back as new nodes.
-    for old in backup.iter().flat_map(|old| &old.members).filter(|old| old.leaving) {
+    let leavers = backup.iter().flat_map(|old| old.members.iter().zip(old.shares()));
+    for (old, share) in leavers.filter(|(old, _)| old.leaving) {
+        // It would pass for retired, and may have what is missing. So it counts as left out.
+        if progress.is_short && share.most_shards > 0 && fleet.find(&old.profile.name).is_none() {
+            continue;
+        }
         let node = fleet.find(&old.profile.name).unwrap_or_else(|| {
             let (node, _) = fleet.join(old.profile.clone());
             fleet.note_secret(node, old.serial);
@@ -252,8 +257,10 @@ fn keep_secrets_ended(
     let up_to = nodes.remembered(|memo| memo.ended.up_to).into_iter().max();
     fleet.ended.up_to = fleet.ended.up_to.max(up_to);
     let mut ended = nodes.remembered(|memo| memo.ended.serials.clone());
+    let has_left = |serial| !progress.is_short || ended.contains(serial);
+    let empty = Vec::from_iter(nodes.empty_with_secrets.iter().filter(|it| has_left(&it.1)));
     ended.extend(&progress.retired);
-    for (profile, serial) in &nodes.empty_with_secrets {
+    for (profile, serial) in empty {
         if ended.contains(serial) && fleet.find(&profile.name).is_none() {
             let (node, _) = fleet.join(profile.clone());
             fleet.note_secret(node, Some(*serial));

@@ -213,7 +213,9 @@ impl Rebuild {
             record.check(has_backup, &config.consent, &mut progress)?;
             (progress.has_edits, progress.keys) = (true, keys);
         }
-        progress.has_every_edit &= absent.values().all(|&shards| shards <= code.tolerance());
+        let is_beyond_f = absent.values().any(|&shards| shards > code.tolerance());
+        progress.has_every_edit &= !is_beyond_f;
+        progress.is_short |= is_beyond_f || config.consent.blobs;
         if let Some(times) = &progress.lacks_edits {
             (config.consent.tell)(format!(
                 "Going on without the edits of buckets, names, holds and tokens {times}, and without \
@@ -510,15 +512,12 @@ impl Rebuild {
     }
 
     async fn replay(&mut self, after: Option<RowId>) -> Result<Progress> {
-        let Progress { cleared, gap, .. } = self.progress;
+        let Progress { cleared, gap, tokens_from, .. } = self.progress;
         let rows = claims::rows_after(&mut self.remains, &self.progress, after, &self.consent.tell)
             .await?;
         let same = rows.last().map(|last| Stage::Replaying(Some(last.id)));
         let progress = self.progress.advanced(rows.len(), same, Stage::Pruning(None));
-        if rows.is_empty() && self.progress.may_lack_last_edits {
-            self.remains.revoke_every_token(&self.progress).await?;
-        }
-        self.remains.replay(cleared, after, rows, gap, &progress).await?;
+        self.remains.replay(cleared, after, rows, gap, tokens_from, &progress).await?;
         Ok(progress)
     }
 
@@ -569,7 +568,9 @@ impl Rebuild {
             empty_nodes: nodes.empty,
             resumed,
             lacks_edits,
-            has_every_revocation: progress.has_a_record && !lacks_edits,
+            has_every_revocation: progress.has_a_record
+                && !lacks_edits
+                && progress.tokens_from.is_none(),
             access,
             kept_seconds: kept_for.as_secs(),
         })

@@ -82,7 +82,7 @@ pub struct Progress {
     /// The record has no gap, and no volume lacks more than f shards. So it has every confirmed edit.
     #[serde(default)]
     pub has_every_edit: bool,
-    /// Rows that a later one has [bypassed](crate::edits::Record::bypassed).
+    /// Rows that a later rebuild has [bypassed](crate::edits::Record::bypassed).
     #[serde(default)]
     pub bypassed: Vec<Range<RowId>>,
     /// Those by which the record was believed.
@@ -91,6 +91,12 @@ pub struct Progress {
     /// So many shards of the first volume are missing that the last edits may be on no listed node.
     #[serde(default)]
     pub may_lack_last_edits: bool,
+    /// No older token stands, since it may have been revoked in rows that are missing.
+    #[serde(default)]
+    pub tokens_from: Option<RowId>,
+    /// The operator has let it go on without nodes that may have the only copy of something.
+    #[serde(default)]
+    pub is_short: bool,
 }
 
 /// What a rebuild has had to give up, apart from fragments.
@@ -188,6 +194,8 @@ impl Progress {
             bypassed: vec![],
             keys: vec![],
             may_lack_last_edits: false,
+            tokens_from: None,
+            is_short: false,
         }
     }
 
@@ -217,6 +225,7 @@ impl Progress {
             bypassed: self.bypassed,
             keys: self.keys,
             may_lack_last_edits: self.may_lack_last_edits,
+            tokens_from: self.tokens_from,
             ..Progress::new(nodes, self.presumed)
         }
     }

@@ -16,7 +16,7 @@ use sqlx::{query, query_as, query_scalar};
 use super::{Remains, replace::HOLDER};
 use crate::{
     Prefetch, Result, Text, Txn, decode,
-    edits::{has_a_token, id_or_first, page_of},
+    edits::{has_a_token, id_or_first, page_of, row_after},
     objects::first_object_in,
     sql::sql,
 };
@@ -84,18 +84,19 @@ impl Remains {
     }
 
     /// Replays these rows, which are [those that follow](Remains::rows_after) `after`, and adds them
-    /// to the ledger's record. No token outlasts a `gap`, since it may have been revoked in it.
+    /// to the ledger's record. It drops the tokens from before `tokens_from`.
     pub async fn replay(
         &mut self,
         cleared: CommitNumber,
         after: Option<RowId>,
         rows: Vec<Row>,
         gap: Option<RowId>,
+        tokens_from: Option<RowId>,
         progress: &impl Serialize,
     ) -> Result<()> {
         let start = self.edits_vouched().await?;
         let mut txn = self.begin().await?;
-        if after.is_none() && gap.is_some() {
+        if after.is_none() && tokens_from.is_some() {
             txn.access_mut().drop_tokens();
         }
         let (after, end) = (after.unwrap_or(start), rows.last().map(|row| row.id));
@@ -106,30 +107,22 @@ impl Remains {
         }));
         for Row { id, outcomes, .. } in rows {
             for outcome in outcomes {
-                if Some(id) >= gap || !matches!(outcome, Outcome::Granted { .. }) {
+                if Some(id) >= tokens_from || !matches!(outcome, Outcome::Granted { .. }) {
                     txn.replay(outcome, cleared).await?;
                 }
             }
             txn.db.send_if_long().await?;
         }
-        match end {
-            Some(end) => txn.adopt_rows(after, end),
-            // No row shows this gap yet. One that follows none does, to any later rebuild.
-            None if gap == Some(RowId::MAX) => {
-                _ = txn.add_row(after.next(host::now()), vec![]).await?
-            }
-            None => {}
-        }
-        self.commit(txn, progress).await
-    }
-
-    /// For when any may have been revoked in rows that are missing, and no gap shows it. It adds that
-    /// to the record, so no later rebuild brings them back either.
-    pub async fn revoke_every_token(&mut self, progress: &impl Serialize) -> Result<()> {
-        let mut txn = self.begin().await?;
-        txn.outcomes = Some(vec![]);
-        for name in Vec::from_iter(txn.access().grants().map(|it| it.name.clone())) {
-            txn.access_mut().revoke(&name)?;
+        if let Some(end) = end {
+            txn.adopt_rows(after, end);
+        } else if let Some(from) = tokens_from {
+            let previous = match gap {
+                // No row shows this gap yet. One that follows none does, to any later rebuild.
+                Some(RowId::MAX) => after.next(host::now()),
+                _ => txn.newest_edit().await?.unwrap_or_default(),
+            };
+            let row = row_after(previous);
+            txn.insert_row(Row { tokens_from: Some(from.min(row.id)), ..row }).await?;
         }
         self.commit(txn, progress).await
     }

@@ -136,8 +136,8 @@ impl Rig<'_> {
         loop {
             let unsaved = ledger.transact(vec![], |txn| txn.unsaved_edits().boxed());
             let (after, rows, _) = unsaved.await.unwrap();
-            let page =
-                RowPage::sign(&Notary::new(&signer), CLUSTER, Default::default(), after, rows);
+            let rebuilt = ledger.cache().view().fleet.history.last_rebuild();
+            let page = RowPage::sign(&Notary::new(&signer), CLUSTER, rebuilt, after, rows);
             let Some(page @ RowPage { through, .. }) = page else { break };
             let note = ledger.decide(move |txn| {
                 txn.note_saved(through);
@@ -417,9 +417,31 @@ async fn an_overwrite_that_was_never_confirmed_deletes_no_name_when_its_blob_has
     remove(&rig.archive, stripe_id(1, 0)).await;
 
     unconfirmed.into_iter().for_each(|page| rig.archive.stores[0].add_edits(page).unwrap());
+    for _ in 0..2 {
+        db.restore();
+        rig.rebuild(Consent::default()).await.unwrap();
+        rig.assert_names(&[("a", Some(0))]).await;
+        rig.edit(&[Put("b", 0)]).await;
+    }
+}
+
+/// Nobody could revoke it meanwhile. The second rebuild has the rows that the first lacked.
+#[tokio::test(flavor = "multi_thread")]
+async fn a_token_that_one_rebuild_has_dropped_does_not_come_back_in_the_next() {
+    let db = Scratch::sqlite();
+    let rig = Rig::start(&db).await;
+    rig.edit(&[Create("eve", "stolen")]).await;
+    rig.back_up().await;
+    let missing = rig.pages_of(&[Put("a", 0)], SECRET).await;
+    rig.edit(&[Put("b", 0)]).await;
+    db.restore();
+    rig.rebuild(abandoning()).await.unwrap();
+    rig.edit(&[Create("ada", "new")]).await;
+
+    missing.into_iter().for_each(|page| rig.archive.stores[0].add_edits(page).unwrap());
     db.restore();
     rig.rebuild(Consent::default()).await.unwrap();
-    rig.assert_names(&[("a", Some(0))]).await;
+    assert_eq!(rig.tokens(&["stolen", "new"]).await, ["new"]);
 }
 
 /// With a name whose rows are signed under a secret that neither the backup nor the file has.
@@ -506,9 +528,12 @@ async fn a_name_from_another_history_keeps_its_bucket(db: &Scratch) {
     rig.edit(&[Put("a", 99), Put("b", 0)]).await;
     db.restore();
     rig.edit(&[DeleteBucket]).await;
-    rig.rebuild(Consent::default()).await.unwrap();
+    // Its rows are confirmed ones, though a later row branches off before them.
+    let refusal = rig.rebuild(Consent::default()).await.unwrap_err();
+    assert!(refusal.contains("--abandon-blobs"), "{refusal}");
+    rig.rebuild(losing_blobs()).await.unwrap();
     assert!(rig.has_bucket().await);
-    rig.assert_names(&[("a", None), ("b", Some(0))]).await;
+    rig.assert_names(&[("a", Some(99)), ("b", Some(0))]).await;
 }
 
 /// Every holder fetches all of it anew, whether the backup had it or only the nodes.

@@ -499,3 +499,15 @@ async fn newcomers_that_missed_their_switch_do_not_stand_for_their_shards() {
     let why = rebuild_with(&Scratch::sqlite(), &archive.addresses, fragments()).await.unwrap_err();
     assert!(why.contains("lack 2 of the 4 shards"), "{why}");
 }
+
+#[tokio::test(flavor = "multi_thread")]
+async fn leavers_that_may_have_what_is_missing_do_not_pass_for_retired() {
+    let (archive, db) = backed_up().await;
+    let retire = |txn: &mut ledger::Txn| {
+        Ok(txn.fleet_mut().set_leaving(&["node-0".into(), "node-1".into()], true)?)
+    };
+    open(&db).await.decide(retire).await.unwrap();
+    let consent = Consent { volumes: (0..4).map(Volume).collect(), ..blobs_too() };
+    rebuild_with(&db, &archive.addresses[2..], consent).await.unwrap();
+    assert!(open(&db).await.cache().view().fleet.members.iter().all(|it| !it.leaving));
+}
