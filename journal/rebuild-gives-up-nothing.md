@@ -21,4 +21,6 @@ An upload replaces it. A later rebuild asks no leave for it again.
 
 With more than 16 runs of fragments in a volume the ranges are joined, so some real garbage waits a week too.
 
+In a trial build whose check of the list refused nothing, the scripts for restore-2, restore-3 and restore-4 still lost nothing.
+
 **Cost.** The manifests and their stripes are looked up twice, and the record is read twice. Neither has been measured at size. Responses to heartbeats grow by up to about 150 bytes a volume for that week.

@@ -46,6 +46,13 @@ impl Client {
     /// Goes by the nodes' indexes. Only `fsck` and the scrub read the bytes.
     pub async fn health(self: &Arc<Self>, id: ContentId) -> Result<BlobHealth> {
         let stripes = match self.find(id).await {
+            // That is an answer, on which `put` sends the bytes again.
+            Err(Error::Unavailable(_, why)) if why == Blob::GIVEN_UP => {
+                let code = self.view()?.fleet.code;
+                let stripes = vec![StripeHealth { complete: 0, readable: 0 }];
+                let (shards, needed) = (code.shards(), code.quorum().to_read());
+                return Ok(BlobHealth { shards, needed, stripes });
+            }
             // As `status` is, this is needed most when too few nodes are up to vouch for anything.
             Err(unvouched @ Error::Unavailable(Cause::Nodes, _)) => {
                 stripes_of(&self.call(&Lookup(id)).await?.ok_or(unvouched)?)

@@ -418,6 +418,9 @@ async fn an_overwrite_that_was_never_confirmed_deletes_no_name_when_its_blob_has
 
     unconfirmed.into_iter().for_each(|page| rig.archive.stores[0].add_edits(page).unwrap());
     for _ in 0..2 {
+        // As the nodes have followed that ledger, the next begins above it.
+        let followed = rig.ask(|txn| async move { Ok(txn.commit_number()) }.boxed()).await;
+        rig.archive.set_commit_number(followed.0);
         db.restore();
         rig.rebuild(Consent::default()).await.unwrap();
         rig.assert_names(&[("a", Some(0))]).await;

@@ -504,7 +504,7 @@ async fn newcomers_that_missed_their_switch_do_not_stand_for_their_shards() {
 async fn leavers_that_may_have_what_is_missing_do_not_pass_for_retired() {
     let (archive, db) = backed_up().await;
     let retire = |txn: &mut ledger::Txn| {
-        Ok(txn.fleet_mut().set_leaving(&["node-0".into(), "node-1".into()], true)?)
+        txn.fleet_mut().set_leaving(&["node-0".into(), "node-1".into()], true)
     };
     open(&db).await.decide(retire).await.unwrap();
     let consent = Consent { volumes: (0..4).map(Volume).collect(), ..blobs_too() };

@@ -6,7 +6,7 @@ use ledger::testing::Scratch;
 use protocol::{
     Memo,
     catalog::{BlobReferences, DeleteObjects, Expect},
-    report::{Forecast, NodeState},
+    report::{BlobHealth, Forecast, NodeState},
 };
 use rand::{random, random_range};
 use reqwest::Method;
@@ -443,6 +443,9 @@ fn what_a_rebuild_gives_up_is_not_denied_and_comes_back_with_its_disks() {
     assert_eq!((cluster.fsck().unreadable, cluster.status().margin_shards), (3, 1));
     assert_eq!(cluster.get(&blob).status(), 503);
     assert_eq!(s3_once(&cluster, "-I", "reels/master").0, 503);
+    // `put` asks this before it sends a large file.
+    let health = cluster.request(Method::GET, &format!("{}/health", again.path())).send().unwrap();
+    assert!(!health.json::<BlobHealth>().unwrap().is_readable());
     cluster.put(&again);
     cluster.read_back(std::slice::from_ref(&again));
     cluster.run("retention --grace 0s").ok();
