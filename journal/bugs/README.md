@@ -10,15 +10,21 @@ IDs in one row are the same bug. Those like `store-2` come from the reviews of t
 | ID | state | what | main test | cost |
 | --- | --- | --- | --- | --- |
 | | | **Open, with a script in [repros](../../repros) that is expected to show it** | | |
+| [revive-4](revive-4.md) | open | If disks that a rebuild gave up turn up after new uploads, a second rebuild must give up either the old blobs or the new | `scripts/repros revive-4` | no fix was tried |
 | [slivers-5](slivers-5.md) | open | `fsck` passes a node whose disk refused all its reads, if that node restarts during the job | `scripts/repros slivers-5` | no fix was tried |
 | [slivers-6](slivers-6.md) | open | `fsck` can pass a node that restarts during the job, without the rest of its disk being read | `scripts/repros slivers-6` | no fix was tried |
 | [words-5](words-5.md) | open | `fsck --nodes` of a leaver checks nothing, and exits with 0 even if its disk is dead | `scripts/repros words-5` | no fix was tried |
+| [leads-5](leads-5.md) | open | `fsck` passes a rotten released copy that a change gives back during the job | `scripts/repros leads-5` | no fix was tried |
+| [leads-2](leads-2.md) | open | If the coordinator boots well before the nodes, an `fsck` job ends at once, and lists every blob as unreadable | `scripts/repros leads-2` | no fix was tried |
 | [words-3](words-3.md) | open | On a restored ledger, before the nodes are up, `fsck ID` says that a certified blob was never certified | `scripts/repros words-3` | no fix was tried |
 | [words-4](words-4.md) | open | `fsck` of a bucket or of IDs says "0 unreadable" of blobs on dead disks | `scripts/repros words-4` | no fix was tried |
 | [words-6](words-6.md) | open | With over 2f shards dead, `status` names no lost blob, and `ShardtideDataLost` doesn't fire | `scripts/repros words-6` | no fix was tried |
+| [leads-6](leads-6.md) | open | `status` names no lost blob if an older unfinished upload is lost too | `scripts/repros leads-6` | no fix was tried |
 | [life-7](life-7.md) | open | A gateway with no coordinator goes on serving a deleted blob, once the oldest nodes have retired | `scripts/repros life-7` | no fix was tried |
 | [core-3](core-3.md) | open | After many small blobs are deleted, a fleet that is 77% full can show 3%, and fill until it can't replace a node | `scripts/repros core-3` | no fix was tried |
 | [words-7](words-7.md) | open | `/readyz` is 200 while every upload is refused for dead disks, or for nodes that haven't joined | `scripts/repros words-7` | no fix was tried |
+| [names-5](names-5.md) | open | A gateway that is cut from over f shards can list nothing, while `/readyz/reads` is 200 | `scripts/repros names-5` | no fix was tried |
+| [leads-9](leads-9.md) | open | `bench --history` exits with 0 though it couldn't read its blobs back | `scripts/repros leads-9` | no fix was tried |
 | [clients-10](clients-10.md) | open | `stat` shows 100 of a blob's names as if they were all | `scripts/repros clients-10` | no fix was tried |
 | [words-9](words-9.md) | open | `fsck --findings` shows four of a blob's names as if they were all | `scripts/repros words-9` | no fix was tried |
 | [handoff-4](handoff-4.md) | open | During a change, one rack's outage can show a negative margin, though each committee is within f | `scripts/repros handoff-4` | no fix was tried |
@@ -35,10 +41,14 @@ IDs in one row are the same bug. Those like `store-2` come from the reviews of t
 | [s3-10](s3-10.md) | open | At 80% full, an S3 multipart upload that has begun is refused its next part | `scripts/repros s3-10` | no fix was tried |
 | [life-5](life-5.md) | open | While the ledger is away, a gateway refuses a blob that it had looked up, if it was since held, copied or uploaded again | `scripts/repros life-5` | no fix was tried |
 | [life-6](life-6.md) | open | While the ledger is away, a gateway refuses a blob of thousands of stripes that it had looked up | `scripts/repros life-6` | no fix was tried |
+| [names-3](names-3.md) | open | A gateway whose clock is over 15 minutes out is ready, refuses signed S3 requests, and may serve expired links | `scripts/repros names-3` | no fix was tried |
+| [names-2](names-2.md) | open | A gateway on a slow link refuses a lone large upload, and blames sound nodes | `scripts/repros names-2` | no fix was tried |
 | [net-3](net-3.md) | open | A rolling reboot of the coordinators gives a few reads 503 | `scripts/repros net-3` | no fix was tried |
 | [net-8](net-8.md) | open | A few reads get 503 after PostgreSQL, or a proxy, has closed idle connections | `scripts/repros net-8` | no fix was tried |
 | [access-7](access-7.md) | open | Sixteen completions of uploads with unaligned parts get a single reader refused as overload | `scripts/repros access-7` | no fix was tried |
 | [s3-11](s3-11.md) | open | On a gateway with little memory, completions get other clients refused, though there are under 32 | `scripts/repros s3-11` | no fix was tried |
+| [revive-6](revive-6.md) | open | A hold that got 503 on a restored ledger makes a healthy fleet's rebuild need `--abandon-blobs` | `scripts/repros revive-6` | no fix was tried |
+| [heal-3](heal-3.md) | open | A node that restarts with a new secret can turn good uploads into 400 | `scripts/repros heal-3` | no fix was tried |
 | [ops-4](ops-4.md) | open | `retire --undo --rack` or `--machine` revives the secrets of machines that left long ago | `scripts/repros ops-4` | no fix was tried |
 | [admin-7](admin-7.md) | open | If a name's new machine has the join secret, `retire --undo` revives the old machine's secret | `scripts/repros admin-7` | no fix was tried |
 | [ops-8](ops-8.md) | open | A process with a retired node's secret keeps that name's new machine out | `scripts/repros ops-8` | no fix was tried |

@@ -10,7 +10,7 @@
 
 **Cause.** crates/node/src/gc/mod.rs, `GarbageCollector::scan`, takes the condemned share of a slice's *stripes* for its share of *bytes*. `Space::fill` (protocol/src/space.rs) subtracts that, and the mark of 80%, the warning and the alert all go by it. With three days' delay the error lasts, and any steady churn of small objects keeps it up.
 
-**The same mistake.** Core-4 is the other direction. `condemned_bytes` in `status` and `nodes`. `sliver_bytes` in scrub/read_back.rs, `list_unread`, is also an average over garbage.
+**The same mistake.** core-4 is the other direction. `condemned_bytes` in `status` and `nodes`. `sliver_bytes` in scrub/read_back.rs, `list_unread`, is also an average over garbage.
 
 **Why it is open.** No fix has been tried yet. Suggested, from reading: the ledger has each volume's live bytes exactly (`slice_bytes`), so work out what a node must keep from those and its held and kept slices. Or add up the condemned stripes' own lengths.
 
