@@ -150,6 +150,11 @@ impl Client {
         self.clock.now().arrival()
     }
 
+    /// Whether the client who sent those can be taken to be waiting still.
+    pub fn is_recent(&self, arrival: Arrival) -> bool {
+        self.clock.is_client_waiting(arrival)
+    }
+
     /// Whether the current request's client says that it has tried before.
     pub fn is_retry(&self) -> bool {
         of_origin(|origin| origin.attempt).is_some_and(|attempt| attempt.number > 1)

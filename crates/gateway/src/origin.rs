@@ -9,14 +9,31 @@ use axum::{
 };
 use client::{CLIENT_WAITS_FOR, Client};
 use http_body_util::BodyExt;
-use protocol::catalog::{Attempt, Since};
-use telemetry::{Origin, RequestContext};
+use protocol::{
+    IdempotencyKey, Role,
+    catalog::{Attempt, Since},
+};
+use telemetry::{Arrival, Origin, RequestContext};
 use tokio::time::Instant;
 
 use crate::{Answer, Via, auth::Reader, json::Json, problem::Problem};
 
-/// After a stall, bytes may come from buffers whose client has long gone. Not for this long.
+/// After a stall or a pause, bytes may come from buffers whose client has long gone. Not for this long.
 const DRAINED_AFTER: Duration = Duration::from_secs(60);
+
+const OLDEST: IdempotencyKey = IdempotencyKey([0; 16]);
+
+/// A connection may have waited in the kernel's queue since then, as when the gateway has too many.
+/// Its first request is that old.
+#[derive(Clone, Copy)]
+pub struct Queued(Instant);
+
+impl Queued {
+    /// `None` if the queue was empty so lately that any client would still be waiting.
+    pub fn since(was_empty: Instant) -> Option<Queued> {
+        (was_empty.elapsed() >= CLIENT_WAITS_FOR).then_some(Queued(was_empty))
+    }
+}
 
 /// Get the ledger's time, to send with an edit
 ///
@@ -25,7 +42,7 @@ const DRAINED_AFTER: Duration = Duration::from_secs(60);
 /// it was held up. Get another for each try. It lasts for an hour.
 #[utoipa::path(get, path = "/v1/since", responses((status = 200, body = Since)))]
 pub async fn since(State(gateway): Via, reader: Reader) -> Answer<Since> {
-    let stamp = gateway.client.exact_stamp(reader.0.role == protocol::Role::Admin).await?;
+    let stamp = gateway.client.exact_stamp(reader.0.role == Role::Admin).await?;
     let too_old =
         || Problem::new(StatusCode::NOT_FOUND, "the coordinators are of an earlier version");
     Ok(Json(Since { since: stamp.ok_or_else(too_old)?.key }))
@@ -36,16 +53,17 @@ pub fn note(client: &Arc<Client>, context: &RequestContext, request: Request) ->
     let headers = request.headers();
     // One that makes no sense is as old as can be.
     let since = headers.get(Since::HEADER).map(|value| value.to_str().ok()?.parse().ok());
+    let queued = request.extensions().get().map(|&Queued(at)| Arrival { at, heard: Some(OLDEST) });
     context.set_origin(Origin {
         began: Instant::now(),
-        since: since.map(|since| since.unwrap_or(protocol::IdempotencyKey([0; 16]))),
+        since: since.map(|since| since.unwrap_or(OLDEST)),
         attempt: attempt(headers),
-        arrival: client.arrival().into(),
+        arrival: queued.unwrap_or_else(|| client.arrival()).into(),
     });
     let (client, context, mut resumed) = (client.clone(), context.clone(), None);
     let note_bytes = move |_: &_| {
         let mut arrival = context.origin().expect("it was set above").arrival.lock();
-        if arrival.at.elapsed() < CLIENT_WAITS_FOR
+        if client.is_recent(*arrival)
             || resumed.get_or_insert_with(Instant::now).elapsed() > DRAINED_AFTER
         {
             (*arrival, resumed) = (client.arrival(), None);

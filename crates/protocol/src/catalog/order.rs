@@ -238,6 +238,10 @@ impl About for AddPart {
     fn subjects(&self) -> Subjects {
         Subjects::all([Note::of("part", &[&self.multipart.0, &self.part.number.to_be_bytes()])])
     }
+
+    fn content(&self) -> Option<Vec<u8>> {
+        self.part.md5.map(Vec::from)
+    }
 }
 
 impl About for ChangeRetention {

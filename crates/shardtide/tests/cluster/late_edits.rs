@@ -4,6 +4,7 @@ use std::{
     fs,
     io::{self, Read, Write},
     net::{Shutdown, TcpListener, TcpStream},
+    process::Command,
     sync::mpsc,
     thread,
     time::Duration,
@@ -11,7 +12,7 @@ use std::{
 
 use reqwest::Method;
 
-use crate::harness::{Blob, Cluster, SMALL, shell};
+use crate::harness::{Blob, Cluster, Ran, SMALL, shell};
 
 fn status_on(mut socket: &TcpStream) -> String {
     let mut line = [0; 12];
@@ -27,24 +28,41 @@ fn writers_that_retry_are_linearizable_by_their_calls() {
     shell(&cluster, &format!("python3 -B '{tests}/retries.py' {pid}"));
 }
 
-/// Its client sends nothing by which the request could be told from a new one.
-#[test]
-fn a_gateway_that_was_paused_undoes_nothing_with_what_waited_in_its_sockets() {
+/// The request has nothing by which it could be told from a new one.
+fn hold_a_deletion_up(seconds: u64, stop: impl Fn(&Cluster), go_on: impl Fn(&Cluster)) {
     let (cluster, blob) = (Cluster::up(&format!("{SMALL} --gateways 2")), Blob::random(10));
-    let (listing, paused) = (cluster.listing(), ["gateway-0".to_owned()]);
+    let listing = cluster.listing();
     cluster.put(&blob);
     cluster.use_gateway(1);
-    cluster.freeze(&paused);
+    stop(&cluster);
     let mut late = TcpStream::connect(listing.address(0)).unwrap();
     let head = format!("host: x\r\nauthorization: Bearer {}", listing.token);
     write!(late, "DELETE {} HTTP/1.1\r\n{head}\r\n\r\n", blob.path()).unwrap();
-    thread::sleep(Duration::from_secs(3));
+    thread::sleep(Duration::from_secs(seconds));
     assert_eq!(cluster.request(Method::DELETE, &blob.path()).send().unwrap().status(), 200);
     cluster.put(&blob);
 
-    cluster.thaw(&paused);
+    go_on(&cluster);
     assert_eq!(status_on(&late), "503");
     assert!(cluster.run(&format!("stat {}", blob.id)).ok().contains("held by"));
+}
+
+#[test]
+fn a_gateway_that_was_paused_undoes_nothing_with_what_waited_in_its_sockets() {
+    let paused = ["gateway-0".to_owned()];
+    hold_a_deletion_up(3, |cluster| cluster.freeze(&paused), |cluster| cluster.thaw(&paused));
+}
+
+#[test]
+fn nor_does_one_that_could_take_no_connection_for_a_while() {
+    let allow_files = |cluster: &Cluster, files| {
+        let pid = cluster.process("gateway-0").pid;
+        Ran::of(
+            Command::new("prlimit").args([format!("--pid={pid}"), format!("--nofile={files}:")]),
+        )
+        .ok();
+    };
+    hold_a_deletion_up(10, |cluster| allow_files(cluster, 0), |cluster| allow_files(cluster, 1024));
 }
 
 /// A relay that passes reads on. It keeps any other request, and hangs up on its client.
