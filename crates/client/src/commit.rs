@@ -6,9 +6,9 @@ use futures::FutureExt;
 use protocol::{
     Call, Cause, Certificate, ContentId, Epoch, Moment, MultipartId, StripeId,
     catalog::{
-        Answer, Bucket, CatalogError, CommitBlob, CommittedBlob, CreateBucket, DeleteBucket,
-        DeleteObjects, DropHolds, Duplicate, Edit, Idempotent, ListBlobs, Question, Reference,
-        Source,
+        Answer, Bucket, CatalogError, Checked, CommitBlob, CommittedBlob, CreateBucket,
+        DeleteBucket, DeleteObjects, DropHolds, Duplicate, Edit, Idempotent, ListBlobs, Question,
+        Reference, Source,
     },
     edits::FindEdit,
     fleet::Fleet,
@@ -284,6 +284,8 @@ impl Staged {
         let Staged { id, multipart, .. } = self;
         let (mut duplicate, mut beginnings) = (Duplicate::Unexamined, Beginnings::new());
         loop {
+            let view = self.client.view()?;
+            let checked = Some(Checked { view: view.commit_number, margin: view.fleet.margin() });
             self.check_stripes().await?;
             let stripes = self.stripes();
             let source = Source {
@@ -292,6 +294,7 @@ impl Staged {
                 multipart,
                 last: self.quorum,
                 duplicate,
+                checked,
             };
             let commit_blob = CommitBlob { id, source: Some(source), reference: reference.clone() };
             let edit = self.client.begin(&mut beginnings, commit_blob).await?;

@@ -7,7 +7,7 @@ use futures::FutureExt;
 use ledger::{LedgerCache, Owner, Prefetch, Txn};
 use protocol::{
     Ack, Blob, Certificate, CertifiedStripe, ContentId, Moment, RpcError, StripeId, UploadId,
-    catalog::{CatalogError, Duplicate, Source},
+    catalog::{CatalogError, Checked, Duplicate, Source},
     fleet::{Fleet, NoQuorum},
     to_coordinator::{Certify, GetCertificate, Lookup, Renew, Renewed, RetryReason, View, Watch},
 };
@@ -205,6 +205,12 @@ pub async fn dedup_decision(
     source: &Source,
 ) -> ledger::Result<DedupDecision> {
     Blob::check_stripe_count(source.stripes.len())?;
+    // The call may have waited while the fleet fell beyond f.
+    let is_outdated =
+        |it: Checked| it.view != txn.view_commit() && txn.fleet().margin() < it.margin.min(0);
+    if source.checked.is_some_and(is_outdated) {
+        return Err(CatalogError::Doubt.into());
+    }
     if txn.is_given_up(id).await? {
         return Ok(DedupDecision::Replacement);
     }

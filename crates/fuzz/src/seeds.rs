@@ -173,6 +173,7 @@ fn to_coordinator(cluster: ClusterId) -> Vec<Vec<u8>> {
         multipart: None,
         last: certify(),
         duplicate: Duplicate::Unexamined,
+        checked: None,
     };
     let (row, notary) = (RowId([1; 16]), protocol::Notary::new(&protocol::Secret([1; 32])));
     let page = RowPage::sign(&notary, cluster, commit_number, row, vec![(row, vec![1])]);
@@ -334,6 +335,7 @@ fn to_catalog() -> Vec<Vec<u8>> {
         multipart: Some(id),
         last: certify(),
         duplicate: Duplicate::Lost(stripe().id),
+        checked: None,
     };
     let walk = || Walk {
         bucket: bucket(),

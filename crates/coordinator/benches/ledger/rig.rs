@@ -38,6 +38,7 @@ pub fn commit_blob(upload: &[Certify]) -> Idempotent<CommitBlob> {
         multipart: None,
         last,
         duplicate: protocol::catalog::Duplicate::Unexamined,
+        checked: None,
     });
     Idempotent::new(CommitBlob {
         id: ContentId(rand::random()),

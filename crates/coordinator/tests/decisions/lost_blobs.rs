@@ -6,6 +6,7 @@ use futures::future::join_all;
 use ledger::testing::Scratch;
 use protocol::{
     CommitNumber, ContentId, StripeId,
+    catalog::{CatalogError, Checked},
     fleet::{Blocker, Condition, Loss, Readiness},
     to_coordinator::{Advance, GetStatus, Heartbeat, Joined, Vitals, Watch},
 };
@@ -214,4 +215,25 @@ async fn nor_anything_else_whichever_coordinator_hears_it() {
         prompt.ask(&GetStatus).await.lost_blobs.is_empty()
     })
     .await;
+}
+
+#[tokio::test(flavor = "multi_thread", worker_threads = 2)]
+async fn an_upload_has_to_be_checked_again_if_the_fleet_fell_beyond_f_while_its_call_waited() {
+    let db = Scratch::sqlite();
+    let [desk, _] = cluster(&db, NEVER).await;
+    let gateway = desk.gateway().await;
+    let upload = async || {
+        let view = desk.ask(&Watch { known: CommitNumber(0), at_once: true }).await.unwrap();
+        let mut upload = gateway.record(0, BLOB, &[0]);
+        let checked = Checked { view: view.commit_number, margin: view.fleet.margin() };
+        upload.1.source.as_mut().unwrap().checked = Some(checked);
+        upload
+    };
+    let late = upload().await;
+    for node in 0..LACKING {
+        desk.join(node, None).await.unwrap();
+    }
+    assert!(desk.fleet().await.margin() < 0);
+    assert_eq!(desk.ask(&late).await.unwrap_err(), CatalogError::Doubt);
+    desk.ask(&upload().await).await.unwrap();
 }

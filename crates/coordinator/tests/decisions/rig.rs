@@ -314,6 +314,7 @@ impl Gateway {
             multipart: None,
             last,
             duplicate: protocol::catalog::Duplicate::Readable,
+            checked: None,
         });
         Idempotent::new(CommitBlob { id, source, reference: Reference::Hold("editor".into()) })
     }

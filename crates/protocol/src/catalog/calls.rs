@@ -7,8 +7,8 @@ use utoipa::ToSchema;
 
 use super::{About, Requester, records::*};
 use crate::{
-    Call, Certificate, ContentId, History, IdempotencyKey, Moment, MultipartId, Purpose, StripeId,
-    TokenHash, UploadId,
+    Call, Certificate, CommitNumber, ContentId, History, IdempotencyKey, Moment, MultipartId,
+    Purpose, StripeId, TokenHash, UploadId,
     call::calls,
     fixity::{GetFixity, ListFixity},
     fsck::{CancelFsck, StartFsck},
@@ -42,7 +42,7 @@ pub enum CatalogError {
     Unexpected,
     #[error("the last stripe has to be acknowledged again")]
     Retry(RetryReason),
-    #[error("the blob exists, but its stripes have to be examined")]
+    #[error("the blob's stripes have to be examined")]
     Doubt,
     #[error("there is no such fsck, or it is too old to be remembered")]
     NoSuchJob,
@@ -228,6 +228,16 @@ pub struct Source {
     /// One of them that has yet to be certified. Certifying it here saves the editor an fsync.
     pub last: Certify,
     pub duplicate: Duplicate,
+    /// Earlier versions don't say.
+    #[serde(default)]
+    pub checked: Option<Checked>,
+}
+
+/// The view by which a gateway has checked an upload's stripes.
+#[derive(Clone, Copy, Debug, Serialize, Deserialize)]
+pub struct Checked {
+    pub view: CommitNumber,
+    pub margin: i64,
 }
 
 /// What the nodes have said of an older blob with the same ID.

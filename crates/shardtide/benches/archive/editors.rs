@@ -216,8 +216,14 @@ impl Shared {
         let committed = loop {
             let (stripes, last) = (stripes.clone(), gateway.acknowledged(claim, last));
             let duplicate = Duplicate::Readable;
-            let source =
-                Some(Source { stripes, upload: claim, multipart: Some(id), last, duplicate });
+            let source = Some(Source {
+                stripes,
+                upload: claim,
+                multipart: Some(id),
+                last,
+                duplicate,
+                checked: None,
+            });
             let commit = CommitBlob { id: upload.id, source, reference: reference.clone() };
             match gateway
                 .peer
