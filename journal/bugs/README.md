@@ -89,6 +89,7 @@ IDs in one row are the same bug. Those like `store-2` come from the reviews of t
 | [clients-1](clients-1.md), [clients-2](clients-2.md) | fixed | A request that had been retried took effect again, over a newer master | `writers_that_retry_are_linearizable_by_their_calls` | up to three rows an edit; a request more for a command; 503 for a slow write of a busy key |
 | [words-1](words-1.md) | fixed | Blobs on dead disks passed for saved | `what_lies_on_disks_that_fail_every_read_does_not_pass_for_saved` | a field; 503 for `HEAD` just after a rebuild |
 | [core-2](core-2.md), [words-2](words-2.md) | fixed | A fresh copy was dropped for one with no margin | `beyond_f_no_upload_is_confirmed_on_a_copy_that_is_not_safe` | beyond f, a round for each upload |
+| [leads-7](leads-7.md) | fixed | An upload was certified though its disks were known to be gone | `an_upload_has_to_be_checked_again_if_the_fleet_fell_beyond_f_while_its_call_waited` | a field |
 | [clients-9](clients-9.md) | fixed | A refused `DeleteBucket` had aborted uploads | `a_buckets_uploads_are_abandoned_a_page_at_a_time` | none |
 | [slivers-1](slivers-1.md) | fixed | Zeros left in the page cache had sound slivers forgotten | `zeros_that_stay_in_the_cache_have_nothing_doubted_and_nothing_set_aside` | a field in the log and the index |
 | [disks-3](disks-3.md) | fixed | A start punched out records for such zeros | `nor_if_they_meet_a_start_or_outlast_one` | torn writes keep their space for `--delete-after` |

@@ -28,3 +28,11 @@ A signature's date is by the client's clock, which may be 15 minutes off.
 **Test.** `writers_that_retry_are_linearizable_by_their_calls` (boto3, under a pause, a cut and lost answers), `a_command_that_was_given_up_undoes_nothing_wherever_it_was_held_up`, `a_gateway_that_was_paused_undoes_nothing_with_what_waited_in_its_sockets`, and `Tries` in tests/s3/test_order.py.
 
 **Cost.** Each edit reads and writes up to three more rows of `idempotency_keys`, which are kept for an hour. Each edit of a command takes one more request and transaction. A request that takes over 8 s from its last byte gets 503 if its key was written meanwhile. A new call, route, error, and variant in `Idempotent`; no migration.
+
+**An independent check** of the first fix found two ways round it.
+
+- A body that was read over 3 s after the pause, because the ledger was slow, made its request pass for new. Now bytes count only while the request is still recent (`nor_with_a_body_that_it_reads_long_after_it_has_woken`).
+- A copy whose retry had been refused for its source was carried out later, once the source had changed. Now a copy is overtaken by an edit of its source too, and an SDK's retry that is refused so still reaches the ledger
+  (`test_a_copy_whose_source_has_changed_between_its_tries_is_as_its_client_was_told`).
+
+A request that waited in the kernel's queue of a gateway that could take no more connections was found by reading (`nor_does_one_that_could_take_no_connection_for_a_while`).

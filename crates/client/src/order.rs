@@ -165,12 +165,12 @@ impl Client {
         self.stamp(if is_for_operator { Lane::Revocations } else { Lane::Other }, true).await
     }
 
-    /// When the current request began, by a coordinator's clock.
-    pub async fn date_of_request(&self) -> Result<SystemTime> {
+    /// When the current request began, by a coordinator's clock and by this machine's.
+    pub async fn dates_of_request(&self) -> Result<[SystemTime; 2]> {
         let stamp = with_retries(|| self.stamp(Lane::Keys, false)).await?;
         let now = stamp.map_or_else(host::now, |stamp| stamp.date);
         let taken = of_origin(|origin| Some(origin.began.elapsed())).unwrap_or_default();
-        Ok(now.checked_sub(taken).unwrap_or(now))
+        Ok([now, host::now()].map(|now| now.checked_sub(taken).unwrap_or(now)))
     }
 
     /// A coordinator of an earlier version gives none, and takes no [`Order`].

@@ -309,8 +309,13 @@ fn to_catalog() -> Vec<Vec<u8>> {
         multipart: Some(id),
         named: None,
     };
-    let naming =
-        Naming { name: name(), object, attributes: attributes(), expect: Expect::Anything };
+    let naming = Naming {
+        name: name(),
+        object,
+        attributes: attributes(),
+        expect: Expect::Anything,
+        copy_of: None,
+    };
     let multipart = Multipart {
         id,
         name: Some(name()),

@@ -115,7 +115,13 @@ impl Archive {
             multipart: Some(target.id),
             named: None,
         };
-        let naming = Naming { name, object: object.clone(), attributes: upload.attributes, expect };
+        let naming = Naming {
+            name,
+            object: object.clone(),
+            attributes: upload.attributes,
+            expect,
+            copy_of: None,
+        };
         staged.commit_blob(Reference::Name(naming.into())).await?;
         Ok(object)
     }

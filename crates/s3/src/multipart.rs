@@ -57,7 +57,7 @@ impl Archive {
             Some(other) => fail!(InvalidRequest, "that checksum can't be of the type {other}"),
         };
         // The time comes first, so that a key's uploads are listed in the order that they began.
-        let began = self.client.date_of_request().await?;
+        let began = self.date_of(&headers).await?;
         let micros = began.duration_since(UNIX_EPOCH).unwrap_or_default().as_micros();
         let id = MultipartId((micros << 72 | rand::random::<u128>() >> 56).to_be_bytes());
         let multipart = Multipart { id, name, began, attributes, algorithm, composite };

@@ -28,6 +28,13 @@ macro_rules! fail {
 }
 pub(crate) use fail;
 
+impl Error {
+    /// Whether the client won't try again.
+    pub fn is_final(&self) -> bool {
+        self.0.status_code().is_some_and(|code| code.is_client_error())
+    }
+}
+
 impl From<S3Error> for Error {
     fn from(error: S3Error) -> Error {
         Error(error)

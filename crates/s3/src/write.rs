@@ -1,6 +1,9 @@
 //! Putting, copying and deleting objects.
 
+use std::time::UNIX_EPOCH;
+
 use axum::http::HeaderMap;
+use protocol::ContentId;
 use protocol::catalog::{
     self, Answer, Attributes, CatalogError, CommitBlob, DeleteObjects, Duplicate, Expect,
     GetBucket, GetObject, Name, Naming, PAGE, Reference,
@@ -33,7 +36,7 @@ impl Archive {
             size: staged.size,
             etag: hex::encode(md5),
             checksum,
-            modified: self.client.date_of_request().await?,
+            modified: self.date_of(&headers).await?,
             multipart: None,
             named: None,
         };
@@ -41,7 +44,9 @@ impl Archive {
         let mut response = about(object.blob, output);
         checksum::show(&mut response.headers, object.checksum.as_ref());
         staged
-            .commit_blob(Reference::Name(Naming { name, object, attributes, expect }.into()))
+            .commit_blob(Reference::Name(
+                Naming { name, object, attributes, expect, copy_of: None }.into(),
+            ))
             .await?;
         Ok(response)
     }
@@ -86,7 +91,12 @@ impl Archive {
         let mut failed = None;
         // The source's bytes may have gone only because it has just been deleted or replaced.
         loop {
-            let source = self.source(&headers).await?;
+            let source = match self.source(&headers).await {
+                Err(refusal) if self.client.is_retry() && refusal.is_final() => {
+                    return self.earlier_copy(&input).await?.as_ref().map(copied).ok_or(refusal);
+                }
+                source => source?,
+            };
             let version = (source.1.blob, source.1.modified);
             if let Some((_, why)) = failed.filter(|(tried, _)| *tried == version) {
                 return Err(terms::Error::from(why));
@@ -137,9 +147,10 @@ impl Archive {
             expect = Expect::Etag(source.etag.clone());
         }
 
-        let modified = self.client.date_of_request().await?;
+        let modified = self.date_of(headers).await?;
         let (id, object) = (source.blob, catalog::Object { modified, multipart: None, ..source });
-        let naming = Naming { name, object: object.clone(), attributes, expect };
+        let naming =
+            Naming { name, object: object.clone(), attributes, expect, copy_of: Some(from) };
         let reference = Reference::Name(naming.into());
         let object = match self.client.commit_blob(CommitBlob { id, source: None, reference }).await
         {
@@ -149,14 +160,35 @@ impl Archive {
             Err(gone @ client::Error::Denied(CatalogError::Deleted)) => return Ok(Err(gone)),
             kept => kept?.object.unwrap_or(object),
         };
-        let mut result = CopyObjectResult {
-            e_tag: etag(&object.etag),
-            last_modified: Some(object.modified.into()),
-            ..Default::default()
+        Ok(Ok(copied(&object)))
+    }
+
+    /// A retry's source may be refused though an earlier try has copied it, or may yet. Only the
+    /// ledger can tell the one and prevent the other, so it is asked for a copy that it must refuse.
+    async fn earlier_copy(&self, input: &CopyObjectInput) -> Result<Option<catalog::Object>> {
+        // No bytes are known to have this hash.
+        let id = ContentId([0; 32]);
+        let (size, etag, checksum, multipart, named) = Default::default();
+        let naming = Naming {
+            name: terms::name(&input.bucket, &input.key)?,
+            object: catalog::Object {
+                blob: id,
+                size,
+                etag,
+                checksum,
+                modified: UNIX_EPOCH,
+                multipart,
+                named,
+            },
+            attributes: Attributes::default(),
+            expect: Expect::Anything,
+            copy_of: None,
         };
-        checksum::fill(fields!(result &mut), object.checksum.as_ref());
-        let output = CopyObjectOutput { copy_object_result: Some(result), ..Default::default() };
-        Ok(Ok(about(object.blob, output)))
+        let reference = Reference::Name(naming.into());
+        match self.client.commit_blob(CommitBlob { id, source: None, reference }).await {
+            Err(client::Error::Denied(why)) if why.is_absence() => Ok(None),
+            earlier => Ok(earlier?.object),
+        }
     }
 
     pub async fn delete_object(
@@ -205,6 +237,16 @@ impl Archive {
         let (deleted, errors) = (Some(deleted), Some(errors));
         Ok(S3Response::new(DeleteObjectsOutput { deleted, errors, ..Default::default() }))
     }
+}
+
+fn copied(object: &catalog::Object) -> S3Response<CopyObjectOutput> {
+    let mut result = CopyObjectResult {
+        e_tag: etag(&object.etag),
+        last_modified: Some(object.modified.into()),
+        ..Default::default()
+    };
+    checksum::fill(fields!(result &mut), object.checksum.as_ref());
+    about(object.blob, CopyObjectOutput { copy_object_result: Some(result), ..Default::default() })
 }
 
 /// A request that is refused has changed nothing. So once some keys have gone, a refusal, as of a

@@ -542,7 +542,7 @@ async fn an_fsck_outlives_its_coordinator_and_another_can_be_cancelled() {
             named: None,
         };
         let (name, attributes) = (Name { bucket: bucket(), key }, Attributes::default());
-        let naming = Naming { name, object, attributes, expect: Expect::Anything };
+        let naming = Naming { name, object, attributes, expect: Expect::Anything, copy_of: None };
         let reference = Reference::Name(naming.into());
         client.edit(CommitBlob { id: blob, source: None, reference }).await.unwrap();
     });

@@ -208,8 +208,13 @@ async fn a_put_whose_condition_holds_only_on_the_new_history_is_not_committed() 
             named: None,
         };
         let name = Name { bucket: "reels".into(), key: "master".into() };
-        let naming =
-            Naming { name, object, attributes: Default::default(), expect: Expect::Nothing };
+        let naming = Naming {
+            name,
+            object,
+            attributes: Default::default(),
+            expect: Expect::Nothing,
+            copy_of: None,
+        };
         let reference = Reference::Name(naming.into());
         client.commit_blob(CommitBlob { id: blob, source: None, reference }).await
     };

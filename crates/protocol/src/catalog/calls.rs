@@ -263,6 +263,9 @@ pub struct Naming {
     pub object: Object,
     pub attributes: Attributes,
     pub expect: Expect,
+    /// The name from which it is copied.
+    #[serde(default)]
+    pub copy_of: Option<Name>,
 }
 
 /// What a name must stand for, for a write to go ahead.

@@ -158,7 +158,12 @@ pub trait About {
 impl About for CommitBlob {
     fn subjects(&self) -> Subjects {
         match &self.reference {
-            Reference::Name(it) => Subjects::all([Note::of_name(&it.name.bucket, &it.name.key)]),
+            Reference::Name(it) => {
+                let note = |name: &Name| Note::of_name(&name.bucket, &name.key);
+                // A copy's retry may have been refused for what its source was then.
+                let undone = [&it.name].into_iter().chain(&it.copy_of).map(note).collect();
+                Subjects { edited: vec![note(&it.name)], undone }
+            }
             // One hold doesn't undo another, so uploads of the same bytes never refuse each other.
             Reference::Hold(holder) => {
                 let both =

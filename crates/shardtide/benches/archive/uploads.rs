@@ -94,7 +94,7 @@ impl Upload {
         let object =
             Object { blob, size, etag, checksum: None, modified, multipart: None, named: None };
         let (attributes, expect) = (Attributes::default(), Expect::Anything);
-        Some(Naming { name: self.name()?, object, attributes, expect })
+        Some(Naming { name: self.name()?, object, attributes, expect, copy_of: None })
     }
 }
 

@@ -65,6 +65,26 @@ fn nor_does_one_that_could_take_no_connection_for_a_while() {
     hold_a_deletion_up(10, |cluster| allow_files(cluster, 0), |cluster| allow_files(cluster, 1024));
 }
 
+#[test]
+fn nor_with_a_body_that_it_reads_long_after_it_has_woken() {
+    let (cluster, blob) = (Cluster::up(&format!("{SMALL} --gateways 2")), Blob::random(10));
+    let (listing, paused) = (cluster.listing(), ["gateway-0".to_owned()]);
+    cluster.put(&Blob::random(10));
+    cluster.use_gateway(1);
+    cluster.freeze(&paused);
+    let mut late = TcpStream::connect(listing.address(0)).unwrap();
+    let head = format!("host: x\r\nauthorization: Bearer {}\r\ncontent-length: 10", listing.token);
+    write!(late, "PUT /v1/blobs HTTP/1.1\r\n{head}\r\n\r\n").unwrap();
+    thread::sleep(Duration::from_secs(3));
+    cluster.put(&blob);
+    assert_eq!(cluster.request(Method::DELETE, &blob.path()).send().unwrap().status(), 200);
+
+    cluster.thaw(&paused);
+    thread::sleep(Duration::from_secs(4));
+    late.write_all(&blob.bytes()).unwrap();
+    assert_eq!(status_on(&late), "503");
+}
+
 /// A relay that passes reads on. It keeps any other request, and hangs up on its client.
 fn keeping_edits(gateway: String) -> (String, mpsc::Receiver<Vec<u8>>) {
     let (listener, (keep, kept)) = (TcpListener::bind("127.0.0.1:0").unwrap(), mpsc::channel());

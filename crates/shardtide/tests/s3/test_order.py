@@ -37,6 +37,17 @@ class Tries(Case):
         self.assertEqual(self.attempt(call, 1, "PUT", b"x", absent), 503)
         self.assertEqual(self.keys(), [])
 
+    def test_a_copy_whose_source_has_changed_between_its_tries_is_as_its_client_was_told(self):
+        refused, moved = uuid.uuid4().hex, uuid.uuid4().hex
+        copy = "PUT", b"", {"x-amz-copy-source": f"{self.bucket}/source"}
+        self.put("a", b"master")
+        self.assertEqual(self.attempt(refused, 2, *copy), 404)
+        self.put("source", b"draft")
+        self.assertEqual((self.attempt(refused, 1, *copy), self.read("a")), (503, b"master"))
+        self.assertEqual(self.attempt(moved, 1, *copy), 200)
+        self.s3.delete_object(**self.at("source"))
+        self.assertEqual((self.attempt(moved, 2, *copy), self.read("a")), (200, b"draft"))
+
     def test_a_success_is_not_given_again_for_other_bytes(self):
         call = uuid.uuid4().hex
         for number, body in enumerate([b"one", b"two"], 1):
