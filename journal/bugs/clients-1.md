@@ -23,16 +23,19 @@ Other designs that were weighed:
 - Holds don't overtake holds, nor drops drops, so uploads of the same bytes never refuse each other.
 
 **Out of any server's reach** is a request with no ID and no time that is held up before the gateway's machine has a byte of it. It is then byte for byte what a new request would be, and a new one must be carried out.
-A signature's date is by the client's clock, which may be 15 minutes off.
+That leaves plain HTTP and presigned URLs, and S3 clients with no ID whose clocks are fast by about as long as the request was held.
 
 **Test.** `writers_that_retry_are_linearizable_by_their_calls` (boto3, under a pause, a cut and lost answers), `a_command_that_was_given_up_undoes_nothing_wherever_it_was_held_up`, `a_gateway_that_was_paused_undoes_nothing_with_what_waited_in_its_sockets`, and `Tries` in tests/s3/test_order.py.
 
 **Cost.** Each edit reads and writes up to three more rows of `idempotency_keys`, which are kept for an hour. Each edit of a command takes one more request and transaction. A request that takes over 8 s from its last byte gets 503 if its key was written meanwhile. A new call, route, error, and variant in `Idempotent`; no migration.
 
-**An independent check** of the first fix found two ways round it.
+**An independent check** of the first fix found four ways round it.
 
 - A body that was read over 3 s after the pause, because the ledger was slow, made its request pass for new. Now bytes count only while the request is still recent (`nor_with_a_body_that_it_reads_long_after_it_has_woken`).
 - A copy whose retry had been refused for its source was carried out later, once the source had changed. Now a copy is overtaken by an edit of its source too, and an SDK's retry that is refused so still reaches the ledger
   (`test_a_copy_whose_source_has_changed_between_its_tries_is_as_its_client_was_told`).
+- After a cut between the balancer and a gateway, the kernel delivered first tries of clients that send no ID. Now a request whose signature is over 8 s old passes no edit that was signed later. That compares
+  clients' clocks with each other, so one that is slow keeps its own order (`test_a_request_that_was_signed_long_ago_passes_none_that_was_signed_later`). An SDK's tries of a part now count as one too.
+- An advance with no `from` began a second change. Now it is refused if it may have been held up (`nor_does_it_begin_a_change_that_was_asked_for_with_no_epoch`).
 
 A request that waited in the kernel's queue of a gateway that could take no more connections was found by reading (`nor_does_one_that_could_take_no_connection_for_a_while`).

@@ -11,3 +11,6 @@
 **Test.** `what_lies_on_disks_that_fail_every_read_does_not_pass_for_saved`.
 
 **Cost.** A field in `Holding`. After a rebuild `HEAD` and S3's listings may get 503 until the nodes have checked their roots.
+
+**An independent check** found that the first fix denied an upload's parts while disks failed their reads only for a while, and SDKs then abort the upload. Such a node now says why it has nothing,
+and for parts it counts as away, like a dead one: the answer is 503. The test has that too.

@@ -60,6 +60,12 @@ impl Holdings {
         self.answers.insert(node, answer);
     }
 
+    /// They may have everything again once their disks work.
+    pub fn failing_reads(&self) -> impl Iterator<Item = NodeId> {
+        let failing = self.answers.iter().filter(|(_, said)| said.iter().any(|it| it.reads_fail));
+        failing.map(|(&node, _)| node)
+    }
+
     pub fn has_answered(&self, node: NodeId) -> bool {
         self.answers.contains_key(&node)
     }
@@ -86,7 +92,7 @@ impl Client {
         let assignments = fleet.assignments(volume);
         let ask = |node| async move {
             if fleet.member(node).fault() == Some(Fault::ReadErrors) {
-                return Some((node, vec![]));
+                return Some((node, vec![Holding { reads_fail: true, ..Holding::default() }]));
             }
             let peer = self.reading.member(fleet.member(node));
             let audit = Audit(InventoryQuery { node, volume, stripes: stripes.clone() });

@@ -335,7 +335,7 @@ impl Staged {
         // which any change raises.
         let is_suspect = |fleet: &Fleet, _| fleet.margin() < 0;
         let (_, lost) = client.lost_or_suspect(&self.earlier, Age::Fresh, is_suspect).await?;
-        let why = if !lost.is_empty() {
+        let why = if !lost.stripes.is_empty() {
             "some of the upload was lost after it had been saved"
         } else if client.is_emergency()? && !self.is_safe().await? {
             "some of the upload is on too few shards to be safe; send it again, or wait for repair"

@@ -35,6 +35,13 @@ struct Findings<'a> {
     holdings: BTreeMap<Volume, Holdings>,
 }
 
+/// Stripes that can't be read now.
+pub struct Unreadable {
+    pub stripes: BTreeSet<StripeId>,
+    /// The nodes that were taken to have nothing because their reads fail.
+    pub failing: BTreeSet<NodeId>,
+}
+
 /// What is assumed of a living node that gave no answer.
 #[derive(Clone, Copy, PartialEq)]
 pub enum Silent {
@@ -116,7 +123,7 @@ impl Client {
 
     async fn verdict_on(&self, stripes: &[StripeId]) -> Result<Duplicate> {
         let (_, lost) = self.lost_among(stripes, Age::Stored).await?;
-        Ok(if lost.is_empty() { Duplicate::Readable } else { Duplicate::Lost(stripes[0]) })
+        Ok(if lost.stripes.is_empty() { Duplicate::Readable } else { Duplicate::Lost(stripes[0]) })
     }
 
     /// Whether a loss has been reported, or the fleet is beyond f. Otherwise what was certified
@@ -150,7 +157,7 @@ impl Client {
         &self,
         stripes: &[StripeId],
         age: Age,
-    ) -> Result<(Arc<Fleet>, BTreeSet<StripeId>)> {
+    ) -> Result<(Arc<Fleet>, Unreadable)> {
         // Any switch raises doubt, but within f it is no more reason to distrust silence than before.
         // Nodes that can't be called are not slow, and count before the ledger has found them dead.
         let is_suspect = |fleet: &Fleet, volume| {
@@ -166,11 +173,11 @@ impl Client {
         stripes: &[StripeId],
         age: Age,
         is_suspect: impl Fn(&Fleet, Volume) -> bool + Copy,
-    ) -> Result<(Arc<Fleet>, BTreeSet<StripeId>)> {
+    ) -> Result<(Arc<Fleet>, Unreadable)> {
         loop {
             let fleet = self.view()?.fleet;
             let lost = self.lost_in(&fleet, stripes, age, is_suspect).await;
-            if lost.as_ref().is_ok_and(BTreeSet::is_empty)
+            if lost.as_ref().is_ok_and(|lost| lost.stripes.is_empty())
                 || !self.has_switched_since(fleet.epoch).await
             {
                 return Ok((fleet, lost?));
@@ -184,7 +191,7 @@ impl Client {
         stripes: &[StripeId],
         age: Age,
         is_suspect: impl Fn(&Fleet, Volume) -> bool + Copy,
-    ) -> Result<BTreeSet<StripeId>> {
+    ) -> Result<Unreadable> {
         let until = Until::Whole(fleet.code.quorum().to_read());
         let findings = self.findings(fleet, stripes.into(), age, until).await;
         let mut lost = BTreeSet::from_iter(findings.stripes.iter().copied());
@@ -199,7 +206,8 @@ impl Client {
             let silent = NodeFailures::from_iter(silent.map(|node| (node, "no answer")));
             return Err(silent.into_error(fleet, outcome));
         }
-        Ok(lost)
+        let failing = findings.holdings.values().flat_map(Holdings::failing_reads).collect();
+        Ok(Unreadable { stripes: lost, failing })
     }
 
     async fn findings<'a>(

@@ -53,7 +53,8 @@ impl Client {
         let check = async move { (client.lost_among(&stripes, Age::Stored).await, place).0 };
         let (_, lost) = host::spawn(check).await??;
         let is_lost = |blob: &&Arc<Blob>| {
-            blob.stripes.is_empty() || blob.stripes.iter().any(|it| lost.contains(&it.stripe.id))
+            blob.stripes.is_empty()
+                || blob.stripes.iter().any(|it| lost.stripes.contains(&it.stripe.id))
         };
         Ok(blobs.iter().filter(is_lost).map(|blob| blob.id).collect())
     }

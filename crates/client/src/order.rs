@@ -119,6 +119,7 @@ impl Beginnings {
             since: fixed.unwrap_or(key),
             leeway: Duration::from_millis(if fixed.is_some() { 0 } else { LEEWAYS_MS[self.nth] }),
             attempt: of_origin(|origin| origin.attempt),
+            signed: of_origin(|origin| origin.signed),
         }
     }
 }
@@ -153,6 +154,19 @@ impl Client {
     /// Whether the client who sent those can be taken to be waiting still.
     pub fn is_recent(&self, arrival: Arrival) -> bool {
         self.clock.is_client_waiting(arrival)
+    }
+
+    /// For a command that is no edit, and so is not kept in order. Fails if it may have been held up.
+    pub async fn check_not_held_up(&self) -> Result<()> {
+        let now = self.stamp(Lane::Keys, false).await?.map(|stamp| stamp.key.issued());
+        let is_held_up = |origin: &Origin| {
+            let is_old = |since: IdempotencyKey| now > Some(since.issued() + CLIENT_WAITS_FOR);
+            Some(!self.is_recent(*origin.arrival.lock()) || origin.since.is_some_and(is_old))
+        };
+        match of_origin(is_held_up) {
+            Some(true) => Err(CatalogError::Overtaken.into()),
+            _ => Ok(()),
+        }
     }
 
     /// Whether the current request's client says that it has tried before.

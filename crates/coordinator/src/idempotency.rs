@@ -1,15 +1,18 @@
 //! Idempotent edits: each is applied once, however many copies of it arrive, and however late, and
 //! none passes a later one (rule 9).
 
-use std::{sync::Arc, time::Duration};
+use std::{
+    sync::Arc,
+    time::{Duration, SystemTime},
+};
 
 use futures::future::BoxFuture;
 use ledger::{Error, Prefetch, Result, Txn};
 use protocol::{
     IdempotencyKey, RpcError, TokenHash,
     catalog::{
-        Answer, CatalogError, Edit, GetStamp, Idempotent, NewKey, Note, Order, Requester, Stamp,
-        Subjects,
+        Answer, CatalogError, Edit, GetStamp, Idempotent, NewKey, Note, Order, Requester, Signed,
+        Stamp, Subjects,
     },
 };
 use serde::{Serialize, de::DeserializeOwned};
@@ -149,7 +152,9 @@ impl Guard {
         }
         let outcome = decide(txn, None).await;
         if is_final(&outcome) {
-            self.subjects.edited.iter().for_each(|&note| txn.note(note, &()));
+            let signed = self.requester.order.and_then(|order| order.signed);
+            let date = signed.map_or_else(host::now, |signed| signed.date);
+            self.subjects.edited.iter().for_each(|&note| txn.note(note, &date));
             if let Some((note, latest)) = self.call {
                 txn.note(note, &Tries { latest, outcome: outcome.as_ref().ok() });
             }
@@ -158,9 +163,16 @@ impl Guard {
     }
 
     async fn is_overtaken(&self, txn: &mut Txn) -> Result<bool> {
-        let Some(Order { since, leeway, .. }) = self.requester.order else { return Ok(false) };
+        let Some(Order { since, leeway, signed, .. }) = self.requester.order else {
+            return Ok(false);
+        };
         for &note in &self.subjects.undone {
             if txn.was_noted_after(note, since.issued().saturating_add(leeway)).await? {
+                return Ok(true);
+            }
+            if let Some(Signed { date, is_old: true }) = signed
+                && txn.noted::<SystemTime>(note).await? > Some(date)
+            {
                 return Ok(true);
             }
         }

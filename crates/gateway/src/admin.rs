@@ -46,6 +46,7 @@ pub async fn advance(
     if call.from.is_none() {
         // The call may go to a second coordinator after the first has carried it out.
         call.from = Some(gateway.client.call(&GetStatus).await?.epoch);
+        gateway.client.check_not_held_up().await?;
     }
     // The coordinator checks it too, but its refusal would be a 400.
     gateway.client.confirm_token().await?;

@@ -11,7 +11,7 @@ use client::{CLIENT_WAITS_FOR, Client};
 use http_body_util::BodyExt;
 use protocol::{
     IdempotencyKey, Role,
-    catalog::{Attempt, Since},
+    catalog::{Attempt, Signed, Since},
 };
 use telemetry::{Arrival, Origin, RequestContext};
 use tokio::time::Instant;
@@ -39,7 +39,7 @@ impl Queued {
 ///
 /// A request that has it in the header `Shardtide-Since` gets 503, and changes nothing, if it would
 /// undo an edit that has been made since. So a try that was given up can't take effect later, wherever
-/// it was held up. Get another for each try. It lasts for an hour.
+/// it was held up. Get another for each try. It lasts for an hour. An advance should give `from` instead.
 #[utoipa::path(get, path = "/v1/since", responses((status = 200, body = Since)))]
 pub async fn since(State(gateway): Via, reader: Reader) -> Answer<Since> {
     let stamp = gateway.client.exact_stamp(reader.0.role == Role::Admin).await?;
@@ -58,6 +58,8 @@ pub fn note(client: &Arc<Client>, context: &RequestContext, request: Request) ->
         began: Instant::now(),
         since: since.map(|since| since.unwrap_or(OLDEST)),
         attempt: attempt(headers),
+        signed: s3::signed_at(headers)
+            .map(|date| Signed { date, is_old: date + CLIENT_WAITS_FOR < host::now() }),
         arrival: queued.unwrap_or_else(|| client.arrival()).into(),
     });
     let (client, context, mut resumed) = (client.clone(), context.clone(), None);

@@ -75,7 +75,7 @@ impl Node {
         let mut holdings = self.holdings(call.0)?;
         // The index is in memory, and outlives the disk.
         if self.disk.condition().reads_fail {
-            holdings.clear();
+            return Ok(vec![Holding { reads_fail: true, ..Holding::default() }]);
         }
         holdings.iter_mut().for_each(|holding| holding.is_unchecked = is_unchecked);
         Ok(holdings)

@@ -241,6 +241,9 @@ pub struct Holding {
     /// What it has under those numbers may be another upload's, from before a rebuild.
     #[serde(default)]
     pub is_unchecked: bool,
+    /// The node's disk fails its reads, so it lists nothing. It says so in a holding with no shards.
+    #[serde(default)]
+    pub reads_fail: bool,
 }
 
 impl Holding {

@@ -18,13 +18,17 @@ impl Archive {
     }
 }
 
+/// By the client's clock. A presigned URL has none, since it is used long after it was signed.
+pub fn signed_at(headers: &HeaderMap) -> Option<SystemTime> {
+    let format = format_description!("[year][month][day]T[hour][minute][second]Z");
+    let date = PrimitiveDateTime::parse(header(headers, "x-amz-date")?, format).ok()?;
+    Some(date.assume_utc().into()).filter(|&date| date >= SystemTime::UNIX_EPOCH)
+}
+
 /// The middle one of the two servers' and the client's, or the earlier if the client gives none.
 fn choose(servers: [SystemTime; 2], headers: &HeaderMap) -> SystemTime {
-    let format = format_description!("[year][month][day]T[hour][minute][second]Z");
-    let signed =
-        header(headers, "x-amz-date").and_then(|it| PrimitiveDateTime::parse(it, format).ok());
     let (early, late) = (servers[0].min(servers[1]), servers[0].max(servers[1]));
-    signed.map_or(early, |signed| SystemTime::from(signed.assume_utc()).clamp(early, late))
+    signed_at(headers).map_or(early, |signed| signed.clamp(early, late))
 }
 
 #[cfg(test)]

@@ -10,7 +10,10 @@ use prometheus_client::{
     metrics::{counter::Counter, family::Family},
     registry::Registry,
 };
-use protocol::{Cause, IdempotencyKey, TokenHash, catalog::Attempt};
+use protocol::{
+    Cause, IdempotencyKey, TokenHash,
+    catalog::{Attempt, Signed},
+};
 use tokio::time::Instant;
 use tracing::{Instrument, Span};
 
@@ -43,6 +46,7 @@ pub struct Origin {
     /// The ledger's time before it was sent, if the client gives that.
     pub since: Option<IdempotencyKey>,
     pub attempt: Option<Attempt>,
+    pub signed: Option<Signed>,
     /// That of its last byte, as far as the gateway can tell.
     pub arrival: Mutex<Arrival>,
 }

@@ -1,6 +1,9 @@
 //! Losses beyond f that leave the ledger's margin whole.
 
-use std::{sync::Arc, time::Duration};
+use std::{
+    sync::Arc,
+    time::{Duration, SystemTime},
+};
 
 use client::Client;
 use futures::{
@@ -8,8 +11,8 @@ use futures::{
     future::{join_all, try_join_all},
 };
 use protocol::{
-    Axis, Code, Grant, Role, Stripe, TokenHash,
-    catalog::Duplicate,
+    Axis, Code, Grant, MultipartId, Role, Stripe, TokenHash,
+    catalog::{BeginMultipart, Duplicate, Multipart},
     fleet::{Contents, Diagnosis, Fault},
     to_coordinator::{GrantToken, Lookup, View, Watch},
     to_node::Audit,
@@ -204,12 +207,20 @@ async fn what_lies_on_disks_that_fail_every_read_does_not_pass_for_saved() {
     let fleet = InMemory::form(settings(Duration::from_secs(4)), Limits::FLASH).await;
     let client = &fleet.client;
     let id = save(client, vec![7; 100_000]).await;
+    let (upload, began, attributes) = (MultipartId([1; 16]), SystemTime::now(), Default::default());
+    let begin =
+        Multipart { id: upload, name: None, began, attributes, algorithm: None, composite: false };
+    client.edit(BeginMultipart(begin)).await.unwrap();
+    let mut part = client.upload_part(upload, 1, 100_000).await.unwrap();
+    part.write(vec![9; 100_000].into()).await.unwrap();
+    part.finish(None, None).await.unwrap();
     fleet.nodes[..3].iter().for_each(|node| node.disk.state().fails_reads = Some(Errno::IO));
     await_status(client, |status| status.margin_shards <= -2).await;
     client.refresh_view().await.unwrap();
 
     assert!(!client.health(id).await.unwrap().is_readable());
     assert!(client.check_not_lost(id).await.is_err());
+    assert!(client.parts(upload).await.is_err(), "the disks may work again, so no part is denied");
     for bytes in [vec![7; 100_000], vec![8; 100_000]] {
         let upload = async {
             let mut upload = client.upload().await?;

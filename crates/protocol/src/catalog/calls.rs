@@ -50,7 +50,7 @@ pub enum CatalogError {
     Expired,
     #[error("the token has been revoked")]
     Revoked,
-    #[error("the request was held up, and would have undone a later edit; it has changed nothing")]
+    #[error("the request was held up, and might have undone a later edit; it has changed nothing")]
     Overtaken,
 }
 

@@ -63,11 +63,22 @@ pub struct Order {
     /// Edits up to this much later may be passed, so that no writer of a busy name starves.
     pub leeway: Duration,
     pub attempt: Option<Attempt>,
+    #[serde(default)]
+    pub signed: Option<Signed>,
+}
+
+/// When an S3 client signed its request, by its own clock.
+#[derive(Clone, Copy, Debug, Serialize, Deserialize)]
+pub struct Signed {
+    pub date: SystemTime,
+    /// That was long ago when the request came, so it was held up on its way, or a clock is wrong. It
+    /// passes no edit that was signed later, which keeps a client in its own order whatever its clock.
+    pub is_old: bool,
 }
 
 impl Order {
     pub fn since(since: IdempotencyKey) -> Order {
-        Order { since, leeway: Duration::ZERO, attempt: None }
+        Order { since, leeway: Duration::ZERO, attempt: None, signed: None }
     }
 }
 

@@ -93,12 +93,12 @@ impl Fleet {
         self.assignments(volume).iter().filter(is_sure).count()
     }
 
-    /// How many shards of a volume may have stripes that only a dead node has.
-    pub fn shards_away(&self, volume: Volume) -> usize {
-        let is_dead = |node: &NodeId| self.member(*node).is_dead();
+    /// How many shards of a volume may have stripes that only a node which is gone has.
+    pub fn shards_away(&self, volume: Volume, is_gone: impl Fn(NodeId) -> bool) -> usize {
         let is_away = |assignment: &&Assignment| {
-            is_dead(&assignment.holder)
-                || !assignment.is_ready() && assignment.previous_holders.iter().any(is_dead)
+            is_gone(assignment.holder)
+                || !assignment.is_ready()
+                    && assignment.previous_holders.iter().any(|&it| is_gone(it))
         };
         self.assignments(volume).iter().filter(is_away).count()
     }

@@ -85,6 +85,21 @@ fn nor_with_a_body_that_it_reads_long_after_it_has_woken() {
     assert_eq!(status_on(&late), "503");
 }
 
+#[test]
+fn nor_does_it_begin_a_change_that_was_asked_for_with_no_epoch() {
+    let (cluster, paused) = (Cluster::up(SMALL), ["gateway-0".to_owned()]);
+    let listing = cluster.listing();
+    cluster.put(&Blob::random(10));
+    cluster.freeze(&paused);
+    let mut late = TcpStream::connect(listing.address(0)).unwrap();
+    let head = format!("host: x\r\nauthorization: Bearer {}", listing.token);
+    let body = "content-type: application/json\r\ncontent-length: 18\r\n\r\n{\"supersede\":true}";
+    write!(late, "POST /v1/epoch/advance HTTP/1.1\r\n{head}\r\n{body}").unwrap();
+    thread::sleep(Duration::from_secs(3));
+    cluster.thaw(&paused);
+    assert_eq!(status_on(&late), "503");
+}
+
 /// A relay that passes reads on. It keeps any other request, and hangs up on its client.
 fn keeping_edits(gateway: String) -> (String, mpsc::Receiver<Vec<u8>>) {
     let (listener, (keep, kept)) = (TcpListener::bind("127.0.0.1:0").unwrap(), mpsc::channel());

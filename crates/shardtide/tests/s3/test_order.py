@@ -4,6 +4,7 @@ import os
 import time
 import uuid
 from concurrent.futures import ThreadPoolExecutor
+from datetime import datetime, timedelta, timezone
 
 from rig import Case, Signed, sha256
 
@@ -47,6 +48,24 @@ class Tries(Case):
         self.assertEqual(self.attempt(moved, 1, *copy), 200)
         self.s3.delete_object(**self.at("source"))
         self.assertEqual((self.attempt(moved, 2, *copy), self.read("a")), (200, b"draft"))
+
+    def test_a_part_is_not_replaced_by_an_earlier_try_of_the_one_before(self):
+        upload = self.at("a") | {"UploadId": self.s3.create_multipart_upload(**self.at("a"))["UploadId"]}
+        path, call = f"/{self.bucket}/a?partNumber=1&uploadId={upload['UploadId']}", uuid.uuid4().hex
+        send = lambda: Signed("PUT", path, sha256(b"draft")).send(b"draft", {"amz-sdk-invocation-id": call})
+        self.assertEqual(send()[0], 200)
+        etag = self.s3.upload_part(**upload, PartNumber=1, Body=b"master")["ETag"]
+        send()
+        self.assertEqual(self.s3.list_parts(**upload)["Parts"][0]["ETag"], etag)
+
+    def test_a_request_that_was_signed_long_ago_passes_none_that_was_signed_later(self):
+        def put(body, seconds_ago):
+            when = datetime.now(timezone.utc) - timedelta(seconds=seconds_ago)
+            return Signed("PUT", f"/{self.bucket}/a", sha256(body), when=when).send(body)[0]
+
+        self.assertEqual([put(body, 300) for body in (b"a slow clock", b"keeps its order")], [200, 200])
+        self.put("a", b"master")
+        self.assertEqual((put(b"draft", 60), self.read("a")), (503, b"master"))
 
     def test_a_success_is_not_given_again_for_other_bytes(self):
         call = uuid.uuid4().hex
