@@ -45,22 +45,26 @@ struct State {
 }
 
 impl State {
-    fn wake(&mut self) {
-        self.woke = Some(self.arrival());
+    /// One that ran only briefly between two pauses may have read nothing since before the first.
+    fn wake(&mut self, last_ran: Instant) {
+        self.woke = Some(Arrival { at: Instant::now(), heard: self.heard_by(last_ran) });
     }
 
     /// Whatever runs first after a pause has to notice it.
     fn look_for_pause(&mut self) {
-        if self.ran.is_some_and(|ran| ran.elapsed() > STOOD_STILL_AFTER) {
+        if let Some(ran) = self.ran.filter(|ran| ran.elapsed() > STOOD_STILL_AFTER) {
             self.ran = Some(Instant::now());
-            self.wake();
+            self.wake(ran);
         }
     }
 
     fn arrival(&self) -> Arrival {
-        let waking = self.woke.filter(|woke| woke.at.elapsed() < WAKING_TAKES);
-        let heard = waking.map_or(self.heard.map(|(key, _)| key), |woke| woke.heard);
-        Arrival { at: Instant::now(), heard }
+        Arrival { at: Instant::now(), heard: self.heard_by(Instant::now()) }
+    }
+
+    fn heard_by(&self, then: Instant) -> Option<IdempotencyKey> {
+        let waking = self.woke.filter(|woke| then < woke.at + WAKING_TAKES);
+        waking.map_or(self.heard.map(|(key, _)| key), |woke| woke.heard)
     }
 }
 
@@ -78,7 +82,7 @@ impl Clock {
             key.issued() > last.issued() + at.elapsed() + STOOD_STILL_AFTER
         };
         if state.heard.is_some_and(has_leapt) {
-            state.wake();
+            state.wake(Instant::now());
         }
         state.heard = Some((key, Instant::now()));
     }
@@ -269,5 +273,17 @@ mod tests {
             let later = clock.now().arrival();
             assert_eq!(order_of(&clock, later, 163), (163, true));
         }
+    }
+
+    #[tokio::test(start_paused = true)]
+    async fn a_moment_between_two_pauses_does_not_make_what_waited_any_newer() {
+        let clock = Clock::default();
+        clock.hear(at(100));
+        clock.now().ran = Some(Instant::now());
+        sleep(Duration::from_secs(60)).await;
+        clock.hear(at(160));
+        sleep(Duration::from_secs(4)).await;
+        let arrival = clock.now().arrival();
+        assert_eq!(order_of(&clock, arrival, 164), (100, false));
     }
 }
