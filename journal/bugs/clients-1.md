@@ -39,3 +39,6 @@ That leaves plain HTTP and presigned URLs, and S3 clients with no ID whose clock
 - An advance with no `from` began a second change. Now it is refused if it may have been held up (`nor_does_it_begin_a_change_that_was_asked_for_with_no_epoch`).
 
 A request that waited in the kernel's queue of a gateway that could take no more connections was found by reading (`nor_does_one_that_could_take_no_connection_for_a_while`).
+
+That check also found that two pauses with a moment between them hid the first, and that leaving a coordinator which had lost the ledger passed for a pause, so that a key's only writer got 503s for 3 s.
+Waking now takes 3 s of running, and a stamp says how old it is. Both have tests in [order.rs](../../crates/client/src/order.rs).

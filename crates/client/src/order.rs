@@ -37,6 +37,7 @@ pub struct Clock(Mutex<State>);
 
 #[derive(Default)]
 struct State {
+    /// With when that was the ledger's time.
     heard: Option<(IdempotencyKey, Instant)>,
     /// When the process last ran, if anything keeps watch.
     ran: Option<Instant>,
@@ -75,7 +76,7 @@ impl Clock {
         state
     }
 
-    fn hear(&self, key: IdempotencyKey) {
+    fn hear(&self, key: IdempotencyKey, age: Duration) {
         let mut state = self.now();
         // A machine's own clock may have stood still with it.
         let has_leapt = |(last, at): (IdempotencyKey, Instant)| {
@@ -84,7 +85,8 @@ impl Clock {
         if state.heard.is_some_and(has_leapt) {
             state.wake(Instant::now());
         }
-        state.heard = Some((key, Instant::now()));
+        let now = Instant::now();
+        state.heard = Some((key, now.checked_sub(age).unwrap_or(now)));
     }
 
     fn is_client_waiting(&self, arrival: Arrival) -> bool {
@@ -195,7 +197,7 @@ impl Client {
     async fn stamp(&self, lane: Lane, is_exact: bool) -> Result<Option<Stamp>> {
         match self.coordinators.call(lane, &GetStamp { is_exact }).await {
             Err(Error::Invalid(_)) => Ok(None),
-            stamp => Ok(Some(stamp?).inspect(|stamp| self.clock.hear(stamp.key))),
+            stamp => Ok(Some(stamp?).inspect(|stamp| self.clock.hear(stamp.key, stamp.age))),
         }
     }
 
@@ -242,14 +244,14 @@ mod tests {
     /// The time that an edit gives, and whether it may begin again.
     fn order_of(clock: &Clock, arrival: Arrival, now: u64) -> (u64, bool) {
         let mut beginnings = Beginnings { arrival, nth: 0, is_last: false };
-        clock.hear(at(now));
+        clock.hear(at(now), Duration::ZERO);
         (beginnings.order(clock, at(now)).since.issued().as_secs(), !beginnings.is_last)
     }
 
     #[tokio::test(start_paused = true)]
     async fn an_edit_begins_again_only_soon_after_its_last_byte() {
         let clock = Clock::default();
-        clock.hear(at(100));
+        clock.hear(at(100), Duration::ZERO);
         let arrival = clock.now().arrival();
         sleep(Duration::from_secs(2)).await;
         assert_eq!(order_of(&clock, arrival, 102), (102, true));
@@ -261,7 +263,7 @@ mod tests {
     async fn what_is_read_after_a_pause_is_from_before_it_even_if_the_machines_clock_stood_still() {
         for by_own_clock in [60, 0] {
             let clock = Clock::default();
-            clock.hear(at(100));
+            clock.hear(at(100), Duration::ZERO);
             clock.now().ran = Some(Instant::now());
             sleep(Duration::from_secs(by_own_clock)).await;
             let first = clock.now().arrival();
@@ -278,12 +280,21 @@ mod tests {
     #[tokio::test(start_paused = true)]
     async fn a_moment_between_two_pauses_does_not_make_what_waited_any_newer() {
         let clock = Clock::default();
-        clock.hear(at(100));
+        clock.hear(at(100), Duration::ZERO);
         clock.now().ran = Some(Instant::now());
         sleep(Duration::from_secs(60)).await;
-        clock.hear(at(160));
+        clock.hear(at(160), Duration::ZERO);
         sleep(Duration::from_secs(4)).await;
         let arrival = clock.now().arrival();
         assert_eq!(order_of(&clock, arrival, 164), (100, false));
+    }
+
+    #[tokio::test(start_paused = true)]
+    async fn leaving_a_coordinator_that_has_lost_the_ledger_is_no_pause() {
+        let clock = Clock::default();
+        sleep(Duration::from_secs(10)).await;
+        clock.hear(at(100), Duration::from_secs(10));
+        let arrival = clock.now().arrival();
+        assert_eq!(order_of(&clock, arrival, 110), (110, true));
     }
 }

@@ -36,7 +36,8 @@ impl Coordinator {
         if call.is_exact {
             self.current(|_| ()).await?;
         }
-        Ok(Stamp { key: self.new_key(NewKey {}).await?, date: host::now() })
+        let age = self.ledger.cache().age();
+        Ok(Stamp { key: self.new_key(NewKey {}).await?, date: host::now(), age })
     }
 }
 

@@ -35,6 +35,9 @@ pub struct Stamp {
     pub key: IdempotencyKey,
     /// The coordinator's wall clock.
     pub date: SystemTime,
+    /// How long ago the coordinator read that time. It may have been cut off from the ledger since.
+    #[serde(default)]
+    pub age: Duration,
 }
 
 /// The ledger's time, for a client to send with its next edit.

@@ -117,10 +117,13 @@ fn beyond_f_no_upload_is_confirmed_on_a_copy_that_is_not_safe() {
     cluster.put(&small);
     cluster.put(&large);
     (1..=3).for_each(|number| upload.send(number));
+    s3(&cluster, "aws s3 mb s3://reels; begin; send 1; send 2");
     empty(&cluster, 4);
     eventually("uploads work", || cluster.try_put(&Blob::random(9)).unwrap().status() == 201);
 
     assert_try_later(upload.finish());
+    assert!(upload.listed().is_empty(), "they have to be sent again");
+    s3(&cluster, "test \"$(listed)\" = '1 2'; refused ServiceUnavailable finish");
     cluster.put(&small);
     cluster.run("put large master").ok();
     cluster.kill(&nodes(4..6));
