@@ -4,6 +4,7 @@
 | --- | --- |
 | `get` adopts another user's partial file, or changes its output's mode | fixed with [cli-6](cli-6.md) |
 | `get` to a stalled pipe ignores SIGTERM; its output isn't synced | fixed with [cli-2](cli-2.md) |
+| `get -o /dev/fd/3 3<>old` adds to the old bytes | refused (`get_adds_exactly_the_blob_to_a_stream_and_replaces_no_link`) |
 | the HTTP API ignores a read's conditions | fixed with [clients-11](clients-11.md) |
 | a proxy's cache may serve a blob | fixed with [cli-4](cli-4.md) |
 | `fixity` has no `--json` | fixed with [cli-5](cli-5.md) |

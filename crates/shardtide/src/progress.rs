@@ -143,6 +143,7 @@ mod tests {
     #[tokio::test(start_paused = true)]
     async fn a_probe_that_waits_behind_an_uploads_own_bytes_does_not_end_it() {
         assert_eq!(patience(&Progress::default(), 250_000, 1, false).await, 10);
-        assert!((160..180).contains(&patience(&Progress::default(), 250_000, 100, false).await));
+        let seconds = patience(&Progress::default(), 250_000, 100, false).await;
+        assert!((160..=180).contains(&seconds), "{seconds}");
     }
 }

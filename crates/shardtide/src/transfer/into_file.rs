@@ -2,7 +2,7 @@
 //! were written to. A file appears whole, verified and synced, or not at all.
 
 use std::{
-    fs::File,
+    fs::{self, File},
     io::{self, Read, Seek},
     iter, mem,
     os::{fd::AsFd, unix::fs::FileTypeExt},
@@ -114,17 +114,34 @@ fn open_stream(path: &Path) -> io::Result<Option<File>> {
         standard_output().map(Some)
     } else if path.metadata().is_ok_and(|found| !found.is_file()) {
         File::options().write(true).open(path).map(Some)
-    } else if names_a_descriptor(path) {
+    } else if let Some(about) = descriptor_named(path) {
+        // It is opened anew, so its own position can't be used or moved.
+        if !is_at_its_end(&fs::read_to_string(about)?, path.metadata()?.len()) {
+            return Err(io::Error::other("it has other bytes; open it with > or >>"));
+        }
         File::options().append(true).open(path).map(Some)
     } else {
         Ok(None)
     }
 }
 
-/// As `/dev/stderr` and `/dev/fd/3` do.
-fn names_a_descriptor(path: &Path) -> bool {
+/// As by `/dev/stderr` and `/dev/fd/3`. Gives the file in which the kernel describes it.
+fn descriptor_named(path: &Path) -> Option<PathBuf> {
     let follow = |link: &PathBuf| Some(link.parent()?.join(link.read_link().ok()?));
-    let lists_descriptors = |dir: PathBuf| dir.starts_with("/proc") && dir.ends_with("fd");
-    let links = iter::successors(Some(path.to_owned()), follow).take(MOST_LINKS);
-    links.filter_map(|link| link.parent()?.canonicalize().ok()).any(lists_descriptors)
+    iter::successors(Some(path.to_owned()), follow).take(MOST_LINKS).find_map(|link| {
+        let (dir, number) = (link.parent()?.canonicalize().ok()?, link.file_name()?);
+        let lists_descriptors = dir.starts_with("/proc") && dir.ends_with("fd");
+        lists_descriptors.then(|| dir.with_file_name("fdinfo").join(number))
+    })
+}
+
+/// Whether the descriptor that is so described is meant to add to a file of this length.
+fn is_at_its_end(about: &str, len: u64) -> bool {
+    let field = |name, radix| {
+        let digits = about.lines().find_map(|line| line.strip_prefix(name))?;
+        u64::from_str_radix(digits.trim(), radix).ok()
+    };
+    // `>` has emptied it, so what it has is from earlier commands.
+    let adds = (nix::libc::O_APPEND | nix::libc::O_WRONLY) as u64;
+    field("flags:", 8).is_some_and(|flags| flags & adds != 0) || field("pos:", 10) == Some(len)
 }

@@ -208,7 +208,9 @@ fn get_adds_exactly_the_blob_to_a_stream_and_replaces_no_link() {
             cmp all <(echo first; cat blob blob; echo last)
         done
         echo first > log; shardtide get $id -o stdout >> log; shardtide get $id -o third 3>> log
+        if shardtide get $id -o third 3<> log; then exit 1; fi
         cmp log <(echo first; cat blob blob)
+        shardtide get $id -o third 3> log; cmp log blob
         if shardtide get $id -o dangling; then exit 1; fi
         echo old > copy; ln -s copy link; shardtide get $id -o link; cmp copy blob
         for link in stdout third dangling link; do test -L $link; done";
