@@ -336,6 +336,8 @@ IDs in one row are the same bug. Those like `store-2` come from the reviews of t
 | [rebuild-4](rebuild-4.md), rebuild-5 | fixed | The loss of a stripe that a rebuild had shared named no blob, and never ended | `blobs_that_begin_alike_each_get_a_stripe_of_their_own` | such stripes are copied |
 | [leads-3](leads-3.md) | fixed | A rebuild called the leavers that it had left out retired | `leavers_that_may_have_what_is_missing_do_not_pass_for_retired` | none |
 | [revive-2](revive-2.md) | fixed | `put` never uploaded a large blob that a rebuild had given up | `what_a_rebuild_gives_up_is_not_denied_and_comes_back_with_its_disks` | none |
+| [revive-5](revive-5.md) | fixed | `status` offered nodes that kept a rebuild's fragments for unplugging | `no_node_is_offered_for_unplugging_while_it_may_keep_fragments_of_a_lost_blob` | none |
+| [revive-7](revive-7.md) | fixed | A node that turned up for a second rebuild got no shard | `a_node_that_has_only_been_replaced_gets_slices_again` | none |
 | [recovery-2h](recovery-2h.md), restore-4 | fixed | Newcomers that missed their switch stood for their shards in a rebuild | `newcomers_that_missed_their_switch_do_not_stand_for_their_shards` | none |
 | [cli-8](cli-8.md) | fixed | `put -r` and `get` sent everything again after an interruption | `put_sends_no_small_file_twice_and_get_keeps_what_it_has_when_it_is_refused` | one more request for a small file |
 | [cli-9](cli-9.md) | fixed | `put` failed for good after it had been suspended for two minutes | `a_timeout_or_a_limit_on_requests_may_pass_even_if_that_cannot_be_logged` | none |

@@ -50,6 +50,15 @@ impl Coordinator {
         status.processes = self.processes.report();
         let others = processes::hosts(&status.processes).chain(self.ledger.hosts());
         status.unplug = machines_with_retired(&status.nodes, others);
+        let fleet = self.ledger.cache().view().fleet.clone();
+        if fleet.lost_blobs > 0 && !fleet.spared.is_empty() && !status.unplug.is_empty() {
+            status.unplug.clear();
+            status.warnings.push(
+                "Retired nodes may have fragments of the blobs that a rebuild has given up. Erase \
+                 none until those are back or deleted, or `retention --abandon-after` has passed."
+                    .into(),
+            );
+        }
         status.warnings.extend(processes::warnings(&status.processes));
         Ok(status)
     }

@@ -60,7 +60,7 @@ pub async fn note(
     let same = rows.last().map(|last| Stage::NotingClaims(Some(last.id)));
     let progress = before.advanced(rows.len(), same, Stage::CheckingClaims(None));
     let outcomes = rows.into_iter().flat_map(|row| row.outcomes).collect();
-    remains.note_claims(outcomes, &progress).await?;
+    remains.note_claims(outcomes, progress.is_one_history, &progress).await?;
     Ok(progress)
 }
 

@@ -202,6 +202,8 @@ impl Record {
         if let Some(from) = self.tokens_from {
             (consent.tell)(format!("An earlier rebuild has dropped the tokens from before {from}"));
         }
+        let mut pairs = self.rows.keys().zip(self.rows.values().skip(1));
+        progress.is_one_history = gaps.is_empty() && pairs.all(|(id, previous)| id == previous);
         progress.has_a_record = has_backup || self.is_on_the_nodes;
         progress.has_every_edit = gaps.is_empty();
         let end = "of the last moments, which only the missing nodes may have";

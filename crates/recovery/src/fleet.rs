@@ -42,13 +42,14 @@ pub struct NewFleet {
 }
 
 impl NewFleet {
-    /// The names of the sources that have anything of these volumes.
+    /// The names of the retired nodes that have anything of these volumes.
     pub fn sources_in(&self, volumes: impl Fn(Volume) -> bool) -> BTreeSet<&String> {
         let sources = self.sources.iter().filter(|(slice, _)| volumes(slice.volume));
-        sources.map(|&(_, node)| &self.found.member(node).profile.name).collect()
+        let members = sources.map(|&(_, node)| self.found.member(node));
+        members.filter(|it| it.leaving).map(|it| &it.profile.name).collect()
     }
 
-    /// Just after the switch. In the volumes that need them, the sources are previous holders.
+    /// Just after the switch. Retired nodes are previous holders only in the volumes that need them.
     pub fn switched(
         &self,
         needs_sources: impl Fn(Volume) -> bool,
@@ -58,7 +59,9 @@ impl NewFleet {
         let mut fleet = self.found.clone();
         for &(Slice { volume, shard }, node) in &self.sources {
             let assignment = &mut fleet.committee[volume.index()][shard.index()];
-            if needs_sources(volume) && assignment.holder != node {
+            // One that stays may be given slices, and so have been sent repairs by an earlier run.
+            let is_kept = needs_sources(volume) || !self.found.member(node).leaving;
+            if is_kept && assignment.holder != node {
                 assignment.previous_holders.insert(0, node);
             }
         }
@@ -182,11 +185,8 @@ pub fn recover(
         (*bytes, *count) = (*bytes + copies[0].bytes, *count + 1);
     }
     let slice_bytes = Vec::from_iter(sums.into_iter().map(|(bytes, count)| bytes / count.max(1)));
-    let mut without_sources = fleet.clone();
-    sources.iter().for_each(|(_, node)| without_sources.members[node.index()].leaving = true);
     // A fleet that is too small or too full to plan for can still serve what it has.
-    let plan = |fleet: &Fleet| fleet.plan(&slice_bytes, remains.now).ok();
-    let plan = plan(&without_sources).or_else(|| plan(&fleet));
+    let plan = fleet.plan(&slice_bytes, remains.now).ok();
     let holders = |all: &Vec<Assignment>| all.iter().map(|it| it.holder).collect();
     let disk_rates = nodes.all.iter().map(|node| node.disk_rate).collect();
     Ok(NewFleet {

@@ -31,7 +31,7 @@ use std::{
 use anyhow::{Context, Result, ensure};
 use client::Client;
 use futures::future::try_join_all;
-use ledger::Remains;
+use ledger::{Remains, Replay};
 use protocol::{
     Access, ContentId, Extent, Lease, Root, Secrets, StripeId, Volume,
     catalog::BlobReferences,
@@ -512,12 +512,13 @@ impl Rebuild {
     }
 
     async fn replay(&mut self, after: Option<RowId>) -> Result<Progress> {
-        let Progress { cleared, gap, tokens_from, .. } = self.progress;
+        let Progress { cleared, gap, tokens_from, is_one_history, .. } = self.progress;
+        let how = Replay { cleared, gap, tokens_from, is_one_history };
         let rows = claims::rows_after(&mut self.remains, &self.progress, after, &self.consent.tell)
             .await?;
         let same = rows.last().map(|last| Stage::Replaying(Some(last.id)));
         let progress = self.progress.advanced(rows.len(), same, Stage::Pruning(None));
-        self.remains.replay(cleared, after, rows, gap, tokens_from, &progress).await?;
+        self.remains.replay(how, after, rows, &progress).await?;
         Ok(progress)
     }
 

@@ -97,6 +97,9 @@ pub struct Progress {
     /// The operator has let it go on without nodes that may have the only copy of something.
     #[serde(default)]
     pub is_short: bool,
+    /// Each row of the record follows the one before it.
+    #[serde(default)]
+    pub is_one_history: bool,
 }
 
 /// What a rebuild has had to give up, apart from fragments.
@@ -196,6 +199,7 @@ impl Progress {
             may_lack_last_edits: false,
             tokens_from: None,
             is_short: false,
+            is_one_history: false,
         }
     }
 
@@ -226,6 +230,7 @@ impl Progress {
             keys: self.keys,
             may_lack_last_edits: self.may_lack_last_edits,
             tokens_from: self.tokens_from,
+            is_one_history: self.is_one_history,
             ..Progress::new(nodes, self.presumed)
         }
     }

@@ -137,7 +137,7 @@ fn describe(report: &Report) -> String {
     if *abandoned_fragments > 0 || !some_blobs.is_empty() {
         text += &format!(
             "The nodes keep what is left of all that for {}. If a missing disk turns up by then, \
-             rebuild again with it, from the same backup.\n",
+             rebuild again with it, from the same backup. Erase no retired node meanwhile.\n",
             time(report.kept_seconds as f64)
         );
     }

@@ -4,7 +4,7 @@ use std::time::Duration;
 
 use ledger::{Ledger, on_both_databases, testing::Scratch};
 use protocol::{
-    CommitNumber, Epoch, HighWaterMark, History, Scanned,
+    CommitNumber, Epoch, HighWaterMark, History, Scanned, StripeId, StripeNumber, Volume,
     catalog::Idempotent,
     fleet::{Fleet, Readiness},
     to_coordinator::{GetStatus, Heartbeat, Joined, Maintain, Watch},
@@ -18,6 +18,7 @@ on_both_databases!(
     a_disk_that_has_the_newest_mark_counts_too_until_its_node_has_reported,
     a_node_that_a_rebuild_left_out_stays_out_though_it_has_lost_its_mark,
     a_rebuilt_ledger_notices_a_node_that_has_followed_the_old_one_since,
+    no_node_is_offered_for_unplugging_while_it_may_keep_fragments_of_a_lost_blob,
 );
 
 async fn a_restart_counts_against_f_only_if_the_disk_has_gone_back(db: &Scratch) {
@@ -120,4 +121,23 @@ async fn a_rebuilt_ledger_notices_a_node_that_has_followed_the_old_one_since(db:
         |commit_number| Some(HighWaterMark { cluster, code, epoch: Epoch(1), commit_number });
     desk.join(0, mark(scanned)).await.unwrap();
     assert!(crate::restored::says_restored(desk.join(1, mark(later)).await));
+}
+
+async fn no_node_is_offered_for_unplugging_while_it_may_keep_fragments_of_a_lost_blob(
+    db: &Scratch,
+) {
+    let [desk, _] = cluster(db, NEVER).await;
+    let retired = desk.join(NODES, None).await.unwrap().node;
+    let ledger = Ledger::open(&db.url(), desk.fleet().await).await.unwrap();
+    for lost_blobs in [1, 0] {
+        let give_up = ledger.decide(move |txn| {
+            let (now, fleet) = (txn.now(), txn.fleet_mut());
+            fleet.spared.add(StripeId { volume: Volume(0), number: StripeNumber(0) });
+            (fleet.lost_blobs, fleet.spared_since) = (lost_blobs, now);
+            fleet.members[retired.index()].leaving = true;
+            Ok(())
+        });
+        give_up.await.unwrap();
+        assert_eq!(desk.ask(&GetStatus).await.unplug.is_empty(), lost_blobs > 0);
+    }
 }

@@ -9,7 +9,12 @@ use sqlx::{query_as, query_scalar};
 
 use super::Remains;
 use crate::{
-    Result, Text, blobs::no_stripes, decode, sql::sql, statement_batch::parse, walk::path,
+    Result, Text,
+    blobs::no_stripes,
+    decode,
+    sql::sql,
+    statement_batch::parse,
+    walk::{beyond, path},
 };
 
 pub const TABLES: &[&str] = &["found_blobs", "found_holds", "found_names"];
@@ -29,6 +34,7 @@ impl Remains {
     pub async fn note_claims(
         &mut self,
         outcomes: Vec<Outcome>,
+        is_one_history: bool,
         progress: &impl Serialize,
     ) -> Result<()> {
         const BLOB: &str = "INSERT INTO found_blobs VALUES ($1) ON CONFLICT DO NOTHING";
@@ -59,6 +65,17 @@ impl Remains {
                          ON CONFLICT DO NOTHING",
                         blob.0
                     ));
+                }
+                // As in the replay.
+                Outcome::BucketDeleted { name } if is_one_history => {
+                    let (first, end) = (path(&name, ""), beyond(&path(&name, "")));
+                    for statement in [
+                        "UPDATE found_names SET blob = NULL WHERE path >= $1 AND path < $2",
+                        "INSERT INTO found_names SELECT path, NULL FROM objects
+                         WHERE path >= $1 AND path < $2 ON CONFLICT DO NOTHING",
+                    ] {
+                        db.write(sql!(statement, &first[..], &end[..]));
+                    }
                 }
                 _ => {}
             }

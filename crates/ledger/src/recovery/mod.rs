@@ -20,6 +20,7 @@ pub use self::{
     claims::Claim,
     found::{Candidate, Flawed, Found, FoundManifest, Span},
     replace::Assembled,
+    replay::Replay,
 };
 use crate::{
     Result,

@@ -19,7 +19,20 @@ use crate::{
     edits::{has_a_token, id_or_first, page_of, row_after},
     objects::first_object_in,
     sql::sql,
+    walk::{beyond, path},
 };
+
+/// What is the same for every page of a replay.
+#[derive(Clone, Copy)]
+pub struct Replay {
+    /// The ledger's commit number just before it was cleared.
+    pub cleared: CommitNumber,
+    /// The end of the last gap in the record.
+    pub gap: Option<RowId>,
+    /// Older tokens are dropped.
+    pub tokens_from: Option<RowId>,
+    pub is_one_history: bool,
+}
 
 impl Remains {
     /// The ledger lacks no acknowledged edit up to this.
@@ -84,14 +97,12 @@ impl Remains {
     }
 
     /// Replays these rows, which are [those that follow](Remains::rows_after) `after`, and adds them
-    /// to the ledger's record. It drops the tokens from before `tokens_from`.
+    /// to the ledger's record.
     pub async fn replay(
         &mut self,
-        cleared: CommitNumber,
+        how @ Replay { gap, tokens_from, .. }: Replay,
         after: Option<RowId>,
         rows: Vec<Row>,
-        gap: Option<RowId>,
-        tokens_from: Option<RowId>,
         progress: &impl Serialize,
     ) -> Result<()> {
         let start = self.edits_vouched().await?;
@@ -108,7 +119,7 @@ impl Remains {
         for Row { id, outcomes, .. } in rows {
             for outcome in outcomes {
                 if Some(id) >= tokens_from || !matches!(outcome, Outcome::Granted { .. }) {
-                    txn.replay(outcome, cleared).await?;
+                    txn.replay(outcome, how).await?;
                 }
             }
             txn.db.send_if_long().await?;
@@ -153,10 +164,23 @@ impl Txn {
         ));
     }
 
-    async fn replay(&mut self, outcome: Outcome, cleared: CommitNumber) -> Result<()> {
+    async fn replay(&mut self, outcome: Outcome, how: Replay) -> Result<()> {
+        let Replay { cleared, is_one_history, .. } = how;
         match outcome {
             Outcome::BucketMade { bucket } => self.put_bucket(&bucket),
-            Outcome::BucketDeleted { name } => self.delete_unless_used(&name).await?,
+            Outcome::BucketDeleted { name } => {
+                // It was empty. Rebuilds used to drop the names of missing blobs, which no row records.
+                if is_one_history {
+                    self.db.write(sql!(
+                        "DELETE FROM objects WHERE path >= $1 AND path < $2
+                           AND (SELECT certified FROM blobs WHERE blobs.id = objects.blob) <= $3",
+                        path(&name, ""),
+                        beyond(&path(&name, "")),
+                        cleared.0 as i64,
+                    ));
+                }
+                self.delete_unless_used(&name).await?
+            }
             Outcome::Named { name, object, attributes } => {
                 // Its creation may be beyond the record's reach.
                 if !self.has_bucket(&name.bucket).await? {

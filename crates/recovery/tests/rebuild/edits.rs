@@ -21,7 +21,7 @@ ledger::on_both_databases!(
     a_gap_stops_the_rebuild_and_then_costs_the_older_tokens,
     a_rebuild_that_has_passed_a_gap_hides_it_from_no_later_one,
     a_name_for_a_blob_that_is_gone_stops_the_rebuild_and_then_stays,
-    a_bucket_that_was_deleted_with_the_names_of_lost_blobs_stays_deleted,
+    a_bucket_that_was_deleted_after_its_names_were_pruned_stays_deleted,
     a_blob_that_was_let_go_since_the_backup_is_not_missed,
     a_blob_that_the_backup_has_as_deleted_comes_back_only_for_a_later_edit,
     a_name_from_another_history_keeps_its_bucket,
@@ -355,7 +355,7 @@ async fn a_name_for_a_blob_that_is_gone_stops_the_rebuild_and_then_stays(db: &Sc
     assert_eq!((ledger.cache().totals().0, ledger.cache().view().fleet.lost_blobs), (5, 2));
 }
 
-async fn a_bucket_that_was_deleted_with_the_names_of_lost_blobs_stays_deleted(db: &Scratch) {
+async fn a_bucket_that_was_deleted_after_its_names_were_pruned_stays_deleted(db: &Scratch) {
     let rig = Rig::start(db).await;
     rig.edit(&[]).await;
     rig.back_up().await;
@@ -363,7 +363,9 @@ async fn a_bucket_that_was_deleted_with_the_names_of_lost_blobs_stays_deleted(db
     db.restore();
     rig.rebuild(losing_blobs()).await.unwrap();
     assert!(rig.has_bucket().await);
-    rig.edit(&[Delete("a"), DeleteBucket]).await;
+    // As an earlier version's rebuild did.
+    db.execute("DELETE FROM objects");
+    rig.edit(&[DeleteBucket]).await;
 
     db.restore();
     let told = rig.rebuild(Consent::default()).await.unwrap();

@@ -1,7 +1,7 @@
 //! Nodes that have retired, or that are left out half way, count for nothing.
 
 use ledger::testing::Scratch;
-use protocol::{Axis, Manifest, Memo, Purpose, Sealed, Shard, Slice, StripeId, Volume};
+use protocol::{Axis, Epoch, Manifest, Memo, Purpose, Sealed, Shard, Slice, StripeId, Volume};
 use recovery::Consent;
 use store::{Sliver, Store, memory::MemoryDisk};
 
@@ -44,7 +44,7 @@ async fn with_a_discarded_copy(capacity: u64) -> Archive {
         let slivers = discarded.iter().chain(&kept).filter(its).cloned().collect();
         store.put(slivers, Purpose::Upload).await.unwrap();
         let slices = [(vec![], vec![Slice { volume: Volume(0), shard }])].into();
-        store.record_memo(Memo { slices, ..Memo::default() }).unwrap();
+        store.record_memo(Memo { slices, has_retired: true, ..Memo::default() }).unwrap();
     }
     archive.set_commit_number(1);
     archive
@@ -84,4 +84,18 @@ async fn a_run_that_resumes_counts_nothing_for_a_node_that_has_gone() {
     while rebuild(&db, &archive.addresses, 1).await.unwrap_err() < 5 {}
     assert!(rebuild(&db, &archive.addresses[1..], usize::MAX).await.unwrap().resumed);
     assert!(shards_on(&db, &archive.stores[1..]).await >= 3);
+}
+
+/// An earlier rebuild had left it out, so another node has two shards.
+#[tokio::test(flavor = "multi_thread")]
+async fn a_node_that_has_only_been_replaced_gets_slices_again() {
+    let (archive, db) = (Archive::start().await, Scratch::sqlite());
+    archive.put(encoded(&sealed(), stripe_id(0, 0))).await;
+    let mut memo = archive.stores[1].memo();
+    let of_node_0 = archive.stores[0].memo().slices.into_values().flatten();
+    memo.slices.values_mut().next().unwrap().extend(of_node_0);
+    archive.stores[1].record_memo(Memo { epoch: Epoch(2), ..memo }).unwrap();
+    rebuild_with(&db, &archive.addresses, Consent::default()).await.unwrap();
+    let fleet = open(&db).await.cache().view().fleet.clone();
+    assert!(fleet.shares().iter().all(|it| it.held == fleet.committee.len()), "{fleet:?}");
 }
