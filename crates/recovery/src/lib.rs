@@ -308,8 +308,9 @@ impl Rebuild {
     }
 
     async fn scan(&mut self, mut places: BTreeMap<Volume, Extent>) -> Result<Progress> {
-        let (nodes, progress) = (&self.nodes, &self.progress);
-        let scanner = &Scanner { nodes, progress, client: self.client.clone(), page: self.page };
+        let (nodes, progress, given_up) = (&self.nodes, &self.progress, &self.consent.volumes);
+        let scanner =
+            &Scanner { nodes, progress, given_up, client: self.client.clone(), page: self.page };
         let begun = std::iter::from_fn(|| places.pop_first()).take(VOLUMES_AT_ONCE);
         let listed = try_join_all(begun.map(|(volume, from)| scanner.list(volume, from))).await?;
         let mut scans = vec![];

@@ -1,10 +1,10 @@
 //! Asking the nodes for one page of a volume, and working out which stripes that adds up to.
 
-use std::{collections::BTreeMap, sync::Arc};
+use std::{collections::BTreeMap, pin::pin, sync::Arc};
 
 use anyhow::{Context, Result, ensure};
 use client::Client;
-use futures::{StreamExt, TryStreamExt, future::try_join_all, stream};
+use futures::{StreamExt, future::try_join_all, stream};
 use ledger::{Flawed, Found, FoundManifest, Span};
 use protocol::{
     Axis, CertifiedStripe, Code, Extent, HighWaterMark, Shard, Stripe, StripeId, StripeNumber,
@@ -27,6 +27,9 @@ const MANIFESTS_AT_ONCE: usize = 8;
 pub struct Scanner<'a> {
     pub nodes: &'a Nodes,
     pub progress: &'a Progress,
+    /// Here a stripe that enough nodes list, and that can't be read, is a fragment. Elsewhere it fails
+    /// the scan, since the fault may pass.
+    pub given_up: &'a [Volume],
     /// It reads from the nodes that were found to have each slice.
     pub client: Arc<Client>,
     /// About how many stripes a page has.
@@ -70,18 +73,35 @@ impl Scanner<'_> {
             }
         }
         found.fragments = held.iter().map(|number| StripeId { volume, number }).collect();
-        for id in &found.fragments {
+        let is_given_up = self.given_up.contains(&volume);
+        let advice = || {
+            format!("look at the nodes' disks. If it has rotted, add --abandon-volumes {volume}")
+        };
+        for id in found.fragments.iter().filter(|_| !is_given_up) {
             ensure!(
                 gaps.primaries(id.number) < code.quorum().to_read(),
-                "the nodes list stripe {id}, and none can read it; look at their disks"
+                "the nodes list stripe {id}, and none can read it; {}",
+                advice()
             );
         }
         let is_new_last = |it: &CertifiedStripe| {
             it.stripe.manifest_len > 0 && !known.contains(it.stripe.id.number)
         };
         let lasts = Vec::from_iter(found.stripes.iter().copied().filter(is_new_last));
-        let manifests = stream::iter(lasts).map(|last| manifest(&self.client, last));
-        found.manifests = manifests.buffered(MANIFESTS_AT_ONCE).try_collect().await?;
+        let manifests = lasts.iter().map(|&last| manifest(&self.client, last));
+        let manifests = stream::iter(Vec::from_iter(manifests)).buffered(MANIFESTS_AT_ONCE);
+        let mut manifests = pin!(manifests.zip(stream::iter(lasts)));
+        while let Some((read, last)) = manifests.next().await {
+            match read {
+                Ok(manifest) => found.manifests.push(manifest),
+                Err(why) if !is_given_up => return Err(why.context(advice())),
+                Err(_) => {
+                    found.stripes.retain(|it| *it != last);
+                    found.flawed.retain(|it| it.found != last);
+                    found.fragments.push(last.stripe.id);
+                }
+            }
+        }
         Ok(Found { span: Some(span), ..found })
     }
 

@@ -120,3 +120,19 @@ async fn the_change_begins_when_the_rebuild_ends() {
     let change = open(&db).await.cache().view().fleet.change().cloned().unwrap();
     assert!(change.began.as_secs() >= 86400, "{change:?}");
 }
+
+/// Nodes go on listing the slivers that they doubt, so no later run would get further.
+#[tokio::test(flavor = "multi_thread")]
+async fn a_manifest_that_has_rotted_everywhere_is_given_up_only_with_its_volume() {
+    let (archive, db, id) = (Archive::start().await, Scratch::sqlite(), stripe_id(9, 0));
+    archive.add(0..1, content).await;
+    let mut slivers = made_up(id, 0, 0..4);
+    slivers.iter_mut().for_each(|it| it.stripe.manifest_len = 50);
+    archive.put(slivers).await;
+    let fragments = || Consent { fragments: true, ..Consent::default() };
+    let why = rebuild_with(&db, &archive.addresses, fragments()).await.unwrap_err();
+    assert!(why.contains(&format!("--abandon-volumes {}", id.volume)), "{why}");
+    let consent = Consent { volumes: vec![id.volume], ..fragments() };
+    let (report, _) = rebuild_with(&db, &archive.addresses, consent).await.unwrap();
+    assert_eq!((report.blobs, report.abandoned_fragments), (1, 1));
+}
