@@ -301,6 +301,7 @@ IDs in one row are the same bug. Those like `store-2` come from the reviews of t
 | [rebuild-1](rebuild-1.md) | fixed | After a failover, reads went to the old primary | `neither_a_start_nor_a_read_goes_to_a_deposed_primary` | a start may wait a second |
 | [revive-3](revive-3.md) | fixed | A coordinator stayed with a primary that had come up empty | `a_primary_that_came_up_empty_is_left_for_a_standby_that_is_promoted` | none |
 | [fleet-4](fleet-4.md) | fixed | "Can unplug" named the machine that had the ledger | `a_machine_that_has_another_role_is_not_safe_to_unplug` | none |
+| [racks-3](racks-3.md) | fixed | The same, if its node went by an address | `a_machine_that_has_another_role_is_not_safe_to_unplug` | a field in `Announce` |
 | [fleet-5](fleet-5.md) | fixed | A node stored another cluster's slivers as its own | `a_cluster_with_the_same_secret_has_neither_its_slivers_nor_its_certificates_taken` | a field in `Put` |
 | [access-9](access-9.md), words-8 | fixed | `verify` passed another cluster's certificate | `a_cluster_with_the_same_secret_has_neither_its_slivers_nor_its_certificates_taken` | none |
 | [fleet-6](fleet-6.md), admin-3 | fixed | `scripts/fleet`'s third ledger fell behind for good | `the_chain_of_ledgers_outlasts_a_new_disk_a_stale_pid_and_a_wrong_clock` | room for a second copy |

@@ -10,4 +10,4 @@
 
 **Test.** `a_machine_that_has_another_role_is_not_safe_to_unplug`.
 
-**Cost.** None. `status` can't place a process that has been given another `--name`.
+**Cost.** None. See also [racks-3](racks-3.md).

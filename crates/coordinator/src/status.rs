@@ -244,6 +244,7 @@ fn machines_with_retired<'a>(
 
 /// A host's name without its domain.
 fn short(host: &str) -> &str {
+    let host = host.trim_matches(['[', ']']);
     let is_address = host.parse::<std::net::IpAddr>().is_ok();
     host.split_once('.').filter(|_| !is_address).map_or(host, |(name, _)| name)
 }

@@ -246,7 +246,13 @@ fn to_coordinator(cluster: ClusterId) -> Vec<Vec<u8>> {
         ),
         spell(
             b'c',
-            protocol::processes::Announce { name: name(), run: 1, stopping: true, unready: None },
+            protocol::processes::Announce {
+                name: name(),
+                run: 1,
+                stopping: true,
+                unready: None,
+                hosts: vec![],
+            },
         ),
         spell(b'c', GetStatus),
         spell(b'c', PlanEpoch),

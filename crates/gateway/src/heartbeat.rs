@@ -10,11 +10,11 @@ use tokio_util::sync::CancellationToken;
 /// A stop doesn't wait longer than this for coordinators that may be stopping too.
 const GOODBYE_WITHIN: Duration = Duration::from_secs(1);
 
-pub async fn run(client: &Client, name: &str, stop: CancellationToken) {
+pub async fn run(client: &Client, name: &str, hosts: &[String], stop: CancellationToken) {
     let run = rand::random();
     let word = |stopping| {
         let unready = client.check_ready(Service::Uploads).err().map(|why| why.cause());
-        Announce { name: name.into(), run, stopping, unready }
+        Announce { name: name.into(), run, stopping, unready, hosts: hosts.into() }
     };
     let beat = async {
         loop {

@@ -48,6 +48,8 @@ type Answer<T> = Result<Json<T>, Problem>;
 pub struct Config {
     /// What `status` calls it.
     pub name: String,
+    /// Its machine's name and addresses.
+    pub hosts: Vec<String>,
     pub coordinators: Vec<String>,
     /// Bounds the bytes of blobs that it holds at any one time.
     pub memory: usize,
@@ -57,6 +59,7 @@ pub struct Config {
 
 pub struct Gateway {
     name: String,
+    hosts: Vec<String>,
     client: Arc<Client>,
     secrets: Secrets,
     network: Network,
@@ -73,6 +76,7 @@ impl Gateway {
     ) -> anyhow::Result<Arc<Gateway>> {
         Ok(Arc::new(Gateway {
             name: config.name,
+            hosts: config.hosts,
             client: Client::new(network.clone(), &config.coordinators, config.memory),
             secrets,
             network,
@@ -98,7 +102,7 @@ impl Gateway {
             .layer(middleware::from_fn_with_state(self.clone(), metrics::observe_s3))
             .layer(middleware::from_fn_with_state(self.clone(), requests::identify_s3));
         let serve = self.server.serve([(listener, self.routes()), (s3_listener, s3)], stop.clone());
-        tokio::join!(serve, heartbeat::run(&self.client, &self.name, stop));
+        tokio::join!(serve, heartbeat::run(&self.client, &self.name, &self.hosts, stop));
         Ok(())
     }
 

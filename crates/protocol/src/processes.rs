@@ -19,6 +19,9 @@ pub struct Announce {
     pub stopping: bool,
     /// Why it can't save uploads, if it can't.
     pub unready: Option<Cause>,
+    /// Its machine's name and addresses, by any of which a node there may go.
+    #[serde(default)]
+    pub hosts: Vec<String>,
 }
 
 #[derive(Clone, Debug, PartialEq, Serialize, Deserialize, ToSchema)]
@@ -30,6 +33,9 @@ pub struct ProcessStatus {
     pub unready: Option<Cause>,
     /// Since it was last heard. One that has been silent for a day is no longer listed.
     pub silent_seconds: u64,
+    /// Its machine's name and addresses.
+    #[serde(default)]
+    pub hosts: Vec<String>,
 }
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize, ToSchema)]

@@ -104,7 +104,7 @@ pub struct PastChange {
 pub struct Machine {
     pub host: String,
     pub retired: Vec<String>,
-    /// How many other nodes, gateways, coordinators and servers of the ledger it has. With none, the whole machine is safe to unplug.
+    /// Above zero if it has another node, a gateway, a coordinator or a server of the ledger. If not, the whole machine is safe to unplug.
     pub in_use: usize,
 }
 

@@ -24,6 +24,9 @@ const DOCUMENT: &str = "processes";
 
 const LONGEST_NAME: usize = 100;
 
+/// The table is written every few seconds, and a machine may have an address for each container.
+const MOST_HOSTS: usize = 16;
+
 /// A stop doesn't wait longer than this for a ledger that may be stopping too.
 const GOODBYE_WITHIN: Duration = Duration::from_secs(1);
 
@@ -61,6 +64,8 @@ impl Processes {
 
 fn just_heard(role: ProcessRole, mut announce: Announce) -> Heard {
     announce.name.truncate(announce.name.floor_char_boundary(LONGEST_NAME));
+    announce.hosts.retain(|host| host.len() <= LONGEST_NAME);
+    announce.hosts.truncate(MOST_HOSTS);
     [((role, announce.name.clone()), (Instant::now(), announce))].into()
 }
 
@@ -80,11 +85,12 @@ impl Coordinator {
     }
 
     /// Keeps the table current, with this coordinator in it under a name, until it has stopped.
-    pub async fn track_processes(&self, name: String, stop: CancellationToken) {
+    pub async fn track_processes(&self, name: String, hosts: Vec<String>, stop: CancellationToken) {
         let run = rand::random();
         let news = |stopping| {
             let mut heard = std::mem::take(&mut *self.processes.heard.lock());
-            let announce = Announce { name: name.clone(), run, stopping, unready: None };
+            let announce =
+                Announce { name: name.clone(), run, stopping, unready: None, hosts: hosts.clone() };
             heard.extend(just_heard(ProcessRole::Coordinator, announce));
             heard
         };
@@ -123,12 +129,16 @@ impl Coordinator {
     }
 }
 
-/// As their names have them: `HOST:PORT` by default, and `NAME at HOST` for a standby.
+/// Those that they have announced, and those in their names: `HOST:PORT`, or `NAME at HOST` for a
+/// standby.
 pub fn hosts(processes: &[ProcessStatus]) -> impl Iterator<Item = &str> {
     let wanted = processes.iter().filter(|process| process.state != ProcessState::Stopped);
-    wanted.map(|ProcessStatus { name, .. }| match name.split_once(" at ") {
-        Some((_, host)) => host.split(' ').next().unwrap_or(host),
-        None => name.rsplit_once(':').map_or(&name[..], |(host, _)| host),
+    wanted.flat_map(|ProcessStatus { name, hosts, .. }| {
+        let named = match name.split_once(" at ") {
+            Some((_, host)) => host.split(' ').next().unwrap_or(host),
+            None => name.rsplit_once(':').map_or(&name[..], |(host, _)| host),
+        };
+        hosts.iter().map(String::as_str).chain([named])
     })
 }
 

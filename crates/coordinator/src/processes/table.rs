@@ -37,7 +37,13 @@ impl ProcessTable {
                     *role == ProcessRole::Standby && !streaming.contains(name)
                 });
             }
-            let announce = Announce { name: name.clone(), run: 0, stopping: false, unready: None };
+            let announce = Announce {
+                name: name.clone(),
+                run: 0,
+                stopping: false,
+                unready: None,
+                hosts: vec![],
+            };
             self.hear(ProcessRole::Standby, announce, now);
         }
     }
@@ -66,7 +72,7 @@ impl ProcessTable {
             };
             let unready = last.unready.filter(|_| state == ProcessState::Running);
             let (name, silent_seconds) = (last.name.clone(), silence.as_secs());
-            ProcessStatus { role, name, state, unready, silent_seconds }
+            ProcessStatus { role, name, state, unready, silent_seconds, hosts: last.hosts.clone() }
         };
         self.0.iter().map(status).collect()
     }
@@ -87,7 +93,7 @@ mod tests {
     }
 
     fn hear(table: &mut ProcessTable, name: &str, (at, run, stopping): (u64, u64, bool)) {
-        let announce = Announce { name: name.into(), run, stopping, unready: None };
+        let announce = Announce { name: name.into(), run, stopping, unready: None, hosts: vec![] };
         table.hear(ProcessRole::Gateway, announce, Duration::from_secs(at));
     }
 

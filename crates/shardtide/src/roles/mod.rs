@@ -5,7 +5,10 @@ mod mount;
 pub mod secret;
 mod service;
 
-use std::{net::SocketAddr, path::PathBuf};
+use std::{
+    net::{IpAddr, SocketAddr},
+    path::PathBuf,
+};
 
 use anyhow::Result;
 use bytesize::ByteSize;
@@ -168,7 +171,11 @@ impl Coordinator {
             let coordinator = coordinator::Coordinator::open(config, &secrets, network).await?;
             let (listener, stop) = service.listen(listen, |to| coordinator.register(to)).await?;
             announce_ready();
-            let track = coordinator.track_processes(name_or_default(name, listen)?, stop.clone());
+            let track = coordinator.track_processes(
+                name_or_default(name, listen)?,
+                hosts(listen)?,
+                stop.clone(),
+            );
             let (outcome, ()) = tokio::join!(coordinator.clone().run(listener, stop), track);
             coordinator.close().await;
             outcome
@@ -242,6 +249,7 @@ impl Gateway {
         erasure::WorkerPool::limit(threads);
         let config = gateway::Config {
             name: name_or_default(name, listen)?,
+            hosts: hosts(listen)?,
             coordinators,
             memory,
             tls,
@@ -264,4 +272,18 @@ impl Gateway {
 fn name_or_default(name: Option<String>, listen: SocketAddr) -> Result<String> {
     let host = nix::unistd::gethostname()?;
     Ok(name.unwrap_or_else(|| format!("{}:{}", host.to_string_lossy(), listen.port())))
+}
+
+/// All that a node on this machine may have for a host, the likeliest first.
+fn hosts(listen: SocketAddr) -> Result<Vec<String>> {
+    let name = nix::unistd::gethostname()?.to_string_lossy().into_owned();
+    // A service may be denied the list.
+    let interfaces = nix::ifaddrs::getifaddrs().into_iter().flatten();
+    let addresses = interfaces.filter_map(|interface| {
+        let address = interface.address?;
+        let v6 = || Some(address.as_sockaddr_in6()?.ip().into());
+        address.as_sockaddr_in().map(|it| IpAddr::from(it.ip())).or_else(v6)
+    });
+    let addresses = [listen.ip()].into_iter().chain(addresses).filter(|it| !it.is_unspecified());
+    Ok([name].into_iter().chain(addresses.map(|it| it.to_string())).collect())
 }

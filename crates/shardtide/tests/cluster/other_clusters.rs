@@ -231,14 +231,14 @@ fn a_local_command_that_is_killed_leaves_no_process_that_the_directory_lacks() {
 fn a_machine_that_has_another_role_is_not_safe_to_unplug() {
     let cluster = Cluster::up("--nodes 6 --shards 4 --tolerate 1");
     let host = cluster.node("node-0").host().to_owned();
-    let flags = format!("--name {host}:7410 --listen {host}:7410 --metrics {host}:7510");
+    let flags = format!("--name second --listen {host}:7410 --metrics {host}:7510");
     let mut second =
         cluster.command(&format!("coordinator --config cluster/config/coordinator-0.toml {flags}"));
     let _second = Running::of(second.stdout(Stdio::null()).stderr(Stdio::null()));
     cluster.operate("retire node-0 node-1").ok();
     cluster.change();
     let status = wait_for("both have retired", || {
-        let has_heard = |it: &Status| it.processes.iter().any(|it| it.name.starts_with(&host));
+        let has_heard = |it: &Status| it.processes.iter().any(|it| it.name == "second");
         Some(cluster.status()).filter(|it| it.unplug.len() == 2 && has_heard(it))
     });
     assert!(status.unplug.iter().all(|machine| (machine.in_use > 0) == (machine.host == host)));

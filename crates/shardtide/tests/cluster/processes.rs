@@ -76,7 +76,8 @@ fn a_first_start_waits_until_status_has_the_gateways_as_ready() {
     let _entered = runtime.enter();
     let coordinator = Network::new(&cluster.secret().parse().unwrap()).peer(&cluster.coordinator());
     let announce = |unready| {
-        let word = Announce { name: "late".into(), run: 1, stopping: false, unready };
+        let word =
+            Announce { name: "late".into(), run: 1, stopping: false, unready, hosts: vec![] };
         runtime.block_on(coordinator.call(&word)).unwrap();
     };
     let status = || runtime.block_on(coordinator.call(&GetStatus)).unwrap();
