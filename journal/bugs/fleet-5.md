@@ -11,3 +11,5 @@
 **Test.** `a_cluster_with_the_same_secret_has_neither_its_slivers_nor_its_certificates_taken`.
 
 **Cost.** A field in `Put`.
+
+**What is left (racks-4).** Audits, scrubs and inventory queries still go by the node's number alone. So the first cluster's `health` and `fsck` can count the moved node. Give each cluster its own join secret.
