@@ -80,7 +80,8 @@ async fn take(txn: &mut Txn, Step { kind, a, b, serial }: Step) -> Result<String
             txn.add_stripes(upload(a), &[certified]).await?;
             txn.close_lease(lease).await?;
         }
-        3 if txn.blob(id).await?.is_none() => {
+        // A blob with no stripes is one that a rebuild has given up.
+        3 if txn.blob(id).await?.is_none() && !txn.stripes_of(upload(b)).await?.is_empty() => {
             let stripes = stripes_of(txn, upload(b)).await?;
             txn.add_blob(&Blob { id, size: serial.into(), stripes }, upload(b));
             txn.add_hold(id, Text::new("editor")?);
