@@ -12,7 +12,7 @@ refused or changed nothing, and refuses an edit that has been on its way since b
 - A command fetches the ledger's time first, in a transaction, and sends it. So its retry may be another process's, and no timing matters.
 - A gateway asks for the ledger's time four times a second, and notes it at a request's last byte. For 8 s an edit that was overtaken begins again. After that, that byte's time stands.
   So it does for all that was read before a pause of over 2 s or in the 3 s after it, for a connection that waited to be accepted, and for a body that stalled, whose rest may come from buffers. A pause shows on the gateway's clock, or as a leap of the ledger's.
-- AWS's SDKs send one ID with every try. The ledger notes the call's outcome under that, the token, the operation, the names and the bytes' ID, and gives it to any other try. No refusal is given again:
+- AWS's SDKs send one ID with every try. The ledger notes the call's outcome under that, the token, the operation, the names, the bytes' ID and their metadata, and gives it to any other try. No refusal is given again:
   a try is decided anew, unless one with a higher number has been. A later try's stripes still replace a copy that has been lost since.
 
 Other designs that were weighed:

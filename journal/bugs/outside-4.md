@@ -7,7 +7,7 @@
 **Cause.** Each gateway dated objects by its own clock before the commit, and the ledger stored what it was given.
 
 **Fix.** The ledger settles the date, as the later of the upload's beginning and the key's last date ([`Object::after`](../../crates/protocol/src/catalog/records.rs)). A deleted key's last date is kept for 31 days.
-A floor for each bucket would have dated uploads by other keys' deletions, and brought [s3-5](s3-5.md) back. An object also records whether other bytes have had its date, and when it got its name, and the conditions go by those.
+A floor for each bucket would have dated uploads by other keys' deletions, and brought [s3-5](s3-5.md) back. An object also records whether another value has had its date, and when it got its name, and the conditions go by those.
 
 **Test.** `test_an_upload_is_dated_by_its_beginning_but_never_before_the_keys_last_value`, `test_dates_do_not_run_into_the_future`.
 

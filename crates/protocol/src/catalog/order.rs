@@ -191,7 +191,17 @@ impl About for CommitBlob {
         match &self.source {
             // A copy's source may have another value by its next try.
             None => Some(vec![]),
-            Some(Source { multipart: None, .. }) => Some(self.id.0.into()),
+            Some(Source { multipart: None, .. }) => {
+                let mut fields = vec![&self.id.0[..]];
+                if let Reference::Name(naming) = &self.reference {
+                    let Attributes { headers, metadata } = &naming.attributes;
+                    let pairs = headers.iter().chain(metadata);
+                    fields.extend(
+                        pairs.flat_map(|(name, value)| [name.as_bytes(), value.as_bytes()]),
+                    );
+                }
+                Some(Note::of("value", &fields).0.into())
+            }
             Some(_) => None,
         }
     }

@@ -43,7 +43,7 @@ pub struct Object {
 #[derive(Clone, Copy, Debug, Serialize, Deserialize)]
 pub struct Named {
     pub at: SystemTime,
-    /// The name has had other bytes under the same date, as HTTP gives dates.
+    /// The name has had another value under the same date, as HTTP gives dates.
     pub shares_date: bool,
 }
 
@@ -56,10 +56,7 @@ impl Object {
     /// with each write would run into the future, and a sync would then skip newer files.
     pub fn after(self, last: Option<&Object>, now: SystemTime) -> Object {
         let modified = last.map_or(self.modified, |last| last.modified.max(self.modified));
-        let shares_date = last.is_some_and(|last| {
-            second_of(last.modified) == second_of(modified)
-                && (last.blob != self.blob || last.shares_date())
-        });
+        let shares_date = last.is_some_and(|last| second_of(last.modified) == second_of(modified));
         Object { modified, named: Some(Named { at: now, shares_date }), ..self }
     }
 

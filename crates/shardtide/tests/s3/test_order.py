@@ -72,6 +72,8 @@ class Tries(Case):
         for number, body in enumerate([b"one", b"two"], 1):
             self.assertEqual(self.attempt(call, number, "PUT", body), 200)
             self.assertEqual(self.read("a"), body)
+        self.assertEqual(self.attempt(call, 3, "PUT", b"two", {"x-amz-meta-reel": "7"}), 200)
+        self.assertEqual(self.other.head_object(**self.at("a"))["Metadata"], {"reel": "7"})
 
     def test_no_writer_of_a_busy_key_starves(self):
         self.put("source", b"x")
@@ -115,6 +117,13 @@ class Dates(Case):
         self.assertEqual((complete()["ETag"], self.read("a")), (etag, b"master"))
         self.s3.delete_object(**self.at("a"))
         self.assertEqual((complete()["ETag"], self.keys()), (etag, []))
+
+    def test_other_metadata_is_another_value(self):
+        complete = self.begin("a")
+        self.put("a", b"slow", ContentType="video/mp4")
+        known = self.date("a")
+        complete()
+        self.assertEqual(self.read("a", IfModifiedSince=known), b"slow")
 
     def test_dates_do_not_run_into_the_future(self):
         for _ in range(10):
