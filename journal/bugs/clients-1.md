@@ -42,3 +42,8 @@ A request that waited in the kernel's queue of a gateway that could take no more
 
 That check also found that two pauses with a moment between them hid the first, and that leaving a coordinator which had lost the ledger passed for a pause, so that a key's only writer got 503s for 3 s.
 Waking now takes 3 s of running, and a stamp says how old it is. Both have tests in [order.rs](../../crates/client/src/order.rs).
+
+**A second check** attacked the rule about signatures. A long upload that was signed before a held-up delete, and ended after it, lowered the noted date, and the delete destroyed it. A note now has the time of the commit
+by the client's clock, and never goes back (`test_nor_one_that_was_signed_before_it_and_has_ended_since`). A slow clock got needless 503s, so the rule now spares calls with an ID, and a copy's source
+(`test_a_slow_clock_costs_no_sdks_call_and_no_copy_of_a_new_source`). **Still open,** for S3 clients that send no ID: one whose clock is slow gets 503 for a key that another has written, for as long as it is slow by,
+and one whose clock is fast is not protected against a shorter delay than that.

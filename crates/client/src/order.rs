@@ -9,7 +9,7 @@ use std::time::{Duration, SystemTime};
 use parking_lot::Mutex;
 use protocol::{
     IdempotencyKey,
-    catalog::{CatalogError, Edit, GetStamp, Idempotent, NewKey, Order, Requester, Stamp},
+    catalog::{CatalogError, Edit, GetStamp, Idempotent, NewKey, Order, Requester, Signed, Stamp},
 };
 use telemetry::{Arrival, Origin, RequestContext};
 use tokio::time::{Instant, sleep};
@@ -125,7 +125,9 @@ impl Beginnings {
             since: fixed.unwrap_or(key),
             leeway: Duration::from_millis(if fixed.is_some() { 0 } else { LEEWAYS_MS[self.nth] }),
             attempt: of_origin(|origin| origin.attempt),
-            signed: of_origin(|origin| origin.signed),
+            signed: of_origin(|origin| {
+                Some(Signed { taken: origin.began.elapsed(), ..origin.signed? })
+            }),
         }
     }
 }

@@ -153,14 +153,25 @@ impl Guard {
         }
         let outcome = decide(txn, None).await;
         if is_final(&outcome) {
-            let signed = self.requester.order.and_then(|order| order.signed);
-            let date = signed.map_or_else(host::now, |signed| signed.date);
-            self.subjects.edited.iter().for_each(|&note| txn.note(note, &date));
+            self.note_subjects(txn).await?;
             if let Some((note, latest)) = self.call {
                 txn.note(note, &Tries { latest, outcome: outcome.as_ref().ok() });
             }
         }
         outcome
+    }
+
+    /// Each note has the time of the edit by its client's clock, and that never goes back.
+    async fn note_subjects(&self, txn: &mut Txn) -> Result<()> {
+        let signed = self.requester.order.and_then(|order| order.signed);
+        let now = signed.and_then(|it| it.date.checked_add(it.taken)).unwrap_or_else(host::now);
+        for &note in &self.subjects.edited {
+            // The others have not been read, and no signature is compared with them.
+            let is_read = self.subjects.undone.contains(&note);
+            let last = if is_read { txn.noted::<SystemTime>(note).await? } else { None };
+            txn.note(note, &last.map_or(now, |last| last.max(now)));
+        }
+        Ok(())
     }
 
     async fn is_overtaken(&self, txn: &mut Txn) -> Result<bool> {
@@ -171,8 +182,13 @@ impl Guard {
             if txn.was_noted_after(note, since.issued().saturating_add(leeway)).await? {
                 return Ok(true);
             }
-            if let Some(Signed { date, is_old: true }) = signed
-                && txn.noted::<SystemTime>(note).await? > Some(date)
+            // Clocks may be wrong, so they are asked only where a call has no ID, and only about
+            // what would be overwritten. A signature's date is in whole seconds.
+            if let Some(Signed { date, is_old: true, .. }) = signed
+                && self.call.is_none()
+                && self.subjects.edited.contains(&note)
+                && let Some(last) = txn.noted::<SystemTime>(note).await?
+                && last.duration_since(date).is_ok_and(|later| later.as_secs() > 0)
             {
                 return Ok(true);
             }

@@ -58,8 +58,11 @@ pub fn note(client: &Arc<Client>, context: &RequestContext, request: Request) ->
         began: Instant::now(),
         since: since.map(|since| since.unwrap_or(OLDEST)),
         attempt: attempt(headers),
-        signed: s3::signed_at(headers)
-            .map(|date| Signed { date, is_old: date + CLIENT_WAITS_FOR < host::now() }),
+        signed: s3::signed_at(headers).map(|date| Signed {
+            date,
+            is_old: date + CLIENT_WAITS_FOR < host::now(),
+            taken: Duration::ZERO,
+        }),
         arrival: queued.unwrap_or_else(|| client.arrival()).into(),
     });
     let (client, context, mut resumed) = (client.clone(), context.clone(), None);

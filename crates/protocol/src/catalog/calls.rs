@@ -50,7 +50,9 @@ pub enum CatalogError {
     Expired,
     #[error("the token has been revoked")]
     Revoked,
-    #[error("the request was held up, and might have undone a later edit; it has changed nothing")]
+    #[error(
+        "the request was held up, or its client's clock is slow, and it might have undone a later edit; it has changed nothing"
+    )]
     Overtaken,
 }
 

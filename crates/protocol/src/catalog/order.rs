@@ -75,8 +75,11 @@ pub struct Order {
 pub struct Signed {
     pub date: SystemTime,
     /// That was long ago when the request came, so it was held up on its way, or a clock is wrong. It
-    /// passes no edit that was signed later, which keeps a client in its own order whatever its clock.
+    /// passes no edit that was made later by its own client's clock, so a slow one keeps its order.
     pub is_old: bool,
+    /// How long the request has been at its gateway.
+    #[serde(default)]
+    pub taken: Duration,
 }
 
 impl Order {

@@ -67,6 +67,27 @@ class Tries(Case):
         self.put("a", b"master")
         self.assertEqual((put(b"draft", 60), self.read("a")), (503, b"master"))
 
+    def test_nor_one_that_was_signed_before_it_and_has_ended_since(self):
+        now, path = datetime.now(timezone.utc), f"/{self.bucket}/a"
+        slow = Signed("PUT", path, sha256(b"master"), when=now - timedelta(seconds=61))
+
+        def body():
+            yield b"mas"
+            time.sleep(4)
+            yield b"ter"
+
+        self.assertEqual(slow.send(body(), {"content-length": "6"})[0], 200)
+        late = Signed("DELETE", path, sha256(b""), when=now - timedelta(seconds=60))
+        self.assertEqual((late.send()[0], self.read("a")), (503, b"master"))
+
+    def test_a_slow_clock_costs_no_sdks_call_and_no_copy_of_a_new_source(self):
+        when = datetime.now(timezone.utc) - timedelta(seconds=300)
+        self.put("a", b"new")
+        copy = {"x-amz-copy-source": f"{self.bucket}/a"}
+        self.assertEqual(Signed("PUT", f"/{self.bucket}/b", sha256(b""), copy, when).send()[0], 200)
+        delete = Signed("DELETE", f"/{self.bucket}/a", sha256(b""), when=when)
+        self.assertEqual(delete.send(b"", {"amz-sdk-invocation-id": uuid.uuid4().hex})[0], 204)
+
     def test_a_success_is_not_given_again_for_other_bytes(self):
         call = uuid.uuid4().hex
         for number, body in enumerate([b"one", b"two"], 1):
