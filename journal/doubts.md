@@ -8,7 +8,7 @@ every node made the same wrong guess. The probes are still there, since they sav
 Garbage collection, the check for strays and a rebuild's scan still see it. The doubt is in the log, and then in the index with the rest of its file's description:
 a list in the checkpoint would be 40 MB for a whole disk, and be written with every 32 MB of repair. It is read again around the cache within a second,
 then after a quarter of its age, and at least every 10 minutes. That is also done at each start, and when a disk that failed its spot check passes one.
-A pause is also twenty times what the reading took, up to an hour, so that bad sectors don't keep the disk busy.
+A pause is also twenty times what the reading took, up to its age or an hour, so that bad sectors don't keep the disk busy.
 
 **Set aside.** Blocks of the log that begin no record, slivers in its last commit that fail their checksum, and slice files that a missed record may name are listed in the checkpoint.
 They are searched on the same schedule, and what is found is put again. They are freed once they have made no sense for `--delete-after`, by a node that may delete.
@@ -19,6 +19,7 @@ So the start saves its checkpoint again with the list, before it commits anythin
 
 A slice file that the index doesn't name is only kept, and is searched once its record turns up. Adopting it was weighed: but it is usually a put that failed, or an unfinished compaction,
 and a removal that was acknowledged since would be undone. If the index is lost, every file that isn't wholly understood is searched.
+One that is searched is adopted if its trailer can be read and its range has no other file. Otherwise it is copied.
 
 **Strays.** What turns up may be another upload's sliver, which a rebuild of the ledger had removed. So a find, or a lost index, withdraws the disk's note that its roots were checked.
 In a cluster that has been rebuilt the node then asks the ledger for every root again, and counts against f meanwhile (`a_sliver_that_comes_back_has_the_roots_checked_again`).
@@ -32,6 +33,7 @@ In a cluster that has been rebuilt the node then asks the ledger for every root 
 or the file gets a new trailer, and then it is verified again. Writing it all afresh at every switch was weighed. It is simpler, but a full disk could never finish a change.
 
 The store's tests and the simulator (`--storm lying-disks`) have a disk whose reads give zeros or errors, for some blocks or all, and whose cache keeps the zeros. It always answers for the identity, so no probe helps.
+On real processes, with both probes made to say that the disk is well, the four bugs' scripts lost nothing. In slivers-2's the nodes doubted 57,785 slivers, and all 40 blobs were back 27 s after ext4 worked again.
 
 ## Every place that frees bytes
 
@@ -49,6 +51,7 @@ The store's tests and the simulator (`--storm lying-disks`) have a disk whose re
 | `Log::trim`, `Appended::undo`, `go_on_with` | a write of our own | it failed or was abandoned, and was never acknowledged |
 | `recover` | files | a replayed record has dropped them; or the index and the whole log were read, and neither names them; or they are an older index, or a `wal-N` from before the checkpoint |
 | `search::free` | what was set aside | it has made no sense for `--delete-after`, nor just now, and the disk answers. In a `log-N`, all entries are read first, and what they point to stays |
+| `Search::take_in` | a slice file that was set aside | a sound trailer ends it, and the store holds every sliver that that names |
 | `Edits::forget` | a file of edits | it has no row from the oldest on |
 | `Reserve::spend`, `condemned::save` | the reserve, the collector's notes | they hold no sliver |
 

@@ -95,6 +95,7 @@ IDs in one row are the same bug. Those like `store-2` come from the reviews of t
 | [slivers-1](slivers-1.md) | fixed | Zeros left in the page cache had sound slivers forgotten | `zeros_that_stay_in_the_cache_have_nothing_doubted_and_nothing_set_aside` | a field in the log and the index |
 | [disks-3](disks-3.md) | fixed | A start punched out records for such zeros | `nor_if_they_meet_a_start_or_outlast_one` | torn writes keep their space for `--delete-after` |
 | [slivers-2](slivers-2.md) | fixed | The file system's own errors passed for missing files | `a_disk_that_gives_zeros_for_its_identity_does_not_answer` | none |
+| [doubt-1](doubt-1.md) | fixed | A rebuild took what the nodes couldn't read for absent | `a_store_that_cannot_read_what_it_has_set_aside_is_still_salvaging` | a zeroed log counts against f in a rebuild |
 | [leads-1](leads-1.md) | fixed | An empty identity file answered for a dead disk | `an_empty_identity_file_does_not_answer_for_a_disk` | none |
 | [slivers-3](slivers-3.md) | fixed | A dead disk answered from the cache, so errors counted as damage | `reads_that_lie_for_a_while_cost_a_running_store_no_sliver` | a system call for each direct read |
 | [fleet-1](fleet-1.md) | fixed | Uploads were certified into bare mount points | `the_fleets_script_waits_for_a_disk_that_it_has_had` | two `stat` calls a put; a file of notes |
@@ -210,6 +211,7 @@ IDs in one row are the same bug. Those like `store-2` come from the reviews of t
 | [security-12](security-12.md) | fixed | A new join secret locked a fleet out of its ledger | `the_ledger_has_tls_and_a_password_that_outlasts_a_change_of_the_join_secret` | one more file |
 | | | **Fixed: hangs, refusals and waste** | | |
 | [E5d](E5d.md) | fixed | An advance in an outage that was noticed late replaced healthy nodes | `an_outage_that_a_crashed_coordinator_notices_late_gets_no_healthy_node_replaced` | a death just before an outage waits for its end |
+| [doubt-2](doubt-2.md), doubt-3 | fixed | Files that were set aside came back only by being copied, and slowly | `files_that_were_set_aside_come_back_though_the_disk_has_no_room_for_copies` | none |
 | [disks-5](disks-5.md) | fixed | A hard disk at its quota never gave deleted space back | `a_hard_disk_that_has_met_a_quota_gives_deleted_space_back` | none |
 | [disks-6](disks-6.md) | fixed | A node that restarted with no free inodes could never delete | `a_store_that_starts_with_no_free_inodes_can_be_emptied` | none |
 | [slivers-7](slivers-7.md) | fixed | What was deleted during a read fault kept its space | `space_that_a_read_fault_kept_from_coming_back_comes_back_after_it` | none |

@@ -54,7 +54,10 @@ impl Node {
             sleep(AWAIT_SALVAGE / 100).await;
         }
         self.check_unchanging()?;
-        let is_salvaging = self.store.is_salvaging();
+        // What it can't read for now must not pass for absent.
+        let store = self.store.clone();
+        let is_unsure = unblock(move || store.is_salvaging() || store.are_edits_blank());
+        let is_salvaging = self.downloads.watch(is_unsure).await??;
         let summary = |slice| SliceSummary {
             slice,
             primaries: self.store.held(slice, Axis::Primary).len(),

@@ -79,7 +79,8 @@ pub fn check(
     let mut names = BTreeSet::from_iter(short.iter().flat_map(|(_, it)| it.nodes.iter().cloned()));
     for Node { profile, .. } in nodes.all.iter().filter(|node| node.is_salvaging) {
         if names.remove(&profile.name) {
-            names.insert(format!("{} (still salvaging its log, which takes room)", profile.name));
+            let why = "still salvaging its log, which takes room and a disk that can be read";
+            names.insert(format!("{} ({why})", profile.name));
         }
     }
     for name in nodes.names() {

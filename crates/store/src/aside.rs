@@ -145,8 +145,9 @@ impl Aside {
         self.backoffs.len() >= MOST_REMNANTS
     }
 
-    pub fn awaits_first_search(&self) -> bool {
-        self.backoffs.values().any(Backoff::is_new)
+    /// Whether any of it has yet to be searched, or can't be read at all.
+    pub fn may_hide_much(&self) -> bool {
+        self.backoffs.values().any(|it| it.is_new() || it.is_blank)
     }
 
     /// Whether a record may have been missed.

@@ -1,7 +1,7 @@
 //! Files that have kept their length and lost their bytes. One read shows that: where a segment's
 //! first record or a slice file's trailer must begin, there are zeros or nothing.
 
-use std::io;
+use std::{io, ops::Range};
 
 use protocol::Purpose;
 
@@ -33,6 +33,12 @@ fn probe(data_dir: &DataDir, name: Name, from: u64, len: u64) -> io::Result<bool
         // The slivers of other segments are in memory, and a start checks them all.
         _ => false,
     })
+}
+
+/// Whether the disk gives only zeros or an error for this.
+pub fn gives_nothing(data_dir: &DataDir, name: Name, range: Range<u64>) -> bool {
+    let bytes = data_dir.read(name, range, Cache::Bypass, Purpose::Scrub).unwrap_or_default();
+    bytes.iter().all(|&byte| byte == 0)
 }
 
 /// Where the zeros end that a segment has `from` this offset on. `None` if it is all holes.

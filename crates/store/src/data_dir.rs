@@ -116,7 +116,7 @@ impl DataDir {
 
     /// A file to write to.
     pub fn create(&self, name: Name) -> io::Result<Arc<dyn File>> {
-        self.leftovers.lock().remove(&name);
+        self.keep(name);
         self.get_named(name, true)
     }
 
@@ -299,6 +299,11 @@ impl DataDir {
 
     pub fn postpone(&self, name: Name) {
         self.leftovers.lock().insert(name);
+    }
+
+    /// It is needed after all.
+    pub fn keep(&self, name: Name) {
+        self.leftovers.lock().remove(&name);
     }
 
     pub fn has_leftovers(&self) -> bool {

@@ -26,7 +26,7 @@ use crate::{
 const SHORTEST_PAUSE: Duration = Duration::from_secs(1);
 const LONGEST_PAUSE: Duration = Duration::from_secs(600);
 /// A real bad sector takes seconds to fail. So the pause is also this many times what the reading
-/// took, unless that would be longer still than the next.
+/// took, but no longer than the next, or than the fault may have lasted.
 const LEAST_REST: u32 = 20;
 const LONGEST_REST: Duration = Duration::from_secs(3600);
 
@@ -36,11 +36,13 @@ pub struct Backoff {
     pub since: Instant,
     /// `None` until the first time.
     next: Option<Instant>,
+    /// The last search got only zeros or errors, which a torn write hardly ever leaves.
+    pub is_blank: bool,
 }
 
 impl Backoff {
     pub fn new() -> Backoff {
-        Backoff { since: Instant::now(), next: None }
+        Backoff { since: Instant::now(), next: None, is_blank: false }
     }
 
     pub fn is_new(&self) -> bool {
@@ -53,8 +55,8 @@ impl Backoff {
             return; // It has been made due meanwhile.
         }
         let pause = (self.since.elapsed() / 4).clamp(SHORTEST_PAUSE, LONGEST_PAUSE);
-        self.next =
-            Some(Instant::now() + pause.max(LONGEST_REST.min(began.elapsed() * LEAST_REST)));
+        let rest = (began.elapsed() * LEAST_REST).min(self.since.elapsed()).min(LONGEST_REST);
+        self.next = Some(Instant::now() + pause.max(rest));
     }
 
     fn hurry(&mut self) {

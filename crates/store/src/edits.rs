@@ -13,7 +13,7 @@ use protocol::{
 };
 
 use crate::{
-    BLOCK, Cache,
+    BLOCK, Cache, blank,
     data_dir::{DataDir, Name},
     frame::{self, Seed},
 };
@@ -99,6 +99,14 @@ impl Edits {
             }
         };
         Ok(ListedEdits { pages, next })
+    }
+
+    pub fn is_blank(&self) -> io::Result<bool> {
+        let name = Name::Edits(INTAKE);
+        let Some(file) = self.data_dir.open(name)? else { return Ok(false) };
+        Ok(file.next_data(0)? == Some(0)
+            && blank::gives_nothing(&self.data_dir, name, 0..BLOCK)
+            && self.whole(INTAKE)?.1.is_empty())
     }
 
     /// Unless it is still written to, or has any row from the oldest on.

@@ -14,8 +14,10 @@ use tokio::time::Instant;
 use crate::{
     BLOCK, Cache, Shared, Sliver,
     aside::{Remnant, Unread},
+    audit::Depth,
+    blank,
     data_dir::Name,
-    doubts::due,
+    doubts::{Backoff, due},
     frame,
     key::{Entry, Key, Partition},
     read::Reader,
@@ -33,13 +35,22 @@ const READ_AT_ONCE: u64 = 2 << 20;
 pub fn run(shared: &Arc<Shared>, free_after: Option<Duration>, goes_on: &dyn Fn() -> bool) {
     let (remnants, began) = (due(shared.aside.lock().backoffs()), Instant::now());
     let mut expired = Vec::new();
-    for &remnant in &remnants {
+    // A range's newest file first, and files before the log that their entries may point to.
+    for &remnant in remnants.iter().rev() {
         let age = shared.aside.lock().backoffs().get(&remnant).map(|it| it.since.elapsed());
-        match Search::new(shared, goes_on).of(remnant) {
-            Ok(true) if free_after.is_some() && age >= free_after => expired.push(remnant),
-            Ok(_) => {}
-            Err(error) => shared.warn(format_args!("couldn't search what is set aside: {error}")),
+        let is_last_chance = free_after.is_some() && age >= free_after;
+        let (was_blank, is_long) = probe(shared, remnant);
+        if is_last_chance || !(was_blank && is_long) {
+            match Search::new(shared, goes_on).of(remnant) {
+                Ok(true) if is_last_chance => expired.push(remnant),
+                Ok(_) => {}
+                Err(error) => {
+                    shared.warn(format_args!("couldn't search what is set aside: {error}"))
+                }
+            }
         }
+        let is_blank = was_blank || probe(shared, remnant).0;
+        shared.aside.lock().backoffs().entry(remnant).and_modify(|it| it.is_blank = is_blank);
     }
     if !expired.is_empty()
         && let Err(error) = free(shared, expired, goes_on)
@@ -49,6 +60,25 @@ pub fn run(shared: &Arc<Shared>, free_after: Option<Duration>, goes_on: &dyn Fn(
     for remnant in remnants {
         shared.aside.lock().backoffs().entry(remnant).and_modify(|it| it.put_off(began));
     }
+}
+
+/// Whether its beginning, middle and end all give nothing, and whether it is too long to be read
+/// whole while they do. A short record that was torn can leave one block of zeros, and a copy without
+/// holes has them between its records, so neither counts.
+fn probe(shared: &Shared, remnant: Remnant) -> (bool, bool) {
+    let (name, Range { start, end }) = remnant.place();
+    if !matches!(remnant, Remnant::Blocks { .. } | Remnant::File { is_searched: true, .. }) {
+        return (false, false);
+    }
+    let Ok(size) = shared.data_dir.size(name) else { return (true, false) };
+    let blocks = end.min(size).saturating_sub(start) / BLOCK;
+    let gives_nothing = |block: u64| {
+        let at = start + block * BLOCK;
+        blank::gives_nothing(&shared.data_dir, name, at..at + BLOCK)
+    };
+    let is_blank =
+        end >= size && blocks > 1 && [blocks - 1, 0, blocks / 2].into_iter().all(gives_nothing);
+    (is_blank, blocks * BLOCK > READ_AT_ONCE)
 }
 
 struct Search<'a> {
@@ -80,12 +110,11 @@ impl<'a> Search<'a> {
                     None => return Ok(true),
                 }
             }
-            // Nothing tells whether all of it has been understood.
-            Remnant::File { partition, generation, is_searched } => {
-                if is_searched {
-                    self.file(&SliceFile::new(partition, generation))?;
+            Remnant::File { is_searched: false, .. } => return Ok(true),
+            Remnant::File { partition, generation, .. } => {
+                if !self.take_in(&SliceFile::new(partition, generation))? {
+                    return Ok(true);
                 }
-                return self.put_found().map(|()| true);
             }
         }
         self.put_found()?;
@@ -139,6 +168,26 @@ impl<'a> Search<'a> {
         self.found.push(slivers);
         self.records.push(record.position);
         Ok(())
+    }
+
+    /// True once the store has all that it has. A file is adopted if its range has no other, and
+    /// otherwise goes as soon as it is copied: a disk may have no room for all its files twice.
+    fn take_in(&mut self, unknown: &SliceFile) -> io::Result<bool> {
+        let (shared, name) = (self.shared, unknown.name());
+        let size = shared.data_dir.size(name)?;
+        let last = scan::trailer(shared, name, size, Purpose::Scrub)?;
+        if let Some((file, end)) = last.clone()
+            && shared.queue.ask(|writer| writer.adopt(file)).ok_or_else(stopped)??
+            && end == size
+        {
+            return Ok(true);
+        }
+        // Then its last trailer may be the store's own, which lacks what the start missed.
+        let is_in_use =
+            shared.index.read().file(unknown.partition).is_some_and(|it| it.name() == name);
+        self.file(unknown)?;
+        let holds = |number| shared.index.read().holds(unknown.partition.key(number));
+        Ok(!is_in_use && last.is_some_and(|(file, end)| end == size && file.held.iter().all(holds)))
     }
 
     /// From its end, since of two pieces that have a stripe the later one counts.
@@ -259,6 +308,29 @@ fn entries_in_log(shared: &Shared, partition: Partition) -> io::Result<Vec<Entry
 }
 
 impl Writer {
+    /// False if its range has a file.
+    fn adopt(&mut self, mut file: SliceFile) -> io::Result<bool> {
+        let (shared, partition) = (self.shared.clone(), file.partition);
+        if shared.index.read().file(partition).is_some() {
+            return Ok(false);
+        }
+        // Those are newer.
+        shared.index.read().memtable(partition).for_each(|it| file.supersede(&it.entry));
+        let (name, count) = (file.name(), file.held.len());
+        if count > 0 {
+            shared.data_dir.open(name)?.ok_or(io::ErrorKind::NotFound)?.sync()?;
+            shared.identity.doubt_roots();
+            self.commit(vec![(Change::File(file), &[])], Purpose::Control)?;
+            shared.data_dir.keep(name);
+            shared.identity.doubt_roots();
+            shared.counters.recovered.add(count);
+            shared.doubted.lock().insert(partition, Backoff::new());
+            // What has been removed since its trailer was written may be holes.
+            self.audit.add([partition], Depth::LastAppend);
+        }
+        Ok(true)
+    }
+
     /// Of this only so much is still set aside, and these records may have space to give.
     fn release(&mut self, remnant: Remnant, left: Vec<Remnant>, records: Vec<Position>) {
         self.shared.aside.lock().replace(remnant, left);

@@ -69,6 +69,21 @@ fn a_bad_sector_costs_only_its_own_page() {
 }
 
 #[test]
+fn pages_that_all_give_zeros_or_errors_do_not_pass_for_none() {
+    let disk = disk_of(Flash, 0);
+    let store = open(&disk).unwrap();
+    assert!(!store.are_edits_blank());
+    (0..2).for_each(|number| store.add_edits(page(number, 100)).unwrap());
+    for fails in [false, true] {
+        disk.state().lie = Some(crate::memory::Lie { fails, share: 1.0, seed: 0 });
+        assert!(store.are_edits_blank());
+    }
+    disk.state().lie = None;
+    disk.state().bad_block = Some(("edits-0".into(), 0));
+    assert!(!store.are_edits_blank());
+}
+
+#[test]
 fn an_expired_file_goes_but_never_one_that_is_written_to_or_has_a_later_row() {
     let store = open(&disk_of(Flash, 0)).unwrap();
     (0..5).for_each(|number| store.add_edits(page(number, 1 << 20)).unwrap());

@@ -139,6 +139,43 @@ fn zeros_that_stay_in_the_cache_have_nothing_doubted_and_nothing_set_aside() {
     }
 }
 
+/// A rebuild of the ledger would take what it doesn't list for absent.
+#[test]
+fn a_store_that_cannot_read_what_it_has_set_aside_is_still_salvaging() {
+    for (kind, fails) in KINDS.into_iter().flat_map(|it| [(it, false), (it, true)]) {
+        let (disk, model) = used(kind, 0);
+        disk.state().lie = Some(Lie { fails, share: 1.0, seed: 0 });
+        let store = Stepped::open(&disk);
+        store.look_again_now(None);
+        assert!(store.is_salvaging());
+        disk.state().lie = None;
+        assert!(store.is_salvaging(), "it has yet to look");
+        store.look_again_now(None);
+        assert!(!store.is_salvaging() && model.held().into_iter().all(|it| holds(&store, it)));
+    }
+}
+
+#[test]
+fn files_that_were_set_aside_come_back_though_the_disk_has_no_room_for_copies() {
+    let all = Vec::from_iter((0..120).map(|extent| long_sliver(extent as u16 % 12, extent)));
+    // With new files for the same extents, they have to be copied, one at a time.
+    for more in [0, 12] {
+        let disk = saved(Hdd, all.chunks(120));
+        let used = disk.state().blocks_used();
+        disk.state().room = used * 3 / 2;
+        disk.state().lie = Some(Lie { fails: false, share: 1.0, seed: 0 });
+        let store = Stepped::open(&disk);
+        store.look_again_now(None);
+        disk.state().lie = None;
+        (0..more).for_each(|shard| store.put_now(&[long_sliver(shard, 500)], Purpose::Copy));
+        store.look_again_now(None);
+        assert_eq!(assert_truthful(&store, &all), all.len());
+        drop(store);
+        disk.state().cut_power();
+        assert_eq!(assert_truthful(&Stepped::open(&disk), &all), all.len());
+    }
+}
+
 /// It may be a stray, which a rebuild of the ledger had removed.
 #[test]
 fn a_sliver_that_comes_back_has_the_roots_checked_again() {
