@@ -211,6 +211,8 @@ IDs in one row are the same bug. Those like `store-2` come from the reviews of t
 | [security-11](security-11.md), F3 | fixed | Stored pages ran scripts | `test_a_stored_page_is_served_in_a_sandbox` | a video waits for the play button |
 | [security-12](security-12.md) | fixed | A new join secret locked a fleet out of its ledger | `the_ledger_has_tls_and_a_password_that_outlasts_a_change_of_the_join_secret` | one more file |
 | | | **Fixed: hangs, refusals and waste** | | |
+| [racks-1](racks-1.md) | fixed | heal-1's fix let one dead node keep all others from being replaced | `failed_nodes_are_replaced_even_if_that_takes_a_rack_past_2f` | a rack can pass 2f, as before |
+| [racks-2](racks-2.md) | fixed | heal-1's fix let a small rack stop all uploads | `a_small_rack_is_relieved_before_it_stops_uploads` | the others' limit rises sooner |
 | [E5d](E5d.md) | fixed | An advance in an outage that was noticed late replaced healthy nodes | `an_outage_that_a_crashed_coordinator_notices_late_gets_no_healthy_node_replaced` | a death just before an outage waits for its end |
 | [doubt-2](doubt-2.md), doubt-3 | fixed | Files that were set aside came back only by being copied, and slowly | `files_that_were_set_aside_come_back_though_the_disk_has_no_room_for_copies` | none |
 | [disks-5](disks-5.md) | fixed | A hard disk at its quota never gave deleted space back | `a_hard_disk_that_has_met_a_quota_gives_deleted_space_back` | none |

@@ -134,29 +134,11 @@ impl Fleet {
         let leaves = |node| self.member(node).leaving;
         let goes = |node| leaves(node) || self.is_due_for_replacement(node, now);
         let is_a_repair = self.most_shards_with(|node, it| it.has_failed() && goes(node)) > 0;
-        // Failed nodes may come back, so they are not worth putting the archive in one rack's hands.
-        let replacing = |stretch| match without(&goes, stretch)? {
-            holders if is_a_repair && self.comes_to_rest_on_one_domain(&holders) => {
-                Err(Unplannable::TooFewDomains)
-            }
-            holders => Ok(holders),
-        };
         // A fleet with no room to replace its failed nodes can still make its other changes.
-        let holders = replacing(1.0)
-            .or_else(|why| if is_a_repair { replacing(REPAIR_STRETCH) } else { Err(why) })
+        let holders = without(&goes, 1.0)
+            .or_else(|why| if is_a_repair { without(&goes, REPAIR_STRETCH) } else { Err(why) })
             .or_else(|why| without(&leaves, 1.0).map_err(|_| why))?;
         Ok(self.forecast(holders, bytes, usage))
-    }
-
-    /// Whether these holders have a domain with over 2f shards of a volume, and the present ones don't.
-    fn comes_to_rest_on_one_domain(&self, holders: &[Vec<NodeId>]) -> bool {
-        let rests_on_one = |volume: &mut dyn Iterator<Item = NodeId>| {
-            let mut shards = BTreeMap::<&str, usize>::new();
-            volume.for_each(|it| *shards.entry(&self.member(it).profile.domain).or_default() += 1);
-            shards.into_values().any(|shards| shards > 2 * self.code.tolerance())
-        };
-        holders.iter().any(|volume| rests_on_one(&mut volume.iter().copied()))
-            && !self.committee.iter().any(|it| rests_on_one(&mut it.iter().map(|it| it.holder)))
     }
 
     pub(super) fn placements(&self, slice_bytes: &[u64]) -> Vec<Placement> {

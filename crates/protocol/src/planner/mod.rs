@@ -29,6 +29,10 @@ const MAX_VOLUMES: usize = 1024;
 /// The part of a node's capacity that a plan may fill. The rest is for uploads during the change.
 const USABLE: f64 = 0.9;
 
+/// The same where domains are held to more than f. A small one fills long before the others, and must
+/// be relieved before it stops all uploads.
+const USABLE_OVER_F: f64 = 0.75;
+
 /// A node that may hold slices next.
 #[derive(Clone, Copy, Debug)]
 pub struct Candidate<'a> {
@@ -72,11 +76,6 @@ pub enum Unplannable {
          nodes, or wait until those are back"
     )]
     TooFewTakers,
-    #[error(
-        "one rack would hold so many shards that its loss would be the archive's: add nodes in \
-         other racks, or retire the failed ones to accept that"
-    )]
-    TooFewDomains,
 }
 
 /// The next holders, by volume and then by shard. `volumes` is empty for a new cluster, and more
@@ -103,8 +102,14 @@ pub fn plan(
     let attempt = |divide: &dyn Fn(&[Candidate]) -> Option<Shares>| {
         attempt_with(divide, wanted).or_else(|| can_wait.then(|| attempt_with(divide, 0))?)
     };
-    let within =
-        |domain| attempt(&|nodes| Shares::by_domain(code, nodes, Limits { domain, node: limit }));
+    let within = |domain| {
+        let usable = if domain > code.tolerance() { USABLE_OVER_F } else { USABLE };
+        let scaled = |node: &Candidate| (node.capacity as f64 * (usable / USABLE)) as u64;
+        attempt(&|nodes| {
+            let nodes = nodes.iter().map(|it| Candidate { capacity: scaled(it), ..*it });
+            Shares::by_domain(code, &Vec::from_iter(nodes), Limits { domain, node: limit })
+        })
+    };
     domain_limits(code, candidates)
         .into_iter()
         .find_map(within)

@@ -213,6 +213,18 @@ fn with_one_rack_too_few_a_large_one_gets_little_more_than_the_others() {
 }
 
 #[test]
+fn a_small_rack_is_relieved_before_it_stops_uploads() {
+    let mut fleet = Fleet::new(100, 10);
+    (0..24).map(|nth| nth % 4).chain([4, 4]).for_each(|rack| fleet.add(TB, Some(rack)));
+    fleet.change().unwrap();
+    assert_eq!(fleet.thickest_domain(), 20);
+    let slice_bytes = TB * 79 / 100 / fleet.held()[&NodeId(25)] as u64;
+    fleet.volumes.iter_mut().for_each(|volume| volume.slice_bytes = slice_bytes);
+    fleet.change().unwrap();
+    assert!(fleet.held().into_values().all(|held| held as u64 * slice_bytes <= TB * 3 / 4));
+}
+
+#[test]
 fn a_new_volume_waits_for_a_rack_that_is_in_maintenance() {
     let mut fleet = Fleet::new(200, 20);
     (0..10).for_each(|rack| fleet.add(TB, Some(rack)));
@@ -254,7 +266,7 @@ proptest! {
             match fleet.change() {
                 Err(Unplannable::TooFewNodes { .. }) => prop_assert!(nodes * worst.max(f) < n),
                 Err(Unplannable::TooLittleSpace { add_bytes }) => prop_assert!(add_bytes > 0),
-                Err(Unplannable::TooFewTakers | Unplannable::TooFewDomains) => prop_assert!(false, "every node may gain"),
+                Err(Unplannable::TooFewTakers) => prop_assert!(false, "every node may gain"),
                 Ok(_) => {
                     prop_assert!(fleet.thickest_node() <= f.max(n.div_ceil(nodes).min(worst)));
                     for (id, (capacity, _)) in &fleet.nodes {

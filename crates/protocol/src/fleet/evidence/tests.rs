@@ -367,16 +367,14 @@ fn nor_does_one_that_begins_just_before_a_silence_has_lasted_dead_after() {
 }
 
 #[test]
-fn no_failed_node_is_replaced_by_putting_over_2f_shards_in_one_rack() {
+fn failed_nodes_are_replaced_even_if_that_takes_a_rack_past_2f() {
     let mut watch = Watch::new();
     // Racks of 8, 8 and 4 shards, where f is 4.
     for (nth, member) in watch.fleet.members.iter_mut().enumerate() {
         member.profile.domain = ["a", "a", "b", "b", "b", "b"].get(nth).unwrap_or(&"c").to_string();
     }
     watch.run(30, 2, Behaviour::Silent);
-    assert_eq!(watch.replaced(), 0);
-    watch.fleet.set_leaving(&["n0".into(), "n1".into()], true).unwrap();
-    assert_eq!(watch.replaced(), 2, "the operator may");
+    assert_eq!(watch.replaced(), 2);
 }
 
 #[test]

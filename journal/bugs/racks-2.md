@@ -1,0 +1,15 @@
+# racks-2: a small rack stopped all uploads in a fleet that was a third full
+
+**Found by** an independent test of [heal-1](heal-1.md)'s fix, which caused it for fleets of under n/f racks.
+
+**How it showed.** Racks of 6, 6, 6, 6 and 2 like nodes held 2f each. The small one reached 80%, which stops uploads, and no change moved anything off it.
+
+**Cause.** The planner relieves a node only past 90%, which it can't reach once uploads have stopped.
+
+**Fix.** A limit of over f for each domain is kept only if it fills no node past 75%.
+
+**Test.** `a_small_rack_is_relieved_before_it_stops_uploads`.
+
+**Cost.** The larger racks get more shards sooner, and may pass 2f.
+
+**What remains.** By reading, the limit of f itself still goes by 90%, as it always has. So with n/f racks or more, of which some are small, only nodes in those or in a new rack let uploads go on. That belongs with handoff-3 and handoff-6.
