@@ -33,6 +33,9 @@ const USABLE: f64 = 0.9;
 /// be relieved before it stops all uploads.
 const USABLE_OVER_F: f64 = 0.75;
 
+/// One is nearly always enough.
+const MOST_REPLANS: usize = 16;
+
 /// A node that may hold slices next.
 #[derive(Clone, Copy, Debug)]
 pub struct Candidate<'a> {
@@ -86,8 +89,57 @@ pub fn plan(
     volumes: &[Placement],
 ) -> Result<Vec<Vec<NodeId>>, Unplannable> {
     let limit = node_limit(code, candidates.len(), volumes)?;
+    let domain_limits = domain_limits(code, candidates);
+    let first_that_fits = |domain_limits: &[Option<usize>], volumes: &[Placement]| {
+        let within = |domain| plan_within(code, candidates, volumes, domain, limit);
+        domain_limits.iter().enumerate().find_map(|(nth, &domain)| Some((nth, within(domain)?)))
+    };
+    let Some((mut nth, mut holders)) = first_that_fits(&domain_limits, volumes) else {
+        let willing =
+            candidates.iter().map(|it| Candidate { may_gain: true, is_pinned: false, ..*it });
+        return Err(match candidates.iter().all(|node| node.may_gain) {
+            true => shortfall(code, candidates, volumes, limit),
+            false => plan(code, &Vec::from_iter(willing), volumes)
+                .err()
+                .unwrap_or(Unplannable::TooFewTakers),
+        });
+    };
+    // Whether bytes fit is not searched in full. So where space has raised the limit, a better plan
+    // may be in reach from this one, and the next change would move slices for it.
+    for _ in 0..MOST_REPLANS {
+        match (nth > 0).then(|| first_that_fits(&domain_limits, &placed(&holders, volumes))) {
+            Some(Some(next)) if next.1 != holders => (nth, holders) = next,
+            _ => break,
+        }
+    }
+    Ok(holders)
+}
+
+/// The volumes as they would be with these holders.
+fn placed(holders: &[Vec<NodeId>], volumes: &[Placement]) -> Vec<Placement> {
+    let bytes = volumes.iter().map(|volume| volume.slice_bytes).chain(std::iter::repeat(0));
+    let all = holders.iter().cloned().zip(bytes);
+    all.map(|(holders, slice_bytes)| Placement { holders, previous_holders: vec![], slice_bytes })
+        .collect()
+}
+
+/// A plan with these limits on the shards of a volume that a domain and a node may get.
+fn plan_within(
+    code: Code,
+    candidates: &[Candidate],
+    volumes: &[Placement],
+    domain: Option<usize>,
+    node: usize,
+) -> Option<Vec<Vec<NodeId>>> {
+    let divide = |nodes: &[Candidate]| {
+        let Some(domain) = domain else { return Some(Shares::by_node(code, nodes, node)) };
+        let usable = if domain > code.tolerance() { USABLE_OVER_F } else { USABLE };
+        let scaled = |it: &Candidate| (it.capacity as f64 * (usable / USABLE)) as u64;
+        let nodes = nodes.iter().map(|it| Candidate { capacity: scaled(it), ..*it });
+        Shares::by_domain(code, &Vec::from_iter(nodes), Limits { domain, node })
+    };
     // Others go over their shares only if those that may not gain leave no other way.
-    let attempt_with = |divide: &dyn Fn(&[Candidate]) -> Option<Shares>, wanted| {
+    let attempt = |wanted| {
         let shares = divide(candidates)?;
         plan_with(code, &shares, volumes, wanted).or_else(|| {
             let capacity = |node: &Candidate| if node.may_gain { node.capacity } else { 0 };
@@ -98,42 +150,17 @@ pub fn plan(
     };
     // New volumes wait for a later change, rather than raise a domain's limit.
     let wanted = volumes_wanted(code, candidates);
-    let can_wait = (1..wanted).contains(&volumes.len());
-    let attempt = |divide: &dyn Fn(&[Candidate]) -> Option<Shares>| {
-        attempt_with(divide, wanted).or_else(|| can_wait.then(|| attempt_with(divide, 0))?)
-    };
-    let within = |domain| {
-        let usable = if domain > code.tolerance() { USABLE_OVER_F } else { USABLE };
-        let scaled = |node: &Candidate| (node.capacity as f64 * (usable / USABLE)) as u64;
-        attempt(&|nodes| {
-            let nodes = nodes.iter().map(|it| Candidate { capacity: scaled(it), ..*it });
-            Shares::by_domain(code, &Vec::from_iter(nodes), Limits { domain, node: limit })
-        })
-    };
-    domain_limits(code, candidates)
-        .into_iter()
-        .find_map(within)
-        .or_else(|| attempt(&|nodes| Some(Shares::by_node(code, nodes, limit))))
-        .ok_or_else(|| {
-            let willing = Vec::from_iter(candidates.iter().map(|it| Candidate {
-                may_gain: true,
-                is_pinned: false,
-                ..*it
-            }));
-            match candidates.iter().all(|node| node.may_gain) {
-                true => shortfall(code, candidates, volumes, limit),
-                false => plan(code, &willing, volumes).err().unwrap_or(Unplannable::TooFewTakers),
-            }
-        })
+    attempt(wanted).or_else(|| (1..wanted).contains(&volumes.len()).then(|| attempt(0))?)
 }
 
 /// The limits to try for a domain, in order. One of f can fail and stop nothing, and one of 2f and
 /// lose nothing. Past that no limit is of use.
-fn domain_limits(code: Code, candidates: &[Candidate]) -> BTreeSet<usize> {
+fn domain_limits(code: Code, candidates: &[Candidate]) -> Vec<Option<usize>> {
     let f = code.tolerance();
     let domains = BTreeSet::from_iter(candidates.iter().map(|node| node.domain)).len();
     let next = code.shards().div_ceil(domains).clamp(f + 1, 2 * f);
-    [f, next, (next + 2 * f) / 2, 2 * f].into()
+    let limits = BTreeSet::from([f, next, (next + 2 * f) / 2, 2 * f]);
+    limits.into_iter().map(Some).chain([None]).collect()
 }
 
 fn volumes_wanted(code: Code, candidates: &[Candidate]) -> usize {
@@ -171,14 +198,8 @@ fn plan_with(
         return Some(balanced);
     }
     let fresh = wanted - volumes.len();
-    let bytes = volumes.iter().map(|volume| volume.slice_bytes).chain(std::iter::repeat(0));
-    let all = balanced.into_iter().chain(shares.deal(code.shards(), fresh)).zip(bytes);
-    let all = all.map(|(holders, slice_bytes)| Placement {
-        holders,
-        previous_holders: vec![],
-        slice_bytes,
-    });
-    balance(code, shares, &all.collect::<Vec<_>>(), fresh)
+    let all = [balanced, shares.deal(code.shards(), fresh)].concat();
+    balance(code, shares, &placed(&all, volumes), fresh)
 }
 
 /// `None` if the slices don't fit. The last `fresh` volumes don't exist yet, and change for free.
