@@ -50,6 +50,7 @@ IDs in one row are the same bug. Those like `store-2` come from the reviews of t
 | [s3-11](s3-11.md) | open | On a gateway with little memory, completions get other clients refused, though there are under 32 | `scripts/repros s3-11` | no fix was tried |
 | [revive-6](revive-6.md) | open | A hold that got 503 on a restored ledger makes a healthy fleet's rebuild need `--abandon-blobs` | `scripts/repros revive-6` | no fix was tried |
 | [heal-3](heal-3.md) | open | A node that restarts with a new secret can turn good uploads into 400 | `scripts/repros heal-3` | no fix was tried |
+| [doubt-4](doubt-4.md) | open | A hard disk that is over half full, and whose index and slice files have all been zeroed, keeps them for `--delete-after` and has no room to heal. Empty its directory | `scripts/repros doubt-4` | no fix was tried |
 | [ops-4](ops-4.md) | open | `retire --undo --rack` or `--machine` revives the secrets of machines that left long ago | `scripts/repros ops-4` | no fix was tried |
 | [admin-7](admin-7.md) | open | If a name's new machine has the join secret, `retire --undo` revives the old machine's secret | `scripts/repros admin-7` | no fix was tried |
 | [ops-8](ops-8.md) | open | A process with a retired node's secret keeps that name's new machine out | `scripts/repros ops-8` | no fix was tried |
