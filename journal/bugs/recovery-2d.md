@@ -62,4 +62,4 @@ Two more such refusals follow superseded changes, and have no test either: what 
 
 ## Seconds after another rebuild
 
-In seed 11003677 of f5fe1444 the ledger went back 4 s after a rebuild, and the next was refused with every node listed. Probably the memos were from before the first. `a_rebuild_with_every_node_is_not_refused_seconds_after_another` replays that, and is expected to fail.
+In seed 11003677 of f5fe1444 the ledger went back 4 s after a rebuild, and the next was refused with every node listed. Probably the memos were from before the first. That form has no test now, since other code gives the seed another history.

@@ -23,7 +23,7 @@ say("eve gets", use())
 lose_ledger(fleet, backup)
 import re
 volumes = re.search(r"--abandon-volumes ([0-9,]+)", rebuild(fleet, off).stderr) or give_up("the rebuild was not refused")
-rebuild(fleet, off, "--abandon-volumes", volumes[1], "--abandon-fragments").returncode and give_up("the rebuild")
+rebuild(fleet, off, "--abandon-volumes", volumes[1], "--abandon-fragments", "--abandon-blobs").returncode and give_up("the rebuild")
 fleet.start("c0"), fleet.start("g0")
 until("an answer", lambda: use() in (200, 401))
 time.sleep(3)
