@@ -91,6 +91,17 @@ IDs in one row are the same bug. Those like `store-2` come from the reviews of t
 | [clients-1](clients-1.md), [clients-2](clients-2.md) | fixed | A request that had been retried took effect again, over a newer master | `writers_that_retry_are_linearizable_by_their_calls` | up to three rows an edit; a request more for a command; 503 for a slow write of a busy key |
 | [words-1](words-1.md) | fixed | Blobs on dead disks passed for saved | `what_lies_on_disks_that_fail_every_read_does_not_pass_for_saved` | a field; 503 for `HEAD` just after a rebuild |
 | [core-2](core-2.md), [words-2](words-2.md) | fixed | A fresh copy was dropped for one with no margin | `beyond_f_no_upload_is_confirmed_on_a_copy_that_is_not_safe` | beyond f, a round for each upload |
+| [retry-1](retry-1.md) | fixed | A body that was read late made its request pass for new | `nor_with_a_body_that_it_reads_long_after_it_has_woken` | see [clients-1](clients-1.md) |
+| [retry-2](retry-2.md) | fixed | A copy that had been refused for its source was made later | `test_a_copy_whose_source_has_changed_between_its_tries_is_as_its_client_was_told` | see [clients-1](clients-1.md) |
+| [retry-3](retry-3.md) | fixed | One coordinator's fast clock dated a key in the future | `no_one_wrong_clock_sets_an_objects_date` | see [outside-4](outside-4.md) |
+| [retry-4](retry-4.md) | fixed | Parts were denied while disks failed their reads for a while | `what_lies_on_disks_that_fail_every_read_does_not_pass_for_saved` | see [words-1](words-1.md) |
+| [retry-5](retry-5.md) | fixed | A cut before the gateway delivered a write that had been retried | `test_a_request_that_was_signed_long_ago_passes_none_that_was_signed_later` | see [clients-1](clients-1.md) |
+| [retry-6](retry-6.md) | fixed | A late advance began a second change | `nor_does_it_begin_a_change_that_was_asked_for_with_no_epoch` | see [clients-1](clients-1.md) |
+| [retry-7](retry-7.md) | fixed | A key's only writer got 503s after its gateway left a coordinator | `leaving_a_coordinator_that_has_lost_the_ledger_is_no_pause` | see [clients-1](clients-1.md) |
+| [detour-1](detour-1.md) | fixed | A long upload lowered the date by which late requests are judged | `test_nor_one_that_was_signed_before_it_and_has_ended_since` | see [clients-1](clients-1.md) |
+| [detour-2](detour-2.md) | partly fixed | A slow clock locked a client out of what others had written | `test_a_slow_clock_costs_no_sdks_call_and_no_copy_of_a_new_source` | see [clients-1](clients-1.md) |
+| [detour-4](detour-4.md) | fixed | An upload that stalled was overtaken by its writer's own earlier edit | `scripts/repros detour-4` | see [clients-1](clients-1.md) |
+| [heal-8](heal-8.md) | fixed | `put` exited with 3 if its upload expired under a part | `an_upload_does_not_expire_under_a_part_that_has_just_begun` | see [clients-5](clients-5.md) |
 | [leads-7](leads-7.md) | fixed | An upload was certified though its disks were known to be gone | `an_upload_has_to_be_checked_again_if_the_fleet_fell_beyond_f_while_its_call_waited` | a field |
 | [clients-9](clients-9.md) | fixed | A refused `DeleteBucket` had aborted uploads | `a_buckets_uploads_are_abandoned_a_page_at_a_time` | none |
 | [slivers-1](slivers-1.md) | fixed | Zeros left in the page cache had sound slivers forgotten | `zeros_that_stay_in_the_cache_have_nothing_doubted_and_nothing_set_aside` | a field in the log and the index |

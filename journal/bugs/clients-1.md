@@ -47,3 +47,5 @@ Waking now takes 3 s of running, and a stamp says how old it is. Both have tests
 by the client's clock, and never goes back (`test_nor_one_that_was_signed_before_it_and_has_ended_since`). A slow clock got needless 503s, so the rule now spares calls with an ID, and a copy's source
 (`test_a_slow_clock_costs_no_sdks_call_and_no_copy_of_a_new_source`). **Still open,** for S3 clients that send no ID: one whose clock is slow gets 503 for a key that another has written, for as long as it is slow by,
 and one whose clock is fast is not protected against a shorter delay than that.
+
+What a gateway has heard of the ledger's time is a little older than a request, so an upload that stalled was overtaken by its writer's own last edit. Such a request now has a second's leeway.

@@ -22,6 +22,10 @@ pub const CLIENT_WAITS_FOR: Duration = Duration::from_secs(8);
 /// How often a gateway asks for the ledger's time, and looks whether it has stood still.
 const TICK: Duration = Duration::from_millis(250);
 
+/// What a gateway has heard is about this old at most. An edit that came in between may be the
+/// client's own last one, and can't have followed its retry.
+const HEARD_WITHIN: Duration = Duration::from_secs(1);
+
 /// A longer gap is a pause of the process or its machine.
 const STOOD_STILL_AFTER: Duration = Duration::from_secs(2);
 
@@ -118,12 +122,13 @@ impl Beginnings {
 
     fn order(&mut self, clock: &Clock, key: IdempotencyKey) -> Order {
         let heard = *self.arrival.heard.get_or_insert(key);
-        let late = || (!clock.is_client_waiting(self.arrival)).then_some(heard);
-        let fixed = of_origin(|origin| origin.since).or_else(late);
+        let late = || (!clock.is_client_waiting(self.arrival)).then_some((heard, HEARD_WITHIN));
+        let fixed = of_origin(|origin| origin.since).map(|it| (it, Duration::ZERO)).or_else(late);
         self.is_last = fixed.is_some() || self.nth + 1 == LEEWAYS_MS.len();
+        let (since, leeway) = fixed.unwrap_or((key, Duration::from_millis(LEEWAYS_MS[self.nth])));
         Order {
-            since: fixed.unwrap_or(key),
-            leeway: Duration::from_millis(if fixed.is_some() { 0 } else { LEEWAYS_MS[self.nth] }),
+            since,
+            leeway,
             attempt: of_origin(|origin| origin.attempt),
             signed: of_origin(|origin| {
                 Some(Signed { taken: origin.began.elapsed(), ..origin.signed? })

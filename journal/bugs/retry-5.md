@@ -1,0 +1,7 @@
+# retry-5: a cut before the gateway delivered a write that had been retried
+
+**Found by** an independent test of the fix of [clients-1](clients-1.md).
+
+The page of [clients-1](clients-1.md) has how it showed, its cause, its fix and the cost.
+
+**Test.** `test_a_request_that_was_signed_long_ago_passes_none_that_was_signed_later`.
