@@ -11,6 +11,7 @@ IDs in one row are the same bug. Those like `store-2` come from the reviews of t
 | --- | --- | --- | --- | --- |
 | | | **Open, with a script in [repros](../../repros) that is expected to show it** | | |
 | [revive-4](revive-4.md) | open | If disks that a rebuild gave up turn up after new uploads, a second rebuild must give up either the old blobs or the new | `scripts/repros revive-4` | no fix was tried |
+| [detour-3](detour-3.md) | open | An S3 write that is held up before a gateway, and has been retried, can still undo a later one if its client sends no invocation ID and its clock is fast | `scripts/repros detour-3` | no fix was tried |
 | [slivers-5](slivers-5.md) | open | `fsck` passes a node whose disk refused all its reads, if that node restarts during the job | `scripts/repros slivers-5` | no fix was tried |
 | [slivers-6](slivers-6.md) | open | `fsck` can pass a node that restarts during the job, without the rest of its disk being read | `scripts/repros slivers-6` | no fix was tried |
 | [words-5](words-5.md) | open | `fsck --nodes` of a leaver checks nothing, and exits with 0 even if its disk is dead | `scripts/repros words-5` | no fix was tried |
