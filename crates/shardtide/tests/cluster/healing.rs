@@ -71,11 +71,13 @@ fn uploading_a_lost_blob_again_brings_it_back(ledger: Ledger) {
     let blobs = [Blob::random(10_000_000), Blob::random(20_000_000)];
     let saved = Vec::from_iter(blobs.iter().map(|blob| cluster.put(blob)));
     cluster.await_healed(&blobs);
+    assert_eq!(cluster.put(&blobs[1]).certificate, saved[1].certificate, "it was safe");
     cluster.operate("repair-rate 20KB").ok();
     cluster.wipe(&nodes(0..3));
     cluster.start(&nodes(0..3));
     eventually("it is beyond f", || cluster.status().margin_shards == -50);
-    assert_eq!(cluster.put(&blobs[1]).certificate, saved[1].certificate, "it could be read");
+    let fresh = cluster.put(&blobs[1]).certificate;
+    assert_ne!(fresh, saved[1].certificate, "it could be read, but wasn't safe");
 
     cluster.wipe(&nodes(0..8));
     cluster.start(&nodes(0..8));
