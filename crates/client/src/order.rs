@@ -222,9 +222,10 @@ impl Client {
         Ok(requested(key, edit, stamp.map(|_| beginnings.order(&self.clock, key))))
     }
 
-    /// Begins an operator's command, once. It is overtaken only by one that was given meanwhile.
+    /// Begins an operator's command, once, and so with the leeway of an edit's last beginning. One
+    /// whose client gives the ledger's time has none.
     pub async fn begin_command<E: Edit>(&self, command: E) -> Result<Idempotent<E>> {
-        let mut beginnings = Beginnings::new();
+        let mut beginnings = Beginnings { nth: LEEWAYS_MS.len() - 1, ..Beginnings::new() };
         let stamp = self.exact_stamp(true).await?;
         let key = match stamp {
             Some(stamp) => stamp.key,
