@@ -3,13 +3,18 @@
 
 use std::time::Duration;
 
+use futures::{StreamExt, stream};
 use protocol::Slice;
+use store::DiskKind;
 use tokio::time::sleep;
 
 use crate::{Node, serve::unblock};
 
 /// For the store to write afresh what was flawed, growing from the first to the second.
 const PAUSES: (Duration, Duration) = (Duration::from_millis(200), Duration::from_secs(5));
+
+/// On flash each read is a block, and waits only for the disk's latency.
+const SLICES_AT_ONCE: usize = 8;
 
 impl Node {
     /// Never returns.
@@ -37,16 +42,19 @@ impl Node {
     /// False if any of them is left.
     async fn verify_slices(&self, switches: u64, slices: Vec<Slice>) -> bool {
         let store = self.store.clone();
-        let mut is_all = unblock(move || store.verify_log_and_index()).await == Ok(true);
-        if is_all {
-            for slice in slices {
-                let store = self.store.clone();
-                match unblock(move || store.verify_trailers(slice)).await {
-                    Ok(true) => self.state.lock().unread.note_restartable(switches, slice),
-                    _ => is_all = false,
-                }
-            }
+        if unblock(move || store.verify_log_and_index()).await != Ok(true) {
+            return false;
         }
-        is_all
+        let verify = async |slice| {
+            let store = self.store.clone();
+            let is_sound = unblock(move || store.verify_trailers(slice)).await == Ok(true);
+            if is_sound {
+                self.state.lock().unread.note_restartable(switches, slice);
+            }
+            is_sound
+        };
+        let at_once = if self.store.kind() == DiskKind::Flash { SLICES_AT_ONCE } else { 1 };
+        let verdicts = stream::iter(slices).map(verify).buffer_unordered(at_once);
+        !verdicts.collect::<Vec<_>>().await.contains(&false)
     }
 }
