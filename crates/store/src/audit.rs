@@ -269,10 +269,8 @@ impl Writer {
             }
         }
         self.settle(suspects);
-        for (partition, needs_table) in done {
-            self.audit.left.remove(&partition);
-            self.mend(partition, needs_table);
-        }
+        done.iter().for_each(|(partition, _)| _ = self.audit.left.remove(partition));
+        self.mend(&done);
         if self.audit.left.is_empty() && !self.audit.is_done() {
             self.checkpoints.make_due();
             for (segment, Range { start, end }) in mem::take(&mut self.audit.zeros) {
@@ -287,15 +285,24 @@ impl Writer {
 
     /// A new table also gives a short file its length back. If there is no room for one, the next
     /// reader or spot check has it tried again.
-    fn mend(&mut self, partition: Partition, needs_table: bool) {
-        let Some(file) = self.shared.index.read().file(partition) else { return };
-        if needs_table
-            && !file.is_all_doubted()
-            && let Err(error) = self.append([(partition, Vec::new())].into(), Purpose::Control)
-        {
-            self.shared.warn(format_args!("couldn't mend {}: {error}", file.name()));
+    fn mend(&mut self, examined: &[(Partition, bool)]) {
+        let (mut names, mut flawed) = (Vec::new(), Vec::new());
+        for &(partition, needs_table) in examined {
+            let Some(file) = self.shared.index.read().file(partition) else { continue };
+            names.push(file.name());
+            flawed.extend((needs_table && !file.is_all_doubted()).then_some(partition));
         }
-        self.shared.flaws.names.lock().remove(&file.name());
+        let mut append = |partitions: &[Partition]| {
+            self.append(partitions.iter().map(|&it| (it, Vec::new())).collect(), Purpose::Control)
+        };
+        // Readers wait meanwhile, so the files share their syncs, unless one holds up the others.
+        let are_mended = flawed.len() > 1 && append(&flawed).is_ok();
+        let left = flawed.into_iter().filter(|_| !are_mended);
+        let failures = Vec::from_iter(left.filter_map(|it| Some((it, append(&[it]).err()?))));
+        for (partition, error) in failures {
+            self.shared.warn(format_args!("couldn't mend the file of {partition:?}: {error}"));
+        }
+        self.shared.flaws.names.lock().retain(|name| !names.contains(name));
     }
 }
 
