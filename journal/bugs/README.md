@@ -12,6 +12,8 @@ IDs in one row are the same bug. Those like `store-2` come from the reviews of t
 | | | **Open, with a script in [repros](../../repros) that is expected to show it** | | |
 | [revive-4](revive-4.md) | open | If disks that a rebuild gave up turn up after new uploads, a second rebuild must give up either the old blobs or the new | `scripts/repros revive-4` | no fix was tried |
 | [detour-3](detour-3.md) | open | An S3 write that is held up before a gateway, and has been retried, can still undo a later one if its client sends no invocation ID and its clock is fast | `scripts/repros detour-3` | no fix was tried |
+| [last-1](last-1.md) | open | If a node's reads fail at the first edit after its start, it writes over its record of edits. If that strikes every node, and the ledger is then lost before its next backup, names are lost | `scripts/repros last-1` | no fix was tried |
+| [last-2](last-2.md) | open | A rebuild that runs while the nodes' disks give garbage takes their slivers and edits for absent, and exits with 0 | `scripts/repros last-2` | no fix was tried |
 | [slivers-5](slivers-5.md) | open | `fsck` passes a node whose disk refused all its reads, if that node restarts during the job | `scripts/repros slivers-5` | no fix was tried |
 | [slivers-6](slivers-6.md) | open | `fsck` can pass a node that restarts during the job, without the rest of its disk being read | `scripts/repros slivers-6` | no fix was tried |
 | [words-5](words-5.md) | open | `fsck --nodes` of a leaver checks nothing, and exits with 0 even if its disk is dead | `scripts/repros words-5` | no fix was tried |
@@ -52,6 +54,7 @@ IDs in one row are the same bug. Those like `store-2` come from the reviews of t
 | [revive-6](revive-6.md) | open | A hold that got 503 on a restored ledger makes a healthy fleet's rebuild need `--abandon-blobs` | `scripts/repros revive-6` | no fix was tried |
 | [heal-3](heal-3.md) | open | A node that restarts with a new secret can turn good uploads into 400 | `scripts/repros heal-3` | no fix was tried |
 | [doubt-4](doubt-4.md) | open | A hard disk that is over half full, and whose index and slice files have all been zeroed, keeps them for `--delete-after` and has no room to heal. Empty its directory | `scripts/repros doubt-4` | no fix was tried |
+| [last-3](last-3.md) | open | In a fleet of under n/f racks that is over 75% full, a change drops the racks' limit even if that relieves no node, so one rack can get over 2f shards | `scripts/repros last-3` | no fix was tried |
 | [ops-4](ops-4.md) | open | `retire --undo --rack` or `--machine` revives the secrets of machines that left long ago | `scripts/repros ops-4` | no fix was tried |
 | [admin-7](admin-7.md) | open | If a name's new machine has the join secret, `retire --undo` revives the old machine's secret | `scripts/repros admin-7` | no fix was tried |
 | [ops-8](ops-8.md) | open | A process with a retired node's secret keeps that name's new machine out | `scripts/repros ops-8` | no fix was tried |

@@ -12,4 +12,4 @@ each change now reads every file's trailer and the log's headers ([slivers-4](sl
 
 **Cost.** The tests take several minutes longer.
 
-**What remains.** The bound has no term for the number of files that a change must verify.
+**What remains.** Alone is easier than beside the others, so a pass does not show that the slowdown is gone. d0dc5ecb has not been timed alone. The bound has no term for the number of files that a change must verify.
