@@ -57,7 +57,9 @@ impl Node {
         // What it can't read for now must not pass for absent.
         let store = self.store.clone();
         let is_unsure = unblock(move || store.is_salvaging() || store.are_edits_blank());
-        let is_salvaging = self.downloads.watch(is_unsure).await??;
+        // The caller knows only an address so far.
+        let named = |why| RpcError::unavailable(format!("{}: {why}", self.profile.name));
+        let is_salvaging = self.downloads.watch(is_unsure).await.map_err(named)??;
         let summary = |slice| SliceSummary {
             slice,
             primaries: self.store.held(slice, Axis::Primary).len(),
