@@ -25,3 +25,8 @@ The bound has three readings of a helper: two scans, and reading back. The first
 So `rebuilders_keep_together_with_next_to_no_cache` holds the mean of its four seeds to 2.0, on both figures, and each to 2.5, to the bound, and to giving up on nobody.
 
 **An independent check** finds that weaker than 2.0 for each seed, and stricter than the 2.5 that it replaced. Only the test that is expected to fail has the right limit.
+
+## Three scans
+
+Since the fixes that followed d0dc5ecb, seed 4 has the busiest helper read 3.02 times what it stores, where no seed may pass 2.5. The change was on time. It has not been traced: one of those fixes may have made this worse,
+or only have given the seed another history. `rebuilders_keep_together_with_next_to_no_cache` keeps its seeds and limits, and is expected to fail at that seed. So nothing checks the mean meanwhile.
