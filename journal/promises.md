@@ -59,7 +59,8 @@ For the rest the stronger can't be had, or isn't wanted. The shorter text now sa
 | W21 | the cost of [gateway-7](bugs/gateway-7.md), [gateway-11](bugs/gateway-11.md) and [security-8](bugs/security-8.md). The clients that get 501 got it before |
 | W22 | restored by [E5d](bugs/E5d.md), but for [C6](bugs/C6.md) |
 | W23, W24 | the cost of [gateway-11](bugs/gateway-11.md) and [D8](bugs/D8.md) |
-| W25, W28 | the cost of the fixes' new calls and fields ([upgrade](upgrade.md)), and of [resent-commands](bugs/resent-commands.md) |
+| W28 | restored for links, by [upgrading-2](bugs/upgrading-2.md) |
+| W25 | the cost of the fixes' new calls and fields ([upgrade](upgrade.md)), and of [resent-commands](bugs/resent-commands.md) |
 | W26 | as Z17 |
 | W27, W31 | the cost of [recovery-6](bugs/recovery-6.md), and the open [D10](bugs/D10.md) |
 | W29 | the cost of [A10](bugs/A10.md) |

@@ -283,6 +283,7 @@ IDs in one row are the same bug. Those like `store-2` come from the reviews of t
 | | | **Fixed: late changes** | | |
 | [busy-disk](busy-disk.md) | partly fixed | Verifying many small files on a shared disk outlasted the bound | `a_leaver_and_a_helper_lose_index_files` | five tests run alone |
 | [heal-5](heal-5.md) | fixed | Setting the same repair rate lengthened the bound | `setting_the_same_rate_again_leaves_the_bound_and_so_does_a_pause` | none |
+| [upgrading-2](upgrading-2.md) | fixed | Nothing refused a process of d0dc5ecb, whose nodes deleted spared fragments | `version_6_is_refused_at_either_end` | wire version 7 |
 | [core-1](core-1.md) | fixed | Deletions passed for progress, so repair never fell back | `a_deletion_is_no_progress_of_a_repair` | none |
 | [change-8](change-8.md), simulator-2, simulator-3, check-5, check-6, check-10, C1, C2 | fixed | A change waited past its bound for a failed holder | `a_successor_that_was_down_makes_no_change_late` | a slow holder with one blip is given up on |
 | [C3](C3.md) | fixed, by inference | One trial took 224 s of 219; its settings are lost | `a_holder_that_finds_damage_is_waited_for_only_until_the_bound` | as change-8 |
