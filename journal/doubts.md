@@ -51,8 +51,11 @@ On real processes, with both probes made to say that the disk is well, the four 
 | `Log::trim`, `Appended::undo`, `go_on_with` | a write of our own | it failed or was abandoned, and was never acknowledged |
 | `recover` | files | a replayed record has dropped them; or the index and the whole log were read, and neither names them; or they are an older index, or a `wal-N` from before the checkpoint |
 | `search::free` | what was set aside | it has made no sense for `--delete-after`, nor just now, and the disk answers. In a `log-N`, all entries are read first, and what they point to stays |
-| `Search::take_in` | a slice file that was set aside | a sound trailer ends it, and the store holds every sliver that that names |
-| `Edits::forget` | a file of edits | it has no row from the oldest on |
+| `Search::take_in` | a slice file that was set aside | a sound trailer ends it, and of every sliver that that names the store has a copy with the same root, just written or just read |
+| `Search::of` | a record that was set aside | it has been read, and the same is true of each of its slivers |
+| `Edits::forget` | a file of edits | it has no row from the oldest on, and any block that makes no sense has made none for `--delete-after` |
+| `Edits::add` | a block of edits | it has been read, and says that it is free, or its pages have been packed |
+| `Log::append` | the stale end of a `wal-N` | it lies beyond all that this run has written there, in a segment that was released |
 | `Reserve::spend`, `condemned::save` | the reserve, the collector's notes | they hold no sliver |
 
 ## What is left

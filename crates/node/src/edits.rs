@@ -148,9 +148,12 @@ impl Node {
             let seen = self.state.lock().commit_number;
             let call = CopyEdits { seen, rebuilt: copy.spans.rebuilt, after };
             let CopiedEdits { page, oldest, newest } = self.coordinators.call(&call).await?;
-            for (file, _) in Vec::from_iter(copy.files.extract_if(.., |_, last| *last < oldest)) {
-                let store = self.store.clone();
-                unblock(move || store.forget_edits(file, oldest)).await?.ok();
+            for (file, last) in Vec::from_iter(copy.files.extract_if(.., |_, last| *last < oldest))
+            {
+                let (store, wait) = (self.store.clone(), self.state.lock().delete_after);
+                if let Ok(false) = unblock(move || store.forget_edits(file, oldest, wait)).await? {
+                    copy.files.insert(file, last);
+                }
             }
             goal = goal.min(newest);
             let Some(page) = page.filter(|_| is_holder) else { break };

@@ -3,23 +3,27 @@
 //! Each write is a frame that begins a block, so a torn one harms no other. Pages come a few hundred
 //! bytes at a time, so they first go to `edits-0`. When that is full they are packed into one frame
 //! of `edits-N`, and it is written over.
+//!
+//! A block that makes no sense may have a page, on a disk whose reads lie. So one that is free says
+//! so, with an empty frame, and no block is written over unless it has been read.
 
-use std::{io, sync::Arc};
+use std::{collections::BTreeMap, io, ops::Range, sync::Arc, time::Duration};
 
 use parking_lot::Mutex;
 use protocol::{
     Purpose,
     edits::{ListedEdits, Place, RowId, RowPage},
 };
+use tokio::time::Instant;
 
 use crate::{
-    BLOCK, Cache, blank,
+    BLOCK, Cache,
     data_dir::{DataDir, Name},
     frame::{self, Seed},
 };
 
 const INTAKE: u32 = 0;
-const INTAKE_BYTES: u64 = 32 * BLOCK;
+const INTAKE_BLOCKS: usize = 32;
 
 /// The unit of expiry. The first write after a start reads the last file.
 const FILE_BYTES: u64 = 8 << 20;
@@ -39,86 +43,125 @@ pub struct Edits {
     seed: Seed,
     /// Found at the first write.
     ends: Mutex<Option<Ends>>,
+    /// The files that seem to have expired, but have blocks that make no sense, and since when.
+    set_aside: Mutex<BTreeMap<u32, Instant>>,
 }
 
 struct Ends {
-    intake: Place,
+    /// The offsets of the intake's blocks that are free, and of those that will be once it is packed.
+    free: Vec<u64>,
+    used: Vec<u64>,
     /// The pages in the intake.
     unpacked: Vec<RowPage>,
     packed: Place,
 }
 
-/// What one read has found.
-struct Stretch {
+/// What has been read of a file.
+#[derive(Default)]
+struct Contents {
     pages: Vec<RowPage>,
-    /// Of its last sound frame.
-    end: Option<u64>,
-    /// Where to go on, unless the file has ended.
-    next: Option<u64>,
+    /// The sound frames that have those, and the free blocks, both in order.
+    frames: Vec<Range<u64>>,
+    free: Vec<u64>,
+    size: u64,
+}
+
+impl Contents {
+    /// How many are in no sound frame.
+    fn unread_blocks(&self) -> u64 {
+        let framed: u64 = self.frames.iter().map(|it| (it.end - it.start) / BLOCK).sum();
+        self.size.div_ceil(BLOCK).saturating_sub(framed + self.free.len() as u64)
+    }
+
+    /// From where on every block is free.
+    fn end(&self) -> u64 {
+        // One copy of a torn frame may be sound, and the other beyond the end.
+        let size = self.size.next_multiple_of(BLOCK).max(self.frames.last().map_or(0, |it| it.end));
+        self.free.iter().rfold(size, |end, &at| if at + BLOCK == end { at } else { end })
+    }
 }
 
 impl Edits {
     pub fn new(data_dir: Arc<DataDir>, salt: u64) -> Edits {
-        Edits { data_dir, seed: salt.into(), ends: Mutex::default() }
+        Edits { data_dir, seed: salt.into(), ends: Mutex::default(), set_aside: Mutex::default() }
     }
 
+    /// After a failure the next write goes to the same place.
     pub fn add(&self, page: RowPage, stored_bytes: u64) -> io::Result<()> {
         let mut ends = self.ends.lock();
         let ends = match &mut *ends {
             Some(ends) => ends,
             unknown => unknown.insert(self.find_ends()?),
         };
-        let frame = frame::of(self.seed, &[&page].as_slice());
-        if ends.intake.offset + frame.len() as u64 <= INTAKE_BYTES {
-            self.write(&mut ends.intake, &frame)?;
+        let lacking = INTAKE_BLOCKS.saturating_sub(ends.free.len() + ends.used.len()) as u64;
+        if let Ok(room) = self.take_room(INTAKE, |size| size + lacking * BLOCK) {
+            ends.free.extend(room.step_by(BLOCK as usize));
+        }
+        let frame = self.frame(&[&page]);
+        if let Some(&offset) = ends.free.first().filter(|_| frame.len() as u64 == BLOCK) {
+            self.write(Place { file: INTAKE, offset }, &frame)?;
+            ends.used.push(ends.free.remove(0));
             ends.unpacked.push(page);
         } else {
-            let pages = Vec::from_iter(ends.unpacked.iter().chain([&page]));
-            self.write(&mut ends.packed, &frame::of(self.seed, &pages))?;
-            (ends.intake.offset, ends.unpacked) = (0, vec![]);
+            let frame = self.frame(&Vec::from_iter(ends.unpacked.iter().chain([&page])));
+            self.write(ends.packed, &frame)?;
+            ends.packed.offset += frame.len() as u64;
+            ends.free.append(&mut ends.used);
+            ends.unpacked.clear();
         }
-        let room = (stored_bytes / 1024).clamp(LEAST_ROOM, MOST_ROOM);
-        let next = Place { file: ends.packed.file.saturating_add(1), offset: 0 };
-        if ends.packed.offset >= FILE_BYTES && self.take_room(next.file, room).is_ok() {
-            ends.packed = next;
+        let room = (stored_bytes / 1024).clamp(LEAST_ROOM, MOST_ROOM).next_multiple_of(BLOCK);
+        let next = ends.packed.file.saturating_add(1);
+        if ends.packed.offset >= FILE_BYTES
+            && let Ok(room) = self.take_room(next, |size| size + room)
+        {
+            ends.packed = Place { file: next, offset: room.start };
         }
-        self.take_room(INTAKE, INTAKE_BYTES).ok();
-        self.take_room(ends.packed.file, (ends.packed.offset + room).next_multiple_of(LEAST_ROOM))
-            .ok();
+        let wanted = (ends.packed.offset + room).next_multiple_of(LEAST_ROOM);
+        self.take_room(ends.packed.file, |_| wanted).ok();
         Ok(())
     }
 
     /// What is damaged is left out.
     pub fn list(&self, from: Place, purpose: Purpose) -> io::Result<ListedEdits> {
-        let Stretch { pages, next, .. } = self.read(from, purpose)?;
-        let next = match next {
+        let mut contents = Contents::default();
+        let next = match self.read(from, purpose, &mut contents)? {
             Some(offset) => Some(Place { offset, ..from }),
             None => {
                 let later = self.files()?.filter(|&file| file > from.file);
                 later.min().map(|file| Place { file, offset: 0 })
             }
         };
-        Ok(ListedEdits { pages, next })
+        Ok(ListedEdits { pages: contents.pages, next })
     }
 
     pub fn is_blank(&self) -> io::Result<bool> {
-        let name = Name::Edits(INTAKE);
-        let Some(file) = self.data_dir.open(name)? else { return Ok(false) };
-        Ok(file.next_data(0)? == Some(0)
-            && blank::gives_nothing(&self.data_dir, name, 0..BLOCK)
-            && self.whole(INTAKE)?.1.is_empty())
+        let Some(file) = self.data_dir.open(Name::Edits(INTAKE))? else { return Ok(false) };
+        let Contents { frames, free, .. } = self.whole(INTAKE)?;
+        Ok(file.next_data(0)? == Some(0) && frames.is_empty() && free.is_empty())
     }
 
-    /// Unless it is still written to, or has any row from the oldest on.
-    pub fn forget(&self, file: u32, oldest: RowId) -> io::Result<()> {
+    /// Unless it is still written to, or has any row from the oldest on. A block that makes no sense
+    /// may have one, until it has made none for `free_after`. False while it waits for that.
+    pub fn forget(&self, file: u32, oldest: RowId, free_after: Duration) -> io::Result<bool> {
+        let is_waiting = |since: &Instant| since.elapsed() < free_after;
+        if self.set_aside.lock().get(&file).is_some_and(is_waiting) {
+            return Ok(false);
+        }
         let last = self.ends.lock().as_ref().map(|ends| ends.packed.file);
-        if file != INTAKE
-            && Some(file) < last.or(self.files()?.max())
-            && self.whole(file)?.1.iter().all(|page| page.through < oldest)
-        {
+        if file == INTAKE || Some(file) >= last.or(self.files()?.max()) {
+            return Ok(true);
+        }
+        let contents = self.whole(file)?;
+        if contents.pages.iter().all(|page| page.through < oldest) {
+            if contents.unread_blocks() > 0
+                && is_waiting(self.set_aside.lock().entry(file).or_insert_with(Instant::now))
+            {
+                return Ok(false);
+            }
             self.data_dir.delete(Name::Edits(file))?;
         }
-        Ok(())
+        self.set_aside.lock().remove(&file);
+        Ok(true)
     }
 
     fn files(&self) -> io::Result<impl Iterator<Item = u32>> {
@@ -126,31 +169,33 @@ impl Edits {
         Ok(self.data_dir.list()?.into_iter().filter_map(number))
     }
 
-    /// A file's end, and its pages.
-    fn whole(&self, file: u32) -> io::Result<(Place, Vec<RowPage>)> {
-        let (mut place, mut pages, mut from) = (Place { file, offset: 0 }, vec![], Some(0));
+    fn whole(&self, file: u32) -> io::Result<Contents> {
+        let (mut contents, mut from) = (Contents::default(), Some(0));
         while let Some(offset) = from {
-            let stretch = self.read(Place { file, offset }, Purpose::Control)?;
-            pages.extend(stretch.pages);
-            (place.offset, from) = (stretch.end.unwrap_or(place.offset), stretch.next);
+            from = self.read(Place { file, offset }, Purpose::Control, &mut contents)?;
         }
-        Ok((place, pages))
+        Ok(contents)
     }
 
     fn find_ends(&self) -> io::Result<Ends> {
-        let (intake, unpacked) = self.whole(INTAKE)?;
-        let (packed, _) = self.whole(self.files()?.fold(INTAKE + 1, u32::max))?;
+        let Contents { pages: unpacked, frames, free, .. } = self.whole(INTAKE)?;
+        // A longer one, of an earlier version, would make no sense once a part was written over.
+        let used = frames.iter().filter(|it| it.end - it.start == BLOCK).map(|it| it.start);
+        let file = self.files()?.fold(INTAKE + 1, u32::max);
+        let packed = Place { file, offset: self.whole(file)?.end() };
         // The last run may have made either, and been killed.
         self.data_dir.disk.sync_names()?;
-        Ok(Ends { intake, unpacked, packed })
+        Ok(Ends { free, used: used.collect(), unpacked, packed })
     }
 
-    fn read(&self, Place { file, offset }: Place, purpose: Purpose) -> io::Result<Stretch> {
-        let name = Name::Edits(file);
+    /// Adds some of the file to `found`. Gives where to go on, unless it has ended.
+    fn read(&self, from: Place, purpose: Purpose, found: &mut Contents) -> io::Result<Option<u64>> {
+        let (name, offset) = (Name::Edits(from.file), from.offset);
         let read = |range| self.data_dir.read(name, range, Cache::Bypass, purpose);
-        let size = self.data_dir.size(name)?;
+        // `DataDir::size` would take an error for an empty file.
+        let size = || self.data_dir.open(name)?.map_or(Ok(0), |file| file.size());
+        let size = self.data_dir.gate.read(Purpose::Control, 0, size)?;
         let (mut at, limit) = (offset, size.min(offset.saturating_add(READ_AT_ONCE)));
-        let (mut pages, mut end) = (vec![], None);
         // It comes short if there is a bad sector in it.
         let ahead = if at < limit { read(at..limit)? } else { Default::default() };
         while at < limit {
@@ -159,35 +204,50 @@ impl Edits {
                 end if end <= ahead.len() => Ok(ahead.slice(start..end)),
                 _ => read(at..size.min(at + len)),
             };
-            match frame::read::<Vec<RowPage>>(self.seed, LONGEST_FRAME, bytes)? {
-                Some((found, len)) => {
-                    pages.extend(found);
-                    at += (len as u64).next_multiple_of(BLOCK);
-                    end = Some(at);
+            let frame = frame::read::<Vec<RowPage>>(self.seed, LONGEST_FRAME, bytes)?;
+            let end = at + frame.as_ref().map_or(1, |it| it.1 as u64).next_multiple_of(BLOCK);
+            match frame {
+                Some((pages, _)) if pages.is_empty() => found.free.push(at),
+                Some((pages, _)) => {
+                    found.pages.extend(pages);
+                    found.frames.push(at..end);
                 }
-                None => at += BLOCK,
+                None => {}
             }
+            at = end;
         }
-        Ok(Stretch { pages, end, next: (at < size).then_some(at) })
+        found.size = size;
+        Ok((at < size).then_some(at))
     }
 
-    /// After a failure the next write goes to the same place.
-    fn write(&self, place: &mut Place, frame: &[u8]) -> io::Result<()> {
+    /// In whole blocks.
+    fn frame(&self, pages: &[&RowPage]) -> Vec<u8> {
+        let mut frame = frame::of(self.seed, &pages);
+        frame.resize(frame.len().next_multiple_of(BLOCK as usize), 0);
+        frame
+    }
+
+    fn write(&self, place: Place, blocks: &[u8]) -> io::Result<()> {
         let file = self.data_dir.create(Name::Edits(place.file))?;
-        let padding = vec![0; frame.len().next_multiple_of(BLOCK as usize) - frame.len()];
-        self.data_dir.gate.write(Purpose::Control, frame.len(), || {
+        self.data_dir.gate.write(Purpose::Control, blocks.len(), || {
             if place.offset == 0 || file.size()? == 0 {
                 self.data_dir.disk.sync_names()?;
             }
-            file.write(place.offset, &[frame, &padding])?;
+            file.write(place.offset, &[blocks])?;
             file.sync()
-        })?;
-        place.offset += (frame.len() + padding.len()) as u64;
-        Ok(())
+        })
     }
 
-    fn take_room(&self, file: u32, bytes: u64) -> io::Result<()> {
-        let file = self.data_dir.create(Name::Edits(file))?;
-        if file.size()? < bytes { file.allocate(bytes) } else { Ok(()) }
+    /// Adds free blocks to a file, until it has the size that is `wanted` of one of its size.
+    fn take_room(&self, file: u32, wanted: impl Fn(u64) -> u64) -> io::Result<Range<u64>> {
+        let handle = self.data_dir.create(Name::Edits(file))?;
+        let start = handle.size()?.next_multiple_of(BLOCK);
+        let blocks = wanted(start).saturating_sub(start) / BLOCK;
+        if blocks > 0 {
+            let free = self.frame(&[]).repeat(blocks as usize);
+            let written = self.write(Place { file, offset: start }, &free);
+            written.inspect_err(|_| _ = handle.truncate(start))?;
+        }
+        Ok(start..start + blocks * BLOCK)
     }
 }

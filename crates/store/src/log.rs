@@ -228,6 +228,10 @@ impl Log {
         self.bound_cache(range);
         self.end = position;
         if self.end.offset() >= self.shared.limits.segment_bytes {
+            // Stale blocks beyond its end would be set aside by a start, since they may hide records.
+            if file.size().is_ok_and(|size| size > self.end.offset()) {
+                _ = file.truncate(self.end.offset());
+            }
             self.close_segment();
         }
         Ok(drafts.into_iter().map(|(record, ..)| record).collect())

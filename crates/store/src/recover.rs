@@ -300,7 +300,7 @@ struct Replay<'a> {
 impl Replay<'_> {
     /// Replays one segment from `start`, and sets aside whatever lies between its records.
     fn segment(&mut self, start: Position) -> io::Result<()> {
-        let Shared { data_dir, salt, limits, .. } = self.shared;
+        let Shared { data_dir, salt, .. } = self.shared;
         let (name, is_kept) = (Name::Segment(start.segment), start.segment.is_kept);
         let Some(file) = data_dir.open(name)? else { return Ok(()) };
         // A killed process leaves writes in the cache, and we vouch only for what is durable.
@@ -335,15 +335,6 @@ impl Replay<'_> {
             }
             offset = record.range().end;
             commit.push(record);
-        }
-        // A segment that was used before has stale blocks after its end, where no commit begins.
-        if let Some(&Remnant::Blocks { start, .. }) = unread.remnants.last()
-            && !is_kept
-            && unread.is_in_run
-            && start >= limits.segment_bytes
-            && platter.read(name, start..start + BLOCK)?.iter().take(8).any(|&byte| byte != 0)
-        {
-            unread.remnants.pop();
         }
         for record in commit {
             platter.load(name, record.range(), Cache::Bypass);

@@ -1,5 +1,6 @@
 //! Searching what has been [set aside](crate::aside), on the caller's thread and around the cache.
-//! Each sound sliver that isn't held is put again. One that had been removed is collected again.
+//! Each sound sliver is put again, unless the store's own copy proves sound. One that had been
+//! removed is collected again.
 
 use std::{
     io,
@@ -8,7 +9,7 @@ use std::{
     time::Duration,
 };
 
-use protocol::Purpose;
+use protocol::{Purpose, StripeSet};
 use tokio::time::Instant;
 
 use crate::{
@@ -185,13 +186,15 @@ impl<'a> Search<'a> {
         // Then its last trailer may be the store's own, which lacks what the start missed.
         let is_in_use =
             shared.index.read().file(unknown.partition).is_some_and(|it| it.name() == name);
-        self.file(unknown)?;
-        let holds = |number| shared.index.read().holds(unknown.partition.key(number));
+        let safe = self.file(unknown)?;
+        let holds = |it| safe.contains(it) && shared.index.read().holds(unknown.partition.key(it));
         Ok(!is_in_use && last.is_some_and(|(file, end)| end == size && file.held.iter().all(holds)))
     }
 
-    /// From its end, since of two pieces that have a stripe the later one counts.
-    fn file(&mut self, file: &SliceFile) -> io::Result<()> {
+    /// From its end, since of two pieces that have a stripe the later one counts. Gives the stripes
+    /// for which it is no longer needed.
+    fn file(&mut self, file: &SliceFile) -> io::Result<StripeSet> {
+        let (mut seen, mut safe) = (StripeSet::new(), StripeSet::new());
         let (name, size) = (file.name(), self.shared.data_dir.size(file.name())?);
         for start in (0..size.div_ceil(READ_AT_ONCE)).rev().map(|it| it * READ_AT_ONCE) {
             let range = start..size.min(start + READ_AT_ONCE);
@@ -205,16 +208,20 @@ impl<'a> Search<'a> {
                     entries.iter().filter_map(|it| piece.find(&entries, it.stripe.id.number))
                 {
                     let key = file.partition.key(entry.stripe.id.number);
-                    self.read(key, entry, Some((name, at)), &mut slivers)?;
+                    let is_newest = seen.insert(key.number);
+                    if self.read(key, entry, Some((name, at)), &mut slivers)? && is_newest {
+                        safe.insert(key.number);
+                    }
                 }
                 self.found.push(slivers);
             }
             self.put_found()?;
         }
-        Ok(())
+        Ok(safe)
     }
 
-    /// Adds the sliver to the list, unless it is held already. False if it is needed, and unsound.
+    /// Adds the sliver to the list, unless the store has a sound copy. False if it has to stay where
+    /// it is: it is needed and unsound, or the store has another root, and either may be the stray.
     fn read(
         &self,
         key: Key,
@@ -222,10 +229,25 @@ impl<'a> Search<'a> {
         in_file: Option<(Name, u64)>,
         slivers: &mut Vec<Sliver>,
     ) -> io::Result<bool> {
-        let is_held = self.shared.index.read().holds(key);
-        let Some((name, range)) = entry.location(in_file).filter(|_| !is_held) else {
-            return Ok(true);
+        let Some((name, range)) = entry.location(in_file) else { return Ok(true) };
+        let reader = Reader::new(self.shared, Purpose::Control).seeing_doubted();
+        let [ours, partner] =
+            reader.run(|it| [key.axis, key.axis.other()].map(|axis| it.find(Key { axis, ..key })));
+        if ours.iter().chain(&partner).any(|it| it.entry.stripe.root != entry.stripe.root) {
+            return Ok(false);
+        }
+        let is_held = || self.shared.index.read().holds(key);
+        // This doubts a copy that has rotted unnoticed.
+        let is_sound = || {
+            let reader = Reader::new(self.shared, Purpose::Scrub).slivers_from_disk();
+            reader.run(|reader| reader.read([key])[0].is_some())
         };
+        let is_the_same = ours.is_some_and(|it| (it.name, &it.range) == (name, &range));
+        if is_held() && (is_the_same || is_sound()) {
+            return Ok(true);
+        } else if is_held() {
+            return Ok(false);
+        }
         let bytes = self.window.read(name, range)?;
         let (is_sound, shard) = (entry.matches(&bytes), key.slice.shard);
         slivers.extend(is_sound.then_some(Sliver {

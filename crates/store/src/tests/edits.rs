@@ -8,6 +8,9 @@ use protocol::{
 };
 
 use super::*;
+use crate::memory::Lie;
+
+const DAY: Duration = Duration::from_secs(24 * 3600);
 
 fn page(number: u8, bytes: usize) -> RowPage {
     let (notary, rows) =
@@ -75,7 +78,7 @@ fn pages_that_all_give_zeros_or_errors_do_not_pass_for_none() {
     assert!(!store.are_edits_blank());
     (0..2).for_each(|number| store.add_edits(page(number, 100)).unwrap());
     for fails in [false, true] {
-        disk.state().lie = Some(crate::memory::Lie { fails, share: 1.0, seed: 0 });
+        disk.state().lie = Some(Lie { fails, share: 1.0, seed: 0 });
         assert!(store.are_edits_blank());
     }
     disk.state().lie = None;
@@ -88,8 +91,54 @@ fn an_expired_file_goes_but_never_one_that_is_written_to_or_has_a_later_row() {
     let store = open(&disk_of(Flash, 0)).unwrap();
     (0..5).for_each(|number| store.add_edits(page(number, 1 << 20)).unwrap());
     store.add_edits(page(5, 100)).unwrap();
-    store.forget_edits(1, RowId([3; 16])).unwrap();
+    store.forget_edits(1, RowId([3; 16]), DAY).unwrap();
     assert_eq!(listed(&store), (0..6).collect());
-    (0..3).for_each(|file| store.forget_edits(file, RowId::MAX).unwrap());
+    (0..3).for_each(|file| _ = store.forget_edits(file, RowId::MAX, DAY).unwrap());
     assert_eq!(listed(&store), [4, 5].into());
+}
+
+#[test]
+fn no_page_is_written_over_because_it_could_not_be_read() {
+    for (seed, fails) in (0..24).flat_map(|seed| [(seed, false), (seed, true)]) {
+        let (disk, mut rng) = (disk_of(Flash, seed), SmallRng::seed_from_u64(seed));
+        let (share, mut stored) = ([1.0, 0.5, 0.1][seed as usize % 3], 0);
+        for is_lying in [false, true, true, false] {
+            let store = open(&disk).unwrap();
+            disk.state().lie = is_lying.then_some(Lie { fails, share, seed });
+            for _ in 0..rng.random_range(1..60) {
+                let bytes = if rng.random_ratio(1, 30) { 5000 } else { 100 };
+                store.add_edits(page(stored, bytes)).unwrap();
+                (disk.state().lie, stored) = (None, stored + 1);
+            }
+            assert_eq!(listed(&store), (0..stored).collect(), "seed {seed}");
+        }
+    }
+}
+
+#[test]
+fn a_restart_loses_none_of_the_room_that_was_taken() {
+    let disk = disk_of(Flash, 0);
+    open(&disk).unwrap().add_edits(page(0, 100)).unwrap();
+    let used = disk.state().blocks_used();
+    disk.state().room = used;
+    (1..36).for_each(|number| open(&disk).unwrap().add_edits(page(number, 100)).unwrap());
+    assert_eq!(listed(&open(&disk).unwrap()), (0..36).collect());
+}
+
+#[tokio::test(start_paused = true)]
+async fn a_file_that_cannot_be_read_expires_only_after_the_wait() {
+    let disk = disk_of(Flash, 0);
+    let store = open(&disk).unwrap();
+    (0..5).for_each(|number| store.add_edits(page(number, 1 << 20)).unwrap());
+    for (is_still_lying, first) in [(false, 0), (true, 4)] {
+        let forget = || store.forget_edits(1, RowId([1; 16]), DAY).unwrap();
+        let lie = Some(Lie { fails: false, share: 1.0, seed: 0 });
+        disk.state().lie = lie;
+        assert!(!forget() && !forget());
+        tokio::time::advance(DAY).await;
+        disk.state().lie = lie.filter(|_| is_still_lying);
+        assert!(forget());
+        disk.state().lie = None;
+        assert_eq!(listed(&store), (first..5).collect());
+    }
 }

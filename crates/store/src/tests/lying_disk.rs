@@ -296,3 +296,70 @@ fn space_that_a_read_fault_kept_from_coming_back_comes_back_after_it() {
     store.finish_chores();
     assert!(disk.state().blocks_used() < before);
 }
+
+/// A store that has started without these, which are set aside in its log or in a slice file.
+fn without(kind: DiskKind, is_in_file: bool, all: &[Sliver]) -> (MemoryDisk, Stepped) {
+    let disk = if is_in_file { saved(kind, all.chunks(all.len())) } else { disk_of(kind, 0) };
+    make_lazy(&disk);
+    if !is_in_file {
+        Stepped::open(&disk).put_now(all, Purpose::Upload);
+    }
+    disk.state().lie = Some(Lie { fails: false, share: 1.0, seed: 0 });
+    let store = Stepped::open(&disk);
+    store.look_again_now(None);
+    disk.state().lie = None;
+    assert_eq!(store.slices(), []);
+    (disk, store)
+}
+
+const HIDING_PLACES: [(DiskKind, bool); 3] = [(Flash, false), (Hdd, false), (Hdd, true)];
+
+#[test]
+fn what_was_set_aside_is_not_let_go_for_a_copy_that_has_rotted() {
+    for (kind, is_in_file) in HIDING_PLACES {
+        let all = [long_sliver(0, 0)];
+        let (disk, store) = without(kind, is_in_file, &all);
+        store.1.lock().write(&[all.to_vec()], kind == Hdd, Purpose::Copy).unwrap();
+        let found = store.reader(Purpose::Control).find(Key::of(&all[0])).unwrap();
+        disk.state().rot(&found.name.to_string(), found.range.start, 1);
+        store.look_again_now(None);
+        assert_eq!(assert_truthful(&store, &all), 1);
+    }
+}
+
+#[test]
+fn nor_for_another_stripe_of_the_same_number() {
+    for (kind, is_in_file) in HIDING_PLACES {
+        let all = [long_sliver(0, 0)];
+        let (_, store) = without(kind, is_in_file, &all);
+        let stripe = Stripe { root: Root([99; 32]), ..all[0].stripe };
+        let stray = vec![Sliver { stripe, ..all[0].clone() }];
+        store.1.lock().write(&[stray], kind == Hdd, Purpose::Copy).unwrap();
+        store.look_again_now(None);
+        store.wait(store.remove(slice(0), [stripe.id.number].into())).unwrap();
+        store.look_again_now(None);
+        assert_eq!(assert_truthful(&store, &all), 1);
+    }
+}
+
+/// Of a commit that has gone past the length at which a segment is closed.
+#[test]
+fn a_record_at_the_end_of_a_full_segment_outlasts_garbage() {
+    let (disk, all) = (disk_of(Hdd, 0), Vec::from_iter((0..5).map(|it| long_sliver(0, it))));
+    make_lazy(&disk);
+    disk.state().limits.segment_bytes = 64 << 10;
+    let store = Stepped::open(&disk);
+    let records = Vec::from_iter(all.chunks(1).map(<[_]>::to_vec));
+    store.1.lock().write(&records, false, Purpose::Upload).unwrap();
+    let last = store.reader(Purpose::Control).find(Key::of(&all[4])).unwrap();
+    drop(store);
+    let header = last.range.start / BLOCK * BLOCK..last.range.start;
+    assert!(header.start >= 64 << 10);
+    let garble = || header.clone().for_each(|at| disk.state().rot(&last.name.to_string(), at, 90));
+    garble();
+    let store = Stepped::open(&disk);
+    store.look_again_now(None);
+    garble();
+    store.look_again_now(None);
+    assert_eq!(assert_truthful(&store, &all), 5);
+}
