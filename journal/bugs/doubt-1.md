@@ -13,4 +13,4 @@ Not for all that is set aside: after a power cut most nodes have a torn write, a
 
 **Cost.** A node whose log has really been zeroed counts against f in a rebuild.
 
-**Left.** A fault that strikes only some blocks, or begins after the inventory, can still hide a record or an edit from a rebuild.
+**Left.** Other bytes than zeros, and faults in only some blocks, were [last-2](last-2.md).

@@ -1,11 +1,19 @@
-# last-2: doubt-1 is still there if reads give garbage (open)
+# last-2: a rebuild took garbage for absent
 
-**Found by** an independent test of the later fixes.
+**Found by** an independent test of the fix of [doubt-1](doubt-1.md).
 
-**Trigger.** doubt-1's, with 0x5a for zeros. It is not in that bug's "Left".
+**Seen.** The nodes started for a rebuild while all but their identity files gave 0x5a. It exited with 0 and no flag, and every blob and name since the backup was 404.
 
-**Cause.** `blank::gives_nothing`, and so `search::probe` and `Edits::is_blank`, know only zeros and errors.
+**Cause.** A node knew that it couldn't read only by the bytes that it got: zeros, or errors. And no gap shows that the newest rows of the record are missing.
 
-**Why it is open.** No fix has been tried yet. Suggested, from reading: count a node as salvaging if `edits-0` has data at 0 and no frame in it parses, whatever the bytes. The same for a set-aside file with no sound trailer or record.
+**Fix.** The rebuild no longer has to guess from the bytes. A node's identity, which has a checksum, names the last row that it has stored. If no node can give that row, this one counts against f.
+So the newest edits can't go missing unnoticed, whatever the reads give, in however few blocks, and also if the fault begins after the inventory. With the edits the [check of the result](../rebuild-gives-up-nothing.md) misses no blob.
+For older blobs and no backup, a node also counts against f while it has set aside a whole file of which nothing parses.
 
-**Test.** `scripts/repros last-2` runs [its script](../../repros/last/a-rebuild-takes-garbage-for-absent.py), which is expected to show the bug.
+The row is noted with the next mark, and not with its own, which is stored first. Otherwise a power cut between the two would have every node name a row that none has.
+
+**Tests.** `nodes_that_can_not_give_the_last_rows_that_they_have_stored_count_as_missing`, `a_store_that_cannot_read_what_it_has_set_aside_is_still_salvaging`.
+
+**Cost.** A field in the identity and in `Inventory`. At most one more write of the identity after a node's last edit.
+
+**Left.** The identity names an edit only from the node's next mark on. If every node stops before that, and the fault then strikes just that block on all that have it, it is missed.

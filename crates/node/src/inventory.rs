@@ -74,6 +74,7 @@ impl Node {
             is_salvaging,
             disk: Some(self.store.disk_id()),
             disk_rate: self.store.background_rate(),
+            last_edit: self.store.last_edit(),
         })
     }
 

@@ -376,6 +376,9 @@ pub struct Inventory {
     /// As in its [`Vitals`](crate::to_coordinator::Vitals).
     #[serde(default)]
     pub disk_rate: Option<u64>,
+    /// It has stored a page of the record of edits that ends with this row.
+    #[serde(default)]
+    pub last_edit: crate::edits::RowId,
 }
 
 #[derive(Debug, Serialize, Deserialize)]

@@ -79,7 +79,7 @@ pub fn check(
     let mut names = BTreeSet::from_iter(short.iter().flat_map(|(_, it)| it.nodes.iter().cloned()));
     for Node { profile, .. } in nodes.all.iter().filter(|node| node.is_salvaging) {
         if names.remove(&profile.name) {
-            let why = "still salvaging its log, which takes room and a disk that can be read";
+            let why = "still salvaging its log or its edits, which takes room and a disk that can be read";
             names.insert(format!("{} ({why})", profile.name));
         }
     }

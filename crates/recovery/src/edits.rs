@@ -14,7 +14,11 @@ use protocol::{
     encoding,
 };
 
-use crate::{Consent, nodes::Nodes, progress::Progress};
+use crate::{
+    Consent,
+    nodes::{Node, Nodes},
+    progress::Progress,
+};
 
 /// Each answer is about a megabyte.
 const NODES_AT_ONCE: usize = 32;
@@ -36,6 +40,8 @@ pub struct Record {
     histories: BTreeMap<CommitNumber, Pages>,
     /// An earlier rebuild has dropped the tokens that are older.
     tokens_from: Option<RowId>,
+    /// The nodes' last rows that no page has ended with.
+    unseen: BTreeSet<RowId>,
 }
 
 /// What the ledger had between two rebuilds, as far as the nodes' pages show.
@@ -88,6 +94,7 @@ impl Record {
             retirements,
             histories: BTreeMap::new(),
             tokens_from: None,
+            unseen: nodes.all.iter().map(|node| node.last_edit).collect(),
         };
         let mut places = Vec::from_iter(nodes.all.iter().map(|node| (node, Place::default())));
         while !places.is_empty() {
@@ -113,8 +120,16 @@ impl Record {
         Ok(record)
     }
 
+    /// Whether a node has stored a row that nobody could give. Its disk is at fault, and no gap would
+    /// show it if the newest rows were missing.
+    pub fn is_hidden_by(&self, node: &Node) -> bool {
+        let row = node.last_edit;
+        row > self.vouched && self.unseen.contains(&row) && !self.rows.contains_key(&row)
+    }
+
     /// Gives the rows that are new, each with its bytes.
     fn add(&mut self, page: &RowPage, node: &str) -> Vec<(Row, Vec<u8>)> {
+        self.unseen.remove(&page.through);
         let rows = page.rows.iter().filter_map(|it| Some((encoding::decode::<Row>(it).ok()?, it)));
         let mut rows = Vec::from_iter(rows.filter(|(row, _)| row.id > self.vouched));
         let ids = Vec::from_iter(rows.iter().map(|(row, _)| row.id));

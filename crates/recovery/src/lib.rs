@@ -185,16 +185,8 @@ impl Rebuild {
         // What was given up for this very list needs no leave again.
         let have_passed = is_the_same_list && progress.stage.replaces();
         let is_waived = |volume| have_passed || config.consent.volumes.contains(&volume);
-        let absent = coverage::check(&nodes, &remains, &progress.presumed, is_waived)?;
-        let empty = nodes.empty.iter().map(|it| format!("Going on without {it}, which is empty"));
-        empty.for_each(&config.consent.tell);
+        let mut absent = coverage::check(&nodes, &remains, &progress.presumed, is_waived)?;
         let code = nodes.high_water_mark.code;
-        for (volume, shards) in &absent {
-            (config.consent.tell)(format!(
-                "Going on without {shards} of the {} shards of volume {volume}",
-                code.shards()
-            ));
-        }
         // Another secret may close the gap.
         let has_a_new_key = keys.iter().any(|key| !progress.keys.contains(key));
         let has_news = progress.gap.is_some() && has_a_new_key;
@@ -208,10 +200,21 @@ impl Rebuild {
         }
         if !progress.has_edits {
             let record = Record::collect(&nodes, &mut remains, keys.clone(), &progress).await?;
+            nodes.all.iter_mut().for_each(|node| node.is_salvaging |= record.is_hidden_by(node));
+            let is_waived = |volume| config.consent.volumes.contains(&volume);
+            absent = coverage::check(&nodes, &remains, &progress.presumed, is_waived)?;
             // A confirmed row is on the holders of over 2f shards of that volume.
             progress.may_lack_last_edits = absent.get(&Volume(0)) > Some(&(2 * code.tolerance()));
             record.check(has_backup, &config.consent, &mut progress)?;
             (progress.has_edits, progress.keys) = (true, keys);
+        }
+        let empty = nodes.empty.iter().map(|it| format!("Going on without {it}, which is empty"));
+        empty.for_each(&config.consent.tell);
+        for (volume, shards) in &absent {
+            (config.consent.tell)(format!(
+                "Going on without {shards} of the {} shards of volume {volume}",
+                code.shards()
+            ));
         }
         let is_beyond_f = absent.values().any(|&shards| shards > code.tolerance());
         progress.has_every_edit &= !is_beyond_f;

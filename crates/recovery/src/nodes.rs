@@ -9,6 +9,7 @@ use anyhow::{Context, Result, ensure};
 use futures::future::join_all;
 use protocol::{
     Call, DiskId, Epoch, HighWaterMark, Memo, NodeId, Serial, Shard, Slice, Successors, Volume,
+    edits::RowId,
     fleet::Profile,
     to_node::{Inventory, TakeInventory},
 };
@@ -46,6 +47,7 @@ pub struct Node {
     pub is_salvaging: bool,
     pub disk: Option<DiskId>,
     pub disk_rate: Option<u64>,
+    pub last_edit: RowId,
     peer: Peer,
 }
 
@@ -147,7 +149,7 @@ impl Nodes {
 
     fn add(&mut self, inventory: Inventory, serial: Option<Serial>, peer: Peer) -> Result<()> {
         let Inventory { profile, high_water_mark, slices, memo, successors, .. } = inventory;
-        let Inventory { is_salvaging, disk, disk_rate, .. } = inventory;
+        let Inventory { is_salvaging, disk, disk_rate, last_edit, .. } = inventory;
         let Some(high_water_mark @ HighWaterMark { cluster, epoch, .. }) = high_water_mark else {
             let name = &profile.name;
             ensure!(slices.is_empty(), "{name} can't say whose slivers it has; leave it out");
@@ -174,6 +176,7 @@ impl Nodes {
             is_salvaging,
             disk,
             disk_rate,
+            last_edit,
             peer,
         });
         Ok(())

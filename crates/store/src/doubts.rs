@@ -36,7 +36,7 @@ pub struct Backoff {
     pub since: Instant,
     /// `None` until the first time.
     next: Option<Instant>,
-    /// The last search got only zeros or errors, which a torn write hardly ever leaves.
+    /// The last search got only zeros, errors or a file of nonsense, which a torn write hardly ever leaves.
     pub is_blank: bool,
 }
 

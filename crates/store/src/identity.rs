@@ -10,7 +10,8 @@ use std::{
 
 use parking_lot::Mutex;
 use protocol::{
-    ClusterId, CommitNumber, Epoch, HighWaterMark, Marks, Memo, Seal, Successors, encoding,
+    ClusterId, CommitNumber, Epoch, HighWaterMark, Marks, Memo, Seal, Successors, edits::RowId,
+    encoding,
 };
 use serde::{Deserialize, Serialize};
 
@@ -48,6 +49,8 @@ struct Saved {
     cluster: Option<ClusterId>,
     #[serde(default)]
     earlier_mark: Option<HighWaterMark>,
+    #[serde(default)]
+    last_edit: RowId,
 }
 
 /// What a lost identity is written again from. Each checkpoint has a copy.
@@ -78,6 +81,8 @@ pub struct Identity {
     /// Only until the memo says that their change has finished, since each mark rewrites them.
     successors: Mutex<Successors>,
     roots_checked: Mutex<CommitNumber>,
+    /// The newest row that the record of edits has been given, and whether that has yet to be saved.
+    last_edit: Mutex<(RowId, bool)>,
     /// How often that has been withdrawn in this run.
     pub roots_doubted: AtomicU64,
 }
@@ -116,6 +121,7 @@ impl Identity {
             roots_checked,
             cluster,
             earlier_mark,
+            last_edit,
         } = saved;
         marks.extend(high_water_mark.map(|it| it.commit_number));
         Ok(Identity {
@@ -129,6 +135,7 @@ impl Identity {
             marks: Mutex::new(marks),
             successors: Mutex::new(successors),
             roots_checked: Mutex::new(roots_checked),
+            last_edit: Mutex::new((last_edit, false)),
             roots_doubted: AtomicU64::new(0),
         })
     }
@@ -160,10 +167,14 @@ impl Identity {
         if let Some(ours) = self.owner().cluster.filter(|&ours| ours != seen.cluster) {
             return Err(Error::OtherCluster(ours));
         }
+        let has_a_new_edit = std::mem::take(&mut self.last_edit.lock().1);
         if let Some(ours) = self.high_water_mark() {
             (seen.epoch, seen.commit_number) =
                 (seen.epoch.max(ours.epoch), seen.commit_number.max(ours.commit_number));
             if seen == ours {
+                if has_a_new_edit {
+                    self.saved().save(&mut register).ok();
+                }
                 return Ok(());
             }
         }
@@ -184,6 +195,16 @@ impl Identity {
         self.marks.lock().insert(seen.commit_number, seal);
         *self.high_water_mark.lock() = high_water_mark;
         Ok(())
+    }
+
+    pub fn last_edit(&self) -> RowId {
+        self.last_edit.lock().0
+    }
+
+    /// It is saved with the next mark, so that an edit takes no further sync.
+    pub fn note_edit(&self, row: RowId) {
+        let mut last = self.last_edit.lock();
+        *last = (row, true).max(*last);
     }
 
     pub fn leave_cluster(&self) -> Result<(), Error> {
@@ -260,6 +281,7 @@ impl Identity {
             earlier_mark: self.earlier_mark,
             successors: self.successors(),
             roots_checked: self.roots_checked(),
+            last_edit: self.last_edit(),
         }
     }
 }

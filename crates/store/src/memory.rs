@@ -123,6 +123,8 @@ pub struct State {
     /// Every read gives zeros.
     pub reads_zeros: bool,
     pub lie: Option<Lie>,
+    /// What a lie gives in the place of zeros.
+    pub garbage: u8,
     /// How many blocks we may take, though more seem free.
     pub quota: usize,
     /// How many files there may be.
@@ -263,6 +265,7 @@ impl MemoryDisk {
             fails_reads: None,
             reads_zeros: false,
             lie: None,
+            garbage: 0,
             quota: usize::MAX,
             inodes_allowed: usize::MAX,
             fails_deletes: false,
@@ -398,7 +401,8 @@ impl File for MemoryFile {
         if state.reads_zeros {
             return Ok(vec![0; len.min(size.saturating_sub(offset) as usize)].into());
         }
-        let lie = state.lie.filter(|_| !self.name.starts_with("identity"));
+        let (lie, garbage) =
+            (state.lie.filter(|_| !self.name.starts_with("identity")), state.garbage);
         let mut bytes = Vec::new();
         for (number, range) in by_block(offset..(offset + len as u64).min(size).max(offset)) {
             if state.is_bad(&self.name, number) {
@@ -419,7 +423,7 @@ impl File for MemoryFile {
                 inode.misread.insert(number);
             }
             if lie.is_some() || inode.misread.contains(&number) {
-                bytes.resize(bytes.len() + range.len(), 0);
+                bytes.resize(bytes.len() + range.len(), garbage);
                 continue;
             }
             let image =

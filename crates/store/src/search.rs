@@ -50,7 +50,7 @@ pub fn run(shared: &Arc<Shared>, free_after: Option<Duration>, goes_on: &dyn Fn(
                 }
             }
         }
-        let is_blank = was_blank || probe(shared, remnant).0;
+        let is_blank = was_blank || probe(shared, remnant).0 || is_senseless(shared, remnant);
         shared.aside.lock().backoffs().entry(remnant).and_modify(|it| it.is_blank = is_blank);
     }
     if !expired.is_empty()
@@ -80,6 +80,27 @@ fn probe(shared: &Shared, remnant: Remnant) -> (bool, bool) {
     let is_blank =
         end >= size && blocks > 1 && [blocks - 1, 0, blocks / 2].into_iter().all(gives_nothing);
     (is_blank, blocks * BLOCK > READ_AT_ONCE)
+}
+
+/// Whether it is a whole file, and none of that parses, whatever its bytes. A torn write nearly always
+/// leaves an earlier record or trailer.
+fn is_senseless(shared: &Shared, remnant: Remnant) -> bool {
+    let name = remnant.place().0;
+    let look = || {
+        let size = shared.data_dir.size(name)?;
+        io::Result::Ok(match remnant {
+            _ if size <= BLOCK || !shared.aside.lock().backoffs().contains_key(&remnant) => false,
+            Remnant::File { is_searched: true, .. } => {
+                scan::trailer(shared, name, size, Purpose::Scrub)?.is_none()
+            }
+            Remnant::Blocks { segment, start: 0, end } if segment.is_kept => {
+                let Some(file) = shared.data_dir.open(name)? else { return Ok(false) };
+                file.next_data(end)?.is_none()
+            }
+            _ => false,
+        })
+    };
+    look().unwrap_or(true)
 }
 
 struct Search<'a> {

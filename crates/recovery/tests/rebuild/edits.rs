@@ -103,7 +103,11 @@ struct Rig<'a> {
 impl Rig<'_> {
     /// With three blobs and a bucket.
     async fn start(db: &Scratch) -> Rig<'_> {
-        let rig = Rig { db, archive: Archive::start().await };
+        Rig::start_with(db, Archive::start().await).await
+    }
+
+    async fn start_with(db: &Scratch, archive: Archive) -> Rig<'_> {
+        let rig = Rig { db, archive };
         rig.archive.add(0..3, distinct).await;
         rig.rebuild(Consent::default()).await.unwrap();
         let bucket = Bucket { name: "reels".into(), created: SystemTime::UNIX_EPOCH };
@@ -653,6 +657,41 @@ async fn rows_expire_after_a_month_but_not_the_newest(db: &Scratch) {
         assert_eq!((expired_before, rows.len()), (rows[0].0, left));
         ledger.close().await;
     }
+}
+
+/// No later row shows a gap, and the disks give no sign.
+#[tokio::test(flavor = "multi_thread")]
+async fn nodes_that_can_not_give_the_last_rows_that_they_have_stored_count_as_missing() {
+    let (db, disks) = (Scratch::sqlite(), [0, 1, 2, 3].map(store::memory::MemoryDisk::new));
+    let rig = Rig::start_with(&db, Archive::start_on(|nth| disks[nth].clone()).await).await;
+    let store_everywhere = async |edit| {
+        for page in rig.pages_of(&[edit], SECRET).await {
+            rig.archive.stores.iter().for_each(|it| it.add_edits(page.clone()).unwrap());
+        }
+        rig.archive.set_commit_number(1);
+    };
+    store_everywhere(Put("a", 0)).await;
+    rig.back_up().await;
+    let read = |disk: &store::memory::MemoryDisk| {
+        let file = store::Disk::open(disk, "edits-0", false).unwrap();
+        file.read(0, file.size().unwrap() as usize, store::Cache::Bypass).unwrap()
+    };
+    let stale = disks.each_ref().map(read);
+    store_everywhere(Put("a", 1)).await;
+    let (sound, disks) = (disks.each_ref().map(read), disks.map(|disk| disk.copy()));
+    let rig = Rig { db: &db, archive: Archive::restart_on(|nth| disks[nth].clone()).await };
+    let write = |nth: usize, bytes: &[u8]| {
+        let file = store::Disk::open(&disks[nth], "edits-0", false).unwrap();
+        file.write(0, &[bytes]).unwrap();
+    };
+    (0..4).for_each(|nth| write(nth, &stale[nth]));
+
+    db.restore();
+    let refusal = rig.rebuild(Consent::default()).await.unwrap_err();
+    assert!(refusal.contains("node-0 (still salvaging"), "{refusal}");
+    write(2, &sound[2]);
+    rig.rebuild(Consent::default()).await.unwrap();
+    rig.assert_names(&[("a", Some(1))]).await;
 }
 
 mod known_bugs {

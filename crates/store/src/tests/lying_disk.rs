@@ -142,8 +142,10 @@ fn zeros_that_stay_in_the_cache_have_nothing_doubted_and_nothing_set_aside() {
 /// A rebuild of the ledger would take what it doesn't list for absent.
 #[test]
 fn a_store_that_cannot_read_what_it_has_set_aside_is_still_salvaging() {
-    for (kind, fails) in KINDS.into_iter().flat_map(|it| [(it, false), (it, true)]) {
+    let faults = |kind| [(kind, false, 0), (kind, true, 0), (kind, false, 0x5a)];
+    for (kind, fails, garbage) in KINDS.into_iter().flat_map(faults) {
         let (disk, model) = used(kind, 0);
+        disk.state().garbage = garbage;
         disk.state().lie = Some(Lie { fails, share: 1.0, seed: 0 });
         let store = Stepped::open(&disk);
         store.look_again_now(None);
