@@ -6,7 +6,7 @@ use futures::FutureExt;
 use protocol::{
     Call, Cause, Certificate, ContentId, Epoch, Moment, MultipartId, StripeId,
     catalog::{
-        Answer, Bucket, CatalogError, Checked, CommitBlob, CommittedBlob, CreateBucket,
+        About, Answer, Bucket, CatalogError, Checked, CommitBlob, CommittedBlob, CreateBucket,
         DeleteBucket, DeleteObjects, DropHolds, Duplicate, Edit, Idempotent, ListBlobs, Question,
         Reference, Source,
     },
@@ -149,7 +149,13 @@ impl Client {
                 self.replicate_revocation(moment.commit_number).await?
             }
             // Only their clocks could order the edits of two copies of the ledger.
-            Some(moment) => self.replicate_mark_of_the_only_ledger(moment.commit_number).await?,
+            Some(moment) => {
+                self.replicate_mark_of_the_only_ledger(
+                    moment.commit_number,
+                    edit.1.is_conditional(),
+                )
+                .await?
+            }
             None if outcome.is_ok() => {
                 return Err(Error::unavailable(Cause::Coordinator, "the ledger has lost the edit"));
             }
@@ -219,7 +225,8 @@ impl Client {
     ) -> Result<CommittedBlob> {
         let committed = self.saved(edit, outcome).await?;
         self.found.forget(edit.1.id);
-        self.replicate_mark_of_the_only_ledger(committed.moment.commit_number).await?;
+        let commit_number = committed.moment.commit_number;
+        self.replicate_mark_of_the_only_ledger(commit_number, edit.1.is_conditional()).await?;
         Ok(committed)
     }
 
@@ -228,7 +235,8 @@ impl Client {
         let Some((_, moment)) = self.call(&GetCertificate(id)).await? else {
             return Err(self.why_absent(id).await);
         };
-        self.replicate_mark_of_the_only_ledger(moment.commit_number).await?;
+        // The earlier try may have had a condition. A rebuild since has given the blob a later commit.
+        self.replicate_mark_of_the_only_ledger(moment.commit_number, true).await?;
         self.check_not_lost(id).await?;
         self.check_is_safe(id).await
     }

@@ -104,8 +104,8 @@ impl Coordinator {
         self: Arc<Self>,
         mut call: Idempotent<CommitBlob>,
     ) -> Reply<CommittedBlob> {
-        if matches!(call.1, CommitBlob { source: None, reference: Reference::Hold(_), .. }) {
-            self.hold_unless_checked(&call).await?;
+        if let CommitBlob { source: None, reference: Reference::Hold(holder), .. } = &call.1 {
+            self.hold_unless_checked(&call, holder).await?;
         }
         let CommitBlob { id, source, reference } = &mut call.1;
         if let Some(source) = source {
@@ -128,12 +128,21 @@ impl Coordinator {
 
     /// A hold denies and destroys nothing, and may be all that keeps its blob once the nodes are
     /// back. So it is made even on a ledger that nobody has vouched for. Only its answer waits.
-    async fn hold_unless_checked(&self, call: &Idempotent<CommitBlob>) -> Result<(), RpcError> {
+    async fn hold_unless_checked(
+        &self,
+        call: &Idempotent<CommitBlob>,
+        holder: &str,
+    ) -> Result<(), RpcError> {
         let instance = self.ledger.cache().instance();
         if !self.reconciler.lock().rollback_check.covers(instance) {
-            let (prefetches, call) = (prefetches_of(call), call.clone());
-            answer(self.ledger.transact(prefetches, |txn| carry_out(txn, call).boxed()).await)?
-                .ok();
+            let (id, holder, call) = (call.1.id, holder.to_owned(), call.clone());
+            let held = self.ledger.transact(prefetches_of(&call), move |txn| {
+                Box::pin(async move {
+                    let was_held = txn.has_hold(id, &holder).await?;
+                    carry_out(txn, call).await.map(|_| txn.record_as_unchecked(id, was_held))
+                })
+            });
+            answer(held.await)?.ok();
         }
         Ok(())
     }

@@ -91,7 +91,9 @@ impl Decide for CommitBlob {
             Reference::Name(naming) => {
                 let last = txn.last_object(&naming.name).await?;
                 let object = Object { blob: id, ..naming.object }.after(last.as_ref(), host::now());
+                let found = found(txn, &naming.name, &naming.expect).await?;
                 txn.put_object(&naming.name, &object, &naming.attributes).await?;
+                record_premise(txn, &naming.expect, found);
                 Some(object)
             }
         };
@@ -136,6 +138,12 @@ async fn found(txn: &mut Txn, name: &Name, expect: &Expect) -> Result<Option<Obj
         Expect::Anything => None,
         _ => txn.object(name).await?.map(|(object, _)| object),
     })
+}
+
+fn record_premise(txn: &mut Txn, expect: &Expect, found: Option<Object>) {
+    if !matches!(expect, Expect::Anything) {
+        txn.record_premise(found.map(|object| object.blob));
+    }
 }
 
 /// Gives a multipart upload the stripe with the manifest, if it owns all the others.
@@ -213,9 +221,11 @@ impl Decide for DeleteObjects {
         let mut answers = vec![];
         for (key, expect) in self.keys {
             let name = Name { bucket: self.bucket.clone(), key };
-            let answer = expect.check(found(txn, &name, &expect).await?.as_ref());
+            let found = found(txn, &name, &expect).await?;
+            let answer = expect.check(found.as_ref());
             if answer.is_ok() {
                 txn.delete_object(&name).await?;
+                record_premise(txn, &expect, found);
             }
             answers.push(answer);
         }

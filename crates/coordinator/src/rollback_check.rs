@@ -96,7 +96,7 @@ impl Coordinator {
     /// An upload's last step. It takes a transaction, since the ledger may have been restored, and
     /// the nodes heard, before they had the upload's mark.
     pub(crate) async fn attest(self: Arc<Self>, call: Attest) -> Result<Attested, RpcError> {
-        let Attest { commit_number, marks, saved } = call;
+        let Attest { commit_number, marks, saved, is_to_be_recorded } = call;
         let attest = move |txn: &mut Txn| {
             // A gateway that has outlasted a rebuild may know of commits that no node ever stored.
             let own =
@@ -107,7 +107,14 @@ impl Coordinator {
             }
             let is_ours = !marks.iter().any(|seen| txn.lacks(seen));
             saved.filter(|_| is_ours).into_iter().for_each(|through| txn.note_saved(through));
-            Ok(Attested { latest: txn.commits().latest().take(LATEST_COMMITS).collect() })
+            let mut recorded = None;
+            if is_to_be_recorded {
+                // A rebuild in between has judged the condition again, and may have found it false.
+                let own = own.filter(|&it| is_ours && !txn.lacks(it));
+                let lost = || RpcError::unavailable("the ledger may have lost the edit");
+                recorded = Some(txn.record_attestation(own.ok_or_else(lost)?));
+            }
+            Ok(Attested { latest: txn.commits().latest().take(LATEST_COMMITS).collect(), recorded })
         };
         Ok(self.prove(vec![], move |txn| ready(attest(txn)).boxed()).await?)
     }

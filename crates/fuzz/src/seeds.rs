@@ -231,7 +231,10 @@ fn to_coordinator(cluster: ClusterId) -> Vec<Vec<u8>> {
         spell(b'c', Describe(VOLUME, numbers())),
         spell(b'c', Lookup(BLOB)),
         spell(b'c', GetCertificate(BLOB)),
-        spell(b'c', Attest { commit_number, marks: marks(), saved: Some(row) }),
+        spell(
+            b'c',
+            Attest { commit_number, marks: marks(), saved: Some(row), is_to_be_recorded: false },
+        ),
         spell(b'c', FindEdit { key: Idempotent::new(CancelFsck { id: 1 }).0 }),
         spell(b'c', CheckMarks { testimony: Testimony { cluster, epoch, marks: marks() } }),
         spell(b'c', GetUnsaved {}),

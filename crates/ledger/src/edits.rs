@@ -4,8 +4,8 @@ use std::time::Duration;
 
 use futures::FutureExt;
 use protocol::{
-    CommitNumber,
-    edits::{Outcome, Retirement, Row, RowId},
+    CommitNumber, ContentId,
+    edits::{Outcome, Premise, Retirement, Row, RowId},
 };
 use sqlx::{AssertSqlSafe, query, query_as, raw_sql};
 
@@ -57,7 +57,7 @@ pub(crate) fn stored(rows: Vec<(Vec<u8>, Vec<u8>)>) -> Result<Vec<StoredRow>> {
 
 pub(crate) fn row_after(previous: RowId) -> Row {
     let id = previous.next(host::now());
-    Row { id, previous, outcomes: vec![], retirements: vec![], tokens_from: None }
+    Row { id, previous, outcomes: vec![], retirements: vec![], tokens_from: None, attests: None }
 }
 
 /// Before any row, if there is none.
@@ -83,6 +83,32 @@ impl Txn {
         self.outcomes.iter_mut().for_each(|outcomes| outcomes.push(outcome.clone()));
     }
 
+    /// The name that has just been edited had to stand for this, by the edit's condition.
+    pub fn record_premise(&mut self, blob: Option<ContentId>) {
+        let commit_number = self.changes();
+        if let Some(Outcome::Named { premise, .. } | Outcome::Unnamed { premise, .. }) =
+            self.outcomes.as_mut().and_then(|it| it.last_mut())
+        {
+            *premise = Some(Premise { commit_number, blob });
+        }
+    }
+
+    /// This blob has just been held, though no node has vouched for the ledger.
+    pub fn record_as_unchecked(&mut self, id: ContentId, had_the_hold: bool) {
+        if let Some(Outcome::Held { blob, was_held, .. }) =
+            self.outcomes.as_mut().and_then(|it| it.last_mut())
+            && *blob == id
+        {
+            was_held.get_or_insert(had_the_hold);
+        }
+    }
+
+    /// Adds a row that [attests](Row::attests) all up to this commit, and gives the commit of that.
+    pub fn record_attestation(&mut self, through: CommitNumber) -> CommitNumber {
+        self.attested = self.attested.max(Some(through));
+        self.changes()
+    }
+
     /// Gives an empty record its first row, which tells a rebuild how far back the record reaches.
     pub(crate) async fn begin_record(&mut self) -> Result<()> {
         if self.head.restored || self.newest_edit().await?.is_some() {
@@ -103,6 +129,12 @@ impl Txn {
     }
 
     pub(crate) async fn write_record(&mut self) -> Result<()> {
+        if let Some(through) = self.attested.take() {
+            // A rebuild has put rows of other histories before this one.
+            let attests = Some(self.fleet().history.last_rebuild()..=through);
+            let previous = self.newest_edit().await?.unwrap_or_default();
+            self.insert_row(Row { attests, ..row_after(previous) }).await?;
+        }
         let mut outcomes = self.outcomes.take().unwrap_or_default().into_iter().peekable();
         if outcomes.peek().is_none() {
             return Ok(());

@@ -139,6 +139,7 @@ impl Txn {
             name: name.clone(),
             object: object.clone().into(),
             attributes: attributes.clone(),
+            premise: None,
         });
         let insert = sql!(
             "INSERT INTO objects VALUES ($1, $2, $3, $4)",
@@ -155,7 +156,7 @@ impl Txn {
 
     /// It is recorded also if there is no such name, which another history may have.
     pub async fn delete_object(&mut self, name: &Name) -> Result<()> {
-        self.record(Outcome::Unnamed { name: name.clone() });
+        self.record(Outcome::Unnamed { name: name.clone(), premise: None });
         if let Some((object, _)) = self.object(name).await? {
             self.note_for(REMEMBERED_FOR, Note::of_deleted(name), &object);
         }

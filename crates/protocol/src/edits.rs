@@ -6,6 +6,7 @@
 
 use std::{
     fmt,
+    ops::RangeInclusive,
     time::{SystemTime, UNIX_EPOCH},
 };
 
@@ -78,6 +79,19 @@ pub struct Row {
     /// one may bring them back.
     #[serde(default)]
     pub tokens_from: Option<RowId>,
+    /// Of the rows that lead up to this one, those of these commits were stored on the nodes before any
+    /// other copy of the ledger had confirmed an edit. No edit with a [`Premise`] is confirmed until
+    /// the nodes have such a row.
+    #[serde(default)]
+    pub attests: Option<RangeInclusive<CommitNumber>>,
+}
+
+/// What an edit's condition was judged by, perhaps in a ledger that had gone back.
+#[derive(Clone, Copy, Debug, Serialize, Deserialize)]
+pub struct Premise {
+    pub commit_number: CommitNumber,
+    /// What the name stood for.
+    pub blob: Option<ContentId>,
 }
 
 /// A node's secret has ended, or will when the node has left. A rebuild needs that before it plans
@@ -89,7 +103,7 @@ pub struct Retirement {
     pub is_undone: bool,
 }
 
-/// What an edit came to. It is replayed with no condition, so a replay can be repeated.
+/// What an edit came to. Once confirmed it is replayed with no condition, so a replay can be repeated.
 #[derive(Clone, Debug, Serialize, Deserialize)]
 pub enum Outcome {
     BucketMade {
@@ -102,13 +116,20 @@ pub enum Outcome {
         name: Name,
         object: Box<Object>,
         attributes: Attributes,
+        #[serde(default)]
+        premise: Option<Premise>,
     },
     Unnamed {
         name: Name,
+        #[serde(default)]
+        premise: Option<Premise>,
     },
     Held {
         blob: ContentId,
         holder: String,
+        /// Only if no node had vouched for the ledger: whether that had this hold already.
+        #[serde(default)]
+        was_held: Option<bool>,
     },
     /// With no holder, everybody's.
     Dropped {
@@ -128,6 +149,16 @@ pub enum Outcome {
 }
 
 impl Outcome {
+    /// With the name that it is about.
+    pub fn premise(&self) -> Option<(&Name, Premise)> {
+        match self {
+            Outcome::Named { name, premise, .. } | Outcome::Unnamed { name, premise } => {
+                Some((name, (*premise)?))
+            }
+            _ => None,
+        }
+    }
+
     /// The blob that it gives a hold or a name.
     pub fn claims(&self) -> Option<ContentId> {
         match self {

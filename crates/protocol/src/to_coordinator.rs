@@ -273,12 +273,19 @@ pub struct Attest {
     /// Those nodes have stored the record of edits up to this row, as one of those commits had it.
     #[serde(default)]
     pub saved: Option<RowId>,
+    /// Enough nodes were heard after they had stored the mark, and the record is to
+    /// [say so](crate::edits::Row::attests).
+    #[serde(default)]
+    pub is_to_be_recorded: bool,
 }
 
 #[derive(Debug, Serialize, Deserialize)]
 pub struct Attested {
     /// The ledger's latest few commits.
     pub latest: Marks,
+    /// The commit that has recorded it.
+    #[serde(default)]
+    pub recorded: Option<CommitNumber>,
 }
 
 /// What enough of one epoch's mark replicas have seen of the ledger.

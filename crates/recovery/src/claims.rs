@@ -2,13 +2,13 @@
 //!
 //! That needs no memo, so it holds whatever is wrong with the list of nodes or with their disks.
 
-use std::collections::BTreeSet;
+use std::{collections::BTreeSet, iter::repeat};
 
 use anyhow::{Result, bail};
 use ledger::{Claim, FoundManifest, Remains};
 use protocol::{
     ContentId,
-    edits::{Row, RowId},
+    edits::{Outcome, Row, RowId},
 };
 
 use crate::{
@@ -44,6 +44,19 @@ pub async fn rows_after(
             }
         }
     }
+    for row in rows.iter_mut().filter(|row| progress.unattested.contains(&row.id)) {
+        row.outcomes.retain(|outcome| match outcome.premise() {
+            Some((name, _)) if progress.refuted.contains(&(row.id, name.clone())) => {
+                tell(format!(
+                    "Skipping an edit of {}/{} at {}, which was never confirmed: its condition was \
+                     judged by a ledger that lacked the name's value",
+                    name.bucket, name.key, row.id
+                ));
+                false
+            }
+            _ => true,
+        });
+    }
     Ok(rows)
 }
 
@@ -58,10 +71,30 @@ pub async fn note(
 ) -> Result<Progress> {
     let rows = rows_after(remains, before, after, &drop).await?;
     let same = rows.last().map(|last| Stage::NotingClaims(Some(last.id)));
-    let progress = before.advanced(rows.len(), same, Stage::CheckingClaims(None));
-    let outcomes = rows.into_iter().flat_map(|row| row.outcomes).collect();
-    remains.note_claims(outcomes, progress.is_one_history, &progress).await?;
-    Ok(progress)
+    let mut progress = before.advanced(rows.len(), same, Stage::CheckingClaims(None));
+    let mut outcomes =
+        Vec::from_iter(rows.into_iter().flat_map(|row| repeat(row.id).zip(row.outcomes)));
+    for (row, outcome) in &mut outcomes {
+        match outcome {
+            Outcome::Named { premise, .. } | Outcome::Unnamed { premise, .. } => {
+                premise.take_if(|_| !before.unattested.contains(row));
+            }
+            // A ledger that had gone back may have made it for a blob that was deleted long before.
+            Outcome::Held { blob, was_held, .. } => {
+                let is_void = before.has_every_edit && before.unanswered.contains(row) && {
+                    let manifests = remains.manifests_of(*blob).await?;
+                    whole(remains, &manifests).await?.is_empty()
+                };
+                was_held.take_if(|_| !is_void);
+            }
+            _ => {}
+        }
+    }
+    let noted = remains.note_claims(outcomes, before.is_one_history, |refuted| {
+        progress.refuted.extend(refuted);
+        progress
+    });
+    Ok(noted.await?)
 }
 
 /// Names each of the next blobs that is missing. A page is about this many stripes.

@@ -2,7 +2,7 @@
 
 use std::{
     collections::{BTreeMap, BTreeSet},
-    ops::Range,
+    ops::{Range, RangeInclusive},
 };
 
 use anyhow::{Result, bail};
@@ -10,7 +10,7 @@ use futures::future::try_join_all;
 use ledger::Remains;
 use protocol::{
     ClusterId, CommitNumber, PublicKey, Serial,
-    edits::{ListEdits, Place, Row, RowId, RowPage},
+    edits::{ListEdits, Outcome, Place, Row, RowId, RowPage},
     encoding,
 };
 
@@ -42,6 +42,12 @@ pub struct Record {
     tokens_from: Option<RowId>,
     /// The nodes' last rows that no page has ended with.
     unseen: BTreeSet<RowId>,
+    /// The rows that have an edit with a condition, and their commits.
+    conditional: BTreeMap<RowId, CommitNumber>,
+    /// By their rows.
+    attestations: BTreeMap<RowId, RangeInclusive<CommitNumber>>,
+    /// The rows that no node has, with a hold that was made on a ledger that none had vouched for.
+    unanswered: BTreeSet<RowId>,
 }
 
 /// What the ledger had between two rebuilds, as far as the nodes' pages show.
@@ -95,6 +101,9 @@ impl Record {
             histories: BTreeMap::new(),
             tokens_from: None,
             unseen: nodes.all.iter().map(|node| node.last_edit).collect(),
+            conditional: BTreeMap::new(),
+            attestations: BTreeMap::new(),
+            unanswered: BTreeSet::new(),
         };
         let mut places = Vec::from_iter(nodes.all.iter().map(|node| (node, Place::default())));
         while !places.is_empty() {
@@ -114,7 +123,13 @@ impl Record {
         record.is_on_the_nodes = !record.rows.is_empty();
         let mut after = vouched;
         while let own @ [.., last] = &remains.edits_after(after).await?[..] {
-            own.iter().for_each(|row| record.note(row));
+            for row in own {
+                let is_unchecked = |it: &_| matches!(it, Outcome::Held { was_held: Some(_), .. });
+                if !record.rows.contains_key(&row.id) && row.outcomes.iter().any(is_unchecked) {
+                    record.unanswered.insert(row.id);
+                }
+                record.note(row);
+            }
             after = last.id;
         }
         Ok(record)
@@ -148,6 +163,9 @@ impl Record {
     fn note(&mut self, row: &Row) {
         self.rows.insert(row.id, row.previous);
         self.tokens_from = self.tokens_from.max(row.tokens_from);
+        let premise = row.outcomes.iter().find_map(Outcome::premise);
+        self.conditional.extend(premise.map(|(_, it)| (row.id, it.commit_number)));
+        self.attestations.extend(row.attests.clone().map(|it| (row.id, it)));
         for it in &row.retirements {
             let last = self.retirements.entry(it.serial).or_default();
             *last = (row.id, it.is_undone).max(*last);
@@ -175,6 +193,24 @@ impl Record {
             }
         }
         spans
+    }
+
+    /// The rows with a condition that no later one of their history attests. None was confirmed.
+    fn unattested(&self) -> BTreeSet<RowId> {
+        let mut left = self.conditional.clone();
+        // Each goes back from row to row. Those that meet go on as one.
+        let walks = self.attestations.iter().map(|(&id, it)| ((id, *it.start()), *it.end()));
+        let mut walks = BTreeMap::from_iter(walks);
+        while let Some(((id, from), through)) = walks.pop_last() {
+            if left.get(&id).is_some_and(|it| (from..=through).contains(it)) {
+                left.remove(&id);
+            }
+            if let Some(&previous) = self.rows.get(&id).filter(|&&it| it < id) {
+                let last = walks.entry((previous, from)).or_default();
+                *last = through.max(*last);
+            }
+        }
+        left.into_keys().collect()
     }
 
     fn gaps(&self) -> Vec<Gap> {
@@ -217,8 +253,13 @@ impl Record {
         if let Some(from) = self.tokens_from {
             (consent.tell)(format!("An earlier rebuild has dropped the tokens from before {from}"));
         }
-        let mut pairs = self.rows.keys().zip(self.rows.values().skip(1));
+        // The first too may have branched off, before rows that the backup has.
+        let mut pairs = [&self.vouched].into_iter().chain(self.rows.keys()).zip(self.rows.values());
         progress.is_one_history = gaps.is_empty() && pairs.all(|(id, previous)| id == previous);
+        // In one history every premise holds. An attestation may be in a gap.
+        let is_judged = gaps.is_empty() && !progress.is_one_history;
+        progress.unattested = if is_judged { self.unattested() } else { BTreeSet::new() };
+        progress.unanswered = self.unanswered.clone();
         progress.has_a_record = has_backup || self.is_on_the_nodes;
         progress.has_every_edit = gaps.is_empty();
         let end = "of the last moments, which only the missing nodes may have";

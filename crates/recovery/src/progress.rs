@@ -8,7 +8,7 @@ use std::{
 use ledger::Found;
 use protocol::{
     CommitNumber, ContentId, Extent, HighWaterMark, Lease, PublicKey, Serial, Spared, StripeId,
-    Volume, edits::RowId,
+    Volume, catalog::Name, edits::RowId,
 };
 use serde::{Deserialize, Serialize};
 
@@ -100,6 +100,15 @@ pub struct Progress {
     /// Each row of the record follows the one before it.
     #[serde(default)]
     pub is_one_history: bool,
+    /// Rows whose conditions are [to be judged again](crate::edits::Record::unattested).
+    #[serde(default)]
+    pub unattested: BTreeSet<RowId>,
+    /// Those of their edits whose conditions are false.
+    #[serde(default)]
+    pub refuted: BTreeSet<(RowId, Name)>,
+    /// Rows that no node has, with a hold that was made before the rollback check.
+    #[serde(default)]
+    pub unanswered: BTreeSet<RowId>,
 }
 
 /// What a rebuild has had to give up, apart from fragments.
@@ -200,6 +209,9 @@ impl Progress {
             tokens_from: None,
             is_short: false,
             is_one_history: false,
+            unattested: BTreeSet::new(),
+            refuted: BTreeSet::new(),
+            unanswered: BTreeSet::new(),
         }
     }
 
@@ -231,6 +243,8 @@ impl Progress {
             may_lack_last_edits: self.may_lack_last_edits,
             tokens_from: self.tokens_from,
             is_one_history: self.is_one_history,
+            unattested: self.unattested,
+            unanswered: self.unanswered,
             ..Progress::new(nodes, self.presumed)
         }
     }

@@ -181,7 +181,8 @@ impl Archive {
                 named,
             },
             attributes: Attributes::default(),
-            expect: Expect::Anything,
+            // The earlier try may have had a condition, and is then to be confirmed as one with it.
+            expect: Expect::Nothing,
             copy_of: None,
         };
         let reference = Reference::Name(naming.into());

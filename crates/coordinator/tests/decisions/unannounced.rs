@@ -89,8 +89,12 @@ async fn nothing_is_denied_against_the_nodes_testimony(db: &Scratch) {
 /// A gateway or a node that has a higher mark stores nothing for the upload.
 async fn a_higher_mark_of_the_lost_history_does_not_stand_for_an_upload(db: &Scratch) {
     let (desk, node, lost, _) = lose_a_blob(db).await;
-    let attest =
-        Attest { commit_number: node.commit_number, marks: Marks::from_iter([lost]), saved: None };
+    let attest = Attest {
+        commit_number: node.commit_number,
+        marks: Marks::from_iter([lost]),
+        saved: None,
+        is_to_be_recorded: false,
+    };
     assert!(says_restored(desk.call(&attest).await));
 }
 
@@ -255,7 +259,12 @@ async fn what_is_too_old_to_check_is_neither_an_alarm_nor_believed(db: &Scratch)
     assert!(!beat(&desk, Heartbeat::first(node)).await.start_over);
     db.execute(&format!("DELETE FROM commits WHERE number < {}", commit(&desk).await));
 
-    let attest = |commit_number| Attest { commit_number, marks: Marks::default(), saved: None };
+    let attest = |commit_number| Attest {
+        commit_number,
+        marks: Marks::default(),
+        saved: None,
+        is_to_be_recorded: false,
+    };
     assert!(desk.call(&attest(old)).await.is_err());
     let (_, moment) = desk.ask(&GetCertificate(BLOB)).await.unwrap();
     desk.ask(&attest(moment.commit_number)).await;

@@ -3,7 +3,11 @@
 //! A rebuild must know that before it replaces anything, and so before the [replay](super::replay).
 //! So it goes through the record twice, and the first time only notes what the rows would do.
 
-use protocol::{ContentId, edits::Outcome};
+use protocol::{
+    ContentId,
+    catalog::Name,
+    edits::{Outcome, RowId},
+};
 use serde::Serialize;
 use sqlx::{query_as, query_scalar};
 
@@ -22,6 +26,10 @@ pub const TABLES: &[&str] = &["found_blobs", "found_holds", "found_names"];
 /// Of a blob's holds, and of its names.
 const SHOWN: i64 = 100;
 
+/// In `found_holds`: the ledger may have it, but only by an edit that was never answered, of a blob
+/// that is gone.
+pub(super) const VOID: i64 = -1;
+
 /// Why a blob has to be recovered.
 pub struct Claim {
     pub blob: ContentId,
@@ -30,29 +38,55 @@ pub struct Claim {
 }
 
 impl Remains {
-    /// These must come in the order of the record.
-    pub async fn note_claims(
+    /// These must come in the order of the record. Only those that were never confirmed are to have a
+    /// premise, and only void holds a `was_held`. `progress` gets the edits whose premise is false.
+    pub async fn note_claims<P: Serialize>(
         &mut self,
-        outcomes: Vec<Outcome>,
+        outcomes: Vec<(RowId, Outcome)>,
         is_one_history: bool,
-        progress: &impl Serialize,
-    ) -> Result<()> {
+        progress: impl FnOnce(Vec<(RowId, Name)>) -> P,
+    ) -> Result<P> {
+        const VALUE: &str = "SELECT blob FROM found_names WHERE path = $1
+            UNION ALL SELECT blob FROM objects WHERE path = $1
+                AND NOT EXISTS (SELECT 1 FROM found_names WHERE path = $1)";
         const BLOB: &str = "INSERT INTO found_blobs VALUES ($1) ON CONFLICT DO NOTHING";
         const NAME: &str = "INSERT INTO found_names VALUES ($1, $2)
                             ON CONFLICT (path) DO UPDATE SET blob = excluded.blob";
         const HOLD: &str = "INSERT INTO found_holds VALUES ($1, $2, $3)
                             ON CONFLICT (blob, holder) DO UPDATE SET stands = excluded.stands";
-        let mut db = self.begin_collecting().await?;
-        for outcome in outcomes {
+        let (mut db, mut refuted) = (self.begin_collecting().await?, vec![]);
+        for (row, outcome) in outcomes {
+            if let Some((name, premise)) = outcome.premise() {
+                let value = sql!(VALUE, path(&name.bucket, &name.key));
+                let value = db.first::<(Option<Vec<u8>>,)>(value).await?.and_then(|it| it.0);
+                if value != premise.blob.map(|it| it.0.into()) {
+                    refuted.push((row, name.clone()));
+                    continue;
+                }
+            }
             outcome.claims().into_iter().for_each(|blob| _ = db.write_row(sql!(BLOB, blob.0)));
             match outcome {
                 Outcome::Named { name, object, .. } => {
                     db.write(sql!(NAME, path(&name.bucket, &name.key), object.blob.0));
                 }
-                Outcome::Unnamed { name } => {
+                Outcome::Unnamed { name, .. } => {
                     db.write(sql!(NAME, path(&name.bucket, &name.key), None::<i64>));
                 }
-                Outcome::Held { blob, holder } => {
+                Outcome::Held { blob, holder, was_held: Some(was_held) } => {
+                    let insert =
+                        "INSERT INTO found_holds VALUES ($1, $2, 0) ON CONFLICT DO NOTHING";
+                    if !was_held {
+                        db.write(sql!(insert, blob.0, Text::new(&holder)?));
+                    }
+                    db.write(sql!(
+                        "UPDATE found_holds SET stands = $3
+                         WHERE blob = $1 AND holder = $2 AND stands = 0",
+                        blob.0,
+                        Text::new(&holder)?,
+                        VOID,
+                    ));
+                }
+                Outcome::Held { blob, holder, was_held: None } => {
                     db.write(sql!(HOLD, blob.0, Text::new(&holder)?, 1));
                 }
                 Outcome::Dropped { blob, holder: Some(holder) } => {
@@ -81,7 +115,9 @@ impl Remains {
             }
             db.send_if_long().await?;
         }
-        self.commit_collected(db, progress).await
+        let progress = progress(refuted);
+        self.commit_collected(db, &progress).await?;
+        Ok(progress)
     }
 
     /// The next blobs that the backup or the record knows of, in order.

@@ -13,7 +13,7 @@ use protocol::{
 use serde::Serialize;
 use sqlx::{query, query_as, query_scalar};
 
-use super::{Remains, replace::HOLDER};
+use super::{Remains, claims::VOID, replace::HOLDER};
 use crate::{
     Prefetch, Result, Text, Txn, decode,
     edits::{has_a_token, id_or_first, page_of, row_after},
@@ -113,7 +113,9 @@ impl Remains {
         let (after, end) = (after.unwrap_or(start), rows.last().map(|row| row.id));
         let outcomes = rows.iter().flat_map(|row| &row.outcomes);
         txn.db.declare(outcomes.filter_map(|outcome| match outcome {
-            Outcome::Named { name, .. } | Outcome::Unnamed { name } => Some(Prefetch::object(name)),
+            Outcome::Named { name, .. } | Outcome::Unnamed { name, .. } => {
+                Some(Prefetch::object(name))
+            }
             _ => None,
         }));
         for Row { id, outcomes, .. } in rows {
@@ -126,7 +128,10 @@ impl Remains {
         }
         if let Some(end) = end {
             txn.adopt_rows(after, end);
-        } else if let Some(from) = tokens_from {
+            return self.commit(txn, progress).await;
+        }
+        txn.drop_void_holds(how).await?;
+        if let Some(from) = tokens_from {
             let previous = match gap {
                 // No row shows this gap yet. One that follows none does, to any later rebuild.
                 Some(RowId::MAX) => after.next(host::now()),
@@ -164,6 +169,23 @@ impl Txn {
         ));
     }
 
+    /// A row says so, since the nodes will get those that made them, and a later rebuild can't tell that
+    /// they were never answered.
+    async fn drop_void_holds(&mut self, how: Replay) -> Result<()> {
+        let select = sql!("SELECT blob, holder FROM found_holds WHERE stands = $1", VOID);
+        let mut outcomes = vec![];
+        for (blob, holder) in self.db.query::<(Vec<u8>, String)>(select).await? {
+            let dropped = Outcome::Dropped { blob: decode(&blob)?, holder: Some(holder) };
+            self.replay(dropped.clone(), how).await?;
+            outcomes.push(dropped);
+        }
+        for outcomes in outcomes.chunks(256) {
+            let previous = self.newest_edit().await?.unwrap_or_default();
+            self.add_row(previous, outcomes.into()).await?;
+        }
+        Ok(())
+    }
+
     async fn replay(&mut self, outcome: Outcome, how: Replay) -> Result<()> {
         let Replay { cleared, is_one_history, .. } = how;
         match outcome {
@@ -181,7 +203,7 @@ impl Txn {
                 }
                 self.delete_unless_used(&name).await?
             }
-            Outcome::Named { name, object, attributes } => {
+            Outcome::Named { name, object, attributes, .. } => {
                 // Its creation may be beyond the record's reach.
                 if !self.has_bucket(&name.bucket).await? {
                     self.put_bucket(&Bucket {
@@ -192,8 +214,8 @@ impl Txn {
                 self.expect_blob(object.blob, object.size);
                 self.put_object(&name, &object, &attributes).await?;
             }
-            Outcome::Unnamed { name } => self.delete_object(&name).await?,
-            Outcome::Held { blob, holder } => {
+            Outcome::Unnamed { name, .. } => self.delete_object(&name).await?,
+            Outcome::Held { blob, holder, .. } => {
                 self.expect_blob(blob, 0);
                 self.add_hold(blob, Text::new(&holder)?);
             }

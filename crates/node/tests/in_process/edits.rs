@@ -69,7 +69,7 @@ fn edited(store: &Store) -> BTreeSet<String> {
         for outcome in rows.flat_map(|row| encoding::decode::<Row>(row).unwrap().outcomes) {
             match outcome {
                 Outcome::BucketMade { bucket } => found.insert(bucket.name),
-                Outcome::Unnamed { name } => found.insert(name.key),
+                Outcome::Unnamed { name, .. } => found.insert(name.key),
                 other => panic!("{other:?}"),
             };
         }

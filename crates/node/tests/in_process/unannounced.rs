@@ -187,6 +187,39 @@ async fn a_lost_token_is_not_called_revoked() {
 }
 
 /// A rebuild would replay it, over the put that was confirmed.
+/// A rebuild judges the condition again unless the nodes have the row that attests it.
+#[tokio::test(flavor = "multi_thread", worker_threads = 4)]
+async fn a_condition_is_attested_on_the_nodes_before_its_edit_is_confirmed() {
+    let (db, name) = (Scratch::sqlite(), Name { bucket: "reels".into(), key: "master".into() });
+    let edit = async |client: &Client| {
+        client.refresh_view().await.unwrap();
+        client.create_bucket(Bucket { name: "reels".into(), created: host::now() }).await.unwrap();
+        let (blob, modified, (etag, checksum, multipart, named)) =
+            (older(), host::now(), Default::default());
+        let object = Object { blob, size: 1000, etag, checksum, modified, multipart, named };
+        let (attributes, expect) = (Default::default(), Expect::Nothing);
+        let naming = Naming { name: name.clone(), object, attributes, expect, copy_of: None };
+        let reference = Reference::Name(naming.into());
+        client.commit_blob(CommitBlob { id: blob, source: None, reference }).await.unwrap();
+        assert_attested(client, &db, None).await;
+        let keys = vec![(name.key.clone(), Expect::Something)];
+        let delete = protocol::catalog::DeleteObjects { bucket: name.bucket.clone(), keys };
+        client.delete_objects(delete).await.unwrap();
+        assert_attested(client, &db, Some(blob)).await;
+    };
+    go_back_on(&db, edit, async |_| (), async |_, ()| ()).await;
+}
+
+async fn assert_attested(client: &Client, db: &Scratch, replaced: Option<ContentId>) {
+    assert!(client.call(&protocol::edits::GetUnsaved {}).await.unwrap().page.is_none());
+    let mut remains = Remains::open(&db.url()).await.unwrap();
+    let rows = remains.edits_after(Default::default()).await.unwrap();
+    let [.., edit, last] = &rows[..] else { panic!("{rows:?}") };
+    let (_, premise) = edit.outcomes[0].premise().unwrap();
+    assert_eq!(premise.blob, replaced);
+    assert!(last.attests.as_ref().unwrap().contains(&premise.commit_number));
+}
+
 #[tokio::test(flavor = "multi_thread", worker_threads = 4)]
 async fn a_put_whose_condition_holds_only_on_the_new_history_is_not_committed() {
     let (db, now) = (Scratch::sqlite(), host::now());

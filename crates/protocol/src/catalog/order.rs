@@ -170,6 +170,11 @@ pub trait About {
     fn may_take_hours(&self) -> bool {
         false
     }
+
+    /// Whether it takes effect only if a name has some value, or none.
+    fn is_conditional(&self) -> bool {
+        false
+    }
 }
 
 impl About for CommitBlob {
@@ -212,6 +217,10 @@ impl About for CommitBlob {
     fn may_take_hours(&self) -> bool {
         self.source.as_ref().is_some_and(|source| source.multipart.is_some())
     }
+
+    fn is_conditional(&self) -> bool {
+        matches!(&self.reference, Reference::Name(it) if !matches!(it.expect, Expect::Anything))
+    }
 }
 
 impl About for DropHolds {
@@ -226,6 +235,10 @@ impl About for DeleteObjects {
         // A longer list is refused.
         let keys = self.keys.iter().take(DeleteObjects::MOST_KEYS);
         Subjects::all(keys.map(|(key, _)| Note::of_name(&self.bucket, key)))
+    }
+
+    fn is_conditional(&self) -> bool {
+        self.keys.iter().any(|(_, expect)| !matches!(expect, Expect::Anything))
     }
 
     fn content(&self) -> Option<Vec<u8>> {

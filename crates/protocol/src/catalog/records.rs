@@ -17,7 +17,7 @@ pub struct Bucket {
 }
 
 /// An object's name. The bucket has no `/`, and neither part has a NUL.
-#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+#[derive(Clone, Debug, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
 pub struct Name {
     pub bucket: String,
     pub key: String,

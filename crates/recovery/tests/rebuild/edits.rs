@@ -31,6 +31,8 @@ ledger::on_both_databases!(
     a_record_of_many_pages_is_replayed_in_order,
     only_the_last_rows_are_left_for_the_next_edit_to_save,
     rows_expire_after_a_month_but_not_the_newest,
+    a_condition_that_only_a_loss_made_true_replaces_no_confirmed_put,
+    a_hold_that_was_never_answered_does_not_have_a_deleted_blob_missed,
 );
 
 const CLUSTER: ClusterId = ClusterId([2; 16]);
@@ -41,6 +43,10 @@ enum Edit {
     /// The same, in a row of its own. Many small ones would outlast a transaction on a busy machine.
     Large(&'static str, u64),
     PutIfAbsent(&'static str, u64),
+    /// As a gateway does before it confirms an edit that has a condition.
+    Attest,
+    /// On a ledger that no node has vouched for.
+    HoldUnchecked(u64, &'static str),
     Delete(&'static str),
     DeleteBucket,
     Hold(u64, &'static str),
@@ -76,7 +82,16 @@ async fn apply(txn: &mut Txn, edit: Edit) -> ledger::Result<()> {
             };
             let metadata = [("padding".into(), "x".repeat(padding))].into();
             let attributes = Attributes { metadata, ..Attributes::default() };
-            txn.put_object(&name(key), &object, &attributes).await?
+            txn.put_object(&name(key), &object, &attributes).await?;
+            if matches!(edit, PutIfAbsent(..)) {
+                txn.record_premise(None);
+            }
+        }
+        Attest => _ = txn.record_attestation(txn.commit_number()),
+        HoldUnchecked(blob, holder) => {
+            let was_held = txn.has_hold(blob_id(blob), holder).await?;
+            txn.add_hold(blob_id(blob), Text::new(holder)?);
+            txn.record_as_unchecked(blob_id(blob), was_held);
         }
         Delete(key) => txn.delete_object(&name(key)).await?,
         DeleteBucket => txn.delete_bucket("reels").await?,
@@ -694,26 +709,78 @@ async fn nodes_that_can_not_give_the_last_rows_that_they_have_stored_count_as_mi
     rig.assert_names(&[("a", Some(1))]).await;
 }
 
-mod known_bugs {
-    use testkit::known_bug::expect_failure;
-
-    use super::*;
-
-    /// The second put's gateway had heard the nodes before the first was confirmed.
-    #[tokio::test(flavor = "multi_thread")]
-    async fn a_condition_that_only_a_loss_made_true_replaces_no_confirmed_put() {
-        let db = Scratch::sqlite();
-        let rig = Rig::start(&db).await;
+/// The second put's gateway had heard the nodes before the first was stored. Either may have been
+/// confirmed, but not both.
+async fn a_condition_that_only_a_loss_made_true_replaces_no_confirmed_put(db: &Scratch) {
+    for confirmed in 0..2 {
+        db.lose();
+        let rig = Rig::start(db).await;
         rig.edit(&[]).await;
         rig.back_up().await;
-        rig.edit(&[PutIfAbsent("a", 0)]).await;
-        db.restore();
-        rig.edit(&[PutIfAbsent("a", 1)]).await;
+        for blob in 0..2 {
+            db.restore();
+            rig.edit(&[PutIfAbsent("a", blob), PutIfAbsent(["b", "c"][blob as usize], 2)]).await;
+            if blob == confirmed {
+                rig.edit(&[Attest]).await;
+            }
+        }
+        // What a rebuilt ledger attests says nothing for the rows that it has taken over.
+        for _ in 0..2 {
+            rig.rebuild(Consent::default()).await.unwrap();
+            rig.assert_names(&[("a", Some(confirmed)), ("b", Some(2)), ("c", Some(2))]).await;
+            rig.edit(&[Attest]).await;
+            db.restore();
+        }
+    }
+}
+
+/// The backup has the row from which the other history has branched off, and later ones.
+#[tokio::test(flavor = "multi_thread")]
+async fn nor_does_it_or_a_buckets_deletion_undo_what_only_the_backup_has() {
+    let db = Scratch::sqlite();
+    let rig = Rig::start(&db).await;
+    rig.edit(&[]).await;
+    rig.edit(&[Put("a", 0), Put("lost", 99)]).await;
+    rig.back_up().await;
+    db.execute("DELETE FROM objects");
+    db.execute("DELETE FROM edits WHERE id = (SELECT max(id) FROM edits)");
+    rig.edit(&[PutIfAbsent("a", 1)]).await;
+    db.execute("DELETE FROM objects");
+    rig.edit(&[DeleteBucket]).await;
+    db.restore();
+    db.execute("INSERT INTO blobs SELECT blob, 1, x'00', 0, 0, 0, NULL FROM objects WHERE true ON CONFLICT DO NOTHING");
+    rig.rebuild(losing_blobs()).await.unwrap();
+    rig.assert_names(&[("a", Some(0)), ("lost", Some(99))]).await;
+}
+
+async fn a_hold_that_was_never_answered_does_not_have_a_deleted_blob_missed(db: &Scratch) {
+    let rig = Rig::start(db).await;
+    rig.edit(&[Hold(0, "ada"), Hold(1, "ada")]).await;
+    rig.back_up().await;
+    rig.edit(&[ReleaseAll(0), Hold(1, "bo"), Release(1, "ada"), Release(1, "(rebuilt)")]).await;
+    remove(&rig.archive, stripe_id(0, 0)).await;
+    db.restore();
+    let holds = [(0, "ada"), (0, "bo"), (0, "bo"), (1, "bo"), (2, "cy")];
+    let pages = rig.pages_of(&holds.map(|(blob, by)| HoldUnchecked(blob, by)), SECRET).await;
+    db.execute("UPDATE edits_head SET saved = vouched");
+
+    // A hold that was confirmed counts all the same.
+    remove(&rig.archive, stripe_id(1, 0)).await;
+    let refusal = rig.rebuild(Consent::default()).await.unwrap_err();
+    assert!(
+        refusal.starts_with("1 blobs") && refusal.contains(&blob_id(1).to_string()),
+        "{refusal}"
+    );
+    rig.archive.add(1..2, distinct).await;
+    for _ in 0..2 {
         rig.rebuild(Consent::default()).await.unwrap();
-        let found = rig.ask(|txn| async move { txn.object(&name("a")).await }.boxed()).await;
-        let blob = found.unwrap().0.blob;
-        expect_failure("recovery-6g", "replaced", || {
-            assert_eq!(blob, blob_id(0), "it was replaced")
-        });
+        let ledger = open(db).await;
+        assert_eq!((ledger.cache().totals().0, ledger.cache().view().fleet.lost_blobs), (2, 0));
+        ledger.close().await;
+        assert!(rig.ask(|txn| txn.has_hold(blob_id(2), "cy").boxed()).await);
+        // Now the nodes have those rows.
+        pages.iter().for_each(|page| rig.archive.stores[0].add_edits(page.clone()).unwrap());
+        rig.edit(&[]).await;
+        db.restore();
     }
 }
