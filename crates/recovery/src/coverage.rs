@@ -111,11 +111,12 @@ pub fn check(
 fn absent(nodes: &Nodes, remains: &Remains, presumed: &Presumed) -> BTreeMap<Volume, Absent> {
     let (finished, memos, custodians) = (nodes.finished(), nodes.memos(), nodes.custodians());
     let settled = nodes.all.iter().filter(|node| !node.is_salvaging);
-    let listed = BTreeMap::from_iter(settled.map(|node| (&node.profile.name, node)));
+    let mut listed = BTreeMap::<_, Vec<_>>::new();
+    settled.for_each(|node| listed.entry(&node.profile.name).or_default().push(node));
     // A name is not enough: an empty mount point or an old machine may go by it.
     let blank = nodes.blank();
     let is_listed = |name: &String, disk: Option<DiskId>| {
-        listed.get(name).is_some_and(|node| {
+        listed.get(name).into_iter().flatten().any(|node| {
             node.is_informed(finished)
                 && node.is_on(disk)
                 && (node.disk.and(disk).is_some() || !blank.contains(name))

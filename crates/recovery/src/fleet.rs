@@ -8,9 +8,9 @@ use std::{
 use anyhow::{Result, bail};
 use ledger::Remains;
 use protocol::{
-    CommitNumber, Epoch, History, NodeId, Notary, PublicKey, Scanned, Secrets, Shard, Slice,
-    Volume,
-    fleet::{Assignment, Contents, Fleet, Reading, Settings, Usage},
+    CommitNumber, Epoch, History, NodeId, Notary, PublicKey, Scanned, Secrets, Serial, Shard,
+    Slice, Volume,
+    fleet::{Assignment, Contents, Fleet, Profile, Reading, Settings, Usage},
     report::NodeState,
 };
 
@@ -35,6 +35,8 @@ pub struct NewFleet {
     /// After it.
     holders: Vec<Vec<NodeId>>,
     sources: Vec<(Slice, NodeId)>,
+    /// The [extra](Node::is_extra) directories.
+    extras: Vec<(Profile, Option<Serial>, Vec<Slice>)>,
     usage: Usage,
     /// About how many each volume has.
     stripes: Vec<u64>,
@@ -47,6 +49,20 @@ impl NewFleet {
         let sources = self.sources.iter().filter(|(slice, _)| volumes(slice.volume));
         let members = sources.map(|&(_, node)| self.found.member(node));
         members.filter(|it| it.leaving).map(|it| &it.profile.name).collect()
+    }
+
+    /// For the rebuild's own use, with every node that has anything.
+    pub fn to_read(&self, now: Duration) -> Fleet {
+        let mut fleet = self.switched(|_| true, 0, now);
+        for (profile, serial, slices) in &self.extras {
+            let name = format!("{} at {}", profile.name, profile.address);
+            let (node, _) = fleet.join(Profile { name, ..profile.clone() });
+            fleet.members[node.index()].serial = *serial;
+            for Slice { volume, shard } in slices {
+                fleet.committee[volume.index()][shard.index()].previous_holders.insert(0, node);
+            }
+        }
+        fleet
     }
 
     /// Just after the switch. Retired nodes are previous holders only in the volumes that need them.
@@ -97,7 +113,8 @@ pub fn sources(nodes: &Nodes, remains: &Remains) -> BTreeSet<String> {
         let gone = members.filter(|(member, share)| member.state(*share) == NodeState::Retired);
         retired.extend(gone.map(|(member, _)| &member.profile.name));
     }
-    retired.extend(nodes.all.iter().filter(|it| it.memo.has_retired).map(|it| &it.profile.name));
+    let have_left = nodes.members().iter().filter(|it| it.memo.has_retired);
+    retired.extend(have_left.map(|it| &it.profile.name));
     let having = nodes.copies.values().flatten().map(|copy| copy.node).collect::<BTreeSet<_>>();
     let names = having.into_iter().map(|node| &nodes.all[node.index()].profile.name);
     let is_source = |name: &&String| {
@@ -143,7 +160,7 @@ pub fn recover(
     let backup = backup(nodes, remains)?;
     let mut fleet =
         Fleet::new(seen.cluster, seen.code, backup.map_or(settings, |old| old.settings));
-    for node in &nodes.all {
+    for node in nodes.members() {
         let (id, _) = fleet.join(node.profile.clone());
         fleet.note_secret(id, node.serial);
         let member = &mut fleet.members[id.index()];
@@ -155,7 +172,8 @@ pub fn recover(
     let commit_number =
         CommitNumber(seen.commit_number.max(remains.commit_number).0 + COMMITS_SKIPPED);
     let scanned = |it: &Node| Scanned { disk: it.disk, mark: it.high_water_mark.commit_number };
-    fleet.history = History::recovered(commit_number, nodes.all.iter().map(scanned).collect());
+    fleet.history =
+        History::recovered(commit_number, nodes.members().iter().map(scanned).collect());
     // Those that are unplugged or wiped too, or they could come back as new nodes.
     let leavers = backup.iter().flat_map(|old| old.members.iter().zip(old.shares()));
     for (old, share) in leavers.filter(|(old, _)| old.leaving) {
@@ -176,7 +194,15 @@ pub fn recover(
     let is_source = |node: &NodeId| progress.is_source(&nodes.all[node.index()]);
     fleet.committee = committee(&fleet, nodes, backup, progress.volumes, is_source);
     let copies = nodes.copies.iter().flat_map(|(&at, all)| all.iter().map(move |it| (at, it.node)));
-    let sources = Vec::from_iter(copies.filter(|(_, node)| is_source(node)));
+    let (mut sources, first_extra) = (vec![], nodes.members().len());
+    let mut extras =
+        Vec::from_iter(nodes.extras().iter().map(|it| (it.profile.clone(), it.serial, vec![])));
+    for (slice, node) in copies.filter(|(_, node)| is_source(node)) {
+        match node.index().checked_sub(first_extra) {
+            Some(nth) => extras[nth].2.push(slice),
+            None => sources.push((slice, node)),
+        }
+    }
 
     // The slices that are missing will be as large as the others.
     let mut sums = vec![(0, 0); fleet.committee.len()];
@@ -188,13 +214,14 @@ pub fn recover(
     // A fleet that is too small or too full to plan for can still serve what it has.
     let plan = fleet.plan(&slice_bytes, remains.now).ok();
     let holders = |all: &Vec<Assignment>| all.iter().map(|it| it.holder).collect();
-    let disk_rates = nodes.all.iter().map(|node| node.disk_rate).collect();
+    let disk_rates = nodes.members().iter().map(|node| node.disk_rate).collect();
     Ok(NewFleet {
         commit_number,
         has_a_plan: plan.is_some(),
         holders: plan
             .map_or_else(|| fleet.committee.iter().map(holders).collect(), |it| it.holders),
         sources,
+        extras,
         usage: Usage { slice_bytes, disk_rates, ..Usage::default() },
         stripes: fleet.volumes().map(|volume| nodes.stripes_in(volume)).collect(),
         edits_bytes,
@@ -210,7 +237,7 @@ fn committee(
     volumes: usize,
     is_source: impl Fn(&NodeId) -> bool,
 ) -> Vec<Vec<Assignment>> {
-    let mut staying = Vec::from_iter((0..nodes.all.len() as u32).map(NodeId));
+    let mut staying = Vec::from_iter((0..nodes.members().len() as u32).map(NodeId));
     let stays = |node: &NodeId| !is_source(node) && !fleet.member(*node).leaving;
     if staying.iter().any(stays) {
         staying.retain(stays);

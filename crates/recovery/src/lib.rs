@@ -33,10 +33,10 @@ use client::Client;
 use futures::future::try_join_all;
 use ledger::{Remains, Replay};
 use protocol::{
-    Access, ContentId, Extent, Lease, Root, Secrets, StripeId, Volume,
+    Access, CertifiedStripe, ContentId, Extent, Lease, Root, Secrets, StripeId, Volume,
     catalog::BlobReferences,
     edits::RowId,
-    fleet::{Fleet, Settings},
+    fleet::{Fleet, Profile, Settings},
     to_coordinator::View,
 };
 use serde::Serialize;
@@ -234,8 +234,7 @@ impl Rebuild {
         let edits_bytes = remains.edits_bytes().await?;
         let fleet =
             fleet::recover(&nodes, &progress, &remains, config.settings, secrets, edits_bytes)?;
-        let (client, to_read) =
-            (Client::new(network, &[], 1 << 30), fleet.switched(|_| true, 0, remains.now));
+        let (client, to_read) = (Client::new(network, &[], 1 << 30), fleet.to_read(remains.now));
         let page = 2 * to_read.settings.page_size.extents();
         client.assume(View {
             commit_number: fleet.commit_number,
@@ -413,12 +412,25 @@ impl Rebuild {
         let weak = flawed.iter().map(|it| it.found).filter(|it| !it.has_quorum(quorum));
         // In a volume that lacks more than f shards that may be every stripe, which only the nodes
         // can repair in any useful time.
+        let is_given_up =
+            |it: &CertifiedStripe| self.consent.volumes.contains(&it.stripe.id.volume);
+        // But no node can ask an extra directory.
+        let needs_an_extra = |it: &CertifiedStripe| {
+            usize::from(it.shards) < quorum.to_read()
+                && self.nodes.having(it.stripe.id.volume).any(|node| node.is_extra)
+        };
         let (left, weak): (Vec<_>, Vec<_>) =
-            weak.partition(|it| self.consent.volumes.contains(&it.stripe.id.volume));
+            weak.partition(|it| is_given_up(it) && !needs_an_extra(it));
         progress.weak_volumes.extend(left.iter().map(|it| it.stripe.id.volume));
         let mended = mend::strengthen(&self.client, weak).await;
         for it in mended.iter().filter(|it| !it.has_quorum(quorum)) {
-            progress.weak_volumes.insert(it.stripe.id.volume);
+            let id @ StripeId { volume, .. } = it.stripe.id;
+            ensure!(
+                is_given_up(it) || !needs_an_extra(it),
+                "stripe {id} can't be copied from the second directory of a name to the nodes that \
+                 stay. Look at their disks and run it again, or give it up with --abandon-volumes {volume}"
+            );
+            progress.weak_volumes.insert(volume);
             (self.consent.tell)(format!(
                 "Keeping stripe {} on only {} shards",
                 it.stripe.id, it.shards
@@ -557,6 +569,12 @@ impl Rebuild {
         for name in fleet.sources_in(is_weak) {
             (consent.tell)(format!("{name} is needed again, until weak stripes have healed"));
         }
+        for Profile { name, address, .. } in nodes.extras().iter().map(|it| &it.profile) {
+            (consent.tell)(format!(
+                "{name} stays as it is listed first. The one at {address} has only been read from: \
+                 stop it, and keep its directory until `fsck` has passed"
+            ));
+        }
         if !fleet.has_a_plan {
             (consent.tell)("No plan fits these nodes, so no slice is moved. Add nodes".into());
         }
@@ -564,7 +582,7 @@ impl Rebuild {
         let fleet = |now| Fleet { spared, ..fleet.switched(is_weak, blobs, now) };
         let (kept_for, access) = remains.finish(fleet, progress.lacks_edits.as_ref()).await?;
         Ok(Report {
-            nodes: nodes.all.len(),
+            nodes: nodes.members().len(),
             blobs,
             bytes: progress.bytes,
             spare_stripes: progress.spare_stripes,

@@ -5,7 +5,7 @@ use std::{
     time::Duration,
 };
 
-use anyhow::{Context, Result, ensure};
+use anyhow::{Context, Result, bail, ensure};
 use futures::future::join_all;
 use protocol::{
     Call, DiskId, Epoch, HighWaterMark, Memo, NodeId, Serial, Shard, Slice, Successors, Volume,
@@ -25,7 +25,7 @@ const INVENTORY_WITHIN: Duration = Duration::from_secs(60);
 pub struct Nodes {
     /// The newest that any of them has seen.
     pub high_water_mark: HighWaterMark,
-    /// Those that have ever joined, numbered afresh.
+    /// Those that have ever joined, numbered afresh. The [extra](Node::is_extra) ones come last.
     pub all: Vec<Node>,
     /// The names of the others. Their disks may only be unmounted.
     pub empty: Vec<String>,
@@ -48,6 +48,9 @@ pub struct Node {
     pub disk: Option<DiskId>,
     pub disk_rate: Option<u64>,
     pub last_edit: RowId,
+    /// An earlier address in the list has another data directory under its name. It is only read from,
+    /// and is no member of the new fleet.
+    pub is_extra: bool,
     peer: Peer,
 }
 
@@ -99,18 +102,26 @@ pub struct SliceCopy {
 
 impl Nodes {
     pub async fn at(network: &Network, addresses: &[String]) -> Result<Nodes> {
-        let addresses: BTreeSet<_> = addresses.iter().collect();
-        let answers = addresses.into_iter().map(async |address| {
+        let mut listed = BTreeSet::new();
+        let answers = addresses.iter().filter(|&it| listed.insert(it)).map(async |address| {
             let peer = network.peer(address);
             (address, take_inventory(&peer).await, peer)
         });
-        let (mut inventories, mut silent) = (BTreeMap::new(), vec![]);
+        // By how many of that name have come before, and the name.
+        let (mut inventories, mut silent) = (BTreeMap::<_, (Inventory, _, _)>::new(), vec![]);
         for (address, answer, peer) in join_all(answers).await {
             match answer {
                 Ok((inventory, serial)) => {
-                    let name = inventory.profile.name.clone();
-                    let duplicate = inventories.insert(name.clone(), (inventory, serial, peer));
-                    ensure!(duplicate.is_none(), "two of the addresses have a node called {name}");
+                    let mut key = (0, inventory.profile.name.clone());
+                    while let Some((other, ..)) = inventories.get(&key) {
+                        let name = &key.1;
+                        ensure!(
+                            other.disk.zip(inventory.disk).is_some_and(|(one, other)| one != other),
+                            "two of the addresses have the data directory of {name}, or copies of it"
+                        );
+                        key.0 += 1;
+                    }
+                    inventories.insert(key, (inventory, serial, peer));
                 }
                 Err(why) => silent.push(format!("{address}: {why}")),
             }
@@ -141,6 +152,10 @@ impl Nodes {
         for (inventory, serial, peer) in inventories.into_values() {
             nodes.add(inventory, serial, peer.expecting(serial))?;
         }
+        let joined = BTreeSet::from_iter(nodes.names());
+        if let Some(name) = nodes.empty.iter().find(|name| joined.contains(name)) {
+            bail!("nothing was changed: one of the nodes called {name} is empty; leave it out");
+        }
         for copies in nodes.copies.values_mut() {
             copies.sort_by_key(|copy| std::cmp::Reverse(copy.primaries));
         }
@@ -163,7 +178,7 @@ impl Nodes {
         if successors.epoch > self.successors.epoch {
             self.successors = successors;
         }
-        let node = NodeId(self.all.len() as u32);
+        let (node, is_extra) = (NodeId(self.all.len() as u32), self.names().any(|it| it == name));
         for it in slices {
             let copy = SliceCopy { node, primaries: it.primaries, bytes: it.bytes };
             self.copies.entry(it.slice).or_default().push(copy);
@@ -177,9 +192,18 @@ impl Nodes {
             disk,
             disk_rate,
             last_edit,
+            is_extra,
             peer,
         });
         Ok(())
+    }
+
+    pub fn members(&self) -> &[Node] {
+        &self.all[..self.all.partition_point(|node| !node.is_extra)]
+    }
+
+    pub fn extras(&self) -> &[Node] {
+        &self.all[self.members().len()..]
     }
 
     pub fn names(&self) -> impl Iterator<Item = &String> {
@@ -274,8 +298,9 @@ impl Nodes {
     /// A number for each node, which changes whenever the node joins a ledger or gets another disk.
     /// Otherwise only a rebuild stores or deletes there, so what a rebuild has learned of it stays true.
     pub fn fingerprints(&self) -> BTreeSet<u64> {
-        let fingerprint = |Node { profile, high_water_mark: mark, .. }: &Node| {
-            let text = format!("{} {} {}", mark.cluster, mark.commit_number, profile.name);
+        let fingerprint = |Node { profile, high_water_mark: mark, disk, is_extra, .. }: &Node| {
+            let HighWaterMark { cluster, commit_number, .. } = mark;
+            let text = format!("{cluster} {commit_number} {} {disk:?} {is_extra}", profile.name);
             u64::from_le_bytes(
                 *blake3::hash(text.as_bytes()).as_bytes().first_chunk().expect("32 bytes"),
             )

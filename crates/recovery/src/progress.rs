@@ -250,7 +250,7 @@ impl Progress {
     }
 
     pub fn is_source(&self, node: &Node) -> bool {
-        self.sources.as_ref().is_some_and(|names| names.contains(&node.profile.name))
+        node.is_extra || self.sources.as_ref().is_some_and(|it| it.contains(&node.profile.name))
     }
 
     pub fn count(&mut self, page: &Found) {
