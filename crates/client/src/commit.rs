@@ -184,9 +184,9 @@ impl Client {
     }
 
     /// An edit by an operator, who is told at once if the ledger is away.
-    pub async fn command<E: Edit>(&self, command: E) -> Result<E::Outcome> {
-        let command = self.begin_command(command).await?;
-        self.saved(&command, self.relay(&command).await).await
+    pub async fn command<E: Edit + Clone>(&self, command: E) -> Result<E::Outcome> {
+        let send = |command| async move { self.saved(&command, self.relay(&command).await).await };
+        self.command_by(command, send).await
     }
 
     pub async fn create_bucket(&self, bucket: Bucket) -> Result<()> {

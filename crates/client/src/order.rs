@@ -222,16 +222,26 @@ impl Client {
         Ok(requested(key, edit, stamp.map(|_| beginnings.order(&self.clock, key))))
     }
 
-    /// Begins an operator's command, once, and so with the leeway of an edit's last beginning. One
-    /// whose client gives the ledger's time has none.
-    pub async fn begin_command<E: Edit>(&self, command: E) -> Result<Idempotent<E>> {
-        let mut beginnings = Beginnings { nth: LEEWAYS_MS.len() - 1, ..Beginnings::new() };
-        let stamp = self.exact_stamp(true).await?;
-        let key = match stamp {
-            Some(stamp) => stamp.key,
-            None => self.call(&NewKey {}).await?,
-        };
-        Ok(requested(key, command, stamp.map(|_| beginnings.order(&self.clock, key))))
+    /// Has `send` carry out an operator's command, who is told at once if the ledger is away. It begins
+    /// again as any edit does.
+    pub async fn command_by<E: Edit + Clone, T, F: Future<Output = Result<T>>>(
+        &self,
+        command: E,
+        send: impl Fn(Idempotent<E>) -> F,
+    ) -> Result<T> {
+        let mut beginnings = Beginnings::new();
+        loop {
+            let stamp = self.exact_stamp(true).await?;
+            let key = match stamp {
+                Some(stamp) => stamp.key,
+                None => self.call(&NewKey {}).await?,
+            };
+            let order = stamp.map(|_| beginnings.order(&self.clock, key));
+            let outcome = send(requested(key, command.clone(), order)).await;
+            if !beginnings.go_on(&outcome) {
+                return outcome;
+            }
+        }
     }
 }
 

@@ -3,7 +3,7 @@
 
 use std::{
     sync::Arc,
-    time::{Duration, SystemTime},
+    time::{Duration, SystemTime, UNIX_EPOCH},
 };
 
 use futures::future::BoxFuture;
@@ -65,6 +65,31 @@ pub struct Guard {
     may_take_hours: bool,
     /// That of its call, and which try of that it is.
     call: Option<(Note, u32)>,
+    /// If it has no call's ID, but a signature's date.
+    alike: Option<(Note, Signed)>,
+}
+
+/// Of the requests that have one token, operation, names and bytes, the one that was signed last.
+#[derive(Clone, Copy, Serialize, serde::Deserialize)]
+struct Alike {
+    signed: SystemTime,
+    /// To its gateway, by the ledger's clock.
+    came: Duration,
+    /// A hash of their notes, as the last such request has left them.
+    subjects: [u8; 32],
+}
+
+impl Alike {
+    /// A signature's date is in whole seconds, and requests that are sent together may pass each other.
+    const LATE_AFTER: Duration = Duration::from_secs(2);
+
+    /// Whether the other is late by this one's clock, and would undo what has followed this one. The
+    /// tries of one call have one clock, so it doesn't matter how wrong that is.
+    fn may_have_retried(self, other: Alike) -> bool {
+        let is_late = |earlier| other.came.saturating_add(earlier) > self.came + Self::LATE_AFTER;
+        self.subjects != other.subjects
+            && self.signed.duration_since(other.signed).is_ok_and(is_late)
+    }
 }
 
 /// What has come of the tries of a client's call.
@@ -78,7 +103,9 @@ impl Guard {
     pub fn of<E: Edit>(edit: &Idempotent<E>) -> Guard {
         let requester = edit.requester();
         let attempt = requester.order.and_then(|order| order.attempt);
+        let signed = requester.order.and_then(|order| order.signed).filter(|_| attempt.is_none());
         Guard {
+            alike: signed.and_then(|it| Some((Note::of_alike(requester.token, &edit.1)?, it))),
             key: edit.0,
             requester,
             subjects: edit.1.subjects(),
@@ -90,6 +117,7 @@ impl Guard {
 
     pub fn prefetches(&self) -> Vec<Prefetch> {
         let notes = self.subjects.undone.iter().copied().chain(self.call.map(|(note, _)| note));
+        let notes = notes.chain(self.alike.map(|(note, _)| note));
         notes.map(Prefetch::note).chain([Prefetch::answer_to(self.key)]).collect()
     }
 
@@ -161,37 +189,48 @@ impl Guard {
         outcome
     }
 
-    /// Each note has the time of the edit by its client's clock, and that never goes back.
+    /// Each edit leaves another value in a note that is read.
     async fn note_subjects(&self, txn: &mut Txn) -> Result<()> {
-        let signed = self.requester.order.and_then(|order| order.signed);
-        let now = signed.and_then(|it| it.date.checked_add(it.taken)).unwrap_or_else(host::now);
         for &note in &self.subjects.edited {
-            // The others have not been read, and no signature is compared with them.
             let is_read = self.subjects.undone.contains(&note);
             let last = if is_read { txn.noted::<SystemTime>(note).await? } else { None };
-            txn.note(note, &last.map_or(now, |last| last.max(now)));
+            let next = last.and_then(|last| last.checked_add(Duration::from_nanos(1)));
+            txn.note(note, &next.unwrap_or_else(host::now));
+        }
+        if let Some((note, signed)) = self.alike {
+            let this = self.as_alike(txn, signed).await?;
+            let last = txn.noted::<Alike>(note).await?.filter(|last| last.signed >= this.signed);
+            txn.note(note, &Alike { subjects: this.subjects, ..last.unwrap_or(this) });
         }
         Ok(())
     }
 
+    async fn as_alike(&self, txn: &mut Txn, signed: Signed) -> Result<Alike> {
+        let mut subjects = blake3::Hasher::new();
+        for &note in &self.subjects.undone {
+            let value = txn.noted::<SystemTime>(note).await?.unwrap_or(UNIX_EPOCH);
+            subjects.update(
+                &value.duration_since(UNIX_EPOCH).unwrap_or_default().as_nanos().to_le_bytes(),
+            );
+        }
+        let came = self.key.issued().saturating_sub(signed.taken);
+        Ok(Alike { signed: signed.date, came, subjects: subjects.finalize().into() })
+    }
+
     async fn is_overtaken(&self, txn: &mut Txn) -> Result<bool> {
-        let Some(Order { since, leeway, signed, .. }) = self.requester.order else {
+        let Some(Order { since, leeway, .. }) = self.requester.order else {
             return Ok(false);
         };
         for &note in &self.subjects.undone {
             if txn.was_noted_after(note, since.issued().saturating_add(leeway)).await? {
                 return Ok(true);
             }
-            // Clocks may be wrong, so they are asked only where a call has no ID, and only about
-            // what would be overwritten. A signature's date is in whole seconds.
-            if let Some(Signed { date, is_old: true, .. }) = signed
-                && self.call.is_none()
-                && self.subjects.edited.contains(&note)
-                && let Some(last) = txn.noted::<SystemTime>(note).await?
-                && last.duration_since(date).is_ok_and(|later| later.as_secs() > 0)
-            {
-                return Ok(true);
-            }
+        }
+        if let Some((note, signed)) = self.alike
+            && let Some(last) = txn.noted::<Alike>(note).await?
+            && last.may_have_retried(self.as_alike(txn, signed).await?)
+        {
+            return Ok(true);
         }
         Ok(txn.may_have_forgotten(since) && !self.may_take_hours)
     }

@@ -56,9 +56,9 @@ pub async fn advance(
 /// Mark nodes to leave at the next epoch
 #[utoipa::path(post, path = "/v1/nodes/retire", responses((status = 200, body = Retire)))]
 pub async fn retire(State(gateway): Via, admin: Admin, Json(call): Json<Retire>) -> Answer<Retire> {
-    let command = admin.command(&gateway, call.clone()).await?;
-    gateway.client.relay(&command).await?;
-    gateway.client.save_retirement(&command.1).await;
+    let client = &gateway.client;
+    let send = |command| async move { client.relay(&command).await.map(|()| command) };
+    client.save_retirement(&admin.command(client, call.clone(), send).await?.1).await;
     Ok(Json(call))
 }
 
@@ -69,7 +69,7 @@ pub async fn maintain(
     admin: Admin,
     Json(call): Json<Maintain>,
 ) -> Answer<Maintain> {
-    gateway.client.relay(&admin.command(&gateway, call.clone()).await?).await?;
+    admin.relay(&gateway.client, call.clone()).await?;
     Ok(Json(call))
 }
 
@@ -99,7 +99,7 @@ pub async fn set_repair_rate(
     admin: Admin,
     Json(call): Json<SetRepairRate>,
 ) -> Answer<SetRepairRate> {
-    gateway.client.relay(&admin.command(&gateway, call).await?).await?;
+    admin.relay(&gateway.client, call).await?;
     Ok(Json(call))
 }
 
@@ -133,8 +133,11 @@ pub async fn create_token(
     gateway.client.check_no_edit_is_lost().await?;
     let token = new_token();
     let command = GrantToken { token: TokenHash::of(&token), grant, take_over_holds };
-    let command = admin.command(&gateway, command).await?;
-    gateway.client.saved(&command.1, gateway.client.relay(&command).await).await?;
+    let client = &gateway.client;
+    let save = admin.command(client, command, |command| async move {
+        client.saved(&command.1, client.relay(&command).await).await
+    });
+    save.await?;
     Ok(Json(Created { token }))
 }
 
@@ -145,7 +148,8 @@ pub async fn revoke_token(
     admin: Admin,
     Path(name): Path<String>,
 ) -> Answer<Revoked> {
-    gateway.client.revoke(&admin.command(&gateway, RevokeToken(name.clone())).await?).await?;
+    let (client, revoke) = (&gateway.client, RevokeToken(name.clone()));
+    admin.command(client, revoke, |command| async move { client.revoke(&command).await }).await?;
     Ok(Json(Revoked { revoked: name }))
 }
 

@@ -25,20 +25,30 @@ pub struct Bearer<const ROLE: u8>(pub Grant);
 
 impl Admin {
     /// Names this token and this request in a call, for the coordinator's log.
-    pub fn sign<C: Call>(self, call: C) -> OnBehalf<C> {
+    pub fn sign<C: Call>(&self, call: C) -> OnBehalf<C> {
         let context = RequestContext::current();
         let request = context.as_ref().map(|request| request.id().into());
         let hash = context.and_then(|request| request.token());
-        OnBehalf(Operator { token: self.0.name, request, hash }, call)
+        OnBehalf(Operator { token: self.0.name.clone(), request, hash }, call)
     }
 
     /// The same, with an idempotency key, for a command that must take effect only once.
-    pub async fn command<E: Edit>(
-        self,
-        gateway: &Gateway,
+    pub async fn command<E: Edit + Clone, T, F: Future<Output = client::Result<T>>>(
+        &self,
+        client: &client::Client,
         command: E,
-    ) -> client::Result<OnBehalf<Idempotent<E>>> {
-        Ok(self.sign(gateway.client.begin_command(command).await?))
+        send: impl Fn(OnBehalf<Idempotent<E>>) -> F,
+    ) -> client::Result<T> {
+        client.command_by(command, |command| send(self.sign(command))).await
+    }
+
+    /// For one whose answer is the ledger's.
+    pub async fn relay<E: Edit + Clone>(
+        &self,
+        client: &client::Client,
+        command: E,
+    ) -> client::Result<E::Outcome> {
+        self.command(client, command, |command| async move { client.relay(&command).await }).await
     }
 }
 

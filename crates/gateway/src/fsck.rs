@@ -38,7 +38,7 @@ pub async fn start(
     admin: Admin,
     Json(call): Json<StartFsck>,
 ) -> Result<(StatusCode, Json<FsckJob>), Problem> {
-    let id = gateway.client.relay(&admin.command(&gateway, call).await?).await?;
+    let id = admin.relay(&gateway.client, call).await?;
     let job = gateway.client.call_with_retries(&GetFsck { id }).await?;
     Ok((StatusCode::ACCEPTED, Json(job.map_err(client::Error::from)?)))
 }
@@ -79,7 +79,7 @@ pub async fn job(
     responses((status = 200, body = FsckJob)),
 )]
 pub async fn cancel(State(gateway): Via, admin: Admin, Path(id): Path<u32>) -> Answer<FsckJob> {
-    gateway.client.relay(&admin.command(&gateway, CancelFsck { id }).await?).await?;
+    admin.relay(&gateway.client, CancelFsck { id }).await?;
     Ok(Json(gateway.client.relay(&GetFsck { id }).await?))
 }
 

@@ -150,7 +150,10 @@ pub async fn change_retention(
     Json(change): Json<ChangeRetention>,
 ) -> Answer<Retention> {
     gateway.client.check_no_edit_is_lost().await?;
-    let command = admin.command(&gateway, change).await?;
-    let outcome = gateway.client.call_with_retries(&command).await?.map_err(client::Error::from);
-    Ok(Json(gateway.client.saved(&command.1, outcome).await?))
+    let client = &gateway.client;
+    let changed = admin.command(client, change, |command| async move {
+        let outcome = client.call_with_retries(&command).await?.map_err(client::Error::from);
+        client.saved(&command.1, outcome).await
+    });
+    Ok(Json(changed.await?))
 }

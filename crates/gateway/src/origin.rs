@@ -60,7 +60,7 @@ pub fn note(client: &Arc<Client>, context: &RequestContext, request: Request) ->
         attempt: attempt(headers),
         signed: s3::signed_at(headers).map(|date| Signed {
             date,
-            is_old: date + CLIENT_WAITS_FOR < host::now(),
+            is_old: false,
             taken: Duration::ZERO,
         }),
         arrival: queued.unwrap_or_else(|| client.arrival()).into(),

@@ -202,6 +202,29 @@ async fn on_a_new_instance_that_is_behind_the_clock_neither_stands_nor_jumps() {
     assert!(Duration::ZERO < gained && gained <= passed, "{gained:?} in {passed:?}");
 }
 
+/// While it stood, no edit would count as later than a request that had been held up.
+#[tokio::test(flavor = "multi_thread")]
+async fn nor_does_it_when_the_servers_clock_steps_back_or_coordinators_wait_for_the_lock() {
+    let db = Scratch::postgres();
+    let ledgers = [open(&db).await, open(&db).await, open(&db).await];
+    let now = async |ledger: &Ledger| ledger.decide(|txn| Ok(txn.now())).await.unwrap();
+    db.execute("UPDATE head SET wall_ms = wall_ms + 60000");
+    let (began, found) = (std::time::Instant::now(), now(&ledgers[0]).await);
+    let contend = ledgers.iter().map(async |ledger| {
+        for _ in 0..10 {
+            let slow = async {
+                tokio::time::sleep(Duration::from_millis(10)).await;
+                Ok(())
+            };
+            ledger.transact(vec![], |_| slow.boxed()).await.unwrap();
+        }
+    });
+    futures::future::join_all(contend).await;
+    let gained = now(&ledgers[0]).await - found;
+    let passed = began.elapsed() + Duration::from_millis(1); // The ledger rounds its time.
+    assert!(Duration::from_millis(250) < gained && gained <= passed, "{gained:?} in {passed:?}");
+}
+
 async fn a_recovery_replaces_the_blobs_and_a_shared_stripe_outlives_either(db: &Scratch) {
     let stripe =
         Sealed::new(vec![1], None).named(StripeId { volume: Volume(0), number: StripeNumber(5) });

@@ -37,7 +37,7 @@ pub struct StartFsck {
 }
 
 /// Ends a job where it is. What it has found stays.
-#[derive(Debug, Serialize, Deserialize)]
+#[derive(Clone, Debug, Serialize, Deserialize)]
 pub struct CancelFsck {
     pub id: u32,
 }

@@ -74,8 +74,7 @@ pub struct Order {
 #[derive(Clone, Copy, Debug, Serialize, Deserialize)]
 pub struct Signed {
     pub date: SystemTime,
-    /// That was long ago when the request came, so it was held up on its way, or a clock is wrong. It
-    /// passes no edit that was made later by its own client's clock, so a slow one keeps its order.
+    /// No longer set or read.
     pub is_old: bool,
     /// How long the request has been at its gateway.
     #[serde(default)]
@@ -115,6 +114,13 @@ impl Note {
         let (content, token) = (edit.content()?, token.map_or([0; 32], |token| token.0));
         let subjects = Vec::from_iter(edit.subjects().edited.iter().flat_map(|note| note.0));
         Some(Note::of("call", &[&attempt.call, &token, &[E::KIND], &subjects, &content]))
+    }
+
+    /// The last of the requests that may be this one's retries, if it has no ID.
+    pub fn of_alike<E: Edit>(token: Option<TokenHash>, edit: &E) -> Option<Note> {
+        let (content, token) = (edit.content()?, token.map_or([0; 32], |token| token.0));
+        let subjects = Vec::from_iter(edit.subjects().undone.iter().flat_map(|note| note.0));
+        Some(Note::of("alike", &[&token, &[E::KIND], &subjects, &content]))
     }
 
     /// The last value of a name that has been deleted.

@@ -103,18 +103,16 @@ async fn a_node_that_has_only_been_replaced_gets_slices_again() {
 /// Three disks were away, and the empty mount points have taken an upload under their names.
 #[tokio::test(flavor = "multi_thread")]
 async fn two_directories_of_one_name_are_both_read_and_the_first_stays() {
-    use protocol::{Axis, Manifest, Sealed};
-
     let (mut archive, db) = (Archive::start().await, Scratch::sqlite());
     for node in 0..3 {
-        let disk = store::memory::MemoryDisk::new(9);
+        let disk = MemoryDisk::new(9 + node);
         archive.add_node(&format!("node-{node}"), disk, 1 << 40).await;
     }
     archive.set_commit_number(1);
     for (blob, stores) in [(0, [0, 1, 2, 3]), (1, [4, 5, 6, 3])] {
         let manifest = Manifest { id: blob_id(blob), size: 100_000, earlier: vec![] };
         let sealed = Sealed::new(vec![blob as u8; 100_000], Some(&manifest));
-        for sliver in crate::archive::encoded(&sealed, stripe_id(blob, 0)) {
+        for sliver in encoded(&sealed, stripe_id(blob, 0)) {
             let store = &archive.stores[stores[sliver.shard.index()]];
             store.put(vec![sliver], Purpose::Upload).await.unwrap();
         }

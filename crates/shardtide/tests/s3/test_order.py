@@ -58,27 +58,40 @@ class Tries(Case):
         send()
         self.assertEqual(self.s3.list_parts(**upload)["Parts"][0]["ETag"], etag)
 
-    def test_a_request_that_was_signed_long_ago_passes_none_that_was_signed_later(self):
-        def put(body, seconds_ago):
-            when = datetime.now(timezone.utc) - timedelta(seconds=seconds_ago)
-            return Signed("PUT", f"/{self.bucket}/a", sha256(body), when=when).send(body)[0]
+    def signed(self, seconds, method, body=b"", headers={}):
+        """With no invocation ID, by a clock that is so far ahead."""
+        when = datetime.now(timezone.utc) + timedelta(seconds=seconds)
+        return Signed(method, f"/{self.bucket}/a", sha256(body), headers, when).send(body)[0]
 
-        self.assertEqual([put(body, 300) for body in (b"a slow clock", b"keeps its order")], [200, 200])
-        self.put("a", b"master")
-        self.assertEqual((put(b"draft", 60), self.read("a")), (503, b"master"))
+    def test_a_try_with_no_id_does_not_follow_its_retry_whatever_its_clients_clock(self):
+        self.put("source", b"draft")
+        copy = {"x-amz-copy-source": f"{self.bucket}/source"}
+        for request, status in (("PUT", b"draft"), 200), (("PUT", b"", copy), 200), (("DELETE",), 204):
+            for clock in -300, 0, 300:
+                self.assertEqual(self.signed(clock, *request), status)
+                self.assertEqual(self.signed(clock, "PUT", master := os.urandom(8)), 200)
+                for held_up in 60, 4:
+                    self.assertEqual((self.signed(clock - held_up, *request), self.read("a")), (503, master))
 
-    def test_nor_one_that_was_signed_before_it_and_has_ended_since(self):
+    def test_nor_after_an_upload_that_was_signed_before_it_and_has_ended_since(self):
         now, path = datetime.now(timezone.utc), f"/{self.bucket}/a"
         slow = Signed("PUT", path, sha256(b"master"), when=now - timedelta(seconds=61))
 
         def body():
             yield b"mas"
-            time.sleep(4)
+            self.assertEqual(self.signed(-50, "DELETE"), 204)
             yield b"ter"
 
         self.assertEqual(slow.send(body(), {"content-length": "6"})[0], 200)
-        late = Signed("DELETE", path, sha256(b""), when=now - timedelta(seconds=60))
-        self.assertEqual((late.send()[0], self.read("a")), (503, b"master"))
+        self.assertEqual((self.signed(-60, "DELETE"), self.read("a")), (503, b"master"))
+
+    def test_a_slow_clock_with_no_id_writes_what_others_have_written(self):
+        self.assertEqual(self.signed(800, "PUT", b"fast"), 200)
+        self.assertEqual((self.signed(-300, "PUT", b"slow"), self.read("a")), (200, b"slow"))
+        self.put("a", b"right")
+        self.assertEqual((self.signed(-300, "DELETE"), self.keys()), (204, []))
+        # The same request as another's, where it undoes nothing.
+        self.assertEqual([self.signed(clock, "PUT", b"same") for clock in (0, -300, -300)], [200] * 3)
 
     def test_a_slow_clock_costs_no_sdks_call_and_no_copy_of_a_new_source(self):
         when = datetime.now(timezone.utc) - timedelta(seconds=300)
