@@ -103,6 +103,9 @@ pub async fn read(txn: &mut Txn) -> ledger::Result<Liveness> {
 pub async fn update(txn: &mut Txn, seen: Sightings) -> ledger::Result<Liveness> {
     let now = txn.now();
     let mut liveness = read(txn).await?;
+    if !liveness.updated.is_zero() && has_over_f_dead(txn.fleet()) {
+        txn.pause_uploads(liveness.updated).await?;
+    }
     if let Some(since) = liveness.out_of_service_since(txn.fleet()) {
         txn.pause_retention(since).await?;
     }
@@ -117,6 +120,14 @@ pub async fn update(txn: &mut Txn, seen: Sightings) -> ledger::Result<Liveness> 
     txn.forget_old_commits(liveness.vouched);
     txn.set_document(DOCUMENT, &liveness).await?;
     Ok(liveness)
+}
+
+/// Then parts can't be saved.
+fn has_over_f_dead(fleet: &Fleet) -> bool {
+    fleet.volumes().any(|volume| {
+        let holders = fleet.assignments(volume).iter().map(|it| fleet.member(it.holder));
+        holders.filter(|it| it.is_dead()).count() > fleet.code.tolerance()
+    })
 }
 
 impl Liveness {

@@ -162,6 +162,7 @@ impl Coordinator {
         let pass = {
             let (cache, now) = (self.ledger.cache(), Instant::now());
             let (settings, mut reconciler) = (cache.view().fleet.settings, self.reconciler.lock());
+            self.network.act_for(cache.view().fleet.cluster);
             if reconciler.cluster != cache.view().fleet.cluster {
                 *reconciler = Reconciler::new(cache.view().fleet.cluster);
                 reconciler.liveness_due = now;

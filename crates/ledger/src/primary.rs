@@ -83,6 +83,14 @@ pub async fn fleet_of(db: &mut SqlConnection) -> Result<Option<Fleet>> {
     }
 }
 
+/// Whose ledger that is, if it has had a committee. It changes nothing, whatever its version.
+pub async fn owner_of(url: &str) -> Result<Option<ClusterId>> {
+    let mut db = Database::new(url)?.connect().await?;
+    let fleet = timeout(CONNECT_WITHIN, fleet_of(&mut db)).await??;
+    db.close().await;
+    Ok(fleet.and_then(|fleet| fleet.founded()))
+}
+
 /// One of those in the ledger's URL.
 #[derive(Clone, Copy, Debug, Default)]
 pub struct Server {

@@ -23,12 +23,15 @@ pub(crate) struct Keeping {
     /// In the ledger's time, in order and apart.
     #[serde(default)]
     pauses: Vec<Range<Duration>>,
+    /// The same for uploads, which also stand still while holds can be made, but no part saved.
+    #[serde(default)]
+    upload_pauses: Vec<Range<Duration>>,
 }
 
 impl Default for Keeping {
     fn default() -> Keeping {
         let Retention { grace_seconds, abandon_seconds } = Retention::default();
-        Keeping { grace_seconds, abandon_seconds, pauses: vec![] }
+        Keeping { grace_seconds, abandon_seconds, pauses: vec![], upload_pauses: vec![] }
     }
 }
 
@@ -43,12 +46,14 @@ impl Keeping {
 
     /// How long ago a grace began that ends now.
     pub fn grace(&self, now: Duration) -> Duration {
-        self.with_pauses(self.retention().grace(), now)
+        with_pauses(&self.pauses, self.retention().grace(), now)
     }
 
     /// How long ago an upload had its last part that expires now.
     pub fn abandon_after(&self, now: Duration) -> Duration {
-        self.with_pauses(self.retention().abandon_after(), now)
+        let length = |pauses| with_pauses(pauses, self.retention().abandon_after(), now);
+        // Earlier versions have added only to the first.
+        length(&self.pauses).max(length(&self.upload_pauses))
     }
 
     pub fn grace_left(&self, since: Duration, now: Duration) -> Duration {
@@ -57,24 +62,29 @@ impl Keeping {
         self.retention().grace().saturating_sub(spent)
     }
 
-    fn with_pauses(&self, mut length: Duration, now: Duration) -> Duration {
-        for pause in self.pauses.iter().rev() {
-            if pause.end > now.saturating_sub(length) {
-                length = length.saturating_add(pause.end - pause.start);
-            }
-        }
-        length
-    }
-
     fn pause(&mut self, pause: Range<Duration>) {
-        match self.pauses.last_mut() {
-            Some(last) if last.end >= pause.start => last.end = last.end.max(pause.end),
-            _ => self.pauses.push(pause),
+        add_pause(&mut self.upload_pauses, pause.clone());
+        add_pause(&mut self.pauses, pause);
+    }
+}
+
+fn with_pauses(pauses: &[Range<Duration>], mut length: Duration, now: Duration) -> Duration {
+    for pause in pauses.iter().rev() {
+        if pause.end > now.saturating_sub(length) {
+            length = length.saturating_add(pause.end - pause.start);
         }
-        if self.pauses.len() > MOST_PAUSES {
-            let oldest = self.pauses.remove(0);
-            self.pauses[0].start -= oldest.end - oldest.start;
-        }
+    }
+    length
+}
+
+fn add_pause(pauses: &mut Vec<Range<Duration>>, pause: Range<Duration>) {
+    match pauses.last_mut() {
+        Some(last) if last.end >= pause.start => last.end = last.end.max(pause.end),
+        _ => pauses.push(pause),
+    }
+    if pauses.len() > MOST_PAUSES {
+        let oldest = pauses.remove(0);
+        pauses[0].start -= oldest.end - oldest.start;
     }
 }
 
@@ -107,6 +117,13 @@ impl Txn {
         }
         let mut keeping = self.keeping().await?;
         keeping.pause(since..self.now());
+        self.set_document(DOCUMENT, &keeping).await
+    }
+
+    /// The same for uploads alone.
+    pub async fn pause_uploads(&mut self, since: Duration) -> Result<()> {
+        let mut keeping = self.keeping().await?;
+        add_pause(&mut keeping.upload_pauses, since.min(self.now())..self.now());
         self.set_document(DOCUMENT, &keeping).await
     }
 }

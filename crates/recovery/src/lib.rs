@@ -169,8 +169,9 @@ struct Rebuild {
 impl Rebuild {
     async fn open(config: Config, secrets: &Secrets) -> Result<Rebuild> {
         let network = Network::new(secrets);
-        let mut remains = Remains::open(&config.ledger).await?;
         let mut nodes = Nodes::at(&network, &config.nodes).await?;
+        let cluster = Some(nodes.high_water_mark.cluster);
+        let mut remains = Remains::open_unless_of_another(&config.ledger, cluster).await?;
         let earlier = remains.progress::<Progress>()?.filter(|it| it.has_included(&nodes));
         let resumed = earlier.is_some();
         let is_the_same_list = earlier.as_ref().is_some_and(|it| it.nodes == nodes.fingerprints());

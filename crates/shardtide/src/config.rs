@@ -3,13 +3,20 @@
 //! The file's values become the flags' defaults. So each setting is declared once, and a flag
 //! beats the environment, which beats the file.
 
-use std::{collections::BTreeSet, env, fs, path::Path};
+use std::{collections::BTreeSet, env, fs, path::Path, sync::OnceLock};
 
 use anyhow::{Context, Result, anyhow, bail, ensure};
 use clap::{Arg, ArgGroup, Command, Parser, parser::ValueSource::DefaultValue, value_parser};
 use toml::{Table, Value};
 
 use crate::failure::usage;
+
+static KEYS: OnceLock<BTreeSet<String>> = OnceLock::new();
+
+/// Whether the file has this key.
+pub fn has(key: &str) -> bool {
+    KEYS.get().is_some_and(|keys| keys.contains(key))
+}
 
 /// Parses the command line, and exits if it is wrong or asks for help.
 pub fn parse<T: Parser>() -> Result<T> {
@@ -25,6 +32,7 @@ pub fn parse<T: Parser>() -> Result<T> {
         command = read(Path::new(&path))
             .and_then(|table| check_role(&command, &table).map(|()| table))
             .and_then(|table| without_overruled(&command, table))
+            .inspect(|table| _ = KEYS.set(table.keys().cloned().collect()))
             .and_then(|table| apply(command, &table))
             .map_err(|why| usage(format!("{path}: {why:#}")))?;
     }

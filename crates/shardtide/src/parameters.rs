@@ -7,7 +7,7 @@ use bytesize::ByteSize;
 use protocol::{Code, Quorum, Scheme, fleet::Settings};
 use serde::{Deserialize, Serialize};
 
-use crate::failure::usage;
+use crate::{config, failure::usage};
 
 #[derive(Clone, Copy, PartialEq, clap::Args, Serialize, Deserialize)]
 pub struct ClusterParameters {
@@ -41,6 +41,37 @@ impl ClusterParameters {
         };
         let code = Code::new(quorum, scheme).map_err(usage)?;
         Ok((code.with_stripe_size(self.stripe_size), settings))
+    }
+
+    /// Refuses a setting of the `--config` file that the ledger would overrule. The repair rate there
+    /// is only the first, since a command changes it.
+    pub fn check_file(self, given: Settings, (code, kept): (Code, Settings)) -> Result<()> {
+        let time = |it| format!("\"{}\"", humantime::format_duration(it));
+        let name =
+            if code.scheme().column().is_some() { CodeName::Grid } else { CodeName::Redstuff };
+        let column = code.scheme().column().unwrap_or(self.grid_column);
+        let stripe_size = code.with_stripe_size(self.stripe_size).stripe_size();
+        let schedule = format!("\"{}\"", Schedule(kept.auto_epoch));
+        let all = [
+            ("shards", self.shards == code.shards(), code.shards().to_string()),
+            ("tolerate", self.tolerate == code.tolerance(), code.tolerance().to_string()),
+            ("code", self.code == name, format!("\"{name}\"")),
+            ("grid-column", self.grid_column == column, column.to_string()),
+            ("stripe-size", stripe_size == code.stripe_size(), code.stripe_size().to_string()),
+            ("dead-after", given.dead_after == kept.dead_after, time(kept.dead_after)),
+            ("delete-after", given.delete_after == kept.delete_after, time(kept.delete_after)),
+            ("auto-epoch", given.auto_epoch == kept.auto_epoch, schedule),
+        ];
+        let overruled = all.iter().filter(|(key, is_same, _)| !is_same && config::has(key));
+        let overruled = Vec::from_iter(overruled.map(|(key, _, kept)| format!("{key} = {kept}")));
+        if overruled.is_empty() {
+            return Ok(());
+        }
+        Err(usage(format!(
+            "the ledger has {}, which can't be changed. Give the --config file the same, or leave \
+             that out of it",
+            overruled.join(", ")
+        )))
     }
 }
 

@@ -4,7 +4,7 @@ use std::{any::type_name, collections::HashMap, panic::AssertUnwindSafe, sync::A
 
 use bytes::Bytes;
 use futures::{FutureExt, TryFutureExt, future::BoxFuture};
-use protocol::{Call, Party, RpcError, encoding};
+use protocol::{Call, ClusterId, Party, RpcError, encoding};
 
 use crate::{
     ForNodes,
@@ -21,6 +21,7 @@ type Guard = Arc<dyn Fn(&[u8], &Party) -> Result<(), RpcError> + Send + Sync>;
 pub struct Router {
     handlers: Arc<HashMap<u8, Handler>>,
     guard: Option<Guard>,
+    pub(crate) cluster: Option<Arc<dyn Fn() -> Option<ClusterId> + Send + Sync>>,
     pub(crate) background: Option<host::Runtime>,
     pub(crate) relayed: &'static [u8],
     pub(crate) for_nodes: ForNodes,
@@ -54,6 +55,15 @@ impl Router {
     /// Without this, every call takes the join secret.
     pub fn open_to(self, for_nodes: ForNodes) -> Router {
         Router { for_nodes, ..self }
+    }
+
+    /// Answers no caller that [acts for](crate::Network::act_for) another cluster than this gives.
+    /// It closes the connection, so that one which has changed its cluster since says so.
+    pub fn only_for(
+        self,
+        cluster: impl Fn() -> Option<ClusterId> + Send + Sync + 'static,
+    ) -> Router {
+        Router { cluster: Some(Arc::new(cluster)), ..self }
     }
 
     /// Has this judge the body of every call, before its handler does.
@@ -163,6 +173,7 @@ impl<S: Send + Sync + 'static> Routes<S> {
         Router {
             handlers: Arc::new(self.handlers),
             guard: None,
+            cluster: None,
             background: None,
             relayed: &[],
             for_nodes: ForNodes::default(),

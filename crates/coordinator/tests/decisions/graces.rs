@@ -5,9 +5,10 @@ use std::time::Duration;
 use futures::future::join_all;
 use ledger::{on_both_databases, testing::Scratch};
 use protocol::{
+    MultipartId,
     catalog::{
-        BlobReferences, CatalogError, ChangeRetention, CommitBlob, DropHolds, GetReferences,
-        Idempotent, Reference,
+        BeginMultipart, BlobReferences, CatalogError, ChangeRetention, CommitBlob, DropHolds,
+        GetMultipart, GetReferences, Idempotent, Multipart, Reference,
     },
     to_coordinator::Joined,
 };
@@ -84,4 +85,33 @@ async fn outlasts_its_grace(db: &Scratch, up: [bool; 2]) {
     assert!(kept.grace_left_seconds > Some(0), "{kept:?}");
 
     eventually(async || matches!(look([true; 2]).await, Some(Err(CatalogError::Deleted)))).await;
+}
+
+/// Holds can be made, but no part can be saved.
+#[tokio::test(flavor = "multi_thread")]
+async fn an_unfinished_uploads_time_stands_still_while_over_f_shards_are_dead() {
+    let (db, id) = (Scratch::sqlite(), MultipartId([1; 16]));
+    let [desk, _] = cluster(&db, Duration::from_secs(3)).await;
+    let (gateway, nodes) = (desk.gateway().await, start_nodes(&desk).await);
+    let look = async |living: usize| {
+        join_all(nodes[..living].iter().map(|&node| desk.heartbeat(node))).await;
+        desk.call(&gateway.renew()).await.ok();
+        desk.call(&GetMultipart { id, after: 0, limit: 1 }).await.ok()
+    };
+    eventually(async || {
+        let has_died = desk.fleet().await.members.iter().filter(|it| it.is_dead()).count() > 2;
+        look(NODES - 3).await.is_some() && has_died
+    })
+    .await;
+    let (name, attributes, algorithm, composite) = Default::default();
+    let upload = Multipart { id, name, began: host::now(), attributes, algorithm, composite };
+    desk.ask(&Idempotent::new(BeginMultipart(upload))).await.unwrap();
+    let change = ChangeRetention { grace_seconds: None, abandon_seconds: Some(4) };
+    desk.ask(&Idempotent::new(change)).await.unwrap();
+    let began = Instant::now();
+    while began.elapsed() < Duration::from_secs(7) {
+        assert!(!matches!(look(NODES - 3).await, Some(Err(_))), "it has expired");
+        sleep(Duration::from_millis(200)).await;
+    }
+    eventually(async || matches!(look(NODES).await, Some(Err(CatalogError::NoSuchUpload)))).await;
 }

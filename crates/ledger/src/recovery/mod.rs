@@ -12,7 +12,7 @@ mod replay;
 
 use std::time::Duration;
 
-use protocol::{CommitNumber, RpcError, Volume, fleet::Fleet, to_coordinator::View};
+use protocol::{ClusterId, CommitNumber, RpcError, Volume, fleet::Fleet, to_coordinator::View};
 use serde::{Serialize, de::DeserializeOwned};
 use sqlx::{query_as, query_scalar};
 
@@ -27,6 +27,7 @@ use crate::{
     connection::SqlConnection,
     database::Database,
     decode, encode, migrations,
+    primary::fleet_of,
     sql::{Sql, sql},
     statement_batch::{StatementBatch, parse},
     txn,
@@ -62,8 +63,18 @@ pub struct Remains {
 
 impl Remains {
     pub async fn open(url: &str) -> Result<Remains> {
+        Remains::open_unless_of_another(url, None).await
+    }
+
+    /// Another cluster's ledger is refused before it is migrated.
+    pub async fn open_unless_of_another(url: &str, ours: Option<ClusterId>) -> Result<Remains> {
         let database = Database::new(url)?;
         let mut db = database.connect_within(TIMEOUT).await?;
+        let owner = fleet_of(&mut db).await?.and_then(|fleet| fleet.founded());
+        if let Some((owner, ours)) = owner.zip(ours).filter(|(owner, ours)| owner != ours) {
+            let why = format!("that ledger is cluster {owner}'s, and the nodes are {ours}'s");
+            return Err(RpcError::invalid(why).into());
+        }
         migrations::migrate(&mut db, Duration::MAX).await?;
         database.allow_pauses(&mut db).await?;
         // The last commit of a run that has just been killed may still be on its way.

@@ -64,6 +64,16 @@ fn is_not_its_ledger(stage: Stage, ledger: &Status) -> Option<&'static str> {
     }
 }
 
+async fn refuse(cluster_dir: &mut ClusterDir, why: &'static str, new: bool) -> Result<Status> {
+    ensure!(!new, why);
+    // Nothing may join that ledger, or answer from it.
+    cluster_dir.stop().await?;
+    bail!(WrongLedger(format!(
+        "{why}. Bring its own back, or if that is lost, run `shardtide ledger rebuild --dir {}`",
+        cluster_dir.dir.display()
+    )))
+}
+
 pub async fn bring_up(cluster_dir: &mut ClusterDir, new: bool) -> Result<Status> {
     // A cluster that has data is better up in part than not at all.
     let excuse = |outcome: Result<()>| match outcome {
@@ -73,6 +83,17 @@ pub async fn bring_up(cluster_dir: &mut ClusterDir, new: bool) -> Result<Status>
         }
         outcome => outcome,
     };
+    // A coordinator would migrate it, and begin to work on it. One that is away is judged below.
+    if let Some(url) = &cluster_dir.shape().ledger
+        && let Ok(Some(owner)) = ::ledger::owner_of(url).await
+        && match cluster_dir.stage() {
+            Stage::Founding(ours) | Stage::Founded(ours) => ours != owner,
+            Stage::New => new,
+            Stage::FoundedEarlier => false,
+        }
+    {
+        return refuse(cluster_dir, "that ledger belongs to another cluster", new).await;
+    }
     let coordinators = Coordinators::of(cluster_dir)?;
     excuse(
         launch(cluster_dir, &cluster_dir.all(Role::Coordinator))
@@ -86,12 +107,7 @@ pub async fn bring_up(cluster_dir: &mut ClusterDir, new: bool) -> Result<Status>
     ensure!(!new || before.epoch == Epoch(0), "that ledger belongs to another cluster");
     let founding = before.epoch == Epoch(0);
     if let Some(why) = is_not_its_ledger(cluster_dir.stage(), &before) {
-        // Nothing may join that ledger, or answer from it.
-        cluster_dir.stop().await?;
-        bail!(WrongLedger(format!(
-            "{why}. Bring its own back, or if that is lost, run `shardtide ledger rebuild --dir {}`",
-            cluster_dir.dir.display()
-        )));
+        return refuse(cluster_dir, why, new).await;
     }
 
     let retired = before.nodes.iter().filter(|node| node.state == NodeState::Retired);

@@ -169,6 +169,10 @@ impl Coordinator {
             ::ledger::start_writers_with(&["ledger", "writer"]);
             let config = coordinator::Config { ledger, code, settings };
             let coordinator = coordinator::Coordinator::open(config, &secrets, network).await?;
+            if let Err(refusal) = parameters.check_file(settings, coordinator.parameters()) {
+                coordinator.close().await;
+                return Err(refusal);
+            }
             let (listener, stop) = service.listen(listen, |to| coordinator.register(to)).await?;
             announce_ready();
             let track = coordinator.track_processes(

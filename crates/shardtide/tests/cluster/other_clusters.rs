@@ -11,7 +11,7 @@ use protocol::{
     ClusterId, Epoch, Sealed, StripeId, StripeNumber, Volume,
     report::Status,
     to_coordinator::{Advance, GetStatus},
-    to_node::Put,
+    to_node::{Probe, Put},
 };
 use tokio::runtime::Runtime;
 use wire::Network;
@@ -209,6 +209,15 @@ fn a_cluster_with_the_same_secret_has_neither_its_slivers_nor_its_certificates_t
         Runtime::new().unwrap().block_on(send)
     };
     assert!(put(cluster.status().cluster).is_ok() && put(first).is_err());
+
+    // Nor is any other call answered, though it names only the node's number.
+    let ask = |cluster: ClusterId| {
+        let network = Network::new(&secrets);
+        network.act_for(cluster);
+        let send = async { network.peer(&address).call(&Probe("node-0".into())).await };
+        Runtime::new().unwrap().block_on(send)
+    };
+    assert!(ask(cluster.status().cluster).is_ok() && ask(first).is_err());
 }
 
 #[test]
@@ -242,6 +251,39 @@ fn a_machine_that_has_another_role_is_not_safe_to_unplug() {
         Some(cluster.status()).filter(|it| it.unplug.len() == 2 && has_heard(it))
     });
     assert!(status.unplug.iter().all(|machine| (machine.in_use > 0) == (machine.host == host)));
+}
+
+#[test]
+fn another_clusters_ledger_of_an_earlier_version_is_refused_before_it_is_migrated() {
+    let (db, machine) = (Scratch::sqlite(), Cluster::unstarted());
+    machine.local(&format!("up --detach {SMALL} --ledger {}", db.url())).ok();
+    machine.local("down").ok();
+    db.execute("DELETE FROM migrations WHERE version > 11");
+
+    let (other, _) = up_with_a_blob("");
+    let why = "belongs to another cluster";
+    other.run(&format!("local up --detach --dir third --ledger {}", db.url())).fails(1, why);
+    other.local("down").ok();
+    let state = other.path("cluster/local.json");
+    let mut moved: serde_json::Value = serde_json::from_slice(&fs::read(&state).unwrap()).unwrap();
+    moved["shape"]["ledger"] = db.url().into();
+    fs::write(state, moved.to_string()).unwrap();
+    other.local("up --detach").fails(1, why);
+    other.run("ledger rebuild --dir cluster").fails(1, "that ledger is cluster");
+    // It would fail if the row were there.
+    db.execute("INSERT INTO migrations VALUES (12)");
+}
+
+#[test]
+fn a_coordinator_refuses_a_file_whose_settings_are_not_its_ledgers() {
+    let (cluster, _) = up_with_a_blob("");
+    let ledger = cluster.path("cluster/ledger/ledger.db");
+    let flags = format!("--ledger sqlite://{} --listen 127.0.0.1:0", ledger.display());
+    for (setting, why) in [("delete-after = '30d'", "delete-after"), ("shards = 999", "shards")] {
+        fs::write(cluster.path("role.toml"), setting).unwrap();
+        let run = format!("coordinator --config role.toml --secret-file cluster/secret {flags}");
+        cluster.run(&run).fails(2, &format!("has {why} = "));
+    }
 }
 
 #[test]
