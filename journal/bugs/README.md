@@ -32,7 +32,6 @@ IDs in one row are the same bug. Those like `store-2` come from the reviews of t
 | [words-9](words-9.md) | open | `fsck --findings` shows four of a blob's names as if they were all | `scripts/repros words-9` | no fix was tried |
 | [handoff-4](handoff-4.md) | open | During a change, one rack's outage can show a negative margin, though each committee is within f | `scripts/repros handoff-4` | no fix was tried |
 | [handoff-5](handoff-5.md) | open | A healthy machine that takes a retired name is called sick, and the next change leaves it out | `scripts/repros handoff-5` | no fix was tried |
-| [racks-4](racks-4.md) | open | If two clusters have one join secret, and a machine moves from one to the other, the first's `health` and `fsck` can count its slivers | `scripts/repros racks-4` | no fix was tried |
 | [net-1](net-1.md) | open | With the name servers away, one crashed machine makes gateways hang, while `/readyz` is 200 | `scripts/repros net-1` | no fix was tried |
 | [net-2](net-2.md) | open | With the first of two name servers dead, no process can open a new connection | `scripts/repros net-2` | no fix was tried |
 | [net-4](net-4.md) | open | A coordinator that is cut off in the middle of a statement keeps the ledger's lock, and all uploads stop | `scripts/repros net-4` | no fix was tried |
@@ -51,7 +50,6 @@ IDs in one row are the same bug. Those like `store-2` come from the reviews of t
 | [net-8](net-8.md) | open | A few reads get 503 after PostgreSQL, or a proxy, has closed idle connections | `scripts/repros net-8` | no fix was tried |
 | [access-7](access-7.md) | open | Sixteen completions of uploads with unaligned parts get a single reader refused as overload | `scripts/repros access-7` | no fix was tried |
 | [s3-11](s3-11.md) | open | On a gateway with little memory, completions get other clients refused, though there are under 32 | `scripts/repros s3-11` | no fix was tried |
-| [revive-6](revive-6.md) | open | A hold that got 503 on a restored ledger makes a healthy fleet's rebuild need `--abandon-blobs` | `scripts/repros revive-6` | no fix was tried |
 | [heal-3](heal-3.md) | open | A node that restarts with a new secret can turn good uploads into 400 | `scripts/repros heal-3` | no fix was tried |
 | [doubt-4](doubt-4.md) | open | A hard disk that is over half full, and whose index and slice files have all been zeroed, keeps them for `--delete-after` and has no room to heal. Empty its directory | `scripts/repros doubt-4` | no fix was tried |
 | [last-3](last-3.md) | open | In a fleet of under n/f racks that is over 75% full, a change drops the racks' limit even if that relieves no node, so one rack can get over 2f shards | `scripts/repros last-3` | no fix was tried |
@@ -76,7 +74,6 @@ IDs in one row are the same bug. Those like `store-2` come from the reviews of t
 | [core-7](core-7.md) | open | Under Red Stuff, in a small fleet, the loss of an added node is rebuilt by fetching every blob | `scripts/repros core-7` | no fix was tried |
 | | | **Open, with a test that is expected to fail** | | |
 | [A3](A3.md) | open | Far beyond f, a backup from before a switch is believed | `nodes_that_missed_a_switch_do_not_vouch_for_a_backup_that_lacks_uploads` | a fix stopped uploads, and was undone |
-| [recovery-6g](recovery-6g.md) | open | A condition is judged by a ledger that went back just after the nodes were heard | `a_condition_that_only_a_loss_made_true_replaces_no_confirmed_put` | two fixes failed; one needs a new record and a round |
 | [F1c](F1c.md) | open | A node that is asked for help can answer with a forgery | `a_leaver_cannot_hand_over_a_forgery` | outside the promises; a fix needs a new format or protocol |
 | [store-11](store-11.md) | open | A partly zeroed file is claimed until it is read | `slivers_at_the_zeroed_end_of_a_segment_are_not_claimed` | no fix is possible |
 | [A6](A6.md) | partly fixed | `fsck` passes a sliver that a faulty gateway got wrong before its checksum | `a_clean_fsck_leaves_no_parity_that_was_wrong_before_its_checksum_was_made` | a holder that is reported decodes the stripe |
@@ -99,11 +96,12 @@ IDs in one row are the same bug. Those like `store-2` come from the reviews of t
 | [retry-2](retry-2.md) | fixed | A copy that had been refused for its source was made later | `test_a_copy_whose_source_has_changed_between_its_tries_is_as_its_client_was_told` | see [clients-1](clients-1.md) |
 | [retry-3](retry-3.md) | fixed | One coordinator's fast clock dated a key in the future | `no_one_wrong_clock_sets_an_objects_date` | see [outside-4](outside-4.md) |
 | [retry-4](retry-4.md) | fixed | Parts were denied while disks failed their reads for a while | `what_lies_on_disks_that_fail_every_read_does_not_pass_for_saved` | see [words-1](words-1.md) |
-| [retry-5](retry-5.md) | fixed | A cut before the gateway delivered a write that had been retried | `test_a_request_that_was_signed_long_ago_passes_none_that_was_signed_later` | see [clients-1](clients-1.md) |
+| [retry-5](retry-5.md) | fixed | A cut before the gateway delivered a write that had been retried | `test_a_try_with_no_id_does_not_follow_its_retry_whatever_its_clients_clock` | see [clients-1](clients-1.md) |
 | [retry-6](retry-6.md) | fixed | A late advance began a second change | `nor_does_it_begin_a_change_that_was_asked_for_with_no_epoch` | see [clients-1](clients-1.md) |
 | [retry-7](retry-7.md) | fixed | A key's only writer got 503s after its gateway left a coordinator | `leaving_a_coordinator_that_has_lost_the_ledger_is_no_pause` | see [clients-1](clients-1.md) |
-| [detour-1](detour-1.md) | fixed | A long upload lowered the date by which late requests are judged | `test_nor_one_that_was_signed_before_it_and_has_ended_since` | see [clients-1](clients-1.md) |
-| [detour-2](detour-2.md) | partly fixed | A slow clock locked a client out of what others had written | `test_a_slow_clock_costs_no_sdks_call_and_no_copy_of_a_new_source` | see [clients-1](clients-1.md) |
+| [detour-1](detour-1.md) | fixed | A long upload lowered the date by which late requests are judged | `test_nor_after_an_upload_that_was_signed_before_it_and_has_ended_since` | see [clients-1](clients-1.md) |
+| [detour-2](detour-2.md) | fixed | A slow clock locked a client out of what others had written | `test_a_slow_clock_with_no_id_writes_what_others_have_written` | see [detour-3](detour-3.md) |
+| [detour-3](detour-3.md) | fixed | A fast clock let a request that was held up pass its retry | `test_a_try_with_no_id_does_not_follow_its_retry_whatever_its_clients_clock` | a row an S3 edit with no ID; 503 for the same request from a slower clock with the same token |
 | [detour-4](detour-4.md) | fixed | An upload that stalled was overtaken by its writer's own earlier edit | `scripts/repros detour-4` | see [clients-1](clients-1.md) |
 | [heal-8](heal-8.md) | fixed | `put` exited with 3 if its upload expired under a part | `an_upload_does_not_expire_under_a_part_that_has_just_begun` | see [clients-5](clients-5.md) |
 | [leads-7](leads-7.md) | fixed | An upload was certified though its disks were known to be gone | `an_upload_has_to_be_checked_again_if_the_fleet_fell_beyond_f_while_its_call_waited` | a field |
@@ -114,6 +112,8 @@ IDs in one row are the same bug. Those like `store-2` come from the reviews of t
 | [last-1](last-1.md) | fixed | A node wrote over the edits that it couldn't read | `no_page_is_written_over_because_it_could_not_be_read` | a sync for each 64 KB of edits |
 | [doubt-1](doubt-1.md) | fixed | A rebuild took what the nodes couldn't read for absent | `a_store_that_cannot_read_what_it_has_set_aside_is_still_salvaging` | a zeroed log counts against f in a rebuild |
 | [last-2](last-2.md) | fixed | A rebuild took garbage for absent slivers and edits | `nodes_that_can_not_give_the_last_rows_that_they_have_stored_count_as_missing` | a field in the identity |
+| [revive-4](revive-4.md) | fixed | If disks that a rebuild gave up turned up after new uploads, a second rebuild had to give up either the old blobs or the new | `two_directories_of_one_name_are_both_read_and_the_first_stays` | the rebuild copies those stripes itself |
+| [revive-6](revive-6.md) | fixed | A hold that got 503 on a restored ledger made a healthy fleet's rebuild need `--abandon-blobs` | `a_hold_that_was_never_answered_does_not_have_a_deleted_blob_missed` | a field in the record |
 | [doubt-5](doubt-5.md) | fixed | A relative `--data-dir` hid a late mount | `a_data_directory_is_looked_for_from_the_root_as_the_next_start_would` | none |
 | [leads-1](leads-1.md) | fixed | An empty identity file answered for a dead disk | `an_empty_identity_file_does_not_answer_for_a_disk` | none |
 | [slivers-3](slivers-3.md) | fixed | A dead disk answered from the cache, so errors counted as damage | `reads_that_lie_for_a_while_cost_a_running_store_no_sliver` | a system call for each direct read |
@@ -152,6 +152,7 @@ IDs in one row are the same bug. Those like `store-2` come from the reviews of t
 | [recovery-6](recovery-6.md), A4 | fixed | A restore lost names, and revived tokens | `names_and_revocations_that_are_newer_than_the_backup_outlast_a_restore` | **every edit waits for the nodes;** a migration |
 | [recovery-6d](recovery-6d.md) | fixed | A rebuild replayed a false condition's edit, or a revoked token's | `no_rebuild_replays_a_deletion_that_only_a_ledger_which_had_gone_back_would_allow` | a shared round before each put to a name, deletion and change of retention |
 | [recovery-6e](recovery-6e.md) | fixed | After a restore a valid token got 401, and making it again destroyed it | `a_token_that_a_restore_has_lost_is_neither_called_wrong_nor_replaced` | past 2f a wrong token gets 503 |
+| [recovery-6g](recovery-6g.md) | fixed | A rebuild replayed an edit whose condition was judged by a ledger that went back just after the nodes were heard | `a_condition_that_only_a_loss_made_true_replaces_no_confirmed_put` | a round and two transactions for each conditional edit |
 | [completed-again](completed-again.md) | fixed | A repeated multipart completion got 200 for a lost blob | `a_completion_that_is_repeated_after_its_blob_was_lost_does_not_succeed` | a shared round |
 | [recovery-8](recovery-8.md), check-1, check-2, A1 | fixed | A ledger that went back denied and deleted blobs | `a_ledger_that_goes_back_unannounced_costs_a_recovery_and_no_blob` | **a round to the nodes for each denial,** or 503; a migration |
 | [recovery-8b](recovery-8b.md) | fixed | Such a ledger served a name's old value | `a_name_does_not_show_its_old_value_before_any_node_is_heard` | a shared round for each S3 read and upload |
@@ -329,6 +330,7 @@ IDs in one row are the same bug. Those like `store-2` come from the reviews of t
 | [fleet-4](fleet-4.md) | fixed | "Can unplug" named the machine that had the ledger | `a_machine_that_has_another_role_is_not_safe_to_unplug` | none |
 | [racks-3](racks-3.md) | fixed | The same, if its node went by an address | `a_machine_that_has_another_role_is_not_safe_to_unplug` | a field in `Announce` |
 | [fleet-5](fleet-5.md) | fixed | A node stored another cluster's slivers as its own | `a_cluster_with_the_same_secret_has_neither_its_slivers_nor_its_certificates_taken` | a field in `Put` |
+| [racks-4](racks-4.md) | fixed | With one join secret for two clusters, `health` and `fsck` counted the slivers of a machine that had moved | `a_cluster_with_the_same_secret_has_neither_its_slivers_nor_its_certificates_taken` | 24 bytes in a handshake |
 | [access-9](access-9.md), words-8 | fixed | `verify` passed another cluster's certificate | `a_cluster_with_the_same_secret_has_neither_its_slivers_nor_its_certificates_taken` | none |
 | [fleet-6](fleet-6.md), admin-3 | fixed | `scripts/fleet`'s third ledger fell behind for good | `the_chain_of_ledgers_outlasts_a_new_disk_a_stale_pid_and_a_wrong_clock` | room for a second copy |
 | [fleet-7](fleet-7.md) | fixed | `scripts/fleet up DIR DIR` emptied the configuration, and so dropped TLS | `it_neither_empties_its_own_files_nor_ignores_a_setting` | none |

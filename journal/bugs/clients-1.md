@@ -20,11 +20,11 @@ Other designs that were weighed:
 - *Closing what waited during a pause* would refuse requests that undo nothing. Dating them from before the pause refuses only those that would.
 - *Being strict every time* starves a far writer of a busy key. So from its third beginning an edit may pass those of the next 0.1 s, doubling up to 3.2 s. That is a hole only if that very call is held up,
   its gateway gives no answer, and a client with no ID has retried and written again within that time.
-- An operator's request begins only once, so it has those 3.2 s at once, unless it brings the ledger's time as every command does. Without that, two that were made together refused each other.
+- An operator's request begins again as any edit does. At first it began once, with those 3.2 s at once, and so could pass its own retry.
 - Holds don't overtake holds, nor drops drops, so uploads of the same bytes never refuse each other.
 
 **Out of any server's reach** is a request with no ID and no time that is held up before the gateway's machine has a byte of it. It is then byte for byte what a new request would be, and a new one must be carried out.
-That leaves plain HTTP and presigned URLs, and S3 clients with no ID whose clocks are fast by about as long as the request was held.
+That leaves plain HTTP and presigned URLs, and [a little](detour-3.md#what-no-server-can-tell) for S3 clients with no ID.
 
 **Test.** `writers_that_retry_are_linearizable_by_their_calls` (boto3, under a pause, a cut and lost answers), `a_command_that_was_given_up_undoes_nothing_wherever_it_was_held_up`, `a_gateway_that_was_paused_undoes_nothing_with_what_waited_in_its_sockets`, and `Tries` in tests/s3/test_order.py.
 
@@ -36,7 +36,7 @@ That leaves plain HTTP and presigned URLs, and S3 clients with no ID whose clock
 - A copy whose retry had been refused for its source was carried out later, once the source had changed. Now a copy is overtaken by an edit of its source too, and an SDK's retry that is refused so still reaches the ledger
   (`test_a_copy_whose_source_has_changed_between_its_tries_is_as_its_client_was_told`).
 - After a cut between the balancer and a gateway, the kernel delivered first tries of clients that send no ID. Now a request whose signature is over 8 s old passes no edit that was signed later. That compares
-  clients' clocks with each other, so one that is slow keeps its own order (`test_a_request_that_was_signed_long_ago_passes_none_that_was_signed_later`). An SDK's tries of a part now count as one too.
+  clients' clocks with each other, so one that is slow keeps its own order (`test_a_try_with_no_id_does_not_follow_its_retry_whatever_its_clients_clock`). An SDK's tries of a part now count as one too.
 - An advance with no `from` began a second change. Now it is refused if it may have been held up (`nor_does_it_begin_a_change_that_was_asked_for_with_no_epoch`).
 
 A request that waited in the kernel's queue of a gateway that could take no more connections was found by reading (`nor_does_one_that_could_take_no_connection_for_a_while`).
@@ -45,8 +45,10 @@ That check also found that two pauses with a moment between them hid the first, 
 Waking now takes 3 s of running, and a stamp says how old it is. Both have tests in [order.rs](../../crates/client/src/order.rs).
 
 **A second check** attacked the rule about signatures. A long upload that was signed before a held-up delete, and ended after it, lowered the noted date, and the delete destroyed it. A note now has the time of the commit
-by the client's clock, and never goes back (`test_nor_one_that_was_signed_before_it_and_has_ended_since`). A slow clock got needless 503s, so the rule now spares calls with an ID, and a copy's source
-(`test_a_slow_clock_costs_no_sdks_call_and_no_copy_of_a_new_source`). **Still open,** for S3 clients that send no ID: one whose clock is slow gets 503 for a key that another has written, for as long as it is slow by,
-and one whose clock is fast is not protected against a shorter delay than that.
+by the client's clock, and never goes back (`test_nor_after_an_upload_that_was_signed_before_it_and_has_ended_since`). A slow clock got needless 503s, so the rule now spares calls with an ID, and a copy's source
+(`test_a_slow_clock_costs_no_sdks_call_and_no_copy_of_a_new_source`). That rule has since been [replaced](detour-3.md) by one that compares no two clocks.
 
 What a gateway has heard of the ledger's time is a little older than a request, so an upload that stalled was overtaken by its writer's own last edit. Such a request now has a second's leeway.
+
+**By reading,** the ledger's clock stood still for up to 10 s after PostgreSQL's had stepped back, and no edit of that time counted as later than any. It stood because the time was taken before the wait for the lock, and so could be
+older than the last. Now it is taken after that, and the ledger's clock goes on from any time (`nor_does_it_when_the_servers_clock_steps_back_or_coordinators_wait_for_the_lock`).

@@ -12,4 +12,5 @@
 
 **Cost.** A role whose file has such a key no longer starts, so the three can't share one file.
 
-The flags under "If the ledger is new" still count only then. A coordinator logs a warning if the ledger has others. To refuse would keep a cluster down after a rebuild with no backup.
+The settings under "If the ledger is new" count only then. At first a coordinator only logged a warning if the ledger had others, so a longer `delete-after` in its file was not in force. Now it refuses such a file, and gives the ledger's values
+(`a_coordinator_refuses_a_file_whose_settings_are_not_its_ledgers`). `repair-rate` is left out, since a command changes it, and flags on the command line still get the warning. A rebuild with no backup has to be given the same file, or the coordinators refuse its defaults.

@@ -12,4 +12,4 @@
 
 **Cost.** A field in `Put`.
 
-**What is left (racks-4).** Audits, scrubs and inventory queries still go by the node's number alone. So the first cluster's `health` and `fsck` can count the moved node. Give each cluster its own join secret.
+Other calls were [racks-4](racks-4.md).

@@ -17,3 +17,6 @@ A second clock in the ledger's head would have needed a migration, and every wri
 
 **Cost.** Deleted space comes back later by the length of an outage, and not at all while no gateway runs. The `retention` and `liveness` documents each have a new field, and an older program that sets the retention drops the pauses.
 During a pause a liveness update takes two more round trips.
+
+**Since.** With f + 1 to 2f shards down a hold can be made, but no part saved, and an unfinished upload's time ran on. Uploads now have pauses of their own, which also cover the time in which over f shards of a volume are dead
+(`an_unfinished_uploads_time_stands_still_while_over_f_shards_are_dead`).

@@ -11,3 +11,5 @@
 **Test.** `a_ledger_is_not_migrated_under_an_earlier_program`, `a_ledger_that_a_later_program_has_migrated_is_not_used`.
 
 **Cost.** The ledger's version is raised. An upgrade that migrates stops every coordinator at once, for about 2 s more than a restart takes.
+
+**Since.** `ledger rebuild` and `local up --ledger` migrated an unused ledger before they found that it was another cluster's. Now they look first (`another_clusters_ledger_of_an_earlier_version_is_refused_before_it_is_migrated`).

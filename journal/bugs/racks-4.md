@@ -1,11 +1,13 @@
-# racks-4: `/health` and `fsck` still count another cluster's slivers (open)
+# racks-4: `/health` and `fsck` counted another cluster's slivers
 
 **Found by** an independent test of the fixes to clusters and ledgers.
 
-**Trigger.** fleet-5's: one join secret, and emptied machines moved with name, node secret, address and number. The second cluster then takes uploads under the same stripe numbers.
+**Seen.** As in [fleet-5](fleet-5.md), two clusters had one join secret, and machines moved with their names, secrets and addresses. The first then called a blob whole that had 70 of 100 shards, and its `fsck` passed or hung.
 
-**Cause.** Only `Put` was given a cluster. `Audit`, `Check`, `Scrub`, `InventoryQuery`, `DescribeHeld` and `IsGarbage` name a node only by its number (`Node::joined_as`). So, by reading, repair's surveys also believe that node, and its `IsGarbage` can end a read in a ledger outage. The hang is probably `Scrub` waiting for the other cluster's commit number.
+**Cause.** Only puts and marks named their cluster. Other calls went by the node's number.
 
-**Why it is open.** No fix has been tried yet. Suggested, from reading: have the link, or `joined_as`, check the cluster.
+**Fix.** A process names its cluster when it opens a connection, and a node that has joined another answers no call on it. So no call can leave that out. It is checked at each call, since the node may join after the handshake.
 
-**Test.** `scripts/repros racks-4` runs [its script](../../repros/racks/health-counts-another-clusters-slivers.py), which is expected to show the bug.
+**Test.** `a_cluster_with_the_same_secret_has_neither_its_slivers_nor_its_certificates_taken`.
+
+**Cost.** 24 bytes after the pass in each handshake, which earlier versions pass over. Their own calls are answered as before.

@@ -20,7 +20,7 @@ An S3 put keeps its last stripe's memory during the round, which [can make a gat
 **An independent check** read every outcome that a rebuild replays, retries across a switch, full disks, and losses past 2f. It found the last two costs, and that retention had been missed: a revoked token
 could set the grace to nothing, and an honest change of `--abandon-after` recorded the old grace with it. After the rebuild, blobs in their grace would have been deleted. A test showed that, and it is fixed.
 
-**What is left.** A loss between an edit's round and its commit is [recovery-6g](recovery-6g.md), which is open. These edits still reach such a ledger with no round, even from a revoked token:
+**What is left.** A loss between an edit's round and its commit was [recovery-6g](recovery-6g.md). These edits still reach such a ledger with no round, even from a revoked token:
 
 | edit | after the rebuild |
 | --- | --- |

@@ -4,4 +4,4 @@
 
 The page of [clients-1](clients-1.md) has how it showed, its cause, its fix and the cost.
 
-**Test.** `test_a_request_that_was_signed_long_ago_passes_none_that_was_signed_later`.
+**Test.** `test_a_try_with_no_id_does_not_follow_its_retry_whatever_its_clients_clock`.

@@ -1,11 +1,14 @@
-# revive-4: when the disks turn up, the second rebuild must give up either the old blobs or the new (open)
+# revive-4: when the disks turned up, the second rebuild had to give up either the old blobs or the new
 
 **Found by** an independent test of the fixes to the rebuild.
 
-**Trigger.** Three disks don't mount, and the operator gives up. The empty mount points join, get shards and take uploads. Then the disks turn up.
+**Seen.** Three disks didn't mount, and the operator gave their blobs up. The empty mount points joined, got shards and took uploads. Then the disks turned up, and only one directory of each name could be listed.
 
-**Cause.** `Nodes::at` refuses two directories of one name, so only one of each can be scanned. Even with no new upload, the real disks need `--abandon-volumes`, and every token is revoked.
+**Cause.** A rebuild knew nodes by name.
 
-**Why it is open.** No fix has been tried yet. Suggested, from reading: key the inventories by name and `DiskId`, and take the second directory for a source. At least document a way out (retire the mount points, or copy the new blobs out, first).
+**Fix.** It takes several directories of one name. The first in the list stays. The others are read, as a retired node is, and stand for the shards that the memos give to their disks, but are no members of the new fleet.
+So a stripe that can't be read without them is copied before the ledger is served, even in a volume that was given up. If that fails the rebuild stops, unless that volume was given up.
 
-**Test.** `scripts/repros revive-4` runs [its script](../../repros/revive/a-second-rebuild-must-choose-between-old-disks-and-new-uploads.py), which is expected to show the bug.
+**Test.** `two_directories_of_one_name_are_both_read_and_the_first_stays`. [Its script](../../repros/revive/a-second-rebuild-must-choose-between-old-disks-and-new-uploads.py) now lists both.
+
+**Cost.** What only the second directories have is copied through the rebuild's one process, while the fleet is stopped. A rebuild that an earlier version began starts over.

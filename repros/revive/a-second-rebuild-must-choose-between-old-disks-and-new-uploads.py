@@ -54,11 +54,18 @@ def case(folder):
     fleet.start_nodes([it for it in fleet.nodes if "." not in it])
     fleet.listening(fleet.nodes)
     if not fleet.rebuild_as_advised(fleet.nodes).returncode:
-        raise SetUp("both directories can be listed now; adapt this script")
-    fleet.stop_all()
-    for name in away:
-        del fleet.nodes[name + ".since"]
-    rebuild("third")
+        say("the second directories are left running for a while")
+        fleet.start_control()
+        fleet.token = until("a token", lambda: fleet.token_by_secret("third"))
+        until("the nodes", lambda: len(fleet.states()) == 10)
+        time.sleep(2)
+        fleet.stop(*[name + ".since" for name in away])
+        fleet.settle()
+    else:
+        fleet.stop_all()
+        for name in away:
+            del fleet.nodes[name + ".since"]
+        rebuild("third")
     answers = [[fleet.get(id)[0] for id in ids] for ids in (old, new)]
     say("the old blobs answer", answers[0], "and the new ones", answers[1])
     return set(sum(answers, [])) != {200}
