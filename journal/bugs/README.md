@@ -112,6 +112,9 @@ IDs in one row are the same bug. Those like `store-2` come from the reviews of t
 | [last-1](last-1.md) | fixed | A node wrote over the edits that it couldn't read | `no_page_is_written_over_because_it_could_not_be_read` | a sync for each 64 KB of edits |
 | [doubt-1](doubt-1.md) | fixed | A rebuild took what the nodes couldn't read for absent | `a_store_that_cannot_read_what_it_has_set_aside_is_still_salvaging` | a zeroed log counts against f in a rebuild |
 | [last-2](last-2.md) | fixed | A rebuild took garbage for absent slivers and edits | `nodes_that_can_not_give_the_last_rows_that_they_have_stored_count_as_missing` | a field in the identity |
+| [upgrading-1](upgrading-1.md) | fixed | A rebuild left out, as deleted, blobs that an earlier one had given up | `a_blob_that_a_rebuild_could_not_find_does_not_pass_for_deleted_in_the_next` | tombstones from before the upgrade are not believed |
+| [upgrading-7](upgrading-7.md) | fixed | A second rebuild, from a better backup, dropped tokens that worked | `a_token_that_was_made_after_one_rebuilds_gap_outlasts_the_next_from_a_better_backup` | none |
+| [upgrading-3](upgrading-3.md) | fixed as far as it can be | After a gap in the edits a rebuild called deleted blobs lost, and didn't say why. It still can't tell them apart | `after_a_gap_the_refusal_says_that_a_missing_blob_may_have_been_deleted` | none |
 | [revive-4](revive-4.md) | fixed | If disks that a rebuild gave up turned up after new uploads, a second rebuild had to give up either the old blobs or the new | `two_directories_of_one_name_are_both_read_and_the_first_stays` | the rebuild copies those stripes itself |
 | [revive-6](revive-6.md) | fixed | A hold that got 503 on a restored ledger made a healthy fleet's rebuild need `--abandon-blobs` | `a_hold_that_was_never_answered_does_not_have_a_deleted_blob_missed` | a field in the record |
 | [doubt-5](doubt-5.md) | fixed | A relative `--data-dir` hid a late mount | `a_data_directory_is_looked_for_from_the_root_as_the_next_start_would` | none |

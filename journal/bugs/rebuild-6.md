@@ -10,4 +10,4 @@
 
 **Test.** `a_blob_that_the_backup_has_as_deleted_comes_back_only_for_a_later_edit`.
 
-**Cost.** None.
+**Cost.** It caused [upgrading-1](upgrading-1.md).

@@ -62,4 +62,5 @@ Two more such refusals follow superseded changes, and have no test either: what 
 
 ## Seconds after another rebuild
 
-In seed 11003677 of f5fe1444 the ledger went back 4 s after a rebuild, and the next was refused with every node listed. Probably the memos were from before the first. That form has no test now, since other code gives the seed another history.
+In seed 11003677 of f5fe1444 the ledger went back 4 s after a rebuild, and the next was refused with every node listed. Probably the memos were from before the first. Other code gives that seed another history. `a_rebuild_with_every_node_is_not_refused_seconds_after_another` is expected to fail on one way to such a refusal, which may or may not be the seed's:
+the first rebuild gives shards to nodes that had missed a change, and the others' memos name them before they have new memos of their own. To count such a node for its disk's ID would also count an old copy of that disk, so that was not done.

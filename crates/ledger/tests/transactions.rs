@@ -243,7 +243,7 @@ async fn a_recovery_replaces_the_blobs_and_a_shared_stripe_outlives_either(db: &
             let assembled = Assembled { blobs: vec![blob(id)], shared, chosen: vec![] };
             remains.add_blobs(assembled, &()).await.unwrap();
         }
-        remains.prune(commit_number, None, 100, |_, _| ()).await.unwrap();
+        remains.prune(commit_number, true, None, 100, |_, _| ()).await.unwrap();
         remains.finish(|_| fleet, None).await.unwrap();
         open(db).await
     };

@@ -137,9 +137,16 @@ pub fn decide(progress: &Progress, consent: &Consent) -> Result<()> {
         bail!(
             "{} blobs that have a hold or a name, such as {example}, can't be put together from these \
              nodes. List every node that has data, with its disk mounted and well, and run it again. \
-             Only if they are lost for good, --abandon-blobs{} goes on, and keeps their holds and names",
+             Only if they are lost for good, --abandon-blobs{} goes on, and keeps their holds and names{}",
             progress.missing_blobs,
             if fragments.is_some() { " with --abandon-fragments" } else { "" },
+            match progress.gap {
+                Some(_) => {
+                    ". Any blob that was deleted or overwritten in the edits that are missing is among \
+                     them too, and only a newer backup can tell which"
+                }
+                None => "",
+            },
         );
     }
     if let Some(example) = fragments {

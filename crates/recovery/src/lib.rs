@@ -540,7 +540,8 @@ impl Rebuild {
     }
 
     async fn prune(&mut self, after: Option<ContentId>) -> Result<Progress> {
-        let pruned = self.remains.prune(self.progress.cleared, after, self.page, |ids, gone| {
+        let Progress { cleared, has_every_edit, is_short, .. } = self.progress;
+        let pruned = self.remains.prune(cleared, has_every_edit && !is_short, after, self.page, |ids, gone| {
             let same = ids.last().map(|&last| Stage::Pruning(Some(last)));
             let mut progress = self.progress.advanced(ids.len(), same, Stage::Finishing);
             for BlobReferences { id, holds, names, .. } in gone {

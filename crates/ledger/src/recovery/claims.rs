@@ -16,6 +16,7 @@ use crate::{
     Result, Text,
     blobs::no_stripes,
     decode,
+    holds::DELETED,
     sql::sql,
     statement_batch::parse,
     walk::{beyond, path},
@@ -168,7 +169,7 @@ impl Remains {
         Ok(progress)
     }
 
-    /// The blobs from one to another that the backup has as deleted, and that no later row holds or
+    /// The blobs from one to another that the backup has as surely deleted, and that no later row holds or
     /// names.
     pub async fn deleted_blobs(
         &mut self,
@@ -177,10 +178,10 @@ impl Remains {
     ) -> Result<Vec<ContentId>> {
         let select = query_as(
             "SELECT DISTINCT blob FROM found_manifests AS found WHERE blob >= $1 AND blob <= $2
-               AND (SELECT 1 FROM deletions WHERE blob = found.blob AND since_ms IS NULL) = 1
+               AND (SELECT 1 FROM deletions WHERE blob = found.blob AND since_ms = $3) = 1
                AND (SELECT 1 FROM found_blobs WHERE blob = found.blob) IS NULL",
         );
-        let select = select.bind(first.0.to_vec()).bind(last.0.to_vec());
+        let select = select.bind(first.0.to_vec()).bind(last.0.to_vec()).bind(DELETED);
         let rows: Vec<(Vec<u8>,)> = select.fetch_all(self.db()).await?;
         rows.iter().map(|(id,)| decode(id)).collect()
     }

@@ -20,8 +20,8 @@ use super::{
     found::{TABLES, mark_taken},
 };
 use crate::{
-    Owner, Result, Text, Txn, blobs::no_stripes, decode, leases::LeaseRow, sql::sql,
-    statement_batch::parse, txn::Connection,
+    Owner, Result, Text, Txn, blobs::no_stripes, decode, holds::DELETED, leases::LeaseRow,
+    sql::sql, statement_batch::parse, txn::Connection,
 };
 
 /// Who else had asked for a blob to be kept is not known, so this holds it for them.
@@ -150,10 +150,12 @@ impl Remains {
 
     /// Of the next blobs, deals with those that have not been recorded since the ledger was cleared:
     /// the nodes no longer have them. One that has a hold or a name is given up, and any other had
-    /// been deleted. `progress` gets the blobs that were looked at, and those.
+    /// been deleted, or was in its grace. Unless the rebuild `lacks_nothing`, a later one may yet find
+    /// it. `progress` gets the blobs that were looked at, and those.
     pub async fn prune<P: Serialize>(
         &mut self,
         cleared: CommitNumber,
+        lacks_nothing: bool,
         after: Option<ContentId>,
         limit: usize,
         progress: impl FnOnce(&[ContentId], &[BlobReferences]) -> P,
@@ -178,11 +180,14 @@ impl Remains {
                 ]
             } else {
                 &[
-                    "INSERT INTO deletions VALUES ($1, NULL) ON CONFLICT (blob) DO UPDATE SET since_ms = NULL",
+                    "INSERT INTO deletions VALUES ($1, $3) ON CONFLICT (blob) DO UPDATE SET since_ms = $3",
                     "DELETE FROM blobs WHERE id = $1",
                 ]
             };
-            statements.iter().for_each(|&it| txn.db.write(sql!(it, &id[..], no_stripes())));
+            let since_ms = lacks_nothing.then_some(DELETED);
+            statements
+                .iter()
+                .for_each(|&it| txn.db.write(sql!(it, &id[..], no_stripes(), since_ms)));
             txn.changes();
             gone.push(references);
             txn.db.send_if_long().await?;

@@ -6,7 +6,7 @@
 use std::{collections::BTreeMap, time::Duration};
 
 use protocol::{
-    CommitNumber, ContentId,
+    CommitNumber, ContentId, Grant, TokenHash,
     catalog::Bucket,
     edits::{Outcome, Row, RowId},
 };
@@ -96,6 +96,23 @@ impl Remains {
         Ok(BTreeMap::from_iter(rows.map(|row| (row.id, row))).into_values().collect())
     }
 
+    /// Those in the ledger's own rows, from one on and up to another. An earlier rebuild's gap may
+    /// end before this backup does.
+    async fn grants_between(&mut self, from: RowId, end: RowId) -> Result<Vec<(TokenHash, Grant)>> {
+        let before = RowId(u128::from_be_bytes(from.0).saturating_sub(1).to_be_bytes());
+        let (mut after, mut grants) = (before, vec![]);
+        while after < end {
+            let rows = self.edits_after(after).await?;
+            after = rows.last().map_or(end, |last| last.id);
+            for outcome in rows.into_iter().filter(|it| it.id <= end).flat_map(|it| it.outcomes) {
+                if let Outcome::Granted { token, grant } = outcome {
+                    grants.push((token, grant));
+                }
+            }
+        }
+        Ok(grants)
+    }
+
     /// Replays these rows, which are [those that follow](Remains::rows_after) `after`, and adds them
     /// to the ledger's record.
     pub async fn replay(
@@ -106,9 +123,17 @@ impl Remains {
         progress: &impl Serialize,
     ) -> Result<()> {
         let start = self.edits_vouched().await?;
+        let kept = match tokens_from.filter(|_| after.is_none()) {
+            Some(from) => Some(self.grants_between(from, start).await?),
+            None => None,
+        };
         let mut txn = self.begin().await?;
-        if after.is_none() && tokens_from.is_some() {
+        if let Some(kept) = kept {
+            let had = txn.access().clone();
             txn.access_mut().drop_tokens();
+            for (token, grant) in kept.into_iter().filter(|(token, _)| had.has(*token)) {
+                txn.access_mut().replay_grant(token, grant);
+            }
         }
         let (after, end) = (after.unwrap_or(start), rows.last().map(|row| row.id));
         let outcomes = rows.iter().flat_map(|row| &row.outcomes);

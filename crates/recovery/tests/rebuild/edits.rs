@@ -366,6 +366,7 @@ async fn a_name_for_a_blob_that_is_gone_stops_the_rebuild_and_then_stays(db: &Sc
     db.restore();
     let refusal = rig.rebuild(Consent::default()).await.unwrap_err();
     assert!(refusal.starts_with("2 blobs that have a hold or a name"), "{refusal}");
+    assert!(!refusal.contains("edits that are missing"), "{refusal}");
     rig.assert_names(&[("a", Some(0))]).await;
     let told = rig.rebuild(losing_blobs()).await.unwrap();
     assert!(told.contains("reels/a") && told.contains("ada"), "{told}");
@@ -783,4 +784,53 @@ async fn a_hold_that_was_never_answered_does_not_have_a_deleted_blob_missed(db: 
         rig.edit(&[]).await;
         db.restore();
     }
+}
+
+/// One is in its grace. An earlier version's rebuild has given the other up, and marked it as deleted.
+#[tokio::test(flavor = "multi_thread")]
+async fn a_blob_that_a_rebuild_could_not_find_does_not_pass_for_deleted_in_the_next() {
+    let db = Scratch::sqlite();
+    let rig = Rig::start(&db).await;
+    rig.edit(&[ReleaseAll(0), ReleaseAll(1)]).await;
+    for blob in 0..2 {
+        remove(&rig.archive, stripe_id(blob, 0)).await;
+    }
+    rig.rebuild(losing_blobs()).await.unwrap();
+    db.execute(&format!("UPDATE deletions SET since_ms = NULL WHERE blob = x'{}'", blob_id(1)));
+    rig.back_up().await;
+
+    rig.archive.add(0..2, distinct).await;
+    db.restore();
+    rig.rebuild(Consent::default()).await.unwrap();
+    assert_eq!(open(&db).await.cache().totals().0, 3);
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn a_token_that_was_made_after_one_rebuilds_gap_outlasts_the_next_from_a_better_backup() {
+    let db = Scratch::sqlite();
+    let rig = Rig::start(&db).await;
+    rig.pages_of(&[Create("eve", "older")], SECRET).await;
+    rig.edit(&[Create("ada", "newer")]).await;
+    rig.back_up().await;
+    db.lose();
+    for _ in 0..2 {
+        rig.rebuild(Consent::default()).await.unwrap();
+        assert_eq!(rig.tokens(&["older", "newer"]).await, ["newer"]);
+        rig.edit(&[]).await;
+        db.restore();
+    }
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn after_a_gap_the_refusal_says_that_a_missing_blob_may_have_been_deleted() {
+    let db = Scratch::sqlite();
+    let rig = Rig::start(&db).await;
+    rig.edit(&[Put("a", 0)]).await;
+    rig.back_up().await;
+    rig.pages_of(&[Delete("a"), ReleaseAll(0)], SECRET).await;
+    rig.edit(&[Put("b", 1)]).await;
+    remove(&rig.archive, stripe_id(0, 0)).await;
+    db.restore();
+    let refusal = rig.rebuild(abandoning()).await.unwrap_err();
+    assert!(refusal.contains("overwritten in the edits that are missing"), "{refusal}");
 }

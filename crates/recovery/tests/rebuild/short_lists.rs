@@ -117,6 +117,30 @@ async fn a_second_rebuild_with_every_node_is_not_refused_before_their_first_memo
     expect_failure("recovery-2d", "lack 2 of the 4 shards", || _ = outcome.unwrap());
 }
 
+/// Two nodes had missed a change. The first rebuild has given them shards, as only the others have heard.
+#[tokio::test(flavor = "multi_thread")]
+async fn a_rebuild_with_every_node_is_not_refused_seconds_after_another() {
+    let (mut archive, db) = (Archive::start().await, Scratch::sqlite());
+    archive.add(0..1, content).await;
+    for store in &archive.stores {
+        store.record_memo(Memo { epoch: Epoch(2), finished: Epoch(2), ..store.memo() }).unwrap();
+    }
+    for name in ["late-0", "late-1"] {
+        let store = archive.add_node(name, store::memory::MemoryDisk::new(0), 1 << 40).await;
+        store.record_memo(Memo { epoch: Epoch(1), ..Memo::default() }).unwrap();
+    }
+    archive.set_commit_number(2);
+    rebuild_with(&db, &archive.addresses, fragments()).await.unwrap();
+    let view = open(&db).await.cache().view().clone();
+    for (nth, store) in archive.stores[..4].iter().enumerate() {
+        let node = view.fleet.find(&format!("node-{nth}")).unwrap();
+        let its = &view.fleet.node_assignments()[node.index()];
+        store.record_memo(Memo::new(&view.fleet, view.commit_number, node, its)).unwrap();
+    }
+    let outcome = rebuild_with(&Scratch::sqlite(), &archive.addresses, fragments()).await;
+    expect_failure("recovery-2d", "listed, but out of date", || _ = outcome.unwrap());
+}
+
 async fn half_without_memos(epoch: Epoch) -> Archive {
     let archive = Archive::start().await;
     archive.add(0..1, content).await;
