@@ -38,7 +38,7 @@ impl Client {
         self.view()?;
         self.session.check_renewed()?;
         if service == Service::Uploads {
-            self.session.check_room()?;
+            self.session.check_room(Fleet::REFUSE_UPLOADS_AT)?;
             self.session.check_numbers()?;
         }
         self.verdicts.0.lock()[service as usize].clone().map_or(Ok(()), Err)

@@ -131,13 +131,13 @@ impl Session {
         self.state.lock().has_losses
     }
 
-    /// Fails if the fleet is too full for new uploads. Those that have begun may finish.
-    pub fn check_room(&self) -> Result<()> {
+    /// Fails if the fleet is as full as this mark. Requests that have begun may finish.
+    pub fn check_room(&self, mark: f64) -> Result<()> {
         let fill = self.state.lock().fill;
-        if fill < Fleet::REFUSE_UPLOADS_AT {
+        if fill < mark {
             return Ok(());
         }
-        let [fill, mark] = [fill, Fleet::REFUSE_UPLOADS_AT].map(|share| 100.0 * share);
+        let [fill, mark] = [fill, mark].map(|share| 100.0 * share);
         Err(Error::Unavailable(
             Cause::Full,
             format!(
@@ -149,17 +149,17 @@ impl Session {
 
     /// The same, but asks the ledger before it refuses, so that uploads work as soon as `status`
     /// shows room.
-    pub async fn confirm_room(&self) -> Result<()> {
+    pub async fn confirm_room(&self, mark: f64) -> Result<()> {
         // Twice, since the first answer may be to a renewal that was already under way.
         for _ in 0..2 {
-            if self.check_room().is_ok() || self.check_renewed().is_err() {
+            if self.check_room(mark).is_ok() || self.check_renewed().is_err() {
                 break;
             }
             let renewed = self.renewed.notified();
             self.renew_now.notify_one();
             timeout(SILENT_AFTER, renewed).await.ok();
         }
-        self.check_room()
+        self.check_room(mark)
     }
 
     pub fn begin_upload(&self, part_of: Option<MultipartId>) -> Claim {

@@ -112,24 +112,44 @@ impl Coordinator {
         if !self.take_turn::<Heartbeat>(call.node) {
             return Err(RpcError::unavailable("this node has retired, and calls too often"));
         }
-        let Heartbeat {
-            cluster, node, commit_number, high_water, sent_after, condemned_by, ..
-        } = call;
-        let (incarnation, code) = (fleet.member(node).incarnation, fleet.code);
-        let joined = Joined { node, incarnation, cluster, code, commit_number, seal: None };
-        let Vitals { stored_bytes, space, .. } = call.vitals;
-        let vitals = Vitals { stored_bytes, space, ..Vitals::default() };
-        let Condition { disk, stalled, .. } = call.condition;
-        let condition = Condition { disk, stalled, ..Condition::default() };
-        let harmless = Heartbeat {
-            high_water,
-            sent_after,
-            condemned_by,
-            vitals,
-            condition,
-            ..Heartbeat::first(joined)
-        };
-        self.reconciler.lock().hear(harmless);
+        self.reconciler.lock().hear(harmless(fleet, call));
         Ok(())
+    }
+}
+
+/// What is believed of a retired node's heartbeat.
+fn harmless(fleet: &Fleet, call: Heartbeat) -> Heartbeat {
+    let Heartbeat { cluster, node, commit_number, high_water, sent_after, condemned_by, .. } = call;
+    let (incarnation, code) = (fleet.member(node).incarnation, fleet.code);
+    let joined = Joined { node, incarnation, cluster, code, commit_number, seal: None };
+    let Vitals { stored_bytes, space, .. } = call.vitals;
+    let vitals = Vitals { stored_bytes, space, ..Vitals::default() };
+    // It may call no peer, so it can't tell whether its repairs would stall.
+    let condition = Condition { disk: call.condition.disk, ..Condition::default() };
+    Heartbeat {
+        high_water,
+        sent_after,
+        condemned_by,
+        vitals,
+        condition,
+        ..Heartbeat::first(joined)
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+    use crate::harms::tests::fleet;
+
+    #[test]
+    fn a_retired_node_is_not_taken_for_stalled() {
+        let (fleet, node) = (fleet(10, 10), NodeId(0));
+        let (incarnation, commit_number) = (fleet.member(node).incarnation, CommitNumber(1));
+        let Fleet { cluster, code, .. } = fleet;
+        let joined = Joined { node, incarnation, cluster, code, commit_number, seal: None };
+        let mut call = Heartbeat::first(joined);
+        (call.condition.stalled, call.condition.disk.full) = (true, true);
+        let believed = harmless(&fleet, call).condition;
+        assert!(believed.disk.full && !believed.stalled);
     }
 }

@@ -37,7 +37,7 @@ impl Coordinator {
 
     async fn forecast(&self, mut snapshot: Snapshot) -> Result<Forecast, RpcError> {
         self.find_the_gone(&mut snapshot).await;
-        Ok(snapshot.plan().await?.map_err(RpcError::invalid)?.forecast)
+        Ok(snapshot.forecast(snapshot.plan().await?.map_err(RpcError::invalid)?))
     }
 
     /// It plans again only if another command or a node has changed the fleet meanwhile.
@@ -194,10 +194,29 @@ fn already_advanced(
     }
 }
 
-async fn may_retire(mut snapshot: Snapshot, names: &[String]) -> Result<(), RpcError> {
-    Arc::make_mut(&mut snapshot.fleet).set_leaving(names, true)?;
+/// Nodes that have failed may go even if that stops uploads, since repair comes first.
+async fn may_retire(before: Snapshot, names: &[String]) -> Result<(), RpcError> {
     let needed = |why| RpcError::Invalid(format!("the fleet can't do without those nodes: {why}"));
-    snapshot.plan().await?.map(drop).map_err(needed)
+    let without = |names: &[String]| {
+        let mut snapshot = before.clone();
+        Arc::make_mut(&mut snapshot.fleet).set_leaving(names, true).map(|()| snapshot)
+    };
+    let after = without(names)?;
+    let plan = after.plan().await?.map_err(|why| needed(why.to_string()))?;
+    let Some(fill) = after.overfill(&plan) else { return Ok(()) };
+
+    let is_sick = |name: &&String| {
+        before.fleet.find(name).is_none_or(|node| before.fleet.member(node).fault().is_some())
+    };
+    let anyway = without(&Vec::from_iter(names.iter().filter(is_sick).cloned()))?;
+    match anyway.plan().await? {
+        Ok(plan) if anyway.overfill(&plan).is_none() => Err(needed(format!(
+            "it would be {:.0}% full, and uploads stop at {:.0}%: add nodes first, or retire fewer",
+            100.0 * fill,
+            100.0 * Fleet::REFUSE_UPLOADS_AT
+        ))),
+        _ => Ok(()),
+    }
 }
 
 async fn grant(txn: &mut Txn, command: GrantToken) -> ledger::Result<()> {

@@ -12,11 +12,12 @@ use protocol::{
     Epoch, RpcError,
     fleet::{Fleet, Plan, Usage},
     planner::Unplannable,
+    report::Forecast,
 };
 use tokio::time::{sleep, timeout};
 
 use crate::{
-    Coordinator,
+    Coordinator, harms,
     liveness::{self, Liveness},
     space::usage,
     told::{self, DiskRates},
@@ -26,6 +27,7 @@ use crate::{
 const REFUSAL_WITHIN: Duration = Duration::from_secs(1);
 
 /// All that a plan is made from.
+#[derive(Clone)]
 pub struct Snapshot {
     pub fleet: Arc<Fleet>,
     usage: Usage,
@@ -48,6 +50,19 @@ impl Snapshot {
         let (fleet, usage, now) = (self.fleet.clone(), self.usage.clone(), self.now);
         let planned = host::spawn_blocking(move || fleet.plan_to_fit(&usage, now));
         planned.await.map_err(RpcError::unavailable)
+    }
+
+    /// The plan's, with a warning of all that it would leave wrong.
+    pub fn forecast(&self, plan: Plan) -> Forecast {
+        let mut warnings = harms::of(&self.fleet, &plan, &self.usage, self.now);
+        warnings.extend(plan.forecast.warning);
+        Forecast { warning: (!warnings.is_empty()).then(|| warnings.join(" ")), ..plan.forecast }
+    }
+
+    /// How full the plan would leave the fleet, if that is too full for uploads.
+    pub fn overfill(&self, plan: &Plan) -> Option<f64> {
+        let (fill, _) = self.fleet.fill_after(plan, &self.usage)?;
+        (fill >= Fleet::REFUSE_UPLOADS_AT).then_some(fill)
     }
 }
 

@@ -44,7 +44,8 @@ impl Coordinator {
             liveness = Arc::new(read.await?);
         }
         status.warnings.splice(..0, space::warnings(&view.fleet, &liveness, status.fill));
-        status.warnings.extend(self.rehearsal.warning(view, usage, now).await);
+        status.plan_warnings = self.rehearsal.warnings(view, usage, now).await;
+        status.warnings.extend(status.plan_warnings.clone());
         self.name_lost_stripes(&liveness, &mut status).await;
         status.public_keys.sort_by_key(|key| *key == self.notary.public_key());
         status.processes = self.processes.report();
@@ -203,6 +204,7 @@ fn status(cache: &LedgerCache, liveness: &Liveness, change: Option<Progress>) ->
         processes: vec![],
         nodes,
         left_out: fleet.left_out.keys().cloned().collect(),
+        plan_warnings: vec![],
     }
 }
 

@@ -16,9 +16,9 @@ const reporting = (action) => async (event) => {
 
 const onChosen = (path, body, outcome) => reporting(async () => {
   const names = [...chosen];
-  await call("POST", path, { names, ...body });
+  const { warning } = await call("POST", path, { names, ...body });
   choose([]);
-  return `${few(names, 8)} ${outcome}.`;
+  return `${few(names, 8)} ${outcome}.${warning ? ` ${warning}` : ""}`;
 });
 
 async function setRate() {

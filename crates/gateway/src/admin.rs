@@ -1,18 +1,21 @@
 //! What operators ask for. Nearly all of it is passed on to a coordinator.
 
+use std::time::Duration;
+
 use axum::{
     extract::{Path, Query, State},
     http::HeaderMap,
 };
 use protocol::{
     AccessKey, ContentId, Grant, Role, TokenHash, new_token,
-    report::{Advanced, BlobHealth, Created, Forecast, Revoked, Status},
+    report::{Advanced, BlobHealth, Created, Forecast, Retired, Revoked, Status},
     to_coordinator::{
         Advance, GetStatus, GrantToken, Maintain, PlanEpoch, PreviewEpoch, Retire, RevokeToken,
         SetRepairRate,
     },
 };
 use serde::Deserialize;
+use tokio::time::timeout;
 use utoipa::IntoParams;
 
 use crate::{
@@ -20,6 +23,9 @@ use crate::{
     auth::{Admin, Reader, token_in},
     json::Json,
 };
+
+/// How long a retirement that has taken effect waits to hear what the next change will be like.
+const PREVIEW_WITHIN: Duration = Duration::from_secs(3);
 
 /// See the epoch, the nodes and any change in progress
 #[utoipa::path(get, path = "/v1/status", responses((status = 200, body = Status)))]
@@ -54,12 +60,18 @@ pub async fn advance(
 }
 
 /// Mark nodes to leave at the next epoch
-#[utoipa::path(post, path = "/v1/nodes/retire", responses((status = 200, body = Retire)))]
-pub async fn retire(State(gateway): Via, admin: Admin, Json(call): Json<Retire>) -> Answer<Retire> {
+#[utoipa::path(post, path = "/v1/nodes/retire", responses((status = 200, body = Retired)))]
+pub async fn retire(
+    State(gateway): Via,
+    admin: Admin,
+    Json(call): Json<Retire>,
+) -> Answer<Retired> {
     let client = &gateway.client;
     let send = |command| async move { client.relay(&command).await.map(|()| command) };
     client.save_retirement(&admin.command(client, call.clone(), send).await?.1).await;
-    Ok(Json(call))
+    let forecast = timeout(PREVIEW_WITHIN, client.call(&PreviewEpoch {})).await;
+    let warning = forecast.ok().and_then(|forecast| forecast.ok()?.warning);
+    Ok(Json(Retired { names: call.names, undo: call.undo, warning }))
 }
 
 /// Let nodes be away for a while without being replaced

@@ -59,6 +59,9 @@ pub struct Status {
     /// Nodes that a rebuild of the ledger has left out. Their secrets can join until they are retired.
     #[serde(default)]
     pub left_out: Vec<String>,
+    /// Those of `warnings` that are about the next change.
+    #[serde(default)]
+    pub plan_warnings: Vec<String>,
 }
 
 /// How far a change has come.
@@ -181,7 +184,7 @@ pub struct Forecast {
     pub rebuild_read_bytes: u64,
     /// At the repair rate or the disks' rate, whichever is less.
     pub bound_seconds: f64,
-    /// Why the change may not have finished when the next is due.
+    /// What the change would leave wrong, and why it may not have finished when the next is due.
     pub warning: Option<String>,
     /// Bytes a second that each node may spend on it.
     pub repair_rate: u64,
@@ -224,6 +227,16 @@ pub struct StripeHealth {
 #[derive(Clone, Copy, Debug, Serialize, Deserialize, ToSchema)]
 pub struct Advanced {
     pub epoch: Epoch,
+}
+
+/// The answer to a retirement, or to its undoing.
+#[derive(Clone, Debug, Serialize, Deserialize, ToSchema)]
+pub struct Retired {
+    pub names: Vec<String>,
+    pub undo: bool,
+    /// That of the next change's plan, if one could be made in a few seconds.
+    #[serde(default)]
+    pub warning: Option<String>,
 }
 
 /// A new token. It can't be shown again.

@@ -100,6 +100,9 @@ pub async fn advance(api: &Api, command: Advance) -> Result<Epoch> {
             "the change to epoch {from} is still running; wait for it, or use --supersede"
         )));
     }
+    if from == status.epoch {
+        status.plan_warnings.iter().for_each(|warning| eprintln!("Warning: {warning}"));
+    }
     // Giving up on a lost answer would leave the caller unsure whether the change has begun.
     let command = Advance { from: Some(from), ..command };
     let advanced: Advanced = api.retrying_for(TIMEOUT).post("/v1/epoch/advance", &command).await?;

@@ -3,7 +3,10 @@
 use std::time::Duration;
 
 use anyhow::Result;
-use protocol::to_coordinator::{Maintain, Retire, SetRepairRate};
+use protocol::{
+    report::Retired,
+    to_coordinator::{Maintain, Retire, SetRepairRate},
+};
 use reqwest::Method;
 
 use crate::{
@@ -94,15 +97,14 @@ impl Command {
             Command::Retire { choice, undo, output, cluster } => {
                 let api = cluster.open()?;
                 let retire = Retire { names: choice.names(&api).await?, undo };
-                api.for_commands()
-                    .await?
-                    .tell::<Retire>(Method::POST, "/v1/nodes/retire", &retire)
-                    .await?;
+                let retired: Retired =
+                    api.for_commands().await?.post("/v1/nodes/retire", &retire).await?;
+                retired.warning.iter().for_each(|warning| eprintln!("Warning: {warning}"));
                 let outcome = match undo {
                     true => "will stay",
                     false => "will leave at the next epoch; `shardtide epoch plan` shows how",
                 };
-                output.show(&retire, format!("{} {outcome}.", few(&retire.names, 8)))
+                output.show(&retired, format!("{} {outcome}.", few(&retire.names, 8)))
             }
             Command::Maintenance { choice, time: lasts, end, output, cluster } => {
                 let (api, seconds) = (cluster.open()?, if end { 0 } else { lasts.as_secs() });

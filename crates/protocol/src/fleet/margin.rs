@@ -2,7 +2,7 @@
 
 use std::collections::BTreeMap;
 
-use super::{Assignment, Fleet, Member};
+use super::{Assignment, Contents, Fleet, Member};
 use crate::{Incarnation, NodeId, Shard, Slice, Volume, report::NodeState};
 
 /// One node's part in the committee.
@@ -14,6 +14,14 @@ pub struct Share {
     pub unready: usize,
     /// The most shards that it has of any one volume.
     pub most_shards: usize,
+}
+
+/// In a change, stripes from before the switch are with the old committee, and later ones with the
+/// new. Each of those may lose f shards.
+#[derive(Clone, Copy)]
+enum Age {
+    Older,
+    ThisEpoch,
 }
 
 impl Member {
@@ -56,27 +64,42 @@ impl Fleet {
         shares
     }
 
-    /// Whether a shard has failed, or would have if these nodes were away too.
-    fn has_failed(&self, assignment: &Assignment, away: impl Fn(NodeId) -> bool) -> bool {
-        assignment.is_lacking()
-            || assignment.relies_on().any(|node| away(node) || self.member(node).has_failed())
-    }
-
-    /// A volume's shards that have not failed.
-    fn sound(
-        &self,
-        volume: Volume,
-        away: impl Fn(NodeId, Slice) -> bool,
-    ) -> impl Iterator<Item = &Assignment> {
-        (0..).map(Shard).zip(self.assignments(volume)).filter_map(move |(shard, assignment)| {
-            let away = |node| away(node, Slice { volume, shard });
-            (!self.has_failed(assignment, away)).then_some(assignment)
+    /// The nodes without which a shard lacks stripes of this age.
+    fn needed_for(&self, age: Age, assignment: &Assignment) -> impl Iterator<Item = NodeId> {
+        // If one change has superseded another, a slice may be back with a node that had it before.
+        let is_handed_on_once =
+            self.changes.iter().rev().nth(1).is_some_and(|it| it.finished.is_some());
+        let holder_is_new = assignment.contents == Contents::Arriving && is_handed_on_once;
+        assignment.relies_on().filter(move |&node| match age {
+            Age::ThisEpoch => node == assignment.holder,
+            Age::Older => node != assignment.holder || !holder_is_new,
         })
     }
 
-    fn margin_of(&self, volume: Volume, away: impl Fn(NodeId, Slice) -> bool) -> i64 {
-        let failed = self.assignments(volume).len() - self.sound(volume, away).count();
+    /// A volume's shards that have not failed for stripes of this age, and wouldn't have if these
+    /// nodes were away too.
+    fn sound(
+        &self,
+        volume: Volume,
+        age: Age,
+        away: impl Fn(NodeId, Slice) -> bool,
+    ) -> impl Iterator<Item = &Assignment> {
+        (0..).map(Shard).zip(self.assignments(volume)).filter_map(move |(shard, assignment)| {
+            let is_out =
+                |node| away(node, Slice { volume, shard }) || self.member(node).has_failed();
+            let has_failed =
+                assignment.is_lacking() || self.needed_for(age, assignment).any(is_out);
+            (!has_failed).then_some(assignment)
+        })
+    }
+
+    fn margin_of(&self, volume: Volume, age: Age, away: impl Fn(NodeId, Slice) -> bool) -> i64 {
+        let failed = self.assignments(volume).len() - self.sound(volume, age, away).count();
         self.code.tolerance() as i64 - failed as i64
+    }
+
+    fn volumes_by_age(&self) -> impl Iterator<Item = (Volume, Age)> {
+        self.volumes().flat_map(|volume| [(volume, Age::Older), (volume, Age::ThisEpoch)])
     }
 
     /// Whether some stripe of a volume might be unreadable. Each had n − f shards, so that takes
@@ -110,27 +133,27 @@ impl Fleet {
 
     /// The same, if these nodes can't be counted on for these slices either.
     pub fn margin_without(&self, away: impl Fn(NodeId, Slice) -> bool) -> i64 {
-        let margin = |volume| self.margin_of(volume, &away);
-        self.volumes().map(margin).min().unwrap_or(0)
+        let margin = |(volume, age)| self.margin_of(volume, age, &away);
+        self.volumes_by_age().map(margin).min().unwrap_or(0)
     }
 
     /// How many more nodes, the worst ones, can then fail within f.
     pub fn nodes_can_fail(&self, away: impl Fn(NodeId, Slice) -> bool) -> usize {
-        let can_fail = |volume| {
+        let can_fail = |(volume, age)| {
             let mut shards = BTreeMap::<NodeId, i64>::new();
-            for node in self.sound(volume, &away).flat_map(Assignment::relies_on) {
+            for node in self.sound(volume, age, &away).flat_map(|it| self.needed_for(age, it)) {
                 *shards.entry(node).or_default() += 1;
             }
             let mut shards: Vec<_> = shards.into_values().collect();
             shards.sort_unstable();
-            let mut margin = self.margin_of(volume, &away);
+            let mut margin = self.margin_of(volume, age, &away);
             let fits = |shards: &&i64| {
                 margin -= **shards;
                 margin >= 0
             };
             shards.iter().rev().take_while(fits).count()
         };
-        self.volumes().map(can_fail).min().unwrap_or(0)
+        self.volumes_by_age().map(can_fail).min().unwrap_or(0)
     }
 
     /// The most shards of any one volume whose holders are like this.

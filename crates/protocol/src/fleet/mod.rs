@@ -344,6 +344,11 @@ impl Fleet {
         self.committee.get(volume.index()).map_or(&[], Vec::as_slice)
     }
 
+    /// By volume, then by shard.
+    pub fn holders(&self) -> Vec<Vec<NodeId>> {
+        self.committee.iter().map(|it| it.iter().map(|it| it.holder).collect()).collect()
+    }
+
     /// Every node's assignments, by [`NodeId`].
     pub fn node_assignments(&self) -> Vec<NodeAssignments> {
         let mut all = vec![

@@ -511,6 +511,35 @@ fn a_node_weighs_as_much_as_it_holds_and_has_yet_to_hand_over() {
 }
 
 #[test]
+fn in_a_change_each_committee_has_a_margin_of_its_own() {
+    let mut fleet = formed();
+    (10..14).for_each(|nth| _ = add(&mut fleet, &format!("n{nth}")));
+    fleet.set_leaving(&["n0", "n1", "n2", "n3"].map(String::from), true).unwrap();
+    advance(&mut fleet);
+    let successor = |leaver| {
+        let mut all = fleet.committee.iter().flatten();
+        all.find(|it| it.previous_holders == [NodeId(leaver)]).unwrap().holder.index()
+    };
+    let others_successors = [successor(2), successor(3)];
+    kill(&mut fleet, [0, 1]);
+    kill(&mut fleet, others_successors);
+    assert_eq!(margins(&fleet), (0, 0));
+    kill(&mut fleet, [9]);
+    assert_eq!(fleet.margin(), -2);
+}
+
+#[test]
+fn a_holder_that_has_its_slices_back_counts_for_what_it_had_before() {
+    let mut fleet = changing();
+    fleet.set_leaving(&["n0".into()], false).unwrap();
+    fleet.set_leaving(&["n10".into(), "n1".into()], true).unwrap();
+    add(&mut fleet, "n11");
+    advance(&mut fleet);
+    kill(&mut fleet, [0, 1]);
+    assert_eq!(fleet.margin(), 0);
+}
+
+#[test]
 fn one_reference_does_not_stand_in_for_another() {
     for previous_holder in [0, 10] {
         let mut fleet = changing();

@@ -15,10 +15,10 @@ mod table;
 use std::collections::{BTreeMap, BTreeSet};
 
 use self::{
-    shares::{Limits, Shares},
+    shares::{LEEWAY, Limits, Shares},
     table::Table,
 };
-use crate::{Code, NodeId, Shard};
+use crate::{Code, NodeId, Shard, fleet::Fleet};
 
 /// With about this many slices a node, one slice more or less is a small part of its share.
 const SLICES_PER_NODE: usize = 16;
@@ -29,9 +29,14 @@ const MAX_VOLUMES: usize = 1024;
 /// The part of a node's capacity that a plan may fill. The rest is for uploads during the change.
 const USABLE: f64 = 0.9;
 
-/// The same where domains are held to more than f. A small one fills long before the others, and must
-/// be relieved before it stops all uploads.
-const USABLE_OVER_F: f64 = 0.75;
+/// The part that it fills if it can, so that uploads go on.
+const ROOMY: f64 = Fleet::REFUSE_UPLOADS_AT - 0.02;
+
+/// From this fill on, nodes that are over their shares by no more than their leeway stop uploads.
+const CROWDED: f64 = Fleet::REFUSE_UPLOADS_AT / (1.0 + LEEWAY);
+
+/// How much less full the fleet must be without a limit on domains, for that limit to be raised.
+const WORTHWHILE_RELIEF: f64 = 0.1;
 
 /// One is nearly always enough.
 const MOST_REPLANS: usize = 16;
@@ -89,12 +94,12 @@ pub fn plan(
     volumes: &[Placement],
 ) -> Result<Vec<Vec<NodeId>>, Unplannable> {
     let limit = node_limit(code, candidates.len(), volumes)?;
-    let domain_limits = domain_limits(code, candidates);
-    let first_that_fits = |domain_limits: &[Option<usize>], volumes: &[Placement]| {
-        let within = |domain| plan_within(code, candidates, volumes, domain, limit);
-        domain_limits.iter().enumerate().find_map(|(nth, &domain)| Some((nth, within(domain)?)))
+    let attempts = attempts(code, candidates, volumes, limit);
+    let first_that_fits = |volumes: &[Placement]| {
+        let within = |attempt| plan_within(code, candidates, volumes, attempt);
+        attempts.iter().enumerate().find_map(|(nth, &attempt)| Some((nth, within(attempt)?)))
     };
-    let Some((mut nth, mut holders)) = first_that_fits(&domain_limits, volumes) else {
+    let Some((mut nth, mut holders)) = first_that_fits(volumes) else {
         let willing =
             candidates.iter().map(|it| Candidate { may_gain: true, is_pinned: false, ..*it });
         return Err(match candidates.iter().all(|node| node.may_gain) {
@@ -107,7 +112,7 @@ pub fn plan(
     // Whether bytes fit is not searched in full. So where space has raised the limit, a better plan
     // may be in reach from this one, and the next change would move slices for it.
     for _ in 0..MOST_REPLANS {
-        match (nth > 0).then(|| first_that_fits(&domain_limits, &placed(&holders, volumes))) {
+        match (nth > 0).then(|| first_that_fits(&placed(&holders, volumes))) {
             Some(Some(next)) if next.1 != holders => (nth, holders) = next,
             _ => break,
         }
@@ -123,21 +128,59 @@ fn placed(holders: &[Vec<NodeId>], volumes: &[Placement]) -> Vec<Placement> {
         .collect()
 }
 
-/// A plan with these limits on the shards of a volume that a domain and a node may get.
+/// What a plan is to keep to.
+#[derive(Clone, Copy)]
+struct Attempt {
+    /// The most shards of a volume that a domain, and a node, may get.
+    domain: Option<usize>,
+    node: usize,
+    /// The part of a node's capacity that may be filled.
+    usable: f64,
+}
+
+impl Attempt {
+    fn divide(self, code: Code, nodes: &[Candidate]) -> Option<Shares> {
+        let Attempt { domain, node, usable } = self;
+        let scaled = |it: &Candidate| (it.capacity as f64 * (usable / USABLE)) as u64;
+        let nodes =
+            Vec::from_iter(nodes.iter().map(|it| Candidate { capacity: scaled(it), ..*it }));
+        match domain {
+            Some(domain) => Shares::by_domain(code, &nodes, Limits { domain, node }),
+            None => Some(Shares::by_node(code, &nodes, node)),
+        }
+    }
+}
+
+/// The best first. A limit on domains fills the small ones before the others. One that would so
+/// stop all uploads, in a fleet that has room, comes last. That goes by shares and not by who holds
+/// what, so no change undoes the one before.
+fn attempts(
+    code: Code,
+    candidates: &[Candidate],
+    volumes: &[Placement],
+    node: usize,
+) -> Vec<Attempt> {
+    let shard_bytes = volumes.iter().map(|volume| volume.slice_bytes as f64).sum();
+    let with_fill = |domain| {
+        let attempt = Attempt { domain, node, usable: USABLE };
+        Some((attempt, attempt.divide(code, candidates)?.fill(code, shard_bytes)))
+    };
+    let mut all = Vec::from_iter(domain_limits(code, candidates).into_iter().filter_map(with_fill));
+    let by_capacity = all.last().map_or(0.0, |&(_, fill)| fill);
+    all.sort_by_key(|&(_, fill)| fill > CROWDED && fill - by_capacity >= WORTHWHILE_RELIEF);
+    let with_roomy = |(attempt, fill): (Attempt, f64)| {
+        (fill <= ROOMY).then_some(Attempt { usable: ROOMY, ..attempt }).into_iter().chain([attempt])
+    };
+    all.into_iter().flat_map(with_roomy).collect()
+}
+
 fn plan_within(
     code: Code,
     candidates: &[Candidate],
     volumes: &[Placement],
-    domain: Option<usize>,
-    node: usize,
+    attempt: Attempt,
 ) -> Option<Vec<Vec<NodeId>>> {
-    let divide = |nodes: &[Candidate]| {
-        let Some(domain) = domain else { return Some(Shares::by_node(code, nodes, node)) };
-        let usable = if domain > code.tolerance() { USABLE_OVER_F } else { USABLE };
-        let scaled = |it: &Candidate| (it.capacity as f64 * (usable / USABLE)) as u64;
-        let nodes = nodes.iter().map(|it| Candidate { capacity: scaled(it), ..*it });
-        Shares::by_domain(code, &Vec::from_iter(nodes), Limits { domain, node })
-    };
+    let divide = |nodes: &[Candidate]| attempt.divide(code, nodes);
     // Others go over their shares only if those that may not gain leave no other way.
     let attempt = |wanted| {
         let shares = divide(candidates)?;

@@ -83,6 +83,20 @@ impl Shares {
         Shares { domains: domains.collect(), nodes: sorted.iter().zip(shards).map(share).collect() }
     }
 
+    /// The [fleet's fill](crate::fleet::Fleet::fill) if every node held just its share, given what one
+    /// shard of all volumes together stores.
+    pub fn fill(&self, code: Code, shard_bytes: f64) -> f64 {
+        let fill = |node: &Share| node.shards * shard_bytes / node.capacity.max(1) as f64;
+        let mut fills = Vec::from_iter(self.nodes.iter().map(|node| (fill(node), node.shards)));
+        fills.sort_by(|a, b| b.0.total_cmp(&a.0));
+        let mut shards = 0.0;
+        let needed = fills.into_iter().find(|(_, share)| {
+            shards += share;
+            ceil(shards) > code.tolerance()
+        });
+        needed.map_or(0.0, |(fill, _)| fill)
+    }
+
     /// Raises the upper bounds to those of other shares for the same nodes. `None` if every node
     /// may gain, since none then has to stand in for another.
     pub fn stretched_to(mut self, other: Shares) -> Option<Shares> {

@@ -148,7 +148,7 @@ fn a_big_node_or_rack_is_capped_at_f() {
 fn a_rack_goes_over_f_only_if_the_others_are_full() {
     let mut fleet = Fleet::equal(10);
     (0..30).for_each(|_| fleet.add(TB, Some(0)));
-    fleet.volumes[0].slice_bytes = TB / 110;
+    fleet.volumes[0].slice_bytes = TB / 125;
     fleet.change().unwrap();
     assert!(fleet.thickest_domain() <= 100);
     fleet.volumes[0].slice_bytes = TB / 50;
@@ -222,6 +222,55 @@ fn a_small_rack_is_relieved_before_it_stops_uploads() {
     fleet.volumes.iter_mut().for_each(|volume| volume.slice_bytes = slice_bytes);
     fleet.change().unwrap();
     assert!(fleet.held().into_values().all(|held| held as u64 * slice_bytes <= TB * 3 / 4));
+}
+
+/// Gives every slice as many bytes as take nodes of 1 TB to this fill, on average.
+fn fill_to(fleet: &mut Fleet, fill: f64) {
+    let slices = fleet.volumes.len() * fleet.code.shards();
+    let slice_bytes = (fill * (TB as usize * fleet.nodes.len() / slices) as f64) as u64;
+    fleet.volumes.iter_mut().for_each(|volume| volume.slice_bytes = slice_bytes);
+}
+
+fn fullest(fleet: &Fleet) -> f64 {
+    let most = fleet.held().into_values().max().unwrap();
+    (most as u64 * fleet.volumes[0].slice_bytes) as f64 / TB as f64
+}
+
+#[test]
+fn like_racks_keep_their_limit_however_full_they_are() {
+    for (n, f, racks, each) in [(4, 1, 2, 5), (100, 10, 5, 4), (100, 10, 10, 3)] {
+        for percent in 60..=84 {
+            let mut fleet = Fleet::new(n, f);
+            (0..racks * each).for_each(|nth| fleet.add(TB, Some(nth % racks)));
+            fleet.change().unwrap();
+            (0..racks).for_each(|nth| _ = fleet.nodes.remove(&NodeId(nth)));
+            fill_to(&mut fleet, f64::from(percent) / 100.0);
+            fleet.change().unwrap();
+            assert_eq!(fleet.thickest_domain(), n / racks as usize, "at {percent}%");
+        }
+    }
+}
+
+#[test]
+fn nodes_in_half_of_the_racks_get_a_full_fleet_out() {
+    let mut fleet = Fleet::new(1000, 100);
+    (0..10).for_each(|rack| fleet.add(TB, Some(rack)));
+    fleet.change().unwrap();
+    fill_to(&mut fleet, 0.81);
+    (0..10).for_each(|nth| fleet.add(TB, Some(nth % 5)));
+    fleet.change().unwrap();
+    assert!(fullest(&fleet) < 0.75 && fleet.thickest_domain() <= 150);
+    assert_eq!(fleet.change().unwrap().moved, 0);
+}
+
+/// A node may otherwise be a tenth over its share.
+#[test]
+fn no_node_is_filled_to_the_mark_while_the_others_have_room() {
+    let mut fleet = Fleet::equal(20);
+    fleet.retire(1, &mut random());
+    fill_to(&mut fleet, 0.76);
+    fleet.change().unwrap();
+    assert!(fullest(&fleet) < 0.8, "{}", fullest(&fleet));
 }
 
 #[test]

@@ -103,6 +103,43 @@ fn uploads_stop_at_the_mark_with_room_to_replace_f_shards_and_go_on_after_deleti
 }
 
 #[test]
+fn near_the_mark_no_healthy_node_may_leave_and_past_it_begun_uploads_go_on() {
+    if !isolated() {
+        return;
+    }
+    let (cluster, all) = (Cluster::up("--nodes 5 --shards 4 --tolerate 1"), nodes(0..5));
+    let fleet = Fleet { _disks: on_small_disks(&cluster, &all), cluster };
+    let cluster = &fleet.cluster;
+    let (begun, new) = (Blob::random(1000), Blob::random(1000));
+    let send = |blob: &Blob, number| {
+        let path = format!("/v1/uploads/{}/parts/{number}", blob.id);
+        cluster.request(Method::PUT, &path).body(blob.bytes()).send().unwrap().status()
+    };
+    let blobs = Vec::from_iter((0..40).map(|_| fleet.save(200_000)));
+    assert_eq!(send(&begun, 1), 204);
+    cluster.await_healed(&blobs);
+    let crowd_to = |fill: f64| {
+        for name in &all {
+            let stored = cluster.node(name).stored_bytes as f64;
+            fleet.crowd(std::slice::from_ref(name), (stored / fill - stored) as u64);
+        }
+        eventually("they are so full", || (cluster.status().fill - fill).abs() < 0.03);
+    };
+    sleep(DEAD_AFTER);
+
+    crowd_to(0.72);
+    cluster.run("retire node-0").fails(1, "uploads stop at 80%");
+
+    crowd_to(0.85);
+    fleet.await_refusal();
+    assert_eq!([send(&new, 1), send(&begun, 2)], [503, 204]);
+    assert!(cluster.run("epoch plan").ok().contains("uploads stop at 80%"));
+    assert!(cluster.run("retire node-0").stderr.contains("uploads stop at 80%"));
+    crowd_to(0.95);
+    eventually("parts are refused too", || send(&begun, 3) == 503);
+}
+
+#[test]
 fn uploads_go_on_as_soon_as_status_shows_room() {
     if !isolated() {
         return;
