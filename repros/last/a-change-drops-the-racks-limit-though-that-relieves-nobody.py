@@ -14,6 +14,7 @@ F.domains = dict(zip(F.nodes, "aaaaabbbbb"))
 start = F.start
 F.start = lambda name, *more: start(name, *more, *["--capacity", "10MB"] * (name in F.nodes))
 F.found()
+F.cli("retire", F.nodes[0], F.nodes[9])  # Later it would be refused, since it stops uploads.
 blobs, goal = [], 0.45 if CONTROL else 0.62
 mean = lambda nodes: sum(it["stored_bytes"] for it in nodes) / sum(it["capacity"] for it in nodes)
 while mean(F.status()["nodes"]) < goal:
@@ -25,7 +26,7 @@ def show(when):
     status = F.status()
     say(when, [(it["domain"], round(it["fill"], 2)) for it in status["nodes"]], status["warnings"])
 show("before:")
-say(F.cli("retire", F.nodes[0], F.nodes[9]).stdout, F.cli("epoch", "advance", "--wait").stdout)
+say(F.cli("epoch", "advance", "--wait").stdout)
 time.sleep(2)
 show("after:")
 worst = 0

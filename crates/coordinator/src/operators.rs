@@ -113,7 +113,7 @@ impl Coordinator {
             let snapshot = self.snapshot().await?;
             let (before, names) = (snapshot.fleet.clone(), call.1.names.clone());
             let guard = Guard::of(&call);
-            let allowed = may_retire(snapshot, &names).await;
+            let allowed = may_retire(snapshot, &names, &self.liveness().evidence).await;
             let retired = self.ledger.transact(guard.prefetches(), move |txn| {
                 Box::pin(async move {
                     if !txn.fleet().may_use_plan_of(&before) {
@@ -195,7 +195,11 @@ fn already_advanced(
 }
 
 /// Nodes that have failed may go even if that stops uploads, since repair comes first.
-async fn may_retire(before: Snapshot, names: &[String]) -> Result<(), RpcError> {
+async fn may_retire(
+    before: Snapshot,
+    names: &[String],
+    evidence: &Evidence,
+) -> Result<(), RpcError> {
     let needed = |why| RpcError::Invalid(format!("the fleet can't do without those nodes: {why}"));
     let without = |names: &[String]| {
         let mut snapshot = before.clone();
@@ -203,10 +207,14 @@ async fn may_retire(before: Snapshot, names: &[String]) -> Result<(), RpcError> 
     };
     let after = without(names)?;
     let plan = after.plan().await?.map_err(|why| needed(why.to_string()))?;
-    let Some(fill) = after.overfill(&plan) else { return Ok(()) };
+    let Some(fill) = after.overfill(&plan).filter(|_| before.has_room()) else { return Ok(()) };
 
     let is_sick = |name: &&String| {
-        before.fleet.find(name).is_none_or(|node| before.fleet.member(node).fault().is_some())
+        let has_fault = |node| before.fleet.member(node).fault().is_some();
+        before
+            .fleet
+            .find(name)
+            .is_none_or(|node| has_fault(node) || evidence.has_fallen_silent(node, before.now))
     };
     let anyway = without(&Vec::from_iter(names.iter().filter(is_sick).cloned()))?;
     match anyway.plan().await? {

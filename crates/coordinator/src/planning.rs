@@ -31,7 +31,7 @@ const REFUSAL_WITHIN: Duration = Duration::from_secs(1);
 pub struct Snapshot {
     pub fleet: Arc<Fleet>,
     usage: Usage,
-    now: Duration,
+    pub now: Duration,
 }
 
 impl Snapshot {
@@ -57,6 +57,10 @@ impl Snapshot {
         let mut warnings = harms::of(&self.fleet, &plan, &self.usage, self.now);
         warnings.extend(plan.forecast.warning);
         Forecast { warning: (!warnings.is_empty()).then(|| warnings.join(" ")), ..plan.forecast }
+    }
+
+    pub fn has_room(&self) -> bool {
+        self.fleet.fill(&self.usage) < Fleet::REFUSE_UPLOADS_AT
     }
 
     /// How full the plan would leave the fleet, if that is too full for uploads.

@@ -35,6 +35,7 @@ pub struct LocalState {
     pub is_retired: bool,
     /// The ledger's time in that response.
     pub ledger_time: Duration,
+    due_in_ledger: Option<Duration>,
     /// [`History::rebuilt`](protocol::History::rebuilt).
     pub rebuilt: Option<CommitNumber>,
     spared: Spared,
@@ -143,6 +144,12 @@ impl LocalState {
             self.revocations = revocations;
         }
         self.unread.due = response.due.map(|due| asked + due.saturating_sub(response.now));
+        self.due_in_ledger = response.due;
+    }
+
+    /// When the running change is due, on the ledger's clock and on this node's.
+    pub fn due(&self) -> Option<(Duration, Instant)> {
+        self.due_in_ledger.zip(self.unread.due)
     }
 
     /// Takes in the slices in which the store has found rot since the last response. Gives all

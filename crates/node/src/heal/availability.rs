@@ -56,6 +56,9 @@ pub struct Source {
     pub holding: Holding,
     pub node: NodeId,
     pub role: Role,
+    /// The node only waits to delete these shards. The bound has no time for it to read them, so it
+    /// is spared as a leaver is, and asked after those.
+    is_released: bool,
     peer_health: Mutex<PeerHealth>,
     /// When it was last asked, if it has been told of the lost shards.
     told: Mutex<Option<Instant>>,
@@ -148,6 +151,17 @@ impl AvailabilityMap {
         })
     }
 
+    pub fn shards_moving(&self) -> usize {
+        let shards = (0..self.roster.assignments.len() as u16).map(Shard);
+        shards.filter(|&shard| self.is_moving(shard)).count()
+    }
+
+    /// How many shards these nodes hold, of those that the roster calls readable.
+    pub fn shards_of_the_well(&self, nodes: &BTreeSet<NodeId>) -> usize {
+        let holders = self.roster.assignments.iter().map(|it| &it.holder);
+        holders.filter(|it| nodes.contains(it) && self.roster.readable.contains(it)).count()
+    }
+
     pub fn everyone(&self) -> BTreeSet<NodeId> {
         self.roster.addresses.keys().copied().collect()
     }
@@ -235,10 +249,15 @@ impl AvailabilityMap {
         self.sort_sources();
     }
 
+    /// A node answers for all that is on its disk, and that includes slices that it was released from.
     fn add_source(&mut self, node: NodeId, peer: &Peer, holding: Holding) {
         let Roster { epoch, assignments, addresses, .. } = &self.roster;
-        let assignments = holding.shards.iter().map(|shard| assignments.get(shard.index()));
-        let Some(assignments) = assignments.collect::<Option<Vec<_>>>() else { return };
+        if holding.shards.iter().any(|shard| shard.index() >= assignments.len()) {
+            return;
+        }
+        let is_its = |shard: &&Shard| assignments[shard.index()].nodes().any(|it| it == node);
+        let (its, released): (Vec<Shard>, Vec<Shard>) = holding.shards.iter().partition(is_its);
+        let assignments = Vec::from_iter(its.iter().map(|shard| &assignments[shard.index()]));
         let is_handed_over = |it: &&Assignment| {
             it.holder != node && !it.is_ready() && addresses.contains_key(&it.holder)
         };
@@ -249,12 +268,16 @@ impl AvailabilityMap {
         } else {
             Role::Moved
         };
-        let (peer, peer_health, told) = (peer.clone(), PeerHealth::Sound.into(), None.into());
-        self.sources.push(Source { peer, holding, node, role, peer_health, told });
+        for (shards, role, is_released) in [(its, role, false), (released, Role::Leaving, true)] {
+            let (peer, peer_health, told) = (peer.clone(), PeerHealth::Sound.into(), None.into());
+            let holding = Holding { shards, ..holding.clone() };
+            let source = Source { peer, holding, node, role, is_released, peer_health, told };
+            self.sources.extend((!source.holding.shards.is_empty()).then_some(source));
+        }
     }
 
     fn sort_sources(&mut self) {
-        self.sources.sort_by_key(|source| (source.role == Role::Leaving, source.node));
+        self.sources.sort_by_key(|it| (it.is_released, it.role == Role::Leaving, it.node));
     }
 
     /// The nodes that can be reached now, whatever became of earlier calls.
@@ -577,6 +600,7 @@ mod tests {
                 holding,
                 node,
                 role: Role::Staying,
+                is_released: false,
                 peer_health,
                 told,
             });
@@ -638,6 +662,21 @@ mod tests {
         let copies = availability.take_copies(&mut missing);
         let shards = Vec::from_iter(copies.iter().map(|(_, has)| Vec::from_iter(has.shards())));
         assert_eq!(shards, [[Shard(1)], [Shard(2)]]);
+    }
+
+    #[tokio::test]
+    async fn a_shard_is_asked_of_its_holder_and_not_of_a_node_that_has_yet_to_delete_it() {
+        let mut availability = availability();
+        let peer = availability.sources.remove(0).peer;
+        let all = Holding { shards: (0..4).map(Shard).collect(), ..Holding::default() };
+        availability.add_source(NodeId(0), &peer, all);
+        availability.sort_sources();
+        let asked = |left_out: &[u32]| {
+            let left_out = left_out.iter().copied().map(NodeId).collect();
+            let best = availability.best_sources(StripeNumber(1), &left_out);
+            Vec::from_iter(best.iter().map(|it| it.unwrap().node.0))
+        };
+        assert_eq!([asked(&[]), asked(&[2])], [[0, 1, 2, 3], [0, 1, 0, 3]]);
     }
 
     #[tokio::test]

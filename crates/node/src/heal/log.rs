@@ -47,6 +47,10 @@ pub struct Repair {
 }
 
 impl Repair {
+    pub fn bytes(&self) -> u64 {
+        self.copied_bytes.load(Relaxed) + self.rebuilt_bytes.load(Relaxed)
+    }
+
     pub fn note_written(&self, purpose: Purpose, bytes: usize) {
         let count = if purpose == Purpose::Copy { &self.copied_bytes } else { &self.rebuilt_bytes };
         count.fetch_add(bytes as u64, Relaxed);

@@ -68,6 +68,14 @@ pub struct Pass<'a> {
     pub(super) describers: Mutex<Vec<Describer>>,
     /// It has left stripes until the leavers' successors have copied them.
     awaits_copies: AtomicBool,
+    /// When previous holders have had their time: see [`Detour`](super::detour::Detour).
+    copy_until: Option<Instant>,
+    /// It has found something to copy from them, and will end at that time.
+    yields: AtomicBool,
+    /// That time is past, so it rebuilds what they offer.
+    goes_round: AtomicBool,
+    /// The nodes that have left a call for symbols or sums unanswered.
+    unanswering: Mutex<BTreeSet<NodeId>>,
 }
 
 impl<'a> Pass<'a> {
@@ -97,7 +105,23 @@ impl<'a> Pass<'a> {
             progressed,
             describers: Mutex::default(),
             awaits_copies,
+            copy_until: None,
+            yields: AtomicBool::new(false),
+            goes_round: AtomicBool::new(false),
+            unanswering: Mutex::default(),
         }
+    }
+
+    pub fn copying_until(self, copy_until: Option<Instant>) -> Self {
+        Pass { copy_until, ..self }
+    }
+
+    pub fn goes_round(&self) -> bool {
+        self.goes_round.load(Relaxed)
+    }
+
+    fn copying_is_overdue(&self) -> bool {
+        self.copy_until.is_some_and(|until| Instant::now() >= until)
     }
 
     /// Returns whether it wrote anything. If what it presumed of its peers proves wrong, it begins
@@ -158,6 +182,15 @@ impl<'a> Pass<'a> {
         {
             self.found(Finding::NoCopy(missing.without_copies()));
         }
+        // The bound allows for the rebuild of f shards, and no more.
+        let may_go_round = is_handoff
+            && !copies.is_empty()
+            && availability.shards_moving() <= self.code.tolerance();
+        if may_go_round && self.copying_is_overdue() {
+            self.goes_round.store(true, Relaxed);
+            copies.drain(..).for_each(|(_, has)| missing.merge(has));
+        }
+        self.yields.store(!copies.is_empty() && !self.copying_is_overdue(), Relaxed);
         if self.actions(&availability).doubt_copies {
             // Copying still gets its try, in case it is rebuilding that can't be done.
             for (peer, has) in std::mem::take(&mut copies) {
@@ -199,14 +232,19 @@ impl<'a> Pass<'a> {
             .then(|| availability.excused(self.code, self.repair.epoch));
         self.found(Finding::Excused(excused.unwrap_or_default()));
 
-        let copies = if self.actions(&availability).doubt_copies {
+        let mut no_copy = missing.clone();
+        let mut copies = if self.actions(&availability).doubt_copies {
             vec![]
         } else {
-            availability.take_copies(&mut missing)
+            availability.take_copies(&mut no_copy)
         };
         // Also if a previous holder has not answered, since it may not be asked again for a long
         // time.
-        self.found(Finding::NoCopy(missing.without_copies()));
+        self.found(Finding::NoCopy(no_copy.without_copies()));
+        match self.goes_round() {
+            true => copies.clear(),
+            false => missing = no_copy,
+        }
         let availability = Arc::new(availability);
         tokio::join!(self.copy_all(copies), self.rebuild(&availability, &missing));
         if !asks_everyone && !self.misled.load(Relaxed) {
@@ -243,6 +281,17 @@ impl<'a> Pass<'a> {
             self.note_cut_off();
         }
         self.found(Finding::Lost(availability.lost(all, 2 * f)));
+    }
+
+    /// A link that drops large packets passes inventory queries, and brings no sliver.
+    pub fn note_unanswered(&self, availability: &AvailabilityMap, node: NodeId) {
+        let mut unanswering = self.unanswering.lock();
+        if unanswering.insert(node)
+            && !self.progressed.load(Relaxed)
+            && availability.shards_of_the_well(&unanswering) > self.code.tolerance()
+        {
+            self.note_cut_off();
+        }
     }
 
     /// Over f shards are out of its reach. So if the fleet is within f, the fault is this node's.
@@ -321,7 +370,9 @@ impl<'a> Pass<'a> {
     }
 
     pub fn is_over(&self) -> bool {
-        self.is_void() || Instant::now() >= *self.ends.lock()
+        self.is_void()
+            || Instant::now() >= *self.ends.lock()
+            || self.yields.load(Relaxed) && self.copying_is_overdue()
     }
 
     pub fn is_stuck(&self) -> bool {

@@ -8,7 +8,7 @@
 use std::{sync::atomic::Ordering::Relaxed, time::Duration};
 
 use protocol::{
-    Axis, Code, Cursor, Purpose, Shard, Stripe, StripeId, StripeSet,
+    Axis, Code, Purpose, Shard, Stripe, StripeId, StripeSet,
     to_node::{Fetch, Fetched},
 };
 use store::DiskKind;
@@ -20,7 +20,6 @@ use crate::{
     answer::Answer,
     local_state::LocalState,
     serve::{read, read_verified_from_disk, unblock},
-    volume::FollowedVolume,
 };
 
 /// On flash a stripe's slivers lie side by side, so several slices take fewer reads together. But
@@ -51,7 +50,7 @@ impl Node {
             self.scrubber.listed.notify_one();
             self.scrubber.to_verify.notify_one();
         }
-        unread.drop_garbage(|volume, stripes| garbage(volumes.get(&volume)?, stripes));
+        unread.drop_garbage(|volume, stripes| volumes.get(&volume)?.not_live(stripes));
     }
 
     fn speeds(&self) -> Speeds {
@@ -132,7 +131,7 @@ impl Node {
     async fn read_page(&self, page: &Page) -> usize {
         let volume = page.slices[0].volume;
         let garbage =
-            self.state.lock().volumes.get(&volume).and_then(|it| garbage(it, &page.stripes));
+            self.state.lock().volumes.get(&volume).and_then(|it| it.not_live(&page.stripes));
         let garbage = garbage.unwrap_or_default();
         let read = async {
             let wanted = &page.stripes - &garbage;
@@ -171,12 +170,6 @@ impl Node {
         }
         step.bytes
     }
-}
-
-/// It may be kept for days, and the bound doesn't allow for it. Only a whole live set can tell.
-fn garbage(volume: &FollowedVolume, stripes: &StripeSet) -> Option<StripeSet> {
-    let live_set = volume.live_set();
-    matches!(live_set.cursor(), Cursor::Whole(_)).then(|| live_set.garbage(stripes))
 }
 
 fn named(call: &Fetch) -> impl Iterator<Item = (StripeId, Shard)> {

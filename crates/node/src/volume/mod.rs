@@ -15,7 +15,7 @@ use std::{
     time::Duration,
 };
 
-use protocol::{Baseline, Extent, LiveSet, LiveSetPage, PageSize, Slice, StripeSet};
+use protocol::{Baseline, Cursor, Extent, LiveSet, LiveSetPage, PageSize, Slice, StripeSet};
 use tokio::time::Instant;
 
 use self::{gaps::Gaps, lag::BEHIND_AFTER, window::Windows};
@@ -72,6 +72,13 @@ impl FollowedVolume {
 
     pub fn live_set(&self) -> &LiveSet {
         &self.live_set
+    }
+
+    /// Those of these stripes that a change need not read back, and has no time for, once a whole
+    /// set of this epoch can tell. Any that is yet certified takes this epoch's acknowledgements.
+    pub fn not_live(&self, stripes: &StripeSet) -> Option<StripeSet> {
+        let is_whole = matches!(self.live_set.cursor(), Cursor::Whole(_));
+        (is_whole && self.required.is_some()).then(|| stripes - self.live_set.live())
     }
 
     /// See [`LiveSet::share`].

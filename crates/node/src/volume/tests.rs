@@ -5,9 +5,7 @@ use std::{
     ops::Range,
 };
 
-use protocol::{
-    CommitNumber, Cursor, Lease, LeaseCounts, LeaseUpdate, NodeId, Shard, Volume, fleet::Loss,
-};
+use protocol::{CommitNumber, Lease, LeaseCounts, LeaseUpdate, NodeId, Shard, Volume, fleet::Loss};
 use tokio::time::sleep;
 
 use super::*;
@@ -304,4 +302,14 @@ async fn a_node_that_rebuilds_one_slice_is_not_behind_with_its_others() {
     rig.volume.whole_at = Instant::now();
     rig.volume.check(&lacking);
     assert!(rig.volume.is_behind() && rig.volume.up_to_date().eq([whole]));
+}
+
+#[tokio::test]
+async fn what_is_not_live_is_not_read_back_though_its_extent_is_open() {
+    let (mut rig, held) = (Rig::loading(0..3, 0..9), set(0..9));
+    assert_eq!(rig.volume.not_live(&held), None);
+    rig.heartbeat();
+    assert_eq!(rig.volume.not_live(&held), Some(set(3..9)));
+    rig.volume.begin_epoch(vec![SLICE]);
+    assert_eq!(rig.volume.not_live(&held), None, "more may have been certified before the switch");
 }

@@ -182,11 +182,19 @@ impl Fleet {
                 (0..).map(Shard).zip(self.assignments(volume)).zip(holders)
             {
                 add(&mut before[assignment.holder.index()], bytes);
-                if assignment.holder == *holder {
+                // What an earlier change has yet to bring is this one's work too.
+                let is_readable = |node: &NodeId| self.member(*node).is_readable();
+                let (owing, moves) = (assignment.owing(), assignment.holder != *holder);
+                for source in owing.iter().filter(|it| is_readable(it)) {
+                    add(&mut before[source.index()], bytes);
+                }
+                if !moves && owing.is_empty() {
                     continue;
                 }
-                forecast.moved_slices += 1;
-                if assignment.nodes().any(|source| self.member(source).is_readable()) {
+                forecast.moved_slices += usize::from(moves);
+                if owing.iter().any(is_readable)
+                    || owing.is_empty() && assignment.nodes().any(|it| is_readable(&it))
+                {
                     forecast.move_bytes += bytes;
                 } else {
                     forecast.rebuild_bytes += bytes;

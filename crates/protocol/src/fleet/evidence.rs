@@ -270,6 +270,11 @@ impl Evidence {
             && self.nodes[node.index()].condition.up_to_date.binary_search(&slice).is_err()
     }
 
+    /// Whether it has missed a few heartbeats, which may be long before it counts as dead.
+    pub fn has_fallen_silent(&self, node: NodeId, now: Duration) -> bool {
+        self.of(node).is_some_and(|it| now > it.heard_at + RECONNECT)
+    }
+
     /// Whether its heartbeats are heard, but have long been refused. Only their answers would tell it
     /// what it has missed.
     pub fn is_unanswered(&self, node: NodeId) -> bool {

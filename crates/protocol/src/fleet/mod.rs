@@ -239,6 +239,14 @@ impl Assignment {
         self.nodes().filter(|&node| node == self.holder || self.contents == Contents::Arriving)
     }
 
+    /// The previous holders, if the holder has yet to fetch from them.
+    pub fn owing(&self) -> &[NodeId] {
+        match self.contents {
+            Contents::Arriving | Contents::Lacking => &self.previous_holders,
+            Contents::Unconfirmed | Contents::Complete | Contents::AllButLost => &[],
+        }
+    }
+
     /// The holder, and then the previous holders, most recent first.
     pub fn nodes(&self) -> impl Iterator<Item = NodeId> {
         [self.holder].into_iter().chain(self.previous_holders.iter().rev().copied())

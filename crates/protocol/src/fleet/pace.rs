@@ -41,6 +41,9 @@ pub struct Pace {
     /// The same for the record of edits, which is handed on beside all else.
     #[serde(default)]
     for_edits: Duration,
+    /// The most bytes for which the bound still has time, as of the last change of rate.
+    #[serde(default)]
+    work: Option<u64>,
 }
 
 impl Pace {
@@ -82,7 +85,8 @@ impl Fleet {
         // Blobs take half of it at most, or enough of them would leave repair with no limit.
         // And in an epoch too short for the fixed part, no rate would do.
         let time = (room - for_blobs.min(room / 2)).as_secs_f64().max(0.5);
-        let pace = Pace { needed: (work / time) as u64, disk_rate, for_blobs, for_edits };
+        let needed = (work / time) as u64;
+        let pace = Pace { needed, disk_rate, for_blobs, for_edits, work: Some(work as u64) };
         let for_bytes = work / pace.speed(self.settings.repair_rate);
         (pace, fixed + for_bytes.max(for_edits.as_secs_f64()))
     }
@@ -157,15 +161,23 @@ impl Fleet {
         let before = std::mem::replace(&mut self.settings.repair_rate, rate);
         let fixed = self.fixed_time();
         if let Some(change) = self.changes.last_mut().filter(|change| change.finished.is_none()) {
-            let slower = change.pace.speed(before) / change.pace.speed(rate);
+            let (old, new) = (change.pace.speed(before), change.pace.speed(rate));
             let left = change.due.saturating_sub(now);
             let for_blobs = change.pace.for_blobs.min(left);
             let (left, for_edits) = (left - for_blobs, change.pace.for_edits.min(left - for_blobs));
-            let scaled = (left.as_secs_f64() * slower).min(LONGEST_BOUND_SECONDS);
-            let scaled = Duration::from_secs_f64(scaled).max(for_edits);
-            // Nothing tells how much of the fixed part is left. No rate shortens it, and it is in
-            // `left` already.
-            let left = if slower > 1.0 { scaled } else { left.min(scaled + fixed) };
+            // Nothing tells how much of the time that is left is for bytes, and how much is fixed. No
+            // rate shortens or lengthens that part.
+            let most = change.pace.work.map_or(f64::MAX, |it| it as f64);
+            let work = most.min(left.as_secs_f64() * old);
+            change.pace.work = Some(work as u64);
+            let at = |speed: f64| {
+                Duration::from_secs_f64((work / speed).min(LONGEST_BOUND_SECONDS)).max(for_edits)
+            };
+            let left = if new < old {
+                left.saturating_sub(at(old)) + at(new)
+            } else {
+                left.min(at(new) + fixed)
+            };
             change.due = change.due.min(now) + for_blobs + left;
         }
     }
@@ -272,7 +284,12 @@ mod tests {
         }
         fleet.set_repair_rate(Some(1000), NOW);
         fleet.set_repair_rate(Some(200 * MB), NOW);
-        assert_eq!(due(&fleet).as_secs(), (told + fleet.fixed_time()).as_secs());
+        assert_eq!(due(&fleet).as_secs(), told.as_secs());
+        for _ in 0..3 {
+            fleet.set_repair_rate(Some(u64::MAX), NOW);
+            fleet.set_repair_rate(Some(200 * MB), NOW);
+        }
+        assert_eq!(due(&fleet).as_secs(), told.as_secs(), "nor does a spurt");
     }
 
     /// They will hold over f shards, so the change can't finish without them.

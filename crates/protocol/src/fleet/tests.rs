@@ -540,6 +540,24 @@ fn a_holder_that_has_its_slices_back_counts_for_what_it_had_before() {
 }
 
 #[test]
+fn a_change_that_supersedes_another_has_time_for_what_that_has_yet_to_move() {
+    let mut fleet = formed();
+    (10..40).for_each(|nth| _ = add(&mut fleet, &format!("n{nth}")));
+    fleet.set_leaving(&["n0".into()], true).unwrap();
+    let slice_bytes = vec![100_000; fleet.committee.len()];
+    let first = fleet.plan(&slice_bytes, NOW).unwrap();
+    fleet.switch(&first, NOW);
+    let told = |it: &Plan| {
+        (it.forecast.bound_seconds, it.forecast.move_bytes, it.forecast.leaving.clone())
+    };
+    assert_eq!(told(&fleet.plan(&slice_bytes, NOW).unwrap()), told(&first));
+
+    ready(&mut fleet, 0..40);
+    let after = fleet.plan(&slice_bytes, NOW).unwrap().forecast;
+    assert!(after.move_bytes == 0 && after.bound_seconds < first.forecast.bound_seconds / 2.0);
+}
+
+#[test]
 fn one_reference_does_not_stand_in_for_another() {
     for previous_holder in [0, 10] {
         let mut fleet = changing();

@@ -29,9 +29,6 @@ const MAX_VOLUMES: usize = 1024;
 /// The part of a node's capacity that a plan may fill. The rest is for uploads during the change.
 const USABLE: f64 = 0.9;
 
-/// The part that it fills if it can, so that uploads go on.
-const ROOMY: f64 = Fleet::REFUSE_UPLOADS_AT - 0.02;
-
 /// From this fill on, nodes that are over their shares by no more than their leeway stop uploads.
 const CROWDED: f64 = Fleet::REFUSE_UPLOADS_AT / (1.0 + LEEWAY);
 
@@ -94,10 +91,10 @@ pub fn plan(
     volumes: &[Placement],
 ) -> Result<Vec<Vec<NodeId>>, Unplannable> {
     let limit = node_limit(code, candidates.len(), volumes)?;
-    let attempts = attempts(code, candidates, volumes, limit);
+    let domain_limits = limits_in_order(code, candidates, volumes, limit);
     let first_that_fits = |volumes: &[Placement]| {
-        let within = |attempt| plan_within(code, candidates, volumes, attempt);
-        attempts.iter().enumerate().find_map(|(nth, &attempt)| Some((nth, within(attempt)?)))
+        let within = |domain| plan_within(code, candidates, volumes, domain, limit);
+        domain_limits.iter().enumerate().find_map(|(nth, &domain)| Some((nth, within(domain)?)))
     };
     let Some((mut nth, mut holders)) = first_that_fits(volumes) else {
         let willing =
@@ -128,59 +125,40 @@ fn placed(holders: &[Vec<NodeId>], volumes: &[Placement]) -> Vec<Placement> {
         .collect()
 }
 
-/// What a plan is to keep to.
-#[derive(Clone, Copy)]
-struct Attempt {
-    /// The most shards of a volume that a domain, and a node, may get.
-    domain: Option<usize>,
-    node: usize,
-    /// The part of a node's capacity that may be filled.
-    usable: f64,
-}
-
-impl Attempt {
-    fn divide(self, code: Code, nodes: &[Candidate]) -> Option<Shares> {
-        let Attempt { domain, node, usable } = self;
-        let scaled = |it: &Candidate| (it.capacity as f64 * (usable / USABLE)) as u64;
-        let nodes =
-            Vec::from_iter(nodes.iter().map(|it| Candidate { capacity: scaled(it), ..*it }));
-        match domain {
-            Some(domain) => Shares::by_domain(code, &nodes, Limits { domain, node }),
-            None => Some(Shares::by_node(code, &nodes, node)),
-        }
+fn divide(code: Code, nodes: &[Candidate], domain: Option<usize>, node: usize) -> Option<Shares> {
+    match domain {
+        Some(domain) => Shares::by_domain(code, nodes, Limits { domain, node }),
+        None => Some(Shares::by_node(code, nodes, node)),
     }
 }
 
-/// The best first. A limit on domains fills the small ones before the others. One that would so
-/// stop all uploads, in a fleet that has room, comes last. That goes by shares and not by who holds
-/// what, so no change undoes the one before.
-fn attempts(
+/// The [limits for a domain](domain_limits), the best first. A limit fills small domains before the
+/// others. One that would so stop all uploads, in a fleet that has room, comes last. That goes by
+/// shares and not by who holds what, so no change undoes the one before.
+fn limits_in_order(
     code: Code,
     candidates: &[Candidate],
     volumes: &[Placement],
     node: usize,
-) -> Vec<Attempt> {
+) -> Vec<Option<usize>> {
     let shard_bytes = volumes.iter().map(|volume| volume.slice_bytes as f64).sum();
-    let with_fill = |domain| {
-        let attempt = Attempt { domain, node, usable: USABLE };
-        Some((attempt, attempt.divide(code, candidates)?.fill(code, shard_bytes)))
-    };
+    let with_fill =
+        |domain| Some((domain, divide(code, candidates, domain, node)?.fill(code, shard_bytes)));
     let mut all = Vec::from_iter(domain_limits(code, candidates).into_iter().filter_map(with_fill));
     let by_capacity = all.last().map_or(0.0, |&(_, fill)| fill);
     all.sort_by_key(|&(_, fill)| fill > CROWDED && fill - by_capacity >= WORTHWHILE_RELIEF);
-    let with_roomy = |(attempt, fill): (Attempt, f64)| {
-        (fill <= ROOMY).then_some(Attempt { usable: ROOMY, ..attempt }).into_iter().chain([attempt])
-    };
-    all.into_iter().flat_map(with_roomy).collect()
+    all.into_iter().map(|(domain, _)| domain).collect()
 }
 
+/// A plan with these limits on the shards of a volume that a domain and a node may get.
 fn plan_within(
     code: Code,
     candidates: &[Candidate],
     volumes: &[Placement],
-    attempt: Attempt,
+    domain: Option<usize>,
+    node: usize,
 ) -> Option<Vec<Vec<NodeId>>> {
-    let divide = |nodes: &[Candidate]| attempt.divide(code, nodes);
+    let divide = |nodes: &[Candidate]| divide(code, nodes, domain, node);
     // Others go over their shares only if those that may not gain leave no other way.
     let attempt = |wanted| {
         let shares = divide(candidates)?;

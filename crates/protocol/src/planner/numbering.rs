@@ -2,6 +2,7 @@
 //!
 //! Losses within one [band](Code::bands) are the cheapest to repair. So of the shards on offer a node
 //! takes one from the band that it has most of, or else that its domain has. That never costs a move.
+//! Nor does it take the last of a column, whose loss would take all of that column's checksums.
 //! Where nodes hold one shard of a volume each, there is nothing to choose.
 
 use std::{collections::BTreeMap, iter};
@@ -31,6 +32,7 @@ fn choose_in(
     let nodes = 0..table.nodes.len();
     let change = |node| table.count(node, volume) as isize - table.before(node, volume) as isize;
     let mut volume = Renumbering {
+        code,
         table,
         holders: placement.holders.clone(),
         due: nodes.clone().map(change).collect(),
@@ -69,6 +71,7 @@ fn choose_in(
 }
 
 struct Renumbering<'a> {
+    code: Code,
     table: &'a Table,
     holders: Vec<NodeId>,
     /// Shards that each node has yet to take, or if negative to give.
@@ -109,7 +112,25 @@ impl Renumbering<'_> {
     fn best_offer(&self, from: usize, to: usize) -> Option<usize> {
         let offer = self.offers.get(&self.table.nodes[from].id)?;
         let runs = offer.chunk_by(|a, b| a / self.band_len == b / self.band_len);
-        runs.map(|run| run[run.len() - 1]).max_by_key(|&shard| self.liking(to, shard))
+        let last_of = |run: &[usize]| {
+            let apart = run.iter().rfind(|&&shard| !self.completes_a_column(to, shard));
+            *apart.unwrap_or(&run[run.len() - 1])
+        };
+        runs.map(last_of).max_by_key(|&shard| self.liking(to, shard))
+    }
+
+    /// Whether the node's domain has all the rest of this shard's column. On the grid a column has
+    /// other shards in each extent, and bands keep it apart.
+    fn completes_a_column(&self, node: usize, shard: usize) -> bool {
+        let (code, table) = (self.code, self.table);
+        let is_near = |other: usize| {
+            let holder = table.find(self.holders[other]);
+            holder.is_some_and(|it| table.nodes[it].domain == table.nodes[node].domain)
+        };
+        let places = code.arrangement(0, 0);
+        let column = code.column_of(places.sliver_on(shard as u16));
+        let mut others = column.map(|it| places.shard_of(it).into()).filter(|&it| it != shard);
+        code.bands() == 1 && others.all(is_near)
     }
 
     /// Passes the given shard, or the best on offer, if the table still calls for that.

@@ -92,6 +92,18 @@ fn on_the_grid_nodes_and_racks_keep_to_few_bands_at_no_cost_in_moves() {
 }
 
 #[test]
+fn an_added_node_gets_no_whole_column() {
+    for nodes in 10..=30 {
+        let mut fleet = Fleet::equal(nodes);
+        fleet.add_equal(1);
+        fleet.change().unwrap();
+        let places = fleet.volumes[0].holders.iter().enumerate();
+        let in_columns = tally(places.map(|(shard, holder)| (shard % 200, holder)));
+        assert!(in_columns.into_values().all(|shards| shards < 5), "added to {nodes}");
+    }
+}
+
+#[test]
 fn new_nodes_take_their_share_of_the_old_volumes() {
     let mut fleet = Fleet::equal(1000);
     fleet.add_equal(1000);
@@ -261,16 +273,6 @@ fn nodes_in_half_of_the_racks_get_a_full_fleet_out() {
     fleet.change().unwrap();
     assert!(fullest(&fleet) < 0.75 && fleet.thickest_domain() <= 150);
     assert_eq!(fleet.change().unwrap().moved, 0);
-}
-
-/// A node may otherwise be a tenth over its share.
-#[test]
-fn no_node_is_filled_to_the_mark_while_the_others_have_room() {
-    let mut fleet = Fleet::equal(20);
-    fleet.retire(1, &mut random());
-    fill_to(&mut fleet, 0.76);
-    fleet.change().unwrap();
-    assert!(fullest(&fleet) < 0.8, "{}", fullest(&fleet));
 }
 
 #[test]

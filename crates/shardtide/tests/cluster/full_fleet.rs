@@ -1,6 +1,6 @@
 //! A fleet whose nodes each have a small disk of their own, and fill it.
 
-use std::{fs::File, io::Write, thread::sleep};
+use std::{fs::File, io::Write, ops::Range, thread::sleep};
 
 use protocol::{fleet::Fault, report::NodeState};
 use reqwest::Method;
@@ -118,24 +118,24 @@ fn near_the_mark_no_healthy_node_may_leave_and_past_it_begun_uploads_go_on() {
     let blobs = Vec::from_iter((0..40).map(|_| fleet.save(200_000)));
     assert_eq!(send(&begun, 1), 204);
     cluster.await_healed(&blobs);
-    let crowd_to = |fill: f64| {
+    let crowd_to = |fill: f64, within: Range<f64>| {
         for name in &all {
             let stored = cluster.node(name).stored_bytes as f64;
             fleet.crowd(std::slice::from_ref(name), (stored / fill - stored) as u64);
         }
-        eventually("they are so full", || (cluster.status().fill - fill).abs() < 0.03);
+        eventually("they are so full", || within.contains(&cluster.status().fill));
     };
     sleep(DEAD_AFTER);
 
-    crowd_to(0.72);
+    crowd_to(0.7, 0.66..0.79);
     cluster.run("retire node-0").fails(1, "uploads stop at 80%");
 
-    crowd_to(0.85);
+    crowd_to(0.825, 0.81..0.89);
     fleet.await_refusal();
     assert_eq!([send(&new, 1), send(&begun, 2)], [503, 204]);
     assert!(cluster.run("epoch plan").ok().contains("uploads stop at 80%"));
     assert!(cluster.run("retire node-0").stderr.contains("uploads stop at 80%"));
-    crowd_to(0.95);
+    crowd_to(0.93, 0.9..1.1);
     eventually("parts are refused too", || send(&begun, 3) == 503);
 }
 

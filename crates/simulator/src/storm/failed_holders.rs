@@ -37,6 +37,10 @@ pub enum FailedHolder {
     CutOff,
     /// It can't call its predecessor, nor a quarter of the other nodes
     PartlyCutOff,
+    /// Its link to the other nodes drops large packets
+    DropsLargePackets,
+    /// Its predecessor freezes for a moment, again and again
+    LeaverStutters,
     /// Its disk hangs
     Hangs,
     /// A holder that stays, and has only to read back, has a disk that hangs
@@ -84,7 +88,7 @@ impl FailedHolder {
         let shape = Shape { nodes, leavers, blobs: 40, ..Storm::AtOnce.shape() };
         let mut scenario = shape.scenario(scheme);
         // With next to nothing to move, the bound is hardly more than its fixed part.
-        if let CutOff | PartlyCutOff | Hangs = self {
+        if let CutOff | PartlyCutOff | DropsLargePackets | Hangs = self {
             let settings = &mut scenario.settings;
             (settings.repair_rate, settings.dead_after) = (Some(1 << 30), seconds(2.0));
         }
@@ -101,9 +105,11 @@ impl FailedHolder {
         let status = await_status(&cluster, |it| it.changing).await;
         let bound = status.change.expect("it is running").bound_seconds;
         let turn = || sleep(seconds((bound - SCAN_SECONDS / 2.0) / leavers as f64));
-        let cut_off_from = |nodes: &[Rc<Server>]| {
+        let cut_off_from = |nodes: &[Rc<Server>], from_bytes| {
             let names = Vec::from_iter(nodes.iter().map(|it| it.name().to_owned()));
-            let its_calls = move |it: &Route| names.iter().any(|name| name == it.server);
+            let its_calls = move |it: &Route| {
+                it.bytes >= from_bytes && names.iter().any(|name| name == it.server)
+            };
             cluster.world.network.cut(successors[0].name(), its_calls)
         };
         let mut _cut = None;
@@ -122,8 +128,19 @@ impl FailedHolder {
                     successor.machine.thaw();
                 }
             }
-            CutOff => _cut = Some(cut_off_from(&nodes)),
-            PartlyCutOff => _cut = Some(cut_off_from(&nodes[..6])),
+            CutOff => _cut = Some(cut_off_from(&nodes, 0)),
+            PartlyCutOff => _cut = Some(cut_off_from(&nodes[..6], 0)),
+            DropsLargePackets => _cut = Some(cut_off_from(&nodes, 1400)),
+            LeaverStutters => {
+                while cluster.fleet().is_some_and(|it| it.change().is_some()) {
+                    nodes[0].machine.freeze();
+                    sleep(seconds(2.0)).await;
+                    nodes[0].machine.thaw();
+                    sleep(seconds(0.1)).await;
+                }
+                let status = await_status(&cluster, |it| !it.changing).await;
+                return judge_finish(&status, &[]);
+            }
             Hangs => successors[0].machine.condition().disk_hangs = true,
             _ => unreachable!(),
         }

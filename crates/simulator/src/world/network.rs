@@ -60,6 +60,8 @@ pub struct Route<'a> {
     pub to: &'a str,
     /// The one of the two that accepted the connection.
     pub server: &'a str,
+    /// Of the packet that is next on it.
+    pub bytes: usize,
 }
 
 /// It heals when this is dropped.
@@ -111,7 +113,7 @@ impl Network {
         let Listener { machine, callers } = loop {
             let listener = self.state.lock().listeners.get(&address).cloned().ok_or(refused)?;
             let (caller, server) = (&*caller.name, &*listener.machine.name);
-            let is_cut = |from, to| self.state.lock().is_cut(&Route { from, to, server });
+            let is_cut = |from, to| self.state.lock().is_cut(&Route { from, to, server, bytes: 0 });
             if !is_cut(caller, server) && !is_cut(server, caller) {
                 break listener;
             }
@@ -202,7 +204,7 @@ impl End {
         self.timer = None;
         let (from, to, server) = (&names[1 - self.side], &names[self.side], &names[SERVER]);
         let mut network = network.state.lock();
-        if network.is_cut(&Route { from, to, server }) {
+        if network.is_cut(&Route { from, to, server, bytes: bytes.len() }) {
             network.held_up.push(cx.waker().clone());
             return Poll::Pending;
         }

@@ -204,7 +204,11 @@ impl Rebuild<'_> {
         let addresses = nodes.map(|node| (node, availability.address(node).to_owned())).collect();
         let peer =
             pass.node.known.peer(&pass.node.survivors, survivor, availability.address(survivor));
-        let (fetched, body) = peer.exchange(&AddUp { recipes, addresses }, vec![]).await?;
+        let answer = peer.exchange(&AddUp { recipes, addresses }, vec![]).await;
+        if let Err(wire::Error::Unreachable(_)) = answer {
+            pass.note_unanswered(availability, survivor);
+        }
+        let (fetched, body) = answer?;
         let sliver = |(stripe, shard, bytes)| Sliver { stripe, shard, axis: AXIS, bytes };
         Ok(sums.unpack(pass.code, &fetched, body)?.into_iter().map(sliver).collect())
     }

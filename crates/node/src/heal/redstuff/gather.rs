@@ -138,7 +138,10 @@ impl Batch<'_> {
             match answer {
                 Ok((gave, body))
                     if self.take(place, &jobs, &carriers, &gave, body.as_ref()).is_some() => {}
-                Err(wire::Error::Unreachable(_)) => source.leave_out(PeerHealth::Silent),
+                Err(wire::Error::Unreachable(_)) => {
+                    source.leave_out(PeerHealth::Silent);
+                    self.pass.note_unanswered(availability, source.node);
+                }
                 _ => source.leave_out(PeerHealth::Failed),
             }
         }
