@@ -10,7 +10,7 @@ little, all at once; and a year of such plans must be as good as the first.
 ## The design
 
 **Shares** divide a volume by capacity, with a node or a domain capped at f and the rest going to the
-others. Domains are let off only if there are fewer than n/f, or the small ones would overflow.
+others. Domains are let off only if there are fewer than n/f, or the small ones would [stop uploads](bugs/last-3.md).
 
 **New volumes are dealt** like cards, each node taking its share in one stretch. That gives runs of
 consecutive shards, and every node and domain its share of every volume to within rounding.

@@ -30,18 +30,12 @@ IDs in one row are the same bug. Those like `store-2` come from the reviews of t
 | [leads-9](leads-9.md) | open | `bench --history` exits with 0 though it couldn't read its blobs back | `scripts/repros leads-9` | no fix was tried |
 | [clients-10](clients-10.md) | open | `stat` shows 100 of a blob's names as if they were all | `scripts/repros clients-10` | no fix was tried |
 | [words-9](words-9.md) | open | `fsck --findings` shows four of a blob's names as if they were all | `scripts/repros words-9` | no fix was tried |
-| [handoff-4](handoff-4.md) | open | During a change, one rack's outage can show a negative margin, though each committee is within f | `scripts/repros handoff-4` | no fix was tried |
-| [handoff-5](handoff-5.md) | open | A healthy machine that takes a retired name is called sick, and the next change leaves it out | `scripts/repros handoff-5` | no fix was tried |
+| [racks-4](racks-4.md) | open | If two clusters have one join secret, and a machine moves from one to the other, the first's `health` and `fsck` can count its slivers | `scripts/repros racks-4` | no fix was tried |
 | [net-1](net-1.md) | open | With the name servers away, one crashed machine makes gateways hang, while `/readyz` is 200 | `scripts/repros net-1` | no fix was tried |
 | [net-2](net-2.md) | open | With the first of two name servers dead, no process can open a new connection | `scripts/repros net-2` | no fix was tried |
 | [net-4](net-4.md) | open | A coordinator that is cut off in the middle of a statement keeps the ledger's lock, and all uploads stop | `scripts/repros net-4` | no fix was tried |
 | [core-4](core-4.md) | open | A full fleet that deletes its large blobs, and keeps many small ones, stays full for three days | `scripts/repros core-4` | no fix was tried |
 | [heal-7](heal-7.md) | open | Where a retired node shares a file system with its successor, uploads can stop at 46% full, for three days | `scripts/repros heal-7` | no fix was tried |
-| [handoff-3](handoff-3.md) | open | `retire` and `epoch plan` accept, without a word, a change that takes the fleet past 80% and stops uploads | `scripts/repros handoff-3` | no fix was tried |
-| [handoff-6](handoff-6.md) | open | A full fleet stays full if nodes are added to only some of its n/f domains, and nothing says why | `scripts/repros handoff-6` | no fix was tried |
-| [heal-6](heal-6.md) | open | With no spare node, `epoch advance --supersede` exits with 0 but keeps dead newcomers, and uploads stay refused | `scripts/repros heal-6` | no fix was tried |
-| [life-4](life-4.md) | open | At 80% full, an upload in parts that has begun is refused its next part | `scripts/repros life-4` | no fix was tried |
-| [s3-10](s3-10.md) | open | At 80% full, an S3 multipart upload that has begun is refused its next part | `scripts/repros s3-10` | no fix was tried |
 | [life-5](life-5.md) | open | While the ledger is away, a gateway refuses a blob that it had looked up, if it was since held, copied or uploaded again | `scripts/repros life-5` | no fix was tried |
 | [life-6](life-6.md) | open | While the ledger is away, a gateway refuses a blob of thousands of stripes that it had looked up | `scripts/repros life-6` | no fix was tried |
 | [names-3](names-3.md) | open | A gateway whose clock is over 15 minutes out is ready, refuses signed S3 requests, and may serve expired links | `scripts/repros names-3` | no fix was tried |
@@ -52,7 +46,6 @@ IDs in one row are the same bug. Those like `store-2` come from the reviews of t
 | [s3-11](s3-11.md) | open | On a gateway with little memory, completions get other clients refused, though there are under 32 | `scripts/repros s3-11` | no fix was tried |
 | [heal-3](heal-3.md) | open | A node that restarts with a new secret can turn good uploads into 400 | `scripts/repros heal-3` | no fix was tried |
 | [doubt-4](doubt-4.md) | open | A hard disk that is over half full, and whose index and slice files have all been zeroed, keeps them for `--delete-after` and has no room to heal. Empty its directory | `scripts/repros doubt-4` | no fix was tried |
-| [last-3](last-3.md) | open | In a fleet of under n/f racks that is over 75% full, a change drops the racks' limit even if that relieves no node, so one rack can get over 2f shards | `scripts/repros last-3` | no fix was tried |
 | [ops-4](ops-4.md) | open | `retire --undo --rack` or `--machine` revives the secrets of machines that left long ago | `scripts/repros ops-4` | no fix was tried |
 | [admin-7](admin-7.md) | open | If a name's new machine has the join secret, `retire --undo` revives the old machine's secret | `scripts/repros admin-7` | no fix was tried |
 | [ops-8](ops-8.md) | open | A process with a retired node's secret keeps that name's new machine out | `scripts/repros ops-8` | no fix was tried |
@@ -65,13 +58,7 @@ IDs in one row are the same bug. Those like `store-2` come from the reviews of t
 | [access-10](access-10.md) | open | A password in the ledger's URL can reach the log, if it isn't percent-encoded or is `sslpassword` | `scripts/repros access-10` | no fix was tried |
 | [access-8](access-8.md) | open | An admin's `rm --all` or `rm --holder` is not logged | `scripts/repros access-8` | no fix was tried |
 | [heal-4](heal-4.md) | open | After a loss, a released copy that turns up late keeps every change from finishing | `scripts/repros heal-4` | no fix was tried |
-| [handoff-1](handoff-1.md) | open | A change that supersedes another can be told far too short a bound, and give up on sound nodes | `scripts/repros handoff-1` | no fix was tried |
-| [handoff-2](handoff-2.md) | open | A leaver that freezes on and off makes the change late, and `status` blames its successor | `scripts/repros handoff-2` | no fix was tried |
-| [core-6](core-6.md) | open | Under Red Stuff, within `--delete-after` of a fourfold growth, a rebuild makes the change late | `scripts/repros core-6` | no fix was tried |
-| [core-5](core-5.md) | open | In a small archive, an unfinished upload can make a change late with no failure | `scripts/repros core-5` | no fix was tried |
 | [disks-7](disks-7.md) | open | A node that can't open its `edits-N` makes changes late, shows no fault, and is never replaced | `scripts/repros disks-7` | no fix was tried |
-| [net-5](net-5.md) | open | A successor whose link drops large packets makes a change take twice its bound | `scripts/repros net-5` | no fix was tried |
-| [core-7](core-7.md) | open | Under Red Stuff, in a small fleet, the loss of an added node is rebuilt by fetching every blob | `scripts/repros core-7` | no fix was tried |
 | | | **Open, with a test that is expected to fail** | | |
 | [A3](A3.md) | open | Far beyond f, a backup from before a switch is believed | `nodes_that_missed_a_switch_do_not_vouch_for_a_backup_that_lacks_uploads` | a fix stopped uploads, and was undone |
 | [F1c](F1c.md) | open | A node that is asked for help can answer with a forgery | `a_leaver_cannot_hand_over_a_forgery` | outside the promises; a fix needs a new format or protocol |
@@ -170,6 +157,9 @@ IDs in one row are the same bug. Those like `store-2` come from the reviews of t
 | [A9](A9.md) | fixed | An upload was certified though its beginning was lost | `an_upload_whose_beginning_is_lost_is_not_certified_though_the_margin_is_whole` | a round for uploads of several stripes |
 | [D9b](D9b.md) | fixed | A node that a rebuild left out could join once its identity had rotted | `a_node_that_a_rebuild_left_out_stays_out_though_it_has_lost_its_mark` | a field in checkpoints and in `Join` |
 | | | **Fixed: wrong answers** | | |
+| [handoff-5](handoff-5.md) | fixed | A healthy machine that took a retired name was called sick | `a_retired_node_is_not_taken_for_stalled` | none |
+| [handoff-4](handoff-4.md) | fixed | In a change, one rack of ten counted for more than f | `in_a_change_each_committee_has_a_margin_of_its_own` | none |
+| [heal-6](heal-6.md) | fixed | `epoch advance --supersede` left over f shards on dead nodes, and nothing said why | `a_plan_says_that_it_keeps_dead_successors_and_who_could_stay_instead` | none |
 | [outside-4](outside-4.md), [s3-5](s3-5.md), [s3-7](s3-7.md) | fixed | A key's dates went back or repeated, or came too late | `test_an_upload_is_dated_by_its_beginning_but_never_before_the_keys_last_value` | a field; a row for each deleted key; a shared date satisfies no condition |
 | [s3-4](s3-4.md) | fixed | A conditional request took a lost object for saved | `a_blob_that_status_names_as_lost_does_not_pass_for_saved` | none |
 | [s3-6](s3-6.md) | fixed | A repeated completion was denied after another write | `test_a_completion_gets_the_same_answer_after_other_writes_of_its_key` | a call, and a row |
@@ -233,6 +223,10 @@ IDs in one row are the same bug. Those like `store-2` come from the reviews of t
 | [security-11](security-11.md), F3 | fixed | Stored pages ran scripts | `test_a_stored_page_is_served_in_a_sandbox` | a video waits for the play button |
 | [security-12](security-12.md) | fixed | A new join secret locked a fleet out of its ledger | `the_ledger_has_tls_and_a_password_that_outlasts_a_change_of_the_join_secret` | one more file |
 | | | **Fixed: hangs, refusals and waste** | | |
+| [life-4](life-4.md), [s3-10](s3-10.md) | fixed | At 80% full, uploads in parts that had begun were cut off | `near_the_mark_no_healthy_node_may_leave_and_past_it_begun_uploads_go_on` | they can use half of repair's room |
+| [handoff-3](handoff-3.md) | fixed | `retire` and `epoch plan` accepted, without a word, a change that stopped all uploads | `near_the_mark_no_healthy_node_may_leave_and_past_it_begun_uploads_go_on` | `retire` refuses more, and plans twice |
+| [handoff-6](handoff-6.md) | fixed | A full fleet was doubled, as `status` advised, and still refused every upload | `nodes_in_half_of_the_racks_get_a_full_fleet_out` | large racks go over f sooner |
+| [last-3](last-3.md) | fixed | Past 75% the planner dropped the racks' limit, though that relieved nobody | `like_racks_keep_their_limit_however_full_they_are` | racks of nearly one size keep their limit until uploads stop |
 | [racks-1](racks-1.md) | fixed | heal-1's fix let one dead node keep all others from being replaced | `failed_nodes_are_replaced_even_if_that_takes_a_rack_past_2f` | a rack can pass 2f, as before |
 | [racks-2](racks-2.md) | fixed | heal-1's fix let a small rack stop all uploads | `a_small_rack_is_relieved_before_it_stops_uploads` | the others' limit rises sooner |
 | [E5d](E5d.md) | fixed | An advance in an outage that was noticed late replaced healthy nodes | `an_outage_that_a_crashed_coordinator_notices_late_gets_no_healthy_node_replaced` | a death just before an outage waits for its end |
@@ -287,6 +281,13 @@ IDs in one row are the same bug. Those like `store-2` come from the reviews of t
 | [local-up](local-up.md) | fixed | A new cluster warned of a gateway that was ready | `status_warns_of_a_fleet_that_cannot_be_planned_for` | up to two heartbeats at a first start |
 | [D11](D11.md) | fixed | `put` never got past parts with dead holders | `put_sends_again_a_part_whose_holders_are_dead_and_replaced` | it may send parts again |
 | | | **Fixed: late changes** | | |
+| [heal-5b](heal-5b.md) | fixed | Raising and lowering the repair rate multiplied the bound | `setting_the_same_rate_again_leaves_the_bound_and_so_does_a_pause` | a stored field |
+| [core-7](core-7.md) | fixed | Under Red Stuff an added node got whole columns | `an_added_node_gets_no_whole_column` | none |
+| [core-6](core-6.md) | fixed | Under Red Stuff a rebuild was served from released copies, by a few old nodes | `a_shard_is_asked_of_its_holder_and_not_of_a_node_that_has_yet_to_delete_it` | none |
+| [net-5](net-5.md) | fixed | A successor whose link dropped large packets made a change take twice its bound | `a_successor_whose_link_drops_large_packets_makes_no_change_late` | none |
+| [core-5](core-5.md) | fixed | An unfinished upload made a change read back dropped stripes | `what_is_not_live_is_not_read_back_though_its_extent_is_open` | none |
+| [handoff-2](handoff-2.md) | fixed | A leaver that froze on and off made the change late | `a_leaver_that_freezes_on_and_off_is_gone_round` | a slow change may try a rebuild in vain |
+| [handoff-1](handoff-1.md) | fixed | A change that superseded another was told far too short a bound | `a_change_that_supersedes_another_has_time_for_what_that_has_yet_to_move` | such a plan may overstate its bytes |
 | [busy-disk](busy-disk.md) | partly fixed | Verifying many small files on a shared disk outlasted the bound | `a_leaver_and_a_helper_lose_index_files` | five tests run alone |
 | [heal-5](heal-5.md) | fixed | Setting the same repair rate lengthened the bound | `setting_the_same_rate_again_leaves_the_bound_and_so_does_a_pause` | none |
 | [upgrading-2](upgrading-2.md) | fixed | Nothing refused a process of d0dc5ecb, whose nodes deleted spared fragments | `version_6_is_refused_at_either_end` | wire version 7 |

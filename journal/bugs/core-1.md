@@ -14,4 +14,4 @@ If all of the oldest set is deleted, the clock runs on for the next. The node's 
 
 **Cost.** None while slivers arrive. If all that was stuck is deleted, the next pass may use a costlier method than it needs.
 
-A source that trickles still counts as progress. That is handoff-2.
+A source that trickles still counts as progress, and is gone round in [another way](handoff-2.md).

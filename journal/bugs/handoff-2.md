@@ -1,17 +1,13 @@
-# handoff-2: a leaver that freezes on and off makes the change late, and `status` blames its healthy successor (open)
+# handoff-2: a leaver that froze on and off made the change late
 
 **Found by** an independent test of changes of fleet.
 
-**It takes.** One ordinary fault: a leaver with half of f shards that stalls for 3 s at a time, as a machine that is swapping or dying does.
+**How it showed.** It ran for 0.3 s in every 3.3. The change took 146 s of 94, and `status` named only its successor. Frozen for good, it would have been gone round in 28 s.
 
-**Trigger.** 20 nodes, default n, f and dead-after. Replace one. Send the leaver SIGSTOP for 3 s and SIGCONT for 0.3 s, in turn.
+**Cause.** Any sliver that arrived counted as progress, so a source that trickles was never given up.
 
-**Seen.** 146 s against a bound of 94 s; on the grid 109 s against 70. Nothing is rebuilt. `status` says "The change to epoch 2 is late. It is waiting for new", shows no fault on the leaver, and docs/operating.md then has the operator look at the successor's disk and retire it. If the same leaver is frozen for good, or for 6 s at a time, its shards are rebuilt and the change takes 28 s.
+**Fix.** Copying gets [half of the change's time](../../crates/node/src/heal/detour.rs), which is more than a sound source needs at the repair rate. If at most f shards of the volume are still moving then, the successor rebuilds the rest. It goes back to copying if that was faster, since the trouble may be its own or the network's. A late change's warning names the previous holders too.
 
-**Cause.** crates/node/src/heal/progress.rs, `Progress::note`, and strategy.rs, `next` (`doubt_copies: stalled > COPY_TIMEOUT`). Any sliver that arrives resets the stall, and nothing compares a copy's speed with the repair rate or the time left. So a source that trickles is never given up for a rebuild. crates/coordinator/src/warnings.rs, `late_change`, names only holders.
+**Test.** `a_leaver_that_freezes_on_and_off_is_gone_round`, `copying_gets_half_of_the_time_that_is_left_and_gets_it_again_if_it_was_faster`.
 
-**The same mistake.** A leaver with a slow disk or link, which is a common reason to retire one. `Fleet::disk_rate` (fleet/space.rs) leaves the slowest f shards out of the bound because "a change can finish without f shards", but their successors still wait for them.
-
-**Why it is open.** No fix has been tried yet. Suggested, from reading: rebuild when a previous holder has for some time delivered too little to keep the bound, and have `status` name that holder.
-
-**Test.** `scripts/repros handoff-2` runs [its script](../../repros/handoff/leaver-that-freezes-on-and-off-makes-the-change-late.py), which is expected to show the bug.
+**Cost.** A change that is slow for another reason tries a rebuild a few times, for one pass or 5 s each. The bound is unchanged.

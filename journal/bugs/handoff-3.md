@@ -1,17 +1,13 @@
-# handoff-3: `retire` and `epoch plan` accept, without a word, a change that stops all uploads (open)
+# handoff-3: `retire` and `epoch plan` accepted, without a word, a change that stopped all uploads
 
 **Found by** an independent test of changes of fleet.
 
-**It takes.** Plain use.
+**How it showed.** Three of 20 nodes were retired from a fleet that was 70% full. Every command succeeded, and from the middle of the change every upload got 503.
 
-**Trigger.** 20 healthy nodes, just under 70% full, so `status` has no warning. Retire three, look at the plan, and advance. From 72% full, the weekly 10% is enough.
+**Cause.** Plans may fill nodes to 90%, uploads stop at 80%, and nothing compared the two.
 
-**Seen.** All three commands exit 0, and none mentions space or uploads. Part of the way through the change every upload gets 503, "the fleet is 83% full", and that lasts after it has finished. The way out is another whole change, which at full size takes days.
+**Fix.** `Fleet::fill_after` works out a plan's fill, scaled so that the present committee would give the present fill. `retire` refuses healthy nodes that would take the fleet past the mark. Failed ones may still go, since repair comes first. Then `retire`, `epoch plan`, `epoch advance` and `status` all warn, from [one place](../../crates/coordinator/src/harms.rs).
 
-**Cause.** The planner accepts any plan up to 90% (`USABLE`, crates/protocol/src/planner/mod.rs), but uploads stop at 80% (`Fleet::REFUSE_UPLOADS_AT`). `Fleet::plan_to_fit` (fleet/space.rs) does find out that the plan passes 80%, by `overfills`, but only plans again by measured sizes, and tells nobody. `may_retire` (crates/coordinator/src/operators.rs) asks only whether a plan exists.
+**Test.** `near_the_mark_no_healthy_node_may_leave_and_past_it_begun_uploads_go_on`, `a_plan_says_that_it_would_stop_uploads`.
 
-**The same mistake.** The scheduled change, and `status`'s rehearsal of it (warnings.rs, `rehearse`), which has no warning for this either.
-
-**Why it is open.** No fix has been tried yet. Suggested, from reading: work out the fill of the planned committee. Refuse a retirement of healthy nodes that takes it past 80%, unless forced, and show it in `epoch plan`.
-
-**Test.** `scripts/repros handoff-3` runs [its script](../../repros/handoff/accepted-retirement-stops-all-uploads.py), which is expected to show the bug.
+**Cost.** `retire` takes one plan more, or two near the mark. Near it successors must join first, and a node that has just died must have been silent for 5 s. The answer to `retire` gains `warning`, and `status` gains `plan_warnings`.

@@ -1,17 +1,13 @@
-# handoff-4: in a like-for-like change, one rack of ten counts for more than f, and nothing warns of it (open)
+# handoff-4: in a change, one rack of ten counted for more than f
 
 **Found by** an independent test of changes of fleet.
 
-**It takes.** Plain use for the refusal of `maintenance`, and one ordinary fault for the negative margin.
+**How it showed.** Two of ten like racks each had a node replaced. During the change `maintenance` was refused for one of them, and without it the margin was -50, though each committee had lost only f.
 
-**Trigger.** Ten equal racks of two nodes, default n and f. Replace one node of rack-0 and one of rack-1, each by a new node in the same rack. While the change runs, put rack-0 in maintenance, and switch it off. The racks first joined in reverse order, which decides who succeeds whom.
+**Cause.** The margin counted a moving shard as failed if either of its ends had, in one sum.
 
-**Seen.** `status` has no warning. `maintenance --rack rack-0` is refused: "150 shards would be away". With the rack off the margin is -50, and `status` says "More than 100 shards of a volume have failed", which docs/operating.md calls an emergency in which the data is no longer promised. Reads and uploads all work. At full size a change runs for days of each week.
+**Fix.** It is the worse of two sums. Stripes from before the switch rely on the previous holders, and later ones on the new. So is `nodes_can_fail`. After a change that was superseded, or a rebuild, both ends still count for the older stripes, since a slice may be back with a node that had it before.
 
-**Cause.** crates/protocol/src/planner/handover.rs, `Greedy::best_receiver`, pairs leavers with newcomers with no regard to their domains; table.rs puts all leavers in one domain of their own. So rack-0's leaver feeds rack-1's newcomer, and the other way round. `Assignment::relies_on` (fleet/mod.rs) then counts both ends of each handoff in one sum. `fullest_domain` (crates/coordinator/src/warnings.rs) counts only holders, and so doesn't warn.
+**Test.** `in_a_change_each_committee_has_a_margin_of_its_own`, `a_holder_that_has_its_slices_back_counts_for_what_it_had_before`.
 
-**The same mistake.** The margin is also negative when leavers with f shards and other slices' newcomers with f shards fail, which the guarantees call within f.
-
-**Why it is open.** No fix has been tried yet. Suggested, from reading: give the margin as the worse of the two committees' own. Or prefer a successor in the leaver's domain, and have the warning count what the margin counts.
-
-**Test.** `scripts/repros handoff-4` runs [its script](../../repros/handoff/one-rack-takes-the-margin-below-zero-in-a-change.py), which is expected to show the bug.
+**Cost.** None.

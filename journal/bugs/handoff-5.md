@@ -1,15 +1,13 @@
-# handoff-5: a healthy machine that takes a retired name is called sick, and the next change leaves it out (open)
+# handoff-5: a healthy machine that took a retired name was called sick
 
 **Found by** an independent test of changes of fleet.
 
-**It takes.** Plain use: the steps of docs/deploying.md, with the advance straight after the undo.
+**How it showed.** Two minutes after it started it had the fault `stalled`, and a change straight after `retire --undo` gave it nothing.
 
-**Trigger.** Retire three nodes. Start new machines under their names, with new secrets. After 130 s run `retire --undo` and `epoch advance`.
+**Cause.** A node calls itself stalled until it has called its peers, which a retired one may not do.
 
-**Seen.** `nodes` says "repair makes no progress" of all three, and `status` says "Repair gets nowhere on node-0, node-1, node-2. Check that other nodes can be called." The change gives them nothing, so they wait a whole epoch. It is the same for a retired node that has merely restarted.
+**Fix.** A retired node's word on that is left out.
 
-**Cause.** crates/node/src/heal/stall.rs. `Stall` begins as set, and `can_call_peers` clears it only after `GetRoster`, which a retired name's secret may not call. `hear_retired` (crates/coordinator/src/callers.rs) passes `stalled` on, and after two minutes that is a diagnosis.
+**Test.** `a_retired_node_is_not_taken_for_stalled`.
 
-**Why it is open.** No fix has been tried yet. Suggested, from reading: drop `stalled` in `hear_retired`.
-
-**Test.** `scripts/repros handoff-5` runs [its script](../../repros/handoff/replacement-machine-is-called-sick-and-left-out.py), which is expected to show the bug.
+**Cost.** A node that did stall, and was retired, takes two minutes after an undo to show it again.

@@ -1,17 +1,13 @@
-# handoff-6: a full fleet is doubled, as `status` advises, and still refuses every upload (open)
+# handoff-6: a full fleet was doubled, as `status` advised, and still refused every upload
 
 **Found by** an independent test of changes of fleet.
 
-**It takes.** Plain use, in a fleet with only n/f failure domains, which is the documented least.
+**How it showed.** Ten machines were full, and five got two more nodes each. After the change 40% of the capacity was in use, and every upload got 503.
 
-**Trigger.** Ten machines with one node each, filled until uploads are refused. Add two nodes to each of five machines, and advance.
+**Cause.** The planner held each domain to f until a node would pass 90%, but uploads stop at 80%.
 
-**Seen.** The change finishes. With 40% of the capacity in use every upload still gets 503, and `status` repeats "Add nodes and advance the epoch". Neither it nor `epoch plan` says that the nodes must go in other domains.
+**Fix.** The limit of f gives way by the same rule as the others ([last-3](last-3.md)). If the fleet would be too full all the same, the plan says so, and names a domain that needs room.
 
-**Cause.** crates/protocol/src/planner/mod.rs, `plan`, holds each domain to f unless a node would pass 90%, so each of the ten keeps exactly f. But uploads stop at 80%, so the fleet can never grow into the state in which the planner would relieve it. It is the same gap as in handoff-3.
+**Test.** `nodes_in_half_of_the_racks_get_a_full_fleet_out`.
 
-**The same mistake.** The advice in crates/coordinator/src/space.rs, `warnings`, and in the 503, which name no domain.
-
-**Why it is open.** No fix has been tried yet. Suggested, from reading: have `epoch plan` and `status` say when the planned committee would still be over 80%, and which domains need the room.
-
-**Test.** `scripts/repros handoff-6` runs [its script](../../repros/handoff/doubling-a-full-fleet-does-not-get-it-out.py), which is expected to show the bug.
+**Cost.** Where small racks with over f shards together are 73% full, the large ones go over f, so that losing one stops uploads. The plan and `status` warn of that.

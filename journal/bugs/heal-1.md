@@ -14,4 +14,4 @@ The first version also refused to replace failed nodes by taking a domain past 2
 
 **Cost.** A fleet with between n/2f and n/f racks of unlike sizes now spreads its shards by rack, so its next change moves some, and its small racks fill sooner. A plan that doesn't fit within f takes up to three more tries, and is then made again from its own result, so that the next change moves nothing for it.
 
-**What remains.** Under n/2f racks, or small ones that are 75% full, still take one past 2f. `status` warns once it holds over f, but `retire` and `epoch plan` don't say so beforehand.
+**What remains.** Under n/2f racks, or small ones that would stop uploads, still take one past 2f. Since [last-3](last-3.md) the commands say so beforehand.

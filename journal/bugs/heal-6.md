@@ -1,13 +1,13 @@
-# heal-6: `epoch advance --supersede` leaves over f shards on dead nodes, exits with 0, and `status` advises it again (open)
+# heal-6: `epoch advance --supersede` left over f shards on dead nodes, and nothing said why
 
 **Found by** an independent test of the core.
 
-**Trigger.** Two of ten nodes are being replaced, and both successors die.
+**How it showed.** Both successors in a change died, with no other node to take over. `status` advised superseding, which moved nothing, and then advised it again.
 
-**Seen.** The plan moves 0 slices, with no warning. The command says "The change to epoch 3 has begun". Uploads get 503, and `status` gives the same advice. `retire --undo` and another advance mend it, and nothing suggests that.
+**Cause.** The planner keeps failed nodes that it has no room to replace. Only `status` said so, and only between changes.
 
-**Cause.** fleet/change.rs, `plan_from`, falls back to keeping failed nodes, and `Forecast` doesn't say so. coordinator/src/warnings.rs, `Rehearsal::warning`, which has "There is no room to replace", is silent while a change runs.
+**Fix.** `epoch plan` says it too, as do `status` and `epoch advance` while a change is stuck. They name the leavers whose retirement could be undone.
 
-**Why it is open.** No fix has been tried yet. Suggested, from reading: put that warning in `Forecast`, give it during a blocked change too, and name the leavers whose retirement could be undone.
+**Test.** `a_plan_says_that_it_keeps_dead_successors_and_who_could_stay_instead`.
 
-**Test.** `scripts/repros heal-6` runs [its script](../../repros/heal/supersede-keeps-dead-newcomers-and-says-nothing.py), which is expected to show the bug.
+**Cost.** `status` makes a plan during a stuck change.

@@ -1,13 +1,13 @@
-# last-3: past 75% the planner drops the racks' limit, though that relieves nobody (open)
+# last-3: past 75% the planner dropped the racks' limit, though that relieved nobody
 
-**Found by** an independent test of the later fixes.
+**Found by** an independent test of the later fixes. [racks-2](racks-2.md)'s fix caused it, and it was never released.
 
-**Trigger.** Two racks of five like nodes, n = 4, f = 1, 63% full. One node of each is retired, so the mean is about 80% whatever the plan.
+**How it showed.** Two like racks held 2f each, and a change took them to 80% whatever the plan. One got 3 shards of 4, and without it blobs could not be read.
 
-**Seen.** A rack gets 3 shards of 4, and without it 5 and 8 of 96 blobs can't be read. Nodes reach 87 to 89% all the same, and uploads stop.
+**Cause.** Every limit over f failed once a node would pass 75%, and the plan by capacity then filled nodes to 90% with no limit.
 
-**Cause.** 7304a8cd's `USABLE_OVER_F` fails every limit over f once the mean is over 75%, and `Shares::by_node` then fills to 90% with no limit.
+**Fix.** One rule for every limit, f included. It is passed over only if it would make the fleet 73% full, from where a node's leeway can stop uploads, and going by capacity would make it at least 10 points less. That is worked out from the shares, so it doesn't depend on who holds what. `retire`, `epoch plan`, `epoch advance` and `status` say when the next change would take a rack past f or 2f.
 
-**Why it is open.** No fix has been tried yet. Suggested, from reading: use the 75% only where the plan by capacity meets it too. Otherwise try the limits again at 90%.
+**Test.** `like_racks_keep_their_limit_however_full_they_are`, `a_plan_says_that_it_takes_a_rack_past_f_or_2f`. The script now retires its nodes before it fills the fleet, since that would be refused afterwards ([handoff-3](handoff-3.md)).
 
-**Test.** `scripts/repros last-3` runs [its script](../../repros/last/a-change-drops-the-racks-limit-though-that-relieves-nobody.py), which is expected to show the bug.
+**Cost.** Racks whose sizes differ by under a seventh keep their limit until uploads stop.

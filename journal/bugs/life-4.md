@@ -1,17 +1,13 @@
-# life-4: when the fleet reaches 80%, uploads in parts that have begun are cut off (open)
+# life-4: at 80% full, uploads in parts that had begun were cut off
 
-**Found by** an independent test of a blob's life.
+**Found by** an independent test of a blob's life, and as [s3-10](s3-10.md) by one of S3.
 
-**It takes.** Plain use, in a fleet that fills.
+**How it showed.** The last part of an upload got 503 with the cause `full`, at every retry. `put` and the AWS CLI send every large file in parts.
 
-**Trigger.** Send the first part of a native upload and of an S3 one. Let other uploads fill the fleet past 80%. Send the last part of each.
+**Cause.** Each part was checked as a new upload.
 
-**Seen.** Both last parts, of 100 KB, get 503 with the cause `full`, at every retry. A single request that was half sent at the same time gets 201. `put` sends every file of over 24 MB in parts, and the AWS CLI every file of over 8 MB, so none of the archive's masters is covered. Their saved parts keep their space until they expire, and can't be finished while the fleet is full.
+**Fix.** An upload that has a part goes on until the fleet is 90% full. Without some mark it could go on without end.
 
-**Cause.** crates/client/src/upload.rs, `begin_upload`, calls `confirm_room` for every request. crates/client/src/parts.rs, `upload_part`, calls it for each part, whether or not the upload has parts already.
+**Test.** `near_the_mark_no_healthy_node_may_leave_and_past_it_begun_uploads_go_on`.
 
-**The same mistake.** By reading, `begin_upload` also takes each part for a new transfer at `memory.saving.admit()`.
-
-**Why it is open.** No fix has been tried yet. Suggested, from reading: check the room only for an upload that has no part yet. `upload_part` already has the first part, from `PeekMultipart`. Keep a higher mark for the others, so that an old upload can't go on without end.
-
-**Test.** `scripts/repros life-4` runs [its script](../../repros/life/an-upload-in-parts-that-has-begun-is-refused-once-the-fleet-is-full.py), which is expected to show the bug.
+**Cost.** Such uploads can use half of the room that is kept for repair. A gateway that is overloaded still takes each part for a new transfer, which a retry settles.

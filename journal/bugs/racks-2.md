@@ -12,4 +12,4 @@
 
 **Cost.** The larger racks get more shards sooner, and may pass 2f.
 
-**What remains.** By reading, the limit of f itself still goes by 90%, as it always has. So with n/f racks or more, of which some are small, only nodes in those or in a new rack let uploads go on. That belongs with handoff-3 and handoff-6.
+**Since.** [last-3](last-3.md) has replaced the 75% by one rule for every limit, which also mends [handoff-6](handoff-6.md).
