@@ -11,3 +11,5 @@
 **Test.** `a_successor_whose_link_drops_large_packets_makes_no_change_late`.
 
 **Cost.** None.
+
+**What remains.** That takes two tries at copying and one at rebuilding, or about 15 s. A bound is shorter only with a `--dead-after` of under 6 s and next to nothing stored.

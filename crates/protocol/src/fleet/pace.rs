@@ -160,7 +160,9 @@ impl Fleet {
     pub fn set_repair_rate(&mut self, rate: Option<u64>, now: Duration) {
         let before = std::mem::replace(&mut self.settings.repair_rate, rate);
         let fixed = self.fixed_time();
-        if let Some(change) = self.changes.last_mut().filter(|change| change.finished.is_none()) {
+        if let Some(change) = self.changes.last_mut().filter(|change| change.finished.is_none())
+            && before != rate
+        {
             let (old, new) = (change.pace.speed(before), change.pace.speed(rate));
             let left = change.due.saturating_sub(now);
             let for_blobs = change.pace.for_blobs.min(left);

@@ -90,7 +90,8 @@ impl FailedHolder {
         // With next to nothing to move, the bound is hardly more than its fixed part.
         if let CutOff | PartlyCutOff | DropsLargePackets | Hangs = self {
             let settings = &mut scenario.settings;
-            (settings.repair_rate, settings.dead_after) = (Some(1 << 30), seconds(2.0));
+            let dead_after = seconds(if self == DropsLargePackets { 10.0 } else { 2.0 });
+            (settings.repair_rate, settings.dead_after) = (Some(1 << 30), dead_after);
         }
         let cluster = Cluster::start(scenario);
         shape.fill(&cluster).await;
