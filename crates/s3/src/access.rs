@@ -50,8 +50,11 @@ impl S3Auth for Keys {
 #[async_trait::async_trait]
 impl S3Access for Keys {
     async fn check(&self, request: &mut S3AccessContext<'_>) -> S3Result<()> {
-        let earlier = request.extensions_mut().get().map(|it: &Verified| it.access_key.clone());
-        let signer = request.credentials().map(|it| it.access_key.clone()).or(earlier);
+        let earlier = request.extensions_mut().get::<Verified>().cloned();
+        let signer = request
+            .credentials()
+            .map(|it| it.access_key.clone())
+            .or(earlier.as_ref().map(|it| it.access_key.clone()));
         let signer = signer.ok_or(s3_error!(AccessDenied, "sign the request"))?;
         let (_, token, Grant { name, role }) = self.find(&signer).await?;
         let connection = request.extensions_mut().get::<Arc<Ticket>>().map(Arc::as_ref);
@@ -64,7 +67,8 @@ impl S3Access for Keys {
         if role < operation.role {
             fail!(AccessDenied, "the key of the token {name} lacks the role that {asked} takes");
         }
-        require_supported(&operation, request.headers(), request.uri())?;
+        let as_sent = earlier.as_ref().map_or(request.uri(), |it| &it.uri);
+        require_supported(&operation, request.headers(), as_sent)?;
         let carries_object = matches!(asked, "PutObject" | "UploadPart");
         let body = request.extensions_mut().get::<HeldBody>().expect("`front` holds every body");
         match carries_object {

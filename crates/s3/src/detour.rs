@@ -22,7 +22,7 @@ pub struct Detour(pub S3Service);
 #[derive(Clone)]
 pub struct Verified {
     pub access_key: String,
-    uri: Uri,
+    pub uri: Uri,
     headers: HeaderMap,
     trailers: Option<TrailingHeaders>,
 }
