@@ -34,14 +34,13 @@ IDs in one row are the same bug. Those like `store-2` come from the reviews of t
 | [net-1](net-1.md) | open | With the name servers away, one crashed machine makes gateways hang, while `/readyz` is 200 | `scripts/repros net-1` | no fix was tried |
 | [net-2](net-2.md) | open | With the first of two name servers dead, no process can open a new connection | `scripts/repros net-2` | no fix was tried |
 | [net-4](net-4.md) | open | A coordinator that is cut off in the middle of a statement keeps the ledger's lock, and all uploads stop | `scripts/repros net-4` | no fix was tried |
+| [racks-4](racks-4.md) | open | If two clusters have one join secret, and a machine moves from one to the other, the first's `health` and `fsck` can count its slivers | `scripts/repros racks-4` | no fix was tried |
 | [core-4](core-4.md) | open | A full fleet that deletes its large blobs, and keeps many small ones, stays full for three days | `scripts/repros core-4` | no fix was tried |
 | [heal-7](heal-7.md) | open | Where a retired node shares a file system with its successor, uploads can stop at 46% full, for three days | `scripts/repros heal-7` | no fix was tried |
 | [life-5](life-5.md) | open | While the ledger is away, a gateway refuses a blob that it had looked up, if it was since held, copied or uploaded again | `scripts/repros life-5` | no fix was tried |
 | [life-6](life-6.md) | open | While the ledger is away, a gateway refuses a blob of thousands of stripes that it had looked up | `scripts/repros life-6` | no fix was tried |
 | [names-3](names-3.md) | open | A gateway whose clock is over 15 minutes out is ready, refuses signed S3 requests, and may serve expired links | `scripts/repros names-3` | no fix was tried |
 | [names-2](names-2.md) | open | A gateway on a slow link refuses a lone large upload, and blames sound nodes | `scripts/repros names-2` | no fix was tried |
-| [net-3](net-3.md) | open | A rolling reboot of the coordinators gives a few reads 503 | `scripts/repros net-3` | no fix was tried |
-| [net-8](net-8.md) | open | A few reads get 503 after PostgreSQL, or a proxy, has closed idle connections | `scripts/repros net-8` | no fix was tried |
 | [access-7](access-7.md) | open | Sixteen completions of uploads with unaligned parts get a single reader refused as overload | `scripts/repros access-7` | no fix was tried |
 | [s3-11](s3-11.md) | open | On a gateway with little memory, completions get other clients refused, though there are under 32 | `scripts/repros s3-11` | no fix was tried |
 | [heal-3](heal-3.md) | open | A node that restarts with a new secret can turn good uploads into 400 | `scripts/repros heal-3` | no fix was tried |
@@ -55,7 +54,6 @@ IDs in one row are the same bug. Those like `store-2` come from the reviews of t
 | [access-5](access-5.md) | open | A writer can make a gateway take many times its `--memory`, with unsigned chunks of one byte | `scripts/repros access-5` | no fix was tried |
 | [access-4](access-4.md) | open | A token that takes all of a gateway's connections keeps its own revocation out | `scripts/repros access-4` | no fix was tried |
 | [access-2](access-2.md) | open | Thousands of uploads that stall under 64 KiB keep every other upload out | `scripts/repros access-2` | no fix was tried |
-| [access-10](access-10.md) | open | A password in the ledger's URL can reach the log, if it isn't percent-encoded or is `sslpassword` | `scripts/repros access-10` | no fix was tried |
 | [access-8](access-8.md) | open | An admin's `rm --all` or `rm --holder` is not logged | `scripts/repros access-8` | no fix was tried |
 | [heal-4](heal-4.md) | open | After a loss, a released copy that turns up late keeps every change from finishing | `scripts/repros heal-4` | no fix was tried |
 | [disks-7](disks-7.md) | open | A node that can't open its `edits-N` makes changes late, shows no fault, and is never replaced | `scripts/repros disks-7` | no fix was tried |
@@ -291,6 +289,11 @@ IDs in one row are the same bug. Those like `store-2` come from the reviews of t
 | [busy-disk](busy-disk.md) | partly fixed | Verifying many small files on a shared disk outlasted the bound | `a_leaver_and_a_helper_lose_index_files` | five tests run alone |
 | [heal-5](heal-5.md) | fixed | Setting the same repair rate lengthened the bound | `setting_the_same_rate_again_leaves_the_bound_and_so_does_a_pause` | none |
 | [upgrading-2](upgrading-2.md) | fixed | Nothing refused a process of d0dc5ecb, whose nodes deleted spared fragments | `version_6_is_refused_at_either_end` | wire version 7 |
+| [net-1](net-1.md), [net-2](net-2.md) | fixed | Name lookups that hung took the threads that compute, and a dead name server stopped every new connection | `lookups_that_hang_take_one_thread_of_their_own_and_stop_no_dial` | a name's result is kept for 1 s |
+| [net-3](net-3.md) | fixed | A link failed calls at once for a silence that was up to a minute old | `a_silence_that_nobody_has_checked_since_fails_no_call` | a first call may wait 3 s |
+| [net-4](net-4.md) | fixed | A coordinator that was cut off in mid-statement kept the ledger's lock | `a_coordinator_that_is_cut_off_in_mid_statement_loses_the_lock` | coordinators share one user |
+| [net-8](net-8.md) | fixed | Reads got 503 after idle connections to PostgreSQL had been closed | `a_read_does_not_fail_because_an_idle_connection_has_been_closed` | a round trip after a quiet spell |
+| [access-10](access-10.md) | fixed | A password in the ledger's URL could reach the log | `the_driver_is_shown_no_parameter_that_it_would_log` | none |
 | [core-1](core-1.md) | fixed | Deletions passed for progress, so repair never fell back | `a_deletion_is_no_progress_of_a_repair` | none |
 | [change-8](change-8.md), simulator-2, simulator-3, check-5, check-6, check-10, C1, C2 | fixed | A change waited past its bound for a failed holder | `a_successor_that_was_down_makes_no_change_late` | a slow holder with one blip is given up on |
 | [C3](C3.md) | fixed, by inference | One trial took 224 s of 219; its settings are lost | `a_holder_that_finds_damage_is_waited_for_only_until_the_bound` | as change-8 |

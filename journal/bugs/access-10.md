@@ -1,4 +1,4 @@
-# access-10: a password in the ledger's URL can reach the log (open)
+# access-10: a password in the ledger's URL could reach the log
 
 **Found by** an independent test of access and overload.
 
@@ -10,8 +10,8 @@
 
 **Cause.** ledger/src/database.rs, `connect_to`, hands the URL to sqlx, which logs each parameter that it doesn't know, with its value. shardtide/src/roles/log.rs silences only `s3s`.
 
-**The same mistake.** Sqlx may also log a malformed line of `.pgpass`. That wasn't tried.
+**Fix.** The driver is shown only the parameters that it knows. Any other gets a warning that doesn't quote it. The driver's line about a malformed `.pgpass` is dropped too.
 
-**Why it is open.** No fix has been tried yet. Suggested, from reading: silence `sqlx_postgres::options` as `s3s` is, and refuse a URL with an unknown parameter without quoting it.
+**Test.** `the_driver_is_shown_no_parameter_that_it_would_log`. `scripts/repros access-10` runs the script that first showed it.
 
-**Test.** `scripts/repros access-10` runs [its script](../../repros/access/a-password-in-the-ledgers-url-can-reach-the-log.py), which is expected to show the bug.
+**Cost.** None.

@@ -1,4 +1,4 @@
-# net-1: name lookups that hang take a gateway's computing threads, so it serves nothing, and says that it is ready (open)
+# net-1: name lookups that hung took the threads that compute, and a dead name server stopped every new connection
 
 **Found by** an independent test of the network.
 
@@ -10,8 +10,8 @@
 
 **Cause.** crates/wire/src/tcp.rs, `dial`, uses tokio's `lookup_host`, which runs `getaddrinfo` on the runtime's blocking pool. crates/shardtide/src/roles/mod.rs limits that pool to threads + 1 ("They only compute"), and `client::compute` encodes and verifies on it. `Link::dial` gives up after 3 s and dials again, but the lookup goes on for 20 s and can't be cancelled. So each dead node keeps about 10 threads (two links), and the queue grows without bound. By that count four dead nodes stop a gateway of 32 cores.
 
-**The same mistake.** A node's pool is threads + 3 (roles/mod.rs), and does its disk work. When the name servers stopped 3 s after the first committee, with peers still to be dialled and **no node down**, uploads got 503 from all 20 nodes, "no answer in time" and then "the disk is slow". A change of one node in the same outage did not show it. The coordinator plans on the pool that it resolves on too, but that has 512 threads.
+**Fix.** [Lookups](../../crates/host/src/names.rs) run on threads of their own, one at a time for each name, and their results are kept. A dial waits 250 ms for a new result, and then takes the last. A name's first lookup gets 7 s, outside the limit on connecting, and an error says when the name is at fault. A name's addresses are tried 250 ms apart. The ledger's connections go the same way.
 
-**Why it is open.** No fix has been tried yet. Suggested, from reading: resolve on threads of their own, with one lookup in flight for each name, and dial the last known address meanwhile.
+**Test.** `lookups_that_hang_take_one_thread_of_their_own_and_stop_no_dial`, `an_address_that_is_silent_or_refuses_hides_no_other`. `scripts/repros net-1` runs the script that first showed it.
 
-**Test.** `scripts/repros net-1` runs [its script](../../repros/net/a-name-lookup-that-hangs-stops-all-reads-and-uploads.py), which is expected to show the bug.
+**Cost.** A result is used for a second before it is asked for again. While no name server answers, a name keeps its last address. Up to 256 more threads.

@@ -1,4 +1,4 @@
-# net-2: with the first of two name servers dead, no process can open any connection (open)
+# net-2: name lookups that hung took the threads that compute, and a dead name server stopped every new connection
 
 **Found by** an independent test of the network.
 
@@ -10,8 +10,8 @@
 
 **Cause.** The lookup counts towards time limits that are shorter than the resolver's first retry, and its result is thrown away. crates/wire/src/link.rs, `Link::dial`: 3 s, on every link but repair's. crates/ledger/src/database.rs, `CONNECT_WITHIN`: 3 s, in `connect` and `promotion_of`. crates/ledger/src/reader.rs, `READ_WITHIN`: 3 s.
 
-**The same mistake.** `tcp::dial` tries a name's addresses one by one inside the same 3 s, so a first address that is silent hides the others.
+**Fix.** [Lookups](../../crates/host/src/names.rs) run on threads of their own, one at a time for each name, and their results are kept. A dial waits 250 ms for a new result, and then takes the last. A name's first lookup gets 7 s, outside the limit on connecting, and an error says when the name is at fault. A name's addresses are tried 250 ms apart. The ledger's connections go the same way.
 
-**Why it is open.** No fix has been tried yet. Suggested, from reading: let a lookup finish outside the time limit, keep its result for the next try, and say so when resolving is what failed.
+**Test.** `lookups_that_hang_take_one_thread_of_their_own_and_stop_no_dial`, `an_address_that_is_silent_or_refuses_hides_no_other`. `scripts/repros net-2` runs the script that first showed it.
 
-**Test.** `scripts/repros net-2` runs [its script](../../repros/net/one-dead-name-server-of-two-stops-every-new-connection.py), which is expected to show the bug.
+**Cost.** A result is used for a second before it is asked for again. While no name server answers, a name keeps its last address. Up to 256 more threads.

@@ -1,4 +1,4 @@
-# net-3: a rolling reboot of the coordinators fails reads (open)
+# net-3: a link failed calls at once for a silence that was up to a minute old
 
 **Found by** an independent test of the network.
 
@@ -10,8 +10,8 @@
 
 **Cause.** (by reading, and by the control): crates/wire/src/link.rs. A link redials for 5 s after it was last asked about (`INTEREST`), and then keeps its last failure for up to 60 s (`next_dial`). If that was a timeout, `Link::send` fails the next calls at once, however old it is. crates/wire/src/any_of.rs, `rounds`, makes its three rounds with no pause, so they can all be over before the new handshake is. On a real network the handshake takes longer, and so do the refusals.
 
-**The same mistake.** The same after a coordinator was frozen or cut off, if the other stops within a minute. Any first call on a link that nobody watches: `Coordinator::admit`'s probe, `check_name`, and a gateway's reading link to a node that is back.
+**Fix.** Once a link has stopped redialling, its next call dials and waits.
 
-**Why it is open.** No fix has been tried yet. Suggested, from reading: forget a failure once the link has stopped redialling, so that the next call waits for a dial.
+**Test.** `a_silence_that_nobody_has_checked_since_fails_no_call`. `scripts/repros net-3` runs the script that first showed it.
 
-**Test.** `scripts/repros net-3` runs [its script](../../repros/net/a-rolling-reboot-of-the-coordinators-fails-reads.py), which is expected to show the bug.
+**Cost.** The first call to a peer that is still silent, after 5 s with none, waits 3 s. Reads go round such a peer, as before.

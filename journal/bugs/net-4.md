@@ -1,4 +1,4 @@
-# net-4: a coordinator that is cut off in the middle of a statement keeps the ledger's lock, and stops the whole cluster (open)
+# net-4: a coordinator that was cut off in mid-statement kept the ledger's lock
 
 **Found by** an independent test of the network.
 
@@ -10,8 +10,8 @@
 
 **Cause.** crates/ledger/src/dialect.rs, `POSTGRES.setup`, relies on `idle_in_transaction_session_timeout`. PostgreSQL stops that timer at the first message of a statement, and starts it again only after the Sync. `tcp_user_timeout` doesn't act, as nothing is unacknowledged. crates/ledger/src/txn.rs, `set_document`, sends such statements under the lock, several times a second.
 
-**The same mistake.** edits.rs, `insert_row`, for tokens, and `Database::migrate`.
+**Fix.** PostgreSQL has no timer for that moment, and keepalives would miss a frozen process, a proxy and a Unix socket. So a coordinator whose transaction is overdue, or that connects, [ends](../../crates/ledger/src/dialect.rs) any session that has written, blocks another, and has waited 2 s for its client. One that blocks nobody gets 5 s. Coordinators mark their sessions with an advisory lock, so no restore or rebuild is ended.
 
-**Why it is open.** No fix has been tried yet. Suggested, from reading: set `statement_timeout` and short `tcp_keepalives_*` on the writer too, or have a coordinator that meets a lock timeout end the blocking session.
+**Test.** `a_coordinator_that_is_cut_off_in_mid_statement_loses_the_lock`. `scripts/repros net-4` runs the script that first showed it.
 
-**Test.** `scripts/repros net-4` runs [its script](../../repros/net/a-coordinator-cut-off-in-mid-statement-keeps-the-ledgers-lock.py), which is expected to show the bug.
+**Cost.** All coordinators must be the same user of PostgreSQL.

@@ -1,4 +1,4 @@
-# net-8: reads get 503 in a healthy cluster after idle connections to PostgreSQL have been closed (open)
+# net-8: reads got 503 after idle connections to PostgreSQL had been closed
 
 **Found by** an independent test of the network.
 
@@ -10,6 +10,8 @@
 
 **Cause.** crates/ledger/src/reader.rs, `Reader::read`, keeps up to ten connections for ever, uses the newest first, and fails a read whose old connection is dead. The other coordinator's are as old.
 
-**Why it is open.** No fix has been tried yet. Suggested, from reading: close connections that have been idle for some seconds, or try once more on a new one.
+**Fix.** A connection that has been idle for half a second has to answer before it is used. If it doesn't, the read makes a new one.
 
-**Test.** `scripts/repros net-8` runs [its script](../../repros/net/reads-get-503-after-postgresql-closes-idle-connections.py), which is expected to show the bug.
+**Test.** `a_read_does_not_fail_because_an_idle_connection_has_been_closed`. `scripts/repros net-8` runs the script that first showed it.
+
+**Cost.** One more round trip for a lookup after a quiet spell.

@@ -17,6 +17,27 @@ use crate::Result;
 pub const ADVICE: &str = "a password goes to another machine only over verified TLS; add \
     `sslmode=verify-full&sslrootcert=FILE` to the URL, or `sslmode=disable` to send it in the clear";
 
+pub const IGNORED: &str = "a parameter of the ledger's URL is unknown, and is ignored; it isn't \
+    shown, since it may be the end of a password that isn't percent-encoded";
+
+/// All that the driver knows, besides `options[NAME]`.
+const PARAMETERS: &str = "sslmode ssl-mode sslrootcert ssl-root-cert ssl-ca sslcert ssl-cert sslkey \
+    ssl-key statement-cache-capacity host hostaddr port dbname user password application_name options";
+
+/// The driver would log them, with their values. Says whether there were any.
+pub fn drop_unknown_parameters(options: &mut AnyConnectOptions) -> bool {
+    let url = &mut options.database_url;
+    let is_known = |(name, _): &(String, String)| {
+        PARAMETERS.split(' ').any(|it| it == name) || name.starts_with("options[")
+    };
+    let (known, unknown): (Vec<_>, Vec<_>) = url.query_pairs().into_owned().partition(is_known);
+    let has_unknown = url.scheme().starts_with("postgres") && !unknown.is_empty();
+    if has_unknown {
+        url.query_pairs_mut().clear().extend_pairs(known);
+    }
+    has_unknown
+}
+
 /// Insists on verified TLS if a password would leave this machine without it, unless the URL itself
 /// has `sslmode=disable`. Says whether it had to.
 pub fn protect(options: &mut AnyConnectOptions) -> Result<bool> {
@@ -87,6 +108,20 @@ mod tests {
             let mut options = format!("postgres://{rest}").parse().unwrap();
             assert_eq!(protect(&mut options).unwrap(), expected, "{rest}");
             assert!(!protect(&mut options).unwrap(), "{rest}");
+        }
+    }
+
+    #[test]
+    fn the_driver_is_shown_no_parameter_that_it_would_log() {
+        for (rest, left) in [
+            ("me:k@9?Hunter2@db/l", ""),
+            ("me@db/l?password=k&Hunter2", "password=k"),
+            ("me@db/l?sslpassword=Hunter2&sslmode=disable", "sslmode=disable"),
+            ("me@db/l?options%5Ba%5D=b&host=/run", "options%5Ba%5D=b&host=/run"),
+        ] {
+            let mut options = format!("postgres://{rest}").parse().unwrap();
+            assert_eq!(drop_unknown_parameters(&mut options), rest.contains("Hunter2"));
+            assert_eq!(options.database_url.query(), Some(left));
         }
     }
 

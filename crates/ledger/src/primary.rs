@@ -107,37 +107,42 @@ impl Database {
         time_limit: Duration,
     ) -> Result<(SqlConnection, Server)> {
         let ask = |place| async move {
-            let (mut db, mut lineage) = (self.connect_to(place).await?, Lineage::default());
-            if self.fails_over() {
-                let timeline = Timeline::of(&mut db).await;
-                lineage = Lineage::of(&mut db, timeline).await?;
-            }
-            Ok((db, Server { place, lineage, inode: self.inode() }))
+            let route = self.route_to(place).await?;
+            let connect = async {
+                let (mut db, mut lineage) = (self.connect_by(route).await?, Lineage::default());
+                if self.fails_over() {
+                    let timeline = Timeline::of(&mut db).await;
+                    lineage = Lineage::of(&mut db, timeline).await?;
+                }
+                Ok((db, Server { place, lineage, inode: self.inode() }))
+            };
+            timeout(time_limit, connect).await?
         };
         let mut asked = FuturesUnordered::from_iter(self.places().map(ask));
-        let (mut deadline, mut found, mut failure) = (Instant::now() + time_limit, vec![], None);
+        let (mut deadline, mut found, mut failure) = (None, vec![], None::<Error>);
         loop {
-            match timeout_at(deadline, asked.next()).await {
-                Ok(Some(Ok((db, server)))) if server.lineage.continues(known) => {
+            let answer = match deadline {
+                Some(deadline) => timeout_at(deadline, asked.next()).await.unwrap_or(None),
+                None => asked.next().await,
+            };
+            match answer {
+                Some(Ok((db, server))) if server.lineage.continues(known) => {
                     return Ok((db, server));
                 }
-                Ok(Some(Ok(primary))) => {
+                Some(Ok(primary)) => {
                     found.push(primary);
-                    deadline = deadline.min(Instant::now() + OTHERS_WITHIN);
+                    deadline.get_or_insert(Instant::now() + OTHERS_WITHIN);
                 }
-                Ok(Some(Err(why))) => failure = Some(why),
-                Ok(None) => break,
-                Err(elapsed) => {
-                    failure = Some(elapsed.into());
-                    break;
-                }
+                Some(Err(why)) => failure = Some(why),
+                None => break,
             }
         }
         let best = found.into_iter().max_by_key(|(_, server)| server.lineage.rank(known));
         best.ok_or_else(|| failure.expect("there is a server"))
     }
 
-    /// Waits for a primary that was promoted later than the `current` one.
+    /// Waits for a primary that was promoted later than the `current` one. A transaction that is
+    /// overdue may instead be waiting for a stalled coordinator's lock, so this frees that too.
     pub(crate) async fn successor(
         &self,
         current: impl Fn() -> Lineage + Sync,
@@ -157,6 +162,7 @@ impl Database {
         loop {
             let ask = async {
                 let mut db = self.connect_to(place).await.ok()?;
+                self.end_stalled(&mut db).await;
                 let timeline = Some(Timeline::of(&mut db).await);
                 let timeline = timeline.filter(|&it| it > current().timeline)?;
                 let (lineage, current) = (Lineage::of(&mut db, timeline).await.ok()?, current());

@@ -29,7 +29,12 @@ pub fn start(json: bool) {
     let filter = EnvFilter::try_from_default_env().unwrap_or_else(|_| "info".into());
     // `s3s` logs a client's every mistake as an error, and below that the right signature for a
     // forged request. A directive wouldn't silence it: a narrower one in `RUST_LOG` would win.
-    let not_s3s = filter_fn(|statement| !statement.target().starts_with("s3s"));
+    // `sqlx` quotes a line of `.pgpass` that it can't read.
+    let discreet = filter_fn(|it| {
+        let quotes =
+            it.target().starts_with("sqlx_postgres") && it.fields().field("line").is_some();
+        !quotes && !it.target().starts_with("s3s")
+    });
     // A line that can't be written is dropped. Complaining of it, to the same file, would panic.
     let lines = tracing_subscriber::fmt::layer().with_writer(io::stderr).log_internal_errors(false);
     let lines = match json {
@@ -39,7 +44,7 @@ pub fn start(json: bool) {
     tracing_subscriber::registry()
         .with(lines)
         .with(RateLimit::default())
-        .with(not_s3s)
+        .with(discreet)
         .with(filter)
         .init();
 }

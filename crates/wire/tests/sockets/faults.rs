@@ -158,3 +158,17 @@ async fn slow_beats_keep_a_background_call_alive_and_their_end_fails_it() {
     });
     assert!(matches!(reply, Err(Error::Unreachable(_))));
 }
+
+#[tokio::test]
+async fn a_silence_that_nobody_has_checked_since_fails_no_call() {
+    let server = Server::start().await;
+    let relay = Relay::to(&server).await;
+    let peer = member().peer(&relay.address);
+    relay.up.blocked.store(true, SeqCst);
+    assert!(peer.call(&Echo(0)).await.is_err());
+    // The link loses interest, and its last dial ends.
+    sleep(Duration::from_secs(9)).await;
+    relay.up.blocked.store(false, SeqCst);
+    sleep(Duration::from_secs(1)).await;
+    assert_eq!(peer.call(&Echo(1)).await, Ok(1));
+}
