@@ -44,6 +44,7 @@ IDs in one row are the same bug. Those like `store-2` come from the reviews of t
 | [access-7](access-7.md) | open | Sixteen completions of uploads with unaligned parts get a single reader refused as overload | `scripts/repros access-7` | no fix was tried |
 | [s3-11](s3-11.md) | open | On a gateway with little memory, completions get other clients refused, though there are under 32 | `scripts/repros s3-11` | no fix was tried |
 | [heal-3](heal-3.md) | open | A node that restarts with a new secret can turn good uploads into 400 | `scripts/repros heal-3` | no fix was tried |
+| [revive-6](revive-6.md) | open | A hold that got 503 on a restored ledger makes a healthy fleet's rebuild need `--abandon-blobs` | `scripts/repros revive-6` | no fix was tried |
 | [doubt-4](doubt-4.md) | open | A hard disk that is over half full, and whose index and slice files have all been zeroed, keeps them for `--delete-after` and has no room to heal. Empty its directory | `scripts/repros doubt-4` | no fix was tried |
 | [ops-4](ops-4.md) | open | `retire --undo --rack` or `--machine` revives the secrets of machines that left long ago | `scripts/repros ops-4` | no fix was tried |
 | [admin-7](admin-7.md) | open | If a name's new machine has the join secret, `retire --undo` revives the old machine's secret | `scripts/repros admin-7` | no fix was tried |
@@ -55,6 +56,7 @@ IDs in one row are the same bug. Those like `store-2` come from the reviews of t
 | [access-4](access-4.md) | open | A token that takes all of a gateway's connections keeps its own revocation out | `scripts/repros access-4` | no fix was tried |
 | [access-2](access-2.md) | open | Thousands of uploads that stall under 64 KiB keep every other upload out | `scripts/repros access-2` | no fix was tried |
 | [access-8](access-8.md) | open | An admin's `rm --all` or `rm --holder` is not logged | `scripts/repros access-8` | no fix was tried |
+| [last-3](last-3.md) | open | In a fleet of under n/f racks that is over 75% full, a change drops the racks' limit even if that relieves no node, so one rack can get over 2f shards | `scripts/repros last-3` | no fix was tried |
 | [heal-4](heal-4.md) | open | After a loss, a released copy that turns up late keeps every change from finishing | `scripts/repros heal-4` | no fix was tried |
 | [disks-7](disks-7.md) | open | A node that can't open its `edits-N` makes changes late, shows no fault, and is never replaced | `scripts/repros disks-7` | no fix was tried |
 | | | **Open, with a test that is expected to fail** | | |
@@ -294,6 +296,19 @@ IDs in one row are the same bug. Those like `store-2` come from the reviews of t
 | [net-4](net-4.md) | fixed | A coordinator that was cut off in mid-statement kept the ledger's lock | `a_coordinator_that_is_cut_off_in_mid_statement_loses_the_lock` | coordinators share one user |
 | [net-8](net-8.md) | fixed | Reads got 503 after idle connections to PostgreSQL had been closed | `a_read_does_not_fail_because_an_idle_connection_has_been_closed` | a round trip after a quiet spell |
 | [access-10](access-10.md) | fixed | A password in the ledger's URL could reach the log | `the_driver_is_shown_no_parameter_that_it_would_log` | none |
+| [ops-4](ops-4.md) | fixed | `retire --undo --rack` revived the secrets of machines that had left long ago | `a_rack_is_retired_at_once_and_status_stays_on_one_screen` | a retired node has to be named |
+| [ops-8](ops-8.md) | fixed | A retired node's secret kept its name's new machine out | `a_retired_nodes_secret_keeps_no_successor_out_and_ends_when_one_joins` | none |
+| [admin-7](admin-7.md) | fixed | A name's new machine that had the join secret didn't end the old machine's secret | `a_retired_nodes_secret_keeps_no_successor_out_and_ends_when_one_joins` | none |
+| [heal-3](heal-3.md) | fixed | A node that restarted with a new secret turned good uploads into 400 | `an_upload_whose_acknowledgements_no_longer_count_gets_new_ones` | a new variant |
+| [access-1](access-1.md) | fixed | One node's long `domain` stopped every gateway | `a_node_puts_nothing_long_or_unprintable_into_a_view_or_a_report` | at most 200,000 tokens |
+| [access-6](access-6.md) | fixed | Strangers took gigabytes with many short parameters | `few_strangers_with_thousands_of_fields_are_kept_waiting` | none outside a flood |
+| [access-3](access-3.md) | fixed | Small completions took many times the gateway's memory | `xml_is_bounded_in_time_length_and_elements` | a long completion may wait for memory |
+| [access-5](access-5.md) | fixed | Tiny unsigned chunks took many times the gateway's memory | `tiny_chunks_are_taken_apart_a_few_at_a_time` | none |
+| [access-4](access-4.md) | fixed | A read token could keep its own revocation out of a gateway | `with_every_seat_taken_a_token_holds_no_place_that_a_newcomer_needs` | 503 beyond 10,000 connections |
+| [access-2](access-2.md) | fixed | Uploads that stalled under 64 KiB kept every other upload out | `uploads_that_fall_silent_early_keep_no_other_out` | none |
+| [access-8](access-8.md) | fixed | An admin's dropping of other people's holds was not logged | `a_coordinator_logs_each_command_with_who_gave_it_and_how_it_ended` | none |
+| [access-7](access-7.md), [s3-11](s3-11.md) | fixed | Completions that read their parts back got other clients refused | `a_completion_that_waits_to_read_its_parts_back_counts_as_one_client` | none |
+| [names-2](names-2.md) | fixed | A gateway on a slow link refused a lone upload, and blamed sound nodes | `time_on_a_slow_line_is_not_counted_against_a_peer` | nodes that trickle are waited for longer |
 | [core-1](core-1.md) | fixed | Deletions passed for progress, so repair never fell back | `a_deletion_is_no_progress_of_a_repair` | none |
 | [change-8](change-8.md), simulator-2, simulator-3, check-5, check-6, check-10, C1, C2 | fixed | A change waited past its bound for a failed holder | `a_successor_that_was_down_makes_no_change_late` | a slow holder with one blip is given up on |
 | [C3](C3.md) | fixed, by inference | One trial took 224 s of 219; its settings are lost | `a_holder_that_finds_damage_is_waited_for_only_until_the_bound` | as change-8 |

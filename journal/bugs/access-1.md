@@ -1,4 +1,4 @@
-# access-1: one node's long `domain` stops every gateway, and goes on doing so after the node has retired (open)
+# access-1: one node's long `domain` stopped every gateway
 
 **Found by** an independent test of access and overload.
 
@@ -10,8 +10,8 @@
 
 **Cause.** coordinator/src/nodes.rs, `admit`, stores `call.profile` as it came, and only its name is bounded. The profile is in every `View` and `Status`, and those must fit `MAX_HEAD` (wire/src/frame.rs). A retired member keeps its profile for 30 days or more (protocol/src/fleet/forget.rs). The wire's refusal is `RpcError::Invalid`, hence 400.
 
-**The same mistake.** `address` is as unbounded, and is also in `Roster` and in its watchers' heartbeat answers. `ledger rebuild` copies profiles from the nodes and the backup. `nodes` prints a node's address with its escape codes (seen once).
+**Fix.** A node's name, address and domain have at most 512 bytes and no control character. The node checks that as it starts, and the coordinator at its join. A rebuild cuts them to fit. The lists in a heartbeat are cut before they reach the ledger. The other thing that could outgrow a view, the list of tokens, takes no new one beyond 8 MB, and can always be revoked from.
 
-**Why it is open.** No fix has been tried yet. Suggested, from reading: refuse a join whose domain or address is over a few hundred bytes or has control characters, and do the same in a rebuild. Report an answer that is too long as unavailable.
+**Test.** `a_node_puts_nothing_long_or_unprintable_into_a_view_or_a_report`, `tokens_never_outgrow_a_view_and_the_last_can_be_revoked`. `scripts/repros access-1` runs the script that first showed it.
 
-**Test.** `scripts/repros access-1` runs [its script](../../repros/access/one-nodes-long-domain-stops-every-gateway-even-after-it-retires.py), which is expected to show the bug.
+**Cost.** A cluster can make about 200,000 tokens in its life, and have 100,000 at once.

@@ -1,4 +1,4 @@
-# access-2: uploads that stall under 64 KiB keep every other upload out (open)
+# access-2: uploads that stalled under 64 KiB kept every other upload out
 
 **Found by** an independent test of access and overload.
 
@@ -10,8 +10,8 @@
 
 **Cause.** client/src/upload.rs, `is_crowding`, needs `filling.len >= LEAST_BYTES`. So `wait_for` never makes a silent upload with under 64 KiB give up its permit, and `write_unhashed` queues behind those. The pool `filling` is as little as 21% of `--memory`, and 10,000 connections can hold 655 MB of it, so this reaches gateways of up to about 3 GB. The test stalls only 1,000 uploads.
 
-**The same mistake.** S3's puts and parts use the same code. So does completing an upload of over 1,000 parts, which takes from that pool.
+**Fix.** Bytes that are too few to be saved as a stripe count within their connection's own 768 KB, and take nothing of the pool.
 
-**Why it is open.** No fix has been tried yet. Suggested, from reading: count an upload's first 64 KiB within its connection's own 768 KB, and not in the pool. Or have a silent one drop its permit and take it again with its next bytes.
+**Test.** `uploads_that_fall_silent_early_keep_no_other_out`. `scripts/repros access-2` runs the script that first showed it.
 
-**Test.** `scripts/repros access-2` runs [its script](../../repros/access/stalled-uploads-keep-every-other-upload-out.py), which is expected to show the bug.
+**Cost.** None.

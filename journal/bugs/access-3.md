@@ -1,4 +1,4 @@
-# access-3: small multipart completions take many times the gateway's memory (open)
+# access-3: small completions took many times the gateway's memory
 
 **Found by** an independent test of access and overload.
 
@@ -10,8 +10,8 @@
 
 **Cause.** s3/src/body.rs, `release_xml`, charges nothing for XML of up to `SMALL`, 256 KiB, though the file itself says that an element of 7 bytes takes 200 once parsed. completion.rs, `complete_once`, keeps the parsed request through several calls to the coordinator before `listed` refuses it.
 
-**The same mistake.** Above `SMALL` the charge is 4 times the bytes, where this XML costs 28 times.
+**Fix.** The entries of XML are counted before it is parsed. With over 1,010 it must have 64 bytes for each, as any real completion has, and it takes six times its length from the memory for requests.
 
-**Why it is open.** No fix has been tried yet. Suggested, from reading: charge by the count of tags, which `gather` already has, and refuse over 10,000 parts or a part with no number before the first call.
+**Test.** `xml_is_bounded_in_time_length_and_elements`. `scripts/repros access-3` runs the script that first showed it.
 
-**Test.** `scripts/repros access-3` runs [its script](../../repros/access/small-completions-take-many-times-the-gateways-memory.py), which is expected to show the bug.
+**Cost.** A completion of over a thousand parts may wait for that memory, where before only one of over 256 KiB did.

@@ -1,4 +1,4 @@
-# access-4: a read token can keep its own revocation out of a gateway (open)
+# access-4: a read token could keep its own revocation out of a gateway
 
 **Found by** an independent test of access and overload.
 
@@ -10,8 +10,8 @@
 
 **Cause.** gateway/src/server.rs, `Server::accept`. There is one semaphore of `CONNECTIONS + Admission::MOST` slots, and nothing bounds the authenticated connections at `CONNECTIONS`. So they also take the 4,096 places in which a newcomer could show its token. The promised bound on memory is passed by 41% in the same way.
 
-**The same mistake.** One presigned link took 14,095 connections on the S3 port. That leaves the API's port one connection at a time.
+**Fix.** Only 10,000 connections can authenticate, or half the limit on open files. Any more stay under the limits for strangers, so a newcomer always evicts one. On those an admin gets one answer, and anybody else 503.
 
-**Why it is open.** No fix has been tried yet. Suggested, from reading: beyond 10,000, answer a connection's request and then close it, or close the longest idle one of the token that has most. Let `token revoke` take `--secret-file`.
+**Test.** `with_every_seat_taken_a_token_holds_no_place_that_a_newcomer_needs`. `scripts/repros access-4` runs the script that first showed it.
 
-**Test.** `scripts/repros access-4` runs [its script](../../repros/access/a-read-token-keeps-its-own-revocation-out.py), which is expected to show the bug.
+**Cost.** Editors get 503 beyond 10,000 connections, where before 14,095 were served.

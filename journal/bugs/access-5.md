@@ -1,4 +1,4 @@
-# access-5: tiny unsigned chunks take many times the gateway's memory (open)
+# access-5: tiny unsigned chunks took many times the gateway's memory
 
 **Found by** an independent test of access and overload.
 
@@ -10,6 +10,8 @@
 
 **Cause.** s3/src/chunks.rs, `State::pass`, turns a whole read buffer of 256 KiB into one `Vec`, with three `Bytes` and a new string for each chunk of 6 bytes. The `Vec` lives until `s3s` has taken its last piece.
 
-**Why it is open.** No fix has been tried yet. Suggested, from reading: join the data of all the unsigned chunks in one buffer into one chunk. That also saves the processor time.
+**Fix.** A read buffer is taken apart 64 pieces at a time, whether its chunks are signed or not.
 
-**Test.** `scripts/repros access-5` runs [its script](../../repros/access/tiny-unsigned-chunks-take-many-times-the-gateways-memory.py), which is expected to show the bug.
+**Test.** `tiny_chunks_are_taken_apart_a_few_at_a_time`. `scripts/repros access-5` runs the script that first showed it.
+
+**Cost.** None.

@@ -1,4 +1,4 @@
-# access-6: strangers take gigabytes with a query of many short parameters (open)
+# access-6: strangers took gigabytes with many short parameters
 
 **Found by** an independent test of access and overload.
 
@@ -10,6 +10,8 @@
 
 **Cause.** s3/src/head.rs, `normalise`, puts no bound on the number of parameters. `s3s` parses them into owned strings, and keeps those while client/src/lib.rs, `recognise`, waits to learn that the key is unknown.
 
-**Why it is open.** No fix has been tried yet. Suggested, from reading: refuse over a few dozen parameters in `normalise`. No supported operation has more.
+**Fix.** An S3 request has at most 1,200 parameters, as it has 1,200 headers. Either would still be too much for 4,096 strangers, who all wait while the gateway asks whether their token is new. So requests with over 64 of them share room for 65,536 during that wait, on both ports, and get 503 beyond it. A token that the gateway knows never waits there.
 
-**Test.** `scripts/repros access-6` runs [its script](../../repros/access/strangers-take-gigabytes-with-many-short-parameters.py), which is expected to show the bug.
+**Test.** `few_strangers_with_thousands_of_fields_are_kept_waiting`. `scripts/repros access-6` runs the script that first showed it.
+
+**Cost.** In such a flood a long request may get 503, if its token is less than a second or so old.

@@ -1,4 +1,4 @@
-# access-7: sixteen completions get a single reader refused (open)
+# access-7: completions that read their parts back got other clients refused
 
 **Found by** an independent test of access and overload.
 
@@ -10,6 +10,8 @@
 
 **Cause.** client/src/parts.rs, `read_back`, has `WINDOW` = 4 stripes of each completion wait in the pool `reading` at once. memory.rs, `Pool::admit`, takes each waiter for a transfer, so eight waiting completions make the `CROWD` of 32.
 
-**Why it is open.** No fix has been tried yet. Suggested, from reading: let only a completion's next stripe wait, and take the others with `try_take`, as download.rs does.
+**Fix.** Only a completion's next stripe waits for memory. It fetches others ahead if there is memory to spare.
 
-**Test.** `scripts/repros access-7` runs [its script](../../repros/access/sixteen-completions-get-a-single-reader-refused.py), which is expected to show the bug.
+**Test.** `a_completion_that_waits_to_read_its_parts_back_counts_as_one_client`. `scripts/repros access-7` runs the script that first showed it.
+
+**Cost.** None.

@@ -1,4 +1,4 @@
-# access-8: an admin's dropping of other people's holds is not logged (open)
+# access-8: an admin's dropping of other people's holds was not logged
 
 **Found by** an independent test of access and overload.
 
@@ -10,6 +10,8 @@
 
 **Cause.** gateway/src/holds.rs, `drop_hold`, sends `DropHolds` as an editor's edit. coordinator/src/audit.rs has no route for it.
 
-**Why it is open.** No fix has been tried yet. Suggested, from reading: send it as an `OnBehalf` when the holder isn't the caller, and log it.
+**Fix.** The gateway logs it as it begins and as it ends, with the token's name and the request's ID. A coordinator gets it as an editor's edit, with the nodes' marks, and can't tell the request.
 
-**Test.** `scripts/repros access-8` runs [its script](../../repros/access/an-admins-dropping-of-others-holds-is-not-logged.py), which is expected to show the bug.
+**Test.** `a_coordinator_logs_each_command_with_who_gave_it_and_how_it_ended`. `scripts/repros access-8` runs the script that first showed it.
+
+**Cost.** None.

@@ -1,4 +1,4 @@
-# admin-7: a name's new machine that has the join secret doesn't end the old machine's secret, and `retire --undo` revives it (open)
+# admin-7: a name's new machine that had the join secret didn't end the old machine's secret
 
 **Found by** an independent test of the operator's tools.
 
@@ -8,6 +8,8 @@
 
 **Cause.** crates/protocol/src/fleet/roll.rs, `note_secret`, keeps `member.serial` when a node joins with the join secret, and `roll` lists it as working. So by the code it can read slivers while the new machine runs, too.
 
-**Why it is open.** No fix has been tried yet. Suggested, from reading: end the serial if a retired member's name joins with the join secret, or leave it out of `working` while `uses_own_secret` is false.
+**Fix.** A join with the join secret ends the name's own secret if its node has retired, or is leaving and had another data directory. A working node that falls back to the join secret for a while keeps its own.
 
-**Test.** `scripts/repros admin-7` runs [its script](../../repros/admin/a-machine-with-the-join-secret-revives-its-names-old-secret.py), which is expected to show the bug.
+**Test.** `a_retired_nodes_secret_keeps_no_successor_out_and_ends_when_one_joins`. `scripts/repros admin-7` runs the script that first showed it.
+
+**Cost.** Such a node needs a new secret, to go back to one of its own.

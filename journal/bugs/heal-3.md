@@ -1,4 +1,4 @@
-# heal-3: a node that restarts with a new secret turns good uploads into 400 (open)
+# heal-3: a node that restarted with a new secret turned good uploads into 400
 
 **Found by** an independent test of the core.
 
@@ -8,8 +8,8 @@
 
 **Cause.** The gateway stops at the first n − f acknowledgements, and checks them by its own view. coordinator/src/uploads.rs, `discard_forgeries`, checks them by the node's present serial, and drops the old secret's. `certify` turns `NoQuorum::TooFew` into `RpcError::Invalid`, which client/src/lib.rs makes `Error::Invalid`.
 
-**The same mistake.** `Certify` for earlier stripes and parts, and `CommitBlob` (coordinator/src/edits.rs), natively and over S3.
+**Fix.** Too few acknowledgements are a reason to try again, `TooFew`. The gateway refreshes its view, and gets a new quorum. After five such answers about one stripe it says 503.
 
-**Why it is open.** No fix has been tried yet. Suggested, from reading: make `TooFew` a `RetryReason`, on which the gateway refreshes its view and asks again.
+**Test.** `an_upload_whose_acknowledgements_no_longer_count_gets_new_ones`; `only_a_quorum_of_this_epoch_certifies` has the coordinator's answer. `scripts/repros heal-3` runs the script that first showed it.
 
-**Test.** `scripts/repros heal-3` runs [its script](../../repros/heal/a-nodes-new-secret-turns-good-uploads-into-400.py), which is expected to show the bug.
+**Cost.** A new variant in two replies. An older gateway can't read it, and says 400 as before.

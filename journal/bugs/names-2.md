@@ -1,4 +1,4 @@
-# names-2: a gateway on a slow link refuses a lone upload, blames sound nodes, and stays ready (open)
+# names-2: a gateway on a slow link refused a lone upload, and blamed sound nodes
 
 **Found by** an independent test of the clients.
 
@@ -10,8 +10,8 @@
 
 **Cause.** crates/client/src/upload.rs, `WINDOW`, puts seven stripes on the line whatever its speed. deliver.rs, `Client::send`, starts `Put::WITHIN`, 20 s, when a call is queued, so the wait behind the gateway's own bytes counts as the node's silence.
 
-**The same mistake.** By reading, the native `PUT /v1/blobs`, large parts and several clients at once. gather.rs times fetches in the same way, with 15 s. `UploadPartCopy` got the same 503 once, at 24 Mbit/s.
+**Fix.** A put's or a fetch's time limit [stands still](../../crates/wire/src/peer.rs) while a frame is moving over its connection, for up to ten times the limit. The clock runs as before for a node that has stopped reading, or has the call and doesn't answer.
 
-**Why it is open.** No fix has been tried yet. Suggested, from reading: time a call from when its bytes have left, or narrow the window while acknowledgements are slow.
+**Test.** `time_on_a_slow_line_is_not_counted_against_a_peer`. `scripts/repros names-2` runs the script that first showed it.
 
-**Test.** `scripts/repros names-2` runs [its script](../../repros/names/a-gateway-on-a-slow-link-refuses-a-lone-upload-and-blames-sound-nodes.py), which is expected to show the bug.
+**Cost.** More than f nodes that trickle are waited for longer: 220 s for a put, and 165 s for a fetch. By arithmetic a lone large upload now needs about 15 Mbit/s.

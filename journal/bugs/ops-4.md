@@ -1,4 +1,4 @@
-# ops-4: `retire --undo --rack` or `--machine` revives the secrets of machines that left long ago (open)
+# ops-4: `retire --undo --rack` revived the secrets of machines that had left long ago
 
 **Found by** an independent test of the operator's tools.
 
@@ -10,8 +10,8 @@
 
 **Cause.** crates/shardtide/src/nodes.rs, `Choice::names` and `among`, expand `--rack` and `--machine` to every node on the list, retired ones too. `Fleet::set_leaving` then clears `leaving` for all.
 
-**The same mistake.** `--machine`, after a new machine has taken an old one's host name or address.
+**Fix.** With `--undo`, `--rack` and `--machine` pass over retired nodes, and say so. Such a node is revived only by its name. In the console it has to be chosen alone.
 
-**Why it is open.** No fix has been tried yet. Suggested, from reading: leave `retired` nodes out of `--rack` and `--machine`, at least for `--undo`, and say that they were left out. Such a node should be revived only by its name.
+**Test.** `a_rack_is_retired_at_once_and_status_stays_on_one_screen`. `scripts/repros ops-4` runs the script that first showed it.
 
-**Test.** `scripts/repros ops-4` runs [its script](../../repros/ops/undoing-a-racks-retirement-revives-machines-that-have-left.py), which is expected to show the bug.
+**Cost.** A node that held nothing retires at once, so it too has to be named.

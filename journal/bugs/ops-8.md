@@ -1,4 +1,4 @@
-# ops-8: a retired node's secret keeps the name's new machine out, and may then take its place (open)
+# ops-8: a retired node's secret kept its name's new machine out
 
 **Found by** an independent test of the operator's tools.
 
@@ -10,6 +10,8 @@
 
 **Cause.** crates/coordinator/src/duplicates.rs, `check_name`, lets any member that isn't dead defend its name, and `hear_retired` keeps a retired one alive.
 
-**Why it is open.** No fix has been tried yet. Suggested, from reading: in `check_name`, let a caller with another secret in at once if the member has retired.
+**Fix.** A retired node that has a secret of its own defends its name against no other secret. The newcomer's join ends that secret, so the two can't take turns. A newcomer with the join secret must have an empty data directory for this, or it might be an earlier machine of that name.
 
-**Test.** `scripts/repros ops-8` runs [its script](../../repros/ops/a-retired-nodes-secret-keeps-its-successor-out.py), which is expected to show the bug.
+**Test.** `a_retired_nodes_secret_keeps_no_successor_out_and_ends_when_one_joins`. `scripts/repros ops-8` runs the script that first showed it.
+
+**Cost.** None.

@@ -1,4 +1,4 @@
-# s3-11: Completions that read their parts back get other clients refused, with fewer than 32 clients (open)
+# s3-11: completions that read their parts back got other clients refused
 
 **Found by** an independent test of S3.
 
@@ -10,8 +10,8 @@
 
 **Cause.** crates/client/src/parts.rs, `read_back`, has `WINDOW` (4) calls of `take_in_turn` waiting at once. memory.rs, `Pool::admit`, counts each as a client, so 8 completions make a `CROWD` of 32.
 
-**The same mistake.** Finishing a native upload uses the same function.
+**Fix.** Only a completion's next stripe waits for memory. It fetches others ahead if there is memory to spare.
 
-**Why it is open.** No fix has been tried yet. Suggested, from reading: let only the first stripe of the window wait, as `Feeder::fetch_ahead` does.
+**Test.** `a_completion_that_waits_to_read_its_parts_back_counts_as_one_client`. `scripts/repros s3-11` runs the script that first showed it.
 
-**Test.** `scripts/repros s3-11` runs [its script](../../repros/access/sixteen-completions-get-a-single-reader-refused.py), which is expected to show the bug.
+**Cost.** None.

@@ -10,7 +10,6 @@ use protocol::{
     Code, NodeId, Stripe,
     to_node::{DegradedRead, Fetch},
 };
-use tokio::time::timeout;
 use wire::Peer;
 
 use crate::compute;
@@ -32,7 +31,7 @@ pub async fn rows(
     let ask = async |(node, peer, slivers): (NodeId, Peer, Vec<SliverIndex>)| {
         let shards = slivers.iter().map(|&sliver| stripe.shard_of(code, sliver)).collect();
         let call = DegradedRead { stripe, shards, rows: rows.iter().map(|row| row.0).collect() };
-        let answer = timeout(Fetch::WITHIN, peer.exchange(&call, vec![])).await;
+        let answer = peer.within(Fetch::WITHIN, peer.exchange(&call, vec![])).await;
         (node, slivers, answer.ok().and_then(Result::ok).unwrap_or_default())
     };
     let mut answers = FuturesUnordered::from_iter(helpers.into_iter().map(ask));

@@ -4,14 +4,15 @@ use std::{sync::Arc, time::Duration};
 
 use futures::{StreamExt, stream::FuturesUnordered};
 use protocol::{
-    Revocations, TokenHash, catalog::CatalogError, to_coordinator::View, to_node::GetRevocations,
+    Cause, Revocations, Role, TokenHash, catalog::CatalogError, to_coordinator::View,
+    to_node::GetRevocations,
 };
 use rand::seq::IteratorRandom;
 use telemetry::RequestContext;
 use tokio::time::{sleep, timeout};
 use wire::Ticket;
 
-use crate::{Client, Result, SILENT_AFTER};
+use crate::{Client, Error, Result, SILENT_AFTER};
 
 /// How long a revoked token's connection stays open, for its request to be told why.
 const LAST_WORDS: Duration = Duration::from_secs(2);
@@ -57,7 +58,14 @@ impl Client {
     }
 
     /// The current request has shown this token. Its edits and its connection last only as long.
-    pub fn authenticate(&self, token: TokenHash, connection: Option<&Ticket>) {
+    ///
+    /// Beyond the most connections only an admin is served, who may have come to revoke a token.
+    pub fn authenticate(
+        &self,
+        token: TokenHash,
+        role: Role,
+        connection: Option<&Ticket>,
+    ) -> Result<()> {
         RequestContext::current().inspect(|request| request.set_token(token));
         if let Some(connection) = connection {
             let revoked = self.revocation_of(token);
@@ -65,7 +73,14 @@ impl Client {
                 revoked.await;
                 sleep(LAST_WORDS).await;
             });
+            if !connection.is_authenticated() && role < Role::Admin {
+                return Err(Error::unavailable(
+                    Cause::Overload,
+                    "the gateway has too many connections",
+                ));
+            }
         }
+        Ok(())
     }
 
     /// Ends once the view no longer has this token.

@@ -3,7 +3,7 @@
 
 use std::time::Duration;
 
-use protocol::{RpcError, fleet::Fleet, to_coordinator::Join, to_node::HasJoined};
+use protocol::{Party, RpcError, fleet::Fleet, to_coordinator::Join, to_node::HasJoined};
 use tokio::time::timeout;
 
 use crate::{Coordinator, liveness::Liveness};
@@ -16,6 +16,7 @@ impl Coordinator {
     pub(crate) async fn check_name(
         &self,
         call: &Join,
+        caller: &Party,
         fleet: &Fleet,
         liveness: &Liveness,
     ) -> Result<(), RpcError> {
@@ -23,6 +24,12 @@ impl Coordinator {
         let Some(node) = fleet.find(name).filter(|&node| !fleet.member(node).is_dead()) else {
             return Ok(());
         };
+        // A retired secret defends no name. This join ends it, so the two can't take turns. A used
+        // directory with the join secret may be an earlier machine's, and so is no successor.
+        let is_successor = caller.serial().is_some() || call.high_water_mark.is_none();
+        if is_successor && fleet.member(node).uses_own_secret && fleet.has_retired(node) {
+            return Ok(());
+        }
         // A node with an empty data directory may have taken the name while this one was away. The
         // node that is displaced stores less, so it can't take the name back in the same way.
         let stored = liveness.vitals.get(node.index()).map(|vitals| vitals.stored_bytes);

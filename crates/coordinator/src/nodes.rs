@@ -95,6 +95,7 @@ impl Coordinator {
         if !caller.may_be_called(&call.profile.name) {
             return Err(RpcError::invalid("this node's secret was made for another name"));
         }
+        call.profile.check()?;
         self.check_joining(&call, &caller)?;
         let seen = call.high_water_mark;
         let is_believed =
@@ -161,7 +162,7 @@ impl Coordinator {
             // silence may hide that it can't be called.
             _ => !self.prober.probe(&call.profile, caller.serial()).await,
         };
-        let name_is_free = self.check_name(&call, &fleet, &liveness).await;
+        let name_is_free = self.check_name(&call, &caller, &fleet, &liveness).await;
         let _turn = self.joins.acquire().await;
         sleep_until(self.rewrites.next(fleet.members.len(), Instant::now())).await;
         let admit = self.ledger.decide(move |txn| {
@@ -213,6 +214,9 @@ impl Coordinator {
             name_is_free?;
             txn.fleet_mut().forget_stranger(&call.profile.name);
             let is_first = is_first_join_after_a_rebuild(txn.fleet(), &call.profile.name);
+            if caller.serial().is_none() {
+                txn.fleet_mut().end_predecessors_secret(&call.profile.name, call.disk);
+            }
             let (node, incarnation) = txn.fleet_mut().join(call.profile);
             let member = &mut txn.fleet_mut().members[node.index()];
             (member.process, member.disk) = (Some(call.process), call.disk);
@@ -237,6 +241,7 @@ impl Coordinator {
         call: Heartbeat,
         caller: Party,
     ) -> Result<Option<HeartbeatResponse>, RpcError> {
+        let call = call.bounded();
         self.check_beating(&call, &caller)?;
         // The others may refuse it too, and this coordinator be the first to get the lock.
         let refuse = |call: Heartbeat, why| {

@@ -180,9 +180,7 @@ pub async fn certify(txn: &mut Txn, call: &Certify) -> ledger::Result<Result<(),
     let shards = match txn.fleet().quorum(stripe.id.volume, epoch, acks) {
         Ok(shards) => shards.len() as u16,
         Err(NoQuorum::OtherEpoch) => return Ok(Err(RetryReason::Switched(txn.fleet().epoch))),
-        Err(NoQuorum::TooFew(shards)) => {
-            return Err(RpcError::Invalid(format!("only {shards} shards acknowledged")).into());
-        }
+        Err(NoQuorum::TooFew(_)) => return Ok(Err(RetryReason::TooFew)),
     };
     txn.add_stripes(upload.into(), &[CertifiedStripe { stripe, epoch, shards }]).await?;
     Ok(Ok(()))

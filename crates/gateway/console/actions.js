@@ -14,8 +14,18 @@ const reporting = (action) => async (event) => {
   }
 };
 
+/** Keeping a retired node revives its secret, so it must be chosen alone, and not with its domain. */
+async function toKeep(names) {
+  const { nodes } = await get("status");
+  const retired = nodes.filter((n) => n.state === "retired" && names.includes(n.name)).map((n) => n.name);
+  if (names.length > 1 && retired.length > 0) {
+    throw new Error(`${few(retired, 8)}: retired already. To revive such a node and its secret, choose it alone.`);
+  }
+  return names;
+}
+
 const onChosen = (path, body, outcome) => reporting(async () => {
-  const names = [...chosen];
+  const names = body.undo ? await toKeep([...chosen]) : [...chosen];
   const { warning } = await call("POST", path, { names, ...body });
   choose([]);
   return `${few(names, 8)} ${outcome}.${warning ? ` ${warning}` : ""}`;

@@ -63,7 +63,7 @@ impl<const ROLE: u8> FromRequestParts<Arc<Gateway>> for Bearer<ROLE> {
         let grant = gateway.client.grant_of(token).await?;
         let grant = grant.ok_or_else(|| unauthorized("the token is wrong, or has been revoked"))?;
         let connection = parts.extensions.get::<Arc<Ticket>>().map(Arc::as_ref);
-        gateway.client.authenticate(TokenHash::of(token), connection);
+        gateway.client.authenticate(TokenHash::of(token), grant.role, connection)?;
         if (grant.role as u8) < ROLE {
             let why = format!("the token {} lacks the role that this takes", grant.name);
             return Err(Problem::new(StatusCode::FORBIDDEN, why));

@@ -57,10 +57,24 @@ pub async fn drop_hold(
     Query(whose): Query<Whose>,
 ) -> Answer<BlobReferences> {
     let holder = whose.or(&writer.0)?;
-    if holder.as_ref() != Some(&writer.0.name) && writer.0.role < Role::Admin {
+    if holder.as_ref() == Some(&writer.0.name) {
+        return Ok(Json(gateway.client.edit(DropHolds(id, holder)).await?));
+    } else if writer.0.role < Role::Admin {
         return Err(Problem::new(StatusCode::FORBIDDEN, "only an admin may drop others' holds"));
     }
-    Ok(Json(gateway.client.edit(DropHolds(id, holder)).await?))
+    let command = match &holder {
+        Some(holder) => format!("rm --holder {holder:.200} {id}"),
+        None => format!("rm --all {id}"),
+    };
+    // Beforehand too, since an admin who hangs up ends this task, and not the edit.
+    let by = &*writer.0.name;
+    tracing::info!(by, command, "began a command");
+    let outcome = gateway.client.edit(DropHolds(id, holder)).await;
+    match &outcome {
+        Ok(_) => tracing::info!(by, command, "carried out a command"),
+        Err(why) => tracing::warn!(by, command, why = why.to_string(), "a command failed"),
+    }
+    Ok(Json(outcome?))
 }
 
 /// Hold a blob that exists

@@ -38,6 +38,8 @@ async fn serve(
 ) -> Response {
     let refusals = is_upload.then(|| gateway.meters.refused_uploads.clone());
     let context = RequestContext::new(request.method().as_str(), request.uri().path(), refusals);
+    let parameters = request.uri().query().map_or(0, |query| query.split('&').count());
+    let context = context.with_fields(request.headers().len() + parameters);
     let request = origin::note(&gateway.client, &context, request);
     let mut response = context.scope(next.run(request)).await;
     tracing::debug!(parent: context.span(), status = response.status().as_u16(), "answered");

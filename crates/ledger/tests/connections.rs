@@ -44,7 +44,11 @@ async fn soon<T>(attempt: impl AsyncFn() -> Result<T, Error>) -> T {
 }
 
 async fn change(ledger: &Ledger) -> Result<(), Error> {
-    ledger.decide(|txn| Ok(txn.fleet_mut().returns += 1)).await
+    let change = ledger.decide(|txn| {
+        txn.fleet_mut().returns += 1;
+        Ok(())
+    });
+    change.await
 }
 
 /// Once `armed`, it passes on the fleet's next change without the Sync that ends it, and then nothing.

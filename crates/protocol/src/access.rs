@@ -7,6 +7,13 @@ use utoipa::ToSchema;
 
 use crate::{ClusterId, RpcError, Seal, SealKeys, edits::Outcome};
 
+/// All tokens are in every view, even revoked ones, and a view has to fit in a frame of 16 MiB. This
+/// is room for 100,000 with names of 40 bytes, or 200,000 that have been revoked.
+const MOST_BYTES: usize = 8_000_000;
+
+/// What one takes there, besides its name.
+const EACH: usize = 40;
+
 /// Each role may do all that the ones before it may.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize, ToSchema)]
 #[serde(rename_all = "lowercase")]
@@ -122,6 +129,10 @@ impl Access {
             let why = format!("a token is already called {}; revoke it first", grant.name);
             return Err(RpcError::Invalid(why));
         }
+        let bytes = self.grants().map(|it| it.name.len() + EACH).sum::<usize>();
+        if !self.has(token) && bytes + EACH * self.revoked.len() > MOST_BYTES {
+            return Err(RpcError::invalid("the cluster has had as many tokens as it can list"));
+        }
         self.tokens.insert(token, grant);
         Ok(())
     }
@@ -196,5 +207,16 @@ mod tests {
         for name in ["", ".", "..", "a\0b", &"a".repeat(1 << 20)] {
             assert!(grant(&mut Access::default(), name).is_err());
         }
+    }
+
+    #[test]
+    fn tokens_never_outgrow_a_view_and_the_last_can_be_revoked() {
+        let mut access = Access::default();
+        access.revoked.extend((0..200_000).map(|nth| TokenHash::of(&nth.to_string())));
+        grant(&mut access, "ada").unwrap();
+        let next = Grant { name: "bob".into(), role: Role::Read };
+        assert!(access.grant(TokenHash::of("next"), next).is_err());
+        access.revoke("ada").unwrap();
+        assert!(crate::encoding::encode(&access).len() < MOST_BYTES);
     }
 }

@@ -136,6 +136,17 @@ impl Heartbeat {
         }
     }
 
+    /// Cuts the lists that go into the ledger, at lengths that no sound node reaches.
+    pub fn bounded(mut self) -> Heartbeat {
+        const MOST: usize = 1 << 15;
+        self.vitals.lost.truncate(MOST / 8);
+        self.vitals.missing.truncate(MOST);
+        self.condition.behind.truncate(MOST);
+        self.condition.up_to_date.truncate(MOST);
+        self.condition.peers.truncate(MOST);
+        self
+    }
+
     pub fn word(&self) -> Word {
         Word { sent_after: self.sent_after, report_version: self.readiness.version }
     }
@@ -378,6 +389,8 @@ pub enum RetryReason {
     Switched(Epoch),
     /// The stripe's slivers may be garbage by now, or its number is another's. It needs a new one.
     LeaseClosed,
+    /// Too few of the acknowledgements count, as when a node has since joined with a new secret.
+    TooFew,
 }
 
 #[derive(Debug, Serialize, Deserialize)]

@@ -17,7 +17,7 @@ use crate::{
     body::HeldBody,
     detour::Verified,
     operations::{self, ONLY, Operation},
-    terms::{Result, fail, header, parameters},
+    terms::{Error, Result, fail, header, parameters},
 };
 
 #[derive(Clone)]
@@ -58,7 +58,7 @@ impl S3Access for Keys {
         let signer = signer.ok_or(s3_error!(AccessDenied, "sign the request"))?;
         let (_, token, Grant { name, role }) = self.find(&signer).await?;
         let connection = request.extensions_mut().get::<Arc<Ticket>>().map(Arc::as_ref);
-        self.client.authenticate(token, connection);
+        self.client.authenticate(token, role, connection).map_err(Error::from)?;
         request.extensions_mut().insert(role);
         let asked = request.s3_op().name();
         let Some(operation) = operations::find(asked) else {

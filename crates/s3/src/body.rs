@@ -21,8 +21,15 @@ const MOST_XML: usize = 4 << 20;
 /// Twenty for each part. An empty element takes 7 bytes to send, and 200 once it is parsed.
 const MOST_TAGS: usize = 200_000;
 
+/// An entry of a list takes 200 bytes once it is parsed, however few it has. This many are within a
+/// connection's own allowance: a batch deletion's keys, and the elements around them.
+const FEW_ENTRIES: usize = 1010;
+
+/// Only a completion has more, and each of its parts has over this many bytes.
+const LEAST_ENTRY: usize = 64;
+
 /// The memory that XML takes, with what is parsed from it, for each of its bytes.
-const XML_COST: usize = 4;
+const XML_COST: usize = 6;
 
 /// For the whole of an XML body, since others may be waiting for its memory.
 const XML_TIMEOUT: Duration = Duration::from_secs(120);
@@ -71,11 +78,14 @@ impl HeldBody {
         if most > MOST_XML {
             fail!(MaxMessageLengthExceeded, "a request has at most 4 MiB of XML");
         }
-        let permit = match most > SMALL {
+        let mut permit = match most > SMALL {
             true => Some(client.reserve_for_request(XML_COST * most).await?),
             false => None,
         };
         let xml = gather(body.into_data_stream(), most).await?;
+        if permit.is_none() && entries(&xml) > FEW_ENTRIES {
+            permit = Some(client.reserve_for_request(XML_COST * xml.len()).await?);
+        }
         let released = Some(xml.clone().into());
         *self.0.lock() = State { held: None, released, xml, _permit: permit };
         Ok(())
@@ -85,6 +95,14 @@ impl HeldBody {
     pub fn xml(&self) -> Bytes {
         self.0.lock().xml.clone()
     }
+}
+
+/// Counts the elements, but for the fields of a part or of a key.
+fn entries(xml: &[u8]) -> usize {
+    let others =
+        ["/", "Checksum", "ETag", "Key", "LastModifiedTime", "PartNumber", "Size", "VersionId"];
+    let tags = xml.split(|&byte| byte == b'<').skip(1);
+    tags.filter(|tag| !others.iter().any(|other| tag.starts_with(other.as_bytes()))).count()
 }
 
 async fn gather(mut pieces: BodyDataStream, most: usize) -> Result<Bytes> {
@@ -97,7 +115,9 @@ async fn gather(mut pieces: BodyDataStream, most: usize) -> Result<Bytes> {
             }
             xml.extend_from_slice(&piece);
         }
-        if xml.iter().filter(|&&byte| byte == b'<').count() > MOST_TAGS {
+        if xml.iter().filter(|&&byte| byte == b'<').count() > MOST_TAGS
+            || entries(&xml) > FEW_ENTRIES.max(xml.len() / LEAST_ENTRY)
+        {
             fail!(MalformedXML, "the XML has more elements than any request needs");
         }
         // `s3s` would skip it, and so delete another key than the one that is named.
@@ -142,5 +162,10 @@ mod tests {
         assert_eq!(refusal("<a/>".into(), 4).await, "");
         assert_eq!(refusal("<a/>".into(), 3).await, "MissingContentLength");
         assert_eq!(refusal("<a/>".repeat(MOST_TAGS + 1).into(), MOST_XML).await, "MalformedXML");
+        assert_eq!(refusal("<Part/>".repeat(2000).into(), SMALL).await, "MalformedXML");
+        let part = format!("<Part><ETag>{:32}</ETag><PartNumber>1</PartNumber></Part>", "");
+        assert_eq!(refusal(part.repeat(10_000).into(), MOST_XML).await, "");
+        let keys = format!("<Delete>{}</Delete>", "<Object><Key>a</Key></Object>".repeat(1000));
+        assert!(entries(keys.as_bytes()) <= FEW_ENTRIES);
     }
 }

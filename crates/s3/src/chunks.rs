@@ -25,6 +25,9 @@ const MOST_SIGNED: u64 = 8 << 20;
 /// Of a chunk's first line, which has at most 99 bytes.
 const MOST_LINE: usize = 128;
 
+/// How many pieces are passed on at a time. A chunk of one byte makes three, of 100 bytes each.
+const MOST_PIECES: usize = 64;
+
 /// How [`crate::incoming`] knows these errors when `s3s` hands them back.
 pub const TOO_LARGE: &str = "a signed chunk has at most 8 MiB";
 pub const NO_MEMORY: &str = "the gateway has no memory for such large chunks";
@@ -41,8 +44,14 @@ pub fn bounded<E: Into<Error>, Permit, Reserving: Future<Output = Option<Permit>
     body: impl Stream<Item = Result<Bytes, E>> + Unpin,
     reserve: impl Fn(usize) -> Reserving,
 ) -> impl Stream<Item = Result<Bytes, Error>> {
-    let reader =
-        Reader { body, state: State::Line(vec![]), reserve, permit: None, reserved: SMALL };
+    let reader = Reader {
+        body,
+        unread: Bytes::new(),
+        state: State::Line(vec![]),
+        reserve,
+        permit: None,
+        reserved: SMALL,
+    };
     let pieces = stream::try_unfold(reader, async |mut reader| {
         Ok::<_, Error>(reader.next().await?.map(|pieces| (pieces, reader)))
     });
@@ -51,6 +60,7 @@ pub fn bounded<E: Into<Error>, Permit, Reserving: Future<Output = Option<Permit>
 
 struct Reader<Body, Reserve, Permit> {
     body: Body,
+    unread: Bytes,
     state: State,
     reserve: Reserve,
     permit: Option<Permit>,
@@ -80,8 +90,12 @@ where
 
     /// Until there is something to pass on. A signed chunk's first line is that.
     async fn read(&mut self) -> Result<Option<Vec<Bytes>>, Error> {
-        while let Some(bytes) = self.body.next().await {
-            let passed = self.state.pass(bytes.map_err(Into::into)?)?;
+        loop {
+            if self.unread.is_empty() {
+                let Some(bytes) = self.body.next().await else { break };
+                self.unread = bytes.map_err(Into::into)?;
+            }
+            let passed = self.state.pass(&mut self.unread)?;
             if !passed.is_empty() {
                 return Ok(Some(passed));
             }
@@ -108,9 +122,9 @@ enum State {
 }
 
 impl State {
-    fn pass(&mut self, mut bytes: Bytes) -> Result<Vec<Bytes>, Error> {
+    fn pass(&mut self, bytes: &mut Bytes) -> Result<Vec<Bytes>, Error> {
         let mut passed = vec![];
-        while !bytes.is_empty() {
+        while !bytes.is_empty() && passed.len() < MOST_PIECES {
             let mut take = |most: u64| bytes.split_to(most.min(bytes.len() as u64) as usize);
             match self {
                 State::Unsigned(0) => *self = State::Line(vec![]),
@@ -145,6 +159,9 @@ impl State {
                 }
                 State::Trailers => passed.push(take(u64::MAX)),
             }
+        }
+        if bytes.is_empty() {
+            *bytes = Bytes::new(); // Or it would keep its read buffer alive.
         }
         Ok(passed)
     }
@@ -243,6 +260,16 @@ mod tests {
         assert_eq!(pass("0000000001;s=1\r\n", 5), Err(TOO_LARGE.into()));
         for body in ["1\r\na\r\n", "1\r\nab\r\n0\r\n", "x\r\n", &"1".repeat(200), ""] {
             assert!(pass(body, 3).is_err(), "{body}");
+        }
+    }
+
+    #[test]
+    fn tiny_chunks_are_taken_apart_a_few_at_a_time() {
+        for chunk in ["1\r\na\r\n", "1;\r\na\r\n"] {
+            let body = chunk.repeat(9999) + "0\r\n";
+            let passed = State::Line(vec![]).pass(&mut body.clone().into()).unwrap();
+            assert!(passed.len() < 99, "{}", passed.len());
+            assert!(pass(&body, body.len()) == Ok(body));
         }
     }
 }

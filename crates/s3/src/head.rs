@@ -10,8 +10,14 @@ use axum::http::{HeaderMap, HeaderName, HeaderValue, request::Parts};
 
 use crate::terms::{Result, fail, header, parameters, set};
 
+/// A version 2 URL has one for each field of metadata, and 2 KiB of that can be a thousand.
+const MOST_PARAMETERS: usize = 1200;
+
 /// Leaves every header with one value, which is text, and refuses a repeated parameter.
 pub fn normalise(head: &mut Parts) -> Result<()> {
+    if parameters(&head.uri).nth(MOST_PARAMETERS).is_some() {
+        fail!(InvalidArgument, "a request has at most {MOST_PARAMETERS} parameters");
+    }
     let mut seen = BTreeSet::new();
     if let Some((name, _)) = parameters(&head.uri).find(|(name, _)| !seen.insert(name.clone())) {
         fail!(InvalidArgument, "the parameter {name:?} is repeated");

@@ -96,7 +96,20 @@ impl Command {
             }
             Command::Retire { choice, undo, output, cluster } => {
                 let api = cluster.open()?;
-                let retire = Retire { names: choice.names(&api).await?, undo };
+                let (names, retired) = match undo {
+                    true => choice.names_to_keep(&api).await?,
+                    false => (choice.names(&api).await?, vec![]),
+                };
+                if !retired.is_empty() {
+                    let why = format!(
+                        "{}: retired already, and left so; to revive such a node and its secret, \
+                         give its name",
+                        few(&retired, 8)
+                    );
+                    anyhow::ensure!(!names.is_empty(), why);
+                    eprintln!("{why}");
+                }
+                let retire = Retire { names, undo };
                 let retired: Retired =
                     api.for_commands().await?.post("/v1/nodes/retire", &retire).await?;
                 retired.warning.iter().for_each(|warning| eprintln!("Warning: {warning}"));

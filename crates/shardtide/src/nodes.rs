@@ -48,7 +48,21 @@ impl Choice {
         Ok(nodes.iter().filter(chosen).collect())
     }
 
-    pub async fn names(mut self, api: &Api) -> Result<Vec<String>> {
+    pub async fn names(self, api: &Api) -> Result<Vec<String>> {
+        Ok(self.split(api, |_| false).await?.0)
+    }
+
+    /// For `retire --undo`, which revives a secret. A rack has machines that left long ago, so a node
+    /// that has retired is chosen only by its name. Also gives those that are passed over.
+    pub async fn names_to_keep(self, api: &Api) -> Result<(Vec<String>, Vec<String>)> {
+        self.split(api, |node| node.state == NodeState::Retired).await
+    }
+
+    async fn split(
+        mut self,
+        api: &Api,
+        takes_name: fn(&NodeStatus) -> bool,
+    ) -> Result<(Vec<String>, Vec<String>)> {
         if self.is_empty() {
             return Err(usage("name some nodes, or give --machine or --rack"));
         }
@@ -56,7 +70,11 @@ impl Choice {
         // Those that a rebuild has left out are known by their names alone.
         let left_out = Vec::from_iter(self.names.extract_if(.., |it| status.left_out.contains(it)));
         let members = in_order(self.among(&status.nodes)?).into_iter();
-        Ok(members.map(|node| node.name.clone()).chain(left_out).collect())
+        let (chosen, passed_over): (Vec<_>, Vec<_>) =
+            members.partition(|node| !takes_name(node) || self.names.contains(&node.name));
+        let names =
+            |nodes: Vec<&NodeStatus>| Vec::from_iter(nodes.iter().map(|it| it.name.clone()));
+        Ok(([names(chosen), left_out].concat(), names(passed_over)))
     }
 }
 

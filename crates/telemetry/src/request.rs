@@ -66,6 +66,7 @@ pub struct RequestContext {
     span: Span,
     token: Arc<OnceLock<TokenHash>>,
     origin: Arc<OnceLock<Origin>>,
+    fields: usize,
     /// If it is an upload.
     refusals: Option<RefusedUploads>,
 }
@@ -82,8 +83,18 @@ impl RequestContext {
             span,
             token: Arc::default(),
             origin: Arc::default(),
+            fields: 0,
             refusals,
         }
+    }
+
+    pub fn with_fields(self, fields: usize) -> RequestContext {
+        RequestContext { fields, ..self }
+    }
+
+    /// How many headers and parameters it has. Each takes some hundred bytes, however short it is.
+    pub fn fields(&self) -> usize {
+        self.fields
     }
 
     /// That of the request which this task is serving.

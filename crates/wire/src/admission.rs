@@ -26,6 +26,8 @@ const LEAST_AGE: Duration = Duration::from_secs(1);
 /// One server's unauthenticated connections.
 pub struct Admission {
     places: Arc<Semaphore>,
+    /// For those that have authenticated.
+    seats: Arc<Semaphore>,
     waiting: Arc<Mutex<Waiting>>,
 }
 
@@ -45,9 +47,12 @@ struct Entry {
 impl Default for Admission {
     /// A process has two servers, so strangers can take at most half of its file descriptors.
     fn default() -> Admission {
-        let files = getrlimit(Resource::RLIMIT_NOFILE).map_or(u64::MAX, |(soft, _)| soft);
-        Admission::with_capacity((files / 4).clamp(1, Admission::MOST as u64) as usize)
+        Admission::with_capacity((most_files() / 4).clamp(1, Admission::MOST))
     }
+}
+
+fn most_files() -> usize {
+    getrlimit(Resource::RLIMIT_NOFILE).map_or(usize::MAX, |(soft, _)| soft as usize)
 }
 
 impl Admission {
@@ -55,7 +60,14 @@ impl Admission {
     pub const MOST: usize = 4096;
 
     fn with_capacity(capacity: usize) -> Admission {
-        Admission { places: Arc::new(Semaphore::new(capacity)), waiting: Arc::default() }
+        let [places, seats] = [capacity, Semaphore::MAX_PERMITS].map(Semaphore::new).map(Arc::new);
+        Admission { places, seats, waiting: Arc::default() }
+    }
+
+    /// Lets only so many connections authenticate, and no more than half of the file descriptors. So
+    /// there is always room for a newcomer to show who it is.
+    pub fn seating(self, most: usize) -> Admission {
+        Admission { seats: Arc::new(Semaphore::new(most.min(most_files() / 2))), ..self }
     }
 
     /// Makes room for a connection that has just been accepted. Accept no more until it returns.
@@ -79,6 +91,8 @@ impl Admission {
             number,
             deadline: since + TIMEOUT,
             evicted,
+            seats: self.seats.clone(),
+            seat: Mutex::default(),
             end: Mutex::default(),
         }
     }
@@ -103,6 +117,8 @@ pub struct Ticket {
     number: u64,
     deadline: Instant,
     evicted: CancellationToken,
+    seats: Arc<Semaphore>,
+    seat: Mutex<Option<OwnedSemaphorePermit>>,
     /// That of the credential which the connection showed last.
     end: Mutex<Option<BoxFuture<'static, ()>>>,
 }
@@ -114,10 +130,15 @@ impl Ticket {
     }
 
     /// The same, but the connection is closed when `end` comes, unless it has authenticated anew.
-    /// Call it from within what [`Ticket::supervise`] serves.
+    /// Call it from within what [`Ticket::supervise`] serves. If all the [seats](Admission::seating)
+    /// are taken, the limits still apply.
     pub fn authenticate_until(&self, end: impl Future<Output = ()> + Send + 'static) {
         *self.end.lock() = Some(end.boxed());
-        self.leave();
+        let mut seat = self.seat.lock();
+        *seat = seat.take().or_else(|| self.seats.clone().try_acquire_owned().ok());
+        if seat.is_some() {
+            self.leave();
+        }
     }
 
     pub fn is_authenticated(&self) -> bool {
@@ -224,5 +245,22 @@ mod tests {
         let too_late = sleep(TIMEOUT + LEAST_AGE);
         let outcomes = tokio::join!(member.supervise(just_in_time), stranger.supervise(too_late));
         assert_eq!(outcomes, (Some(()), None));
+    }
+
+    #[tokio::test(start_paused = true)]
+    async fn with_every_seat_taken_a_token_holds_no_place_that_a_newcomer_needs() {
+        let admission = Admission::with_capacity(1).seating(1);
+        let mut held = vec![];
+        for _ in 0..2 {
+            let (ticket, _) = admit(&admission).await;
+            (0..2).for_each(|_| ticket.authenticate_until(pending()));
+            held.push(ticket);
+        }
+        assert_eq!([&held[0], &held[1]].map(Ticket::is_authenticated), [true, false]);
+        let (newcomer, _) = admit(&admission).await;
+        assert_eq!([&held[0], &held[1]].map(is_closed), [false, true]);
+        held.clear();
+        newcomer.authenticate_until(pending());
+        assert!(newcomer.is_authenticated());
     }
 }

@@ -1,9 +1,10 @@
 //! Calling another process.
 
-use std::{sync::Arc, time::Duration};
+use std::{pin::pin, sync::Arc, time::Duration};
 
 use bytes::Bytes;
 use protocol::{Call, Party, Purpose, RpcError, Serial, encoding};
+use tokio::time::{error::Elapsed, timeout};
 
 use crate::{
     frame::Outgoing,
@@ -90,6 +91,29 @@ impl Peer {
         let sent = self.link.send(kind, Purpose::Control, self.expected, Outgoing::default(), None);
         let (answer, _) = sent.await.map_err(Error::Unreachable)?;
         Ok(encoding::decode(&answer.head).unwrap_or(Ok::<(), RpcError>(()))?)
+    }
+
+    /// A timeout for a call to this peer. The time that frames spend moving over a slow line is not
+    /// the peer's delay, so it doesn't count, up to ten times the limit.
+    pub async fn within<T>(
+        &self,
+        limit: Duration,
+        call: impl Future<Output = T>,
+    ) -> Result<T, Elapsed> {
+        const STEPS: u32 = 5;
+        let (mut call, mut counted, mut excused) = (pin!(call), 0, 0);
+        loop {
+            let before = self.link.traffic();
+            let outcome = timeout(limit / STEPS, &mut call).await;
+            let mut directions = before.into_iter().zip(self.link.traffic());
+            match directions.any(|((before, _), (now, is_due))| is_due && now > before) {
+                true if excused < 10 * STEPS => excused += 1,
+                _ => counted += 1,
+            }
+            if outcome.is_ok() || counted == STEPS {
+                return outcome;
+            }
+        }
     }
 
     /// Whether the last connection or attempt failed, and none has succeeded since. A peer that is

@@ -43,9 +43,20 @@ impl OwnSecret {
     }
 
     async fn join(&self, desk: &Desk, mark: Option<Mark>) -> Result<Joined, RpcError> {
+        self.join_with(desk, mark, |_| ()).await
+    }
+
+    async fn join_with(
+        &self,
+        desk: &Desk,
+        mark: Option<Mark>,
+        change: impl FnOnce(&mut Profile),
+    ) -> Result<Joined, RpcError> {
         let (name, address) = (self.name.clone(), NODES_ADDRESS.clone());
+        let mut profile = Profile { domain: name.clone(), name, address, capacity: 1 << 40 };
+        change(&mut profile);
         let mut join = Join {
-            profile: Profile { domain: name.clone(), name, address, capacity: 1 << 40 },
+            profile,
             incarnation: Incarnation(0),
             high_water_mark: mark.map(|it| it.0),
             stored_bytes: 0,
@@ -200,7 +211,7 @@ async fn a_node_acknowledges_only_as_itself_and_at_once_at_any_coordinator() {
         let (key, ack) = (protocol::AckKey::new(maker.secrets.current()), &mut certify.acks[0]);
         *ack = key.vouch(ack.node, certify.epoch, &certify.stripe, ack.shards.clone());
         maker.join(&other, None).await.unwrap();
-        assert_eq!(desk.call(&certify).await.is_ok(), is_accepted);
+        assert_eq!(desk.ask(&certify).await.is_ok(), is_accepted);
     }
 }
 
@@ -234,4 +245,42 @@ async fn a_forgotten_nodes_secret_has_ended() {
     fleet.make_room(&newcomer, Duration::MAX, CommitNumber(1));
     assert_eq!(fleet.join(newcomer).0, id);
     assert!(fleet.has_ended(&who) && fleet.roll().of(id).is_none());
+}
+
+#[tokio::test]
+async fn a_retired_nodes_secret_keeps_no_successor_out_and_ends_when_one_joins() {
+    let db = Scratch::sqlite();
+    let [desk, _] = cluster(&db, NEVER).await;
+    let with_the_join_secret = OwnSecret { name: "b".into(), secrets: SECRET.into() };
+    for new in [OwnSecret::new("a"), with_the_join_secret] {
+        let (old, elsewhere) = (OwnSecret::new(&new.name), |it: &mut Profile| it.address += "0");
+        old.join(&desk, None).await.unwrap();
+        assert!(new.join_with(&desk, None, elsewhere).await.is_err());
+        retire(&desk, &new.name, false).await;
+        new.join_with(&desk, None, elsewhere).await.unwrap();
+        retire(&desk, &new.name, true).await;
+        assert!(new.works(&desk).await && !old.works(&desk).await);
+        assert!(old.join(&desk, None).await.unwrap_err().to_string().contains("has ended"));
+    }
+}
+
+#[tokio::test]
+async fn a_node_puts_nothing_long_or_unprintable_into_a_view_or_a_report() {
+    let db = Scratch::sqlite();
+    let ([desk, _], node) = (cluster(&db, NEVER).await, OwnSecret::new("own"));
+    for text in ["x".repeat(1000), "\x1b[2J".into()] {
+        let (mut fleet, id) = (desk.fleet().await, protocol::NodeId(0));
+        fleet.join(Profile { domain: text.clone(), ..fleet.member(id).profile.clone() });
+        assert!(fleet.member(id).profile.check().is_ok());
+        for refusal in [
+            node.join_with(&desk, None, |it| it.domain = text.clone()).await,
+            node.join_with(&desk, None, |it| it.address = text.clone()).await,
+        ] {
+            assert!(matches!(refusal, Err(RpcError::Invalid(_))));
+        }
+    }
+    let mut long = sealed_heartbeat(node.join(&desk, None).await.unwrap());
+    long.vitals.lost = vec![desk.gateway().await.stripe(0); 1 << 18];
+    long.vitals.missing = vec![(Slice { volume: VOLUME, shard: Shard(0) }, 1); 1 << 18];
+    assert!(protocol::encoding::encode(&long.bounded()).len() < 1 << 20);
 }

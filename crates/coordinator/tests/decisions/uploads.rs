@@ -43,7 +43,7 @@ async fn only_a_quorum_of_this_epoch_certifies(db: &Scratch) {
     let mut relabelled = gateway.certify(0, 0);
     relabelled.epoch = Epoch(2);
     for call in [repeated, borrowed] {
-        assert!(matches!(a.call(&call).await, Err(RpcError::Invalid(_))));
+        assert_eq!(a.ask(&call).await, Err(RetryReason::TooFew));
     }
     let mut stranger = gateway.certify(0, 0);
     stranger.upload.session = a.gateway().await.session;
@@ -51,7 +51,7 @@ async fn only_a_quorum_of_this_epoch_certifies(db: &Scratch) {
 
     b.ask(&SUPERSEDE).await;
     assert_eq!(a.ask(&gateway.certify(0, 0)).await, Err(RetryReason::Switched(Epoch(2))));
-    assert!(matches!(a.call(&relabelled).await, Err(RpcError::Invalid(_))));
+    assert_eq!(a.ask(&relabelled).await, Err(RetryReason::TooFew));
     assert!(a.live().await.is_empty());
     gateway.fleet = a.fleet().await;
     assert_eq!(a.ask(&gateway.certify(0, 0)).await, Ok(()));
@@ -130,7 +130,7 @@ async fn a_last_stripe_is_held_to_the_same_rules_as_any(db: &Scratch) {
         a.ask(&stale).await.err(),
         Some(CatalogError::Retry(RetryReason::Switched(Epoch(2))))
     );
-    assert!(matches!(a.call(&relabelled).await, Err(RpcError::Invalid(_))));
+    assert_eq!(a.ask(&relabelled).await.err(), Some(CatalogError::Retry(RetryReason::TooFew)));
     assert_eq!((a.ask(&GetStatus).await.blobs, a.live().await.len()), (0, 0));
 
     gateway.fleet = a.fleet().await;

@@ -39,8 +39,8 @@ pub use strangers::{OTHER_CLUSTER, Stranger};
 pub use word::Word;
 
 use crate::{
-    Ack, ClusterId, Code, CommitNumber, DiskId, Epoch, History, Incarnation, NodeId, PageSize,
-    PublicKey, RpcError, Serial, Shard, ShardSet, Slice, Spared, Volume,
+    Ack, ClusterId, Code, CommitNumber, DiskId, Epoch, History, Incarnation, NodeId, NodeIdentity,
+    PageSize, PublicKey, RpcError, Serial, Shard, ShardSet, Slice, Spared, Volume,
 };
 
 #[derive(Clone, Debug, PartialEq, Eq, Hash, Serialize, Deserialize)]
@@ -123,6 +123,26 @@ pub struct Profile {
     /// What it is likely to fail with: its machine, or its rack.
     pub domain: String,
     pub capacity: u64,
+}
+
+impl Profile {
+    /// Of each text. They are all in every view, which has to fit in a frame.
+    const LONGEST: usize = NodeIdentity::LONGEST_NAME;
+
+    pub fn check(&self) -> Result<(), RpcError> {
+        let texts = [("name", &self.name), ("address", &self.address), ("domain", &self.domain)];
+        match texts.into_iter().find(|(_, text)| Profile::tame(text) != **text) {
+            Some((what, _)) => Err(RpcError::Invalid(format!(
+                "a node's {what} has at most {} bytes, and no control character",
+                Profile::LONGEST
+            ))),
+            None => Ok(()),
+        }
+    }
+
+    fn tame(text: &str) -> String {
+        text[..text.floor_char_boundary(Profile::LONGEST)].replace(char::is_control, "?")
+    }
 }
 
 #[derive(Clone, Debug, PartialEq, Eq, Hash, Serialize, Deserialize)]
@@ -395,6 +415,9 @@ impl Fleet {
 
     /// Takes in a node that has started, for the first time or again.
     pub fn join(&mut self, profile: Profile) -> (NodeId, Incarnation) {
+        // A rebuild can't refuse a node, and takes its word or a backup's.
+        let (address, domain) = (Profile::tame(&profile.address), Profile::tame(&profile.domain));
+        let profile = Profile { address, domain, ..profile };
         let node = self.find(&profile.name).unwrap_or(NodeId(self.members.len() as u32));
         let earlier = self.members.get(node.index());
         let incarnation = self.next_incarnation(&profile.name);

@@ -8,7 +8,7 @@ use std::collections::BTreeSet;
 use serde::{Deserialize, Serialize};
 
 use super::{Fleet, Member};
-use crate::{NodeId, NodeIdentity, Serial, edits::Retirement, encoding, report::NodeState};
+use crate::{DiskId, NodeId, NodeIdentity, Serial, edits::Retirement, encoding, report::NodeState};
 
 /// What nodes know of each other's secrets.
 #[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
@@ -95,6 +95,22 @@ impl Fleet {
     /// Whether it has been replaced, or its node forgotten. Nothing revives such a secret.
     pub fn has_ended(&self, who: &NodeIdentity) -> bool {
         self.owner_of(who).is_none() && self.ended.contains(who.serial)
+    }
+
+    pub fn has_retired(&self, node: NodeId) -> bool {
+        let member = self.member(node);
+        member.leaving && member.state(self.shares()[node.index()]) == NodeState::Retired
+    }
+
+    /// For a node that is about to join with the join secret. If the name's last machine has left,
+    /// or is leaving and this is another, nothing may revive that one's secret.
+    pub fn end_predecessors_secret(&mut self, name: &str, disk: Option<DiskId>) {
+        let Some(node) = self.find(name).filter(|&it| self.member(it).leaving) else { return };
+        let is_other = self.member(node).disk.zip(disk).is_some_and(|(old, new)| old != new);
+        if is_other || self.has_retired(node) {
+            let serial = self.members[node.index()].serial.take();
+            serial.into_iter().for_each(|it| self.ended.insert(it));
+        }
     }
 
     /// Records what a node has joined with: its own secret, which ends any earlier one, or else the

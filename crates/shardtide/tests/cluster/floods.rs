@@ -8,7 +8,7 @@ use std::{
 
 use nix::sys::resource::{Resource, getrlimit, setrlimit};
 
-use crate::harness::{Blob, Cluster, FOREVER};
+use crate::harness::{Blob, Cluster, FOREVER, SMALL};
 
 /// Far less than the time for which a stranger was once kept, and more than it is now.
 const WELL_WITHIN_IDLE: Duration = Duration::from_secs(60);
@@ -77,4 +77,24 @@ fn a_stranger_gets_one_answer_a_short_head_and_little_time_on_every_port() {
         assert!(last_words(connect(&port, endless.as_bytes())).starts_with("HTTP/1.1 431"));
     }
     assert_eq!(dribblers.map(last_words), ["", "", ""]);
+}
+
+#[test]
+fn few_strangers_with_thousands_of_fields_are_kept_waiting() {
+    let cluster = Cluster::up(SMALL);
+    let [api, s3, _] = ports(&cluster);
+    let fields = |count, each: fn(usize) -> String| String::from_iter((0..count).map(each));
+    let link = format!("AWSAccessKeyId={}&Expires=1&Signature=x", "0".repeat(24));
+    let query = fields(4000, |nth| format!("&{nth:x}"));
+    let request = format!("GET /reels/a?{link}{query} HTTP/1.1\r\nHost: localhost\r\n\r\n");
+    assert!(last_words(connect(&s3, request.as_bytes())).contains("at most 1200 parameters"));
+
+    // Whether a token is new can't be found out, so all who may wait do.
+    cluster.freeze(&["coordinator-0".into()]);
+    let headers = fields(1100, |nth| format!("h{nth}: 1\r\n"));
+    let request = format!("GET /v1/whoami HTTP/1.1\r\nAuthorization: Bearer x\r\n{headers}\r\n");
+    let strangers = Vec::from_iter((0..300).map(|_| connect(&api, request.as_bytes())));
+    let mut answers = strangers.into_iter().map(last_words);
+    assert!(answers.any(|said| said.contains("the gateway is overloaded")));
+    cluster.thaw(&["coordinator-0".into()]);
 }

@@ -46,6 +46,12 @@ fn a_rack_is_retired_at_once_and_status_stays_on_one_screen() {
     drop(seen);
     assert!(watch.wait().unwrap().success());
 
+    // A rack's undoing revives no node that has left, nor its secret.
+    cluster.run("retire --rack rack-0").ok();
+    cluster.run("retire --undo --rack rack-0").ok();
+    cluster.run("retire --undo --rack rack-1").fails(1, "give its name");
+    assert_eq!(listed(&cluster, "--state retiring,retired"), leaving);
+
     cluster.kill(&nodes(20..30));
     cluster.await_state(&nodes(20..30), NodeState::Dead);
     assert_eq!(listed(&cluster, "--unready"), nodes(20..30));

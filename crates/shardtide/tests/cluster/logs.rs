@@ -58,6 +58,13 @@ fn a_coordinator_logs_each_command_with_who_gave_it_and_how_it_ended() {
         cluster.run(&format!("{command} --token {token}")).ok();
         logged(&["carried out", r#"by="ada""#, command]);
     }
+    let blob = Blob::random(1000);
+    cluster.put(&blob);
+    for command in [format!("rm --holder local {}", blob.id), format!("rm --all {}", blob.id)] {
+        cluster.run(&format!("{command} --token {token}"));
+        cluster.assert_logged("gateway-0", &["began a command", r#"by="ada""#, &command]);
+    }
+    cluster.assert_logged("gateway-0", &["carried out", r#"by="ada""#, "rm --holder"]);
     let refused = cluster.request(Method::DELETE, "/v1/tokens/nobody").send().unwrap();
     let id = refused.headers()["x-request-id"].to_str().unwrap();
     logged(&["a command failed", id, "token revoke nobody", "why="]);

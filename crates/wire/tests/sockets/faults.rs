@@ -172,3 +172,16 @@ async fn a_silence_that_nobody_has_checked_since_fails_no_call() {
     sleep(Duration::from_secs(1)).await;
     assert_eq!(peer.call(&Echo(1)).await, Ok(1));
 }
+
+#[tokio::test]
+async fn time_on_a_slow_line_is_not_counted_against_a_peer() {
+    let server = Server::start().await;
+    let relay = Relay::to(&server).await;
+    [&relay.up, &relay.down].iter().for_each(|lane| lane.slow.store(true, SeqCst));
+    let (peer, limit) = (member().peer(&relay.address), Duration::from_secs(5));
+    // It takes at least 4 s each way.
+    let echo = peer.within(limit, peer.exchange(&Echo(1), vec![zeros(25 << 20)]));
+    let other = member().peer(&server.address);
+    let (echo, held) = tokio::join!(echo, soon(other.within(limit, other.call(&Hold(())))));
+    assert!(echo.is_ok_and(|it| it.is_ok()) && held.is_err());
+}

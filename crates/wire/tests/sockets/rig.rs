@@ -154,6 +154,8 @@ pub struct Lane {
     pub bytes: AtomicU64,
     /// Nothing passes, for now.
     pub blocked: AtomicBool,
+    /// At most 64 KiB pass in 10 ms.
+    pub slow: AtomicBool,
     /// The next bytes end their connection, as if the machine beyond had rebooted.
     pub reset: AtomicBool,
 }
@@ -194,6 +196,9 @@ impl Lane {
         while let Ok(len @ 1..) = from.read(&mut bytes).await {
             while self.blocked.load(SeqCst) {
                 sleep(Duration::from_millis(5)).await;
+            }
+            if self.slow.load(SeqCst) {
+                sleep(Duration::from_millis(10)).await;
             }
             self.bytes.fetch_add(len as u64, SeqCst);
             if self.reset.swap(false, SeqCst) || to.write_all(&bytes[..len]).await.is_err() {
