@@ -79,6 +79,14 @@ IDs in one row are the same bug. Those like `store-2` come from the reviews of t
 | [clients-1](clients-1.md), [clients-2](clients-2.md) | fixed | A request that had been retried took effect again, over a newer master | `writers_that_retry_are_linearizable_by_their_calls` | up to three rows an edit; a request more for a command; 503 for a slow write of a busy key |
 | [words-1](words-1.md) | fixed | Blobs on dead disks passed for saved | `what_lies_on_disks_that_fail_every_read_does_not_pass_for_saved` | a field; 503 for `HEAD` just after a rebuild |
 | [core-2](core-2.md), [words-2](words-2.md) | fixed | A fresh copy was dropped for one with no margin | `beyond_f_no_upload_is_confirmed_on_a_copy_that_is_not_safe` | beyond f, a round for each upload |
+| [keys-1](keys-1.md) | fixed | A new call with an earlier one's invocation ID got 200, and was not carried out | `test_a_new_call_with_an_old_id_is_carried_out` | a proxy's duplicate gets 503 |
+| [keys-2](keys-2.md) | fixed | A put that rclone had retried replaced a later master | `test_a_try_does_not_follow_its_retry_under_another_id` | a row for each S3 edit |
+| [keys-3](keys-3.md) | fixed | A copy that MinIO's SDK had retried was made again, from a newer source | `test_a_copy_does_not_follow_its_retry_from_a_newer_source` | none |
+| [keys-4](keys-4.md) | fixed | The first try of an `UploadPartCopy` took effect again | `test_a_copy_does_not_follow_its_retry_from_a_newer_source` | a field in `AddPart` |
+| [keys-5](keys-5.md) | fixed | Behind nginx, `aws s3 sync` skipped a file that had changed during its upload | `test_a_put_that_a_proxy_has_buffered_is_dated_by_its_signature` | a slow clock dates objects early |
+| [keys-6](keys-6.md) | fixed | A paused gateway undid an edit that came just after a coordinator's restart | `an_outage_counts_for_a_second_though_its_coordinator_has_restarted` | none |
+| [keys-7](keys-7.md) | fixed | A completion that had been in a paused gateway for an hour replaced a master | `a_completion_may_outlast_the_notes_only_by_work` | a long completion that is paused begins again |
+| [keys-8](keys-8.md) | fixed | A slow clock got an SDK's completion refused | `test_a_slow_clock_with_no_id_writes_what_others_have_written` | none |
 | [retry-1](retry-1.md) | fixed | A body that was read late made its request pass for new | `nor_with_a_body_that_it_reads_long_after_it_has_woken` | see [clients-1](clients-1.md) |
 | [retry-2](retry-2.md) | fixed | A copy that had been refused for its source was made later | `test_a_copy_whose_source_has_changed_between_its_tries_is_as_its_client_was_told` | see [clients-1](clients-1.md) |
 | [retry-3](retry-3.md) | fixed | One coordinator's fast clock dated a key in the future | `no_one_wrong_clock_sets_an_objects_date` | see [outside-4](outside-4.md) |

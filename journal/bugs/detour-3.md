@@ -11,7 +11,7 @@ and when that came. Another is refused if it was signed no later, is over 2 s la
 
 **Tests.** `test_a_try_with_no_id_does_not_follow_its_retry_whatever_its_clients_clock`, `test_nor_after_an_upload_that_was_signed_before_it_and_has_ended_since`, `test_a_slow_clock_with_no_id_writes_what_others_have_written`.
 
-**Cost.** One more row of `idempotency_keys`, for an hour, for each S3 edit that has no invocation ID. And the first two rows below.
+**Cost.** One more row of `idempotency_keys`, for an hour, for each S3 edit that is signed in a header. And the first two rows below.
 
 ## What no server can tell
 

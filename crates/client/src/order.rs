@@ -94,8 +94,13 @@ impl Clock {
     }
 
     fn is_client_waiting(&self, arrival: Arrival) -> bool {
-        arrival.at.elapsed() < CLIENT_WAITS_FOR
-            && self.now().woke.is_none_or(|woke| arrival.at >= woke.at + WAKING_TAKES)
+        self.has_run_for(arrival).is_some_and(|it| it < CLIENT_WAITS_FOR)
+    }
+
+    /// `None` if the process may have stood still since those bytes were sent.
+    fn has_run_for(&self, arrival: Arrival) -> Option<Duration> {
+        let is_awake = self.now().woke.is_none_or(|woke| arrival.at >= woke.at + WAKING_TAKES);
+        is_awake.then(|| arrival.at.elapsed())
     }
 }
 
@@ -133,6 +138,7 @@ impl Beginnings {
             signed: of_origin(|origin| {
                 Some(Signed { taken: origin.began.elapsed(), ..origin.signed? })
             }),
+            worked_for: clock.has_run_for(self.arrival).unwrap_or_default(),
         }
     }
 }
@@ -305,6 +311,19 @@ mod tests {
         sleep(Duration::from_secs(4)).await;
         let arrival = clock.now().arrival();
         assert_eq!(order_of(&clock, arrival, 164), (100, false));
+    }
+
+    #[tokio::test(start_paused = true)]
+    async fn a_pause_is_not_taken_for_work() {
+        for is_paused in [false, true] {
+            let (clock, hour) = (Clock::default(), Duration::from_secs(3600));
+            let mut beginnings =
+                Beginnings { arrival: clock.now().arrival(), nth: 0, is_last: false };
+            clock.now().ran = is_paused.then(Instant::now);
+            sleep(hour).await;
+            let worked_for = beginnings.order(&clock, at(3600)).worked_for;
+            assert_eq!(worked_for, if is_paused { Duration::ZERO } else { hour });
+        }
     }
 
     #[tokio::test(start_paused = true)]

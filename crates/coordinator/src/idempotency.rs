@@ -11,8 +11,8 @@ use ledger::{Error, Prefetch, Result, Txn};
 use protocol::{
     IdempotencyKey, RpcError, TokenHash,
     catalog::{
-        Answer, CatalogError, Edit, GetStamp, Idempotent, NewKey, Note, Order, Requester, Signed,
-        Stamp, Subjects,
+        Answer, Attempt, CatalogError, Edit, GetStamp, Idempotent, NewKey, Note, Order, Requester,
+        Signed, Stamp, Subjects,
     },
 };
 use serde::{Serialize, de::DeserializeOwned};
@@ -64,8 +64,8 @@ pub struct Guard {
     subjects: Subjects,
     may_take_hours: bool,
     /// That of its call, and which try of that it is.
-    call: Option<(Note, u32)>,
-    /// If it has no call's ID, but a signature's date.
+    call: Option<(Note, Try)>,
+    /// If it has a signature's date. A client that retries by itself gives each try another ID.
     alike: Option<(Note, Signed)>,
 }
 
@@ -92,26 +92,45 @@ impl Alike {
     }
 }
 
-/// What has come of the tries of a client's call.
+#[derive(Clone, Copy, PartialEq, Serialize, serde::Deserialize)]
+struct Try {
+    number: u32,
+    signed: Option<SystemTime>,
+    request: u64,
+}
+
+/// What has come of the tries that have one ID. That needn't be one call's: processes that were
+/// forked draw the same IDs. A call's tries have rising numbers, and are signed in that order.
 #[derive(Serialize, serde::Deserialize)]
 struct Tries<T> {
-    latest: u32,
-    outcome: Option<T>,
+    latest: Try,
+    outcome: Outcome<T>,
+}
+
+#[derive(Serialize, serde::Deserialize)]
+enum Outcome<T> {
+    None,
+    Succeeded(T),
+    /// And since then one has come that may be another call's, whose retry must not be told so.
+    Disputed,
 }
 
 impl Guard {
     pub fn of<E: Edit>(edit: &Idempotent<E>) -> Guard {
         let requester = edit.requester();
         let attempt = requester.order.and_then(|order| order.attempt);
-        let signed = requester.order.and_then(|order| order.signed).filter(|_| attempt.is_none());
+        let signed = requester.order.and_then(|order| order.signed);
+        let call = |it @ Attempt { number, request, .. }| {
+            let this = Try { number, signed: signed.map(|it| it.date), request };
+            Some((Note::of_call(it, requester.token, &edit.1)?, this))
+        };
         Guard {
             alike: signed.and_then(|it| Some((Note::of_alike(requester.token, &edit.1)?, it))),
             key: edit.0,
             requester,
             subjects: edit.1.subjects(),
             may_take_hours: edit.1.may_take_hours(),
-            call: attempt
-                .and_then(|it| Some((Note::of_call(it, requester.token, &edit.1)?, it.number))),
+            call: attempt.and_then(call),
         }
     }
 
@@ -165,26 +184,38 @@ impl Guard {
         txn: &mut Txn,
         decide: impl FnOnce(&mut Txn, Option<T>) -> BoxFuture<'_, Result<T>> + Send,
     ) -> Result<T> {
-        if let Some((note, number)) = self.call {
-            match txn.noted::<Tries<T>>(note).await? {
-                Some(Tries { outcome: Some(earlier), .. }) => {
-                    return decide(txn, Some(earlier)).await;
+        let mut earlier = None;
+        if let Some((note, this)) = self.call
+            && let Some(Tries::<T> { latest, outcome }) = txn.noted(note).await?
+        {
+            let is_no_later = this.number <= latest.number && this.signed <= latest.signed;
+            match outcome {
+                Outcome::Succeeded(it) if this == latest || this.number > latest.number => {
+                    earlier = Some(it)
                 }
-                Some(Tries { latest, .. }) if latest > number => {
+                Outcome::Succeeded(_) | Outcome::Disputed if is_no_later => {
+                    txn.note(note, &Tries::<T> { latest, outcome: Outcome::Disputed });
+                    return Err(CatalogError::Overtaken.into());
+                }
+                Outcome::None if is_no_later && this.number < latest.number => {
                     return Err(CatalogError::Overtaken.into());
                 }
                 _ => {}
             }
         }
-        if self.is_overtaken(txn).await? {
-            return Err(CatalogError::Overtaken.into());
-        }
-        let outcome = decide(txn, None).await;
-        if is_final(&outcome) {
-            self.note_subjects(txn).await?;
-            if let Some((note, latest)) = self.call {
-                txn.note(note, &Tries { latest, outcome: outcome.as_ref().ok() });
+        let is_repeat = earlier.is_some();
+        let outcome = if !is_repeat && self.is_overtaken(txn).await? {
+            Err(CatalogError::Overtaken.into())
+        } else {
+            let outcome = decide(txn, earlier).await;
+            if !is_repeat && is_final(&outcome) {
+                self.note_subjects(txn).await?;
             }
+            outcome
+        };
+        if let Some((note, latest)) = self.call.filter(|_| outcome.is_ok() || !is_repeat) {
+            let outcome = outcome.as_ref().map_or(Outcome::None, Outcome::Succeeded);
+            txn.note(note, &Tries { latest, outcome });
         }
         outcome
     }
@@ -218,7 +249,7 @@ impl Guard {
     }
 
     async fn is_overtaken(&self, txn: &mut Txn) -> Result<bool> {
-        let Some(Order { since, leeway, .. }) = self.requester.order else {
+        let Some(Order { since, leeway, worked_for, .. }) = self.requester.order else {
             return Ok(false);
         };
         for &note in &self.subjects.undone {
@@ -232,7 +263,8 @@ impl Guard {
         {
             return Ok(true);
         }
-        Ok(txn.may_have_forgotten(since) && !self.may_take_hours)
+        let excused = if self.may_take_hours { worked_for } else { Duration::ZERO };
+        Ok(txn.had_forgotten(since, excused))
     }
 }
 

@@ -369,7 +369,7 @@ fn to_catalog() -> Vec<Vec<u8>> {
         edit(CommitBlob { id: BLOB, source: None, reference: Reference::Name(naming.into()) }),
         edit(CommitBlob { id: BLOB, source: Some(source), reference: Reference::Hold("x".into()) }),
         edit(BeginMultipart(multipart)),
-        edit(AddPart { multipart: id, part, upload: UPLOAD, stripes: vec![] }),
+        edit(AddPart { multipart: id, part, upload: UPLOAD, stripes: vec![], copy_of: None }),
         spell(b'c', GetReferences(BLOB)),
         spell(b'c', ListBlobs { holder: Some("x".into()), after: Some(BLOB) }),
         spell(b'c', GetRetention),

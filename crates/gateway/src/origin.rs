@@ -58,11 +58,7 @@ pub fn note(client: &Arc<Client>, context: &RequestContext, request: Request) ->
         began: Instant::now(),
         since: since.map(|since| since.unwrap_or(OLDEST)),
         attempt: attempt(headers),
-        signed: s3::signed_at(headers).map(|date| Signed {
-            date,
-            is_old: false,
-            taken: Duration::ZERO,
-        }),
+        signed: s3::signed_at(headers).map(|date| Signed { date, taken: Duration::ZERO }),
         arrival: queued.unwrap_or_else(|| client.arrival()).into(),
     });
     let (client, context, mut resumed) = (client.clone(), context.clone(), None);
@@ -86,5 +82,9 @@ fn attempt(headers: &HeaderMap) -> Option<Attempt> {
     let words = headers.get("amz-sdk-request").and_then(|value| value.to_str().ok());
     let mut words = words.unwrap_or_default().split(';');
     let number = words.find_map(|word| word.trim().strip_prefix("attempt=")?.parse().ok());
-    Some(Attempt { call: call.finalize().into(), number: number.unwrap_or(1) })
+    Some(Attempt {
+        call: call.finalize().into(),
+        number: number.unwrap_or(1),
+        request: rand::random(),
+    })
 }

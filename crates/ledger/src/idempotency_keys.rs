@@ -43,7 +43,12 @@ impl Txn {
     /// Whether an answer that was given for this key may have been forgotten. A rebuild forgets
     /// all of them, and sets the clock back.
     pub fn may_have_forgotten(&self, idempotency_key: IdempotencyKey) -> bool {
-        idempotency_key.issued() + KEPT_FOR < self.now()
+        self.had_forgotten(idempotency_key, Duration::ZERO)
+    }
+
+    /// The same, so long ago.
+    pub fn had_forgotten(&self, idempotency_key: IdempotencyKey, ago: Duration) -> bool {
+        idempotency_key.issued() + KEPT_FOR < self.now().saturating_sub(ago)
             || !idempotency_key.is_from(&self.fleet().history)
     }
 

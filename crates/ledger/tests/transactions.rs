@@ -187,6 +187,16 @@ async fn coordinators_whose_uptimes_differ_do_not_make_the_clock_run_fast() {
     assert!(Duration::ZERO < gained && gained <= passed, "{gained:?} in {passed:?}");
 }
 
+/// Or an edit after it would seem to be no later than a request that was held up all through it.
+#[tokio::test]
+async fn an_outage_counts_for_a_second_though_its_coordinator_has_restarted() {
+    let db = Scratch::sqlite();
+    let now = async || open(&db).await.decide(|txn| Ok(txn.now())).await.unwrap();
+    let before = now().await;
+    tokio::time::sleep(Duration::from_millis(1100)).await;
+    assert!(now().await >= before + Duration::from_secs(1));
+}
+
 /// A jump would make heartbeats from before a restore look as if they came after it.
 #[tokio::test]
 async fn on_a_new_instance_that_is_behind_the_clock_neither_stands_nor_jumps() {

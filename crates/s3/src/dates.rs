@@ -16,6 +16,13 @@ impl Archive {
     pub async fn date_of(&self, headers: &HeaderMap) -> Result<SystemTime> {
         Ok(choose(self.client.dates_of_request().await?, headers))
     }
+
+    /// The same for one with a body, which a proxy may have gathered before any server saw it. A
+    /// signature is at most 15 minutes out.
+    pub async fn date_of_put(&self, headers: &HeaderMap) -> Result<SystemTime> {
+        let date = self.date_of(headers).await?;
+        Ok(signed_at(headers).map_or(date, |signed| signed.min(date)))
+    }
 }
 
 /// By the client's clock. A presigned URL has none, since it is used long after it was signed.

@@ -5,7 +5,7 @@ use std::time::UNIX_EPOCH;
 use futures::{StreamExt, TryStreamExt};
 use protocol::{
     MultipartId,
-    catalog::{Algorithm, BeginMultipart, CatalogError, GetMultipart, Multipart},
+    catalog::{Algorithm, BeginMultipart, CatalogError, GetMultipart, Multipart, Name},
 };
 use s3s::{S3Request, S3Response, dto::*};
 
@@ -21,7 +21,7 @@ use crate::{
 /// An upload, as a request names it.
 pub struct Target {
     pub id: MultipartId,
-    pub name: protocol::catalog::Name,
+    pub name: Name,
 }
 
 impl Target {
@@ -101,7 +101,7 @@ impl Archive {
         early: Early,
     ) -> Reply<UploadPartCopyOutput> {
         let target = Target::new(&input.bucket, &input.key, &input.upload_id)?;
-        let (_, source, _) = self.source(&headers).await?;
+        let (name, source, _) = self.source(&headers).await?;
         let range = match input.copy_source_range.as_deref().map(Range::parse) {
             None => 0..source.size,
             Some(Ok(Range::Int { first, last: Some(last) })) if last < source.size => {
@@ -112,7 +112,7 @@ impl Archive {
         let size = range.end - range.start;
         let blob = self.client.find_with_retries(source.blob).await?;
         let incoming = Incoming::of(self.client.open(blob, range).await?.err_into().boxed(), size)?;
-        let part = self.save_part(target, input.part_number, incoming, Some(early)).await?;
+        let part = self.save_part(target, input.part_number, incoming, Some((name, early))).await?;
         let mut result = CopyPartResult {
             e_tag: etag(&hex::encode(part.md5)),
             last_modified: Some(host::now().into()),
@@ -128,7 +128,7 @@ impl Archive {
         to: Target,
         number: i32,
         mut incoming: Incoming,
-        early: Option<Early>,
+        copy: Option<(Name, Early)>,
     ) -> Result<Verified> {
         let number = number.try_into().unwrap_or(0);
         let mut part = self.client.upload_part(to.id, number, incoming.size).await?;
@@ -136,6 +136,8 @@ impl Archive {
         if let Some(algorithm) = part.multipart.algorithm {
             incoming.require(algorithm)?;
         }
+        let (source, early) = copy.unzip();
+        part.copy_of = source;
         let fill = async {
             while let Some(bytes) = part.wait_for(incoming.next()).await?? {
                 part.write(bytes).await?;

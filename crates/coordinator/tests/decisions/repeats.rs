@@ -20,6 +20,7 @@ on_both_databases!(
     a_revoked_token_starts_no_change,
     a_join_whose_answer_was_lost_is_not_taken_for_a_restart,
     a_copy_that_comes_after_its_key_is_forgotten_is_refused,
+    a_completion_may_outlast_the_notes_only_by_work,
     a_copy_that_comes_after_a_rebuild_is_refused,
 );
 
@@ -183,6 +184,21 @@ async fn a_copy_that_comes_after_its_key_is_forgotten_is_refused(db: &Scratch) {
     })
     .await;
     a.ask(&Idempotent(a.ask(&NewKey {}).await, DropHolds(BLOB, None), None)).await.unwrap();
+}
+
+async fn a_completion_may_outlast_the_notes_only_by_work(db: &Scratch) {
+    let [a, _] = cluster(db, 10 * NEVER).await;
+    let mut completion = a.gateway().await.record(0, BLOB, &[0]).1;
+    completion.source.as_mut().unwrap().multipart = Some(protocol::MultipartId([1; 16]));
+    let since = Order::since(a.ask(&NewKey {}).await);
+    db.execute("UPDATE head SET clock_ms = clock_ms + 3700000");
+    for (seconds, is_refused) in [(0, true), (3700, false)] {
+        let Stamp { key, .. } = a.ask(&GetStamp { is_exact: true }).await;
+        let order = Some(Order { worked_for: std::time::Duration::from_secs(seconds), ..since });
+        let edit = Idempotent(key, completion.clone(), Some(Requester { token: None, order }));
+        let answer = a.call(&edit).await;
+        assert_eq!(matches!(answer, Ok(Err(CatalogError::Overtaken))), is_refused, "{answer:?}");
+    }
 }
 
 /// Its gateway was paused between two attempts.

@@ -346,6 +346,7 @@ pub struct AddPart {
     pub part: Part,
     pub upload: UploadId,
     pub stripes: Vec<StripeId>,
+    pub copy_of: Option<Name>,
 }
 
 #[derive(Clone, Debug, Serialize, Deserialize)]

@@ -68,14 +68,14 @@ pub struct Order {
     pub attempt: Option<Attempt>,
     #[serde(default)]
     pub signed: Option<Signed>,
+    /// How long its gateway has had it, or zero if that has stood still meanwhile.
+    pub worked_for: Duration,
 }
 
 /// When an S3 client signed its request, by its own clock.
 #[derive(Clone, Copy, Debug, Serialize, Deserialize)]
 pub struct Signed {
     pub date: SystemTime,
-    /// No longer set or read.
-    pub is_old: bool,
     /// How long the request has been at its gateway.
     #[serde(default)]
     pub taken: Duration,
@@ -83,7 +83,13 @@ pub struct Signed {
 
 impl Order {
     pub fn since(since: IdempotencyKey) -> Order {
-        Order { since, leeway: Duration::ZERO, attempt: None, signed: None }
+        Order {
+            since,
+            leeway: Duration::ZERO,
+            attempt: None,
+            signed: None,
+            worked_for: Duration::ZERO,
+        }
     }
 }
 
@@ -94,6 +100,8 @@ pub struct Attempt {
     pub call: [u8; 32],
     /// From 1.
     pub number: u32,
+    /// Drawn by the gateway, which may bring one request to the ledger several times.
+    pub request: u64,
 }
 
 /// Names something that the ledger remembers for a while.
@@ -113,12 +121,12 @@ impl Note {
     pub fn of_call<E: Edit>(attempt: Attempt, token: Option<TokenHash>, edit: &E) -> Option<Note> {
         let (content, token) = (edit.content()?, token.map_or([0; 32], |token| token.0));
         let subjects = Vec::from_iter(edit.subjects().edited.iter().flat_map(|note| note.0));
-        Some(Note::of("call", &[&attempt.call, &token, &[E::KIND], &subjects, &content]))
+        Some(Note::of("tries", &[&attempt.call, &token, &[E::KIND], &subjects, &content]))
     }
 
-    /// The last of the requests that may be this one's retries, if it has no ID.
+    /// The last of the requests that may be this one's retries, whatever their IDs.
     pub fn of_alike<E: Edit>(token: Option<TokenHash>, edit: &E) -> Option<Note> {
-        let (content, token) = (edit.content()?, token.map_or([0; 32], |token| token.0));
+        let (content, token) = (edit.likeness()?, token.map_or([0; 32], |token| token.0));
         let subjects = Vec::from_iter(edit.subjects().undone.iter().flat_map(|note| note.0));
         Some(Note::of("alike", &[&token, &[E::KIND], &subjects, &content]))
     }
@@ -172,7 +180,13 @@ pub trait About {
         None
     }
 
-    /// Whether it can rightly take longer than notes are kept. Only one of its tries can take effect.
+    /// What else they have in common, even if each has an outcome of its own.
+    fn likeness(&self) -> Option<Vec<u8>> {
+        self.content()
+    }
+
+    /// Whether its gateway can rightly work on it for longer than notes are kept. Only one of its
+    /// tries can take effect.
     fn may_take_hours(&self) -> bool {
         false
     }
@@ -287,7 +301,14 @@ impl About for AbortMultipart {
 
 impl About for AddPart {
     fn subjects(&self) -> Subjects {
-        Subjects::all([Note::of("part", &[&self.multipart.0, &self.part.number.to_be_bytes()])])
+        let part = Note::of("part", &[&self.multipart.0, &self.part.number.to_be_bytes()]);
+        let source = self.copy_of.as_ref().map(|it| Note::of_name(&it.bucket, &it.key));
+        Subjects { edited: vec![part], undone: [part].into_iter().chain(source).collect() }
+    }
+
+    /// A copy's source may have another value by its next try.
+    fn likeness(&self) -> Option<Vec<u8>> {
+        if self.copy_of.is_some() { Some(vec![]) } else { self.content() }
     }
 
     fn content(&self) -> Option<Vec<u8>> {

@@ -262,7 +262,9 @@ impl Shared {
             subtrees: SubtreeHasher::new(0, 0).finish(),
             stripes: vec![],
         };
-        gateway.edit(AddPart { multipart: id, part, upload, stripes: vec![stripe.id] }).await?;
+        gateway
+            .edit(AddPart { multipart: id, part, upload, stripes: vec![stripe.id], copy_of: None })
+            .await?;
         gateway.release(upload);
         Ok(())
     }

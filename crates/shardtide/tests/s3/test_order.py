@@ -10,21 +10,65 @@ from rig import Case, Signed, sha256
 
 
 class Tries(Case):
-    def attempt(self, call, number, method, body=b"", headers={}):
-        sdk = {"amz-sdk-invocation-id": call, "amz-sdk-request": f"attempt={number}; max=5"}
-        return Signed(method, f"/{self.bucket}/a", sha256(body), headers).send(body, sdk)[0]
+    first_signed = {}
 
-    def test_the_tries_of_one_call_take_effect_once_in_any_order(self):
+    def attempt(self, call, number, method, body=b"", headers={}):
+        """All of a call's tries are signed in one second."""
+        sdk = {"amz-sdk-invocation-id": call, "amz-sdk-request": f"attempt={number}; max=5"}
+        when = self.first_signed.setdefault(call, datetime.now(timezone.utc))
+        return Signed(method, f"/{self.bucket}/a", sha256(body), headers, when).send(body, sdk)[0]
+
+    def requests(self):
         self.put("source", b"draft")
         copy = {"x-amz-copy-source": f"{self.bucket}/source"}
-        for request, status in (("PUT", b"draft"), 200), (("PUT", b"", copy), 200), (("DELETE",), 204):
-            for first, second in (1, 2), (2, 1):
+        return (("PUT", b"draft"), 200), (("PUT", b"", copy), 200), (("DELETE",), 204)
+
+    def test_the_tries_of_one_call_take_effect_once_in_any_order(self):
+        for request, status in self.requests():
+            for tries in {1: status, 2: status}, {2: status, 1: 503}, {1: status, 3: status, 2: 503}:
                 call = uuid.uuid4().hex
-                self.assertEqual(self.attempt(call, first, *request), status)
-                self.put("a", b"master")
-                self.put("source", call.encode())
-                self.assertEqual(self.attempt(call, second, *request), status)
-                self.assertEqual(self.read("a"), b"master")
+                for nth, (number, answer) in enumerate(tries.items()):
+                    self.assertEqual(self.attempt(call, number, *request), answer)
+                    if nth:
+                        self.assertEqual(self.read("a"), b"master")
+                    self.put("a", b"master")
+                    self.put("source", call.encode())
+
+    def test_a_new_call_with_an_old_id_is_carried_out(self):
+        for request, status in self.requests():
+            for later in 0, 1:
+                call = uuid.uuid4().hex
+                self.assertEqual(self.attempt(call, 1, *request), status)
+                self.put("a", b"between")
+                self.first_signed[call] += timedelta(seconds=later)
+                # Within the second it can't be told from a late try, and so is sent again.
+                if not later:
+                    self.assertEqual(self.attempt(call, 1, *request), 503)
+                    self.first_signed[call] += timedelta(seconds=1)
+                self.assertEqual(self.attempt(call, 2 - later, *request), status)
+                self.assertEqual([self.read("a")] if "a" in self.keys() else [], [b"draft"] * (status == 200))
+
+    def test_a_try_does_not_follow_its_retry_under_another_id(self):
+        for request, status in self.requests():
+            first, retry = uuid.uuid4().hex, uuid.uuid4().hex
+            self.first_signed[first] = datetime.now(timezone.utc) - timedelta(seconds=30)
+            self.assertEqual(self.attempt(retry, 1, *request), status)
+            self.put("a", b"master")
+            self.assertEqual((self.attempt(first, 1, *request), self.read("a")), (503, b"master"))
+
+    def test_a_copy_does_not_follow_its_retry_from_a_newer_source(self):
+        """The retry has the first try's signature, as urllib3's do."""
+        self.put("source", b"master")
+        upload = self.at("a") | {"UploadId": self.s3.create_multipart_upload(**self.at("a"))["UploadId"]}
+        path, source = f"/{self.bucket}/a", {"x-amz-copy-source": f"{self.bucket}/source"}
+        part = f"{path}?partNumber=1&uploadId={upload['UploadId']}"
+        copies = [Signed("PUT", it, sha256(b""), source) for it in (path, part)]
+        self.assertEqual([copy.send()[0] for copy in copies], [200, 200])
+        parts = self.s3.list_parts(**upload)["Parts"]
+        self.put("source", b"draft")
+        time.sleep(4)
+        self.assertEqual([copy.send()[0] for copy in copies], [503, 503])
+        self.assertEqual((self.read("a"), self.s3.list_parts(**upload)["Parts"]), (b"master", parts))
 
     def test_a_retry_does_not_fail_the_condition_that_its_first_try_made_false(self):
         call, absent = uuid.uuid4().hex, {"if-none-match": "*"}
@@ -52,7 +96,8 @@ class Tries(Case):
     def test_a_part_is_not_replaced_by_an_earlier_try_of_the_one_before(self):
         upload = self.at("a") | {"UploadId": self.s3.create_multipart_upload(**self.at("a"))["UploadId"]}
         path, call = f"/{self.bucket}/a?partNumber=1&uploadId={upload['UploadId']}", uuid.uuid4().hex
-        send = lambda: Signed("PUT", path, sha256(b"draft")).send(b"draft", {"amz-sdk-invocation-id": call})
+        first = Signed("PUT", path, sha256(b"draft"))
+        send = lambda: first.send(b"draft", {"amz-sdk-invocation-id": call})
         self.assertEqual(send()[0], 200)
         etag = self.s3.upload_part(**upload, PartNumber=1, Body=b"master")["ETag"]
         send()
@@ -64,9 +109,7 @@ class Tries(Case):
         return Signed(method, f"/{self.bucket}/a", sha256(body), headers, when).send(body)[0]
 
     def test_a_try_with_no_id_does_not_follow_its_retry_whatever_its_clients_clock(self):
-        self.put("source", b"draft")
-        copy = {"x-amz-copy-source": f"{self.bucket}/source"}
-        for request, status in (("PUT", b"draft"), 200), (("PUT", b"", copy), 200), (("DELETE",), 204):
+        for request, status in self.requests():
             for clock in -300, 0, 300:
                 self.assertEqual(self.signed(clock, *request), status)
                 self.assertEqual(self.signed(clock, "PUT", master := os.urandom(8)), 200)
@@ -151,6 +194,11 @@ class Dates(Case):
         self.assertEqual((complete()["ETag"], self.read("a")), (etag, b"master"))
         self.s3.delete_object(**self.at("a"))
         self.assertEqual((complete()["ETag"], self.keys()), (etag, []))
+
+    def test_a_put_that_a_proxy_has_buffered_is_dated_by_its_signature(self):
+        when = datetime.now(timezone.utc).replace(microsecond=0) - timedelta(seconds=30)
+        self.assertEqual(Signed("PUT", f"/{self.bucket}/a", sha256(b"x"), when=when).send(b"x")[0], 200)
+        self.assertEqual(self.date("a"), when)
 
     def test_other_metadata_is_another_value(self):
         complete = self.begin("a")

@@ -1,0 +1,16 @@
+# keys-1: a new call with an earlier one's invocation ID got 200, and was not carried out
+
+**Found by** an independent test of the clients.
+
+**How it showed.** A worker that had used AWS's SDK for C++ forked for each job, so every job sent the same IDs. The second job's copy, delete or put succeeded, and changed nothing. That came of the fix of [clients-1](clients-1.md).
+
+**Cause.** Any request with a noted ID, token, key and bytes got the noted outcome. S3 gives the header no meaning, so nothing makes SDKs keep it unique.
+
+**Fix.** Only a try with a higher number is given an earlier outcome. One whose number is no higher, and that was signed later, is a new call. One that was signed no later may be a late try or a new call: it gets 503,
+and the outcome is given to nobody afterwards, so the new call's retry is carried out.
+
+**What no server can tell** is a new call whose first try never reached the ledger. Its second is then byte for byte a retry of the old call, whose answer may have been lost, and gets that outcome. It takes a reused ID, the same key and bytes within the hour, and a fault.
+
+**Test.** `test_a_new_call_with_an_old_id_is_carried_out`. `test_the_tries_of_one_call_take_effect_once_in_any_order` now signs a call's tries in one second, expects 503 for an earlier try, and has a third order.
+
+**Cost.** If a proxy sends one try twice, the second gets 503, and the client's retry is carried out anew, as S3 would. A field in `Attempt`.
