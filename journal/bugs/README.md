@@ -87,6 +87,10 @@ IDs in one row are the same bug. Those like `store-2` come from the reviews of t
 | [keys-6](keys-6.md) | fixed | A paused gateway undid an edit that came just after a coordinator's restart | `an_outage_counts_for_a_second_though_its_coordinator_has_restarted` | none |
 | [keys-7](keys-7.md) | fixed | A completion that had been in a paused gateway for an hour replaced a master | `a_completion_may_outlast_the_notes_only_by_work` | a long completion that is paused begins again |
 | [keys-8](keys-8.md) | fixed | A slow clock got an SDK's completion refused | `test_a_slow_clock_with_no_id_writes_what_others_have_written` | none |
+| [keys-9](keys-9.md) | fixed | After PostgreSQL's clock had stepped back, a held-up command passed later edits | `nor_does_it_when_the_servers_clock_steps_back_or_coordinators_wait_for_the_lock` | none |
+| [keys-11](keys-11.md) | fixed | Two short outages of a gateway's link let an old put pass | `what_may_have_lain_in_a_socket_is_no_sign_of_its_client` | a put that a gateway reads slowly may be overtaken |
+| [keys-12](keys-12.md) | fixed | A gateway that was paused before it had heard the ledger's time took what had waited for fresh | `a_gateway_that_had_heard_nothing_before_a_pause_takes_nothing_for_fresh` | none |
+| [keys-13](keys-13.md) | fixed | One machine's fast clock made `aws s3 sync` skip a changed file | `no_one_wrong_clock_sets_an_objects_date` | none |
 | [retry-1](retry-1.md) | fixed | A body that was read late made its request pass for new | `nor_with_a_body_that_it_reads_long_after_it_has_woken` | see [clients-1](clients-1.md) |
 | [retry-2](retry-2.md) | fixed | A copy that had been refused for its source was made later | `test_a_copy_whose_source_has_changed_between_its_tries_is_as_its_client_was_told` | see [clients-1](clients-1.md) |
 | [retry-3](retry-3.md) | fixed | One coordinator's fast clock dated a key in the future | `no_one_wrong_clock_sets_an_objects_date` | see [outside-4](outside-4.md) |

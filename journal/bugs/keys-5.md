@@ -6,7 +6,7 @@
 
 **Cause.** An object was dated by the middle one of three clocks, and both servers had first seen the request at its end.
 
-**Fix.** A put is dated by its signature, if that is earlier.
+**Fix.** It is dated by the signature, unless both servers' times are earlier.
 
 **Test.** `test_a_put_that_a_proxy_has_buffered_is_dated_by_its_signature`.
 

@@ -19,6 +19,9 @@ use crate::{Client, Error, PAUSE, Result, lanes::Lane, with_retries};
 /// Less than any client's timeout by default, and more than it takes to save a last stripe.
 pub const CLIENT_WAITS_FOR: Duration = Duration::from_secs(8);
 
+/// An edit that has been on its way since then is always refused.
+pub const OLDEST: IdempotencyKey = IdempotencyKey([0; 16]);
+
 /// How often a gateway asks for the ledger's time, and looks whether it has stood still.
 const TICK: Duration = Duration::from_millis(250);
 
@@ -69,7 +72,7 @@ impl State {
 
     fn heard_by(&self, then: Instant) -> Option<IdempotencyKey> {
         let waking = self.woke.filter(|woke| then < woke.at + WAKING_TAKES);
-        waking.map_or(self.heard.map(|(key, _)| key), |woke| woke.heard)
+        waking.map_or(Some(self.heard.map_or(OLDEST, |(key, _)| key)), |woke| woke.heard)
     }
 }
 
@@ -311,6 +314,15 @@ mod tests {
         sleep(Duration::from_secs(4)).await;
         let arrival = clock.now().arrival();
         assert_eq!(order_of(&clock, arrival, 164), (100, false));
+    }
+
+    #[tokio::test(start_paused = true)]
+    async fn a_gateway_that_had_heard_nothing_before_a_pause_takes_nothing_for_fresh() {
+        let clock = Clock::default();
+        clock.now().ran = Some(Instant::now());
+        sleep(Duration::from_secs(60)).await;
+        let arrival = clock.now().arrival();
+        assert_eq!(order_of(&clock, arrival, 160), (0, false));
     }
 
     #[tokio::test(start_paused = true)]

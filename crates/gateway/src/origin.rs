@@ -1,16 +1,21 @@
 //! Noting when each request came, so that one which was held up undoes no later edit (rule 9).
 
-use std::{sync::Arc, time::Duration};
+use std::{
+    pin::Pin,
+    sync::Arc,
+    task::{Context, Poll, ready},
+    time::Duration,
+};
 
 use axum::{
-    body::Body,
+    body::{Body, Bytes, HttpBody},
     extract::{Request, State},
     http::{HeaderMap, StatusCode},
 };
-use client::{CLIENT_WAITS_FOR, Client};
-use http_body_util::BodyExt;
+use client::{CLIENT_WAITS_FOR, Client, OLDEST};
+use hyper::body::{Frame, SizeHint};
 use protocol::{
-    IdempotencyKey, Role,
+    Role,
     catalog::{Attempt, Signed, Since},
 };
 use telemetry::{Arrival, Origin, RequestContext};
@@ -20,8 +25,6 @@ use crate::{Answer, Via, auth::Reader, json::Json, problem::Problem};
 
 /// After a stall or a pause, bytes may come from buffers whose client has long gone. Not for this long.
 const DRAINED_AFTER: Duration = Duration::from_secs(60);
-
-const OLDEST: IdempotencyKey = IdempotencyKey([0; 16]);
 
 /// A connection may have waited in the kernel's queue since then, as when the gateway has too many.
 /// Its first request is that old.
@@ -61,16 +64,88 @@ pub fn note(client: &Arc<Client>, context: &RequestContext, request: Request) ->
         signed: s3::signed_at(headers).map(|date| Signed { date, taken: Duration::ZERO }),
         arrival: queued.unwrap_or_else(|| client.arrival()).into(),
     });
-    let (client, context, mut resumed) = (client.clone(), context.clone(), None);
-    let note_bytes = move |_: &_| {
-        let mut arrival = context.origin().expect("it was set above").arrival.lock();
-        if client.is_recent(*arrival)
-            || resumed.get_or_insert_with(Instant::now).elapsed() > DRAINED_AFTER
+    let (client, context) = (client.clone(), context.clone());
+    request.map(|body| {
+        let stretch = Stretch::from(client.arrival());
+        Body::new(Arriving { body, client, context, stretch, waits_since: None, resumed: None })
+    })
+}
+
+/// A body that notes when its bytes were sent, which may be long before they are read.
+struct Arriving {
+    body: Body,
+    client: Arc<Client>,
+    context: RequestContext,
+    stretch: Stretch,
+    waits_since: Option<Instant>,
+    resumed: Option<Instant>,
+}
+
+/// What has been read since the last sign that the client was sending.
+struct Stretch {
+    began: Arrival,
+    bytes: usize,
+    waited: Duration,
+}
+
+impl Stretch {
+    /// More than the sockets on the way hold.
+    const BUFFERED: usize = 16 << 20;
+    /// More than it takes to hand over what has come.
+    const WAITED: Duration = Duration::from_millis(250);
+
+    fn from(began: Arrival) -> Stretch {
+        Stretch { began, bytes: 0, waited: Duration::ZERO }
+    }
+
+    /// Takes in a frame. If it is such a sign, gives a time since which the client has sent something.
+    fn add(&mut self, bytes: usize, waited: Duration, now: Arrival) -> Option<Arrival> {
+        self.bytes += bytes;
+        self.waited += waited;
+        let is_awaited = self.waited >= Self::WAITED;
+        let sent = (is_awaited || self.bytes >= Self::BUFFERED).then_some(if is_awaited {
+            now
+        } else {
+            self.began
+        })?;
+        *self = Stretch::from(now);
+        Some(sent)
+    }
+}
+
+impl HttpBody for Arriving {
+    type Data = Bytes;
+    type Error = axum::Error;
+
+    fn poll_frame(
+        mut self: Pin<&mut Self>,
+        task: &mut Context<'_>,
+    ) -> Poll<Option<Result<Frame<Bytes>, axum::Error>>> {
+        let this = &mut *self;
+        let since = *this.waits_since.get_or_insert_with(Instant::now);
+        let next = ready!(Pin::new(&mut this.body).poll_frame(task));
+        this.waits_since = None;
+        if let Some(Ok(frame)) = &next
+            && let bytes = frame.data_ref().map_or(0, Bytes::len)
+            && let Some(sent) = this.stretch.add(bytes, since.elapsed(), this.client.arrival())
         {
-            (*arrival, resumed) = (client.arrival(), None);
+            let mut arrival = this.context.origin().expect("`note` has set it").arrival.lock();
+            if this.client.is_recent(*arrival)
+                || this.resumed.get_or_insert_with(Instant::now).elapsed() > DRAINED_AFTER
+            {
+                (*arrival, this.resumed) = (sent, None);
+            }
         }
-    };
-    request.map(|body| Body::new(body.inspect_frame(note_bytes)))
+        Poll::Ready(next)
+    }
+
+    fn is_end_stream(&self) -> bool {
+        self.body.is_end_stream()
+    }
+
+    fn size_hint(&self) -> SizeHint {
+        self.body.size_hint()
+    }
 }
 
 /// AWS's SDKs send one ID with every try of a call, and `attempt=N` among other things.
@@ -87,4 +162,23 @@ fn attempt(headers: &HeaderMap) -> Option<Attempt> {
         number: number.unwrap_or(1),
         request: rand::random(),
     })
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn what_may_have_lain_in_a_socket_is_no_sign_of_its_client() {
+        let start = Instant::now();
+        let at = |seconds| Arrival { at: start + Duration::from_secs(seconds), heard: None };
+        let mut stretch = Stretch::from(at(0));
+        let mut read = |megabytes: usize, waited_ms, now| {
+            let sent = stretch.add(megabytes << 20, Duration::from_millis(waited_ms), at(now));
+            sent.map(|it| (it.at - start).as_secs())
+        };
+        assert_eq!(read(1, 0, 6), None);
+        assert_eq!([read(1, 200, 7), read(1, 200, 8)], [None, Some(8)]);
+        assert_eq!([read(16, 0, 9), read(16, 0, 10)], [Some(8), Some(9)]);
+    }
 }

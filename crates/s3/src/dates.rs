@@ -1,5 +1,5 @@
 //! Dating an upload. A key's dates never go back, so one in the future would stay, and until it had
-//! come a sync would skip every change to that file. So no single clock is believed.
+//! come a sync would skip every change to that file. So no single clock can make one later.
 
 use std::time::SystemTime;
 
@@ -16,13 +16,6 @@ impl Archive {
     pub async fn date_of(&self, headers: &HeaderMap) -> Result<SystemTime> {
         Ok(choose(self.client.dates_of_request().await?, headers))
     }
-
-    /// The same for one with a body, which a proxy may have gathered before any server saw it. A
-    /// signature is at most 15 minutes out.
-    pub async fn date_of_put(&self, headers: &HeaderMap) -> Result<SystemTime> {
-        let date = self.date_of(headers).await?;
-        Ok(signed_at(headers).map_or(date, |signed| signed.min(date)))
-    }
 }
 
 /// By the client's clock. A presigned URL has none, since it is used long after it was signed.
@@ -32,10 +25,11 @@ pub fn signed_at(headers: &HeaderMap) -> Option<SystemTime> {
     Some(date.assume_utc().into()).filter(|&date| date >= SystemTime::UNIX_EPOCH)
 }
 
-/// The middle one of the two servers' and the client's, or the earlier if the client gives none.
-fn choose(servers: [SystemTime; 2], headers: &HeaderMap) -> SystemTime {
+/// The client's, which a sync compares with, is from before any proxy, and is at most 15 minutes out.
+/// But never later than both servers', and the earlier of those if the client gives none.
+pub fn choose(servers: [SystemTime; 2], headers: &HeaderMap) -> SystemTime {
     let (early, late) = (servers[0].min(servers[1]), servers[0].max(servers[1]));
-    signed_at(headers).map_or(early, |signed| signed.clamp(early, late))
+    signed_at(headers).map_or(early, |signed| signed.min(late))
 }
 
 #[cfg(test)]
@@ -56,6 +50,7 @@ mod tests {
             assert_eq!(choose([other, at(100)], &right), at(100));
         }
         assert_eq!(choose([at(100); 2], &wrong), at(100));
+        assert_eq!(choose([at(700); 2], &right), at(100), "one machine may have both servers");
         assert_eq!(choose([at(86_400), at(100)], &HeaderMap::new()), at(100));
     }
 }

@@ -36,7 +36,7 @@ impl Archive {
             size: staged.size,
             etag: hex::encode(md5),
             checksum,
-            modified: self.date_of_put(&headers).await?,
+            modified: self.date_of(&headers).await?,
             multipart: None,
             named: None,
         };
