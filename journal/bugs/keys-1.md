@@ -6,8 +6,9 @@
 
 **Cause.** Any request with a noted ID, token, key and bytes got the noted outcome. S3 gives the header no meaning, so nothing makes SDKs keep it unique.
 
-**Fix.** Only a try with a higher number is given an earlier outcome. One whose number is no higher, and that was signed later, is a new call. One that was signed no later may be a late try or a new call: it gets 503,
-and the outcome is given to nobody afterwards, so the new call's retry is carried out.
+**Fix.** Only a try with a higher number is given an earlier outcome. One whose number is no higher, and that was signed later, is a new call. One that was signed no later gets 503.
+If it is a first try, and follows another first try or was signed in the same second as the last, it may be a new call. Then the outcome is given to nobody afterwards, so that call's retry is carried out.
+At first any late try did that, and `writers_that_retry_are_linearizable_by_their_calls` saw a call take effect twice.
 
 **What no server can tell** is a new call whose first try never reached the ledger. Its second is then byte for byte a retry of the old call, whose answer may have been lost, and gets that outcome. It takes a reused ID, the same key and bytes within the hour, and a fault.
 

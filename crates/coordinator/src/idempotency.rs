@@ -189,12 +189,16 @@ impl Guard {
             && let Some(Tries::<T> { latest, outcome }) = txn.noted(note).await?
         {
             let is_no_later = this.number <= latest.number && this.signed <= latest.signed;
+            let may_be_new =
+                this.number == 1 && (latest.number == 1 || this.signed == latest.signed);
             match outcome {
                 Outcome::Succeeded(it) if this == latest || this.number > latest.number => {
                     earlier = Some(it)
                 }
                 Outcome::Succeeded(_) | Outcome::Disputed if is_no_later => {
-                    txn.note(note, &Tries::<T> { latest, outcome: Outcome::Disputed });
+                    if may_be_new {
+                        txn.note(note, &Tries::<T> { latest, outcome: Outcome::Disputed });
+                    }
                     return Err(CatalogError::Overtaken.into());
                 }
                 Outcome::None if is_no_later && this.number < latest.number => {

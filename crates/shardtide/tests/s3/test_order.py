@@ -25,7 +25,7 @@ class Tries(Case):
 
     def test_the_tries_of_one_call_take_effect_once_in_any_order(self):
         for request, status in self.requests():
-            for tries in {1: status, 2: status}, {2: status, 1: 503}, {1: status, 3: status, 2: 503}:
+            for tries in {1: status, 2: status}, {2: status, 1: 503}, {1: status, 3: status, 2: 503, 4: status}:
                 call = uuid.uuid4().hex
                 for nth, (number, answer) in enumerate(tries.items()):
                     self.assertEqual(self.attempt(call, number, *request), answer)
