@@ -36,6 +36,11 @@ tests! {
 }
 
 #[test]
+fn a_helper_whose_disk_is_slow_holds_up_no_rebuild() {
+    simulate(1, "helper-is-slow", &["--red-stuff"]);
+}
+
+#[test]
 fn the_loss_of_two_whole_columns_makes_no_change_late() {
     simulate(1, "loses-two-columns", &["--red-stuff"]);
 }

@@ -83,6 +83,8 @@ pub enum PeerHealth {
     Silent,
     /// It is left out for the rest of the pass.
     Failed,
+    /// It answers long after the others, and is left out until they are not enough.
+    Slow,
 }
 
 impl Source {
@@ -100,6 +102,11 @@ impl Source {
     /// It says that it has no such list, as after a restart.
     pub fn tell_again(&self) {
         *self.told.lock() = None;
+    }
+
+    /// Gives what it was.
+    pub fn set_health(&self, health: PeerHealth) -> PeerHealth {
+        std::mem::replace(&mut self.peer_health.lock(), health)
     }
 
     pub fn leave_out(&self, why: PeerHealth) {
@@ -414,6 +421,7 @@ impl AvailabilityMap {
                     PeerHealth::Silent if !source.peer.is_down() => {
                         *peer_health = PeerHealth::Sound
                     }
+                    PeerHealth::Slow => *peer_health = PeerHealth::Sound,
                     PeerHealth::Silent if Instant::now() < until => waiting = true,
                     PeerHealth::Silent => *peer_health = PeerHealth::Failed,
                     PeerHealth::Sound | PeerHealth::Failed => {}

@@ -120,7 +120,8 @@ impl<'a> Pass<'a> {
         self.goes_round.load(Relaxed)
     }
 
-    fn copying_is_overdue(&self) -> bool {
+    /// Half of the change's time is up, so it waits for no slow source that it can do without.
+    pub fn is_overdue(&self) -> bool {
         self.copy_until.is_some_and(|until| Instant::now() >= until)
     }
 
@@ -186,11 +187,11 @@ impl<'a> Pass<'a> {
         let may_go_round = is_handoff
             && !copies.is_empty()
             && availability.shards_moving() <= self.code.tolerance();
-        if may_go_round && self.copying_is_overdue() {
+        if may_go_round && self.is_overdue() {
             self.goes_round.store(true, Relaxed);
             copies.drain(..).for_each(|(_, has)| missing.merge(has));
         }
-        self.yields.store(!copies.is_empty() && !self.copying_is_overdue(), Relaxed);
+        self.yields.store(!copies.is_empty() && !self.is_overdue(), Relaxed);
         if self.actions(&availability).doubt_copies {
             // Copying still gets its try, in case it is rebuilding that can't be done.
             for (peer, has) in std::mem::take(&mut copies) {
@@ -372,7 +373,7 @@ impl<'a> Pass<'a> {
     pub fn is_over(&self) -> bool {
         self.is_void()
             || Instant::now() >= *self.ends.lock()
-            || self.yields.load(Relaxed) && self.copying_is_overdue()
+            || self.yields.load(Relaxed) && self.is_overdue()
     }
 
     pub fn is_stuck(&self) -> bool {

@@ -41,6 +41,8 @@ pub enum FailedHolder {
     DropsLargePackets,
     /// Its predecessor freezes for a moment, again and again
     LeaverStutters,
+    /// Its predecessor is dead, and a helper's disk is slow
+    HelperIsSlow,
     /// Its disk hangs
     Hangs,
     /// A holder that stays, and has only to read back, has a disk that hangs
@@ -132,6 +134,14 @@ impl FailedHolder {
             CutOff => _cut = Some(cut_off_from(&nodes, 0)),
             PartlyCutOff => _cut = Some(cut_off_from(&nodes[..6], 0)),
             DropsLargePackets => _cut = Some(cut_off_from(&nodes, 1400)),
+            HelperIsSlow => {
+                nodes[0].stop();
+                nodes[1].machine.condition().disk_slowness = seconds(4.8);
+                let began = now();
+                let is_ready = |it: &Status| it.nodes[shape.nodes].unready_slices == 0;
+                await_status(&cluster, is_ready).await;
+                return judge(&[("seconds until the successor was ready", now() - began, bound)]);
+            }
             LeaverStutters => {
                 while cluster.fleet().is_some_and(|it| it.change().is_some()) {
                     nodes[0].machine.freeze();

@@ -1,6 +1,9 @@
 //! Collecting the symbols of one batch from just enough helpers.
 
-use std::collections::{BTreeMap, BTreeSet};
+use std::{
+    collections::{BTreeMap, BTreeSet},
+    time::Duration,
+};
 
 use erasure::{
     SliverIndex,
@@ -12,6 +15,7 @@ use protocol::{
     to_node::{Gave, ScanPoint, Symbols},
 };
 use store::Sliver;
+use tokio::time::{Instant, timeout};
 
 use crate::heal::{
     availability::{AvailabilityMap, PeerHealth},
@@ -19,6 +23,11 @@ use crate::heal::{
     scheduler::Reservation,
 };
 use crate::helper_schedule::HelperSchedule;
+
+/// A helper is slow if it takes this much more than twice as long as most do.
+const SLOW_AFTER: Duration = Duration::from_secs(2);
+
+const LOOK_EVERY: Duration = Duration::from_secs(1);
 
 /// The lost slivers of one axis of one stripe.
 pub struct Job {
@@ -112,7 +121,9 @@ impl Batch<'_> {
         schedule: HelperSchedule,
     ) {
         let (node, availability) = (self.pass.node, self.availability);
-        let mut answers = FuturesUnordered::new();
+        let (mut answers, began) = (FuturesUnordered::new(), Instant::now());
+        let mut awaited = BTreeSet::from_iter(asks.of.keys().copied());
+        let (half, mut slow_from) = (awaited.len() / 2, None);
         for (place, (jobs, carriers)) in asks.of {
             let source = &availability.sources()[place];
             let call = Symbols {
@@ -129,7 +140,21 @@ impl Batch<'_> {
             let answer = node.healing.symbols.ask(source.node, &source.peer, schedule, call);
             answers.push(async move { (place, jobs, carriers, answer.await) });
         }
-        while let Some((place, jobs, carriers, answer)) = answers.next().await {
+        while !awaited.is_empty() {
+            let Ok(Some((place, jobs, carriers, answer))) =
+                timeout(LOOK_EVERY, answers.next()).await
+            else {
+                let are_slow = slow_from.is_some_and(|from| Instant::now() >= from);
+                if are_slow && self.pass.is_overdue() && self.leave_out_if_spare(&awaited) {
+                    return;
+                }
+                continue;
+            };
+            awaited.remove(&place);
+            if awaited.len() <= half {
+                let patience = began.elapsed() + SLOW_AFTER + node.network.timeout_allowance();
+                slow_from.get_or_insert(Instant::now() + patience);
+            }
             let source = &availability.sources()[place];
             reservation.arrived(answer.as_ref().map_or(0, |(_, body)| body.len()));
             if answer.as_ref().is_ok_and(|(gave, _)| gave.lacks_lost) {
@@ -145,6 +170,19 @@ impl Batch<'_> {
                 _ => source.leave_out(PeerHealth::Failed),
             }
         }
+    }
+
+    /// Says whether other helpers can finish every job in the place of these.
+    fn leave_out_if_spare(&self, slow: &BTreeSet<usize>) -> bool {
+        let slow = slow.iter().map(|&place| &self.availability.sources()[place]);
+        let before = Vec::from_iter(slow.map(|it| (it, it.set_health(PeerHealth::Slow))));
+        let are_spare = self.jobs.iter().all(|it| it.is_done() || !self.helpers_for(it).is_empty());
+        for (source, health) in before {
+            if !are_spare || health != PeerHealth::Sound {
+                source.set_health(health);
+            }
+        }
+        are_spare
     }
 
     /// The sources to ask next. None at all if there aren't enough, so that nothing is fetched in
