@@ -68,7 +68,7 @@ pub struct Pass<'a> {
     pub(super) describers: Mutex<Vec<Describer>>,
     /// It has left stripes until the leavers' successors have copied them.
     awaits_copies: AtomicBool,
-    /// When previous holders have had their time: see [`Detour`](super::detour::Detour).
+    /// When slow sources have had their time: see [`Detour`](super::detour::Detour).
     copy_until: Option<Instant>,
     /// It has found something to copy from them, and will end at that time.
     yields: AtomicBool,
