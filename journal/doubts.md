@@ -11,7 +11,8 @@ then after a quarter of its age, and at least every 10 minutes. That is also don
 A pause is also twenty times what the reading took, up to its age or an hour, so that bad sectors don't keep the disk busy.
 
 **Set aside.** Blocks of the log that begin no record, slivers in its last commit that fail their checksum, and slice files that a missed record may name are listed in the checkpoint.
-They are searched on the same schedule, and what is found is put again. They are freed once they have made no sense for `--delete-after`, by a node that may delete.
+They are searched on the same schedule, and what is found is put again. They are freed once they have made no sense for `--delete-after`, by a node that may delete,
+or sooner if it is low on space and [has replaced them](bugs/doubt-4.md).
 A restart begins that wait again. A hard disk's last segment is set aside if it has stale blocks, since those can't be told from garbage.
 
 What a start has passed over, the next one passes over too. Later records were written without knowing of it, and an earlier one that turned up would change their meaning.
@@ -50,9 +51,11 @@ On real processes, with both probes made to say that the disk is well, the four 
 | `Segments::delete_empty` | a `log-N` | the file system says that it is all holes |
 | `Log::trim`, `Appended::undo`, `go_on_with` | a write of our own | it failed or was abandoned, and was never acknowledged |
 | `recover` | files | a replayed record has dropped them; or the index and the whole log were read, and neither names them; or they are an older index, or a `wal-N` from before the checkpoint |
-| `search::free` | what was set aside | it has made no sense for `--delete-after`, nor just now, and the disk answers. In a `log-N`, all entries are read first, and what they point to stays |
+| `search::free` | what was set aside | it has made no sense for `--delete-after`, nor just now, and the disk answers. In a `log-N`, all entries are read first, and what they point to stays. A file that waits for its record stays as long as any blocks do |
+| `Store::free_replaced` | a slice file that was set aside | the node is low on space, and has just read a sound sliver of each stripe in its range that a vouched view calls live |
+| `OldCopies::punch` | a doubted sliver's blocks in the log | its entry was read, and its replacement is synced |
 | `Search::take_in` | a slice file that was set aside | a sound trailer ends it, and of every sliver that that names the store has a copy with the same root, just written or just read |
-| `Search::of` | a record that was set aside | it has been read, and the same is true of each of its slivers |
+| `Search::blocks`, `Search::of` | a record that was set aside | it has been read, and the same is true of each of its slivers |
 | `Edits::forget` | a file of edits | it has no row from the oldest on, and any block that makes no sense has made none for `--delete-after` |
 | `Edits::add` | a block of edits | it has been read, and says that it is free, or its pages have been packed |
 | `Log::append` | the stale end of a `wal-N` | it lies beyond all that this run has written there, in a segment that was released |

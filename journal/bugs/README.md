@@ -24,7 +24,6 @@ IDs in one row are the same bug. Those like `store-2` come from the reviews of t
 | [words-6](words-6.md) | open | With over 2f shards dead, `status` names no lost blob, and `ShardtideDataLost` doesn't fire | `scripts/repros words-6` | no fix was tried |
 | [leads-6](leads-6.md) | open | `status` names no lost blob if an older unfinished upload is lost too | `scripts/repros leads-6` | no fix was tried |
 | [life-7](life-7.md) | open | A gateway with no coordinator goes on serving a deleted blob, once the oldest nodes have retired | `scripts/repros life-7` | no fix was tried |
-| [core-3](core-3.md) | open | After many small blobs are deleted, a fleet that is 77% full can show 3%, and fill until it can't replace a node | `scripts/repros core-3` | no fix was tried |
 | [words-7](words-7.md) | open | `/readyz` is 200 while every upload is refused for dead disks, or for nodes that haven't joined | `scripts/repros words-7` | no fix was tried |
 | [names-5](names-5.md) | open | A gateway that is cut from over f shards can list nothing, while `/readyz/reads` is 200 | `scripts/repros names-5` | no fix was tried |
 | [leads-9](leads-9.md) | open | `bench --history` exits with 0 though it couldn't read its blobs back | `scripts/repros leads-9` | no fix was tried |
@@ -35,8 +34,11 @@ IDs in one row are the same bug. Those like `store-2` come from the reviews of t
 | [net-2](net-2.md) | open | With the first of two name servers dead, no process can open a new connection | `scripts/repros net-2` | no fix was tried |
 | [net-4](net-4.md) | open | A coordinator that is cut off in the middle of a statement keeps the ledger's lock, and all uploads stop | `scripts/repros net-4` | no fix was tried |
 | [racks-4](racks-4.md) | open | If two clusters have one join secret, and a machine moves from one to the other, the first's `health` and `fsck` can count its slivers | `scripts/repros racks-4` | no fix was tried |
-| [core-4](core-4.md) | open | A full fleet that deletes its large blobs, and keeps many small ones, stays full for three days | `scripts/repros core-4` | no fix was tried |
-| [heal-7](heal-7.md) | open | Where a retired node shares a file system with its successor, uploads can stop at 46% full, for three days | `scripts/repros heal-7` | no fix was tried |
+| [handoff-3](handoff-3.md) | open | `retire` and `epoch plan` accept, without a word, a change that takes the fleet past 80% and stops uploads | `scripts/repros handoff-3` | no fix was tried |
+| [handoff-6](handoff-6.md) | open | A full fleet stays full if nodes are added to only some of its n/f domains, and nothing says why | `scripts/repros handoff-6` | no fix was tried |
+| [heal-6](heal-6.md) | open | With no spare node, `epoch advance --supersede` exits with 0 but keeps dead newcomers, and uploads stay refused | `scripts/repros heal-6` | no fix was tried |
+| [life-4](life-4.md) | open | At 80% full, an upload in parts that has begun is refused its next part | `scripts/repros life-4` | no fix was tried |
+| [s3-10](s3-10.md) | open | At 80% full, an S3 multipart upload that has begun is refused its next part | `scripts/repros s3-10` | no fix was tried |
 | [life-5](life-5.md) | open | While the ledger is away, a gateway refuses a blob that it had looked up, if it was since held, copied or uploaded again | `scripts/repros life-5` | no fix was tried |
 | [life-6](life-6.md) | open | While the ledger is away, a gateway refuses a blob of thousands of stripes that it had looked up | `scripts/repros life-6` | no fix was tried |
 | [names-3](names-3.md) | open | A gateway whose clock is over 15 minutes out is ready, refuses signed S3 requests, and may serve expired links | `scripts/repros names-3` | no fix was tried |
@@ -45,7 +47,7 @@ IDs in one row are the same bug. Those like `store-2` come from the reviews of t
 | [s3-11](s3-11.md) | open | On a gateway with little memory, completions get other clients refused, though there are under 32 | `scripts/repros s3-11` | no fix was tried |
 | [heal-3](heal-3.md) | open | A node that restarts with a new secret can turn good uploads into 400 | `scripts/repros heal-3` | no fix was tried |
 | [revive-6](revive-6.md) | open | A hold that got 503 on a restored ledger makes a healthy fleet's rebuild need `--abandon-blobs` | `scripts/repros revive-6` | no fix was tried |
-| [doubt-4](doubt-4.md) | open | A hard disk that is over half full, and whose index and slice files have all been zeroed, keeps them for `--delete-after` and has no room to heal. Empty its directory | `scripts/repros doubt-4` | no fix was tried |
+| [last-3](last-3.md) | open | In a fleet of under n/f racks that is over 75% full, a change drops the racks' limit even if that relieves no node, so one rack can get over 2f shards | `scripts/repros last-3` | no fix was tried |
 | [ops-4](ops-4.md) | open | `retire --undo --rack` or `--machine` revives the secrets of machines that left long ago | `scripts/repros ops-4` | no fix was tried |
 | [admin-7](admin-7.md) | open | If a name's new machine has the join secret, `retire --undo` revives the old machine's secret | `scripts/repros admin-7` | no fix was tried |
 | [ops-8](ops-8.md) | open | A process with a retired node's secret keeps that name's new machine out | `scripts/repros ops-8` | no fix was tried |
@@ -57,8 +59,12 @@ IDs in one row are the same bug. Those like `store-2` come from the reviews of t
 | [access-2](access-2.md) | open | Thousands of uploads that stall under 64 KiB keep every other upload out | `scripts/repros access-2` | no fix was tried |
 | [access-8](access-8.md) | open | An admin's `rm --all` or `rm --holder` is not logged | `scripts/repros access-8` | no fix was tried |
 | [last-3](last-3.md) | open | In a fleet of under n/f racks that is over 75% full, a change drops the racks' limit even if that relieves no node, so one rack can get over 2f shards | `scripts/repros last-3` | no fix was tried |
-| [heal-4](heal-4.md) | open | After a loss, a released copy that turns up late keeps every change from finishing | `scripts/repros heal-4` | no fix was tried |
-| [disks-7](disks-7.md) | open | A node that can't open its `edits-N` makes changes late, shows no fault, and is never replaced | `scripts/repros disks-7` | no fix was tried |
+| [handoff-1](handoff-1.md) | open | A change that supersedes another can be told far too short a bound, and give up on sound nodes | `scripts/repros handoff-1` | no fix was tried |
+| [handoff-2](handoff-2.md) | open | A leaver that freezes on and off makes the change late, and `status` blames its successor | `scripts/repros handoff-2` | no fix was tried |
+| [core-6](core-6.md) | open | Under Red Stuff, within `--delete-after` of a fourfold growth, a rebuild makes the change late | `scripts/repros core-6` | no fix was tried |
+| [core-5](core-5.md) | open | In a small archive, an unfinished upload can make a change late with no failure | `scripts/repros core-5` | no fix was tried |
+| [net-5](net-5.md) | open | A successor whose link drops large packets makes a change take twice its bound | `scripts/repros net-5` | no fix was tried |
+| [core-7](core-7.md) | open | Under Red Stuff, in a small fleet, the loss of an added node is rebuilt by fetching every blob | `scripts/repros core-7` | no fix was tried |
 | | | **Open, with a test that is expected to fail** | | |
 | [A3](A3.md) | open | Far beyond f, a backup from before a switch is believed | `nodes_that_missed_a_switch_do_not_vouch_for_a_backup_that_lacks_uploads` | a fix stopped uploads, and was undone |
 | [F1c](F1c.md) | open | A node that is asked for help can answer with a forgery | `a_leaver_cannot_hand_over_a_forgery` | outside the promises; a fix needs a new format or protocol |
@@ -108,6 +114,7 @@ IDs in one row are the same bug. Those like `store-2` come from the reviews of t
 | [slivers-1](slivers-1.md) | fixed | Zeros left in the page cache had sound slivers forgotten | `zeros_that_stay_in_the_cache_have_nothing_doubted_and_nothing_set_aside` | a field in the log and the index |
 | [disks-3](disks-3.md) | fixed | A start punched out records for such zeros | `nor_if_they_meet_a_start_or_outlast_one` | torn writes keep their space for `--delete-after` |
 | [slivers-2](slivers-2.md) | fixed | The file system's own errors passed for missing files | `a_disk_that_gives_zeros_for_its_identity_does_not_answer` | none |
+| [sweep-4](sweep-4.md) | fixed | A full hard disk deleted sound slice files that a start had set aside | `a_file_does_not_expire_while_its_record_is_waiting_for_room` | none |
 | [last-1](last-1.md) | fixed | A node wrote over the edits that it couldn't read | `no_page_is_written_over_because_it_could_not_be_read` | a sync for each 64 KB of edits |
 | [doubt-1](doubt-1.md) | fixed | A rebuild took what the nodes couldn't read for absent | `a_store_that_cannot_read_what_it_has_set_aside_is_still_salvaging` | a zeroed log counts against f in a rebuild |
 | [last-2](last-2.md) | fixed | A rebuild took garbage for absent slivers and edits | `nodes_that_can_not_give_the_last_rows_that_they_have_stored_count_as_missing` | a field in the identity |
@@ -242,6 +249,13 @@ IDs in one row are the same bug. Those like `store-2` come from the reviews of t
 | [racks-1](racks-1.md) | fixed | heal-1's fix let one dead node keep all others from being replaced | `failed_nodes_are_replaced_even_if_that_takes_a_rack_past_2f` | a rack can pass 2f, as before |
 | [racks-2](racks-2.md) | fixed | heal-1's fix let a small rack stop all uploads | `a_small_rack_is_relieved_before_it_stops_uploads` | the others' limit rises sooner |
 | [E5d](E5d.md) | fixed | An advance in an outage that was noticed late replaced healthy nodes | `an_outage_that_a_crashed_coordinator_notices_late_gets_no_healthy_node_replaced` | a death just before an outage waits for its end |
+| [sweep-3](sweep-3.md) | fixed | A log that was set aside came back only if it fitted on the disk twice | `a_log_that_was_set_aside_comes_back_though_the_disk_has_no_room_for_it_twice` | none |
+| [doubt-4](doubt-4.md) | fixed | Real rot on a disk that was over half full was not healed for three days | `a_hard_disk_heals_though_it_has_no_room_beside_its_ruined_files` | the replacements are read again |
+| [sweep-1](sweep-1.md) | fixed | On flash, what was freed while the log couldn't be read kept its space | `so_does_that_of_records_that_made_no_sense_though_the_disk_answered` | a field in the checkpoint |
+| [disks-7](disks-7.md) | fixed | Errors on a node's `edits-N` counted as no fault, and made changes late | `a_node_that_cannot_store_edits_or_marks_has_failed_until_it_can` | such a node counts against f |
+| [core-3](core-3.md), [core-4](core-4.md) | fixed | With blobs of unlike sizes, a fleet that was 77% full showed 3%, and one that was emptied stayed full | `what_is_condemned_is_counted_in_bytes_whatever_the_sizes_and_wherever_it_lies` | a table's read when more of a file is condemned |
+| [heal-7](heal-7.md) | fixed | A retired neighbour's released copy stopped uploads at 46% full | `a_running_neighbours_garbage_counts_as_free_up_to_a_nodes_capacity` | a field in the heartbeat |
+| [heal-4](heal-4.md) | fixed | A released copy that turned up late was never copied, and no change could finish | `a_repair_that_has_long_stalled_tries_a_released_copy_that_turns_up` | one more try in a stalled pass |
 | [doubt-2](doubt-2.md), doubt-3 | fixed | Files that were set aside came back only by being copied, and slowly | `files_that_were_set_aside_come_back_though_the_disk_has_no_room_for_copies` | none |
 | [disks-5](disks-5.md) | fixed | A hard disk at its quota never gave deleted space back | `a_hard_disk_that_has_met_a_quota_gives_deleted_space_back` | none |
 | [disks-6](disks-6.md) | fixed | A node that restarted with no free inodes could never delete | `a_store_that_starts_with_no_free_inodes_can_be_emptied` | none |

@@ -1,13 +1,21 @@
-# doubt-4: real rot on a hard disk that is over half full is no longer healed (open)
+# doubt-4: real rot on a disk that was over half full was not healed for three days
 
-**Found by** an independent test of the fixes to the store.
+**Found by** an independent test of the fixes to the store. Keeping what is [set aside](../doubts.md) had caused it.
 
-**Trigger.** A stopped node's index and slice files are really ruined. It is 74% full.
+**Seen.** A stopped node that was 74% full had its index and slice files zeroed. It healed until it was 100% full, with 27 of 90 blobs still degraded. Flash with a zeroed log did the same.
 
-**Seen.** It heals until it is 100% full, with 27 of 90 blobs still degraded. `status` says "Make room, or add nodes", and names nothing as set aside.
+**Cause.** What was set aside stayed for `--delete-after`, even when the node had replaced all that it could have held.
 
-**Cause.** `search::run` frees a file only after `--delete-after`, even when the node has verified replacements for its whole range, and however short of room it is.
+**Fix.**
+- A node that is low on space frees a file once it has read a sound sliver of every live stripe in that file's range. The ledger's word counts as it does for garbage (rule 6).
+- If the disk has no room for all volumes to heal side by side, they take turns, with as many shards as fit. Otherwise every range would be half done.
+- On flash a doubted sliver's own blocks are freed with its replacement, even if its record makes no sense. A checkpoint comes before the log's tail has a sixteenth of the disk, so that the entries are elsewhere.
+- Files that are set aside count as condemned, in `fill` and in `status`.
 
-**Why it is open.** No fix has been tried yet. Suggested, from reading: free a file once the node lacks nothing live in its partition, as its holder. When short of room, heal and free partition by partition. Show set-aside bytes in `status`.
+**Tests.** `a_hard_disk_heals_though_it_has_no_room_beside_its_ruined_files`, `so_does_flash_whose_log_is_ruined`, `a_file_is_given_up_early_only_for_replacements_that_are_sound`.
 
-**Test.** `scripts/repros doubt-4` runs [its script](../../repros/doubt/real-rot-on-a-disk-that-is-over-half-full-is-not-healed.py), which is expected to show the bug.
+**Cost.** The replacements are read once more. Flash of under 16 GB or so makes more checkpoints.
+
+**Left.** If flash loses its log *and* its slice files, nothing says which blocks had what. With no room for a second copy it heals only after `--delete-after`, or once its directory is emptied.
+Freeing sooner would rest on other nodes' word, and not on a replacement.
+A sliver whose stripe is certified only after its file was freed is healed like a missed write. That takes a gateway that is paused across the node's restart.

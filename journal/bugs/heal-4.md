@@ -1,15 +1,13 @@
-# heal-4: a released copy that turns up late is never copied, and keeps a loss from counting as one, so no change can finish (open)
+# heal-4: a released copy that turned up late was never copied, and kept a loss from counting as one
 
 **Found by** an independent test of the core.
 
-**Trigger.** A growth, within `--delete-after`. A power cut, after which enough disks are empty to lose blobs. Old nodes that have released copies boot 12 s after their successors.
+**Seen.** After a growth and a power cut that lost blobs, old nodes with released copies booted 12 s after their successors. A change with a bound of 14 s never finished, and waited for nodes that were well.
 
-**Seen.** A change with a bound of 14 s is late after 41 s, "Waiting for new5 ... new9", which are well and store nothing. If the old nodes boot first, it takes 1 s.
+**Cause.** After 3 s of stall a repair took copies only from previous holders, and a lost stripe stalls for ever. But no stripe counts as lost while any node offers a copy. So it was neither copied, nor rebuilt, nor lost.
 
-**Cause.** node/src/heal/pass.rs, `ask_others`, takes no copies from any node but a previous holder once `doubt_copies` is on, which is after 3 s of stall, and a lost stripe stalls for ever (`Progress::made_at` isn't reset at a switch either). But `AvailabilityMap::lost` leaves out every stripe of which any node offers a copy. So the stripe is neither copied, nor rebuilt, nor lost.
+**Fix.** Every offer gets one try in each pass, as previous holders' did.
 
-**The same mistake.** With over 4,096 extents it needs no late boot. One lost stripe in the first window keeps the stall growing, so released copies in all later windows are ignored.
+**Test.** `a_repair_that_has_long_stalled_tries_a_released_copy_that_turns_up`.
 
-**Why it is open.** No fix has been tried yet. Suggested, from reading: give those copies their one try, as `fetch` does for previous holders'.
-
-**Test.** `scripts/repros heal-4` runs [its script](../../repros/heal/a-released-copy-that-turns-up-late-keeps-a-change-from-finishing.py), which is expected to show the bug.
+**Cost.** A node that offers a copy and doesn't deliver holds a stalled pass up for one call.

@@ -1,15 +1,15 @@
-# heal-7: a retired node's released copy counts as used for its successor on the same file system, and uploads stop at 46% full (open)
+# heal-7: a retired node's released copy counted as used for its successor on the same file system
 
 **Found by** an independent test of the core.
 
-**Trigger.** Ten machines, 46% full. On three, a new node takes over from the old one, on the same file system.
+**Seen.** On three of ten machines that were 46% full, a new node took over from the old one. The fleet was then "84% full", and refused every upload for `--delete-after`.
 
-**Seen.** After the change the fleet is "84% full", and every upload gets 503, "add nodes or delete blobs".
+**Cause.** `fill` took only a node's own condemned bytes for free. The neighbour deletes early only under 10% free, and uploads stopped first.
 
-**Cause.** protocol/src/space.rs, `Space::fill`, takes only the node's own condemned bytes for free. The retired node deletes early only under 10% free (`is_low`), which is never reached, since uploads stop first.
+**Fix.** A heartbeat names the node's file system, by the kernel's boot ID and the device. What a neighbour there has condemned counts as free, up to the node's `--capacity`, for as long as that neighbour is heard.
 
-**The same mistake.** Any neighbour's condemned bytes, as after a purge or a rebalancing.
+**Test.** `a_running_neighbours_garbage_counts_as_free_up_to_a_nodes_capacity`.
 
-**Why it is open.** No fix has been tried yet. Suggested, from reading: report the file system's ID, and add up the condemned bytes of the nodes that share it. At least have the 503 and `status` name retired nodes that still store something.
+**Cost.** A field in the heartbeat.
 
-**Test.** `scripts/repros heal-7` runs [its script](../../repros/heal/a-retired-neighbours-copy-stops-all-uploads.py), which is expected to show the bug.
+**Left.** Nodes on several machines that share one network file system aren't known as neighbours. Nor does a node that has been stopped delete anything: empty its directory.

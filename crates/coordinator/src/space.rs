@@ -1,5 +1,7 @@
 //! What the nodes say of their disks.
 
+use std::collections::BTreeMap;
+
 use ledger::LedgerCache;
 use protocol::{
     NodeId, Space,
@@ -17,11 +19,32 @@ pub fn usage(cache: &LedgerCache, liveness: &Liveness) -> Usage {
     let shards = cache.view().fleet.code.shards() as u64;
     Usage {
         slice_bytes: cache.volume_bytes().iter().map(|bytes| bytes / shards).collect(),
-        disks: liveness.vitals.iter().map(|vitals| vitals.space).collect(),
+        disks: disks(&cache.view().fleet, liveness),
         disk_rates: liveness.vitals.iter().map(|vitals| vitals.disk_rate).collect(),
         blobs: cache.volume_blobs(),
         edits_bytes: liveness.vitals.iter().map(|vitals| vitals.edits_bytes).collect(),
     }
+}
+
+/// By [`NodeId`]. What a running neighbour on the same file system has condemned counts as free, like
+/// a node's own, since it goes as soon as space is low there.
+pub fn disks(fleet: &Fleet, liveness: &Liveness) -> Vec<Option<Space>> {
+    let nodes = || fleet.nodes().zip(&liveness.vitals);
+    let offered = |node, vitals: &Vitals| {
+        let silence = liveness.updated.saturating_sub(liveness.evidence.heard_at(node));
+        vitals.space.filter(|_| silence < fleet.settings.dead_after).map_or(0, |it| it.condemned)
+    };
+    let mut condemned = BTreeMap::<u64, u64>::new();
+    for ((node, _), vitals) in nodes() {
+        if let Some(total) = vitals.file_system.map(|it| condemned.entry(it).or_default()) {
+            *total = total.saturating_add(offered(node, vitals));
+        }
+    }
+    let disks = nodes().map(|((node, member), vitals)| {
+        let others = vitals.file_system.map_or(0, |it| condemned[&it] - offered(node, vitals));
+        Some(vitals.space?.with_more_free(others, member.profile.capacity))
+    });
+    disks.collect()
 }
 
 pub fn fill(cache: &LedgerCache, liveness: &Liveness) -> f64 {
@@ -95,4 +118,42 @@ pub fn measure(cache: &LedgerCache, liveness: &Liveness, sink: &mut Sink) {
         "Certified stripes that the ledger has lost, at least",
         forgotten_stripes(liveness) as f64,
     );
+}
+
+#[cfg(test)]
+mod tests {
+    use std::time::Duration;
+
+    use protocol::{
+        ClusterId, Code,
+        fleet::{Profile, Settings},
+    };
+
+    use super::*;
+
+    #[test]
+    fn a_running_neighbours_garbage_counts_as_free_up_to_a_nodes_capacity() {
+        let (dead_after, delete_after) = (Duration::from_secs(60), Duration::MAX);
+        let (repair_rate, auto_epoch, page_size) = Default::default();
+        let settings = Settings { repair_rate, dead_after, delete_after, auto_epoch, page_size };
+        let mut fleet = Fleet::new(ClusterId([0; 16]), Code::red_stuff(4, 1).unwrap(), settings);
+        let mut liveness = Liveness::default();
+        for (nth, (file_system, condemned, capacity)) in
+            [(1, 45, 100), (1, 0, 100), (1, 0, 60), (2, 0, 100)].into_iter().enumerate()
+        {
+            let [name, address, domain] = [nth; 3].map(|it| it.to_string());
+            fleet.join(Profile { name, address, domain, capacity });
+            let space = Some(Space { stored: 45, condemned, free: 10 });
+            liveness.vitals.push(Vitals {
+                space,
+                file_system: Some(file_system),
+                ..Vitals::default()
+            });
+        }
+        let free =
+            |it: &Liveness| Vec::from_iter(disks(&fleet, it).iter().flatten().map(|it| it.free));
+        assert_eq!(free(&liveness), [10, 55, 15, 10]);
+        liveness.updated = dead_after;
+        assert_eq!(free(&liveness), [10; 4], "a node that has stopped deletes nothing");
+    }
 }

@@ -137,7 +137,8 @@ pub fn nodes(cache: &LedgerCache, liveness: &Liveness) -> Vec<NodeStatus> {
         liveness.evidence.is_behind(node, volume) || liveness.evidence.is_unanswered(node)
     };
     let lasted = |member: &Member| Some(now.saturating_sub(member.diagnosis?.since));
-    let disk = |node| vitals(liveness)(node)?.space;
+    let disks = space::disks(fleet, liveness);
+    let disk = |node: NodeId| *disks.get(node.index())?;
     let nodes = fleet.nodes().zip(fleet.shares()).map(|((node, member), share)| NodeStatus {
         name: member.profile.name.clone(),
         state: member.state(share),

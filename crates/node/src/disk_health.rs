@@ -35,6 +35,9 @@ struct State {
     dead_after: Duration,
     reads: Outcomes,
     writes: Outcomes,
+    /// Of the identity and the record of edits, for which no write of slivers can answer. Only a
+    /// spot check counts as a success, since it tries them all.
+    records: Outcomes,
     /// The store's count, when it was last looked at.
     read_errors: u64,
     full_at: Option<Instant>,
@@ -90,8 +93,8 @@ impl State {
 
 impl DiskHealth {
     pub fn new(store: Store) -> DiskHealth {
-        let (reads, writes) = Default::default();
-        let state = State { dead_after: CHECK_EVERY, reads, writes, read_errors: 0, full_at: None };
+        let (reads, writes, records, read_errors, full_at) = Default::default();
+        let state = State { dead_after: CHECK_EVERY, reads, writes, records, read_errors, full_at };
         DiskHealth { store, writes: Watchdog::for_uploads(), state: Mutex::new(state) }
     }
 
@@ -106,7 +109,10 @@ impl DiskHealth {
         }
         DiskCondition {
             reads_fail: state.reads.is_failing(state.dead_after) || self.reads_hang(),
-            writes_fail: state.writes.is_failing(state.dead_after) || self.writes_hang(),
+            writes_fail: [&state.writes, &state.records]
+                .iter()
+                .any(|it| it.is_failing(state.dead_after))
+                || self.writes_hang(),
             full: state.full_at.is_some_and(|at| at.elapsed() < FULL_FOR),
         }
     }
@@ -131,6 +137,17 @@ impl DiskHealth {
             self.state.lock().full_at = None;
         }
         self.note_write(outcome);
+    }
+
+    /// Takes in how a read or write of the identity or of the record of edits went.
+    pub fn note_record<T>(&self, outcome: &Result<T, store::Error>) {
+        if let Err(error @ store::Error::Disk(_)) = outcome {
+            let State { records, dead_after, .. } = &mut *self.state.lock();
+            if records.failed.is_none_or(|(_, last)| last.elapsed() >= *dead_after / 2) {
+                tracing::error!("can't use the identity files or the record of edits: {error}");
+            }
+            records.note(false, *dead_after);
+        }
     }
 
     fn note_write<T>(&self, outcome: &Result<T, store::Error>) {
@@ -171,6 +188,7 @@ impl DiskHealth {
                 (every, state.reads.needs_check(every))
             };
             self.check_writes(every).await;
+            self.check_records().await;
             // Real reads don't stand in for this one, since the page cache may have served them.
             if reads {
                 let store = self.store.clone();
@@ -193,6 +211,20 @@ impl DiskHealth {
                 state.note_read(worked);
             }
             sleep((every / 8).mul_f64(rand::random_range(0.5..1.0))).await;
+        }
+    }
+
+    async fn check_records(&self) {
+        if self.state.lock().records.has_just_failed() {
+            let store = self.store.clone();
+            match self.writes.watch(unblock(move || store.check_records())).await {
+                Ok(Ok(Ok(()) | Err(store::Error::Full))) => {
+                    let State { records, dead_after, .. } = &mut *self.state.lock();
+                    records.note(true, *dead_after);
+                }
+                Ok(Ok(failed)) => self.note_record(&failed),
+                _ => {}
+            }
         }
     }
 

@@ -218,7 +218,9 @@ impl Node {
 
     async fn read_edits(&self, from: Place, purpose: Purpose) -> Result<ListedEdits, RpcError> {
         let store = self.store.clone();
-        unblock(move || store.list_edits(from, purpose)).await?.map_err(RpcError::unavailable)
+        let listed = unblock(move || store.list_edits(from, purpose)).await?;
+        self.disk.note_record(&listed);
+        listed.map_err(RpcError::unavailable)
     }
 
     pub(crate) async fn store_edits(&self, page: RowPage) -> Result<(), RpcError> {
@@ -228,6 +230,7 @@ impl Node {
     async fn add_edits(&self, page: RowPage) -> Result<Result<(), store::Error>, RpcError> {
         let (store, bytes) = (self.store.clone(), bytes_of(&page));
         let added = unblock(move || store.add_edits(page)).await?;
+        self.disk.note_record(&added);
         Ok(added.inspect(|()| self.state.lock().edits_bytes += bytes))
     }
 

@@ -40,8 +40,9 @@ impl Node {
         }
         memo.ended = self.known.ended();
         if memo.supersedes(&self.store.memo()) {
-            let store = self.store.clone();
-            *writing = Some(host::spawn_blocking(move || _ = store.record_memo(memo)));
+            let (store, disk) = (self.store.clone(), self.disk.clone());
+            *writing =
+                Some(host::spawn_blocking(move || disk.note_record(&store.record_memo(memo))));
         }
     }
 

@@ -2,12 +2,13 @@
 
 use std::{
     collections::{BTreeMap, BTreeSet},
+    ops::Range,
     time::Duration,
 };
 
 use protocol::{
-    CommitNumber, Cursor, Epoch, LiveSetPage, PageSize, Revocations, Seal, Slice, Spared, StripeId,
-    StripeSet, Volume,
+    CommitNumber, Cursor, Epoch, Extent, LiveSetPage, PageSize, Revocations, Seal, Slice, Spared,
+    StripeId, StripeSet, Volume,
     fleet::{NodeAssignments, Readiness},
     to_coordinator::HeartbeatResponse,
 };
@@ -207,6 +208,25 @@ impl LocalState {
         condemned
     }
 
+    /// The stripes of these extents that a slice must have, before a file that may have any of them
+    /// can go. `None` if that isn't known.
+    pub fn needed_of(&self, slice: Slice, extents: Range<Extent>) -> Option<StripeSet> {
+        let firsts = (extents.start.0..extents.end.0).map(|it| Extent(it).stripe(0));
+        let (firsts, is_sure) = (StripeSet::from_iter(firsts), self.trusts_roots(slice));
+        let mut unspared = firsts.clone();
+        self.spared.remove_from(slice.volume, &mut unspared);
+        if !self.may_delete() || !is_sure || unspared != firsts {
+            return None;
+        } else if self.releases(slice) {
+            return Some(StripeSet::new());
+        }
+        // An open extent may have a stripe that is yet to be certified. That can be healed later if
+        // the others could be, but without any there is no telling.
+        let live_set = self.volumes.get(&slice.volume)?.live_set();
+        let live = live_set.live().within(extents);
+        (!live.is_empty() || live_set.garbage(&firsts) == firsts).then_some(live)
+    }
+
     pub fn arrived(&mut self, id: StripeId) {
         if let Some(place) = self.arriving.iter().position(|&arriving| arriving == id) {
             self.arriving.swap_remove(place);
@@ -306,7 +326,7 @@ impl Node {
 
 #[cfg(test)]
 pub(crate) mod tests {
-    use protocol::{Extent, Lease, LeaseCounts, LeaseUpdate, Shard};
+    use protocol::{Lease, LeaseCounts, LeaseUpdate, Shard};
 
     use super::*;
 
@@ -425,6 +445,22 @@ pub(crate) mod tests {
             assert_eq!(state.is_garbage(dropped), is_dropped);
             assert!(!state.is_garbage(unheard_of));
         }
+    }
+
+    #[test]
+    fn what_a_file_is_needed_for_is_known_only_of_a_range_with_live_stripes_or_none_to_come() {
+        let needed = |state: &LocalState, block| {
+            let extents = Lease { volume: Volume(0), block }.extents();
+            state.needed_of(SLICES[0], extents).map(|it| it.len())
+        };
+        let mut state = LocalState::default();
+        assert_eq!(needed(&state, 0), None);
+        for live in [3, 0] {
+            respond_with_live(&mut state, live);
+            assert_eq!([needed(&state, 0), needed(&state, 1)], [Some(live.into()), None]);
+        }
+        state.spared.add(StripeId { volume: Volume(0), number: Extent(7).stripe(1) });
+        assert_eq!(needed(&state, 0), None);
     }
 
     #[test]

@@ -46,7 +46,9 @@ impl Node {
         seal: Option<Seal>,
     ) -> Result<(), RpcError> {
         let store = self.store.clone();
-        unblock(move || store.record_sealed_mark(seen, seal)).await?.map_err(RpcError::unavailable)
+        let stored = unblock(move || store.record_sealed_mark(seen, seal)).await?;
+        self.disk.note_record(&stored);
+        stored.map_err(RpcError::unavailable)
     }
 
     /// With the commit that this node has vouched for, so that a second copy of the ledger can't

@@ -73,6 +73,7 @@ impl Node {
         Vitals {
             stored_bytes: stats.stored_bytes,
             space: self.gc.space(),
+            file_system: self.gc.file_system,
             disk_rate: self.store.background_rate(),
             forgotten_stripes: state.forgotten_stripes,
             missing: readiness.unready.iter().copied().zip(missing).collect(),

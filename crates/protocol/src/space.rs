@@ -30,6 +30,11 @@ impl Space {
         }
     }
 
+    /// As far as a node of this capacity could use it.
+    pub fn with_more_free(self, bytes: u64, capacity: u64) -> Space {
+        Space { free: self.free + bytes.min(capacity.saturating_sub(self.size())), ..self }
+    }
+
     pub fn is_low(self) -> bool {
         self.free == 0 || (self.free as f64) < Space::LOW * self.size() as f64
     }

@@ -181,6 +181,9 @@ pub struct Vitals {
     /// Of the rows in its copy of the record of edits. It has many twice.
     #[serde(default)]
     pub edits_bytes: u64,
+    /// The same for nodes that share one, and so get the room that each other's garbage takes.
+    #[serde(default)]
+    pub file_system: Option<u64>,
 }
 
 /// One snapshot of the ledger, as far as it concerns one node.

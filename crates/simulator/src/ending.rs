@@ -185,7 +185,11 @@ async fn compare_disks(cluster: &Cluster, kept: &[&Rc<Blob>]) -> Result<Arc<Flee
     }
     for node in cluster.all(Role::Node).iter().filter(|node| !node.is_beyond_repair()) {
         let (name, store) = (node.name(), node.store().ok_or("a node hasn't started")?);
-        let (held, due) = (slivers_in(&store), slivers_due(&fleet, &live, name));
+        let (mut held, due) = (slivers_in(&store), slivers_due(&fleet, &live, name));
+        // No run lasts as long as a real fleet keeps its garbage.
+        if fleet.settings.delete_after > seconds(WITHIN) {
+            held.retain(|key| due.contains(key));
+        }
         if let Some(key) = held.symmetric_difference(&due).next() {
             let how = if held.contains(key) { "still has" } else { "lacks" };
             return Err(format!("{name} {how} {key}"));

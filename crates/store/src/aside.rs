@@ -87,12 +87,14 @@ impl Unread {
     }
 }
 
-/// Only the writer adds to it, or takes from it.
+/// Only the writer adds a remnant to it, or takes one from it.
 #[derive(Default)]
 pub struct Aside {
     backoffs: BTreeMap<Remnant, Backoff>,
     /// The same, and no set is empty.
     by_file: BTreeMap<Name, BTreeSet<Remnant>>,
+    /// Of the slice files among those, as they were when they were set aside.
+    pub sizes: BTreeMap<Name, u64>,
 }
 
 impl Aside {
@@ -125,8 +127,38 @@ impl Aside {
             && others.is_empty()
         {
             self.by_file.remove(&name);
+            self.sizes.remove(&name);
         }
         self.add(left);
+    }
+
+    /// The same for these offsets of a segment, however many remnants have some of them. The rest
+    /// of each goes on waiting.
+    pub fn cut(&mut self, segment: Segment, read: Range<u64>, left: Vec<Remnant>) {
+        for remnant in Vec::from_iter(self.of(Name::Segment(segment))) {
+            if let Remnant::Blocks { start, end, .. } = remnant
+                && start < read.end
+                && read.start < end
+            {
+                let rest = [(start, read.start), (read.end, end)].into_iter();
+                let rest = rest.filter(|(start, end)| start < end);
+                let rest = Vec::from_iter(rest.map(|(start, end)| Remnant::Blocks {
+                    segment,
+                    start,
+                    end,
+                }));
+                let backoff = self.backoffs[&remnant];
+                self.backoffs.extend(rest.iter().map(|&it| (it, backoff)));
+                self.replace(remnant, rest);
+            }
+        }
+        self.add(left);
+    }
+
+    /// Whether a search will look for a record here.
+    pub fn covers(&self, record: Position) -> bool {
+        let mut remnants = self.of(Name::Segment(record.segment));
+        remnants.any(|it| matches!(it, Remnant::Blocks { start, end, .. } if (start..end).contains(&record.offset())))
     }
 
     pub fn all(&self) -> Vec<Remnant> {

@@ -42,6 +42,9 @@ pub struct Checkpoint {
     pub owner: Option<Owner>,
     #[serde(default)]
     pub aside: Vec<Remnant>,
+    /// More records that have space to give, once they can be read.
+    #[serde(default)]
+    pub unparsed: Vec<Position>,
 }
 
 impl Checkpoint {
@@ -62,8 +65,9 @@ struct Tail {
     records: usize,
     slivers: usize,
     removals: usize,
-    /// In segments that aren't kept.
+    /// In segments that aren't kept, and in those that are.
     bytes: u64,
+    kept_bytes: u64,
 }
 
 pub struct Checkpoints {
@@ -92,6 +96,9 @@ pub struct Checkpoints {
     unowned: Option<Checkpoint>,
     /// The one that the store started from, with what the start has set aside, until that is saved.
     amended: Option<Checkpoint>,
+    /// If the tail is ruined, nothing says what it had, so it has to be replaced before any of it is
+    /// freed. This keeps it within the room that even a small disk has for that.
+    most_kept_bytes: u64,
 }
 
 /// The checkpoint that leaves nothing to an older record, or an older index.
@@ -109,7 +116,9 @@ impl Checkpoints {
         let (index, position) =
             newest.as_ref().map(|it| (it.index, it.position)).unwrap_or_default();
         let (changed, tail, underway, file_records, removal_records, paused) = Default::default();
+        let most_kept_bytes = (shared.data_dir.disk.capacity()? / 16).max(16 << 20);
         let mut checkpoints = Checkpoints {
+            most_kept_bytes,
             shared,
             register,
             index,
@@ -164,8 +173,9 @@ impl Checkpoints {
                 .extend((!matches!(header.change, Change::Put(_))).then_some(position));
             self.tail.slivers += record.entries().count();
             self.tail.removals += usize::from(matches!(header.change, Change::Forget { .. }));
-            self.tail.bytes +=
-                if position.segment.is_kept { 0 } else { record.range().end - position.offset() };
+            let Tail { bytes, kept_bytes, .. } = &mut self.tail;
+            *(if position.segment.is_kept { kept_bytes } else { bytes }) +=
+                record.range().end - position.offset();
         }
         match header.change {
             _ if !position.segment.is_kept => {}
@@ -293,6 +303,7 @@ impl Checkpoints {
             damaged,
             owner: Some(self.shared.owner.lock().clone()),
             aside,
+            unparsed: self.shared.unparsed.lock().keys().copied().collect(),
         };
         self.shared.data_dir.disk.sync_names()?;
         self.save(checkpoint)?;
@@ -336,6 +347,7 @@ impl Checkpoints {
             slivers: new.slivers + old.slivers,
             removals: new.removals + old.removals,
             bytes: new.bytes + old.bytes,
+            kept_bytes: new.kept_bytes + old.kept_bytes,
         }
     }
 
@@ -346,5 +358,6 @@ impl Checkpoints {
             .max(tail.slivers / limits.tail_slivers)
             .max(tail.removals / limits.tail_removals)
             .max((tail.bytes / limits.segment_bytes) as usize)
+            .max((tail.kept_bytes / self.most_kept_bytes) as usize)
     }
 }

@@ -10,7 +10,7 @@ use crate::{
     compact::{self, Progress, Remedy, Rewrite, Space},
     queue::Chores,
     reclaim,
-    record::Change,
+    record::{Change, Position},
     salvage::Find,
     writer::{Writer, answer},
 };
@@ -113,10 +113,14 @@ impl Writer {
         self.put_found(slivers)?;
         self.salvage.pass(end, unread, &self.shared);
         // At once, or the walk would keep the reclaimer busy, and removals waiting, until its end.
-        let steps = to_reclaim.len().div_ceil(reclaim::RECORDS_PER_STEP);
-        self.reclaimer.examine(to_reclaim);
-        (0..steps).for_each(|_| self.reclaimer.step(&self.shared, self.log.end(), &self.salvage));
+        self.reclaim_now(to_reclaim);
         Ok(())
+    }
+
+    pub fn reclaim_now(&mut self, records: Vec<Position>) {
+        let steps = records.len().div_ceil(reclaim::RECORDS_PER_STEP);
+        self.reclaimer.examine(records);
+        (0..steps).for_each(|_| self.reclaimer.step(&self.shared, self.log.end(), &self.salvage));
     }
 
     /// Puts again those of these that aren't held, in a record for each list.

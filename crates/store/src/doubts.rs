@@ -17,6 +17,7 @@ use crate::{
     Shared, Store,
     key::Partition,
     read::{Reader, Suspect},
+    reclaim,
     record::{Change, Doubts},
     removal::Unwanted,
     search,
@@ -72,8 +73,10 @@ pub fn due<K: Copy>(backoffs: &BTreeMap<K, Backoff>) -> Vec<K> {
 impl Store {
     /// Whether [`Store::look_again`] has anything to do.
     pub fn should_look_again(&self) -> bool {
-        let Shared { doubted, aside, .. } = &*self.0.shared;
-        !due(&doubted.lock()).is_empty() || !due(aside.lock().backoffs()).is_empty()
+        let Shared { doubted, aside, unparsed, .. } = &*self.0.shared;
+        !due(&doubted.lock()).is_empty()
+            || !due(aside.lock().backoffs()).is_empty()
+            || !due(&unparsed.lock()).is_empty()
     }
 
     /// Reads again, from the disk itself, what is doubted or set aside and is due for that. What
@@ -91,6 +94,7 @@ impl Store {
         };
         if goes_on() {
             search::run(shared, free_after, &goes_on);
+            reclaim::look_again(shared, free_after, must_stop);
         }
         let has_found_any = shared.counters.recovered.get() > before;
         // The fault may have ended in the middle of this round.
@@ -104,6 +108,7 @@ impl Store {
     pub fn look_again_soon(&self) {
         self.0.shared.doubted.lock().values_mut().for_each(Backoff::hurry);
         self.0.shared.aside.lock().backoffs().values_mut().for_each(Backoff::hurry);
+        self.0.shared.unparsed.lock().values_mut().for_each(Backoff::hurry);
     }
 }
 

@@ -121,6 +121,17 @@ impl Edits {
         Ok(())
     }
 
+    /// Whether every file can be read, and the two that are written to take a block.
+    pub fn check(&self) -> io::Result<()> {
+        for name in self.files()?.map(Name::Edits) {
+            self.data_dir.read(name, 0..BLOCK, Cache::Bypass, Purpose::Control)?;
+        }
+        let ends = self.ends.lock();
+        let Some(Ends { free, packed, .. }) = &*ends else { return Ok(()) };
+        let intake = free.first().map(|&offset| Place { file: INTAKE, offset });
+        intake.into_iter().chain([*packed]).try_for_each(|it| self.write(it, &self.frame(&[])))
+    }
+
     /// What is damaged is left out.
     pub fn list(&self, from: Place, purpose: Purpose) -> io::Result<ListedEdits> {
         let mut contents = Contents::default();

@@ -207,6 +207,11 @@ impl Identity {
         *last = (row, true).max(*last);
     }
 
+    pub fn save_again(&self) -> io::Result<()> {
+        let mut register = self.register.lock();
+        self.saved().save(&mut register)
+    }
+
     pub fn leave_cluster(&self) -> Result<(), Error> {
         let mut register = self.register.lock();
         let (high_water_mark, marks, memo) = Default::default();

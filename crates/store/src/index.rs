@@ -148,6 +148,10 @@ impl Index {
         &self.held(slice, axis, first.extent()..=last.extent()) & of
     }
 
+    pub fn partition_bytes(&self, partition: Partition) -> u64 {
+        self.partitions.get(&partition).map_or(0, Contents::bytes)
+    }
+
     pub fn slice_bytes(&self, slice: Slice) -> u64 {
         let all = Axis::BOTH.map(|axis| self.range(slice, axis, Extent(0)..=Extent::MAX));
         all.into_iter().flatten().map(Contents::bytes).fold(0, u64::saturating_add)

@@ -46,6 +46,11 @@ impl Partition {
         Partition { slice, axis, number: extent.0 / EXTENTS }
     }
 
+    pub fn extents(self) -> Range<Extent> {
+        let first = self.number.saturating_mul(EXTENTS);
+        Extent(first)..Extent(first.saturating_add(EXTENTS))
+    }
+
     pub fn key(self, number: StripeNumber) -> Key {
         Key { slice: self.slice, axis: self.axis, number }
     }

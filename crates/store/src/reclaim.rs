@@ -3,13 +3,16 @@
 //! Nothing counts references. To learn which blocks of a record are still needed, we read its
 //! header and ask the index about each sliver, so examining a record is always safe to repeat.
 
-use std::{collections::BTreeSet, io, ops::Range, sync::atomic::Ordering::SeqCst};
+use std::{collections::BTreeSet, io, ops::Range, sync::atomic::Ordering::SeqCst, time::Duration};
 
 use protocol::Purpose;
+use tokio::time::Instant;
 
 use crate::{
     BLOCK, Cache, Shared,
+    aside::Unread,
     data_dir::Name,
+    doubts::{Backoff, due},
     read::{Lookup, Reader},
     record::{Position, Record},
     salvage::Salvage,
@@ -73,6 +76,11 @@ impl Reclaimer {
             (data_dir.open(name)?, Window::new(data_dir, Cache::Use, Purpose::Control));
         if let (Some(file), Some(record)) = (&file, Record::read(&window, shared.salt, position)?) {
             data_dir.punch(&**file, &unused_blocks(shared, salvage, &record)?)?;
+        } else if position.segment.is_kept
+            && !window.is_hole(name, position.offset())?
+            && !shared.aside.lock().covers(position)
+        {
+            shared.unparsed.lock().entry(position).or_insert_with(Backoff::new);
         }
         if self.waiting.first().is_some_and(|next| next.segment == position.segment) {
             return Ok(());
@@ -91,6 +99,30 @@ impl Reclaimer {
         // An earlier segment can cut in, and leave a later one's holes waiting for their sync.
         self.unsynced.retain(|examined| examined.segment != position.segment);
         Ok(())
+    }
+}
+
+/// Has those records examined again that made no sense then, and do now. One that has made none for
+/// `give_up_after` has rotted, and keeps what is left of its space.
+pub fn look_again(shared: &Shared, give_up_after: Option<Duration>, must_stop: &dyn Fn() -> bool) {
+    let (positions, began) = (due(&shared.unparsed.lock()), Instant::now());
+    let window = Window::new(&shared.data_dir, Cache::Bypass, Purpose::Scrub);
+    for &position in positions.iter().take_while(|_| !must_stop()) {
+        // As in a run of blocks that make no sense, since its footer may be far.
+        let mut unread = Unread { is_in_run: true, ..Unread::default() };
+        let read = Record::read_next(&window, shared.salt, position, &mut unread);
+        let age = shared.unparsed.lock().get(&position).map(|it| it.since.elapsed());
+        if read.is_ok()
+            && (unread.remnants.is_empty() || give_up_after.is_some_and(|it| age >= Some(it)))
+        {
+            shared.queue.ask(move |writer| {
+                writer.shared.unparsed.lock().remove(&position);
+                writer.reclaimer.examine(unread.remnants.is_empty().then_some(position));
+            });
+        }
+    }
+    for position in positions {
+        shared.unparsed.lock().entry(position).and_modify(|it| it.put_off(began));
     }
 }
 

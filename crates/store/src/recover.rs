@@ -29,6 +29,7 @@ use crate::{
     log::Log,
     record::{Change, Doubts, Position, Record, Segment},
     removal::Unwanted,
+    replaced,
     salvage::Lost,
     scan,
     window::Window,
@@ -59,9 +60,11 @@ pub fn recover(shared: Arc<Shared>) -> io::Result<Writer> {
         kept_segments,
         damaged,
         aside,
+        unparsed,
         ..
     } = newest.clone().unwrap_or_default();
     shared.aside.lock().add(aside.iter().copied());
+    shared.unparsed.lock().extend(unparsed.into_iter().map(|it| (it, Backoff::new())));
     shared.damaged.lock().note(damaged);
     let segments = Vec::from_iter(names.iter().filter_map(|name| name.segment()));
     // Without a checkpoint every kept segment would be in the tail, and every entry in memory.
@@ -166,6 +169,7 @@ pub fn recover(shared: Arc<Shared>) -> io::Result<Writer> {
     (0..STEPS_AT_START).try_for_each(|_| writer.audit_step())?;
     newest.iter_mut().for_each(|newest| writer.checkpoints.amend(newest));
     shared.is_salvaging.store(!writer.salvage.is_done(), SeqCst);
+    replaced::measure(&shared);
     Ok(writer)
 }
 

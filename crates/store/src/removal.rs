@@ -43,7 +43,7 @@ pub fn locate(
 }
 
 /// The bytes of these slivers, and about how much of the file they take.
-fn weigh(
+pub fn weigh(
     shared: &Shared,
     file: &SliceFile,
     numbers: &StripeSet,

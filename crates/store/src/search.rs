@@ -4,6 +4,7 @@
 
 use std::{
     io,
+    mem::take,
     ops::Range,
     sync::{Arc, atomic::Ordering::SeqCst},
     time::Duration,
@@ -24,7 +25,7 @@ use crate::{
     read::Reader,
     reclaim::holes,
     record::{Change, Position, Record, Segment},
-    scan,
+    replaced, scan,
     slice_file::SliceFile,
     window::Window,
     writer::Writer,
@@ -36,6 +37,7 @@ const READ_AT_ONCE: u64 = 2 << 20;
 pub fn run(shared: &Arc<Shared>, free_after: Option<Duration>, goes_on: &dyn Fn() -> bool) {
     let (remnants, began) = (due(shared.aside.lock().backoffs()), Instant::now());
     let mut expired = Vec::new();
+    replaced::measure(shared);
     // A range's newest file first, and files before the log that their entries may point to.
     for &remnant in remnants.iter().rev() {
         let age = shared.aside.lock().backoffs().get(&remnant).map(|it| it.since.elapsed());
@@ -122,9 +124,13 @@ impl<'a> Search<'a> {
 
     /// True if it is still set aside as it was.
     fn of(mut self, remnant: Remnant) -> io::Result<bool> {
+        // The search of another, which overlapped it, may have taken its place.
+        if !self.shared.aside.lock().backoffs().contains_key(&remnant) {
+            return Ok(false);
+        }
         match remnant {
             _ if self.shared.data_dir.size(remnant.place().0)? == 0 => return Ok(true),
-            Remnant::Blocks { segment, start, end } => self.blocks(segment, start..end)?,
+            Remnant::Blocks { segment, start, end } => return self.blocks(segment, start..end),
             Remnant::Slivers { record, start, end } => {
                 match Record::read(&self.window, self.shared.salt, record)? {
                     Some(record) => self
@@ -148,26 +154,41 @@ impl<'a> Search<'a> {
         Ok(is_same)
     }
 
-    fn blocks(&mut self, segment: Segment, range: Range<u64>) -> io::Result<()> {
+    /// Each step is released once it has been copied, since the disk may have no room for all of it
+    /// twice. If there is none for one step, another may need none.
+    fn blocks(mut self, segment: Segment, range: Range<u64>) -> io::Result<bool> {
         let name = Name::Segment(segment);
         let file = self.shared.data_dir.open(name)?.ok_or(io::ErrorKind::NotFound)?;
-        let (mut offset, mut loaded) = (range.start, 0);
-        while let Some(data) = file.next_data(offset)?.filter(|&data| data < range.end) {
-            let position = Position { segment, block: (data / BLOCK) as u32 };
-            if data >= loaded {
-                self.put_found()?;
-                loaded = range.end.min(position.offset() + READ_AT_ONCE);
-                self.window.load(name, position.offset()..loaded, Cache::Bypass);
+        let (mut offset, mut is_same, mut failure) = (range.start, true, None);
+        while offset < range.end {
+            let start = offset;
+            offset = file.next_data(start)?.unwrap_or(range.end).min(range.end) / BLOCK * BLOCK;
+            let end = range.end.min(offset + READ_AT_ONCE);
+            self.window.load(name, offset..end, Cache::Bypass);
+            while let Some(data) = file.next_data(offset)?.filter(|&data| data < end) {
+                let position = Position { segment, block: (data / BLOCK) as u32 };
+                let salt = self.shared.salt;
+                offset = match Record::read_next(&self.window, salt, position, &mut self.unread)? {
+                    Some(record) => self.record(&record, |_| true).map(|()| record.range().end)?,
+                    None => position.offset() + BLOCK,
+                };
             }
-            match Record::read_next(&self.window, self.shared.salt, position, &mut self.unread)? {
-                Some(record) => {
-                    self.record(&record, |_| true)?;
-                    offset = record.range().end;
+            offset = offset.max(end);
+            let (left, records) = (take(&mut self.unread.remnants), take(&mut self.records));
+            match self.put_found() {
+                Err(error) if error.kind() == io::ErrorKind::Interrupted => return Err(error),
+                Err(error) => failure = Some(error),
+                Ok(()) if records.is_empty() && !left.is_empty() => {}
+                Ok(()) => {
+                    is_same = false;
+                    self.shared.queue.ask(move |writer| {
+                        writer.shared.aside.lock().cut(segment, start..offset, left);
+                        writer.give_back(records);
+                    });
                 }
-                None => offset = position.offset() + BLOCK,
             }
         }
-        Ok(())
+        failure.map_or(Ok(is_same), Err)
     }
 
     fn record(
@@ -269,6 +290,13 @@ impl<'a> Search<'a> {
         } else if is_held() {
             return Ok(false);
         }
+        // The log's own search gives space back as it copies.
+        if let Some(record) = entry.record().filter(|_| in_file.is_some())
+            && self.shared.aside.lock().covers(record)
+            && Record::read(&self.window, self.shared.salt, record)?.is_some()
+        {
+            return Ok(false);
+        }
         let bytes = self.window.read(name, range)?;
         let (is_sound, shard) = (entry.matches(&bytes), key.slice.shard);
         slivers.extend(is_sound.then_some(Sliver {
@@ -291,13 +319,17 @@ impl<'a> Search<'a> {
 }
 
 fn stopped() -> io::Error {
-    io::Error::other("the store is closing")
+    io::Error::new(io::ErrorKind::Interrupted, "the store is closing")
 }
 
-fn free(shared: &Shared, expired: Vec<Remnant>, goes_on: &dyn Fn() -> bool) -> io::Result<()> {
+fn free(shared: &Shared, mut expired: Vec<Remnant>, goes_on: &dyn Fn() -> bool) -> io::Result<()> {
     // A salvage has yet to say what is needed, and a search of a disk that is away was none.
     if shared.is_salvaging.load(SeqCst) || !shared.data_dir.answers() {
         return Ok(());
+    }
+    // The record that names one of these may yet be found.
+    if shared.aside.lock().has_blocks() {
+        expired.retain(|it| !matches!(it, Remnant::File { is_searched: false, .. }));
     }
     let (in_log, others): (Vec<_>, _) = expired
         .into_iter()
@@ -375,9 +407,15 @@ impl Writer {
     }
 
     /// Of this only so much is still set aside, and these records may have space to give.
-    fn release(&mut self, remnant: Remnant, left: Vec<Remnant>, records: Vec<Position>) {
+    pub fn release(&mut self, remnant: Remnant, left: Vec<Remnant>, records: Vec<Position>) {
         self.shared.aside.lock().replace(remnant, left);
-        self.reclaimer.examine(records.into_iter().filter(|it| it.segment.is_kept));
+        self.give_back(records);
+    }
+
+    /// At once, since the next step of a search may need the room.
+    fn give_back(&mut self, mut records: Vec<Position>) {
+        records.retain(|it| it.segment.is_kept);
+        self.reclaim_now(records);
         self.shared.discard_leftovers();
         self.checkpoints.save_soon();
         // A slice file may be compacted now.

@@ -96,6 +96,10 @@ impl<D: Disk> Disk for Timed<D> {
         self.inner.available()
     }
 
+    fn file_system(&self) -> Option<u64> {
+        self.inner.file_system()
+    }
+
     fn limits(&self) -> Limits {
         self.inner.limits()
     }

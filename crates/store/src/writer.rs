@@ -25,6 +25,7 @@ use crate::{
     reclaim::Reclaimer,
     record::{Change, Doubts, Record, Removal},
     removal::{Unwanted, locate},
+    replaced::OldCopies,
     reserve::Reserve,
     salvage::{Lost, Salvage},
     slice_file::SliceFile,
@@ -338,7 +339,9 @@ impl Writer {
             changes.extend(
                 (!records.is_empty()).then(|| (Change::forget(vec![], records, false), &[][..])),
             );
+            let old_copies = OldCopies::of(&self.shared, &replaced)?;
             self.commit(changes, purpose)?;
+            old_copies.punch(&self.shared);
             replaced.keys().for_each(|&it| self.shared.index.write().drop_file_if_empty(it));
             self.discard_dropped_files();
             return Ok(());

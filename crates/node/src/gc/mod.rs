@@ -8,6 +8,7 @@
 
 mod queue;
 mod saved;
+mod set_aside;
 #[cfg(test)]
 mod tests;
 
@@ -25,7 +26,7 @@ use parking_lot::Mutex;
 use protocol::{
     Axis, Extent, HighWaterMark, Seal, Slice, Space, StripeSet, to_coordinator::Joined,
 };
-use store::Store;
+use store::{Store, Weights};
 use tokio::{
     task::yield_now,
     time::{Instant, sleep},
@@ -59,8 +60,10 @@ pub struct GarbageCollector {
     store: Store,
     threads: Arc<Threads>,
     capacity: u64,
-    /// An estimate, as of the last scan.
+    pub file_system: Option<u64>,
+    /// As of the last scan.
     condemned_bytes: AtomicU64,
+    weights: Mutex<Weights>,
     /// `None` if the file system doesn't say.
     usage: Mutex<Option<Usage>>,
 }
@@ -68,6 +71,7 @@ pub struct GarbageCollector {
 #[derive(Clone, Copy)]
 struct Usage {
     stored: u64,
+    set_aside: u64,
     available: u64,
 }
 
@@ -75,7 +79,11 @@ impl Usage {
     /// Blocks, for as long as the disk hangs.
     fn of(store: &Store) -> Option<Usage> {
         let available = store.available().ok()?.saturating_sub(UNUSABLE_BYTES);
-        Some(Usage { stored: store.stats().stored_bytes, available })
+        Some(Usage {
+            stored: store.stats().stored_bytes,
+            set_aside: store.set_aside_bytes(),
+            available,
+        })
     }
 }
 
@@ -97,7 +105,8 @@ struct Deleted {
 impl GarbageCollector {
     pub fn new(store: Store, threads: Arc<Threads>, capacity: u64) -> GarbageCollector {
         let usage = Mutex::new(Usage::of(&store));
-        GarbageCollector { store, threads, capacity, condemned_bytes: AtomicU64::new(0), usage }
+        let ((condemned_bytes, weights), file_system) = (Default::default(), store.file_system());
+        GarbageCollector { store, threads, capacity, file_system, condemned_bytes, weights, usage }
     }
 
     /// Never returns.
@@ -116,20 +125,21 @@ impl GarbageCollector {
 
     /// As last measured, since a heartbeat must not wait for the disk.
     pub fn space(&self) -> Option<Space> {
-        let Usage { stored, available } = (*self.usage.lock())?;
+        let Usage { stored, set_aside, available } = (*self.usage.lock())?;
         Some(Space {
-            stored,
-            condemned: self.condemned_bytes.load(Relaxed).min(stored),
-            free: available.min(self.capacity.saturating_sub(stored)),
+            stored: stored + set_aside,
+            condemned: self.condemned_bytes.load(Relaxed).min(stored) + set_aside,
+            free: available.min(self.capacity.saturating_sub(stored + set_aside)),
         })
     }
 
     pub async fn run(&self, state: &Mutex<LocalState>, joined: Joined) {
         let (mut queue, mut scan_due) = (Queue::default(), Instant::now());
-        let (mut saved, mut log) = (None, Log::default());
+        let (mut saved, mut log, mut replaced) = (None, Log::default(), Default::default());
         loop {
             if Instant::now() >= scan_due {
                 let stripes = self.scan(state, &mut queue, &mut saved, &mut log).await;
+                self.free_replaced(state, joined, &mut replaced).await;
                 scan_due =
                     Instant::now() + IDLE_PAUSE * (1 + stripes / STRIPES_SCANNED_A_SECOND) as u32;
             }
@@ -158,19 +168,17 @@ impl GarbageCollector {
         saved: &mut Option<SavedBatch>,
         log: &mut Log,
     ) -> u64 {
-        let (mut stripes, mut bytes) = (0, 0);
+        let mut stripes = 0;
         let (mut condemned, mut released) = (Slivers::new(), BTreeSet::new());
         for slice in self.store.slices() {
             let Some((held, numbers)) = self.scan_slice(state, slice).await else { return stripes };
             stripes += held;
             released.extend(state.lock().releases(slice).then_some(slice));
             if !numbers.is_empty() {
-                let share = numbers.len() as f64 / held as f64;
-                bytes += (share * self.store.slice_bytes(slice) as f64) as u64;
                 condemned.insert(slice, numbers);
             }
         }
-        self.condemned_bytes.store(bytes, Relaxed);
+        self.weigh(condemned.clone()).await;
 
         let (scan, era) = {
             let state = state.lock();
@@ -197,6 +205,18 @@ impl GarbageCollector {
             saved.update(queue, scan, era, asked, self.space().is_some_and(Space::is_low)).await;
         }
         stripes
+    }
+
+    async fn weigh(&self, condemned: Slivers) {
+        let (store, mut weights) = (self.store.clone(), std::mem::take(&mut *self.weights.lock()));
+        if condemned.is_empty() {
+            return self.condemned_bytes.store(0, Relaxed);
+        }
+        let weigh = move || (store.weigh(&condemned, &mut weights), weights);
+        if let Ok((bytes, weights)) = unblock(weigh).await {
+            self.condemned_bytes.store(bytes, Relaxed);
+            *self.weights.lock() = weights;
+        }
     }
 
     /// How many stripes a slice has, and those that are condemned. `None` if nothing may be deleted.

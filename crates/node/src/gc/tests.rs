@@ -1,11 +1,17 @@
 use std::{sync::mpsc, thread};
 
-use protocol::{CommitNumber, Epoch, to_coordinator::HeartbeatResponse};
-use store::memory::MemoryDisk;
+use protocol::{
+    CommitNumber, Epoch, Purpose, Root, Stripe, StripeId, to_coordinator::HeartbeatResponse,
+};
+use store::{Limits, Sliver, memory::MemoryDisk};
 use tokio::time::pause;
 
 use super::*;
-use crate::{Node, local_state::tests::response, scrub::on_a_hard_disk};
+use crate::{
+    Node,
+    local_state::tests::{SLICES, respond_with_live, response},
+    scrub::on_a_hard_disk,
+};
 
 const SECOND: Duration = Duration::from_secs(1);
 const FIRST: Era = Era { rebuilt: None, epoch: Epoch(1) };
@@ -126,4 +132,29 @@ async fn a_heartbeat_learns_the_free_space_without_waiting_for_the_disk() {
         answered.recv_timeout(30 * SECOND)
     });
     assert_eq!(space.unwrap().unwrap().free, 1 << 30);
+}
+
+#[tokio::test]
+async fn what_is_condemned_is_counted_in_bytes_whatever_the_sizes_and_wherever_it_lies() {
+    let kinds = [(Limits::HDD, Purpose::Copy), (Limits::FLASH, Purpose::Upload)];
+    for ((limits, purpose), sizes) in
+        kinds.into_iter().flat_map(|it| [(it, [1 << 20, 10, 100]), (it, [10, 1 << 20, 100])])
+    {
+        let disk = MemoryDisk::new(0);
+        disk.state().limits = limits;
+        let (store, Slice { volume, shard }) = (Store::open(disk, "node").unwrap(), SLICES[0]);
+        let sliver = |(extent, len): (u64, usize)| {
+            let id = StripeId { volume, number: Extent(extent).stripe(0) };
+            let stripe = Stripe { id, root: Root([1; 32]), data_len: 1, manifest_len: 0 };
+            Sliver { stripe, shard, axis: Axis::Primary, bytes: vec![7; len].into() }
+        };
+        store.put((0..).zip(sizes).map(sliver).collect(), purpose).await.unwrap();
+        let (gc, state) = (GarbageCollector::new(store, Threads::new(), 1 << 30), Mutex::default());
+        for live in [3, 2, 1, 0] {
+            respond_with_live(&mut state.lock(), live);
+            gc.scan(&state, &mut Queue::default(), &mut None, &mut Log::default()).await;
+            let condemned: usize = sizes[live as usize..].iter().sum();
+            assert_eq!(gc.space().unwrap().condemned, condemned as u64);
+        }
+    }
 }

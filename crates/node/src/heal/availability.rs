@@ -437,9 +437,18 @@ impl AvailabilityMap {
     /// Takes out of `missing` all that some peer has, and says which peer. A shard's own previous
     /// holders come first, since any node can claim to have it.
     pub fn take_copies(&self, missing: &mut MissingSet) -> Vec<(Peer, MissingSet)> {
-        let mut copies = vec![];
+        self.take_copies_but(&BTreeSet::new(), missing)
+    }
+
+    pub fn take_copies_but(
+        &self,
+        left_out: &BTreeSet<NodeId>,
+        missing: &mut MissingSet,
+    ) -> Vec<(Peer, MissingSet)> {
+        let (mut copies, sources) = (vec![], self.sources.iter());
+        let sources = sources.filter(|it| !left_out.contains(&it.node));
         for is_its_own in [true, false] {
-            for Source { peer, holding, node, .. } in &self.sources {
+            for Source { peer, holding, node, .. } in sources.clone() {
                 let held = |shard: Shard| &self.roster.assignments[shard.index()].previous_holders;
                 let mut has = MissingSet::default();
                 for &shard in

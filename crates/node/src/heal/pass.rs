@@ -193,18 +193,23 @@ impl<'a> Pass<'a> {
         }
         self.yields.store(!copies.is_empty() && !self.is_overdue(), Relaxed);
         if self.actions(&availability).doubt_copies {
-            // Copying still gets its try, in case it is rebuilding that can't be done.
-            for (peer, has) in std::mem::take(&mut copies) {
-                self.copy(peer, &has).await;
-                if !self.progressed.load(Relaxed) {
-                    missing.merge(has);
-                    self.upset.store(false, Relaxed);
-                }
-            }
+            self.try_copies(std::mem::take(&mut copies), &mut missing).await;
         }
         let presumes = !self.actions(&availability).ask_everyone;
         tokio::join!(self.copy_all(copies), self.ask_others(availability, missing, all));
         Ok(presumes)
+    }
+
+    /// Copying still gets its try, in case it is rebuilding that can't be done. If that brings
+    /// nothing, they are `missing` again.
+    async fn try_copies(&self, copies: Vec<(Peer, MissingSet)>, missing: &mut MissingSet) {
+        for (peer, has) in copies {
+            self.copy(peer, &has).await;
+            if !self.progressed.load(Relaxed) {
+                missing.merge(has);
+                self.upset.store(false, Relaxed);
+            }
+        }
     }
 
     /// Gets what the previous holders didn't offer, of `all` that the pass is for.
@@ -220,6 +225,7 @@ impl<'a> Pass<'a> {
             }
             return self.found(Finding::Lost(Lost::default()));
         }
+        let tried = availability.answered().clone();
         let asks_everyone = self.actions(&availability).ask_everyone;
         if asks_everyone {
             self.ask_everyone(&mut availability, all).await;
@@ -229,6 +235,10 @@ impl<'a> Pass<'a> {
         }
         *self.ends.lock() =
             Instant::now() + PASS_FOR.max(QUERIES_A_PASS * availability.queried_in());
+        // No stripe counts as lost while anybody offers a copy, so no offer may be passed over.
+        if self.actions(&availability).doubt_copies {
+            self.try_copies(availability.take_copies_but(&tried, &mut missing), &mut missing).await;
+        }
         let excused = (asks_everyone && self.node.disk.condition().full)
             .then(|| availability.excused(self.code, self.repair.epoch));
         self.found(Finding::Excused(excused.unwrap_or_default()));
@@ -452,4 +462,58 @@ pub fn batches<T>(
         batches.last_mut().expect("just made").push(item);
     }
     batches
+}
+
+#[cfg(test)]
+mod tests {
+    use std::future::ready;
+
+    use bytes::Bytes;
+    use protocol::{
+        Many, Shard, StripeSet,
+        to_coordinator::Describe,
+        to_node::{Handoff, Holding, InventoryQuery},
+    };
+    use wire::Router;
+
+    use super::*;
+    use crate::{
+        answer::each,
+        heal::{log::RepairLog, stand_in},
+    };
+
+    #[tokio::test]
+    async fn a_repair_that_has_long_stalled_tries_a_released_copy_that_turns_up() {
+        let code = Code::red_stuff(4, 1).unwrap();
+        let (stripe, _) = stand_in::stripe(code);
+        let inventory = |_, calls: Many<InventoryQuery>, _: Bytes| {
+            let released = || Holding { shards: vec![Shard(0)], ..Holding::default() };
+            each(calls, move |call| {
+                ready(Ok((Vec::from_iter((call.node == NodeId(3)).then(released)), vec![])))
+            })
+        };
+        let handoff = |was_asked: Arc<AtomicBool>, _: Handoff, _: Bytes| {
+            was_asked.store(true, Relaxed);
+            ready(Err(RpcError::unavailable("it only stands in")))
+        };
+        let was_asked = Arc::new(AtomicBool::new(false));
+        let peers = Router::new(was_asked.clone()).exchange(inventory).exchange(handoff);
+        let address = stand_in::serve(peers.build()).await;
+        let coordinator = Router::new(Arc::new(()))
+            .call(move |_, _: GetRoster| ready(Ok(stand_in::first_roster(code, &address))))
+            .call(move |_, _: Describe| ready(Ok(vec![stripe])));
+        let node = stand_in::node(code, stand_in::serve(coordinator.build()).await);
+        node.receiving.set_rate(1 << 30);
+        node.state.lock().assignments.epoch = Epoch(1);
+
+        let mut missing = MissingSet::default();
+        missing.add(Axis::Primary, Shard(0), StripeSet::from([stripe.id.number]));
+        let repair = RepairLog::default().begin(stripe.id.volume, Epoch(1), &missing);
+        // On a busy machine a pass may not wait for every answer.
+        for _ in 0..3 {
+            let pass = Pass::new(&node, node.joined().unwrap(), &repair, 2 * COPY_TIMEOUT, false);
+            pass.run(missing.clone()).await;
+        }
+        assert!(was_asked.load(Relaxed));
+    }
 }

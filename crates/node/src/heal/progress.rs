@@ -48,6 +48,11 @@ impl Progress {
         self.epoch = epoch;
     }
 
+    /// It has waited so long for something else, which is no stall.
+    pub fn excuse(&mut self, wait: Duration) {
+        self.made_at += wait;
+    }
+
     pub fn stalled_for(&self) -> Duration {
         self.made_at.elapsed()
     }

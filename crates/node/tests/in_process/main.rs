@@ -1,6 +1,7 @@
 //! Real nodes and a real coordinator in one process, for faults that no signal can deal.
 
 mod abandoned;
+mod bad_files;
 mod bound;
 mod cut_off;
 mod duplicates;

@@ -9,6 +9,8 @@ use crate::harness::{
     Blob, Cluster, DEAD_AFTER, Ledger, SmallDisk, eventually, is_on_the_grid, isolated, nodes,
 };
 
+also_with_a_real_delay!(leavers_with_f_shards_crash_mid_handoff(Sqlite), slices_move_out_and_back);
+
 also_on_the_grid!(
     leavers_with_f_shards_crash_mid_handoff(Sqlite),
     a_handoff_resumes_after_everything_is_killed

@@ -365,3 +365,93 @@ fn a_record_at_the_end_of_a_full_segment_outlasts_garbage() {
     store.look_again_now(None);
     assert_eq!(assert_truthful(&store, &all), 5);
 }
+
+#[test]
+fn a_file_is_given_up_early_only_for_replacements_that_are_sound() {
+    let all = [long_sliver(0, 0), long_sliver(0, 1)];
+    let (disk, store) = without(Hdd, true, &all);
+    let [(file, _)] = store.set_aside_files()[..] else { panic!() };
+    let needed = all.iter().map(|it| it.stripe.id.number).collect();
+    store.put_now(&all[..1], Purpose::Upload);
+    assert!(!store.free_replaced(file, &needed));
+    store.put_now(&all[1..], Purpose::Upload);
+    let found = store.reader(Purpose::Control).find(Key::of(&all[1])).unwrap();
+    disk.state().rot(&found.name.to_string(), found.range.start, 1);
+    assert!(!store.free_replaced(file, &needed) && store.set_aside_bytes() > 40_000);
+    store.put_now(&all[1..], Purpose::Upload);
+    assert!(store.free_replaced(file, &needed) && store.set_aside_bytes() == 0);
+    assert_eq!((assert_truthful(&store, &all), names(&disk, "slice").len()), (2, 0));
+}
+
+#[test]
+fn so_does_that_of_records_that_made_no_sense_though_the_disk_answered() {
+    for (fails, restarts) in [(false, false), (true, false), (true, true)] {
+        let all = Vec::from_iter((0..8).map(|extent| long_sliver(0, extent)));
+        let disk = disk_of(Flash, 0);
+        make_lazy(&disk);
+        let mut store = Stepped::open(&disk);
+        all.chunks(1).for_each(|one| store.put_now(one, Purpose::Upload));
+        let before = disk.state().blocks_used();
+        disk.state().lie = Some(Lie { fails, share: 1.0, seed: 0 });
+        store.wait(store.remove(slice(0), store.stored(slice(0), Axis::Primary))).unwrap();
+        store.look_again_now(None);
+        disk.state().lie = None;
+        if restarts {
+            store.1.lock().checkpoints.make_due();
+            store.finish_chores();
+            drop(store);
+            store = Stepped::open(&disk);
+        }
+        store.look_again_now(None);
+        assert!(disk.state().blocks_used() < before - 32 && store.slices().is_empty());
+    }
+}
+
+#[test]
+fn a_log_that_was_set_aside_comes_back_though_the_disk_has_no_room_for_it_twice() {
+    let sliver = |extent| Sliver { bytes: vec![7; 500_000].into(), ..long_sliver(0, extent) };
+    let all = Vec::from_iter((0..40).map(sliver));
+    // With a new file for the same extents, the old one can't be adopted.
+    for (has_file, more) in [(false, None), (true, None), (true, Some(long_sliver(0, 500)))] {
+        let disk = disk_of(Flash, 0);
+        make_lazy(&disk);
+        disk.state().limits.tail_records = if has_file { 8 } else { 4096 };
+        let store = Stepped::open(&disk);
+        all.chunks(1).for_each(|one| store.put_now(one, Purpose::Upload));
+        drop(store);
+        let used = disk.state().blocks_used();
+        disk.state().room = used * 5 / 4;
+        disk.state().lie = Some(Lie { fails: false, share: 1.0, seed: 0 });
+        let store = Stepped::open(&disk);
+        store.look_again_now(None);
+        disk.state().lie = None;
+        store.put_now(more.as_slice(), Purpose::Upload);
+        store.1.lock().checkpoints.make_due();
+        store.look_again_now(None);
+        assert_eq!(assert_truthful(&store, &all), all.len());
+        assert!(disk.state().blocks_used() < used * 21 / 20 && !store.has_set_aside());
+        drop(store);
+        disk.state().cut_power();
+        assert_eq!(assert_truthful(&Stepped::open(&disk), &all), all.len());
+    }
+}
+
+#[test]
+fn a_file_does_not_expire_while_its_record_is_waiting_for_room() {
+    let (disk, all) = (disk_of(Hdd, 0), [long_sliver(0, 0), long_sliver(1, 0)]);
+    make_lazy(&disk);
+    let store = Stepped::open(&disk);
+    store.put_now(&all[..1], Purpose::Upload);
+    store.1.lock().write(&[all[1..].to_vec()], true, Purpose::Copy).unwrap();
+    drop(store);
+    let wal = names(&disk, "wal").remove(0);
+    disk.state().bad_block = Some((wal, 0));
+    disk.state().more_bad_blocks = 100;
+    let store = Stepped::open(&disk);
+    disk.state().bad_block = None;
+    disk.state().room = 0;
+    store.look_again_now(Some(Duration::ZERO));
+    disk.state().room = usize::MAX;
+    store.look_again_now(None);
+    assert_eq!(assert_truthful(&store, &all), 2);
+}

@@ -3,6 +3,8 @@
 mod browser;
 #[macro_use]
 mod codes;
+#[macro_use]
+mod delay;
 mod commands;
 mod editor;
 mod faults;
@@ -26,6 +28,7 @@ use std::{
 pub use browser::Browser;
 pub use codes::{choose_the_grid, is_on_the_grid};
 pub use commands::{Ran, Running, shell};
+pub use delay::choose_a_real_delay;
 use drill::{Faults, Recorder};
 pub use drill::{
     cluster::{Listing, Process},
@@ -92,8 +95,7 @@ impl Cluster {
         (cluster._postgres, cluster._turn) = (postgres, Some(turn));
         let dead_after = format!("--dead-after {}s", DEAD_AFTER.as_secs());
         let dead_after = if flags.contains("--dead-after") { "" } else { &dead_after };
-        // A delay would hide a wrong deletion from a test that looks for one.
-        let delay = if flags.contains("--delete-after") { "" } else { "--delete-after 0s" };
+        let delay = delay::flag_beside(flags);
         let code = codes::flags_beside(flags);
         cluster.local(&format!("up --detach {dead_after} {delay} {ledger} {code} {flags}")).ok();
         cluster

@@ -26,6 +26,8 @@ use testkit::{
 use super::eventually;
 use crate::harness::{Blob, Cluster, Judged, Ledger, Running, isolated, pause};
 
+also_with_a_real_delay!(successors_die_and_freeze_and_return_in_the_next_change);
+
 also_on_the_grid!(
     leavers_crash_at_the_switch_and_deep_into_a_long_handoff,
     successors_die_and_freeze_and_return_in_the_next_change

@@ -1,0 +1,63 @@
+//! Healing on a disk that has no room for a second copy of the files that it has set aside. Each goes
+//! only when all of its range is back, so half of every range would leave the disk full for days.
+
+use std::collections::BTreeMap;
+
+use protocol::{Shard, ShardSet, Volume};
+
+use super::missing::MissingSet;
+use crate::Node;
+
+impl Node {
+    /// The part of this to heal first, while no other volume does the same. `None` if there is room
+    /// for all volumes to go side by side.
+    pub(super) fn part_that_fits(
+        &self,
+        volume: Volume,
+        missing: &MissingSet,
+    ) -> Option<MissingSet> {
+        let mut files = self.store.set_aside_files();
+        files.retain(|(file, _)| file.slice().volume == volume);
+        files.first()?;
+        let (stripes, mut needs) = (missing.stripes(), BTreeMap::<Shard, u64>::new());
+        let shards = ShardSet::from_iter(missing.shards());
+        for (file, bytes) in files {
+            if shards.contains(file.slice().shard) && !stripes.within(file.extents()).is_empty() {
+                *needs.entry(file.slice().shard).or_default() += bytes;
+            }
+        }
+        let volumes = self.state.lock().volumes.len().max(1) as u64;
+        let later = put_off(&needs, self.gc.space()?.free, volumes)?;
+        Some(missing.within(&stripes, |shard| !later.contains(shard)))
+    }
+}
+
+/// Half of the room is for those that go side by side. The rest is for one volume's shards, and first
+/// for those that need least, so that what has been begun is finished.
+fn put_off(needs: &BTreeMap<Shard, u64>, free: u64, volumes: u64) -> Option<ShardSet> {
+    if needs.values().sum::<u64>() <= free / 2 / volumes {
+        return None;
+    }
+    let (mut needs, mut total) = (Vec::from_iter(needs), 0);
+    needs.sort_by_key(|&(_, bytes)| bytes);
+    let fit = needs.iter().take_while(|&&(_, bytes)| {
+        total += bytes;
+        total <= free / 2
+    });
+    Some(needs.iter().skip(fit.count().max(1)).map(|&(&shard, _)| shard).collect())
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn the_shards_that_are_nearest_to_done_go_first_and_one_always_does() {
+        let needs = BTreeMap::from_iter((0..).map(Shard).zip([30, 10, 20]));
+        let later = |free| Some(Vec::from_iter(put_off(&needs, free, 2)?.iter().map(|it| it.0)));
+        assert_eq!(
+            [240, 239, 60, 0].map(later),
+            [None, Some(vec![]), Some(vec![0]), Some(vec![0, 2])]
+        );
+    }
+}

@@ -1,0 +1,15 @@
+# sweep-1: on flash, what was replaced or deleted while the log couldn't be read kept its space for ever
+
+**Found by** an independent test of the core. It is [slivers-7](slivers-7.md) for a disk that goes on answering for its identity.
+
+**Seen.** After 10 s of errors or garbage from one node's log, 50 MB of slivers took 106 MB, and half of that stayed when every blob was deleted.
+
+**Cause.** The reclaimer took a record that didn't parse for one that it had dealt with.
+
+**Fix.** Such records are listed in the checkpoint, and read again like what is doubted, for up to `--delete-after`. A doubted sliver's own blocks go with its replacement, whatever has become of its record.
+
+**Test.** `so_does_that_of_records_that_made_no_sense_though_the_disk_answered`.
+
+**Cost.** A field in the checkpoint.
+
+**Left.** A record whose header and footer have really rotted keeps the blocks of slivers that were deleted before anybody noticed.
