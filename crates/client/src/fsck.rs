@@ -13,6 +13,10 @@ impl Client {
         let began = Instant::now();
         loop {
             let job = self.relay(&GetFsck { id }).await?;
+            if job.has_passed() {
+                // That denies any blob which the ledger has lost.
+                self.check_may_deny().await?;
+            }
             if !job.is_running() || began.elapsed() >= time_limit {
                 return Ok(job);
             }

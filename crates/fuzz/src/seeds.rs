@@ -107,7 +107,10 @@ fn to_node() -> Vec<Vec<u8>> {
         spell(b'n', Many(vec![inventory_query()])),
         spell(b'n', Many(vec![symbols])),
         spell(b'n', Scrub { node: NodeId(0), since: CommitNumber(1) }),
-        spell(b'n', Check { node: NodeId(0), stripes: vec![(VOLUME, numbers())], read: true }),
+        spell(
+            b'n',
+            Check { node: NodeId(0), stripes: vec![(VOLUME, numbers())], read: true, since: None },
+        ),
         spell(b'n', AddUp { recipes: vec![recipe], addresses: [(NodeId(1), "x".into())].into() }),
         spell(b'n', decode),
         spell(b'n', decode_checksums),

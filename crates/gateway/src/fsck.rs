@@ -38,7 +38,15 @@ pub async fn start(
     admin: Admin,
     Json(call): Json<StartFsck>,
 ) -> Result<(StatusCode, Json<FsckJob>), Problem> {
-    let id = admin.relay(&gateway.client, call).await?;
+    // A job can start while too few nodes are up to vouch for the ledger, since it is needed most
+    // then. But no blob or bucket is denied without them (rule 6).
+    let id = match admin.relay(&gateway.client, call.clone()).await {
+        Err(client::Error::Denied(denial)) if denial.is_absence() => {
+            gateway.client.check_may_deny().await?;
+            admin.relay(&gateway.client, call).await?
+        }
+        outcome => outcome?,
+    };
     let job = gateway.client.call_with_retries(&GetFsck { id }).await?;
     Ok((StatusCode::ACCEPTED, Json(job.map_err(client::Error::from)?)))
 }
@@ -59,6 +67,8 @@ pub struct Wait {
 }
 
 /// See how far an fsck has come
+///
+/// It has passed only if it is `finished`, has found nothing degraded, and has no `unchecked_nodes`.
 #[utoipa::path(
     get, path = "/v1/fsck/{job}", params(("job" = u32, Path), Wait),
     responses((status = 200, body = FsckJob)),

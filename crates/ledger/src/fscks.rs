@@ -1,6 +1,6 @@
 //! `fsck` jobs, who is working on each, and their findings.
 
-use std::time::Duration;
+use std::{collections::BTreeSet, time::Duration};
 
 use futures::FutureExt;
 use protocol::{
@@ -31,6 +31,9 @@ pub struct FsckRow {
     /// The last blob that it has been through, or in a bucket the last key.
     pub after_blob: Option<ContentId>,
     pub after_key: String,
+    /// The nodes that have failed to check some page.
+    #[serde(default)]
+    pub failed: BTreeSet<String>,
 }
 
 fn key(job: u32, place: u32) -> i64 {

@@ -78,6 +78,9 @@ pub struct ScrubRecord {
     /// When its last whole pass began, whatever that found.
     pub scrubbed: CommitNumber,
     pub pass: Option<ScrubPass>,
+    /// The live stripes that its last whole pass could not verify, or `None` if that may be any.
+    #[serde(default)]
+    pub unverified: Option<StripeSet>,
 }
 
 /// A pass over a slice that has not ended.

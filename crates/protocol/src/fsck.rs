@@ -25,7 +25,8 @@ pub enum FsckScope {
     Prefix { bucket: String, prefix: String },
     /// At most 1,000.
     Blobs(Vec<ContentId>),
-    /// What these nodes hold. A blob counts as degraded only if one of them lacks a sliver.
+    /// What these nodes hold, or keep for a successor. A blob counts as degraded only if one of
+    /// them lacks a sliver.
     Nodes(Vec<String>),
 }
 
@@ -86,15 +87,35 @@ pub struct FsckJob {
     pub found: Fsck,
     /// How many findings can be listed: every unreadable blob, and the first 100,000 others.
     pub findings: u32,
-    /// The nodes that could not read their disks through. They count as holding nothing.
+    /// The nodes that didn't answer, or could not read all that they were asked to. What they have
+    /// not read counts as lacking.
     pub unchecked_nodes: Vec<String>,
     /// For each node that lacks anything, of how many blobs.
     pub degraded_by_node: BTreeMap<String, u64>,
+    /// The silent nodes, while the job stands still because they are too many.
+    #[serde(default)]
+    pub waiting_for: Vec<String>,
 }
 
 impl FsckJob {
     pub fn is_running(&self) -> bool {
         matches!(self.state, FsckState::Scrubbing | FsckState::Checking)
+    }
+
+    /// Whether it has read all that its scope covers, and found it sound.
+    pub fn has_passed(&self) -> bool {
+        self.state == FsckState::Finished
+            && self.found.degraded + self.found.unreadable == 0
+            && self.unchecked_nodes.is_empty()
+            && self.blobs_missed() == 0
+    }
+
+    /// How many of the blobs that it names it has not checked.
+    pub fn blobs_missed(&self) -> u64 {
+        match &self.scope {
+            FsckScope::Blobs(ids) => (ids.len() as u64).saturating_sub(self.found.blobs),
+            _ => 0,
+        }
     }
 }
 
@@ -112,7 +133,7 @@ pub struct Finding {
     pub id: ContentId,
     pub size: u64,
     pub unreadable: bool,
-    /// The holders that lacked slivers of it, or didn't answer; at most 32.
+    /// The nodes that lacked slivers of it, or didn't answer; at most 32.
     pub nodes: Vec<String>,
     /// Its names when it was listed, as `BUCKET/KEY`; at most 4.
     pub names: Vec<String>,

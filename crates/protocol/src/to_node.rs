@@ -338,6 +338,10 @@ pub struct Check {
     pub stripes: Vec<(Volume, StripeSet)>,
     /// Whether to read their slivers, or to answer from memory.
     pub read: bool,
+    /// Memory will then do only for slivers that a scrub has read since this commit number, and
+    /// found sound. The others are read.
+    #[serde(default)]
+    pub since: Option<CommitNumber>,
 }
 
 #[derive(Debug, Serialize, Deserialize)]
@@ -345,7 +349,14 @@ pub struct SliceCheck {
     pub slice: Slice,
     /// The stripes of which a sliver is missing or unsound.
     pub incomplete: StripeSet,
+    /// Those whose primary is, or can't be read.
     pub no_primary: StripeSet,
+    /// All the other slivers have been read, for this call or since [`Check::since`].
+    #[serde(default)]
+    pub is_read: bool,
+    /// The disk gave an error that is no sign of rot.
+    #[serde(default)]
+    pub is_refused: bool,
 }
 
 /// Is answered at once by the node of this name, and refused by any other.

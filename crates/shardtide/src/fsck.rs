@@ -115,6 +115,13 @@ impl FsckArgs {
             job.found.degraded + job.found.unreadable == 0,
             "some blobs lack slivers; `shardtide fsck --findings {id}` lists them"
         );
+        let unchecked = &job.unchecked_nodes;
+        ensure!(unchecked.is_empty(), "some nodes could not be checked: {}", few(unchecked, 8));
+        ensure!(
+            job.has_passed(),
+            "{} of the blobs were not checked, since they were deleted or replaced meanwhile",
+            job.blobs_missed()
+        );
         Ok(())
     }
 }
@@ -224,6 +231,9 @@ fn progress(job: &FsckJob) -> String {
     let part = |done: u64, of: u64| percent((done as f64 / of.max(1) as f64).min(1.0));
     let counts = describe_counts(job.found);
     match (job.state, job.expected_blobs) {
+        _ if job.is_running() && !job.waiting_for.is_empty() => {
+            format!("waiting for {}, which don't answer: {counts}", few(&job.waiting_for, 3))
+        }
         (FsckState::Scrubbing, _) => {
             let read = job.scrub_bytes.saturating_sub(job.scrub_left_bytes);
             format!("scrubbing, {}: {} read.", part(read, job.scrub_bytes), size(read))
@@ -232,6 +242,9 @@ fn progress(job: &FsckJob) -> String {
             format!("checking, {}: {counts}", part(job.found.blobs, all))
         }
         (FsckState::Checking, None) => format!("checking: {counts}"),
+        (FsckState::Finished, _) if !job.unchecked_nodes.is_empty() => {
+            format!("finished without {}: {counts}", few(&job.unchecked_nodes, 3))
+        }
         (FsckState::Finished, _) => format!("finished: {counts}"),
         (FsckState::Cancelled, _) => format!("cancelled: {counts}"),
     }

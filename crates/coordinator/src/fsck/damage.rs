@@ -3,7 +3,8 @@
 use std::collections::{BTreeMap, BTreeSet};
 
 use protocol::{
-    Blob, NodeId, Shard, Slice, StripeSet, Volume, fleet::Assignment, to_node::SliceCheck,
+    Blob, CertifiedStripe, Epoch, NodeId, Shard, Slice, StripeId, StripeSet, Volume,
+    fleet::Assignment, to_node::SliceCheck,
 };
 
 /// What each node has said of each slice that it has.
@@ -11,8 +12,9 @@ pub type Answers = BTreeMap<(Slice, NodeId), SliceCheck>;
 
 /// What is missing of some stripes of one volume. Both lists are empty in a healthy fleet.
 pub struct VolumeDamage {
-    /// The holders that lack slivers, and of which stripes.
-    incomplete: BTreeMap<NodeId, StripeSet>,
+    /// The nodes that lack slivers, and of which stripes. A previous holder answers only for those
+    /// that its successor lacks too, and that are from before that one's first epoch.
+    incomplete: BTreeMap<(NodeId, Option<Epoch>), StripeSet>,
     /// For each shard that has lost any, the stripes whose primary not even a previous holder has.
     lost: Vec<StripeSet>,
 }
@@ -28,11 +30,16 @@ impl VolumeDamage {
         let mut damage = VolumeDamage { incomplete: BTreeMap::new(), lost: vec![] };
         for (shard, assignment) in (0..).map(Shard).zip(assignments) {
             let answer = |node| answers.get(&(Slice { volume, shard }, node));
-            let incomplete = answer(assignment.holder).map_or(asked, |it| &it.incomplete);
+            let lacked_by = |node| answer(node).map_or(asked, |it| &it.incomplete);
+            let incomplete = lacked_by(assignment.holder);
             if incomplete.is_empty() {
                 continue;
             }
-            *damage.incomplete.entry(assignment.holder).or_default() |= incomplete;
+            *damage.incomplete.entry((assignment.holder, None)).or_default() |= incomplete;
+            for &node in &assignment.previous_holders {
+                *damage.incomplete.entry((node, Some(assignment.since))).or_default() |=
+                    &(incomplete & lacked_by(node));
+            }
             let answers = assignment.nodes().filter_map(answer);
             let lost = answers.fold(asked.clone(), |lost, answer| &lost & &answer.no_primary);
             damage.lost.extend((!lost.is_empty()).then_some(lost));
@@ -43,7 +50,7 @@ impl VolumeDamage {
 
 #[derive(Debug, Default, PartialEq)]
 pub struct BlobDamage {
-    /// The holders that lack any of its slivers.
+    /// The nodes that lack any of its slivers.
     pub nodes: BTreeSet<NodeId>,
     pub unreadable: bool,
 }
@@ -60,7 +67,15 @@ impl BlobDamage {
         for (volume, stripes) in stripes_by_volume([blob]) {
             let VolumeDamage { incomplete, lost } = &volumes[&volume];
             let lacking = incomplete.iter().filter(|(_, lacks)| !stripes.is_disjoint(lacks));
-            damage.nodes.extend(lacking.map(|(&node, _)| node));
+            for (&(node, until), lacks) in lacking {
+                let was_its = |it: &CertifiedStripe| {
+                    let StripeId { volume: of, number } = it.stripe.id;
+                    of == volume && lacks.contains(number) && Some(it.epoch) < until
+                };
+                if until.is_none() || blob.stripes.iter().any(was_its) {
+                    damage.nodes.insert(node);
+                }
+            }
             let losses = |number| lost.iter().filter(|lost| lost.contains(number)).count();
             damage.unreadable |=
                 lost.len() > survivable && stripes.iter().any(|number| losses(number) > survivable);
@@ -81,9 +96,7 @@ pub fn stripes_by_volume<'a>(
 
 #[cfg(test)]
 mod tests {
-    use protocol::{
-        CertifiedStripe, ContentId, Epoch, Sealed, StripeId, StripeNumber, fleet::Contents,
-    };
+    use protocol::{ContentId, Sealed, StripeNumber, fleet::Contents};
 
     use super::*;
 
@@ -93,11 +106,16 @@ mod tests {
     /// Of a blob with stripes 0 and 1, beside another with stripe 2. Node i holds shard i, node 4
     /// held shard 0, and any two shards will do. Those that aren't listed lack nothing.
     fn damage(silent: &[u32], said: &[Said]) -> (Vec<u32>, bool) {
+        damage_in(Epoch(1), silent, said)
+    }
+
+    /// The blob is of epoch 1, and the holders' tenures began in this one.
+    fn damage_in(since: Epoch, silent: &[u32], said: &[Said]) -> (Vec<u32>, bool) {
         let (volume, set) =
             (Volume(0), |of: &[u64]| StripeSet::from_iter(of.iter().copied().map(StripeNumber)));
         let assignments = (0..4).map(|node| Assignment {
             holder: NodeId(node),
-            since: Epoch(1),
+            since,
             contents: Contents::Arriving,
             reading: Default::default(),
             previous_holders: if node == 0 { vec![NodeId(4)] } else { vec![] },
@@ -106,8 +124,13 @@ mod tests {
         let said = whole.chain(said.iter().copied()).filter(|said| !silent.contains(&said.0));
         let answers = said.map(|(node, shard, incomplete, no_primary)| {
             let slice = Slice { volume, shard: Shard(shard) };
-            let check =
-                SliceCheck { slice, incomplete: set(incomplete), no_primary: set(no_primary) };
+            let check = SliceCheck {
+                slice,
+                incomplete: set(incomplete),
+                no_primary: set(no_primary),
+                is_read: true,
+                is_refused: false,
+            };
             ((slice, NodeId(node)), check)
         });
         let of_volume = VolumeDamage::new(
@@ -135,6 +158,15 @@ mod tests {
         assert_eq!(damage(&[0, 1, 2], &[]), (vec![0, 1, 2], false));
         assert_eq!(damage(&[0, 1, 2, 4], &[]), (vec![0, 1, 2], true));
         assert_eq!(damage(&[0, 1, 2], &[(4, 0, &[1], &[1])]), (vec![0, 1, 2], true));
+    }
+
+    #[test]
+    fn a_previous_holder_answers_for_what_its_successor_still_needs_from_it() {
+        let arriving: Said = (0, 0, &[1], &[1]);
+        assert_eq!(damage_in(Epoch(2), &[], &[arriving, (4, 0, &[1], &[])]).0, [0, 4]);
+        assert_eq!(damage_in(Epoch(2), &[4], &[arriving]).0, [0, 4]);
+        assert_eq!(damage_in(Epoch(2), &[], &[arriving, (4, 0, &[0], &[])]).0, [0]);
+        assert_eq!(damage_in(Epoch(1), &[4], &[arriving]).0, [0]);
     }
 
     #[test]

@@ -5,6 +5,7 @@
 //! results are saved in one transaction with the place from which to go on.
 
 mod damage;
+mod outage;
 mod worker;
 
 use std::{collections::BTreeMap, sync::Arc, time::Duration};
@@ -167,8 +168,10 @@ async fn start(txn: &mut Txn, mut scope: FsckScope, worker: i64) -> ledger::Resu
         findings: 0,
         unchecked_nodes: vec![],
         degraded_by_node: BTreeMap::new(),
+        waiting_for: vec![],
     };
-    let row = FsckRow { job, since: txn.changes(), after_blob: None, after_key: String::new() };
+    let (since, after_key, failed) = (txn.changes(), String::new(), [].into());
+    let row = FsckRow { job, since, after_blob: None, after_key, failed };
     txn.add_fsck(&row, worker);
     Ok(row.job.id)
 }

@@ -3,10 +3,11 @@
 //! A job goes through its blobs a page at a time, and asks the nodes what they lack of each page.
 //! For a bucket or a list of blobs, the nodes read those slivers before they answer. That takes a
 //! seek for each extent. So for a whole node they first scrub their slices, in the disk's order, and
-//! then answer from memory.
+//! then answer from memory. That only saves time: a node reads whatever its scrub has not verified.
 
 use std::{
     collections::{BTreeMap, BTreeSet},
+    future::ready,
     sync::Arc,
     time::Duration,
 };
@@ -20,11 +21,14 @@ use protocol::{
     fixity::Date,
     fleet::{Assignment, Fleet},
     fsck::{Finding, FsckScope, FsckState},
-    to_node::{Check, Scrub},
+    to_node::{Check, Scrub, SliceCheck},
 };
 use tokio::time::{Instant, sleep, timeout};
 
-use super::damage::{Answers, BlobDamage, VolumeDamage, stripes_by_volume};
+use super::{
+    damage::{Answers, BlobDamage, VolumeDamage, stripes_by_volume},
+    outage::{Outage, Silence},
+};
 use crate::Coordinator;
 
 /// A page ends with the blob that takes it past this many stripes,
@@ -42,10 +46,14 @@ const ANSWER_WITHIN: Duration = Duration::from_secs(30);
 
 const RETRY_PAUSE: Duration = Duration::from_millis(200);
 
+/// What each node that was asked about a page has said, if anything.
+type Replies = BTreeMap<NodeId, Option<Vec<SliceCheck>>>;
+
 pub async fn run(coordinator: Arc<Coordinator>, id: u32) {
     let work = async {
         let row = coordinator.fsck_row(id).await?;
-        Worker { coordinator: &coordinator, row, failing: Mutex::default() }.finish().await
+        let (failing, outage) = Default::default();
+        Worker { coordinator: &coordinator, row, failing, outage }.finish().await
     };
     if let Err(why) = work.await {
         tracing::warn!(job = id, "fsck was interrupted: {why}");
@@ -57,14 +65,13 @@ struct Worker<'a> {
     row: FsckRow,
     /// Since when each node's calls have all failed.
     failing: Mutex<BTreeMap<NodeId, Instant>>,
+    outage: Outage,
 }
 
 impl Worker<'_> {
     async fn finish(mut self) -> ledger::Result<()> {
-        if self.row.job.state == FsckState::Scrubbing {
+        while self.row.job.is_running() {
             self.scrub().await?;
-        }
-        while self.row.job.state == FsckState::Checking {
             self.check_page().await?;
         }
         let found = self.row.job.found;
@@ -107,7 +114,10 @@ impl Worker<'_> {
                     None => _ = done.insert(node, progress.bytes),
                 }
             }
-            job.unchecked_nodes.sort_unstable();
+            if job.unchecked_nodes.is_empty() {
+                job.waiting_for.clear();
+            }
+            self.list_unchecked();
             self.save(vec![], vec![]).await?;
         }
         Ok(())
@@ -116,8 +126,22 @@ impl Worker<'_> {
     async fn check_page(&mut self) -> ledger::Result<()> {
         let (began, date) =
             (self.coordinator.current(LedgerCache::commit_number).await?, Date::from(host::now()));
+        let (before, asking) = (self.row.clone(), Instant::now());
         let blobs = self.next_page(began).await?;
-        let (fleet, volumes) = self.ask_about(&blobs).await?;
+        let asked = stripes_by_volume(blobs.iter().map(|dated| &dated.blob));
+        let (fleet, replies) = self.ask_about(&asked).await?;
+        if self.must_wait(&fleet, &replies) {
+            self.row = before;
+            return self.wait_for(&fleet, &replies, asking.elapsed()).await;
+        }
+        self.row.job.waiting_for.clear();
+        self.note_failures(&fleet, &Vec::from_iter(asked.keys().copied()), &replies);
+        let answers = Answers::from_iter(replies.into_iter().flat_map(|(node, slices)| {
+            slices.into_iter().flatten().map(move |answer| ((answer.slice, node), answer))
+        }));
+        let volumes = BTreeMap::from_iter(asked.iter().map(|(&volume, stripes)| {
+            (volume, VolumeDamage::new(volume, fleet.assignments(volume), stripes, &answers))
+        }));
         let (mut findings, mut whole) = (vec![], vec![]);
         for DatedBlob { blob, certified, .. } in &blobs {
             let mut damage = BlobDamage::new(blob, &volumes, 2 * fleet.code.tolerance());
@@ -153,11 +177,30 @@ impl Worker<'_> {
         self.save(findings, whole).await
     }
 
+    /// Leaves a page for later. The nodes that come back may have their scrub to finish first.
+    async fn wait_for(
+        &mut self,
+        fleet: &Fleet,
+        replies: &Replies,
+        pause: Duration,
+    ) -> ledger::Result<()> {
+        let silent = replies.iter().filter(|(_, reply)| reply.is_none());
+        let names = silent.map(|(&node, _)| fleet.member(node).profile.name.clone());
+        self.row.job.waiting_for = names.collect();
+        if !self.reads() {
+            self.row.job.state = FsckState::Scrubbing;
+        }
+        self.save(vec![], vec![]).await?;
+        sleep(pause.clamp(RETRY_PAUSE, ANSWER_WITHIN)).await;
+        Ok(())
+    }
+
     /// Gives the next blobs and moves past them. If they are the last, it marks the job finished.
     async fn next_page(&mut self, now: CommitNumber) -> ledger::Result<Vec<DatedBlob>> {
         let (fleet, listed) = (self.fleet()?, self.list(now).await?);
         let in_scope = |volume: &Volume| {
-            fleet.assignments(*volume).iter().any(|it| self.covers(&fleet, it.holder))
+            let mut nodes = fleet.assignments(*volume).iter().flat_map(Assignment::nodes);
+            nodes.any(|node| self.covers(&fleet, node))
         };
         let volumes = BTreeSet::from_iter(fleet.volumes().filter(in_scope));
         let most_bytes = PAGE_BYTES_A_NODE * fleet.members.len() as u64;
@@ -172,7 +215,8 @@ impl Worker<'_> {
             };
             let is_on_the_nodes = matches!(self.row.job.scope, FsckScope::Nodes(_));
             // The scrub has not read a blob that is newer than the job.
-            if dated.certified.commit_number <= self.row.since
+            let is_named = matches!(self.row.job.scope, FsckScope::Blobs(_));
+            if (is_named || dated.certified.commit_number <= self.row.since)
                 && dated.blob.stripes.iter().any(|it| volumes.contains(&it.stripe.id.volume))
                 || dated.blob.stripes.is_empty() && !is_on_the_nodes
             {
@@ -209,50 +253,93 @@ impl Worker<'_> {
     /// Asks each node once, about all its volumes. Returns the fleet that the answers are about.
     async fn ask_about(
         &self,
-        blobs: &[DatedBlob],
-    ) -> ledger::Result<(Arc<Fleet>, BTreeMap<Volume, VolumeDamage>)> {
-        let asked = stripes_by_volume(blobs.iter().map(|dated| &dated.blob));
+        asked: &BTreeMap<Volume, StripeSet>,
+    ) -> ledger::Result<(Arc<Fleet>, Replies)> {
         loop {
             let fleet = self.fleet()?;
-            let answers = self.gather(&fleet, &asked).await;
+            let replies = self.gather(&fleet, asked).await;
             // After a switch, a holder may have been right to release its slice.
             if self.fleet()?.epoch == fleet.epoch {
-                let damage = asked.iter().map(|(&volume, stripes)| {
-                    (
-                        volume,
-                        VolumeDamage::new(volume, fleet.assignments(volume), stripes, &answers),
-                    )
-                });
-                return Ok((fleet.clone(), damage.collect()));
+                return Ok((fleet, replies));
             }
         }
     }
 
-    async fn gather(&self, fleet: &Fleet, asked: &BTreeMap<Volume, StripeSet>) -> Answers {
-        let mut checks = BTreeMap::<NodeId, Check>::new();
+    async fn gather(&self, fleet: &Fleet, asked: &BTreeMap<Volume, StripeSet>) -> Replies {
+        let mut questions = BTreeMap::<NodeId, Vec<_>>::new();
         for (&volume, stripes) in asked {
             for node in
                 BTreeSet::from_iter(fleet.assignments(volume).iter().flat_map(Assignment::nodes))
             {
-                let check = checks.entry(node).or_insert(Check {
-                    node,
-                    stripes: vec![],
-                    read: self.reads(),
-                });
-                check.stripes.push((volume, stripes.clone()));
+                questions.entry(node).or_default().push((volume, stripes.clone()));
             }
         }
-        // An answer from memory is true only of a disk that has been scrubbed.
-        let unchecked = &self.row.job.unchecked_nodes;
-        checks
-            .retain(|&node, _| unchecked.binary_search(&fleet.member(node).profile.name).is_err());
+        let ask = async |(node, stripes)| (node, self.ask(fleet, node, stripes).await);
+        join_all(questions.into_iter().map(ask)).await.into_iter().collect()
+    }
+
+    /// A node in the scope is believed only if it says that it has read what it answers for.
+    async fn ask(
+        &self,
+        fleet: &Fleet,
+        node: NodeId,
+        stripes: Vec<(Volume, StripeSet)>,
+    ) -> Option<Vec<SliceCheck>> {
+        let mut check = Check { node, stripes, read: self.reads(), since: None };
+        if !self.covers(fleet, node) {
+            return self.call(fleet, node, &check, ANSWER_WITHIN).await;
+        }
+        check.since = Some(self.row.since).filter(|_| !check.read);
         // A node gives up by itself on a read that hangs.
-        let time_limit = if self.reads() { Duration::MAX } else { ANSWER_WITHIN };
-        let calls = checks.iter().map(async |(&node, check)| {
-            let slices = self.call(fleet, node, check, time_limit).await.unwrap_or_default();
-            slices.into_iter().map(move |answer| ((answer.slice, node), answer))
-        });
-        join_all(calls).await.into_iter().flatten().collect()
+        let slices = self.call(fleet, node, &check, Duration::MAX).await?;
+        if check.read || slices.iter().all(|slice| slice.is_read) {
+            return Some(slices);
+        }
+        // It is of a version that keeps no account of what it has read.
+        self.call(fleet, node, &Check { read: true, ..check }, Duration::MAX).await
+    }
+
+    fn must_wait(&mut self, fleet: &Fleet, replies: &Replies) -> bool {
+        let failing = self.failing.lock();
+        let silent = replies.values().filter(|reply| reply.is_none()).count();
+        let shards = fleet.most_shards_with(|node, _| failing.contains_key(&node));
+        if shards == 0 {
+            self.outage.end();
+        }
+        let silence = match silent {
+            0 => Silence::None,
+            _ if silent == replies.len() => Silence::Total,
+            _ if shards > fleet.code.tolerance() => Silence::BeyondF,
+            _ => Silence::WithinF,
+        };
+        self.outage.waits(silence, self.age(), Instant::now())
+    }
+
+    /// Notes the nodes in the scope that have not read their part of a page. Some blobs are the
+    /// scope of a job that [reads](Self::reads), and those need no previous holder.
+    fn note_failures(&mut self, fleet: &Fleet, volumes: &[Volume], replies: &Replies) {
+        let holders = volumes.iter().flat_map(|&it| fleet.assignments(it)).map(|it| it.holder);
+        let holders = BTreeSet::from_iter(holders);
+        for (&node, reply) in replies {
+            if reply.as_ref().is_none_or(|slices| slices.iter().any(|it| it.is_refused))
+                && self.covers(fleet, node)
+                && (!self.reads() || holders.contains(&node))
+            {
+                self.row.failed.insert(fleet.member(node).profile.name.clone());
+            }
+        }
+        self.list_unchecked();
+    }
+
+    fn list_unchecked(&mut self) {
+        let unchecked = &mut self.row.job.unchecked_nodes;
+        unchecked.extend(self.row.failed.iter().cloned());
+        unchecked.sort_unstable();
+        unchecked.dedup();
+    }
+
+    fn age(&self) -> Duration {
+        Duration::from_millis(Date::from(host::now()).0.saturating_sub(self.row.job.started.0))
     }
 
     /// Calls a node, and waits for one that is restarting. The wait is an eighth of the time that
@@ -264,8 +351,7 @@ impl Worker<'_> {
         call: &C,
         time_limit: Duration,
     ) -> Option<C::Reply> {
-        let age = Date::from(host::now()).0.saturating_sub(self.row.job.started.0);
-        let wait = (Duration::from_millis(age) / 8).min(fleet.settings.dead_after);
+        let wait = (self.age() / 8).min(fleet.settings.dead_after);
         let peer = self.coordinator.network.member(fleet.member(node));
         loop {
             if let Ok(Ok(reply)) = timeout(time_limit, peer.call(call)).await {
@@ -286,6 +372,10 @@ impl Worker<'_> {
         whole: Vec<(ContentId, CommitNumber, Date)>,
     ) -> ledger::Result<()> {
         let (row, worker) = (self.row.clone(), self.coordinator.fscks.worker);
+        if row.job.has_passed() {
+            // A restored ledger lacks blobs, so its list is good only once the nodes have vouched.
+            self.coordinator.prove(vec![], |_| ready(Ok(())).boxed()).await?;
+        }
         let saved = self.coordinator.ledger.transact(vec![], move |txn| {
             whole
                 .into_iter()

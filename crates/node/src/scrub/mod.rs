@@ -127,16 +127,61 @@ impl Node {
         let mut checks = vec![];
         for (volume, stripes) in &call.stripes {
             for slice in self.slices_of(*volume) {
-                let mut incomplete = incomplete(&self.store, self.axes(), &[slice], stripes);
-                let mut unread = if call.read { stripes.clone() } else { StripeSet::new() };
-                while !unread.is_empty() {
-                    incomplete |= &self.read_quickly(&[slice], &mut unread).await?.flawed;
-                }
-                let no_primary = self.store.lacking(slice, Axis::Primary, stripes);
-                checks.push(SliceCheck { slice, incomplete, no_primary });
+                checks.push(self.check_slice(slice, stripes, &call).await?);
             }
         }
         Ok(checks)
+    }
+
+    /// It is here alone that a sliver passes an `fsck`. Whatever the job believes of the scrub, and
+    /// whatever has restarted or moved, one that no pass has verified is read now.
+    async fn check_slice(
+        &self,
+        slice: Slice,
+        stripes: &StripeSet,
+        call: &Check,
+    ) -> Result<SliceCheck, RpcError> {
+        self.await_roots(slice).await?;
+        // The index is in memory, and outlives the disk.
+        let must_read = call.read || self.disk.condition().reads_fail;
+        let still_unread = |of: &StripeSet| match call.since {
+            _ if must_read => of.clone(),
+            Some(since) => self.scrubber.schedule.lock().unverified(slice, since, of),
+            None => StripeSet::new(),
+        };
+        let mut check = SliceCheck {
+            slice,
+            incomplete: incomplete(&self.store, self.axes(), &[slice], stripes),
+            no_primary: StripeSet::new(),
+            is_read: must_read || call.since.is_some(),
+            is_refused: false,
+        };
+        let mut unread = still_unread(stripes);
+        while !unread.is_empty() {
+            // A pass takes fewer seeks, so the later pages may as well have one.
+            call.since.into_iter().for_each(|since| self.scrubber.hurry(since));
+            let step = self.read_quickly(&[slice], &mut unread).await?;
+            check.incomplete |= &step.flawed;
+            if step.refused {
+                check.no_primary |= &step.flawed;
+                check.is_refused = true;
+            }
+            unread = still_unread(&unread);
+        }
+        check.no_primary |= &self.store.lacking(slice, Axis::Primary, stripes);
+        check.incomplete |= &check.no_primary;
+        Ok(check)
+    }
+
+    /// Another upload's sliver passes its own checksums. A restart leaves that open for a moment.
+    async fn await_roots(&self, slice: Slice) -> Result<(), RpcError> {
+        let trusted = async {
+            while !self.state.lock().trusts_roots(slice) {
+                sleep(runner::ASK_EVERY).await;
+            }
+        };
+        let unchecked = |_| RpcError::unavailable("the node has yet to check its roots");
+        timeout(PROGRESS_EVERY, trusted).await.map_err(unchecked)
     }
 
     /// Reads as fast as the disk goes, but leaves it to editors half the time while they use it.

@@ -27,7 +27,7 @@ const SAVE_EVERY: Duration = Duration::from_secs(300);
 const RETRY_PAUSE: Duration = Duration::from_secs(1);
 
 /// While an `fsck` waits for this node to hear of its commit number.
-const ASK_EVERY: Duration = Duration::from_millis(20);
+pub const ASK_EVERY: Duration = Duration::from_millis(20);
 
 pub async fn run(node: &Node, id: NodeId) {
     let (now, rotten) = (Instant::now(), node.store.stats().rotten);
@@ -59,7 +59,7 @@ impl Runner<'_> {
     /// Makes one pass, or waits until there may be one to make.
     async fn turn(&mut self) -> Result<(), RpcError> {
         let (scrubber, is_round) = (&self.node.scrubber, Instant::now() >= self.round_due);
-        let (wanted, known) = (scrubber.wanted(), self.node.state.lock().commit_number);
+        let (wanted, known) = (scrubber.wanted(), self.known());
         if wanted > Some(known) {
             // A pass vouches only for the stripes that the node has heard of.
             self.node.news.notify_one();
@@ -88,6 +88,12 @@ impl Runner<'_> {
         }
         timeout_at(self.round_due, scrubber.hurried.notified()).await.ok();
         Ok(())
+    }
+
+    /// The commit number of the assignments. A node that has only joined has a number, and none.
+    fn known(&self) -> CommitNumber {
+        let state = self.node.state.lock();
+        state.asked.map_or(CommitNumber(0), |_| state.commit_number)
     }
 
     fn duties(&self, is_round: bool) -> BTreeMap<Slice, Duty> {
@@ -136,12 +142,15 @@ impl Runner<'_> {
             let step = self.step(slices, began, &mut unread).await?;
             schedule.lock().advance(slices, &mut pass, &step, unread.min().map(|it| it.extent()));
         }
-        let mut is_sound = pass.unverified.is_some();
-        let mut unread = &pass.unverified.unwrap_or_default() & &self.live(slices)?.1;
-        while is_sound && !unread.is_empty() {
-            is_sound = self.step(slices, began, &mut unread).await?.flawed.is_empty();
+        if let Some(unread) = &mut pass.unverified {
+            *unread = &*unread & &self.live(slices)?.1;
+            let mut flawed = StripeSet::new();
+            while flawed.is_empty() && !unread.is_empty() {
+                flawed = self.step(slices, began, unread).await?.flawed;
+            }
+            *unread |= &flawed;
         }
-        schedule.lock().finish(slices, pass.began, is_sound);
+        schedule.lock().finish(slices, pass.began, pass.unverified);
         self.has_read = true;
         Ok(())
     }

@@ -116,13 +116,21 @@ impl Schedule {
         self.change(slices, |record| record.pass = Some(pass.clone()));
     }
 
-    pub fn finish(&mut self, slices: &[Slice], began: Stamp, is_sound: bool) {
+    pub fn finish(&mut self, slices: &[Slice], began: Stamp, unverified: Option<StripeSet>) {
+        let is_sound = unverified.as_ref().is_some_and(StripeSet::is_empty);
         self.reading = 0;
         self.round.iter_mut().for_each(|round| round.extend(slices));
         self.change(slices, |record| {
             (record.pass, record.scrubbed) = (None, began.commit_number);
             record.checked = if is_sound { began } else { record.checked };
+            record.unverified = unverified.clone();
         });
+    }
+
+    /// Those of these stripes, all live at `since`, that this node has not read since and found sound.
+    pub fn unverified(&self, slice: Slice, since: CommitNumber, of: &StripeSet) -> StripeSet {
+        let record = self.records.get(&slice).filter(|record| record.scrubbed >= since);
+        record.and_then(|it| it.unverified.as_ref()).map_or_else(|| of.clone(), |it| it & of)
     }
 
     /// The commit number since which every slice has been read through, if there are any.
@@ -171,6 +179,7 @@ mod tests {
                 node: ME,
                 scrubbed: CommitNumber(at),
                 pass: None,
+                unverified: Some(StripeSet::new()),
             };
             schedule.load(ME, slice, record);
         }
@@ -182,7 +191,7 @@ mod tests {
         let next = || {
             let slice = schedule.next(wanted.map(CommitNumber))?;
             schedule.pass(&[slice], stamp(100));
-            schedule.finish(&[slice], stamp(100), false);
+            schedule.finish(&[slice], stamp(100), None);
             Some(slice.shard.0)
         };
         std::iter::from_fn(next).collect()
@@ -237,7 +246,7 @@ mod tests {
         let unverified = Some([StripeNumber(3)].into());
         let resumed = ScrubPass { began: stamp(40), next: Extent(7), unverified };
         assert_eq!(restarted.pass(&[slice(0)], stamp(50)), resumed);
-        restarted.finish(&[slice(0)], resumed.began, true);
+        restarted.finish(&[slice(0)], resumed.began, Some(StripeSet::new()));
         assert_eq!(restarted.records[&slice(0)].checked, stamp(40));
 
         let mut successor = schedule(&MIXED[..1]);

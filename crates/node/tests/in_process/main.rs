@@ -8,6 +8,7 @@ mod duplicates;
 mod edits;
 mod flood;
 mod forgeries;
+mod fsck;
 mod hung_disk;
 mod lookups;
 mod lying_leaver;

@@ -69,7 +69,7 @@ async fn a_node_that_has_anothers_address_does_not_answer_for_it() {
     for refusal in [
         first.call(&audit).await.err(),
         first.call(&IsGarbage { stripe, node }).await.err(),
-        first.call(&Check { node, stripes: vec![], read: false }).await.err(),
+        first.call(&Check { node, stripes: vec![], read: false, since: None }).await.err(),
         first.call(&Scrub { node, since: CommitNumber(0) }).await.err(),
     ] {
         assert!(matches!(refusal, Some(Error::Refused(RpcError::Invalid(_)))), "{refusal:?}");

@@ -128,6 +128,10 @@ fn a_ledger_restored_while_everything_is_down_is_noticed(ledger: Ledger) {
     db.restore();
     cluster.start(&["coordinator-0".into(), "gateway-0".into()]);
     assert_eq!(cluster.get(&blobs[5]).status(), 503);
+    let fsck = serde_json::json!({ "scope": { "blobs": [blobs[5].id] } }).to_string();
+    let start =
+        cluster.request(Method::POST, "/v1/fsck").header("content-type", "application/json");
+    assert_eq!(start.body(fsck).send().unwrap().status(), 503);
     let starting = try_to_start(&cluster, &nodes(0..22));
     refuses_and_deletes_nothing(&cluster, &blobs[5], stored);
     drop(starting);

@@ -129,7 +129,8 @@ impl Cluster {
     pub fn fsck(&self) -> Fsck {
         let ran = self.operate("fsck");
         let found: Fsck = serde_json::from_str(&ran.stdout).expect(&ran.stderr);
-        assert_eq!(ran.code, i32::from(found.degraded + found.unreadable > 0));
+        let is_partial = ran.stderr.contains("some nodes could not be checked");
+        assert_eq!(ran.code, i32::from(found.degraded + found.unreadable > 0 || is_partial));
         found
     }
 
