@@ -47,6 +47,11 @@ Every unreadable blob is listed, but only 100,000 degraded ones, and a count for
 **A node that doesn't answer** is waited for as long as any other is still reading, and then for an eighth of the job's age, up to dead-after. A fixed wait would either
 slow a small cluster's `fsck` by seconds, or let a reboot spoil one of three days.
 
+If over f shards are silent, [it waits longer](bugs/leads-2.md).
+
+**The scrub only saves time.** The job used to take a node's word from memory once it believed the scrub done, and three bugs were ways to that belief. Now the node
+[reads whatever no pass has verified](bugs/slivers-5.md) when it is asked.
+
 **Running the command again starts a new job.** Joining one that is running would save days, but its answer could be about the disks as they were days ago. `--resume` joins it on purpose.
 
 ## What was wrong at first

@@ -14,34 +14,22 @@ IDs in one row are the same bug. Those like `store-2` come from the reviews of t
 | [detour-3](detour-3.md) | open | An S3 write that is held up before a gateway, and has been retried, can still undo a later one if its client sends no invocation ID and its clock is fast | `scripts/repros detour-3` | no fix was tried |
 | [last-2](last-2.md) | open | A rebuild that runs while the nodes' disks give garbage takes their slivers and edits for absent, and exits with 0 | `scripts/repros last-2` | no fix was tried |
 | [last-1](last-1.md) | open | If a node's reads fail at the first edit after its start, it writes over its record of edits. If that strikes every node, and the ledger is then lost before its next backup, names are lost | `scripts/repros last-1` | no fix was tried |
-| [slivers-5](slivers-5.md) | open | `fsck` passes a node whose disk refused all its reads, if that node restarts during the job | `scripts/repros slivers-5` | no fix was tried |
-| [slivers-6](slivers-6.md) | open | `fsck` can pass a node that restarts during the job, without the rest of its disk being read | `scripts/repros slivers-6` | no fix was tried |
-| [words-5](words-5.md) | open | `fsck --nodes` of a leaver checks nothing, and exits with 0 even if its disk is dead | `scripts/repros words-5` | no fix was tried |
-| [leads-5](leads-5.md) | open | `fsck` passes a rotten released copy that a change gives back during the job | `scripts/repros leads-5` | no fix was tried |
-| [leads-2](leads-2.md) | open | If the coordinator boots well before the nodes, an `fsck` job ends at once, and lists every blob as unreadable | `scripts/repros leads-2` | no fix was tried |
-| [words-3](words-3.md) | open | On a restored ledger, before the nodes are up, `fsck ID` says that a certified blob was never certified | `scripts/repros words-3` | no fix was tried |
-| [words-4](words-4.md) | open | `fsck` of a bucket or of IDs says "0 unreadable" of blobs on dead disks | `scripts/repros words-4` | no fix was tried |
-| [words-6](words-6.md) | open | With over 2f shards dead, `status` names no lost blob, and `ShardtideDataLost` doesn't fire | `scripts/repros words-6` | no fix was tried |
-| [leads-6](leads-6.md) | open | `status` names no lost blob if an older unfinished upload is lost too | `scripts/repros leads-6` | no fix was tried |
-| [life-7](life-7.md) | open | A gateway with no coordinator goes on serving a deleted blob, once the oldest nodes have retired | `scripts/repros life-7` | no fix was tried |
-| [words-7](words-7.md) | open | `/readyz` is 200 while every upload is refused for dead disks, or for nodes that haven't joined | `scripts/repros words-7` | no fix was tried |
-| [names-5](names-5.md) | open | A gateway that is cut from over f shards can list nothing, while `/readyz/reads` is 200 | `scripts/repros names-5` | no fix was tried |
-| [leads-9](leads-9.md) | open | `bench --history` exits with 0 though it couldn't read its blobs back | `scripts/repros leads-9` | no fix was tried |
-| [clients-10](clients-10.md) | open | `stat` shows 100 of a blob's names as if they were all | `scripts/repros clients-10` | no fix was tried |
-| [words-9](words-9.md) | open | `fsck --findings` shows four of a blob's names as if they were all | `scripts/repros words-9` | no fix was tried |
+| [core-3](core-3.md) | open | After many small blobs are deleted, a fleet that is 77% full can show 3%, and fill until it can't replace a node | `scripts/repros core-3` | no fix was tried |
+| [core-3](core-3.md) | open | After many small blobs are deleted, a fleet that is 77% full can show 3%, and fill until it can't replace a node | `scripts/repros core-3` | no fix was tried |
+| [handoff-4](handoff-4.md) | open | During a change, one rack's outage can show a negative margin, though each committee is within f | `scripts/repros handoff-4` | no fix was tried |
+| [handoff-5](handoff-5.md) | open | A healthy machine that takes a retired name is called sick, and the next change leaves it out | `scripts/repros handoff-5` | no fix was tried |
 | [racks-4](racks-4.md) | open | If two clusters have one join secret, and a machine moves from one to the other, the first's `health` and `fsck` can count its slivers | `scripts/repros racks-4` | no fix was tried |
 | [net-1](net-1.md) | open | With the name servers away, one crashed machine makes gateways hang, while `/readyz` is 200 | `scripts/repros net-1` | no fix was tried |
 | [net-2](net-2.md) | open | With the first of two name servers dead, no process can open a new connection | `scripts/repros net-2` | no fix was tried |
 | [net-4](net-4.md) | open | A coordinator that is cut off in the middle of a statement keeps the ledger's lock, and all uploads stop | `scripts/repros net-4` | no fix was tried |
 | [racks-4](racks-4.md) | open | If two clusters have one join secret, and a machine moves from one to the other, the first's `health` and `fsck` can count its slivers | `scripts/repros racks-4` | no fix was tried |
+| [core-4](core-4.md) | open | A full fleet that deletes its large blobs, and keeps many small ones, stays full for three days | `scripts/repros core-4` | no fix was tried |
+| [heal-7](heal-7.md) | open | Where a retired node shares a file system with its successor, uploads can stop at 46% full, for three days | `scripts/repros heal-7` | no fix was tried |
 | [handoff-3](handoff-3.md) | open | `retire` and `epoch plan` accept, without a word, a change that takes the fleet past 80% and stops uploads | `scripts/repros handoff-3` | no fix was tried |
 | [handoff-6](handoff-6.md) | open | A full fleet stays full if nodes are added to only some of its n/f domains, and nothing says why | `scripts/repros handoff-6` | no fix was tried |
 | [heal-6](heal-6.md) | open | With no spare node, `epoch advance --supersede` exits with 0 but keeps dead newcomers, and uploads stay refused | `scripts/repros heal-6` | no fix was tried |
 | [life-4](life-4.md) | open | At 80% full, an upload in parts that has begun is refused its next part | `scripts/repros life-4` | no fix was tried |
 | [s3-10](s3-10.md) | open | At 80% full, an S3 multipart upload that has begun is refused its next part | `scripts/repros s3-10` | no fix was tried |
-| [life-5](life-5.md) | open | While the ledger is away, a gateway refuses a blob that it had looked up, if it was since held, copied or uploaded again | `scripts/repros life-5` | no fix was tried |
-| [life-6](life-6.md) | open | While the ledger is away, a gateway refuses a blob of thousands of stripes that it had looked up | `scripts/repros life-6` | no fix was tried |
-| [names-3](names-3.md) | open | A gateway whose clock is over 15 minutes out is ready, refuses signed S3 requests, and may serve expired links | `scripts/repros names-3` | no fix was tried |
 | [names-2](names-2.md) | open | A gateway on a slow link refuses a lone large upload, and blames sound nodes | `scripts/repros names-2` | no fix was tried |
 | [access-7](access-7.md) | open | Sixteen completions of uploads with unaligned parts get a single reader refused as overload | `scripts/repros access-7` | no fix was tried |
 | [s3-11](s3-11.md) | open | On a gateway with little memory, completions get other clients refused, though there are under 32 | `scripts/repros s3-11` | no fix was tried |
@@ -443,6 +431,24 @@ IDs in one row are the same bug. Those like `store-2` come from the reviews of t
 | [names-1](names-1.md) | fixed | `put -r` exited with 0 without a folder that it could not list, if that had gone by the end | `put_saves_all_of_a_folder_or_fails_and_names_what_it_left_out` | none |
 | [names-4](names-4.md) | fixed | An `UploadPartCopy` that took over 60 s could never succeed | `a_slow_copy_of_a_part_keeps_its_client_waiting` | a late error is a broken connection |
 | [wire-7](wire-7.md) | fixed | Links that boto3 makes were refused | `test_a_default_link_may_be_for_a_bucket` | none |
+| [slivers-5](slivers-5.md) | fixed | `fsck` passed a node whose disk had refused all its reads, once that node had restarted | `a_node_answers_from_memory_only_for_what_it_has_read_in_the_job` | fields in `Check`, `SliceCheck` and `ScrubRecord`; a slice that arrives during a job is read a page at a time, with more seeks |
+| [slivers-6](slivers-6.md) | fixed | `fsck` passed a node that restarted during the job, without the rest of its disk being read | `a_node_answers_from_memory_only_for_what_it_has_read_in_the_job` | none more |
+| [leads-5](leads-5.md) | fixed | `fsck` passed a rotten released copy that a change gave back during the job | `a_node_answers_from_memory_only_for_what_it_has_read_in_the_job` | none more |
+| [words-5](words-5.md) | fixed | `fsck --nodes` of a leaver checked nothing, and exited with 0 even if its disk was dead | `a_leaver_is_checked_for_what_it_has_yet_to_hand_over` | `fsck` exits with 1 while a previous holder is away |
+| [leads-2](leads-2.md) | fixed | After a power cut an `fsck` job ended at once, and listed every blob as unreadable | `a_job_waits_for_a_fleet_that_is_off` | beyond f a job takes up to an hour longer, and with every node off it doesn't end |
+| [words-3](words-3.md) | fixed | `fsck ID` said that a certified blob was never certified, on a restored ledger | `a_ledger_restored_while_everything_is_down_is_noticed` | one round to the nodes |
+| [words-4](words-4.md) | fixed | `fsck` of a bucket or of IDs said "0 unreadable" of blobs on dead disks | `a_blob_on_disks_that_refuse_their_reads_is_unreadable_in_every_scope` | none |
+| [words-6](words-6.md) | fixed | With over 2f shards dead, `status` named no lost blob, and `ShardtideDataLost` never fired | `status_names_a_blob_whose_nodes_are_dead` | reads of the ledger, beyond 2f only |
+| [leads-6](leads-6.md) | fixed | `status` named no lost blob if an older unfinished upload was lost too | `unfinished_uploads_hide_no_lost_blob` | a field in `Vitals`, and the call `ListLost` |
+| [life-7](life-7.md) | fixed | A gateway that was cut off from the coordinators went on serving a deleted blob, once the oldest nodes had retired | `nodes_that_have_retired_are_no_witnesses_that_a_blob_exists` | a gateway that stays cut off until all the holders that it knows have left serves nothing |
+| [life-5](life-5.md) | fixed | A hold, a second upload or an S3 copy made a gateway forget a blob, so it was refused when the ledger was away | `a_hold_does_not_make_a_gateway_forget_a_blob` | one lookup in such an upload |
+| [life-6](life-6.md) | fixed | A gateway never remembered a blob of many stripes, so it was refused when the ledger was away | `the_largest_blob_is_remembered` | lookups share one lock |
+| [words-7](words-7.md) | fixed | `/readyz` said ready while every upload was refused | `a_gateway_is_ready_only_for_what_the_nodes_would_do` | the call `GetFitness` |
+| [names-5](names-5.md) | fixed | A gateway that could list nothing, and couldn't say 404, stayed ready for reads | `a_gateway_is_ready_only_for_what_the_nodes_would_do` | when over f shards crash at once, `/readyz/reads` fails until they count as dead |
+| [names-3](names-3.md) | fixed | A gateway whose clock was out was ready, refused all signed S3 requests, and served expired links | `a_clock_is_out_only_if_a_coordinator_and_the_nodes_agree` | none |
+| [clients-10](clients-10.md) | fixed | `stat` showed 100 of a blob's names as if they were all | `a_list_of_names_that_is_cut_says_so` | two fields |
+| [words-9](words-9.md) | fixed | `stat` and `fsck --findings` cut their lists of names without saying so | `a_list_of_names_that_is_cut_says_so` | two fields |
+| [leads-9](leads-9.md) | fixed | `bench --history` exited with 0, with every line `kept`, though it couldn't read its blobs back | `a_bench_that_could_not_read_its_blobs_back_has_broken_a_promise` | none |
 | [client-leads](client-leads.md) | fixed, but three | The leads that the tests of the command line and S3 left | – | – |
 | | | **Breaks no promise** | | |
 | [F2](F2.md), D7 | no promise broken | What a token's role allows: deleting any name, undoing a takedown, using up a gateway | – | – |

@@ -1,15 +1,15 @@
-# clients-10: `stat` shows 100 of a blob's names as if they were all (open)
+# clients-10: `stat` showed 100 of a blob's names as if they were all
 
 **Found by** an independent test of the clients.
 
-**It takes.** Plain use: a leader or a logo that is in over 100 folders.
+**How it showed.** Put the same bytes under 150 keys. `stat` prints 100 names, and no word of more.
 
-**Trigger.** Put the same bytes under 150 keys. `stat` prints 100 names, and no word of more.
-
-**Cause.** crates/ledger/src/holds.rs, `references`, stops at `SHOWN`, and crates/shardtide/src/holds.rs, `describe`, doesn't say so.
+**Cause,** as the code then was. crates/ledger/src/holds.rs, `references`, stops at `SHOWN`, and crates/shardtide/src/holds.rs, `describe`, doesn't say so.
 
 **The same mistake.** Holds, and what `rm` and `restore` print.
 
-**Why it is open.** No fix has been tried yet. Suggested, from reading: add "and perhaps more" at 100, or a count.
+**Fix.** A blob's references have `more_holds` and `more_names`. `stat`, `rm`, `restore`, the console and a rebuild say so. A rebuild's lists of missing nodes and of gaps in the record end with their number too.
 
-**Test.** `scripts/repros clients-10` runs [its script](../../repros/clients/stat-shows-100-names-as-if-they-were-all.py), which is expected to show the bug.
+**Test.** `a_list_of_names_that_is_cut_says_so`, and `scripts/repros clients-10`.
+
+**Cost.** Two fields.

@@ -1,13 +1,13 @@
-# leads-9: `bench --history` exits with 0, with every line `kept`, though it couldn't read its blobs back (open)
+# leads-9: `bench --history` exited with 0, with every line `kept`, though it couldn't read its blobs back
 
 **Found by** an independent test of earlier tests' leads.
 
-**Trigger.** Three nodes of ten come back empty during the run.
+**How it showed.** Three nodes of ten come back empty during the run. `ls` marks 2 to 5 blobs as lost. `bench` tries them for 60 s, says nothing of it, and exits with 0. `drill check` of that history exits with 1.
 
-**Seen.** `ls` marks 2 to 5 blobs as lost. `bench` tries them for 60 s, says nothing of it, and exits with 0. `drill check` of that history exits with 1.
+**Cause,** as the code then was. drill/src/bench.rs, `run`, judges by `Verdict::of_answers`, which has no check that the last reading succeeded.
 
-**Cause.** drill/src/bench.rs, `run`, judges by `Verdict::of_answers`, which has no check that the last reading succeeded.
+**Fix.** The verdict on a history that has ended includes the promises of a run's end.
 
-**Why it is open.** No fix has been tried yet. Suggested, from reading: with `--history`, add that check to the verdict.
+**Test.** `a_bench_that_could_not_read_its_blobs_back_has_broken_a_promise`, and `scripts/repros leads-9`.
 
-**Test.** `scripts/repros leads-9` runs [its script](../../repros/leads/bench-exits-0-though-its-blobs-cannot-be-read-back.py), which is expected to show the bug.
+**Cost.** None.

@@ -1,17 +1,15 @@
-# life-7: a gateway that is cut off from the coordinators goes on serving a deleted blob, once the oldest nodes have retired (open)
+# life-7: a gateway that was cut off from the coordinators went on serving a deleted blob, once the oldest nodes had retired
 
 **Found by** an independent test of a blob's life.
 
-**It takes.** One fault that lasts through a routine change: a gateway has no coordinator while the oldest nodes are replaced, and those are not yet unplugged.
+**How it showed.** 30 nodes. A gateway reads a blob, and is cut off from the coordinator. Replace the five oldest nodes. Delete the blob, and read it through that gateway. 200 with the whole blob, 15 s after the other gateway began to answer 410. No node is cut off, silent or restarted, and 25 of the 30 holders that the gateway knows have heard of the deletion. If the five newest nodes are replaced instead, it answers 503.
 
-**Trigger.** 30 nodes. A gateway reads a blob, and is cut off from the coordinator. Replace the five oldest nodes. Delete the blob, and read it through that gateway.
-
-**Seen.** 200 with the whole blob, 15 s after the other gateway began to answer 410. No node is cut off, silent or restarted, and 25 of the 30 holders that the gateway knows have heard of the deletion. If the five newest nodes are replaced instead, it answers 503.
-
-**Cause.** crates/client/src/lookup.rs, `is_deleted`, always asks the five holders with the lowest numbers, which are the oldest and so the first to leave. crates/node/src/local_state.rs, `is_garbage`, answers `false` both for "it is live" and for "I no longer follow that volume", and the gateway counts both as witnesses.
+**Cause,** as the code then was. crates/client/src/lookup.rs, `is_deleted`, always asks the five holders with the lowest numbers, which are the oldest and so the first to leave. crates/node/src/local_state.rs, `is_garbage`, answers `false` both for "it is live" and for "I no longer follow that volume", and the gateway counts both as witnesses.
 
 **The same mistake.** By reading, a node that is still loading its live sets gives the same `false`.
 
-**Why it is open.** No fix has been tried yet. Suggested, from reading: have a node that can't tell answer with an error, so that it is no witness. Draw the witnesses at random, and ask more until three know.
+**Fix.** A node is a witness only if its live set has the stripe. The gateway draws nodes at random until three are, and forgets the blob once one calls it garbage. If none is, and some have handed the volume on, it answers 503.
 
-**Test.** `scripts/repros life-7` runs [its script](../../repros/life/a-cut-off-gateway-serves-a-deleted-blob-once-the-oldest-nodes-have-retired.py), which is expected to show the bug.
+**Test.** `nodes_that_have_retired_are_no_witnesses_that_a_blob_exists`, and `scripts/repros life-7`.
+
+**Cost.** A gateway that stays cut off until all the holders that it knows have left serves nothing.

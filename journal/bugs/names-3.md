@@ -1,17 +1,15 @@
-# names-3: a gateway whose clock is out is ready, refuses all signed S3 requests, and serves expired links (open)
+# names-3: a gateway whose clock was out was ready, refused all signed S3 requests, and served expired links
 
 **Found by** an independent test of the clients.
 
-**It takes.** One ordinary fault: a clock that is over 15 minutes out.
+**How it showed.** Start one of two gateways with its clock an hour slow. Puts and gets get 403 `RequestTimeTooSkewed`, while `/readyz` is 200 and `status` says nothing of a clock. An expired link gets 403 from one gateway, and 200 from this one.
 
-**Trigger.** Start one of two gateways with its clock an hour slow.
-
-**Seen.** Puts and gets get 403 `RequestTimeTooSkewed`, while `/readyz` is 200 and `status` says nothing of a clock. An expired link gets 403 from one gateway, and 200 from this one.
-
-**Cause.** `s3s`, and crates/s3/src/signing.rs, `check`, judge dates by the gateway's own clock. crates/client/src/readiness.rs never compares that with anybody's.
+**Cause,** as the code then was. `s3s`, and crates/s3/src/signing.rs, `check`, judge dates by the gateway's own clock. crates/client/src/readiness.rs never compares that with anybody's.
 
 **The same mistake.** outside-4 has the same clock in objects' dates.
 
-**Why it is open.** No fix has been tried yet. Suggested, from reading: have a renewal carry the coordinator's wall time. Warn in `status`, and fail readiness, if they are minutes apart. Or say that S3 needs right clocks.
+**Fix.** A gateway [compares its clock](../../crates/client/src/skew.rs) with a coordinator's and with the middle one of the nodes'. If both say that it is over 10 minutes out it isn't ready, and `status` names it. A link also expires by the middle one of those three clocks. The script waited for `/readyz`, so it now waits for `/healthz`: [the patch](../patches/names-3.patch).
 
-**Test.** `scripts/repros names-3` runs [its script](../../repros/names/a-gateway-with-a-wrong-clock-is-ready-and-refuses-all-of-s3.py), which is expected to show the bug.
+**Test.** `a_clock_is_out_only_if_a_coordinator_and_the_nodes_agree`, `a_link_expires_by_the_clusters_clock`, and `scripts/repros names-3`.
+
+**Cost.** None.

@@ -1,15 +1,13 @@
-# words-9: `stat` and `fsck --findings` cut their lists of names without saying so (open)
+# words-9: `stat` and `fsck --findings` cut their lists of names without saying so
 
 **Found by** an independent test of the promises' wording.
 
-**It takes.** Plain use: a blob with over 4 names, or over 100 names or holds.
+**How it showed.** Copy an object to 120 keys. Stop a node, and run `fsck s3://reels/2026/`, which has the last of them. The finding has four names, none of which is under the prefix that was checked. `stat` shows 100. Neither says that there are more, though other lists of these commands end with "and N more".
 
-**Trigger.** Copy an object to 120 keys. Stop a node, and run `fsck s3://reels/2026/`, which has the last of them.
+**Cause,** as the code then was. crates/ledger/src/fscks.rs, `names_of`, and holds.rs, `Txn::references`, have a `LIMIT`, and their answers no count. A job over a prefix has the key, and doesn't keep it.
 
-**Seen.** The finding has four names, none of which is under the prefix that was checked. `stat` shows 100. Neither says that there are more, though other lists of these commands end with "and N more".
+**Fix.** For `stat`, that of [clients-10](clients-10.md). A finding begins with the name that was checked, and has `more_names` and `more_nodes`. `--findings` says if the job is unfinished, and how many degraded blobs it doesn't list.
 
-**Cause.** crates/ledger/src/fscks.rs, `names_of`, and holds.rs, `Txn::references`, have a `LIMIT`, and their answers no count. A job over a prefix has the key, and doesn't keep it.
+**Test.** `a_list_of_names_that_is_cut_says_so`, and `scripts/repros words-9`.
 
-**Why it is open.** No fix has been tried yet. Suggested, from reading: fetch one more, and say so. Put the key that was checked first.
-
-**Test.** `scripts/repros words-9` runs [its script](../../repros/words/stat-and-findings-cut-their-lists-without-saying-so.py), which is expected to show the bug.
+**Cost.** Two fields.

@@ -32,7 +32,7 @@ def status(url, **headers):
         return None
 
 
-while status(cluster.gateways[1] + "/readyz") != 200:
+while status(cluster.gateways[1] + "/healthz") != 200:
     time.sleep(0.2)
 clients = [boto3.client("s3", endpoint_url=url, aws_access_key_id=cluster.key[0], aws_secret_access_key=cluster.key[1], region_name="us-east-1") for url in cluster.s3]
 # Version 2 links don't sign the host, so the same link goes to either gateway, as behind a balancer.

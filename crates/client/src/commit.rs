@@ -224,7 +224,11 @@ impl Client {
         outcome: Result<CommittedBlob>,
     ) -> Result<CommittedBlob> {
         let committed = self.saved(edit, outcome).await?;
-        self.found.forget(edit.1.id);
+        self.found.doubt(edit.1.id);
+        if edit.1.source.is_some() && self.found.has(edit.1.id) {
+            // The upload may have revived it, or replaced its stripes.
+            timeout(SILENT_AFTER, self.look_again(edit.1.id)).await.ok();
+        }
         let commit_number = committed.moment.commit_number;
         self.replicate_mark_of_the_only_ledger(commit_number, edit.1.is_conditional()).await?;
         Ok(committed)

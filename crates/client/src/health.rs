@@ -116,9 +116,8 @@ impl Client {
 
     /// It has none if it has been deleted since. Any blob that takes its place is new.
     async fn current_stripes(&self, id: ContentId) -> Result<Vec<StripeId>> {
-        self.found.forget(id);
         with_retries(|| self.refresh_view()).await?;
-        Ok(self.call_with_retries(&Lookup(id)).await?.as_ref().map_or(vec![], stripes_of))
+        Ok(with_retries(|| self.look_again(id)).await?.as_deref().map_or(vec![], stripes_of))
     }
 
     async fn verdict_on(&self, stripes: &[StripeId]) -> Result<Duplicate> {

@@ -213,7 +213,10 @@ impl Client {
     async fn stamp(&self, lane: Lane, is_exact: bool) -> Result<Option<Stamp>> {
         match self.coordinators.call(lane, &GetStamp { is_exact }).await {
             Err(Error::Invalid(_)) => Ok(None),
-            stamp => Ok(Some(stamp?).inspect(|stamp| self.clock.hear(stamp.key, stamp.age))),
+            stamp => Ok(Some(stamp?).inspect(|stamp| {
+                self.clock.hear(stamp.key, stamp.age);
+                self.skew.note_coordinator(stamp.date);
+            })),
         }
     }
 

@@ -1,17 +1,21 @@
 //! Whether this client could save or read a blob now.
 //!
 //! A load balancer sends nothing to a gateway that is not ready, so the answer must not depend on
-//! traffic. It comes from the session's renewals, and from probing the nodes.
+//! traffic. It comes from the session's renewals, and from asking the nodes what they would do.
 
-use std::{collections::BTreeSet, time::Duration};
+use std::{
+    collections::BTreeMap,
+    sync::{Arc, LazyLock},
+    time::{Duration, UNIX_EPOCH},
+};
 
 use parking_lot::Mutex;
 use protocol::{
     Cause, NodeId,
-    fleet::{Assignment, Fault, Fleet},
-    to_node::Probe,
+    fleet::{Assignment, DiskCondition, Fault, Fleet},
+    to_node::{Fitness, GetFitness},
 };
-use tokio::time::{sleep, timeout};
+use tokio::time::{Instant, sleep, timeout};
 
 use crate::{Client, Error, Result, failures::NodeFailures};
 
@@ -28,20 +32,36 @@ pub enum Service {
     Reads,
 }
 
-/// For each service, what the nodes were last found to stand in the way of.
 #[derive(Default)]
-pub struct Verdicts(Mutex<[Option<Error>; 2]>);
+pub struct Verdicts {
+    /// For each service, what the nodes were last found to stand in the way of.
+    nodes: Mutex<[Option<Error>; 2]>,
+    answers: Arc<Mutex<BTreeMap<NodeId, Answer>>>,
+}
+
+/// What came of a node's last probe.
+#[derive(Clone, Copy)]
+enum Answer {
+    Given(Fitness, Instant),
+    Missing,
+}
 
 impl Client {
     /// Fails with what a request would run into.
     pub fn check_ready(&self, service: Service) -> Result<()> {
+        self.check_cluster(service)?;
+        self.skew.check()
+    }
+
+    /// The same for a request that has got in, to which this machine's clock no longer matters.
+    pub fn check_cluster(&self, service: Service) -> Result<()> {
         self.view()?;
         self.session.check_renewed()?;
         if service == Service::Uploads {
             self.session.check_room(Fleet::REFUSE_UPLOADS_AT)?;
             self.session.check_numbers()?;
         }
-        self.verdicts.0.lock()[service as usize].clone().map_or(Ok(()), Err)
+        self.verdicts.nodes.lock()[service as usize].clone().map_or(Ok(()), Err)
     }
 
     pub(crate) async fn watch_readiness(&self) {
@@ -69,46 +89,97 @@ impl Client {
         for node in fleet.volumes().flat_map(|v| fleet.assignments(v)).flat_map(Assignment::nodes) {
             in_use[node.index()] = true;
         }
-        let mut unreachable = BTreeSet::new();
+        let (mut troubles, mut dates) = (BTreeMap::new(), vec![]);
         for (node, member) in fleet.nodes().filter(|(node, _)| in_use[node.index()]) {
             let peer = self.writing.member(member);
-            if peer.is_down() {
-                unreachable.insert(node);
-            } else if node.index() % STEPS == step {
+            let last = self.verdicts.answers.lock().get(&node).copied();
+            let trouble = match last {
+                _ if peer.is_down() => Trouble::absent("unreachable"),
+                Some(Answer::Missing) => Trouble::absent("no answer"),
+                Some(Answer::Given(fitness, at)) => {
+                    dates.push(fitness.date.0.saturating_add(at.elapsed().as_millis() as u64));
+                    Trouble::of(fitness)
+                }
+                // The ledger's diagnosis has to do.
+                None => Trouble::default(),
+            };
+            // One in trouble is asked at every step, so that the gateway is ready as soon as it is.
+            let is_due = node.index() % STEPS == step || last.is_none() || trouble.is_any();
+            if is_due && !peer.is_down() {
                 // Only a link with a call waiting notices that its peer has fallen silent.
-                let probe = Probe(member.profile.name.clone());
-                host::spawn(async move { timeout(LONGEST_PERIOD, peer.call(&probe)).await });
+                let call = GetFitness { cluster: fleet.cluster, node: member.profile.name.clone() };
+                let answers = self.verdicts.answers.clone();
+                host::spawn(async move {
+                    let answer = match timeout(LONGEST_PERIOD, peer.call(&call)).await {
+                        Ok(Ok(fitness)) => Answer::Given(fitness, Instant::now()),
+                        Ok(Err(_)) | Err(_) => Answer::Missing,
+                    };
+                    answers.lock().insert(node, answer);
+                });
             }
+            troubles.extend(trouble.is_any().then_some((node, trouble)));
         }
-        *self.verdicts.0.lock() = [Service::Uploads, Service::Reads]
-            .map(|service| judge(fleet, &unreachable, service).err());
+        dates.sort_unstable();
+        let middle = dates.get(dates.len() / 2).map(|&ms| UNIX_EPOCH + Duration::from_millis(ms));
+        self.skew.note_nodes(middle);
+        *self.verdicts.nodes.lock() = [Service::Uploads, Service::Reads]
+            .map(|service| judge(fleet, &troubles, service).err());
+    }
+}
+
+/// What stands in the way of a node's service.
+#[derive(Clone, Copy, Default)]
+struct Trouble {
+    /// Why it serves this client nothing at all.
+    absent: Option<&'static str>,
+    disk: DiskCondition,
+}
+
+impl Trouble {
+    fn absent(why: &'static str) -> Trouble {
+        Trouble { absent: Some(why), ..Trouble::default() }
+    }
+
+    fn of(Fitness { has_joined, disk, .. }: Fitness) -> Trouble {
+        Trouble { absent: (!has_joined).then_some("it has not joined"), disk }
+    }
+
+    fn is_any(&self) -> bool {
+        self.absent.is_some() || self.disk != DiskCondition::default()
     }
 }
 
 /// A large blob has stripes in every volume, so every volume must have enough nodes. A node that
 /// the coordinators can't hear and this client can reach will do.
-fn judge(fleet: &Fleet, unreachable: &BTreeSet<NodeId>, service: Service) -> Result<()> {
+fn judge(fleet: &Fleet, troubles: &BTreeMap<NodeId, Trouble>, service: Service) -> Result<()> {
     let code = fleet.code;
     let (may_fail, done) = match service {
         Service::Uploads => (code.tolerance(), "written"),
         Service::Reads => (code.shards() - code.quorum().to_read(), "read"),
     };
-    let fault = |assignment: &Assignment| match service {
-        Service::Uploads if unreachable.contains(&assignment.holder) => Some("unreachable"),
-        Service::Uploads => match fleet.member(assignment.holder).fault()? {
-            Fault::WriteErrors => Some("its disk takes no writes"),
-            Fault::Full => Some("its disk is full"),
-            _ => None,
-        },
-        Service::Reads => {
-            assignment.nodes().all(|n| unreachable.contains(&n)).then_some("unreachable")
-        }
+    // Beyond f an upload succeeds only if n − f shards can give it back.
+    let is_beyond_f = LazyLock::new(|| fleet.margin() < 0);
+    let trouble = |node: NodeId| {
+        let Trouble { absent, disk } = troubles.get(&node).copied().unwrap_or_default();
+        let has = |fault| fleet.member(node).fault() == Some(fault);
+        let is_upload = service == Service::Uploads;
+        absent.or(if is_upload && (disk.writes_fail || has(Fault::WriteErrors)) {
+            Some("its disk takes no writes")
+        } else if is_upload && (disk.full || has(Fault::Full)) {
+            Some("its disk is full")
+        } else if (disk.reads_fail || has(Fault::ReadErrors)) && (!is_upload || *is_beyond_f) {
+            Some("its disk fails reads")
+        } else {
+            None
+        })
+    };
+    let fault = |assignment: &Assignment| {
+        let why = trouble(assignment.holder)?;
+        let has_no_other = || assignment.nodes().all(|node| trouble(node).is_some());
+        (service == Service::Uploads || has_no_other()).then_some((assignment.holder, why))
     };
     for volume in fleet.volumes() {
-        let faults = fleet
-            .assignments(volume)
-            .iter()
-            .filter_map(|assignment| Some((assignment.holder, fault(assignment)?)));
+        let faults = fleet.assignments(volume).iter().filter_map(fault);
         let failed = faults.clone().count();
         if failed > may_fail {
             let outcome = format!(
@@ -117,5 +188,69 @@ fn judge(fleet: &Fleet, unreachable: &BTreeSet<NodeId>, service: Service) -> Res
             return Err(NodeFailures::from_iter(faults).into_error(fleet, outcome));
         }
     }
-    Ok(())
+    check_hearing(fleet, troubles)
+}
+
+/// Every listing, denial and upload needs a [hearing](crate::testimony), for which nodes that the
+/// coordinators can hear and this client can't are waited for in vain.
+fn check_hearing(fleet: &Fleet, troubles: &BTreeMap<NodeId, Trouble>) -> Result<()> {
+    let (mut hearing, mut absent) = (fleet.hearing(), NodeFailures::default());
+    for node in hearing.replicas() {
+        match troubles.get(&node).and_then(|trouble| trouble.absent) {
+            Some(why) => absent.note(node, why),
+            None => hearing.hear(node),
+        }
+    }
+    // An operator forms the first committee through a gateway.
+    if hearing.is_enough() || fleet.founded().is_none() {
+        return Ok(());
+    }
+    Err(absent.into_error(fleet, "too few nodes could vouch for a listing or a denial"))
+}
+
+#[cfg(test)]
+mod tests {
+    use protocol::{
+        ClusterId, Code, Epoch,
+        fleet::{Contents, Profile, Settings},
+    };
+
+    use super::*;
+
+    /// Of four nodes with a shard each, of which one may fail, and of which the first have a trouble.
+    fn is_ready(troubled: u32, trouble: Trouble) -> [bool; 2] {
+        let settings = Settings {
+            repair_rate: None,
+            dead_after: Duration::from_secs(10),
+            delete_after: Duration::ZERO,
+            auto_epoch: None,
+            page_size: Default::default(),
+        };
+        let mut fleet = Fleet::new(ClusterId([1; 16]), Code::red_stuff(4, 1).unwrap(), settings);
+        let assignment = |nth| {
+            let name = format!("node-{nth}");
+            let (domain, address) = (name.clone(), name.clone());
+            let (holder, _) = fleet.join(Profile { name, domain, address, capacity: 1 });
+            let (since, contents, reading) = (Epoch(1), Contents::Complete, Default::default());
+            Assignment { holder, since, contents, reading, previous_holders: vec![] }
+        };
+        let volume = (0..4).map(assignment).collect();
+        (fleet.committee, fleet.epoch) = (vec![volume], Epoch(1));
+        let troubles = (0..troubled).map(|node| (NodeId(node), trouble)).collect();
+        [Service::Uploads, Service::Reads].map(|it| judge(&fleet, &troubles, it).is_ok())
+    }
+
+    #[test]
+    fn a_gateway_is_ready_only_for_what_the_nodes_would_do() {
+        let disk = |reads_fail, writes_fail| Trouble {
+            absent: None,
+            disk: DiskCondition { reads_fail, writes_fail, full: false },
+        };
+        assert_eq!(is_ready(1, disk(true, true)), [true, true]);
+        assert_eq!(is_ready(2, disk(true, true)), [false, true]);
+        assert_eq!(is_ready(3, disk(true, true)), [false, false]);
+        assert_eq!(is_ready(3, disk(false, true)), [false, true]);
+        assert_eq!(is_ready(1, Trouble::absent("away")), [true, true]);
+        assert_eq!(is_ready(2, Trouble::absent("away")), [false, false], "they aren't dead");
+    }
 }

@@ -71,7 +71,7 @@ impl Coordinator {
         sink.gauge("nodes_behind", "That count against f until they have healed", behind as f64);
         let given_up = warnings::given_up_on(fleet, &nodes).len();
         sink.gauge("nodes_given_up_on", "By the last change, and still unready", given_up as f64);
-        let lost = status::lost_stripes(liveness, &nodes).len();
+        let lost = self.lost_stripes(cache, liveness);
         sink.gauge("lost_stripes", "That too few nodes have, at least", lost as f64);
 
         let processes = self.processes.report();

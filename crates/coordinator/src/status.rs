@@ -1,15 +1,11 @@
 //! The answer to `shardtide status`, which the console shows too.
 
-use std::{
-    collections::{BTreeMap, BTreeSet},
-    sync::Arc,
-    time::Duration,
-};
+use std::{collections::BTreeMap, sync::Arc, time::Duration};
 
 use futures::FutureExt;
-use ledger::{LedgerCache, Owner};
+use ledger::LedgerCache;
 use protocol::{
-    NodeId, RpcError, Space, StripeId,
+    NodeId, RpcError, Space,
     fleet::{Blocker, Change, Fleet, Member},
     report::{Machine, NodeState, NodeStatus, PastChange, Progress, Status},
     to_coordinator::{GetStatus, Vitals},
@@ -21,9 +17,6 @@ use crate::{
     processes, space,
     warnings::{self, names},
 };
-
-/// Each takes a read of the ledger.
-const LOST_NAMED: usize = 16;
 
 fn vitals<'a>(liveness: &'a Liveness) -> impl Fn(NodeId) -> Option<&'a Vitals> {
     |node| liveness.vitals.get(node.index())
@@ -46,7 +39,7 @@ impl Coordinator {
         status.warnings.splice(..0, space::warnings(&view.fleet, &liveness, status.fill));
         status.plan_warnings = self.rehearsal.warnings(view, usage, now).await;
         status.warnings.extend(status.plan_warnings.clone());
-        self.name_lost_stripes(&liveness, &mut status).await;
+        self.name_losses(&liveness, &mut status).await;
         status.public_keys.sort_by_key(|key| *key == self.notary.public_key());
         status.processes = self.processes.report();
         let others = processes::hosts(&status.processes).chain(self.ledger.hosts());
@@ -62,35 +55,6 @@ impl Coordinator {
         }
         status.warnings.extend(processes::warnings(&status.processes));
         Ok(status)
-    }
-
-    /// The stripes are named even when the ledger is too busy to say whose they are.
-    async fn name_lost_stripes(&self, liveness: &Liveness, status: &mut Status) {
-        let lost = lost_stripes(liveness, &status.nodes);
-        let mut names = BTreeSet::new();
-        for StripeId { volume, number } in lost.into_iter().take(LOST_NAMED) {
-            let stripe = StripeId { volume, number };
-            match self.ledger.reader().stripes(volume, [number].into()).await.as_deref() {
-                Ok([]) => continue, // It has been deleted since.
-                Ok([(_, Owner::Blob(id))]) if status.lost_blobs.contains(id) => continue,
-                Ok([(_, Owner::Blob(id))]) => {
-                    status.lost_blobs.push(*id);
-                    names.insert(format!("blob {id}"))
-                }
-                Ok([(_, Owner::Nobody)]) => {
-                    names.insert(format!("stripe {stripe} of several blobs, which `fsck` lists,"))
-                }
-                Ok(_) => names.insert(format!("stripe {stripe} of an unfinished upload")),
-                Err(_) => names.insert(format!("stripe {stripe}")),
-            };
-        }
-        status.warnings.splice(..0, warnings::lost(&Vec::from_iter(names)));
-        let count = self.ledger.cache().view().fleet.lost_blobs;
-        if count > 0 {
-            let some = self.ledger.reader().given_up(LOST_NAMED).await.unwrap_or_default();
-            status.warnings.insert(0, warnings::given_up(count, &some));
-            status.lost_blobs.extend(some);
-        }
     }
 
     /// Also samples the change's rate, so the reconcile loop calls it whether or not anybody is
@@ -123,12 +87,6 @@ impl Coordinator {
             waiting_for: waiting_for(fleet, blocker),
         })
     }
-}
-
-/// Each node reports only a few.
-pub fn lost_stripes(liveness: &Liveness, nodes: &[NodeStatus]) -> BTreeSet<StripeId> {
-    let living = liveness.vitals.iter().zip(nodes).filter(|(_, node)| node.dead_seconds.is_none());
-    living.flat_map(|(vitals, _)| &vitals.lost).copied().collect()
 }
 
 pub fn nodes(cache: &LedgerCache, liveness: &Liveness) -> Vec<NodeStatus> {

@@ -26,13 +26,14 @@ function describe(certificate, { shards, needed, stripes }, references) {
     : complete < shards ? ["warn", "Degraded, and readable"]
     : ["good", "Healthy"];
   const referrers = [...references.holds, ...references.names];
+  const isCut = references.more_holds || references.more_names;
   return [
     make("p", make(`strong.${tone}`, `${verdict}. `),
       `${size(certificate.size)} in ${count(stripes.length, "stripe")}. `,
       `The worst is complete on ${number(complete)} of ${number(shards)} shards `,
       `and can be read from ${number(readable)}; it takes ${number(needed)}.`),
     make("p.quiet", referrers.length
-      ? `Referenced by ${few(referrers, 5)}.`
+      ? `Referenced by ${few(referrers, 5)}${isCut ? ", at least" : ""}.`
       : `Nothing refers to it: it will be deleted in ${time(references.grace_left_seconds)}.`),
     make("details", make("summary", "Certificate"), make("pre", JSON.stringify(certificate, null, 2))),
   ];

@@ -83,7 +83,7 @@ pub async fn parts(
     let parts = match gateway.client.list_all_parts(upload_of(&writer, id)).await {
         Err(client::Error::Denied(CatalogError::NoSuchUpload)) => Ok(vec![]),
         Err(away @ client::Error::Unavailable(Cause::Nodes, _))
-            if gateway.client.check_ready(client::Service::Uploads).is_ok() =>
+            if gateway.client.check_cluster(client::Service::Uploads).is_ok() =>
         {
             Err(Problem::from(away))
         }

@@ -110,6 +110,10 @@ impl LedgerCache {
         self.view.fleet.volumes().map(blobs).collect()
     }
 
+    pub fn stripes_in(&self, volume: Volume) -> u64 {
+        self.live_sets.stripes_of(volume)
+    }
+
     pub fn live_stripes(&self) -> u64 {
         self.live_sets.stripes()
     }

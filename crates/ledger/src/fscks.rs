@@ -20,7 +20,7 @@ const JOBS_KEPT: i64 = 32;
 const DELETED_AT_ONCE: i64 = 2000;
 
 /// Keys have up to 1 KB, so a page of findings has up to 4 MB of them.
-const NAMES_SHOWN: i64 = 4;
+const NAMES_SHOWN: usize = 4;
 
 /// A job, and all that another coordinator needs to resume it.
 #[derive(Clone, Debug, Serialize, Deserialize)]
@@ -144,9 +144,13 @@ impl Reader {
             self.read_in_bulk(|db| async { Ok(select.fetch_all(db).await?) }.boxed()).await?;
         let mut findings = vec![];
         for row in rows {
-            let finding: Finding = decode(&row)?;
-            let names = self.read_in_bulk(|db| names_of(db, finding.id).boxed()).await?;
-            findings.push(Finding { names, ..finding });
+            let mut finding: Finding = decode(&row)?;
+            let mut names = self.read_in_bulk(|db| names_of(db, finding.id).boxed()).await?;
+            names.retain(|name| !finding.names.contains(name));
+            finding.names.extend(names);
+            finding.more_names = finding.names.len() > NAMES_SHOWN;
+            finding.names.truncate(NAMES_SHOWN);
+            findings.push(finding);
         }
         Ok(findings)
     }
@@ -154,6 +158,7 @@ impl Reader {
 
 async fn names_of(db: &mut SqlConnection, id: ContentId) -> Result<Vec<String>> {
     let select = query_as("SELECT path FROM objects WHERE blob = $1 LIMIT $2");
-    let paths: Vec<(Vec<u8>,)> = select.bind(id.0.to_vec()).bind(NAMES_SHOWN).fetch_all(db).await?;
+    let paths: Vec<(Vec<u8>,)> =
+        select.bind(id.0.to_vec()).bind(NAMES_SHOWN as i64 + 1).fetch_all(db).await?;
     Ok(paths.iter().map(|(path,)| String::from_utf8_lossy(path).into()).collect())
 }

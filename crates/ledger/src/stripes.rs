@@ -4,7 +4,9 @@
 //! Recording a blob folds its stripes into `extents`, which has the same columns and a row for each
 //! extent. That is most of the ledger, and its rows are never updated.
 
-use protocol::{CertifiedStripe, Lease, Session, Stripe, StripeId, StripeSet, UploadId, Volume};
+use protocol::{
+    CertifiedStripe, Extent, Lease, Session, Stripe, StripeId, StripeSet, UploadId, Volume,
+};
 use sqlx::{AssertSqlSafe, query_as};
 
 use crate::{
@@ -88,6 +90,21 @@ pub async fn find(
     found.retain(|(certified, _)| numbers.contains(certified.stripe.id.number));
     found.sort_unstable_by_key(|(certified, _)| certified.stripe.id);
     Ok(found)
+}
+
+/// The stripes of blobs in a volume's last few extents, which were the last to be leased.
+pub async fn last_of_blobs(
+    db: &mut SqlConnection,
+    volume: Volume,
+    rows: usize,
+) -> Result<Vec<(CertifiedStripe, Owner)>> {
+    let key = |extent: Extent| extent_key(StripeId { volume, number: extent.stripe(0) });
+    let select = query_as(
+        "SELECT body, owner FROM extents WHERE extent BETWEEN $1 AND $2
+         ORDER BY extent DESC LIMIT $3",
+    );
+    let select = select.bind(key(Extent(0))).bind(key(Extent::MAX)).bind(rows as i64);
+    with_owners(select.fetch_all(db).await?)
 }
 
 /// Every live stripe in the extents that these are in.

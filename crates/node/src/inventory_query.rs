@@ -6,8 +6,8 @@ use std::sync::Arc;
 use bytes::Bytes;
 use futures::TryFutureExt;
 use protocol::{
-    Axis, Many, RpcError, Slice, Stripe, StripeSet, Volume, check_stripe_count,
-    to_node::{Audit, DescribeHeld, Holding, InventoryQuery, IsGarbage},
+    Axis, Many, RpcError, Slice, Stripe, StripeId, StripeSet, Volume, check_stripe_count,
+    to_node::{Audit, DescribeHeld, Holding, InventoryQuery, IsGarbage, ListLost},
 };
 
 use crate::{
@@ -97,7 +97,21 @@ impl Node {
 
     pub(crate) async fn is_garbage(self: Arc<Self>, call: IsGarbage) -> Result<bool, RpcError> {
         self.joined_as(call.node)?;
-        Ok(self.state.lock().is_garbage(call.stripe))
+        let state = self.state.lock();
+        state.is_garbage(call.stripe).ok_or_else(|| {
+            match state.may_delete() && !state.volumes.contains_key(&call.stripe.volume) {
+                true => RpcError::invalid("the node has handed that volume on"),
+                false => RpcError::unavailable("the node can't tell"),
+            }
+        })
+    }
+
+    pub(crate) async fn list_lost(
+        self: Arc<Self>,
+        call: ListLost,
+    ) -> Result<Vec<StripeId>, RpcError> {
+        self.joined_as(call.node)?;
+        Ok(self.state.lock().lost(ListLost::MOST).0)
     }
 
     /// The slices of a volume that have anything on this disk, in order.

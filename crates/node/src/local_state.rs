@@ -186,11 +186,14 @@ impl LocalState {
         self.is_trusted_snapshot && self.forgotten_stripes == 0 && self.assignments.epoch > Epoch(0)
     }
 
-    /// Only on the word of a ledger that the node would delete by. One that has gone back lacks
-    /// stripes that are certified.
-    pub fn is_garbage(&self, StripeId { volume, number }: StripeId) -> bool {
-        let has_it = |it: &FollowedVolume| it.live_set().has_ended(number);
-        self.may_delete() && self.volumes.get(&volume).is_some_and(has_it)
+    /// `None` if it can't tell. It is garbage only on the word of a ledger that the node would delete
+    /// by, since one that has gone back lacks stripes that are certified.
+    pub fn is_garbage(&self, StripeId { volume, number }: StripeId) -> Option<bool> {
+        let live_set = self.volumes.get(&volume)?.live_set();
+        match live_set.live().contains(number) {
+            true => Some(false),
+            false => (self.may_delete() && live_set.has_ended(number)).then_some(true),
+        }
     }
 
     pub fn releases(&self, slice: Slice) -> bool {
@@ -309,11 +312,20 @@ impl LocalState {
     }
 
     pub fn some_lost(&self) -> Vec<StripeId> {
-        let lost = self.volumes.iter().flat_map(|(&volume, followed)| {
-            let numbers = followed.gaps().into_iter().flat_map(|gaps| gaps.lost());
-            numbers.map(move |number| StripeId { volume, number })
-        });
-        lost.take(LOST_NAMED).collect()
+        self.lost(LOST_NAMED).0
+    }
+
+    /// One stripe of each of the first extents that have lost any, and how many stripes are lost.
+    /// An extent is of one upload, so one large blob hides few others.
+    pub fn lost(&self, most: usize) -> (Vec<StripeId>, u64) {
+        let (mut some, mut count) = (vec![], 0);
+        for (&volume, followed) in &self.volumes {
+            let lost = followed.gaps().map(|gaps| gaps.lost()).unwrap_or_default();
+            let firsts = lost.extents().filter_map(|(it, _)| lost.within(it..=it).min());
+            some.extend(firsts.take(most - some.len()).map(|number| StripeId { volume, number }));
+            count += lost.len();
+        }
+        (some, count)
     }
 }
 
@@ -419,7 +431,8 @@ pub(crate) mod tests {
             [0, 1].map(|place| StripeId { volume: Volume(0), number: Extent(0).stripe(place) });
         let mut state = LocalState::default();
         respond(&mut state, &SLICES, [WHOLE, WHOLE], &SLICES);
-        assert!(!state.is_garbage(certified) && state.is_garbage(unused));
+        assert_eq!([certified, unused].map(|id| state.is_garbage(id)), [Some(false), Some(true)]);
+        assert_eq!(state.is_garbage(StripeId { volume: Volume(2), ..certified }), None);
 
         let counts = LeaseCounts { live: 0, dropped: 0, closed: Lease::EXTENTS };
         let (extents, live) = (0..Lease::EXTENTS, StripeSet::new());
@@ -427,7 +440,7 @@ pub(crate) mod tests {
         let page = LiveSetPage { volume: Volume(0), updates, next: Cursor::default() };
         let volume = state.volumes.get_mut(&Volume(0)).unwrap();
         state.forgotten_stripes += volume.apply(page, &|_, _| vec![]);
-        assert!(!state.is_garbage(certified));
+        assert_eq!(state.is_garbage(certified), None);
     }
 
     #[test]
@@ -442,8 +455,8 @@ pub(crate) mod tests {
             let updates = vec![LeaseUpdate { block: 0, extents: 1..2, live, counts }];
             let page = LiveSetPage { volume: Volume(0), updates, next: Cursor::default() };
             state.volumes.get_mut(&Volume(0)).unwrap().apply(page, &|_, _| vec![]);
-            assert_eq!(state.is_garbage(dropped), is_dropped);
-            assert!(!state.is_garbage(unheard_of));
+            assert_eq!(state.is_garbage(dropped), Some(is_dropped));
+            assert_eq!(state.is_garbage(unheard_of), None);
         }
     }
 

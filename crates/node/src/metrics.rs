@@ -78,6 +78,7 @@ impl Node {
             forgotten_stripes: state.forgotten_stripes,
             missing: readiness.unready.iter().copied().zip(missing).collect(),
             lost: state.some_lost(),
+            lost_count: state.lost(0).1,
             epoch,
             copied_bytes: healed[0] - before.1[0],
             rebuilt_bytes: healed[1] - before.1[1],

@@ -135,6 +135,13 @@ pub struct Finding {
     pub unreadable: bool,
     /// The nodes that lacked slivers of it, or didn't answer; at most 32.
     pub nodes: Vec<String>,
-    /// Its names when it was listed, as `BUCKET/KEY`; at most 4.
+    /// The name that was checked, if any, and then those that it had when it was listed, as
+    /// `BUCKET/KEY`; at most 4.
     pub names: Vec<String>,
+    /// How many more nodes lacked slivers of it.
+    #[serde(default)]
+    pub more_nodes: u32,
+    /// It has more names than are shown.
+    #[serde(default)]
+    pub more_names: bool,
 }

@@ -46,7 +46,7 @@ pub struct Status {
     pub changes: Vec<PastChange>,
     /// The machines that have retired nodes.
     pub unplug: Vec<Machine>,
-    /// Some of the blobs that repair has found too few nodes to have. `fsck` counts them all.
+    /// Some of the blobs that too few working nodes have. `fsck` counts them all.
     pub lost_blobs: Vec<ContentId>,
     /// What an operator should know, in whole sentences.
     pub warnings: Vec<String>,

@@ -184,6 +184,9 @@ pub struct Vitals {
     /// The same for nodes that share one, and so get the room that each other's garbage takes.
     #[serde(default)]
     pub file_system: Option<u64>,
+    /// How many stripes `lost` is a few of.
+    #[serde(default)]
+    pub lost_count: u64,
 }
 
 /// One snapshot of the ledger, as far as it concerns one node.

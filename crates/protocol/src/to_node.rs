@@ -11,7 +11,11 @@ use serde::{Deserialize, Serialize};
 use crate::{
     Ack, Axis, ClusterId, Code, CommitNumber, DiskId, Epoch, Extent, HighWaterMark, Marks, Memo,
     NodeId, Revocations, RpcError, Runs, Seal, Shard, Slice, Stripe, StripeId, StripeNumber,
-    StripeSet, Successors, Volume, call::calls, edits::RowPage, fleet::Profile,
+    StripeSet, Successors, Volume,
+    call::calls,
+    edits::RowPage,
+    fixity::Date,
+    fleet::{DiskCondition, Profile},
 };
 
 calls! {
@@ -41,6 +45,8 @@ calls! {
     41: DropStrays => (), Control;
     42: Mend => (), Rebuild;
     47: NoteRootsChecked => (), Control;
+    55: ListLost => Vec<StripeId>, Control;
+    56: GetFitness => Fitness, Control;
 }
 
 /// Stores a high-water mark, unless the node has a higher one. It answers after the fsync, with all
@@ -351,9 +357,6 @@ pub struct SliceCheck {
     pub incomplete: StripeSet,
     /// Those whose primary is, or can't be read.
     pub no_primary: StripeSet,
-    /// All the other slivers have been read, for this call or since [`Check::since`].
-    #[serde(default)]
-    pub is_read: bool,
     /// The disk gave an error that is no sign of rot.
     #[serde(default)]
     pub is_refused: bool,
@@ -362,6 +365,32 @@ pub struct SliceCheck {
 /// Is answered at once by the node of this name, and refused by any other.
 #[derive(Debug, Serialize, Deserialize)]
 pub struct Probe(pub String);
+
+/// Asks for one stripe of each of the first extents in which the node has found any to be lost.
+#[derive(Debug, Serialize, Deserialize)]
+pub struct ListLost {
+    pub node: NodeId,
+}
+
+impl ListLost {
+    pub const MOST: usize = 1024;
+}
+
+/// Asks what a gateway's requests would run into. Any node answers, joined or not.
+#[derive(Debug, Serialize, Deserialize)]
+pub struct GetFitness {
+    pub cluster: ClusterId,
+    pub node: String,
+}
+
+#[derive(Clone, Copy, Debug, Serialize, Deserialize)]
+pub struct Fitness {
+    /// It is the node that was meant, and has joined that cluster.
+    pub has_joined: bool,
+    pub disk: DiskCondition,
+    /// By its machine's clock.
+    pub date: Date,
+}
 
 /// Asks whether the process that answers has joined the cluster under this name.
 #[derive(Debug, Serialize, Deserialize)]

@@ -95,7 +95,8 @@ pub fn check(
         let listed = BTreeSet::from_iter(nodes.names().chain(&nodes.empty));
         names.extend(profiles.filter(|it| !listed.contains(&it.name)).map(|it| it.name.clone()));
     }
-    let names = Vec::from_iter(names.into_iter().take(NAMED)).join(", ");
+    let more = (names.len() > NAMED).then(|| format!("{} more", names.len() - NAMED));
+    let names = Vec::from_iter(names.into_iter().take(NAMED).chain(more)).join(", ");
     let volumes = Vec::from_iter(short.iter().map(|(volume, _)| volume.to_string())).join(",");
     bail!(
         "nothing was changed: these nodes lack {shards} of the {} shards of volume {worst}, and at \

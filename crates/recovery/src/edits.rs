@@ -273,7 +273,8 @@ impl Record {
             }
             return Ok(());
         }
-        let spans = gaps.iter().take(10).map(|Gap { after, before, why }| {
+        const GAPS_NAMED: usize = 10;
+        let spans = gaps.iter().take(GAPS_NAMED).map(|Gap { after, before, why }| {
             let from = match (after.is_origin(), has_backup) {
                 (true, true) => "the backup".into(),
                 (true, false) => "the beginning".into(),
@@ -282,7 +283,9 @@ impl Record {
             let to = if *before == RowId::MAX { "now".into() } else { before.to_string() };
             format!("from {from} to {to}{why}")
         });
-        let spans = Vec::from_iter(spans).join(", and ");
+        let more =
+            (gaps.len() > GAPS_NAMED).then(|| format!("in {} more gaps", gaps.len() - GAPS_NAMED));
+        let spans = Vec::from_iter(spans.chain(more)).join(", and ");
         let has_unsigned = self.unsigned.keys().any(|id| !self.rows.contains_key(id));
         if (has_backup || has_unsigned) && !consent.edits {
             bail!(

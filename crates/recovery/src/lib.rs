@@ -544,14 +544,15 @@ impl Rebuild {
         let pruned = self.remains.prune(cleared, has_every_edit && !is_short, after, self.page, |ids, gone| {
             let same = ids.last().map(|&last| Stage::Pruning(Some(last)));
             let mut progress = self.progress.advanced(ids.len(), same, Stage::Finishing);
-            for BlobReferences { id, holds, names, .. } in gone {
+            for BlobReferences { id, holds, names, more_holds, more_names, .. } in gone {
                 if holds.is_empty() && names.is_empty() {
                     (self.consent.tell)(format!("Forgetting blob {id}, which had been deleted"));
                     progress.abandoned.backed_up_blobs += 1;
                     continue;
                 }
+                let more = if *more_holds || *more_names { ", and more" } else { "" };
                 (self.consent.tell)(format!(
-                    "Giving up the backup's blob {id}, with the names {names:?} and holds {holds:?}"
+                    "Giving up the backup's blob {id}, with the names {names:?} and holds {holds:?}{more}"
                 ));
                 progress.abandoned.lost_blobs += 1;
                 progress.abandoned.note([*id].into_iter());

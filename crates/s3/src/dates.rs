@@ -20,8 +20,13 @@ impl Archive {
 
 /// By the client's clock. A presigned URL has none, since it is used long after it was signed.
 pub fn signed_at(headers: &HeaderMap) -> Option<SystemTime> {
+    parse(header(headers, "x-amz-date")?)
+}
+
+/// A signature's date.
+pub fn parse(date: &str) -> Option<SystemTime> {
     let format = format_description!("[year][month][day]T[hour][minute][second]Z");
-    let date = PrimitiveDateTime::parse(header(headers, "x-amz-date")?, format).ok()?;
+    let date = PrimitiveDateTime::parse(date, format).ok()?;
     Some(date.assume_utc().into()).filter(|&date| date >= SystemTime::UNIX_EPOCH)
 }
 

@@ -143,6 +143,7 @@ async fn forward(
         return Err(s3_error!(NotImplemented, "uploading with a form is not supported"));
     }
     signing::check(&head)?;
+    signing::check_link(&head.uri, client.date())?;
 
     if chunks::are_in(&head.headers) && !body.is_end_stream() {
         let reserve = move |bytes| {

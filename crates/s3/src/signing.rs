@@ -1,11 +1,17 @@
 //! How a request is signed, and what its signature covers. `s3s` verifies the signature, but would
 //! take more kinds than we do, and ones that cover too little. It is shown none of those.
 
-use std::{collections::BTreeSet, time::UNIX_EPOCH};
+use std::{
+    collections::BTreeSet,
+    time::{Duration, SystemTime, UNIX_EPOCH},
+};
 
-use axum::http::{header::AUTHORIZATION, request::Parts};
+use axum::http::{Uri, header::AUTHORIZATION, request::Parts};
 
-use crate::terms::{Result, fail, header, parameters};
+use crate::{
+    dates,
+    terms::{Result, fail, header, parameters},
+};
 
 /// The most seconds that a URL lasts, as in S3.
 const WEEK: u64 = 7 * 24 * 3600;
@@ -50,6 +56,23 @@ pub fn check(Parts { headers, uri, .. }: &Parts) -> Result<()> {
     Ok(())
 }
 
+/// `s3s` judges a link by this machine's clock, which may be slow.
+pub fn check_link(uri: &Uri, now: SystemTime) -> Result<()> {
+    let parameter = |wanted| parameters(uri).find(|(name, _)| name == wanted).map(|(_, v)| v);
+    let after = |from: SystemTime, seconds| {
+        from.checked_add(Duration::from_secs(parameter(seconds)?.parse().ok()?))
+    };
+    let end = match parameter("Signature") {
+        Some(_) => after(UNIX_EPOCH, "Expires"),
+        None => (parameter("X-Amz-Signature").and(parameter("X-Amz-Date")))
+            .and_then(|date| after(dates::parse(&date)?, "X-Amz-Expires")),
+    };
+    if end.is_some_and(|end| end < now) {
+        fail!(AccessDenied, "Request has expired");
+    }
+    Ok(())
+}
+
 fn check_expiry(seconds: Option<&str>, most: u64) -> Result<()> {
     match seconds.and_then(|seconds| seconds.parse::<u64>().ok()) {
         Some(seconds) if seconds <= most => Ok(()),
@@ -72,6 +95,21 @@ fn signed_headers_in(authorization: &str) -> Result<&str> {
         Some(list) => Ok(list),
         None => {
             fail!(AuthorizationHeaderMalformed, "it takes Credential, SignedHeaders, Signature")
+        }
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn a_link_expires_by_the_clusters_clock() {
+        let version_4 = "/b/k?X-Amz-Signature=0&X-Amz-Date=19700101T000100Z&X-Amz-Expires=40";
+        for link in [version_4, "/b/k?Signature=0&Expires=100"] {
+            let check =
+                |at| check_link(&link.parse().unwrap(), UNIX_EPOCH + Duration::from_secs(at));
+            assert!(check(99).is_ok() && check(101).is_err(), "{link}");
         }
     }
 }

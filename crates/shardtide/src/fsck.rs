@@ -171,6 +171,15 @@ pub async fn wait(api: &Api, id: u32) -> Result<FsckJob> {
 }
 
 async fn list_findings(api: &Api, id: u32, output: Output) -> Result<()> {
+    // Beforehand, since a job that runs now may find more than is listed.
+    let job: FsckJob = api.get(&format!("/v1/fsck/{id}")).await?;
+    let left_out = job.found.degraded.saturating_sub(job.findings.into());
+    if job.state != FsckState::Finished {
+        eprintln!("fsck {id} has not gone through all its blobs, so there may be more.");
+    }
+    if left_out > 0 {
+        eprintln!("{left_out} more blobs are degraded, and are not listed.");
+    }
     let mut from = 0;
     loop {
         let page: Vec<Finding> = api.get(&format!("/v1/fsck/{id}/findings?from={from}")).await?;
@@ -260,8 +269,13 @@ fn describe_job(job: &FsckJob) -> String {
     format!("fsck {} of {scope}, started {}, {}", job.id, job.started, progress(job))
 }
 
-fn describe_finding(Finding { id, size: bytes, unreadable, nodes, names }: &Finding) -> String {
+fn describe_finding(finding: &Finding) -> String {
+    let Finding { id, size: bytes, unreadable, nodes, names, more_nodes, more_names } = finding;
     let state = if *unreadable { "unreadable" } else { "degraded" };
+    let mut nodes = nodes.clone();
+    // Only their number is shown.
+    nodes.resize(nodes.len() + *more_nodes as usize, String::new());
     let names = String::from_iter(names.iter().map(|name| format!("  s3://{}", printable(name))));
-    format!("{id}  {:>9}  {state:10}  lacking on {}{names}", size(*bytes), few(nodes, 8))
+    let more = if *more_names { " and more names" } else { "" };
+    format!("{id}  {:>9}  {state:10}  lacking on {}{names}{more}", size(*bytes), few(&nodes, 8))
 }

@@ -174,9 +174,10 @@ async fn list(api: &Api, whose: &Whose, output: Output) -> Result<()> {
     }
 }
 
-fn describe(
-    BlobReferences { id, size, holds, names, grace_left_seconds }: &BlobReferences,
-) -> String {
+fn describe(references: &BlobReferences) -> String {
+    let BlobReferences { id, size, holds, names, grace_left_seconds, more_holds, more_names } =
+        references;
+    let more = |what| format!("\n  and more {what}, which are not shown");
     let holds = holds.iter().map(|holder| format!("\n  held by {}", printable(holder)));
     let names = names.iter().map(|name| format!("\n  named s3://{}", printable(name)));
     let outcome = grace_left_seconds.map(|left| {
@@ -185,7 +186,11 @@ fn describe(
     format!(
         "{id}  {}{}",
         output::size(*size),
-        holds.chain(names).chain(outcome).collect::<String>()
+        String::from_iter(
+            (holds.chain(more_holds.then(|| more("holds"))))
+                .chain(names.chain(more_names.then(|| more("names"))))
+                .chain(outcome)
+        )
     )
 }
 

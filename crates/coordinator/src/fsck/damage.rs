@@ -128,7 +128,6 @@ mod tests {
                 slice,
                 incomplete: set(incomplete),
                 no_primary: set(no_primary),
-                is_read: true,
                 is_refused: false,
             };
             ((slice, NodeId(node)), check)

@@ -128,7 +128,7 @@ impl Worker<'_> {
             (self.coordinator.current(LedgerCache::commit_number).await?, Date::from(host::now()));
         let (before, asking) = (self.row.clone(), Instant::now());
         let blobs = self.next_page(began).await?;
-        let asked = stripes_by_volume(blobs.iter().map(|dated| &dated.blob));
+        let asked = stripes_by_volume(blobs.iter().map(|(_, dated)| &dated.blob));
         let (fleet, replies) = self.ask_about(&asked).await?;
         if self.must_wait(&fleet, &replies) {
             self.row = before;
@@ -143,7 +143,7 @@ impl Worker<'_> {
             (volume, VolumeDamage::new(volume, fleet.assignments(volume), stripes, &answers))
         }));
         let (mut findings, mut whole) = (vec![], vec![]);
-        for DatedBlob { blob, certified, .. } in &blobs {
+        for (name, DatedBlob { blob, certified, .. }) in &blobs {
             let mut damage = BlobDamage::new(blob, &volumes, 2 * fleet.code.tolerance());
             damage.nodes.retain(|&node| self.covers(&fleet, node));
             if damage.nodes.is_empty() && !blob.stripes.is_empty() {
@@ -169,7 +169,9 @@ impl Worker<'_> {
                     size: blob.size,
                     unreadable,
                     nodes,
-                    names: vec![],
+                    names: Vec::from_iter(name.clone()),
+                    more_nodes: damage.nodes.len().saturating_sub(NODES_LISTED) as u32,
+                    more_names: false,
                 });
                 job.findings += 1;
             }
@@ -195,8 +197,12 @@ impl Worker<'_> {
         Ok(())
     }
 
-    /// Gives the next blobs and moves past them. If they are the last, it marks the job finished.
-    async fn next_page(&mut self, now: CommitNumber) -> ledger::Result<Vec<DatedBlob>> {
+    /// Gives the next blobs, each with its name if the scope is a bucket, and moves past them. If
+    /// they are the last, it marks the job finished.
+    async fn next_page(
+        &mut self,
+        now: CommitNumber,
+    ) -> ledger::Result<Vec<(Option<String>, DatedBlob)>> {
         let (fleet, listed) = (self.fleet()?, self.list(now).await?);
         let in_scope = |volume: &Volume| {
             let mut nodes = fleet.assignments(*volume).iter().flat_map(Assignment::nodes);
@@ -221,7 +227,13 @@ impl Worker<'_> {
                 || dated.blob.stripes.is_empty() && !is_on_the_nodes
             {
                 (stripes, bytes) = (stripes + dated.blob.stripes.len(), bytes + dated.blob.size);
-                blobs.push(dated);
+                let name = match &self.row.job.scope {
+                    FsckScope::Prefix { bucket, .. } => {
+                        Some(format!("{bucket}/{}", self.row.after_key))
+                    }
+                    _ => None,
+                };
+                blobs.push((name, dated));
             }
         }
         if is_last {
@@ -278,25 +290,18 @@ impl Worker<'_> {
         join_all(questions.into_iter().map(ask)).await.into_iter().collect()
     }
 
-    /// A node in the scope is believed only if it says that it has read what it answers for.
+    /// A node outside the scope answers from memory, which shows only whether a blob is unreadable.
     async fn ask(
         &self,
         fleet: &Fleet,
         node: NodeId,
         stripes: Vec<(Volume, StripeSet)>,
     ) -> Option<Vec<SliceCheck>> {
-        let mut check = Check { node, stripes, read: self.reads(), since: None };
-        if !self.covers(fleet, node) {
-            return self.call(fleet, node, &check, ANSWER_WITHIN).await;
-        }
-        check.since = Some(self.row.since).filter(|_| !check.read);
+        let (read, is_covered) = (self.reads(), self.covers(fleet, node));
+        let since = Some(self.row.since).filter(|_| is_covered && !read);
         // A node gives up by itself on a read that hangs.
-        let slices = self.call(fleet, node, &check, Duration::MAX).await?;
-        if check.read || slices.iter().all(|slice| slice.is_read) {
-            return Some(slices);
-        }
-        // It is of a version that keeps no account of what it has read.
-        self.call(fleet, node, &Check { read: true, ..check }, Duration::MAX).await
+        let time_limit = if is_covered { Duration::MAX } else { ANSWER_WITHIN };
+        self.call(fleet, node, &Check { node, stripes, read, since }, time_limit).await
     }
 
     fn must_wait(&mut self, fleet: &Fleet, replies: &Replies) -> bool {

@@ -153,7 +153,6 @@ impl Node {
             slice,
             incomplete: incomplete(&self.store, self.axes(), &[slice], stripes),
             no_primary: StripeSet::new(),
-            is_read: must_read || call.since.is_some(),
             is_refused: false,
         };
         let mut unread = still_unread(stripes);

@@ -8,7 +8,7 @@ use std::{
     ops::Bound,
 };
 
-use protocol::{Extent, NodeId, ShardSet, Slice, StripeNumber, StripeSet, fleet::Loss};
+use protocol::{Extent, NodeId, ShardSet, Slice, StripeSet, fleet::Loss};
 use tokio::time::Instant;
 
 use super::lag::Lag;
@@ -237,8 +237,8 @@ impl Gaps {
         })
     }
 
-    pub fn lost(&self) -> impl Iterator<Item = StripeNumber> {
-        self.findings.values().flat_map(|found| found.lost.stripes.iter())
+    pub fn lost(&self) -> StripeSet {
+        self.findings.values().fold(StripeSet::new(), |all, found| &all | &found.lost.stripes)
     }
 
     /// Each slice, with the required slivers that it lacks.

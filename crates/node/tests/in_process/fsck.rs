@@ -36,7 +36,8 @@ fn first_node(fleet: &InMemory) -> Peer {
 
 /// A commit number that no scrub has seen.
 async fn now(fleet: &InMemory) -> CommitNumber {
-    fleet.client.command(SetRepairRate { bytes_per_second: Some(1 << 31) }).await.unwrap();
+    let rate = fleet.client.refresh_view().await.unwrap().fleet.repair_rate() + 1;
+    fleet.client.command(SetRepairRate { bytes_per_second: Some(rate) }).await.unwrap();
     fleet.client.refresh_view().await.unwrap().commit_number
 }
 
@@ -48,7 +49,7 @@ async fn check(fleet: &InMemory, id: ContentId, since: CommitNumber) -> bool {
     let (before, call) =
         (read(), Check { node: NodeId(0), stripes, read: false, since: Some(since) });
     let slices: Vec<SliceCheck> = first_node(fleet).call(&call).await.unwrap();
-    assert!(!slices.is_empty() && slices.iter().all(|it| it.is_read && it.incomplete.is_empty()));
+    assert!(!slices.is_empty() && slices.iter().all(|it| it.incomplete.is_empty()));
     read() >= before + 50_000
 }
 

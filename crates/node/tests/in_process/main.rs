@@ -15,6 +15,7 @@ mod lying_leaver;
 mod many_sums;
 mod previous_holders;
 mod refused;
+mod reports;
 mod rig;
 mod slow_marks;
 mod stale_view;

@@ -173,6 +173,12 @@ pub struct BlobReferences {
     pub names: Vec<String>,
     /// If nothing refers to it, how long it can still be read and restored.
     pub grace_left_seconds: Option<u64>,
+    /// It has more holds than are shown.
+    #[serde(default)]
+    pub more_holds: bool,
+    /// It has more names than are shown.
+    #[serde(default)]
+    pub more_names: bool,
 }
 
 /// A line of a list of blobs.

@@ -3,7 +3,7 @@
 use std::collections::BTreeMap;
 
 use super::{Assignment, Contents, Fleet, Member};
-use crate::{Incarnation, NodeId, Shard, Slice, Volume, report::NodeState};
+use crate::{Epoch, Incarnation, NodeId, Shard, Slice, Volume, report::NodeState};
 
 /// One node's part in the committee.
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq)]
@@ -114,6 +114,17 @@ impl Fleet {
             assignment.is_ready() && self.member(assignment.holder).is_readable()
         };
         self.assignments(volume).iter().filter(is_sure).count()
+    }
+
+    /// Whether over 2f shards of a stripe that was certified in this epoch are only on nodes that
+    /// can't be read. No survivor lacks anything then, so none reports a loss.
+    pub fn is_out_of_reach(&self, volume: Volume, certified: Epoch) -> bool {
+        let is_readable = |node: &NodeId| self.member(*node).is_readable();
+        let is_away = |it: &&Assignment| {
+            !is_readable(&it.holder)
+                && (certified >= it.since || !it.previous_holders.iter().any(is_readable))
+        };
+        self.assignments(volume).iter().filter(is_away).count() > 2 * self.code.tolerance()
     }
 
     /// How many shards of a volume may have stripes that only a node which is gone has.

@@ -17,6 +17,21 @@ fn last_checked(cluster: &Cluster, id: &str) -> Option<String> {
     stat["last_checked"].as_str().map(String::from)
 }
 
+#[test]
+fn a_list_of_names_that_is_cut_says_so() {
+    let cluster = Cluster::up(SMALL);
+    let save = r#"mkdir takes; for it in $(seq 100) z; do echo leader > takes/$it; done
+        b3sum --no-names takes/z; aws s3 mb s3://reels >&2; aws s3 sync takes s3://reels >&2"#;
+    let id = shell(&cluster, save).trim().to_owned();
+    let stat = cluster.run(&format!("stat {id}")).ok();
+    assert!(stat.contains("and more names") && !stat.contains("more holds"), "{stat}");
+
+    cluster.kill(&nodes(0..1));
+    cluster.operate("fsck s3://reels/z").fails(1, "--findings 1");
+    let finding: Finding = cluster.operate("fsck --findings 1").json();
+    assert_eq!((&*finding.names[0], finding.names.len(), finding.more_names), ("reels/z", 4, true));
+}
+
 fn it_names_what_is_damaged_and_dates_only_what_it_found_whole(ledger: Ledger) {
     let cluster = Cluster::up_on(ledger, SMALL);
     let save = r#"head -c 900000 /dev/urandom > take; b3sum --no-names take

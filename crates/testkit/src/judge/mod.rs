@@ -121,11 +121,16 @@ impl Verdict {
         self.faults += run.faults_dealt();
     }
 
-    /// Checks only what each answer said, and not how long it took.
+    /// Checks only what each answer said, and not how long it took. A run that has
+    /// [ended](Event::Ended) by reading everything back must have been able to.
     pub fn of_answers(events: &[Event]) -> Verdict {
         let operations = history::operations(events).count();
         let mut verdict = Verdict { operations, ..Verdict::default() };
-        answers::check(&Run::new(events), &mut verdict);
+        let run = Run::new(events);
+        answers::check(&run, &mut verdict);
+        if events.iter().any(|event| matches!(event, Event::Ended)) {
+            ending::check(&run, &mut verdict);
+        }
         verdict
     }
 

@@ -41,6 +41,15 @@ fn sound() -> Vec<Event> {
     ]
 }
 
+#[test]
+fn a_bench_that_could_not_read_its_blobs_back_has_broken_a_promise() {
+    let mut events = sound();
+    assert_eq!(Verdict::of_answers(&events).broken(), []);
+    let refused = Answer::new(Outcome::Unavailable, Body::Nothing);
+    events[2] = op(Effort::Audit, read("a"), vec![attempt(90.0, 91.0, refused)]);
+    assert_eq!(Verdict::of_answers(&events).broken(), [Promise::ReadableAtEnd]);
+}
+
 fn broken(events: &[Event]) -> Vec<Promise> {
     Verdict::of(events, Duration::from_secs(10)).broken()
 }
