@@ -107,6 +107,10 @@ IDs in one row are the same bug. Those like `store-2` come from the reviews of t
 | [doubt-1](doubt-1.md) | fixed | A rebuild took what the nodes couldn't read for absent | `a_store_that_cannot_read_what_it_has_set_aside_is_still_salvaging` | a zeroed log counts against f in a rebuild |
 | [last-2](last-2.md) | fixed | A rebuild took garbage for absent slivers and edits | `nodes_that_can_not_give_the_last_rows_that_they_have_stored_count_as_missing` | a field in the identity |
 | [upgrading-1](upgrading-1.md) | fixed | A rebuild left out, as deleted, blobs that an earlier one had given up | `a_blob_that_a_rebuild_could_not_find_does_not_pass_for_deleted_in_the_next` | tombstones from before the upgrade are not believed |
+| [upgrading-4](upgrading-4.md) | fixed | A backup from before the record, on which an old coordinator had run, hid its gap | `a_backup_from_before_the_record_is_a_gap_whatever_its_commit_number` | none |
+| [upgrading-5](upgrading-5.md) | fixed | With no backup, `status` offered the nodes that keep a rebuild's fragments for unplugging | `no_node_is_offered_for_unplugging_while_it_may_keep_fragments_of_a_lost_blob` | after such a rebuild no node is offered until `--abandon-after` has passed |
+| [upgrading-8](upgrading-8.md) | fixed | A rebuild that said "nothing was changed" had migrated the ledger | `a_ledger_is_migrated_only_once_the_nodes_have_answered_and_then_it_says_so` | none |
+| [upgrading-9](upgrading-9.md) | fixed | Nodes that had retired under an earlier version got shards again in a rebuild | `nor_with_one_that_retired_before_memos_said_so` | a node that was only waiting for its first shards then needs `retire --undo` |
 | [upgrading-7](upgrading-7.md) | fixed | A second rebuild, from a better backup, dropped tokens that worked | `a_token_that_was_made_after_one_rebuilds_gap_outlasts_the_next_from_a_better_backup` | none |
 | [upgrading-3](upgrading-3.md) | fixed as far as it can be | After a gap in the edits a rebuild called deleted blobs lost, and didn't say why. It still can't tell them apart | `after_a_gap_the_refusal_says_that_a_missing_blob_may_have_been_deleted` | none |
 | [revive-4](revive-4.md) | fixed | If disks that a rebuild gave up turned up after new uploads, a second rebuild had to give up either the old blobs or the new | `two_directories_of_one_name_are_both_read_and_the_first_stays` | the rebuild copies those stripes itself |

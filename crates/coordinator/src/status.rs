@@ -45,11 +45,13 @@ impl Coordinator {
         let others = processes::hosts(&status.processes).chain(self.ledger.hosts());
         status.unplug = machines_with_retired(&status.nodes, others);
         let fleet = self.ledger.cache().view().fleet.clone();
-        if fleet.lost_blobs > 0 && !fleet.spared.is_empty() && !status.unplug.is_empty() {
+        let may_be_needed = fleet.lost_blobs > 0 || fleet.spared.may_be_needed;
+        if may_be_needed && !fleet.spared.is_empty() && !status.unplug.is_empty() {
             status.unplug.clear();
             status.warnings.push(
                 "Retired nodes may have fragments of the blobs that a rebuild has given up. Erase \
-                 none until those are back or deleted, or `retention --abandon-after` has passed."
+                 none until another rebuild has brought those back, or `retention \
+                 --abandon-after` has passed."
                     .into(),
             );
         }

@@ -41,11 +41,14 @@ pub fn check_version(version: i64) -> Result<()> {
 }
 
 /// It refuses to migrate a ledger that is in use, since that would stop the program which uses it.
-pub async fn migrate(db: &mut SqlConnection, time_limit: Duration) -> Result<()> {
-    let Some(before) = timeout(time_limit, migrate_if_at(db, None)).await?? else { return Ok(()) };
+/// Says whether it was of an earlier version.
+pub async fn migrate(db: &mut SqlConnection, time_limit: Duration) -> Result<bool> {
+    let Some(before) = timeout(time_limit, migrate_if_at(db, None)).await?? else {
+        return Ok(false);
+    };
     sleep(UNUSED_FOR).await;
     match timeout(time_limit, migrate_if_at(db, Some(before))).await?? {
-        None => Ok(()),
+        None => Ok(true),
         Some(_) => Err(Error::Unreachable(format!(
             "a coordinator of an earlier version is using it; stop them all, so that it can be \
              migrated to version {VERSION}"

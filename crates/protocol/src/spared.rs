@@ -17,6 +17,10 @@ const MOST_RANGES: usize = 16;
 pub struct Spared {
     /// In order.
     ranges: BTreeMap<Volume, Vec<Range<Extent>>>,
+    /// The rebuild went on without nodes that may have the rest of some. With no backup nothing need
+    /// know whose those are.
+    #[serde(default)]
+    pub may_be_needed: bool,
 }
 
 impl Spared {

@@ -217,7 +217,11 @@ impl Record {
         let last_before = |id| self.rows.range(..id).next_back().map_or(self.vouched, |it| *it.0);
         let is_missing = |id: &RowId| *id > self.vouched && !self.rows.contains_key(id);
         let mut gaps = vec![];
-        for (&before, &missing) in self.rows.iter().filter(|(_, previous)| is_missing(previous)) {
+        // A backup from before the record began may have had commits since, and so seem the later.
+        let begins_elsewhere =
+            |id: &RowId| id.is_origin() && self.vouched.is_origin() && *id != self.vouched;
+        let follows_a_gap = |(_, it): &(_, &RowId)| is_missing(it) || begins_elsewhere(it);
+        for (&before, &missing) in self.rows.iter().filter(follows_a_gap) {
             gaps.push(Gap { after: last_before(missing), before, why: String::new() });
         }
         let mut unsigned = self.unsigned.iter().filter(|(id, _)| is_missing(id));

@@ -30,6 +30,8 @@ pub struct NewFleet {
     pub commit_number: CommitNumber,
     /// If not, each slice stays with the node that has the most of it.
     pub has_a_plan: bool,
+    /// The nodes that [may have retired](may_have_retired), and so get no slice.
+    pub presumed_retired: Vec<String>,
     /// Before the switch, and with no slice for any [source](sources).
     found: Fleet,
     /// After it.
@@ -123,6 +125,13 @@ pub fn sources(nodes: &Nodes, remains: &Remains) -> BTreeSet<String> {
     names.filter(is_source).cloned().collect()
 }
 
+/// Its last memo gives it no slice, and is of a version that didn't say why. The record has only the
+/// retirements of nodes with secrets of their own. `status` may have offered it for erasing.
+fn may_have_retired(Node { memo, serial, .. }: &Node) -> bool {
+    let is_old = memo.volumes == 0 && memo.epoch > Epoch(0) && !memo.keys.is_empty();
+    is_old && serial.is_none() && memo.slices.keys().all(Vec::is_empty)
+}
+
 /// The fleet that the ledger has, unless it has never had this cluster's.
 pub fn backup<'a>(nodes: &Nodes, remains: &'a Remains) -> Result<Option<&'a Fleet>> {
     let cluster = nodes.high_water_mark.cluster;
@@ -190,6 +199,14 @@ pub fn recover(
     }
     keep_secrets_ended(&mut fleet, nodes, backup, progress);
     backup.into_iter().for_each(|backup| keep_track_of_secrets(&mut fleet, backup));
+    let having = BTreeSet::from_iter(nodes.copies.values().flatten().map(|copy| copy.node.index()));
+    let mut presumed_retired = vec![];
+    for (nth, (node, member)) in nodes.members().iter().zip(&mut fleet.members).enumerate() {
+        let has_no_share = progress.is_source(node) || !having.contains(&nth);
+        if has_no_share && may_have_retired(node) && !std::mem::replace(&mut member.leaving, true) {
+            presumed_retired.push(node.profile.name.clone());
+        }
+    }
 
     let is_source = |node: &NodeId| progress.is_source(&nodes.all[node.index()]);
     fleet.committee = committee(&fleet, nodes, backup, progress.volumes, is_source);
@@ -217,6 +234,7 @@ pub fn recover(
     let disk_rates = nodes.members().iter().map(|node| node.disk_rate).collect();
     Ok(NewFleet {
         commit_number,
+        presumed_retired,
         has_a_plan: plan.is_some(),
         holders: plan
             .map_or_else(|| fleet.committee.iter().map(holders).collect(), |it| it.holders),

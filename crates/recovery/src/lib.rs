@@ -172,6 +172,11 @@ impl Rebuild {
         let mut nodes = Nodes::at(&network, &config.nodes).await?;
         let cluster = Some(nodes.high_water_mark.cluster);
         let mut remains = Remains::open_unless_of_another(&config.ledger, cluster).await?;
+        if remains.was_migrated {
+            let what = "The ledger's format has been upgraded, whatever follows, so earlier versions \
+                        can no longer use it";
+            (config.consent.tell)(what.into());
+        }
         let earlier = remains.progress::<Progress>()?.filter(|it| it.has_included(&nodes));
         let resumed = earlier.is_some();
         let is_the_same_list = earlier.as_ref().is_some_and(|it| it.nodes == nodes.fingerprints());
@@ -219,6 +224,7 @@ impl Rebuild {
         }
         let is_beyond_f = absent.values().any(|&shards| shards > code.tolerance());
         progress.has_every_edit &= !is_beyond_f;
+        progress.is_beyond_f |= is_beyond_f;
         progress.is_short |= is_beyond_f || config.consent.blobs;
         if let Some(times) = &progress.lacks_edits {
             (config.consent.tell)(format!(
@@ -567,7 +573,8 @@ impl Rebuild {
         self.take_over().await?;
         mend::note_roots_checked(&self.nodes, self.fleet.commit_number).await?;
         let Rebuild { remains, nodes, fleet, progress, consent, resumed, .. } = self;
-        let Progress { blobs, spared, weak_volumes, .. } = progress;
+        let Progress { blobs, mut spared, weak_volumes, .. } = progress;
+        spared.may_be_needed = progress.is_beyond_f;
         let is_weak = |volume| weak_volumes.contains(&volume);
         for name in fleet.sources_in(is_weak) {
             (consent.tell)(format!("{name} is needed again, until weak stripes have healed"));
@@ -576,6 +583,12 @@ impl Rebuild {
             (consent.tell)(format!(
                 "{name} stays as it is listed first. The one at {address} has only been read from: \
                  stop it, and keep its directory until `fsck` has passed"
+            ));
+        }
+        for name in &fleet.presumed_retired {
+            (consent.tell)(format!(
+                "{name} has no shard, and its version kept no note of whether it had retired. It counts \
+                 as retired: `shardtide retire --undo {name}` if it is to stay"
             ));
         }
         if !fleet.has_a_plan {

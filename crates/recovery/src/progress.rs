@@ -109,6 +109,9 @@ pub struct Progress {
     /// Rows that no node has, with a hold that was made before the rollback check.
     #[serde(default)]
     pub unanswered: BTreeSet<RowId>,
+    /// Some volume lacks more than f shards.
+    #[serde(default)]
+    pub is_beyond_f: bool,
 }
 
 /// What a rebuild has had to give up, apart from fragments.
@@ -212,6 +215,7 @@ impl Progress {
             unattested: BTreeSet::new(),
             refuted: BTreeSet::new(),
             unanswered: BTreeSet::new(),
+            is_beyond_f: false,
         }
     }
 

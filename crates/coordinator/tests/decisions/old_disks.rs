@@ -129,15 +129,16 @@ async fn no_node_is_offered_for_unplugging_while_it_may_keep_fragments_of_a_lost
     let [desk, _] = cluster(db, NEVER).await;
     let retired = desk.join(NODES, None).await.unwrap().node;
     let ledger = Ledger::open(&db.url(), desk.fleet().await).await.unwrap();
-    for lost_blobs in [1, 0] {
+    for (lost_blobs, may_be_needed) in [(1, false), (0, true), (0, false)] {
         let give_up = ledger.decide(move |txn| {
             let (now, fleet) = (txn.now(), txn.fleet_mut());
             fleet.spared.add(StripeId { volume: Volume(0), number: StripeNumber(0) });
+            fleet.spared.may_be_needed = may_be_needed;
             (fleet.lost_blobs, fleet.spared_since) = (lost_blobs, now);
             fleet.members[retired.index()].leaving = true;
             Ok(())
         });
         give_up.await.unwrap();
-        assert_eq!(desk.ask(&GetStatus).await.unplug.is_empty(), lost_blobs > 0);
+        assert_eq!(desk.ask(&GetStatus).await.unplug.is_empty(), lost_blobs > 0 || may_be_needed);
     }
 }

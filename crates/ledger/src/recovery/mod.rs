@@ -50,6 +50,8 @@ pub struct Remains {
     progress: Option<Vec<u8>>,
     /// Once this run has begun to replace what the ledger had.
     view: Option<View>,
+    /// It was of an earlier version until it was opened.
+    pub was_migrated: bool,
     pub commit_number: CommitNumber,
     pub now: Duration,
     pub fleet: Option<Fleet>,
@@ -75,7 +77,7 @@ impl Remains {
             let why = format!("that ledger is cluster {owner}'s, and the nodes are {ours}'s");
             return Err(RpcError::invalid(why).into());
         }
-        migrations::migrate(&mut db, Duration::MAX).await?;
+        let was_migrated = migrations::migrate(&mut db, Duration::MAX).await?;
         database.allow_pauses(&mut db).await?;
         // The last commit of a run that has just been killed may still be on its way.
         let mut wait = StatementBatch::new(db);
@@ -93,6 +95,7 @@ impl Remains {
                 .await?;
         Ok(Remains {
             database,
+            was_migrated,
             progress: query_scalar(PROGRESS).fetch_optional(&mut db).await?,
             view: None,
             commit_number: CommitNumber(commit_number as u64),

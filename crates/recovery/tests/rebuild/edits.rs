@@ -834,3 +834,25 @@ async fn after_a_gap_the_refusal_says_that_a_missing_blob_may_have_been_deleted(
     let refusal = rig.rebuild(abandoning()).await.unwrap_err();
     assert!(refusal.contains("overwritten in the edits that are missing"), "{refusal}");
 }
+
+/// An earlier version's coordinator has started on the backup, and skipped past the real upgrade.
+#[tokio::test(flavor = "multi_thread")]
+async fn a_backup_from_before_the_record_is_a_gap_whatever_its_commit_number() {
+    let db = Scratch::sqlite();
+    let rig = Rig::start(&db).await;
+    rig.edit(&[Create("ada", "stolen")]).await;
+    db.execute("DELETE FROM edits");
+    db.execute("UPDATE edits_head SET began = (SELECT commit_number FROM head), saved = NULL");
+    let refusal = rig.rebuild(Consent::default()).await.unwrap_err();
+    assert!(refusal.contains("from the backup to 2"), "{refusal}");
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn a_ledger_is_migrated_only_once_the_nodes_have_answered_and_then_it_says_so() {
+    let db = Scratch::sqlite();
+    let rig = Rig::start(&db).await;
+    db.execute("DELETE FROM migrations WHERE version > 11");
+    rebuild_with(&db, &["127.0.0.1:1".into()], Consent::default()).await.unwrap_err();
+    let told = rig.rebuild(Consent::default()).await.unwrap();
+    assert!(told.contains("format has been upgraded"), "{told}");
+}

@@ -128,3 +128,18 @@ async fn two_directories_of_one_name_are_both_read_and_the_first_stays() {
         assert!(archive.stores[holder.index()].holds(new.slice(shard), Axis::Primary, new.number));
     }
 }
+
+/// One still has its released copies, and the other has deleted them.
+#[tokio::test(flavor = "multi_thread")]
+async fn nor_with_one_that_retired_before_memos_said_so() {
+    let (mut archive, db) = (with_a_discarded_copy(1 << 40).await, Scratch::sqlite());
+    archive.add_node("gone-2", MemoryDisk::new(0), 1 << 40).await;
+    archive.set_commit_number(1);
+    for store in &archive.stores[4..] {
+        let (epoch, keys) = (Epoch(1), vec![protocol::PublicKey([7; 32])]);
+        store.record_memo(Memo { epoch, keys, has_retired: false, ..store.memo() }).unwrap();
+    }
+    let (_, told) = rebuild_with(&db, &archive.addresses, Consent::default()).await.unwrap();
+    assert_needs_no_retired_node(&db, &archive).await;
+    assert!(told.contains("retire --undo gone-2"), "{told}");
+}

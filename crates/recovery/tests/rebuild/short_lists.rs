@@ -43,6 +43,7 @@ async fn it_changes_nothing_without_more_than_f_shards_unless_their_volumes_are_
     assert!(why.contains("--abandon-volumes 3 "), "{why}");
     let (_, told) = rebuild_with(&db, &archive.addresses[2..], giving_up(4)).await.unwrap();
     assert!(told.contains("without 2 of the 4 shards of volume 3"), "{told}");
+    assert!(open(&db).await.cache().view().fleet.spared.may_be_needed);
 }
 
 /// Every slice has a copy on some listed node, so only the memos show that the list is short.
