@@ -13,3 +13,5 @@ between an operator and a loss again. So it still refuses, and such a name answe
 **Fix.** The refusal and the documents say that such blobs are among those that it names, and `status` says to delete their names too.
 
 **Test.** `after_a_gap_the_refusal_says_that_a_missing_blob_may_have_been_deleted`.
+
+`--abandon-edits` also lived on in the progress of a run that was then refused for something else. The next run now needs it again.

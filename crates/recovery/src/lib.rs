@@ -200,8 +200,10 @@ impl Rebuild {
             remains.start_over(&progress).await?;
         } else if !is_the_same_list || progress.is_refused || has_news {
             // The counts have a node that has gone, or the fault that it was refused for has passed.
+            let needs_leave =
+                progress.is_refused && progress.gap.is_some() && !config.consent.edits;
             progress = progress.looking_again(&nodes);
-            progress.has_edits &= !has_news;
+            progress.has_edits &= !has_news && !needs_leave;
             remains.look_again(&progress).await?;
         }
         if !progress.has_edits {

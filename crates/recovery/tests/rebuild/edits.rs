@@ -678,6 +678,7 @@ async fn rows_expire_after_a_month_but_not_the_newest(db: &Scratch) {
 /// No later row shows a gap, and the disks give no sign.
 #[tokio::test(flavor = "multi_thread")]
 async fn nodes_that_can_not_give_the_last_rows_that_they_have_stored_count_as_missing() {
+    const FILES: [&str; 2] = ["edits-0", "edits-1"];
     let (db, disks) = (Scratch::sqlite(), [0, 1, 2, 3].map(store::memory::MemoryDisk::new));
     let rig = Rig::start_with(&db, Archive::start_on(|nth| disks[nth].clone()).await).await;
     let store_everywhere = async |edit| {
@@ -689,16 +690,21 @@ async fn nodes_that_can_not_give_the_last_rows_that_they_have_stored_count_as_mi
     store_everywhere(Put("a", 0)).await;
     rig.back_up().await;
     let read = |disk: &store::memory::MemoryDisk| {
-        let file = store::Disk::open(disk, "edits-0", false).unwrap();
-        file.read(0, file.size().unwrap() as usize, store::Cache::Bypass).unwrap()
+        FILES.map(|name| {
+            let file = store::Disk::open(disk, name, false).unwrap();
+            file.read(0, file.size().unwrap() as usize, store::Cache::Use).unwrap()
+        })
     };
     let stale = disks.each_ref().map(read);
     store_everywhere(Put("a", 1)).await;
     let (sound, disks) = (disks.each_ref().map(read), disks.map(|disk| disk.copy()));
     let rig = Rig { db: &db, archive: Archive::restart_on(|nth| disks[nth].clone()).await };
-    let write = |nth: usize, bytes: &[u8]| {
-        let file = store::Disk::open(&disks[nth], "edits-0", false).unwrap();
-        file.write(0, &[bytes]).unwrap();
+    assert!(stale != sound);
+    let write = |nth: usize, contents: &[bytes::Bytes]| {
+        for (name, bytes) in FILES.into_iter().zip(contents) {
+            let file = store::Disk::open(&disks[nth], name, false).unwrap();
+            file.write(0, &[bytes]).and_then(|()| file.sync()).unwrap();
+        }
     };
     (0..4).for_each(|nth| write(nth, &stale[nth]));
 
@@ -833,6 +839,9 @@ async fn after_a_gap_the_refusal_says_that_a_missing_blob_may_have_been_deleted(
     db.restore();
     let refusal = rig.rebuild(abandoning()).await.unwrap_err();
     assert!(refusal.contains("overwritten in the edits that are missing"), "{refusal}");
+    // The leave of a run that was refused doesn't last.
+    let refusal = rig.rebuild(losing_blobs()).await.unwrap_err();
+    assert!(refusal.contains("--abandon-edits"), "{refusal}");
 }
 
 /// An earlier version's coordinator has started on the backup, and skipped past the real upgrade.

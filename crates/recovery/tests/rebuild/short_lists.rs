@@ -132,11 +132,10 @@ async fn a_rebuild_with_every_node_is_not_refused_seconds_after_another() {
     }
     archive.set_commit_number(2);
     rebuild_with(&db, &archive.addresses, fragments()).await.unwrap();
-    let view = open(&db).await.cache().view().clone();
-    for (nth, store) in archive.stores[..4].iter().enumerate() {
-        let node = view.fleet.find(&format!("node-{nth}")).unwrap();
-        let its = &view.fleet.node_assignments()[node.index()];
-        store.record_memo(Memo::new(&view.fleet, view.commit_number, node, its)).unwrap();
+    let epoch = open(&db).await.cache().view().fleet.epoch;
+    for (nth, store) in archive.stores[..2].iter().enumerate() {
+        archive.remember(nth, &[&format!("late-{nth}"), &format!("node-{nth}")]);
+        store.record_memo(Memo { epoch, finished: Epoch(0), ..store.memo() }).unwrap();
     }
     let outcome = rebuild_with(&Scratch::sqlite(), &archive.addresses, fragments()).await;
     expect_failure("recovery-2d", "listed, but out of date", || _ = outcome.unwrap());
