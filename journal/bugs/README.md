@@ -328,6 +328,11 @@ IDs in one row are the same bug. Those like `store-2` come from the reviews of t
 | [access-8](access-8.md) | fixed | An admin's dropping of other people's holds was not logged | `a_coordinator_logs_each_command_with_who_gave_it_and_how_it_ended` | none |
 | [access-7](access-7.md), [s3-11](s3-11.md) | fixed | Completions that read their parts back got other clients refused | `a_completion_that_waits_to_read_its_parts_back_counts_as_one_client` | none |
 | [names-2](names-2.md) | fixed | A gateway on a slow link refused a lone upload, and blamed sound nodes | `time_on_a_slow_line_is_not_counted_against_a_peer` | nodes that trickle are waited for longer |
+| [upgrading-6](upgrading-6.md) | fixed | A ledger server whose line was taken out confirmed commits for the next in line | `the_chain_of_ledgers_outlasts_a_new_disk_a_stale_pid_and_a_wrong_clock` | the servers have new names |
+| [upgrading-10](upgrading-10.md) | fixed | Putting a new pack in place forgot which disk `DATA` is on | `the_fleets_script_waits_for_a_disk_that_it_has_had` | one more file |
+| [keys-10](keys-10.md) | fixed | A Go client often lost the reason for a refused upload | `whoever_asks_to_continue_is_told_to_or_is_told_that_the_connection_ends` | none |
+| [cli-15](cli-15.md) | fixed | The answer to a head that couldn't be parsed had no request ID and no body | `only_the_answer_to_a_head_that_cannot_be_parsed_is_rewritten` | none |
+| [access-11](access-11.md) | fixed | An upload with large signed chunks kept their memory until it ended | `uploads_with_large_signed_chunks_take_turns_for_memory` | none |
 | [core-1](core-1.md) | fixed | Deletions passed for progress, so repair never fell back | `a_deletion_is_no_progress_of_a_repair` | none |
 | [change-8](change-8.md), simulator-2, simulator-3, check-5, check-6, check-10, C1, C2 | fixed | A change waited past its bound for a failed holder | `a_successor_that_was_down_makes_no_change_late` | a slow holder with one blip is given up on |
 | [C3](C3.md) | fixed, by inference | One trial took 224 s of 219; its settings are lost | `a_holder_that_finds_damage_is_waited_for_only_until_the_bound` | as change-8 |

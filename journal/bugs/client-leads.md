@@ -12,6 +12,11 @@
 | a read error in mid-part exits with 75 | it exits with 1, and says so. Not tested |
 | `put` retries a 409 only once | it then looks for the blob, tries once more, and exits with 75. Not tested |
 | boto3 can't read the answers about an upload whose key has a control character | they leave the key out. No XML can carry it, so in a batch delete it can't be named, and listings need `encoding-type` |
-| a head of over 32 KiB gets a 431 with no request ID | left. hyper answers before there is a request, and has no hook there |
+| a head of over 32 KiB gets a 431 with no request ID | fixed, as [cli-15](cli-15.md) |
 | a native finish that reads its parts back is silent | left. No time is promised, the API says how to avoid the reading, and `put` does |
 | `CreateMultipartUpload` of the type `multipart/form-data` gets 501 | left. It is a clear refusal, and `s3s` would take it for a form |
+| a retried put, or an operator's command that was held up, undoes a later one | fixed with [clients-1](clients-1.md) and [clients-2](clients-2.md) |
+| a refused `DeleteBucket` has aborted uploads | fixed, as [clients-9](clients-9.md) |
+| a late completion behind a proxy that speaks HTTP/1.0 | fixed, as [clients-3](clients-3.md) |
+| 95 fields of metadata get 431; hashes that are taken and not checked | fixed, as [clients-14](clients-14.md) and [clients-8](clients-8.md) |
+| the console shows its own timeout as a failure | it says that the command may or may not have taken effect. Not tested |

@@ -19,6 +19,8 @@ export async function call(method, path, body) {
     cache: "no-store",
     redirect: "error",
     signal: AbortSignal.timeout(TIMEOUT_MS),
+  }).catch((error) => {
+    throw method === "GET" ? error : new Error("No answer came. That may or may not have taken effect.");
   });
   const answer = await response.json().catch(() => null);
   if (answer === null || response.headers.get("Shardtide-Echo") !== echo) {

@@ -1,4 +1,5 @@
-//! Answering `Expect: 100-continue` on a request that has no body.
+//! What hyper has no hook for: `Expect: 100-continue` on a request that has no body, and the answer
+//! to a head that it can't parse.
 //!
 //! hyper says `100 Continue` only when a body is read. If boto3 or the AWS CLI gets a 200 in its
 //! place, it takes that for the status of its next upload too, whatever becomes of that. Closing
@@ -12,9 +13,12 @@ use std::{
 };
 
 use axum::{
-    body::HttpBody,
-    http::{Request, Version, header},
+    body::{Body, HttpBody},
+    http::{Request, StatusCode, Version, header},
+    response::Response,
 };
+use bytes::{Buf, Bytes};
+use http_body_util::BodyExt;
 use parking_lot::Mutex;
 use tokio::{
     io::{AsyncRead, AsyncWrite, ReadBuf},
@@ -23,17 +27,35 @@ use tokio::{
 
 const CONTINUE: &[u8] = b"HTTP/1.1 100 Continue\r\n\r\n";
 
-/// The `100 Continue` that one connection owes, if any.
+/// What one connection has to write itself.
 #[derive(Clone, Default)]
-pub struct Interim(Arc<Mutex<Option<Owed>>>);
+pub struct Interim(Arc<Mutex<State>>);
+
+#[derive(Default)]
+struct State {
+    owed: Option<Owed>,
+    /// It has a clone for each request whose answer hyper hasn't finished with.
+    requests: Arc<()>,
+    /// Whether some of an answer of ours may be unwritten. If not, what hyper writes is its own.
+    is_answering: bool,
+}
 
 struct Owed {
-    unsent: &'static [u8],
+    unsent: Bytes,
     /// Dropping it lets the request go on.
-    _waiting: oneshot::Sender<()>,
+    _waiting: Option<oneshot::Sender<()>>,
 }
 
 impl Interim {
+    /// Call it for each request, and pass the answer through what it gives.
+    pub fn answering(&self) -> impl FnOnce(Response) -> Response + use<> {
+        let mut state = self.0.lock();
+        state.is_answering = true;
+        let request = state.requests.clone();
+        let keep = move |error| (&request, error).1;
+        |answer| answer.map(|body| Body::new(body.map_err(keep)))
+    }
+
     /// Ends once the request has been told to continue, if it asks and hyper won't tell it.
     pub fn send<B: HttpBody>(&self, request: &Request<B>) -> impl Future<Output = ()> + use<B> {
         let expect = request.headers().get(header::EXPECT);
@@ -41,8 +63,8 @@ impl Interim {
         let is_owed =
             asks && request.version() == Version::HTTP_11 && request.body().is_end_stream();
         let sent = is_owed.then(|| {
-            let (_waiting, sent) = oneshot::channel();
-            *self.0.lock() = Some(Owed { unsent: CONTINUE, _waiting });
+            let (waiting, sent) = oneshot::channel();
+            self.0.lock().owed = Some(Owed { unsent: CONTINUE.into(), _waiting: Some(waiting) });
             sent
         });
         async {
@@ -52,26 +74,55 @@ impl Interim {
         }
     }
 
-    pub fn on<S>(&self, stream: S) -> WithInterim<S> {
-        WithInterim { stream, interim: self.clone() }
+    pub fn on<S>(&self, stream: S, refusal: Refusal) -> WithInterim<S> {
+        WithInterim { stream, interim: self.clone(), refusal }
     }
 }
+
+/// Gives the type and the body of an error that has this status, this reason and this request ID.
+pub type Refusal = fn(StatusCode, &str, &str) -> (&'static str, String);
 
 /// Writes what is owed when hyper flushes. It does so whenever it has no more to write, so this
 /// never lands inside an earlier answer.
 pub struct WithInterim<S> {
     stream: S,
     interim: Interim,
+    refusal: Refusal,
+}
+
+impl<S> WithInterim<S> {
+    /// hyper's own refusal has no request ID and no body, so another is owed in its place.
+    fn replaces(&self, bytes: &[u8]) -> bool {
+        let mut state = self.interim.0.lock();
+        let is_own =
+            !state.is_answering && bytes.starts_with(b"HTTP/1.") && bytes.ends_with(b"\r\n\r\n");
+        let code = bytes.get(9..12).filter(|_| is_own);
+        let Some(status) = code.and_then(|code| StatusCode::from_bytes(code).ok()) else {
+            return false;
+        };
+        let id = format!("{:016x}", rand::random::<u64>());
+        let (kind, body) =
+            (self.refusal)(status, "the request's head is malformed, or too long", &id);
+        let answer = format!(
+            "HTTP/1.1 {status}\r\nconnection: close\r\ncache-control: no-store\r\n\
+             x-request-id: {id}\r\nx-amz-request-id: {id}\r\n\
+             content-type: {kind}\r\ncontent-length: {}\r\n\r\n{body}",
+            body.len()
+        );
+        state.owed = Some(Owed { unsent: answer.into(), _waiting: None });
+        true
+    }
 }
 
 impl<S: AsyncWrite + Unpin> AsyncWrite for WithInterim<S> {
     fn poll_flush(self: Pin<&mut Self>, cx: &mut Context) -> Poll<io::Result<()>> {
-        let WithInterim { stream, interim } = self.get_mut();
-        let mut owed = interim.0.lock();
+        let WithInterim { stream, interim, .. } = self.get_mut();
+        let State { owed, requests, is_answering } = &mut *interim.0.lock();
+        *is_answering = Arc::strong_count(requests) > 1;
         while let Some(Owed { unsent, .. }) = owed.as_mut().filter(|it| !it.unsent.is_empty()) {
             match ready!(Pin::new(&mut *stream).poll_write(cx, unsent))? {
                 0 => return Poll::Ready(Err(io::ErrorKind::WriteZero.into())),
-                written => *unsent = &unsent[written..],
+                written => unsent.advance(written),
             }
         }
         *owed = None;
@@ -83,6 +134,9 @@ impl<S: AsyncWrite + Unpin> AsyncWrite for WithInterim<S> {
         cx: &mut Context,
         bytes: &[u8],
     ) -> Poll<io::Result<usize>> {
+        if self.replaces(bytes) {
+            return Poll::Ready(Ok(bytes.len()));
+        }
         Pin::new(&mut self.stream).poll_write(cx, bytes)
     }
 
@@ -91,6 +145,9 @@ impl<S: AsyncWrite + Unpin> AsyncWrite for WithInterim<S> {
         cx: &mut Context,
         slices: &[IoSlice],
     ) -> Poll<io::Result<usize>> {
+        if let Some(first) = slices.first().filter(|first| self.replaces(first)) {
+            return Poll::Ready(Ok(first.len()));
+        }
         Pin::new(&mut self.stream).poll_write_vectored(cx, slices)
     }
 

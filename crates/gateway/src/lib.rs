@@ -29,7 +29,7 @@ use std::sync::Arc;
 use axum::{Router, extract::State, middleware, response::Response, routing::get};
 use client::Client;
 pub use freshness::ECHO;
-pub use problem::{NO_SUCH_REQUEST, PROBLEM_JSON};
+pub use problem::{NO_SUCH_REQUEST, PROBLEM_JSON, unparsed};
 use protocol::Secrets;
 pub use server::{Server, Tls};
 use tokio::net::TcpListener;
@@ -101,7 +101,10 @@ impl Gateway {
             .layer(middleware::from_fn_with_state(self.clone(), revocation::guard_s3))
             .layer(middleware::from_fn_with_state(self.clone(), metrics::observe_s3))
             .layer(middleware::from_fn_with_state(self.clone(), requests::identify_s3));
-        let serve = self.server.serve([(listener, self.routes()), (s3_listener, s3)], stop.clone());
+        let serve = self.server.serve(
+            [(listener, self.routes(), unparsed), (s3_listener, s3, s3::unparsed)],
+            stop.clone(),
+        );
         tokio::join!(serve, heartbeat::run(&self.client, &self.name, &self.hosts, stop));
         Ok(())
     }

@@ -40,6 +40,14 @@ impl Problem {
     }
 }
 
+/// For a request that no handler has seen.
+pub fn unparsed(status: StatusCode, why: &str, id: &str) -> (&'static str, String) {
+    let (title, request_id) = (status.canonical_reason(), Some(id.into()));
+    let details =
+        Details { title, status: status.as_u16(), detail: why.into(), cause: None, request_id };
+    (PROBLEM_JSON, serde_json::to_string(&details).expect("it is plain data"))
+}
+
 impl From<client::Error> for Problem {
     fn from(error: client::Error) -> Problem {
         let status = match error {

@@ -39,19 +39,13 @@ pub fn are_in(headers: &HeaderMap) -> bool {
     header(headers, "x-amz-content-sha256").is_some_and(|it| it.starts_with("STREAMING-"))
 }
 
-/// `reserve` waits for memory, which is held until the body ends or a larger chunk comes.
+/// `reserve` waits for memory, which is held until that chunk has been taken. So uploads take turns.
 pub fn bounded<E: Into<Error>, Permit, Reserving: Future<Output = Option<Permit>>>(
     body: impl Stream<Item = Result<Bytes, E>> + Unpin,
     reserve: impl Fn(usize) -> Reserving,
 ) -> impl Stream<Item = Result<Bytes, Error>> {
-    let reader = Reader {
-        body,
-        unread: Bytes::new(),
-        state: State::Line(vec![]),
-        reserve,
-        permit: None,
-        reserved: SMALL,
-    };
+    let reader =
+        Reader { body, unread: Bytes::new(), state: State::Line(vec![]), reserve, permit: None };
     let pieces = stream::try_unfold(reader, async |mut reader| {
         Ok::<_, Error>(reader.next().await?.map(|pieces| (pieces, reader)))
     });
@@ -64,8 +58,6 @@ struct Reader<Body, Reserve, Permit> {
     state: State,
     reserve: Reserve,
     permit: Option<Permit>,
-    /// The largest chunk that there is memory for.
-    reserved: usize,
 }
 
 impl<E, Body, Reserve, Reserving, Permit> Reader<Body, Reserve, Permit>
@@ -76,13 +68,11 @@ where
     Reserving: Future<Output = Option<Permit>>,
 {
     async fn next(&mut self) -> Result<Option<Vec<Bytes>>, Error> {
+        self.permit = None;
         if let State::Signed { size, .. } = self.state
-            && size > self.reserved
+            && size > SMALL
         {
-            // Readers that waited for more while they held some could wait for each other.
-            self.permit = None;
             self.permit = Some((self.reserve)(size).await.ok_or(NO_MEMORY)?);
-            self.reserved = size;
         }
         // For the whole of a signed chunk, or one that dribbles in would keep its memory for ever.
         timeout(SILENCE, self.read()).await.map_err(|_| SILENT)?
@@ -185,7 +175,10 @@ mod tests {
 
     use futures::FutureExt;
     use proptest::prelude::*;
-    use tokio::{runtime::Builder, time::sleep};
+    use tokio::{
+        runtime::Builder,
+        time::{Instant, sleep},
+    };
 
     use super::*;
 
@@ -271,5 +264,25 @@ mod tests {
             assert!(passed.len() < 99, "{}", passed.len());
             assert!(pass(&body, body.len()) == Ok(body));
         }
+    }
+
+    #[test]
+    fn uploads_with_large_signed_chunks_take_turns_for_memory() {
+        let memory = tokio::sync::Semaphore::new(1);
+        let longest_wait = std::cell::Cell::new(Duration::ZERO);
+        let reserve = async |_| {
+            let (began, permit) = (Instant::now(), memory.acquire().await.ok());
+            longest_wait.set(longest_wait.get().max(began.elapsed()));
+            permit
+        };
+        let upload = async || {
+            let chunk = [format!("{:x};s=1\r\n", 2 * SMALL), "a".repeat(2 * SMALL) + "\r\n"];
+            let late = |piece| sleep(Duration::from_secs(1)).map(|()| piece);
+            let body = stream::iter(chunk).cycle().take(100).then(late);
+            let body = body.chain(stream::iter(["0\r\n".into()])).map(Bytes::from);
+            bounded(Box::pin(body.map(Ok::<_, Error>)), reserve).all(async |it| it.is_ok()).await
+        };
+        assert_eq!(block_on(async { tokio::join!(upload(), upload()) }), (true, true));
+        assert!(longest_wait.get() <= Duration::from_secs(2), "{longest_wait:?}");
     }
 }

@@ -89,7 +89,9 @@ impl Service {
             let (server, port) = (gateway::Server::new(None, MOST_HEAD)?, bind(address).await?);
             // It goes on while the role stops.
             let never = CancellationToken::new();
-            tokio::spawn(async move { server.serve([(port, routes)], never).await });
+            tokio::spawn(
+                async move { server.serve([(port, routes, gateway::unparsed)], never).await },
+            );
         }
         let stop = CancellationToken::new();
         let (interruption, stopper) = (process::interruption()?, stop.clone());

@@ -85,6 +85,10 @@ fn whoever_asks_to_continue_is_told_to_or_is_told_that_the_connection_ends() {
         assert!(said.contains("connection: close"), "{request}: {said}");
     }
 
+    let from_go = head("PUT /reels/a", 5).replace("Expect", "User-Agent: rclone/v1.75\r\nExpect");
+    let said = last_words(connect(s3, from_go.as_bytes()));
+    assert!(said.starts_with("HTTP/1.1 400") && said.contains("content-length"), "{said}");
+
     // It comes between two answers, even if the first is still being sent.
     let both = format!("GET {} HTTP/1.1\r\n{bearer}\r\n{}", blob.path(), head(&hold, 0));
     let said = last_words(connect(api, both.as_bytes()));

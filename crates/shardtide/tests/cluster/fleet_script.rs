@@ -155,6 +155,9 @@ fn the_chain_of_ledgers_outlasts_a_new_disk_a_stale_pid_and_a_wrong_clock() {
     };
     let (_first, second, third) = (up(1), up(2), up(3));
     reaches_the_third("at_first");
+    // No server that has had the second's place in another list can stand in for it.
+    let confirms = "SELECT application_name FROM pg_stat_replication WHERE sync_state = 'sync'";
+    eventually("the second confirms by its own name", || sql(1, confirms) == format!("{net}.2"));
     let mut dates = Command::new("openssl");
     dates.args(["x509", "-noout", "-startdate", "-in"]).arg(cluster.path("data-3/tls/server.pem"));
     assert!(Ran::of(&mut dates).ok().contains("1970"));

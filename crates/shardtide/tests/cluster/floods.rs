@@ -7,6 +7,7 @@ use std::{
 };
 
 use nix::sys::resource::{Resource, getrlimit, setrlimit};
+use reqwest::Method;
 
 use crate::harness::{Blob, Cluster, FOREVER, SMALL};
 
@@ -75,6 +76,9 @@ fn a_stranger_gets_one_answer_a_short_head_and_little_time_on_every_port() {
 
         let endless = format!("GET / HTTP/1.1\r\nPadding: {}", "a".repeat(40_000));
         assert!(last_words(connect(&port, endless.as_bytes())).starts_with("HTTP/1.1 431"));
+        for unparsed in [&*endless, "GET / HTTP/1.1\r\nno colon\r\n\r\n"] {
+            assert_has_request_id(&last_words(connect(&port, unparsed.as_bytes())));
+        }
     }
     assert_eq!(dribblers.map(last_words), ["", "", ""]);
 }
@@ -97,4 +101,30 @@ fn few_strangers_with_thousands_of_fields_are_kept_waiting() {
     let mut answers = strangers.into_iter().map(last_words);
     assert!(answers.any(|said| said.contains("the gateway is overloaded")));
     cluster.thaw(&["coordinator-0".into()]);
+}
+
+#[track_caller]
+fn assert_has_request_id(answer: &str) {
+    let (head, body) = answer.split_once("\r\n\r\n").unwrap();
+    let id = head.lines().find_map(|line| line.strip_prefix("x-request-id: "));
+    assert!(id.is_some_and(|id| body.contains(id)), "{answer}");
+}
+
+#[test]
+fn only_the_answer_to_a_head_that_cannot_be_parsed_is_rewritten() {
+    let cluster = Cluster::up(SMALL);
+    let ([api, ..], token) = (ports(&cluster), cluster.listing().token);
+    let lookalike = "HTTP/1.1 431 Request Header Fields Too Large\r\ncontent-length: 0\r\n\r\n";
+    let saved = cluster.request(Method::PUT, "/v1/blobs").body(lookalike).send().unwrap();
+    let id = saved.json::<serde_json::Value>().unwrap()["id"].as_str().unwrap().to_owned();
+    let get = format!("GET /v1/blobs/{id} HTTP/1.1\r\nAuthorization: Bearer {token}\r\n\r\n");
+    let mut socket = connect(&api, get.repeat(3).as_bytes());
+    let mut heard = String::new();
+    while heard.matches(lookalike).count() < 3 {
+        let mut byte = [0];
+        socket.read_exact(&mut byte).unwrap();
+        heard.push(byte[0].into());
+    }
+    socket.write_all(b"GET / HTTP/1.1\r\nno colon\r\n\r\n").unwrap();
+    assert_has_request_id(&last_words(socket));
 }

@@ -69,15 +69,18 @@ fn the_fleets_script_waits_for_a_disk_that_it_has_had() {
         let mut script = Command::new(concat!(env!("CARGO_MANIFEST_DIR"), "/../../scripts/fleet"));
         script.args(["up", "fleet", "data", "127.0.0.3"]).current_dir(cluster.path(""));
         script.env("SHARDTIDE", env!("CARGO_BIN_EXE_shardtide"));
+        script.env("XDG_STATE_HOME", cluster.path("state"));
         Machine(script.stderr(fs::File::create(cluster.path("log")).unwrap()).spawn().unwrap())
     };
     let has_started = || cluster.path("data/node-0/identity-0").exists();
     for point in ["data", "data/node-0"].map(|it| cluster.path(it)) {
-        fs::remove_file(cluster.path("fleet/mounts-127.0.0.3")).ok();
+        fs::remove_dir_all(cluster.path("state")).ok();
         fs::create_dir_all(&point).unwrap();
         let (disk, machine) = (SmallDisk::mount(&point, 16 << 20).unwrap(), up());
         eventually("the node has started", has_started);
         drop((machine, disk));
+        // As a new pack does, if it replaces the folder.
+        fs::remove_file(cluster.path("fleet/mounts-127.0.0.3")).ok();
 
         let machine = up();
         let log = || fs::read_to_string(cluster.path("log")).unwrap();
@@ -86,5 +89,6 @@ fn the_fleets_script_waits_for_a_disk_that_it_has_had() {
         let disk = SmallDisk::mount(&point, 16 << 20).unwrap();
         eventually("the node has started", has_started);
         drop((machine, disk));
+        fs::remove_file(cluster.path("fleet/mounts-127.0.0.3")).ok();
     }
 }
