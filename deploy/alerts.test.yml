@@ -97,6 +97,20 @@ tests:
               summary: A node has not checked its whole disk in 45 days. Raise the repair rate.
       - { eval_time: 11m, alertname: ShardtideScrubOverdue }
 
+  - name: no coordinator runs in one of two clusters
+    interval: 1m
+    input_series:
+      - { series: 'shardtide_ledger_age_seconds{cluster="a"}', values: '0x9' }
+      - { series: 'shardtide_ready{cluster="a"}', values: '1x9' }
+      - { series: 'shardtide_ready{cluster="b"}', values: '0x9' }
+    alert_rule_test:
+      - eval_time: 4m
+        alertname: ShardtideLedgerAway
+        exp_alerts:
+          - exp_labels: { severity: critical, cluster: b }
+            exp_annotations:
+              summary: No coordinator reaches the ledger, so nothing can be saved. See docs/ledger.md.
+
   - name: the ledger is away for one coordinator, then for both, then no coordinator runs
     interval: 1m
     input_series:

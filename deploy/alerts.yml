@@ -109,10 +109,12 @@ groups:
           summary: The {{ $labels.role }} {{ $labels.name }} is dead. Start it again.
 
       # A coordinator that starts while the ledger is away serves no metrics, hence the `absent`.
+      # That knows no cluster, so of several its gateways tell which has none.
       - alert: ShardtideLedgerAway
         expr: >
           min by (cluster) (shardtide_ledger_age_seconds) > 10
             or absent(shardtide_ledger_age_seconds)
+            or (group by (cluster) (shardtide_ready) unless on (cluster) shardtide_ledger_age_seconds)
         for: 1m
         labels: { severity: critical }
         annotations:

@@ -458,6 +458,7 @@ IDs in one row are the same bug. Those like `store-2` come from the reviews of t
 | [clients-10](clients-10.md) | fixed | `stat` showed 100 of a blob's names as if they were all | `a_list_of_names_that_is_cut_says_so` | two fields |
 | [words-9](words-9.md) | fixed | `stat` and `fsck --findings` cut their lists of names without saying so | `a_list_of_names_that_is_cut_says_so` | two fields |
 | [leads-9](leads-9.md) | fixed | `bench --history` exited with 0, with every line `kept`, though it couldn't read its blobs back | `a_bench_that_could_not_read_its_blobs_back_has_broken_a_promise` | none |
+| [report-leads](report-leads.md) | two fixed | The leads that the tests of reports left | – | – |
 | [client-leads](client-leads.md) | fixed, but three | The leads that the tests of the command line and S3 left | – | – |
 | | | **Breaks no promise** | | |
 | [F2](F2.md), D7 | no promise broken | What a token's role allows: deleting any name, undoing a takedown, using up a gateway | – | – |

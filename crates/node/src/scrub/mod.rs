@@ -230,10 +230,12 @@ impl Node {
         let axes = code.axes();
         let page = StripeSet::from_iter(unread.iter().take(STRIPES_A_READ));
         Ok(move || {
-            // Beforehand, since one that is healed during the read may not have been read.
-            let missing = incomplete(&store, axes, &slices, &page);
+            // Before and after, since one that is healed or doubted during the read may not have
+            // been read.
+            let mut missing = incomplete(&store, axes, &slices, &page);
             let Verified { bytes, sound, mut failed, mut refused, rest } =
                 verify(&store, &slices, &page);
+            missing |= &incomplete(&store, axes, &slices, &page);
             for Sliver { stripe, shard, axis, bytes } in sound {
                 if verified(&store, code, &stripe, axis, shard, bytes).is_none() {
                     failed.insert(stripe.id.number);
