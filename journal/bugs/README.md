@@ -10,6 +10,8 @@ IDs in one row are the same bug. Those like `store-2` come from the reviews of t
 | ID | state | what | main test | cost |
 | --- | --- | --- | --- | --- |
 | | | **Open, with a script in [repros](../../repros) that is expected to show it** | | |
+| [plan-1](plan-1.md) | open | During a change, one rack's outage can show a negative margin, though each committee is within f | `scripts/repros plan-1` | handoff-4's fix was not enough |
+| [plan-1b](plan-1b.md) | open | During a change, `maintenance` can be refused for a rack that each committee could do without | `scripts/repros plan-1b` | no fix was tried |
 | [revive-4](revive-4.md) | open | If disks that a rebuild gave up turn up after new uploads, a second rebuild must give up either the old blobs or the new | `scripts/repros revive-4` | no fix was tried |
 | [detour-3](detour-3.md) | open | An S3 write that is held up before a gateway, and has been retried, can still undo a later one if its client sends no invocation ID and its clock is fast | `scripts/repros detour-3` | no fix was tried |
 | [last-2](last-2.md) | open | A rebuild that runs while the nodes' disks give garbage takes their slivers and edits for absent, and exits with 0 | `scripts/repros last-2` | no fix was tried |
@@ -169,7 +171,7 @@ IDs in one row are the same bug. Those like `store-2` come from the reviews of t
 | [D9b](D9b.md) | fixed | A node that a rebuild left out could join once its identity had rotted | `a_node_that_a_rebuild_left_out_stays_out_though_it_has_lost_its_mark` | a field in checkpoints and in `Join` |
 | | | **Fixed: wrong answers** | | |
 | [handoff-5](handoff-5.md) | fixed | A healthy machine that took a retired name was called sick | `a_retired_node_is_not_taken_for_stalled` | none |
-| [handoff-4](handoff-4.md) | fixed | In a change, one rack of ten counted for more than f | `in_a_change_each_committee_has_a_margin_of_its_own` | none |
+| [handoff-4](handoff-4.md) | partly fixed | In a change, one rack of ten counted for more than f | `in_a_change_each_committee_has_a_margin_of_its_own` | none |
 | [heal-6](heal-6.md) | fixed | `epoch advance --supersede` left over f shards on dead nodes, and nothing said why | `a_plan_says_that_it_keeps_dead_successors_and_who_could_stay_instead` | none |
 | [outside-4](outside-4.md), [s3-5](s3-5.md), [s3-7](s3-7.md) | fixed | A key's dates went back or repeated, or came too late | `test_an_upload_is_dated_by_its_beginning_but_never_before_the_keys_last_value` | a field; a row for each deleted key; a shared date satisfies no condition |
 | [s3-4](s3-4.md) | fixed | A conditional request took a lost object for saved | `a_blob_that_status_names_as_lost_does_not_pass_for_saved` | none |
@@ -234,6 +236,7 @@ IDs in one row are the same bug. Those like `store-2` come from the reviews of t
 | [security-11](security-11.md), F3 | fixed | Stored pages ran scripts | `test_a_stored_page_is_served_in_a_sandbox` | a video waits for the play button |
 | [security-12](security-12.md) | fixed | A new join secret locked a fleet out of its ledger | `the_ledger_has_tls_and_a_password_that_outlasts_a_change_of_the_join_secret` | one more file |
 | | | **Fixed: hangs, refusals and waste** | | |
+| [plan-3](plan-3.md) | fixed | handoff-3's fix refused a retirement just after a growth | `copies_that_have_just_been_released_are_not_planned_for` | none |
 | [life-4](life-4.md), [s3-10](s3-10.md) | fixed | At 80% full, uploads in parts that had begun were cut off | `near_the_mark_no_healthy_node_may_leave_and_past_it_begun_uploads_go_on` | they can use half of repair's room |
 | [handoff-3](handoff-3.md) | fixed | `retire` and `epoch plan` accepted, without a word, a change that stopped all uploads | `near_the_mark_no_healthy_node_may_leave_and_past_it_begun_uploads_go_on` | `retire` refuses more, and plans twice |
 | [handoff-6](handoff-6.md) | fixed | A full fleet was doubled, as `status` advised, and still refused every upload | `nodes_in_half_of_the_racks_get_a_full_fleet_out` | large racks go over f sooner |
@@ -299,6 +302,7 @@ IDs in one row are the same bug. Those like `store-2` come from the reviews of t
 | [local-up](local-up.md) | fixed | A new cluster warned of a gateway that was ready | `status_warns_of_a_fleet_that_cannot_be_planned_for` | up to two heartbeats at a first start |
 | [D11](D11.md) | fixed | `put` never got past parts with dead holders | `put_sends_again_a_part_whose_holders_are_dead_and_replaced` | it may send parts again |
 | | | **Fixed: late changes** | | |
+| [plan-2](plan-2.md) | fixed | A dead successor kept another from going round a leaver that trickled | `a_dead_successors_shards_keep_no_other_from_going_round_its_leaver` | none |
 | [sweep-2](sweep-2.md) | fixed | Under Red Stuff one slow helper set the speed of a rebuild | `a_helper_whose_disk_is_slow_holds_up_no_rebuild` | some symbols are fetched twice |
 | [heal-5b](heal-5b.md) | fixed | Raising and lowering the repair rate multiplied the bound | `setting_the_same_rate_again_leaves_the_bound_and_so_does_a_pause` | a stored field |
 | [core-7](core-7.md) | fixed | Under Red Stuff an added node got whole columns | `an_added_node_gets_no_whole_column` | none |

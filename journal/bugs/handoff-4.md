@@ -11,3 +11,5 @@
 **Test.** `in_a_change_each_committee_has_a_margin_of_its_own`, `a_holder_that_has_its_slices_back_counts_for_what_it_had_before`.
 
 **Cost.** None.
+
+**What remains.** A successor that is behind counts in both committees, so the same outage still shows a negative margin later: [plan-1](plan-1.md), and [plan-1b](plan-1b.md).

@@ -115,13 +115,13 @@ pub mod tests {
         }
     }
 
-    /// The store's own records take an eighth of the disks.
+    /// By its slices alone it would be 78% full.
     #[test]
     fn a_plan_says_that_it_would_stop_uploads() {
         let mut fleet = fleet(20, 20);
         let stored = CAPACITY * 72 / 100;
         let usage = Usage {
-            slice_bytes: vec![CAPACITY * 60 / 100 / 16; 16],
+            slice_bytes: vec![CAPACITY * 66 / 100 / 16; 16],
             disks: vec![Some(Space { stored, condemned: 0, free: CAPACITY - stored }); 20],
             ..Usage::default()
         };

@@ -158,9 +158,12 @@ impl AvailabilityMap {
         })
     }
 
+    /// Nobody is fetching for a holder that has failed, so its shards are left out.
     pub fn shards_moving(&self) -> usize {
         let shards = (0..self.roster.assignments.len() as u16).map(Shard);
-        shards.filter(|&shard| self.is_moving(shard)).count()
+        shards
+            .filter(|&it| self.is_moving(it) && self.roster.readable.contains(&self.holder(it)))
+            .count()
     }
 
     /// How many shards these nodes hold, of those that the roster calls readable.
@@ -694,6 +697,15 @@ mod tests {
             Vec::from_iter(best.iter().map(|it| it.unwrap().node.0))
         };
         assert_eq!([asked(&[]), asked(&[2])], [[0, 1, 2, 3], [0, 1, 0, 3]]);
+    }
+
+    #[tokio::test]
+    async fn a_dead_successors_shards_keep_no_other_from_going_round_its_leaver() {
+        let mut availability = availability();
+        availability.roster.assignments[..2].iter_mut().for_each(|it| it.since = EPOCH);
+        assert_eq!(availability.shards_moving(), 2);
+        availability.roster.readable.remove(&NodeId(1));
+        assert_eq!(availability.shards_moving(), 1);
     }
 
     #[tokio::test]
