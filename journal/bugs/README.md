@@ -108,7 +108,9 @@ IDs in one row are the same bug. Those like `store-2` come from the reviews of t
 | [last-1](last-1.md) | fixed | A node wrote over the edits that it couldn't read | `no_page_is_written_over_because_it_could_not_be_read` | a sync for each 64 KB of edits |
 | [doubt-1](doubt-1.md) | fixed | A rebuild took what the nodes couldn't read for absent | `a_store_that_cannot_read_what_it_has_set_aside_is_still_salvaging` | a zeroed log counts against f in a rebuild |
 | [last-2](last-2.md) | fixed | A rebuild took garbage for absent slivers and edits | `nodes_that_can_not_give_the_last_rows_that_they_have_stored_count_as_missing` | a field in the identity |
+| [again-1](again-1.md) | fixed | A rebuild that resumed kept what it had learned while the nodes couldn't read | `nodes_that_can_not_give_the_last_rows_that_they_have_stored_count_as_missing` | it starts over once a node has finished salvaging |
 | [upgrading-1](upgrading-1.md) | fixed | A rebuild left out, as deleted, blobs that an earlier one had given up | `a_blob_that_a_rebuild_could_not_find_does_not_pass_for_deleted_in_the_next` | tombstones from before the upgrade are not believed |
+| [upgrading-11](upgrading-11.md) | fixed | After a rebuild with one stale node, deleted space didn't come back for a week | `a_stripe_that_is_deleted_beside_a_fragment_is_not_spared_with_it` | some memory; a restart forgets it |
 | [upgrading-4](upgrading-4.md) | fixed | A backup from before the record, on which an old coordinator had run, hid its gap | `a_backup_from_before_the_record_is_a_gap_whatever_its_commit_number` | none |
 | [upgrading-5](upgrading-5.md) | fixed | With no backup, `status` offered the nodes that keep a rebuild's fragments for unplugging | `no_node_is_offered_for_unplugging_while_it_may_keep_fragments_of_a_lost_blob` | after such a rebuild no node is offered until `--abandon-after` has passed |
 | [upgrading-8](upgrading-8.md) | fixed | A rebuild that said "nothing was changed" had migrated the ledger | `a_ledger_is_migrated_only_once_the_nodes_have_answered_and_then_it_says_so` | none |

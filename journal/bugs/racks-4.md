@@ -6,7 +6,7 @@
 
 **Cause.** Only puts and marks named their cluster. Other calls went by the node's number.
 
-**Fix.** A process names its cluster when it opens a connection, and a node that has joined another answers no call on it. So no call can leave that out. It is checked at each call, since the node may join after the handshake.
+**Fix.** A process names its cluster when it opens a connection, and a node that has joined another answers no call on it. So no call can leave that out. It is checked at each call, since the node may join after the handshake. Until it has, it goes by its data directory's cluster.
 
 **Test.** `a_cluster_with_the_same_secret_has_neither_its_slivers_nor_its_certificates_taken`.
 

@@ -119,7 +119,9 @@ impl LocalState {
             self.volumes.values_mut().for_each(FollowedVolume::forget_losses);
         }
         for page @ LiveSetPage { volume, .. } in pages {
-            let stripes = self.volumes.get_mut(&volume).map_or(0, |it| it.apply(page, lacking));
+            let Some(followed) = self.volumes.get_mut(&volume) else { continue };
+            let stripes = followed.apply(page, lacking);
+            followed.dropped = response.spared.among(volume, &followed.dropped);
             if stripes > 0 {
                 self.forgotten_stripes += stripes;
                 tracing::error!(
@@ -207,7 +209,13 @@ impl LocalState {
             Some(volume) => volume.live_set().garbage(held),
             None => StripeSet::new(),
         };
-        self.spared.remove_from(slice.volume, &mut condemned);
+        let mut spared = self.spared.among(slice.volume, &condemned);
+        // The ranges have other stripes too. One that has been live since the rebuild is no fragment.
+        if let Some(volume) = self.volumes.get(&slice.volume) {
+            spared -= volume.live_set().live();
+            spared -= &volume.dropped;
+        }
+        condemned -= &spared;
         condemned
     }
 
@@ -474,6 +482,23 @@ pub(crate) mod tests {
         }
         state.spared.add(StripeId { volume: Volume(0), number: Extent(7).stripe(1) });
         assert_eq!(needed(&state, 0), None);
+    }
+
+    #[test]
+    fn a_stripe_that_is_deleted_beside_a_fragment_is_not_spared_with_it() {
+        let (mut state, mut spared) = (LocalState::default(), Spared::default());
+        let [fragment, deleted] = [0, 1].map(|place| Extent(0).stripe(place));
+        spared.add(StripeId { volume: Volume(0), number: fragment });
+        for (live, dropped) in [([deleted].into(), 0), (StripeSet::new(), 1)] {
+            let counts = LeaseCounts { live: 1 - dropped, dropped, closed: Lease::EXTENTS };
+            let updates = vec![LeaseUpdate { block: 0, extents: 0..Lease::EXTENTS, live, counts }];
+            let number = state.commit_number.next();
+            let page = LiveSetPage { volume: Volume(0), updates, next: Cursor::Whole(number) };
+            let response =
+                HeartbeatResponse { spared: spared.clone(), ..response(number, &SLICES[..1]) };
+            state.adopt(response, vec![page], Instant::now(), &|_, _| vec![]);
+        }
+        assert_eq!(state.condemned(SLICES[0], &[fragment, deleted].into()), [deleted].into());
     }
 
     #[test]

@@ -42,6 +42,14 @@ impl Spared {
         }
     }
 
+    pub fn among(&self, volume: Volume, stripes: &StripeSet) -> StripeSet {
+        let mut spared = StripeSet::new();
+        for range in self.ranges.get(&volume).into_iter().flatten() {
+            spared |= &stripes.within(range.clone());
+        }
+        spared
+    }
+
     pub fn remove_from(&self, volume: Volume, stripes: &mut StripeSet) {
         for range in self.ranges.get(&volume).into_iter().flatten() {
             stripes.remove_within(range.clone());

@@ -8,7 +8,7 @@ use std::{
 use anyhow::{Result, bail};
 use ledger::Remains;
 use protocol::{
-    CommitNumber, Epoch, History, NodeId, Notary, PublicKey, Scanned, Secrets, Serial, Shard,
+    CommitNumber, Epoch, History, Memo, NodeId, Notary, PublicKey, Scanned, Secrets, Serial, Shard,
     Slice, Volume,
     fleet::{Assignment, Contents, Fleet, Profile, Reading, Settings, Usage},
     report::NodeState,
@@ -125,10 +125,13 @@ pub fn sources(nodes: &Nodes, remains: &Remains) -> BTreeSet<String> {
     names.filter(is_source).cloned().collect()
 }
 
-/// Its last memo gives it no slice, and is of a version that didn't say why. The record has only the
+/// Its last memo gives it no slice, and is of a version that didn't say why, or that wrote none. The record has only the
 /// retirements of nodes with secrets of their own. `status` may have offered it for erasing.
-fn may_have_retired(Node { memo, serial, .. }: &Node) -> bool {
-    let is_old = memo.volumes == 0 && memo.epoch > Epoch(0) && !memo.keys.is_empty();
+fn may_have_retired(Node { memo, serial, high_water_mark, .. }: &Node, has_memos: bool) -> bool {
+    let is_old = match has_memos {
+        true => memo.volumes == 0 && memo.epoch > Epoch(0) && !memo.keys.is_empty(),
+        false => high_water_mark.epoch > Epoch(1),
+    };
     is_old && serial.is_none() && memo.slices.keys().all(Vec::is_empty)
 }
 
@@ -200,10 +203,14 @@ pub fn recover(
     keep_secrets_ended(&mut fleet, nodes, backup, progress);
     backup.into_iter().for_each(|backup| keep_track_of_secrets(&mut fleet, backup));
     let having = BTreeSet::from_iter(nodes.copies.values().flatten().map(|copy| copy.node.index()));
+    let has_memos = nodes.all.iter().any(|node| node.memo != Memo::default());
     let mut presumed_retired = vec![];
     for (nth, (node, member)) in nodes.members().iter().zip(&mut fleet.members).enumerate() {
         let has_no_share = progress.is_source(node) || !having.contains(&nth);
-        if has_no_share && may_have_retired(node) && !std::mem::replace(&mut member.leaving, true) {
+        if has_no_share
+            && may_have_retired(node, has_memos)
+            && !std::mem::replace(&mut member.leaving, true)
+        {
             presumed_retired.push(node.profile.name.clone());
         }
     }

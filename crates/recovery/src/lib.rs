@@ -196,14 +196,16 @@ impl Rebuild {
         // Another secret may close the gap.
         let has_a_new_key = keys.iter().any(|key| !progress.keys.contains(key));
         let has_news = progress.gap.is_some() && has_a_new_key;
+        let is_beyond_f =
+            |absent: &BTreeMap<_, _>| absent.values().any(|&it| it > code.tolerance());
+        let may_have_healed = progress.is_refused
+            || progress.is_beyond_f && !is_beyond_f(&absent) && !progress.stage.replaces();
         if !resumed {
             remains.start_over(&progress).await?;
-        } else if !is_the_same_list || progress.is_refused || has_news {
+        } else if !is_the_same_list || may_have_healed || has_news {
             // The counts have a node that has gone, or the fault that it was refused for has passed.
-            let needs_leave =
-                progress.is_refused && progress.gap.is_some() && !config.consent.edits;
             progress = progress.looking_again(&nodes);
-            progress.has_edits &= !has_news && !needs_leave;
+            progress.has_edits &= !has_news && (progress.has_every_edit || !may_have_healed);
             remains.look_again(&progress).await?;
         }
         if !progress.has_edits {
@@ -224,7 +226,7 @@ impl Rebuild {
                 code.shards()
             ));
         }
-        let is_beyond_f = absent.values().any(|&shards| shards > code.tolerance());
+        let is_beyond_f = is_beyond_f(&absent);
         progress.has_every_edit &= !is_beyond_f;
         progress.is_beyond_f |= is_beyond_f;
         progress.is_short |= is_beyond_f || config.consent.blobs;

@@ -297,6 +297,7 @@ impl Nodes {
 
     /// A number for each node, which changes whenever the node joins a ledger or gets another disk.
     /// Otherwise only a rebuild stores or deletes there, so what a rebuild has learned of it stays true.
+    /// One that is not salvaging has a second, since it may list more than it did then.
     pub fn fingerprints(&self) -> BTreeSet<u64> {
         let fingerprint = |Node { profile, high_water_mark: mark, disk, is_extra, .. }: &Node| {
             let HighWaterMark { cluster, commit_number, .. } = mark;
@@ -305,6 +306,7 @@ impl Nodes {
                 *blake3::hash(text.as_bytes()).as_bytes().first_chunk().expect("32 bytes"),
             )
         };
-        self.all.iter().map(fingerprint).collect()
+        let settled = self.all.iter().filter(|node| !node.is_salvaging);
+        self.all.iter().map(fingerprint).chain(settled.map(|node| !fingerprint(node))).collect()
     }
 }

@@ -50,6 +50,8 @@ pub struct FollowedVolume {
     surveyed: Option<Instant>,
     is_sure: bool,
     windows: Windows,
+    /// Those that have left the live set in this run, among the fragments that a rebuild has spared.
+    pub dropped: StripeSet,
 }
 
 impl FollowedVolume {
@@ -67,6 +69,7 @@ impl FollowedVolume {
             surveyed: None,
             is_sure: false,
             windows: Windows::default(),
+            dropped: StripeSet::new(),
         }
     }
 
@@ -103,6 +106,7 @@ impl FollowedVolume {
     pub fn apply(&mut self, page: LiveSetPage<StripeSet>, lacking: Lacking) -> u64 {
         let (is_last, now) = (page.is_last(), Instant::now());
         let applied = self.live_set.apply(page);
+        self.dropped |= &applied.removed;
         if self.required.is_some() {
             for span in self.spans_of(&(&applied.added | &applied.removed)) {
                 self.look_at(span, lacking);

@@ -291,6 +291,15 @@ async fn it_changes_nothing_while_over_f_shards_are_being_salvaged() {
         panic!("it has given blobs up")
     };
     assert!(why.to_string().contains("node-0 (still salvaging"), "{why:#}");
+    // What a run that gives them up has learned must not count once they are well.
+    let volumes = (0..16).map(protocol::Volume).collect();
+    let consent = Consent { volumes, fragments: true, ..Consent::default() };
+    let (ledger, nodes) = (db.url(), archive.addresses.clone());
+    let settings = crate::archive::settings(crate::PAGE_SIZE);
+    let config = recovery::Config { ledger, nodes, settings, consent };
+    let kill = |status: recovery::Status| assert!(status.stage < 5, "killed");
+    let run = async move { recovery::recover(config, &SECRET.into(), kill).await };
+    assert!(tokio::spawn(run).await.unwrap_err().is_panic());
 
     disks.iter().for_each(|disk| disk.state().room = usize::MAX);
     let salvaged = async {

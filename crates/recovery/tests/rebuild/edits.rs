@@ -711,6 +711,14 @@ async fn nodes_that_can_not_give_the_last_rows_that_they_have_stored_count_as_mi
     db.restore();
     let refusal = rig.rebuild(Consent::default()).await.unwrap_err();
     assert!(refusal.contains("node-0 (still salvaging"), "{refusal}");
+    // A run that gives them up is killed, and the next has no such leave.
+    let consent =
+        Consent { volumes: (0..16).map(protocol::Volume).collect(), ..Consent::default() };
+    let (ledger, nodes) = (db.url(), rig.archive.addresses.clone());
+    let config = Config { ledger, nodes, settings: settings(PAGE_SIZE), consent };
+    let kill = |status: recovery::Status| assert!(status.stage < 3, "killed");
+    let run = async move { recover(config, &SECRET.into(), kill).await };
+    assert!(tokio::spawn(run).await.unwrap_err().is_panic());
     write(2, &sound[2]);
     rig.rebuild(Consent::default()).await.unwrap();
     rig.assert_names(&[("a", Some(1))]).await;

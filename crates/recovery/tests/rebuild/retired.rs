@@ -143,3 +143,17 @@ async fn nor_with_one_that_retired_before_memos_said_so() {
     assert_needs_no_retired_node(&db, &archive).await;
     assert!(told.contains("retire --undo gone-2"), "{told}");
 }
+
+#[tokio::test(flavor = "multi_thread")]
+async fn nor_with_one_that_retired_before_there_were_memos() {
+    let (mut archive, db) = (Archive::restart_on(|_| MemoryDisk::new(0)).await, Scratch::sqlite());
+    archive.put(encoded(&sealed(), stripe_id(0, 0))).await;
+    archive.add_node("gone", MemoryDisk::new(0), 1 << 40).await;
+    archive.set_commit_number(1);
+    for store in &archive.stores {
+        let mark = protocol::HighWaterMark { epoch: Epoch(2), ..store.high_water_mark().unwrap() };
+        store.record_high_water_mark(mark).unwrap();
+    }
+    rebuild_with(&db, &archive.addresses, Consent::default()).await.unwrap();
+    assert_needs_no_retired_node(&db, &archive).await;
+}

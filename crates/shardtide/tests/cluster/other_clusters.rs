@@ -11,7 +11,7 @@ use protocol::{
     ClusterId, Epoch, Sealed, StripeId, StripeNumber, Volume,
     report::Status,
     to_coordinator::{Advance, GetStatus},
-    to_node::{Probe, Put},
+    to_node::{Probe, Put, TakeInventory},
 };
 use tokio::runtime::Runtime;
 use wire::Network;
@@ -217,7 +217,22 @@ fn a_cluster_with_the_same_secret_has_neither_its_slivers_nor_its_certificates_t
         let send = async { network.peer(&address).call(&Probe("node-0".into())).await };
         Runtime::new().unwrap().block_on(send)
     };
-    assert!(ask(cluster.status().cluster).is_ok() && ask(first).is_err());
+    let ours = cluster.status().cluster;
+    assert!(ask(ours).is_ok() && ask(first).is_err());
+
+    // Nor while it waits to join.
+    cluster.local("down").ok();
+    let flags = "--name node-0 --data-dir cluster/data/node-0 --secret-file cluster/secret";
+    let node = format!("node {flags} --coordinators 127.0.0.1:1 --listen {address}");
+    let _node = Running::of(cluster.command(&node).stderr(Stdio::null()));
+    let answers = |cluster: ClusterId| {
+        let network = Network::new(&secrets);
+        network.act_for(cluster);
+        let send = async { network.peer(&address).call(&TakeInventory {}).await };
+        Runtime::new().unwrap().block_on(send).is_ok()
+    };
+    eventually("it listens", || answers(ours));
+    assert!(!answers(first));
 }
 
 #[test]
