@@ -12,6 +12,7 @@ IDs in one row are the same bug. Those like `store-2` come from the reviews of t
 | | | **Open, with a script in [repros](../../repros) that is expected to show it** | | |
 | [plan-1](plan-1.md) | open | During a change, one rack's outage can show a negative margin, though each committee is within f | `scripts/repros plan-1` | handoff-4's fix was not enough |
 | [plan-1b](plan-1b.md) | open | During a change, `maintenance` can be refused for a rack that each committee could do without | `scripts/repros plan-1b` | no fix was tried |
+| [keys-13](keys-13.md) | open | One machine's fast clock makes `aws s3 sync` skip a changed file | `scripts/repros keys-13` | a fix caused gate-3, and was undone |
 | [revive-4](revive-4.md) | open | If disks that a rebuild gave up turn up after new uploads, a second rebuild must give up either the old blobs or the new | `scripts/repros revive-4` | no fix was tried |
 | [detour-3](detour-3.md) | open | An S3 write that is held up before a gateway, and has been retried, can still undo a later one if its client sends no invocation ID and its clock is fast | `scripts/repros detour-3` | no fix was tried |
 | [last-2](last-2.md) | open | A rebuild that runs while the nodes' disks give garbage takes their slivers and edits for absent, and exits with 0 | `scripts/repros last-2` | no fix was tried |
@@ -79,14 +80,20 @@ IDs in one row are the same bug. Those like `store-2` come from the reviews of t
 | [keys-2](keys-2.md) | fixed | A put that rclone had retried replaced a later master | `test_a_try_does_not_follow_its_retry_under_another_id` | a row for each S3 edit |
 | [keys-3](keys-3.md) | fixed | A copy that MinIO's SDK had retried was made again, from a newer source | `test_a_copy_does_not_follow_its_retry_from_a_newer_source` | none |
 | [keys-4](keys-4.md) | fixed | The first try of an `UploadPartCopy` took effect again | `test_a_copy_does_not_follow_its_retry_from_a_newer_source` | a field in `AddPart` |
-| [keys-5](keys-5.md) | fixed | Behind nginx, `aws s3 sync` skipped a file that had changed during its upload | `test_a_put_that_a_proxy_has_buffered_is_dated_by_its_signature` | a slow clock dates objects early |
+| [keys-5](keys-5.md) | fixed | Behind nginx, `aws s3 sync` skipped a file that had changed during its upload | `test_a_put_is_dated_by_its_signature_only_if_a_proxy_may_have_buffered_it` | a slow clock dates objects early |
 | [keys-6](keys-6.md) | fixed | A paused gateway undid an edit that came just after a coordinator's restart | `an_outage_counts_for_a_second_though_its_coordinator_has_restarted` | none |
 | [keys-7](keys-7.md) | fixed | A completion that had been in a paused gateway for an hour replaced a master | `a_completion_may_outlast_the_notes_only_by_work` | a long completion that is paused begins again |
 | [keys-8](keys-8.md) | fixed | A slow clock got an SDK's completion refused | `test_a_slow_clock_with_no_id_writes_what_others_have_written` | none |
 | [keys-9](keys-9.md) | fixed | After PostgreSQL's clock had stepped back, a held-up command passed later edits | `nor_does_it_when_the_servers_clock_steps_back_or_coordinators_wait_for_the_lock` | none |
 | [keys-11](keys-11.md) | fixed | Two short outages of a gateway's link let an old put pass | `what_may_have_lain_in_a_socket_is_no_sign_of_its_client` | a put that a gateway reads slowly may be overtaken |
 | [keys-12](keys-12.md) | fixed | A gateway that was paused before it had heard the ledger's time took what had waited for fresh | `a_gateway_that_had_heard_nothing_before_a_pause_takes_nothing_for_fresh` | none |
-| [keys-13](keys-13.md) | fixed | One machine's fast clock made `aws s3 sync` skip a changed file | `no_one_wrong_clock_sets_an_objects_date` | none |
+| [gate-1](gate-1.md) | fixed | The completion of an upload that was run again replaced a later master | `test_a_completion_does_not_follow_that_of_a_second_run` | a row for each completion |
+| [gate-2](gate-2.md) | fixed | Behind nginx, one call of boto3 took effect twice | `test_one_that_may_be_a_proxys_copy_of_a_try_is_neither_told_a_lie_nor_done_twice` | such a call fails |
+| [gate-3](gate-3.md) | fixed | A slow client's clock made other syncs skip its objects | `test_a_put_is_dated_by_its_signature_only_if_a_proxy_may_have_buffered_it` | keys-13 |
+| [gate-4](gate-4.md) | fixed | The retry of a call with an ID and no number took effect again | `test_tries_with_no_number_take_effect_once` | none |
+| [gate-5](gate-5.md) | fixed | A put whose body trickled followed its retry and a master | `test_a_put_whose_body_trickles_does_not_follow_its_retry` | a 503 for the slower of two like puts |
+| [gate-6](gate-6.md) | fixed | A batch delete with an old ID spared keys, and said that they were deleted | `test_one_that_may_be_a_proxys_copy_of_a_try_is_neither_told_a_lie_nor_done_twice` | none |
+| [gate-7](gate-7.md) | fixed | A copy whose retry was refused was carried out later | `test_nor_does_a_copy_follow_a_retry_that_was_refused` | a transaction for a refused copy |
 | [retry-1](retry-1.md) | fixed | A body that was read late made its request pass for new | `nor_with_a_body_that_it_reads_long_after_it_has_woken` | see [clients-1](clients-1.md) |
 | [retry-2](retry-2.md) | fixed | A copy that had been refused for its source was made later | `test_a_copy_whose_source_has_changed_between_its_tries_is_as_its_client_was_told` | see [clients-1](clients-1.md) |
 | [retry-3](retry-3.md) | fixed | One coordinator's fast clock dated a key in the future | `no_one_wrong_clock_sets_an_objects_date` | see [outside-4](outside-4.md) |

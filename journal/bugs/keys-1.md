@@ -6,12 +6,11 @@
 
 **Cause.** Any request with a noted ID, token, key and bytes got the noted outcome. S3 gives the header no meaning, so nothing makes SDKs keep it unique.
 
-**Fix.** Only a try with a higher number is given an earlier outcome. One whose number is no higher, and that was signed later, is a new call. One that was signed no later gets 503.
-If it is a first try, and follows another first try or was signed in the same second as the last, it may be a new call. Then the outcome is given to nobody afterwards, so that call's retry is carried out.
-At first any late try did that, and `writers_that_retry_are_linearizable_by_their_calls` saw a call take effect twice.
+**Fix.** A try with a higher number is given the earlier outcome. One whose number is no higher, and that was signed later, is a new call. One that was signed no later is given the outcome only if nothing has been edited since,
+so that it is true either way, and otherwise gets 503. If it is a first try that may be a new call's or a proxy's copy of the old one's, [so do its retries](gate-2.md).
 
-**What no server can tell** is a new call whose first try never reached the ledger. Its second is then byte for byte a retry of the old call, whose answer may have been lost, and gets that outcome. It takes a reused ID, the same key and bytes within the hour, and a fault.
+**What no server can tell** is a new call whose first try never reached the ledger, or in a batch delete that hundred of its keys. Its second is then byte for byte a retry of the old call, whose answer may have been lost, and gets that outcome. It takes a reused ID, the same key and bytes within the hour, and a fault.
 
 **Test.** `test_a_new_call_with_an_old_id_is_carried_out`. `test_the_tries_of_one_call_take_effect_once_in_any_order` now signs a call's tries in one second, expects 503 for an earlier try, and has a third order.
 
-**Cost.** If a proxy sends one try twice, the second gets 503, and the client's retry is carried out anew, as S3 would. A field in `Attempt`.
+**Cost.** A new call fails with 503 if it has the ID, the key and the bytes of one from the same second, and the key was edited in between. A field in `Attempt`.

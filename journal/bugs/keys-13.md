@@ -6,8 +6,9 @@
 
 **Cause.** It had two of the three votes on an object's date.
 
-**Fix.** That of [keys-5](keys-5.md): no date is later than its signature.
+**What failed.** Dating no object later than its signature fixed it, and made a slow editor's clock hide his changes from other syncs ([gate-3](gate-3.md)). That was undone, since editors' clocks are wrong far more often than servers'.
+With two machines that disagree, nothing tells which is right. A third machine's clock would: a coordinator's on another, or the nodes'.
 
-**Test.** `no_one_wrong_clock_sets_an_objects_date`.
+**Open.** Keep the clocks of such machines right, or run gateways apart from coordinators.
 
-**Cost.** None more.
+**Test.** `scripts/repros keys-13`, which is expected to show it.

@@ -6,8 +6,8 @@
 
 **Cause.** An object was dated by the middle one of three clocks, and both servers had first seen the request at its end.
 
-**Fix.** It is dated by the signature, unless both servers' times are earlier.
+**Fix.** A put is dated by its signature, as far back as its size explains at 50 KB/s. At first every signature was believed ([gate-3](gate-3.md)).
 
-**Test.** `test_a_put_that_a_proxy_has_buffered_is_dated_by_its_signature`.
+**Test.** `test_a_put_is_dated_by_its_signature_only_if_a_proxy_may_have_buffered_it`.
 
-**Cost.** A slow clock dates its objects up to 15 minutes early, though never before their keys' last values. A sync may then send a file twice.
+**Cost.** A slow clock dates a put early, by 20 s for each MB at most. A sync from the bucket that ran in that time may miss it, if it has the old value's size.

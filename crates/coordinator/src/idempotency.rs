@@ -63,6 +63,7 @@ pub struct Guard {
     requester: Requester,
     subjects: Subjects,
     may_take_hours: bool,
+    is_conditional: bool,
     /// That of its call, and which try of that it is.
     call: Option<(Note, Try)>,
     /// If it has a signature's date. A client that retries by itself gives each try another ID.
@@ -73,8 +74,8 @@ pub struct Guard {
 #[derive(Clone, Copy, Serialize, serde::Deserialize)]
 struct Alike {
     signed: SystemTime,
-    /// To its gateway, by the ledger's clock.
-    came: Duration,
+    /// When it came to its gateway, and from there to the ledger, by the ledger's clock.
+    came: [Duration; 2],
     /// A hash of their notes, as the last such request has left them.
     subjects: [u8; 32],
 }
@@ -86,7 +87,10 @@ impl Alike {
     /// Whether the other is late by this one's clock, and would undo what has followed this one. The
     /// tries of one call have one clock, so it doesn't matter how wrong that is.
     fn may_have_retried(self, other: Alike) -> bool {
-        let is_late = |earlier| other.came.saturating_add(earlier) > self.came + Self::LATE_AFTER;
+        let is_late = |earlier| {
+            let mut times = self.came.into_iter().zip(other.came);
+            times.any(|(ours, its)| its.saturating_add(earlier) > ours + Self::LATE_AFTER)
+        };
         self.subjects != other.subjects
             && self.signed.duration_since(other.signed).is_ok_and(is_late)
     }
@@ -99,19 +103,29 @@ struct Try {
     request: u64,
 }
 
+impl Try {
+    /// If it is no later than that one. Otherwise it is only a try that was held up.
+    fn may_begin_another_call_than(self, latest: Try) -> bool {
+        self.number == 1 && (latest.number == 1 || self.signed == latest.signed)
+    }
+}
+
 /// What has come of the tries that have one ID. That needn't be one call's: processes that were
 /// forked draw the same IDs. A call's tries have rising numbers, and are signed in that order.
 #[derive(Serialize, serde::Deserialize)]
 struct Tries<T> {
     latest: Try,
     outcome: Outcome<T>,
+    /// A hash of their notes, as the outcome has left them.
+    subjects: [u8; 32],
 }
 
 #[derive(Serialize, serde::Deserialize)]
 enum Outcome<T> {
     None,
     Succeeded(T),
-    /// And since then one has come that may be another call's, whose retry must not be told so.
+    /// And since then a try has come that may be that call's or another's. To give its retries the
+    /// outcome may be a lie, and to carry them out may be to do so twice.
     Disputed,
 }
 
@@ -130,6 +144,7 @@ impl Guard {
             requester,
             subjects: edit.1.subjects(),
             may_take_hours: edit.1.may_take_hours(),
+            is_conditional: edit.1.is_conditional(),
             call: attempt.and_then(call),
         }
     }
@@ -184,27 +199,25 @@ impl Guard {
         txn: &mut Txn,
         decide: impl FnOnce(&mut Txn, Option<T>) -> BoxFuture<'_, Result<T>> + Send,
     ) -> Result<T> {
-        let mut earlier = None;
+        let (mut earlier, mut left) = (None, None);
         if let Some((note, this)) = self.call
-            && let Some(Tries::<T> { latest, outcome }) = txn.noted(note).await?
+            && let Some(Tries::<T> { latest, outcome, subjects }) = txn.noted(note).await?
         {
-            let is_no_later = this.number <= latest.number && this.signed <= latest.signed;
-            let may_be_new =
-                this.number == 1 && (latest.number == 1 || this.signed == latest.signed);
+            let is_retry = this.number > latest.number;
+            let is_new_call = !is_retry && this.signed > latest.signed;
+            let is_still_so = !self.is_conditional && subjects == self.hash_subjects(txn).await?;
             match outcome {
-                Outcome::Succeeded(it) if this == latest || this.number > latest.number => {
-                    earlier = Some(it)
+                _ if is_new_call => {}
+                Outcome::None if this.number >= latest.number => {}
+                Outcome::Succeeded(it) if is_retry || this == latest => {
+                    (earlier, left) = (Some(it), Some(subjects))
                 }
-                Outcome::Succeeded(_) | Outcome::Disputed if is_no_later => {
-                    if may_be_new {
-                        txn.note(note, &Tries::<T> { latest, outcome: Outcome::Disputed });
-                    }
+                Outcome::Succeeded(it) if is_still_so => return decide(txn, Some(it)).await,
+                Outcome::Succeeded(_) if this.may_begin_another_call_than(latest) => {
+                    txn.note(note, &Tries::<T> { latest, outcome: Outcome::Disputed, subjects });
                     return Err(CatalogError::Overtaken.into());
                 }
-                Outcome::None if is_no_later && this.number < latest.number => {
-                    return Err(CatalogError::Overtaken.into());
-                }
-                _ => {}
+                _ => return Err(CatalogError::Overtaken.into()),
             }
         }
         let is_repeat = earlier.is_some();
@@ -218,8 +231,9 @@ impl Guard {
             outcome
         };
         if let Some((note, latest)) = self.call.filter(|_| outcome.is_ok() || !is_repeat) {
+            let subjects = left.unwrap_or(self.hash_subjects(txn).await?);
             let outcome = outcome.as_ref().map_or(Outcome::None, Outcome::Succeeded);
-            txn.note(note, &Tries { latest, outcome });
+            txn.note(note, &Tries { latest, outcome, subjects });
         }
         outcome
     }
@@ -241,6 +255,11 @@ impl Guard {
     }
 
     async fn as_alike(&self, txn: &mut Txn, signed: Signed) -> Result<Alike> {
+        let came = [self.key.issued().saturating_sub(signed.taken), self.key.issued()];
+        Ok(Alike { signed: signed.date, came, subjects: self.hash_subjects(txn).await? })
+    }
+
+    async fn hash_subjects(&self, txn: &mut Txn) -> Result<[u8; 32]> {
         let mut subjects = blake3::Hasher::new();
         for &note in &self.subjects.undone {
             let value = txn.noted::<SystemTime>(note).await?.unwrap_or(UNIX_EPOCH);
@@ -248,8 +267,7 @@ impl Guard {
                 &value.duration_since(UNIX_EPOCH).unwrap_or_default().as_nanos().to_le_bytes(),
             );
         }
-        let came = self.key.issued().saturating_sub(signed.taken);
-        Ok(Alike { signed: signed.date, came, subjects: subjects.finalize().into() })
+        Ok(subjects.finalize().into())
     }
 
     async fn is_overtaken(&self, txn: &mut Txn) -> Result<bool> {

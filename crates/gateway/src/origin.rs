@@ -4,7 +4,7 @@ use std::{
     pin::Pin,
     sync::Arc,
     task::{Context, Poll, ready},
-    time::Duration,
+    time::{Duration, UNIX_EPOCH},
 };
 
 use axum::{
@@ -157,11 +157,10 @@ fn attempt(headers: &HeaderMap) -> Option<Attempt> {
     let words = headers.get("amz-sdk-request").and_then(|value| value.to_str().ok());
     let mut words = words.unwrap_or_default().split(';');
     let number = words.find_map(|word| word.trim().strip_prefix("attempt=")?.parse().ok());
-    Some(Attempt {
-        call: call.finalize().into(),
-        number: number.unwrap_or(1),
-        request: rand::random(),
-    })
+    // Tries that have no number are in the order of their signatures.
+    let signed = s3::signed_at(headers).and_then(|it| it.duration_since(UNIX_EPOCH).ok());
+    let number = number.or_else(|| signed?.as_secs().try_into().ok()).unwrap_or(1);
+    Some(Attempt { call: call.finalize().into(), number, request: rand::random() })
 }
 
 #[cfg(test)]

@@ -1,7 +1,7 @@
 //! Dating an upload. A key's dates never go back, so one in the future would stay, and until it had
-//! come a sync would skip every change to that file. So no single clock can make one later.
+//! come a sync would skip every change to that file. So no single clock is believed.
 
-use std::time::SystemTime;
+use std::time::{Duration, SystemTime};
 
 use axum::http::HeaderMap;
 use time::{PrimitiveDateTime, macros::format_description};
@@ -11,10 +11,16 @@ use crate::{
     terms::{Result, header},
 };
 
+/// Bytes a second.
+const SLOWEST_LINE: u64 = 50_000;
+
 impl Archive {
-    /// When this request began.
-    pub async fn date_of(&self, headers: &HeaderMap) -> Result<SystemTime> {
-        Ok(choose(self.client.dates_of_request().await?, headers))
+    /// When this request began. A proxy may have gathered its body before any server saw it, so its
+    /// signature is believed for as far back as so many bytes can explain.
+    pub async fn date_of(&self, headers: &HeaderMap, bytes: u64) -> Result<SystemTime> {
+        let date = choose(self.client.dates_of_request().await?, headers);
+        let earliest = date - Duration::from_secs(bytes / SLOWEST_LINE);
+        Ok(signed_at(headers).map_or(date, |signed| signed.clamp(earliest, date)))
     }
 }
 
@@ -30,16 +36,15 @@ pub fn parse(date: &str) -> Option<SystemTime> {
     Some(date.assume_utc().into()).filter(|&date| date >= SystemTime::UNIX_EPOCH)
 }
 
-/// The client's, which a sync compares with, is from before any proxy, and is at most 15 minutes out.
-/// But never later than both servers', and the earlier of those if the client gives none.
-pub fn choose(servers: [SystemTime; 2], headers: &HeaderMap) -> SystemTime {
+/// The middle one of the two servers' and the client's, or the earlier if the client gives none.
+fn choose(servers: [SystemTime; 2], headers: &HeaderMap) -> SystemTime {
     let (early, late) = (servers[0].min(servers[1]), servers[0].max(servers[1]));
-    signed_at(headers).map_or(early, |signed| signed.min(late))
+    signed_at(headers).map_or(early, |signed| signed.clamp(early, late))
 }
 
 #[cfg(test)]
 mod tests {
-    use std::time::{Duration, UNIX_EPOCH};
+    use std::time::UNIX_EPOCH;
 
     use super::*;
 
@@ -55,7 +60,6 @@ mod tests {
             assert_eq!(choose([other, at(100)], &right), at(100));
         }
         assert_eq!(choose([at(100); 2], &wrong), at(100));
-        assert_eq!(choose([at(700); 2], &right), at(100), "one machine may have both servers");
         assert_eq!(choose([at(86_400), at(100)], &HeaderMap::new()), at(100));
     }
 }

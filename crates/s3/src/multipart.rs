@@ -12,7 +12,6 @@ use s3s::{S3Request, S3Response, dto::*};
 use crate::{
     Archive,
     checksum::{self, fields},
-    dates,
     early::{self, Early},
     incoming::{Incoming, Verified},
     listing,
@@ -58,9 +57,8 @@ impl Archive {
             Some(other) => fail!(InvalidRequest, "that checksum can't be of the type {other}"),
         };
         // The time comes first, so that a key's uploads are listed in the order that they began.
-        let servers = self.client.dates_of_request().await?;
-        let began = dates::choose(servers, &headers);
-        let micros = servers[0].duration_since(UNIX_EPOCH).unwrap_or_default().as_micros();
+        let began = self.date_of(&headers, 0).await?;
+        let micros = began.duration_since(UNIX_EPOCH).unwrap_or_default().as_micros();
         let id = MultipartId((micros << 72 | rand::random::<u128>() >> 56).to_be_bytes());
         let multipart = Multipart { id, name, began, attributes, algorithm, composite };
         self.client.edit(BeginMultipart(multipart)).await?;

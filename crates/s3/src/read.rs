@@ -143,22 +143,26 @@ impl Archive {
 
     /// What a copy is to be made of, if it meets the request's conditions.
     pub async fn source(&self, headers: &HeaderMap) -> Result<(Name, Object, Attributes)> {
-        // S3 reads a plus as a space, and `s3s` doesn't.
-        let source = header(headers, "x-amz-copy-source").unwrap_or_default().replace('+', "%20");
-        let name = match &CopySource::parse(&source) {
-            Ok(CopySource::Bucket { bucket, key, version_id })
-                if version_id.as_deref().is_none_or(|version| version == "null") =>
-            {
-                terms::name(bucket, key)?
-            }
-            _ => fail!(NotImplemented, "the source must be a bucket and a key, with no version"),
-        };
+        let name = source_name(headers)?;
         let (object, attributes) = self.client.ask_with_retries(&GetObject(name.clone())).await?;
         if !is_wanted(&object, headers, "x-amz-copy-source-")? {
             self.client.check_not_lost(object.blob).await?;
             fail!(PreconditionFailed, "the source has not changed");
         }
         Ok((name, object, attributes))
+    }
+}
+
+pub fn source_name(headers: &HeaderMap) -> Result<Name> {
+    // S3 reads a plus as a space, and `s3s` doesn't.
+    let source = header(headers, "x-amz-copy-source").unwrap_or_default().replace('+', "%20");
+    match &CopySource::parse(&source) {
+        Ok(CopySource::Bucket { bucket, key, version_id })
+            if version_id.as_deref().is_none_or(|version| version == "null") =>
+        {
+            terms::name(bucket, key)
+        }
+        _ => fail!(NotImplemented, "the source must be a bucket and a key, with no version"),
     }
 }
 

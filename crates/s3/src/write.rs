@@ -14,6 +14,7 @@ use crate::{
     Archive,
     checksum::{self, fields},
     incoming::{Incoming, Verified},
+    read::source_name,
     terms::{self, Reply, Result, Tag, about, code_of, etag, fail},
 };
 
@@ -36,7 +37,7 @@ impl Archive {
             size: staged.size,
             etag: hex::encode(md5),
             checksum,
-            modified: self.date_of(&headers).await?,
+            modified: self.date_of(&headers, staged.size).await?,
             multipart: None,
             named: None,
         };
@@ -92,8 +93,9 @@ impl Archive {
         // The source's bytes may have gone only because it has just been deleted or replaced.
         loop {
             let source = match self.source(&headers).await {
-                Err(refusal) if self.client.is_retry() && refusal.is_final() => {
-                    return self.earlier_copy(&input).await?.as_ref().map(copied).ok_or(refusal);
+                Err(refusal) if refusal.is_final() => {
+                    let earlier = self.earlier_copy(&input, source_name(&headers)?).await?;
+                    return earlier.as_ref().map(copied).ok_or(refusal);
                 }
                 source => source?,
             };
@@ -147,7 +149,7 @@ impl Archive {
             expect = Expect::Etag(source.etag.clone());
         }
 
-        let modified = self.date_of(headers).await?;
+        let modified = self.date_of(headers, 0).await?;
         let (id, object) = (source.blob, catalog::Object { modified, multipart: None, ..source });
         let naming =
             Naming { name, object: object.clone(), attributes, expect, copy_of: Some(from) };
@@ -163,9 +165,13 @@ impl Archive {
         Ok(Ok(copied(&object)))
     }
 
-    /// A retry's source may be refused though an earlier try has copied it, or may yet. Only the
+    /// A try's source may be refused though an earlier try has copied it, or may yet. Only the
     /// ledger can tell the one and prevent the other, so it is asked for a copy that it must refuse.
-    async fn earlier_copy(&self, input: &CopyObjectInput) -> Result<Option<catalog::Object>> {
+    async fn earlier_copy(
+        &self,
+        input: &CopyObjectInput,
+        from: Name,
+    ) -> Result<Option<catalog::Object>> {
         // No bytes are known to have this hash.
         let id = ContentId([0; 32]);
         let (size, etag, checksum, multipart, named) = Default::default();
@@ -183,7 +189,7 @@ impl Archive {
             attributes: Attributes::default(),
             // The earlier try may have had a condition, and is then to be confirmed as one with it.
             expect: Expect::Nothing,
-            copy_of: None,
+            copy_of: Some(from),
         };
         let reference = Reference::Name(naming.into());
         match self.client.commit_blob(CommitBlob { id, source: None, reference }).await {

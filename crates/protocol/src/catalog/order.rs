@@ -98,7 +98,7 @@ impl Order {
 pub struct Attempt {
     /// The client chooses it, so it counts only with the token and the edit: see [`Note::of_call`].
     pub call: [u8; 32],
-    /// From 1.
+    /// From 1. It rises with each try.
     pub number: u32,
     /// Drawn by the gateway, which may bring one request to the ledger several times.
     pub request: u64,
@@ -128,7 +128,7 @@ impl Note {
     pub fn of_alike<E: Edit>(token: Option<TokenHash>, edit: &E) -> Option<Note> {
         let (content, token) = (edit.likeness()?, token.map_or([0; 32], |token| token.0));
         let subjects = Vec::from_iter(edit.subjects().undone.iter().flat_map(|note| note.0));
-        Some(Note::of("alike", &[&token, &[E::KIND], &subjects, &content]))
+        Some(Note::of("like", &[&token, &[E::KIND], &subjects, &content]))
     }
 
     /// The last value of a name that has been deleted.
@@ -215,23 +215,23 @@ impl About for CommitBlob {
         }
     }
 
+    /// A completion that is repeated is known by its upload.
     fn content(&self) -> Option<Vec<u8>> {
-        match &self.source {
-            // A copy's source may have another value by its next try.
-            None => Some(vec![]),
-            Some(Source { multipart: None, .. }) => {
-                let mut fields = vec![&self.id.0[..]];
-                if let Reference::Name(naming) = &self.reference {
-                    let Attributes { headers, metadata } = &naming.attributes;
-                    let pairs = headers.iter().chain(metadata);
-                    fields.extend(
-                        pairs.flat_map(|(name, value)| [name.as_bytes(), value.as_bytes()]),
-                    );
-                }
-                Some(Note::of("value", &fields).0.into())
-            }
-            Some(_) => None,
+        self.likeness().filter(|_| !self.may_take_hours())
+    }
+
+    fn likeness(&self) -> Option<Vec<u8>> {
+        // A copy's source may have another value by its next try.
+        if self.source.is_none() {
+            return Some(vec![]);
         }
+        let mut fields = vec![&self.id.0[..]];
+        if let Reference::Name(naming) = &self.reference {
+            let Attributes { headers, metadata } = &naming.attributes;
+            let pairs = headers.iter().chain(metadata);
+            fields.extend(pairs.flat_map(|(name, value)| [name.as_bytes(), value.as_bytes()]));
+        }
+        Some(Note::of("value", &fields).0.into())
     }
 
     fn may_take_hours(&self) -> bool {

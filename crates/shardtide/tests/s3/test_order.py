@@ -36,17 +36,61 @@ class Tries(Case):
 
     def test_a_new_call_with_an_old_id_is_carried_out(self):
         for request, status in self.requests():
-            for later in 0, 1:
-                call = uuid.uuid4().hex
-                self.assertEqual(self.attempt(call, 1, *request), status)
-                self.put("a", b"between")
-                self.first_signed[call] += timedelta(seconds=later)
-                # Within the second it can't be told from a late try, and so is sent again.
-                if not later:
-                    self.assertEqual(self.attempt(call, 1, *request), 503)
-                    self.first_signed[call] += timedelta(seconds=1)
-                self.assertEqual(self.attempt(call, 2 - later, *request), status)
-                self.assertEqual([self.read("a")] if "a" in self.keys() else [], [b"draft"] * (status == 200))
+            call = uuid.uuid4().hex
+            self.assertEqual(self.attempt(call, 1, *request), status)
+            self.put("a", b"between")
+            self.first_signed[call] += timedelta(seconds=1)
+            self.assertEqual(self.attempt(call, 1, *request), status)
+            self.assertEqual([self.read("a")] if "a" in self.keys() else [], [b"draft"] * (status == 200))
+
+    def test_one_that_may_be_a_proxys_copy_of_a_try_is_neither_told_a_lie_nor_done_twice(self):
+        for request, status in self.requests():
+            call = uuid.uuid4().hex
+            self.assertEqual([self.attempt(call, 1, *request) for _ in range(2)], [status] * 2)
+            self.put("a", b"master")
+            self.assertEqual([self.attempt(call, number, *request) for number in (1, 2)], [503] * 2)
+            self.assertEqual(self.read("a"), b"master")
+
+    def test_tries_with_no_number_take_effect_once(self):
+        now, sdk = datetime.now(timezone.utc), {"amz-sdk-invocation-id": uuid.uuid4().hex}
+        for seconds in 0, 1:
+            delete = Signed("DELETE", f"/{self.bucket}/a", sha256(b""), when=now + timedelta(seconds=seconds))
+            self.assertEqual(delete.send(b"", sdk)[0], 204)
+            seconds or self.put("a", b"master")
+        self.assertEqual(self.read("a"), b"master")
+
+    def test_a_completion_does_not_follow_that_of_a_second_run(self):
+        def completion(seconds):
+            upload = self.at("a") | {"UploadId": self.s3.create_multipart_upload(**self.at("a"))["UploadId"]}
+            etag = self.s3.upload_part(**upload, PartNumber=1, Body=b"draft")["ETag"]
+            body = f"<CompleteMultipartUpload><Part><PartNumber>1</PartNumber><ETag>{etag}</ETag></Part></CompleteMultipartUpload>".encode()
+            when = datetime.now(timezone.utc) + timedelta(seconds=seconds)
+            return lambda: Signed("POST", f"/{self.bucket}/a?uploadId={upload['UploadId']}", sha256(body), when=when).send(body)[0]
+
+        first, second = completion(-30), completion(0)
+        self.assertEqual(second(), 200)
+        self.put("a", b"master")
+        self.assertEqual((first(), self.read("a")), (503, b"master"))
+
+    def test_a_put_whose_body_trickles_does_not_follow_its_retry(self):
+        first = Signed("PUT", f"/{self.bucket}/a", sha256(b"draft"))
+
+        def body():
+            yield b"dra"
+            time.sleep(1)
+            self.assertEqual(self.signed(0, "PUT", b"draft"), 200)
+            self.put("a", b"master")
+            time.sleep(3)
+            yield b"ft"
+
+        self.assertEqual((first.send(body(), {"content-length": "5"})[0], self.read("a")), (503, b"master"))
+
+    def test_nor_does_a_copy_follow_a_retry_that_was_refused(self):
+        copy = "PUT", b"", {"x-amz-copy-source": f"{self.bucket}/source"}
+        self.assertEqual(self.signed(0, *copy), 404)
+        self.put("a", b"master")
+        self.put("source", b"draft")
+        self.assertEqual((self.signed(-30, *copy), self.read("a")), (503, b"master"))
 
     def test_a_try_does_not_follow_its_retry_under_another_id(self):
         for request, status in self.requests():
@@ -195,10 +239,13 @@ class Dates(Case):
         self.s3.delete_object(**self.at("a"))
         self.assertEqual((complete()["ETag"], self.keys()), (etag, []))
 
-    def test_a_put_that_a_proxy_has_buffered_is_dated_by_its_signature(self):
-        when = datetime.now(timezone.utc).replace(microsecond=0) - timedelta(seconds=30)
-        self.assertEqual(Signed("PUT", f"/{self.bucket}/a", sha256(b"x"), when=when).send(b"x")[0], 200)
-        self.assertEqual(self.date("a"), when)
+    def test_a_put_is_dated_by_its_signature_only_if_a_proxy_may_have_buffered_it(self):
+        now = datetime.now(timezone.utc).replace(microsecond=0)
+        when = now - timedelta(seconds=30)
+        for key, body in ("large", bytes(5_000_000)), ("small", b"x"):
+            self.assertEqual(Signed("PUT", f"/{self.bucket}/{key}", sha256(body), when=when).send(body)[0], 200)
+        self.assertEqual(self.date("large"), when)
+        self.assertGreaterEqual(self.date("small"), now)
 
     def test_other_metadata_is_another_value(self):
         complete = self.begin("a")

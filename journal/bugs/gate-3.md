@@ -1,0 +1,13 @@
+# gate-3: a slow client's clock made other syncs skip its objects
+
+**Found by** an independent test of the fixes to the order of edits.
+
+**How it showed.** An editor who was five minutes slow replaced a file with one of the same size, and a mirror never got it. That came of the first fix of [keys-5](keys-5.md) and [keys-13](keys-13.md).
+
+**Cause.** An object was dated by its signature, however old.
+
+**Fix.** Only as far as its size can explain. keys-13 is open again.
+
+**Test.** `test_a_put_is_dated_by_its_signature_only_if_a_proxy_may_have_buffered_it`.
+
+**Cost.** keys-13, and what keys-5 says of large puts.
