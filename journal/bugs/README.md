@@ -94,6 +94,9 @@ IDs in one row are the same bug. Those like `store-2` come from the reviews of t
 | [gate-5](gate-5.md) | fixed | A put whose body trickled followed its retry and a master | `test_a_put_whose_body_trickles_does_not_follow_its_retry` | a 503 for the slower of two like puts |
 | [gate-6](gate-6.md) | fixed | A batch delete with an old ID spared keys, and said that they were deleted | `test_one_that_may_be_a_proxys_copy_of_a_try_is_neither_told_a_lie_nor_done_twice` | none |
 | [gate-7](gate-7.md) | fixed | A copy whose retry was refused was carried out later | `test_nor_does_a_copy_follow_a_retry_that_was_refused` | a transaction for a refused copy |
+| [gate-9](gate-9.md) | fixed | After its clock was set back, an SDK's first try took effect again | `test_a_try_whose_number_and_date_disagree_is_refused` | 503s for a reused ID |
+| [gate-10](gate-10.md) | fixed | A new call's third try got an old call's outcome | `test_a_try_whose_number_and_date_disagree_is_refused` | none |
+| [gate-11](gate-11.md) | fixed | A put that `rclone crypt` had retried replaced a later master | `test_a_try_does_not_follow_a_retry_that_was_encrypted_anew` | 503s for a slow clock that shares a token |
 | [retry-1](retry-1.md) | fixed | A body that was read late made its request pass for new | `nor_with_a_body_that_it_reads_long_after_it_has_woken` | see [clients-1](clients-1.md) |
 | [retry-2](retry-2.md) | fixed | A copy that had been refused for its source was made later | `test_a_copy_whose_source_has_changed_between_its_tries_is_as_its_client_was_told` | see [clients-1](clients-1.md) |
 | [retry-3](retry-3.md) | fixed | One coordinator's fast clock dated a key in the future | `no_one_wrong_clock_sets_an_objects_date` | see [outside-4](outside-4.md) |

@@ -6,7 +6,7 @@
 
 **Cause.** Any request with a noted ID, token, key and bytes got the noted outcome. S3 gives the header no meaning, so nothing makes SDKs keep it unique.
 
-**Fix.** A try with a higher number is given the earlier outcome. One whose number is no higher, and that was signed later, is a new call. One that was signed no later is given the outcome only if nothing has been edited since,
+**Fix.** A try with a higher number, that was signed no earlier, is given the earlier outcome. One with the same number, that was signed later, is a new call. Any other is given the outcome only if nothing has been edited since,
 so that it is true either way, and otherwise gets 503. If it is a first try that may be a new call's or a proxy's copy of the old one's, [so do its retries](gate-2.md).
 
 **What no server can tell** is a new call whose first try never reached the ledger, or in a batch delete that hundred of its keys. Its second is then byte for byte a retry of the old call, whose answer may have been lost, and gets that outcome. It takes a reused ID, the same key and bytes within the hour, and a fault.

@@ -30,5 +30,6 @@ for n in 1, 2, 3:
     if answer.status == 200:
         break
     time.sleep(1)
-b"<Deleted><Key>149<" in answer.body or give_up(answer.body[-300:])
-verdict(["149 was reported as deleted, and is still there"] * (s3("GET", "/reels/149").status == 200))
+is_reported = b"<Deleted><Key>149<" in answer.body
+is_reported or b"ServiceUnavailable" in answer.body or give_up(answer.body[-300:])
+verdict(["149 was reported as deleted, and is still there"] * (is_reported and s3("GET", "/reels/149").status == 200))

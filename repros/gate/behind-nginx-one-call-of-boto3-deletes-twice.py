@@ -24,7 +24,11 @@ http {{ log_format it '$request_method $http_amz_sdk_request: $upstream_status';
 nginx = subprocess.Popen([shutil.which("nginx") or give_up("no nginx"), "-e", work + "/log", "-c", work + "/nginx.conf"])
 atexit.register(lambda: (nginx.kill(), nginx.wait()))
 time.sleep(2)
-boto(cluster, "http://127.0.0.1:9001").delete_object(Bucket="reels", Key="ep1")
+s3 = boto(cluster, "http://127.0.0.1:9001")
+try:
+    s3.delete_object(Bucket="reels", Key="ep1")
+except s3.exceptions.ClientError as error:
+    error.response["Error"]["Code"] == "ServiceUnavailable" or give_up(error)
 time.sleep(0.5), print(open(work + "/access").read(), end="")
 seen == [404, 200] or give_up(f"the other editor got {seen}")
 verdict([] if (now := value(other, "/reels/ep1")) == b"MASTER" else [f"one call has deleted both the draft and the master: {now}"])

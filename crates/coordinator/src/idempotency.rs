@@ -9,7 +9,7 @@ use std::{
 use futures::future::BoxFuture;
 use ledger::{Error, Prefetch, Result, Txn};
 use protocol::{
-    IdempotencyKey, RpcError, TokenHash,
+    ContentId, IdempotencyKey, RpcError, TokenHash,
     catalog::{
         Answer, Attempt, CatalogError, Edit, GetStamp, Idempotent, NewKey, Note, Order, Requester,
         Signed, Stamp, Subjects,
@@ -64,20 +64,21 @@ pub struct Guard {
     subjects: Subjects,
     may_take_hours: bool,
     is_conditional: bool,
+    blob: Option<ContentId>,
     /// That of its call, and which try of that it is.
     call: Option<(Note, Try)>,
     /// If it has a signature's date. A client that retries by itself gives each try another ID.
     alike: Option<(Note, Signed)>,
 }
 
-/// Of the requests that have one token, operation, names and bytes, the one that was signed last.
+/// Of the requests that have one token, operation, names and size, the one that was signed last.
 #[derive(Clone, Copy, Serialize, serde::Deserialize)]
 struct Alike {
     signed: SystemTime,
     /// When it came to its gateway, and from there to the ledger, by the ledger's clock.
     came: [Duration; 2],
-    /// A hash of their notes, as the last such request has left them.
-    subjects: [u8; 32],
+    /// What the last such request has left: a hash of their notes, and the blob that it brought.
+    left: ([u8; 32], Option<ContentId>),
 }
 
 impl Alike {
@@ -91,8 +92,7 @@ impl Alike {
             let mut times = self.came.into_iter().zip(other.came);
             times.any(|(ours, its)| its.saturating_add(earlier) > ours + Self::LATE_AFTER)
         };
-        self.subjects != other.subjects
-            && self.signed.duration_since(other.signed).is_ok_and(is_late)
+        self.left != other.left && self.signed.duration_since(other.signed).is_ok_and(is_late)
     }
 }
 
@@ -145,6 +145,7 @@ impl Guard {
             subjects: edit.1.subjects(),
             may_take_hours: edit.1.may_take_hours(),
             is_conditional: edit.1.is_conditional(),
+            blob: edit.1.blob(),
             call: attempt.and_then(call),
         }
     }
@@ -203,8 +204,9 @@ impl Guard {
         if let Some((note, this)) = self.call
             && let Some(Tries::<T> { latest, outcome, subjects }) = txn.noted(note).await?
         {
-            let is_retry = this.number > latest.number;
-            let is_new_call = !is_retry && this.signed > latest.signed;
+            // A clock may have been set back, so neither the number nor the date is enough.
+            let is_retry = this.number > latest.number && this.signed >= latest.signed;
+            let is_new_call = this.number == latest.number && this.signed > latest.signed;
             let is_still_so = !self.is_conditional && subjects == self.hash_subjects(txn).await?;
             match outcome {
                 _ if is_new_call => {}
@@ -249,14 +251,14 @@ impl Guard {
         if let Some((note, signed)) = self.alike {
             let this = self.as_alike(txn, signed).await?;
             let last = txn.noted::<Alike>(note).await?.filter(|last| last.signed >= this.signed);
-            txn.note(note, &Alike { subjects: this.subjects, ..last.unwrap_or(this) });
+            txn.note(note, &Alike { left: this.left, ..last.unwrap_or(this) });
         }
         Ok(())
     }
 
     async fn as_alike(&self, txn: &mut Txn, signed: Signed) -> Result<Alike> {
         let came = [self.key.issued().saturating_sub(signed.taken), self.key.issued()];
-        Ok(Alike { signed: signed.date, came, subjects: self.hash_subjects(txn).await? })
+        Ok(Alike { signed: signed.date, came, left: (self.hash_subjects(txn).await?, self.blob) })
     }
 
     async fn hash_subjects(&self, txn: &mut Txn) -> Result<[u8; 32]> {

@@ -185,6 +185,11 @@ pub trait About {
         self.content()
     }
 
+    /// The bytes that it has brought. A client that encrypts may send others with each try.
+    fn blob(&self) -> Option<ContentId> {
+        None
+    }
+
     /// Whether its gateway can rightly work on it for longer than notes are kept. Only one of its
     /// tries can take effect.
     fn may_take_hours(&self) -> bool {
@@ -217,20 +222,25 @@ impl About for CommitBlob {
 
     /// A completion that is repeated is known by its upload.
     fn content(&self) -> Option<Vec<u8>> {
-        self.likeness().filter(|_| !self.may_take_hours())
+        let mut content = self.likeness().filter(|_| !self.may_take_hours())?;
+        content.extend(self.blob().iter().flat_map(|id| id.0));
+        Some(content)
+    }
+
+    fn blob(&self) -> Option<ContentId> {
+        self.source.as_ref().map(|_| self.id)
     }
 
     fn likeness(&self) -> Option<Vec<u8>> {
         // A copy's source may have another value by its next try.
-        if self.source.is_none() {
+        let (Some(_), Reference::Name(naming)) = (&self.source, &self.reference) else {
             return Some(vec![]);
-        }
-        let mut fields = vec![&self.id.0[..]];
-        if let Reference::Name(naming) = &self.reference {
-            let Attributes { headers, metadata } = &naming.attributes;
-            let pairs = headers.iter().chain(metadata);
-            fields.extend(pairs.flat_map(|(name, value)| [name.as_bytes(), value.as_bytes()]));
-        }
+        };
+        let (size, Attributes { headers, metadata }) =
+            (naming.object.size.to_be_bytes(), &naming.attributes);
+        let mut fields = vec![&size[..]];
+        let pairs = headers.iter().chain(metadata);
+        fields.extend(pairs.flat_map(|(name, value)| [name.as_bytes(), value.as_bytes()]));
         Some(Note::of("value", &fields).0.into())
     }
 

@@ -51,6 +51,27 @@ class Tries(Case):
             self.assertEqual([self.attempt(call, number, *request) for number in (1, 2)], [503] * 2)
             self.assertEqual(self.read("a"), b"master")
 
+    def test_a_retry_that_is_signed_anew_gets_the_first_answer(self):
+        for request, status in self.requests():
+            call = uuid.uuid4().hex
+            self.assertEqual(self.attempt(call, 1, *request), status)
+            self.put("a", b"master")
+            self.first_signed[call] += timedelta(seconds=1)
+            self.assertEqual((self.attempt(call, 2, *request), self.read("a")), (status, b"master"))
+
+    def test_a_try_whose_number_and_date_disagree_is_refused(self):
+        call = uuid.uuid4().hex
+        self.assertEqual(self.attempt(call, 2, "DELETE"), 204)
+        self.put("a", b"master")
+        for number, seconds in (1, 60), (3, -90):
+            self.first_signed[call] += timedelta(seconds=seconds)
+            self.assertEqual((self.attempt(call, number, "DELETE"), self.read("a")), (503, b"master"))
+
+    def test_a_try_does_not_follow_a_retry_that_was_encrypted_anew(self):
+        for master in b"longer master", b"final":
+            self.assertEqual([self.signed(0, "PUT", it) for it in (b"try 2", master)], [200] * 2)
+            self.assertEqual((self.signed(-30, "PUT", b"try 1"), self.read("a")), (503, master))
+
     def test_tries_with_no_number_take_effect_once(self):
         now, sdk = datetime.now(timezone.utc), {"amz-sdk-invocation-id": uuid.uuid4().hex}
         for seconds in 0, 1:
@@ -173,7 +194,7 @@ class Tries(Case):
         self.assertEqual((self.signed(-60, "DELETE"), self.read("a")), (503, b"master"))
 
     def test_a_slow_clock_with_no_id_writes_what_others_have_written(self):
-        self.assertEqual(self.signed(800, "PUT", b"fast"), 200)
+        self.assertEqual(self.signed(800, "PUT", b"faster"), 200)
         self.assertEqual((self.signed(-300, "PUT", b"slow"), self.read("a")), (200, b"slow"))
         self.put("a", b"right")
         self.assertEqual((self.signed(-300, "DELETE"), self.keys()), (204, []))
