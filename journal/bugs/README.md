@@ -349,6 +349,8 @@ IDs in one row are the same bug. Those like `store-2` come from the reviews of t
 | [keys-10](keys-10.md) | fixed | A Go client often lost the reason for a refused upload | `whoever_asks_to_continue_is_told_to_or_is_told_that_the_connection_ends` | none |
 | [cli-15](cli-15.md) | fixed | The answer to a head that couldn't be parsed had no request ID and no body | `only_the_answer_to_a_head_that_cannot_be_parsed_is_rewritten` | none |
 | [access-11](access-11.md) | fixed | An upload with large signed chunks kept their memory until it ended | `uploads_with_large_signed_chunks_take_turns_for_memory` | none |
+| [gate-8](gate-8.md) | fixed | A name lost its address in an outage of the name servers, if `dns` wasn't the resolver's last source | `lookups_that_hang_take_one_thread_of_their_own_and_stop_no_dial` | a removed name is still dialled |
+| [again-3](again-3.md) | fixed | A machine whose `CONFIG` was on `DATA`'s disk noted that disk nowhere | `the_fleets_script_waits_for_a_disk_that_had_its_configuration_too` | none |
 | [core-1](core-1.md) | fixed | Deletions passed for progress, so repair never fell back | `a_deletion_is_no_progress_of_a_repair` | none |
 | [change-8](change-8.md), simulator-2, simulator-3, check-5, check-6, check-10, C1, C2 | fixed | A change waited past its bound for a failed holder | `a_successor_that_was_down_makes_no_change_late` | a slow holder with one blip is given up on |
 | [C3](C3.md) | fixed, by inference | One trial took 224 s of 219; its settings are lost | `a_holder_that_finds_damage_is_waited_for_only_until_the_bound` | as change-8 |

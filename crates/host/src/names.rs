@@ -68,12 +68,6 @@ fn ask_the_system(host: &str) -> io::Result<Vec<IpAddr>> {
     Ok((host, 0).to_socket_addrs()?.map(|it| it.ip()).collect())
 }
 
-/// Whether a name server has answered that there is no such name. Only the words tell.
-fn is_denial(error: &io::Error) -> bool {
-    let words = ["not known", "does not resolve", "No address associated"];
-    words.iter().any(|it| error.to_string().contains(it))
-}
-
 struct Names {
     look_up: fn(&str) -> io::Result<Vec<IpAddr>>,
     threads: Runtime,
@@ -125,7 +119,8 @@ impl Names {
             let found = look_up(&host);
             name.send_modify(|name| {
                 name.ended = Some(std::time::Instant::now());
-                if name.addresses.is_err() || found.as_ref().err().is_none_or(is_denial) {
+                // An outage can pass for a denial, if the resolver asks another source after DNS.
+                if name.addresses.is_err() || found.is_ok() {
                     name.addresses = found.map_err(|why| why.to_string());
                 }
             });
@@ -191,7 +186,7 @@ mod tests {
             give(Ok(vec![address(2)]));
             assert_eq!(timed().await.0, Some(vec![address(2)]));
             give(Err(io::Error::other("Name or service not known")));
-            assert_eq!(timed().await.0, None);
+            assert_eq!(timed().await.0, Some(vec![address(2)]));
             give(Ok(vec![]));
         });
     }

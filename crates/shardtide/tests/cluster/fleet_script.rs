@@ -43,6 +43,7 @@ fn the_ledger_has_tls_and_a_password_that_outlasts_a_change_of_the_join_secret()
         let mut script = Command::new(concat!(env!("CARGO_MANIFEST_DIR"), "/../../scripts/fleet"));
         script.args(["up", "fleet", &format!("data-{number}"), &format!("{net}.{number}")]);
         script.current_dir(cluster.path("")).env("SHARDTIDE", env!("CARGO_BIN_EXE_shardtide"));
+        script.env("XDG_STATE_HOME", cluster.path("state"));
         Machine(script.stdout(Stdio::null()).spawn().unwrap())
     };
     let commits = || {
@@ -75,6 +76,7 @@ fn a_machine_with_only_nodes_gets_neither_the_join_secret_nor_the_ledgers_passwo
         let mut script = Command::new(concat!(env!("CARGO_MANIFEST_DIR"), "/../../scripts/fleet"));
         script.args(args.split(' ')).current_dir(cluster.path(""));
         script.env("SHARDTIDE", env!("CARGO_BIN_EXE_shardtide"));
+        script.env("XDG_STATE_HOME", cluster.path("state"));
         script
     };
     let read = |path: &Path| fs::read_to_string(path).unwrap();
@@ -108,6 +110,7 @@ fn script(cluster: &Cluster, args: &str) -> Command {
     let mut script = Command::new(concat!(env!("CARGO_MANIFEST_DIR"), "/../../scripts/fleet"));
     script.args(args.split(' ')).current_dir(cluster.path(""));
     script.env("SHARDTIDE", env!("CARGO_BIN_EXE_shardtide"));
+    script.env("XDG_STATE_HOME", cluster.path("state"));
     script
 }
 

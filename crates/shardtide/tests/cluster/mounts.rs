@@ -92,3 +92,32 @@ fn the_fleets_script_waits_for_a_disk_that_it_has_had() {
         fs::remove_file(cluster.path("fleet/mounts-127.0.0.3")).ok();
     }
 }
+
+#[test]
+fn the_fleets_script_waits_for_a_disk_that_had_its_configuration_too() {
+    if !isolated() {
+        return;
+    }
+    let (cluster, fleet) = (Cluster::unstarted(), "/../../scripts/fleet");
+    let up = || {
+        fs::create_dir_all(cluster.path("srv/fleet")).unwrap();
+        let hosts = "127.0.0.2 coordinator\n127.0.0.3 node\n";
+        fs::write(cluster.path("srv/fleet/hosts"), hosts).unwrap();
+        cluster.run("secret srv/fleet/secret").ok();
+        let mut script = Command::new(format!("{}{fleet}", env!("CARGO_MANIFEST_DIR")));
+        script.args(["up", "srv/fleet", "srv/data", "127.0.0.3"]).current_dir(cluster.path(""));
+        script.env("SHARDTIDE", env!("CARGO_BIN_EXE_shardtide"));
+        script.env("XDG_STATE_HOME", cluster.path("state"));
+        Machine(script.stderr(fs::File::create(cluster.path("log")).unwrap()).spawn().unwrap())
+    };
+    let has_started = || cluster.path("srv/data/node-0/identity-0").exists();
+    fs::create_dir(cluster.path("srv")).unwrap();
+    let (disk, machine) = (SmallDisk::mount(&cluster.path("srv"), 16 << 20).unwrap(), up());
+    eventually("the node has started", has_started);
+    drop((machine, disk));
+
+    let _machine = up();
+    let log = || fs::read_to_string(cluster.path("log")).unwrap();
+    eventually("it waits or starts", || log().contains("waiting for a disk") || has_started());
+    assert!(!has_started());
+}
