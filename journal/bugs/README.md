@@ -478,6 +478,7 @@ IDs in one row are the same bug. Those like `store-2` come from the reviews of t
 | [leads-9](leads-9.md) | fixed | `bench --history` exited with 0, with every line `kept`, though it couldn't read its blobs back | `a_bench_that_could_not_read_its_blobs_back_has_broken_a_promise` | none |
 | [report-leads](report-leads.md) | two fixed | The leads that the tests of reports left | – | – |
 | [client-leads](client-leads.md) | fixed, but three | The leads that the tests of the command line and S3 left | – | – |
+| [access-leads](access-leads.md) | fixed, or left | The leads that the tests of access and of the network left | – | – |
 | | | **Breaks no promise** | | |
 | [F2](F2.md), D7 | no promise broken | What a token's role allows: deleting any name, undoing a takedown, using up a gateway | – | – |
 | [A5](A5.md) | no promise broken | Old copies are released before a successor's fault has shown; a compaction's file is committed unread | – | – |

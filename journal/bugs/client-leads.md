@@ -20,3 +20,5 @@
 | a late completion behind a proxy that speaks HTTP/1.0 | fixed, as [clients-3](clients-3.md) |
 | 95 fields of metadata get 431; hashes that are taken and not checked | fixed, as [clients-14](clients-14.md) and [clients-8](clients-8.md) |
 | the console shows its own timeout as a failure | it says that the command may or may not have taken effect. Not tested |
+| a version 2 link of over 7 days works in its last week | it has no date of signing, so the changelog now says that |
+| one request or part of over 4 GiB | not run. By reading, its sizes and its checksums' lengths have 64 bits throughout |
