@@ -122,8 +122,8 @@ fn harmless(fleet: &Fleet, call: Heartbeat) -> Heartbeat {
     let Heartbeat { cluster, node, commit_number, high_water, sent_after, condemned_by, .. } = call;
     let (incarnation, code) = (fleet.member(node).incarnation, fleet.code);
     let joined = Joined { node, incarnation, cluster, code, commit_number, seal: None };
-    let Vitals { stored_bytes, space, file_system, .. } = call.vitals;
-    let vitals = Vitals { stored_bytes, space, file_system, ..Vitals::default() };
+    let Vitals { stored_bytes, space, file_system, is_weighing, .. } = call.vitals;
+    let vitals = Vitals { stored_bytes, space, file_system, is_weighing, ..Vitals::default() };
     // It may call no peer, so it can't tell whether its repairs would stall.
     let condition = Condition { disk: call.condition.disk, ..Condition::default() };
     Heartbeat {

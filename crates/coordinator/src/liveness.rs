@@ -179,7 +179,7 @@ impl Liveness {
         self.vitals.resize(members.len(), Vitals::default());
         for (node, (run, number, vitals)) in seen.vitals {
             if self.is_newest(txn.fleet(), node, run, number) {
-                self.vitals[node.index()] = vitals;
+                self.vitals[node.index()] = vitals.following(&self.vitals[node.index()]);
             }
         }
     }

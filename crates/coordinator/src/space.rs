@@ -132,6 +132,19 @@ mod tests {
     use super::*;
 
     #[test]
+    fn what_a_node_had_condemned_counts_until_it_has_looked_after_a_restart() {
+        let vitals = |stored, condemned, is_weighing| Vitals {
+            space: Some(Space { stored, condemned, free: 10 }),
+            is_weighing,
+            ..Vitals::default()
+        };
+        let condemned =
+            |next: Vitals| next.following(&vitals(90, 80, false)).space.unwrap().condemned;
+        let next = [vitals(90, 0, true), vitals(90, 0, false), vitals(0, 0, true)];
+        assert_eq!(next.map(condemned), [80, 0, 0]);
+    }
+
+    #[test]
     fn a_running_neighbours_garbage_counts_as_free_up_to_a_nodes_capacity() {
         let (dead_after, delete_after) = (Duration::from_secs(60), Duration::MAX);
         let (repair_rate, auto_epoch, page_size) = Default::default();

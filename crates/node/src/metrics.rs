@@ -72,6 +72,7 @@ impl Node {
         }
         Vitals {
             stored_bytes: stats.stored_bytes,
+            is_weighing: self.gc.is_weighing(),
             space: self.gc.space(),
             file_system: self.gc.file_system,
             disk_rate: self.store.background_rate(),

@@ -187,6 +187,21 @@ pub struct Vitals {
     /// How many stripes `lost` is a few of.
     #[serde(default)]
     pub lost_count: u64,
+    /// It has only just started, and doesn't know yet how much is condemned.
+    #[serde(default)]
+    pub is_weighing: bool,
+}
+
+impl Vitals {
+    /// Or a fleet with much garbage would pass for full whenever its nodes restart.
+    pub fn following(mut self, earlier: &Vitals) -> Vitals {
+        if let (true, Some(space), Some(earlier)) =
+            (self.is_weighing, &mut self.space, earlier.space)
+        {
+            space.condemned = space.condemned.max(earlier.condemned.min(space.stored));
+        }
+        self
+    }
 }
 
 /// One snapshot of the ledger, as far as it concerns one node.

@@ -93,8 +93,9 @@ pub struct Aside {
     backoffs: BTreeMap<Remnant, Backoff>,
     /// The same, and no set is empty.
     by_file: BTreeMap<Name, BTreeSet<Remnant>>,
-    /// Of the slice files among those, as they were when they were set aside.
-    pub sizes: BTreeMap<Name, u64>,
+    /// Of the slice files among those, when they were set aside. Each with the bytes that the log had
+    /// of its range, which replace none of it.
+    pub sizes: BTreeMap<Name, (u64, u64)>,
 }
 
 impl Aside {

@@ -196,6 +196,11 @@ impl Checkpoints {
         self.make_due();
     }
 
+    /// None could be read, though there has been one.
+    pub fn note_lost(&mut self) {
+        self.index = IndexFile::of_a_new_line();
+    }
+
     pub fn start_afresh(&mut self) {
         (self.afresh, self.paused) = (Afresh::Wanted, false);
     }

@@ -18,7 +18,10 @@ pub enum Error {
     FromFirstRelease,
     #[error("the data directory has format version {0}, which this program doesn't know")]
     UnknownVersion(u32),
-    #[error("the data directory has lost its identity; empty it, and the node will heal")]
+    #[error(
+        "the data directory has lost its identity, or the disk's reads are at fault; if they aren't, \
+         empty it, and the node will heal"
+    )]
     NoIdentity,
     #[error("stripe {0} is already held with another root")]
     OtherRoot(StripeId),

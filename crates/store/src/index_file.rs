@@ -88,6 +88,11 @@ impl IndexFile {
         IndexFile { generation: self.generation.wrapping_add(1), len: 0, first_len: 0 }
     }
 
+    /// For a store that can't read its checkpoint. If the next start can, that must not lead it to ours.
+    pub fn of_a_new_line() -> IndexFile {
+        IndexFile { generation: rand::random(), len: 0, first_len: 0 }
+    }
+
     /// As a checkpoint names it.
     pub fn completed(self) -> IndexFile {
         IndexFile { first_len: if self.first_len == 0 { self.len } else { self.first_len }, ..self }

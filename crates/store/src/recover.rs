@@ -46,6 +46,7 @@ pub fn recover(shared: Arc<Shared>) -> io::Result<Writer> {
     let loaded = match &newest {
         Some(newest) => newest.index.load(&shared)?,
         None if names.iter().any(|name| matches!(name, Name::Slice(..) | Name::Segment(_))) => {
+            checkpoints.note_lost();
             Loaded::Lost
         }
         None => checkpoints.save_first().map(|()| Loaded::Sound)?,

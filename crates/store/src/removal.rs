@@ -17,12 +17,13 @@ use crate::{
 
 pub type Unwanted = BTreeMap<Partition, StripeSet>;
 
-/// Which of the unwanted slivers are held or doubted, and the records that they lie in.
+/// Which of the unwanted slivers are held or doubted, and the records that they lie in. Last, those
+/// among which some may lie in a record that no entry has named.
 pub fn locate(
     shared: &Shared,
     unwanted: &Unwanted,
-) -> io::Result<(Vec<Removal>, BTreeSet<Position>)> {
-    let (mut removals, mut records) = (Vec::new(), BTreeSet::new());
+) -> io::Result<(Vec<Removal>, BTreeSet<Position>, Unwanted)> {
+    let (mut removals, mut records, mut unplaced) = (Vec::new(), BTreeSet::new(), Unwanted::new());
     for (&partition, numbers) in unwanted {
         let index = shared.index.read();
         let held = index.held_of(partition.slice, partition.axis, numbers);
@@ -31,26 +32,30 @@ pub fn locate(
         records.extend(unflushed.filter_map(|item| item.entry.record()));
         let file = index.file(partition);
         drop(index);
-        let (bytes, dead) = match file {
+        let (bytes, dead, unknown) = match file {
             Some(file) => weigh(shared, &file, &(&numbers & &file.held), &mut records)?,
-            None => (0, 0),
+            None => (0, 0, 0),
         };
+        // A salvage has looked for any that were doubted.
+        if unknown > 0 && !held.is_empty() {
+            unplaced.insert(partition, held);
+        }
         if !numbers.is_empty() {
             removals.push(Removal { partition, numbers, bytes, dead });
         }
     }
-    Ok((removals, records))
+    Ok((removals, records, unplaced))
 }
 
-/// The bytes of these slivers, and about how much of the file they take.
+/// The bytes of these slivers, about how much of the file they take, and how many entries are lost.
 pub fn weigh(
     shared: &Shared,
     file: &SliceFile,
     numbers: &StripeSet,
     records: &mut BTreeSet<Position>,
-) -> io::Result<(u64, u64)> {
+) -> io::Result<(u64, u64, u64)> {
     if numbers.is_empty() {
-        return Ok((0, 0));
+        return Ok((0, 0, 0));
     }
     let mut reader = Reader::new(shared, Purpose::Control);
     let (mut bytes, mut dead, mut unknown) = (0, 0, numbers.len());
@@ -76,5 +81,6 @@ pub fn weigh(
     Ok((
         bytes.saturating_add(guess(file.bytes)),
         dead.max(guess(file.len - file.dead.min(file.len))),
+        unknown,
     ))
 }

@@ -9,7 +9,7 @@ use crate::{
     DiskKind, Shared, Store,
     aside::Remnant,
     data_dir::Name,
-    key::Partition,
+    key::{Item, Partition},
     read::{Lookup, Reader},
     reclaim::holes,
     removal::Unwanted,
@@ -41,15 +41,15 @@ impl Store {
     /// Each with about how many more bytes it would take to replace all that it has. Like the next,
     /// this answers from memory.
     pub fn set_aside_files(&self) -> Vec<(SetAsideFile, u64)> {
-        let left = |(file, size): (SetAsideFile, u64)| {
-            (file, size.saturating_sub(self.index().partition_bytes(file.partition)))
+        let left = |(file, (size, logged)): (SetAsideFile, (u64, u64))| {
+            (file, (size + logged).saturating_sub(self.index().partition_bytes(file.partition)))
         };
         files(&self.0.shared).into_iter().map(left).collect()
     }
 
     /// What those take, beyond what the store uses of them.
     pub fn set_aside_bytes(&self) -> u64 {
-        let unused = |(SetAsideFile { partition, generation }, size): (_, u64)| {
+        let unused = |(SetAsideFile { partition, generation }, (size, _)): (_, (u64, _))| {
             let in_use = self.index().file(partition).filter(|it| it.generation == generation);
             size.saturating_sub(in_use.map_or(0, |it| it.len))
         };
@@ -78,8 +78,8 @@ impl Store {
     }
 }
 
-fn files(shared: &Shared) -> Vec<(SetAsideFile, u64)> {
-    let file = |(&name, &size): (&Name, &u64)| {
+fn files(shared: &Shared) -> Vec<(SetAsideFile, (u64, u64))> {
+    let file = |(&name, &size): (&Name, &(u64, u64))| {
         let Name::Slice(partition, generation) = name else { return None };
         Some((SetAsideFile { partition, generation }, size))
     };
@@ -89,12 +89,14 @@ fn files(shared: &Shared) -> Vec<(SetAsideFile, u64)> {
 /// Notes the sizes of the files that have been set aside since the last time.
 pub fn measure(shared: &Shared) {
     let names = BTreeSet::from_iter(shared.aside.lock().all().into_iter().map(|it| it.place().0));
-    for name in names.into_iter().filter(|it| matches!(it, Name::Slice(..))) {
+    for name in names {
+        let Name::Slice(partition, _) = name else { continue };
         let is_new = !shared.aside.lock().sizes.contains_key(&name);
         if is_new && let Ok(size @ 1..) = shared.data_dir.size(name) {
+            let logged = shared.index.read().memtable(partition).map(Item::bytes_in_memory).sum();
             let mut aside = shared.aside.lock();
             if aside.has(name) {
-                aside.sizes.insert(name, size);
+                aside.sizes.insert(name, (size, logged));
             }
         }
     }

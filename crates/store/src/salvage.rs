@@ -30,17 +30,23 @@ pub struct Lost {
     pub slivers: BTreeMap<Partition, StripeSet>,
     /// The index was lost too, so there is no telling.
     pub may_be_any: bool,
+    /// These were removed while their entries couldn't be read. Only their space is wanted.
+    #[serde(default)]
+    pub removed: BTreeMap<Partition, StripeSet>,
 }
 
 impl Lost {
     pub fn of(partition: Partition, numbers: StripeSet) -> Lost {
-        Lost { slivers: [(partition, numbers)].into(), may_be_any: false }
+        Lost { slivers: [(partition, numbers)].into(), ..Lost::default() }
     }
 
     fn add(&mut self, more: Lost) {
         self.may_be_any |= more.may_be_any;
         for (partition, numbers) in more.slivers {
             *self.slivers.entry(partition).or_default() |= &numbers;
+        }
+        for (partition, numbers) in more.removed {
+            *self.removed.entry(partition).or_default() |= &numbers;
         }
     }
 
@@ -50,7 +56,7 @@ impl Lost {
     }
 
     fn is_empty(&self) -> bool {
-        !self.may_be_any && self.slivers.is_empty()
+        !self.may_be_any && self.slivers.is_empty() && self.removed.is_empty()
     }
 }
 
@@ -163,7 +169,11 @@ impl Salvage {
         find: &mut Find,
     ) -> io::Result<()> {
         let (mut entries, position) = (Reader::new(shared, Purpose::Control), record.position);
-        let (mut slivers, mut has_strays) = (Vec::new(), false);
+        let is_removed = |key: Key| {
+            self.now.removed.get(&key.partition()).is_some_and(|it| it.contains(key.number))
+        };
+        let (mut slivers, mut has_strays) =
+            (Vec::new(), record.entries().any(|it| is_removed(it.0)));
         for (key, entry, range) in record.entries().filter(|(key, ..)| self.wants(*key, position)) {
             if !matches!(entries.look_up(key)?, Lookup::Found(found) if found.entry == entry) {
                 has_strays = true;

@@ -11,7 +11,7 @@ use bytes::Bytes;
 use protocol::{Axis, Purpose, Root};
 
 use crate::{
-    BLOCK, Error, Limits, Shared, Sliver,
+    BLOCK, DiskKind, Error, Limits, Shared, Sliver,
     append::append,
     audit::{self, Audit, Depth},
     checkpoint::Checkpoints,
@@ -331,7 +331,7 @@ impl Writer {
                 replaced.entry(key.partition()).or_default().insert(key.number);
             }
         }
-        let (_, mut records) = locate(&self.shared, &replaced)?;
+        let (_, mut records, _) = locate(&self.shared, &replaced)?;
         records.retain(|record| record.segment.is_kept);
         if !is_bulk || !records.is_empty() {
             let mut changes = Vec::from_iter(puts.iter().map(|it| (Change::put(it), &it[..])));
@@ -383,7 +383,7 @@ impl Writer {
         self.shared.damaged.lock().note([key.slice]);
         let wrong = [(key.partition(), [key.number].into())].into();
         if self.forget(&wrong, true).is_err()
-            && let Ok((removals, _)) = locate(&self.shared, &wrong)
+            && let Ok((removals, ..)) = locate(&self.shared, &wrong)
         {
             self.stop_holding(&removals, false);
         }
@@ -406,13 +406,16 @@ impl Writer {
     }
 
     fn forget(&mut self, unwanted: &Unwanted, is_damage: bool) -> Result<(), Error> {
-        let (removals, mut records) = locate(&self.shared, unwanted)?;
+        let (removals, mut records, unplaced) = locate(&self.shared, unwanted)?;
         let is_short = Space::of(&self.shared)?.is_short(&self.shared.limits);
         // A segment that isn't kept will be used again, and is better without holes.
         records.retain(|record| record.segment.is_kept || is_short);
         // With nothing to forget we commit all the same, so that no failed put can come back.
         let change = (!removals.is_empty()).then(|| Change::forget(removals, records, is_damage));
         self.commit_from_reserve(change)?;
+        if !unplaced.is_empty() && self.shared.limits.kind == DiskKind::Flash {
+            self.salvage.look_for(Lost { removed: unplaced, ..Lost::default() });
+        }
         // At once, so that the reserve gets back what this took.
         for &partition in unwanted.keys().filter(|_| is_short) {
             let file = self.shared.index.read().file(partition);

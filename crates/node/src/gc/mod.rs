@@ -12,14 +12,7 @@ mod set_aside;
 #[cfg(test)]
 mod tests;
 
-use std::{
-    collections::BTreeSet,
-    sync::{
-        Arc,
-        atomic::{AtomicU64, Ordering::Relaxed},
-    },
-    time::Duration,
-};
+use std::{collections::BTreeSet, sync::Arc, time::Duration};
 
 use futures::future::join_all;
 use parking_lot::Mutex;
@@ -62,7 +55,7 @@ pub struct GarbageCollector {
     capacity: u64,
     pub file_system: Option<u64>,
     /// As of the last scan.
-    condemned_bytes: AtomicU64,
+    condemned_bytes: Mutex<Option<u64>>,
     weights: Mutex<Weights>,
     /// `None` if the file system doesn't say.
     usage: Mutex<Option<Usage>>,
@@ -128,9 +121,14 @@ impl GarbageCollector {
         let Usage { stored, set_aside, available } = (*self.usage.lock())?;
         Some(Space {
             stored: stored + set_aside,
-            condemned: self.condemned_bytes.load(Relaxed).min(stored) + set_aside,
+            condemned: self.condemned_bytes.lock().unwrap_or(0).min(stored) + set_aside,
             free: available.min(self.capacity.saturating_sub(stored + set_aside)),
         })
+    }
+
+    /// Until its first scan.
+    pub fn is_weighing(&self) -> bool {
+        self.condemned_bytes.lock().is_none()
     }
 
     pub async fn run(&self, state: &Mutex<LocalState>, joined: Joined) {
@@ -210,11 +208,12 @@ impl GarbageCollector {
     async fn weigh(&self, condemned: Slivers) {
         let (store, mut weights) = (self.store.clone(), std::mem::take(&mut *self.weights.lock()));
         if condemned.is_empty() {
-            return self.condemned_bytes.store(0, Relaxed);
+            *self.condemned_bytes.lock() = Some(0);
+            return;
         }
         let weigh = move || (store.weigh(&condemned, &mut weights), weights);
         if let Ok((bytes, weights)) = unblock(weigh).await {
-            self.condemned_bytes.store(bytes, Relaxed);
+            *self.condemned_bytes.lock() = Some(bytes);
             *self.weights.lock() = weights;
         }
     }

@@ -455,3 +455,37 @@ fn a_file_does_not_expire_while_its_record_is_waiting_for_room() {
     store.look_again_now(None);
     assert_eq!(assert_truthful(&store, &all), 2);
 }
+
+#[test]
+fn space_comes_back_of_slivers_that_were_removed_while_their_entries_made_no_sense() {
+    let all = Vec::from_iter((0..8).map(|extent| long_sliver(0, extent)));
+    let disk = saved(Flash, all.chunks(1));
+    let (store, before) = (Stepped::open(&disk), disk.state().blocks_used());
+    disk.state().bad_block = Some((names(&disk, "slice").remove(0), 0));
+    disk.state().more_bad_blocks = 100;
+    store.wait(store.remove(slice(0), store.stored(slice(0), Axis::Primary))).unwrap();
+    store.finish_chores();
+    assert!(disk.state().blocks_used() < before - 40 && store.slices().is_empty());
+}
+
+/// The first of the two starts has written an index, and no checkpoint.
+#[test]
+fn a_checkpoint_that_can_be_read_again_does_not_lead_to_the_index_that_was_made_without_it() {
+    let (all, disk) = ([long_sliver(0, 0)], disk_of(Hdd, 0));
+    let store = Stepped::open(&disk);
+    store.put_now(&all, Purpose::Copy);
+    store.1.lock().checkpoints.rewrite_index();
+    store.finish_chores();
+    drop(store);
+    disk.state().lie = Some(Lie { fails: false, share: 1.0, seed: 0 });
+    disk.state().unwritable = Some("checkpoint");
+    let store = Stepped::open(&disk);
+    store.put_now(&[long_sliver(1, 0)], Purpose::Copy);
+    store.finish_chores();
+    drop(store);
+    disk.state().lie = None;
+    disk.state().unwritable = None;
+    let store = Stepped::open(&disk);
+    store.look_again_now(None);
+    assert_eq!(assert_truthful(&store, &all), 1);
+}
