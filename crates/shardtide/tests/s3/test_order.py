@@ -174,8 +174,9 @@ class Tries(Case):
         return Signed(method, f"/{self.bucket}/a", sha256(body), headers, when).send(body)[0]
 
     def test_a_try_with_no_id_does_not_follow_its_retry_whatever_its_clients_clock(self):
-        for request, status in self.requests():
-            for clock in -300, 0, 300:
+        # The clocks share a token, so the slowest goes first.
+        for clock in -300, 0, 300:
+            for request, status in self.requests():
                 self.assertEqual(self.signed(clock, *request), status)
                 self.assertEqual(self.signed(clock, "PUT", master := os.urandom(8)), 200)
                 for held_up in 60, 4:
