@@ -476,6 +476,9 @@ IDs in one row are the same bug. Those like `store-2` come from the reviews of t
 | [clients-10](clients-10.md) | fixed | `stat` showed 100 of a blob's names as if they were all | `a_list_of_names_that_is_cut_says_so` | two fields |
 | [words-9](words-9.md) | fixed | `stat` and `fsck --findings` cut their lists of names without saying so | `a_list_of_names_that_is_cut_says_so` | two fields |
 | [leads-9](leads-9.md) | fixed | `bench --history` exited with 0, with every line `kept`, though it couldn't read its blobs back | `a_bench_that_could_not_read_its_blobs_back_has_broken_a_promise` | none |
+| [plan-4](plan-4.md) | fixed | A gateway whose uploads filled its link failed both `/readyz` and `/readyz/reads` | `scripts/repros plan-4` only | none |
+| [plan-5](plan-5.md) | fixed | `status` called blobs lost that every gateway could read, when nodes only couldn't reach a coordinator | `no_blob_is_called_lost_while_a_gateway_reaches_its_dead_nodes` | a field in `Announce` and in `status`; a loss shows only once the gateways have noticed too |
+| [plan-6](plan-6.md) | fixed | `fsck --nodes` of a sound node hung while over 2f shards were away | `a_sound_node_passes_while_too_few_others_are_up_to_vouch` | none |
 | [report-leads](report-leads.md) | two fixed | The leads that the tests of reports left | – | – |
 | [client-leads](client-leads.md) | fixed, but three | The leads that the tests of the command line and S3 left | – | – |
 | [access-leads](access-leads.md) | fixed, or left | The leads that the tests of access and of the network left | – | – |

@@ -8,7 +8,7 @@
 
 **The same mistake.** By reading, a 410 for a blob that was revived after the backup. Nor does the job's own list of blobs (`Worker::list`) wait for the nodes to vouch.
 
-**Fix.** A gateway passes on a denial of a job's scope, or a job that has passed, only once the nodes have vouched for the ledger. A coordinator finishes such a job only after its rollback check. A job that finds damage needs neither, since it is wanted most when too few nodes are up.
+**Fix.** A gateway passes on a denial of a job's scope, or a job that has passed, only once the nodes have vouched for the ledger, [unless it is of some nodes](plan-6.md). A coordinator finishes such a job only after its rollback check. A job that finds damage needs neither, since it is wanted most when too few nodes are up.
 
 **Test.** `a_ledger_restored_while_everything_is_down_is_noticed`, and `scripts/repros words-3`.
 

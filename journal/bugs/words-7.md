@@ -8,7 +8,7 @@
 
 **The same mistake.** By reading, `Silent`, `CrashLoop` and `Unreachable` hide a full or unwritable disk in the same way. `/readyz/reads` was 200 with three dead disks, while reads failed.
 
-**Fix.** A gateway's probe asks each node whether it has joined, and whether its disk reads, writes and has room. [Readiness](../../crates/client/src/readiness.rs) goes by all of that, beside the ledger's diagnosis. A probe that isn't answered counts against its node.
+**Fix.** A gateway's probe asks each node whether it has joined, and whether its disk reads, writes and has room. [Readiness](../../crates/client/src/readiness.rs) goes by all of that, beside the ledger's diagnosis.
 
 **Test.** `a_gateway_is_ready_only_for_what_the_nodes_would_do`, `a_gateway_is_not_ready_while_the_disks_fail_their_reads`, and `scripts/repros words-7`.
 

@@ -2,7 +2,7 @@
 
 use std::time::Duration;
 
-use protocol::fsck::{FsckJob, GetFsck};
+use protocol::fsck::{FsckJob, FsckScope, GetFsck};
 use tokio::time::{Instant, sleep};
 
 use crate::{Client, Result};
@@ -13,8 +13,9 @@ impl Client {
         let began = Instant::now();
         loop {
             let job = self.relay(&GetFsck { id }).await?;
-            if job.has_passed() {
-                // That denies any blob which the ledger has lost.
+            // That denies any blob which the ledger has lost. Of some nodes it says only that their
+            // disks are sound, which an operator has to know when too few others are up to vouch.
+            if job.has_passed() && !matches!(job.scope, FsckScope::Nodes(_)) {
                 self.check_may_deny().await?;
             }
             if !job.is_running() || began.elapsed() >= time_limit {

@@ -53,18 +53,32 @@ fn reported(fleet: &Fleet, liveness: &Liveness) -> (BTreeSet<StripeId>, u64) {
     (some, count)
 }
 
-/// The stripes of the volumes that can't be read at all.
-fn in_volumes_out_of_reach(cache: &LedgerCache) -> u64 {
-    let fleet = &cache.view().fleet;
-    let volumes = fleet.volumes().filter(|&it| fleet.is_out_of_reach(it, Epoch(0)));
-    volumes.map(|volume| cache.stripes_in(volume)).sum()
-}
-
 impl Coordinator {
+    /// Those that may have stripes out of reach. Dead means only that no coordinator has heard a
+    /// node, so a gateway that reaches enough of them knows better. One that can only read may be
+    /// counting on previous holders, who lack the latest uploads.
+    fn volumes_out_of_reach(&self, fleet: &Fleet) -> Vec<Volume> {
+        let readers = Vec::from_iter(self.processes.report().into_iter().filter(|it| it.can_read));
+        let is_reached = |volume| {
+            let is_all_away = fleet.is_out_of_reach(volume, Epoch(0));
+            readers.iter().any(|gateway| is_all_away || gateway.unready.is_none())
+        };
+        let suspects = fleet.volumes().filter(|&it| fleet.is_out_of_reach(it, fleet.epoch));
+        suspects.filter(|&volume| !is_reached(volume)).collect()
+    }
+
+    /// The stripes of the volumes that can't be read at all.
+    fn in_volumes_out_of_reach(&self, cache: &LedgerCache) -> u64 {
+        let fleet = &cache.view().fleet;
+        let volumes = self.volumes_out_of_reach(fleet).into_iter();
+        let volumes = volumes.filter(|&it| fleet.is_out_of_reach(it, Epoch(0)));
+        volumes.map(|volume| cache.stripes_in(volume)).sum()
+    }
+
     /// At least so many can't be read. A blob that a rebuild has given up counts as one.
     pub(crate) fn lost_stripes(&self, cache: &LedgerCache, liveness: &Liveness) -> u64 {
         let fleet = &cache.view().fleet;
-        let away = in_volumes_out_of_reach(cache).max(self.stripes_out_of_reach.load(Relaxed));
+        let away = self.in_volumes_out_of_reach(cache).max(self.stripes_out_of_reach.load(Relaxed));
         reported(fleet, liveness).1.max(away).saturating_add(fleet.lost_blobs)
     }
 
@@ -139,10 +153,10 @@ impl Coordinator {
     async fn out_of_reach(&self) -> OutOfReach {
         let (fleet, in_whole_volumes) = {
             let cache = self.ledger.cache();
-            (cache.view().fleet.clone(), in_volumes_out_of_reach(&cache))
+            (cache.view().fleet.clone(), self.in_volumes_out_of_reach(&cache))
         };
         let mut found = OutOfReach::default();
-        for volume in fleet.volumes().filter(|&it| fleet.is_out_of_reach(it, fleet.epoch)) {
+        for volume in self.volumes_out_of_reach(&fleet) {
             let Ok(last) = self.ledger.reader().last_stripes(volume, EXTENTS_SAMPLED).await else {
                 break;
             };

@@ -255,6 +255,7 @@ fn to_coordinator(cluster: ClusterId) -> Vec<Vec<u8>> {
         spell(
             b'c',
             protocol::processes::Announce {
+                can_read: true,
                 name: name(),
                 run: 1,
                 stopping: true,

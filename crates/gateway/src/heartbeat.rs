@@ -14,7 +14,8 @@ pub async fn run(client: &Client, name: &str, hosts: &[String], stop: Cancellati
     let run = rand::random();
     let word = |stopping| {
         let unready = client.check_ready(Service::Uploads).err().map(|why| why.cause());
-        Announce { name: name.into(), run, stopping, unready, hosts: hosts.into() }
+        let can_read = client.check_cluster(Service::Reads).is_ok();
+        Announce { name: name.into(), run, stopping, unready, hosts: hosts.into(), can_read }
     };
     let beat = async {
         loop {

@@ -22,6 +22,9 @@ pub struct Announce {
     /// Its machine's name and addresses, by any of which a node there may go.
     #[serde(default)]
     pub hosts: Vec<String>,
+    /// It is a gateway, and reaches enough working nodes to read every volume.
+    #[serde(default)]
+    pub can_read: bool,
 }
 
 #[derive(Clone, Debug, PartialEq, Serialize, Deserialize, ToSchema)]
@@ -36,6 +39,9 @@ pub struct ProcessStatus {
     /// Its machine's name and addresses.
     #[serde(default)]
     pub hosts: Vec<String>,
+    /// It is a gateway that runs, and reaches enough working nodes to read every volume.
+    #[serde(default)]
+    pub can_read: bool,
 }
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize, ToSchema)]

@@ -131,8 +131,9 @@ impl Worker<'_> {
         let asked = stripes_by_volume(blobs.iter().map(|(_, dated)| &dated.blob));
         let (fleet, replies) = self.ask_about(&asked).await?;
         if self.must_wait(&fleet, &replies) {
+            let silent = replies.iter().filter(|(_, reply)| reply.is_none()).map(|(&it, _)| it);
             self.row = before;
-            return self.wait_for(&fleet, &replies, asking.elapsed()).await;
+            return self.wait_for(&fleet, silent.collect(), asking.elapsed()).await;
         }
         self.row.job.waiting_for.clear();
         self.note_failures(&fleet, &Vec::from_iter(asked.keys().copied()), &replies);
@@ -176,18 +177,32 @@ impl Worker<'_> {
                 job.findings += 1;
             }
         }
+        if self.row.job.has_passed() && !self.is_vouched_for(&fleet).await {
+            let holders = fleet.committee.iter().take(1).flatten().map(|it| it.holder);
+            let silent = holders.filter(|&node| fleet.member(node).is_dead()).collect();
+            self.row = before;
+            return self.wait_for(&fleet, silent, asking.elapsed()).await;
+        }
         self.save(findings, whole).await
+    }
+
+    /// A restored ledger lacks blobs, so its list is good only once the nodes have vouched. A new
+    /// cluster has nobody to do that.
+    async fn is_vouched_for(&self, fleet: &Fleet) -> bool {
+        match fleet.founded() {
+            Some(_) => self.coordinator.prove(vec![], |_| ready(Ok(())).boxed()).await.is_ok(),
+            None => fleet.doubt().is_none(),
+        }
     }
 
     /// Leaves a page for later. The nodes that come back may have their scrub to finish first.
     async fn wait_for(
         &mut self,
         fleet: &Fleet,
-        replies: &Replies,
+        silent: BTreeSet<NodeId>,
         pause: Duration,
     ) -> ledger::Result<()> {
-        let silent = replies.iter().filter(|(_, reply)| reply.is_none());
-        let names = silent.map(|(&node, _)| fleet.member(node).profile.name.clone());
+        let names = silent.into_iter().map(|node| fleet.member(node).profile.name.clone());
         self.row.job.waiting_for = names.collect();
         if !self.reads() {
             self.row.job.state = FsckState::Scrubbing;
@@ -377,10 +392,6 @@ impl Worker<'_> {
         whole: Vec<(ContentId, CommitNumber, Date)>,
     ) -> ledger::Result<()> {
         let (row, worker) = (self.row.clone(), self.coordinator.fscks.worker);
-        if row.job.has_passed() {
-            // A restored ledger lacks blobs, so its list is good only once the nodes have vouched.
-            self.coordinator.prove(vec![], |_| ready(Ok(())).boxed()).await?;
-        }
         let saved = self.coordinator.ledger.transact(vec![], move |txn| {
             whole
                 .into_iter()

@@ -89,8 +89,14 @@ impl Coordinator {
         let run = rand::random();
         let news = |stopping| {
             let mut heard = std::mem::take(&mut *self.processes.heard.lock());
-            let announce =
-                Announce { name: name.clone(), run, stopping, unready: None, hosts: hosts.clone() };
+            let announce = Announce {
+                name: name.clone(),
+                run,
+                stopping,
+                unready: None,
+                hosts: hosts.clone(),
+                can_read: false,
+            };
             heard.extend(just_heard(ProcessRole::Coordinator, announce));
             heard
         };

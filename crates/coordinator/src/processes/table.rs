@@ -43,6 +43,7 @@ impl ProcessTable {
                 stopping: false,
                 unready: None,
                 hosts: vec![],
+                can_read: false,
             };
             self.hear(ProcessRole::Standby, announce, now);
         }
@@ -72,7 +73,9 @@ impl ProcessTable {
             };
             let unready = last.unready.filter(|_| state == ProcessState::Running);
             let (name, silent_seconds) = (last.name.clone(), silence.as_secs());
-            ProcessStatus { role, name, state, unready, silent_seconds, hosts: last.hosts.clone() }
+            let (hosts, can_read) =
+                (last.hosts.clone(), last.can_read && state == ProcessState::Running);
+            ProcessStatus { role, name, state, unready, silent_seconds, hosts, can_read }
         };
         self.0.iter().map(status).collect()
     }
@@ -93,7 +96,14 @@ mod tests {
     }
 
     fn hear(table: &mut ProcessTable, name: &str, (at, run, stopping): (u64, u64, bool)) {
-        let announce = Announce { name: name.into(), run, stopping, unready: None, hosts: vec![] };
+        let announce = Announce {
+            name: name.into(),
+            run,
+            stopping,
+            unready: None,
+            hosts: vec![],
+            can_read: false,
+        };
         table.hear(ProcessRole::Gateway, announce, Duration::from_secs(at));
     }
 

@@ -126,3 +126,10 @@ async fn a_job_waits_for_a_fleet_that_is_off() {
     }
     assert_eq!(client.await_fsck(id, LONG).await.unwrap().found.unreadable, 0);
 }
+
+#[tokio::test(flavor = "multi_thread", worker_threads = 2)]
+async fn a_sound_node_passes_while_too_few_others_are_up_to_vouch() {
+    let (mut fleet, _) = with_a_blob().await;
+    (1..4).for_each(|nth| drop(fleet.stop(nth)));
+    assert!(fsck(&fleet, FsckScope::Nodes(vec!["node-0".into()])).await.has_passed());
+}

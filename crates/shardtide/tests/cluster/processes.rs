@@ -17,7 +17,7 @@ use protocol::{
 use tokio::runtime::Runtime;
 use wire::Network;
 
-use crate::harness::{Cluster, SMALL, Servers, eventually, isolated, nodes, psql};
+use crate::harness::{Blob, Cluster, SMALL, Servers, eventually, isolated, nodes, psql};
 
 #[track_caller]
 fn await_states(cluster: &Cluster, expected: &[(&str, ProcessState)]) {
@@ -76,8 +76,14 @@ fn a_first_start_waits_until_status_has_the_gateways_as_ready() {
     let _entered = runtime.enter();
     let coordinator = Network::new(&cluster.secret().parse().unwrap()).peer(&cluster.coordinator());
     let announce = |unready| {
-        let word =
-            Announce { name: "late".into(), run: 1, stopping: false, unready, hosts: vec![] };
+        let word = Announce {
+            name: "late".into(),
+            run: 1,
+            stopping: false,
+            unready,
+            hosts: vec![],
+            can_read: false,
+        };
         runtime.block_on(coordinator.call(&word)).unwrap();
     };
     let status = || runtime.block_on(coordinator.call(&GetStatus)).unwrap();
@@ -126,4 +132,22 @@ fn after_a_failover_status_counts_one_standby_fewer() {
     shows("coordinator, 2 standbys");
     servers.primary().kill();
     shows("1 of 2 standbys");
+}
+
+#[test]
+fn no_blob_is_called_lost_while_a_gateway_reaches_its_dead_nodes() {
+    let cluster = Cluster::up(SMALL);
+    cluster.put(&Blob::random(1000));
+    cluster.kill(&nodes(0..3));
+    eventually("it is named", || !cluster.status().lost_blobs.is_empty());
+
+    let runtime = Runtime::new().unwrap();
+    let _entered = runtime.enter();
+    let coordinator = Network::new(&cluster.secret().parse().unwrap()).peer(&cluster.coordinator());
+    let (name, unready, hosts) = ("another".into(), Some(Cause::Nodes), vec![]);
+    let word = Announce { name, run: 1, stopping: false, unready, hosts, can_read: true };
+    eventually("the gateway is believed", || {
+        runtime.block_on(coordinator.call(&word)).unwrap();
+        cluster.status().lost_blobs.is_empty()
+    });
 }
