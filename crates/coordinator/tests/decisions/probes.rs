@@ -3,7 +3,7 @@
 use std::time::Duration;
 
 use ledger::{on_both_databases, testing::Scratch};
-use protocol::fleet::Fault;
+use protocol::{RpcError, fleet::Fault};
 use tokio::{
     io::copy_bidirectional,
     net::{TcpListener, TcpStream},
@@ -34,7 +34,10 @@ async fn a_node_is_unreachable_only_if_no_coordinator_can_call_it(db: &Scratch) 
     let address = for_one_caller(NODES_ADDRESS.clone()).await;
     let joined = can_call.join_at(address, NODES, None).await.unwrap();
     let is_unreachable = async || {
-        hears.heartbeat(joined).await.unwrap();
+        // A busy coordinator hears a heartbeat that it refuses so.
+        if let Err(why) = hears.heartbeat(joined).await {
+            assert_eq!(why, RpcError::unavailable("the ledger is slow"));
+        }
         hears.fleet().await.member(joined.node).fault() == Some(Fault::Unreachable)
     };
 
