@@ -28,5 +28,11 @@ So `rebuilders_keep_together_with_next_to_no_cache` holds the mean of its four s
 
 ## Three scans
 
-Since the fixes that followed d0dc5ecb, seed 4 has the busiest helper read 3.02 times what it stores, where no seed may pass 2.5. The change was on time. It has not been traced: one of those fixes may have made this worse,
-or only have given the seed another history. `rebuilders_keep_together_with_next_to_no_cache` keeps its seeds and limits, and is expected to fail at that seed. So nothing checks the mean meanwhile.
+On a6f11765 seed 4 had the busiest helper read 3.02 times what it stores, where no seed may pass 2.5. The change was on time. Seeds 1 to 16, on that commit and the one before its fixes:
+
+| | the busiest helper read, in T | mean | over 2.0 |
+| --- | --- | --- | --- |
+| d0dc5ecb | 1.11 to 2.21 | 1.39 | 1 |
+| a6f11765 | 1.10 to 3.02 | 1.58 | 4 |
+
+That is too few to show that it has grown worse, or that it hasn't. Later commits gave seed 4 another history, and `rebuilders_keep_together_with_next_to_no_cache` is an ordinary test again. Nothing was fixed, so any change to the code may make it fail.
