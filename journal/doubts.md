@@ -67,3 +67,6 @@ On real processes, with both probes made to say that the disk is well, the four 
 - The list has at most 65,536 places. What a salvage can't read beyond that is not searched again.
 - A doubted sliver of a lost stripe stays until its blob is deleted. Its file gets holes, and no compaction.
 - A previous holder that has doubted a sliver counts against f until it is released, even if the doubt has ended.
+- A hard disk usually sets the stale end of its last segment aside at a restart. For `--delete-after` it then answers as salvaging, so as a leaver it stays while a blob that it lacks is lost.
+- `fsck` and the scrub don't verify the log's headers, the index or the trailers. Only a change does.
+- Identity files that both make no sense at a start are [written again](bugs/last-1.md), and [flash that has lost all its files](bugs/doubt-4.md) needs room for a second copy.

@@ -13,3 +13,5 @@ The script waits for that disk, so that the machine's other nodes run meanwhile,
 
 **Cost.** Two `stat` calls for each put. A node whose directory is renamed while it runs is replaced. Whoever gives a disk up for good must take its line out of the notes.
 A disk that has never been mounted at a start is in no notes: only `--require-mount` covers that.
+
+**Later.** A script that was stopped while it waited left a `sleep` behind with its lock, so an `up` within half a second failed with "is in use". Running this bug's script again showed that. `up` now waits 3 s for the lock. The second test restarts the script as it waits.

@@ -86,6 +86,9 @@ fn the_fleets_script_waits_for_a_disk_that_it_has_had() {
         let log = || fs::read_to_string(cluster.path("log")).unwrap();
         eventually("it says what it waits for", || log().contains("waiting for a disk"));
         assert!(files(&point).is_empty());
+        drop(machine);
+        let machine = up();
+        eventually("it can be restarted meanwhile", || log().contains("waiting for a disk"));
         let disk = SmallDisk::mount(&point, 16 << 20).unwrap();
         eventually("the node has started", has_started);
         drop((machine, disk));
