@@ -315,7 +315,7 @@ IDs in one row are the same bug. Those like `store-2` come from the reviews of t
 | [D11](D11.md) | fixed | `put` never got past parts with dead holders | `put_sends_again_a_part_whose_holders_are_dead_and_replaced` | it may send parts again |
 | | | **Fixed: late changes** | | |
 | [plan-2](plan-2.md) | fixed | A dead successor kept another from going round a leaver that trickled | `a_dead_successors_shards_keep_no_other_from_going_round_its_leaver` | none |
-| [sweep-2](sweep-2.md) | fixed | Under Red Stuff one slow helper set the speed of a rebuild | `a_helper_whose_disk_is_slow_holds_up_no_rebuild` | some symbols are fetched twice |
+| [sweep-2](sweep-2.md) | fixed | Under Red Stuff one slow helper set the speed of a rebuild | `a_helper_that_is_slow_holds_up_no_rebuild` | some symbols are fetched twice |
 | [heal-5b](heal-5b.md) | fixed | Raising and lowering the repair rate multiplied the bound | `setting_the_same_rate_again_leaves_the_bound_and_so_does_a_pause` | a stored field |
 | [core-7](core-7.md) | fixed | Under Red Stuff an added node got whole columns | `an_added_node_gets_no_whole_column` | none |
 | [core-6](core-6.md) | fixed | Under Red Stuff a rebuild was served from released copies, by a few old nodes | `a_shard_is_asked_of_its_holder_and_not_of_a_node_that_has_yet_to_delete_it` | none |

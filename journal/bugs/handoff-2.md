@@ -11,3 +11,6 @@
 **Test.** `a_leaver_that_freezes_on_and_off_is_gone_round`, `copying_gets_half_of_the_time_that_is_left_and_gets_it_again_if_it_was_faster`.
 
 **Cost.** A change that is slow for another reason tries a rebuild a few times, for one pass or 5 s each. The bound is unchanged.
+
+**What remains.** In the simulator, a leaver that runs for 2 ms in every 2.4 s still made a short change late: 74 s of 47, where it had been 187. Abandoning the copies that were under way changed nothing.
+Probably each pass loses seconds to that leaver's inventory, so that the rebuild seems the slower. It was not traced, nor tried on real processes.

@@ -6,8 +6,8 @@
 
 **Cause.** Every limit over f failed once a node would pass 75%, and the plan by capacity then filled nodes to 90% with no limit.
 
-**Fix.** One rule for every limit, f included. It is passed over only if it would make the fleet 73% full, from where a node's leeway can stop uploads, and going by capacity would make it at least 10 points less. That is worked out from the shares, so it doesn't depend on who holds what. `retire`, `epoch plan`, `epoch advance` and `status` say when the next change would take a rack past f or 2f.
+**Fix.** One rule for every limit, f included. It is passed over only if it would make the fleet 73% full, from where a node's leeway can stop uploads, and going by capacity would make it at least 10 points less. For a limit of 2f it is 78%, since past that a rack's loss makes blobs unreadable: at 73% one dead node took a half-empty fleet there. That is worked out from the shares, so it doesn't depend on who holds what. `retire`, `epoch plan`, `epoch advance` and `status` say when the next change would take a rack past f or 2f.
 
-**Test.** `like_racks_keep_their_limit_however_full_they_are`, `a_plan_says_that_it_takes_a_rack_past_f_or_2f`. The script now retires its nodes before it fills the fleet, since that would be refused afterwards ([handoff-3](handoff-3.md)).
+**Test.** `like_racks_keep_their_limit_however_full_they_are`, `a_rack_that_has_lost_a_node_takes_no_other_past_2f_while_uploads_go_on`, `a_plan_says_that_it_takes_a_rack_past_f_or_2f`. The script now retires its nodes before it fills the fleet, since that would be refused afterwards ([handoff-3](handoff-3.md)).
 
 **Cost.** Racks whose sizes differ by under a seventh keep their limit until uploads stop.

@@ -8,6 +8,6 @@
 
 **Fix.** Once [half of the change's time](handoff-2.md) is up, a batch stops waiting for helpers that take 2 s more than twice as long as most do, if others can take their place. They are left out until the pass ends or runs short of helpers.
 
-**Test.** `a_helper_whose_disk_is_slow_holds_up_no_rebuild`.
+**Test.** `a_helper_that_is_slow_holds_up_no_rebuild`.
 
 **Cost.** What they had been asked for is fetched twice. A repair outside a change has no bound, and still waits for them.

@@ -27,7 +27,6 @@ tests! {
     a_successor_that_can_call_no_node_makes_no_change_late: "cut-off",
     a_successor_that_cannot_call_some_nodes_makes_no_change_late: "partly-cut-off",
     a_successor_whose_link_drops_large_packets_makes_no_change_late: "drops-large-packets",
-    a_leaver_that_freezes_on_and_off_is_gone_round: "leaver-stutters",
     a_successor_whose_disk_hangs_makes_no_change_late: "hangs",
     a_stayer_whose_disk_hangs_makes_no_change_late: "stayer-hangs",
     healing_rot_leaves_the_helpers_time_to_read_back: "rots-twice",
@@ -36,7 +35,12 @@ tests! {
 }
 
 #[test]
-fn a_helper_whose_disk_is_slow_holds_up_no_rebuild() {
+fn a_leaver_that_freezes_on_and_off_is_gone_round() {
+    simulate(1, "leaver-stutters", &["--red-stuff"]);
+}
+
+#[test]
+fn a_helper_that_is_slow_holds_up_no_rebuild() {
     simulate(1, "helper-is-slow", &["--red-stuff"]);
 }
 

@@ -32,6 +32,10 @@ const USABLE: f64 = 0.9;
 /// From this fill on, nodes that are over their shares by no more than their leeway stop uploads.
 const CROWDED: f64 = Fleet::REFUSE_UPLOADS_AT / (1.0 + LEEWAY);
 
+/// The same for a limit of 2f. Past that a domain's loss makes blobs unreadable, so it holds until
+/// uploads are about to stop.
+const CROWDED_AT_2F: f64 = Fleet::REFUSE_UPLOADS_AT - 0.02;
+
 /// How much less full the fleet must be without a limit on domains, for that limit to be raised.
 const WORTHWHILE_RELIEF: f64 = 0.1;
 
@@ -146,7 +150,10 @@ fn limits_in_order(
         |domain| Some((domain, divide(code, candidates, domain, node)?.fill(code, shard_bytes)));
     let mut all = Vec::from_iter(domain_limits(code, candidates).into_iter().filter_map(with_fill));
     let by_capacity = all.last().map_or(0.0, |&(_, fill)| fill);
-    all.sort_by_key(|&(_, fill)| fill > CROWDED && fill - by_capacity >= WORTHWHILE_RELIEF);
+    all.sort_by_key(|&(domain, fill)| {
+        let crowded = if domain == Some(2 * code.tolerance()) { CROWDED_AT_2F } else { CROWDED };
+        fill > crowded && fill - by_capacity >= WORTHWHILE_RELIEF
+    });
     all.into_iter().map(|(domain, _)| domain).collect()
 }
 

@@ -163,6 +163,10 @@ fn a_rack_goes_over_f_only_if_the_others_are_full() {
     fleet.volumes[0].slice_bytes = TB / 125;
     fleet.change().unwrap();
     assert!(fleet.thickest_domain() <= 100);
+    // At f the others would stop uploads.
+    fleet.volumes[0].slice_bytes = TB / 110;
+    fleet.change().unwrap();
+    assert!(fleet.thickest_domain() <= 200 && fullest(&fleet) < 0.8);
     fleet.volumes[0].slice_bytes = TB / 50;
     fleet.change().unwrap();
     assert!(fleet.thickest_domain() > 100 && fleet.imbalance() <= 1.0);
@@ -261,6 +265,17 @@ fn like_racks_keep_their_limit_however_full_they_are() {
             assert_eq!(fleet.thickest_domain(), n / racks as usize, "at {percent}%");
         }
     }
+}
+
+#[test]
+fn a_rack_that_has_lost_a_node_takes_no_other_past_2f_while_uploads_go_on() {
+    let mut fleet = Fleet::new(100, 10);
+    (0..15).for_each(|nth| fleet.add(TB, Some(nth % 5)));
+    fleet.change().unwrap();
+    fill_to(&mut fleet, 0.51);
+    fleet.nodes.remove(&NodeId(0));
+    fleet.change().unwrap();
+    assert_eq!(fleet.thickest_domain(), 20);
 }
 
 #[test]

@@ -41,7 +41,7 @@ pub enum FailedHolder {
     DropsLargePackets,
     /// Its predecessor freezes for a moment, again and again
     LeaverStutters,
-    /// Its predecessor is dead, and a helper's disk is slow
+    /// Its predecessor is dead, and a helper does that
     HelperIsSlow,
     /// Its disk hangs
     Hangs,
@@ -87,8 +87,14 @@ impl FailedHolder {
             return stayer_hangs(scheme).await;
         }
         let (nodes, leavers) = if let Returns | Thaws = self { (50, 4) } else { (20, 1) };
-        let shape = Shape { nodes, leavers, blobs: 40, ..Storm::AtOnce.shape() };
+        let blobs = if self == LeaverStutters { 160 } else { 40 };
+        let shape = Shape { nodes, leavers, blobs, ..Storm::AtOnce.shape() };
         let mut scenario = shape.scenario(scheme);
+        // At a low rate a node that wakes makes up for the time that it has lost.
+        if let LeaverStutters | HelperIsSlow = self {
+            let times = if self == LeaverStutters { 5 } else { 4 };
+            scenario.settings.repair_rate = Some(times * shape.rate(scenario.code));
+        }
         // With next to nothing to move, the bound is hardly more than its fixed part.
         if let CutOff | PartlyCutOff | DropsLargePackets | Hangs = self {
             let settings = &mut scenario.settings;
@@ -134,23 +140,19 @@ impl FailedHolder {
             CutOff => _cut = Some(cut_off_from(&nodes, 0)),
             PartlyCutOff => _cut = Some(cut_off_from(&nodes[..6], 0)),
             DropsLargePackets => _cut = Some(cut_off_from(&nodes, 1400)),
-            HelperIsSlow => {
-                nodes[0].stop();
-                nodes[1].machine.condition().disk_slowness = seconds(4.8);
-                let began = now();
-                let is_ready = |it: &Status| it.nodes[shape.nodes].unready_slices == 0;
-                await_status(&cluster, is_ready).await;
-                return judge(&[("seconds until the successor was ready", now() - began, bound)]);
-            }
-            LeaverStutters => {
-                while cluster.fleet().is_some_and(|it| it.change().is_some()) {
-                    nodes[0].machine.freeze();
-                    sleep(seconds(2.0)).await;
-                    nodes[0].machine.thaw();
-                    sleep(seconds(0.1)).await;
+            HelperIsSlow | LeaverStutters => {
+                let slow = &nodes[usize::from(self == HelperIsSlow)];
+                if self == HelperIsSlow {
+                    nodes[0].stop();
                 }
-                let status = await_status(&cluster, |it| !it.changing).await;
-                return judge_finish(&status, &[]);
+                let began = now();
+                while cluster.fleet().is_none_or(|it| it.shares()[shape.nodes].unready > 0) {
+                    slow.machine.freeze();
+                    sleep(seconds(2.4)).await;
+                    slow.machine.thaw();
+                    sleep(seconds(if self == LeaverStutters { 0.01 } else { 0.002 })).await;
+                }
+                return judge(&[("seconds until the successor was ready", now() - began, bound)]);
             }
             Hangs => successors[0].machine.condition().disk_hangs = true,
             _ => unreachable!(),
