@@ -119,6 +119,9 @@ IDs in one row are the same bug. Those like `store-2` come from the reviews of t
 | [doubt-1](doubt-1.md) | fixed | A rebuild took what the nodes couldn't read for absent | `a_store_that_cannot_read_what_it_has_set_aside_is_still_salvaging` | a zeroed log counts against f in a rebuild |
 | [last-2](last-2.md) | fixed | A rebuild took garbage for absent slivers and edits | `nodes_that_can_not_give_the_last_rows_that_they_have_stored_count_as_missing` | a field in the identity |
 | [again-1](again-1.md) | fixed | A rebuild that resumed kept what it had learned while the nodes couldn't read | `nodes_that_can_not_give_the_last_rows_that_they_have_stored_count_as_missing` | it starts over once a node has finished salvaging |
+| [again-2](again-2.md) | fixed as far as it can be | Nodes that retired under 6b9345b got shards again in a rebuild, with no word. If they still have slivers it can only say so | `nor_with_one_that_retired_before_there_were_memos` | none |
+| [again-4](again-4.md) | fixed | One stale node made an unanswered hold count again in a rebuild | `a_hold_is_made_though_no_node_has_vouched_for_the_ledger` | none |
+| [again-5](again-5.md) | fixed | A retired directory that was listed first took the place of the live node of its name | `but_not_one_that_has_retired_and_left_its_name_to_another` | none |
 | [upgrading-1](upgrading-1.md) | fixed | A rebuild left out, as deleted, blobs that an earlier one had given up | `a_blob_that_a_rebuild_could_not_find_does_not_pass_for_deleted_in_the_next` | tombstones from before the upgrade are not believed |
 | [upgrading-11](upgrading-11.md) | fixed | After a rebuild with one stale node, deleted space didn't come back for a week | `a_stripe_that_is_deleted_beside_a_fragment_is_not_spared_with_it` | some memory; a restart forgets it |
 | [upgrading-4](upgrading-4.md) | fixed | A backup from before the record, on which an old coordinator had run, hid its gap | `a_backup_from_before_the_record_is_a_gap_whatever_its_commit_number` | none |

@@ -11,3 +11,5 @@
 **Test.** `a_first_local_up_that_is_interrupted_keeps_what_it_has_certified`.
 
 **Cost.** None.
+
+**Since.** That test hung once. A signal that came just as the cluster was up went to the start, which had ended, and not to the wait that follows. `local up` now listens from before the start.

@@ -64,3 +64,7 @@ Two more such refusals follow superseded changes, and have no test either: what 
 
 In seed 11003677 of f5fe1444 the ledger went back 4 s after a rebuild, and the next was refused with every node listed. Probably the memos were from before the first. Other code gives that seed another history. `a_rebuild_with_every_node_is_not_refused_seconds_after_another` is expected to fail on one way to such a refusal, which may or may not be the seed's:
 the first rebuild gives shards to nodes that had missed a change, and the others' memos name them before they have new memos of their own. To count such a node for its disk's ID would also count an old copy of that disk, so that was not done.
+
+Seed 4 of `lost-ledgers` at ed0174b4 had another way, which is fixed. A rebuild's change finished within half a second, and the coordinator was then cut off. Nodes took a memo only from a coordinator that had passed the rollback check,
+so by the log's times most still had theirs from before the rebuild, while one knew of the finish. Those then counted as having missed a change. Now a memo from before a rebuild gives way to any of the rebuilt ledger's
+(`only_a_memo_from_before_a_rebuild_gives_way_to_a_ledger_that_is_unchecked`). With that alone added to ed0174b4, the seed passes.

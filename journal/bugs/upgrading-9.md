@@ -7,7 +7,7 @@
 **Cause.** Only new memos say that a node has retired, and the record has only the retirements of nodes with secrets of their own.
 
 **Fix.** A node with the join secret whose memo is an old one, and gives it no slice, counts as retired. The rebuild names it.
-A test of that fix found the same for 6b9345b, which wrote no memo. So if no node has one, it goes by which have no sliver (`nor_with_one_that_retired_before_there_were_memos`).
+For 6b9345b, which wrote no memo, see [again-2](again-2.md).
 
 **Test.** `nor_with_one_that_retired_before_memos_said_so`. Its script needs d0dc5ecb's program in `$OLD_SHARDTIDE`.
 

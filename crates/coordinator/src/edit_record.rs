@@ -6,7 +6,8 @@ use futures::FutureExt;
 use ledger::{Prefetch, StoredRow, Txn};
 use protocol::{
     Moment, RpcError,
-    edits::{CopiedEdits, CopyEdits, FindEdit, GetUnsaved, RowId, RowPage, Unsaved},
+    edits::{CopiedEdits, CopyEdits, FindEdit, GetUnsaved, Row, RowId, RowPage, Unsaved},
+    encoding,
 };
 
 use crate::Coordinator;
@@ -14,6 +15,10 @@ use crate::Coordinator;
 /// It covers every edit that had been answered when the transaction began.
 fn last_commit(txn: &Txn) -> Moment {
     Moment { commit_number: txn.commit_number(), epoch: txn.fleet().epoch }
+}
+
+fn has_an_unchecked_hold((_, row): &StoredRow) -> bool {
+    encoding::decode::<Row>(row).is_ok_and(|row| row.has_an_unchecked_hold())
 }
 
 impl Coordinator {
@@ -42,6 +47,14 @@ impl Coordinator {
         let rebuilt = self.with_cache(|cache| cache.view().fleet.history.last_rebuild())?;
         let after = if call.rebuilt == rebuilt { call.after } else { RowId::default() };
         let (oldest, newest, rows) = self.ledger.reader().edits(call.seen, after).await?;
+        // A rebuild knows that such a hold was never answered by no node's having it.
+        let instance = self.ledger.cache().instance();
+        let is_checked = self.reconciler.lock().rollback_check.covers(instance);
+        if !is_checked && rows.iter().any(has_an_unchecked_hold) {
+            return Err(RpcError::unavailable(
+                "this coordinator has not yet heard from enough nodes",
+            ));
+        }
         Ok(CopiedEdits { page: self.sign_rows(after, rows), oldest, newest })
     }
 

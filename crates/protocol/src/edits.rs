@@ -86,6 +86,13 @@ pub struct Row {
     pub attests: Option<RangeInclusive<CommitNumber>>,
 }
 
+impl Row {
+    /// One that was made before any node had vouched for the ledger.
+    pub fn has_an_unchecked_hold(&self) -> bool {
+        self.outcomes.iter().any(|it| matches!(it, Outcome::Held { was_held: Some(_), .. }))
+    }
+}
+
 /// What an edit's condition was judged by, perhaps in a ledger that had gone back.
 #[derive(Clone, Copy, Debug, Serialize, Deserialize)]
 pub struct Premise {

@@ -62,6 +62,12 @@ impl Memo {
         Memo { epoch, commit_number, keys, slices, finished, ended, disks, volumes, has_retired }
     }
 
+    /// Whether the ledger has been rebuilt since. Its memo is then the better one, though no node has
+    /// vouched for it yet. The rebuild's change may well finish first, and leave this one out of date.
+    pub fn predates(&self, rebuilt: Option<CommitNumber>) -> bool {
+        *self != Memo::default() && Some(self.commit_number) < rebuilt
+    }
+
     /// Whether to write it over that one. An earlier epoch or commit is that of a ledger that has
     /// gone back, and may name nodes that have been unplugged since.
     pub fn supersedes(&self, old: &Memo) -> bool {
@@ -137,6 +143,15 @@ fn custodians(fleet: &Fleet, slice: Slice) -> Vec<NodeId> {
 #[cfg(test)]
 mod tests {
     use super::*;
+
+    /// An empty mount point is known by its having none.
+    #[test]
+    fn only_a_memo_from_before_a_rebuild_gives_way_to_a_ledger_that_is_unchecked() {
+        let memo = Memo { commit_number: CommitNumber(5), ..Memo::default() };
+        let predates = [None, Some(5), Some(6)].map(|it| memo.predates(it.map(CommitNumber)));
+        assert_eq!(predates, [false, false, true]);
+        assert!(!Memo::default().predates(Some(CommitNumber(6))));
+    }
 
     #[test]
     fn a_ledger_that_has_gone_back_within_an_epoch_does_not_bring_a_leaver_back_into_a_memo() {

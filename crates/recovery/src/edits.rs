@@ -124,8 +124,7 @@ impl Record {
         let mut after = vouched;
         while let own @ [.., last] = &remains.edits_after(after).await?[..] {
             for row in own {
-                let is_unchecked = |it: &_| matches!(it, Outcome::Held { was_held: Some(_), .. });
-                if !record.rows.contains_key(&row.id) && row.outcomes.iter().any(is_unchecked) {
+                if !record.rows.contains_key(&row.id) && row.has_an_unchecked_hold() {
                     record.unanswered.insert(row.id);
                 }
                 record.note(row);

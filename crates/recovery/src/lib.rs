@@ -33,7 +33,7 @@ use client::Client;
 use futures::future::try_join_all;
 use ledger::{Remains, Replay};
 use protocol::{
-    Access, CertifiedStripe, ContentId, Extent, Lease, Root, Secrets, StripeId, Volume,
+    Access, CertifiedStripe, ContentId, Extent, Lease, Memo, Root, Secrets, StripeId, Volume,
     catalog::BlobReferences,
     edits::RowId,
     fleet::{Fleet, Profile, Settings},
@@ -585,7 +585,7 @@ impl Rebuild {
         }
         for Profile { name, address, .. } in nodes.extras().iter().map(|it| &it.profile) {
             (consent.tell)(format!(
-                "{name} stays as it is listed first. The one at {address} has only been read from: \
+                "Of the nodes called {name}, the one at {address} has only been read from: \
                  stop it, and keep its directory until `fsck` has passed"
             ));
         }
@@ -594,6 +594,11 @@ impl Rebuild {
                 "{name} has no shard, and its version kept no note of whether it had retired. It counts \
                  as retired: `shardtide retire --undo {name}` if it is to stay"
             ));
+        }
+        if nodes.all.iter().all(|node| node.memo == Memo::default()) {
+            let what = "These nodes have kept no note of who had retired since the backup, so any \
+                        may get shards again. Erase none until `status` offers it anew";
+            (consent.tell)(what.into());
         }
         if !fleet.has_a_plan {
             (consent.tell)("No plan fits these nodes, so no slice is moved. Add nodes".into());

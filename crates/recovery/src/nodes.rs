@@ -48,7 +48,7 @@ pub struct Node {
     pub disk: Option<DiskId>,
     pub disk_rate: Option<u64>,
     pub last_edit: RowId,
-    /// An earlier address in the list has another data directory under its name. It is only read from,
+    /// Another data directory of its name is earlier in the list, or has not retired. It is only read from,
     /// and is no member of the new fleet.
     pub is_extra: bool,
     peer: Peer,
@@ -109,7 +109,10 @@ impl Nodes {
         });
         // By how many of that name have come before, and the name.
         let (mut inventories, mut silent) = (BTreeMap::<_, (Inventory, _, _)>::new(), vec![]);
-        for (address, answer, peer) in join_all(answers).await {
+        let mut answers = join_all(answers).await;
+        // A retired node's name is free, so the other of that name is the one to stay.
+        answers.sort_by_key(|(_, answer, _)| answer.as_ref().is_ok_and(|it| it.0.memo.has_retired));
+        for (address, answer, peer) in answers {
             match answer {
                 Ok((inventory, serial)) => {
                     let mut key = (0, inventory.profile.name.clone());

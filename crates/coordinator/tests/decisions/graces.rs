@@ -51,10 +51,14 @@ async fn a_hold_is_made_though_no_node_has_vouched_for_the_ledger(db: &Scratch) 
     let desk = Desk::open(db, NEVER).await;
     let hold = CommitBlob { id: BLOB, source: None, reference: Reference::Hold("restorer".into()) };
     assert!(desk.call(&Idempotent::new(hold)).await.is_err(), "it is not confirmed");
+    let (seen, rebuilt, after) = Default::default();
+    let copy = protocol::edits::CopyEdits { seen, rebuilt, after };
+    assert!(desk.call(&copy).await.is_err(), "nor does a node get its row");
 
     start_nodes(&desk).await;
     eventually(async || desk.call(&GetReferences(BLOB)).await.is_ok()).await;
     assert_eq!(references(&desk).await.unwrap().holds, ["restorer"]);
+    assert!(desk.ask(&copy).await.page.is_some());
 }
 
 async fn a_grace_stands_still_while_the_nodes_are_away(db: &Scratch) {

@@ -154,6 +154,20 @@ async fn nor_with_one_that_retired_before_there_were_memos() {
         let mark = protocol::HighWaterMark { epoch: Epoch(2), ..store.high_water_mark().unwrap() };
         store.record_high_water_mark(mark).unwrap();
     }
-    rebuild_with(&db, &archive.addresses, Consent::default()).await.unwrap();
+    let (_, told) = rebuild_with(&db, &archive.addresses, Consent::default()).await.unwrap();
+    assert!(told.contains("Erase none"), "{told}");
     assert_needs_no_retired_node(&db, &archive).await;
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn but_not_one_that_has_retired_and_left_its_name_to_another() {
+    let (mut archive, db) = (Archive::start().await, Scratch::sqlite());
+    archive.put(encoded(&sealed(), stripe_id(0, 0))).await;
+    let retired = archive.add_node("node-0", MemoryDisk::new(9), 1 << 40).await;
+    retired.record_memo(Memo { has_retired: true, ..Memo::default() }).unwrap();
+    archive.set_commit_number(1);
+    let addresses = Vec::from_iter(archive.addresses.iter().rev().cloned());
+    rebuild_with(&db, &addresses, Consent::default()).await.unwrap();
+    let fleet = open(&db).await.cache().view().fleet.clone();
+    assert!(fleet.members.iter().map(|it| &it.profile.address).eq(&archive.addresses[..4]));
 }

@@ -115,8 +115,9 @@ impl Command {
     pub async fn run(self) -> Result<()> {
         match self {
             Command::Up { place, detach, shape } => {
-                let (cluster_dir, status) = up(&place.dir, &shape).await?;
+                // From before, or a signal that came just as it was up would be lost.
                 let interruption = interruption()?;
+                let (cluster_dir, status) = up(&place.dir, &shape).await?;
                 greet(&cluster_dir, &status);
                 drop(cluster_dir);
                 if detach {
