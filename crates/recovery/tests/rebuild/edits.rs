@@ -142,27 +142,36 @@ impl Rig<'_> {
     }
 
     async fn pages_of(&self, edits: &[Edit], signer: Secret) -> Vec<RowPage> {
-        let (ledger, edits, mut pages) = (open(self.db).await, edits.to_vec(), vec![]);
-        let edit = ledger.transact(vec![], |txn| {
-            Box::pin(async move {
-                for edit in edits {
-                    apply(txn, edit).await?;
-                }
-                Ok(())
+        let (ledger, mut pages) = (open(self.db).await, vec![]);
+        let before = ledger.cache().commit_number();
+        let edit = || {
+            let edits = edits.to_vec();
+            ledger.transact(vec![], move |txn| {
+                Box::pin(async move {
+                    // A try that timed out may have committed.
+                    if txn.commit_number() == before {
+                        for edit in edits {
+                            apply(txn, edit).await?;
+                        }
+                    }
+                    Ok(())
+                })
             })
-        });
-        edit.await.unwrap();
+        };
+        patiently(edit).await;
         loop {
-            let unsaved = ledger.transact(vec![], |txn| txn.unsaved_edits().boxed());
-            let (after, rows, _) = unsaved.await.unwrap();
+            let unsaved = || ledger.transact(vec![], |txn| txn.unsaved_edits().boxed());
+            let (after, rows, _) = patiently(unsaved).await;
             let rebuilt = ledger.cache().view().fleet.history.last_rebuild();
             let page = RowPage::sign(&Notary::new(&signer), CLUSTER, rebuilt, after, rows);
             let Some(page @ RowPage { through, .. }) = page else { break };
-            let note = ledger.decide(move |txn| {
-                txn.note_saved(through);
-                Ok(())
-            });
-            note.await.unwrap();
+            let note = || {
+                ledger.decide(move |txn| {
+                    txn.note_saved(through);
+                    Ok(())
+                })
+            };
+            patiently(note).await;
             pages.push(page);
         }
         ledger.close().await;
@@ -171,11 +180,13 @@ impl Rig<'_> {
 
     async fn vouch(&self) {
         let ledger = open(self.db).await;
-        let note = ledger.decide(|txn| {
-            txn.note_vouched(txn.commit_number());
-            Ok(())
-        });
-        note.await.unwrap();
+        let note = || {
+            ledger.decide(|txn| {
+                txn.note_vouched(txn.commit_number());
+                Ok(())
+            })
+        };
+        patiently(note).await;
         ledger.close().await;
     }
 
