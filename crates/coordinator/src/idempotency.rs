@@ -228,7 +228,7 @@ impl Guard {
         } else {
             let outcome = decide(txn, earlier).await;
             if !is_repeat && is_final(&outcome) {
-                self.note_subjects(txn).await?;
+                self.note_subjects(txn, outcome.is_ok() && !self.is_conditional).await?;
             }
             outcome
         };
@@ -241,7 +241,7 @@ impl Guard {
     }
 
     /// Each edit leaves another value in a note that is read.
-    async fn note_subjects(&self, txn: &mut Txn) -> Result<()> {
+    async fn note_subjects(&self, txn: &mut Txn, is_carried_out: bool) -> Result<()> {
         for &note in &self.subjects.edited {
             let is_read = self.subjects.undone.contains(&note);
             let last = if is_read { txn.noted::<SystemTime>(note).await? } else { None };
@@ -251,7 +251,9 @@ impl Guard {
         if let Some((note, signed)) = self.alike {
             let this = self.as_alike(txn, signed).await?;
             let last = txn.noted::<Alike>(note).await?.filter(|last| last.signed >= this.signed);
-            txn.note(note, &Alike { left: this.left, ..last.unwrap_or(this) });
+            // One that may have been refused has left another's value, which its like would undo.
+            let left = if is_carried_out { this.left } else { Default::default() };
+            txn.note(note, &Alike { left, ..last.unwrap_or(this) });
         }
         Ok(())
     }

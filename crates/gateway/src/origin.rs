@@ -157,6 +157,9 @@ fn attempt(headers: &HeaderMap) -> Option<Attempt> {
     let words = headers.get("amz-sdk-request").and_then(|value| value.to_str().ok());
     let mut words = words.unwrap_or_default().split(';');
     let number = words.find_map(|word| word.trim().strip_prefix("attempt=")?.parse().ok());
+    // AWS's CRT may give every try the number of the first.
+    let agent = headers.get("user-agent").and_then(|value| value.to_str().ok());
+    let number = number.filter(|_| !agent.is_some_and(|it| it.contains("CRTS3NativeClient")));
     // Tries that have no number are in the order of their signatures.
     let signed = s3::signed_at(headers).and_then(|it| it.duration_since(UNIX_EPOCH).ok());
     let number = number.or_else(|| signed?.as_secs().try_into().ok()).unwrap_or(1);

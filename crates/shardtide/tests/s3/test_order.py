@@ -73,7 +73,19 @@ class Tries(Case):
             self.assertEqual((self.signed(-30, "PUT", b"try 1"), self.read("a")), (503, master))
 
     def test_tries_with_no_number_take_effect_once(self):
-        now, sdk = datetime.now(timezone.utc), {"amz-sdk-invocation-id": uuid.uuid4().hex}
+        self.retry_a_delete({})
+
+    def test_so_do_those_of_the_crt_which_are_all_the_first(self):
+        self.retry_a_delete({"amz-sdk-request": "attempt=1", "user-agent": "Boto3/1.40 CRTS3NativeClient/0.1.x"})
+
+    def test_a_refused_request_lets_no_late_one_pass(self):
+        self.assertEqual(self.signed(0, "DELETE"), 204)
+        self.put("a", b"master")
+        self.assertEqual(self.signed(0, "DELETE", b"", {"if-match": '"0"'}), 412)
+        self.assertEqual((self.signed(-30, "DELETE"), self.read("a")), (503, b"master"))
+
+    def retry_a_delete(self, headers):
+        now, sdk = datetime.now(timezone.utc), headers | {"amz-sdk-invocation-id": uuid.uuid4().hex}
         for seconds in 0, 1:
             delete = Signed("DELETE", f"/{self.bucket}/a", sha256(b""), when=now + timedelta(seconds=seconds))
             self.assertEqual(delete.send(b"", sdk)[0], 204)
