@@ -11,3 +11,6 @@
 **Test.** `like_racks_keep_their_limit_however_full_they_are`, `a_rack_that_has_lost_a_node_takes_no_other_past_2f_while_uploads_go_on`, `a_plan_says_that_it_takes_a_rack_past_f_or_2f`. The script now retires its nodes before it fills the fleet, since that would be refused afterwards ([handoff-3](handoff-3.md)).
 
 **Cost.** Racks whose sizes differ by under a seventh keep their limit until uploads stop.
+
+**What was given up.** A large rack used to be held to f until the others were 90% full, which was after uploads had stopped. It now goes over f when they are 73% full, and its outage then stops uploads until a change.
+`a_rack_goes_over_f_only_if_the_others_are_full` asserted f at 82%. It now asserts f at 72%, and at 82% at most 2f with room for uploads.
