@@ -13,4 +13,5 @@
 **Cost.** A role whose file has such a key no longer starts, so the three can't share one file.
 
 The settings under "If the ledger is new" count only then. At first a coordinator only logged a warning if the ledger had others, so a longer `delete-after` in its file was not in force. Now it refuses such a file, and gives the ledger's values
-(`a_coordinator_refuses_a_file_whose_settings_are_not_its_ledgers`). `repair-rate` is left out, since a command changes it, and flags on the command line still get the warning. A rebuild with no backup has to be given the same file, or the coordinators refuse its defaults.
+(`a_coordinator_refuses_a_file_whose_settings_are_not_its_ledgers`). `repair-rate` is left out, since a command changes it, and flags on the command line still get the warning. So does any ledger that has been rebuilt. A rebuild with no backup and no `--config` gives it default settings, and at first the refusal then kept the cluster down
+(`a_rebuild_without_a_backup_revives_no_retired_nodes_secret`).

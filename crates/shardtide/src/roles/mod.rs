@@ -169,7 +169,9 @@ impl Coordinator {
             ::ledger::start_writers_with(&["ledger", "writer"]);
             let config = coordinator::Config { ledger, code, settings };
             let coordinator = coordinator::Coordinator::open(config, &secrets, network).await?;
-            if let Err(refusal) = parameters.check_file(settings, coordinator.parameters()) {
+            if let Some(Err(refusal)) =
+                coordinator.parameters().map(|kept| parameters.check_file(settings, kept))
+            {
                 coordinator.close().await;
                 return Err(refusal);
             }
