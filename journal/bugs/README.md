@@ -10,6 +10,7 @@ IDs in one row are the same bug. Those like `store-2` come from the reviews of t
 | ID | state | what | main test | cost |
 | --- | --- | --- | --- | --- |
 | | | **Open, with a script in [repros](../../repros) that is expected to show it** | | |
+| [twice-4](twice-4.md) | open | If a node was dead when it retired, another has taken its name, and a rebuild's list has the old one first, the old one stays. Erasing it then can make blobs unreadable | `scripts/repros twice-4` | no fix was tried |
 | [plan-1](plan-1.md) | open | During a change, one rack's outage can show a negative margin, though each committee is within f | `scripts/repros plan-1` | handoff-4's fix was not enough |
 | [plan-1b](plan-1b.md) | open | During a change, `maintenance` can be refused for a rack that each committee could do without | `scripts/repros plan-1b` | no fix was tried |
 | [keys-13](keys-13.md) | open | One machine's fast clock makes `aws s3 sync` skip a changed file | `scripts/repros keys-13` | a fix caused gate-3, and was undone |
