@@ -14,7 +14,7 @@ use protocol::{
     AckKey, CommitNumber, Epoch, Incarnation, Lease, Role, Sealed, Secret, Secrets, Session, Shard,
     StripeId, TokenHash, UploadId, Volume, encoding,
     fleet::Profile,
-    to_coordinator::{Certify, Join, Renew, Watch},
+    to_coordinator::{Certify, Join, Renew, RetryReason, Watch},
     to_node::{Fetch, Portion, Put},
 };
 use reqwest::Method;
@@ -159,7 +159,7 @@ fn an_outsider_cannot_join_read_acknowledge_or_certify() {
             Certify { upload: UploadId { session, serial: 0 }, stripe, epoch, acks }
         };
         turned_away(outsider.peer(&coordinator).call(&certify(ours.current())).await.err());
-        assert!(matches!(ledger.call(&certify(&theirs)).await, Err(Error::Refused(_))));
+        assert_eq!(ledger.call(&certify(&theirs)).await, Ok(Err(RetryReason::TooFew)));
         assert_eq!(ledger.call(&certify(ours.current())).await, Ok(Ok(())));
     });
     assert_eq!(cluster.status().nodes.len(), 4);
