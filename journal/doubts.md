@@ -53,7 +53,7 @@ On real processes, with both probes made to say that the disk is well, the four 
 | `recover` | files | a replayed record has dropped them; or the index and the whole log were read, and neither names them; or they are an older index, or a `wal-N` from before the checkpoint |
 | `search::free` | what was set aside | it has made no sense for `--delete-after`, nor just now, and the disk answers. In a `log-N`, all entries are read first, and what they point to stays. A file that waits for its record stays as long as any blocks do |
 | `Store::free_replaced` | a slice file that was set aside | the node is low on space, and has just read a sound sliver of each stripe in its range that a vouched view calls live |
-| `OldCopies::punch` | a doubted sliver's blocks in the log | its entry was read, and its replacement is synced |
+| `OldCopies::punch` | a doubted sliver's blocks in the log | its entry was read, its replacement is synced, and those blocks are set aside. No segment's number is [used twice](bugs/aside-1.md) |
 | `Search::take_in` | a slice file that was set aside | a sound trailer ends it, and of every sliver that that names the store has a copy with the same root, just written or just read |
 | `Search::blocks`, `Search::of` | a record that was set aside | it has been read, and the same is true of each of its slivers |
 | `Edits::forget` | a file of edits | it has no row from the oldest on, and any block that makes no sense has made none for `--delete-after` |

@@ -118,6 +118,7 @@ IDs in one row are the same bug. Those like `store-2` come from the reviews of t
 | [disks-3](disks-3.md) | fixed | A start punched out records for such zeros | `nor_if_they_meet_a_start_or_outlast_one` | torn writes keep their space for `--delete-after` |
 | [slivers-2](slivers-2.md) | fixed | The file system's own errors passed for missing files | `a_disk_that_gives_zeros_for_its_identity_does_not_answer` | none |
 | [sweep-4](sweep-4.md) | fixed | A full hard disk deleted sound slice files that a start had set aside | `a_file_does_not_expire_while_its_record_is_waiting_for_room` | none |
+| [aside-1](aside-1.md) | fixed | A node that had lost its log and its checkpoints punched holes in slivers that it had just healed | `healing_frees_nothing_of_a_new_log_on_the_word_of_old_entries` | a rotten record keeps its space |
 | [last-1](last-1.md) | fixed | A node wrote over the edits that it couldn't read | `no_page_is_written_over_because_it_could_not_be_read` | a sync for each 64 KB of edits |
 | [doubt-1](doubt-1.md) | fixed | A rebuild took what the nodes couldn't read for absent | `a_store_that_cannot_read_what_it_has_set_aside_is_still_salvaging` | a zeroed log counts against f in a rebuild |
 | [last-2](last-2.md) | fixed | A rebuild took garbage for absent slivers and edits | `nodes_that_can_not_give_the_last_rows_that_they_have_stored_count_as_missing` | a field in the identity |

@@ -9,7 +9,7 @@
 **Fix.**
 - A node that is low on space frees a file once it has read a sound sliver of every live stripe in that file's range. The ledger's word counts as it does for garbage (rule 6).
 - If the disk has no room for all volumes to heal side by side, they take turns, with as many shards as fit. Otherwise every range would be half done.
-- On flash a doubted sliver's own blocks are freed with its replacement, even if its record makes no sense. A checkpoint comes before the log's tail has a sixteenth of the disk, so that the entries are elsewhere.
+- On flash a doubted sliver's own blocks are freed with its replacement, if they are set aside. A checkpoint comes before the log's tail has a sixteenth of the disk, so that the entries are elsewhere.
 - Files that are set aside count as condemned, in `fill` and in `status`.
 
 **Tests.** `a_hard_disk_heals_though_it_has_no_room_beside_its_ruined_files`, `so_does_flash_whose_log_is_ruined`, `a_file_is_given_up_early_only_for_replacements_that_are_sound`.

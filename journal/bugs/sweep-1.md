@@ -6,12 +6,12 @@
 
 **Cause.** The reclaimer took a record that didn't parse for one that it had dealt with.
 
-**Fix.** Such records are listed in the checkpoint, and read again like what is doubted, for up to `--delete-after`. A doubted sliver's own blocks go with its replacement, whatever has become of its record.
+**Fix.** Such records are listed in the checkpoint, and read again like what is doubted, for up to `--delete-after`.
 If it is their entries that can't be read when slivers are removed, a walk of the log finds their records.
 
 **Tests.** `so_does_that_of_records_that_made_no_sense_though_the_disk_answered`, `space_comes_back_of_slivers_that_were_removed_while_their_entries_made_no_sense`.
 
 **Cost.** Two fields in the checkpoint, and that walk.
 
-**Left.** A record whose header and footer have really rotted keeps the blocks of slivers that were deleted before anybody noticed.
+**Left.** A record whose header and footer have really rotted keeps its blocks, unless they are set aside.
 A full hard disk whose table can't be read at a removal punches nothing, until more of that file is removed.

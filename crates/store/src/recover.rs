@@ -73,7 +73,10 @@ pub fn recover(shared: Arc<Shared>) -> io::Result<Writer> {
     let is_in_tail = |it: &Segment| *it >= replay_from.segment && (has_checkpoint || !it.is_kept);
     let tail = Vec::from_iter(segments.iter().copied().filter(is_in_tail));
     let last = segments.last().map_or(0, |last| last.number).max(position.segment.number);
-    let next = last.checked_add(1).filter(|&next| next < u32::MAX);
+    // Entries may point into segments that have gone with the checkpoint, so no number is used again.
+    let may_have_gone = !has_checkpoint && !has_index && shared.limits.kind == Flash;
+    let step = if may_have_gone { rand::random_range(1 << 16..1 << 17) } else { 1 };
+    let next = last.checked_add(step).filter(|&next| next < u32::MAX);
     let next = next.ok_or_else(|| io::Error::other("the log has run out of segment numbers"))?;
     let mut writer = Writer {
         log: Log::new(shared.clone(), &tail, next),

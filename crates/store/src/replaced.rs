@@ -102,8 +102,8 @@ pub fn measure(shared: &Shared) {
     }
 }
 
-/// Where doubted slivers lie in the log. Their records' headers may have rotted with them, and then
-/// the reclaimer would free nothing.
+/// Where doubted slivers lie among blocks of the log that are set aside. The reclaimer would free
+/// nothing there, since their records make no sense. Elsewhere an entry's word is not enough.
 pub struct OldCopies(Vec<(Name, Range<u64>)>);
 
 impl OldCopies {
@@ -114,6 +114,7 @@ impl OldCopies {
             for number in numbers.iter() {
                 if let Lookup::Found(found) = reader.look_up(partition.key(number))?
                     && found.name.segment().is_some_and(|it| it.is_kept)
+                    && shared.aside.lock().has_blocks_over(found.name, &found.range)
                 {
                     places.push((found.name, found.range));
                 }
