@@ -100,6 +100,7 @@ IDs in one row are the same bug. Those like `store-2` come from the reviews of t
 | [gate-11](gate-11.md) | fixed | A put that `rclone crypt` had retried replaced a later master | `test_a_try_does_not_follow_a_retry_that_was_encrypted_anew` | 503s for a slow clock that shares a token |
 | [twice-1](twice-1.md) | fixed | One call of AWS's CRT client took effect twice | `test_so_do_those_of_the_crt_which_are_all_the_first` | none |
 | [twice-2](twice-2.md) | fixed | A refused request let a held-up one undo a master | `test_a_refused_request_lets_no_late_one_pass` | none |
+| [twice-3](twice-3.md) | fixed | A held-up copy followed its retry and a later copy | `test_nor_does_a_copy_with_other_metadata` | none |
 | [retry-1](retry-1.md) | fixed | A body that was read late made its request pass for new | `nor_with_a_body_that_it_reads_long_after_it_has_woken` | see [clients-1](clients-1.md) |
 | [retry-2](retry-2.md) | fixed | A copy that had been refused for its source was made later | `test_a_copy_whose_source_has_changed_between_its_tries_is_as_its_client_was_told` | see [clients-1](clients-1.md) |
 | [retry-3](retry-3.md) | fixed | One coordinator's fast clock dated a key in the future | `no_one_wrong_clock_sets_an_objects_date` | see [outside-4](outside-4.md) |

@@ -9,7 +9,7 @@ use std::{
 use futures::future::BoxFuture;
 use ledger::{Error, Prefetch, Result, Txn};
 use protocol::{
-    ContentId, IdempotencyKey, RpcError, TokenHash,
+    IdempotencyKey, RpcError, TokenHash,
     catalog::{
         Answer, Attempt, CatalogError, Edit, GetStamp, Idempotent, NewKey, Note, Order, Requester,
         Signed, Stamp, Subjects,
@@ -64,7 +64,7 @@ pub struct Guard {
     subjects: Subjects,
     may_take_hours: bool,
     is_conditional: bool,
-    blob: Option<ContentId>,
+    value: Option<[u8; 32]>,
     /// That of its call, and which try of that it is.
     call: Option<(Note, Try)>,
     /// If it has a signature's date. A client that retries by itself gives each try another ID.
@@ -77,8 +77,8 @@ struct Alike {
     signed: SystemTime,
     /// When it came to its gateway, and from there to the ledger, by the ledger's clock.
     came: [Duration; 2],
-    /// What the last such request has left: a hash of their notes, and the blob that it brought.
-    left: ([u8; 32], Option<ContentId>),
+    /// What the last such request has left: a hash of their notes, and of the value that it gave.
+    left: ([u8; 32], Option<[u8; 32]>),
 }
 
 impl Alike {
@@ -145,7 +145,7 @@ impl Guard {
             subjects: edit.1.subjects(),
             may_take_hours: edit.1.may_take_hours(),
             is_conditional: edit.1.is_conditional(),
-            blob: edit.1.blob(),
+            value: edit.1.value(),
             call: attempt.and_then(call),
         }
     }
@@ -260,7 +260,7 @@ impl Guard {
 
     async fn as_alike(&self, txn: &mut Txn, signed: Signed) -> Result<Alike> {
         let came = [self.key.issued().saturating_sub(signed.taken), self.key.issued()];
-        Ok(Alike { signed: signed.date, came, left: (self.hash_subjects(txn).await?, self.blob) })
+        Ok(Alike { signed: signed.date, came, left: (self.hash_subjects(txn).await?, self.value) })
     }
 
     async fn hash_subjects(&self, txn: &mut Txn) -> Result<[u8; 32]> {

@@ -185,8 +185,8 @@ pub trait About {
         self.content()
     }
 
-    /// The bytes that it has brought. A client that encrypts may send others with each try.
-    fn blob(&self) -> Option<ContentId> {
+    /// A hash of what it gives a name. A client that encrypts may send other bytes with each try.
+    fn value(&self) -> Option<[u8; 32]> {
         None
     }
 
@@ -200,6 +200,12 @@ pub trait About {
     fn is_conditional(&self) -> bool {
         false
     }
+}
+
+fn hash_with(first: &[u8], Attributes { headers, metadata }: &Attributes) -> [u8; 32] {
+    let pairs = headers.iter().chain(metadata);
+    let rest = pairs.flat_map(|(name, value)| [name.as_bytes(), value.as_bytes()]);
+    Note::of("value", &Vec::from_iter([first].into_iter().chain(rest))).0
 }
 
 impl About for CommitBlob {
@@ -223,12 +229,13 @@ impl About for CommitBlob {
     /// A completion that is repeated is known by its upload.
     fn content(&self) -> Option<Vec<u8>> {
         let mut content = self.likeness().filter(|_| !self.may_take_hours())?;
-        content.extend(self.blob().iter().flat_map(|id| id.0));
+        content.extend(self.source.iter().flat_map(|_| self.id.0));
         Some(content)
     }
 
-    fn blob(&self) -> Option<ContentId> {
-        self.source.as_ref().map(|_| self.id)
+    fn value(&self) -> Option<[u8; 32]> {
+        let Reference::Name(naming) = &self.reference else { return None };
+        Some(hash_with(&self.id.0, &naming.attributes))
     }
 
     fn likeness(&self) -> Option<Vec<u8>> {
@@ -236,12 +243,7 @@ impl About for CommitBlob {
         let (Some(_), Reference::Name(naming)) = (&self.source, &self.reference) else {
             return Some(vec![]);
         };
-        let (size, Attributes { headers, metadata }) =
-            (naming.object.size.to_be_bytes(), &naming.attributes);
-        let mut fields = vec![&size[..]];
-        let pairs = headers.iter().chain(metadata);
-        fields.extend(pairs.flat_map(|(name, value)| [name.as_bytes(), value.as_bytes()]));
-        Some(Note::of("value", &fields).0.into())
+        Some(hash_with(&naming.object.size.to_be_bytes(), &naming.attributes).into())
     }
 
     fn may_take_hours(&self) -> bool {

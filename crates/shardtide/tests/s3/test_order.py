@@ -84,6 +84,12 @@ class Tries(Case):
         self.assertEqual(self.signed(0, "DELETE", b"", {"if-match": '"0"'}), 412)
         self.assertEqual((self.signed(-30, "DELETE"), self.read("a")), (503, b"master"))
 
+    def test_nor_does_a_copy_with_other_metadata(self):
+        copy = {"x-amz-copy-source": f"{self.bucket}/source", "x-amz-metadata-directive": "REPLACE"}
+        touch = lambda seconds, time: self.signed(seconds, "PUT", b"", copy | {"x-amz-meta-mtime": time})
+        self.put("source", b"master")
+        self.assertEqual([touch(0, "1"), touch(0, "2"), touch(-30, "1")], [200, 200, 503])
+
     def retry_a_delete(self, headers):
         now, sdk = datetime.now(timezone.utc), headers | {"amz-sdk-invocation-id": uuid.uuid4().hex}
         for seconds in 0, 1:
