@@ -36,8 +36,14 @@ pub enum Service {
 pub struct Verdicts {
     /// For each service, what the nodes were last found to stand in the way of.
     nodes: Mutex<[Option<Error>; 2]>,
-    /// What each node last said, and when.
-    answers: Arc<Mutex<BTreeMap<NodeId, (Fitness, Instant)>>>,
+    answers: Arc<Mutex<BTreeMap<NodeId, Answer>>>,
+}
+
+/// What came of a node's last probe.
+#[derive(Clone, Copy)]
+enum Answer {
+    Given(Fitness, Instant),
+    Missing,
 }
 
 impl Client {
@@ -89,7 +95,8 @@ impl Client {
             let last = self.verdicts.answers.lock().get(&node).copied();
             let trouble = match last {
                 _ if peer.is_down() => Trouble::absent("unreachable"),
-                Some((fitness, at)) => {
+                Some(Answer::Missing) => Trouble::absent("no answer"),
+                Some(Answer::Given(fitness, at)) => {
                     dates.push(fitness.date.0.saturating_add(at.elapsed().as_millis() as u64));
                     Trouble::of(fitness)
                 }
@@ -103,10 +110,13 @@ impl Client {
                 let call = GetFitness { cluster: fleet.cluster, node: member.profile.name.clone() };
                 let answers = self.verdicts.answers.clone();
                 host::spawn(async move {
-                    // An answer that is late says nothing, since it may be behind a link's uploads.
-                    if let Ok(Ok(fitness)) = timeout(LONGEST_PERIOD, peer.call(&call)).await {
-                        answers.lock().insert(node, (fitness, Instant::now()));
-                    }
+                    let answer = match timeout(LONGEST_PERIOD, peer.call(&call)).await {
+                        Ok(Ok(fitness)) => Answer::Given(fitness, Instant::now()),
+                        Ok(Err(_)) => Answer::Missing,
+                        // One that is late says nothing, since it may be behind a link's uploads.
+                        Err(_) => return,
+                    };
+                    answers.lock().insert(node, answer);
                 });
             }
             troubles.extend(trouble.is_any().then_some((node, trouble)));
