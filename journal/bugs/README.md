@@ -14,6 +14,8 @@ IDs in one row are the same bug. Those like `store-2` come from the reviews of t
 | [plan-1](plan-1.md) | open | During a change, one rack's outage can show a negative margin, though each committee is within f | `scripts/repros plan-1` | handoff-4's fix was not enough |
 | [plan-1b](plan-1b.md) | open | During a change, `maintenance` can be refused for a rack that each committee could do without | `scripts/repros plan-1b` | no fix was tried |
 | [replanned](replanned.md) | open | An advance can have another bound than the plan told just before | none; a drill showed it once | no fix was tried |
+| [aside-2](aside-2.md) | open | A hard disk that is three quarters full, and whose slice files have all rotted beside a sound index, fills up and never heals | `scripts/repros aside-2` | no fix was tried |
+| [aside-3](aside-3.md) | open | A flash node whose log has been overwritten with garbage keeps that space, and if it is three quarters full it never heals | `scripts/repros aside-3` | no fix was tried |
 | [keys-13](keys-13.md) | open | One machine's fast clock makes `aws s3 sync` skip a changed file | `scripts/repros keys-13` | a fix caused gate-3, and was undone |
 | [revive-4](revive-4.md) | open | If disks that a rebuild gave up turn up after new uploads, a second rebuild must give up either the old blobs or the new | `scripts/repros revive-4` | no fix was tried |
 | [detour-3](detour-3.md) | open | An S3 write that is held up before a gateway, and has been retried, can still undo a later one if its client sends no invocation ID and its clock is fast | `scripts/repros detour-3` | no fix was tried |
@@ -268,7 +270,7 @@ IDs in one row are the same bug. Those like `store-2` come from the reviews of t
 | [E5d](E5d.md) | fixed | An advance in an outage that was noticed late replaced healthy nodes | `an_outage_that_a_crashed_coordinator_notices_late_gets_no_healthy_node_replaced` | a death just before an outage waits for its end |
 | [sweep-3](sweep-3.md) | fixed | A log that was set aside came back only if it fitted on the disk twice | `a_log_that_was_set_aside_comes_back_though_the_disk_has_no_room_for_it_twice` | none |
 | [doubt-4](doubt-4.md) | fixed | Real rot on a disk that was over half full was not healed for three days | `a_hard_disk_heals_though_it_has_no_room_beside_its_ruined_files` | the replacements are read again |
-| [sweep-1](sweep-1.md) | fixed | On flash, what was freed while the log couldn't be read kept its space | `so_does_that_of_records_that_made_no_sense_though_the_disk_answered` | a field in the checkpoint |
+| [sweep-1](sweep-1.md) | open in part | On flash, what was freed while the log couldn't be read kept its space | `so_does_that_of_records_that_made_no_sense_though_the_disk_answered` | a field in the checkpoint |
 | [disks-7](disks-7.md) | fixed | Errors on a node's `edits-N` counted as no fault, and made changes late | `a_node_that_cannot_store_edits_or_marks_has_failed_until_it_can` | such a node counts against f |
 | [core-3](core-3.md), [core-4](core-4.md) | fixed | With blobs of unlike sizes, a fleet that was 77% full showed 3%, and one that was emptied stayed full | `what_is_condemned_is_counted_in_bytes_whatever_the_sizes_and_wherever_it_lies` | a table's read when more of a file is condemned |
 | [heal-7](heal-7.md) | fixed | A retired neighbour's released copy stopped uploads at 46% full | `a_running_neighbours_garbage_counts_as_free_up_to_a_nodes_capacity` | a field in the heartbeat |

@@ -13,5 +13,7 @@ If it is their entries that can't be read when slivers are removed, a walk of th
 
 **Cost.** Two fields in the checkpoint, and that walk.
 
+**Open in part.** Its script shows it again since [aside-1](aside-1.md)'s fix, probably because its fault outlasts its `--delete-after`, and the records are given up.
+
 **Left.** A record whose header and footer have really rotted keeps its blocks, unless they are set aside.
 A full hard disk whose table can't be read at a removal punches nothing, until more of that file is removed.

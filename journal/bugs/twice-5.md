@@ -6,6 +6,6 @@
 
 **Fix.** Only lateness is ignored.
 
-**Test.** `scripts/repros twice-5`. It has none in Rust.
+**Test.** `scripts/repros twice-5`. It has none in Rust, and the script has not been seen to fail without the fix.
 
 **Cost.** None.
