@@ -128,6 +128,8 @@ fn near_the_mark_no_healthy_node_may_leave_and_past_it_begun_uploads_go_on() {
     sleep(DEAD_AFTER);
 
     crowd_to(0.7, 0.66..0.79);
+    // Two nodes' reports make the fleet that full, and a plan goes by all five.
+    eventually("all have said so", || cluster.status().nodes.iter().all(|it| it.fill > Some(0.6)));
     cluster.run("retire node-0").fails(1, "uploads stop at 80%");
 
     crowd_to(0.825, 0.81..0.89);
