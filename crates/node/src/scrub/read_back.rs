@@ -24,7 +24,7 @@ use crate::{
 
 /// On flash a stripe's slivers lie side by side, so several slices take fewer reads together. But
 /// each step also reads the entries of each slice, and covers the fewer stripes the more there are.
-const SLICES_A_READ: usize = 16;
+const SLICES_A_READ: usize = 64;
 
 /// Each step on a hard disk seeks to a table and then to the slivers, and where it ends the next
 /// passes over some of the same pieces. Editors still wait for only one of its requests.

@@ -79,3 +79,31 @@ fn a_piece_that_is_wanted_alone_is_read_alone() {
     // And a seek for the file's table.
     assert!(time_to_give(&disk, &asked) <= 1.01 * (asked.len() as f64 * each + 2.0 * SEEK));
 }
+
+/// Background requests go one at a time, each behind the editors', so their number is what counts.
+#[test]
+fn small_slivers_on_flash_are_read_back_and_copied_in_few_requests() {
+    let disk = MemoryDisk::new(0);
+    disk.state().limits = Limits { commit_interval: Default::default(), ..Limits::FLASH };
+    let (store, slices) = (open(&disk).unwrap(), Vec::from_iter((0..42).map(slice)));
+    let numbers = StripeSet::from_iter((0..200).map(numbered));
+    for number in numbers.iter() {
+        let keys =
+            Axis::BOTH.map(|axis| slices.iter().map(move |&slice| Key { slice, axis, number }));
+        let small = |key| Sliver { bytes: vec![7; 44].into(), ..sliver(key) };
+        let slivers = keys.into_iter().flatten().map(small).collect();
+        block_on(store.put(slivers, Purpose::Upload)).unwrap();
+    }
+    let requests = |read: &dyn Fn() -> usize, slivers| {
+        let before = disk.state().direct_reads;
+        assert_eq!(read(), slivers);
+        disk.state().direct_reads - before
+    };
+    let verify = || store.verify_slivers(&slices, &Axis::BOTH, &numbers, usize::MAX).sound.len();
+    let copy = || {
+        let read = Store::read_slice_from_disk;
+        read(&store, slice(0), Axis::Primary, &numbers, 1 << 20, Purpose::Copy).slivers.len()
+    };
+    let requests = [requests(&verify, 200 * 84), requests(&copy, 200)];
+    assert!(requests.iter().all(|&it| it < 20), "{requests:?}");
+}
