@@ -17,49 +17,6 @@ IDs in one row are the same bug. Those like `store-2` come from the reviews of t
 | [aside-2](aside-2.md) | open | A hard disk that is three quarters full, and whose slice files have all rotted beside a sound index, fills up and never heals | `scripts/repros aside-2` | no fix was tried |
 | [aside-3](aside-3.md) | open | A flash node whose log has been overwritten with garbage keeps that space, and if it is three quarters full it never heals | `scripts/repros aside-3` | no fix was tried |
 | [keys-13](keys-13.md) | open | One machine's fast clock makes `aws s3 sync` skip a changed file | `scripts/repros keys-13` | a fix caused gate-3, and was undone |
-| [revive-4](revive-4.md) | open | If disks that a rebuild gave up turn up after new uploads, a second rebuild must give up either the old blobs or the new | `scripts/repros revive-4` | no fix was tried |
-| [detour-3](detour-3.md) | open | An S3 write that is held up before a gateway, and has been retried, can still undo a later one if its client sends no invocation ID and its clock is fast | `scripts/repros detour-3` | no fix was tried |
-| [last-2](last-2.md) | open | A rebuild that runs while the nodes' disks give garbage takes their slivers and edits for absent, and exits with 0 | `scripts/repros last-2` | no fix was tried |
-| [last-1](last-1.md) | open | If a node's reads fail at the first edit after its start, it writes over its record of edits. If that strikes every node, and the ledger is then lost before its next backup, names are lost | `scripts/repros last-1` | no fix was tried |
-| [core-3](core-3.md) | open | After many small blobs are deleted, a fleet that is 77% full can show 3%, and fill until it can't replace a node | `scripts/repros core-3` | no fix was tried |
-| [core-3](core-3.md) | open | After many small blobs are deleted, a fleet that is 77% full can show 3%, and fill until it can't replace a node | `scripts/repros core-3` | no fix was tried |
-| [handoff-4](handoff-4.md) | open | During a change, one rack's outage can show a negative margin, though each committee is within f | `scripts/repros handoff-4` | no fix was tried |
-| [handoff-5](handoff-5.md) | open | A healthy machine that takes a retired name is called sick, and the next change leaves it out | `scripts/repros handoff-5` | no fix was tried |
-| [racks-4](racks-4.md) | open | If two clusters have one join secret, and a machine moves from one to the other, the first's `health` and `fsck` can count its slivers | `scripts/repros racks-4` | no fix was tried |
-| [net-1](net-1.md) | open | With the name servers away, one crashed machine makes gateways hang, while `/readyz` is 200 | `scripts/repros net-1` | no fix was tried |
-| [net-2](net-2.md) | open | With the first of two name servers dead, no process can open a new connection | `scripts/repros net-2` | no fix was tried |
-| [net-4](net-4.md) | open | A coordinator that is cut off in the middle of a statement keeps the ledger's lock, and all uploads stop | `scripts/repros net-4` | no fix was tried |
-| [racks-4](racks-4.md) | open | If two clusters have one join secret, and a machine moves from one to the other, the first's `health` and `fsck` can count its slivers | `scripts/repros racks-4` | no fix was tried |
-| [core-4](core-4.md) | open | A full fleet that deletes its large blobs, and keeps many small ones, stays full for three days | `scripts/repros core-4` | no fix was tried |
-| [heal-7](heal-7.md) | open | Where a retired node shares a file system with its successor, uploads can stop at 46% full, for three days | `scripts/repros heal-7` | no fix was tried |
-| [handoff-3](handoff-3.md) | open | `retire` and `epoch plan` accept, without a word, a change that takes the fleet past 80% and stops uploads | `scripts/repros handoff-3` | no fix was tried |
-| [handoff-6](handoff-6.md) | open | A full fleet stays full if nodes are added to only some of its n/f domains, and nothing says why | `scripts/repros handoff-6` | no fix was tried |
-| [heal-6](heal-6.md) | open | With no spare node, `epoch advance --supersede` exits with 0 but keeps dead newcomers, and uploads stay refused | `scripts/repros heal-6` | no fix was tried |
-| [life-4](life-4.md) | open | At 80% full, an upload in parts that has begun is refused its next part | `scripts/repros life-4` | no fix was tried |
-| [s3-10](s3-10.md) | open | At 80% full, an S3 multipart upload that has begun is refused its next part | `scripts/repros s3-10` | no fix was tried |
-| [names-2](names-2.md) | open | A gateway on a slow link refuses a lone large upload, and blames sound nodes | `scripts/repros names-2` | no fix was tried |
-| [access-7](access-7.md) | open | Sixteen completions of uploads with unaligned parts get a single reader refused as overload | `scripts/repros access-7` | no fix was tried |
-| [s3-11](s3-11.md) | open | On a gateway with little memory, completions get other clients refused, though there are under 32 | `scripts/repros s3-11` | no fix was tried |
-| [heal-3](heal-3.md) | open | A node that restarts with a new secret can turn good uploads into 400 | `scripts/repros heal-3` | no fix was tried |
-| [revive-6](revive-6.md) | open | A hold that got 503 on a restored ledger makes a healthy fleet's rebuild need `--abandon-blobs` | `scripts/repros revive-6` | no fix was tried |
-| [last-3](last-3.md) | open | In a fleet of under n/f racks that is over 75% full, a change drops the racks' limit even if that relieves no node, so one rack can get over 2f shards | `scripts/repros last-3` | no fix was tried |
-| [ops-4](ops-4.md) | open | `retire --undo --rack` or `--machine` revives the secrets of machines that left long ago | `scripts/repros ops-4` | no fix was tried |
-| [admin-7](admin-7.md) | open | If a name's new machine has the join secret, `retire --undo` revives the old machine's secret | `scripts/repros admin-7` | no fix was tried |
-| [ops-8](ops-8.md) | open | A process with a retired node's secret keeps that name's new machine out | `scripts/repros ops-8` | no fix was tried |
-| [access-1](access-1.md) | open | One node with a `domain` of 16 MB stops every gateway, even after it has retired | `scripts/repros access-1` | no fix was tried |
-| [access-6](access-6.md) | open | Strangers can make a gateway take gigabytes, with S3 queries of many short parameters | `scripts/repros access-6` | no fix was tried |
-| [access-3](access-3.md) | open | A writer can make a gateway take many times its `--memory`, with completions of empty parts | `scripts/repros access-3` | no fix was tried |
-| [access-5](access-5.md) | open | A writer can make a gateway take many times its `--memory`, with unsigned chunks of one byte | `scripts/repros access-5` | no fix was tried |
-| [access-4](access-4.md) | open | A token that takes all of a gateway's connections keeps its own revocation out | `scripts/repros access-4` | no fix was tried |
-| [access-2](access-2.md) | open | Thousands of uploads that stall under 64 KiB keep every other upload out | `scripts/repros access-2` | no fix was tried |
-| [access-8](access-8.md) | open | An admin's `rm --all` or `rm --holder` is not logged | `scripts/repros access-8` | no fix was tried |
-| [last-3](last-3.md) | open | In a fleet of under n/f racks that is over 75% full, a change drops the racks' limit even if that relieves no node, so one rack can get over 2f shards | `scripts/repros last-3` | no fix was tried |
-| [handoff-1](handoff-1.md) | open | A change that supersedes another can be told far too short a bound, and give up on sound nodes | `scripts/repros handoff-1` | no fix was tried |
-| [handoff-2](handoff-2.md) | open | A leaver that freezes on and off makes the change late, and `status` blames its successor | `scripts/repros handoff-2` | no fix was tried |
-| [core-6](core-6.md) | open | Under Red Stuff, within `--delete-after` of a fourfold growth, a rebuild makes the change late | `scripts/repros core-6` | no fix was tried |
-| [core-5](core-5.md) | open | In a small archive, an unfinished upload can make a change late with no failure | `scripts/repros core-5` | no fix was tried |
-| [net-5](net-5.md) | open | A successor whose link drops large packets makes a change take twice its bound | `scripts/repros net-5` | no fix was tried |
-| [core-7](core-7.md) | open | Under Red Stuff, in a small fleet, the loss of an added node is rebuilt by fetching every blob | `scripts/repros core-7` | no fix was tried |
 | | | **Open, with a test that is expected to fail** | | |
 | [A3](A3.md) | open | Far beyond f, a backup from before a switch is believed | `nodes_that_missed_a_switch_do_not_vouch_for_a_backup_that_lacks_uploads` | a fix stopped uploads, and was undone |
 | [F1c](F1c.md) | open | A node that is asked for help can answer with a forgery | `a_leaver_cannot_hand_over_a_forgery` | outside the promises; a fix needs a new format or protocol |
@@ -336,6 +293,7 @@ IDs in one row are the same bug. Those like `store-2` come from the reviews of t
 | [handoff-2](handoff-2.md) | fixed | A leaver that froze on and off made the change late | `a_leaver_that_freezes_on_and_off_is_gone_round` | a slow change may try a rebuild in vain |
 | [handoff-1](handoff-1.md) | fixed | A change that superseded another was told far too short a bound | `a_change_that_supersedes_another_has_time_for_what_that_has_yet_to_move` | such a plan may overstate its bytes |
 | [busy-disk](busy-disk.md) | partly fixed | Verifying many small files on a shared disk outlasted the bound | `a_leaver_and_a_helper_lose_index_files` | five tests run alone |
+| [small-reads](small-reads.md) | fixed | A change of a few small blobs was late on a busy flash disk, since each sliver took a request | `small_slivers_on_flash_are_read_back_and_copied_in_few_requests` | up to 16 KB more read for a small sliver |
 | [heal-5](heal-5.md) | fixed | Setting the same repair rate lengthened the bound | `setting_the_same_rate_again_leaves_the_bound_and_so_does_a_pause` | none |
 | [upgrading-2](upgrading-2.md) | fixed | Nothing refused a process of d0dc5ecb, whose nodes deleted spared fragments | `version_6_is_refused_at_either_end` | wire version 7 |
 | [net-1](net-1.md), [net-2](net-2.md) | fixed | Name lookups that hung took the threads that compute, and a dead name server stopped every new connection | `lookups_that_hang_take_one_thread_of_their_own_and_stop_no_dial` | a name's result is kept for 1 s |

@@ -14,6 +14,6 @@ each change now reads every file's trailer and the log's headers ([slivers-4](sl
 
 **What remains.** Alone is easier than beside the others, so a pass does not show that the slowdown is gone. d0dc5ecb has not been timed alone. The bound has no term for the number of files that a change must verify.
 
-Drill 6 of `six_drills_keep_every_promise` has also been late once, by 18.7 s against 16.0, beside one simulator run. That has not been traced. Its logs are gone, but drill 4 has since been late [for a reason of its own](replanned.md).
+Drill 6 of `six_drills_keep_every_promise` was late for a [like reason](small-reads.md), and drill 4 [for one of its own](replanned.md).
 
 `scripts/test` now runs the suites that only compute side by side, before the clusters.
