@@ -11,9 +11,6 @@ IDs in one row are the same bug. Those like `store-2` come from the reviews of t
 | --- | --- | --- | --- | --- |
 | | | **Open, with a script in [repros](../../repros) that is expected to show it** | | |
 | [twice-4](twice-4.md) | open | If a node was dead when it retired, another has taken its name, and a rebuild's list has the old one first, the old one stays. Erasing it then can make blobs unreadable | `scripts/repros twice-4` | no fix was tried |
-| [plan-1](plan-1.md) | open | During a change, one rack's outage can show a negative margin, though each committee is within f | `scripts/repros plan-1` | handoff-4's fix was not enough |
-| [plan-1b](plan-1b.md) | open | During a change, `maintenance` can be refused for a rack that each committee could do without | `scripts/repros plan-1b` | no fix was tried |
-| [replanned](replanned.md) | open | An advance can have another bound than the plan told just before | none; a drill showed it once | no fix was tried |
 | [aside-2](aside-2.md) | open | A hard disk that is three quarters full, and whose slice files have all rotted beside a sound index, fills up and never heals | `scripts/repros aside-2` | no fix was tried |
 | [aside-3](aside-3.md) | open | A flash node whose log has been overwritten with garbage keeps that space, and if it is three quarters full it never heals | `scripts/repros aside-3` | no fix was tried |
 | [keys-13](keys-13.md) | open | One machine's fast clock makes `aws s3 sync` skip a changed file | `scripts/repros keys-13` | a fix caused gate-3, and was undone |
@@ -61,7 +58,7 @@ IDs in one row are the same bug. Those like `store-2` come from the reviews of t
 | [twice-1](twice-1.md) | fixed | One call of AWS's CRT client took effect twice | `test_so_do_those_of_the_crt_which_are_all_the_first` | none |
 | [twice-2](twice-2.md) | fixed | A refused request let a held-up one undo a master | `test_a_refused_request_lets_no_late_one_pass` | none |
 | [twice-3](twice-3.md) | fixed | A held-up copy followed its retry and a later copy | `test_nor_does_a_copy_with_other_metadata` | none |
-| [twice-5](twice-5.md) | fixed | New nodes at dead ones' addresses would make a gateway ready | `scripts/repros twice-5` | none |
+| [twice-5](twice-5.md) | fixed | New nodes at dead ones' addresses would make a gateway ready | `a_probe_counts_against_its_node_if_it_fails_and_not_if_it_is_late` | none |
 | [retry-1](retry-1.md) | fixed | A body that was read late made its request pass for new | `nor_with_a_body_that_it_reads_long_after_it_has_woken` | see [clients-1](clients-1.md) |
 | [retry-2](retry-2.md) | fixed | A copy that had been refused for its source was made later | `test_a_copy_whose_source_has_changed_between_its_tries_is_as_its_client_was_told` | see [clients-1](clients-1.md) |
 | [retry-3](retry-3.md) | fixed | One coordinator's fast clock dated a key in the future | `no_one_wrong_clock_sets_an_objects_date` | see [outside-4](outside-4.md) |
@@ -151,6 +148,11 @@ IDs in one row are the same bug. Those like `store-2` come from the reviews of t
 | [A9](A9.md) | fixed | An upload was certified though its beginning was lost | `an_upload_whose_beginning_is_lost_is_not_certified_though_the_margin_is_whole` | a round for uploads of several stripes |
 | [D9b](D9b.md) | fixed | A node that a rebuild left out could join once its identity had rotted | `a_node_that_a_rebuild_left_out_stays_out_though_it_has_lost_its_mark` | a field in checkpoints and in `Join` |
 | | | **Fixed: wrong answers** | | |
+| [swapped](swapped.md) | fixed | `fsck` passed a rotten copy that had taken a directory's place during the job | `nothing_has_been_read_of_a_copy_that_takes_a_directorys_place` | a field in each scrub record |
+| [scrub-age](scrub-age.md) | fixed | A scrub whose reads were refused counted as recent | `a_scrub_whose_reads_were_refused_does_not_count_as_recent` | none |
+| [seats](seats.md) | fixed | A gateway with every connection taken was ready | `a_gateway_with_every_connection_taken_is_not_ready` | a token can take gateways out of a balancer |
+| [old-key](old-key.md) | fixed | `verify` vouched for whatever stripes and quorum an old key had signed | `verify_takes_an_old_secrets_word_only_for_what_the_ledger_bears_out` | a request |
+| [plan-1](plan-1.md), [plan-1b](plan-1b.md) | fixed | During a change, one rack counted for more than its share, in the margin and for `maintenance` | `in_a_change_a_racks_outage_counts_for_no_more_than_its_share` | a leaver may have more successors |
 | [handoff-5](handoff-5.md) | fixed | A healthy machine that took a retired name was called sick | `a_retired_node_is_not_taken_for_stalled` | none |
 | [handoff-4](handoff-4.md) | partly fixed | In a change, one rack of ten counted for more than f | `in_a_change_each_committee_has_a_margin_of_its_own` | none |
 | [heal-6](heal-6.md) | fixed | `epoch advance --supersede` left over f shards on dead nodes, and nothing said why | `a_plan_says_that_it_keeps_dead_successors_and_who_could_stay_instead` | none |
@@ -217,6 +219,7 @@ IDs in one row are the same bug. Those like `store-2` come from the reviews of t
 | [security-11](security-11.md), F3 | fixed | Stored pages ran scripts | `test_a_stored_page_is_served_in_a_sandbox` | a video waits for the play button |
 | [security-12](security-12.md) | fixed | A new join secret locked a fleet out of its ledger | `the_ledger_has_tls_and_a_password_that_outlasts_a_change_of_the_join_secret` | one more file |
 | | | **Fixed: hangs, refusals and waste** | | |
+| [latin1](latin1.md) | fixed | In a database that isn't UTF-8, an odd name for a token failed a whole transaction | `a_name_that_the_database_cannot_store_is_refused_and_fails_no_transaction` | such names are refused |
 | [plan-3](plan-3.md) | fixed | handoff-3's fix refused a retirement just after a growth | `copies_that_have_just_been_released_are_not_planned_for` | none |
 | [life-4](life-4.md), [s3-10](s3-10.md) | fixed | At 80% full, uploads in parts that had begun were cut off | `near_the_mark_no_healthy_node_may_leave_and_past_it_begun_uploads_go_on` | they can use half of repair's room |
 | [handoff-3](handoff-3.md) | fixed | `retire` and `epoch plan` accepted, without a word, a change that stopped all uploads | `near_the_mark_no_healthy_node_may_leave_and_past_it_begun_uploads_go_on` | `retire` refuses more, and plans twice |
@@ -283,6 +286,8 @@ IDs in one row are the same bug. Those like `store-2` come from the reviews of t
 | [local-up](local-up.md) | fixed | A new cluster warned of a gateway that was ready | `status_warns_of_a_fleet_that_cannot_be_planned_for` | up to two heartbeats at a first start |
 | [D11](D11.md) | fixed | `put` never got past parts with dead holders | `put_sends_again_a_part_whose_holders_are_dead_and_replaced` | it may send parts again |
 | | | **Fixed: late changes** | | |
+| [replanned](replanned.md) | fixed | An advance could have another bound than the plan told, and didn't say so | `a_change_with_a_longer_bound_than_was_agreed_to_does_not_begin` | two fields |
+| [stand-in](stand-in.md) | fixed | A rebuild waited without limit for a slow helper that stood in for another | `a_stand_in_that_is_slow_is_gone_round_too` | as sweep-2 |
 | [plan-2](plan-2.md) | fixed | A dead successor kept another from going round a leaver that trickled | `a_dead_successors_shards_keep_no_other_from_going_round_its_leaver` | none |
 | [sweep-2](sweep-2.md) | fixed | Under Red Stuff one slow helper set the speed of a rebuild | `a_helper_that_is_slow_holds_up_no_rebuild` | some symbols are fetched twice |
 | [heal-5b](heal-5b.md) | fixed | Raising and lowering the repair rate multiplied the bound | `setting_the_same_rate_again_leaves_the_bound_and_so_does_a_pause` | a stored field |
@@ -446,7 +451,7 @@ IDs in one row are the same bug. Those like `store-2` come from the reviews of t
 | [clients-10](clients-10.md) | fixed | `stat` showed 100 of a blob's names as if they were all | `a_list_of_names_that_is_cut_says_so` | two fields |
 | [words-9](words-9.md) | fixed | `stat` and `fsck --findings` cut their lists of names without saying so | `a_list_of_names_that_is_cut_says_so` | two fields |
 | [leads-9](leads-9.md) | fixed | `bench --history` exited with 0, with every line `kept`, though it couldn't read its blobs back | `a_bench_that_could_not_read_its_blobs_back_has_broken_a_promise` | none |
-| [plan-4](plan-4.md) | fixed | A gateway whose uploads filled its link failed both `/readyz` and `/readyz/reads` | `scripts/repros plan-4` only | none |
+| [plan-4](plan-4.md) | fixed | A gateway whose uploads filled its link failed both `/readyz` and `/readyz/reads` | `a_probe_counts_against_its_node_if_it_fails_and_not_if_it_is_late` | none |
 | [plan-5](plan-5.md) | fixed | `status` called blobs lost that every gateway could read, when nodes only couldn't reach a coordinator | `no_blob_is_called_lost_while_a_gateway_reaches_its_dead_nodes` | a field in `Announce` and in `status`; a loss shows only once the gateways have noticed too |
 | [plan-6](plan-6.md) | fixed | `fsck --nodes` of a sound node hung while over 2f shards were away | `a_sound_node_passes_while_too_few_others_are_up_to_vouch` | none |
 | [report-leads](report-leads.md) | two fixed | The leads that the tests of reports left | – | – |

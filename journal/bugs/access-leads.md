@@ -14,7 +14,9 @@ All but the fixed ones are judged by reading.
 | a start goes to a deposed primary | fixed with [rebuild-1](rebuild-1.md) |
 | 1,000 commands at once hide the next from the log, and so does `rm --all` of over 1,000 blobs | left. That is the documented rate limit, and the log says how many lines it has dropped |
 | a shared cache may serve a presigned link's answer after its end | left. S3 does the same, and the object's own `Cache-Control` decides |
-| in a database that isn't UTF-8, an admin's odd name for a token fails a whole transaction | left, and not run. It would cost 503s to those who share that transaction |
+| in a database that isn't UTF-8, an admin's odd name for a token fails a whole transaction | fixed, as [latin1](latin1.md) |
+| `verify` takes an old key's word for stripes and quorums | fixed, as [old-key](old-key.md) |
+| `/readyz` ignores that every connection is taken | fixed, as [seats](seats.md) |
 | a pooler in transaction mode loses the sessions' settings | left, and not run. The documents describe none |
 | a password with an unencoded `&sslmode=` in it, given as `?password=`, is quoted in an error | left. It was seen once |
 | a round of marks tries no node twice; a 503 can come after 18 s and not 15; a coordinator on a bad link takes the lock again and again | left, and not run. Each takes a fault, and gives only a 503 or a wait |

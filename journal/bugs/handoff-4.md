@@ -12,4 +12,4 @@
 
 **Cost.** None.
 
-**What remains.** A successor that is behind counts in both committees, so the same outage still shows a negative margin later: [plan-1](plan-1.md), and [plan-1b](plan-1b.md).
+That was not enough: [plan-1](plan-1.md), and [plan-1b](plan-1b.md).

@@ -13,4 +13,4 @@
 **Cost.** Racks whose sizes differ by under a seventh keep their limit until uploads stop.
 
 **What was given up.** A large rack used to be held to f until the others were 90% full, which was after uploads had stopped. It now goes over f when they are 73% full, and its outage then stops uploads until a change.
-`a_rack_goes_over_f_only_if_the_others_are_full` asserted f at 82%. It now asserts f at 72%, and at 82% at most 2f with room for uploads.
+`a_rack_goes_over_f_only_if_the_others_are_full` asserted f at 82%. It now goes through every fill, and asserts f up to 73%, each further step no earlier than it is needed, and room for uploads throughout.

@@ -1,13 +1,16 @@
-# plan-1: in a change, one rack's outage still shows a negative margin, after some seconds (open)
+# plan-1: in a change, one rack's outage still showed a negative margin, after some seconds
 
 **Found by** an independent test of [handoff-4](handoff-4.md)'s fix.
 
-**Trigger.** That of handoff-4: two of ten like racks each have a node replaced, the leavers feed each other's racks, and one rack is switched off.
+**How it showed.** Two of ten like racks each had a node replaced, and one rack was switched off. The margin was 0 at first, and -50 from about 12 s on, while all reads and uploads worked.
 
-**Seen.** The margin is 0 at first, and -50 from about 12 s on, though each committee has lost only f. All reads and uploads work. It errs on the safe side.
+**Cause.** Each leaver fed the other rack's newcomer, so the rack had a part in 1.5 f shards. The successor whose leaver was off was behind, and counted beside the rack's own nodes.
 
-**Cause.** The successor whose leaver is off reports that it is behind. That doesn't say whether it lacks stripes from before the switch or later ones, so `Fleet::sound` (fleet/margin.rs) counts it in both committees. So it does a slice that is `Lacking`.
+**Fix.** The [planner](../../crates/protocol/src/planner/numbering.rs) gives what a node hands over to its own domain, if that takes any of the volume. So a domain has a part in no more shards during a change than before or after it.
 
-**Why it is open.** To count it only in the old committee would hide missed uploads, and so overstate the margin. A node has to report the two apart. Or the planner could prefer a successor in the leaver's own domain, which would mend this case and [plan-1b](plan-1b.md).
+**Test.** `in_a_change_a_racks_outage_counts_for_no_more_than_its_share`.
 
-**Test.** `scripts/repros plan-1` runs [its script](../../repros/plan/one-rack-still-takes-the-margin-below-zero-in-a-change.py), which is expected to show the bug.
+**Cost.** No more slices move, but a leaver may have more successors.
+
+**Why the margin's rule stays.** A successor that is behind still counts in both committees. It can't tell a stripe from before the switch from an upload that it missed just after, so anything else could overstate the margin.
+So if a leaver and another's successor fail in different domains, or a change has been superseded, the margin can be lower than any stripe's, and is never higher.

@@ -8,6 +8,6 @@
 
 **Fix.** A late answer says nothing, and the node's last one stands. A node that is silent still shows in its link, as before.
 
-**Test.** `scripts/repros plan-4` only, since it takes a slow link.
+**Test.** `a_probe_counts_against_its_node_if_it_fails_and_not_if_it_is_late`, and on a slow link `scripts/repros plan-4`.
 
 **Cost.** None.

@@ -1,9 +1,14 @@
-# replanned: an advance just after a node's health has changed can have another bound than the plan told
+# replanned: an advance just after a node's health had changed had another bound than the plan told
 
 **Found by** `six_drills_keep_every_promise`, in one run of seed 4.
 
-**How it showed.** `epoch plan` told 22.2 s. The advance, under half a second later, planned anew and got 58 s. The change took 26 s.
+**How it showed.** `epoch plan` told 22.2 s. The advance, under half a second later, planned anew and got 58 s, and said nothing of that. The change took 26 s.
 
-**Cause,** from the logs, and not reproduced. A node's read errors ended in between, while another was full, so the two plans were for different fleets.
+**Cause.** A node's read errors ended in between, while another was full, so the two plans were for different fleets. To follow the older plan would be worse: it might give shards to a node that has just died.
 
-**Open.** No fix has been tried, and it has no test that shows it every time. The advance prints its own bound. It could take the plan that it is to follow, and refuse if that no longer holds.
+**Fix.** `epoch advance` and the console tell the bound of the change that has begun, and the answer has `bound_seconds`. With `--max-bound` it refuses a longer one, in the transaction that would switch.
+The drill gives its plan's bound and one second, and plans again if that is refused. Its judge is unchanged, and still holds the change to the plan's bound, without that second.
+
+**Test.** `a_change_with_a_longer_bound_than_was_agreed_to_does_not_begin`, `unknown_names_too_many_leavers_and_a_second_change`.
+
+**Cost.** A field in the command, which an older coordinator ignores, and one in the answer.

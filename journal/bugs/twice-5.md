@@ -6,6 +6,6 @@
 
 **Fix.** Only lateness is ignored.
 
-**Test.** `scripts/repros twice-5`. It has none in Rust, and the script has not been seen to fail without the fix.
+**Test.** `a_probe_counts_against_its_node_if_it_fails_and_not_if_it_is_late`, and `scripts/repros twice-5`.
 
 **Cost.** None.

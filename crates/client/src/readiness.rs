@@ -46,6 +46,14 @@ enum Answer {
     Missing,
 }
 
+impl Answer {
+    /// One that is late says nothing, since it may be behind a link's uploads.
+    async fn to<E>(probe: impl Future<Output = std::result::Result<Fitness, E>>) -> Option<Answer> {
+        let outcome = timeout(LONGEST_PERIOD, probe).await.ok()?;
+        Some(outcome.map_or(Answer::Missing, |fitness| Answer::Given(fitness, Instant::now())))
+    }
+}
+
 impl Client {
     /// Fails with what a request would run into.
     pub fn check_ready(&self, service: Service) -> Result<()> {
@@ -110,13 +118,9 @@ impl Client {
                 let call = GetFitness { cluster: fleet.cluster, node: member.profile.name.clone() };
                 let answers = self.verdicts.answers.clone();
                 host::spawn(async move {
-                    let answer = match timeout(LONGEST_PERIOD, peer.call(&call)).await {
-                        Ok(Ok(fitness)) => Answer::Given(fitness, Instant::now()),
-                        Ok(Err(_)) => Answer::Missing,
-                        // One that is late says nothing, since it may be behind a link's uploads.
-                        Err(_) => return,
-                    };
-                    answers.lock().insert(node, answer);
+                    if let Some(answer) = Answer::to(peer.call(&call)).await {
+                        answers.lock().insert(node, answer);
+                    }
                 });
             }
             troubles.extend(trouble.is_any().then_some((node, trouble)));
@@ -254,5 +258,11 @@ mod tests {
         assert_eq!(is_ready(3, disk(false, true)), [false, true]);
         assert_eq!(is_ready(1, Trouble::absent("away")), [true, true]);
         assert_eq!(is_ready(2, Trouble::absent("away")), [false, false], "they aren't dead");
+    }
+
+    #[tokio::test(start_paused = true)]
+    async fn a_probe_counts_against_its_node_if_it_fails_and_not_if_it_is_late() {
+        assert!(Answer::to::<()>(std::future::pending()).await.is_none());
+        assert!(matches!(Answer::to(async { Err(()) }).await, Some(Answer::Missing)));
     }
 }

@@ -74,10 +74,7 @@ impl Client {
                 sleep(LAST_WORDS).await;
             });
             if !connection.is_authenticated() && role < Role::Admin {
-                return Err(Error::unavailable(
-                    Cause::Overload,
-                    "the gateway has too many connections",
-                ));
+                return Err(Error::too_many_connections());
             }
         }
         Ok(())
@@ -100,6 +97,12 @@ impl Client {
             true => Err(CatalogError::Revoked.into()),
             false => Ok(()),
         }
+    }
+}
+
+impl Error {
+    pub fn too_many_connections() -> Error {
+        Error::unavailable(Cause::Overload, "the gateway has too many connections")
     }
 }
 

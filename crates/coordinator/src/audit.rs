@@ -96,7 +96,8 @@ impl OperatorCommand for Advance {
         let from = option("--from", self.from);
         let (supersede, trust) = (self.supersede, self.trust_ledger);
         let flags = [flag("--supersede", supersede), flag("--trust-ledger", trust)].concat();
-        format!("epoch advance{from}{flags}{}", flag("--new-cluster", self.new_cluster))
+        let bound = option("--max-bound", self.max_bound_seconds.map(|it| format!("{it:?}s")));
+        format!("epoch advance{from}{bound}{flags}{}", flag("--new-cluster", self.new_cluster))
     }
 }
 

@@ -69,6 +69,7 @@ impl Coordinator {
                     check_token(txn, token).map_err(RpcError::invalid)?;
                     match already_advanced(txn.fleet(), call, checked == Some(txn.instance()))? {
                         None => {
+                            check_bound(&plan.forecast, call)?;
                             let epoch = switch(txn, &plan, &snapshot.fleet).await?;
                             if epoch.is_some() && call.trust_ledger {
                                 txn.fleet_mut().witnesses.clear();
@@ -194,6 +195,16 @@ fn already_advanced(
     }
 }
 
+fn check_bound(&Forecast { bound_seconds, .. }: &Forecast, call: Advance) -> Result<(), RpcError> {
+    match call.max_bound_seconds {
+        Some(most) if bound_seconds > most => Err(RpcError::Invalid(format!(
+            "the change would now take up to {bound_seconds:.1} s, which is over --max-bound; \
+             look at `shardtide epoch plan` again"
+        ))),
+        _ => Ok(()),
+    }
+}
+
 /// Nodes that have failed may go even if that stops uploads, since repair comes first.
 async fn may_retire(
     before: Snapshot,
@@ -231,7 +242,8 @@ async fn grant(txn: &mut Txn, command: GrantToken) -> ledger::Result<()> {
     let GrantToken { token, grant, take_over_holds } = command;
     let name = &grant.name;
     let is_free = txn.access().grants().all(|other| other.name != *name);
-    if is_free && !take_over_holds && txn.has_holds(name).await? {
+    // That also refuses a name which the database can't store.
+    if is_free && txn.has_holds(name).await? && !take_over_holds {
         let why = format!(
             "an earlier token called {name} still holds blobs, which this one could delete; \
              choose another name, or give it those holds with --take-over-holds"

@@ -29,6 +29,11 @@ const LOOK_EVERY: Duration = Duration::from_millis(100);
 /// How long a run waits for what should have happened long before.
 const TIMEOUT: Duration = Duration::from_secs(60);
 
+/// Seconds that uploads may add to a bound between the plan and the advance. The judge goes by the
+/// plan's all the same.
+const BOUND_DRIFT: f64 = 1.0;
+const OVER_BOUND: &str = "which is over --max-bound";
+
 pub struct Run {
     pub cluster: Arc<Cluster>,
     pub operator: Arc<Operator>,
@@ -108,12 +113,26 @@ impl Run {
         wait_for(what, TIMEOUT, || done(&self.watcher.latest.lock()))
     }
 
-    /// Starts a change, records what its plan promised, and returns its epoch.
+    /// Starts a change, records what its plan promised, and returns its epoch. If the fleet is no
+    /// longer as that plan had it, it plans again.
     pub fn advance(&self, flags: &[&str]) -> Result<u64> {
         let from = self.operator.status()?.epoch;
-        let (epoch, bound_seconds) = (from + 1, self.operator.plan()?.bound_seconds);
-        self.operator
-            .command(&[&["epoch", "advance", "--from", &from.to_string()], flags].concat())?;
+        let (epoch, mut bound_seconds) = (from + 1, self.operator.plan()?.bound_seconds);
+        let deadline = Instant::now() + TIMEOUT;
+        loop {
+            let most = format!("{}ms", (1000.0 * (bound_seconds + BOUND_DRIFT)) as u64);
+            let advance = ["epoch", "advance", "--from", &from.to_string(), "--max-bound", &most];
+            match self.operator.command(&[&advance, flags].concat()) {
+                Ok(_) => break,
+                Err(why) if why.to_string().contains(OVER_BOUND) && Instant::now() < deadline => {}
+                Err(why) => return Err(why),
+            }
+            // An earlier try may have begun it after all, and this plan would be for the next.
+            let plan = self.operator.plan()?;
+            if self.operator.status()?.epoch == from {
+                bound_seconds = plan.bound_seconds;
+            }
+        }
         self.cluster.recorder.record(Event::Planned { epoch, bound_seconds });
         Ok(epoch)
     }

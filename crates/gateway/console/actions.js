@@ -57,7 +57,8 @@ async function preview() {
     $("plan").close();
     // Naming the epoch keeps two operators who both click from starting two changes.
     const begun = await call("POST", "epoch/advance", { from: epoch, supersede: changing });
-    return `The change to epoch ${begun.epoch} has begun.`;
+    const bound = begun.bound_seconds ? ` It takes at most ${time(begun.bound_seconds)}.` : "";
+    return `The change to epoch ${begun.epoch} has begun.${bound}`;
   });
   $("plan").showModal();
 }

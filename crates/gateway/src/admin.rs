@@ -24,7 +24,7 @@ use crate::{
     json::Json,
 };
 
-/// How long a retirement that has taken effect waits to hear what the next change will be like.
+/// How long a command that has taken effect waits to hear what the change will be like.
 const PREVIEW_WITHIN: Duration = Duration::from_secs(3);
 
 /// See the epoch, the nodes and any change in progress
@@ -56,7 +56,12 @@ pub async fn advance(
     }
     // The coordinator checks it too, but its refusal would be a 400.
     gateway.client.confirm_token().await?;
-    Ok(Json(Advanced { epoch: gateway.client.call(&admin.sign(call)).await? }))
+    let epoch = gateway.client.call(&admin.sign(call)).await?;
+    let view = timeout(PREVIEW_WITHIN, gateway.client.refresh_view()).await;
+    let change =
+        view.iter().flatten().flat_map(|it| &it.fleet.changes).find(|it| it.epoch == epoch);
+    let bound_seconds = change.map(|it| it.due.saturating_sub(it.began).as_secs_f64());
+    Ok(Json(Advanced { epoch, bound_seconds }))
 }
 
 /// Mark nodes to leave at the next epoch

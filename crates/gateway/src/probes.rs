@@ -4,7 +4,7 @@ use axum::{
     extract::State,
     response::{IntoResponse, Response},
 };
-use client::Service;
+use client::{Error, Service};
 
 use crate::{Gateway, Via, problem::Problem};
 
@@ -28,7 +28,8 @@ pub async fn ready_for_reads(State(gateway): Via) -> Response {
 
 /// The client logs each change of the answer, so the answers are not logged.
 fn answer(gateway: &Gateway, service: Service) -> Response {
-    match gateway.client.check_ready(service) {
+    let seat = || gateway.server.has_seat().then_some(()).ok_or_else(Error::too_many_connections);
+    match gateway.client.check_ready(service).and_then(|()| seat()) {
         Ok(()) => "ready\n".into_response(),
         Err(why) => Problem::from(why).into_unlogged_response(),
     }

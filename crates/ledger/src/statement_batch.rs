@@ -144,6 +144,12 @@ impl StatementBatch {
         Ok(self.query(sql).await?.into_iter().next())
     }
 
+    /// The database's encoding, if that lacks some characters.
+    pub async fn narrow_encoding(&mut self) -> Result<Option<String>> {
+        let Some(text) = self.dialect.narrow_encoding else { return Ok(None) };
+        Ok(self.first(Sql { text, values: vec![] }).await?.map(|(name,)| name))
+    }
+
     /// One round trip: the buffered writes, these statements, and the prefetches that have been
     /// declared. Gives the rows of each of these statements.
     pub async fn exchange(&mut self, statements: Vec<Sql>) -> Result<Vec<Vec<AnyRow>>> {

@@ -26,8 +26,7 @@ on_both_databases!(
 const SESSION: Session = Session(1);
 const LEASE: Lease = Lease { volume: Volume(0), block: 0 };
 
-/// With [`LEASE`] open.
-async fn open(db: &Scratch) -> Ledger {
+fn fleet() -> Fleet {
     let settings = Settings {
         repair_rate: None,
         dead_after: Duration::MAX,
@@ -35,8 +34,12 @@ async fn open(db: &Scratch) -> Ledger {
         auto_epoch: None,
         page_size: Default::default(),
     };
-    let fleet = Fleet::new(ClusterId([0; 16]), Code::red_stuff(1000, 100).unwrap(), settings);
-    let ledger = Ledger::open(&db.url(), fleet).await.unwrap();
+    Fleet::new(ClusterId([0; 16]), Code::red_stuff(1000, 100).unwrap(), settings)
+}
+
+/// With [`LEASE`] open.
+async fn open(db: &Scratch) -> Ledger {
+    let ledger = Ledger::open(&db.url(), fleet()).await.unwrap();
     run(&ledger, |txn| txn.grant_lease(SESSION, LEASE.volume).boxed()).await;
     ledger
 }
@@ -223,4 +226,24 @@ async fn a_multipart_upload_cannot_outgrow_a_blob(db: &Scratch) {
     add(1, 0).await.unwrap();
     add(1, 1).await.expect("it takes the place of the first");
     assert!(matches!(add(2, 2).await, Err(Error::Refused(RpcError::Invalid(_)))));
+}
+
+#[tokio::test(flavor = "multi_thread", worker_threads = 2)]
+async fn a_name_that_the_database_cannot_store_is_refused_and_fails_no_transaction() {
+    let (server, name) = (Postgres::start(), "\u{526a}\u{8f91}");
+    server.execute_from_outside(
+        "CREATE DATABASE narrow ENCODING LATIN1 LOCALE 'C' TEMPLATE template0",
+    );
+    let asks = async |url: String| {
+        let ledger = Ledger::open(&url, fleet()).await.unwrap();
+        let has = ledger.transact(vec![], move |txn| txn.has_holds(name).boxed()).await;
+        let drop = ledger.transact(vec![], move |txn| {
+            txn.drop_holds(ContentId([1; 32]), Some(name.into())).boxed()
+        });
+        [has.map(|_| ()), drop.await]
+    };
+    for answer in asks(server.url().replace("/postgres?", "/narrow?")).await {
+        assert!(matches!(answer, Err(Error::Refused(RpcError::Invalid(_)))), "{answer:?}");
+    }
+    assert!(asks(server.url()).await.iter().all(Result::is_ok));
 }

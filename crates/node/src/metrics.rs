@@ -15,7 +15,7 @@ use crate::{Node, local_state::LocalState};
 
 pub struct Counts {
     scrubs: AtomicU64,
-    /// When the last pass ended, or else when the node started.
+    /// When the last pass ended in which the disk refused no read, or else when the node started.
     scrubbed: Mutex<Instant>,
     whole_stripe_decodes: AtomicU64,
     survivor_decodes: AtomicU64,
@@ -36,9 +36,11 @@ impl Default for Counts {
 }
 
 impl Counts {
-    pub fn scrubbed(&self) {
+    pub fn scrubbed(&self, has_read_all: bool) {
         self.scrubs.fetch_add(1, Relaxed);
-        *self.scrubbed.lock() = Instant::now();
+        if has_read_all {
+            *self.scrubbed.lock() = Instant::now();
+        }
     }
 
     pub fn decoded_for_holders(&self) {
@@ -130,7 +132,7 @@ impl Node {
         );
         sink.gauge(
             "scrub_age_seconds",
-            "Since a pass ended, or the start",
+            "Since a pass read all, or the start",
             unscrubbed.as_secs_f64(),
         );
         sink.counter("rotten_slivers", "Slivers that failed their checksum", stats.rotten);

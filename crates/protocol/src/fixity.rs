@@ -81,6 +81,22 @@ pub struct ScrubRecord {
     /// The live stripes that its last whole pass could not verify, or `None` if that may be any.
     #[serde(default)]
     pub unverified: Option<StripeSet>,
+    /// That node's, when it saved this.
+    #[serde(default)]
+    pub directory: Directory,
+}
+
+/// Enough of a data directory to tell it from a copy, or from an older snapshot of itself.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Serialize, Deserialize)]
+pub struct Directory {
+    pub fingerprint: u64,
+    pub high_water: CommitNumber,
+}
+
+impl Directory {
+    pub fn continues(self, earlier: Directory) -> bool {
+        self.fingerprint == earlier.fingerprint && self.high_water >= earlier.high_water
+    }
 }
 
 /// A pass over a slice that has not ended.

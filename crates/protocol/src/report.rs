@@ -227,6 +227,9 @@ pub struct StripeHealth {
 #[derive(Clone, Copy, Debug, Serialize, Deserialize, ToSchema)]
 pub struct Advanced {
     pub epoch: Epoch,
+    /// That change's, unless the ledger failed just after it began.
+    #[serde(default)]
+    pub bound_seconds: Option<f64>,
 }
 
 /// The answer to a retirement, or to its undoing.

@@ -468,6 +468,9 @@ pub struct Advance {
     /// Forms a first committee, though nodes or gateways of another cluster have called.
     #[serde(default)]
     pub new_cluster: bool,
+    /// Refuses a change with a longer bound. A plan's is for the fleet as it was then.
+    #[serde(default)]
+    pub max_bound_seconds: Option<f64>,
 }
 
 /// Marks nodes to leave at the next epoch, or takes that back.

@@ -97,32 +97,49 @@ impl Command {
             Command::Verify { file, key, output, cluster } => {
                 let certificate = read_certificate(&file)
                     .with_context(|| format!("{} holds no certificate", file.display()))?;
-                let size = match key {
-                    Some(key) => certificate.verify(&[key]).map(|()| Some(certificate.size))?,
+                let shown = match key {
+                    Some(key) => certificate.verify(&[key]).map(|()| Shown::All)?,
                     None => verify_online(&cluster.open()?, &certificate).await?,
                 };
-                let Certificate { id, cluster, .. } = certificate;
-                let rest = size.map_or("which it has deleted".into(), |it| format!("{it} bytes"));
+                let Certificate { id, size, cluster, .. } = certificate;
+                let rest = match shown {
+                    Shown::All => format!("{size} bytes"),
+                    Shown::Size => format!(
+                        "{size} bytes. Its key is an old one, and the ledger can't confirm its stripes"
+                    ),
+                    Shown::Deleted => "which it has deleted".into(),
+                };
                 let verdict = format!("Valid: cluster {cluster} saved {id}, {rest}.");
-                output.show(
-                    &json!({"valid": true, "id": id, "size": size, "cluster": cluster}),
-                    verdict,
-                )
+                let (size, stripes) =
+                    ((shown != Shown::Deleted).then_some(size), shown == Shown::All);
+                let answer = json!({
+                    "valid": true, "id": id, "size": size, "cluster": cluster, "stripes_confirmed": stripes
+                });
+                output.show(&answer, verdict)
             }
         }
     }
 }
 
+/// How much of a valid certificate has been shown to be true.
+#[derive(Clone, Copy, PartialEq)]
+enum Shown {
+    All,
+    /// The blob has been uploaded again or recovered since, or is waiting for repair.
+    Size,
+    Deleted,
+}
+
 /// Whoever has an old secret can still sign with its key, so the ledger must bear out what such a
-/// key has signed. Gives the size, unless it can no longer tell.
-async fn verify_online(api: &Api, certificate: &Certificate) -> Result<Option<u64>> {
+/// key has signed.
+async fn verify_online(api: &Api, certificate: &Certificate) -> Result<Shown> {
     let (status, &Certificate { id, size, key, .. }) = (api.status().await?, certificate);
     certificate.verify(&status.public_keys)?;
     // The keys depend on the join secret alone, which two clusters may share.
     let (theirs, ours) = (certificate.cluster, status.cluster);
     ensure!(theirs == ours, "the certificate is from cluster {theirs}, and this is cluster {ours}");
     if status.public_keys.last() == Some(&key) {
-        return Ok(Some(size));
+        return Ok(Shown::All);
     }
     let unconfirmed = |why| {
         format!(
@@ -130,13 +147,23 @@ async fn verify_online(api: &Api, certificate: &Certificate) -> Result<Option<u6
              secret never got out, verify it with --key {key}"
         )
     };
+    let code = (certificate.code.shards(), certificate.code.tolerance());
+    ensure!(
+        code == (status.shards, status.tolerate),
+        unconfirmed("the cluster has another n or f")
+    );
     match api.get::<BlobReferences>(&format!("/v1/blobs/{id}/references")).await {
-        Ok(known) if known.size == size => Ok(Some(size)),
-        Ok(_) => bail!(unconfirmed("the blob has another size")),
-        Err(error) if is_gone(&error) => Ok(None),
+        Ok(known) => ensure!(known.size == size, unconfirmed("the blob has another size")),
+        Err(error) if is_gone(&error) => return Ok(Shown::Deleted),
         Err(error) if is_not_found(&error) => bail!(unconfirmed("the ledger has no such blob")),
-        Err(error) => Err(error),
+        Err(error) => return Err(error),
     }
+    let present = api.get::<Certificate>(&format!("/v1/blobs/{id}/certificate")).await;
+    Ok(if present.is_ok_and(|it| it.stripes == certificate.stripes) {
+        Shown::All
+    } else {
+        Shown::Size
+    })
 }
 
 /// The list may be the only record of which blob is which file, so every path has to come out of it

@@ -81,7 +81,7 @@ async fn show(dir: &Path, api: &Api) -> Result<()> {
         }
     };
     let changing = async {
-        let epoch = epoch::advance(api, Advance::default()).await?;
+        let epoch = epoch::advance(api, Advance::default()).await?.epoch;
         sleep(Duration::from_secs(2)).await;
         local::crash(dir, LEAVING[0])?;
         println!(

@@ -44,6 +44,9 @@ pub enum Command {
         /// Do nothing if the cluster is already past this epoch, so that a retry is safe
         #[arg(long, value_name = "EPOCH")]
         from: Option<u32>,
+        /// Refuse if its bound is longer, as it can be if a node's health has changed since the plan
+        #[arg(long, value_name = "TIME")]
+        max_bound: Option<humantime::Duration>,
         /// Take the place of a change that can't finish
         #[arg(long)]
         supersede: bool,
@@ -70,6 +73,7 @@ impl Command {
             Command::Advance {
                 wait,
                 from,
+                max_bound,
                 supersede,
                 trust_ledger,
                 new_cluster,
@@ -77,22 +81,30 @@ impl Command {
                 cluster,
             } => {
                 let api = cluster.open()?;
+                let (from, max_bound_seconds) =
+                    (from.map(Epoch), max_bound.map(|it| it.as_secs_f64()));
                 let command =
-                    Advance { from: from.map(Epoch), supersede, trust_ledger, new_cluster };
-                let mut epoch = advance(&api, command).await?;
-                let mut done = format!("The change to epoch {epoch} has begun.");
-                if wait {
-                    let status = finish(&api, epoch).await?;
-                    epoch = status.epoch;
-                    done = format!("The change to epoch {epoch} has finished{}.", without(&status));
+                    Advance { from, supersede, trust_ledger, new_cluster, max_bound_seconds };
+                let advanced @ Advanced { epoch, bound_seconds } = advance(&api, command).await?;
+                let bound = bound_seconds.map_or("`shardtide status` has its bound".into(), |it| {
+                    format!("takes at most {}", time(it))
+                });
+                let begun = format!("The change to epoch {epoch} has begun, and {bound}.");
+                if !wait {
+                    return output.show(&advanced, begun);
                 }
-                output.show(&Advanced { epoch }, done)
+                eprintln!("{begun}");
+                let status = finish(&api, epoch).await?;
+                let (epoch, last) = (status.epoch, status.changes.last());
+                let done = format!("The change to epoch {epoch} has finished{}.", without(&status));
+                output
+                    .show(&Advanced { epoch, bound_seconds: last.map(|it| it.bound_seconds) }, done)
             }
         }
     }
 }
 
-pub async fn advance(api: &Api, command: Advance) -> Result<Epoch> {
+pub async fn advance(api: &Api, command: Advance) -> Result<Advanced> {
     let status = api.status().await?;
     let from = command.from.unwrap_or(status.epoch);
     if status.changing && from == status.epoch && !command.supersede {
@@ -105,8 +117,7 @@ pub async fn advance(api: &Api, command: Advance) -> Result<Epoch> {
     }
     // Giving up on a lost answer would leave the caller unsure whether the change has begun.
     let command = Advance { from: Some(from), ..command };
-    let advanced: Advanced = api.retrying_for(TIMEOUT).post("/v1/epoch/advance", &command).await?;
-    Ok(advanced.epoch)
+    api.retrying_for(TIMEOUT).post("/v1/epoch/advance", &command).await
 }
 
 /// Shows progress until the change to this epoch has finished, or one that superseded it.

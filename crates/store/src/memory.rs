@@ -133,6 +133,7 @@ pub struct State {
     pub fails_deletes: bool,
     /// No read can be served without waiting for the disk.
     pub is_cold: bool,
+    pub fingerprint: u64,
     /// For the next store that opens it.
     pub limits: Limits,
 }
@@ -270,6 +271,7 @@ impl MemoryDisk {
             inodes_allowed: usize::MAX,
             fails_deletes: false,
             is_cold: false,
+            fingerprint: 0,
             limits: Limits::FLASH,
         })))
     }
@@ -332,6 +334,10 @@ impl Disk for MemoryDisk {
         let inode = state.names.remove(from).ok_or(io::ErrorKind::NotFound)?;
         state.names.insert(to.into(), inode);
         Ok(())
+    }
+
+    fn fingerprint(&self) -> u64 {
+        self.state().fingerprint
     }
 
     fn limits(&self) -> Limits {

@@ -100,6 +100,10 @@ impl<D: Disk> Disk for Timed<D> {
         self.inner.file_system()
     }
 
+    fn fingerprint(&self) -> u64 {
+        self.inner.fingerprint()
+    }
+
     fn limits(&self) -> Limits {
         self.inner.limits()
     }

@@ -225,3 +225,24 @@ fn nothing_is_written_to_a_log_that_has_been_moved_aside_for_a_copy() {
     drop(store);
     assert_reads(&open(), &[before, after].concat());
 }
+
+#[test]
+fn a_directory_has_one_fingerprint_and_a_copy_in_its_place_another() {
+    let dir = tempfile::tempdir().unwrap();
+    let fingerprint = || {
+        let disk = OsDisk::new(dir.path().join("data")).with_limits(Some(Limits::FLASH));
+        Store::open(disk, "node").unwrap().fingerprint()
+    };
+    let first = fingerprint();
+    assert_eq!(fingerprint(), first);
+    let swap = "cp -a data copy && rm data/* && mv copy/* data";
+    assert!(
+        std::process::Command::new("sh")
+            .args(["-c", swap])
+            .current_dir(&dir)
+            .status()
+            .unwrap()
+            .success()
+    );
+    assert_ne!(fingerprint(), first);
+}

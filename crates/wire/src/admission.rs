@@ -70,6 +70,11 @@ impl Admission {
         Admission { seats: Arc::new(Semaphore::new(most.min(most_files() / 2))), ..self }
     }
 
+    /// Whether one more connection could authenticate.
+    pub fn has_seat(&self) -> bool {
+        self.seats.available_permits() > 0
+    }
+
     /// Makes room for a connection that has just been accepted. Accept no more until it returns.
     pub async fn admit(&self, caller: SocketAddr) -> Ticket {
         let place = loop {

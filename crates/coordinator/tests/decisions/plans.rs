@@ -57,6 +57,27 @@ async fn a_change_has_the_bound_that_its_plan_told() {
 }
 
 #[tokio::test(flavor = "multi_thread", worker_threads = 2)]
+async fn a_change_with_a_longer_bound_than_was_agreed_to_does_not_begin() {
+    let db = Scratch::sqlite();
+    let [desk, _other] = cluster(&db, NEVER).await;
+    let (before, told) = (desk.fleet().await.epoch, desk.ask(&PlanEpoch).await.bound_seconds);
+    let within = |seconds| Advance {
+        from: Some(before),
+        supersede: true,
+        max_bound_seconds: Some(seconds),
+        ..Advance::default()
+    };
+    let is_refused = async || {
+        let answer = desk.call(&within(told - 1.0)).await;
+        answer.expect_err("it has begun").to_string().contains("over --max-bound")
+    };
+    eventually(is_refused).await;
+    assert_eq!(desk.fleet().await.epoch, before);
+    assert_eq!(desk.ask(&within(told + 1.0)).await, before.next());
+    assert_eq!(desk.ask(&within(0.0)).await, before.next(), "a retry learns that it has begun");
+}
+
+#[tokio::test(flavor = "multi_thread", worker_threads = 2)]
 async fn in_an_outage_a_change_replaces_only_nodes_that_are_known_to_be_gone() {
     assert_eq!(first_to_stay_in_an_outage(Advance::default()).await, Some(2));
 }

@@ -13,8 +13,13 @@ use protocol::{
 use crate::rig::{Desk, Gateway, NEVER, VOLUME, cluster, eventually};
 
 const BLOB: ContentId = ContentId([7; 32]);
-const SUPERSEDE: Advance =
-    Advance { from: None, supersede: true, trust_ledger: false, new_cluster: false };
+const SUPERSEDE: Advance = Advance {
+    from: None,
+    supersede: true,
+    trust_ledger: false,
+    new_cluster: false,
+    max_bound_seconds: None,
+};
 
 on_both_databases!(
     only_a_quorum_of_this_epoch_certifies,

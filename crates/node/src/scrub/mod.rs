@@ -19,6 +19,7 @@ use std::{
 use parking_lot::Mutex;
 use protocol::{
     Axis, CommitNumber, Purpose, RpcError, Slice, StripeSet,
+    fixity::Directory,
     to_node::{Check, Scrub, ScrubProgress, SliceCheck},
 };
 use store::{Sliver, Store, Verified};
@@ -64,11 +65,14 @@ pub struct Scrubber {
     /// When the last pass began in which the disk refused a read.
     refused: Mutex<CommitNumber>,
     reads: Watchdog,
+    /// As it was at the start.
+    opened: Directory,
 }
 
 impl Scrubber {
-    pub fn new() -> Scrubber {
+    pub fn new(store: &Store) -> Scrubber {
         Scrubber {
+            opened: Directory { fingerprint: store.fingerprint(), high_water: high_water(store) },
             wanted: Mutex::default(),
             hurried: Notify::new(),
             listed: Notify::new(),
@@ -90,6 +94,10 @@ impl Scrubber {
         *self.wanted.lock() = Some((since, Instant::now() + HURRY_FOR));
         self.hurried.notify_one();
     }
+}
+
+fn high_water(store: &Store) -> CommitNumber {
+    store.high_water_mark().map_or(CommitNumber(0), |it| it.commit_number)
 }
 
 /// What one read has found.

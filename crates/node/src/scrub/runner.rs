@@ -1,15 +1,18 @@
 //! The scrub's loop.
 
-use std::{collections::BTreeMap, time::Duration};
+use std::{
+    collections::{BTreeMap, BTreeSet},
+    time::Duration,
+};
 
 use protocol::{
     CommitNumber, Cursor, NodeId, RpcError, Slice, StripeSet,
-    fixity::{Date, Stamp, SyncScrubs},
+    fixity::{Date, Directory, ScrubRecord, Stamp, SyncScrubs},
 };
 use store::DiskKind;
 use tokio::time::{Instant, sleep, timeout, timeout_at};
 
-use super::{LONGEST_READ, Step, schedule::Duty};
+use super::{LONGEST_READ, Step, high_water, schedule::Duty};
 use crate::Node;
 
 /// The routine scrub uses one part in this many of the repair rate. If that rate can move a node in
@@ -32,8 +35,9 @@ pub const ASK_EVERY: Duration = Duration::from_millis(20);
 pub async fn run(node: &Node, id: NodeId) {
     let (now, rotten) = (Instant::now(), node.store.stats().rotten);
     let (pause, round_due) = (MIN_PAUSE, now + MIN_PAUSE);
+    let (synced, refused) = ((now, Date(0)), BTreeSet::new());
     let mut runner =
-        Runner { node, id, pause, round_due, rotten, synced: (now, Date(0)), has_read: false };
+        Runner { node, id, pause, round_due, rotten, synced, has_read: false, refused };
     loop {
         if let Err(why) = runner.turn().await {
             tracing::debug!("the scrub has to wait: {why}");
@@ -53,6 +57,8 @@ struct Runner<'a> {
     synced: (Instant, Date),
     /// Since it last had nothing to do.
     has_read: bool,
+    /// The slices in whose last pass the disk refused a read.
+    refused: BTreeSet<Slice>,
 }
 
 impl Runner<'_> {
@@ -68,6 +74,7 @@ impl Runner<'_> {
         }
         if is_round || wanted.is_some() {
             let duties = self.duties(is_round);
+            self.refused.retain(|slice| duties.contains_key(slice));
             scrubber.schedule.lock().assign(duties);
             if is_round {
                 scrubber.schedule.lock().begin_round();
@@ -116,7 +123,7 @@ impl Runner<'_> {
         scrubber.scrubbed.send_replace(scrubber.schedule.lock().scrubbed().unwrap_or(known));
         let was_round = scrubber.schedule.lock().end_round();
         if std::mem::take(&mut self.has_read) || was_round {
-            self.node.counts.scrubbed();
+            self.node.counts.scrubbed(self.refused.is_empty());
         }
         if was_round {
             let rotten = self.node.store.stats().rotten;
@@ -138,6 +145,10 @@ impl Runner<'_> {
         let mut pass = schedule.lock().pass(slices, Stamp { commit_number, date });
         let (began, mut unread) = (pass.began.commit_number, live.within(pass.next..));
         drop(live);
+        // One that goes on after an interruption doesn't return to what was refused.
+        if pass.unverified.as_ref().is_some_and(StripeSet::is_empty) {
+            self.refused.retain(|slice| !slices.contains(slice));
+        }
         while !unread.is_empty() {
             let step = self.step(slices, began, &mut unread).await?;
             schedule.lock().advance(slices, &mut pass, &step, unread.min().map(|it| it.extent()));
@@ -205,6 +216,7 @@ impl Runner<'_> {
             step
         };
         if step.refused {
+            self.refused.extend(slices);
             let mut refused = scrubber.refused.lock();
             *refused = began.max(*refused);
         }
@@ -217,9 +229,13 @@ impl Runner<'_> {
         loop {
             let call = {
                 let schedule = scrubber.schedule.lock();
-                let save = schedule.unsaved().take(SyncScrubs::MOST_SLICES).collect();
+                let high_water = high_water(&self.node.store);
+                let directory = Directory { high_water, ..scrubber.opened };
+                let save = schedule.unsaved().take(SyncScrubs::MOST_SLICES);
                 SyncScrubs {
-                    save,
+                    save: save
+                        .map(|(it, record)| (it, ScrubRecord { directory, ..record }))
+                        .collect(),
                     load: schedule.unloaded().take(SyncScrubs::MOST_SLICES).collect(),
                 }
             };
@@ -234,7 +250,8 @@ impl Runner<'_> {
                 schedule.note_saved(slice);
             }
             for slice in call.load {
-                schedule.load(self.id, slice, loaded.remove(&slice).unwrap_or_default());
+                let record = loaded.remove(&slice).unwrap_or_default();
+                schedule.load(self.id, scrubber.opened, slice, record);
             }
             // An older `fsck` needn't wait for a newer one's.
             scrubber.scrubbed.send_replace(schedule.scrubbed().unwrap_or_default());

@@ -4,7 +4,7 @@ use std::collections::{BTreeMap, BTreeSet};
 
 use protocol::{
     CommitNumber, Extent, NodeId, Slice, StripeSet,
-    fixity::{ScrubPass, ScrubRecord, Stamp},
+    fixity::{Directory, ScrubPass, ScrubRecord, Stamp},
 };
 
 use super::Step;
@@ -45,10 +45,11 @@ impl Schedule {
         self.duties.keys().copied().filter(|slice| !self.records.contains_key(slice))
     }
 
-    /// Another node's passes were over another disk. Only what they proved of the slice carries over.
-    pub fn load(&mut self, node: NodeId, slice: Slice, record: ScrubRecord) {
+    /// Of passes over another disk, even this node's, only what they proved of the slice carries over.
+    pub fn load(&mut self, node: NodeId, opened: Directory, slice: Slice, record: ScrubRecord) {
         let fresh = ScrubRecord { checked: record.checked, node, ..ScrubRecord::default() };
-        self.records.insert(slice, if record.node == node { record } else { fresh });
+        let is_ours = record.node == node && opened.continues(record.directory);
+        self.records.insert(slice, if is_ours { record } else { fresh });
     }
 
     pub fn unsaved(&self) -> impl Iterator<Item = (Slice, ScrubRecord)> {
@@ -160,6 +161,7 @@ mod tests {
     use super::*;
 
     const ME: NodeId = NodeId(1);
+    const MINE: Directory = Directory { fingerprint: 7, high_water: CommitNumber(20) };
 
     fn slice(shard: u16) -> Slice {
         Slice { volume: Volume(0), shard: Shard(shard) }
@@ -180,8 +182,9 @@ mod tests {
                 scrubbed: CommitNumber(at),
                 pass: None,
                 unverified: Some(StripeSet::new()),
+                directory: MINE,
             };
-            schedule.load(ME, slice, record);
+            schedule.load(ME, MINE, slice, record);
         }
         schedule
     }
@@ -240,7 +243,7 @@ mod tests {
         let (_, record) = before.unsaved().next().unwrap();
 
         let mut restarted = schedule(&MIXED);
-        restarted.load(ME, slice(0), record.clone());
+        restarted.load(ME, MINE, slice(0), record.clone());
         restarted.begin_round();
         assert_eq!(restarted.next(None), Some(slice(0)));
         let unverified = Some([StripeNumber(3)].into());
@@ -250,9 +253,21 @@ mod tests {
         assert_eq!(restarted.records[&slice(0)].checked, stamp(40));
 
         let mut successor = schedule(&MIXED[..1]);
-        successor.load(NodeId(2), slice(0), record);
+        successor.load(NodeId(2), MINE, slice(0), record);
         assert_eq!(successor.scrubbed(), Some(CommitNumber(0)));
         assert_eq!(successor.pass(&[slice(0)], stamp(50)).next, Extent(0));
         assert_eq!(successor.records[&slice(0)].checked, stamp(30));
+    }
+
+    #[test]
+    fn nothing_has_been_read_of_a_copy_of_the_directory_or_of_an_older_snapshot() {
+        let (record, all) = (schedule(&MIXED).records[&slice(0)].clone(), [StripeNumber(3)].into());
+        let is_read = |fingerprint, high_water| {
+            let opened = Directory { fingerprint, high_water: CommitNumber(high_water) };
+            let mut restarted = Schedule::default();
+            restarted.load(ME, opened, slice(0), record.clone());
+            restarted.unverified(slice(0), CommitNumber(25), &all).is_empty()
+        };
+        assert_eq!([is_read(7, 21), is_read(8, 21), is_read(7, 19)], [true, false, false]);
     }
 }

@@ -2,7 +2,7 @@
 
 use std::{
     path::Path,
-    sync::{Arc, mpsc},
+    sync::{Arc, Weak, mpsc},
     thread,
     time::Duration,
 };
@@ -29,8 +29,13 @@ use tokio_util::sync::{CancellationToken, DropGuard};
 use wire::{Network, Router};
 
 pub const SECRET: Secret = Secret([1; 32]);
-pub const ADVANCE: Advance =
-    Advance { from: None, supersede: true, trust_ledger: false, new_cluster: false };
+pub const ADVANCE: Advance = Advance {
+    from: None,
+    supersede: true,
+    trust_ledger: false,
+    new_cluster: false,
+    max_bound_seconds: None,
+};
 
 /// Gives its address, as the list that nodes and clients take.
 pub async fn start_coordinator(
@@ -226,6 +231,7 @@ pub struct InMemory {
 pub struct InMemoryNode {
     pub disk: MemoryDisk,
     pub store: Store,
+    pub node: Weak<Node>,
     listener: std::net::TcpListener,
     thread: Option<thread::JoinHandle<()>>,
     stop: CancellationToken,
@@ -273,7 +279,14 @@ impl InMemory {
         let thread = Some(thread::spawn(move || runtime().block_on(run)));
         let node = has_started.await.unwrap();
         timeout(Duration::from_secs(60), node.wait_until_joined()).await.expect("it joins");
-        let node = InMemoryNode { disk, store: node.store().clone(), listener, thread, stop };
+        let node = InMemoryNode {
+            disk,
+            store: node.store().clone(),
+            node: Arc::downgrade(&node),
+            listener,
+            thread,
+            stop,
+        };
         match self.nodes.get_mut(nth) {
             Some(earlier) => *earlier = node,
             None => self.nodes.push(node),

@@ -149,7 +149,11 @@ impl Fleet {
     fn placement(&self, volume: Volume, slice_bytes: u64) -> Placement {
         let assignments = self.assignments(volume);
         let previous_holders = (0..).map(Shard).zip(assignments);
+        let may_go =
+            |node: &NodeId| self.member(*node).leaving || !self.member(*node).is_writable();
+        let going = assignments.iter().map(|it| it.holder).filter(may_go);
         Placement {
+            domains: going.map(|it| (it, self.member(it).profile.domain.clone())).collect(),
             holders: assignments.iter().map(|assignment| assignment.holder).collect(),
             previous_holders: previous_holders
                 .flat_map(|(at, s)| s.previous_holders.iter().map(move |&k| (at, k)))

@@ -528,6 +528,33 @@ fn in_a_change_each_committee_has_a_margin_of_its_own() {
     assert_eq!(fleet.margin(), -2);
 }
 
+/// Whichever way the newcomers are numbered, and whether they are behind, ready or neither.
+#[test]
+fn in_a_change_a_racks_outage_counts_for_no_more_than_its_share() {
+    for (nodes, replaced) in [(20, 2), (20, 10), (200, 25)] {
+        let code = Code::red_stuff(100, 10).unwrap();
+        let mut fleet = Fleet::new(ClusterId([0; 16]), code, formed().settings);
+        let add_to = |fleet: &mut Fleet, rack: usize| {
+            let node = add(fleet, &format!("n{}", fleet.members.len()));
+            fleet.members[node.index()].profile.domain = format!("rack-{}", rack % 10);
+        };
+        (0..nodes).for_each(|nth| add_to(&mut fleet, 9 * nth));
+        advance(&mut fleet);
+        fleet.settle(NOW, in_touch);
+        for nth in 0..replaced {
+            fleet.members[nth].leaving = true;
+            add_to(&mut fleet, 9 * nth);
+        }
+        advance(&mut fleet);
+        for rack in (0..10).map(|rack| format!("rack-{rack}")) {
+            let has_part =
+                |it: &&Assignment| it.nodes().any(|it| fleet.member(it).profile.domain == rack);
+            let most = fleet.committee.iter().map(|it| it.iter().filter(has_part).count()).max();
+            assert_eq!(most, Some(10), "{rack}, with {replaced} of {nodes} replaced");
+        }
+    }
+}
+
 #[test]
 fn a_holder_that_has_its_slices_back_counts_for_what_it_had_before() {
     let mut fleet = changing();

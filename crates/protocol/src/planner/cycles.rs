@@ -209,7 +209,7 @@ mod tests {
             ];
             let volumes = holders.into_iter().map(|holders| {
                 let holders = holders.into_iter().map(NodeId).collect();
-                Placement { holders, previous_holders: vec![], slice_bytes: 0 }
+                Placement { holders, ..Placement::default() }
             });
             let volumes: Vec<_> = volumes.collect();
             let mut table = Table::with_bounds(nodes.collect(), domains, &volumes, 0);

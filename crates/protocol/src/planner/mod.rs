@@ -56,12 +56,14 @@ pub struct Candidate<'a> {
 }
 
 /// A volume as it is now.
-#[derive(Clone, Debug)]
+#[derive(Clone, Debug, Default)]
 pub struct Placement {
     /// By shard. The slices of holders that aren't candidates must move.
     pub holders: Vec<NodeId>,
     /// Older copies. Moving a slice back to one is nearly free.
     pub previous_holders: Vec<(Shard, NodeId)>,
+    /// Those of the holders that may not be candidates.
+    pub domains: BTreeMap<NodeId, String>,
     /// What one slice stores.
     pub slice_bytes: u64,
 }
@@ -125,7 +127,7 @@ pub fn plan(
 fn placed(holders: &[Vec<NodeId>], volumes: &[Placement]) -> Vec<Placement> {
     let bytes = volumes.iter().map(|volume| volume.slice_bytes).chain(std::iter::repeat(0));
     let all = holders.iter().cloned().zip(bytes);
-    all.map(|(holders, slice_bytes)| Placement { holders, previous_holders: vec![], slice_bytes })
+    all.map(|(holders, slice_bytes)| Placement { holders, slice_bytes, ..Placement::default() })
         .collect()
 }
 
@@ -264,7 +266,7 @@ fn balance(
             }
         }
         if fits && !(has_pins && start.spare_those_emptied_in(&table)) {
-            return Some(numbering::choose(code, &table, volumes, &handovers));
+            return Some(numbering::choose(code, &table, &shares.names, volumes, &handovers));
         }
     }
     None

@@ -4,27 +4,36 @@
 //! takes one from the band that it has most of, or else that its domain has. That never costs a move.
 //! Nor does it take the last of a column, whose loss would take all of that column's checksums.
 //! Where nodes hold one shard of a volume each, there is nothing to choose.
+//!
+//! What a node gives up goes to its own domain, if that takes any of the volume. So no domain has a
+//! part in more shards during a change than it has before or after, and its outage counts for no more.
 
 use std::{collections::BTreeMap, iter};
 
-use super::{Placement, handover::Handover, table::Table};
+use super::{
+    Placement,
+    handover::Handover,
+    table::{Node, Table},
+};
 use crate::{Code, NodeId};
 
 /// Only nodes whose count fell give shards up, and only those whose count rose take them.
 pub fn choose(
     code: Code,
     table: &Table,
+    domains: &[String],
     volumes: &[Placement],
     made: &[Vec<Handover>],
 ) -> Vec<Vec<NodeId>> {
     let each = volumes.iter().zip(made).enumerate();
-    each.map(|(volume, (placement, made))| choose_in(code, table, volume, placement, made))
+    each.map(|(volume, (placement, made))| choose_in(code, table, domains, volume, placement, made))
         .collect()
 }
 
 fn choose_in(
     code: Code,
     table: &Table,
+    domains: &[String],
     volume: usize,
     placement: &Placement,
     made: &[Handover],
@@ -51,6 +60,13 @@ fn choose_in(
         if let (Some(from), Some(to)) = (holder, table.find(previous_holder)) {
             volume.pass(Handover { from, to }, Some(shard.index()));
         }
+    }
+    if domains.len() > 1 {
+        // The table has all the leavers in a domain of their own.
+        let of_leaver = |node: &Node| domains.binary_search(placement.domains.get(&node.id)?).ok();
+        let domain =
+            |node: usize| of_leaver(&table.nodes[node]).unwrap_or(table.nodes[node].domain);
+        volume.pass_within_domains(made, domain);
     }
     for &handover in made {
         volume.pass(handover, None);
@@ -93,6 +109,21 @@ impl Renumbering<'_> {
         runs.sort_by_key(|run| std::cmp::Reverse(run.len()));
         for run in runs {
             self.offers.entry(self.holders[run[0]]).or_default().extend(run);
+        }
+    }
+
+    fn pass_within_domains(&mut self, made: &[Handover], domain: impl Fn(usize) -> usize) {
+        for &handover in made.iter().filter(|it| domain(it.from) == domain(it.to)) {
+            self.pass(handover, None);
+        }
+        for from in 0..self.due.len() {
+            if self.due[from] < 0 {
+                for to in self.table.domains[domain(from)].nodes.clone() {
+                    while self.due[from] < 0 && self.due[to] > 0 {
+                        self.pass(Handover { from, to }, None);
+                    }
+                }
+            }
         }
     }
 

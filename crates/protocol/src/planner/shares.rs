@@ -12,6 +12,8 @@ pub struct Shares {
     /// In order of domain.
     pub nodes: Vec<Share>,
     pub domains: Vec<Domain>,
+    /// Of the domains, in order.
+    pub names: Vec<String>,
 }
 
 pub struct Share {
@@ -65,6 +67,7 @@ impl Shares {
 
     fn new(code: Code, sorted: &[Candidate], shards: &[f64], domain_limit: usize) -> Shares {
         let (f, mut end) = (code.tolerance(), 0);
+        let names = domains(sorted).map(|members| members[0].domain.into()).collect();
         let domains = domains(sorted).map(|members| {
             let nodes = end..end + members.len();
             end = nodes.end;
@@ -80,7 +83,8 @@ impl Shares {
             let Candidate { id, capacity, may_gain, is_pinned, .. } = *node;
             Share { id, capacity, shards, ceiling: shards, may_gain, is_pinned, may_keep }
         };
-        Shares { domains: domains.collect(), nodes: sorted.iter().zip(shards).map(share).collect() }
+        let nodes = sorted.iter().zip(shards).map(share).collect();
+        Shares { domains: domains.collect(), nodes, names }
     }
 
     /// The [fleet's fill](crate::fleet::Fleet::fill) if every node held just its share, given what one

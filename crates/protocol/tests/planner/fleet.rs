@@ -113,7 +113,7 @@ impl Fleet {
             assert_eq!(holders.len(), self.code.shards());
             assert!(holders.iter().all(|holder| self.nodes.contains_key(holder)));
             let Some(volume) = self.volumes.get_mut(at) else {
-                self.volumes.push(Placement { holders, previous_holders: vec![], slice_bytes: 0 });
+                self.volumes.push(Placement { holders, ..Placement::default() });
                 continue;
             };
             for (from, to) in volume.holders.iter().zip(&holders).filter(|(from, to)| from != to) {

@@ -160,13 +160,15 @@ fn a_big_node_or_rack_is_capped_at_f() {
 fn a_rack_goes_over_f_only_if_the_others_are_full() {
     let mut fleet = Fleet::equal(10);
     (0..30).for_each(|_| fleet.add(TB, Some(0)));
-    fleet.volumes[0].slice_bytes = TB / 125;
-    fleet.change().unwrap();
-    assert!(fleet.thickest_domain() <= 100);
-    // At f the others would stop uploads.
-    fleet.volumes[0].slice_bytes = TB / 110;
-    fleet.change().unwrap();
-    assert!(fleet.thickest_domain() <= 200 && fullest(&fleet) < 0.8);
+    // The limit rises a step whenever the others would be 73% full, and past 2f only at 80%.
+    for (slices_a_tb, most) in [(124..=130, 100), (117..=123, 120), (103..=116, 200)] {
+        for slices in slices_a_tb.rev() {
+            fleet.volumes[0].slice_bytes = TB / slices;
+            fleet.change().unwrap();
+            assert!(fleet.thickest_domain() <= most && fullest(&fleet) < 0.8, "at {slices}");
+        }
+        assert!(fullest(&fleet) > 0.73, "the limit of {most} has given way early");
+    }
     fleet.volumes[0].slice_bytes = TB / 50;
     fleet.change().unwrap();
     assert!(fleet.thickest_domain() > 100 && fleet.imbalance() <= 1.0);

@@ -8,7 +8,7 @@ use std::{
 
 use protocol::{
     Call, Notary, Purpose, Secret, Secrets,
-    report::{Forecast, NodeState},
+    report::{Advanced, Forecast, NodeState},
     to_coordinator::{Certify, GetStatus},
 };
 use reqwest::{Method, blocking::RequestBuilder};
@@ -193,6 +193,7 @@ fn unknown_names_too_many_leavers_and_a_second_change() {
     cluster.local("start node-99").fails(1, "node-99");
     cluster.run(&format!("retire {}", nodes(0..11).join(" "))).fails(1, "can't do without");
     cluster.run("epoch advance --from 7").fails(1, "not yet 7");
+    cluster.operate("epoch advance --max-bound 1s").fails(1, "which is over --max-bound");
     cluster.run("repair-rate 0").fails(1, "rate");
     cluster.run("retire node-2").ok();
     cluster.run("retire node-2 --undo").ok();
@@ -203,7 +204,9 @@ fn unknown_names_too_many_leavers_and_a_second_change() {
     cluster.begin_held_change();
     cluster.run("epoch advance").fails(75, "still running");
     assert_problem(cluster.request(Method::POST, "/v1/epoch/advance").json(&json!({})), 503);
-    cluster.run("epoch advance --from 1").ok();
+    let Advanced { bound_seconds, .. } = cluster.operate("epoch advance --from 1").json();
+    let running = cluster.status().changes.pop().unwrap().bound_seconds;
+    assert!((bound_seconds.unwrap() - running).abs() < 0.001, "{bound_seconds:?} of {running}");
     cluster.let_finish();
     cluster.run("epoch advance --from 1 --wait").ok();
     assert_eq!(cluster.status().epoch.0, 2);

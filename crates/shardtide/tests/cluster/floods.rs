@@ -3,13 +3,14 @@
 use std::{
     io::{ErrorKind, Read, Write},
     net::TcpStream,
+    process::Command,
     time::Duration,
 };
 
 use nix::sys::resource::{Resource, getrlimit, setrlimit};
 use reqwest::Method;
 
-use crate::harness::{Blob, Cluster, FOREVER, SMALL};
+use crate::harness::{Blob, Cluster, FOREVER, Ran, SMALL, eventually};
 
 /// Far less than the time for which a stranger was once kept, and more than it is now.
 const WELL_WITHIN_IDLE: Duration = Duration::from_secs(60);
@@ -62,6 +63,32 @@ fn more_silent_connections_than_a_gateway_has_room_for_keep_nobody_out() {
     slow_editor.set_read_timeout(Some(FOREVER)).unwrap();
     slow_editor.write_all(&blob.bytes()).unwrap();
     assert!(last_words(slow_editor).starts_with("HTTP/1.1 201"));
+}
+
+#[test]
+fn a_gateway_with_every_connection_taken_is_not_ready() {
+    let cluster = Cluster::up(SMALL);
+    let gateway = ["gateway-0".to_owned()];
+    cluster.kill(&gateway);
+    // It seats half as many connections as it may have files.
+    let mut start = Command::new("prlimit");
+    start.args(["--nofile=200", env!("CARGO_BIN_EXE_shardtide"), "local", "start", "gateway-0"]);
+    Ran::of(start.arg("--dir").arg(cluster.path("cluster"))).ok();
+    let listing = cluster.listing();
+    let answer = |path: &str, token: &str| {
+        let head =
+            format!("GET {path} HTTP/1.1\r\nHost: reel\r\nAuthorization: Bearer {token}\r\n\r\n");
+        let (mut socket, mut line) = (connect(&listing.gateways[0], head.as_bytes()), [0; 12]);
+        socket.read_exact(&mut line).unwrap();
+        (line.ends_with(b"200"), socket)
+    };
+    let readiness = || ["/readyz", "/readyz/reads"].map(|path| answer(path, "").0);
+    eventually("it is ready", || readiness() == [true; 2]);
+    let held = Vec::from_iter((0..100).map(|_| answer("/v1/whoami", &listing.token)));
+    assert!(held.iter().all(|(is_served, _)| *is_served));
+    assert_eq!(readiness(), [false; 2]);
+    drop(held);
+    eventually("it is ready again", || readiness() == [true; 2]);
 }
 
 #[test]

@@ -305,6 +305,17 @@ fn verify_takes_an_old_secrets_word_only_for_what_the_ledger_bears_out() {
     assert_eq!(verify(&genuine).json::<serde_json::Value>()["size"], 1000);
     verify(&forge(protocol::ContentId([7; 32]), 1000)).fails(1, "no such blob");
     verify(&forge(genuine.id, 999)).fails(1, "another size");
+    let restated = |code, shards| {
+        let mut stripes = genuine.stripes.clone();
+        (stripes[0].shards, stripes[0].epoch) = (shards, protocol::Epoch(9));
+        let blob = protocol::Blob { id: genuine.id, size: 1000, stripes };
+        verify(&protocol::Notary::new(old.current()).sign(genuine.cluster, code, blob))
+    };
+    restated(protocol::Quorum::new(1000, 100).unwrap(), 1000).fails(1, "another n or f");
+    let is_confirmed =
+        |ran: crate::harness::Ran| ran.json::<serde_json::Value>()["stripes_confirmed"] == true;
+    assert!(!is_confirmed(restated(genuine.code, genuine.stripes[0].shards)));
+    eventually("its stripes are confirmed", || is_confirmed(verify(&genuine)));
 
     cluster.operate("retention --grace 0s").ok();
     cluster.operate(&format!("rm {}", blob.id)).ok();

@@ -63,6 +63,9 @@ pub struct Batch<'a> {
     pub point: Option<ScanPoint>,
     /// In the order of their stripes.
     pub jobs: Vec<Job>,
+    /// How long most helpers took in the first round. A later one may ask a single stand-in, which
+    /// has nobody to be compared with.
+    pub usual: Option<Duration>,
 }
 
 /// What to ask for next.
@@ -123,7 +126,7 @@ impl Batch<'_> {
         let (node, availability) = (self.pass.node, self.availability);
         let (mut answers, began) = (FuturesUnordered::new(), Instant::now());
         let mut awaited = BTreeSet::from_iter(asks.of.keys().copied());
-        let (half, mut slow_from) = (awaited.len() / 2, None);
+        let half = awaited.len() / 2;
         for (place, (jobs, carriers)) in asks.of {
             let source = &availability.sources()[place];
             let call = Symbols {
@@ -144,7 +147,8 @@ impl Batch<'_> {
             let Ok(Some((place, jobs, carriers, answer))) =
                 timeout(LOOK_EVERY, answers.next()).await
             else {
-                let are_slow = slow_from.is_some_and(|from| Instant::now() >= from);
+                let waited = began.elapsed().saturating_sub(node.network.timeout_allowance());
+                let are_slow = self.usual.is_some_and(|usual| waited >= 2 * usual + SLOW_AFTER);
                 if are_slow && self.pass.is_overdue() && self.leave_out_if_spare(&awaited) {
                     return;
                 }
@@ -152,8 +156,7 @@ impl Batch<'_> {
             };
             awaited.remove(&place);
             if awaited.len() <= half {
-                let patience = began.elapsed() + SLOW_AFTER + node.network.timeout_allowance();
-                slow_from.get_or_insert(Instant::now() + patience);
+                self.usual.get_or_insert(began.elapsed());
             }
             let source = &availability.sources()[place];
             reservation.arrived(answer.as_ref().map_or(0, |(_, body)| body.len()));

@@ -77,7 +77,16 @@ impl Pass<'_> {
             let first = stripes[0].id.number;
             let point =
                 self.point(first).map(|it| if urgent.contains(first) { it.urgent() } else { it });
-            let batch = Batch { pass: self, availability, axis, shards, lost, point, jobs: vec![] };
+            let batch = Batch {
+                pass: self,
+                availability,
+                axis,
+                shards,
+                lost,
+                point,
+                jobs: vec![],
+                usual: None,
+            };
             self.batch(axis, point, bytes, |turn| self.rebuild_batch(batch, stripes, turn))
         };
         batches.for_each_concurrent(PIPELINE, rebuild).await;
@@ -187,7 +196,7 @@ mod tests {
         Epoch, Many,
         to_node::{Gave, Symbols},
     };
-    use tokio::time::timeout;
+    use tokio::time::{Instant, timeout};
     use wire::Router;
 
     use super::*;
@@ -230,7 +239,16 @@ mod tests {
         let repair = RepairLog::default().begin(volume, Epoch(1), &MissingSet::default());
         let pass = &Pass::new(&node, node.joined().unwrap(), &repair, Duration::ZERO, false);
         let (availability, shards, lost) = (&availability, vec![lost], &Runs::default());
-        let batch = Batch { pass, availability, axis, shards, lost, point: None, jobs: vec![] };
+        let batch = Batch {
+            pass,
+            availability,
+            axis,
+            shards,
+            lost,
+            point: None,
+            jobs: vec![],
+            usual: None,
+        };
         let turn = node.healing.scheduler.line.turn((volume, axis), None, 1).await;
 
         // It takes one period, and would take over a hundred.
@@ -238,5 +256,58 @@ mod tests {
         let rebuilt = timeout(limit, pass.rebuild_batch(batch, vec![stripe], turn)).await;
         rebuilt.expect("it waits for each helper's time slot").unwrap();
         assert!(asked.load(Relaxed) > givers + 150, "it gave up early");
+    }
+
+    /// The first round lacks one symbol, and the helper that is then asked alone never answers.
+    #[tokio::test]
+    async fn a_stand_in_that_is_slow_is_gone_round_too() {
+        let (code, axis, lost) = (Code::red_stuff(10, 3).unwrap(), Axis::Secondary, Shard(0));
+        let (stripe, _) = stand_in::stripe(code);
+        let (layout, asked) = (stripe.layout(code), Arc::new(AtomicUsize::new(0)));
+        let needed = Rebuild::new(layout, axis, 1).missing();
+        let give = move |nth: usize, call: Symbols| async move {
+            if nth == 0 {
+                return Err(RpcError::unavailable("it has failed"));
+            } else if nth == needed {
+                std::future::pending().await
+            }
+            let len = stripe.not_empty(code, axis.other(), &call.from).count()
+                * layout.symbol_len()
+                + call.checksums_from.len() * code.checksums_len();
+            let gave = Gave { roots: Gave::tally(0, &stripe), ..Gave::default() };
+            Ok((gave, vec![vec![0; len].into()]))
+        };
+        let symbols = move |asked: Arc<AtomicUsize>, calls: Many<Symbols>, _: Bytes| {
+            each(calls, move |call| give(asked.fetch_add(1, Relaxed), call))
+        };
+        let (volume, mut roster) = (stripe.id.volume, stand_in::first_roster(code, ""));
+        for address in roster.addresses.values_mut() {
+            *address = stand_in::serve(Router::new(asked.clone()).exchange(symbols).build()).await;
+        }
+        let node = stand_in::node(code, "127.0.0.1:1".into());
+        node.receiving.set_rate(1 << 30);
+
+        let mut availability = AvailabilityMap::new(volume, [stripe.id.number].into(), roster);
+        availability.query_unsettled(&node, &ShardSet::default(), &[ME].into()).await;
+        let repair = RepairLog::default().begin(volume, Epoch(1), &MissingSet::default());
+        let pass = &Pass::new(&node, node.joined().unwrap(), &repair, Duration::ZERO, false)
+            .copying_until(Some(Instant::now()));
+        let (availability, shards, lost) = (&availability, vec![lost], &Runs::default());
+        let batch = Batch {
+            pass,
+            availability,
+            axis,
+            shards,
+            lost,
+            point: None,
+            jobs: vec![],
+            usual: None,
+        };
+        let turn = node.healing.scheduler.line.turn((volume, axis), None, 1).await;
+
+        let rebuilt =
+            timeout(Duration::from_secs(25), pass.rebuild_batch(batch, vec![stripe], turn));
+        rebuilt.await.expect("it waits for the stand-in").unwrap();
+        assert!(asked.load(Relaxed) >= needed + 2);
     }
 }

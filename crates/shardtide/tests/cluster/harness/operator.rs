@@ -4,7 +4,7 @@ use protocol::{
     CommitNumber,
     catalog::{Edit, Idempotent, NewKey},
     fleet::Member,
-    fsck::Fsck,
+    fsck::{Fsck, FsckJob},
     report::{NodeState, NodeStatus, Status},
     to_coordinator::Watch,
 };
@@ -125,13 +125,24 @@ impl Cluster {
         }
     }
 
+    /// Counts that show no damage are those of a run that exited with 0. One that found none, but
+    /// couldn't check a node that the test has harmed, is made again.
     #[track_caller]
     pub fn fsck(&self) -> Fsck {
-        let ran = self.operate("fsck");
-        let found: Fsck = serde_json::from_str(&ran.stdout).expect(&ran.stderr);
-        let is_partial = ran.stderr.contains("some nodes could not be checked");
-        assert_eq!(ran.code, i32::from(found.degraded + found.unreadable > 0 || is_partial));
-        found
+        wait_for("fsck has checked every node", || {
+            let ran = self.operate("fsck");
+            let found: Fsck = serde_json::from_str(&ran.stdout).expect(&ran.stderr);
+            let is_damaged = found.degraded + found.unreadable > 0;
+            if is_damaged || ran.code == 0 {
+                assert_eq!(ran.code, i32::from(is_damaged));
+                return Some(found);
+            }
+            let jobs: Vec<FsckJob> = self.operate("fsck --jobs").json();
+            let unchecked = &jobs.last().unwrap().unchecked_nodes;
+            let is_excused = unchecked.iter().all(|name| self.driver.was_harmed(name));
+            assert!(ran.code == 1 && !unchecked.is_empty() && is_excused, "{}", ran.stderr);
+            None
+        })
     }
 
     /// Waits until no sliver is missing. Meanwhile no blob may be unreadable.
