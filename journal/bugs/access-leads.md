@@ -18,5 +18,5 @@ All but the fixed ones are judged by reading.
 | `verify` takes an old key's word for stripes and quorums | fixed, as [old-key](old-key.md) |
 | `/readyz` ignores that every connection is taken | fixed, as [seats](seats.md) |
 | a pooler in transaction mode loses the sessions' settings | left, and not run. The documents describe none |
-| a password with an unencoded `&sslmode=` in it, given as `?password=`, is quoted in an error | left. It was seen once |
+| a password with an unencoded `&sslmode=` in it, given as `?password=`, is quoted in an error | fixed, as [access-12](access-12.md) |
 | a round of marks tries no node twice; a 503 can come after 18 s and not 15; a coordinator on a bad link takes the lock again and again | left, and not run. Each takes a fault, and gives only a 503 or a wait |

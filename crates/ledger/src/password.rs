@@ -11,7 +11,7 @@ use sqlx::{
     postgres::{PgConnectOptions, PgSslMode},
 };
 
-use crate::Result;
+use crate::{Error, Result};
 
 /// For the error of a connection that [`protect`] has made stricter.
 pub const ADVICE: &str = "a password goes to another machine only over verified TLS; add \
@@ -19,6 +19,11 @@ pub const ADVICE: &str = "a password goes to another machine only over verified 
 
 pub const IGNORED: &str = "a parameter of the ledger's URL is unknown, and is ignored; it isn't \
     shown, since it may be the end of a password that isn't percent-encoded";
+
+/// The driver's own error quotes the value.
+const UNREADABLE: &str = "its URL has a wrong `sslmode`, `port`, `hostaddr` or \
+    `statement-cache-capacity`, or is not UTF-8; the value isn't shown, since it may be the end of a \
+    password that isn't percent-encoded";
 
 /// All that the driver knows, besides `options[NAME]`.
 const PARAMETERS: &str = "sslmode ssl-mode sslrootcert ssl-root-cert ssl-ca sslcert ssl-cert sslkey \
@@ -46,7 +51,7 @@ pub fn protect(options: &mut AnyConnectOptions) -> Result<bool> {
         return Ok(false);
     }
     // As the driver reads it, with what the environment and `.pgpass` add.
-    let read = PgConnectOptions::from_url(url)?;
+    let read = PgConnectOptions::from_url(url).map_err(|_| Error::Unusable(UNREADABLE.into()))?;
     let is_protected_or_waived = match read.get_ssl_mode() {
         PgSslMode::VerifyFull => true,
         PgSslMode::Disable => url.query_pairs().any(|(it, _)| it == "sslmode" || it == "ssl-mode"),
@@ -122,6 +127,15 @@ mod tests {
             let mut options = format!("postgres://{rest}").parse().unwrap();
             assert_eq!(drop_unknown_parameters(&mut options), rest.contains("Hunter2"));
             assert_eq!(options.database_url.query(), Some(left));
+        }
+    }
+
+    #[tokio::test]
+    async fn no_error_quotes_the_end_of_a_password() {
+        for rest in ["me@db/l?password=k&sslmode=Hunter2", "me:k@9?ssl-mode=Hunter2@db/l"] {
+            let database = Database::new(&format!("postgres://{rest}")).unwrap();
+            let error = format!("{:?}", database.connect().await.unwrap_err());
+            assert!(error.contains("percent-encoded") && !error.contains("Hunter2"), "{error}");
         }
     }
 
