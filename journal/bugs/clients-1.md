@@ -20,7 +20,7 @@ Other designs that were weighed:
 - *Closing what waited during a pause* would refuse requests that undo nothing. Dating them from before the pause refuses only those that would.
 - *Being strict every time* starves a far writer of a busy key. So from its third beginning an edit may pass those of the next 0.1 s, doubling up to 3.2 s. That is a hole only if that very call is held up,
   its gateway gives no answer, and a client with no ID has retried and written again within that time.
-- An operator's request begins again as any edit does. At first it began once, with those 3.2 s at once, and so could pass its own retry.
+- An operator's request begins again as any edit does. At first it began once, with those 3.2 s at once, and so could pass its own retry (`operators_requests_that_overtake_each_other_begin_again`, `an_edit_passes_others_only_after_it_has_been_overtaken_twice_and_gives_up_in_the_end`).
 - Holds don't overtake holds, nor drops drops, so uploads of the same bytes never refuse each other.
 
 **Out of any server's reach** is a request with no ID and no time that is held up before the gateway's machine has a byte of it. It is then byte for byte what a new request would be, and a new one must be carried out.

@@ -6,8 +6,8 @@
 
 **Cause.** A try was known by its bytes.
 
-**Fix.** It is known by its size and metadata. A late one is refused if the key has been edited since its like, or if its bytes are others.
+**Fix.** It is known by its size ([and at first its metadata](tries-5.md)). A late one is refused if the key has been edited since its like, or if its bytes are others.
 
-**Test.** `test_a_try_does_not_follow_a_retry_that_was_encrypted_anew`. In `test_a_slow_clock_with_no_id_writes_what_others_have_written`, whose clocks share a token, the two values now differ in size, and in `test_a_try_with_no_id_does_not_follow_its_retry_whatever_its_clients_clock` the slowest clock goes first. An independent check calls both less strict: they avoid the 503 below.
+**Test.** `test_a_try_does_not_follow_a_retry_that_was_encrypted_anew`. `test_of_two_clocks_with_one_token_the_slower_is_refused_only_until_it_has_caught_up` asserts the cost.
 
-**Cost.** If machines share a token, the slower gets 503 for a put of the same key, size and metadata as another's, until its clock has reached that. So does a put that such a one has overtaken.
+**Cost.** If machines share a token, the slower gets 503 for a put of the same key and size as another's, until its clock has reached that. So does a put that such a one has overtaken.

@@ -6,8 +6,8 @@
 
 **Cause.** An object was dated by its signature, however old.
 
-**Fix.** Only as far as its size can explain. keys-13 is open again.
+**Fix.** Only as far as its size can explain. [keys-13](keys-13.md) has had another fix since.
 
 **Test.** `test_a_put_is_dated_by_its_signature_only_if_a_proxy_may_have_buffered_it`.
 
-**Cost.** keys-13, and what keys-5 says of large puts.
+**Cost.** What keys-5 says of large puts.

@@ -6,7 +6,7 @@
 
 **Cause.** Each counted as a first try, and so as a new call.
 
-**Fix.** They are numbered by their signatures' times.
+**Fix.** They were numbered by their signatures' times. Since [tries-2](tries-2.md) they get 503 if the key has been edited.
 
 **Test.** `test_tries_with_no_number_take_effect_once`.
 

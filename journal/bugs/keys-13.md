@@ -6,9 +6,10 @@
 
 **Cause.** It had two of the three votes on an object's date.
 
-**What failed.** Dating no object later than its signature fixed it, and made a slow editor's clock hide his changes from other syncs ([gate-3](gate-3.md)). That was undone, since editors' clocks are wrong far more often than servers'.
-With two machines that disagree, nothing tells which is right. A third machine's clock would: a coordinator's on another, or the nodes'.
+**What failed.** Dating no object later than its signature fixed it, and made a slow editor's clock hide his changes from other syncs ([gate-3](gate-3.md)). That was undone.
 
-**Open.** Keep the clocks of such machines right, or run gateways apart from coordinators.
+**Fix.** A gateway already hears the nodes' clocks. If the middle one of those is over 5 s from both its own and the coordinator's, those two have one vote, and the nodes the other. So an editor's clock still counts only where servers bear it out.
 
-**Test.** `scripts/repros keys-13`, which is expected to show it.
+**Test.** `a_gateway_and_a_coordinator_that_share_a_wrong_clock_have_one_vote`. `scripts/repros keys-13` runs the script that first showed it.
+
+**Cost.** If most nodes' clocks are slow, they date the uploads by presigned URLs, which have no clock of their own.

@@ -6,8 +6,8 @@
 
 **Cause.** Older versions of the CRT sign each try anew, and call each the first. So a retry passed for a new call.
 
-**Fix.** A client whose `User-Agent` names the CRT has its tries numbered by their signatures.
+**Fix.** A client whose `User-Agent` names the CRT counts as one that gives [no numbers](gate-4.md).
 
 **Test.** `test_so_do_those_of_the_crt_which_are_all_the_first`.
 
-**Cost.** keys-1 is left for a CRT client that uses an ID twice. Another client that numbers its tries like this has each carried out, as S3 would.
+**Cost.** That of [tries-2](tries-2.md). Another client that numbers its tries like this has each carried out, as S3 would.

@@ -11,7 +11,8 @@ isolate()
 cluster = Cluster("--nodes", "10", "--shards", "100", "--tolerate", "10")
 s3, wrong = cluster.client(), []
 def attempt(n, method, path, body=None):
-    return s3.must(method, path, body, headers={"amz-sdk-invocation-id": "call" + method, **({"amz-sdk-request": f"attempt={n}"} if CONTROL else {})})
+    answer = s3(method, path, body, headers={"amz-sdk-invocation-id": "call" + method, **({"amz-sdk-request": f"attempt={n}"} if CONTROL else {})})
+    answer.status < 300 or (n, answer.status) == (2, 503) or give_up(answer)
 s3.must("PUT", "/reels"), s3.must("PUT", "/reels/DELETE", b"draft")
 for method, body in ("DELETE", None), ("PUT", b"draft"):
     attempt(1, method, "/reels/" + method, body)  # Its answer is lost.

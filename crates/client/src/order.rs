@@ -191,9 +191,9 @@ impl Client {
         }
     }
 
-    /// Whether the current request's client says that it has tried before.
-    pub fn is_retry(&self) -> bool {
-        of_origin(|origin| origin.attempt).is_some_and(|attempt| attempt.number > 1)
+    /// Whether the current request has a call's ID, and doesn't say that it is the first try.
+    pub fn may_be_retry(&self) -> bool {
+        of_origin(|origin| origin.attempt).is_some_and(|attempt| attempt.number != 1)
     }
 
     /// The ledger's time, which no edit that has been answered is later than.
@@ -201,12 +201,12 @@ impl Client {
         self.stamp(if is_for_operator { Lane::Revocations } else { Lane::Other }, true).await
     }
 
-    /// When the current request began, by a coordinator's clock and by this machine's.
+    /// When the current request began, by two of the cluster's clocks.
     pub async fn dates_of_request(&self) -> Result<[SystemTime; 2]> {
         let stamp = with_retries(|| self.stamp(Lane::Keys, false)).await?;
         let now = stamp.map_or_else(host::now, |stamp| stamp.date);
         let taken = of_origin(|origin| Some(origin.began.elapsed())).unwrap_or_default();
-        Ok([now, host::now()].map(|now| now.checked_sub(taken).unwrap_or(now)))
+        Ok(self.skew.opinions(now, host::now()).map(|now| now.checked_sub(taken).unwrap_or(now)))
     }
 
     /// A coordinator of an earlier version gives none, and takes no [`Order`].
@@ -287,6 +287,19 @@ mod tests {
         assert_eq!(order_of(&clock, arrival, 102), (102, true));
         sleep(CLIENT_WAITS_FOR).await;
         assert_eq!(order_of(&clock, arrival, 110), (100, false));
+    }
+
+    #[tokio::test(start_paused = true)]
+    async fn an_edit_passes_others_only_after_it_has_been_overtaken_twice_and_gives_up_in_the_end()
+    {
+        let clock = Clock::default();
+        let mut beginnings = Beginnings { arrival: clock.now().arrival(), nth: 0, is_last: false };
+        let mut leeways = vec![beginnings.order(&clock, at(100)).leeway.as_millis()];
+        assert!(!beginnings.go_on(&Ok(())));
+        while beginnings.go_on::<()>(&Err(CatalogError::Overtaken.into())) {
+            leeways.push(beginnings.order(&clock, at(100)).leeway.as_millis());
+        }
+        assert_eq!(leeways, [0, 0, 100, 200, 400, 800, 1600, 3200]);
     }
 
     #[tokio::test(start_paused = true)]

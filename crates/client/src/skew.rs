@@ -13,8 +13,19 @@ use crate::{Client, Error, Result};
 /// At 15 minutes every signed request is refused.
 const MOST_SKEW: Duration = Duration::from_secs(600);
 
+/// The nodes' date may have been on its way for this long.
+const NODES_LAG: Duration = Duration::from_secs(5);
+
 /// A date, and when it was that.
 type Reading = Mutex<Option<(SystemTime, Instant)>>;
+
+fn now(of: &Reading) -> Option<SystemTime> {
+    of.lock().and_then(|(date, at)| date.checked_add(at.elapsed()))
+}
+
+fn gap(one: SystemTime, other: SystemTime) -> Duration {
+    one.duration_since(other).unwrap_or_else(|ahead| ahead.duration())
+}
 
 #[derive(Default)]
 pub struct Skew {
@@ -33,16 +44,23 @@ impl Skew {
 
     /// The middle one of the three, or the others' if only they or it have been heard.
     fn correct(&self, own: SystemTime) -> SystemTime {
-        let now = |of: &Reading| of.lock().and_then(|(date, at)| date.checked_add(at.elapsed()));
         match (now(&self.coordinator), now(&self.nodes)) {
             (Some(one), Some(other)) => own.clamp(one.min(other), one.max(other)),
             (one, other) => one.or(other).unwrap_or(own),
         }
     }
 
+    /// Two opinions of the date, of which one wrong machine has at most one. A gateway and a
+    /// coordinator may share a clock, so where the nodes differ from both, they have the second.
+    pub fn opinions(&self, coordinator: SystemTime, own: SystemTime) -> [SystemTime; 2] {
+        let nearest = |nodes: SystemTime| nodes.clamp(coordinator.min(own), coordinator.max(own));
+        let nodes = now(&self.nodes).filter(|&nodes| gap(nearest(nodes), nodes) > NODES_LAG);
+        nodes.map_or([coordinator, own], |nodes| [nearest(nodes), nodes])
+    }
+
     pub fn check(&self) -> Result<()> {
         let own = host::now();
-        let skew = self.correct(own).duration_since(own).unwrap_or_else(|ahead| ahead.duration());
+        let skew = gap(self.correct(own), own);
         if skew <= MOST_SKEW {
             return Ok(());
         }
@@ -63,6 +81,21 @@ impl Client {
 #[cfg(test)]
 mod tests {
     use super::*;
+
+    #[tokio::test(start_paused = true)]
+    async fn a_gateway_and_a_coordinator_that_share_a_wrong_clock_have_one_vote() {
+        let at = |seconds| SystemTime::UNIX_EPOCH + Duration::from_secs(seconds);
+        for (coordinator, own, nodes, opinions) in [
+            (900, 900, 500, [900, 500]),
+            (100, 100, 500, [100, 500]),
+            (900, 500, 500, [900, 500]),
+            (500, 500, 498, [500, 500]),
+        ] {
+            let skew = Skew::default();
+            skew.note_nodes(Some(at(nodes)));
+            assert_eq!(skew.opinions(at(coordinator), at(own)), opinions.map(at));
+        }
+    }
 
     #[tokio::test]
     async fn a_clock_is_out_only_if_a_coordinator_and_the_nodes_agree() {

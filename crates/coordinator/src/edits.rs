@@ -258,6 +258,16 @@ impl Decide for AddPart {
         let stripes = choose_stripes(txn, self.upload.into(), &self.stripes).await?;
         txn.add_part(self.multipart, &Part { stripes, ..self.part }, self.upload.into()).await
     }
+
+    /// The earlier try's copy may have been lost since.
+    async fn repeat(self, txn: &mut Txn, (): ()) -> Result<()> {
+        let Part { number, size, md5, checksum, .. } = &self.part;
+        let is_same = |it: Part| (it.size, it.md5, &it.checksum) == (*size, *md5, checksum);
+        match txn.part(self.multipart, *number).await?.is_some_and(is_same) {
+            true => self.decide(txn).await,
+            false => Ok(()),
+        }
+    }
 }
 
 impl Decide for AbortMultipart {

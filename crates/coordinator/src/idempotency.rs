@@ -11,13 +11,16 @@ use ledger::{Error, Prefetch, Result, Txn};
 use protocol::{
     IdempotencyKey, RpcError, TokenHash,
     catalog::{
-        Answer, Attempt, CatalogError, Edit, GetStamp, Idempotent, NewKey, Note, Order, Requester,
-        Signed, Stamp, Subjects,
+        Answer, Attempt, CatalogError, Edit, GetStamp, Idempotent, Likeness, NewKey, Note, Order,
+        Requester, Signed, Stamp, Subjects,
     },
 };
 use serde::{Serialize, de::DeserializeOwned};
 
-use crate::Coordinator;
+use crate::{
+    Coordinator,
+    tries::{Alike, LATE_AFTER, Left, Outcome, Tries, Try, Verdict},
+};
 
 /// A coordinator gives out keys through a short outage of the ledger, so that it is the edit that
 /// waits. After a long one, the time that it last saw might make them too old for another's use.
@@ -63,70 +66,13 @@ pub struct Guard {
     requester: Requester,
     subjects: Subjects,
     may_take_hours: bool,
-    is_conditional: bool,
+    /// `None` if it has a condition.
     value: Option<[u8; 32]>,
     /// That of its call, and which try of that it is.
     call: Option<(Note, Try)>,
-    /// If it has a signature's date. A client that retries by itself gives each try another ID.
-    alike: Option<(Note, Signed)>,
-}
-
-/// Of the requests that have one token, operation, names and size, the one that was signed last.
-#[derive(Clone, Copy, Serialize, serde::Deserialize)]
-struct Alike {
-    signed: SystemTime,
-    /// When it came to its gateway, and from there to the ledger, by the ledger's clock.
-    came: [Duration; 2],
-    /// What the last such request has left: a hash of their notes, and of the value that it gave.
-    left: ([u8; 32], Option<[u8; 32]>),
-}
-
-impl Alike {
-    /// A signature's date is in whole seconds, and requests that are sent together may pass each other.
-    const LATE_AFTER: Duration = Duration::from_secs(2);
-
-    /// Whether the other is late by this one's clock, and would undo what has followed this one. The
-    /// tries of one call have one clock, so it doesn't matter how wrong that is.
-    fn may_have_retried(self, other: Alike) -> bool {
-        let is_late = |earlier| {
-            let mut times = self.came.into_iter().zip(other.came);
-            times.any(|(ours, its)| its.saturating_add(earlier) > ours + Self::LATE_AFTER)
-        };
-        self.left != other.left && self.signed.duration_since(other.signed).is_ok_and(is_late)
-    }
-}
-
-#[derive(Clone, Copy, PartialEq, Serialize, serde::Deserialize)]
-struct Try {
-    number: u32,
-    signed: Option<SystemTime>,
-    request: u64,
-}
-
-impl Try {
-    /// If it is no later than that one. Otherwise it is only a try that was held up.
-    fn may_begin_another_call_than(self, latest: Try) -> bool {
-        self.number == 1 && (latest.number == 1 || self.signed == latest.signed)
-    }
-}
-
-/// What has come of the tries that have one ID. That needn't be one call's: processes that were
-/// forked draw the same IDs. A call's tries have rising numbers, and are signed in that order.
-#[derive(Serialize, serde::Deserialize)]
-struct Tries<T> {
-    latest: Try,
-    outcome: Outcome<T>,
-    /// A hash of their notes, as the outcome has left them.
-    subjects: [u8; 32],
-}
-
-#[derive(Serialize, serde::Deserialize)]
-enum Outcome<T> {
-    None,
-    Succeeded(T),
-    /// And since then a try has come that may be that call's or another's. To give its retries the
-    /// outcome may be a lie, and to carry them out may be to do so twice.
-    Disputed,
+    signed: Option<Signed>,
+    /// If it is signed. A client that retries by itself gives each try another ID.
+    alike: Vec<Likeness>,
 }
 
 impl Guard {
@@ -139,20 +85,21 @@ impl Guard {
             Some((Note::of_call(it, requester.token, &edit.1)?, this))
         };
         Guard {
-            alike: signed.and_then(|it| Some((Note::of_alike(requester.token, &edit.1)?, it))),
             key: edit.0,
             requester,
             subjects: edit.1.subjects(),
             may_take_hours: edit.1.may_take_hours(),
-            is_conditional: edit.1.is_conditional(),
-            value: edit.1.value(),
+            value: (!edit.1.is_conditional()).then(|| edit.1.value()),
             call: attempt.and_then(call),
+            signed,
+            alike: signed.map_or(vec![], |_| Likeness::all_of(requester.token, &edit.1)),
         }
     }
 
     pub fn prefetches(&self) -> Vec<Prefetch> {
         let notes = self.subjects.undone.iter().copied().chain(self.call.map(|(note, _)| note));
-        let notes = notes.chain(self.alike.map(|(note, _)| note));
+        let notes = notes.chain(self.alike.iter().map(|it| it.note));
+        let notes = notes.chain(self.signed.map(|_| Note::of_rebuild()));
         notes.map(Prefetch::note).chain([Prefetch::answer_to(self.key)]).collect()
     }
 
@@ -171,7 +118,7 @@ impl Guard {
     }
 
     /// The same, but the decision runs with the outcome of an earlier try too, and must then leave
-    /// its subjects alone.
+    /// its subjects' values alone.
     pub async fn apply_or_repeat<T: Serialize + DeserializeOwned + Send>(
         self,
         txn: &mut Txn,
@@ -200,78 +147,95 @@ impl Guard {
         txn: &mut Txn,
         decide: impl FnOnce(&mut Txn, Option<T>) -> BoxFuture<'_, Result<T>> + Send,
     ) -> Result<T> {
-        let (mut earlier, mut left) = (None, None);
         if let Some((note, this)) = self.call
-            && let Some(Tries::<T> { latest, outcome, subjects }) = txn.noted(note).await?
+            && let Some(tries) = txn.noted::<Tries<T>>(note).await?
         {
-            // A clock may have been set back, so neither the number nor the date is enough.
-            let is_retry = this.number > latest.number && this.signed >= latest.signed;
-            let is_new_call = this.number == latest.number && this.signed > latest.signed;
-            let is_still_so = !self.is_conditional && subjects == self.hash_subjects(txn).await?;
-            match outcome {
-                _ if is_new_call => {}
-                Outcome::None if this.number >= latest.number => {}
-                Outcome::Succeeded(it) if is_retry || this == latest => {
-                    (earlier, left) = (Some(it), Some(subjects))
+            let verdict = tries.judge(this, self.left(txn, &self.subjects.undone).await?);
+            match (verdict, tries.outcome) {
+                (Verdict::Decide, _) => {}
+                (Verdict::Repeat | Verdict::Confirm, Outcome::Succeeded(earlier, left)) => {
+                    let again = decide(txn, Some(earlier)).await?;
+                    if verdict == Verdict::Repeat {
+                        let outcome = Outcome::Succeeded(&again, left);
+                        txn.note(note, &Tries { latest: this, outcome });
+                    }
+                    return Ok(again);
                 }
-                Outcome::Succeeded(it) if is_still_so => return decide(txn, Some(it)).await,
-                Outcome::Succeeded(_) if this.may_begin_another_call_than(latest) => {
-                    txn.note(note, &Tries::<T> { latest, outcome: Outcome::Disputed, subjects });
+                (Verdict::Dispute, _) => {
+                    txn.note(
+                        note,
+                        &Tries::<T> { latest: tries.latest, outcome: Outcome::Disputed },
+                    );
                     return Err(CatalogError::Overtaken.into());
                 }
                 _ => return Err(CatalogError::Overtaken.into()),
             }
         }
-        let is_repeat = earlier.is_some();
-        let outcome = if !is_repeat && self.is_overtaken(txn).await? {
-            Err(CatalogError::Overtaken.into())
-        } else {
-            let outcome = decide(txn, earlier).await;
-            if !is_repeat && is_final(&outcome) {
-                self.note_subjects(txn, outcome.is_ok() && !self.is_conditional).await?;
-            }
-            outcome
+        let outcome = match self.is_overtaken(txn).await? {
+            true => Err(CatalogError::Overtaken.into()),
+            false => decide(txn, None).await,
         };
-        if let Some((note, latest)) = self.call.filter(|_| outcome.is_ok() || !is_repeat) {
-            let subjects = left.unwrap_or(self.hash_subjects(txn).await?);
-            let outcome = outcome.as_ref().map_or(Outcome::None, Outcome::Succeeded);
-            txn.note(note, &Tries { latest, outcome, subjects });
+        if is_final(&outcome) {
+            self.note_subjects(txn, outcome.is_ok()).await?;
+        }
+        if let Some((note, latest)) = self.call {
+            let left = self.left(txn, &self.subjects.undone).await?;
+            let outcome = outcome.as_ref().map_or(Outcome::None, |it| Outcome::Succeeded(it, left));
+            txn.note(note, &Tries { latest, outcome });
         }
         outcome
     }
 
     /// Each edit leaves another value in a note that is read.
-    async fn note_subjects(&self, txn: &mut Txn, is_carried_out: bool) -> Result<()> {
+    async fn note_subjects(&self, txn: &mut Txn, has_succeeded: bool) -> Result<()> {
         for &note in &self.subjects.edited {
             let is_read = self.subjects.undone.contains(&note);
             let last = if is_read { txn.noted::<SystemTime>(note).await? } else { None };
             let next = last.and_then(|last| last.checked_add(Duration::from_nanos(1)));
             txn.note(note, &next.unwrap_or_else(host::now));
         }
-        if let Some((note, signed)) = self.alike {
-            let this = self.as_alike(txn, signed).await?;
-            let last = txn.noted::<Alike>(note).await?.filter(|last| last.signed >= this.signed);
-            // One that may have been refused has left another's value, which its like would undo.
-            let left = if is_carried_out { this.left } else { Default::default() };
-            txn.note(note, &Alike { left, ..last.unwrap_or(this) });
+        let Some(signed) = self.signed else { return Ok(()) };
+        for Likeness { note, subjects } in &self.alike {
+            // One that was refused has left another's value, which its like would undo.
+            let left = if has_succeeded { self.left(txn, subjects).await? } else { Left(None) };
+            let last = txn.noted(*note).await?;
+            txn.note(*note, &self.as_alike(signed, left).after(last));
         }
         Ok(())
     }
 
-    async fn as_alike(&self, txn: &mut Txn, signed: Signed) -> Result<Alike> {
-        let came = [self.key.issued().saturating_sub(signed.taken), self.key.issued()];
-        Ok(Alike { signed: signed.date, came, left: (self.hash_subjects(txn).await?, self.value) })
+    fn as_alike(&self, Signed { date, taken }: Signed, left: Left) -> Alike {
+        let (issued, now) = (self.key.issued(), host::now().duration_since(UNIX_EPOCH));
+        let came = [issued.saturating_sub(taken), issued, now.unwrap_or_default()];
+        Alike { signed: date, came, left }
     }
 
-    async fn hash_subjects(&self, txn: &mut Txn) -> Result<[u8; 32]> {
-        let mut subjects = blake3::Hasher::new();
-        for &note in &self.subjects.undone {
-            let value = txn.noted::<SystemTime>(note).await?.unwrap_or(UNIX_EPOCH);
-            subjects.update(
-                &value.duration_since(UNIX_EPOCH).unwrap_or_default().as_nanos().to_le_bytes(),
+    /// With these subjects as they are now.
+    async fn left(&self, txn: &mut Txn, subjects: &[Note]) -> Result<Left> {
+        let Some(value) = self.value else { return Ok(Left(None)) };
+        let mut left = blake3::Hasher::new_keyed(&value);
+        for &note in subjects {
+            let edit = txn.noted::<SystemTime>(note).await?.unwrap_or(UNIX_EPOCH);
+            left.update(
+                &edit.duration_since(UNIX_EPOCH).unwrap_or_default().as_nanos().to_le_bytes(),
             );
         }
-        Ok(subjects.finalize().into())
+        Ok(Left(Some(left.finalize().into())))
+    }
+
+    /// Whether a retry of it may have been answered, by the date of its signature.
+    async fn is_late(&self, txn: &mut Txn, signed: Signed) -> Result<bool> {
+        for Likeness { note, subjects } in &self.alike {
+            if let Some(last) = txn.noted::<Alike>(*note).await?
+                && last.may_have_retried(self.as_alike(signed, self.left(txn, subjects).await?))
+            {
+                return Ok(true);
+            }
+        }
+        // A rebuild has forgotten those notes, so the client's clock has to be believed.
+        let age = host::now().duration_since(signed.date).unwrap_or_default();
+        let rebuilt = txn.noted::<Duration>(Note::of_rebuild()).await?;
+        Ok(rebuilt.is_some_and(|at| age > txn.now().saturating_sub(at) + LATE_AFTER))
     }
 
     async fn is_overtaken(&self, txn: &mut Txn) -> Result<bool> {
@@ -283,9 +247,8 @@ impl Guard {
                 return Ok(true);
             }
         }
-        if let Some((note, signed)) = self.alike
-            && let Some(last) = txn.noted::<Alike>(note).await?
-            && last.may_have_retried(self.as_alike(txn, signed).await?)
+        if let Some(signed) = self.signed
+            && self.is_late(txn, signed).await?
         {
             return Ok(true);
         }
@@ -297,9 +260,9 @@ impl Guard {
 /// Whether the client is told of it, and may go on to other edits. A refusal counts, or an earlier
 /// try might succeed after it.
 fn is_final<T>(outcome: &Result<T>) -> bool {
-    use CatalogError::{Doubt, Expired, Retry};
+    use CatalogError::{Doubt, Expired, Overtaken, Retry};
     match outcome {
-        Err(Error::Denied(Retry(_) | Doubt | Expired)) => false,
+        Err(Error::Denied(Retry(_) | Doubt | Expired | Overtaken)) => false,
         Ok(_) | Err(Error::Denied(_) | Error::Refused(RpcError::Invalid(_))) => true,
         Err(_) => false,
     }

@@ -4,7 +4,7 @@ use std::{
     pin::Pin,
     sync::Arc,
     task::{Context, Poll, ready},
-    time::{Duration, UNIX_EPOCH},
+    time::Duration,
 };
 
 use axum::{
@@ -160,10 +160,11 @@ fn attempt(headers: &HeaderMap) -> Option<Attempt> {
     // AWS's CRT may give every try the number of the first.
     let agent = headers.get("user-agent").and_then(|value| value.to_str().ok());
     let number = number.filter(|_| !agent.is_some_and(|it| it.contains("CRTS3NativeClient")));
-    // Tries that have no number are in the order of their signatures.
-    let signed = s3::signed_at(headers).and_then(|it| it.duration_since(UNIX_EPOCH).ok());
-    let number = number.or_else(|| signed?.as_secs().try_into().ok()).unwrap_or(1);
-    Some(Attempt { call: call.finalize().into(), number, request: rand::random() })
+    Some(Attempt {
+        call: call.finalize().into(),
+        number: number.unwrap_or(0),
+        request: rand::random(),
+    })
 }
 
 #[cfg(test)]

@@ -106,6 +106,10 @@ impl Txn {
         Ok(self.value(Prefetch::multipart(id)).await?.ok_or(CatalogError::NoSuchUpload)?)
     }
 
+    pub async fn part(&mut self, id: MultipartId, number: u32) -> Result<Option<Part>> {
+        self.value(Prefetch::part(id, number)).await
+    }
+
     /// Adds or replaces a part, whose stripes must be exactly those that `from` owns.
     pub async fn add_part(&mut self, id: MultipartId, part: &Part, from: Owner) -> Result<()> {
         let prefetch = Prefetch::part(id, part.number);

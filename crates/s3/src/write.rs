@@ -76,7 +76,7 @@ impl Archive {
             match check(found) {
                 // What it finds may be the work of its own earlier try, which the ledger can tell.
                 Err(CatalogError::Unexpected | CatalogError::NoSuchKey)
-                    if self.client.is_retry() => {}
+                    if self.client.may_be_retry() => {}
                 checked => checked?,
             }
         }

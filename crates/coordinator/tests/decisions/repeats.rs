@@ -15,6 +15,7 @@ on_both_databases!(
     a_late_copy_of_a_command_undoes_no_later_one,
     a_late_copy_of_a_revocation_spares_the_next_token_of_that_name,
     a_call_that_was_held_up_passes_no_later_edit_even_one_that_changed_nothing,
+    a_parts_retry_takes_the_place_of_a_copy_that_may_be_lost,
     a_command_that_was_refused_stays_refused,
     a_revoked_token_gets_its_old_answers_and_changes_nothing_more,
     a_revoked_token_starts_no_change,
@@ -98,6 +99,30 @@ async fn a_call_that_was_held_up_passes_no_later_edit_even_one_that_changed_noth
     a.ask(&begin(&a, drop_own).await).await.unwrap();
     assert_eq!(b.ask(&late_hold).await.unwrap_err(), CatalogError::Overtaken);
     assert!(a.ask(&GetReferences(BLOB)).await.unwrap().holds.is_empty());
+}
+
+async fn a_parts_retry_takes_the_place_of_a_copy_that_may_be_lost(db: &Scratch) {
+    let [a, _] = cluster(db, NEVER).await;
+    let (gateway, id, began) = (a.gateway().await, protocol::MultipartId([1; 16]), host::now());
+    let (name, attributes, algorithm, composite) = Default::default();
+    let multipart = Multipart { id, name, began, attributes, algorithm, composite };
+    a.ask(&Idempotent::new(BeginMultipart(multipart))).await.unwrap();
+    for number in 1..3 {
+        let (certify, stripe) = (gateway.certify(number.into(), number), gateway.stripe(number));
+        a.ask(&certify).await.unwrap();
+        let (md5, subtrees) = (Some([1; 16]), protocol::SubtreeHasher::new(0, 0).finish());
+        let (checksum, stripes) = Default::default();
+        let part = Part { number: 1, size: 9, modified: began, md5, checksum, subtrees, stripes };
+        let (upload, stripes) = (certify.upload, vec![stripe]);
+        let mut add =
+            begin(&a, AddPart { multipart: id, part, upload, stripes, copy_of: None }).await;
+        let attempt = Some(Attempt { call: [1; 32], number, request: number.into() });
+        add.2 =
+            Some(Requester { token: None, order: Some(Order { attempt, ..Order::since(add.0) }) });
+        a.ask(&add).await.unwrap();
+        let (_, parts) = a.ask(&GetMultipart { id, after: 0, limit: 1 }).await.unwrap();
+        assert_eq!(parts[0].stripes[0].stripe.id, stripe);
+    }
 }
 
 async fn a_command_that_was_refused_stays_refused(db: &Scratch) {

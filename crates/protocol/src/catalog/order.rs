@@ -98,7 +98,7 @@ impl Order {
 pub struct Attempt {
     /// The client chooses it, so it counts only with the token and the edit: see [`Note::of_call`].
     pub call: [u8; 32],
-    /// From 1. It rises with each try.
+    /// From 1, and rising with each try. Zero if the client doesn't count them.
     pub number: u32,
     /// Drawn by the gateway, which may bring one request to the ledger several times.
     pub request: u64,
@@ -121,14 +121,12 @@ impl Note {
     pub fn of_call<E: Edit>(attempt: Attempt, token: Option<TokenHash>, edit: &E) -> Option<Note> {
         let (content, token) = (edit.content()?, token.map_or([0; 32], |token| token.0));
         let subjects = Vec::from_iter(edit.subjects().edited.iter().flat_map(|note| note.0));
-        Some(Note::of("tries", &[&attempt.call, &token, &[E::KIND], &subjects, &content]))
+        Some(Note::of("call", &[&attempt.call, &token, &[E::KIND], &subjects, &content]))
     }
 
-    /// The last of the requests that may be this one's retries, whatever their IDs.
-    pub fn of_alike<E: Edit>(token: Option<TokenHash>, edit: &E) -> Option<Note> {
-        let (content, token) = (edit.likeness()?, token.map_or([0; 32], |token| token.0));
-        let subjects = Vec::from_iter(edit.subjects().undone.iter().flat_map(|note| note.0));
-        Some(Note::of("like", &[&token, &[E::KIND], &subjects, &content]))
+    /// When a rebuild ended, by the ledger's clock. It has forgotten all other notes.
+    pub fn of_rebuild() -> Note {
+        Note::of("rebuild", &[])
     }
 
     /// The last value of a name that has been deleted.
@@ -170,6 +168,29 @@ impl Subjects {
     }
 }
 
+/// What ties a request to its retries, whatever their IDs, for one of the things that it overwrites.
+/// A client may group its keys anew for each try.
+pub struct Likeness {
+    pub note: Note,
+    /// That thing, and what it is copied from.
+    pub subjects: Vec<Note>,
+}
+
+impl Likeness {
+    pub fn all_of<E: Edit>(token: Option<TokenHash>, edit: &E) -> Vec<Likeness> {
+        let Subjects { edited, undone } = edit.subjects();
+        let (overwritten, sources): (Vec<_>, _) = undone.iter().partition(|it| edited.contains(it));
+        let (token, size) = (token.map_or([0; 32], |token| token.0), edit.size());
+        let size = size.map_or(vec![], |size| size.to_be_bytes().into());
+        let of = |thing| {
+            let subjects = [&[thing], &sources[..]].concat();
+            let names = Vec::from_iter(subjects.iter().flat_map(|note: &Note| note.0));
+            Likeness { note: Note::of("likeness", &[&token, &[E::KIND], &names, &size]), subjects }
+        };
+        overwritten.into_iter().map(of).collect()
+    }
+}
+
 /// Every edit has to say what it is about, so that none goes round the rule.
 pub trait About {
     fn subjects(&self) -> Subjects;
@@ -180,14 +201,15 @@ pub trait About {
         None
     }
 
-    /// What else they have in common, even if each has an outcome of its own.
-    fn likeness(&self) -> Option<Vec<u8>> {
-        self.content()
+    /// That of an object or a part that is sent. A client that encrypts may give each try other bytes and
+    /// metadata, but not more of them.
+    fn size(&self) -> Option<u64> {
+        None
     }
 
-    /// A hash of what it gives a name. A client that encrypts may send other bytes with each try.
-    fn value(&self) -> Option<[u8; 32]> {
-        None
+    /// A hash of all that it gives its subjects. An S3 edit must have one, unless that is always the same.
+    fn value(&self) -> [u8; 32] {
+        [0; 32]
     }
 
     /// Whether its gateway can rightly work on it for longer than notes are kept. Only one of its
@@ -202,10 +224,12 @@ pub trait About {
     }
 }
 
-fn hash_with(first: &[u8], Attributes { headers, metadata }: &Attributes) -> [u8; 32] {
-    let pairs = headers.iter().chain(metadata);
+fn hash_of(first: &[&[u8]], checksum: Option<&Checksum>, attributes: &Attributes) -> [u8; 32] {
+    let pairs = attributes.headers.iter().chain(&attributes.metadata);
     let rest = pairs.flat_map(|(name, value)| [name.as_bytes(), value.as_bytes()]);
-    Note::of("value", &Vec::from_iter([first].into_iter().chain(rest))).0
+    let headers = attributes.headers.len().to_be_bytes();
+    let second = [checksum.map_or(&[][..], |it| &it.digest), &headers];
+    Note::of("value", &Vec::from_iter(first.iter().copied().chain(second).chain(rest))).0
 }
 
 impl About for CommitBlob {
@@ -228,22 +252,24 @@ impl About for CommitBlob {
 
     /// A completion that is repeated is known by its upload.
     fn content(&self) -> Option<Vec<u8>> {
-        let mut content = self.likeness().filter(|_| !self.may_take_hours())?;
-        content.extend(self.source.iter().flat_map(|_| self.id.0));
-        Some(content)
+        match &self.reference {
+            _ if self.may_take_hours() => None,
+            // A copy's source may have another value by its next try.
+            _ if self.source.is_none() => Some(vec![]),
+            Reference::Name(it) => Some(hash_of(&[&self.id.0], None, &it.attributes).into()),
+            Reference::Hold(_) => Some(vec![]),
+        }
     }
 
-    fn value(&self) -> Option<[u8; 32]> {
+    fn size(&self) -> Option<u64> {
         let Reference::Name(naming) = &self.reference else { return None };
-        Some(hash_with(&self.id.0, &naming.attributes))
+        self.source.as_ref().map(|_| naming.object.size)
     }
 
-    fn likeness(&self) -> Option<Vec<u8>> {
-        // A copy's source may have another value by its next try.
-        let (Some(_), Reference::Name(naming)) = (&self.source, &self.reference) else {
-            return Some(vec![]);
-        };
-        Some(hash_with(&naming.object.size.to_be_bytes(), &naming.attributes).into())
+    fn value(&self) -> [u8; 32] {
+        let Reference::Name(naming) = &self.reference else { return self.id.0 };
+        let Naming { object: Object { etag, checksum, .. }, attributes, .. } = &**naming;
+        hash_of(&[&self.id.0, etag.as_bytes()], checksum.as_ref(), attributes)
     }
 
     fn may_take_hours(&self) -> bool {
@@ -318,9 +344,13 @@ impl About for AddPart {
         Subjects { edited: vec![part], undone: [part].into_iter().chain(source).collect() }
     }
 
-    /// A copy's source may have another value by its next try.
-    fn likeness(&self) -> Option<Vec<u8>> {
-        if self.copy_of.is_some() { Some(vec![]) } else { self.content() }
+    fn size(&self) -> Option<u64> {
+        self.copy_of.is_none().then_some(self.part.size)
+    }
+
+    fn value(&self) -> [u8; 32] {
+        let Part { md5, checksum, .. } = &self.part;
+        hash_of(&[&md5.unwrap_or_default()], checksum.as_ref(), &Attributes::default())
     }
 
     fn content(&self) -> Option<Vec<u8>> {

@@ -100,6 +100,21 @@ fn nor_does_it_begin_a_change_that_was_asked_for_with_no_epoch() {
     assert_eq!(status_on(&late), "503");
 }
 
+/// They are fewer than the times that each may begin, and one wins each round.
+#[test]
+fn operators_requests_that_overtake_each_other_begin_again() {
+    let cluster = Cluster::up(SMALL);
+    let body = serde_json::json!({"names": ["node-0"], "seconds": 0});
+    let send = || cluster.request(Method::POST, "/v1/nodes/maintenance").json(&body).send();
+    for _ in 0..10 {
+        thread::scope(|scope| {
+            for _ in 0..6 {
+                scope.spawn(|| send().unwrap().error_for_status().unwrap());
+            }
+        });
+    }
+}
+
 /// A relay that passes reads on. It keeps any other request, and hangs up on its client.
 fn keeping_edits(gateway: String) -> (String, mpsc::Receiver<Vec<u8>>) {
     let (listener, (keep, kept)) = (TcpListener::bind("127.0.0.1:0").unwrap(), mpsc::channel());

@@ -107,6 +107,18 @@ fn names_and_revocations_that_are_newer_than_the_backup_outlast_a_restore() {
 }
 
 #[test]
+fn a_try_does_not_follow_its_retry_across_an_outage_or_a_rebuild() {
+    let (db, cluster) = up(Ledger::Sqlite, "");
+    let script = concat!("python3 -B '", env!("CARGO_MANIFEST_DIR"), "/tests/s3/held_up.py'");
+    db.back_up();
+    shell(&cluster, &format!("{script} {}", cluster.process("coordinator-0").pid));
+    kill_all(&cluster);
+    restore_and_rebuild(&db, &cluster);
+    put(&cluster, "-d short", "reels/trailer");
+    shell(&cluster, script);
+}
+
+#[test]
 fn an_answer_that_changed_nothing_covers_the_edits_that_were_never_answered() {
     let (db, cluster) = up(Ledger::Sqlite, "");
     put(&cluster, "", "reels");

@@ -72,8 +72,8 @@ def sha256(data):
 class Signed:
     """A request signed by hand, so that it can be wrong in ways that no SDK is."""
 
-    def __init__(self, method, path, payload, headers={}, when=None):
-        self.method, self.url = method, S3["endpoints"][0] + path
+    def __init__(self, method, path, payload, headers={}, when=None, key=S3):
+        self.key, self.method, self.url = key, method, S3["endpoints"][0] + path
         self.date = (when or datetime.now(timezone.utc)).strftime("%Y%m%dT%H%M%SZ")
         self.scope = f"{self.date[:8]}/{S3['region']}/s3/aws4_request"
         url = urlsplit(self.url)
@@ -82,12 +82,12 @@ class Signed:
         names, lines = ";".join(self.headers), [f"{n}:{v}" for n, v in self.headers.items()]
         request = "\n".join([method, url.path, url.query, *lines, "", names, payload])
         self.headers["authorization"] = (
-            f"AWS4-HMAC-SHA256 Credential={S3['access_key']}/{self.scope}, "
+            f"AWS4-HMAC-SHA256 Credential={key['access_key']}/{self.scope}, "
             f"SignedHeaders={names}, Signature={self.sign('', sha256(request.encode()))}"
         )
 
     def sign(self, kind, *lines):
-        key = b"AWS4" + S3["secret_key"].encode()
+        key = b"AWS4" + self.key["secret_key"].encode()
         for part in self.scope.split("/"):
             key = hmac.digest(key, part.encode(), "sha256")
         text = "\n".join([f"AWS4-HMAC-SHA256{kind}", self.date, self.scope, *lines])

@@ -1,12 +1,23 @@
 """The order of a key's values, and their dates."""
 
+import base64
+import hashlib
 import os
 import time
 import uuid
 from concurrent.futures import ThreadPoolExecutor
 from datetime import datetime, timedelta, timezone
 
-from rig import Case, Signed, sha256
+from rig import S3, Case, Signed, sha256, shardtide
+
+
+def ahead(seconds):
+    return datetime.now(timezone.utc) + timedelta(seconds=seconds)
+
+
+def new_key():
+    token = shardtide("token", "create", uuid.uuid4().hex, "--role=write")["token"]
+    return shardtide("token", "s3", SHARDTIDE_TOKEN=token)
 
 
 class Tries(Case):
@@ -72,11 +83,43 @@ class Tries(Case):
             self.assertEqual([self.signed(0, "PUT", it) for it in (b"try 2", master)], [200] * 2)
             self.assertEqual((self.signed(-30, "PUT", b"try 1"), self.read("a")), (503, master))
 
+    def test_nor_one_that_has_other_metadata(self):
+        put = lambda seconds, body: self.signed(seconds, "PUT", body, {"x-amz-meta-nonce": body.hex()})
+        self.assertEqual([put(0, b"try 2"), self.signed(0, "PUT", b"longer master")], [200] * 2)
+        self.assertEqual((put(-30, b"try 1"), self.read("a")), (503, b"longer master"))
+
+    def test_nor_does_a_batch_delete_follow_a_retry_with_other_keys(self):
+        def delete(seconds, keys):
+            body = f"<Delete>{''.join(f'<Object><Key>{key}</Key></Object>' for key in keys)}</Delete>".encode()
+            md5, when = base64.b64encode(hashlib.md5(body).digest()).decode(), ahead(seconds)
+            return Signed("POST", f"/{self.bucket}?delete=", sha256(body), {"content-md5": md5}, when).send(body)[0]
+
+        self.assertEqual(delete(0, "ac"), 200)
+        self.put("a", b"master")
+        self.assertEqual((delete(-30, "ab"), self.keys()), (503, ["a"]))
+
+    def test_nor_does_a_parts_copy_follow_that_of_another_range(self):
+        self.put("source", b"draftfinal")
+        upload = self.at("a") | {"UploadId": self.s3.create_multipart_upload(**self.at("a"))["UploadId"]}
+
+        def copy(seconds, range):
+            source = {"x-amz-copy-source": f"{self.bucket}/source", "x-amz-copy-source-range": f"bytes={range}"}
+            path = f"/{self.bucket}/a?partNumber=1&uploadId={upload['UploadId']}"
+            return Signed("PUT", path, sha256(b""), source, ahead(seconds)).send()[0]
+
+        self.assertEqual([copy(0, "0-4"), copy(0, "5-9"), copy(-30, "0-4")], [200, 200, 503])
+        self.assertEqual(self.s3.list_parts(**upload)["Parts"][0]["ETag"], f'"{hashlib.md5(b"final").hexdigest()}"')
+
     def test_tries_with_no_number_take_effect_once(self):
         self.retry_a_delete({})
 
     def test_so_do_those_of_the_crt_which_are_all_the_first(self):
         self.retry_a_delete({"amz-sdk-request": "attempt=1", "user-agent": "Boto3/1.40 CRTS3NativeClient/0.1.x"})
+
+    def test_a_copy_with_an_old_id_and_other_metadata_is_not_confirmed_unmade(self):
+        self.put("source", b"master")
+        call, copy = uuid.uuid4().hex, {"x-amz-copy-source": f"{self.bucket}/source", "x-amz-metadata-directive": "REPLACE"}
+        self.assertEqual([self.attempt(call, 1, "PUT", b"", copy | {"x-amz-meta-reel": it}) for it in "12"], [200, 503])
 
     def test_a_refused_request_lets_no_late_one_pass(self):
         self.assertEqual(self.signed(0, "DELETE"), 204)
@@ -91,12 +134,12 @@ class Tries(Case):
         self.assertEqual([touch(0, "1"), touch(0, "2"), touch(-30, "1")], [200, 200, 503])
 
     def retry_a_delete(self, headers):
+        """Each later one may as well be a new call with the same ID, so 204 has to be true of that."""
         now, sdk = datetime.now(timezone.utc), headers | {"amz-sdk-invocation-id": uuid.uuid4().hex}
-        for seconds in 0, 1:
-            delete = Signed("DELETE", f"/{self.bucket}/a", sha256(b""), when=now + timedelta(seconds=seconds))
-            self.assertEqual(delete.send(b"", sdk)[0], 204)
-            seconds or self.put("a", b"master")
-        self.assertEqual(self.read("a"), b"master")
+        delete = lambda n: Signed("DELETE", f"/{self.bucket}/a", sha256(b""), when=now + timedelta(seconds=n)).send(b"", sdk)[0]
+        self.assertEqual([delete(0), delete(1)], [204, 204])
+        self.put("a", b"master")
+        self.assertEqual(([delete(2), delete(3)], self.read("a")), ([503, 503], b"master"))
 
     def test_a_completion_does_not_follow_that_of_a_second_run(self):
         def completion(seconds):
@@ -179,26 +222,32 @@ class Tries(Case):
     def test_a_part_is_not_replaced_by_an_earlier_try_of_the_one_before(self):
         upload = self.at("a") | {"UploadId": self.s3.create_multipart_upload(**self.at("a"))["UploadId"]}
         path, call = f"/{self.bucket}/a?partNumber=1&uploadId={upload['UploadId']}", uuid.uuid4().hex
-        first = Signed("PUT", path, sha256(b"draft"))
-        send = lambda: first.send(b"draft", {"amz-sdk-invocation-id": call})
-        self.assertEqual(send()[0], 200)
+        now, sdk = datetime.now(timezone.utc), lambda n: {"amz-sdk-invocation-id": call, "amz-sdk-request": f"attempt={n}"}
+        send = lambda n: Signed("PUT", path, sha256(b"draft"), when=now + timedelta(seconds=n)).send(b"draft", sdk(n))[0]
+        self.assertEqual(send(2), 200)
         etag = self.s3.upload_part(**upload, PartNumber=1, Body=b"master")["ETag"]
-        send()
-        self.assertEqual(self.s3.list_parts(**upload)["Parts"][0]["ETag"], etag)
+        for number, status in (1, 503), (2, 503), (3, 200):
+            self.assertEqual(send(number), status)
+            self.assertEqual(self.s3.list_parts(**upload)["Parts"][0]["ETag"], etag)
 
-    def signed(self, seconds, method, body=b"", headers={}):
+    def signed(self, seconds, method, body=b"", headers={}, key=S3):
         """With no invocation ID, by a clock that is so far ahead."""
-        when = datetime.now(timezone.utc) + timedelta(seconds=seconds)
-        return Signed(method, f"/{self.bucket}/a", sha256(body), headers, when).send(body)[0]
+        return Signed(method, f"/{self.bucket}/a", sha256(body), headers, ahead(seconds), key).send(body)[0]
 
     def test_a_try_with_no_id_does_not_follow_its_retry_whatever_its_clients_clock(self):
-        # The clocks share a token, so the slowest goes first.
-        for clock in -300, 0, 300:
-            for request, status in self.requests():
-                self.assertEqual(self.signed(clock, *request), status)
-                self.assertEqual(self.signed(clock, "PUT", master := os.urandom(8)), 200)
+        keys = {clock: new_key() for clock in (300, 0, -300)}
+        for request, status in self.requests():
+            for clock, key in keys.items():
+                self.assertEqual(self.signed(clock, *request, key=key), status)
+                self.assertEqual(self.signed(clock, "PUT", master := os.urandom(8), key=key), 200)
                 for held_up in 60, 4:
-                    self.assertEqual((self.signed(clock - held_up, *request), self.read("a")), (503, master))
+                    self.assertEqual((self.signed(clock - held_up, *request, key=key), self.read("a")), (503, master))
+
+    def test_of_two_clocks_with_one_token_the_slower_is_refused_only_until_it_has_caught_up(self):
+        now = datetime.now(timezone.utc)
+        put = lambda n, body: Signed("PUT", f"/{self.bucket}/a", sha256(body), when=now + timedelta(seconds=n)).send(body)[0]
+        self.assertEqual([put(300, b"fast"), put(0, b"slow"), put(290, b"slow"), put(301, b"slow")], [200, 503, 503, 200])
+        self.assertEqual(self.read("a"), b"slow")
 
     def test_nor_after_an_upload_that_was_signed_before_it_and_has_ended_since(self):
         now, path = datetime.now(timezone.utc), f"/{self.bucket}/a"
@@ -213,6 +262,7 @@ class Tries(Case):
         self.assertEqual((self.signed(-60, "DELETE"), self.read("a")), (503, b"master"))
 
     def test_a_slow_clock_with_no_id_writes_what_others_have_written(self):
+        self.assertEqual(self.signed(800, "PUT", b"fast", key=new_key()), 200)
         self.assertEqual(self.signed(800, "PUT", b"faster"), 200)
         self.assertEqual((self.signed(-300, "PUT", b"slow"), self.read("a")), (200, b"slow"))
         self.put("a", b"right")

@@ -1,0 +1,184 @@
+//! What an S3 client's own headers say of whether it is still waiting for a request (rule 9).
+//!
+//! There is one invariant. **A request that may be an earlier try of a call that has been answered
+//! changes nothing, and no request is confirmed by an answer that may be another's and is no longer
+//! true.** Whatever can't be shown to keep it gets 503.
+//!
+//! Two things show that a request may be such a try: an ID that has been seen ([`Tries`]), and a like
+//! request that was signed no earlier and came sooner ([`Alike`]). One thing excuses it: [`Left`].
+
+use std::time::{Duration, SystemTime};
+
+use serde::{Deserialize, Serialize};
+
+/// A signature's date is in whole seconds, and requests that are sent together may pass each other.
+pub const LATE_AFTER: Duration = Duration::from_secs(2);
+
+/// A hash of all that a request leaves: its subjects' notes, and the value that it gives them. One
+/// that has a condition may leave anything, and has none.
+#[derive(Clone, Copy, Serialize, Deserialize)]
+pub struct Left(pub Option<[u8; 32]>);
+
+impl Left {
+    /// If so, that request would change nothing, and this one's answer is true of it.
+    pub fn is(self, that: Left) -> bool {
+        self.0.is_some() && self.0 == that.0
+    }
+}
+
+/// Of the requests that have one token, operation, names and size, the one that was signed last.
+#[derive(Clone, Copy, Serialize, Deserialize)]
+pub struct Alike {
+    pub signed: SystemTime,
+    /// When it came to its gateway, and to the ledger, by the ledger's clock. That stands still in an
+    /// outage, so the last is by a coordinator's.
+    pub came: [Duration; 3],
+    /// By the last such request to be decided.
+    pub left: Left,
+}
+
+impl Alike {
+    /// Whether the other is late by this one's clock, and would change something. The tries of one
+    /// call have one clock, so it doesn't matter how wrong that is.
+    pub fn may_have_retried(self, other: Alike) -> bool {
+        let is_late = |earlier| {
+            let mut times = self.came.into_iter().zip(other.came);
+            times.any(|(ours, its)| its.saturating_add(earlier) > ours + LATE_AFTER)
+        };
+        !self.left.is(other.left) && self.signed.duration_since(other.signed).is_ok_and(is_late)
+    }
+
+    /// What is to be noted once this one has been decided.
+    pub fn after(self, last: Option<Alike>) -> Alike {
+        Alike { left: self.left, ..last.filter(|last| last.signed >= self.signed).unwrap_or(self) }
+    }
+}
+
+#[derive(Clone, Copy, PartialEq, Serialize, Deserialize)]
+pub struct Try {
+    /// Zero if its client doesn't count.
+    pub number: u32,
+    pub signed: Option<SystemTime>,
+    pub request: u64,
+}
+
+/// What has come of the tries that have one ID. That needn't be one call's: processes that were
+/// forked draw the same IDs. A call's tries have rising numbers, and are signed in that order.
+#[derive(Serialize, Deserialize)]
+pub struct Tries<T> {
+    pub latest: Try,
+    pub outcome: Outcome<T>,
+}
+
+#[derive(Serialize, Deserialize)]
+pub enum Outcome<T> {
+    None,
+    Succeeded(T, Left),
+    /// And since then a try has come that may be that call's or another's. To give its retries the
+    /// outcome may be a lie, and to carry them out may be to do so twice.
+    Disputed,
+}
+
+#[derive(Clone, Copy, Debug, PartialEq)]
+pub enum Verdict {
+    /// No try of its call has taken effect, and no later one has been answered.
+    Decide,
+    /// It gets the outcome, being a later try of the call that has succeeded.
+    Repeat,
+    /// It gets the outcome, which is true of it whichever call it belongs to.
+    Confirm,
+    /// It may begin another call, so its retries have to be refused too.
+    Dispute,
+    Refuse,
+}
+
+impl<T> Tries<T> {
+    /// A clock may have been set back, so neither a number nor a date is enough.
+    pub fn judge(&self, this: Try, would_leave: Left) -> Verdict {
+        let latest = self.latest;
+        let are_numbered = this.number > 0 && latest.number > 0;
+        let is_new_call =
+            are_numbered && this.number == latest.number && this.signed > latest.signed;
+        let is_retry = are_numbered && this.number > latest.number && this.signed >= latest.signed;
+        let is_earlier = match are_numbered {
+            true => this.number < latest.number,
+            false => this.signed < latest.signed,
+        };
+        let may_be_first = this.number == 1 && (latest.number <= 1 || this.signed == latest.signed);
+        match self.outcome {
+            _ if is_new_call => Verdict::Decide,
+            Outcome::None if !is_earlier => Verdict::Decide,
+            Outcome::Succeeded(..) if is_retry || this == latest => Verdict::Repeat,
+            Outcome::Succeeded(_, left) if left.is(would_leave) => Verdict::Confirm,
+            Outcome::Succeeded(..) if may_be_first => Verdict::Dispute,
+            _ => Verdict::Refuse,
+        }
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use std::time::UNIX_EPOCH;
+
+    use super::{Verdict::*, *};
+
+    const DRAFT: Left = Left(Some([1; 32]));
+    const MASTER: Left = Left(Some([2; 32]));
+
+    fn at(seconds: u64) -> SystemTime {
+        UNIX_EPOCH + Duration::from_secs(seconds)
+    }
+
+    #[test]
+    fn a_try_gets_an_outcome_only_if_that_is_its_calls_or_is_still_true() {
+        // A try is a number and a date. The verdicts are after a failure, after a success that still
+        // stands, and after one that doesn't.
+        for (latest, this, verdicts) in [
+            ((1, 5), (2, 5), [Decide, Repeat, Repeat]),
+            ((1, 5), (3, 9), [Decide, Repeat, Repeat]),
+            ((1, 5), (1, 9), [Decide, Decide, Decide]),
+            ((1, 5), (1, 5), [Decide, Confirm, Dispute]),
+            ((2, 5), (1, 5), [Refuse, Confirm, Dispute]),
+            ((2, 5), (1, 1), [Refuse, Confirm, Refuse]),
+            ((2, 5), (1, 9), [Refuse, Confirm, Refuse]),
+            ((2, 5), (3, 1), [Decide, Confirm, Refuse]),
+            ((0, 5), (0, 1), [Refuse, Confirm, Refuse]),
+            ((0, 5), (0, 9), [Decide, Confirm, Refuse]),
+            ((0, 5), (2, 9), [Decide, Confirm, Refuse]),
+        ] {
+            let of = |(number, date), request| Try { number, signed: Some(at(date)), request };
+            let judge =
+                |outcome, left| Tries { latest: of(latest, 1), outcome }.judge(of(this, 2), left);
+            let succeeded = || Outcome::Succeeded((), DRAFT);
+            let found = [
+                judge(Outcome::None, DRAFT),
+                judge(succeeded(), DRAFT),
+                judge(succeeded(), MASTER),
+            ];
+            assert_eq!(found, verdicts, "{this:?} after {latest:?}");
+            assert_eq!(judge(succeeded(), Left(None)), verdicts[2]);
+            assert_eq!(judge(Outcome::Disputed, DRAFT) == Decide, verdicts[2] == Decide);
+        }
+    }
+
+    #[test]
+    fn a_try_is_late_by_any_clock_even_if_the_ledgers_has_stood_still() {
+        let of = |signed, came: [u64; 3], left| Alike {
+            signed: at(signed),
+            came: came.map(Duration::from_secs),
+            left,
+        };
+        let retry = of(10, [50; 3], DRAFT);
+        for (signed, came, is_late) in [
+            (10, [52; 3], false),
+            (11, [99; 3], false),
+            (7, [50; 3], true),
+            (10, [53, 50, 50], true),
+            (10, [50, 53, 50], true),
+            (10, [0, 51, 80], true),
+        ] {
+            assert_eq!(retry.may_have_retried(of(signed, came, MASTER)), is_late, "{came:?}");
+            assert!(!retry.may_have_retried(of(signed, came, DRAFT)));
+        }
+    }
+}
