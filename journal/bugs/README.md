@@ -13,7 +13,6 @@ IDs in one row are the same bug. Those like `store-2` come from the reviews of t
 | [twice-4](twice-4.md) | open | If a node was dead when it retired, another has taken its name, and a rebuild's list has the old one first, the old one stays. Erasing it then can make blobs unreadable | `scripts/repros twice-4` | no fix was tried |
 | [aside-2](aside-2.md) | open | A hard disk that is three quarters full, and whose slice files have all rotted beside a sound index, fills up and never heals | `scripts/repros aside-2` | no fix was tried |
 | [aside-3](aside-3.md) | open | A flash node whose log has been overwritten with garbage keeps that space, and if it is three quarters full it never heals | `scripts/repros aside-3` | no fix was tried |
-| [keys-13](keys-13.md) | open | One machine's fast clock makes `aws s3 sync` skip a changed file | `scripts/repros keys-13` | a fix caused gate-3, and was undone |
 | | | **Open, with a test that is expected to fail** | | |
 | [A3](A3.md) | open | Far beyond f, a backup from before a switch is believed | `nodes_that_missed_a_switch_do_not_vouch_for_a_backup_that_lacks_uploads` | a fix stopped uploads, and was undone |
 | [F1c](F1c.md) | open | A node that is asked for help can answer with a forgery | `a_leaver_cannot_hand_over_a_forgery` | outside the promises; a fix needs a new format or protocol |
@@ -47,7 +46,7 @@ IDs in one row are the same bug. Those like `store-2` come from the reviews of t
 | [keys-12](keys-12.md) | fixed | A gateway that was paused before it had heard the ledger's time took what had waited for fresh | `a_gateway_that_had_heard_nothing_before_a_pause_takes_nothing_for_fresh` | none |
 | [gate-1](gate-1.md) | fixed | The completion of an upload that was run again replaced a later master | `test_a_completion_does_not_follow_that_of_a_second_run` | a row for each completion |
 | [gate-2](gate-2.md) | fixed | Behind nginx, one call of boto3 took effect twice | `test_one_that_may_be_a_proxys_copy_of_a_try_is_neither_told_a_lie_nor_done_twice` | such a call fails |
-| [gate-3](gate-3.md) | fixed | A slow client's clock made other syncs skip its objects | `test_a_put_is_dated_by_its_signature_only_if_a_proxy_may_have_buffered_it` | keys-13 |
+| [gate-3](gate-3.md) | fixed | A slow client's clock made other syncs skip its objects | `test_a_put_is_dated_by_its_signature_only_if_a_proxy_may_have_buffered_it` | none |
 | [gate-4](gate-4.md) | fixed | The retry of a call with an ID and no number took effect again | `test_tries_with_no_number_take_effect_once` | none |
 | [gate-5](gate-5.md) | fixed | A put whose body trickled followed its retry and a master | `test_a_put_whose_body_trickles_does_not_follow_its_retry` | a 503 for the slower of two like puts |
 | [gate-6](gate-6.md) | fixed | A batch delete with an old ID spared keys, and said that they were deleted | `test_one_that_may_be_a_proxys_copy_of_a_try_is_neither_told_a_lie_nor_done_twice` | none |
@@ -57,6 +56,16 @@ IDs in one row are the same bug. Those like `store-2` come from the reviews of t
 | [gate-11](gate-11.md) | fixed | A put that `rclone crypt` had retried replaced a later master | `test_a_try_does_not_follow_a_retry_that_was_encrypted_anew` | 503s for a slow clock that shares a token |
 | [twice-1](twice-1.md) | fixed | One call of AWS's CRT client took effect twice | `test_so_do_those_of_the_crt_which_are_all_the_first` | none |
 | [twice-2](twice-2.md) | fixed | A refused request let a held-up one undo a master | `test_a_refused_request_lets_no_late_one_pass` | none |
+| [tries-1](tries-1.md) | fixed | A held-up `UploadPartCopy` replaced a later copy of another range | `test_nor_does_a_parts_copy_follow_that_of_another_range` | none |
+| [tries-2](tries-2.md) | fixed | A new call with an old ID got 200, and was not carried out | `test_tries_with_no_number_take_effect_once` | such a call may fail, though it has taken effect |
+| [tries-3](tries-3.md) | fixed | A held-up try passed for timely after an outage of the ledger | `a_try_does_not_follow_its_retry_across_an_outage_or_a_rebuild` | coordinators whose clocks differ may cause a 503 |
+| [tries-4](tries-4.md) | fixed | A held-up try followed its retry across a rebuild | `a_try_does_not_follow_its_retry_across_an_outage_or_a_rebuild` | after a rebuild a slow clock gets 503 for as long as it is slow by |
+| [tries-5](tries-5.md) | fixed | A held-up try followed a retry that had other metadata, or other keys | `test_nor_one_that_has_other_metadata` | a row for each key of a batch delete; gate-11's 503 is wider |
+| [tries-6](tries-6.md) | fixed | The retry of a part was confirmed on its first try's copy | `a_parts_retry_takes_the_place_of_a_copy_that_may_be_lost` | none |
+| [cli-16](cli-16.md) | fixed | `stat` and `fixity` showed a lost blob as any other | `a_blob_that_status_names_as_lost_does_not_pass_for_saved` | beyond f a report may get 503 |
+| [cli-17](cli-17.md) | fixed | A command took a cache's old 404 for a gateway's | `nor_can_a_cache_that_has_kept_the_answer_to_somebody_elses_request` | a proxy must pass `Shardtide-Echo` on |
+| [access-12](access-12.md) | fixed | The end of a password could be quoted in an error | `no_error_quotes_the_end_of_a_password` | none |
+| [keys-13](keys-13.md) | fixed | One machine's fast clock made `aws s3 sync` skip a changed file | `a_gateway_and_a_coordinator_that_share_a_wrong_clock_have_one_vote` | none |
 | [twice-3](twice-3.md) | fixed | A held-up copy followed its retry and a later copy | `test_nor_does_a_copy_with_other_metadata` | none |
 | [twice-5](twice-5.md) | fixed | New nodes at dead ones' addresses would make a gateway ready | `a_probe_counts_against_its_node_if_it_fails_and_not_if_it_is_late` | none |
 | [retry-1](retry-1.md) | fixed | A body that was read late made its request pass for new | `nor_with_a_body_that_it_reads_long_after_it_has_woken` | see [clients-1](clients-1.md) |

@@ -9,8 +9,8 @@
 | a proxy's cache may serve a blob | fixed with [cli-4](cli-4.md) |
 | `fixity` has no `--json` | fixed with [cli-5](cli-5.md) |
 | a completion loses its condition while it reads back | fixed with [s3-1](s3-1.md) |
-| a read error in mid-part exits with 75 | it exits with 1, and says so. Not tested |
-| `put` retries a 409 only once | it then looks for the blob, tries once more, and exits with 75. Not tested |
+| a read error in mid-part exits with 75 | it exits with 1, and says so (`put_gives_up_at_once_on_a_read_error_and_for_now_on_parts_that_keep_being_lost`) |
+| `put` retries a 409 only once | it then looks for the blob, tries once more, and exits with 75 (the same test) |
 | boto3 can't read the answers about an upload whose key has a control character | they leave the key out. No XML can carry it, so in a batch delete it can't be named, and listings need `encoding-type` |
 | a head of over 32 KiB gets a 431 with no request ID | fixed, as [cli-15](cli-15.md) |
 | a native finish that reads its parts back is silent | left. No time is promised, the API says how to avoid the reading, and `put` does |
@@ -19,6 +19,6 @@
 | a refused `DeleteBucket` has aborted uploads | fixed, as [clients-9](clients-9.md) |
 | a late completion behind a proxy that speaks HTTP/1.0 | fixed, as [clients-3](clients-3.md) |
 | 95 fields of metadata get 431; hashes that are taken and not checked | fixed, as [clients-14](clients-14.md) and [clients-8](clients-8.md) |
-| the console shows its own timeout as a failure | it says that the command may or may not have taken effect. Not tested |
+| the console shows its own timeout as a failure | it says that the command may or may not have taken effect (`only_a_gateways_answer_counts_and_a_command_with_none_may_have_taken_effect`) |
 | a version 2 link of over 7 days works in its last week | it has no date of signing, so the changelog now says that |
 | one request or part of over 4 GiB | not run. By reading, its sizes and its checksums' lengths have 64 bits throughout |

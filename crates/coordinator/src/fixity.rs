@@ -35,7 +35,14 @@ impl FixityReader<'_> {
         }
         let last_checked =
             last_checked(certified, volumes.iter().map(|volume| self.volumes[volume]), checked);
-        Ok(Some(Fixity { id, size: blob.size, certified: certified.date, last_checked }))
+        // It is for the gateway to ask the nodes.
+        Ok(Some(Fixity {
+            id,
+            size: blob.size,
+            certified: certified.date,
+            last_checked,
+            lost: None,
+        }))
     }
 }
 

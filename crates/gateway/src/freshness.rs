@@ -17,6 +17,7 @@ pub async fn mark(request: Request, next: Next) -> Response {
     let mut response = next.run(request).await;
     let headers = response.headers_mut();
     headers.entry(CACHE_CONTROL).or_insert(HeaderValue::from_static("no-store"));
-    echo.map(|echo| headers.insert(ECHO, echo));
+    // Or a kept answer to a request that had none would pass for an earlier version's.
+    headers.insert(ECHO, echo.unwrap_or(HeaderValue::from_static("none")));
     response
 }

@@ -1,6 +1,6 @@
 //! `fsck` jobs, and reports on fixity.
 
-use std::time::Duration;
+use std::{sync::Arc, time::Duration};
 
 use axum::{
     body::Body,
@@ -122,7 +122,9 @@ pub async fn findings(
     responses((status = 200, body = Fixity)),
 )]
 pub async fn fixity(State(gateway): Via, _: Reader, Path(id): Path<ContentId>) -> Answer<Fixity> {
-    Ok(Json(gateway.client.ask(&GetFixity { id }).await?))
+    let fixity = gateway.client.ask(&GetFixity { id }).await?;
+    let lost = gateway.client.lost_blobs(vec![id]).await.ok().map(|lost| lost.contains(&id));
+    Ok(Json(Fixity { lost, ..fixity }))
 }
 
 #[derive(Deserialize, IntoParams)]
@@ -142,7 +144,7 @@ pub struct Keys {
 /// Get the fixity of a bucket's objects, as CSV
 ///
 /// The columns are `key`, `id`, `size`, `certified` and `last_checked`, which is empty if the blob
-/// has not been checked yet. A report that can't go on ends without its last chunk. HTTP/1.0 has no
+/// has not been checked yet, and `LOST` if it can't be read now. A report that can't go on ends without its last chunk. HTTP/1.0 has no
 /// chunks, so there a report of over one page gets 400, and has to be asked for `paged`.
 #[utoipa::path(
     get, path = "/v1/buckets/{bucket}/fixity", params(("bucket" = String, Path), Keys),
@@ -156,7 +158,8 @@ pub async fn report(
     Query(Keys { prefix, after, paged }): Query<Keys>,
 ) -> Result<Response, Problem> {
     let walk = Walk { bucket, prefix, delimiter: String::new(), after, limit: PAGE };
-    let first = FixityPage::from(gateway.client.ask(&ListFixity { walk: walk.clone() }).await?);
+    let first = gateway.client.ask(&ListFixity { walk: walk.clone() }).await?;
+    let first = with_losses(&gateway.client, first.into()).await?;
     if paged {
         return Ok(Json(first).into_response());
     }
@@ -166,7 +169,7 @@ pub async fn report(
         async move {
             let Some(after) = after else { return Ok::<_, client::Error>(None) };
             let list = ListFixity { walk: Walk { after, ..walk } };
-            let page = FixityPage::from(client.ask_with_retries(&list).await?);
+            let page = with_losses(&client, client.ask_with_retries(&list).await?.into()).await?;
             Ok(Some((rows(&page), page.next)))
         }
     });
@@ -180,6 +183,16 @@ pub async fn report(
         Some(_) => Body::from_stream(stream::iter([Ok(head)]).chain(rest)),
     };
     Ok(([(header::CONTENT_TYPE, "text/csv; charset=utf-8")], body).into_response())
+}
+
+/// Fails if the nodes don't say, as a listing does.
+async fn with_losses(
+    client: &Arc<client::Client>,
+    mut page: FixityPage,
+) -> client::Result<FixityPage> {
+    let lost = client.lost_blobs(page.objects.iter().map(|it| it.fixity.id).collect()).await?;
+    page.objects.iter_mut().for_each(|it| it.fixity.lost = Some(lost.contains(&it.fixity.id)));
+    Ok(page)
 }
 
 fn rows(page: &FixityPage) -> String {

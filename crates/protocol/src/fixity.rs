@@ -147,6 +147,9 @@ pub struct Fixity {
     pub certified: Date,
     /// Every sliver has been read from a disk and verified since then. Null until that has happened.
     pub last_checked: Option<Date>,
+    /// Whether too few nodes have its bytes now, whenever it was checked. Null if they don't say.
+    #[serde(default)]
+    pub lost: Option<bool>,
 }
 
 /// When a blob was last checked, from the oldest `checked` among the slices of each of its volumes,
@@ -189,10 +192,12 @@ impl From<Page<Fixity>> for FixityPage {
 impl ObjectFixity {
     pub const COLUMNS: &str = "key,id,size,certified,last_checked";
 
-    /// In CSV. Only a key can need quotes (RFC 4180), so it always has them.
+    /// In CSV. Only a key can need quotes (RFC 4180), so it always has them. A blob that is lost has
+    /// a word in the place of its date, which nothing can then take for comfort.
     pub fn row(&self) -> String {
-        let Fixity { id, size, certified, last_checked } = self.fixity;
-        let last_checked = last_checked.map(|date| date.to_string()).unwrap_or_default();
+        let Fixity { id, size, certified, last_checked, lost } = self.fixity;
+        let date = last_checked.map(|date| date.to_string()).unwrap_or_default();
+        let last_checked = if lost == Some(true) { "LOST" } else { &date };
         format!("\"{}\",{id},{size},{certified},{last_checked}", self.key.replace('"', "\"\""))
     }
 }

@@ -112,6 +112,7 @@ struct Stat {
     references: BlobReferences,
     certified: Date,
     last_checked: Option<Date>,
+    lost: Option<bool>,
 }
 
 impl Blobs {
@@ -119,12 +120,20 @@ impl Blobs {
         let api = self.cluster.open()?;
         let stat = async |id| {
             let paths = ["references", "fixity"].map(|what| format!("/v1/blobs/{id}/{what}"));
-            let (references, Fixity { certified, last_checked, .. }) =
+            let (references, Fixity { certified, last_checked, lost, .. }) =
                 tokio::try_join!(api.get(&paths[0]), api.get(&paths[1]))?;
             let checked = last_checked
                 .map_or("not checked yet".into(), |date| format!("all of it checked since {date}"));
-            let text = format!("{}\n  certified {certified}\n  {checked}", describe(&references));
-            Ok((Stat { references, certified, last_checked }, text))
+            let mut text =
+                format!("{}\n  certified {certified}\n  {checked}", describe(&references));
+            text += match lost {
+                Some(false) => "",
+                Some(true) => {
+                    "\n  LOST: too few nodes have it; unless they come back, put it again"
+                }
+                None => "\n  it is not known whether it can be read now",
+            };
+            Ok((Stat { references, certified, last_checked, lost }, text))
         };
         try_all(self.ids, self.output, stat).await
     }

@@ -80,3 +80,21 @@ fn a_slow_answer_about_one_blob_is_not_shown_for_the_next() {
     pause(2.0);
     assert!(!browser.has("#blob details"), "{:?}", browser.text("#blob"));
 }
+
+#[test]
+fn only_a_gateways_answer_counts_and_a_command_with_none_may_have_taken_effect() {
+    let cluster = Cluster::up(crate::harness::SMALL);
+    let browser = Browser::open(&cluster.listing().gateways[0]);
+    browser.enter("#token", &cluster.listing().token);
+    browser.sees("#change", "No change is running");
+    for (fetch, words) in [
+        ("new Response('{}')", "no gateway has answered"),
+        ("new Response('{}', {headers: {'Shardtide-Echo': 'old'}})", "no gateway has answered"),
+        ("Promise.reject(new Error('timed out'))", "may or may not have taken effect"),
+    ] {
+        browser.run(&format!("window.real ??= fetch; fetch = async (path, it) => it.method == 'GET' ? real(path, it) : {fetch}"));
+        browser.enter("#rate-mb", "0.1");
+        browser.sees("#outcome", words);
+        browser.run("document.querySelector('#outcome').textContent = ''");
+    }
+}

@@ -80,6 +80,17 @@ fn put_fails_if_the_file_changes_while_it_is_being_saved() {
     put_while(&cluster, "-", grow).fails(1, "it changed while it was being saved");
 }
 
+#[test]
+fn put_gives_up_at_once_on_a_read_error_and_for_now_on_parts_that_keep_being_lost() {
+    let (dir, program) = (tempfile::tempdir().unwrap(), env!("CARGO_BIN_EXE_shardtide"));
+    let script = concat!(env!("CARGO_MANIFEST_DIR"), "/tests/cluster/parts.py");
+    let mut python = std::process::Command::new("python3");
+    crate::harness::Ran::of(
+        python.args(["-B", script]).env("SHARDTIDE", program).current_dir(&dir),
+    )
+    .ok();
+}
+
 /// The cases are in the script, which can write through a mapping.
 #[test]
 fn put_and_get_believe_neither_dates_nor_their_temporary_files() {

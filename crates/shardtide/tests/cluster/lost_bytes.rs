@@ -382,6 +382,9 @@ fn a_blob_that_status_names_as_lost_does_not_pass_for_saved() {
     assert_eq!(statuses(&blob), [503; 3]);
     assert_eq!(statuses(&sound), [200; 3]);
     assert_eq!(listed_as_lost(), [&*blob.id]);
+    let is_marked = |command: &str| cluster.run(command).ok().contains("LOST");
+    let marks = || [&*format!("stat {}", blob.id), "fixity s3://reels"].map(is_marked);
+    assert!(marks() == [true; 2] && !is_marked(&format!("stat {}", sound.id)));
     let head = "aws s3api head-object --bucket reels --key master";
     s3(&cluster, &format!("refused 503 {head}"));
     let conditions = format!(
@@ -402,6 +405,7 @@ fn a_blob_that_status_names_as_lost_does_not_pass_for_saved() {
 
     s3(&cluster, &format!("aws s3 cp tapes/master s3://reels/master; {head}"));
     assert_eq!(statuses(&blob), [200; 3]);
+    assert_eq!(marks(), [false; 2]);
     assert!(listed_as_lost().is_empty() && s3(&cluster, sync).is_empty());
     cluster.read_back(&[blob]);
 }

@@ -61,6 +61,19 @@ fn no_proxy_or_cache_can_say_done_or_not_found() {
 }
 
 #[test]
+fn nor_can_a_cache_that_has_kept_the_answer_to_somebody_elses_request() {
+    let (cluster, blob) = (Cluster::up(SMALL), Blob::random(1000));
+    cluster.put(&Blob::random(10));
+    let kept = cluster.get(&blob);
+    assert_eq!(kept.status(), 404);
+    let headers = kept.headers().iter().filter(|(name, _)| *name != "content-length");
+    let headers = headers.map(|(name, value)| format!("{name}: {}\r\n", value.to_str().unwrap()));
+    let cache = always("404 Not Found", &String::from_iter(headers), &kept.text().unwrap());
+    cluster.put(&blob);
+    cluster.run(&format!("stat {} --endpoint {cache}", blob.id)).fails(75, "no gateway's answer");
+}
+
+#[test]
 fn a_timeout_or_a_limit_on_requests_may_pass_even_if_that_cannot_be_logged() {
     let (dir, id) = (tempfile::tempdir().unwrap(), Blob::random(10).id);
     let own = r#"{"detail":"the upload stopped sending","request_id":"1"}"#;

@@ -89,6 +89,11 @@ impl Browser {
         wait_for(&format!("{selector} says {words:?}"), look);
     }
 
+    /// Runs a script in the page.
+    pub fn run(&self, script: &str) {
+        self.post("/execute/sync", json!({"script": script, "args": []})).unwrap();
+    }
+
     /// What the page has logged since the last call: exceptions, and whatever failed to load.
     pub fn complaints(&self) -> Vec<Value> {
         serde_json::from_value(self.post("/se/log", json!({"type": "browser"})).unwrap()).unwrap()
