@@ -2,17 +2,20 @@
 
 use serde::{Deserialize, Serialize};
 
-use crate::{Epoch, NodeId, Secret, Secrets, Shard, Stripe, fleet::Fleet};
+use crate::{Epoch, Incarnation, NodeId, Secret, Secrets, Shard, Stripe, fleet::Fleet};
 
 /// "I held both slivers of these shards of the stripe, after this epoch had begun."
 ///
-/// It counts only in that epoch, and only for the shards that the node holds in it.
+/// It counts only in that epoch, for the shards that the node holds in it, and until the node has
+/// joined again. A start may set the slivers aside, and a full disk keeps only what is certified by then.
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub struct Ack {
     pub node: NodeId,
     pub shards: Vec<Shard>,
     #[serde(with = "serde_bytes")]
     mac: [u8; 16],
+    #[serde(default)]
+    pub incarnation: Option<Incarnation>,
 }
 
 impl Ack {
@@ -34,7 +37,7 @@ impl AckKey {
     }
 
     pub fn vouch(&self, node: NodeId, epoch: Epoch, stripe: &Stripe, shards: Vec<Shard>) -> Ack {
-        Ack { node, mac: self.mac(node, epoch, stripe, &shards), shards }
+        Ack { node, mac: self.mac(node, epoch, stripe, &shards), shards, incarnation: None }
     }
 
     pub fn made(&self, ack: &Ack, epoch: Epoch, stripe: &Stripe) -> bool {

@@ -523,7 +523,10 @@ impl Fleet {
             let held = |shard: &Shard| {
                 assignments.get(shard.index()).is_some_and(|s| s.holder == ack.node)
             };
-            shards.extend(ack.shards.iter().copied().filter(held));
+            let newest = self.members.get(ack.node.index()).map(|it| it.incarnation);
+            if ack.incarnation.is_none() || ack.incarnation >= newest {
+                shards.extend(ack.shards.iter().copied().filter(held));
+            }
         }
         match shards.len() {
             enough if enough >= self.code.quorum().to_write() => Ok(shards),

@@ -413,6 +413,24 @@ fn acknowledgements_count_in_their_epoch_and_for_their_own_shards() {
 }
 
 #[test]
+fn an_acknowledgement_lapses_when_its_node_joins_again() {
+    let mut fleet = changing();
+    let stripe =
+        Sealed::new(vec![1], None).named(StripeId { volume: Volume(0), number: StripeNumber(0) });
+    let ack = |node: u32| {
+        let everything = (0..30).map(Shard).collect();
+        let mut ack =
+            AckKey::new(&Secret([0; 32])).vouch(NodeId(node), Epoch(2), &stripe, everything);
+        ack.incarnation = Some(fleet.member(NodeId(node)).incarnation);
+        ack
+    };
+    let acks = Vec::from_iter((1..9).map(ack));
+    assert!(fleet.quorum(Volume(0), Epoch(2), &acks).is_ok());
+    fleet.join(fleet.members[1].profile.clone());
+    assert_eq!(fleet.quorum(Volume(0), Epoch(2), &acks), Err(NoQuorum::TooFew(14)));
+}
+
+#[test]
 fn a_release_does_not_reach_into_a_later_tenure() {
     let mut fleet = changing();
     let slice = fleet.node_assignments()[0].kept[0];
