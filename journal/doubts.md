@@ -46,16 +46,17 @@ On real processes, with both probes made to say that the disk is well, the four 
 | `Reclaimer::reclaim` | a record's blocks | the header was read, and the index places none of those slivers there. It keeps what is doubted, set aside, wanted by a salvage, or known only by a guessed table |
 | `Writer::commit` | a slice file | a synced record has emptied it, or replaced it with its compaction |
 | `Rewrite::step` | the old file | the new one has every sliver, each verified as it was copied (on flash, every entry). A file with doubts, a guessed table or anything set aside isn't rewritten |
-| `compact::punch` | dead pieces | the real table names none of them, and a piece whose header can't be read stays whole |
+| `compact::punch` | dead pieces | the real table names none of them, or all that is held has been written since, and a piece whose header can't be read stays whole |
 | `Log::release_before` | a `wal-N` | a checkpoint needs none of it, and none of it is set aside |
 | `Segments::delete_empty` | a `log-N` | the file system says that it is all holes |
 | `Log::trim`, `Appended::undo`, `go_on_with` | a write of our own | it failed or was abandoned, and was never acknowledged |
 | `recover` | files | a replayed record has dropped them; or the index and the whole log were read, and neither names them; or they are an older index, or a `wal-N` from before the checkpoint |
 | `search::free` | what was set aside | it has made no sense for `--delete-after`, nor just now, and the disk answers. In a `log-N`, all entries are read first, and what they point to stays. A file that waits for its record stays as long as any blocks do |
-| `Store::free_replaced` | a slice file that was set aside | the node is low on space, and has just read a sound sliver of each stripe in its range that a vouched view calls live |
-| `OldCopies::punch` | a doubted sliver's blocks in the log | its entry was read, its replacement is synced, and those blocks are set aside. No segment's number is [used twice](bugs/aside-1.md) |
+| `Store::free_replaced` | a slice file that was set aside | the node is low on space, and has just read a sound sliver of each stripe in its range that a vouched view calls live. What it acknowledged before its start can be certified no more |
+| `OldCopies::punch` | a doubted sliver's blocks in the log | its entry was read, its replacement is synced, and its record's header is not whole. No segment's number is [used twice](bugs/aside-1.md) |
 | `Search::take_in` | a slice file that was set aside | a sound trailer ends it, and of every sliver that that names the store has a copy with the same root, just written or just read |
 | `Search::blocks`, `Search::of` | a record that was set aside | it has been read, and the same is true of each of its slivers |
+| `Identity::look_again` | an identity file that was set aside | what it has is saved in the new one, or it has made no sense for `--delete-after` |
 | `Edits::forget` | a file of edits | it has no row from the oldest on, and any block that makes no sense has made none for `--delete-after` |
 | `Edits::add` | a block of edits | it has been read, and says that it is free, or its pages have been packed |
 | `Log::append` | the stale end of a `wal-N` | it lies beyond all that this run has written there, in a segment that was released |
@@ -69,4 +70,4 @@ On real processes, with both probes made to say that the disk is well, the four 
 - A previous holder that has doubted a sliver counts against f until it is released, even if the doubt has ended.
 - A hard disk usually sets the stale end of its last segment aside at a restart. For `--delete-after` it then answers as salvaging, so as a leaver it stays while a blob that it lacks is lost.
 - `fsck` and the scrub don't verify the log's headers, the index or the trailers. Only a change does.
-- Identity files that both make no sense at a start are [written again](bugs/last-1.md), and [flash that has lost all its files](bugs/doubt-4.md) needs room for a second copy.
+- [Flash that has lost all its files](bugs/doubt-4.md) needs room for a second copy, and so does one whose [log of tiny slivers](bugs/aside-3.md) is garbage.

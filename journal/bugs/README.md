@@ -11,8 +11,10 @@ IDs in one row are the same bug. Those like `store-2` come from the reviews of t
 | --- | --- | --- | --- | --- |
 | | | **Open, with a script in [repros](../../repros) that is expected to show it** | | |
 | [twice-4](twice-4.md) | open | If a node was dead when it retired, another has taken its name, and a rebuild's list has the old one first, the old one stays. Erasing it then can make blobs unreadable | `scripts/repros twice-4` | no fix was tried |
-| [aside-2](aside-2.md) | open | A hard disk that is three quarters full, and whose slice files have all rotted beside a sound index, fills up and never heals | `scripts/repros aside-2` | no fix was tried |
-| [aside-3](aside-3.md) | open | A flash node whose log has been overwritten with garbage keeps that space, and if it is three quarters full it never heals | `scripts/repros aside-3` | no fix was tried |
+| [plan-1](plan-1.md) | open | During a change, one rack's outage can show a negative margin, though each committee is within f | `scripts/repros plan-1` | handoff-4's fix was not enough |
+| [plan-1b](plan-1b.md) | open | During a change, `maintenance` can be refused for a rack that each committee could do without | `scripts/repros plan-1b` | no fix was tried |
+| [replanned](replanned.md) | open | An advance can have another bound than the plan told just before | none; a drill showed it once | no fix was tried |
+| [keys-13](keys-13.md) | open | One machine's fast clock makes `aws s3 sync` skip a changed file | `scripts/repros keys-13` | a fix caused gate-3, and was undone |
 | | | **Open, with a test that is expected to fail** | | |
 | [A3](A3.md) | open | Far beyond f, a backup from before a switch is believed | `nodes_that_missed_a_switch_do_not_vouch_for_a_backup_that_lacks_uploads` | a fix stopped uploads, and was undone |
 | [F1c](F1c.md) | open | A node that is asked for help can answer with a forgery | `a_leaver_cannot_hand_over_a_forgery` | outside the promises; a fix needs a new format or protocol |
@@ -86,7 +88,11 @@ IDs in one row are the same bug. Those like `store-2` come from the reviews of t
 | [disks-3](disks-3.md) | fixed | A start punched out records for such zeros | `nor_if_they_meet_a_start_or_outlast_one` | torn writes keep their space for `--delete-after` |
 | [slivers-2](slivers-2.md) | fixed | The file system's own errors passed for missing files | `a_disk_that_gives_zeros_for_its_identity_does_not_answer` | none |
 | [sweep-4](sweep-4.md) | fixed | A full hard disk deleted sound slice files that a start had set aside | `a_file_does_not_expire_while_its_record_is_waiting_for_room` | none |
-| [aside-1](aside-1.md) | fixed | A node that had lost its log and its checkpoints punched holes in slivers that it had just healed | `healing_frees_nothing_of_a_new_log_on_the_word_of_old_entries` | a rotten record keeps its space |
+| [aside-1](aside-1.md) | fixed | A node that had lost its log and its checkpoints punched holes in slivers that it had just healed | `healing_frees_nothing_of_a_new_log_on_the_word_of_old_entries` | none |
+| [identity-1](identity-1.md) | fixed | Identity files that made no sense at a start were written over, so a ledger that had gone back passed for sound | `identity_files_that_made_no_sense_at_a_start_are_taken_in_once_they_do` | a few blocks |
+| [aside-2](aside-2.md) | fixed | A hard disk whose slice files had rotted beside a sound index filled up, and never healed | `also_if_its_index_is_sound` | it heals a volume at a time |
+| [aside-3](aside-3.md) | fixed | Flash whose log was garbage kept that space, and never healed if it was three quarters full | `flash_whose_log_is_garbage_takes_replacements_without_room_for_both` | a read for each such record |
+| [fill-1](fill-1.md) | fixed | Flash that was 72% full of small blobs showed 23% | `a_disk_of_small_slivers_is_as_full_as_its_file_system_says` | a `stat` of each file |
 | [last-1](last-1.md) | fixed | A node wrote over the edits that it couldn't read | `no_page_is_written_over_because_it_could_not_be_read` | a sync for each 64 KB of edits |
 | [doubt-1](doubt-1.md) | fixed | A rebuild took what the nodes couldn't read for absent | `a_store_that_cannot_read_what_it_has_set_aside_is_still_salvaging` | a zeroed log counts against f in a rebuild |
 | [last-2](last-2.md) | fixed | A rebuild took garbage for absent slivers and edits | `nodes_that_can_not_give_the_last_rows_that_they_have_stored_count_as_missing` | a field in the identity |
@@ -239,7 +245,7 @@ IDs in one row are the same bug. Those like `store-2` come from the reviews of t
 | [E5d](E5d.md) | fixed | An advance in an outage that was noticed late replaced healthy nodes | `an_outage_that_a_crashed_coordinator_notices_late_gets_no_healthy_node_replaced` | a death just before an outage waits for its end |
 | [sweep-3](sweep-3.md) | fixed | A log that was set aside came back only if it fitted on the disk twice | `a_log_that_was_set_aside_comes_back_though_the_disk_has_no_room_for_it_twice` | none |
 | [doubt-4](doubt-4.md) | fixed | Real rot on a disk that was over half full was not healed for three days | `a_hard_disk_heals_though_it_has_no_room_beside_its_ruined_files` | the replacements are read again |
-| [sweep-1](sweep-1.md) | open in part | On flash, what was freed while the log couldn't be read kept its space | `so_does_that_of_records_that_made_no_sense_though_the_disk_answered` | a field in the checkpoint |
+| [sweep-1](sweep-1.md) | fixed | On flash, what was freed while the log couldn't be read kept its space | `so_does_that_of_records_that_made_no_sense_though_the_disk_answered` | a field in the checkpoint |
 | [disks-7](disks-7.md) | fixed | Errors on a node's `edits-N` counted as no fault, and made changes late | `a_node_that_cannot_store_edits_or_marks_has_failed_until_it_can` | such a node counts against f |
 | [core-3](core-3.md), [core-4](core-4.md) | fixed | With blobs of unlike sizes, a fleet that was 77% full showed 3%, and one that was emptied stayed full | `what_is_condemned_is_counted_in_bytes_whatever_the_sizes_and_wherever_it_lies` | a table's read when more of a file is condemned |
 | [heal-7](heal-7.md) | fixed | A retired neighbour's released copy stopped uploads at 46% full | `a_running_neighbours_garbage_counts_as_free_up_to_a_nodes_capacity` | a field in the heartbeat |

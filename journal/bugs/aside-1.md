@@ -6,8 +6,8 @@
 
 **Cause.** The start numbered its log from 1 again. A replacement then freed the blocks that the doubted sliver's entry named, and those had other slivers by now.
 
-**Fix.** On flash a start without a checkpoint skips over 65,536 numbers, by a random step. And an entry's word frees only blocks that are set aside.
+**Fix.** On flash a start without a checkpoint skips over 65,536 numbers, by a random step. At first an entry's word also freed only blocks that were set aside, which caused [aside-3](aside-3.md).
 
 **Test.** `healing_frees_nothing_of_a_new_log_on_the_word_of_old_entries`.
 
-**Cost.** A record whose header and footer have rotted, amid sound ones, keeps its space though its slivers are healed.
+**Cost.** None.

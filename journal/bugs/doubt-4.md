@@ -9,7 +9,7 @@
 **Fix.**
 - A node that is low on space frees a file once it has read a sound sliver of every live stripe in that file's range. The ledger's word counts as it does for garbage (rule 6).
 - If the disk has no room for all volumes to heal side by side, they take turns, with as many shards as fit. Otherwise every range would be half done.
-- On flash a doubted sliver's own blocks are freed with its replacement, if they are set aside. A checkpoint comes before the log's tail has a sixteenth of the disk, so that the entries are elsewhere.
+- On flash a doubted sliver's own blocks are freed with its replacement, if [its record is ruined](aside-3.md). A checkpoint comes before the log's tail has a sixteenth of the disk, so that the entries are elsewhere.
 - Files that are set aside count as condemned, in `fill` and in `status`.
 
 **Tests.** `a_hard_disk_heals_though_it_has_no_room_beside_its_ruined_files`, `so_does_flash_whose_log_is_ruined`, `a_file_is_given_up_early_only_for_replacements_that_are_sound`.
@@ -18,4 +18,7 @@
 
 **Left.** If flash loses its log *and* its slice files, nothing says which blocks had what. With no room for a second copy it heals only after `--delete-after`, or once its directory is emptied.
 Freeing sooner would rest on other nodes' word, and not on a replacement.
-A sliver whose stripe is certified only after its file was freed is healed like a missed write. That takes a gateway that is paused across the node's restart.
+
+**A sliver whose stripe was yet to be certified** could go with such a file, since only live stripes are replaced. By reading, that took a gateway that was paused across the node's restart.
+Now an acknowledgement names the node's incarnation, and lapses when the node joins again (`an_acknowledgement_lapses_when_its_node_joins_again`). A file is set aside only by a start, or for what a start has missed.
+That is one more field in a message. An upload that races a restart may have to ask the nodes again.

@@ -20,4 +20,4 @@
 **Cost.** The room for edits is written, and not only allocated: one more sync for each 64 KB. A page of over 2 KB is packed at once. Room that an earlier version took is not used,
 so a disk that is full to the last block when it is upgraded stores no edits until it has some.
 
-**Left.** Identity files that both make no sense at a start, while the checkpoint does, are written again from that. The node then has no marks and no memo, as after real rot, until it has joined.
+Identity files were [written over](identity-1.md) in the same way.

@@ -13,7 +13,7 @@ If it is their entries that can't be read when slivers are removed, a walk of th
 
 **Cost.** Two fields in the checkpoint, and that walk.
 
-**Open in part.** Its script shows it again since [aside-1](aside-1.md)'s fix, probably because its fault outlasts its `--delete-after`, and the records are given up.
-
-**Left.** A record whose header and footer have really rotted keeps its blocks, unless they are set aside.
-A full hard disk whose table can't be read at a removal punches nothing, until more of that file is removed.
+**It came back** with [aside-1](aside-1.md)'s fix, for a fault that outlasts `--delete-after`: the records were then given up, and nothing else freed them.
+Now their segment is walked instead. That reclaims those that can be read, and [sets aside](../doubts.md) the rest, which is freed if it makes no sense for as long again.
+So a record that has really rotted gives its space back too (`the_records_of_small_slivers_go_after_the_wait_and_the_others_stay`). The node answers as salvaging during that walk.
+A hard disk's table that can't be read at a removal is [read again](aside-2.md).

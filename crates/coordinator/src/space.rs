@@ -17,7 +17,11 @@ const WARN_BEFORE: f64 = 0.1;
 
 pub fn usage(cache: &LedgerCache, liveness: &Liveness) -> Usage {
     let shards = cache.view().fleet.code.shards() as u64;
+    let sizes = liveness.vitals.iter().filter_map(|it| Some((it.stored_bytes, it.space?.stored)));
+    let (slivers, taken) =
+        sizes.fold((0.0, 0.0), |sum, it| (sum.0 + it.0 as f64, sum.1 + it.1 as f64));
     Usage {
+        padding: (taken / f64::max(slivers, 1.0) - 1.0).max(0.0),
         slice_bytes: cache.volume_bytes().iter().map(|bytes| bytes / shards).collect(),
         disks: disks(&cache.view().fleet, liveness),
         disk_rates: liveness.vitals.iter().map(|vitals| vitals.disk_rate).collect(),

@@ -275,7 +275,7 @@ impl LocalState {
                 }
             }
         }
-        let is_read = |it| self.unread.is_read(it) && self.unread.is_restartable(it);
+        let is_read = |it| self.unread.is_read(it) && self.unread.is_restartable;
         let is_unread = |&&it: &&Slice| !is_read(it) || self.handover.holds_up(it);
         let unread = self.assignments.unread.iter().filter(is_unread);
         readiness.unread = unread.copied().collect();
@@ -385,8 +385,11 @@ pub(crate) mod tests {
     /// Takes in a response by which only the first of a volume's three stripes are still live.
     pub fn respond_with_live(state: &mut LocalState, live: u32) {
         let commit_number = state.commit_number.next();
-        let counts =
-            LeaseCounts { live: live as _, dropped: (3 - live) as _, closed: Lease::EXTENTS };
+        let counts = LeaseCounts {
+            live: live as _,
+            dropped: 3u32.saturating_sub(live),
+            closed: Lease::EXTENTS,
+        };
         let live = (0..live).map(|nth| Extent(nth as _).stripe(0)).collect();
         let updates = vec![LeaseUpdate { block: 0, extents: 0..Lease::EXTENTS, live, counts }];
         let page = LiveSetPage { volume: Volume(0), updates, next: Cursor::Whole(commit_number) };

@@ -8,6 +8,7 @@ use serde::{Deserialize, Serialize};
 /// what others keep there, and blocks that are reserved for root, make it smaller and not fuller.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub struct Space {
+    /// With the store's headers and padding.
     pub stored: u64,
     /// The part of `stored` that is waiting to be deleted.
     pub condemned: u64,

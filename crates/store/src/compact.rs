@@ -9,14 +9,16 @@ use std::{
 };
 
 use protocol::{Purpose, StripeSet};
+use tokio::time::Instant;
 
 use crate::{
     BLOCK, Limits, Shared,
     append::append,
+    doubts::{Backoff, due},
     key::Partition,
     read::{Reader, Suspect},
     reclaim::holes,
-    slice_file::SliceFile,
+    slice_file::{Piece, SliceFile},
 };
 
 #[derive(Clone, Copy, Debug)]
@@ -69,8 +71,12 @@ pub fn worst_file(shared: &Shared) -> Option<Arc<SliceFile>> {
     let index = shared.index.read();
     let share =
         |file: &&Arc<SliceFile>| (u128::from(file.dead) << 20) / u128::from(file.len.max(1));
-    let aside = shared.aside.lock();
-    let has_garbage = |file: &&Arc<SliceFile>| file.garbage() >= BLOCK && !aside.has(file.name());
+    let (aside, unpunched) = (shared.aside.lock(), shared.unpunched.lock());
+    let has_garbage = |file: &&Arc<SliceFile>| {
+        file.garbage() >= BLOCK
+            && !aside.has(file.name())
+            && (!unpunched.contains_key(&file.partition) || file.is_covered_by(&[]))
+    };
     index.files().filter(has_garbage).max_by_key(share).cloned()
 }
 
@@ -80,7 +86,11 @@ pub fn punch(shared: &Shared, file: &SliceFile) -> io::Result<SliceFile> {
         return Ok(file.clone());
     }
     let mut reader = Reader::new(shared, Purpose::Control);
-    let (table, mut needed) = (reader.table(file)?, vec![file.table.clone()]);
+    let Some(table) = sure_table(&mut reader, file)? else {
+        shared.unpunched.lock().entry(file.partition).or_insert_with(Backoff::new);
+        return Ok(file.clone());
+    };
+    let mut needed = vec![file.table.clone()];
     for (piece, places) in file.cover(&table, &file.held) {
         needed.push(piece.second_header());
         if places == piece.places() || !piece.has_slivers {
@@ -94,13 +104,38 @@ pub fn punch(shared: &Shared, file: &SliceFile) -> io::Result<SliceFile> {
             sliver.map_or(piece.range(), |(entry, at)| at..at.saturating_add(entry.len.into()))
         }));
     }
-    // Without its table there is no telling what is needed.
-    let is_known = !reader.has_guessed && file.is_covered_by(&table);
-    if let (true, Some(handle)) = (is_known, shared.data_dir.open(file.name())?) {
+    if let Some(handle) = shared.data_dir.open(file.name())? {
         shared.data_dir.punch(&*handle, &holes(0..file.len, needed))?;
         shared.data_dir.gate.write(Purpose::Control, 0, || handle.sync())?;
     }
     Ok(SliceFile { punched: file.dead, ..file.clone() })
+}
+
+/// Without it there is no telling what is needed, unless every sliver has been written since.
+fn sure_table(reader: &mut Reader, file: &SliceFile) -> io::Result<Option<Arc<[Piece]>>> {
+    if file.is_covered_by(&[]) {
+        return Ok(Some(Arc::new([])));
+    }
+    let table = reader.table(file)?;
+    Ok(Some(table).filter(|table| !reader.has_guessed && file.is_covered_by(table)))
+}
+
+/// Has those files compacted after all whose tables made no sense then, and do now.
+pub fn look_again(shared: &Shared, must_stop: &dyn Fn() -> bool) {
+    let (partitions, began) = (due(&shared.unpunched.lock()), Instant::now());
+    for &partition in partitions.iter().take_while(|_| !must_stop()) {
+        let (file, mut reader) = (
+            shared.index.read().file(partition),
+            Reader::new(shared, Purpose::Scrub).looking_again(),
+        );
+        if file.is_none_or(|file| matches!(sure_table(&mut reader, &file), Ok(Some(_)))) {
+            shared.unpunched.lock().remove(&partition);
+            shared.queue.ask(|writer| writer.is_resting = false);
+        }
+    }
+    for partition in partitions {
+        shared.unpunched.lock().entry(partition).and_modify(|it| it.put_off(began));
+    }
 }
 
 /// A rewrite that is under way. The old file takes appends and removals meanwhile.

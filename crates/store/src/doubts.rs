@@ -14,7 +14,7 @@ use protocol::{CommitNumber, Purpose, StripeSet};
 use tokio::time::Instant;
 
 use crate::{
-    Shared, Store,
+    Shared, Store, compact,
     key::Partition,
     read::{Reader, Suspect},
     reclaim,
@@ -73,8 +73,10 @@ pub fn due<K: Copy>(backoffs: &BTreeMap<K, Backoff>) -> Vec<K> {
 impl Store {
     /// Whether [`Store::look_again`] has anything to do.
     pub fn should_look_again(&self) -> bool {
-        let Shared { doubted, aside, unparsed, .. } = &*self.0.shared;
+        let Shared { doubted, aside, unparsed, unpunched, identity, .. } = &*self.0.shared;
         !due(&doubted.lock()).is_empty()
+            || !due(&identity.aside.lock()).is_empty()
+            || !due(&unpunched.lock()).is_empty()
             || !due(aside.lock().backoffs()).is_empty()
             || !due(&unparsed.lock()).is_empty()
     }
@@ -87,6 +89,8 @@ impl Store {
     pub fn look_again(&self, free_after: Option<Duration>, must_stop: &dyn Fn() -> bool) -> bool {
         let shared = &self.0.shared;
         let before = shared.counters.recovered.get();
+        shared.identity.look_again(&shared.data_dir, free_after);
+        *shared.owner.lock() = shared.identity.owner();
         // Also between the steps of a search, which can be long.
         let goes_on = || {
             read_doubted(shared, must_stop);
@@ -95,6 +99,7 @@ impl Store {
         if goes_on() {
             search::run(shared, free_after, &goes_on);
             reclaim::look_again(shared, free_after, must_stop);
+            compact::look_again(shared, must_stop);
         }
         let has_found_any = shared.counters.recovered.get() > before;
         // The fault may have ended in the middle of this round.
@@ -109,6 +114,8 @@ impl Store {
         self.0.shared.doubted.lock().values_mut().for_each(Backoff::hurry);
         self.0.shared.aside.lock().backoffs().values_mut().for_each(Backoff::hurry);
         self.0.shared.unparsed.lock().values_mut().for_each(Backoff::hurry);
+        self.0.shared.unpunched.lock().values_mut().for_each(Backoff::hurry);
+        self.0.shared.identity.aside.lock().values_mut().for_each(Backoff::hurry);
     }
 }
 

@@ -1,11 +1,16 @@
 //! Whose data directory this is, and the newest ledger that it has seen.
+//!
+//! If both its files make no sense, it is written again from the checkpoint. That may be the fault of
+//! the reads, so the old ones are set aside, and what they have is taken in once they can be read.
 
 use std::{
+    collections::{BTreeMap, BTreeSet},
     io,
     sync::{
         Arc,
         atomic::{AtomicU64, Ordering::SeqCst},
     },
+    time::Duration,
 };
 
 use parking_lot::Mutex;
@@ -14,12 +19,16 @@ use protocol::{
     encoding,
 };
 use serde::{Deserialize, Serialize};
+use tokio::time::Instant;
 
 use crate::{
-    Error,
+    BLOCK, Error,
     checkpoint::Checkpoint,
     data_dir::{DataDir, Name},
-    register::Register,
+    doubts::{Backoff, due},
+    error::is_full,
+    register::{self, Register},
+    reserve::Reserve,
 };
 
 /// Of the whole data directory. Every version starts its identity with this number.
@@ -30,6 +39,9 @@ const MOST_MARKS: usize = 128;
 
 /// What so many can take. The files keep room for that, so that a full disk still stores them.
 const MARKS_BYTES: usize = 32 + (9 + 9 + size_of::<Seal>()) * MOST_MARKS;
+
+/// The files that are set aside have the numbers from this one on.
+const FIRST_ASIDE: u8 = 2;
 
 #[derive(Default, Serialize, Deserialize)]
 struct Saved {
@@ -85,14 +97,16 @@ pub struct Identity {
     last_edit: Mutex<(RowId, bool)>,
     /// How often that has been withdrawn in this run.
     pub roots_doubted: AtomicU64,
+    /// When each file that is set aside is read again.
+    pub aside: Mutex<BTreeMap<Name, Backoff>>,
 }
 
 impl Identity {
-    pub fn open(data_dir: &Arc<DataDir>, node: &str) -> Result<Identity, Error> {
+    pub fn open(data_dir: &Arc<DataDir>, expected: &str) -> Result<Identity, Error> {
         let open = || Register::open(data_dir.clone(), Name::Identity);
         let (mut opened, mut owner) = (open()?, None);
         if opened.1.is_none() {
-            owner = find_owner(data_dir, node)?;
+            owner = find_owner(data_dir, expected)?;
             // It may be the disk that was at fault, until just now.
             opened = open()?;
         }
@@ -103,12 +117,14 @@ impl Identity {
                 // The memo is gone, so a rebuild must not take it to have followed any change.
                 let earlier_mark = mark.map(|it| HighWaterMark { epoch: Epoch(0), ..it });
                 let saved = Saved { node, salt, cluster, earlier_mark, ..Saved::default() };
-                saved.save(&mut register)?;
+                if saved.node == expected {
+                    saved.replace_unread(data_dir, &mut register)?;
+                }
                 saved
             }
             None => return Err(Error::NoIdentity),
         };
-        if saved.node != node {
+        if saved.node != expected {
             return Err(Error::OtherNode(saved.node));
         }
         let Saved {
@@ -124,7 +140,9 @@ impl Identity {
             last_edit,
         } = saved;
         marks.extend(high_water_mark.map(|it| it.commit_number));
-        Ok(Identity {
+        let aside = data_dir.list()?.into_iter();
+        let aside = aside.filter(|name| matches!(name, Name::Identity(FIRST_ASIDE..)));
+        let identity = Identity {
             node,
             cluster,
             earlier_mark,
@@ -137,7 +155,64 @@ impl Identity {
             roots_checked: Mutex::new(roots_checked),
             last_edit: Mutex::new((last_edit, false)),
             roots_doubted: AtomicU64::new(0),
-        })
+            aside: Mutex::new(aside.map(|name| (name, Backoff::new())).collect()),
+        };
+        identity.look_again(data_dir, None);
+        Ok(identity)
+    }
+
+    /// Reads those files that are set aside and due for that. Each goes once it has been taken in, or
+    /// has made no sense for `free_after`.
+    pub fn look_again(&self, data_dir: &DataDir, free_after: Option<Duration>) {
+        let (names, began) = (due(&self.aside.lock()), Instant::now());
+        for name in names {
+            let age = self.aside.lock().get(&name).map(|it| it.since.elapsed());
+            let old = register::read(data_dir, name).ok().flatten();
+            let is_done = match old.and_then(|bytes| Saved::decode(&bytes).ok()) {
+                Some(old) => self.take_in(old).is_ok(),
+                None => free_after.is_some() && age >= free_after && data_dir.answers(),
+            };
+            if is_done && data_dir.delete(name).is_ok() {
+                self.aside.lock().remove(&name);
+            }
+            self.aside.lock().entry(name).and_modify(|it| it.put_off(began));
+        }
+    }
+
+    /// Keeps the newer of everything, and the marks of both.
+    fn take_in(&self, old: Saved) -> io::Result<()> {
+        let (mut register, mut saved) = (self.register.lock(), self.saved());
+        let clusters = self.owner().cluster.zip(old.high_water_mark.map(|it| it.cluster));
+        if old.salt != self.salt || clusters.is_some_and(|(ours, its)| ours != its) {
+            return Ok(());
+        }
+        let mut old_marks = old.marks;
+        if let Some(mut mark) = old.high_water_mark {
+            old_marks.extend([mark.commit_number]);
+            if let Some(ours) = saved.high_water_mark {
+                mark.epoch = mark.epoch.max(ours.epoch);
+                mark.commit_number = mark.commit_number.max(ours.commit_number);
+            }
+            saved.high_water_mark = Some(mark);
+        }
+        let add_marks =
+            |to: &mut Marks| old_marks.iter().for_each(|it| to.insert(it, old_marks.seal_of(it)));
+        add_marks(&mut saved.marks);
+        if old.memo.supersedes(&saved.memo) {
+            saved.memo = old.memo;
+        }
+        if old.successors.epoch > saved.successors.epoch.max(saved.memo.finished) {
+            saved.successors = old.successors;
+        }
+        saved.last_edit = saved.last_edit.max(old.last_edit);
+        saved.save(&mut register)?;
+        tracing::warn!("an identity file that was set aside is sound, so its marks are back");
+        add_marks(&mut self.marks.lock());
+        *self.high_water_mark.lock() = saved.high_water_mark;
+        *self.memo.lock() = saved.memo;
+        *self.successors.lock() = saved.successors;
+        self.note_edit(saved.last_edit);
+        Ok(())
     }
 
     pub fn owner(&self) -> Owner {
@@ -312,6 +387,25 @@ fn find_owner(data_dir: &Arc<DataDir>, node: &str) -> io::Result<Option<Owner>> 
 }
 
 impl Saved {
+    /// Saves it in new files. Rather than write over the old ones, it fails.
+    fn replace_unread(&self, data_dir: &DataDir, register: &mut Register) -> Result<(), Error> {
+        let names = BTreeSet::from_iter(data_dir.list()?);
+        let is_new = names.iter().all(|name| matches!(name, Name::Identity(_)));
+        let mut unused =
+            (FIRST_ASIDE..=u8::MAX).map(Name::Identity).filter(|it| !names.contains(it));
+        for name in (0..FIRST_ASIDE).map(Name::Identity).filter(|_| !is_new) {
+            if data_dir.open(name)?.map(|file| file.size()).transpose()? > Some(0) {
+                data_dir.rename(name, unused.next().ok_or(Error::NoIdentity)?)?;
+            }
+        }
+        loop {
+            match self.save(register) {
+                Err(full) if is_full(&full) && Reserve::default().spend(data_dir, BLOCK)? => {}
+                outcome => return Ok(outcome?),
+            }
+        }
+    }
+
     fn save(&self, register: &mut Register) -> io::Result<()> {
         let room = MARKS_BYTES.saturating_sub(encoding::encode(&self.marks).len());
         register.save_with_room(&self.encode(), room)

@@ -180,11 +180,6 @@ impl Index {
         self.partitions.values().filter_map(|contents| contents.file.as_ref())
     }
 
-    pub fn files_of(&self, slice: Slice) -> Vec<Arc<SliceFile>> {
-        let all = Axis::BOTH.map(|axis| self.range(slice, axis, Extent(0)..=Extent::MAX));
-        all.into_iter().flatten().filter_map(|it| it.file.clone()).collect()
-    }
-
     /// Nothing needs these, once what dropped them is durable.
     pub fn take_dropped(&mut self) -> BTreeSet<Name> {
         mem::take(&mut self.dropped)

@@ -3,7 +3,7 @@
 //! Only a segment's last commit can be torn. A restart begins a new segment, and a commit that
 //! fails is cut off before the next is written.
 
-use std::{collections::VecDeque, io, ops::Range, sync::Arc, time::Duration};
+use std::{collections::VecDeque, io, mem, ops::Range, sync::Arc, time::Duration};
 
 use protocol::Purpose;
 use tokio::time::Instant;
@@ -40,13 +40,21 @@ pub struct Log {
     /// The commits that are in the page cache, oldest first.
     cached: VecDeque<(Segment, Range<u64>)>,
     cached_bytes: u64,
+    has_skipped: bool,
+}
+
+fn number_after(last: u32, step: u32) -> io::Result<u32> {
+    let next = last.checked_add(step).filter(|&next| next < u32::MAX);
+    next.ok_or_else(|| io::Error::other("the log has run out of segment numbers"))
 }
 
 impl Log {
-    /// A log that has these segments, and will append to a new one with this number.
-    pub fn new(shared: Arc<Shared>, segments: &[Segment], number: u32) -> Log {
+    /// A log that has these segments, and will append to a new one, after the `last` that is known.
+    pub fn new(shared: Arc<Shared>, segments: &[Segment], last: u32) -> io::Result<Log> {
+        let number = number_after(last, 1)?;
         let segment = Segment { number, is_kept: shared.limits.kind == DiskKind::Flash };
-        Log {
+        Ok(Log {
+            has_skipped: false,
             shared,
             end: Position { segment, block: 0 },
             file: None,
@@ -55,7 +63,19 @@ impl Log {
             spare: VecDeque::new(),
             cached: VecDeque::new(),
             cached_bytes: 0,
+        })
+    }
+
+    /// For a start that goes by a file's trailer, before it commits anything. That file's entries may
+    /// point into later segments that have gone, and [blocks are freed](crate::replaced) on their word.
+    /// So those numbers must not come again, even if the same has happened before.
+    pub fn skip_numbers(&mut self) -> io::Result<()> {
+        let Segment { number, is_kept } = &mut self.end.segment;
+        if *is_kept && !mem::replace(&mut self.has_skipped, true) {
+            let most = if *number == 1 { 1 << 31 } else { 1 << 20 };
+            *number = number_after(*number, rand::random_range(1 << 16..most))?;
         }
+        Ok(())
     }
 
     pub fn end(&self) -> Position {

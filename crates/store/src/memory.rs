@@ -359,6 +359,12 @@ impl Disk for MemoryDisk {
         let state = self.state();
         Ok((state.room.saturating_sub(state.blocks_used()) as u64).saturating_mul(BLOCK))
     }
+
+    fn allocated(&self, name: &str) -> io::Result<u64> {
+        let state = self.state();
+        let inode = *state.names.get(name).ok_or(io::ErrorKind::NotFound)?;
+        Ok(state.inodes[inode].cache.blocks.len() as u64 * BLOCK)
+    }
 }
 
 struct MemoryFile {

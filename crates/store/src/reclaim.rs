@@ -15,7 +15,7 @@ use crate::{
     doubts::{Backoff, due},
     read::{Lookup, Reader},
     record::{Position, Record},
-    salvage::Salvage,
+    salvage::{Lost, Salvage},
     window::Window,
 };
 
@@ -103,23 +103,31 @@ impl Reclaimer {
 }
 
 /// Has those records examined again that made no sense then, and do now. One that has made none for
-/// `give_up_after` has rotted, and keeps what is left of its space.
-pub fn look_again(shared: &Shared, give_up_after: Option<Duration>, must_stop: &dyn Fn() -> bool) {
+/// `wait` has probably rotted, and only a walk can tell where it ends. That sets it aside.
+pub fn look_again(shared: &Shared, wait: Option<Duration>, must_stop: &dyn Fn() -> bool) {
     let (positions, began) = (due(&shared.unparsed.lock()), Instant::now());
     let window = Window::new(&shared.data_dir, Cache::Bypass, Purpose::Scrub);
+    let (mut sound, mut records) = (Vec::new(), BTreeSet::new());
     for &position in positions.iter().take_while(|_| !must_stop()) {
         // As in a run of blocks that make no sense, since its footer may be far.
         let mut unread = Unread { is_in_run: true, ..Unread::default() };
-        let read = Record::read_next(&window, shared.salt, position, &mut unread);
         let age = shared.unparsed.lock().get(&position).map(|it| it.since.elapsed());
-        if read.is_ok()
-            && (unread.remnants.is_empty() || give_up_after.is_some_and(|it| age >= Some(it)))
-        {
-            shared.queue.ask(move |writer| {
-                writer.shared.unparsed.lock().remove(&position);
-                writer.reclaimer.examine(unread.remnants.is_empty().then_some(position));
-            });
+        match Record::read_next(&window, shared.salt, position, &mut unread) {
+            Ok(_) if unread.remnants.is_empty() => sound.push(position),
+            Ok(_) if wait.is_some() && age >= wait => _ = records.insert(position),
+            _ => {}
         }
+    }
+    if !sound.is_empty() || !records.is_empty() {
+        shared.queue.ask(move |writer| {
+            sound
+                .iter()
+                .chain(&records)
+                .for_each(|it| _ = writer.shared.unparsed.lock().remove(it));
+            writer.reclaimer.examine(sound);
+            writer.salvage.look_for(Lost { records, ..Lost::default() });
+            writer.is_resting = false;
+        });
     }
     for position in positions {
         shared.unparsed.lock().entry(position).and_modify(|it| it.put_off(began));

@@ -73,13 +73,8 @@ pub fn recover(shared: Arc<Shared>) -> io::Result<Writer> {
     let is_in_tail = |it: &Segment| *it >= replay_from.segment && (has_checkpoint || !it.is_kept);
     let tail = Vec::from_iter(segments.iter().copied().filter(is_in_tail));
     let last = segments.last().map_or(0, |last| last.number).max(position.segment.number);
-    // Entries may point into segments that have gone with the checkpoint, so no number is used again.
-    let may_have_gone = !has_checkpoint && !has_index && shared.limits.kind == Flash;
-    let step = if may_have_gone { rand::random_range(1 << 16..1 << 17) } else { 1 };
-    let next = last.checked_add(step).filter(|&next| next < u32::MAX);
-    let next = next.ok_or_else(|| io::Error::other("the log has run out of segment numbers"))?;
     let mut writer = Writer {
-        log: Log::new(shared.clone(), &tail, next),
+        log: Log::new(shared.clone(), &tail, last)?,
         shared: shared.clone(),
         checkpoints,
         reclaimer: Default::default(),
@@ -244,6 +239,7 @@ fn adopt(
     let (shared, mut is_adopted) = (writer.shared.clone(), false);
     let first = Name::Slice(partition, least_generation);
     for &name in names.range(first..=Name::Slice(partition, u32::MAX)).rev() {
+        writer.log.skip_numbers()?;
         let mut is_understood = false;
         if !is_adopted && let Some(handle) = shared.data_dir.open(name)? {
             handle.sync()?;

@@ -75,6 +75,11 @@ impl Register {
     }
 }
 
+/// The value in one file, if it has a sound one.
+pub fn read(data_dir: &DataDir, name: Name) -> io::Result<Option<Vec<u8>>> {
+    Ok(load(data_dir, name)?.map(|found| found.value))
+}
+
 /// Whether both of its files are sound. One that is being written may not seem so.
 pub fn is_whole(data_dir: &DataDir, name: fn(u8) -> Name) -> io::Result<bool> {
     let is_whole = |name| {

@@ -1,18 +1,24 @@
 //! Giving up what is [set aside](crate::aside) once it has verified replacements. If it has really
 //! rotted, a disk that is over half full has no room to heal beside it.
 
-use std::{collections::BTreeSet, io, ops::Range};
+use std::{
+    collections::{BTreeMap, BTreeSet},
+    io,
+    ops::Range,
+};
 
 use protocol::{Axis, Extent, Purpose, Slice, StripeSet};
 
 use crate::{
-    DiskKind, Shared, Store,
+    Cache, DiskKind, Shared, Store,
     aside::Remnant,
     data_dir::Name,
     key::{Item, Partition},
     read::{Lookup, Reader},
     reclaim::holes,
+    record::Record,
     removal::Unwanted,
+    window::Window,
 };
 
 /// A slice file that may have slivers which the store doesn't know of.
@@ -37,14 +43,33 @@ impl SetAsideFile {
     }
 }
 
+/// About how many more bytes a range must be given, before the space of a ruined file comes back.
+pub struct Need {
+    pub slice: Slice,
+    pub extents: Range<Extent>,
+    pub bytes: u64,
+}
+
 impl Store {
-    /// Each with about how many more bytes it would take to replace all that it has. Like the next,
-    /// this answers from memory.
-    pub fn set_aside_files(&self) -> Vec<(SetAsideFile, u64)> {
-        let left = |(file, (size, logged)): (SetAsideFile, (u64, u64))| {
-            (file, (size + logged).saturating_sub(self.index().partition_bytes(file.partition)))
-        };
-        files(&self.0.shared).into_iter().map(left).collect()
+    /// Like the next two, this answers from memory.
+    pub fn set_aside_files(&self) -> Vec<SetAsideFile> {
+        files(&self.0.shared).into_iter().map(|(file, _)| file).collect()
+    }
+
+    /// Of those, and of a hard disk's files that have doubted slivers.
+    pub fn needs(&self) -> Vec<Need> {
+        let (files, index) = (files(&self.0.shared), self.index());
+        let set_aside =
+            files.into_iter().map(|(SetAsideFile { partition, .. }, (size, logged))| {
+                (partition, (size + logged).saturating_sub(index.partition_bytes(partition)))
+            });
+        let doubted =
+            index.files().filter(|it| self.kind() == DiskKind::Hdd && !it.doubted.is_empty());
+        let doubted =
+            doubted.map(|it| (it.partition, it.bytes / it.held.len().max(1) * it.doubted.len()));
+        let need =
+            |(it, bytes): (Partition, _)| Need { slice: it.slice, extents: it.extents(), bytes };
+        set_aside.chain(doubted).map(need).collect()
     }
 
     /// What those take, beyond what the store uses of them.
@@ -102,20 +127,25 @@ pub fn measure(shared: &Shared) {
     }
 }
 
-/// Where doubted slivers lie among blocks of the log that are set aside. The reclaimer would free
-/// nothing there, since their records make no sense. Elsewhere an entry's word is not enough.
+/// Where doubted slivers lie whose records make no sense, so that the reclaimer would free nothing
+/// there. It goes by their entries, since no segment's number is [used twice](crate::log::Log::skip_numbers).
 pub struct OldCopies(Vec<(Name, Range<u64>)>);
 
 impl OldCopies {
     pub fn of(shared: &Shared, doubted: &Unwanted) -> io::Result<OldCopies> {
         let (mut reader, mut places) = (Reader::new(shared, Purpose::Control), Vec::new());
+        let window = Window::new(&shared.data_dir, Cache::Bypass, Purpose::Control);
+        let mut is_ruined = BTreeMap::new();
         for (partition, numbers) in doubted.iter().filter(|_| shared.limits.kind == DiskKind::Flash)
         {
             for number in numbers.iter() {
-                if let Lookup::Found(found) = reader.look_up(partition.key(number))?
-                    && found.name.segment().is_some_and(|it| it.is_kept)
-                    && shared.aside.lock().has_blocks_over(found.name, &found.range)
-                {
+                let Lookup::Found(found) = reader.look_up(partition.key(number))? else { continue };
+                let Some(record) = found.entry.record().filter(|it| it.segment.is_kept) else {
+                    continue;
+                };
+                let read =
+                    || matches!(Record::has_whole_header(&window, shared.salt, record), Ok(false));
+                if *is_ruined.entry(record).or_insert_with(read) {
                     places.push((found.name, found.range));
                 }
             }

@@ -1,22 +1,26 @@
-//! Checking what only a restart reads: the log's tail, the index, the checkpoint and the trailers.
-//! Rot there costs nothing until then, and so would add up unseen. What is flawed is written afresh.
+//! Checking what only a restart reads: the log's tail, the index and the checkpoint. Rot there costs
+//! nothing until then, and so would add up unseen. What is flawed is written afresh. The trailers are
+//! [read with their tables](Store::verify_lists).
 
 use std::{collections::BTreeSet, io};
 
-use protocol::{Purpose, Slice};
+use protocol::Purpose;
 
 use crate::{
-    Cache, Shared, Store,
+    BLOCK, Cache, Shared, Store,
     data_dir::Name,
     index_file::IndexFile,
     record::{Position, Record},
-    register, scan,
+    register,
     window::Window,
     writer::Writer,
 };
 
 /// On a hard disk the records lie too close together to be worth a request each.
 const READ_AT_ONCE: u64 = 2 << 20;
+
+/// So do those on flash that begin within this of each other, up to what one request may have.
+const NEAR: u64 = 32 << 10;
 
 impl Store {
     /// Whether a restart would find the checkpoint, the index and every record that it must replay.
@@ -49,26 +53,6 @@ impl Store {
         }
     }
 
-    /// The same for the trailers of a slice's files, from which a lost index is rebuilt.
-    pub fn verify_trailers(&self, slice: Slice) -> bool {
-        let (shared, files) = (&self.0.shared, self.index().files_of(slice));
-        let mut is_sound = true;
-        for file in files.iter().filter(|file| !file.is_all_doubted()) {
-            match scan::has_trailer(shared, file, Purpose::Scrub) {
-                Ok(true) => {}
-                Ok(false) => {
-                    shared.flaws.note(file.name());
-                    is_sound = false;
-                }
-                Err(error) => return self.refuse(&error),
-            }
-        }
-        if !is_sound {
-            shared.queue.doubt(Vec::new());
-        }
-        is_sound
-    }
-
     fn refuse(&self, error: &io::Error) -> bool {
         self.0.shared.warn(format_args!("couldn't read: {error}"));
         self.0.shared.counters.read_errors.add(1);
@@ -90,13 +74,30 @@ fn unreadable(shared: &Shared, records: &BTreeSet<Position>) -> io::Result<BTree
     let (mut flawed, mut loaded) = (BTreeSet::new(), None);
     for &position in records {
         let (segment, start) = (position.segment, position.offset());
-        if !segment.is_kept && loaded <= Some((segment, start)) {
-            window.load(Name::Segment(segment), start..start + READ_AT_ONCE, Cache::Bypass);
-            loaded = Some((segment, start + READ_AT_ONCE));
+        if loaded <= Some((segment, start)) {
+            let end = match segment.is_kept {
+                true => end_of_near_headers(shared, records, position),
+                false => start + READ_AT_ONCE,
+            };
+            window.load(Name::Segment(segment), start..end, Cache::Bypass);
+            loaded = Some((segment, end));
         }
         if !Record::has_whole_header(&window, shared.salt, position)? {
             flawed.insert(position);
         }
     }
     Ok(flawed)
+}
+
+/// Of the first block of each.
+fn end_of_near_headers(shared: &Shared, records: &BTreeSet<Position>, first: Position) -> u64 {
+    let limit = first.offset() + shared.data_dir.gate.longest_request(Purpose::Scrub);
+    let mut last = first.offset();
+    for next in records.range(first..) {
+        if next.segment != first.segment || next.offset() >= limit.min(last + NEAR) {
+            break;
+        }
+        last = next.offset();
+    }
+    last + BLOCK
 }

@@ -33,6 +33,9 @@ pub struct Lost {
     /// These were removed while their entries couldn't be read. Only their space is wanted.
     #[serde(default)]
     pub removed: BTreeMap<Partition, StripeSet>,
+    /// And only that of these, which have long made no sense to the reclaimer.
+    #[serde(default)]
+    pub records: BTreeSet<Position>,
 }
 
 impl Lost {
@@ -42,6 +45,7 @@ impl Lost {
 
     fn add(&mut self, more: Lost) {
         self.may_be_any |= more.may_be_any;
+        self.records.extend(more.records);
         for (partition, numbers) in more.slivers {
             *self.slivers.entry(partition).or_default() |= &numbers;
         }
@@ -55,8 +59,17 @@ impl Lost {
             || self.slivers.get(&key.partition()).is_some_and(|it| it.contains(key.number))
     }
 
+    fn may_be_anywhere(&self) -> bool {
+        self.may_be_any || !self.slivers.is_empty() || !self.removed.is_empty()
+    }
+
+    fn may_be_in(&self, segment: Segment) -> bool {
+        let first = self.records.range(Position { segment, block: 0 }..).next();
+        self.may_be_anywhere() || first.is_some_and(|it| it.segment == segment)
+    }
+
     fn is_empty(&self) -> bool {
-        !self.may_be_any && self.slivers.is_empty() && self.removed.is_empty()
+        !self.may_be_anywhere() && self.records.is_empty()
     }
 }
 
@@ -114,7 +127,7 @@ impl Salvage {
         let Some(&segment) = self.segments.last() else {
             let segments = shared.data_dir.list()?.into_iter().filter_map(Name::segment);
             self.now = mem::take(&mut self.later);
-            self.segments = segments.filter(|it| it.is_kept && !self.now.is_empty()).collect();
+            self.segments = segments.filter(|&it| it.is_kept && self.now.may_be_in(it)).collect();
             self.segments.sort();
             return Ok(None);
         };
@@ -172,8 +185,9 @@ impl Salvage {
         let is_removed = |key: Key| {
             self.now.removed.get(&key.partition()).is_some_and(|it| it.contains(key.number))
         };
-        let (mut slivers, mut has_strays) =
-            (Vec::new(), record.entries().any(|it| is_removed(it.0)));
+        let mut slivers = Vec::new();
+        let mut has_strays =
+            self.now.records.contains(&position) || record.entries().any(|it| is_removed(it.0));
         for (key, entry, range) in record.entries().filter(|(key, ..)| self.wants(*key, position)) {
             if !matches!(entries.look_up(key)?, Lookup::Found(found) if found.entry == entry) {
                 has_strays = true;

@@ -53,10 +53,29 @@ pub fn trailer(
 
 /// Whether the file's own trailer is whole, with the offset that leads to it.
 pub fn has_trailer(shared: &Shared, file: &SliceFile, purpose: Purpose) -> io::Result<bool> {
+    has_trailer_in(
+        shared,
+        file,
+        &mut Window::new(&shared.data_dir, Cache::Bypass, purpose),
+        file.len,
+    )
+}
+
+/// The same, and the window is left with the file's end, `from` this offset on.
+pub fn has_trailer_in(
+    shared: &Shared,
+    file: &SliceFile,
+    window: &mut Window,
+    from: u64,
+) -> io::Result<bool> {
     let (name, start) = (file.name(), file.len);
-    let mut window = Window::new(&shared.data_dir, Cache::Bypass, purpose);
-    window.load(name, start..file.expected_size().max(start.saturating_add(BLOCK)), Cache::Bypass);
-    let read = |len: u64| window.read_frame(name, start..start.saturating_add(len));
+    let expected_end = file.expected_size();
+    window.load(name, from..expected_end, Cache::Bypass);
+    // A whole block from its start would reach beyond the file's end, and so beyond the window.
+    let mut first_end = Some(expected_end);
+    let read = |len: u64| {
+        window.read_frame(name, start..first_end.take().unwrap_or(start.saturating_add(len)))
+    };
     let size = frame::whole_size(file.seed(shared.salt, start), LONGEST_TRAILER as usize, read)?;
     let Some(size) = size else { return Ok(false) };
     let end = (start + size as u64 + TRAILER_OFFSET).next_multiple_of(BLOCK);

@@ -344,7 +344,12 @@ fn free(shared: &Shared, mut expired: Vec<Remnant>, goes_on: &dyn Fn() -> bool) 
     if in_log.is_empty() {
         return Ok(());
     }
-    // A record whose header has rotted may still have slivers that entries point to.
+    // A record whose header has rotted may still have slivers that entries point to. Its beginning
+    // stays with them, or the reclaimer would take it for gone when they are.
+    let place = |entry: &Entry| {
+        let (name, range) = entry.location(None)?;
+        Some((name, entry.record()?.offset()..range.end))
+    };
     let (partitions, mut needed) = (Vec::from_iter(shared.index.read().partitions()), Vec::new());
     let is_in_question = |(name, range): &(Name, Range<u64>)| {
         let mut places = in_log.iter().map(|it| it.place());
@@ -352,7 +357,7 @@ fn free(shared: &Shared, mut expired: Vec<Remnant>, goes_on: &dyn Fn() -> bool) 
     };
     for partition in partitions {
         let entries = entries_in_log(shared, partition)?;
-        needed.extend(entries.iter().filter_map(|it| it.location(None)).filter(is_in_question));
+        needed.extend(entries.iter().filter_map(place).filter(is_in_question));
         goes_on().then_some(()).ok_or_else(stopped)?;
     }
     let punch =
@@ -427,13 +432,14 @@ impl Writer {
         let mut needed =
             Vec::from_iter(needed.iter().filter(|it| it.0 == name).map(|it| it.1.clone()));
         needed.extend(self.shared.aside.lock().within(name).into_iter().filter(|it| *it != range));
+        let is_gone = !needed.iter().any(|it| it.contains(&range.start));
         if let Some(file) = data_dir.open(name)? {
             data_dir.punch(&*file, &holes(range.clone(), needed))?;
             data_dir.gate.write(Purpose::Control, 0, || file.sync())?;
         }
         // The segment may be empty now.
         let block = (range.start / BLOCK) as u32;
-        let first = name.segment().map(|segment| Position { segment, block });
+        let first = name.segment().filter(|_| is_gone).map(|segment| Position { segment, block });
         self.release(remnant, Vec::new(), Vec::from_iter(first));
         Ok(())
     }

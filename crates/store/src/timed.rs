@@ -96,6 +96,10 @@ impl<D: Disk> Disk for Timed<D> {
         self.inner.available()
     }
 
+    fn allocated(&self, name: &str) -> io::Result<u64> {
+        self.inner.allocated(name)
+    }
+
     fn file_system(&self) -> Option<u64> {
         self.inner.file_system()
     }

@@ -54,14 +54,23 @@ impl Store {
         }
     }
 
-    /// The other half, for all these stripes: the tables, and the headers of slivers in the log.
+    /// The other half, for all these stripes: the tables, and the headers of slivers in the log. Also
+    /// their files' trailers, from which a lost index is rebuilt.
     pub fn verify_lists(&self, slices: &[Slice], stripes: &StripeSet) -> Verified {
         let mut verified = Verified::default();
         for (slice, axis) in slices.iter().flat_map(|&it| Axis::BOTH.map(|axis| (it, axis))) {
             let held = self.index().held_of(slice, axis, stripes);
+            let keys = Vec::from_iter(held.iter().map(|number| Key { slice, axis, number }));
             let failed = self.reader(Purpose::Scrub).run(|reader| {
-                let is_lost = |&number: &_| !reader.is_listed(Key { slice, axis, number });
-                Vec::from_iter(held.iter().filter(is_lost))
+                let mut failed = Vec::new();
+                for keys in keys.chunk_by(|a, b| a.partition() == b.partition()) {
+                    let file = self.index().file(keys[0].partition());
+                    let file = file.filter(|it| !it.is_all_doubted());
+                    let has_trailer = file.is_none_or(|file| reader.has_trailer(&file));
+                    let is_lost = |&&key: &&Key| !reader.is_listed(key) || !has_trailer;
+                    failed.extend(keys.iter().filter(is_lost).map(|key| key.number));
+                }
+                failed
             });
             verified.refused |= failed.iter().any(|&number| self.holds(slice, axis, number));
             verified.failed.extend(failed);

@@ -41,6 +41,9 @@ const STEP_PAUSE: Duration = Duration::from_millis(10);
 /// Little beside the seconds that the gateways take to hear of a full fleet.
 const MEASURE_EVERY: Duration = Duration::from_millis(250);
 
+/// The store's overhead takes a question about every file, so that gets one part in this many of the time.
+const OVERHEAD_SHARE: u32 = 200;
+
 /// A scan looks at all that the store holds, so a full disk is scanned only about once a minute.
 const STRIPES_SCANNED_A_SECOND: u64 = 10_000_000;
 
@@ -56,7 +59,11 @@ pub struct GarbageCollector {
     pub file_system: Option<u64>,
     /// As of the last scan.
     condemned_bytes: Mutex<Option<u64>>,
+    /// Of the stripes, as of the same scan. Each has about as much of the overhead, whatever its size.
+    condemned_share: Mutex<f64>,
     weights: Mutex<Weights>,
+    /// See [`Store::overhead`].
+    overhead: Mutex<u64>,
     /// `None` if the file system doesn't say.
     usage: Mutex<Option<Usage>>,
 }
@@ -80,6 +87,14 @@ impl Usage {
     }
 }
 
+/// A node's capacity is in slivers' bytes, and its file system has to hold the overhead too. So much
+/// of that counts as makes it as full as the fuller of the two.
+fn counted_overhead(overhead: u64, stored: u64, free: u64, available: u64) -> u64 {
+    let taken = u128::from(stored + overhead) * u128::from(free);
+    let taken = taken.checked_div(available.into());
+    taken.map_or(overhead, |taken| (taken as u64).saturating_sub(stored))
+}
+
 /// Keeps the log to a line or two for each scan.
 #[derive(Default)]
 struct Log {
@@ -98,16 +113,39 @@ struct Deleted {
 impl GarbageCollector {
     pub fn new(store: Store, threads: Arc<Threads>, capacity: u64) -> GarbageCollector {
         let usage = Mutex::new(Usage::of(&store));
-        let ((condemned_bytes, weights), file_system) = (Default::default(), store.file_system());
-        GarbageCollector { store, threads, capacity, file_system, condemned_bytes, weights, usage }
+        let (condemned_bytes, condemned_share, weights, overhead) = Default::default();
+        let file_system = store.file_system();
+        GarbageCollector {
+            store,
+            threads,
+            capacity,
+            file_system,
+            condemned_bytes,
+            condemned_share,
+            weights,
+            overhead,
+            usage,
+        }
     }
 
     /// Never returns.
     pub async fn keep_measuring(&self) {
-        loop {
-            sleep(MEASURE_EVERY).await;
-            self.measure().await;
-        }
+        let usage = async {
+            loop {
+                sleep(MEASURE_EVERY).await;
+                self.measure().await;
+            }
+        };
+        let overhead = async {
+            loop {
+                let (began, store) = (Instant::now(), self.store.clone());
+                if let Ok(Ok(bytes)) = unblock(move || store.overhead()).await {
+                    *self.overhead.lock() = bytes;
+                }
+                sleep((began.elapsed() * OVERHEAD_SHARE).clamp(IDLE_PAUSE, 60 * IDLE_PAUSE)).await;
+            }
+        };
+        futures::future::join(usage, overhead).await;
     }
 
     async fn measure(&self) {
@@ -119,10 +157,14 @@ impl GarbageCollector {
     /// As last measured, since a heartbeat must not wait for the disk.
     pub fn space(&self) -> Option<Space> {
         let Usage { stored, set_aside, available } = (*self.usage.lock())?;
+        let condemned = self.condemned_bytes.lock().unwrap_or(0).min(stored) + set_aside;
+        let stored = stored + set_aside;
+        let free = available.min(self.capacity.saturating_sub(stored));
+        let overhead = counted_overhead(*self.overhead.lock(), stored, free, available);
         Some(Space {
-            stored: stored + set_aside,
-            condemned: self.condemned_bytes.lock().unwrap_or(0).min(stored) + set_aside,
-            free: available.min(self.capacity.saturating_sub(stored + set_aside)),
+            stored: stored + overhead,
+            condemned: condemned + (overhead as f64 * *self.condemned_share.lock()) as u64,
+            free,
         })
     }
 
@@ -176,6 +218,8 @@ impl GarbageCollector {
                 condemned.insert(slice, numbers);
             }
         }
+        let count: u64 = condemned.values().map(StripeSet::len).sum();
+        *self.condemned_share.lock() = count as f64 / stripes.max(1) as f64;
         self.weigh(condemned.clone()).await;
 
         let (scan, era) = {

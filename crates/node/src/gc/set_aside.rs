@@ -21,7 +21,7 @@ impl GarbageCollector {
         replaced: &mut Replaced,
     ) {
         let earlier = std::mem::take(replaced);
-        for (file, _) in self.store.set_aside_files() {
+        for file in self.store.set_aside_files() {
             let (needed, view, vouched, epoch, seal) = {
                 let state = state.lock();
                 let needed = state.needed_of(file.slice(), file.extents());

@@ -158,3 +158,31 @@ async fn what_is_condemned_is_counted_in_bytes_whatever_the_sizes_and_wherever_i
         }
     }
 }
+
+#[tokio::test]
+async fn a_disk_of_small_slivers_is_as_full_as_its_file_system_says() {
+    let disk = MemoryDisk::new(0);
+    disk.state().room = 4000;
+    let (store, Slice { volume, shard }) = (Store::open(disk.clone(), "node").unwrap(), SLICES[0]);
+    for nth in 0..3000 {
+        let id = StripeId { volume, number: Extent(nth / 3).stripe((nth % 3) as u8) };
+        let stripe = Stripe { id, root: Root([1; 32]), data_len: 1, manifest_len: 0 };
+        let sliver = Sliver { stripe, shard, axis: Axis::Primary, bytes: vec![7; 500].into() };
+        store.put(vec![sliver], Purpose::Upload).await.unwrap();
+    }
+    let assert_fill = async |capacity, has_garbage, expected: f64| {
+        let (gc, state) =
+            (GarbageCollector::new(store.clone(), Threads::new(), capacity), Mutex::default());
+        *gc.overhead.lock() = store.overhead().unwrap();
+        if has_garbage {
+            respond_with_live(&mut state.lock(), 1000);
+            gc.scan(&state, &mut Queue::default(), &mut None, &mut Log::default()).await;
+        }
+        let fill = gc.space().unwrap().fill();
+        assert!((fill - expected).abs() < 0.03, "it is {fill} full, and not {expected}");
+    };
+    assert_fill(1 << 30, false, 0.75).await;
+    assert_fill(3_000_000, false, 0.75).await;
+    assert_fill(1_600_000, false, 0.94).await;
+    assert_fill(1 << 30, true, 0.25).await;
+}

@@ -1,45 +1,55 @@
-//! Healing on a disk that has no room for a second copy of the files that it has set aside. Each goes
-//! only when all of its range is back, so half of every range would leave the disk full for days.
+//! Healing on a disk that has no room for a second copy of the files that are ruined. Each goes only when
+//! all of its range is back, so half of every range would leave the disk full.
 
 use std::collections::BTreeMap;
 
 use protocol::{Shard, ShardSet, Volume};
+use store::Need;
 
 use super::missing::MissingSet;
 use crate::Node;
 
 impl Node {
     /// The part of this to heal first, while no other volume does the same. `None` if there is room
-    /// for all volumes to go side by side.
+    /// for all volumes to go side by side. Shards that are `stuck` wait until all are.
     pub(super) fn part_that_fits(
         &self,
         volume: Volume,
         missing: &MissingSet,
+        stuck: &mut ShardSet,
     ) -> Option<MissingSet> {
-        let mut files = self.store.set_aside_files();
-        files.retain(|(file, _)| file.slice().volume == volume);
-        files.first()?;
+        let mut ranges = self.store.needs();
+        ranges.retain(|it| it.slice.volume == volume);
+        ranges.first()?;
         let (stripes, mut needs) = (missing.stripes(), BTreeMap::<Shard, u64>::new());
         let shards = ShardSet::from_iter(missing.shards());
-        for (file, bytes) in files {
-            if shards.contains(file.slice().shard) && !stripes.within(file.extents()).is_empty() {
-                *needs.entry(file.slice().shard).or_default() += bytes;
+        for Need { slice, extents, bytes } in ranges {
+            if shards.contains(slice.shard) && !stripes.within(extents).is_empty() {
+                *needs.entry(slice.shard).or_default() += bytes;
             }
         }
+        if needs.keys().all(|&shard| stuck.contains(shard)) {
+            *stuck = ShardSet::default();
+        }
         let volumes = self.state.lock().volumes.len().max(1) as u64;
-        let later = put_off(&needs, self.gc.space()?.free, volumes)?;
+        let later = put_off(&needs, stuck, self.gc.space()?.free, volumes)?;
         Some(missing.within(&stripes, |shard| !later.contains(shard)))
     }
 }
 
 /// Half of the room is for those that go side by side. The rest is for one volume's shards, and first
 /// for those that need least, so that what has been begun is finished.
-fn put_off(needs: &BTreeMap<Shard, u64>, free: u64, volumes: u64) -> Option<ShardSet> {
+fn put_off(
+    needs: &BTreeMap<Shard, u64>,
+    stuck: &ShardSet,
+    free: u64,
+    volumes: u64,
+) -> Option<ShardSet> {
     if needs.values().sum::<u64>() <= free / 2 / volumes {
         return None;
     }
     let (mut needs, mut total) = (Vec::from_iter(needs), 0);
-    needs.sort_by_key(|&(_, bytes)| bytes);
+    needs.sort_by_key(|&(&shard, bytes)| (stuck.contains(shard), bytes));
     let fit = needs.iter().take_while(|&&(_, bytes)| {
         total += bytes;
         total <= free / 2
@@ -54,10 +64,14 @@ mod tests {
     #[test]
     fn the_shards_that_are_nearest_to_done_go_first_and_one_always_does() {
         let needs = BTreeMap::from_iter((0..).map(Shard).zip([30, 10, 20]));
-        let later = |free| Some(Vec::from_iter(put_off(&needs, free, 2)?.iter().map(|it| it.0)));
+        let later = |stuck: &[u16], free| {
+            let stuck = stuck.iter().copied().map(Shard).collect();
+            Some(Vec::from_iter(put_off(&needs, &stuck, free, 2)?.iter().map(|it| it.0)))
+        };
         assert_eq!(
-            [240, 239, 60, 0].map(later),
+            [240, 239, 60, 0].map(|free| later(&[], free)),
             [None, Some(vec![]), Some(vec![0]), Some(vec![0, 2])]
         );
+        assert_eq!(later(&[1], 0), Some(vec![0, 1]), "a lost stripe holds up the other shards");
     }
 }

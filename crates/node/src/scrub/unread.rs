@@ -1,9 +1,6 @@
 //! What is left to read back since the last switch, and how soon. There is no I/O here.
 
-use std::{
-    collections::{BTreeMap, BTreeSet},
-    time::Duration,
-};
+use std::{collections::BTreeMap, time::Duration};
 
 use protocol::{Axis, Shard, Slice, StripeId, StripeNumber, StripeSet, Volume};
 use tokio::time::Instant;
@@ -29,8 +26,8 @@ pub struct Unread {
     parts: BTreeMap<(Slice, Part), Left>,
     /// Those that were listed before the node could tell what is garbage.
     with_garbage: Vec<Slice>,
-    /// Those for which all else that a restart needs has been verified.
-    restartable: BTreeSet<Slice>,
+    /// All else that a restart needs has been verified.
+    pub is_restartable: bool,
     /// When the running change is.
     pub due: Option<Instant>,
     /// The node's average when the slices were listed.
@@ -87,15 +84,6 @@ impl Unread {
     pub fn is_read(&self, slice: Slice) -> bool {
         let is_done = |part| self.parts.get(&(slice, part)).is_some_and(Left::is_empty);
         [Part::Lists, PRIMARIES, SECONDARIES].into_iter().all(is_done)
-    }
-
-    pub fn is_restartable(&self, slice: Slice) -> bool {
-        self.restartable.contains(&slice)
-    }
-
-    /// For a check that began after so many switches.
-    pub fn note_restartable(&mut self, switches: u64, slice: Slice) {
-        self.restartable.extend((switches == self.switches).then_some(slice));
     }
 
     pub fn is_all_read(&self) -> bool {

@@ -10,7 +10,7 @@ use crate::rig::{InMemory, await_status, save, settings};
 
 const HOUR: Duration = Duration::from_secs(3600);
 
-async fn heals_though_three_quarters_full(kind: DiskKind, ruined: &str) {
+async fn heals_though_three_quarters_full(kind: DiskKind, ruined: &[&str]) {
     let settings = Settings { delete_after: 72 * HOUR, ..settings(HOUR) };
     let mut fleet = InMemory::form(settings, Limits::tiny(kind)).await;
     for nth in 0..128 {
@@ -32,8 +32,7 @@ async fn heals_though_three_quarters_full(kind: DiskKind, ruined: &str) {
         let mut disk = disk.state();
         disk.room = disk.blocks_used() * 4 / 3;
         let files = disk.sizes().into_iter();
-        for (name, size) in files.filter(|it| it.0.starts_with(ruined) || it.0.starts_with("index"))
-        {
+        for (name, size) in files.filter(|it| ruined.iter().any(|name| it.0.starts_with(name))) {
             disk.zero(&name, 0..size);
         }
     }
@@ -43,12 +42,17 @@ async fn heals_though_three_quarters_full(kind: DiskKind, ruined: &str) {
 
 #[tokio::test(flavor = "multi_thread", worker_threads = 2)]
 async fn a_hard_disk_heals_though_it_has_no_room_beside_its_ruined_files() {
-    heals_though_three_quarters_full(DiskKind::Hdd, "slice").await;
+    heals_though_three_quarters_full(DiskKind::Hdd, &["slice", "index"]).await;
+}
+
+#[tokio::test(flavor = "multi_thread", worker_threads = 2)]
+async fn also_if_its_index_is_sound() {
+    heals_though_three_quarters_full(DiskKind::Hdd, &["slice"]).await;
 }
 
 #[tokio::test(flavor = "multi_thread", worker_threads = 2)]
 async fn so_does_flash_whose_log_is_ruined() {
-    heals_though_three_quarters_full(DiskKind::Flash, "log").await;
+    heals_though_three_quarters_full(DiskKind::Flash, &["log", "index"]).await;
 }
 
 #[tokio::test(flavor = "multi_thread", worker_threads = 2)]

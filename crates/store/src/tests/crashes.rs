@@ -219,8 +219,10 @@ fn turning_to_an_earlier_segment_leaks_no_record() {
         let slivers = slivers(&keys(&[0]));
         let [earlier, later] = [(1, 1), (2, 5)].map(|(segment, count)| {
             let puts = (0..count).map(|_| (Change::put(&slivers), &slivers[..])).collect();
-            let records =
-                Log::new(shared.clone(), &[], segment).commit(puts, Purpose::Upload).unwrap();
+            let records = Log::new(shared.clone(), &[], segment - 1)
+                .unwrap()
+                .commit(puts, Purpose::Upload)
+                .unwrap();
             records.iter().map(|record| record.position).collect::<Vec<_>>()
         });
         reclaimer.examine(later.clone());

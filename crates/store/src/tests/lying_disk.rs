@@ -370,7 +370,7 @@ fn a_record_at_the_end_of_a_full_segment_outlasts_garbage() {
 fn a_file_is_given_up_early_only_for_replacements_that_are_sound() {
     let all = [long_sliver(0, 0), long_sliver(0, 1)];
     let (disk, store) = without(Hdd, true, &all);
-    let [(file, _)] = store.set_aside_files()[..] else { panic!() };
+    let [file] = store.set_aside_files()[..] else { panic!() };
     let needed = all.iter().map(|it| it.stripe.id.number).collect();
     store.put_now(&all[..1], Purpose::Upload);
     assert!(!store.free_replaced(file, &needed));

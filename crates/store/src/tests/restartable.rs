@@ -63,6 +63,24 @@ fn what_has_been_read_back_needs_no_rotten_block_after_a_restart() {
     }
 }
 
+/// A busy disk is short of requests, and the change's bound allows only for the slivers' bytes.
+#[test]
+fn a_trailer_takes_no_request_of_its_own_nor_does_each_short_record() {
+    let all = Vec::from_iter((0..200).map(|shard| long_sliver(shard, 0)));
+    let disk = saved(Flash, all.chunks(200));
+    make_lazy(&disk);
+    let store = Stepped::open(&disk);
+    let before = disk.state().direct_reads;
+    assert!(store.slices().into_iter().all(|it| store.verify_trailers(it)));
+    assert_eq!(disk.state().direct_reads - before, 200);
+
+    (1..=200).for_each(|extent| store.put_now(&[long_sliver(0, extent)], Purpose::Upload));
+    let before = disk.state().direct_reads;
+    assert!(store.verify_log_and_index());
+    let requests = disk.state().direct_reads - before;
+    assert!(requests < 40, "it made {requests} requests");
+}
+
 #[test]
 fn a_record_whose_header_has_rotted_is_found_by_its_footer() {
     let of = |number| Sliver { bytes: vec![7; 20_000].into(), ..sliver(keys(&[number])[0]) };

@@ -74,6 +74,46 @@ fn and_still_knows_a_mark_that_it_has_had() {
     }
 }
 
+/// Without its marks it would follow a ledger that has gone back, and delete what that lacks.
+#[test]
+fn identity_files_that_made_no_sense_at_a_start_are_taken_in_once_they_do() {
+    let memo = protocol::Memo { epoch: Epoch(3), ..Default::default() };
+    for (starts, is_full, restarts) in [(1, false, false), (3, false, true), (1, true, false)] {
+        let disk = disk_of(Flash, 0);
+        let store = Stepped::open(&disk);
+        store.record_high_water_mark(high_water_mark(1)).unwrap();
+        store.put_now(&[long_sliver(0, 0)], Purpose::Upload);
+        store.record_high_water_mark(high_water_mark(9)).unwrap();
+        store.record_memo(memo.clone()).unwrap();
+        let mut store = Some(store);
+        let used = disk.state().blocks_used();
+        disk.state().room = if is_full { used } else { usize::MAX };
+        let garble =
+            |side| (0..600).for_each(|at| disk.state().rot(&format!("identity-{side}"), at, 90));
+        for _ in 0..starts {
+            drop(store.take());
+            (0..2).for_each(garble);
+            let started = store.insert(Stepped::open(&disk));
+            started.look_again_now(Some(Duration::from_secs(3600)));
+            assert_eq!(started.high_water_mark(), None);
+            started.record_high_water_mark(high_water_mark(5)).unwrap();
+        }
+        assert_eq!(names(&disk, "identity").len(), 2 + 2 * starts);
+        garble(2);
+        let store = store.filter(|_| !restarts).unwrap_or_else(|| Stepped::open(&disk));
+        let is_back = |store: &Store| {
+            (store.high_water_mark(), store.memo()) == (Some(high_water_mark(9)), memo.clone())
+                && [1, 5, 9].map(CommitNumber).into_iter().eq(store.marks().iter())
+        };
+        assert_eq!(is_back(&store), restarts);
+        store.look_again_now(Some(Duration::ZERO));
+        assert!(is_back(&store) && names(&disk, "identity").len() == 2);
+        drop(store);
+        disk.state().cut_power();
+        assert!(is_back(&Stepped::open(&disk)));
+    }
+}
+
 #[test]
 fn but_not_on_a_disk_that_gives_only_zeros() {
     let (all, disk) = ([long_sliver(0, 0)], disk_of(Flash, 0));

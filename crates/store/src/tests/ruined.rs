@@ -1,0 +1,95 @@
+//! The space of what has really rotted, or couldn't be read for longer than the node waits.
+
+use super::*;
+use crate::{BLOCK, memory::Lie};
+
+fn of_length(len: usize) -> Vec<Sliver> {
+    let sliver = |extent| Sliver { bytes: vec![7; len].into(), ..long_sliver(0, extent) };
+    Vec::from_iter((0..16).map(sliver))
+}
+
+/// Zeros would be noticed by a probe.
+fn fill_with_garbage(disk: &MemoryDisk, files: &str) {
+    let extents = disk.state().extents();
+    for (name, range) in extents.into_iter().filter(|it| it.0.starts_with(files)) {
+        let garbage = vec![0x5a; (range.end - range.start) as usize];
+        disk.open(&name, false).unwrap().write(range.start, &[&garbage]).unwrap();
+    }
+}
+
+fn blocks_of(disk: &MemoryDisk, files: &str) -> u64 {
+    names(disk, files).iter().map(|name| disk.allocated(name).unwrap() / BLOCK).sum()
+}
+
+#[test]
+fn flash_whose_log_is_garbage_takes_replacements_without_room_for_both() {
+    let all = of_length(200_000);
+    let disk = saved(Flash, all.chunks(1));
+    let used = disk.state().blocks_used();
+    disk.state().room = used * 4 / 3;
+    fill_with_garbage(&disk, "log");
+    let store = Stepped::open(&disk);
+    store.scrub(1 << 20);
+    all.chunks(1).for_each(|one| store.put_now(one, Purpose::Copy));
+    assert_eq!(assert_truthful(&store, &all), all.len());
+}
+
+/// They share their blocks with their headers, so no entry frees any.
+#[test]
+fn the_records_of_small_slivers_go_after_the_wait_and_the_others_stay() {
+    let (all, disk) = (of_length(5000), disk_of(Flash, 0));
+    make_lazy(&disk);
+    let store = Stepped::open(&disk);
+    all.chunks(1).for_each(|one| store.put_now(one, Purpose::Upload));
+    store.1.lock().checkpoints.make_due();
+    store.finish_chores();
+    let before = blocks_of(&disk, "log");
+    disk.state().garbage = 0x5a;
+    disk.state().bad_block = Some((names(&disk, "log").remove(0), 0));
+    disk.state().more_bad_blocks = 31;
+    let numbers = |some: &[Sliver]| some.iter().map(|it| it.stripe.id.number).collect();
+    store.wait(store.remove(slice(0), numbers(&all[..8]))).unwrap();
+    store.look_again_now(Some(Duration::from_secs(3600)));
+    assert!(blocks_of(&disk, "log") >= before);
+    store.look_again_now(Some(Duration::ZERO));
+    assert!(blocks_of(&disk, "log") <= before - 12 && !store.has_set_aside());
+
+    disk.state().bad_block = None;
+    assert_eq!(assert_truthful(&store, &all), 8);
+    store.wait(store.remove(slice(0), numbers(&all[8..]))).unwrap();
+    assert!(blocks_of(&disk, "log") <= 4);
+}
+
+#[test]
+fn a_full_hard_disk_punches_a_file_once_its_table_can_be_read() {
+    let all = of_length(100_000);
+    let disk = saved(Hdd, all.chunks(16));
+    let (store, before) = (Stepped::open(&disk), blocks_of(&disk, "slice"));
+    let used = disk.state().blocks_used();
+    disk.state().room = used;
+    disk.state().lie = Some(Lie { fails: true, share: 1.0, seed: 0 });
+    let half = all[..8].iter().map(|it| it.stripe.id.number).collect();
+    store.wait(store.remove(slice(0), half)).unwrap();
+    store.look_again_now(None);
+    assert_eq!(blocks_of(&disk, "slice"), before);
+    disk.state().lie = None;
+    store.look_again_now(None);
+    assert!(blocks_of(&disk, "slice") < before * 2 / 3);
+    assert_eq!(assert_truthful(&store, &all), 8);
+}
+
+#[test]
+fn or_once_all_that_it_had_has_been_replaced() {
+    let all = of_length(100_000);
+    let disk = saved(Hdd, all.chunks(16));
+    let before = blocks_of(&disk, "slice");
+    fill_with_garbage(&disk, "slice");
+    let used = disk.state().blocks_used();
+    disk.state().room = used * 5 / 2;
+    let store = Stepped::open(&disk);
+    store.scrub(1 << 20);
+    all.chunks(4).for_each(|some| store.put_now(some, Purpose::Copy));
+    store.finish_chores();
+    assert!(blocks_of(&disk, "slice") < before * 5 / 4);
+    assert_eq!(assert_truthful(&store, &all), all.len());
+}
