@@ -10,11 +10,51 @@ IDs in one row are the same bug. Those like `store-2` come from the reviews of t
 | ID | state | what | main test | cost |
 | --- | --- | --- | --- | --- |
 | | | **Open, with a script in [repros](../../repros) that is expected to show it** | | |
-| [twice-4](twice-4.md) | open | If a node was dead when it retired, another has taken its name, and a rebuild's list has the old one first, the old one stays. Erasing it then can make blobs unreadable | `scripts/repros twice-4` | no fix was tried |
 | [plan-1](plan-1.md) | open | During a change, one rack's outage can show a negative margin, though each committee is within f | `scripts/repros plan-1` | handoff-4's fix was not enough |
 | [plan-1b](plan-1b.md) | open | During a change, `maintenance` can be refused for a rack that each committee could do without | `scripts/repros plan-1b` | no fix was tried |
 | [replanned](replanned.md) | open | An advance can have another bound than the plan told just before | none; a drill showed it once | no fix was tried |
 | [keys-13](keys-13.md) | open | One machine's fast clock makes `aws s3 sync` skip a changed file | `scripts/repros keys-13` | a fix caused gate-3, and was undone |
+| [detour-3](detour-3.md) | open | An S3 write that is held up before a gateway, and has been retried, can still undo a later one if its client sends no invocation ID and its clock is fast | `scripts/repros detour-3` | no fix was tried |
+| [last-1](last-1.md) | open | If a node's reads fail at the first edit after its start, it writes over its record of edits. If that strikes every node, and the ledger is then lost before its next backup, names are lost | `scripts/repros last-1` | no fix was tried |
+| [core-3](core-3.md) | open | After many small blobs are deleted, a fleet that is 77% full can show 3%, and fill until it can't replace a node | `scripts/repros core-3` | no fix was tried |
+| [core-3](core-3.md) | open | After many small blobs are deleted, a fleet that is 77% full can show 3%, and fill until it can't replace a node | `scripts/repros core-3` | no fix was tried |
+| [handoff-4](handoff-4.md) | open | During a change, one rack's outage can show a negative margin, though each committee is within f | `scripts/repros handoff-4` | no fix was tried |
+| [handoff-5](handoff-5.md) | open | A healthy machine that takes a retired name is called sick, and the next change leaves it out | `scripts/repros handoff-5` | no fix was tried |
+| [racks-4](racks-4.md) | open | If two clusters have one join secret, and a machine moves from one to the other, the first's `health` and `fsck` can count its slivers | `scripts/repros racks-4` | no fix was tried |
+| [net-1](net-1.md) | open | With the name servers away, one crashed machine makes gateways hang, while `/readyz` is 200 | `scripts/repros net-1` | no fix was tried |
+| [net-2](net-2.md) | open | With the first of two name servers dead, no process can open a new connection | `scripts/repros net-2` | no fix was tried |
+| [net-4](net-4.md) | open | A coordinator that is cut off in the middle of a statement keeps the ledger's lock, and all uploads stop | `scripts/repros net-4` | no fix was tried |
+| [racks-4](racks-4.md) | open | If two clusters have one join secret, and a machine moves from one to the other, the first's `health` and `fsck` can count its slivers | `scripts/repros racks-4` | no fix was tried |
+| [core-4](core-4.md) | open | A full fleet that deletes its large blobs, and keeps many small ones, stays full for three days | `scripts/repros core-4` | no fix was tried |
+| [heal-7](heal-7.md) | open | Where a retired node shares a file system with its successor, uploads can stop at 46% full, for three days | `scripts/repros heal-7` | no fix was tried |
+| [handoff-3](handoff-3.md) | open | `retire` and `epoch plan` accept, without a word, a change that takes the fleet past 80% and stops uploads | `scripts/repros handoff-3` | no fix was tried |
+| [handoff-6](handoff-6.md) | open | A full fleet stays full if nodes are added to only some of its n/f domains, and nothing says why | `scripts/repros handoff-6` | no fix was tried |
+| [heal-6](heal-6.md) | open | With no spare node, `epoch advance --supersede` exits with 0 but keeps dead newcomers, and uploads stay refused | `scripts/repros heal-6` | no fix was tried |
+| [life-4](life-4.md) | open | At 80% full, an upload in parts that has begun is refused its next part | `scripts/repros life-4` | no fix was tried |
+| [s3-10](s3-10.md) | open | At 80% full, an S3 multipart upload that has begun is refused its next part | `scripts/repros s3-10` | no fix was tried |
+| [names-2](names-2.md) | open | A gateway on a slow link refuses a lone large upload, and blames sound nodes | `scripts/repros names-2` | no fix was tried |
+| [access-7](access-7.md) | open | Sixteen completions of uploads with unaligned parts get a single reader refused as overload | `scripts/repros access-7` | no fix was tried |
+| [s3-11](s3-11.md) | open | On a gateway with little memory, completions get other clients refused, though there are under 32 | `scripts/repros s3-11` | no fix was tried |
+| [heal-3](heal-3.md) | open | A node that restarts with a new secret can turn good uploads into 400 | `scripts/repros heal-3` | no fix was tried |
+| [revive-6](revive-6.md) | open | A hold that got 503 on a restored ledger makes a healthy fleet's rebuild need `--abandon-blobs` | `scripts/repros revive-6` | no fix was tried |
+| [last-3](last-3.md) | open | In a fleet of under n/f racks that is over 75% full, a change drops the racks' limit even if that relieves no node, so one rack can get over 2f shards | `scripts/repros last-3` | no fix was tried |
+| [ops-4](ops-4.md) | open | `retire --undo --rack` or `--machine` revives the secrets of machines that left long ago | `scripts/repros ops-4` | no fix was tried |
+| [admin-7](admin-7.md) | open | If a name's new machine has the join secret, `retire --undo` revives the old machine's secret | `scripts/repros admin-7` | no fix was tried |
+| [ops-8](ops-8.md) | open | A process with a retired node's secret keeps that name's new machine out | `scripts/repros ops-8` | no fix was tried |
+| [access-1](access-1.md) | open | One node with a `domain` of 16 MB stops every gateway, even after it has retired | `scripts/repros access-1` | no fix was tried |
+| [access-6](access-6.md) | open | Strangers can make a gateway take gigabytes, with S3 queries of many short parameters | `scripts/repros access-6` | no fix was tried |
+| [access-3](access-3.md) | open | A writer can make a gateway take many times its `--memory`, with completions of empty parts | `scripts/repros access-3` | no fix was tried |
+| [access-5](access-5.md) | open | A writer can make a gateway take many times its `--memory`, with unsigned chunks of one byte | `scripts/repros access-5` | no fix was tried |
+| [access-4](access-4.md) | open | A token that takes all of a gateway's connections keeps its own revocation out | `scripts/repros access-4` | no fix was tried |
+| [access-2](access-2.md) | open | Thousands of uploads that stall under 64 KiB keep every other upload out | `scripts/repros access-2` | no fix was tried |
+| [access-8](access-8.md) | open | An admin's `rm --all` or `rm --holder` is not logged | `scripts/repros access-8` | no fix was tried |
+| [last-3](last-3.md) | open | In a fleet of under n/f racks that is over 75% full, a change drops the racks' limit even if that relieves no node, so one rack can get over 2f shards | `scripts/repros last-3` | no fix was tried |
+| [handoff-1](handoff-1.md) | open | A change that supersedes another can be told far too short a bound, and give up on sound nodes | `scripts/repros handoff-1` | no fix was tried |
+| [handoff-2](handoff-2.md) | open | A leaver that freezes on and off makes the change late, and `status` blames its successor | `scripts/repros handoff-2` | no fix was tried |
+| [core-6](core-6.md) | open | Under Red Stuff, within `--delete-after` of a fourfold growth, a rebuild makes the change late | `scripts/repros core-6` | no fix was tried |
+| [core-5](core-5.md) | open | In a small archive, an unfinished upload can make a change late with no failure | `scripts/repros core-5` | no fix was tried |
+| [net-5](net-5.md) | open | A successor whose link drops large packets makes a change take twice its bound | `scripts/repros net-5` | no fix was tried |
+| [core-7](core-7.md) | open | Under Red Stuff, in a small fleet, the loss of an added node is rebuilt by fetching every blob | `scripts/repros core-7` | no fix was tried |
 | | | **Open, with a test that is expected to fail** | | |
 | [A3](A3.md) | open | Far beyond f, a backup from before a switch is believed | `nodes_that_missed_a_switch_do_not_vouch_for_a_backup_that_lacks_uploads` | a fix stopped uploads, and was undone |
 | [F1c](F1c.md) | open | A node that is asked for help can answer with a forgery | `a_leaver_cannot_hand_over_a_forgery` | outside the promises; a fix needs a new format or protocol |
@@ -95,9 +135,10 @@ IDs in one row are the same bug. Those like `store-2` come from the reviews of t
 | [fill-1](fill-1.md) | fixed | Flash that was 72% full of small blobs showed 23% | `a_disk_of_small_slivers_is_as_full_as_its_file_system_says` | a `stat` of each file |
 | [last-1](last-1.md) | fixed | A node wrote over the edits that it couldn't read | `no_page_is_written_over_because_it_could_not_be_read` | a sync for each 64 KB of edits |
 | [doubt-1](doubt-1.md) | fixed | A rebuild took what the nodes couldn't read for absent | `a_store_that_cannot_read_what_it_has_set_aside_is_still_salvaging` | a zeroed log counts against f in a rebuild |
-| [last-2](last-2.md) | fixed | A rebuild took garbage for absent slivers and edits | `nodes_that_can_not_give_the_last_rows_that_they_have_stored_count_as_missing` | a field in the identity |
+| [last-2](last-2.md) | fixed | A rebuild took garbage for absent slivers and edits | `nodes_that_can_not_give_the_last_rows_that_they_have_stored_count_as_missing` | a field in the identity; a sync for each edit |
 | [again-1](again-1.md) | fixed | A rebuild that resumed kept what it had learned while the nodes couldn't read | `nodes_that_can_not_give_the_last_rows_that_they_have_stored_count_as_missing` | it starts over once a node has finished salvaging |
-| [again-2](again-2.md) | fixed as far as it can be | Nodes that retired under 6b9345b got shards again in a rebuild, with no word. If they still have slivers it can only say so | `nor_with_one_that_retired_before_there_were_memos` | none |
+| [again-2](again-2.md) | fixed | Nodes that retired under 6b9345b got shards again in a rebuild | `with_no_memos_the_operator_must_say_which_of_two_holders_had_retired` | a flag |
+| [twice-4](twice-4.md) | fixed | A node that was dead when it retired took the place of the live one of its name, or got shards again | `two_directories_of_one_name_are_both_read_and_the_operator_says_which_stays` | a field in `Row`; sometimes a flag |
 | [again-4](again-4.md) | fixed | One stale node made an unanswered hold count again in a rebuild | `a_hold_is_made_though_no_node_has_vouched_for_the_ledger` | none |
 | [again-5](again-5.md) | fixed | A retired directory that was listed first took the place of the live node of its name | `but_not_one_that_has_retired_and_left_its_name_to_another` | none |
 | [upgrading-1](upgrading-1.md) | fixed | A rebuild left out, as deleted, blobs that an earlier one had given up | `a_blob_that_a_rebuild_could_not_find_does_not_pass_for_deleted_in_the_next` | tombstones from before the upgrade are not believed |
@@ -107,8 +148,8 @@ IDs in one row are the same bug. Those like `store-2` come from the reviews of t
 | [upgrading-8](upgrading-8.md) | fixed | A rebuild that said "nothing was changed" had migrated the ledger | `a_ledger_is_migrated_only_once_the_nodes_have_answered_and_then_it_says_so` | none |
 | [upgrading-9](upgrading-9.md) | fixed | Nodes that had retired under an earlier version got shards again in a rebuild | `nor_with_one_that_retired_before_memos_said_so` | a node that was only waiting for its first shards then needs `retire --undo` |
 | [upgrading-7](upgrading-7.md) | fixed | A second rebuild, from a better backup, dropped tokens that worked | `a_token_that_was_made_after_one_rebuilds_gap_outlasts_the_next_from_a_better_backup` | none |
-| [upgrading-3](upgrading-3.md) | fixed as far as it can be | After a gap in the edits a rebuild called deleted blobs lost, and didn't say why. It still can't tell them apart | `after_a_gap_the_refusal_says_that_a_missing_blob_may_have_been_deleted` | none |
-| [revive-4](revive-4.md) | fixed | If disks that a rebuild gave up turned up after new uploads, a second rebuild had to give up either the old blobs or the new | `two_directories_of_one_name_are_both_read_and_the_first_stays` | the rebuild copies those stripes itself |
+| [upgrading-3](upgrading-3.md) | open | After a gap in the edits a rebuild calls deleted blobs lost, and says that it may | `a_blob_that_was_deleted_in_a_gap_is_not_called_lost` | no rebuild can tell them apart |
+| [revive-4](revive-4.md) | fixed | If disks that a rebuild gave up turned up after new uploads, a second rebuild had to give up either the old blobs or the new | `two_directories_of_one_name_are_both_read_and_the_operator_says_which_stays` | the rebuild copies those stripes itself |
 | [revive-6](revive-6.md) | fixed | A hold that got 503 on a restored ledger made a healthy fleet's rebuild need `--abandon-blobs` | `a_hold_that_was_never_answered_does_not_have_a_deleted_blob_missed` | a field in the record |
 | [doubt-5](doubt-5.md) | fixed | A relative `--data-dir` hid a late mount | `a_data_directory_is_looked_for_from_the_root_as_the_next_start_would` | none |
 | [leads-1](leads-1.md) | fixed | An empty identity file answered for a dead disk | `an_empty_identity_file_does_not_answer_for_a_disk` | none |
@@ -375,6 +416,7 @@ IDs in one row are the same bug. Those like `store-2` come from the reviews of t
 | [ops-3](ops-3.md) | fixed | A new coordinator beside an old one ruined the ledger | `a_ledger_is_not_migrated_under_an_earlier_program` | a migration, which stops every coordinator |
 | [ops-7](ops-7.md) | fixed | A gateway kept an empty cluster's view | `all_goes_on_without_a_restart_when_the_ledger_is_back_in_place_of_an_empty_one` | 16 bytes a call |
 | [fleet-2](fleet-2.md) | fixed | Commands on a copy of a local directory worked on the original | `no_command_on_a_copy_of_a_running_cluster_touches_the_original` | none |
+| [stranger](stranger.md) | fixed | A node that started under another cluster's ledger ended | `a_node_that_starts_under_another_clusters_ledger_joins_when_its_own_is_back` | none |
 | [fleet-3](fleet-3.md) | fixed | A role's file took `rack` or `grace`, and ignored it | `a_role_refuses_a_setting_that_it_would_ignore` | roles can't share a file |
 | [fleet-8](fleet-8.md) | fixed | The documented `pg_dump` emptied the last backup | `the_documented_dump_harms_no_earlier_one_while_the_ledger_is_away` | none |
 | [net-6](net-6.md) | fixed | A commit whose wait for the standby was cancelled passed for replicated | `a_commit_whose_wait_for_a_standby_is_cancelled_proves_nothing` | none |

@@ -6,7 +6,7 @@
 
 **Cause.** Of two directories with one name, the first in the list stayed.
 
-**Fix.** One whose memo says that it has retired comes last, whatever the list.
+**Fix.** One whose memo says that it has retired comes last, whatever the list. Since [twice-4](twice-4.md) the order means nothing.
 
 **Test.** `but_not_one_that_has_retired_and_left_its_name_to_another`.
 

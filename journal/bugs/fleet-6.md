@@ -12,4 +12,4 @@
 
 **Cost.** Room for a second copy, for a while.
 
-**What is left.** `status` still doesn't see the third, so it doesn't tell that its machine is off.
+`status` didn't see the third, so it didn't tell that its machine was off. Coordinators now ask each standby in their URL for its own (`so_is_a_standby_of_a_standby`), which costs each server a connection from each coordinator every two seconds.

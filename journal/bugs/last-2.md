@@ -10,10 +10,9 @@
 So the newest edits can't go missing unnoticed, whatever the reads give, in however few blocks, and also if the fault begins after the inventory. With the edits the [check of the result](../rebuild-gives-up-nothing.md) misses no blob.
 For older blobs and no backup, a node also counts against f while it has set aside a whole file of which nothing parses.
 
-The row is noted with the next mark, and not with its own, which is stored first. Otherwise a power cut between the two would have every node name a row that none has.
+The row is noted once it is durable, and before the node answers. It can't go with its own mark, which is stored first: a power cut between the two would have every node name a row that none has.
+At first it went with the next mark, so the last edit before the ledger's loss was often noted nowhere.
 
 **Tests.** `nodes_that_can_not_give_the_last_rows_that_they_have_stored_count_as_missing`, `a_store_that_cannot_read_what_it_has_set_aside_is_still_salvaging`.
 
-**Cost.** A field in the identity and in `Inventory`. At most one more write of the identity after a node's last edit.
-
-**Left.** The identity names an edit only from the node's next mark on. If every node stops before that, and the fault then strikes just that block on all that have it, it is missed.
+**Cost.** A field in the identity and in `Inventory`. A node that stores an edit makes three syncs, where it made two, and an upload's hold is such an edit.

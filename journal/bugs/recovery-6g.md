@@ -22,7 +22,7 @@ The record counted as one history if each row followed the one before. Its first
 **Tests.** `a_condition_that_only_a_loss_made_true_replaces_no_confirmed_put` (with the mirror case, and a second rebuild), `nor_does_it_or_a_buckets_deletion_undo_what_only_the_backup_has`, and through a gateway's client `a_condition_is_attested_on_the_nodes_before_its_edit_is_confirmed`.
 
 **Cost.** A conditional put, copy or deletion, and a repeated completion, take one more synced round to the nodes and two more transactions. New fields in `Row`, `Outcome`, `Attest` and `Attested`.
-A gateway of an earlier version attests nothing, so in the mirror case its edit would be skipped. With a gap in the record nothing is judged, since the attestation may be in it.
+A gateway of an earlier version attests nothing, so in the mirror case its edit would be skipped. Rows from before a gap in the record are not judged, since their attestations may be in it. Those after it are (`nor_does_it_after_a_gap`), which at first they were not.
 
 ## What failed
 

@@ -6,8 +6,8 @@
 
 **Cause.** It dropped all the backup's tokens, and replayed only the grants that follow the backup.
 
-**Fix.** It keeps those of the backup's tokens whose grants, in the backup's own rows, follow the gap.
+**Fix.** The first rebuild's row lists the tokens that it has left, and a replay of it drops only the others. A first fix looked for their grants in the backup's own rows, which lack those that are a month older.
 
 **Test.** `a_token_that_was_made_after_one_rebuilds_gap_outlasts_the_next_from_a_better_backup`. Its script needs 6b9345b's program in `$OLD_SHARDTIDE`.
 
-**Cost.** None.
+**Cost.** A field in `Row`.

@@ -53,7 +53,10 @@ def case(folder):
         fleet.nodes[name + ".since"] = address
     fleet.start_nodes([it for it in fleet.nodes if "." not in it])
     fleet.listening(fleet.nodes)
-    if not fleet.rebuild_as_advised(fleet.nodes).returncode:
+    done = fleet.rebuild_as_advised(fleet.nodes)
+    if done.returncode and "--retired" in done.stderr:
+        done = fleet.rebuild(fleet.nodes, "--retired", ",".join(both), "--abandon-fragments")
+    if not done.returncode:
         say("the second directories are left running for a while")
         fleet.start_control()
         fleet.token = until("a token", lambda: fleet.token_by_secret("third"))

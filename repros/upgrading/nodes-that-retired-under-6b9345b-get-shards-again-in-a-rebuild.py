@@ -23,7 +23,11 @@ def case(folder):
     fleet.program = S
     fleet.restore(None if os.environ.get("NO_BACKUP") else backup)
     fleet.start_nodes(list(fleet.nodes))
-    give_up(fleet, list(fleet.nodes))
+    done = fleet.rebuild_as_advised(list(fleet.nodes))
+    if done.returncode and "--retired" in done.stderr:
+        done = fleet.rebuild(list(fleet.nodes), "--retired", ",".join(leavers), "--abandon-fragments", "--abandon-edits")
+    if done.returncode:
+        raise SetUp("the rebuild was refused")
     fleet.start_control()
     fleet.token = until("a token", lambda: fleet.token_by_secret("second"))
     fleet.ready()

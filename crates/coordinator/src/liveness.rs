@@ -116,6 +116,7 @@ pub async fn update(txn: &mut Txn, seen: Sightings) -> ledger::Result<Liveness> 
     if let Some(vouched) = vouched.filter(|&it| it > liveness.vouched) {
         liveness.vouched = vouched;
         txn.note_vouched(vouched);
+        txn.note_tokens(vouched).await?;
     }
     txn.forget_old_commits(liveness.vouched);
     txn.set_document(DOCUMENT, &liveness).await?;

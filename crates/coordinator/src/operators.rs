@@ -7,7 +7,7 @@ use ledger::Txn;
 use protocol::{
     Epoch, Extent, RpcError, StripeSet, TokenHash,
     catalog::{Edit, Idempotent},
-    fleet::{Evidence, Fleet},
+    fleet::{Evidence, Fleet, Settings},
     report::Forecast,
     to_coordinator::{
         Advance, GetLive, GrantToken, Maintain, PlanEpoch, PreviewEpoch, Retire, RevokeToken,
@@ -145,6 +145,36 @@ impl Coordinator {
         call: Idempotent<SetRepairRate>,
     ) -> Reply<()> {
         self.apply_command(call, set_repair_rate).await
+    }
+
+    /// Does nothing unless the ledger [awaits](Fleet::awaits_settings) them, or while it has to be rebuilt.
+    pub async fn choose_settings(
+        &self,
+        choose: impl Fn(Settings) -> Settings + Copy + Send + 'static,
+    ) -> anyhow::Result<()> {
+        while self.fleet().awaits_settings() {
+            let chosen = self.ledger.decide(move |txn| {
+                if !txn.fleet().awaits_settings() {
+                    return Ok(());
+                }
+                let (old, new) = (txn.fleet().settings, choose(txn.fleet().settings));
+                if new.repair_rate != old.repair_rate {
+                    let now = txn.now();
+                    txn.fleet_mut().set_repair_rate(new.repair_rate, now);
+                }
+                let fleet = txn.fleet_mut();
+                (fleet.settings, fleet.settings_are_chosen) = (new, true);
+                fleet.first_repair_rate = Some(new.repair_rate);
+                Ok(())
+            });
+            match chosen.await {
+                Ok(()) | Err(ledger::Error::Restored) => break,
+                Err(away @ ledger::Error::Unreachable(_)) => tracing::warn!("{away}"),
+                Err(other) => return Err(other.into()),
+            }
+            tokio::time::sleep(Duration::from_millis(500)).await;
+        }
+        Ok(())
     }
 
     pub(crate) async fn grant_token(self: Arc<Self>, call: Idempotent<GrantToken>) -> Reply<()> {

@@ -2,7 +2,7 @@
 
 use protocol::{
     ClusterId, Party, RpcError,
-    fleet::{Fleet, OTHER_CLUSTER},
+    fleet::{Fleet, OTHER_CLUSTER, OTHER_FOUNDED_CLUSTER},
     to_coordinator::{Heartbeat, Join},
 };
 
@@ -17,18 +17,14 @@ pub fn same_cluster(nodes: ClusterId, fleet: &Fleet) -> Result<(), RpcError> {
     match fleet.founded() {
         _ if nodes == fleet.cluster => Ok(()),
         None => Err(wait()),
-        Some(ledgers) => Err(RpcError::Invalid(format!(
-            "this node's data directory belongs to cluster {nodes}, but the ledger is that of \
-             cluster {ledgers}; if the ledger was lost, run `shardtide ledger rebuild`"
+        Some(ledgers) => Err(RpcError::Unavailable(format!(
+            "{OTHER_FOUNDED_CLUSTER} {nodes}, but the ledger is that of cluster {ledgers}; if the \
+             ledger was lost, run `shardtide ledger rebuild`"
         ))),
     }
 }
 
 impl Coordinator {
-    fn fleet(&self) -> std::sync::Arc<Fleet> {
-        self.ledger.cache().view().fleet.clone()
-    }
-
     /// A gateway names its cluster in the body of every call.
     pub(crate) fn check_gateway(&self, body: &[u8], caller: &Party) -> Result<(), RpcError> {
         match body.try_into().map(ClusterId) {

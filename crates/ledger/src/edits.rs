@@ -5,7 +5,8 @@ use std::time::Duration;
 use futures::FutureExt;
 use protocol::{
     CommitNumber, ContentId,
-    edits::{Outcome, Premise, Retirement, Row, RowId},
+    edits::{Outcome, Premise, Row, RowId},
+    fleet::Fleet,
 };
 use sqlx::{AssertSqlSafe, query, query_as, raw_sql};
 
@@ -57,7 +58,8 @@ pub(crate) fn stored(rows: Vec<(Vec<u8>, Vec<u8>)>) -> Result<Vec<StoredRow>> {
 
 pub(crate) fn row_after(previous: RowId) -> Row {
     let id = previous.next(host::now());
-    Row { id, previous, outcomes: vec![], retirements: vec![], tokens_from: None, attests: None }
+    let (outcomes, retirements, tokens_from, attests, leavers, tokens) = Default::default();
+    Row { id, previous, outcomes, retirements, tokens_from, attests, leavers, tokens }
 }
 
 /// Before any row, if there is none.
@@ -119,13 +121,34 @@ impl Txn {
         self.add_row(RowId::origin(CommitNumber(began as u64)), vec![]).await.map(drop)
     }
 
-    pub(crate) async fn record_retirements(&mut self, retirements: Vec<Retirement>) -> Result<()> {
-        if retirements.is_empty() || self.outcomes.is_none() {
+    pub(crate) async fn record_retirements(&mut self, new: &Fleet, old: &Fleet) -> Result<()> {
+        let (retirements, leavers) = (new.retirements_since(old), new.leavers_since(old));
+        if retirements.is_empty() && leavers.is_empty() || self.outcomes.is_none() {
             return Ok(());
         }
         let previous = self.newest_edit().await?.unwrap_or_default();
-        let row = Row { retirements, ..row_after(previous) };
+        let row = Row { retirements, leavers, ..row_after(previous) };
         self.insert_row(row).await.map(drop)
+    }
+
+    pub(crate) async fn record_tokens(&mut self, previous: RowId) -> Result<()> {
+        let tokens = Some(self.access().working());
+        self.insert_row(Row { tokens, ..row_after(previous) }).await.map(drop)
+    }
+
+    /// An earlier version's rebuild dropped tokens without a word in the record. This makes up for that,
+    /// once the nodes have vouched for this run of the ledger.
+    pub async fn note_tokens(&mut self, vouched: CommitNumber) -> Result<()> {
+        let history = &self.fleet().history;
+        if history.last_rebuild() > CommitNumber(0)
+            && !history.has_noted_tokens
+            && vouched >= history.last_skip()
+        {
+            self.fleet_mut().history.has_noted_tokens = true;
+            let previous = self.newest_edit().await?.unwrap_or_default();
+            self.record_tokens(previous).await?;
+        }
+        Ok(())
     }
 
     pub(crate) async fn write_record(&mut self) -> Result<()> {
@@ -215,7 +238,9 @@ impl Txn {
 /// Such a row goes as a parameter: a token's hash must not be in a statement, which the database
 /// may log.
 pub(crate) fn has_a_token(row: &Row) -> bool {
-    row.outcomes.iter().any(|it| matches!(it, Outcome::Granted { .. } | Outcome::Revoked { .. }))
+    let is_about_one =
+        |it: &Outcome| matches!(it, Outcome::Granted { .. } | Outcome::Revoked { .. });
+    row.tokens.is_some() || row.outcomes.iter().any(is_about_one)
 }
 
 impl Reader {

@@ -170,8 +170,12 @@ impl Access {
     }
 
     /// Those that are known to be revoked stay so.
-    pub fn drop_tokens(&mut self) {
-        self.tokens.clear();
+    pub fn keep_only(&mut self, tokens: &BTreeSet<TokenHash>) {
+        self.tokens.retain(|token, _| tokens.contains(token));
+    }
+
+    pub fn working(&self) -> BTreeSet<TokenHash> {
+        self.tokens.keys().copied().collect()
     }
 }
 

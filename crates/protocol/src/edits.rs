@@ -5,6 +5,7 @@
 //! replays those that its backup lacks.
 
 use std::{
+    collections::BTreeSet,
     fmt,
     ops::RangeInclusive,
     time::{SystemTime, UNIX_EPOCH},
@@ -13,8 +14,8 @@ use std::{
 use serde::{Deserialize, Serialize};
 
 use crate::{
-    ClusterId, CommitNumber, ContentId, Grant, IdempotencyKey, Moment, Notary, PublicKey, Serial,
-    TokenHash,
+    ClusterId, CommitNumber, ContentId, DiskId, Grant, IdempotencyKey, Moment, Notary, PublicKey,
+    Serial, TokenHash,
     call::calls,
     catalog::{Attributes, Bucket, Name, Object, Retention},
     fixity::Date,
@@ -75,8 +76,7 @@ pub struct Row {
     pub outcomes: Vec<Outcome>,
     #[serde(default)]
     pub retirements: Vec<Retirement>,
-    /// A rebuild has dropped the tokens from before this. Nobody can revoke them any more, so no later
-    /// one may bring them back.
+    /// No longer written: `tokens` has taken its place.
     #[serde(default)]
     pub tokens_from: Option<RowId>,
     /// Of the rows that lead up to this one, those of these commits were stored on the nodes before any
@@ -84,6 +84,12 @@ pub struct Row {
     /// the nodes have such a row.
     #[serde(default)]
     pub attests: Option<RangeInclusive<CommitNumber>>,
+    #[serde(default)]
+    pub leavers: Vec<Leaver>,
+    /// All that work after a rebuild which may have dropped others. Nobody can revoke those any more, so
+    /// no later rebuild may bring them back.
+    #[serde(default)]
+    pub tokens: Option<BTreeSet<TokenHash>>,
 }
 
 impl Row {
@@ -107,6 +113,13 @@ pub struct Premise {
 pub struct Retirement {
     pub serial: Serial,
     /// The node is to stay after all.
+    pub is_undone: bool,
+}
+
+/// The [`Retirement`] of a data directory, whose node may have no secret of its own, and may be dead.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Leaver {
+    pub disk: DiskId,
     pub is_undone: bool,
 }
 

@@ -108,6 +108,9 @@ pub struct History {
     /// since, and the rebuild has not seen what that confirmed.
     #[serde(default)]
     highest_scanned: Option<CommitNumber>,
+    /// The record of edits has the [tokens](crate::edits::Row::tokens), if that rebuild dropped any.
+    #[serde(default)]
+    pub has_noted_tokens: bool,
 }
 
 /// A data directory, as a rebuild found it.
@@ -124,6 +127,7 @@ impl History {
             recovered: commit_number,
             first_uncounted: NodeId(scanned.len() as u32),
             has_noted_disks: true,
+            has_noted_tokens: true,
             highest_scanned: scanned.iter().map(|it| it.mark).max(),
             scanned,
         }

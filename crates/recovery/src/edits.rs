@@ -9,7 +9,7 @@ use anyhow::{Result, bail};
 use futures::future::try_join_all;
 use ledger::Remains;
 use protocol::{
-    ClusterId, CommitNumber, PublicKey, Serial,
+    ClusterId, CommitNumber, DiskId, PublicKey, Serial,
     edits::{ListEdits, Outcome, Place, Row, RowId, RowPage},
     encoding,
 };
@@ -36,10 +36,14 @@ pub struct Record {
     unsigned: BTreeMap<RowId, String>,
     /// For each secret, the last row that has a retirement of it, and whether that is an undoing.
     retirements: BTreeMap<Serial, (RowId, bool)>,
+    /// The same for each data directory.
+    leavers: BTreeMap<DiskId, (RowId, bool)>,
     /// By the commit number at which the ledger had last been rebuilt.
     histories: BTreeMap<CommitNumber, Pages>,
     /// An earlier rebuild has dropped the tokens that are older.
     tokens_from: Option<RowId>,
+    /// The last row that lists the tokens which an earlier rebuild has left.
+    tokens_listed: Option<RowId>,
     /// The nodes' last rows that no page has ended with.
     unseen: BTreeSet<RowId>,
     /// The rows that have an edit with a condition, and their commits.
@@ -74,6 +78,11 @@ impl Pages {
     }
 }
 
+/// Those whose last retirement has not been undone.
+fn standing<T: Copy + Ord>(retirements: &BTreeMap<T, (RowId, bool)>) -> BTreeSet<T> {
+    retirements.iter().filter(|(_, (_, is_undone))| !is_undone).map(|(&it, _)| it).collect()
+}
+
 /// Edits may be missing between these two.
 struct Gap {
     after: RowId,
@@ -98,8 +107,10 @@ impl Record {
             is_on_the_nodes: false,
             unsigned,
             retirements,
+            leavers: BTreeMap::new(),
             histories: BTreeMap::new(),
             tokens_from: None,
+            tokens_listed: None,
             unseen: nodes.all.iter().map(|node| node.last_edit).collect(),
             conditional: BTreeMap::new(),
             attestations: BTreeMap::new(),
@@ -162,6 +173,7 @@ impl Record {
     fn note(&mut self, row: &Row) {
         self.rows.insert(row.id, row.previous);
         self.tokens_from = self.tokens_from.max(row.tokens_from);
+        self.tokens_listed = self.tokens_listed.max(row.tokens.as_ref().map(|_| row.id));
         let premise = row.outcomes.iter().find_map(Outcome::premise);
         self.conditional.extend(premise.map(|(_, it)| (row.id, it.commit_number)));
         self.attestations.extend(row.attests.clone().map(|it| (row.id, it)));
@@ -169,12 +181,10 @@ impl Record {
             let last = self.retirements.entry(it.serial).or_default();
             *last = (row.id, it.is_undone).max(*last);
         }
-    }
-
-    /// The secrets that have ended in these rows, or whose nodes are to leave.
-    fn retired(&self) -> BTreeSet<Serial> {
-        let standing = self.retirements.iter().filter(|(_, (_, is_undone))| !is_undone);
-        standing.map(|(&serial, _)| serial).collect()
+        for it in &row.leavers {
+            let last = self.leavers.entry(it.disk).or_default();
+            *last = (row.id, it.is_undone).max(*last);
+        }
     }
 
     /// The rows that a later rebuild didn't find, and that its ledger has gone on without. That a row
@@ -253,21 +263,26 @@ impl Record {
         progress.gap = gaps.iter().map(|gap| gap.before).max();
         let all = progress.may_lack_last_edits.then_some(RowId::MAX);
         progress.tokens_from = progress.gap.max(all).max(self.tokens_from);
-        if let Some(from) = self.tokens_from {
-            (consent.tell)(format!("An earlier rebuild has dropped the tokens from before {from}"));
+        progress.has_lost_tokens = self.tokens_listed.is_some();
+        if let Some(when) = self.tokens_listed.or(self.tokens_from) {
+            (consent.tell)(format!("Any token that a rebuild before {when} has dropped stays so"));
         }
         // The first too may have branched off, before rows that the backup has.
-        let mut pairs = [&self.vouched].into_iter().chain(self.rows.keys()).zip(self.rows.values());
-        progress.is_one_history = gaps.is_empty() && pairs.all(|(id, previous)| id == previous);
-        // In one history every premise holds. An attestation may be in a gap.
-        let is_judged = gaps.is_empty() && !progress.is_one_history;
+        let pairs = [&self.vouched].into_iter().chain(self.rows.keys()).zip(self.rows.values());
+        let breaks = pairs.filter(|(id, previous)| id != previous).count();
+        progress.is_one_history = gaps.is_empty() && breaks == 0;
+        // In one history every premise holds, and a gap by itself is one break. The attestation of a row
+        // from before a gap may be in it.
+        let is_judged = breaks > usize::from(!gaps.is_empty());
         progress.unattested = if is_judged { self.unattested() } else { BTreeSet::new() };
+        progress.unattested.retain(|&id| Some(id) >= progress.gap);
         progress.unanswered = self.unanswered.clone();
         progress.has_a_record = has_backup || self.is_on_the_nodes;
         progress.has_every_edit = gaps.is_empty();
         let end = "of the last moments, which only the missing nodes may have";
         progress.lacks_edits = progress.may_lack_last_edits.then(|| end.into());
-        (progress.retired, progress.bypassed) = (self.retired(), self.bypassed());
+        (progress.retired, progress.bypassed) = (standing(&self.retirements), self.bypassed());
+        progress.retired_disks = standing(&self.leavers);
         if gaps.is_empty() {
             if !progress.has_a_record {
                 (consent.tell)(

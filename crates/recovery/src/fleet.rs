@@ -8,15 +8,15 @@ use std::{
 use anyhow::{Result, bail};
 use ledger::Remains;
 use protocol::{
-    CommitNumber, Epoch, History, Memo, NodeId, Notary, PublicKey, Scanned, Secrets, Serial, Shard,
+    CommitNumber, Epoch, History, NodeId, Notary, PublicKey, Scanned, Secrets, Serial, Shard,
     Slice, Volume,
     fleet::{Assignment, Contents, Fleet, Profile, Reading, Settings, Usage},
-    report::NodeState,
 };
 
 use crate::{
     nodes::{Node, Nodes},
     progress::Progress,
+    retired,
 };
 
 /// Far more than can have passed without any node noting it.
@@ -30,9 +30,9 @@ pub struct NewFleet {
     pub commit_number: CommitNumber,
     /// If not, each slice stays with the node that has the most of it.
     pub has_a_plan: bool,
-    /// The nodes that [may have retired](may_have_retired), and so get no slice.
+    /// The nodes that [may have retired](retired::presumed), and so get no slice.
     pub presumed_retired: Vec<String>,
-    /// Before the switch, and with no slice for any [source](sources).
+    /// Before the switch, and with no slice for any [source](retired::sources).
     found: Fleet,
     /// After it.
     holders: Vec<Vec<NodeId>>,
@@ -92,49 +92,6 @@ impl NewFleet {
     }
 }
 
-/// The names of the nodes that have handed over all that they had. They may be erased at any moment,
-/// so their slivers are read, but count for nothing. What they still have is garbage too, such as a
-/// discarded copy of a blob, which no successor has.
-pub fn sources(nodes: &Nodes, remains: &Remains) -> BTreeSet<String> {
-    let (custodians, finished) = (nodes.custodians(), nodes.finished());
-    let (mut in_use, mut in_doubt) = (BTreeSet::<&String>::new(), BTreeSet::new());
-    in_use.extend(custodians.values().flat_map(|(_, names)| *names));
-    for (&slice, copies) in &nodes.copies {
-        for node in copies.iter().map(|copy| &nodes.all[copy.node.index()]) {
-            // It may be the holder, and have lost a disk or not have heard.
-            if !custodians.contains_key(&slice)
-                || node.is_informed(finished) && !node.mentions(slice)
-            {
-                in_doubt.insert(&node.profile.name);
-            }
-        }
-    }
-    let mut retired = BTreeSet::new();
-    if let Some(backup) = &remains.fleet {
-        let members = backup.members.iter().zip(backup.shares());
-        let gone = members.filter(|(member, share)| member.state(*share) == NodeState::Retired);
-        retired.extend(gone.map(|(member, _)| &member.profile.name));
-    }
-    let have_left = nodes.members().iter().filter(|it| it.memo.has_retired);
-    retired.extend(have_left.map(|it| &it.profile.name));
-    let having = nodes.copies.values().flatten().map(|copy| copy.node).collect::<BTreeSet<_>>();
-    let names = having.into_iter().map(|node| &nodes.all[node.index()].profile.name);
-    let is_source = |name: &&String| {
-        !in_use.contains(name) && (retired.contains(name) || !in_doubt.contains(name))
-    };
-    names.filter(is_source).cloned().collect()
-}
-
-/// Its last memo gives it no slice, and is of a version that didn't say why, or that wrote none. The record has only the
-/// retirements of nodes with secrets of their own. `status` may have offered it for erasing.
-fn may_have_retired(Node { memo, serial, high_water_mark, .. }: &Node, has_memos: bool) -> bool {
-    let is_old = match has_memos {
-        true => memo.volumes == 0 && memo.epoch > Epoch(0) && !memo.keys.is_empty(),
-        false => high_water_mark.epoch > Epoch(1),
-    };
-    is_old && serial.is_none() && memo.slices.keys().all(Vec::is_empty)
-}
-
 /// The fleet that the ledger has, unless it has never had this cluster's.
 pub fn backup<'a>(nodes: &Nodes, remains: &'a Remains) -> Result<Option<&'a Fleet>> {
     let cluster = nodes.high_water_mark.cluster;
@@ -170,13 +127,15 @@ pub fn recover(
 ) -> Result<NewFleet> {
     let seen = nodes.high_water_mark;
     let backup = backup(nodes, remains)?;
-    let mut fleet =
-        Fleet::new(seen.cluster, seen.code, backup.map_or(settings, |old| old.settings));
+    let mut fleet = Fleet::new(seen.cluster, seen.code, settings);
+    fleet.first_repair_rate = backup.and_then(|old| old.first_repair_rate);
+    fleet.settings_are_chosen = backup.is_some_and(|old| !old.awaits_settings());
     for node in nodes.members() {
         let (id, _) = fleet.join(node.profile.clone());
         fleet.note_secret(id, node.serial);
         let member = &mut fleet.members[id.index()];
-        (member.disk, member.leaving) = (node.disk, node.memo.has_retired);
+        let is_to_leave = node.disk.is_some_and(|it| progress.retired_disks.contains(&it));
+        (member.disk, member.leaving) = (node.disk, node.has_retired || is_to_leave);
     }
     fleet.keys = keys(nodes, backup, secrets);
     fleet.epoch =
@@ -202,16 +161,11 @@ pub fn recover(
     }
     keep_secrets_ended(&mut fleet, nodes, backup, progress);
     backup.into_iter().for_each(|backup| keep_track_of_secrets(&mut fleet, backup));
-    let having = BTreeSet::from_iter(nodes.copies.values().flatten().map(|copy| copy.node.index()));
-    let has_memos = nodes.all.iter().any(|node| node.memo != Memo::default());
     let mut presumed_retired = vec![];
-    for (nth, (node, member)) in nodes.members().iter().zip(&mut fleet.members).enumerate() {
-        let has_no_share = progress.is_source(node) || !having.contains(&nth);
-        if has_no_share
-            && may_have_retired(node, has_memos)
-            && !std::mem::replace(&mut member.leaving, true)
-        {
-            presumed_retired.push(node.profile.name.clone());
+    for node in retired::presumed(nodes, backup, progress) {
+        let member = &mut fleet.members[node.index()];
+        if !std::mem::replace(&mut member.leaving, true) {
+            presumed_retired.push(member.profile.name.clone());
         }
     }
 

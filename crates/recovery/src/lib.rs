@@ -20,6 +20,7 @@ mod fleet;
 mod mend;
 mod nodes;
 mod progress;
+mod retired;
 mod roots;
 mod scan;
 
@@ -33,7 +34,7 @@ use client::Client;
 use futures::future::try_join_all;
 use ledger::{Remains, Replay};
 use protocol::{
-    Access, CertifiedStripe, ContentId, Extent, Lease, Memo, Root, Secrets, StripeId, Volume,
+    Access, CertifiedStripe, ContentId, Extent, Lease, Root, Secrets, StripeId, Volume,
     catalog::BlobReferences,
     edits::RowId,
     fleet::{Fleet, Profile, Settings},
@@ -80,6 +81,8 @@ pub struct Consent {
     pub volumes: Vec<Volume>,
     /// Those that are newer than the backup, and that the nodes' record lacks.
     pub edits: bool,
+    /// The names or addresses of nodes that have retired, and `None` if the operator hasn't said.
+    pub retired: Option<Vec<String>>,
     /// Gets a line for each thing that the rebuild does without or gives up, before it does.
     pub tell: Box<dyn Fn(String) + Send + Sync>,
 }
@@ -91,6 +94,7 @@ impl Default for Consent {
             blobs: false,
             volumes: vec![],
             edits: false,
+            retired: None,
             tell: Box::new(drop),
         }
     }
@@ -169,7 +173,8 @@ struct Rebuild {
 impl Rebuild {
     async fn open(config: Config, secrets: &Secrets) -> Result<Rebuild> {
         let network = Network::new(secrets);
-        let mut nodes = Nodes::at(&network, &config.nodes).await?;
+        let named = config.consent.retired.as_deref();
+        let mut nodes = Nodes::at(&network, &config.nodes, named.unwrap_or_default()).await?;
         let cluster = Some(nodes.high_water_mark.cluster);
         let mut remains = Remains::open_unless_of_another(&config.ledger, cluster).await?;
         if remains.was_migrated {
@@ -181,12 +186,20 @@ impl Rebuild {
         let resumed = earlier.is_some();
         let is_the_same_list = earlier.as_ref().is_some_and(|it| it.nodes == nodes.fingerprints());
         let mut progress = earlier.unwrap_or_else(|| Progress {
-            sources: Some(fleet::sources(&nodes, &remains)),
+            sources: Some(retired::sources(&nodes, &remains)),
             ..Progress::new(&nodes, coverage::presume(&nodes, &remains))
         });
         nodes.high_water_mark = progress.high_water_mark;
 
         let backup = fleet::backup(&nodes, &remains)?;
+        if named.is_none() && !resumed {
+            retired::check_known(&nodes, &remains)?;
+        }
+        let settings = backup.map_or(config.settings, |old| old.settings);
+        let whose = match backup.is_none_or(Fleet::awaits_settings) {
+            true => "Until a coordinator is given others, the settings are",
+            false => "The settings are the backup's:",
+        };
         let (has_backup, keys) = (backup.is_some(), fleet::keys(&nodes, backup, secrets));
         // What was given up for this very list needs no leave again.
         let have_passed = is_the_same_list && progress.stage.replaces();
@@ -242,9 +255,9 @@ impl Rebuild {
                  them again, begin with a backup from before that, or with an empty database"
             ));
         }
+        (config.consent.tell)(format!("{whose} {settings}"));
         let edits_bytes = remains.edits_bytes().await?;
-        let fleet =
-            fleet::recover(&nodes, &progress, &remains, config.settings, secrets, edits_bytes)?;
+        let fleet = fleet::recover(&nodes, &progress, &remains, settings, secrets, edits_bytes)?;
         let (client, to_read) = (Client::new(network, &[], 1 << 30), fleet.to_read(remains.now));
         let page = 2 * to_read.settings.page_size.extents();
         client.assume(View {
@@ -591,11 +604,11 @@ impl Rebuild {
         }
         for name in &fleet.presumed_retired {
             (consent.tell)(format!(
-                "{name} has no shard, and its version kept no note of whether it had retired. It counts \
-                 as retired: `shardtide retire --undo {name}` if it is to stay"
+                "{name} has no shard, and nothing shows whether it had retired. It counts as \
+                 retired: `shardtide retire --undo {name}` if it is to stay"
             ));
         }
-        if nodes.all.iter().all(|node| node.memo == Memo::default()) {
+        if !nodes.have_memos() && consent.retired.is_none() {
             let what = "These nodes have kept no note of who had retired since the backup, so any \
                         may get shards again. Erase none until `status` offers it anew";
             (consent.tell)(what.into());
@@ -618,6 +631,7 @@ impl Rebuild {
             lacks_edits,
             has_every_revocation: progress.has_a_record
                 && !lacks_edits
+                && !progress.has_lost_tokens
                 && progress.tokens_from.is_none(),
             access,
             kept_seconds: kept_for.as_secs(),

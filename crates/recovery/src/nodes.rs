@@ -1,6 +1,7 @@
 //! Asking the nodes who they are, and which slices they have.
 
 use std::{
+    cmp::Reverse,
     collections::{BTreeMap, BTreeSet},
     time::Duration,
 };
@@ -48,8 +49,9 @@ pub struct Node {
     pub disk: Option<DiskId>,
     pub disk_rate: Option<u64>,
     pub last_edit: RowId,
-    /// Another data directory of its name is earlier in the list, or has not retired. It is only read from,
-    /// and is no member of the new fleet.
+    /// By its own memo, by those of the others that have its secret as ended, or by the operator's word.
+    pub has_retired: bool,
+    /// It has retired, and another data directory has its name. So it is no member of the new fleet.
     pub is_extra: bool,
     peer: Peer,
 }
@@ -100,33 +102,110 @@ pub struct SliceCopy {
     pub bytes: u64,
 }
 
+/// What is in the memos of over a third of the nodes that hold slivers, in the order found. So no one
+/// node can add to it, and many may be out of date. Each memo comes with whether its node has any.
+fn remembered<T: Copy + Ord, I: IntoIterator<Item = T>>(
+    mut memos: Vec<(&Memo, bool)>,
+    of: impl Fn(&Memo) -> I,
+) -> Vec<T> {
+    let is_empty = memos.iter().all(|(_, has_any)| !has_any);
+    memos.retain(|(memo, has_any)| (is_empty || *has_any) && !memo.keys.is_empty());
+    let (mut counts, mut found) = (BTreeMap::<T, usize>::new(), vec![]);
+    for (memo, _) in &memos {
+        let mut counted = BTreeSet::new();
+        for item in of(memo).into_iter().filter(|&it| counted.insert(it)) {
+            let count = counts.entry(item).or_default();
+            *count += 1;
+            if *count == memos.len() / 3 + 1 {
+                found.push(item);
+            }
+        }
+    }
+    found
+}
+
+/// From one of the listed addresses.
+struct Answer<'a> {
+    address: &'a String,
+    inventory: Inventory,
+    serial: Option<Serial>,
+    peer: Peer,
+    has_retired: bool,
+}
+
+fn note_retired(answers: &mut [Answer], named: &[String]) -> Result<()> {
+    let memos = answers.iter().map(|it| (&it.inventory.memo, !it.inventory.slices.is_empty()));
+    let ended = BTreeSet::from_iter(remembered(memos.collect(), |memo| memo.ended.serials.clone()));
+    for it in &mut *answers {
+        it.has_retired =
+            it.inventory.memo.has_retired || it.serial.is_some_and(|it| ended.contains(&it));
+    }
+    for word in named {
+        let is_meant = |it: &&mut Answer| [it.address, &it.inventory.profile.name].contains(&word);
+        match &mut Vec::from_iter(answers.iter_mut().filter(is_meant))[..] {
+            [one] => one.has_retired = true,
+            [] => bail!("nothing was changed: --retired has {word}, which is no listed node"),
+            _ => bail!(
+                "nothing was changed: several nodes are called {word}; give --retired an address"
+            ),
+        }
+    }
+    Ok(())
+}
+
+/// One directory of each name, and then the others. Those must have retired: which of two is to stay
+/// can't be guessed, since the one that was last in use may be an empty mount point.
+fn members_first(mut answers: Vec<Answer>) -> Result<Vec<Answer>> {
+    answers.sort_by_cached_key(|Answer { inventory: it, has_retired, .. }| {
+        (it.profile.name.clone(), *has_retired, Reverse((it.memo.epoch, it.memo.commit_number)))
+    });
+    let (mut places, mut undecided) = (vec![], vec![]);
+    for same in answers.chunk_by(|a, b| a.inventory.profile.name == b.inventory.profile.name) {
+        places.extend(0..same.len());
+        let [first, _, ..] = same else { continue };
+        let (name, disks) =
+            (&first.inventory.profile.name, same.iter().map(|it| it.inventory.disk));
+        ensure!(
+            BTreeSet::from_iter(disks.flatten()).len() == same.len(),
+            "two of the addresses have the data directory of {name}, or copies of it"
+        );
+        ensure!(
+            same.iter().all(|it| it.inventory.high_water_mark.is_some()),
+            "nothing was changed: one of the nodes called {name} is empty; leave it out"
+        );
+        let describe = |Answer { address, inventory: it, .. }: &Answer| {
+            let bytes: u64 = it.slices.iter().map(|slice| slice.bytes).sum();
+            format!("at {address} (last in epoch {}, with {bytes} bytes)", it.memo.epoch)
+        };
+        let staying = Vec::from_iter(same.iter().filter(|it| !it.has_retired).map(describe));
+        undecided.extend((staying.len() > 1).then(|| format!("{name} {}", staying.join(" and "))));
+    }
+    ensure!(
+        undecided.is_empty(),
+        "nothing was changed: only one data directory of a name can stay, and there are {}. Give \
+         --retired the address of each that had retired, or is not to stay. It is still read",
+        undecided.join(", and ")
+    );
+    let mut answers = Vec::from_iter(places.into_iter().zip(answers));
+    answers.sort_by_key(|(place, _)| *place);
+    Ok(answers.into_iter().map(|(_, answer)| answer).collect())
+}
+
 impl Nodes {
-    pub async fn at(network: &Network, addresses: &[String]) -> Result<Nodes> {
-        let mut listed = BTreeSet::new();
-        let answers = addresses.iter().filter(|&it| listed.insert(it)).map(async |address| {
+    /// The operator says that those with the names or addresses in `retired` have retired. Nothing
+    /// depends on the order of either list.
+    pub async fn at(network: &Network, addresses: &[String], retired: &[String]) -> Result<Nodes> {
+        let asked = BTreeSet::from_iter(addresses).into_iter().map(async |address| {
             let peer = network.peer(address);
-            (address, take_inventory(&peer).await, peer)
+            let (inventory, serial) =
+                take_inventory(&peer).await.map_err(|why| format!("{address}: {why}"))?;
+            Ok::<_, String>(Answer { address, inventory, serial, peer, has_retired: false })
         });
-        // By how many of that name have come before, and the name.
-        let (mut inventories, mut silent) = (BTreeMap::<_, (Inventory, _, _)>::new(), vec![]);
-        let mut answers = join_all(answers).await;
-        // A retired node's name is free, so the other of that name is the one to stay.
-        answers.sort_by_key(|(_, answer, _)| answer.as_ref().is_ok_and(|it| it.0.memo.has_retired));
-        for (address, answer, peer) in answers {
+        let (mut answers, mut silent) = (Vec::<Answer>::new(), vec![]);
+        for answer in join_all(asked).await {
             match answer {
-                Ok((inventory, serial)) => {
-                    let mut key = (0, inventory.profile.name.clone());
-                    while let Some((other, ..)) = inventories.get(&key) {
-                        let name = &key.1;
-                        ensure!(
-                            other.disk.zip(inventory.disk).is_some_and(|(one, other)| one != other),
-                            "two of the addresses have the data directory of {name}, or copies of it"
-                        );
-                        key.0 += 1;
-                    }
-                    inventories.insert(key, (inventory, serial, peer));
-                }
-                Err(why) => silent.push(format!("{address}: {why}")),
+                Ok(answer) => answers.push(answer),
+                Err(why) => silent.push(why),
             }
         }
         ensure!(
@@ -140,32 +219,29 @@ impl Nodes {
         let is_unused = |it: &Inventory| {
             it.high_water_mark.is_none_or(|mark| mark.is_unused(!it.slices.is_empty()))
         };
-        let used = inventories.values().find(|(inventory, ..)| !is_unused(inventory));
-        if let Some(ours) = used.and_then(|(inventory, ..)| inventory.high_water_mark) {
-            for (inventory, ..) in inventories.values_mut().filter(|it| is_unused(&it.0)) {
-                inventory.high_water_mark.take_if(|mark| mark.cluster != ours.cluster);
+        let used = answers.iter().find(|it| !is_unused(&it.inventory));
+        if let Some(ours) = used.and_then(|it| it.inventory.high_water_mark) {
+            for it in answers.iter_mut().filter(|it| is_unused(&it.inventory)) {
+                it.inventory.high_water_mark.take_if(|mark| mark.cluster != ours.cluster);
             }
         }
-        let marks = inventories.values().filter_map(|(inventory, ..)| inventory.high_water_mark);
+        note_retired(&mut answers, retired)?;
+        let marks = answers.iter().filter_map(|it| it.inventory.high_water_mark);
         let newest = marks.max_by_key(|high_water_mark| high_water_mark.commit_number);
         let high_water_mark = newest.context("none of these nodes has ever joined a cluster")?;
         let (all, empty, empty_with_secrets, successors, copies) = Default::default();
         let mut nodes =
             Nodes { high_water_mark, all, empty, empty_with_secrets, successors, copies };
-        for (inventory, serial, peer) in inventories.into_values() {
-            nodes.add(inventory, serial, peer.expecting(serial))?;
-        }
-        let joined = BTreeSet::from_iter(nodes.names());
-        if let Some(name) = nodes.empty.iter().find(|name| joined.contains(name)) {
-            bail!("nothing was changed: one of the nodes called {name} is empty; leave it out");
+        for answer in members_first(answers)? {
+            nodes.add(answer)?;
         }
         for copies in nodes.copies.values_mut() {
-            copies.sort_by_key(|copy| std::cmp::Reverse(copy.primaries));
+            copies.sort_by_key(|copy| Reverse(copy.primaries));
         }
         Ok(nodes)
     }
 
-    fn add(&mut self, inventory: Inventory, serial: Option<Serial>, peer: Peer) -> Result<()> {
+    fn add(&mut self, Answer { inventory, serial, peer, has_retired, .. }: Answer) -> Result<()> {
         let Inventory { profile, high_water_mark, slices, memo, successors, .. } = inventory;
         let Inventory { is_salvaging, disk, disk_rate, last_edit, .. } = inventory;
         let Some(high_water_mark @ HighWaterMark { cluster, epoch, .. }) = high_water_mark else {
@@ -195,8 +271,9 @@ impl Nodes {
             disk,
             disk_rate,
             last_edit,
+            has_retired,
             is_extra,
-            peer,
+            peer: peer.expecting(serial),
         });
         Ok(())
     }
@@ -241,36 +318,28 @@ impl Nodes {
     /// The names of those that have joined, but have no sliver and no memo. So it is with an empty
     /// mount point that has met a restored ledger.
     pub fn blank(&self) -> BTreeSet<&String> {
-        let have_any = BTreeSet::from_iter(self.copies.values().flatten().map(|copy| copy.node));
+        let have_any = self.having_any();
         let is_blank =
             |(id, node): &(_, &Node)| !have_any.contains(id) && node.memo == Memo::default();
         let nodes = (0..).map(NodeId).zip(&self.all);
         nodes.filter(is_blank).map(|(_, node)| &node.profile.name).collect()
     }
 
-    /// What is in the memos of over a third of the nodes that hold slivers, in the order found. So
-    /// no one node can add to it, and many may be out of date.
+    pub fn having_any(&self) -> BTreeSet<NodeId> {
+        self.copies.values().flatten().map(|copy| copy.node).collect()
+    }
+
+    pub fn have_memos(&self) -> bool {
+        self.all.iter().any(|node| node.memo != Memo::default())
+    }
+
+    /// See [`remembered`].
     pub fn remembered<T: Copy + Ord, I: IntoIterator<Item = T>>(
         &self,
         of: impl Fn(&Memo) -> I,
     ) -> Vec<T> {
-        let have_any = BTreeSet::from_iter(self.copies.values().flatten().map(|copy| copy.node));
-        let nodes = (0..).map(NodeId).zip(&self.all);
-        let holders = nodes.filter(|(node, _)| have_any.is_empty() || have_any.contains(node));
-        let memos =
-            Vec::from_iter(holders.map(|(_, it)| &it.memo).filter(|it| !it.keys.is_empty()));
-        let (mut counts, mut found) = (BTreeMap::<T, usize>::new(), vec![]);
-        for memo in &memos {
-            let mut counted = BTreeSet::new();
-            for item in of(memo).into_iter().filter(|&it| counted.insert(it)) {
-                let count = counts.entry(item).or_default();
-                *count += 1;
-                if *count == memos.len() / 3 + 1 {
-                    found.push(item);
-                }
-            }
-        }
-        found
+        let (have_any, nodes) = (self.having_any(), (0..).map(NodeId).zip(&self.all));
+        remembered(nodes.map(|(id, node)| (&node.memo, have_any.contains(&id))).collect(), of)
     }
 
     /// Those of which any node has anything.
@@ -302,13 +371,15 @@ impl Nodes {
     /// Otherwise only a rebuild stores or deletes there, so what a rebuild has learned of it stays true.
     /// One that is not salvaging has a second, since it may list more than it did then.
     pub fn fingerprints(&self) -> BTreeSet<u64> {
-        let fingerprint = |Node { profile, high_water_mark: mark, disk, is_extra, .. }: &Node| {
-            let HighWaterMark { cluster, commit_number, .. } = mark;
-            let text = format!("{cluster} {commit_number} {} {disk:?} {is_extra}", profile.name);
-            u64::from_le_bytes(
-                *blake3::hash(text.as_bytes()).as_bytes().first_chunk().expect("32 bytes"),
-            )
-        };
+        let fingerprint =
+            |Node { profile, high_water_mark: mark, disk, has_retired, .. }: &Node| {
+                let HighWaterMark { cluster, commit_number, .. } = mark;
+                let text =
+                    format!("{cluster} {commit_number} {} {disk:?} {has_retired}", profile.name);
+                u64::from_le_bytes(
+                    *blake3::hash(text.as_bytes()).as_bytes().first_chunk().expect("32 bytes"),
+                )
+            };
         let settled = self.all.iter().filter(|node| !node.is_salvaging);
         self.all.iter().map(fingerprint).chain(settled.map(|node| !fingerprint(node))).collect()
     }

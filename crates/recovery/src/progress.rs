@@ -7,8 +7,8 @@ use std::{
 
 use ledger::Found;
 use protocol::{
-    CommitNumber, ContentId, Extent, HighWaterMark, Lease, PublicKey, Serial, Spared, StripeId,
-    Volume, catalog::Name, edits::RowId,
+    CommitNumber, ContentId, DiskId, Extent, HighWaterMark, Lease, PublicKey, Serial, Spared,
+    StripeId, Volume, catalog::Name, edits::RowId,
 };
 use serde::{Deserialize, Serialize};
 
@@ -57,7 +57,7 @@ pub struct Progress {
     /// By the record of edits.
     #[serde(default)]
     pub retired: BTreeSet<Serial>,
-    /// The [sources](crate::fleet::sources). A run of a version that knew of none is not resumed.
+    /// The [sources](crate::retired::sources). A run of a version that knew of none is not resumed.
     #[serde(default)]
     pub sources: Option<BTreeSet<String>>,
     /// Those that have a stripe that is too weak without them.
@@ -112,6 +112,12 @@ pub struct Progress {
     /// Some volume lacks more than f shards.
     #[serde(default)]
     pub is_beyond_f: bool,
+    /// The data directories that are to leave, by the record of edits.
+    #[serde(default)]
+    pub retired_disks: BTreeSet<DiskId>,
+    /// An earlier rebuild may have dropped some.
+    #[serde(default)]
+    pub has_lost_tokens: bool,
 }
 
 /// What a rebuild has had to give up, apart from fragments.
@@ -216,6 +222,8 @@ impl Progress {
             refuted: BTreeSet::new(),
             unanswered: BTreeSet::new(),
             is_beyond_f: false,
+            retired_disks: BTreeSet::new(),
+            has_lost_tokens: false,
         }
     }
 
@@ -238,6 +246,8 @@ impl Progress {
             has_edits: self.has_edits,
             gap: self.gap,
             retired: self.retired,
+            retired_disks: self.retired_disks,
+            has_lost_tokens: self.has_lost_tokens,
             sources: self.sources,
             lacks_edits: self.lacks_edits,
             has_a_record: self.has_a_record,
@@ -254,7 +264,7 @@ impl Progress {
     }
 
     pub fn is_source(&self, node: &Node) -> bool {
-        node.is_extra || self.sources.as_ref().is_some_and(|it| it.contains(&node.profile.name))
+        node.has_retired || self.sources.as_ref().is_some_and(|it| it.contains(&node.profile.name))
     }
 
     pub fn count(&mut self, page: &Found) {

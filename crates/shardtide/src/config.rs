@@ -11,11 +11,11 @@ use toml::{Table, Value};
 
 use crate::failure::usage;
 
-static KEYS: OnceLock<BTreeSet<String>> = OnceLock::new();
+static GIVEN: OnceLock<BTreeSet<String>> = OnceLock::new();
 
-/// Whether the file has this key.
-pub fn has(key: &str) -> bool {
-    KEYS.get().is_some_and(|keys| keys.contains(key))
+/// Whether the command has this flag from the file, the environment or the command line.
+pub fn is_given(key: &str) -> bool {
+    GIVEN.get().is_some_and(|keys| keys.contains(key))
 }
 
 /// Parses the command line, and exits if it is wrong or asks for help.
@@ -27,16 +27,22 @@ pub fn parse<T: Parser>() -> Result<T> {
         .help("Take flags from a file, such as `data-dir = \"/srv/shardtide\"`")
         .display_order(usize::MAX)
         .global(true);
-    let mut command = T::command().arg(flag);
+    let (mut command, mut given) = (T::command().arg(flag), BTreeSet::new());
     if let Some(path) = named_file() {
         command = read(Path::new(&path))
             .and_then(|table| check_role(&command, &table).map(|()| table))
             .and_then(|table| without_overruled(&command, table))
-            .inspect(|table| _ = KEYS.set(table.keys().cloned().collect()))
+            .inspect(|table| given.extend(table.keys().cloned()))
             .and_then(|table| apply(command, &table))
             .map_err(|why| usage(format!("{path}: {why:#}")))?;
     }
-    Ok(T::from_arg_matches(&command.get_matches()).unwrap_or_else(|error| error.exit()))
+    let matches = command.get_matches();
+    if let Some((_, own)) = matches.subcommand() {
+        let ids = own.ids().filter(|id| own.value_source(id.as_str()) > Some(DefaultValue));
+        given.extend(ids.map(|id| id.as_str().replace('_', "-")));
+    }
+    GIVEN.get_or_init(|| given);
+    Ok(T::from_arg_matches(&matches).unwrap_or_else(|error| error.exit()))
 }
 
 /// A role's file is its own, so a setting that the role would ignore is a mistake. Other commands

@@ -25,7 +25,7 @@ pub enum Command {
     ///
     /// Stop every process first, then start only the nodes. Afterwards start the rest.
     /// If it is interrupted, run it again, and it goes on from where it was.
-    Rebuild(Rebuild),
+    Rebuild(Box<Rebuild>),
     /// What a coordinator starts, to write to SQLite for it
     #[command(hide = true)]
     Writer,
@@ -56,6 +56,10 @@ pub struct Rebuild {
     /// Go on though the nodes' record of edits doesn't reach back to the backup. Older tokens are dropped
     #[arg(long)]
     abandon_edits: bool,
+    /// Listed nodes that had retired, by name or address, or `none`. They are only read from. It asks
+    /// for this if it can't tell
+    #[arg(long, value_name = "NODE", value_delimiter = ',')]
+    retired: Option<Vec<String>>,
     #[command(flatten)]
     output: Output,
     #[command(flatten, next_help_heading = "If there is no backup")]
@@ -80,6 +84,7 @@ impl Command {
             blobs: flags.abandon_blobs,
             volumes: flags.abandon_volumes.into_iter().map(Volume).collect(),
             edits: flags.abandon_edits,
+            retired: flags.retired.map(|all| if all == ["none"] { vec![] } else { all }),
             tell: Box::new(move |text| line.suspend(|| _ = writeln!(io::stderr(), "{text}."))),
         };
         let report = match (flags.dir, flags.ledger, flags.secret_file) {

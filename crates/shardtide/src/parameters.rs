@@ -4,7 +4,10 @@ use std::{str::FromStr, time::Duration};
 
 use anyhow::Result;
 use bytesize::ByteSize;
-use protocol::{Code, Quorum, Scheme, fleet::Settings};
+use protocol::{
+    Code, Quorum, Scheme,
+    fleet::{Fleet, Settings},
+};
 use serde::{Deserialize, Serialize};
 
 use crate::{config, failure::usage};
@@ -43,9 +46,12 @@ impl ClusterParameters {
         Ok((code.with_stripe_size(self.stripe_size), settings))
     }
 
-    /// Refuses a setting of the `--config` file that the ledger would overrule. The repair rate there
-    /// is only the first, since a command changes it.
-    pub fn check_file(self, given: Settings, (code, kept): (Code, Settings)) -> Result<()> {
+    /// Refuses a flag or a key of the `--config` file that the ledger would overrule. A command changes
+    /// the repair rate, so the one that the cluster began with will do too.
+    pub fn check_given(self, given: Settings, fleet: &Fleet) -> Result<()> {
+        let (code, kept) = (fleet.code, fleet.settings);
+        let has_had_rate = given.repair_rate == kept.repair_rate
+            || fleet.first_repair_rate.is_none_or(|first| first == given.repair_rate);
         let time = |it| format!("\"{}\"", humantime::format_duration(it));
         let name =
             if code.scheme().column().is_some() { CodeName::Grid } else { CodeName::Redstuff };
@@ -61,18 +67,34 @@ impl ClusterParameters {
             ("dead-after", given.dead_after == kept.dead_after, time(kept.dead_after)),
             ("delete-after", given.delete_after == kept.delete_after, time(kept.delete_after)),
             ("auto-epoch", given.auto_epoch == kept.auto_epoch, schedule),
+            ("repair-rate", has_had_rate, format!("\"{}\"", RepairRate(kept.repair_rate))),
         ];
-        let overruled = all.iter().filter(|(key, is_same, _)| !is_same && config::has(key));
+        let overruled = all.iter().filter(|(key, is_same, _)| !is_same && config::is_given(key));
         let overruled = Vec::from_iter(overruled.map(|(key, _, kept)| format!("{key} = {kept}")));
         if overruled.is_empty() {
             return Ok(());
         }
         Err(usage(format!(
-            "the ledger has {}, which can't be changed. Give the --config file the same, or leave \
-             that out of it",
+            "the ledger has {}, which can't be changed by a coordinator's flags or --config file. Give it \
+             the same, or leave that out",
             overruled.join(", ")
         )))
     }
+}
+
+/// Puts those of these settings that are no defaults in the place of a ledger's, if there are any.
+pub fn given_of(ours: Settings) -> Option<impl Fn(Settings) -> Settings + Copy> {
+    let given = ["repair-rate", "dead-after", "delete-after", "auto-epoch"].map(config::is_given);
+    given.contains(&true).then_some(move |kept: Settings| {
+        let [rate, dead, delete, auto] = given.map(|is_given| if is_given { ours } else { kept });
+        Settings {
+            repair_rate: rate.repair_rate,
+            dead_after: dead.dead_after,
+            delete_after: delete.delete_after,
+            auto_epoch: auto.auto_epoch,
+            ..kept
+        }
+    })
 }
 
 #[derive(Clone, Copy, PartialEq, clap::ValueEnum, Serialize, Deserialize)]

@@ -93,8 +93,8 @@ pub struct Identity {
     /// Only until the memo says that their change has finished, since each mark rewrites them.
     successors: Mutex<Successors>,
     roots_checked: Mutex<CommitNumber>,
-    /// The newest row that the record of edits has been given, and whether that has yet to be saved.
-    last_edit: Mutex<(RowId, bool)>,
+    /// The newest row that the record of edits has been given.
+    last_edit: Mutex<RowId>,
     /// How often that has been withdrawn in this run.
     pub roots_doubted: AtomicU64,
     /// When each file that is set aside is read again.
@@ -153,7 +153,7 @@ impl Identity {
             marks: Mutex::new(marks),
             successors: Mutex::new(successors),
             roots_checked: Mutex::new(roots_checked),
-            last_edit: Mutex::new((last_edit, false)),
+            last_edit: Mutex::new(last_edit),
             roots_doubted: AtomicU64::new(0),
             aside: Mutex::new(aside.map(|name| (name, Backoff::new())).collect()),
         };
@@ -242,14 +242,10 @@ impl Identity {
         if let Some(ours) = self.owner().cluster.filter(|&ours| ours != seen.cluster) {
             return Err(Error::OtherCluster(ours));
         }
-        let has_a_new_edit = std::mem::take(&mut self.last_edit.lock().1);
         if let Some(ours) = self.high_water_mark() {
             (seen.epoch, seen.commit_number) =
                 (seen.epoch.max(ours.epoch), seen.commit_number.max(ours.commit_number));
             if seen == ours {
-                if has_a_new_edit {
-                    self.saved().save(&mut register).ok();
-                }
                 return Ok(());
             }
         }
@@ -273,13 +269,17 @@ impl Identity {
     }
 
     pub fn last_edit(&self) -> RowId {
-        self.last_edit.lock().0
+        *self.last_edit.lock()
     }
 
-    /// It is saved with the next mark, so that an edit takes no further sync.
+    /// Only once the row is durable, or a power cut could leave every node naming one that none has. If
+    /// the disk doesn't take this, the next mark has it.
     pub fn note_edit(&self, row: RowId) {
-        let mut last = self.last_edit.lock();
-        *last = (row, true).max(*last);
+        let mut register = self.register.lock();
+        if row > self.last_edit() {
+            *self.last_edit.lock() = row;
+            self.saved().save(&mut register).ok();
+        }
     }
 
     pub fn save_again(&self) -> io::Result<()> {

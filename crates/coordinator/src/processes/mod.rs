@@ -100,15 +100,25 @@ impl Coordinator {
             heard.extend(just_heard(ProcessRole::Coordinator, announce));
             heard
         };
-        let keep_current = async {
+        let pause = || sleep(2 * self.fleet().settings.heartbeat());
+        // Apart from the rest, or a standby that is away would make this coordinator seem dead.
+        let cascaded = Mutex::new(vec![]);
+        let look_further = async {
             loop {
-                let standbys = self.ledger.reader().standbys().await.ok();
-                self.pool(news(false), standbys).await.ok();
-                let heartbeat = self.ledger.cache().view().fleet.settings.heartbeat();
-                sleep(2 * heartbeat).await;
+                let found = self.ledger.reader().standbys_of_standbys().await;
+                *cascaded.lock() = found;
+                pause().await;
             }
         };
-        stop.run_until_cancelled(keep_current).await;
+        let keep_current = async {
+            loop {
+                let cascaded = cascaded.lock().clone();
+                let standbys = self.ledger.reader().standbys(cascaded).await.ok();
+                self.pool(news(false), standbys).await.ok();
+                pause().await;
+            }
+        };
+        stop.run_until_cancelled(async { tokio::join!(keep_current, look_further) }).await;
         timeout(GOODBYE_WITHIN, self.pool(news(true), None)).await.ok();
     }
 

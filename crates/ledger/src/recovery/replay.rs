@@ -6,7 +6,7 @@
 use std::{collections::BTreeMap, time::Duration};
 
 use protocol::{
-    CommitNumber, ContentId, Grant, TokenHash,
+    CommitNumber, ContentId,
     catalog::Bucket,
     edits::{Outcome, Row, RowId},
 };
@@ -16,7 +16,7 @@ use sqlx::{query, query_as, query_scalar};
 use super::{Remains, claims::VOID, replace::HOLDER};
 use crate::{
     Prefetch, Result, Text, Txn, decode,
-    edits::{has_a_token, id_or_first, page_of, row_after},
+    edits::{has_a_token, id_or_first, page_of},
     objects::first_object_in,
     sql::sql,
     walk::{beyond, path},
@@ -96,23 +96,6 @@ impl Remains {
         Ok(BTreeMap::from_iter(rows.map(|row| (row.id, row))).into_values().collect())
     }
 
-    /// Those in the ledger's own rows, from one on and up to another. An earlier rebuild's gap may
-    /// end before this backup does.
-    async fn grants_between(&mut self, from: RowId, end: RowId) -> Result<Vec<(TokenHash, Grant)>> {
-        let before = RowId(u128::from_be_bytes(from.0).saturating_sub(1).to_be_bytes());
-        let (mut after, mut grants) = (before, vec![]);
-        while after < end {
-            let rows = self.edits_after(after).await?;
-            after = rows.last().map_or(end, |last| last.id);
-            for outcome in rows.into_iter().filter(|it| it.id <= end).flat_map(|it| it.outcomes) {
-                if let Outcome::Granted { token, grant } = outcome {
-                    grants.push((token, grant));
-                }
-            }
-        }
-        Ok(grants)
-    }
-
     /// Replays these rows, which are [those that follow](Remains::rows_after) `after`, and adds them
     /// to the ledger's record.
     pub async fn replay(
@@ -123,17 +106,9 @@ impl Remains {
         progress: &impl Serialize,
     ) -> Result<()> {
         let start = self.edits_vouched().await?;
-        let kept = match tokens_from.filter(|_| after.is_none()) {
-            Some(from) => Some(self.grants_between(from, start).await?),
-            None => None,
-        };
         let mut txn = self.begin().await?;
-        if let Some(kept) = kept {
-            let had = txn.access().clone();
-            txn.access_mut().drop_tokens();
-            for (token, grant) in kept.into_iter().filter(|(token, _)| had.has(*token)) {
-                txn.access_mut().replay_grant(token, grant);
-            }
+        if tokens_from.is_some() && after.is_none() {
+            txn.access_mut().keep_only(&Default::default());
         }
         let (after, end) = (after.unwrap_or(start), rows.last().map(|row| row.id));
         let outcomes = rows.iter().flat_map(|row| &row.outcomes);
@@ -143,7 +118,8 @@ impl Remains {
             }
             _ => None,
         }));
-        for Row { id, outcomes, .. } in rows {
+        for Row { id, outcomes, tokens, .. } in rows {
+            tokens.iter().for_each(|tokens| txn.access_mut().keep_only(tokens));
             for outcome in outcomes {
                 if Some(id) >= tokens_from || !matches!(outcome, Outcome::Granted { .. }) {
                     txn.replay(outcome, how).await?;
@@ -156,14 +132,13 @@ impl Remains {
             return self.commit(txn, progress).await;
         }
         txn.drop_void_holds(how).await?;
-        if let Some(from) = tokens_from {
+        if tokens_from.is_some() {
             let previous = match gap {
                 // No row shows this gap yet. One that follows none does, to any later rebuild.
                 Some(RowId::MAX) => after.next(host::now()),
                 _ => txn.newest_edit().await?.unwrap_or_default(),
             };
-            let row = row_after(previous);
-            txn.insert_row(Row { tokens_from: Some(from.min(row.id)), ..row }).await?;
+            txn.record_tokens(previous).await?;
         }
         self.commit(txn, progress).await
     }

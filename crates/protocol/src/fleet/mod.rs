@@ -22,6 +22,7 @@ mod word;
 
 use std::{
     collections::{BTreeMap, BTreeSet},
+    fmt,
     time::Duration,
 };
 
@@ -35,7 +36,7 @@ pub use roll::{Ended, Roll};
 pub use schedule::Trigger;
 use serde::{Deserialize, Serialize};
 pub use space::Usage;
-pub use strangers::{OTHER_CLUSTER, Stranger};
+pub use strangers::{OTHER_CLUSTER, OTHER_FOUNDED_CLUSTER, Stranger};
 pub use word::Word;
 
 use crate::{
@@ -92,6 +93,12 @@ pub struct Fleet {
     /// How many blobs a rebuild has given up, that have been neither uploaded again nor deleted.
     #[serde(default)]
     pub lost_blobs: u64,
+    /// The [`Settings::repair_rate`] that it was made with, if that is known.
+    #[serde(default)]
+    pub first_repair_rate: Option<Option<u64>>,
+    /// See [`Fleet::awaits_settings`].
+    #[serde(default)]
+    pub settings_are_chosen: bool,
 }
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Hash, Serialize, Deserialize)]
@@ -112,6 +119,20 @@ impl Settings {
     /// Often enough that a few lost heartbeats don't make a node dead.
     pub fn heartbeat(&self) -> Duration {
         (self.dead_after / 8).clamp(Duration::from_millis(100), Duration::from_secs(1))
+    }
+}
+
+impl fmt::Display for Settings {
+    fn fmt(&self, f: &mut fmt::Formatter) -> fmt::Result {
+        let time = |it| humantime::format_duration(it).to_string();
+        let (dead_after, delete_after) = (time(self.dead_after), time(self.delete_after));
+        let auto_epoch = self.auto_epoch.map_or("never".into(), time);
+        let repair_rate = self.repair_rate.map_or("auto".into(), |it| it.to_string());
+        write!(
+            f,
+            "dead-after {dead_after}, delete-after {delete_after}, auto-epoch {auto_epoch} and \
+             repair-rate {repair_rate}"
+        )
     }
 }
 
@@ -343,7 +364,14 @@ impl Fleet {
             spared: Spared::default(),
             spared_since: Duration::ZERO,
             lost_blobs: 0,
+            first_repair_rate: Some(settings.repair_rate),
+            settings_are_chosen: true,
         }
+    }
+
+    /// A rebuild with no backup may have made them up. So the first coordinator that is given any decides.
+    pub fn awaits_settings(&self) -> bool {
+        !self.settings_are_chosen && self.history.last_rebuild() > CommitNumber(0)
     }
 
     pub fn member(&self, node: NodeId) -> &Member {

@@ -8,7 +8,12 @@ use std::collections::BTreeSet;
 use serde::{Deserialize, Serialize};
 
 use super::{Fleet, Member};
-use crate::{DiskId, NodeId, NodeIdentity, Serial, edits::Retirement, encoding, report::NodeState};
+use crate::{
+    DiskId, NodeId, NodeIdentity, Serial,
+    edits::{Leaver, Retirement},
+    encoding,
+    report::NodeState,
+};
 
 /// What nodes know of each other's secrets.
 #[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
@@ -81,6 +86,20 @@ impl Fleet {
             (&ending(self) - &ending(old), &self.serials(false) & &old.serials(true));
         let retirement = |&serial| Retirement { serial, is_undone: undone.contains(&serial) };
         done.union(&undone).map(retirement).collect()
+    }
+
+    /// A directory whose name has passed to another stays retired.
+    pub fn leavers_since(&self, old: &Fleet) -> Vec<Leaver> {
+        let disks = |fleet: &Fleet, leaving| {
+            let members = fleet.members.iter().filter(|it| it.leaving == leaving);
+            BTreeSet::from_iter(members.filter_map(|it| it.disk))
+        };
+        let were_leaving = disks(old, true);
+        let (done, undone) =
+            (&disks(self, true) - &were_leaving, &disks(self, false) & &were_leaving);
+        done.union(&undone)
+            .map(|&disk| Leaver { disk, is_undone: undone.contains(&disk) })
+            .collect()
     }
 
     fn serials(&self, leaving: bool) -> BTreeSet<Serial> {

@@ -14,6 +14,9 @@ use crate::{ClusterId, Epoch};
 pub const OTHER_CLUSTER: &str = "the coordinators' ledger is empty or another cluster's; bring this \
                                  cluster's back, or if it is lost, run `shardtide ledger rebuild`";
 
+/// How that begins for a node with data, if the ledger has had a committee. The node waits all the same.
+pub const OTHER_FOUNDED_CLUSTER: &str = "this node's data directory belongs to cluster";
+
 /// Any one is evidence enough, and the fleet must stay small.
 const MOST: usize = 4;
 const NAME_CHARS: usize = 100;
@@ -21,7 +24,7 @@ const NAME_CHARS: usize = 100;
 /// So that one which keeps calling doesn't keep the fleet changing.
 const NOTED_EVERY: Duration = Duration::from_secs(3600);
 
-/// A node that is refused ends, and may not call again.
+/// A node that is refused may be stopped, and not call again.
 const SHOWN_FOR: Duration = Duration::from_secs(7 * 24 * 3600);
 
 #[derive(Clone, Debug, PartialEq, Eq, Hash, Serialize, Deserialize)]

@@ -480,6 +480,26 @@ async fn a_token_that_one_rebuild_has_dropped_does_not_come_back_in_the_next() {
     assert_eq!(rig.tokens(&["stolen", "new"]).await, ["new"]);
 }
 
+#[tokio::test(flavor = "multi_thread")]
+async fn nor_does_one_that_an_earlier_versions_rebuild_has_dropped() {
+    let db = Scratch::sqlite();
+    let rig = Rig::start(&db).await;
+    rig.edit(&[Create("eve", "stolen"), Create("ada", "kept")]).await;
+    rig.back_up().await;
+    let upgrade = rig.ask(|txn| {
+        Box::pin(async move {
+            txn.access_mut().keep_only(&[TokenHash::of("kept")].into());
+            txn.fleet_mut().history.has_noted_tokens = false;
+            txn.note_tokens(txn.commit_number()).await
+        })
+    });
+    upgrade.await;
+    rig.edit(&[]).await;
+    db.restore();
+    rig.rebuild(Consent::default()).await.unwrap();
+    assert_eq!(rig.tokens(&["stolen", "kept"]).await, ["kept"]);
+}
+
 /// With a name whose rows are signed under a secret that neither the backup nor the file has.
 async fn with_rows_under_another_secret(db: &Scratch) -> (Rig<'_>, Secret) {
     let (rig, other) = (Rig::start(db).await, Secret([6; 32]));
@@ -696,7 +716,6 @@ async fn nodes_that_can_not_give_the_last_rows_that_they_have_stored_count_as_mi
         for page in rig.pages_of(&[edit], SECRET).await {
             rig.archive.stores.iter().for_each(|it| it.add_edits(page.clone()).unwrap());
         }
-        rig.archive.set_commit_number(1);
     };
     store_everywhere(Put("a", 0)).await;
     rig.back_up().await;
@@ -758,6 +777,22 @@ async fn a_condition_that_only_a_loss_made_true_replaces_no_confirmed_put(db: &S
             db.restore();
         }
     }
+}
+
+/// The nodes' record doesn't reach back to the beginning, as in any cluster that is over a month old.
+#[tokio::test(flavor = "multi_thread")]
+async fn nor_does_it_after_a_gap() {
+    let db = Scratch::sqlite();
+    let rig = Rig::start(&db).await;
+    rig.pages_of(&[Put("old", 2)], SECRET).await;
+    rig.edit(&[Put("b", 2)]).await;
+    rig.back_up().await;
+    rig.edit(&[Put("a", 0)]).await;
+    db.restore();
+    rig.edit(&[PutIfAbsent("a", 1)]).await;
+    db.lose();
+    rig.rebuild(Consent::default()).await.unwrap();
+    rig.assert_names(&[("a", Some(0)), ("b", Some(2)), ("old", None)]).await;
 }
 
 /// The backup has the row from which the other history has branched off, and later ones.
@@ -836,6 +871,9 @@ async fn a_token_that_was_made_after_one_rebuilds_gap_outlasts_the_next_from_a_b
     let rig = Rig::start(&db).await;
     rig.pages_of(&[Create("eve", "older")], SECRET).await;
     rig.edit(&[Create("ada", "newer")]).await;
+    // As if a month had passed.
+    rig.edit(&[Put("a", 0)]).await;
+    db.execute("DELETE FROM edits WHERE id < (SELECT max(id) FROM edits)");
     rig.back_up().await;
     db.lose();
     for _ in 0..2 {
@@ -861,6 +899,22 @@ async fn after_a_gap_the_refusal_says_that_a_missing_blob_may_have_been_deleted(
     // The leave of a run that was refused doesn't last.
     let refusal = rig.rebuild(losing_blobs()).await.unwrap_err();
     assert!(refusal.contains("--abandon-edits"), "{refusal}");
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn a_blob_that_was_deleted_in_a_gap_is_not_called_lost() {
+    let db = Scratch::sqlite();
+    let rig = Rig::start(&db).await;
+    rig.edit(&[Put("a", 0)]).await;
+    rig.back_up().await;
+    rig.pages_of(&[Delete("a"), ReleaseAll(0)], SECRET).await;
+    rig.edit(&[Put("b", 1)]).await;
+    for place in 0..STRIPES_A_BLOB {
+        remove(&rig.archive, stripe_id(0, place)).await;
+    }
+    db.restore();
+    let outcome = rig.rebuild(abandoning()).await;
+    testkit::known_bug::expect_failure("upgrading-3", "--abandon-blobs", || _ = outcome.unwrap());
 }
 
 /// An earlier version's coordinator has started on the backup, and skipped past the real upgrade.

@@ -7,8 +7,12 @@ use store::{Sliver, Store, memory::MemoryDisk};
 
 use crate::{
     archive::{Archive, blob_id, code, encoded, stripe_id},
-    open, rebuild, rebuild_with,
+    open, rebuild, rebuild_with, secrets,
 };
+
+fn having_retired(nodes: &[String]) -> Consent {
+    Consent { retired: Some(nodes.into()), ..Consent::default() }
+}
 
 fn sealed() -> Sealed {
     let manifest = Manifest { id: blob_id(0), size: 100_000, earlier: vec![] };
@@ -102,7 +106,7 @@ async fn a_node_that_has_only_been_replaced_gets_slices_again() {
 
 /// Three disks were away, and the empty mount points have taken an upload under their names.
 #[tokio::test(flavor = "multi_thread")]
-async fn two_directories_of_one_name_are_both_read_and_the_first_stays() {
+async fn two_directories_of_one_name_are_both_read_and_the_operator_says_which_stays() {
     let (mut archive, db) = (Archive::start().await, Scratch::sqlite());
     for node in 0..3 {
         let disk = MemoryDisk::new(9 + node);
@@ -117,7 +121,15 @@ async fn two_directories_of_one_name_are_both_read_and_the_first_stays() {
             store.put(vec![sliver], Purpose::Upload).await.unwrap();
         }
     }
-    let (report, told) = rebuild_with(&db, &archive.addresses, Consent::default()).await.unwrap();
+    let reversed = Vec::from_iter(archive.addresses.iter().rev().cloned());
+    for addresses in [&archive.addresses, &reversed] {
+        let why = rebuild_with(&db, addresses, Consent::default()).await.unwrap_err();
+        assert!(why.contains("--retired") && why.contains(&archive.addresses[4]), "{why}");
+    }
+    let why = rebuild_with(&db, &reversed, having_retired(&["node-0".into()])).await.unwrap_err();
+    assert!(why.contains("several nodes are called node-0"), "{why}");
+    let consent = having_retired(&archive.addresses[4..]);
+    let (report, told) = rebuild_with(&db, &reversed, consent).await.unwrap();
     assert_eq!((report.nodes, report.blobs, report.abandoned.weak_stripes), (4, 2, 0));
     assert!(told.contains(&archive.addresses[4]), "{told}");
     let fleet = open(&db).await.cache().view().fleet.clone();
@@ -170,4 +182,76 @@ async fn but_not_one_that_has_retired_and_left_its_name_to_another() {
     rebuild_with(&db, &addresses, Consent::default()).await.unwrap();
     let fleet = open(&db).await.cache().view().fleet.clone();
     assert!(fleet.members.iter().map(|it| &it.profile.address).eq(&archive.addresses[..4]));
+}
+
+/// A change to that epoch has finished, as those that have memos note.
+fn go_on(stores: &[Store], epoch: u32) {
+    for store in stores {
+        let (epoch, keys) = (Epoch(epoch), vec![protocol::PublicKey([7; 32])]);
+        let mark = protocol::HighWaterMark { epoch, ..store.high_water_mark().unwrap() };
+        store.record_high_water_mark(mark).unwrap();
+        if store.memo() != Memo::default() {
+            let memo = Memo { epoch, finished: epoch, keys, volumes: 16, ..store.memo() };
+            store.record_memo(memo).unwrap();
+        }
+    }
+}
+
+/// It has shard 0 too, and no memo.
+async fn add_predecessor(archive: &mut Archive) -> Store {
+    let store = archive.add_node("gone", MemoryDisk::new(9), 1 << 40).await;
+    let slivers = encoded(&sealed(), stripe_id(0, 0)).into_iter().filter(|it| it.shard == Shard(0));
+    store.put(slivers.collect(), Purpose::Upload).await.unwrap();
+    store.record_high_water_mark(archive.stores[0].high_water_mark().unwrap()).unwrap();
+    store
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn with_no_memos_the_operator_must_say_which_of_two_holders_had_retired() {
+    let (mut archive, db) = (Archive::restart_on(|_| MemoryDisk::new(0)).await, Scratch::sqlite());
+    archive.set_commit_number(1);
+    archive.put(encoded(&sealed(), stripe_id(0, 0))).await;
+    add_predecessor(&mut archive).await;
+    go_on(&archive.stores, 2);
+    let why = rebuild_with(&db, &archive.addresses, Consent::default()).await.unwrap_err();
+    assert!(why.contains("gone, node-0") && why.contains("--retired"), "{why}");
+    let why = rebuild_with(&db, &archive.addresses, having_retired(&["gnoe".into()])).await;
+    assert!(why.unwrap_err().contains("no listed node"));
+    rebuild_with(&db, &archive.addresses, having_retired(&["gone".into()])).await.unwrap();
+    assert_needs_no_retired_node(&db, &archive).await;
+}
+
+/// It was switched off before the upgrade, and no change has finished since.
+#[tokio::test(flavor = "multi_thread")]
+async fn one_with_no_memo_whose_slice_is_in_anothers_gets_none() {
+    let (mut archive, db) = (Archive::start().await, Scratch::sqlite());
+    archive.put(encoded(&sealed(), stripe_id(0, 0))).await;
+    add_predecessor(&mut archive).await;
+    go_on(&archive.stores, 2);
+    let (_, told) = rebuild_with(&db, &archive.addresses, Consent::default()).await.unwrap();
+    assert!(told.contains("retire --undo gone"), "{told}");
+    assert_needs_no_retired_node(&db, &archive).await;
+}
+
+/// It has the join secret, and its memo says that it holds a shard.
+#[tokio::test(flavor = "multi_thread")]
+async fn nor_does_one_that_was_dead_when_it_retired_after_the_backup() {
+    let (mut archive, db) = (Archive::start().await, Scratch::sqlite());
+    archive.put(encoded(&sealed(), stripe_id(0, 0))).await;
+    let gone = add_predecessor(&mut archive).await;
+    let slices = [(vec!["gone".into()], gone.slices())].into();
+    gone.record_memo(Memo { slices, ..Memo::default() }).unwrap();
+    go_on(&archive.stores, 2);
+    go_on(&archive.stores[..4], 3);
+    let fleet = secrets::rebuilt(&db, &archive).await;
+    assert!(fleet.members.iter().all(|it| !it.leaving));
+    open(&db).await.close().await;
+    db.back_up();
+    secrets::decide(&db, |fleet| fleet.set_leaving(&["gone".into()], true).unwrap()).await;
+    secrets::save(&db, &archive).await;
+    for restore in [Scratch::restore, Scratch::lose] {
+        restore(&db);
+        let fleet = secrets::rebuilt(&db, &archive).await;
+        assert!(fleet.has_retired(fleet.find("gone").unwrap()));
+    }
 }

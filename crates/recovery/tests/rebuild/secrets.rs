@@ -28,7 +28,7 @@ fn retire(fleet: &mut Fleet) {
     fleet.set_leaving(&[gone().name], true).unwrap();
 }
 
-async fn decide(db: &Scratch, change: fn(&mut Fleet)) {
+pub async fn decide(db: &Scratch, change: fn(&mut Fleet)) {
     let changed = move |txn: &mut ledger::Txn| {
         change(txn.fleet_mut());
         Ok(())
@@ -36,7 +36,7 @@ async fn decide(db: &Scratch, change: fn(&mut Fleet)) {
     open(db).await.decide(changed).await.unwrap();
 }
 
-async fn rebuilt(db: &Scratch, archive: &Archive) -> Fleet {
+pub async fn rebuilt(db: &Scratch, archive: &Archive) -> Fleet {
     rebuild_with(db, &archive.addresses, Consent::default()).await.unwrap();
     Fleet::clone(&open(db).await.cache().view().fleet)
 }
@@ -70,7 +70,7 @@ async fn the_secret_of_a_node_that_was_left_out_can_join_until_it_is_retired_or_
 }
 
 /// As a gateway does before it answers. Only one node still has the rows.
-async fn save(db: &Scratch, archive: &Archive) {
+pub async fn save(db: &Scratch, archive: &Archive) {
     let ledger = open(db).await;
     let (after, rows, _) =
         ledger.transact(vec![], |txn| txn.unsaved_edits().boxed()).await.unwrap();

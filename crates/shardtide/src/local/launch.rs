@@ -3,16 +3,18 @@
 use std::{
     env,
     fs::{self, File},
+    io::{Read, Seek, SeekFrom},
     path::{Path, PathBuf},
     process::{ExitStatus, Stdio},
     time::Duration,
 };
 
 use anyhow::{Context, Result, bail};
+use protocol::fleet::OTHER_FOUNDED_CLUSTER;
 use tokio::{
     io::{AsyncReadExt, AsyncWriteExt},
     process::{Child, Command},
-    time::{Instant, timeout_at},
+    time::{Instant, sleep, timeout_at},
 };
 
 use super::{cluster_dir::ClusterDir, pid::Pid};
@@ -30,7 +32,8 @@ pub async fn launch(cluster_dir: &mut ClusterDir, indices: &[usize]) -> Result<S
     let spawned = async {
         for &index in indices {
             if !cluster_dir.process(index).is_staying().await {
-                children.push((index, spawn(cluster_dir, index).await?));
+                let logged = fs::metadata(cluster_dir.log_file(index)).map_or(0, |it| it.len());
+                children.push((index, logged, spawn(cluster_dir, index).await?));
             }
         }
         anyhow::Ok(())
@@ -38,28 +41,37 @@ pub async fn launch(cluster_dir: &mut ClusterDir, indices: &[usize]) -> Result<S
     let spawned = spawned.await;
     // Even after a failure, or `local down` would miss what did start.
     cluster_dir.save()?;
-    for (_, child) in &mut children {
+    for (.., child) in &mut children {
         // One that has been killed is reported with the others.
         child.stdin.take().expect("it is piped").write_all(b"\n").await.ok();
     }
     spawned?;
-    let describe = |(index, child)| {
-        (cluster_dir.process(index).name.clone(), cluster_dir.log_file(index), child)
+    let describe = |(index, logged, child)| {
+        (cluster_dir.process(index).name.clone(), cluster_dir.log_file(index), logged, child)
     };
     Ok(Starting(children.into_iter().map(describe).collect()))
 }
 
-/// Each process with its name and its log. Waiting for them takes no lock on the directory.
-pub struct Starting(Vec<(String, PathBuf, Child)>);
+/// Each process with its name, its log, and how long that was. Waiting for them takes no lock on the
+/// directory.
+pub struct Starting(Vec<(String, PathBuf, u64, Child)>);
 
 impl Starting {
     /// Waits until each is ready or has ended, or the timeout has passed.
     pub async fn wait(self, timeout: Duration) -> Result<Launched> {
         let give_up = Instant::now() + timeout;
         let mut launched = Launched::default();
-        for (name, log, mut child) in self.0 {
+        for (name, log, logged, mut child) in self.0 {
             let mut announcement = child.stdout.take().expect("it is piped");
-            match timeout_at(give_up, announcement.read_u8()).await {
+            let announced = tokio::select! {
+                biased;
+                announced = timeout_at(give_up, announcement.read_u8()) => announced,
+                why = turned_away(&log, logged) => {
+                    launched.turned_away.push(format!("{name}: {why}"));
+                    continue;
+                }
+            };
+            match announced {
                 Ok(Ok(_)) => {}
                 Ok(Err(_)) => {
                     let status = child.wait().await?;
@@ -92,6 +104,22 @@ async fn spawn(cluster_dir: &mut ClusterDir, index: usize) -> Result<Child> {
     Ok(child)
 }
 
+/// Waits for a node to log that the ledger is another cluster's. It then waits for its own, for ever.
+async fn turned_away(log: &Path, from: u64) -> String {
+    loop {
+        sleep(Duration::from_millis(200)).await;
+        let mut news = vec![];
+        let read =
+            |mut file: File| file.seek(SeekFrom::Start(from)).and(file.read_to_end(&mut news));
+        File::open(log).and_then(read).ok();
+        let news = String::from_utf8_lossy(&news);
+        if let Some(why) = news.lines().find_map(|it| Some(&it[it.find(OTHER_FOUNDED_CLUSTER)?..]))
+        {
+            return why.into();
+        }
+    }
+}
+
 fn why_it_ended(status: ExitStatus, log: &Path) -> String {
     let line = last_line(log);
     match line.strip_prefix("error: ") {
@@ -117,18 +145,20 @@ fn last_line(log: &Path) -> String {
 #[must_use]
 pub struct Launched {
     ended: Vec<String>,
+    turned_away: Vec<String>,
     slow: Vec<String>,
 }
 
 impl Launched {
     pub fn all_ready(self) -> Result<()> {
-        complain("ended at once", &self.ended)?;
+        self.all_alive()?;
         complain("not ready in time", &self.slow)
     }
 
     /// Enough where a process may be waiting for others that are down.
-    pub fn all_alive(self) -> Result<()> {
-        complain("ended at once", &self.ended)
+    pub fn all_alive(&self) -> Result<()> {
+        complain("ended at once", &self.ended)?;
+        complain("turned away", &self.turned_away)
     }
 }
 

@@ -169,9 +169,10 @@ impl Coordinator {
             ::ledger::start_writers_with(&["ledger", "writer"]);
             let config = coordinator::Config { ledger, code, settings };
             let coordinator = coordinator::Coordinator::open(config, &secrets, network).await?;
-            if let Some(Err(refusal)) =
-                coordinator.parameters().map(|kept| parameters.check_file(settings, kept))
-            {
+            if let Some(choose) = crate::parameters::given_of(settings) {
+                coordinator.choose_settings(choose).await?;
+            }
+            if let Err(refusal) = parameters.check_given(settings, &coordinator.fleet()) {
                 coordinator.close().await;
                 return Err(refusal);
             }

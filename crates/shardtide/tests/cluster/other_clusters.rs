@@ -299,6 +299,54 @@ fn a_coordinator_refuses_a_file_whose_settings_are_not_its_ledgers() {
         let run = format!("coordinator --config role.toml --secret-file cluster/secret {flags}");
         cluster.run(&run).fails(2, &format!("has {why} = "));
     }
+    for (flag, value) in [("dead-after", "1h"), ("repair-rate", "1234")] {
+        let run = format!("coordinator --{flag} {value} --secret-file cluster/secret {flags}");
+        cluster.run(&run).fails(2, &format!("has {flag} = "));
+    }
+}
+
+#[test]
+fn after_a_rebuild_with_no_backup_the_first_coordinator_is_obeyed_and_another_refused() {
+    let (cluster, blob) = up_with_a_blob("");
+    let addresses = Vec::from_iter(cluster.status().nodes.into_iter().map(|it| it.address));
+    cluster.local("down").ok();
+    empty(&cluster, "ledger");
+    cluster.local(&format!("start {}", nodes(0..4).join(" "))).ok();
+    let config = "--config cluster/config/coordinator-0.toml";
+    let ledger = format!("sqlite://{}", cluster.path("cluster/ledger/ledger.db").display());
+    let rebuild = format!(
+        "ledger rebuild --ledger {ledger} --secret-file cluster/secret --nodes {}",
+        addresses.join(",")
+    );
+    let rebuilt =
+        wait_for("it is rebuilt", || Some(cluster.run(&rebuild)).filter(|it| it.code == 0));
+    assert!(rebuilt.stderr.contains("delete-after 3days"), "{}", rebuilt.stderr);
+    cluster.local("up --detach").ok();
+    await_readable(&cluster, &blob);
+    let second = format!("coordinator {config} --listen 127.0.0.1:0 --metrics 127.0.0.1:0");
+    cluster.run(&format!("{second} --delete-after 3d")).fails(2, "has delete-after = ");
+}
+
+#[test]
+fn a_node_that_starts_under_another_clusters_ledger_joins_when_its_own_is_back() {
+    let (cluster, _) = up_with_a_blob("");
+    let (other, _) = up_with_a_blob("");
+    other.local("down").ok();
+    cluster.kill(&["coordinator-0".into(), "node-0".into()]);
+    let swap = || {
+        let [ours, theirs] = [&cluster, &other].map(|it| it.path("cluster/ledger"));
+        let aside = cluster.path("aside");
+        for (from, to) in [(&ours, &aside), (&theirs, &ours), (&aside, &theirs)] {
+            fs::rename(from, to).unwrap();
+        }
+        cluster.local("start coordinator-0").ok();
+    };
+    swap();
+    cluster.local("start node-0").fails(1, "belongs to cluster");
+    cluster.kill(&named("coordinator-0"));
+    swap();
+    assert!(cluster.process("node-0").is_alive());
+    eventually("it has joined", || cluster.log("node-0").matches("joined cluster").count() == 2);
 }
 
 #[test]

@@ -121,6 +121,19 @@ fn a_standby_that_stops_streaming_is_shown_dead_with_no_special_privilege() {
     await_states(&cluster, &[("walreceiver #2", Running)]);
 }
 
+/// As the third ledger of `scripts/fleet` is.
+#[test]
+fn so_is_a_standby_of_a_standby() {
+    let primary = Postgres::start();
+    let second = primary.standby();
+    let third = second.standby();
+    let url = Postgres::url_of(&[primary.dir(), second.dir(), third.dir()]);
+    let cluster = Cluster::up(&format!("{SMALL} --ledger {url}"));
+    await_states(&cluster, &[("walreceiver", Running), ("walreceiver #2", Running)]);
+    drop(third);
+    await_states(&cluster, &[("walreceiver", Running), ("walreceiver #2", Dead)]);
+}
+
 #[test]
 fn after_a_failover_status_counts_one_standby_fewer() {
     if !isolated() {

@@ -1,0 +1,104 @@
+//! Which of the listed nodes have retired. They may be erased at any moment, so their slivers are read,
+//! but count for nothing, and they get no slice.
+//!
+//! To take a member for retired costs some copying and a command, and the reverse can lose blobs. So in
+//! doubt a node counts as retired, and where that could be most of them the operator is asked.
+
+use std::collections::BTreeSet;
+
+use anyhow::{Result, bail};
+use ledger::Remains;
+use protocol::{
+    Epoch, Memo, NodeId,
+    fleet::{Fleet, Member, Share},
+    report::NodeState,
+};
+
+use crate::{
+    nodes::{Node, Nodes},
+    progress::Progress,
+};
+
+/// Of the nodes that a refusal names.
+const NAMED: usize = 200;
+
+/// The backup, unless it has missed a switch.
+fn current<'a>(nodes: &Nodes, remains: &'a Remains) -> Option<&'a Fleet> {
+    remains.fleet.as_ref().filter(|it| it.epoch >= nodes.high_water_mark.epoch)
+}
+
+/// The names that some memo has for a slice.
+fn in_use(nodes: &Nodes) -> BTreeSet<&String> {
+    nodes.custodians().values().flat_map(|(_, names)| *names).collect()
+}
+
+/// With no memos, one that has retired and keeps its copies for now looks just like its successor.
+pub fn check_known(nodes: &Nodes, remains: &Remains) -> Result<()> {
+    if nodes.have_memos() || nodes.high_water_mark.epoch <= Epoch(1) {
+        return Ok(());
+    }
+    let shared = nodes.copies.values().filter(|copies| copies.len() > 1).flatten();
+    let names = BTreeSet::from_iter(shared.map(|it| &*nodes.all[it.node.index()].profile.name));
+    if names.is_empty() || current(nodes, remains).is_some() {
+        return Ok(());
+    }
+    let more = if names.len() > NAMED { " and more" } else { "" };
+    bail!(
+        "nothing was changed: these nodes last ran a version that kept no note of who had retired, and \
+         some have copies of the same slices: {}{more}. Name every listed node that had retired with \
+         --retired NAME,…, or say --retired none",
+        Vec::from_iter(names.into_iter().take(NAMED)).join(", ")
+    )
+}
+
+/// The names of the nodes that have, or may have, handed over all that they had. What they still have
+/// may be garbage too, such as a discarded copy of a blob, which no successor has.
+pub fn sources(nodes: &Nodes, remains: &Remains) -> BTreeSet<String> {
+    let (custodians, finished, in_use) = (nodes.custodians(), nodes.finished(), in_use(nodes));
+    let (mut in_doubt, mut gone) = (BTreeSet::new(), BTreeSet::new());
+    for (&slice, copies) in &nodes.copies {
+        for node in copies.iter().map(|copy| &nodes.all[copy.node.index()]) {
+            let (name, is_known) = (&node.profile.name, custodians.contains_key(&slice));
+            // It has missed a whole change, or was last started before there were memos.
+            if !node.is_informed(finished) || is_known && node.memo == Memo::default() {
+                gone.extend((!node.is_extra).then_some(name));
+            } else if !is_known || !node.mentions(slice) {
+                // It may be the holder, and have lost a disk or not have heard.
+                in_doubt.insert(name);
+            }
+        }
+    }
+    if let Some(backup) = &remains.fleet {
+        let knows_best = !nodes.have_memos() && current(nodes, remains).is_some();
+        let has_left = |(member, share): &(&Member, Share)| {
+            member.state(*share) == NodeState::Retired || knows_best && share.most_shards == 0
+        };
+        let members = backup.members.iter().zip(backup.shares());
+        gone.extend(members.filter(has_left).map(|(member, _)| &member.profile.name));
+    }
+    let names = nodes.having_any().into_iter().map(|node| &nodes.all[node.index()].profile.name);
+    let is_source = |name: &&String| {
+        !in_use.contains(name) && (gone.contains(name) || !in_doubt.contains(name))
+    };
+    names.filter(is_source).cloned().collect()
+}
+
+/// Those that have no share, and whose retirement nothing need show. The memos have every secret that has
+/// ended. But of a node with the join secret only the record tells, and only since this version.
+pub fn presumed(nodes: &Nodes, backup: Option<&Fleet>, progress: &Progress) -> Vec<NodeId> {
+    let (having, in_use) = (nodes.having_any(), in_use(nodes));
+    let has_switched = nodes.high_water_mark.epoch > Epoch(1);
+    let may_have_retired = |&(id, node): &(NodeId, &Node)| {
+        let Node { memo, serial, profile, .. } = node;
+        let has_a_share = having.contains(&id) && !progress.is_source(node)
+            || in_use.contains(&profile.name)
+            || progress.presumed.contains_key(&profile.name);
+        let has_met_a_committee = has_switched || memo.epoch > Epoch(0) && !memo.keys.is_empty();
+        let namesake = backup.and_then(|it| Some(it.member(it.find(&profile.name)?)));
+        let is_unrecorded = memo.volumes == 0
+            || progress.lacks_edits.is_some()
+            || namesake.is_some_and(|it| !node.is_on(it.disk));
+        serial.is_none() && !has_a_share && has_met_a_committee && is_unrecorded
+    };
+    (0..).map(NodeId).zip(nodes.members()).filter(may_have_retired).map(|(id, _)| id).collect()
+}
