@@ -16,3 +16,5 @@ The AWS CLI copies the rest, names that one, keeps any local copy of it, and exi
 **An independent check** found that the true size, which the first fix listed, brought A8's harm back. With a reader's key, `rclone move --size-only` deleted the last copy and exited with 0, and `rclone check --size-only` passed it.
 Hence the extra byte: a reader can't overwrite the object, so nothing is risked by showing it as different. The test now has a dry run by size, and failed before.
 `aws s3 sync --delete`, and `rclone sync` with and without `--checksum`, copied the rest and kept the local copy.
+
+**Since [tools-5](tools-5.md)** it takes a token whose name begins with `rescue`: a reader's own copy is at risk.

@@ -99,15 +99,23 @@ IDs in one row are the same bug. Those like `store-2` come from the reviews of t
 | [twice-1](twice-1.md) | fixed | One call of AWS's CRT client took effect twice | `test_so_do_those_of_the_crt_which_are_all_the_first` | none |
 | [twice-2](twice-2.md) | fixed | A refused request let a held-up one undo a master | `test_a_refused_request_lets_no_late_one_pass` | none |
 | [tries-1](tries-1.md) | fixed | A held-up `UploadPartCopy` replaced a later copy of another range | `test_nor_does_a_parts_copy_follow_that_of_another_range` | none |
-| [tries-2](tries-2.md) | fixed | A new call with an old ID got 200, and was not carried out | `test_tries_with_no_number_take_effect_once` | such a call may fail, though it has taken effect |
+| [tries-2](tries-2.md), tools-8 | fixed | A new call with an old ID got 200, and was not carried out | `test_tries_with_no_number_take_effect_once` | such a call may fail, though it has taken effect |
 | [tries-3](tries-3.md) | fixed | A held-up try passed for timely after an outage of the ledger | `a_try_does_not_follow_its_retry_across_an_outage_or_a_rebuild` | coordinators whose clocks differ may cause a 503 |
 | [tries-4](tries-4.md) | fixed | A held-up try followed its retry across a rebuild | `a_try_does_not_follow_its_retry_across_an_outage_or_a_rebuild` | after a rebuild a slow clock gets 503 for as long as it is slow by |
 | [tries-5](tries-5.md) | fixed | A held-up try followed a retry that had other metadata, or other keys | `test_nor_one_that_has_other_metadata` | a row for each key of a batch delete; gate-11's 503 is wider |
 | [tries-6](tries-6.md) | fixed | The retry of a part was confirmed on its first try's copy | `a_parts_retry_takes_the_place_of_a_copy_that_may_be_lost` | none |
-| [cli-16](cli-16.md) | fixed | `stat` and `fixity` showed a lost blob as any other | `a_blob_that_status_names_as_lost_does_not_pass_for_saved` | beyond f a report may get 503 |
+| [cli-16](cli-16.md), tools-9 | fixed | `stat` and `fixity` showed a lost blob as any other | `a_blob_that_status_names_as_lost_does_not_pass_for_saved` | beyond f a report may get 503 |
 | [cli-17](cli-17.md) | fixed | A command took a cache's old 404 for a gateway's | `nor_can_a_cache_that_has_kept_the_answer_to_somebody_elses_request` | a proxy must pass `Shardtide-Echo` on |
 | [access-12](access-12.md) | fixed | The end of a password could be quoted in an error | `no_error_quotes_the_end_of_a_password` | none |
 | [keys-13](keys-13.md) | fixed | One machine's fast clock made `aws s3 sync` skip a changed file | `a_gateway_and_a_coordinator_that_share_a_wrong_clock_have_one_vote` | none |
+| [tools-1](tools-1.md) | no promise broken | Of two overlapping syncs the slower leaves the old file under the newer one's date | – | – |
+| [tools-2](tools-2.md) | fixed | `put -r card-a card-b` exited with 0 without card-b | `put_saves_all_of_a_folder_or_fails_and_names_what_it_left_out` | none |
+| [tools-3](tools-3.md) | fixed | MinIO's first try followed its retry and a master, within 2 s of that retry | `test_nor_does_one_that_comes_just_after_a_retry_with_its_own_signature` | a slow clock's repeated request may get 503 |
+| [tools-4](tools-4.md) | fixed | Behind HAProxy, a refused put spoiled the next request of Debian's rclone | `whoever_asks_to_continue_is_told_to_or_is_told_that_the_connection_ends` | keys-10 is left for older Go clients |
+| [tools-5](tools-5.md) | fixed | A lost object's false size had rclone overwrite the last good copy | `a_reader_can_copy_out_all_the_rest_of_a_bucket_that_has_a_lost_object` | only a token called `rescue…` lists a page with a lost object |
+| [tools-6](tools-6.md) | no promise broken | `s5cmd sync --delete` deletes its copies whenever a listing fails | – | – |
+| [tools-7](tools-7.md) | fixed | A small put that had waited in a paused gateway was dated by the waking | `a_put_that_has_waited_in_a_paused_gateway_is_dated_by_its_signature` | just after a pause a slow client's clock dates its objects |
+| [tools-10](tools-10.md) | fixed | An upload by a presigned link was dated by the slower of two servers | `a_gateway_and_a_coordinator_that_share_a_wrong_clock_have_one_vote` | none |
 | [twice-3](twice-3.md) | fixed | A held-up copy followed its retry and a later copy | `test_nor_does_a_copy_with_other_metadata` | none |
 | [twice-5](twice-5.md) | fixed | New nodes at dead ones' addresses would make a gateway ready | `a_probe_counts_against_its_node_if_it_fails_and_not_if_it_is_late` | none |
 | [retry-1](retry-1.md) | fixed | A body that was read late made its request pass for new | `nor_with_a_body_that_it_reads_long_after_it_has_woken` | see [clients-1](clients-1.md) |

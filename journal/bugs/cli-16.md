@@ -1,12 +1,12 @@
 # cli-16: `stat` and `fixity` showed a lost blob as any other
 
-**Found by** a review of the reports.
+**Found by** a review of the reports, and an independent test of the clients (tools-9).
 
 **How it showed.** Both gave the date on which it had last been found sound, and nothing else.
 
 **Cause.** They asked only the ledger.
 
-**Fix.** They ask the nodes as a listing does. `stat` says `LOST`, or that it can't tell. The report has `LOST` in the place of `last_checked`, and JSON has `lost`.
+**Fix.** They ask the nodes as a listing does. `stat` says `LOST`, or that it can't tell. The report has `LOST` in the place of `last_checked`, and JSON has `lost`. Like `ls`, both still exit with 0, since they have told what was asked.
 
 **Test.** `a_blob_that_status_names_as_lost_does_not_pass_for_saved`.
 

@@ -12,4 +12,4 @@
 
 **Test.** `a_gateway_and_a_coordinator_that_share_a_wrong_clock_have_one_vote`. `scripts/repros keys-13` runs the script that first showed it.
 
-**Cost.** If most nodes' clocks are slow, they date the uploads by presigned URLs, which have no clock of their own.
+**Cost.** None more than [tools-10](tools-10.md)'s.

@@ -6,7 +6,7 @@ import os, sys
 sys.dont_write_bytecode = True
 LIB = os.path.join(os.path.dirname(os.path.abspath(__file__)), "lib")
 sys.path.insert(0, LIB)
-import re, socket, threading
+import contextlib, re, socket, threading
 from rig import *
 
 classpath = minio_classpath()
@@ -41,9 +41,10 @@ def relay(source, sink):
                 case["fault"] != "none" and other("DELETE", "/reels/" + case["key"], query={"uploadId": case["upload"]})
                 tc("del dev lo root")
                 case["fault"] == "kill" and threading.Timer(1, cluster.start, ["gateway-0"]).start()
-        sink.shutdown(socket.SHUT_WR)
     except OSError:
-        sink.close()
+        pass
+    with contextlib.suppress(OSError):
+        sink.shutdown(socket.SHUT_WR)
 
 
 def listen(server):

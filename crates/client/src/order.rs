@@ -196,13 +196,19 @@ impl Client {
         of_origin(|origin| origin.attempt).is_some_and(|attempt| attempt.number != 1)
     }
 
+    /// Whether the current request may have lain unread, while this process stood still or was full.
+    pub fn may_have_waited(&self) -> bool {
+        let arrival = of_origin(|origin| Some(*origin.arrival.lock()));
+        arrival.is_some_and(|it| it.heard == Some(OLDEST) || self.clock.has_run_for(it).is_none())
+    }
+
     /// The ledger's time, which no edit that has been answered is later than.
     pub async fn exact_stamp(&self, is_for_operator: bool) -> Result<Option<Stamp>> {
         self.stamp(if is_for_operator { Lane::Revocations } else { Lane::Other }, true).await
     }
 
-    /// When the current request began, by two of the cluster's clocks.
-    pub async fn dates_of_request(&self) -> Result<[SystemTime; 2]> {
+    /// When the current request began, by the cluster's [clocks](crate::skew::Skew::opinions).
+    pub async fn dates_of_request(&self) -> Result<[SystemTime; 3]> {
         let stamp = with_retries(|| self.stamp(Lane::Keys, false)).await?;
         let now = stamp.map_or_else(host::now, |stamp| stamp.date);
         let taken = of_origin(|origin| Some(origin.began.elapsed())).unwrap_or_default();

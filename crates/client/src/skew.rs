@@ -52,10 +52,13 @@ impl Skew {
 
     /// Two opinions of the date, of which one wrong machine has at most one. A gateway and a
     /// coordinator may share a clock, so where the nodes differ from both, they have the second.
-    pub fn opinions(&self, coordinator: SystemTime, own: SystemTime) -> [SystemTime; 2] {
+    /// The third is for a client that gives none: the nodes', or else the earlier.
+    pub fn opinions(&self, coordinator: SystemTime, own: SystemTime) -> [SystemTime; 3] {
         let nearest = |nodes: SystemTime| nodes.clamp(coordinator.min(own), coordinator.max(own));
-        let nodes = now(&self.nodes).filter(|&nodes| gap(nearest(nodes), nodes) > NODES_LAG);
-        nodes.map_or([coordinator, own], |nodes| [nearest(nodes), nodes])
+        match now(&self.nodes) {
+            Some(nodes) if gap(nearest(nodes), nodes) > NODES_LAG => [nearest(nodes), nodes, nodes],
+            nodes => [coordinator, own, nodes.map_or(coordinator.min(own), nearest)],
+        }
     }
 
     pub fn check(&self) -> Result<()> {
@@ -86,10 +89,11 @@ mod tests {
     async fn a_gateway_and_a_coordinator_that_share_a_wrong_clock_have_one_vote() {
         let at = |seconds| SystemTime::UNIX_EPOCH + Duration::from_secs(seconds);
         for (coordinator, own, nodes, opinions) in [
-            (900, 900, 500, [900, 500]),
-            (100, 100, 500, [100, 500]),
-            (900, 500, 500, [900, 500]),
-            (500, 500, 498, [500, 500]),
+            (900, 900, 500, [900, 500, 500]),
+            (100, 100, 500, [100, 500, 500]),
+            (900, 500, 500, [900, 500, 500]),
+            (100, 500, 500, [100, 500, 500]),
+            (500, 500, 498, [500, 500, 500]),
         ] {
             let skew = Skew::default();
             skew.note_nodes(Some(at(nodes)));

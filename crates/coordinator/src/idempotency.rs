@@ -204,10 +204,12 @@ impl Guard {
         Ok(())
     }
 
-    fn as_alike(&self, Signed { date, taken }: Signed, left: Left) -> Alike {
-        let (issued, now) = (self.key.issued(), host::now().duration_since(UNIX_EPOCH));
-        let came = [issued.saturating_sub(taken), issued, now.unwrap_or_default()];
-        Alike { signed: date, came, left }
+    fn as_alike(&self, Signed { date, taken, signature }: Signed, left: Left) -> Alike {
+        let (issued, now) = (self.key.issued(), host::now());
+        let wall = now.duration_since(UNIX_EPOCH).unwrap_or_default();
+        let is_old = now.duration_since(date).is_ok_and(|age| age > taken + LATE_AFTER);
+        let came = [issued.saturating_sub(taken), issued, wall];
+        Alike { signed: date, came, left, old_signature: signature.filter(|_| is_old) }
     }
 
     /// With these subjects as they are now.

@@ -35,6 +35,9 @@ pub struct Alike {
     pub came: [Duration; 3],
     /// By the last such request to be decided.
     pub left: Left,
+    /// If it was old when it came. A retry that is sent with its first try's says nothing of the time.
+    #[serde(default)]
+    pub old_signature: Option<[u8; 32]>,
 }
 
 impl Alike {
@@ -45,7 +48,9 @@ impl Alike {
             let mut times = self.came.into_iter().zip(other.came);
             times.any(|(ours, its)| its.saturating_add(earlier) > ours + LATE_AFTER)
         };
-        !self.left.is(other.left) && self.signed.duration_since(other.signed).is_ok_and(is_late)
+        let is_twin = self.old_signature.is_some() && self.old_signature == other.old_signature;
+        !self.left.is(other.left)
+            && (is_twin || self.signed.duration_since(other.signed).is_ok_and(is_late))
     }
 
     /// What is to be noted once this one has been decided.
@@ -167,6 +172,7 @@ mod tests {
             signed: at(signed),
             came: came.map(Duration::from_secs),
             left,
+            old_signature: None,
         };
         let retry = of(10, [50; 3], DRAFT);
         for (signed, came, is_late) in [

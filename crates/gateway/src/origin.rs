@@ -57,11 +57,16 @@ pub fn note(client: &Arc<Client>, context: &RequestContext, request: Request) ->
     // One that makes no sense is as old as can be.
     let since = headers.get(Since::HEADER).map(|value| value.to_str().ok()?.parse().ok());
     let queued = request.extensions().get().map(|&Queued(at)| Arrival { at, heard: Some(OLDEST) });
+    let signature = headers.get("authorization").map(|it| blake3::hash(it.as_bytes()).into());
     context.set_origin(Origin {
         began: Instant::now(),
         since: since.map(|since| since.unwrap_or(OLDEST)),
         attempt: attempt(headers),
-        signed: s3::signed_at(headers).map(|date| Signed { date, taken: Duration::ZERO }),
+        signed: s3::signed_at(headers).map(|date| Signed {
+            date,
+            taken: Duration::ZERO,
+            signature,
+        }),
         arrival: queued.unwrap_or_else(|| client.arrival()).into(),
     });
     let (client, context) = (client.clone(), context.clone());

@@ -59,7 +59,9 @@ impl S3Access for Keys {
         let (_, token, Grant { name, role }) = self.find(&signer).await?;
         let connection = request.extensions_mut().get::<Arc<Ticket>>().map(Arc::as_ref);
         self.client.authenticate(token, role, connection).map_err(Error::from)?;
-        request.extensions_mut().insert(role);
+        if role == Role::Read && name.starts_with("rescue") {
+            request.extensions_mut().insert(crate::listing::Rescue);
+        }
         let asked = request.s3_op().name();
         let Some(operation) = operations::find(asked) else {
             fail!(NotImplemented, "{asked} is not supported");

@@ -16,10 +16,13 @@ const SLOWEST_LINE: u64 = 50_000;
 
 impl Archive {
     /// When this request began. A proxy may have gathered its body before any server saw it, so its
-    /// signature is believed for as far back as so many bytes can explain.
+    /// signature is believed for as far back as so many bytes can explain, or altogether after a pause.
     pub async fn date_of(&self, headers: &HeaderMap, bytes: u64) -> Result<SystemTime> {
         let date = choose(self.client.dates_of_request().await?, headers);
-        let earliest = date - Duration::from_secs(bytes / SLOWEST_LINE);
+        let earliest = match self.client.may_have_waited() {
+            true => SystemTime::UNIX_EPOCH,
+            false => date - Duration::from_secs(bytes / SLOWEST_LINE),
+        };
         Ok(signed_at(headers).map_or(date, |signed| signed.clamp(earliest, date)))
     }
 }
@@ -36,10 +39,9 @@ pub fn parse(date: &str) -> Option<SystemTime> {
     Some(date.assume_utc().into()).filter(|&date| date >= SystemTime::UNIX_EPOCH)
 }
 
-/// The middle one of the two servers' and the client's, or the earlier if the client gives none.
-fn choose(servers: [SystemTime; 2], headers: &HeaderMap) -> SystemTime {
-    let (early, late) = (servers[0].min(servers[1]), servers[0].max(servers[1]));
-    signed_at(headers).map_or(early, |signed| signed.clamp(early, late))
+/// The middle one of the two servers' and the client's, or the third if the client gives none.
+fn choose([one, other, third]: [SystemTime; 3], headers: &HeaderMap) -> SystemTime {
+    signed_at(headers).map_or(third, |signed| signed.clamp(one.min(other), one.max(other)))
 }
 
 #[cfg(test)]
@@ -56,10 +58,10 @@ mod tests {
         };
         let (right, wrong) = (signed("19700101T000140Z"), signed("19700101T001000Z"));
         for other in [at(1), at(86_400)] {
-            assert_eq!(choose([at(100), other], &right), at(100));
-            assert_eq!(choose([other, at(100)], &right), at(100));
+            assert_eq!(choose([at(100), other, other], &right), at(100));
+            assert_eq!(choose([other, at(100), other], &right), at(100));
         }
-        assert_eq!(choose([at(100); 2], &wrong), at(100));
-        assert_eq!(choose([at(86_400), at(100)], &HeaderMap::new()), at(100));
+        assert_eq!(choose([at(100); 3], &wrong), at(100));
+        assert_eq!(choose([at(86_400), at(100), at(100)], &HeaderMap::new()), at(100));
     }
 }

@@ -2,10 +2,7 @@
 
 use axum::http::Extensions;
 use percent_encoding::{AsciiSet, NON_ALPHANUMERIC, utf8_percent_encode};
-use protocol::{
-    Role,
-    catalog::{self, ListMultiparts, ListObjects, PAGE, Page, Walk},
-};
+use protocol::catalog::{self, ListMultiparts, ListObjects, PAGE, Page, Walk};
 use s3s::{S3Request, S3Response, dto::*, s3_error};
 
 use crate::{
@@ -94,6 +91,10 @@ impl Listing {
     }
 }
 
+/// Marks the requests of a token that has been made to copy out what is left.
+#[derive(Clone)]
+pub struct Rescue;
+
 struct Listed {
     object: catalog::Object,
     is_lost: bool,
@@ -117,19 +118,19 @@ fn object(key: Option<String>, Listed { object, is_lost }: Listed, owner: Option
 }
 
 impl Archive {
-    /// A page with a lost object is refused to a writer, since any answer would mislead a tool that
-    /// syncs by it. It would skip the object if that were listed, and delete its own copy if it were
-    /// left out. A reader can't overwrite it, so it is shown as different, and the rest is rescued.
+    /// A page with a lost object is refused, since any answer would mislead a tool that syncs by it. It
+    /// would skip the object if that were listed, delete its own copy if it were left out, and overwrite
+    /// that if it were shown as different. So only a rescue, which has no copy yet, gets the last.
     async fn objects(&self, listing: &Listing, request: &Extensions) -> Result<Page<Listed>> {
         let page = listing.fit(self.client.ask(&ListObjects(listing.walk.clone())).await?);
         let blobs = || page.entries.iter().filter_map(|(key, it)| Some((key, it.as_ref()?.blob)));
         let lost = self.client.lost_blobs(blobs().map(|(_, blob)| blob).collect()).await?;
-        if request.get() != Some(&Role::Read)
+        if request.get::<Rescue>().is_none()
             && let Some((key, _)) = blobs().find(|(_, blob)| lost.contains(blob))
         {
             let why = format!(
                 "too few nodes have the bytes of {key:?}; unless they come back, upload it again; \
-                 a token with the role `read` can list and copy the rest"
+                 a token called `rescue` with the role `read` can copy the rest, into an empty folder"
             );
             return Err(client::Error::unavailable(protocol::Cause::Nodes, why).into());
         }

@@ -79,6 +79,9 @@ pub struct Signed {
     /// How long the request has been at its gateway.
     #[serde(default)]
     pub taken: Duration,
+    /// A hash of the signature, which some clients send again with each try.
+    #[serde(default)]
+    pub signature: Option<[u8; 32]>,
 }
 
 impl Order {

@@ -49,8 +49,9 @@ pub async fn put(
         )
     };
     let mut put_off = 0;
-    for argument in arguments {
-        for (nth, input) in list(argument, &mut failures).into_iter().enumerate() {
+    // All at once, or a folder that is unmounted before its turn would pass for an empty one.
+    for inputs in Vec::from_iter(arguments.iter().map(|argument| list(argument, &mut failures))) {
+        for (nth, input) in inputs.into_iter().enumerate() {
             let outcome = match put_off {
                 0 => save(api, &input, &show).await,
                 OUTAGE.. if nth > 0 => Err(later("not tried, since the files before it failed")),

@@ -85,9 +85,21 @@ fn whoever_asks_to_continue_is_told_to_or_is_told_that_the_connection_ends() {
         assert!(said.contains("connection: close"), "{request}: {said}");
     }
 
-    let from_go = head("PUT /reels/a", 5).replace("Expect", "User-Agent: rclone/v1.75\r\nExpect");
-    let said = last_words(connect(s3, from_go.as_bytes()));
-    assert!(said.starts_with("HTTP/1.1 400") && said.contains("content-length"), "{said}");
+    for (agent, is_recent) in [
+        ("rclone/v1.75", true),
+        ("aws-sdk-go-v2/1.36.3 lang/go#1.24.1 md/GOOS#linux", true),
+        ("rclone/v1.60.1-DEV", false),
+        ("aws-sdk-go/1.44.298 (go1.19.8; linux; amd64)", false),
+    ] {
+        let go =
+            head("PUT /reels/a", 5).replace("Expect", &format!("User-Agent: {agent}\r\nExpect"));
+        let said = last_words(connect(s3, go.as_bytes()));
+        assert!(
+            said.starts_with(if is_recent { "HTTP/1.1 400" } else { "HTTP/1.0 400" }),
+            "{said}"
+        );
+        assert_eq!(said.contains("content-length"), is_recent, "{said}");
+    }
 
     // It comes between two answers, even if the first is still being sent.
     let both = format!("GET {} HTTP/1.1\r\n{bearer}\r\n{}", blob.path(), head(&hold, 0));

@@ -57,6 +57,10 @@ fn put_saves_all_of_a_folder_or_fails_and_names_what_it_left_out() {
 
     let add_a_file = || fs::write(cluster.path("day/late"), "4").unwrap();
     put_while(&cluster, "-r day", add_a_file).fails(1, "day/late");
+
+    shell(&cluster, "mkdir card; echo 5 > card/take");
+    let pull_the_card = || fs::remove_file(cluster.path("card/take")).unwrap();
+    put_while(&cluster, "-r day card", pull_the_card).fails(1, "card/take");
 }
 
 #[test]

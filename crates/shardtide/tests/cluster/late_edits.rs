@@ -100,6 +100,14 @@ fn nor_does_it_begin_a_change_that_was_asked_for_with_no_epoch() {
     assert_eq!(status_on(&late), "503");
 }
 
+#[test]
+fn a_put_that_has_waited_in_a_paused_gateway_is_dated_by_its_signature() {
+    let cluster = Cluster::up(SMALL);
+    let (tests, pid) =
+        (concat!(env!("CARGO_MANIFEST_DIR"), "/tests/s3"), cluster.process("gateway-0").pid);
+    shell(&cluster, &format!("python3 -B '{tests}/paused_put.py' {pid}"));
+}
+
 /// They are fewer than the times that each may begin, and one wins each round.
 #[test]
 fn operators_requests_that_overtake_each_other_begin_again() {

@@ -422,6 +422,8 @@ fn a_reader_can_copy_out_all_the_rest_of_a_bucket_that_has_a_lost_object() {
     let script = r#"
         echo sound >a; aws s3 cp a s3://reels/a; aws s3 cp a s3://reels/c
         refused ServiceUnavailable aws s3api list-objects-v2 --bucket reels
+        eval "$(SHARDTIDE_TOKEN=$(shardtide token create mirror --role read) shardtide token s3)"
+        refused ServiceUnavailable aws s3api list-objects-v2 --bucket reels
         token=$(shardtide token create rescue --role read)
         eval "$(SHARDTIDE_TOKEN=$token shardtide token s3)"
         mkdir rescued; cp b rescued

@@ -83,6 +83,12 @@ class Tries(Case):
             self.assertEqual([self.signed(0, "PUT", it) for it in (b"try 2", master)], [200] * 2)
             self.assertEqual((self.signed(-30, "PUT", b"try 1"), self.read("a")), (503, master))
 
+    def test_nor_does_one_that_comes_just_after_a_retry_with_its_own_signature(self):
+        delete = Signed("DELETE", f"/{self.bucket}/a", sha256(b""), when=ahead(-10))
+        self.assertEqual([delete.send()[0], delete.send()[0]], [204, 204])
+        self.put("a", b"master")
+        self.assertEqual((delete.send()[0], self.read("a")), (503, b"master"))
+
     def test_nor_one_that_has_other_metadata(self):
         put = lambda seconds, body: self.signed(seconds, "PUT", body, {"x-amz-meta-nonce": body.hex()})
         self.assertEqual([put(0, b"try 2"), self.signed(0, "PUT", b"longer master")], [200] * 2)

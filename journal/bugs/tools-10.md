@@ -1,0 +1,13 @@
+# tools-10: an upload by a presigned link was dated by the slower of two servers
+
+**Found by** an independent test of the clients and connectors.
+
+**How it showed.** A coordinator was a day slow. A replaced file kept its old date, and a mirror skipped it.
+
+**Cause.** With no client's clock to decide between the gateway's and the coordinator's, the earlier was taken.
+
+**Fix.** The nodes' middle clock decides.
+
+**Test.** `a_gateway_and_a_coordinator_that_share_a_wrong_clock_have_one_vote`. `scripts/repros tools-10` runs the script that first showed it.
+
+**Cost.** If most nodes' clocks are wrong, they date such uploads.
