@@ -407,9 +407,12 @@ impl Fleet {
             (0..).map(NodeId).zip(&mut self.members).zip(&evidence.nodes)
         {
             let Some(diagnosis) = &mut member.diagnosis else { continue };
-            // A node that isn't heard can't say that its disk is well again.
-            let is_stale =
-                diagnosis.fault.calls_for_replacement() && record.is_unheard(dead_after, now);
+            // A node that isn't heard can't say that its disk is well again. Nor can a heartbeat that
+            // the outage has held up.
+            let is_held_up = (record.word.zip(evidence.outage))
+                .is_some_and(|(word, outage)| word.sent_after < outage.began);
+            let is_stale = diagnosis.fault.calls_for_replacement()
+                && (is_held_up || record.is_unheard(dead_after, now));
             if !diagnosis.fault.may_be_the_network() && !is_stale {
                 continue;
             }

@@ -367,6 +367,22 @@ fn nor_does_one_that_begins_just_before_a_silence_has_lasted_dead_after() {
 }
 
 #[test]
+fn a_heartbeat_that_an_outage_has_held_up_does_not_show_that_a_disk_still_fails() {
+    for others_return in [false, true] {
+        let mut watch = Watch::new();
+        watch.run(4, 1, READ_ONLY);
+        let Record { condition, high_water, word, .. } = watch.evidence.nodes[0].clone();
+        watch.run(8, 5, Behaviour::Silent);
+        let late = Observation::Heartbeat { condition, high_water, word: word.unwrap() };
+        watch.evidence.note(NodeId(0), watch.fleet.members[0].incarnation, watch.now, late);
+        watch.run(1, if others_return { 1 } else { 5 }, Behaviour::Silent);
+        assert_eq!((watch.evidence.is_outage(), watch.replaced()), (!others_return, 0));
+        watch.run(16, 1, READ_ONLY);
+        assert_eq!(watch.replaced(), 1);
+    }
+}
+
+#[test]
 fn failed_nodes_are_replaced_even_if_that_takes_a_rack_past_2f() {
     let mut watch = Watch::new();
     // Racks of 8, 8 and 4 shards, where f is 4.
