@@ -19,6 +19,6 @@ While one of its previous holders neither answers nor counts as failed, all that
 (`a_successor_that_restarts_waits_for_no_dead_predecessor_to_count_as_sound`).
 
 **An independent check,** by reading, found that only the margin and `maintenance` go by the survey, so it can neither finish nor stall a change. It asks about a gigabyte at a time, so 20 TB takes some 20,000 queries in a row: minutes, by estimate.
-One narrow case is left, and was not reproduced. A node that is cut off in mid-survey, for so long that it must load its live sets anew, may not survey again. It then counts until it has healed, or only once repair meets what it lacks.
+It left one narrow case, which has since been fixed: [E2c](E2c.md).
 
 `a_successor_that_returns_with_an_old_disk_counts_against_f` had come to pass on the survey alone. It now waits until the node is `behind`.

@@ -113,8 +113,7 @@ impl Node {
         sink.gauge("missing_slivers", "Slivers to fetch before it is ready", missing as f64);
         let reads = self.disk_turns.repairs();
         sink.gauge("repair_reads", "Reads for repair that wait for the disk", reads as f64);
-        let (reads, unread) =
-            (self.scrubber.is_reading_back.load(Relaxed), self.state.lock().unread.slivers());
+        let (reads, unread) = (self.scrubber.is_reading_back(), self.state.lock().unread.slivers());
         sink.gauge(
             "reading_back",
             "Whether it waits for the disk to read back",

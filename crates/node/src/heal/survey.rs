@@ -53,17 +53,19 @@ impl Node {
         epoch: Epoch,
         volume: Volume,
     ) {
-        if self.state.lock().is_surveying {
-            let (began, mut away_at) = self.ask_about_all(me, epoch, volume, false).await;
-            if let Some(followed) = self.state.lock().volume_in(epoch, volume) {
-                followed.note_surveyed(began);
-            }
-            while let Some(returns) = away_at {
-                sleep(LOOK_EVERY).await;
-                if returns < self.state.lock().returns {
-                    (_, away_at) = self.ask_about_all(me, epoch, volume, false).await;
+        let mut away_at = None;
+        while self.state.lock().is_surveying || away_at.is_some() {
+            // It is due again if the live set has had to be loaded anew.
+            if self.state.lock().volume_in(epoch, volume).is_some_and(|it| it.awaits_survey()) {
+                let began;
+                (began, away_at) = self.ask_about_all(me, epoch, volume, false).await;
+                if let Some(followed) = self.state.lock().volume_in(epoch, volume) {
+                    followed.note_surveyed(began);
                 }
+            } else if away_at.is_some_and(|it| it < self.state.lock().returns) {
+                (_, away_at) = self.ask_about_all(me, epoch, volume, false).await;
             }
+            sleep(LOOK_EVERY).await;
         }
     }
 

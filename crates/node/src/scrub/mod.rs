@@ -12,7 +12,10 @@ mod schedule;
 mod unread;
 
 use std::{
-    sync::{Arc, atomic::AtomicBool},
+    sync::{
+        Arc,
+        atomic::{AtomicUsize, Ordering::Relaxed},
+    },
     time::Duration,
 };
 
@@ -57,8 +60,8 @@ pub struct Scrubber {
     /// There are slices to read back.
     listed: Notify,
     to_verify: Notify,
-    /// A step of that waits for the disk.
-    pub is_reading_back: AtomicBool,
+    /// The steps of that which wait for the disk.
+    reading_back: AtomicUsize,
     /// Every slice has had a pass that began at or after this commit number, and the ledger knows.
     scrubbed: watch::Sender<CommitNumber>,
     schedule: Mutex<schedule::Schedule>,
@@ -70,6 +73,16 @@ pub struct Scrubber {
 }
 
 impl Scrubber {
+    pub fn is_reading_back(&self) -> bool {
+        self.reading_back.load(Relaxed) > 0
+    }
+
+    /// Until what this returns is dropped.
+    fn note_reading_back(&self) -> impl Drop {
+        self.reading_back.fetch_add(1, Relaxed);
+        scopeguard::guard(&self.reading_back, |steps| _ = steps.fetch_sub(1, Relaxed))
+    }
+
     pub fn new(store: &Store) -> Scrubber {
         Scrubber {
             opened: Directory { fingerprint: store.fingerprint(), high_water: high_water(store) },
@@ -77,7 +90,7 @@ impl Scrubber {
             hurried: Notify::new(),
             listed: Notify::new(),
             to_verify: Notify::new(),
-            is_reading_back: AtomicBool::new(false),
+            reading_back: AtomicUsize::new(0),
             scrubbed: watch::Sender::default(),
             schedule: Mutex::default(),
             refused: Mutex::default(),

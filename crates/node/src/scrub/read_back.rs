@@ -5,7 +5,7 @@
 //! whatever repair leaves of the repair rate and of the disk, until that would make the change late.
 //! The ledger keeps which slices are done, so a restart repeats only those that were under way.
 
-use std::{sync::atomic::Ordering::Relaxed, time::Duration};
+use std::time::Duration;
 
 use protocol::{
     Axis, Code, Purpose, Shard, Stripe, StripeId, StripeSet,
@@ -149,8 +149,7 @@ impl Node {
             // For days on end it would hold one of the few threads that repair has. It computes
             // next to nothing, and the disk's scheduler puts it behind editors all the same.
             let read = unblock(self.next_read(&page.slices, &wanted, verify)?);
-            self.scrubber.is_reading_back.store(true, Relaxed);
-            scopeguard::defer! { self.scrubber.is_reading_back.store(false, Relaxed) }
+            let _reading = self.scrubber.note_reading_back();
             self.scrubber.reads.watch(read).await?
         };
         let Ok((step, read)) = read.await else {
@@ -262,6 +261,19 @@ pub(crate) mod tests {
         let (requests, bytes) = (counts().0 - before.0, counts().1 - before.1);
         assert!((stored..stored + stored / 50).contains(&bytes), "it read {bytes} of {stored}");
         assert!(requests <= stored / 1_500_000, "it made {requests} requests for {stored}");
+    }
+
+    #[tokio::test]
+    async fn checking_what_a_restart_needs_shows_as_reading_back() {
+        let (node, _) = on_a_hard_disk(1).await;
+        node.state.lock().assignments.unread = vec![slice(0, 0)];
+        let mut verifying = std::pin::pin!(node.verify_for_a_restart());
+        assert!(futures::poll!(&mut verifying).is_pending());
+        // It may have ended already.
+        let is_done = || node.state.lock().unread.is_restartable;
+        assert_ne!(node.scrubber.is_reading_back(), is_done());
+        tokio::select! { () = verifying => {}, () = node.news.notified() => {} }
+        assert!(is_done() && !node.scrubber.is_reading_back());
     }
 
     #[tokio::test]

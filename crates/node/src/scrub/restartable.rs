@@ -26,7 +26,10 @@ impl Node {
                 self.scrubber.to_verify.notified().await;
                 continue;
             };
-            if unblock(move || store.verify_log_and_index()).await == Ok(true) {
+            let reading = self.scrubber.note_reading_back();
+            let is_sound = unblock(move || store.verify_log_and_index()).await == Ok(true);
+            drop(reading);
+            if is_sound {
                 let unread = &mut self.state.lock().unread;
                 unread.is_restartable |= unread.switches == switches;
                 self.news.notify_one();

@@ -46,6 +46,8 @@ pub struct FollowedVolume {
     /// The recount has been all the way round in this epoch (rule 3).
     is_counted: bool,
     behind: BTreeSet<Slice>,
+    /// When it last forgot all that it had found out: at a switch, or to load its live set anew.
+    began: Instant,
     /// When this epoch's survey of the previous holders began, once it has ended.
     surveyed: Option<Instant>,
     is_sure: bool,
@@ -66,6 +68,7 @@ impl FollowedVolume {
             count_from: Extent(0),
             is_counted: false,
             behind: BTreeSet::new(),
+            began: Instant::now(),
             surveyed: None,
             is_sure: false,
             windows: Windows::default(),
@@ -92,6 +95,7 @@ impl FollowedVolume {
     /// `held` are the slices of this volume that the node has to keep complete.
     pub fn begin_epoch(&mut self, held: Vec<Slice>) {
         (self.required, self.surveyed, self.windows) = (None, None, Windows::default());
+        self.began = Instant::now();
         self.stragglers.clear();
         self.gaps.begin_epoch(held);
         self.count_anew();
@@ -178,9 +182,14 @@ impl FollowedVolume {
         !self.behind.is_empty()
     }
 
-    /// What the survey has found counts from when it `began`.
+    /// Whether it knows what it lacks, and has yet to ask the previous holders about that.
+    pub fn awaits_survey(&self) -> bool {
+        self.gaps().is_some() && self.surveyed.is_none()
+    }
+
+    /// What the survey has found counts from when it `began`, unless that has been forgotten since.
     pub fn note_surveyed(&mut self, began: Instant) {
-        self.surveyed = Some(began);
+        self.surveyed = Some(began).filter(|_| began >= self.began);
     }
 
     /// Whether [`is_behind`](Self::is_behind) covers every required stripe that it lacks and that no

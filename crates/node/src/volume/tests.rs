@@ -242,6 +242,16 @@ async fn a_successor_that_starts_without_an_upload_of_its_own_tenure_is_unsure_u
 }
 
 #[tokio::test(start_paused = true)]
+async fn a_survey_counts_for_nothing_if_the_live_set_has_been_loaded_anew_since_it_began() {
+    let began = Instant::now();
+    sleep(Duration::from_secs(1)).await;
+    let mut rig = Rig::counted(0..10, 0..0);
+    rig.volume.note_surveyed(began);
+    rig.heartbeat();
+    assert!(!rig.volume.is_sure() && rig.volume.awaits_survey());
+}
+
+#[tokio::test(start_paused = true)]
 async fn one_that_lacks_nothing_or_can_copy_it_all_is_sure_at_once() {
     assert!(Rig::counted(0..10, 0..10).volume.is_sure());
     let mut rig = Rig::counted(0..10, 0..0);
