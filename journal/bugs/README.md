@@ -63,7 +63,6 @@ IDs in one row are the same bug. Those like `store-2` come from the reviews of t
 | [C6](C6.md) | open | A fleet with saturated processors collapses | `missed_writes_on_a_crowded_machine_get_no_node_called_dead` | a fix didn't help; the test has one cause of three |
 | [change-19b](change-19b.md) | open on hard disks | Healing two epochs' rot outlasts the bound | `healing_two_epochs_of_rot_at_once_makes_no_change_late` | on flash, some reads bypass the cache |
 | [change-5b](change-5b.md) | open on shared cores | Many small blobs outlast the bound | `small_blobs_on_a_crowded_machine_are_rebuilt_within_the_bound` | the bound gains 3 ms a blob |
-| [change-7c](change-7c.md) | open | With next to no cache, helpers make over two scans | `helpers_make_no_more_than_two_scans_even_with_next_to_no_cache` | a fix didn't help |
 | [C5](C5.md), part of E5 | open | Many rebuilders swamp one machine | `successors_on_a_crowded_machine_are_ready_within_the_bound` | a fix didn't help |
 | [C7](C7.md) | open for sums | By arithmetic, a storm on the grid asks more seeks of hard disks than the bound has | `the_bound_has_time_for_a_hard_disks_seeks_in_a_storm_on_the_grid` | decodes read 2 MB at a time |
 | [E8](E8.md) | open | On many small nodes repair's traffic passes 1.25 times | `a_rebuild_from_many_small_helpers_takes_little_more_traffic_than_its_size` | a fix was not enough |
@@ -251,6 +250,8 @@ IDs in one row are the same bug. Those like `store-2` come from the reviews of t
 | [ledger-7](ledger-7.md) | fixed | A thawed coordinator took an old cache for fresh | `a_commit_that_is_heard_of_only_after_a_freeze_does_not_pass_for_recent` | slow commits age the cache |
 | [E2](E2.md) | fixed | A disk that is only a little old didn't count against f from its join | `a_disk_that_has_the_newest_mark_counts_too_until_its_node_has_reported` | every restart counts until the node's first report |
 | [E2b](E2b.md) | fixed | A successor with such a disk passed for sound for about 5 s | `a_successor_whose_disk_is_only_a_little_old_never_passes_for_sound` | a restarted successor counts until it has asked its previous holders; a field in heartbeats |
+| [E2c](E2c.md) | fixed | So could one that had to load its live sets anew | `a_survey_counts_for_nothing_if_the_live_set_has_been_loaded_anew_since_it_began` | none |
+| [reading-back-gauge](reading-back-gauge.md) | fixed | A change waited for a slow disk, and no metric said so | `checking_what_a_restart_needs_shows_as_reading_back` | none |
 | [ledger-8](ledger-8.md) | fixed | A node that was heard but refused didn't count against f | `a_node_that_is_heard_and_gets_no_answers_counts_against_f` | no margin while all heartbeats are refused |
 | [check-7](check-7.md), B1 | fixed | Failed uploads became lost blobs | `every_stripe_that_is_kept_gets_a_quorum_on_sqlite` | a longer rebuild |
 | [change-6](change-6.md) | fixed | A verdict of "lost" outlived the outage | `a_verdict_of_lost_ends_when_a_node_that_was_away_is_back` | a query at each return, during a loss |
@@ -292,6 +293,7 @@ IDs in one row are the same bug. Those like `store-2` come from the reviews of t
 | [racks-1](racks-1.md) | fixed | heal-1's fix let one dead node keep all others from being replaced | `failed_nodes_are_replaced_even_if_that_takes_a_rack_past_2f` | a rack can pass 2f, as before |
 | [racks-2](racks-2.md) | fixed | heal-1's fix let a small rack stop all uploads | `a_small_rack_is_relieved_before_it_stops_uploads` | the others' limit rises sooner |
 | [E5d](E5d.md) | fixed | An advance in an outage that was noticed late replaced healthy nodes | `an_outage_that_a_crashed_coordinator_notices_late_gets_no_healthy_node_replaced` | a death just before an outage waits for its end |
+| [E5e](E5e.md) | fixed | A heartbeat that a partition had held up got a healthy node replaced | `a_heartbeat_that_an_outage_has_held_up_does_not_show_that_a_disk_still_fails` | a disk fault just before an outage counts anew |
 | [sweep-3](sweep-3.md) | fixed | A log that was set aside came back only if it fitted on the disk twice | `a_log_that_was_set_aside_comes_back_though_the_disk_has_no_room_for_it_twice` | none |
 | [doubt-4](doubt-4.md) | fixed | Real rot on a disk that was over half full was not healed for three days | `a_hard_disk_heals_though_it_has_no_room_beside_its_ruined_files` | the replacements are read again |
 | [sweep-1](sweep-1.md) | fixed | On flash, what was freed while the log couldn't be read kept its space | `so_does_that_of_records_that_made_no_sense_though_the_disk_answered` | a field in the checkpoint |
@@ -396,6 +398,7 @@ IDs in one row are the same bug. Those like `store-2` come from the reviews of t
 | [change-8b](change-8b.md) | fixed | Reading back could end too near the bound for a fault to show | `reading_goes_ahead_of_repair_only_when_it_must_and_while_that_keeps_the_bound` | it goes first 3 s sooner |
 | [change-7](change-7.md), simulator-4 | fixed | Under Red Stuff each later crash cost a scan | `leavers_that_crash_one_by_one_cost_no_more_scans_than_the_bound_has` | rebuilders that are ahead wait |
 | [change-7b](change-7b.md) | fixed | The same, with several volumes | `leavers_that_crash_one_by_one_cost_no_more_scans_with_several_volumes` | a storm took 112 s, from 105 |
+| [change-7c](change-7c.md) | fixed | With next to no cache, helpers made over two scans | `no_call_about_one_axis_is_sent_ahead_of_the_other` | none |
 | [change-7d](change-7d.md) | fixed | Rebuilders that had restarted cost a scan each | `rebuilders_that_have_restarted_still_share_a_scan` | a byte in each call for symbols |
 | [scan-spin](scan-spin.md) | fixed | Two callers could spin on a helper's lock | `two_callers_that_wait_for_a_third_ones_read_are_both_served` | none |
 | [change-17](change-17.md) | fixed | After the rate was lowered, the scrub held up repair | `a_share_that_is_paid_after_the_rate_has_fallen_holds_up_nobody` | none |

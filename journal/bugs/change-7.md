@@ -42,6 +42,6 @@ Repairs that no change waits for have every other turn, and still cost a scan ea
   Test: `stripes_that_have_lost_over_f_shards_do_not_wait_for_the_scan`. Cost: a point has 15 bits for the place, where it had 16.
 
 It did not accept 2.5 in place of 2.0. The bound has two scans, and in one seed the busiest helper passes that too, so it is not only helpers with rate to spare. The old limit is back, as the test of [change-7c](change-7c.md), for both figures.
-The ordinary test of that model has 2 for the mean of its seeds, and for each 2.5 and the change's bound.
+Since that was fixed, each seed of that model has that limit.
 
 That any restart took a rebuilder out of the scan became [change-7d](change-7d.md).

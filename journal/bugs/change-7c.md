@@ -1,38 +1,23 @@
-# change-7c: with next to no cache, helpers sometimes make a little more than two scans
+# change-7c: with next to no cache, helpers sometimes made over two scans
 
-**Open.** It is what [change-7](change-7.md) left, in the model that was first written for that.
+It is what [change-7](change-7.md) left, in the model that was first written for that. The simulator found it.
 
-**How it shows.** In `one-by-one` a large helper's cache holds one stripe at most, of 30. In one seed of eleven the busiest helper read for 2.10 T, and all of them 2.07 times what they store.
-Two more came to 1.93 and 1.97, and on another build one of four to 2.01. Every change was on time, by 70 s or more. The archive's caches hold thousands of stripes.
+**How it showed.** In `one-by-one` a large helper's cache holds one stripe at most, of 30. In about one seed of eight the busiest helper read for over 2 T, and once for 3.02. Every change was on time.
 
-**Cause,** from a trace. The rebuilder that is furthest behind is often held by its own rate, or by a larger helper. A helper that has no call from it reads for one that is a few stripes ahead, and with no cache reads those again.
-That spends rate which would have gone unused, so it costs reads and little time.
+**Cause,** from a trace of seed 2 of a2d5058f. A successor had copied 22 primaries and no secondary when its predecessor crashed. It began on both axes at once, so one RPC to each helper asked about stripe 0 and stripe 22.
+A helper answers an RPC as a whole, and left stripe 22 until the scan had got there. That took 80 s, and then the successor was furthest behind, and had every helper read its secondaries again.
 
-**What failed.** Changing how many batches a rebuilder has on the way, where each fills the cache:
+**Fix.** [Both axes of a volume go in one order](../../crates/node/src/heal/redstuff/mod.rs), so nothing is sent ahead of what the node itself lacks.
 
-| batches | seeds | the busiest helper read, in T | all, over what they store |
-| --- | --- | --- | --- |
-| 1 | 8 | 2.3 to 4.6 | 1.4 to 4.1 |
-| 2 | 8 | 1.3 to 3.5 | 0.9 to 2.4 |
-| 4, as shipped | 12 | 1.2 to 1.9 | 1.0 to 2.0 |
-| 8 | 4 of the worst | 1.4 to 1.6 | 1.5 to 2.2 |
+| seeds | the busiest helper read, in T | all helpers, over what they store |
+| --- | --- | --- |
+| 1 to 16 of a6f11765 | 1.10 to 3.02 | |
+| 1 to 20, with the fix | 1.11 to 1.56 | 1.07 to 1.78 |
 
-Having helpers wait for the one behind was not built. They would then hold every sound successor to the pace of a slow one even when they have rate to spare, which would make real changes late for the sake of this model.
+What is over one scan has two causes. Each crash has the first stripes read again for more shards. And a small helper with rate to spare reads for a rebuilder that is a stripe ahead, and with no cache reads that again.
 
-The bound has three readings of a helper: two scans, and reading back. The first scan [now counts as that](storm-1.md), so these changes stay within the three.
+**What had failed.** With 1 or 2 batches on the way in place of 4 the busiest read up to 4.6 T, and with 8 all helpers together up to 2.2 times what they store.
 
-**Tests.** `helpers_make_no_more_than_two_scans_even_with_next_to_no_cache` is expected to fail. No single seed can be held to 2.0 without failing by chance, since any change to the code draws its timing anew, and about one draw in ten is over.
-So `rebuilders_keep_together_with_next_to_no_cache` holds the mean of its four seeds to 2.0, on both figures, and each to 2.5, to the bound, and to giving up on nobody.
+**Tests.** `no_call_about_one_axis_is_sent_ahead_of_the_other`. `rebuilders_keep_together_with_next_to_no_cache` holds each of its four seeds to two scans again, on both figures. It had allowed each 2.5, and their mean 2.
 
-**An independent check** finds that weaker than 2.0 for each seed, and stricter than the 2.5 that it replaced. Only the test that is expected to fail has the right limit.
-
-## Three scans
-
-On a6f11765 seed 4 had the busiest helper read 3.02 times what it stores, where no seed may pass 2.5. The change was on time. Seeds 1 to 16, on that commit and the one before its fixes:
-
-| | the busiest helper read, in T | mean | over 2.0 |
-| --- | --- | --- | --- |
-| d0dc5ecb | 1.11 to 2.21 | 1.39 | 1 |
-| a6f11765 | 1.10 to 3.02 | 1.58 | 4 |
-
-That is too few to show that it has grown worse, or that it hasn't. Later commits gave seed 4 another history, and `rebuilders_keep_together_with_next_to_no_cache` is an ordinary test again. Nothing was fixed, so any change to the code may make it fail.
+**Cost.** None. A stripe that lacks both slivers is described once, where it was twice.

@@ -83,10 +83,6 @@ impl MissingSet {
         NoCopy { shards: self.shards().collect(), stripes: self.stripes() }
     }
 
-    pub fn stripes_on(&self, axis: Axis) -> StripeSet {
-        self.on(axis).fold(StripeSet::new(), |all, (_, some)| all | some)
-    }
-
     /// The shards that are missing this stripe's sliver, in order.
     pub fn shards_of(&self, axis: Axis, number: StripeNumber) -> Vec<Shard> {
         self.on(axis)

@@ -316,10 +316,7 @@ impl<'a> Pass<'a> {
     async fn rebuild(&self, availability: &Arc<AvailabilityMap>, missing: &MissingSet) {
         match self.code.scheme() {
             Scheme::Grid { .. } => self.rebuild_by_survivors(availability, missing).await,
-            Scheme::RedStuff => {
-                let on = |axis| self.rebuild_from_symbols(availability, missing, axis);
-                join_all(Axis::BOTH.map(on)).await;
-            }
+            Scheme::RedStuff => self.rebuild_from_symbols(availability, missing).await,
         }
     }
 

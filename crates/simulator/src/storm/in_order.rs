@@ -24,24 +24,19 @@ use crate::{
     world::{now, seconds},
 };
 
-/// What Red Stuff's bound allows for.
-pub const MOST_SCANS: f64 = 2.0;
+/// What Red Stuff's bound allows for. It limits the helpers' reads: the busiest one's, and all taken
+/// together.
+const MOST_SCANS: f64 = 2.0;
 
-/// `most_scans` limits the helpers' reads: the busiest one's, and all taken together.
-pub async fn one_by_one(shape: Shape, scheme: Scheme, most_scans: f64) -> Option<Failure> {
-    crash_one_by_one(shape, scheme, most_scans, false).await
+pub async fn one_by_one(shape: Shape, scheme: Scheme) -> Option<Failure> {
+    crash_one_by_one(shape, scheme, false).await
 }
 
 pub async fn rolling_restart(shape: Shape, scheme: Scheme) -> Option<Failure> {
-    crash_one_by_one(shape, scheme, MOST_SCANS, true).await
+    crash_one_by_one(shape, scheme, true).await
 }
 
-async fn crash_one_by_one(
-    shape: Shape,
-    scheme: Scheme,
-    most_scans: f64,
-    restarts: bool,
-) -> Option<Failure> {
+async fn crash_one_by_one(shape: Shape, scheme: Scheme, restarts: bool) -> Option<Failure> {
     // There is room in f for many crashes.
     let scenario = shape.scenario_with_f(shape.shards * 5 / 16, scheme);
     let code = scenario.code;
@@ -71,8 +66,8 @@ async fn crash_one_by_one(
     let reads = Vec::from_iter(change.stayers.chunks(1).map(|node| Counters::of(node).read));
     let most = reads.iter().copied().fold(0.0, f64::max);
     judge(&[
-        ("times T for which the busiest helper read", most / fullest, most_scans),
-        ("scans by the helpers", reads.iter().sum::<f64>() / stored, most_scans),
+        ("times T for which the busiest helper read", most / fullest, MOST_SCANS),
+        ("scans by the helpers", reads.iter().sum::<f64>() / stored, MOST_SCANS),
         ("seconds until the change finished", now() - began, finished.bound_seconds),
         ("holders given up on", finished.gave_up_on.len() as f64, 0.0),
     ])

@@ -24,9 +24,9 @@ use super::{
 };
 use crate::{helper_schedule::HelperSchedule, line::Turn};
 
-/// Batches in flight for each axis of each volume, so that helpers always have one waiting. It is more than
-/// the scheduler lets out, so that a lane that is ahead can't slip in between two of them.
-const PIPELINE: usize = 6;
+/// Batches in flight for each volume, so that helpers always have one waiting. It is more than the
+/// scheduler lets out, so that a volume that is ahead can't slip in between two of them.
+const PIPELINE: usize = 12;
 
 /// An RPC's request and response cost about 150 bytes, which this many bytes of symbols make 4%.
 /// With more, a batch for a thousand helpers would be too large for three to be reserved at once.
@@ -41,36 +41,42 @@ const RECALLS: usize = 3;
 const DECODES_AT_ONCE: usize = 16;
 
 impl Pass<'_> {
+    /// Both axes go in one order. A helper answers all of a node's calls together, so one that was
+    /// sent ahead of the scan would hold up the others until the scan had got there.
     pub(super) async fn rebuild_from_symbols(
         &self,
         availability: &AvailabilityMap,
         missing: &MissingSet,
-        axis: Axis,
     ) {
         // Margin goes by primaries, since those are what a read needs.
         let f = self.code.tolerance();
         let losses = availability.losses(Axis::Primary);
-        let tiers = losses.least_margin_first(missing.stripes_on(axis), f, 2 * f);
-        let urgent = losses.tiers(missing.stripes_on(axis));
+        let tiers = losses.least_margin_first(missing.stripes(), f, 2 * f);
+        let urgent = losses.tiers(missing.stripes());
         let urgent = urgent.range(f + 1..).take_while(|it| *it.0 <= 2 * f);
         let urgent = urgent.fold(StripeSet::new(), |all, it| all | it.1);
         let lost = Axis::BOTH.map(|axis| availability.losses(axis).shards());
         let lost: ShardSet = lost.iter().flat_map(ShardSet::iter).collect();
         let lost: &Runs = &lost.iter().map(|shard| shard.0.into()).collect();
         let batches = self.pages(tiers).flat_map(|page| {
-            let mut alike = BTreeMap::<Vec<Shard>, Vec<Stripe>>::new();
-            for stripe in page {
-                alike.entry(missing.shards_of(axis, stripe.id.number)).or_default().push(stripe);
+            let mut alike = BTreeMap::<(Axis, Vec<Shard>), Vec<Stripe>>::new();
+            for (stripe, axis) in page.into_iter().flat_map(|it| Axis::BOTH.map(|axis| (it, axis)))
+            {
+                alike
+                    .entry((axis, missing.shards_of(axis, stripe.id.number)))
+                    .or_default()
+                    .push(stripe);
             }
-            let cut = alike.into_iter().flat_map(|(shards, stripes)| {
+            alike.retain(|(_, shards), _| !shards.is_empty());
+            let cut = alike.into_iter().flat_map(|((axis, shards), stripes)| {
                 let batches = self.cut(availability, stripes, shards.len());
-                batches.into_iter().map(move |batch| (shards.clone(), batch))
+                batches.into_iter().map(move |batch| (axis, shards.clone(), batch))
             });
             let mut cut = Vec::from_iter(cut);
-            cut.sort_by_key(|(_, stripes)| stripes[0].id);
+            cut.sort_by_key(|(.., stripes)| stripes[0].id);
             stream::iter(cut)
         });
-        let rebuild = |(shards, stripes): (Vec<Shard>, Vec<Stripe>)| {
+        let rebuild = |(axis, shards, stripes): (Axis, Vec<Shard>, Vec<Stripe>)| {
             let bytes =
                 stripes.iter().map(|stripe| stripe.bytes_on(self.code, axis, &shards)).sum();
             // What has lost over f shards can't wait until the scan gets to it.
@@ -193,7 +199,8 @@ mod tests {
     use bytes::Bytes;
     use erasure::redstuff::Rebuild;
     use protocol::{
-        Epoch, Many,
+        Epoch, Many, StripeId, StripeNumber,
+        to_coordinator::Describe,
         to_node::{Gave, Symbols},
     };
     use tokio::time::{Instant, timeout};
@@ -207,6 +214,46 @@ mod tests {
             stand_in::{self, ME},
         },
     };
+
+    /// Its predecessor handed over nearly all the primaries, and no secondary.
+    #[tokio::test]
+    async fn no_call_about_one_axis_is_sent_ahead_of_the_other() {
+        let code = Code::red_stuff(7, 2).unwrap();
+        let (first, _) = stand_in::stripe(code);
+        let nth = |number| Stripe { id: StripeId { number, ..first.id }, ..first };
+        let all = StripeSet::from_iter((0..30).map(StripeNumber));
+        let (tell, mut calls) = tokio::sync::mpsc::unbounded_channel();
+        let symbols = move |_, calls: Many<Symbols>, _: Bytes| {
+            calls.0.iter().for_each(|call| _ = tell.send(call.axis));
+            each(calls, |_| std::future::pending())
+        };
+        let address = stand_in::serve(Router::new(Arc::new(())).exchange(symbols).build()).await;
+        let described = Vec::from_iter(all.iter().map(nth));
+        let coordinator = Router::new(Arc::new(()))
+            .call(move |_, _: Describe| std::future::ready(Ok(described.clone())));
+        let node = stand_in::node(code, stand_in::serve(coordinator.build()).await);
+        node.receiving.set_rate(1 << 30);
+        node.scale_symbol_cache(1);
+        node.state.lock().assignments.epoch = Epoch(1);
+
+        let mut missing = MissingSet::default();
+        missing.add(Axis::Primary, Shard(0), [StripeNumber(29)].into());
+        missing.add(Axis::Secondary, Shard(0), all.clone());
+        let (volume, roster) = (first.id.volume, stand_in::first_roster(code, &address));
+        let mut availability = AvailabilityMap::new(volume, all, roster);
+        availability.query_unsettled(&node, &ShardSet::default(), &[ME].into()).await;
+        let repair = RepairLog::default().begin(volume, Epoch(1), &missing);
+        let pass = Pass::new(&node, node.joined().unwrap(), &repair, Duration::ZERO, false);
+        let first_calls = async {
+            for _ in 0..PIPELINE {
+                assert_eq!(calls.recv().await, Some(Axis::Secondary));
+            }
+        };
+        tokio::select! {
+            () = pass.rebuild_from_symbols(&availability, &missing) => panic!("no helper has answered"),
+            () = first_calls => {}
+        }
+    }
 
     /// The batch lacks one symbol, and each helper that it turns to has just deleted the stripe.
     #[tokio::test]
