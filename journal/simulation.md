@@ -253,6 +253,30 @@ All but the last two were replayed, and their causes are read from the log and t
 | 11004714 | a node refused to start | Not traced. Its message is that of 11000183 |
 | 11002902 | a rebuild was refused within f | Not traced |
 
+### The four that were left, replayed
+
+Each has the same failure on d0dc5ecb. None is a bug of the product, and the simulator had the same faults on a2d5058f.
+
+| seed | what happened | what the simulator does now |
+| --- | --- | --- |
+| 11003030 | A completion committed on a gateway that then froze for 22 s, so its editor had no answer. The ending dropped that hold with an admin's call, which the history leaves out, and 7 s later the blob was rightly gone | It first releases each holder of such a blob, in the history |
+| 11004199 | A node moved, and retired before it could join again. The ledger takes no note of a retired node's join, so when that was undone it had shards at its old address, until its old self counted as dead. With another node killed, over f shards had failed | A move lasts until the ledger has the new address |
+| 11004714, and 11000183 | A crash tore one identity file, and a fault then took the other and both checkpoints. The node refused to start, as documented | After just that damage, and with that message, the operator empties the directory |
+| 11002902 | One holder was dead for a whole change, and another was wiped after the restore. They had 5 shards, where f was 4, of just the three volumes that the refusal named | A holder that has missed a finish counts as a lost disk while the ledger is restored |
+
+For 11000341, a stray no longer counts as a sliver that a rebuild must miss. And the excuse for seed 10000850 now lapses if the `retire` was refused.
+
+## Seeds of a2d5058f
+
+Four of 500 from 12000000 failed. None lost data or gave a wrong answer.
+
+| seed | what it broke | why |
+| --- | --- | --- |
+| 12000127 | a change took 19.9 s of 14.5 | A slow disk, which [no metric showed](bugs/reading-back-gauge.md) |
+| 12000136 | a healthy node was replaced | [E5e](bugs/E5e.md) |
+| 12000273 | a rebuild was refused | A deleted stripe was left on n − 2f shards, and one of those had lost its file. [That refusal](../docs/ledger.md) is documented. The operator now adds `--abandon-volumes` as it says, but only for a stripe of no watched blob that the disks really have too little of. Giving up a blob would take another flag |
+| 12000313 | a node refused to start | As 11004714. Here the log shows the write that tore the identity |
+
 ## Planted bugs
 
 `scripts/plant-bugs` builds one copy with every bug behind a switch, and tries seeds from 0 until one fails that passes without the bug.
@@ -327,7 +351,7 @@ All 30 built. **27 were found, and three were not.** The machine was busy, so th
 - `change-8` was added later, to show that the judge still finds it. Three seeds of `returning-holders` did, on f5fe1444.
 - `rule-4-tenure` and `missed-uploads` took 194 and 1,022 seeds on 4aaff78, so these misses show little.
 - `rule-5-unproved` is probably hidden by a later fix. It skips the coordinator's own rollback check, and a denial, a confirmed upload and a node's deletions now each need the nodes' marks as well. That is from reading.
-  Until a seed finds it, the script ends with a failure, and only other tests guard that check.
+- Each of those three now names a test in `planted-bugs.toml`, which the script runs with the bug and without. Each test was seen to fail with its bug on a2d5058f, and to pass without.
 
 **A planted bug also changes a seed's history, so the seed may fail for another reason.** The script can't tell: read the check that it names. The table leaves out two such seeds. The others were not traced.
 

@@ -23,3 +23,5 @@ But a node that had seen the ledger go back called the forgotten stripes garbage
 (`a_stripe_that_the_ledger_has_forgotten_is_not_called_garbage`). What is left above is within the promise as it stood, which excused any time for which the ledger fails.
 
 A second check read the memory of dropped stripes, and found no fault: a stripe that is live again leaves it, and so does one whose extent closes.
+
+**What is left breaks no promise.** [The guarantees](../../docs/guarantees.md#deleting-and-s3) promise that blobs stay readable without the ledger, and name both cases as those in which a deleted one is served for longer. The bytes are the right ones for their ID.

@@ -14,7 +14,8 @@ Work that loses nothing by a refusal still waits 20 s: XML that hasn't been read
 
 **Cost.** Beyond f, when each stripe takes 20 s to fail, an upload at the back of a queue gets its 503 later. While an upload waits, up to 64 KB of it is outside `--memory`.
 
-**Left.** Clients that hold a whole pool and send nothing still fail those that wait, after 60 s.
+**Left.** Clients that hold a whole pool and send nothing still fail those that wait, after 60 s. Uploads no longer can: a silent one gives its memory up, [however little it has sent](access-2.md).
+For the other pools that breaks no promise: the guarantees say that a token can hold them, and that an admin can then revoke it. Those that wait get 503, and lose nothing.
 
 **An independent check** saw `only_an_editors_own_silence_ends_an_upload` fail without the fix. It found that the fix had also taken away a signed chunk's 120 s to arrive: one byte every two minutes kept 8 MiB for ever.
 They now run from when it has its memory (`a_chunk_has_two_minutes_to_arrive_once_it_has_its_memory`). By reading, no wait holds memory that only its own end would free, and a wait has only those ahead of it to outlast.

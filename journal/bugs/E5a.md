@@ -19,6 +19,7 @@ The judge no longer excuses a node that an operator's change replaces in an outa
 
 **What remains.** A firewall that rejects packets, where most drop them, looks like a crash. And a node whose own fault had lasted dead-after before the outage is replaced if it hasn't been heard since, though it may be well again.
 One seed showed that: the change came 0.4 s after a ledger outage of 12 s. The judge now leaves outages out of the time since such a fault, but only for one of a whole dead-after.
+Neither breaks a promise. The guarantees except a node whose machine refuses connections, and spare only one whose fault was shorter than dead-after. A replaced node keeps its copies until its successors have them.
 
 **An independent check** read the fix for a failed node that is never replaced, and found none at up to 2f shards. It also judged that excuse, since it was added after a seed had failed. The promise allows it: the next change replaces a node
 whose fault has lasted dead-after, and none is replaced for a shorter one. But the excuse added faults up, so two blips passed, even if they were at the same time. It now takes one spell of dead-after, with no break that a

@@ -13,6 +13,7 @@
 **Cost.** A node's call may be 112 MiB at most. The longest honest one is a delivery of under 72 MB.
 
 **What is left.** Two working nodes' secrets together can still do it. One can hold the separate budget for sums and decodes, or flood its calls, and so hold up repair.
+That breaks no promise. The guarantee is about one node's frames, and the table of credentials says that a working node's secret can flood the calls that are open to it. Retiring either node ends it. Uploads get 503 meanwhile, and nothing is lost.
 
 **An independent check** read the fix, and found no honest caller that it refuses or starves. Gateways, coordinators and nodes with the join secret take no share, and a call waits for its share before it queues for the budget.
 Sums and decodes take none, so they can't hold what their own fetches need. A delivery does make calls while it holds a share, but each has a time limit.

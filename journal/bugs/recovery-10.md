@@ -22,6 +22,7 @@ lock in the coordinator's own process; [the patch](../patches/recovery-10.patch)
 
 **What remains.** A writer that is frozen with the lock, in a PID namespace of its own or as another user, can't be ended. A coordinator that
 freezes in the middle of a read stops no write, but keeps the log from being reused until it thaws.
+Neither breaks a promise: [docs/ledger.md](../../docs/ledger.md) requires one user and one PID namespace of coordinators on SQLite, and a log that grows refuses nothing and is reused afterwards.
 
 **An independent check** tried blackouts, power cuts, restores and a slow disk, and read the writer for lost, partial and false commits, and for whom it
 may kill. It found that a writer was killed when its transaction timed out. If it was in a checkpoint of over 5 s, as after a backup has kept the log from

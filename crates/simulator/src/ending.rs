@@ -113,8 +113,7 @@ async fn await_routine_scrub(cluster: &Rc<Cluster>) {
 /// Editors abort their unfinished uploads, and release the blobs that they don't mean to keep.
 async fn tidy(cluster: &Cluster, blobs: &[Rc<Blob>]) {
     join_all(blobs.iter().map(|blob| blob.abort())).await;
-    let unwanted = blobs.iter().filter(|blob| !blob.is_kept() && !blob.predates_recovery());
-    join_all(unwanted.map(|blob| blob.release_all())).await;
+    join_all(blobs.iter().filter(|blob| !blob.is_kept()).map(|blob| blob.release_all())).await;
     // A rebuild puts a hold of its own on all that it finds, which only an admin can drop.
     for id in blobs.iter().filter(|it| !it.is_kept() && it.predates_recovery()).map(|it| it.id()) {
         cluster.ask(async move |client| client.edit(DropHolds(id, None)).await).await.ok();

@@ -144,15 +144,20 @@ impl Operator {
         let joining = self.await_status(|status| added.iter().all(|it| has_joined(status, it)));
         timeout(Duration::from_secs(5), joining).await.ok();
         let names: Vec<_> = leavers.iter().map(|node| node.name().into()).collect();
-        for node in leavers.iter().filter(|it| status.left_out.iter().any(|name| name == it.name()))
-        {
-            node.is_written_off.set(true);
-        }
+        let left_out =
+            leavers.iter().filter(|it| status.left_out.iter().any(|name| name == it.name()));
+        let written_off = Vec::from_iter(left_out.filter(|it| !it.is_written_off.replace(true)));
         if !names.is_empty() {
             // A failure is made up for in the next round.
             let command = Retire { names, undo: false };
-            let outcome = cluster.ask(async move |client| client.command(command).await).await;
-            outcome.inspect_err(|why| tracing::info!("can't retire nodes: {why}")).ok();
+            let outcome = cluster.ask(async move |client| Ok(client.command(command).await)).await;
+            if !matches!(outcome, Ok(Ok(_))) {
+                tracing::info!("can't retire nodes: {outcome:?}");
+            }
+            // After any other error it may yet take effect.
+            if let Ok(Err(client::Error::Invalid(_))) = outcome {
+                written_off.iter().for_each(|node| node.is_written_off.set(false));
+            }
         }
         leavers
     }

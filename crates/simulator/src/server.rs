@@ -2,7 +2,7 @@
 
 use std::{
     cell::{Cell, RefCell},
-    collections::BTreeMap,
+    collections::{BTreeMap, BTreeSet},
     rc::Rc,
     sync::Arc,
     time::Duration,
@@ -90,6 +90,8 @@ pub struct Server {
     damaged: Cell<bool>,
     /// And only reading them would show it.
     spoiled: Cell<bool>,
+    /// The files that the last fault of that kind has deleted or cut.
+    pub harmed_files: RefCell<BTreeSet<String>>,
 }
 
 #[derive(Clone, Copy, Debug, PartialEq)]
@@ -126,6 +128,7 @@ impl Server {
             is_estranged: Cell::new(false),
             is_written_off: Cell::new(false),
             spoiled: Cell::new(false),
+            harmed_files: RefCell::default(),
             machine,
             will_return,
             bad_link_to: RefCell::default(),
@@ -301,7 +304,9 @@ impl Server {
             tracing::info!("{} has exited: {how}", this.name());
             if this.is_written_off.get() && how.contains("secret has ended") {
                 return cluster.unplug(&this);
-            } else if this.may_be_turned_away(&cluster) && how.contains("empty") {
+            } else if this.may_be_turned_away(&cluster) && how.contains("empty")
+                || this.may_have_lost_its_identity() && how.contains("lost its identity")
+            {
                 this.turn_away(&cluster, launched).await;
             } else {
                 if !this.may_exit(&cluster, had_started) {
@@ -327,6 +332,14 @@ impl Server {
     /// Nothing shows whose directory it is, or that the last rebuild had it.
     fn may_be_turned_away(&self, cluster: &Cluster) -> bool {
         self.is_estranged.get() && (self.is_damaged() || cluster.ledger.was_restored_after(0.0))
+    }
+
+    /// A fault has struck three of the four files that have it, and a crash may have torn the last.
+    fn may_have_lost_its_identity(&self) -> bool {
+        let harmed = self.harmed_files.borrow();
+        let count = |kind| harmed.iter().filter(|it| it.starts_with(kind)).count();
+        let has_crashed = self.ended.borrow().keys().any(|kind| kind.restarts());
+        (count("identity"), count("checkpoint")) == (1, 2) && has_crashed
     }
 
     /// The operator does as the refusal says, unless the node is no longer part of the cluster.

@@ -45,11 +45,13 @@ impl Faults {
     /// The node must notice at its next start, or else by its spot checks.
     pub(super) async fn lose_files(self: &Rc<Self>, node: &Rc<Server>, term: Term) {
         self.get_ready_to_damage(node).await;
+        node.harmed_files.take();
         let mut files = node.machine.disk.state().sizes();
         files.retain(|(file, size)| *size > 0 && may_harm(node, file));
         for (file, size) in files.sample(&mut rand::rng(), one_of(&[1, 1, 3, 20])) {
             let left = random::<bool>().then(|| random_range(0..*size));
             tracing::info!("{file} had {size} bytes, and has {left:?}");
+            node.harmed_files.borrow_mut().insert(file.clone());
             match left {
                 Some(left) => node.machine.disk.state().cut_file(file, left),
                 None => node.machine.disk.state().lose_file(file),

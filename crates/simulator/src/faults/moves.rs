@@ -36,13 +36,22 @@ impl Faults {
         self.keep_down(node, moving).await;
 
         let (mut calm_since, dead_after) = (now(), cluster.scenario.settings.dead_after);
-        while !node.has_started() {
+        // The ledger takes no note of a retired node's join, so that has to join again if it returns.
+        let listed = || cluster.fleet().and_then(|it| Some((it.find(node.name())?, it)));
+        let is_retired = || listed().is_some_and(|(id, fleet)| fleet.has_retired(id));
+        let is_unnoted = || {
+            !term.healed.is_cancelled()
+                && listed()
+                    .is_some_and(|(id, it)| it.member(id).profile.address != *node.address.borrow())
+        };
+        while !node.has_started() || is_unnoted() {
             let is_gone = cluster.server(node.name()).is_none() || node.is_beyond_repair();
             if is_gone || cluster.ledger.is_restored() {
                 return;
             }
             let others = cluster.servers().into_iter().filter(|it| it.name() != node.name());
             if node.has_fault(|kind| kind != Kind::Moved)
+                || node.has_started() && is_retired()
                 || cluster.ledger.was_away_after(calm_since)
                 || others.into_iter().any(|it| it.has_fault(|kind| kind != Kind::Moved))
             {

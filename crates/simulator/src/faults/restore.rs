@@ -3,7 +3,7 @@
 
 use std::{rc::Rc, sync::Arc, time::Duration};
 
-use protocol::{fleet::Fleet, to_coordinator::GetStatus};
+use protocol::{StripeId, Volume, fleet::Fleet, to_coordinator::GetStatus};
 use rand::{random, random_bool, random_range};
 use recovery::{Consent, Report, Status};
 use testkit::{
@@ -85,6 +85,21 @@ impl Faults {
         nodes.retain(|node| losses.iter().any(|&kind| node.had_after(kind, 0.0)));
         let shaken = nodes.iter().filter(|it| it.was_impaired_after(restored - RECOVERY));
         shaken.for_each(|node| self.losses.note(cluster, node));
+        // The same goes for a holder that was away for a whole change.
+        if let Some(fleet) = &lost_fleet {
+            let finished = fleet.changes.iter().rev().find(|it| it.finished.is_some());
+            let holds = |node: &Server| {
+                fleet.find(node.name()).is_some_and(|it| fleet.shares()[it.index()].held > 0)
+            };
+            let missed_it = |node: &Server| {
+                node.store().map(|it| it.memo().epoch) < finished.map(|it| it.epoch)
+            };
+            for node in cluster.all(Role::Node).iter().filter(|it| holds(it) && missed_it(it)) {
+                if node.was_impaired_after(restored - RECOVERY) {
+                    self.losses.note(cluster, node);
+                }
+            }
+        }
         let returns = stopped.iter().map(async |server| {
             let is_quick = server.role() != Role::Node && random();
             sleep(seconds(random_range(0.0..if is_quick { 0.1 } else { 5.0 }))).await;
@@ -131,9 +146,24 @@ impl Faults {
             self.kill_a_rebuild(&machine).await;
         }
         let process = machine.start_process();
+        let mut volumes = vec![];
         let report = eventually("a restored ledger can be recovered", 10.0, async || {
-            let rebuilt = process.spawn(rebuild(cluster, &cluster.all(Role::Node), |_| {}));
-            rebuilt.await.expect("nothing kills it").map_err(|why| format!("{why:#}"))
+            let nodes = cluster.all(Role::Node);
+            let rebuilt = process.spawn(rebuild(cluster, &nodes, volumes.clone(), |_| {}));
+            let why = match rebuilt.await.expect("nothing kills it") {
+                Ok(report) => return Ok(report),
+                Err(why) => format!("{why:#}"),
+            };
+            // The operator does as it says, if what is left of a deleted stripe has really rotted.
+            cluster.truth.check_disks(cluster);
+            let is_named = |id: &StripeId| {
+                why.contains("If it has rotted")
+                    && [':', ','].iter().any(|end| why.contains(&format!("stripe {id}{end}")))
+            };
+            volumes.extend(
+                cluster.truth.unreadable_garbage().into_iter().find(is_named).map(|it| it.volume),
+            );
+            Err(why)
         })
         .await;
         process.kill();
@@ -154,7 +184,7 @@ impl Faults {
     async fn kill_a_rebuild(&self, machine: &Arc<Machine>) {
         let (cluster, process) = (&self.cluster, machine.start_process());
         let ((tell, mut stage), doomed) = (watch::channel(0), random_range(1..=Status::STAGES));
-        process.spawn(rebuild(cluster, &cluster.all(Role::Node), move |status| {
+        process.spawn(rebuild(cluster, &cluster.all(Role::Node), vec![], move |status| {
             _ = tell.send_replace(status.stage)
         }));
         stage.wait_for(|&stage| stage >= doomed).await.ok();
@@ -184,13 +214,14 @@ impl Faults {
 pub(super) fn rebuild<S: FnMut(Status) + Send>(
     cluster: &Cluster,
     nodes: &[Rc<Server>],
+    volumes: Vec<Volume>,
     show: S,
 ) -> impl Future<Output = anyhow::Result<Report>> + Send + use<S> {
     let config = recovery::Config {
         ledger: cluster.ledger.url(),
         nodes: nodes.iter().map(|it| it.address.borrow().clone()).collect(),
         settings: cluster.scenario.settings,
-        consent: Consent { fragments: true, ..Consent::default() },
+        consent: Consent { fragments: true, volumes, ..Consent::default() },
     };
     async move { recovery::recover(config, &secrets(), show).await }
 }

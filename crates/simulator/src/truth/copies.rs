@@ -93,6 +93,15 @@ impl Copies {
         shards.filter(|holders| holders.iter().any(|name| like(name))).count()
     }
 
+    /// Those of which some disk has a primary sliver.
+    pub fn stripes(&self) -> impl Iterator<Item = StripeId> {
+        self.holders.keys().filter(|it| it.1 == Axis::Primary).map(|it| it.0)
+    }
+
+    pub fn is_stray(&self, key: Key, node: &str) -> bool {
+        self.disks.get(node).is_some_and(|disk| disk.strays.contains(&key))
+    }
+
     /// Whether it is on no disk, and no fault is to blame.
     pub fn is_lost(&self, key: Key) -> bool {
         self.holders(key).is_empty() && !self.destroyed.contains(&key)

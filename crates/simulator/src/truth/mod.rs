@@ -149,7 +149,9 @@ impl Truth {
             let holders = copies.holders(key);
             let is_extra = theirs.contains(&key.slice)
                 && (self.done_without.borrow().contains(&key) || copies.is_destroyed(key));
-            !holders.is_empty() && holders.iter().all(|it| like(it)) && !is_extra
+            holders.iter().any(|it| !copies.is_stray(key, it))
+                && holders.iter().all(|it| like(it))
+                && !is_extra
         };
         let only_on = |it: &CertifiedStripe| self.primaries(it.stripe.id).filter(counts).count();
         watched.values().flatten().map(only_on).max().unwrap_or(0)
@@ -163,6 +165,15 @@ impl Truth {
     pub fn can_decode(&self, cluster: &Cluster, stripe: StripeId) -> bool {
         let will_work = |name: &str| cluster.server(name).is_some_and(|it| !it.is_beyond_repair());
         self.copies.borrow().primaries_on(stripe, will_work) >= self.code.quorum().to_read()
+    }
+
+    /// The stripes of no watched blob of which some primary slivers are left, but too few.
+    pub fn unreadable_garbage(&self) -> Vec<StripeId> {
+        let (copies, watched) = (self.copies.borrow(), self.watched.borrow());
+        let watched = BTreeSet::from_iter(watched.values().flatten().map(|it| it.stripe.id));
+        let is_unreadable =
+            |&id: &_| copies.primaries_on(id, |_| true) < self.code.quorum().to_read();
+        copies.stripes().filter(|it| !watched.contains(it)).filter(is_unreadable).collect()
     }
 
     fn update_margin(&self, cluster: &Cluster) {
