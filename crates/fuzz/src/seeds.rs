@@ -225,6 +225,7 @@ fn to_coordinator(cluster: ClusterId) -> Vec<Vec<u8>> {
                 volume: VOLUME,
                 from: protocol::Extent(0),
                 stripes: 9,
+                read: None,
             },
         ),
         spell(b'c', heartbeat),

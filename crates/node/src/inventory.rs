@@ -11,6 +11,7 @@ use protocol::{
         SumRoots, TakeInventory,
     },
 };
+use store::Sliver;
 use tokio::{
     task::JoinHandle,
     time::{Instant, sleep},
@@ -85,12 +86,32 @@ impl Node {
     ) -> Result<Vec<HeldPage>, RpcError> {
         self.check_same_disk(&call.name, call.high_water_mark)?;
         check_stripe_count(call.stripes.into())?;
-        let page = |slice| self.held_page(slice, call.from, call.stripes as usize);
-        Ok(self.slices_of(call.volume).into_iter().map(page).collect())
+        let mut pages = vec![];
+        for slice in self.slices_of(call.volume) {
+            pages.push(match &call.read {
+                Some(stripes) => self.sound_page(slice, stripes).await?,
+                None => self.held_page(slice, call.from, call.stripes as usize),
+            });
+        }
+        Ok(pages)
+    }
+
+    async fn sound_page(&self, slice: Slice, stripes: &StripeSet) -> Result<HeldPage, RpcError> {
+        check_stripe_count(stripes.len())?;
+        let [mut primaries, mut secondaries, doubted] = Default::default();
+        for number in stripes.iter() {
+            let store = self.store.clone();
+            let read = unblock(move || store.verify(slice, &[number].into(), usize::MAX).sound);
+            for Sliver { axis, .. } in self.downloads.watch(read).await?? {
+                let sound: &mut StripeSet =
+                    if axis == Axis::Primary { &mut primaries } else { &mut secondaries };
+                sound.insert(number);
+            }
+        }
+        Ok(HeldPage { shard: slice.shard, primaries, secondaries, next: None, doubted })
     }
 
     fn held_page(&self, slice: Slice, from: Extent, stripes: usize) -> HeldPage {
-        // What is doubted may be sound, and must not pass for absent.
         let held = Axis::BOTH.map(|axis| self.store.stored(slice, axis).within(from..));
         let ends = held.iter().filter_map(|held| held.select(stripes as u64));
         let next = ends.min().map(|number| number.extent().max(from.next()));
@@ -98,7 +119,9 @@ impl Node {
             Some(next) => held.within(..next),
             None => held,
         });
-        HeldPage { shard: slice.shard, primaries, secondaries, next }
+        let doubted = &self.store.lacking(slice, Axis::Primary, &primaries)
+            | &self.store.lacking(slice, Axis::Secondary, &secondaries);
+        HeldPage { shard: slice.shard, primaries, secondaries, next, doubted }
     }
 
     pub(crate) async fn identify(self: Arc<Self>, call: Identify) -> Result<Vec<Stripe>, RpcError> {

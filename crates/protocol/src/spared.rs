@@ -1,4 +1,4 @@
-//! The extents in which a rebuild has found fragments.
+//! The extents in which a rebuild has found fragments, or may have missed some.
 //!
 //! Their other slivers may be on disks that are only away. They are in no live set, so nobody
 //! repairs or misses them, but no node deletes anything there until the ledger ends the wait.
@@ -7,7 +7,7 @@ use std::{collections::BTreeMap, ops::Range};
 
 use serde::{Deserialize, Serialize};
 
-use crate::{Extent, StripeId, StripeSet, Volume};
+use crate::{Extent, Lease, StripeId, StripeSet, Volume};
 
 /// For each volume, since every heartbeat's response has them all. Beyond that the nearest two are
 /// joined, which only spares more.
@@ -24,6 +24,12 @@ pub struct Spared {
 }
 
 impl Spared {
+    /// For a rebuild that can't tell what it has missed.
+    pub fn all_below(leases: impl Iterator<Item = Lease>) -> Spared {
+        let below = |lease: Lease| (lease.volume, Vec::from_iter([Extent(0)..lease.extent(0)]));
+        Spared { ranges: leases.map(below).collect(), may_be_needed: true }
+    }
+
     pub fn is_empty(&self) -> bool {
         self.ranges.is_empty()
     }

@@ -438,6 +438,9 @@ pub struct ListHeld {
     pub from: Extent,
     /// About how many a page is to have. It has whole extents.
     pub stripes: u32,
+    /// The page is to have just these, and only the slivers that read as sound now.
+    #[serde(default)]
+    pub read: Option<StripeSet>,
 }
 
 #[derive(Debug, Serialize, Deserialize)]
@@ -447,6 +450,9 @@ pub struct HeldPage {
     pub secondaries: StripeSet,
     /// Where the next page begins, if there is one.
     pub next: Option<Extent>,
+    /// Those with a sliver that has failed a read. It must pass neither for absent nor for sound.
+    #[serde(default)]
+    pub doubted: StripeSet,
 }
 
 /// Those of these stripes that a node has in a slice. It is refused as [`ListHeld`] is.

@@ -72,6 +72,19 @@ pub fn assemble(
     (assembled, wanted)
 }
 
+/// The stripes between which [`assemble`] would choose: those that have one root, and those of a blob
+/// that was cut in more than one way.
+pub fn alternatives(
+    manifests: &[FoundManifest],
+    stripes: &[CertifiedStripe],
+) -> Vec<CertifiedStripe> {
+    let (mut seen, mut roots) = (BTreeSet::new(), BTreeSet::new());
+    roots.extend(stripes.iter().map(|it| it.stripe.root).filter(|&root| !seen.insert(root)));
+    let uploads = manifests.chunk_by(|a, b| a.manifest.id == b.manifest.id);
+    roots.extend(uploads.filter(|it| it.len() > 1).flatten().flat_map(FoundManifest::roots));
+    stripes.iter().filter(|it| roots.contains(&it.stripe.root)).copied().collect()
+}
+
 /// The blobs of which [`assemble`] would make any.
 pub fn whole(manifests: &[FoundManifest], stripes: Vec<CertifiedStripe>) -> BTreeSet<ContentId> {
     let free = |certified| Duplicates(vec![Candidate { certified, is_taken: false }]);

@@ -32,9 +32,9 @@ use std::{
 use anyhow::{Context, Result, ensure};
 use client::Client;
 use futures::future::try_join_all;
-use ledger::{Remains, Replay};
+use ledger::{FoundManifest, Remains, Replay};
 use protocol::{
-    Access, CertifiedStripe, ContentId, Extent, Lease, Root, Secrets, StripeId, Volume,
+    Access, CertifiedStripe, ContentId, Extent, Lease, Root, Secrets, Spared, StripeId, Volume,
     catalog::BlobReferences,
     edits::RowId,
     fleet::{Fleet, Profile, Settings},
@@ -483,6 +483,8 @@ impl Rebuild {
                 ));
             }
         }
+        let read = self.read_alternatives(&manifests).await?;
+        let weak = self.renew(read).await?;
         let (mut assembled, wanted) =
             blobs::assemble(&manifests, self.remains.candidates(&manifests).await?);
         if !wanted.is_empty() {
@@ -490,6 +492,19 @@ impl Rebuild {
             progress.last_block = self.progress.last_block;
             (assembled, _) =
                 blobs::assemble(&manifests, self.remains.candidates(&manifests).await?);
+        }
+        for it in assembled.blobs.iter().flat_map(|blob| &blob.stripes) {
+            let id @ StripeId { volume, .. } = it.stripe.id;
+            let Some(&is_readable) = weak.get(&id) else { continue };
+            // The fault may pass, and the choice would be blind.
+            ensure!(
+                is_readable,
+                "no copy of stripe {id} can be read. Look at the nodes' disks and run it again. If \
+                 they have all rotted, add --abandon-volumes {volume}"
+            );
+            (self.consent.tell)(format!("Keeping stripe {id} on only {} shards", it.shards));
+            progress.weak_volumes.insert(volume);
+            progress.abandoned.weak_stripes += 1;
         }
         for id in assembled.shared.keys() {
             (self.consent.tell)(format!("Sharing stripe {id}, which can't be copied"));
@@ -505,6 +520,49 @@ impl Rebuild {
         progress.abandoned.note(incomplete.into_iter());
         self.remains.add_blobs(assembled, &progress).await?;
         Ok(progress)
+    }
+
+    /// A copy that had been dropped has had no scrub and no repair since, so what the nodes list of it
+    /// is no guide. Wherever there is a choice they read every copy. Gives those.
+    async fn read_alternatives(&mut self, of: &[FoundManifest]) -> Result<Vec<CertifiedStripe>> {
+        let mut read = BTreeMap::new();
+        // Of a common root only the best few are given, and those may then fall behind others.
+        loop {
+            let mut unread = blobs::alternatives(of, &self.remains.stripes_for(of).await?);
+            unread.retain(|it| !read.contains_key(&it.stripe.id));
+            if unread.is_empty() {
+                return Ok(read.into_values().collect());
+            }
+            unread.sort_by_key(|it| it.stripe.id);
+            let (nodes, progress, client) = (&self.nodes, &self.progress, self.client.clone());
+            let scanner = Scanner { nodes, progress, given_up: &[], client, page: self.page };
+            let volumes = unread.chunk_by(|a, b| a.stripe.id.volume == b.stripe.id.volume);
+            let counted = try_join_all(volumes.map(|it| scanner.read_back(it))).await;
+            let counted = counted.context("run it again to go on")?.concat();
+            read.extend(counted.iter().map(|it| (it.stripe.id, *it)));
+            let news = counted.into_iter().zip(unread).filter(|(now, before)| now != before);
+            let news = Vec::from_iter(news.map(|(now, _)| now));
+            if !news.is_empty() {
+                self.remains.note_mended(&news, &self.progress).await?;
+            }
+        }
+    }
+
+    /// Makes those that lack a quorum anew, from the best with their root. Gives those that still
+    /// lack one, and whether each could be read.
+    async fn renew(&mut self, read: Vec<CertifiedStripe>) -> Result<BTreeMap<StripeId, bool>> {
+        let (quorum, mut weak) = (self.nodes.high_water_mark.code.quorum(), BTreeMap::new());
+        let mended = mend::renew(&self.client, read, |it| {
+            !it.has_quorum(quorum) && !self.consent.volumes.contains(&it.stripe.id.volume)
+        });
+        for page in mended.await.chunks(MENDED_A_PAGE) {
+            let stripes = Vec::from_iter(page.iter().map(|&(it, _)| it));
+            self.remains.note_mended(&stripes, &self.progress).await?;
+            for &(it, was_read) in page.iter().filter(|(it, _)| !it.has_quorum(quorum)) {
+                weak.insert(it.stripe.id, was_read || usize::from(it.shards) >= quorum.to_read());
+            }
+        }
+        Ok(weak)
     }
 
     /// Makes a stripe for each place in a blob that would otherwise share one. All else takes a
@@ -563,8 +621,8 @@ impl Rebuild {
     }
 
     async fn prune(&mut self, after: Option<ContentId>) -> Result<Progress> {
-        let Progress { cleared, has_every_edit, is_short, .. } = self.progress;
-        let pruned = self.remains.prune(cleared, has_every_edit && !is_short, after, self.page, |ids, gone| {
+        let (cleared, lacks_nothing) = (self.progress.cleared, self.progress.lacks_nothing());
+        let pruned = self.remains.prune(cleared, lacks_nothing, after, self.page, |ids, gone| {
             let same = ids.last().map(|&last| Stage::Pruning(Some(last)));
             let mut progress = self.progress.advanced(ids.len(), same, Stage::Finishing);
             for BlobReferences { id, holds, names, more_holds, more_names, .. } in gone {
@@ -589,9 +647,10 @@ impl Rebuild {
     async fn finish(mut self) -> Result<Report> {
         self.take_over().await?;
         mend::note_roots_checked(&self.nodes, self.fleet.commit_number).await?;
+        let block = self.unused_block();
+        let has_all = self.progress.lacks_nothing() && self.progress.abandoned.lost_blobs == 0;
         let Rebuild { remains, nodes, fleet, progress, consent, resumed, .. } = self;
-        let Progress { blobs, mut spared, weak_volumes, .. } = progress;
-        spared.may_be_needed = progress.is_beyond_f;
+        let Progress { blobs, spared, weak_volumes, .. } = progress;
         let is_weak = |volume| weak_volumes.contains(&volume);
         for name in fleet.sources_in(is_weak) {
             (consent.tell)(format!("{name} is needed again, until weak stripes have healed"));
@@ -617,7 +676,12 @@ impl Rebuild {
             (consent.tell)("No plan fits these nodes, so no slice is moved. Add nodes".into());
         }
         let lacks_edits = progress.lacks_edits.is_some() || remains.lacks_edits.is_some();
-        let fleet = |now| Fleet { spared, ..fleet.switched(is_weak, blobs, now) };
+        let fleet = |now| {
+            let fleet = fleet.switched(is_weak, blobs, now);
+            // A node may yet find slivers that were in no list, as when its disk can be read again.
+            let all = Spared::all_below(fleet.volumes().map(|volume| Lease { volume, block }));
+            Fleet { spared: if has_all { spared } else { all }, ..fleet }
+        };
         let (kept_for, access) = remains.finish(fleet, progress.lacks_edits.as_ref()).await?;
         Ok(Report {
             nodes: nodes.members().len(),

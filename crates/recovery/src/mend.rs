@@ -4,7 +4,7 @@
 //! If it were left to the nodes' own repair, one fault within f could lose it first, and nobody could
 //! then say whether that mattered.
 
-use std::sync::Arc;
+use std::{cmp::Reverse, sync::Arc};
 
 use anyhow::{Result, ensure};
 use client::Client;
@@ -85,6 +85,24 @@ pub async fn duplicate(
     let copies = Vec::from_iter(all.iter().map(copy));
     let copies: Vec<_> = stream::iter(copies).buffered(STRIPES_AT_ONCE).collect().await;
     copies.into_iter().flatten().collect()
+}
+
+/// Makes the weak among these anew, from the best with their root. Gives them with the shards that
+/// they are on now, and whether that one could be read.
+pub async fn renew(
+    client: &Arc<Client>,
+    mut all: Vec<CertifiedStripe>,
+    is_weak: impl Fn(&CertifiedStripe) -> bool,
+) -> Vec<(CertifiedStripe, bool)> {
+    all.sort_by_key(|it| (it.stripe.root, Reverse(it.shards)));
+    let alike = all.chunk_by(|a, b| a.stripe.root == b.stripe.root);
+    let pairs = alike.flat_map(|alike| alike.iter().map(|&it| (alike[0], it)));
+    let renew = |(best, weak): (CertifiedStripe, CertifiedStripe)| async move {
+        let stored = client.mend(&best, weak.stripe.id).await.ok();
+        (CertifiedStripe { shards: stored.unwrap_or(0).max(weak.shards), ..weak }, stored.is_some())
+    };
+    let renewals = Vec::from_iter(pairs.filter(|(_, it)| is_weak(it)).map(renew));
+    stream::iter(renewals).buffered(STRIPES_AT_ONCE).collect().await
 }
 
 /// Gives them with the shards that they are on now. One that fails stays as it was found.

@@ -227,6 +227,11 @@ impl Progress {
         }
     }
 
+    /// It knows of every blob that is held or named, and has found them all.
+    pub fn lacks_nothing(&self) -> bool {
+        self.has_every_edit && !self.is_short
+    }
+
     /// Whether none of these nodes may have stripes that the pages so far lack. Fewer will do, since
     /// one disk among thousands may well fail during a rebuild.
     pub fn has_included(&self, nodes: &Nodes) -> bool {

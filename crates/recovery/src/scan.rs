@@ -21,6 +21,9 @@ use crate::{
 /// Stripes that each node is asked to describe at a time.
 const IDENTIFIED_AT_ONCE: usize = 2048;
 
+/// A node with a hundred shards on a hard disk reads this many in about two minutes.
+const READ_BACK_AT_ONCE: usize = 64;
+
 /// For each volume. Each may have to decode a whole stripe.
 const MANIFESTS_AT_ONCE: usize = 8;
 
@@ -107,13 +110,7 @@ impl Scanner<'_> {
 
     /// Every copy of every slice, up to the extent at which the shortest of their pages ends.
     pub async fn list(&self, volume: Volume, from: Extent) -> Result<(Vec<Copies<'_>>, Span)> {
-        let calls = self.nodes.having(volume).map(async |node| {
-            let (name, high_water_mark) = (node.profile.name.clone(), node.high_water_mark);
-            let call = ListHeld { name, high_water_mark, volume, from, stripes: self.page as u32 };
-            let is_source = self.progress.is_source(node);
-            anyhow::Ok(Copies { node, is_source, pages: node.call(&call).await? })
-        });
-        let mut copies = try_join_all(calls).await?;
+        let mut copies = self.ask(volume, from, None).await?;
         let next = copies.iter().flat_map(|it| &it.pages).filter_map(|page| page.next).min();
         if let Some(next) = next {
             for page in copies.iter_mut().flat_map(|it| &mut it.pages) {
@@ -122,6 +119,39 @@ impl Scanner<'_> {
             }
         }
         Ok((copies, Span { volume, from, next }))
+    }
+
+    /// Has the nodes read these stripes of one volume, and gives each with the shards that it is sound on.
+    pub async fn read_back(&self, stripes: &[CertifiedStripe]) -> Result<Vec<CertifiedStripe>> {
+        let (code, mut counted) = (self.nodes.high_water_mark.code, vec![]);
+        for chunk in stripes.chunks(READ_BACK_AT_ONCE) {
+            let numbers = StripeSet::from_iter(chunk.iter().map(|it| it.stripe.id.number));
+            let copies = self.ask(chunk[0].stripe.id.volume, Extent(0), Some(&numbers)).await?;
+            let gaps = Gaps::new(code, &numbers, &copies);
+            for &it in chunk {
+                // One that has a quorum counts as no stronger, or its like would all be made anew.
+                let most = if it.has_quorum(code.quorum()) { it.shards } else { u16::MAX };
+                let shards = gaps.shards(it.stripe.id.number).min(most);
+                counted.push(CertifiedStripe { shards, ..it });
+            }
+        }
+        Ok(counted)
+    }
+
+    async fn ask(
+        &self,
+        volume: Volume,
+        from: Extent,
+        read: Option<&StripeSet>,
+    ) -> Result<Vec<Copies<'_>>> {
+        let calls = self.nodes.having(volume).map(async |node| {
+            let (name, high_water_mark) = (node.profile.name.clone(), node.high_water_mark);
+            let (stripes, read) = (self.page as u32, read.cloned());
+            let call = ListHeld { name, high_water_mark, volume, from, stripes, read };
+            let is_source = self.progress.is_source(node);
+            anyhow::Ok(Copies { node, is_source, pages: node.call(&call).await? })
+        });
+        try_join_all(calls).await
     }
 }
 
@@ -157,8 +187,8 @@ impl Gaps {
             by_shard
         };
         let whole = |page: &HeldPage| match code.axes().contains(&Axis::Secondary) {
-            true => &page.primaries & &page.secondaries,
-            false => page.primaries.clone(),
+            true => &(&page.primaries & &page.secondaries) - &page.doubted,
+            false => &page.primaries - &page.doubted,
         };
         let primaries = lacking(&|page| page.primaries.clone(), true);
         Gaps { code, primaries, any: lacking(&whole, false) }
@@ -169,6 +199,10 @@ impl Gaps {
     }
 
     /// How many have all their slivers, as one that acknowledges does, on nodes that will stay.
+    fn shards(&self, number: StripeNumber) -> u16 {
+        (self.code.shards() - self.any.values().filter(|it| it.contains(number)).count()) as u16
+    }
+
     fn shards_if_readable(&self, stripe: &Stripe) -> Option<u16> {
         let (code, lacks) = (self.code, |lacks: &StripeSet| lacks.contains(stripe.id.number));
         // A short stripe may need fewer than a quorum.
@@ -177,7 +211,6 @@ impl Gaps {
             .filter(|it| !self.primaries.get(it).is_some_and(lacks));
         let is_readable = self.primaries(stripe.id.number) >= code.quorum().to_read()
             || stripe.layout(code).can_decode(having.map(|shard| stripe.sliver_on(code, shard)));
-        is_readable
-            .then(|| (code.shards() - self.any.values().filter(|it| lacks(it)).count()) as u16)
+        is_readable.then(|| self.shards(stripe.id.number))
     }
 }

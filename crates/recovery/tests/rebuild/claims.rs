@@ -37,9 +37,13 @@ async fn a_held_blob_is_missed_whatever_the_memos_say_and_is_never_denied(db: &S
         assert_eq!(ledger.reader().given_up(9).await.unwrap(), [blob_id(1)]);
         let held = ledger.transact(vec![], |txn| txn.references(blob_id(1)).boxed()).await;
         assert_eq!(held.unwrap().holds, ["(rebuilt)"]);
-        let mut garbage = StripeSet::from([gone.number]);
-        ledger.cache().view().fleet.spared.remove_from(gone.volume, &mut garbage);
-        assert!(garbage.is_empty());
+        // Nor may a node delete what it finds again later, and was in no list.
+        let (spared, unseen) = (ledger.cache().view().fleet.spared.clone(), stripe_id(81, 0));
+        for id in [gone, unseen] {
+            let mut garbage = StripeSet::from([id.number]);
+            spared.remove_from(id.volume, &mut garbage);
+            assert!(garbage.is_empty() && spared.may_be_needed, "{id} would be deleted");
+        }
         ledger.close().await;
     }
 

@@ -311,3 +311,34 @@ async fn it_changes_nothing_while_over_f_shards_are_being_salvaged() {
     rebuild_with(&db, &archive.addresses, Consent::default()).await.unwrap();
     assert_has(&db, BLOBS).await;
 }
+
+/// No scrub or change reads a copy that has been dropped, so rot adds up there, and no node knows.
+#[tokio::test(flavor = "multi_thread")]
+async fn of_two_copies_a_blob_gets_one_that_can_be_read() {
+    for rotten in [0, 1] {
+        let disks = [0; 4].map(MemoryDisk::new);
+        let (archive, db) = (Archive::start_on(|it| disks[it].clone()).await, Scratch::sqlite());
+        let opening = Sealed::new((0..100_000).map(|it| (it % 251) as u8).collect(), None);
+        let earlier = vec![opening.named(stripe_id(0, 0)).root];
+        let manifest = Manifest { id: blob_id(0), size: 100_000, earlier };
+        archive.put(encoded(&opening, stripe_id(rotten, 0))).await;
+        for disk in &disks[1..] {
+            let files = disk.state().extents();
+            for (file, bytes) in files.into_iter().filter(|it| it.0.starts_with("log")) {
+                bytes.step_by(10_000).skip(1).for_each(|at| disk.state().rot(&file, at, 1));
+            }
+        }
+        archive.put(encoded(&opening, stripe_id(1 - rotten, 0))).await;
+        for copy in [0, 1] {
+            archive.put(encoded(&Sealed::new(vec![], Some(&manifest)), stripe_id(copy, 1))).await;
+        }
+        rebuild_with(&db, &archive.addresses, Consent::default()).await.unwrap();
+
+        let first = open(&db).await.reader().blob(blob_id(0)).await.unwrap().unwrap().stripes[0];
+        for Sliver { stripe, shard, axis, bytes } in encoded(&opening, first.stripe.id) {
+            let store = &archive.stores[shard.index()];
+            let read = store.read_from_disk(&stripe, axis, &[shard], Purpose::Download);
+            assert!(read == [Some(bytes)], "with copy {rotten} rotten, {shard:?} can't be read");
+        }
+    }
+}
