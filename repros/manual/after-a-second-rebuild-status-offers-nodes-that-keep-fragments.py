@@ -32,6 +32,10 @@ def case(folder):
         fleet.start_control()
         fleet.token = until("a token", lambda: fleet.token_by_secret(token))
         until("the gateway", fleet.status)
+        # As the rebuild advises for spare nodes that it took for retired.
+        for node in fleet.status()["nodes"]:
+            if node["state"] == "retired" and node["name"] not in leavers + without:
+                fleet.cli("retire", "--undo", node["name"])
         fleet.settle()
 
     if not CONTROL:

@@ -49,7 +49,7 @@ impl Coordinator {
         if may_be_needed && !fleet.spared.is_empty() && !status.unplug.is_empty() {
             status.unplug.clear();
             status.warnings.push(
-                "Retired nodes may have fragments of the blobs that a rebuild has given up. Erase \
+                "Retired nodes may have fragments of blobs that a rebuild has gone without. Erase \
                  none until another rebuild has brought those back, or `retention \
                  --abandon-after` has passed."
                     .into(),
