@@ -12,5 +12,4 @@
 
 **Cost.** A change that is slow for another reason tries a rebuild a few times, for one pass or 5 s each. The bound is unchanged.
 
-**What remains.** In the simulator, a leaver that runs for 2 ms in every 2.4 s still made a short change late: 74 s of 47, where it had been 187. Abandoning the copies that were under way changed nothing.
-Probably each pass loses seconds to that leaver's inventory, so that the rebuild seems the slower. It was not traced, nor tried on real processes.
+That was not enough for a leaver that barely runs: [handoff-2b](handoff-2b.md).

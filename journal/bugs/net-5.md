@@ -12,4 +12,4 @@
 
 **Cost.** None.
 
-**What remains.** That takes two tries at copying and one at rebuilding, or about 15 s. A bound is shorter only with a `--dead-after` of under 6 s and next to nothing stored.
+**What remains** is [net-5b](net-5b.md).

@@ -27,6 +27,7 @@ tests! {
     a_successor_that_can_call_no_node_makes_no_change_late: "cut-off",
     a_successor_that_cannot_call_some_nodes_makes_no_change_late: "partly-cut-off",
     a_successor_whose_link_drops_large_packets_makes_no_change_late: "drops-large-packets",
+    a_leaver_that_barely_runs_is_gone_round: "leaver-barely-runs",
     a_successor_whose_disk_hangs_makes_no_change_late: "hangs",
     a_stayer_whose_disk_hangs_makes_no_change_late: "stayer-hangs",
     healing_rot_leaves_the_helpers_time_to_read_back: "rots-twice",
@@ -87,6 +88,15 @@ mod known_bugs {
     fn healing_two_epochs_of_rot_at_once_makes_no_change_late() {
         expect_failure("change-19b", "seconds until", || {
             (1..=32).for_each(|seed| super::simulate(seed, "rots-overlap", &[]));
+        });
+    }
+
+    #[test]
+    fn a_link_that_drops_large_packets_makes_no_short_change_late() {
+        expect_failure("net-5b", "seconds until", || {
+            (1..=4).for_each(|seed| {
+                super::simulate(seed, "drops-large-packets-early", &["--red-stuff"])
+            });
         });
     }
 }

@@ -53,10 +53,16 @@ impl Pass<'_> {
         if peer.is_down() {
             return Err(RpcError::unavailable("the node that it was copying from has gone"));
         }
+        if self.has_yielded() {
+            return Ok(());
+        }
         let reservation = self.reserve(fetch.bytes(self.code)).await;
         drop(turn);
         let call = Handoff(fetch);
-        let (fetched, body) = peer.exchange(&call, vec![]).await?;
+        let Some(answer) = self.until_it_yields(peer.exchange(&call, vec![])).await else {
+            return Ok(());
+        };
+        let (fetched, body) = answer?;
         drop(reservation);
         let axis = call.0.portion.axis();
         let found = call.0.unpack(self.code, &fetched, body)?.into_iter();

@@ -18,7 +18,7 @@ use protocol::{
     to_node::ScanPoint,
 };
 use store::Sliver;
-use tokio::time::Instant;
+use tokio::time::{Instant, timeout_at};
 use wire::Peer;
 
 use super::{
@@ -163,8 +163,7 @@ impl<'a> Pass<'a> {
         self.is_troubled.store(roster.troubled.contains(&self.me), Relaxed);
         let mut availability = AvailabilityMap::new(self.volume, missing.stripes(), roster)
             .for_pass(self.repair.epoch, self.stalled < HURRY_FOR);
-        let is_handoff =
-            !self.is_for_missed && missing.shards().any(|it| availability.is_moving(it));
+        let is_handoff = self.is_handoff(&availability, &missing);
         self.is_in_scan.store(is_handoff && self.code.scheme() == Scheme::RedStuff, Relaxed);
 
         // A healthy handoff needs only the previous holders, and troubles nobody else.
@@ -183,21 +182,32 @@ impl<'a> Pass<'a> {
         {
             self.found(Finding::NoCopy(missing.without_copies()));
         }
-        // The bound allows for the rebuild of f shards, and no more.
-        let may_go_round = is_handoff
-            && !copies.is_empty()
-            && availability.shards_moving() <= self.code.tolerance();
-        if may_go_round && self.is_overdue() {
-            self.goes_round.store(true, Relaxed);
+        if !copies.is_empty() && self.would_go_round(&availability, &all) {
             copies.drain(..).for_each(|(_, has)| missing.merge(has));
         }
-        self.yields.store(!copies.is_empty() && !self.is_overdue(), Relaxed);
         if self.actions(&availability).doubt_copies {
             self.try_copies(std::mem::take(&mut copies), &mut missing).await;
         }
         let presumes = !self.actions(&availability).ask_everyone;
         tokio::join!(self.copy_all(copies), self.ask_others(availability, missing, all));
         Ok(presumes)
+    }
+
+    /// Decides about copies that are on offer: they are rebuilt instead, or get until their time is up.
+    fn would_go_round(&self, availability: &AvailabilityMap, missing: &MissingSet) -> bool {
+        if !self.is_overdue() {
+            self.yields.store(true, Relaxed);
+        } else if self.is_handoff(availability, missing)
+            // The bound allows for the rebuild of f shards, and no more.
+            && availability.shards_moving() <= self.code.tolerance()
+        {
+            self.goes_round.store(true, Relaxed);
+        }
+        self.goes_round()
+    }
+
+    fn is_handoff(&self, availability: &AvailabilityMap, missing: &MissingSet) -> bool {
+        !self.is_for_missed && missing.shards().any(|it| availability.is_moving(it))
     }
 
     /// Copying still gets its try, in case it is rebuilding that can't be done. If that brings
@@ -252,7 +262,8 @@ impl<'a> Pass<'a> {
         // Also if a previous holder has not answered, since it may not be asked again for a long
         // time.
         self.found(Finding::NoCopy(no_copy.without_copies()));
-        match self.goes_round() {
+        // A previous holder that trickles may have answered only now.
+        match !copies.is_empty() && self.would_go_round(&availability, &missing) {
             true => copies.clear(),
             false => missing = no_copy,
         }
@@ -378,9 +389,21 @@ impl<'a> Pass<'a> {
     }
 
     pub fn is_over(&self) -> bool {
-        self.is_void()
-            || Instant::now() >= *self.ends.lock()
-            || self.yields.load(Relaxed) && self.is_overdue()
+        self.is_void() || Instant::now() >= *self.ends.lock() || self.has_yielded()
+    }
+
+    /// Copying has had its time, so the next pass may do better.
+    pub fn has_yielded(&self) -> bool {
+        self.yields.load(Relaxed) && self.is_overdue()
+    }
+
+    /// Gives `None` at that time, since a source that trickles can take as long again over one call.
+    pub async fn until_it_yields<T>(&self, call: impl Future<Output = T>) -> Option<T> {
+        match self.copy_until.filter(|_| self.yields.load(Relaxed)) {
+            Some(_) if self.is_overdue() => None,
+            Some(until) => timeout_at(until, call).await.ok(),
+            None => Some(call.await),
+        }
     }
 
     pub fn is_stuck(&self) -> bool {

@@ -39,8 +39,12 @@ pub enum FailedHolder {
     PartlyCutOff,
     /// Its link to the other nodes drops large packets
     DropsLargePackets,
+    /// The same in a change with a very short bound. That shows net-5b, which is still open
+    DropsLargePacketsEarly,
     /// Its predecessor freezes for a moment, again and again
     LeaverStutters,
+    /// It hardly runs in between, and the change is short
+    LeaverBarelyRuns,
     /// Its predecessor is dead, and a helper does that
     HelperIsSlow,
     /// Its disk hangs
@@ -87,16 +91,19 @@ impl FailedHolder {
             return stayer_hangs(scheme).await;
         }
         let (nodes, leavers) = if let Returns | Thaws = self { (50, 4) } else { (20, 1) };
-        let blobs = if self == LeaverStutters { 160 } else { 40 };
+        let (blobs, times) = match self {
+            LeaverStutters => (160, 5),
+            LeaverBarelyRuns => (80, 7),
+            _ => (40, 4),
+        };
         let shape = Shape { nodes, leavers, blobs, ..Storm::AtOnce.shape() };
         let mut scenario = shape.scenario(scheme);
         // At a low rate a node that wakes makes up for the time that it has lost.
-        if let LeaverStutters | HelperIsSlow = self {
-            let times = if self == LeaverStutters { 5 } else { 4 };
+        if let LeaverStutters | LeaverBarelyRuns | HelperIsSlow = self {
             scenario.settings.repair_rate = Some(times * shape.rate(scenario.code));
         }
         // With next to nothing to move, the bound is hardly more than its fixed part.
-        if let CutOff | PartlyCutOff | DropsLargePackets | Hangs = self {
+        if let CutOff | PartlyCutOff | DropsLargePackets | DropsLargePacketsEarly | Hangs = self {
             let settings = &mut scenario.settings;
             let dead_after = seconds(if self == DropsLargePackets { 10.0 } else { 2.0 });
             (settings.repair_rate, settings.dead_after) = (Some(1 << 30), dead_after);
@@ -139,8 +146,8 @@ impl FailedHolder {
             }
             CutOff => _cut = Some(cut_off_from(&nodes, 0)),
             PartlyCutOff => _cut = Some(cut_off_from(&nodes[..6], 0)),
-            DropsLargePackets => _cut = Some(cut_off_from(&nodes, 1400)),
-            HelperIsSlow | LeaverStutters => {
+            DropsLargePackets | DropsLargePacketsEarly => _cut = Some(cut_off_from(&nodes, 1400)),
+            HelperIsSlow | LeaverStutters | LeaverBarelyRuns => {
                 let slow = &nodes[usize::from(self == HelperIsSlow)];
                 if self == HelperIsSlow {
                     nodes[0].stop();
