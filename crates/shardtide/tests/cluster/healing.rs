@@ -2,7 +2,8 @@
 
 use std::fs;
 
-use protocol::report::NodeState;
+use protocol::report::{BlobHealth, NodeState};
+use reqwest::Method;
 
 use crate::harness::{Blob, Cluster, Ledger, cut_upload, eventually, nodes};
 
@@ -147,7 +148,14 @@ fn the_scrub_finds_rot_that_nobody_reads() {
     eventually("a scrub has ended", || count("scrubs") > scrubs);
     let found = count("rotten_slivers");
     assert!(found > 0);
-    eventually("it heals by itself", || stored() == whole);
+    // A doubted sliver still counts as stored. Asking for a blob's health reads nothing.
+    let is_whole = |blob: &Blob| {
+        let health =
+            cluster.request(Method::GET, &format!("{}/health", blob.path())).send().unwrap();
+        let health: BlobHealth = health.json().unwrap();
+        health.stripes.iter().all(|it| it.complete == health.shards)
+    };
+    eventually("it heals by itself", || stored() == whole && blobs.iter().all(is_whole));
     assert_eq!((cluster.fsck().degraded, count("rotten_slivers")), (0, found));
     assert_healed(&cluster, &blobs);
 }
