@@ -121,6 +121,37 @@ async fn a_node_is_reached_at_an_address_whose_last_owner_left_a_connection_open
     assert!(matches!(first.call(&probe()).await, Err(Error::Unreachable(_))));
 }
 
+/// The last owner has lost power, and still holds shards.
+#[tokio::test]
+async fn it_is_reached_though_a_call_for_the_last_owner_waits_on_that_connection() {
+    let ((old, _), (new, _)) = (serve(node(1), true).await, serve(node(2), true).await);
+    let listener = TcpListener::bind("127.0.0.1:0").await.unwrap();
+    let (caller, address) = (member(), listener.local_addr().unwrap().to_string());
+    let (cut_power, power_is_cut) = tokio::sync::oneshot::channel();
+    tokio::spawn(async move {
+        let (mut first, _) = listener.accept().await.unwrap();
+        let mut silent = TcpStream::connect(old).await.unwrap();
+        tokio::select! { _ = copy_bidirectional(&mut first, &mut silent) => {}, _ = power_is_cut => {} }
+        loop {
+            let (mut near, _) = listener.accept().await.unwrap();
+            let mut far = TcpStream::connect(&new).await.unwrap();
+            tokio::spawn(async move { copy_bidirectional(&mut near, &mut far).await });
+        }
+    });
+    let [first, second] = [1, 2].map(|it| caller.peer(&address).expecting(Some(serial(it))));
+    assert_eq!(first.call(&probe()).await, Ok(()));
+    cut_power.send(()).unwrap();
+    tokio::time::sleep(std::time::Duration::from_millis(100)).await;
+    let later = async {
+        tokio::time::sleep(std::time::Duration::from_millis(1200)).await;
+        second.call(&probe()).await
+    };
+    let call = probe();
+    let (for_the_first, for_the_second) = tokio::join!(first.call(&call), later);
+    assert!(matches!(for_the_first, Err(Error::Unreachable(_))));
+    assert_eq!(for_the_second, Ok(()));
+}
+
 #[tokio::test]
 async fn a_call_for_the_last_owner_of_an_address_cuts_no_other_call_short() {
     let (server, caller) = (Server::at("127.0.0.1:0", node(2)).await, member());
