@@ -225,7 +225,7 @@ Five of the first 1,500 from 10200000 failed.
 | 10201393 | a change ran for 16.7 s of 14.7 | Probably as seed 35, below: the margin was −2, and it waited for two holders that were back and still healing. Why one took 9.9 s was not traced | not replayed |
 
 **Seed 0 of `returning-holders`** failed on ed0174b4, and passes since by chance: a change ran for 17.0 s of 14.6. A sound holder took 15 s over two stripes, while four other nodes became uncallable or died one after another.
-Each that had no diagnosis yet cost it a timeout of 3 s, and the fixed part of the bound has room for about three. Whether they held over f shards was not established. It has not been mended.
+Each that had no diagnosis yet cost it a timeout of 3 s, and the fixed part of the bound has room for about three. Whether they held over f shards was not established. It became [change-8c](bugs/change-8c.md).
 
 **Seed 35 of `returning-holders`** failed on 6ceee3aa: a change outlasted its bound by 0.2 s. Two holders could not be called, a third had restarted three times and was still healing one stripe, and then a fourth restarted.
 That is 11 shards of a volume where f was 10, since coming back undoes no failure, and a change must not finish without so many. It finished 0.1 s after the third had healed. The simulator had stopped counting that one 2.5 s after its last fault.

@@ -400,6 +400,7 @@ IDs in one row are the same bug. Those like `store-2` come from the reviews of t
 | [change-8](change-8.md), simulator-2, simulator-3, check-5, check-6, check-10, C1, C2 | fixed | A change waited past its bound for a failed holder | `a_successor_that_was_down_makes_no_change_late` | a slow holder with one blip is given up on |
 | [C3](C3.md) | fixed, by inference | One trial took 224 s of 219; its settings are lost | `a_holder_that_finds_damage_is_waited_for_only_until_the_bound` | as change-8 |
 | [change-8b](change-8b.md) | fixed | Reading back could end too near the bound for a fault to show | `reading_goes_ahead_of_repair_only_when_it_must_and_while_that_keeps_the_bound` | it goes first 3 s sooner |
+| [change-8c](change-8c.md) | fixed | A sound successor waited out one silent node after another | `a_pass_waits_out_no_silence_of_a_node_that_it_can_do_without` | a late helper is left out of a pass |
 | [change-7](change-7.md), simulator-4 | fixed | Under Red Stuff each later crash cost a scan | `leavers_that_crash_one_by_one_cost_no_more_scans_than_the_bound_has` | rebuilders that are ahead wait |
 | [change-7b](change-7b.md) | fixed | The same, with several volumes | `leavers_that_crash_one_by_one_cost_no_more_scans_with_several_volumes` | a storm took 112 s, from 105 |
 | [change-7c](change-7c.md) | fixed | With next to no cache, helpers made over two scans | `no_call_about_one_axis_is_sent_ahead_of_the_other` | none |
@@ -411,6 +412,7 @@ IDs in one row are the same bug. Those like `store-2` come from the reviews of t
 | [change-22](change-22.md) | fixed | Sound holders were given up on for want of time to read back | `a_helper_whose_disk_is_never_idle_has_read_back_by_the_bound` | a slow disk that stays can make a change late |
 | [change-23](change-23.md) | fixed | Under Red Stuff, the loss of a whole column made a change late | `the_loss_of_a_whole_column_makes_no_change_late` | one more call; survivors decode for the checksums |
 | [F1f](F1f.md) | fixed | A node at the address of one that lost power could never be called | `a_node_can_be_called_at_the_address_of_one_that_went_silently` | a few handshakes |
+| [F1g](F1g.md) | fixed | A node at the address of a holder that had lost power was taken for failed | `it_is_reached_though_a_call_for_the_last_owner_waits_on_that_connection` | a call may be sent twice |
 | [moved-holder](moved-holder.md) | fixed | On the grid, a holder at a new address couldn't heal for a minute | `a_holder_that_has_moved_is_served_at_its_next_call` | one more field in a call |
 | [demo](demo.md) | fixed | The README's first command didn't run | none: run by hand | none |
 | [undone-retirement](undone-retirement.md) | fixed | A node exited just after its retirement was undone | `a_node_whose_retirement_is_undone_is_not_disowned_by_a_coordinator_that_is_behind` | none |

@@ -12,7 +12,7 @@ A helper answers an RPC as a whole, and left stripe 22 until the scan had got th
 | seeds | the busiest helper read, in T | all helpers, over what they store |
 | --- | --- | --- |
 | 1 to 16 of a6f11765 | 1.10 to 3.02 | |
-| 1 to 20, with the fix | 1.11 to 1.56 | 1.07 to 1.78 |
+| 1 to 44, with the fix | 0.95 to 1.56 | 1.01 to 1.82 |
 
 What is over one scan has two causes. Each crash has the first stripes read again for more shards. And a small helper with rate to spare reads for a rebuilder that is a stripe ahead, and with no cache reads that again.
 

@@ -1,15 +1,15 @@
-# change-8c: on a busy machine, repair waited seconds for nodes that were known to have failed
+# change-8c: a sound successor waited out one silent node after another
 
-**Seen.** At a load of 300 on 32 cores, `ten_changes_in_a_row_…` had a sound successor given up on at the bound of 15 s. In its history every change that replaced an uncallable node
-took 7 to 15 s, to rebuild about 100 KB on each node. In that one the whole machine had also stalled for 5 s.
+**Found by** the simulator's case `returning-holders`, in about one seed of a hundred: seed 0 of ed0174b4, and 12200039 a little after a2d5058f.
 
-**Cause.** A pass is to give unreadable nodes [half a second](change-8.md). But the allowance for congestion was added to that, and a machine that is short of processors makes it 5 s.
-A pass asks up to three times. In a run with each query logged, 62 of the 75 that took over 4.5 s ended with only such nodes left to wait for.
+**How it showed.** A successor took 15 s over 274 bytes, and the change 16.6 s of 14.6. Six nodes had become uncallable one after another. That is beyond f as the guarantees count it, but the judge excuses only failures that overlap.
 
-**Fix.** The allowance is only for nodes that ought to answer.
+**Cause.** Each step of a pass waited 3 s for any node that had fallen silent since the last, and had no diagnosis yet. Two of its five waits were for answers to an inventory query that it didn't need.
 
-**Test.** `congestion_lengthens_no_wait_for_a_node_that_is_known_to_have_failed`.
+**Fix.** Once at most f shards are out of reach, a pass that asks everyone waits only a second after the last answer, and what congestion explains. One that has stalled, or would call a stripe lost, still waits for all.
 
-**Cost.** Under congestion, what such a node could still have handed over may be rebuilt instead.
+**Test.** `a_pass_waits_out_no_silence_of_a_node_that_it_can_do_without`. Over 30 seeds of that case, the repairs that took 6 s or more went from 45 to 22, and those that took 9 s from 2 to none.
 
-**Left.** The bound takes processors that keep up. A machine that stalls for most of a bound of 15 s still fails that test.
+**Cost.** A helper that is a second later than all others is left out of that pass.
+
+**What is left.** A previous holder, or a helper that falls silent between its answer and the call for symbols, still costs 3 s. Five in a row would make such a change late. In this case that is beyond f, but it would still fail the seed.

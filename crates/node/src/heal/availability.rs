@@ -31,6 +31,10 @@ const QUERY_LULL: Duration = Duration::from_secs(4);
 /// Nodes that are known to have failed are still asked, but in a hurry they get only this long.
 const HURRIED_LULL: Duration = Duration::from_millis(500);
 
+/// And this long those that it can do without. Each that has just failed would cost a timeout, and a
+/// change's bound has room for few.
+const SPARE_LULL: Duration = Duration::from_secs(1);
+
 /// How often a wait checks whether it still has reason to go on.
 const LOOK_EVERY: Duration = Duration::from_millis(250);
 
@@ -46,6 +50,8 @@ pub struct AvailabilityMap {
     /// A switch from this epoch ends its queries.
     only_in: Option<Epoch>,
     is_hurried: bool,
+    /// In a hurry, its queries can do without so many shards.
+    spare: Option<usize>,
     /// In the order in which they are asked for help, which is the same for every rebuilder.
     sources: Vec<Source>,
 }
@@ -127,6 +133,7 @@ impl AvailabilityMap {
             queried_in: Duration::ZERO,
             only_in: None,
             is_hurried: false,
+            spare: None,
             sources: vec![],
         }
     }
@@ -135,6 +142,11 @@ impl AvailabilityMap {
     /// Within f it needs none of them, and each step would wait out their silence again.
     pub fn for_pass(self, epoch: Epoch, is_hurried: bool) -> AvailabilityMap {
         AvailabilityMap { only_in: Some(epoch), is_hurried, ..self }
+    }
+
+    /// While it is hurried, later queries hardly wait once at most so many shards are out of reach.
+    pub fn do_without(&mut self, shards: usize) {
+        self.spare = Some(shards);
     }
 
     /// Later queries wait for everybody.
@@ -204,7 +216,11 @@ impl AvailabilityMap {
                 true => HURRIED_LULL,
                 false => QUERY_LULL + me.network.timeout_allowance(),
             };
-            if last.elapsed() >= lull
+            let has_enough = self.is_hurried
+                && last.elapsed() >= SPARE_LULL + me.network.timeout_allowance()
+                && self.spare.is_some_and(|spare| self.shards_out_of_reach() <= spare);
+            if has_enough
+                || last.elapsed() >= lull
                 || self.only_in.is_some_and(|it| it != me.state.lock().assignments.epoch)
             {
                 break;
@@ -669,6 +685,29 @@ mod tests {
         };
         assert!(waits(false).await.is_some_and(|it| it <= HURRIED_LULL + LOOK_EVERY));
         assert_eq!(waits(true).await, None);
+    }
+
+    #[tokio::test]
+    async fn a_pass_waits_out_no_silence_of_a_node_that_it_can_do_without() {
+        let (node, _) = crate::scrub::on_a_hard_disk(0).await;
+        let silent = tokio::net::TcpListener::bind("127.0.0.1:0").await.unwrap();
+        tokio::time::pause();
+        let waits = async |spare| {
+            let mut availability = availability().for_pass(Epoch(0), true);
+            availability
+                .roster
+                .assignments
+                .iter_mut()
+                .for_each(|it| it.contents = Contents::Complete);
+            availability.answered = [0, 2, 3].map(NodeId).into();
+            let address = silent.local_addr().unwrap().to_string();
+            availability.roster.addresses.insert(NodeId(1), address);
+            availability.do_without(spare);
+            availability.query_inventory(&node, [NodeId(1)].into(), HelperSchedule::AT_ONCE).await;
+            availability.queried_in()
+        };
+        assert!(waits(1).await <= SPARE_LULL + LOOK_EVERY);
+        assert!(waits(0).await > SPARE_LULL + LOOK_EVERY);
     }
 
     #[tokio::test]

@@ -285,6 +285,7 @@ impl<'a> Pass<'a> {
     /// Also finds out which stripes are lost, of `all` that the pass is for.
     async fn ask_everyone(&self, availability: &mut AvailabilityMap, all: MissingSet) {
         let f = self.code.tolerance();
+        availability.do_without(f);
         availability
             .query_inventory(self.node, availability.everyone(), self.schedule(availability))
             .await;
