@@ -211,7 +211,7 @@ impl Identity {
         *self.high_water_mark.lock() = saved.high_water_mark;
         *self.memo.lock() = saved.memo;
         *self.successors.lock() = saved.successors;
-        self.note_edit(saved.last_edit);
+        *self.last_edit.lock() = saved.last_edit;
         Ok(())
     }
 
