@@ -118,6 +118,8 @@ IDs in one row are the same bug. Those like `store-2` come from the reviews of t
 | [tools-6](tools-6.md) | no promise broken | `s5cmd sync --delete` deletes its copies whenever a listing fails | – | – |
 | [tools-7](tools-7.md) | fixed | A small put that had waited in a paused gateway was dated by the waking | `a_put_that_has_waited_in_a_paused_gateway_is_dated_by_its_signature` | just after a pause a slow client's clock dates its objects |
 | [tools-10](tools-10.md) | fixed | An upload by a presigned link was dated by the slower of two servers | `a_gateway_and_a_coordinator_that_share_a_wrong_clock_have_one_vote` | none |
+| [tools-11](tools-11.md) | no promise broken | The retry of a client that sends no ID takes effect again, if its first try's answer was lost | – | – |
+| [tools-12](tools-12.md) | fixed | A connection that was accepted 3 to 8 s after a pause passed for fresh | `so_is_a_connection_that_is_accepted_later_from_a_queue_that_has_not_been_empty` | none |
 | [twice-3](twice-3.md) | fixed | A held-up copy followed its retry and a later copy | `test_nor_does_a_copy_with_other_metadata` | none |
 | [twice-5](twice-5.md) | fixed | New nodes at dead ones' addresses would make a gateway ready | `a_probe_counts_against_its_node_if_it_fails_and_not_if_it_is_late` | none |
 | [retry-1](retry-1.md) | fixed | A body that was read late made its request pass for new | `nor_with_a_body_that_it_reads_long_after_it_has_woken` | see [clients-1](clients-1.md) |

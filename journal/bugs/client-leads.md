@@ -22,3 +22,8 @@
 | the console shows its own timeout as a failure | it says that the command may or may not have taken effect (`only_a_gateways_answer_counts_and_a_command_with_none_may_have_taken_effect`) |
 | a version 2 link of over 7 days works in its last week | it has no date of signing, so the changelog now says that |
 | one request or part of over 4 GiB | right, as a put, a part and a copied part, by [a script](../../repros/s3/one-request-of-over-4-gib.py) |
+| a range of a lost object can get 206 | left. Those bytes are right, and a `HEAD` gets 503 |
+| a `get` that is cut after its last byte, behind a proxy that sends chunks, begins again | left, and not run. It claims no success that wasn't one |
+| `get -o - 1<>old` leaves the old file's tail; `put` exits with 0 if the pipe for its IDs has closed | left. Standard output is a stream, which gets exactly the blob, and the files are saved |
+| `all = true` in a `--config` file counts for `rm` as for `ls` | left. Each key stands for the flag of its name, and the grace still runs |
+| `ls --all` lists a blob that nobody holds, with no mark | left. It exists, and `stat` shows its grace |

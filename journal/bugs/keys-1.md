@@ -11,6 +11,6 @@ so that it is true either way, and otherwise gets 503. If it is a first try that
 
 **What no server can tell** is a new call whose first try never reached the ledger, or in a batch delete that hundred of its keys. Its second is then byte for byte a retry of the old call, whose answer may have been lost, and gets that outcome. It takes a reused ID, the same key and bytes within the hour, and a fault.
 
-**Test.** `test_a_new_call_with_an_old_id_is_carried_out`. `test_the_tries_of_one_call_take_effect_once_in_any_order` now signs a call's tries in one second, expects 503 for an earlier try, and has a third order.
+**Test.** `test_a_new_call_with_an_old_id_is_carried_out`. `test_the_tries_of_one_call_take_effect_once_in_any_order` now signs a call's tries in one second, expects 503 for an earlier try, and has a third order. The script [waits a second](../patches/keys-1.patch) between its jobs, to avoid the cost below.
 
 **Cost.** A new call fails with 503 if it has the ID, the key and the bytes of one from the same second, and the key was edited in between. A field in `Attempt`.

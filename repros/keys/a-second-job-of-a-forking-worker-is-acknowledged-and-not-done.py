@@ -29,6 +29,7 @@ def publish(cut):
 
 
 def run(job, *args):
+    time.sleep(1.1)  # A call with an ID from the same second gets 503.
     if CONTROL:
         job(*args)
     else:

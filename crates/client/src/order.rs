@@ -96,6 +96,11 @@ impl Clock {
         state.heard = Some((key, now.checked_sub(age).unwrap_or(now)));
     }
 
+    fn before_pause_since(&self, at: Instant) -> Option<Arrival> {
+        let woke = self.now().woke.filter(|woke| at < woke.at + WAKING_TAKES)?;
+        Some(Arrival { at, heard: woke.heard })
+    }
+
     fn is_client_waiting(&self, arrival: Arrival) -> bool {
         self.has_run_for(arrival).is_some_and(|it| it < CLIENT_WAITS_FOR)
     }
@@ -171,6 +176,11 @@ impl Client {
     /// For bytes that have just been read from a client.
     pub fn arrival(&self) -> Arrival {
         self.clock.now().arrival()
+    }
+
+    /// For bytes that may have lain unread since then, if the process has stood still meanwhile or just before.
+    pub fn before_pause_since(&self, at: Instant) -> Option<Arrival> {
+        self.clock.before_pause_since(at)
     }
 
     /// Whether the client who sent those can be taken to be waiting still.
@@ -324,6 +334,20 @@ mod tests {
             let later = clock.now().arrival();
             assert_eq!(order_of(&clock, later, 163), (163, true));
         }
+    }
+
+    #[tokio::test(start_paused = true)]
+    async fn so_is_a_connection_that_is_accepted_later_from_a_queue_that_has_not_been_empty() {
+        let clock = Clock::default();
+        clock.hear(at(100), Duration::ZERO);
+        assert!(clock.before_pause_since(Instant::now()).is_none());
+        sleep(Duration::from_secs(1)).await;
+        clock.hear(at(160), Duration::ZERO);
+        let was_empty = Instant::now();
+        sleep(Duration::from_secs(4)).await;
+        let queued = clock.before_pause_since(was_empty).unwrap();
+        assert_eq!(order_of(&clock, queued, 164), (100, false));
+        assert!(clock.before_pause_since(Instant::now()).is_none());
     }
 
     #[tokio::test(start_paused = true)]

@@ -27,14 +27,24 @@ use crate::{Answer, Via, auth::Reader, json::Json, problem::Problem};
 const DRAINED_AFTER: Duration = Duration::from_secs(60);
 
 /// A connection may have waited in the kernel's queue since then, as when the gateway has too many.
-/// Its first request is that old.
+/// Its first request may be that old.
 #[derive(Clone, Copy)]
-pub struct Queued(Instant);
+pub struct Queued {
+    was_empty: Instant,
+    /// Longer than any client is taken to wait.
+    is_long: bool,
+}
 
 impl Queued {
-    /// `None` if the queue was empty so lately that any client would still be waiting.
-    pub fn since(was_empty: Instant) -> Option<Queued> {
-        (was_empty.elapsed() >= CLIENT_WAITS_FOR).then_some(Queued(was_empty))
+    pub fn since(was_empty: Instant) -> Queued {
+        Queued { was_empty, is_long: was_empty.elapsed() >= CLIENT_WAITS_FOR }
+    }
+
+    fn arrival(&self, client: &Client) -> Option<Arrival> {
+        match self.is_long {
+            true => Some(Arrival { at: self.was_empty, heard: Some(OLDEST) }),
+            false => client.before_pause_since(self.was_empty),
+        }
     }
 }
 
@@ -56,7 +66,7 @@ pub fn note(client: &Arc<Client>, context: &RequestContext, request: Request) ->
     let headers = request.headers();
     // One that makes no sense is as old as can be.
     let since = headers.get(Since::HEADER).map(|value| value.to_str().ok()?.parse().ok());
-    let queued = request.extensions().get().map(|&Queued(at)| Arrival { at, heard: Some(OLDEST) });
+    let queued = request.extensions().get().and_then(|it: &Queued| it.arrival(client));
     let signature = headers.get("authorization").map(|it| blake3::hash(it.as_bytes()).into());
     context.set_origin(Origin {
         began: Instant::now(),
