@@ -141,6 +141,8 @@ IDs in one row are the same bug. Those like `store-2` come from the reviews of t
 | [slivers-2](slivers-2.md) | fixed | The file system's own errors passed for missing files | `a_disk_that_gives_zeros_for_its_identity_does_not_answer` | none |
 | [sweep-4](sweep-4.md) | fixed | A full hard disk deleted sound slice files that a start had set aside | `a_file_does_not_expire_while_its_record_is_waiting_for_room` | none |
 | [aside-1](aside-1.md) | fixed | A node that had lost its log and its checkpoints punched holes in slivers that it had just healed | `healing_frees_nothing_of_a_new_log_on_the_word_of_old_entries` | none |
+| [reap-1](reap-1.md), manual-8 | fixed | A node that was stopped while it timed its disk counted as missing in a rebuild | `a_stop_while_the_disk_is_timed_or_checked_leaves_nothing_to_set_aside` | a block in each commit |
+| [atime](atime.md) | fixed | Reading while the disk gave zeros had ext4 destroy other files' inodes | `a_read_leaves_the_files_inode_alone` | none |
 | [identity-1](identity-1.md) | fixed | Identity files that made no sense at a start were written over, so a ledger that had gone back passed for sound | `identity_files_that_made_no_sense_at_a_start_are_taken_in_once_they_do` | a few blocks |
 | [aside-2](aside-2.md) | fixed | A hard disk whose slice files had rotted beside a sound index filled up, and never healed | `also_if_its_index_is_sound` | it heals a volume at a time |
 | [aside-3](aside-3.md) | fixed | Flash whose log was garbage kept that space, and never healed if it was three quarters full | `flash_whose_log_is_garbage_takes_replacements_without_room_for_both` | a read for each such record |

@@ -14,7 +14,7 @@ and those in `store/src/speed.rs`. [storm-1](storm-1.md#earlier-runs) has the ru
 **Cost.** Up to 1.6% more written and read, and uploads wait behind each test: three syncs, or about 60 ms of a hard disk. Where the disks are slower than the repair rate the bound is longer, and so is the wait for a holder that has failed.
 A machine whose processors are overloaded makes its disks look busier than they are.
 
-**An independent check** read the speed test against a crash, a full disk, a spare segment and the probe for zeroed files, and found no harm. It runs in the writer, beyond the log's end, and a replay takes its zeros for debris.
+**An independent check** read the speed test against a crash, a full disk, a spare segment and the probe for zeroed files, and found no harm. It runs in the writer, beyond the log's end, and a replay took its zeros for debris. It now writes [fillers](reap-1.md).
 Two limits stay. `epoch advance` plans anew, so if a disk's figure has moved by a fifth since `epoch plan`, or a new node has sent its first, the change has another bound than the one told. `status` shows it.
 And a disk whose reads hang now stops its writer too, at the next test.
 

@@ -12,11 +12,9 @@ use crate::{
     Advice, BLOCK, Cache, DiskKind, File, Shared, Sliver,
     data_dir::Name,
     frame,
-    record::{Change, Header, Position, Record, Segment},
+    record::{Change, Header, Position, Record, Segment, fillers},
     speed::SpeedTest,
 };
-
-static PADDING: [u8; BLOCK as usize] = [0; BLOCK as usize];
 
 /// Writing over an old segment changes nothing that the file system must sync, and so saves a
 /// seek in each commit. Checkpoints free about one for each that is begun.
@@ -108,13 +106,14 @@ impl Log {
         committed
     }
 
-    /// Appends a block that is no record, and cuts it off again as it would a failed commit.
+    /// Appends a filler, and cuts it off again as it would a failed commit.
     pub fn check(&mut self) -> io::Result<()> {
         self.trim()?;
         let file = self.segment()?;
         self.ragged = true;
-        self.shared.data_dir.gate.write(Purpose::Control, PADDING.len(), || {
-            file.write(self.end.offset(), &[&PADDING])?;
+        let filler = fillers(self.shared.salt, self.end, 1);
+        self.shared.data_dir.gate.write(Purpose::Control, filler.len(), || {
+            file.write(self.end.offset(), &[&filler])?;
             file.sync()
         })?;
         self.trim()
@@ -130,19 +129,20 @@ impl Log {
             let began = Instant::now();
             io().map(|()| began.elapsed())
         };
-        let write = |offset, bytes| {
-            let parts = vec![&PADDING[..]; bytes / PADDING.len()];
-            let write = || file.write(offset, &parts).and_then(|()| file.sync());
-            timed(&|| gate.write(Purpose::Control, bytes, write))
+        let fillers = fillers(shared.salt, self.end, 1 + bytes / BLOCK as usize);
+        let (first, piece) = fillers.split_at(BLOCK as usize);
+        let write = |offset, bytes: &[u8]| {
+            let write = || file.write(offset, &[bytes]).and_then(|()| file.sync());
+            timed(&|| gate.write(Purpose::Control, bytes.len(), write))
         };
         let read = || file.read(start + BLOCK, bytes, Cache::Bypass).map(drop);
         // Cutting a spare segment short would cost each of its commits a seek.
         let is_spare = file.size()? >= start + BLOCK + bytes as u64;
-        let test = write(start, PADDING.len()).and_then(|block| {
+        let test = write(start, first).and_then(|block| {
             if block > SLOWEST_TESTED {
                 return Ok(SpeedTest { block, write: block, read: Duration::ZERO });
             }
-            let write = write(start + BLOCK, bytes)?;
+            let write = write(start + BLOCK, piece)?;
             Ok(SpeedTest {
                 block,
                 write,
@@ -240,6 +240,10 @@ impl Log {
             parts.push(ending);
         }
         let range = self.end.offset()..position.offset();
+        // The rest of a spare segment is stale.
+        let is_spare = !position.segment.is_kept && file.size()? > range.end;
+        let filler = fillers(self.shared.salt, position, is_spare.into());
+        parts.push(&filler);
         self.shared.data_dir.gate.write(purpose, (range.end - range.start) as usize, || {
             file.write(range.start, &parts)?;
             file.sync()
@@ -248,7 +252,7 @@ impl Log {
         self.bound_cache(range);
         self.end = position;
         if self.end.offset() >= self.shared.limits.segment_bytes {
-            // Stale blocks beyond its end would be set aside by a start, since they may hide records.
+            // A start would read the stale blocks beyond its end.
             if file.size().is_ok_and(|size| size > self.end.offset()) {
                 _ = file.truncate(self.end.offset());
             }

@@ -30,6 +30,9 @@ const FOOTER_TAIL: u64 = 8;
 const MAX_RECORD_BYTES: u64 = 64 << 20;
 const SEARCHED_AT_ONCE: u64 = 256 << 10;
 
+/// In the place of a [filler](fillers)'s commit.
+const NO_COMMIT: u32 = u32::MAX;
+
 /// Several times what the queue's limits allow.
 const MAX_HEADER_BYTES: usize = 4 << 20;
 
@@ -205,6 +208,10 @@ impl Record {
         Ok(frame::whole_size(position.seed(salt), MAX_HEADER_BYTES, read)?.is_some())
     }
 
+    pub fn is_filler(&self) -> bool {
+        self.header.commit == NO_COMMIT
+    }
+
     /// Its blocks, as offsets in the segment.
     pub fn range(&self) -> Range<u64> {
         let (start, size) = (self.position.offset(), u64::from(self.size));
@@ -244,6 +251,18 @@ impl Record {
             (Key::new(stripe.id, shard, axis), entry, start..start + u64::from(len))
         })
     }
+}
+
+/// So many blocks, each a record that changes nothing. They lie beyond the log's end, where the next
+/// commits write over them. So a start that reads one knows that the debris after it hides nothing.
+pub fn fillers(salt: u64, first: Position, count: usize) -> Vec<u8> {
+    let header = Header { commit: NO_COMMIT, change: Change::Put(Vec::new()), has_footer: false };
+    let mut bytes = Vec::with_capacity(count * BLOCK as usize);
+    for block in (first.block..).take(count) {
+        bytes.extend(frame::of(Position { block, ..first }.seed(salt), &header));
+        bytes.resize(bytes.len().next_multiple_of(BLOCK as usize), 0);
+    }
+    bytes
 }
 
 /// It gives up at the next record. And at a second bad block, or each of a run of them would have all

@@ -155,3 +155,42 @@ fn a_directory_whose_identity_has_rotted_is_still_no_other_nodes_or_clusters() {
         assert_eq!(assert_truthful(&store, &all), 1);
     }
 }
+
+/// A rebuild of the ledger counts a store for nothing while it is salvaging.
+#[test]
+fn a_stop_while_the_disk_is_timed_or_checked_leaves_nothing_to_set_aside() {
+    for (kind, puts, steps) in
+        KINDS.into_iter().flat_map(|kind| (0..24).map(move |it| (kind, it % 2, it / 2)))
+    {
+        let (all, disk) =
+            (Vec::from_iter((0..puts).map(|it| long_sliver(0, it))), disk_of(kind, 0));
+        let store = Stepped::open(&disk);
+        store.put_now(&all, Purpose::Upload);
+        let before = disk.state().blocks_used();
+        let at = disk.state().steps + steps;
+        disk.state().halt_at = Some(at);
+        _ = store.1.lock().log.test_speed();
+        _ = store.1.lock().log.check();
+        drop(store);
+        disk.state().halt_at = None;
+        let store = Stepped::open(&disk);
+        store.look_again_now(None);
+        assert!(!store.is_salvaging(), "{kind:?} after {steps} steps");
+        assert!(kind == Hdd || disk.state().blocks_used() <= before + 1);
+        assert_eq!(assert_truthful(&store, &all), all.len());
+    }
+}
+
+/// Those of dark frames are zeros, which is what a disk gives whose reads lie.
+#[test]
+fn nor_do_the_stale_blocks_of_a_hard_disks_log() {
+    let dark = |extent| Sliver { bytes: vec![0; 20_000].into(), ..long_sliver(0, extent) };
+    let (all, disk) = (Vec::from_iter((0..40).map(dark)), disk_of(Hdd, 0));
+    let store = Stepped::open(&disk);
+    for (count, one) in (1..).zip(all.chunks(1)) {
+        store.put_now(one, Purpose::Upload);
+        let restarted = Stepped::open(&disk.copy());
+        assert!(!restarted.has_set_aside());
+        assert_eq!(assert_truthful(&restarted, &all), count);
+    }
+}
