@@ -152,6 +152,10 @@ IDs in one row are the same bug. Those like `store-2` come from the reviews of t
 | [last-2](last-2.md) | fixed | A rebuild took garbage for absent slivers and edits | `nodes_that_can_not_give_the_last_rows_that_they_have_stored_count_as_missing` | a field in the identity; a sync for each edit |
 | [again-1](again-1.md) | fixed | A rebuild that resumed kept what it had learned while the nodes couldn't read | `nodes_that_can_not_give_the_last_rows_that_they_have_stored_count_as_missing` | it starts over once a node has finished salvaging |
 | [again-2](again-2.md) | fixed | Nodes that retired under 6b9345b got shards again in a rebuild | `with_no_memos_the_operator_must_say_which_of_two_holders_had_retired` | a flag |
+| [manual-1](manual-1.md) | fixed | Trying a backup beside the cluster condemned the live ledger | `a_backup_that_is_tried_beside_the_cluster_does_not_condemn_its_ledger` | none |
+| [manual-2](manual-2.md) | fixed | With no backup, a rebuild replayed old edits whose undoing had expired | `with_no_backup_no_row_is_replayed_whose_undoing_may_have_expired` | none |
+| [manual-6](manual-6.md) | fixed | An interrupted rebuild went on without edits that could be read again | `a_run_that_was_killed_goes_on_with_the_edits_that_can_be_read_again_and_every_token` | it collects them again |
+| [manual-7](manual-7.md) | fixed | A rebuild that started over had dropped the backup's tokens | the same | none |
 | [twice-4](twice-4.md) | fixed | A node that was dead when it retired took the place of the live one of its name, or got shards again | `two_directories_of_one_name_are_both_read_and_the_operator_says_which_stays` | a field in `Row`; sometimes a flag |
 | [again-4](again-4.md) | fixed | One stale node made an unanswered hold count again in a rebuild | `a_hold_is_made_though_no_node_has_vouched_for_the_ledger` | none |
 | [again-5](again-5.md) | fixed | A retired directory that was listed first took the place of the live node of its name | `but_not_one_that_has_retired_and_left_its_name_to_another` | none |

@@ -32,8 +32,10 @@ impl Coordinator {
         Ok(found.await?)
     }
 
+    /// A backup that is only being tried has the nodes' addresses too, and its mark would condemn the
+    /// real ledger. So nothing is stored for one that they don't follow.
     pub(crate) async fn unsaved(self: Arc<Self>, _: GetUnsaved) -> Result<Unsaved, RpcError> {
-        let found = self.ledger.transact(vec![Prefetch::saved_edit()], |txn| {
+        let found = self.prove(vec![Prefetch::saved_edit()], |txn| {
             async move { Ok((last_commit(txn), txn.unsaved_edits().await?)) }.boxed()
         });
         let (moment, (saved, rows, has_more)) = found.await?;

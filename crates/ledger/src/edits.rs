@@ -5,7 +5,7 @@ use std::time::Duration;
 use futures::FutureExt;
 use protocol::{
     CommitNumber, ContentId,
-    edits::{Outcome, Premise, Row, RowId},
+    edits::{Outcome, PROMISED_FOR, Premise, Row, RowId},
     fleet::Fleet,
 };
 use sqlx::{AssertSqlSafe, query, query_as, raw_sql};
@@ -18,8 +18,6 @@ use crate::{
     statement_batch::parse,
 };
 
-/// The age of the oldest backup that is promised to do.
-const PROMISED_FOR: Duration = Duration::from_secs(30 * 24 * 3600);
 const KEPT_FOR: Duration = PROMISED_FOR.saturating_add(Duration::from_secs(24 * 3600));
 
 /// How many are deleted at a time. Once a heartbeat, that is more than the ledger can write.

@@ -254,7 +254,7 @@ async fn a_recovery_replaces_the_blobs_and_a_shared_stripe_outlives_either(db: &
             remains.add_blobs(assembled, &()).await.unwrap();
         }
         remains.prune(commit_number, true, None, 100, |_, _| ()).await.unwrap();
-        remains.finish(|_| fleet, None).await.unwrap();
+        remains.finish(|_| fleet, None, None).await.unwrap();
         open(db).await
     };
     let drop_holds = async |ledger: &Ledger, id| {

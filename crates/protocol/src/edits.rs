@@ -8,7 +8,7 @@ use std::{
     collections::BTreeSet,
     fmt,
     ops::RangeInclusive,
-    time::{SystemTime, UNIX_EPOCH},
+    time::{Duration, SystemTime, UNIX_EPOCH},
 };
 
 use serde::{Deserialize, Serialize};
@@ -29,6 +29,9 @@ calls! {
     // To nodes.
     43: ListEdits => ListedEdits, Control;
 }
+
+/// The age of the oldest backup that is promised to do.
+pub const PROMISED_FOR: Duration = Duration::from_secs(30 * 24 * 3600);
 
 /// Nanoseconds since 1970, and random bits. Each row's is above that of the row before it, whatever
 /// the clocks say. So they order one history exactly, and two by the time.
@@ -54,6 +57,11 @@ impl RowId {
 
     pub fn is_origin(self) -> bool {
         self.nanos() == 0
+    }
+
+    /// By the clocks of the coordinators that made them.
+    pub fn since(self, earlier: RowId) -> Duration {
+        Duration::from_nanos(self.nanos().saturating_sub(earlier.nanos()))
     }
 
     fn nanos(self) -> u64 {

@@ -9,8 +9,8 @@ use anyhow::{Result, bail};
 use futures::future::try_join_all;
 use ledger::Remains;
 use protocol::{
-    ClusterId, CommitNumber, DiskId, PublicKey, Serial,
-    edits::{ListEdits, Outcome, Place, Row, RowId, RowPage},
+    ClusterId, CommitNumber, DiskId, PublicKey, Serial, TokenHash,
+    edits::{ListEdits, Outcome, PROMISED_FOR, Place, Row, RowId, RowPage},
     encoding,
 };
 
@@ -31,7 +31,8 @@ pub struct Record {
     vouched: RowId,
     /// With the row before each. The ledger's own are among them, since it may have passed a gap.
     rows: BTreeMap<RowId, RowId>,
-    is_on_the_nodes: bool,
+    /// How many of them the nodes have given.
+    pub collected: usize,
     /// Rows that no trusted key has signed, and the name of a node that has each.
     unsigned: BTreeMap<RowId, String>,
     /// For each secret, the last row that has a retirement of it, and whether that is an undoing.
@@ -44,6 +45,10 @@ pub struct Record {
     tokens_from: Option<RowId>,
     /// The last row that lists the tokens which an earlier rebuild has left.
     tokens_listed: Option<RowId>,
+    /// The last row that has granted each.
+    grants: BTreeMap<TokenHash, RowId>,
+    /// Rows that were the oldest that a ledger had, when a node copied all its record.
+    firsts: BTreeSet<RowId>,
     /// The nodes' last rows that no page has ended with.
     unseen: BTreeSet<RowId>,
     /// The rows that have an edit with a condition, and their commits.
@@ -104,13 +109,15 @@ impl Record {
             trusted,
             vouched,
             rows,
-            is_on_the_nodes: false,
+            collected: 0,
             unsigned,
             retirements,
             leavers: BTreeMap::new(),
             histories: BTreeMap::new(),
             tokens_from: None,
             tokens_listed: None,
+            grants: BTreeMap::new(),
+            firsts: BTreeSet::new(),
             unseen: nodes.all.iter().map(|node| node.last_edit).collect(),
             conditional: BTreeMap::new(),
             attestations: BTreeMap::new(),
@@ -131,7 +138,7 @@ impl Record {
                 remains.collect_edits(new, progress).await?;
             }
         }
-        record.is_on_the_nodes = !record.rows.is_empty();
+        record.collected = record.rows.len();
         let mut after = vouched;
         while let own @ [.., last] = &remains.edits_after(after).await?[..] {
             for row in own {
@@ -142,7 +149,29 @@ impl Record {
             }
             after = last.id;
         }
+        if let Some(first) = record.end_of_expired() {
+            record.rows = record.rows.split_off(&first);
+            record.retirements.retain(|_, (row, _)| *row >= first);
+            record.leavers.retain(|_, (row, _)| *row >= first);
+            remains.forget_edits_before(first, progress).await?;
+        }
         Ok(record)
+    }
+
+    /// A node that has left the first volume keeps its last rows for ever, and what undid them may have
+    /// expired. They would bring a backup nearer to the present, but with none they are only wrong.
+    fn end_of_expired(&self) -> Option<RowId> {
+        let newest = *self.rows.keys().next_back().filter(|_| self.vouched == RowId::default())?;
+        let has_expired = |gap: &Gap| {
+            gap.why.is_empty()
+                && !gap.after.is_origin()
+                && (self.firsts.contains(&gap.before) || newest.since(gap.after) > PROMISED_FOR)
+        };
+        self.gaps().into_iter().filter(has_expired).map(|gap| gap.before).max()
+    }
+
+    pub fn granted_from(&self, first: RowId) -> BTreeSet<TokenHash> {
+        self.grants.iter().filter(|(_, row)| **row >= first).map(|(&token, _)| token).collect()
     }
 
     /// Whether a node has stored a row that nobody could give. Its disk is at fault, and no gap would
@@ -164,6 +193,7 @@ impl Record {
             return vec![];
         }
         let history = self.histories.entry(page.rebuilt).or_default();
+        self.firsts.extend(ids.first().filter(|_| page.after == RowId::default()));
         history.rows.extend(ids);
         history.add(page.after, page.through);
         rows.iter().for_each(|(row, _)| self.note(row));
@@ -174,6 +204,12 @@ impl Record {
         self.rows.insert(row.id, row.previous);
         self.tokens_from = self.tokens_from.max(row.tokens_from);
         self.tokens_listed = self.tokens_listed.max(row.tokens.as_ref().map(|_| row.id));
+        for outcome in &row.outcomes {
+            if let Outcome::Granted { token, .. } = outcome {
+                let last = self.grants.entry(*token).or_default();
+                *last = row.id.max(*last);
+            }
+        }
         let premise = row.outcomes.iter().find_map(Outcome::premise);
         self.conditional.extend(premise.map(|(_, it)| (row.id, it.commit_number)));
         self.attestations.extend(row.attests.clone().map(|it| (row.id, it)));
@@ -244,7 +280,7 @@ impl Record {
             gaps.push(Gap { after: last_before(*first.0), before: later, why });
         }
         // The ledger is from before any was kept, and the nodes don't show that it is as new as they.
-        if self.vouched.is_origin() && self.vouched != RowId::default() && !self.is_on_the_nodes {
+        if self.vouched.is_origin() && self.vouched != RowId::default() && self.collected == 0 {
             let why = " (the nodes have kept no record)".into();
             gaps.push(Gap { after: self.vouched, before: RowId::MAX, why });
         }
@@ -276,8 +312,9 @@ impl Record {
         let is_judged = breaks > usize::from(!gaps.is_empty());
         progress.unattested = if is_judged { self.unattested() } else { BTreeSet::new() };
         progress.unattested.retain(|&id| Some(id) >= progress.gap);
+        progress.rows_collected = self.collected;
         progress.unanswered = self.unanswered.clone();
-        progress.has_a_record = has_backup || self.is_on_the_nodes;
+        progress.has_a_record = has_backup || self.collected > 0;
         progress.has_every_edit = gaps.is_empty();
         let end = "of the last moments, which only the missing nodes may have";
         progress.lacks_edits = progress.may_lack_last_edits.then(|| end.into());

@@ -32,7 +32,7 @@ use std::{
 use anyhow::{Context, Result, ensure};
 use client::Client;
 use futures::future::try_join_all;
-use ledger::{FoundManifest, Remains, Replay};
+use ledger::{DroppedTokens, FoundManifest, Remains, Replay};
 use protocol::{
     Access, CertifiedStripe, ContentId, Extent, Lease, Root, Secrets, Spared, StripeId, Volume,
     catalog::BlobReferences,
@@ -160,6 +160,7 @@ struct Rebuild {
     nodes: Nodes,
     client: Arc<Client>,
     fleet: NewFleet,
+    dropped: Option<DroppedTokens>,
     has_taken_over: bool,
     /// The roots of stripes that several blobs need, and of which no copy could be made.
     uncopied: BTreeSet<Root>,
@@ -221,8 +222,17 @@ impl Rebuild {
             progress.has_edits &= !has_news && (progress.has_every_edit || !may_have_healed);
             remains.look_again(&progress).await?;
         }
-        if !progress.has_edits {
-            let record = Record::collect(&nodes, &mut remains, keys.clone(), &progress).await?;
+        // What an earlier run lacked may be readable now. No progress has the tokens that it is to keep.
+        let mut record = None;
+        if !progress.has_edits || !progress.has_every_edit || progress.tokens_from.is_some() {
+            let found = Record::collect(&nodes, &mut remains, keys.clone(), &progress).await?;
+            if progress.has_edits && found.collected > progress.rows_collected {
+                progress = Progress { has_edits: false, ..progress.looking_again(&nodes) };
+                remains.look_again(&progress).await?;
+            }
+            record = Some(found);
+        }
+        if let Some(record) = record.as_ref().filter(|_| !progress.has_edits) {
             nodes.all.iter_mut().for_each(|node| node.is_salvaging |= record.is_hidden_by(node));
             let is_waived = |volume| config.consent.volumes.contains(&volume);
             absent = coverage::check(&nodes, &remains, &progress.presumed, is_waived)?;
@@ -265,12 +275,17 @@ impl Rebuild {
             fleet: Arc::new(to_read),
             access: Arc::default(),
         });
+        let dropped = progress.tokens_from.zip(record).map(|(first, record)| DroppedTokens {
+            but: record.granted_from(first),
+            is_gap_open: progress.gap == Some(RowId::MAX),
+        });
         let (consent, has_taken_over) = (config.consent, false);
         Ok(Rebuild {
             remains,
             nodes,
             client,
             fleet,
+            dropped,
             has_taken_over,
             uncopied: BTreeSet::new(),
             progress,
@@ -610,8 +625,8 @@ impl Rebuild {
     }
 
     async fn replay(&mut self, after: Option<RowId>) -> Result<Progress> {
-        let Progress { cleared, gap, tokens_from, is_one_history, .. } = self.progress;
-        let how = Replay { cleared, gap, tokens_from, is_one_history };
+        let Progress { cleared, is_one_history, .. } = self.progress;
+        let how = Replay { cleared, is_one_history };
         let rows = claims::rows_after(&mut self.remains, &self.progress, after, &self.consent.tell)
             .await?;
         let same = rows.last().map(|last| Stage::Replaying(Some(last.id)));
@@ -649,7 +664,7 @@ impl Rebuild {
         mend::note_roots_checked(&self.nodes, self.fleet.commit_number).await?;
         let block = self.unused_block();
         let has_all = self.progress.lacks_nothing() && self.progress.abandoned.lost_blobs == 0;
-        let Rebuild { remains, nodes, fleet, progress, consent, resumed, .. } = self;
+        let Rebuild { remains, nodes, fleet, dropped, progress, consent, resumed, .. } = self;
         let Progress { blobs, spared, weak_volumes, .. } = progress;
         let is_weak = |volume| weak_volumes.contains(&volume);
         for name in fleet.sources_in(is_weak) {
@@ -682,7 +697,8 @@ impl Rebuild {
             let all = Spared::all_below(fleet.volumes().map(|volume| Lease { volume, block }));
             Fleet { spared: if has_all { spared } else { all }, ..fleet }
         };
-        let (kept_for, access) = remains.finish(fleet, progress.lacks_edits.as_ref()).await?;
+        let (kept_for, access) =
+            remains.finish(fleet, progress.lacks_edits.as_ref(), dropped).await?;
         Ok(Report {
             nodes: nodes.members().len(),
             blobs,

@@ -118,6 +118,9 @@ pub struct Progress {
     /// An earlier rebuild may have dropped some.
     #[serde(default)]
     pub has_lost_tokens: bool,
+    /// How many rows of the record the nodes had given when it was checked.
+    #[serde(default)]
+    pub rows_collected: usize,
 }
 
 /// What a rebuild has had to give up, apart from fragments.
@@ -224,6 +227,7 @@ impl Progress {
             is_beyond_f: false,
             retired_disks: BTreeSet::new(),
             has_lost_tokens: false,
+            rows_collected: 0,
         }
     }
 
@@ -253,6 +257,7 @@ impl Progress {
             retired: self.retired,
             retired_disks: self.retired_disks,
             has_lost_tokens: self.has_lost_tokens,
+            rows_collected: self.rows_collected,
             sources: self.sources,
             lacks_edits: self.lacks_edits,
             has_a_record: self.has_a_record,

@@ -240,7 +240,7 @@ async fn a_copy_that_comes_after_a_rebuild_is_refused(db: &Scratch) {
     fleet.history = History::recovered(commit_number, vec![]);
     remains.take_over(fleet.clone(), commit_number, &()).await.unwrap();
     remains.clear(0, &()).await.unwrap();
-    remains.finish(|_| fleet, None).await.unwrap();
+    remains.finish(|_| fleet, None, None).await.unwrap();
 
     let desk = Desk::open(db, NEVER).await;
     let again = desk.call(&command).await;

@@ -19,7 +19,7 @@ use sqlx::{query_as, query_scalar};
 pub use self::{
     claims::Claim,
     found::{Candidate, Flawed, Found, FoundManifest, Span},
-    replace::Assembled,
+    replace::{Assembled, DroppedTokens},
     replay::Replay,
 };
 use crate::{

@@ -9,6 +9,7 @@ use std::{
 
 use protocol::{
     Access, Blob, CertifiedStripe, CommitNumber, ContentId, Lease, MultipartId, StripeId,
+    TokenHash,
     catalog::{Attributes, BlobReferences, Multipart},
     fleet::Fleet,
     to_coordinator::View,
@@ -54,6 +55,13 @@ pub struct Assembled {
     pub shared: BTreeMap<StripeId, CertifiedStripe>,
     /// Stripes that these blobs have taken, and that have duplicates.
     pub chosen: Vec<StripeId>,
+}
+
+/// They go only with a rebuild's last transaction, since one that starts over may lack no edit.
+pub struct DroppedTokens {
+    pub but: BTreeSet<TokenHash>,
+    /// No row follows the edits that are missing.
+    pub is_gap_open: bool,
 }
 
 /// Each of these methods is one transaction. Where one takes `progress` as a function, that is given
@@ -203,6 +211,7 @@ impl Remains {
         mut self,
         fleet: impl FnOnce(Duration) -> Fleet,
         lacks_edits: Option<&String>,
+        dropped: Option<DroppedTokens>,
     ) -> Result<(Duration, Arc<Access>)> {
         let mut txn = self.begin().await?;
         let lost = txn.db.first(sql!("SELECT count(*) FROM lost_blobs")).await?;
@@ -210,6 +219,12 @@ impl Remains {
         *txn.fleet_mut() = Fleet { lost_blobs, spared_since: now, ..fleet(now) };
         if let Some(times) = lacks_edits {
             txn.set_document(LACKS_EDITS, times).await?;
+        }
+        if let Some(DroppedTokens { but, is_gap_open }) = dropped {
+            txn.access_mut().keep_only(&but);
+            let newest = txn.newest_edit().await?.unwrap_or_default();
+            // A row that follows none shows the gap to any later rebuild.
+            txn.record_tokens(if is_gap_open { newest.next(host::now()) } else { newest }).await?;
         }
         // The spares wait from now, as the fragments do.
         txn.db.write(sql!("UPDATE multiparts SET touched_ms = $1", txn.ms_ago(Duration::ZERO)));

@@ -27,10 +27,6 @@ use crate::{
 pub struct Replay {
     /// The ledger's commit number just before it was cleared.
     pub cleared: CommitNumber,
-    /// The end of the last gap in the record.
-    pub gap: Option<RowId>,
-    /// Older tokens are dropped.
-    pub tokens_from: Option<RowId>,
     pub is_one_history: bool,
 }
 
@@ -79,6 +75,17 @@ impl Remains {
         self.commit_collected(db, progress).await
     }
 
+    /// Of those that have been collected.
+    pub async fn forget_edits_before(
+        &mut self,
+        row: RowId,
+        progress: &impl Serialize,
+    ) -> Result<()> {
+        let mut db = self.begin_collecting().await?;
+        db.write(sql!("DELETE FROM found_edits WHERE id < $1", row.0));
+        self.commit_collected(db, progress).await
+    }
+
     /// The next rows, of the ledger's own and those that have been collected. With no `after` they
     /// are the first that are to be replayed.
     pub async fn rows_after(&mut self, after: Option<RowId>) -> Result<Vec<Row>> {
@@ -100,16 +107,13 @@ impl Remains {
     /// to the ledger's record.
     pub async fn replay(
         &mut self,
-        how @ Replay { gap, tokens_from, .. }: Replay,
+        how: Replay,
         after: Option<RowId>,
         rows: Vec<Row>,
         progress: &impl Serialize,
     ) -> Result<()> {
         let start = self.edits_vouched().await?;
         let mut txn = self.begin().await?;
-        if tokens_from.is_some() && after.is_none() {
-            txn.access_mut().keep_only(&Default::default());
-        }
         let (after, end) = (after.unwrap_or(start), rows.last().map(|row| row.id));
         let outcomes = rows.iter().flat_map(|row| &row.outcomes);
         txn.db.declare(outcomes.filter_map(|outcome| match outcome {
@@ -118,12 +122,10 @@ impl Remains {
             }
             _ => None,
         }));
-        for Row { id, outcomes, tokens, .. } in rows {
+        for Row { outcomes, tokens, .. } in rows {
             tokens.iter().for_each(|tokens| txn.access_mut().keep_only(tokens));
             for outcome in outcomes {
-                if Some(id) >= tokens_from || !matches!(outcome, Outcome::Granted { .. }) {
-                    txn.replay(outcome, how).await?;
-                }
+                txn.replay(outcome, how).await?;
             }
             txn.db.send_if_long().await?;
         }
@@ -132,14 +134,6 @@ impl Remains {
             return self.commit(txn, progress).await;
         }
         txn.drop_void_holds(how).await?;
-        if tokens_from.is_some() {
-            let previous = match gap {
-                // No row shows this gap yet. One that follows none does, to any later rebuild.
-                Some(RowId::MAX) => after.next(host::now()),
-                _ => txn.newest_edit().await?.unwrap_or_default(),
-            };
-            txn.record_tokens(previous).await?;
-        }
         self.commit(txn, progress).await
     }
 }
@@ -187,7 +181,7 @@ impl Txn {
     }
 
     async fn replay(&mut self, outcome: Outcome, how: Replay) -> Result<()> {
-        let Replay { cleared, is_one_history, .. } = how;
+        let Replay { cleared, is_one_history } = how;
         match outcome {
             Outcome::BucketMade { bucket } => self.put_bucket(&bucket),
             Outcome::BucketDeleted { name } => {

@@ -938,3 +938,66 @@ async fn a_ledger_is_migrated_only_once_the_nodes_have_answered_and_then_it_says
     let told = rig.rebuild(Consent::default()).await.unwrap();
     assert!(told.contains("format has been upgraded"), "{told}");
 }
+
+/// With leave to go on without the edits that are missing. It is killed as it begins that stage.
+async fn kill_in_stage(rig: &Rig<'_>, stage: usize) {
+    let (ledger, nodes) = (rig.db.url(), rig.archive.addresses.clone());
+    let config = Config { ledger, nodes, settings: settings(PAGE_SIZE), consent: abandoning() };
+    let kill = move |status: recovery::Status| assert!(status.stage < stage, "killed");
+    let run = async move { recover(config, &SECRET.into(), kill).await };
+    assert!(tokio::spawn(run).await.unwrap_err().is_panic());
+}
+
+/// In the scan, and when it has replayed the others.
+#[tokio::test(flavor = "multi_thread")]
+async fn a_run_that_was_killed_goes_on_with_the_edits_that_can_be_read_again_and_every_token() {
+    for stage in [2, 7] {
+        let db = Scratch::sqlite();
+        let rig = Rig::start(&db).await;
+        rig.edit(&[Create("ada", "old"), Put("a", 0)]).await;
+        rig.back_up().await;
+        let hidden = rig.pages_of(&[Put("a", 1)], SECRET).await;
+        rig.edit(&[Put("b", 1)]).await;
+        db.restore();
+        kill_in_stage(&rig, stage).await;
+        hidden.into_iter().for_each(|page| rig.archive.stores[0].add_edits(page).unwrap());
+        rig.rebuild(Consent::default()).await.unwrap();
+        rig.assert_names(&[("a", Some(1)), ("b", Some(1))]).await;
+        assert_eq!(rig.tokens(&["old"]).await, ["old"]);
+    }
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn but_drops_the_older_tokens_if_they_still_can_not() {
+    let db = Scratch::sqlite();
+    let rig = Rig::start(&db).await;
+    rig.edit(&[Create("ada", "old")]).await;
+    rig.back_up().await;
+    rig.pages_of(&[Revoke("ada")], SECRET).await;
+    rig.edit(&[Create("bo", "new")]).await;
+    db.restore();
+    kill_in_stage(&rig, 7).await;
+    rig.rebuild(abandoning()).await.unwrap();
+    assert_eq!(rig.tokens(&["old", "new"]).await, ["new"]);
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn with_no_backup_no_row_is_replayed_whose_undoing_may_have_expired() {
+    let db = Scratch::sqlite();
+    let rig = Rig::start(&db).await;
+    rig.edit(&[Put("a", 0), Grace(0)]).await;
+    rig.pages_of(&[Put("a", 1), Grace(9)], SECRET).await;
+    // A new holder copies all that is left.
+    let mut page = rig.pages_of(&[Put("b", 2)], SECRET).await.remove(0);
+    let rows = vec![(page.through, page.rows.remove(0))];
+    let page =
+        RowPage::sign(&Notary::new(&SECRET), CLUSTER, page.rebuilt, Default::default(), rows);
+    rig.archive.stores[0].add_edits(page.unwrap()).unwrap();
+    db.lose();
+    // The second is of the ledger that the first has made.
+    for _ in 0..2 {
+        rig.rebuild(abandoning()).await.unwrap();
+        rig.assert_names(&[("a", None), ("b", Some(2))]).await;
+        assert_eq!(rig.ask(|txn| txn.retention().boxed()).await, Retention::default());
+    }
+}

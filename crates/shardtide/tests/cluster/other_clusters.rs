@@ -350,6 +350,30 @@ fn a_node_that_starts_under_another_clusters_ledger_joins_when_its_own_is_back()
 }
 
 #[test]
+fn a_backup_that_is_tried_beside_the_cluster_does_not_condemn_its_ledger() {
+    let (cluster, _) = up_with_a_blob("");
+    let (ledger, copy) = (cluster.path("cluster/ledger/ledger.db"), cluster.path("copy.db"));
+    let vacuum = format!("VACUUM INTO '{}'", copy.display());
+    Ran::of(Command::new("sqlite3").arg("-readonly").arg(ledger).arg(vacuum)).ok();
+    let host = cluster.node("node-0").host().to_owned();
+    let flags = format!("--ledger sqlite://{} --listen {host}:7410", copy.display());
+    let mut trial = cluster.command(&format!("coordinator --secret-file cluster/secret {flags}"));
+    let _trial = Running::of(trial.stdout(Stdio::null()).stderr(Stdio::null()));
+
+    // It is what a gateway has the nodes store.
+    let secrets = cluster.secret().parse().unwrap();
+    let answer = wait_for("the copy is served", || {
+        let peer = async { Network::new(&secrets).peer(&format!("{host}:7410")) };
+        let ask = async { peer.await.call(&protocol::edits::GetUnsaved {}).await };
+        match Runtime::new().unwrap().block_on(ask) {
+            Ok(_) => Some("rows".into()),
+            Err(why) => Some(why.to_string()).filter(|it| it.contains("heard from enough")),
+        }
+    });
+    assert_ne!(answer, "rows");
+}
+
+#[test]
 fn a_role_refuses_a_setting_that_it_would_ignore() {
     let machine = Cluster::unstarted();
     for (role, setting, why) in [
