@@ -11,7 +11,7 @@ Otherwise the rebuild refuses, and describes each. It doesn't choose the one tha
 
 The same mistake, of trusting a dead node to know, was in two more places:
 
-- **The retirement of a node with the join secret was in no row,** so one that was dead then got shards from an older backup. Rows now name each data directory that is to leave. Where the record can't tell (a gap, an earlier version, or a backup that has another directory under that name), such a node that has no share counts as retired, and is named.
+- **The retirement of a node with the join secret was in no row,** so one that was dead then got shards from an older backup. Rows now name each data directory that is to leave. Where the record can't tell (a gap, an earlier version, or a backup that has another directory under that name), such a node that has no share is to leave, and is named. It stays `retiring` while it has the only copy of a slice. At first it didn't, and the simulator showed `status` offering a working node whose identity had rotted (`one_that_only_may_have_retired_is_not_offered_for_erasing_with_a_slices_only_copy`).
 - **A node that had missed a whole change counted towards a stripe's n − f** if the holder of one of its old slices wasn't listed. Now it is only read from, as it already counted as missing in the check of the list.
 
 All of that is in [retired.rs](../../crates/recovery/src/retired.rs).

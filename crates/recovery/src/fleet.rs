@@ -16,7 +16,6 @@ use protocol::{
 use crate::{
     nodes::{Node, Nodes},
     progress::Progress,
-    retired,
 };
 
 /// Far more than can have passed without any node noting it.
@@ -30,9 +29,9 @@ pub struct NewFleet {
     pub commit_number: CommitNumber,
     /// If not, each slice stays with the node that has the most of it.
     pub has_a_plan: bool,
-    /// The nodes that [may have retired](retired::presumed), and so get no slice.
-    pub presumed_retired: Vec<String>,
-    /// Before the switch, and with no slice for any [source](retired::sources).
+    /// The nodes that [may have retired](crate::retired::presumed), and so get no slice.
+    pub presumed_retired: BTreeSet<String>,
+    /// Before the switch, and with no slice for any [source](crate::retired::sources).
     found: Fleet,
     /// After it.
     holders: Vec<Vec<NodeId>>,
@@ -78,7 +77,12 @@ impl NewFleet {
         for &(Slice { volume, shard }, node) in &self.sources {
             let assignment = &mut fleet.committee[volume.index()][shard.index()];
             // One that stays may be given slices, and so have been sent repairs by an earlier run.
-            let is_kept = needs_sources(volume) || !self.found.member(node).leaving;
+            let member = self.found.member(node);
+            // One that only may have retired is not offered for erasing while it has a slice's only copy.
+            let is_kept = needs_sources(volume)
+                || !member.leaving
+                || assignment.contents == Contents::Lacking
+                    && self.presumed_retired.contains(&member.profile.name);
             if is_kept && assignment.holder != node {
                 assignment.previous_holders.insert(0, node);
             }
@@ -161,13 +165,9 @@ pub fn recover(
     }
     keep_secrets_ended(&mut fleet, nodes, backup, progress);
     backup.into_iter().for_each(|backup| keep_track_of_secrets(&mut fleet, backup));
-    let mut presumed_retired = vec![];
-    for node in retired::presumed(nodes, backup, progress) {
-        let member = &mut fleet.members[node.index()];
-        if !std::mem::replace(&mut member.leaving, true) {
-            presumed_retired.push(member.profile.name.clone());
-        }
-    }
+    let mut presumed_retired = progress.presumed_retired.clone();
+    presumed_retired.retain(|name| fleet.find(name).is_some());
+    fleet.set_leaving(&Vec::from_iter(presumed_retired.iter().cloned()), true)?;
 
     let is_source = |node: &NodeId| progress.is_source(&nodes.all[node.index()]);
     fleet.committee = committee(&fleet, nodes, backup, progress.volumes, is_source);

@@ -240,6 +240,8 @@ impl Rebuild {
             progress.may_lack_last_edits = absent.get(&Volume(0)) > Some(&(2 * code.tolerance()));
             record.check(has_backup, &config.consent, &mut progress)?;
             (progress.has_edits, progress.keys) = (true, keys);
+            let presumed = retired::presumed(&nodes, fleet::backup(&nodes, &remains)?, &progress);
+            progress.presumed_retired.extend(presumed);
         }
         let empty = nodes.empty.iter().map(|it| format!("Going on without {it}, which is empty"));
         empty.for_each(&config.consent.tell);
@@ -678,8 +680,8 @@ impl Rebuild {
         }
         for name in &fleet.presumed_retired {
             (consent.tell)(format!(
-                "{name} has no shard, and nothing shows whether it had retired. It counts as \
-                 retired: `shardtide retire --undo {name}` if it is to stay"
+                "Nothing shows whether {name} had retired, or that it has any shard. It is to \
+                 leave: `shardtide retire --undo {name}` if it is to stay"
             ));
         }
         if !nodes.have_memos() && consent.retired.is_none() {

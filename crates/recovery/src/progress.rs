@@ -121,6 +121,9 @@ pub struct Progress {
     /// How many rows of the record the nodes had given when it was checked.
     #[serde(default)]
     pub rows_collected: usize,
+    /// By the backup, which is gone once the ledger has been taken over.
+    #[serde(default)]
+    pub presumed_retired: BTreeSet<String>,
 }
 
 /// What a rebuild has had to give up, apart from fragments.
@@ -228,6 +231,7 @@ impl Progress {
             retired_disks: BTreeSet::new(),
             has_lost_tokens: false,
             rows_collected: 0,
+            presumed_retired: BTreeSet::new(),
         }
     }
 
@@ -258,6 +262,7 @@ impl Progress {
             retired_disks: self.retired_disks,
             has_lost_tokens: self.has_lost_tokens,
             rows_collected: self.rows_collected,
+            presumed_retired: self.presumed_retired,
             sources: self.sources,
             lacks_edits: self.lacks_edits,
             has_a_record: self.has_a_record,

@@ -85,7 +85,7 @@ pub fn sources(nodes: &Nodes, remains: &Remains) -> BTreeSet<String> {
 
 /// Those that have no share, and whose retirement nothing need show. The memos have every secret that has
 /// ended. But of a node with the join secret only the record tells, and only since this version.
-pub fn presumed(nodes: &Nodes, backup: Option<&Fleet>, progress: &Progress) -> Vec<NodeId> {
+pub fn presumed(nodes: &Nodes, backup: Option<&Fleet>, progress: &Progress) -> BTreeSet<String> {
     let (having, in_use) = (nodes.having_any(), in_use(nodes));
     let has_switched = nodes.high_water_mark.epoch > Epoch(1);
     let may_have_retired = |&(id, node): &(NodeId, &Node)| {
@@ -95,10 +95,20 @@ pub fn presumed(nodes: &Nodes, backup: Option<&Fleet>, progress: &Progress) -> V
             || progress.presumed.contains_key(&profile.name);
         let has_met_a_committee = has_switched || memo.epoch > Epoch(0) && !memo.keys.is_empty();
         let namesake = backup.and_then(|it| Some(it.member(it.find(&profile.name)?)));
-        let is_unrecorded = memo.volumes == 0
+        // Only this version notes a node's directory. It may have lost its memo since.
+        let is_old = memo.volumes == 0 && namesake.is_none_or(|it| it.disk.is_none());
+        let is_unrecorded = is_old
             || progress.lacks_edits.is_some()
             || namesake.is_some_and(|it| !node.is_on(it.disk));
-        serial.is_none() && !has_a_share && has_met_a_committee && is_unrecorded
+        let is_known = node.has_retired
+            || node.disk.is_some_and(|it| progress.retired_disks.contains(&it))
+            || namesake.is_some_and(|it| it.leaving);
+        serial.is_none() && !is_known && !has_a_share && has_met_a_committee && is_unrecorded
     };
-    (0..).map(NodeId).zip(nodes.members()).filter(may_have_retired).map(|(id, _)| id).collect()
+    (0..)
+        .map(NodeId)
+        .zip(nodes.members())
+        .filter(may_have_retired)
+        .map(|(_, it)| it.profile.name.clone())
+        .collect()
 }

@@ -255,3 +255,20 @@ async fn nor_does_one_that_was_dead_when_it_retired_after_the_backup() {
         assert!(fleet.has_retired(fleet.find("gone").unwrap()));
     }
 }
+
+/// Its identity has rotted, and with it its memo.
+#[tokio::test(flavor = "multi_thread")]
+async fn one_that_only_may_have_retired_is_not_offered_for_erasing_with_a_slices_only_copy() {
+    let (archive, db) = (Archive::start().await, Scratch::sqlite());
+    archive.put(encoded(&sealed(), stripe_id(0, 0))).await;
+    go_on(&archive.stores[1..], 2);
+    archive.stores[0].record_memo(Memo::default()).unwrap();
+    let (_, told) = rebuild_with(&db, &archive.addresses, Consent::default()).await.unwrap();
+    assert!(told.contains("retire --undo node-0"), "{told}");
+    let fleet = open(&db).await.cache().view().fleet.clone();
+    assert!(fleet.members[0].leaving && !fleet.has_retired(protocol::NodeId(0)));
+
+    // A backup that has its directory shows that the record would have its retirement.
+    secrets::decide(&db, |fleet| fleet.members[0].leaving = false).await;
+    assert!(!secrets::rebuilt(&db, &archive).await.members[0].leaving);
+}
