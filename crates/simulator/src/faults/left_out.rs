@@ -47,7 +47,7 @@ impl Faults {
             absent.insert(node.name().to_owned());
         }
         let (before, process) = (cluster.ledger.rows(), machine.start_process());
-        let outcome = process.spawn(rebuild(cluster, &listed, Default::default(), |_| {})).await;
+        let outcome = process.spawn(rebuild(cluster, &listed, vec![], |_| {})).await;
         process.kill();
         match outcome.expect("nothing kills it") {
             Ok(report) => fail(CHECK, format!("without {absent:?} it gave {report:?}")),

@@ -3,7 +3,7 @@
 
 use std::{rc::Rc, sync::Arc, time::Duration};
 
-use protocol::{StripeId, fleet::Fleet, to_coordinator::GetStatus};
+use protocol::{StripeId, Volume, fleet::Fleet, to_coordinator::GetStatus};
 use rand::{random, random_bool, random_range};
 use recovery::{Consent, Report, Status};
 use testkit::{
@@ -146,13 +146,10 @@ impl Faults {
             self.kill_a_rebuild(&machine).await;
         }
         let process = machine.start_process();
-        let (mut volumes, (tell, told)) = (vec![], std::sync::mpsc::channel());
+        let mut volumes = vec![];
         let report = eventually("a restored ledger can be recovered", 10.0, async || {
             let nodes = cluster.all(Role::Node);
-            let tell = tell.clone();
-            let tell = Box::new(move |line| _ = tell.send(line));
-            let consent = Consent { volumes: volumes.clone(), tell, ..Consent::default() };
-            let rebuilt = process.spawn(rebuild(cluster, &nodes, consent, |_| {}));
+            let rebuilt = process.spawn(rebuild(cluster, &nodes, volumes.clone(), |_| {}));
             let why = match rebuilt.await.expect("nothing kills it") {
                 Ok(report) => return Ok(report),
                 Err(why) => format!("{why:#}"),
@@ -173,14 +170,6 @@ impl Faults {
         // The rebuild never saw the disks that these had before, which would rightly be turned away.
         self.snapshots.borrow_mut().retain(|it, _| !report.empty_nodes.contains(it));
         cluster.truth.note_recovery(cluster);
-        // One whose identity has rotted may count as retired. Then that fault has cost its slivers.
-        let told = Vec::from_iter(told.try_iter());
-        for node in cluster.all(Role::Node).iter().filter(|it| it.is_estranged.get()) {
-            let doubt = format!("{} has no shard, and nothing shows whether", node.name());
-            if told.iter().any(|line| line.starts_with(&doubt)) {
-                cluster.truth.note_destroyed(cluster, node);
-            }
-        }
         tracing::info!("healed: the ledger is recovered");
         cluster.record(Event::Recovered { backup: backup.taken, at: now() });
         cluster.ledger.note_rebuilt();
@@ -195,12 +184,9 @@ impl Faults {
     async fn kill_a_rebuild(&self, machine: &Arc<Machine>) {
         let (cluster, process) = (&self.cluster, machine.start_process());
         let ((tell, mut stage), doomed) = (watch::channel(0), random_range(1..=Status::STAGES));
-        process.spawn(rebuild(
-            cluster,
-            &cluster.all(Role::Node),
-            Consent::default(),
-            move |status| _ = tell.send_replace(status.stage),
-        ));
+        process.spawn(rebuild(cluster, &cluster.all(Role::Node), vec![], move |status| {
+            _ = tell.send_replace(status.stage)
+        }));
         stage.wait_for(|&stage| stage >= doomed).await.ok();
         sleep(seconds(random_range(0.0..one_of(&[0.001, 0.05])))).await;
         process.kill();
@@ -228,14 +214,14 @@ impl Faults {
 pub(super) fn rebuild<S: FnMut(Status) + Send>(
     cluster: &Cluster,
     nodes: &[Rc<Server>],
-    consent: Consent,
+    volumes: Vec<Volume>,
     show: S,
 ) -> impl Future<Output = anyhow::Result<Report>> + Send + use<S> {
     let config = recovery::Config {
         ledger: cluster.ledger.url(),
         nodes: nodes.iter().map(|it| it.address.borrow().clone()).collect(),
         settings: cluster.scenario.settings,
-        consent: Consent { fragments: true, ..consent },
+        consent: Consent { fragments: true, volumes, ..Consent::default() },
     };
     async move { recovery::recover(config, &secrets(), show).await }
 }
