@@ -10,51 +10,6 @@ IDs in one row are the same bug. Those like `store-2` come from the reviews of t
 | ID | state | what | main test | cost |
 | --- | --- | --- | --- | --- |
 | | | **Open, with a script in [repros](../../repros) that is expected to show it** | | |
-| [plan-1](plan-1.md) | open | During a change, one rack's outage can show a negative margin, though each committee is within f | `scripts/repros plan-1` | handoff-4's fix was not enough |
-| [plan-1b](plan-1b.md) | open | During a change, `maintenance` can be refused for a rack that each committee could do without | `scripts/repros plan-1b` | no fix was tried |
-| [replanned](replanned.md) | open | An advance can have another bound than the plan told just before | none; a drill showed it once | no fix was tried |
-| [keys-13](keys-13.md) | open | One machine's fast clock makes `aws s3 sync` skip a changed file | `scripts/repros keys-13` | a fix caused gate-3, and was undone |
-| [detour-3](detour-3.md) | open | An S3 write that is held up before a gateway, and has been retried, can still undo a later one if its client sends no invocation ID and its clock is fast | `scripts/repros detour-3` | no fix was tried |
-| [last-1](last-1.md) | open | If a node's reads fail at the first edit after its start, it writes over its record of edits. If that strikes every node, and the ledger is then lost before its next backup, names are lost | `scripts/repros last-1` | no fix was tried |
-| [core-3](core-3.md) | open | After many small blobs are deleted, a fleet that is 77% full can show 3%, and fill until it can't replace a node | `scripts/repros core-3` | no fix was tried |
-| [core-3](core-3.md) | open | After many small blobs are deleted, a fleet that is 77% full can show 3%, and fill until it can't replace a node | `scripts/repros core-3` | no fix was tried |
-| [handoff-4](handoff-4.md) | open | During a change, one rack's outage can show a negative margin, though each committee is within f | `scripts/repros handoff-4` | no fix was tried |
-| [handoff-5](handoff-5.md) | open | A healthy machine that takes a retired name is called sick, and the next change leaves it out | `scripts/repros handoff-5` | no fix was tried |
-| [racks-4](racks-4.md) | open | If two clusters have one join secret, and a machine moves from one to the other, the first's `health` and `fsck` can count its slivers | `scripts/repros racks-4` | no fix was tried |
-| [net-1](net-1.md) | open | With the name servers away, one crashed machine makes gateways hang, while `/readyz` is 200 | `scripts/repros net-1` | no fix was tried |
-| [net-2](net-2.md) | open | With the first of two name servers dead, no process can open a new connection | `scripts/repros net-2` | no fix was tried |
-| [net-4](net-4.md) | open | A coordinator that is cut off in the middle of a statement keeps the ledger's lock, and all uploads stop | `scripts/repros net-4` | no fix was tried |
-| [racks-4](racks-4.md) | open | If two clusters have one join secret, and a machine moves from one to the other, the first's `health` and `fsck` can count its slivers | `scripts/repros racks-4` | no fix was tried |
-| [core-4](core-4.md) | open | A full fleet that deletes its large blobs, and keeps many small ones, stays full for three days | `scripts/repros core-4` | no fix was tried |
-| [heal-7](heal-7.md) | open | Where a retired node shares a file system with its successor, uploads can stop at 46% full, for three days | `scripts/repros heal-7` | no fix was tried |
-| [handoff-3](handoff-3.md) | open | `retire` and `epoch plan` accept, without a word, a change that takes the fleet past 80% and stops uploads | `scripts/repros handoff-3` | no fix was tried |
-| [handoff-6](handoff-6.md) | open | A full fleet stays full if nodes are added to only some of its n/f domains, and nothing says why | `scripts/repros handoff-6` | no fix was tried |
-| [heal-6](heal-6.md) | open | With no spare node, `epoch advance --supersede` exits with 0 but keeps dead newcomers, and uploads stay refused | `scripts/repros heal-6` | no fix was tried |
-| [life-4](life-4.md) | open | At 80% full, an upload in parts that has begun is refused its next part | `scripts/repros life-4` | no fix was tried |
-| [s3-10](s3-10.md) | open | At 80% full, an S3 multipart upload that has begun is refused its next part | `scripts/repros s3-10` | no fix was tried |
-| [names-2](names-2.md) | open | A gateway on a slow link refuses a lone large upload, and blames sound nodes | `scripts/repros names-2` | no fix was tried |
-| [access-7](access-7.md) | open | Sixteen completions of uploads with unaligned parts get a single reader refused as overload | `scripts/repros access-7` | no fix was tried |
-| [s3-11](s3-11.md) | open | On a gateway with little memory, completions get other clients refused, though there are under 32 | `scripts/repros s3-11` | no fix was tried |
-| [heal-3](heal-3.md) | open | A node that restarts with a new secret can turn good uploads into 400 | `scripts/repros heal-3` | no fix was tried |
-| [revive-6](revive-6.md) | open | A hold that got 503 on a restored ledger makes a healthy fleet's rebuild need `--abandon-blobs` | `scripts/repros revive-6` | no fix was tried |
-| [last-3](last-3.md) | open | In a fleet of under n/f racks that is over 75% full, a change drops the racks' limit even if that relieves no node, so one rack can get over 2f shards | `scripts/repros last-3` | no fix was tried |
-| [ops-4](ops-4.md) | open | `retire --undo --rack` or `--machine` revives the secrets of machines that left long ago | `scripts/repros ops-4` | no fix was tried |
-| [admin-7](admin-7.md) | open | If a name's new machine has the join secret, `retire --undo` revives the old machine's secret | `scripts/repros admin-7` | no fix was tried |
-| [ops-8](ops-8.md) | open | A process with a retired node's secret keeps that name's new machine out | `scripts/repros ops-8` | no fix was tried |
-| [access-1](access-1.md) | open | One node with a `domain` of 16 MB stops every gateway, even after it has retired | `scripts/repros access-1` | no fix was tried |
-| [access-6](access-6.md) | open | Strangers can make a gateway take gigabytes, with S3 queries of many short parameters | `scripts/repros access-6` | no fix was tried |
-| [access-3](access-3.md) | open | A writer can make a gateway take many times its `--memory`, with completions of empty parts | `scripts/repros access-3` | no fix was tried |
-| [access-5](access-5.md) | open | A writer can make a gateway take many times its `--memory`, with unsigned chunks of one byte | `scripts/repros access-5` | no fix was tried |
-| [access-4](access-4.md) | open | A token that takes all of a gateway's connections keeps its own revocation out | `scripts/repros access-4` | no fix was tried |
-| [access-2](access-2.md) | open | Thousands of uploads that stall under 64 KiB keep every other upload out | `scripts/repros access-2` | no fix was tried |
-| [access-8](access-8.md) | open | An admin's `rm --all` or `rm --holder` is not logged | `scripts/repros access-8` | no fix was tried |
-| [last-3](last-3.md) | open | In a fleet of under n/f racks that is over 75% full, a change drops the racks' limit even if that relieves no node, so one rack can get over 2f shards | `scripts/repros last-3` | no fix was tried |
-| [handoff-1](handoff-1.md) | open | A change that supersedes another can be told far too short a bound, and give up on sound nodes | `scripts/repros handoff-1` | no fix was tried |
-| [handoff-2](handoff-2.md) | open | A leaver that freezes on and off makes the change late, and `status` blames its successor | `scripts/repros handoff-2` | no fix was tried |
-| [core-6](core-6.md) | open | Under Red Stuff, within `--delete-after` of a fourfold growth, a rebuild makes the change late | `scripts/repros core-6` | no fix was tried |
-| [core-5](core-5.md) | open | In a small archive, an unfinished upload can make a change late with no failure | `scripts/repros core-5` | no fix was tried |
-| [net-5](net-5.md) | open | A successor whose link drops large packets makes a change take twice its bound | `scripts/repros net-5` | no fix was tried |
-| [core-7](core-7.md) | open | Under Red Stuff, in a small fleet, the loss of an added node is rebuilt by fetching every blob | `scripts/repros core-7` | no fix was tried |
 | | | **Open, with a test that is expected to fail** | | |
 | [net-5b](net-5b.md) | open | A link that drops large packets still makes a very short change late | `a_link_that_drops_large_packets_makes_no_short_change_late` | a fix saved 2 s of 3.5 |
 | [A3](A3.md) | open | Far beyond f, a backup from before a switch is believed | `nodes_that_missed_a_switch_do_not_vouch_for_a_backup_that_lacks_uploads` | a fix stopped uploads, and was undone |
@@ -222,6 +177,7 @@ IDs in one row are the same bug. Those like `store-2` come from the reviews of t
 | [A9](A9.md) | fixed | An upload was certified though its beginning was lost | `an_upload_whose_beginning_is_lost_is_not_certified_though_the_margin_is_whole` | a round for uploads of several stripes |
 | [D9b](D9b.md) | fixed | A node that a rebuild left out could join once its identity had rotted | `a_node_that_a_rebuild_left_out_stays_out_though_it_has_lost_its_mark` | a field in checkpoints and in `Join` |
 | | | **Fixed: wrong answers** | | |
+| [small-retire](small-retire.md) | fixed | `retire` underestimated a fleet of small blobs | `a_plan_allows_for_the_padding_of_small_blobs` | such a plan errs high |
 | [swapped](swapped.md) | fixed | `fsck` passed a rotten copy that had taken a directory's place during the job | `nothing_has_been_read_of_a_copy_that_takes_a_directorys_place` | a field in each scrub record |
 | [scrub-age](scrub-age.md) | fixed | A scrub whose reads were refused counted as recent | `a_scrub_whose_reads_were_refused_does_not_count_as_recent` | none |
 | [seats](seats.md) | fixed | A gateway with every connection taken was ready | `a_gateway_with_every_connection_taken_is_not_ready` | a token can take gateways out of a balancer |

@@ -10,4 +10,4 @@
 
 **Test.** `copies_that_have_just_been_released_are_not_planned_for`.
 
-**Cost.** For those seconds a plan's fill may still be a tenth too high. Where the disks do hold over a tenth more than their slices, as they may with very small blobs, it is too low, and `retire` may accept a change that stops uploads.
+**Cost.** For those seconds a plan's fill may still be a tenth too high. What the stores take beside their slivers is allowed for apart from that ([small-retire](small-retire.md)).
