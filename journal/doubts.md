@@ -52,12 +52,12 @@ Its script needs [a patch](patches/no-probes.patch) for this, as does disks-3's 
 | `Segments::delete_empty` | a `log-N` | the file system says that it is all holes |
 | `Log::trim`, `Appended::undo`, `go_on_with` | a write of our own | it failed or was abandoned, and was never acknowledged |
 | `recover` | files | a replayed record has dropped them; or the index and the whole log were read, and neither names them; or they are an older index, or a `wal-N` from before the checkpoint |
-| `search::free` | what was set aside | it has made no sense for `--delete-after`, nor just now, and the disk answers. In a `log-N`, all entries are read first, and what they point to stays. A file that waits for its record stays as long as any blocks do |
+| `search::free` | what was set aside | it has made no sense for `--delete-after`, nor just now, and the disk answers. In a `log-N`, all entries are read first, and what they point to stays. Only [one that has been doubted as long](bugs/ruin-4.md) may be unreadable. A file that waits for its record stays as long as any blocks do |
 | `Store::free_replaced` | a slice file that was set aside | the node is low on space, and has just read a sound sliver of each stripe in its range that a vouched view calls live. What it acknowledged before its start can be certified no more |
-| `OldCopies::punch` | a doubted sliver's blocks in the log | its entry was read, its replacement is synced, and its record's header is not whole. No segment's number is [used twice](bugs/aside-1.md) |
+| `OldCopies::punch` | a doubted sliver's blocks in the log | its entry was read, its replacement is synced, and its record's header is not whole. If its file was [ever adopted](bugs/ruin-2.md), those blocks are set aside too |
 | `Search::take_in` | a slice file that was set aside | a sound trailer ends it, and of every sliver that that names the store has a copy with the same root, just written or just read |
 | `Search::blocks`, `Search::of` | a record that was set aside | it has been read, and the same is true of each of its slivers |
-| `Identity::look_again` | an identity file that was set aside | what it has is saved in the new one, or it has made no sense for `--delete-after` |
+| `Identity::look_again` | an identity file that was set aside | what it has is saved in the new one, or [a rebuild has passed it](bugs/ruin-3.md), or it has made no sense for `--delete-after` |
 | `Edits::forget` | a file of edits | it has no row from the oldest on, and any block that makes no sense has made none for `--delete-after` |
 | `Edits::add` | a block of edits | it has been read, and says that it is free, or its pages have been packed |
 | `Replay::segment` | what follows a filler | no record follows it, and any later commit would have written over it |

@@ -98,6 +98,11 @@ IDs in one row are the same bug. Those like `store-2` come from the reviews of t
 | [aside-1](aside-1.md) | fixed | A node that had lost its log and its checkpoints punched holes in slivers that it had just healed | `healing_frees_nothing_of_a_new_log_on_the_word_of_old_entries` | none |
 | [reap-1](reap-1.md), manual-8 | fixed | A node that was stopped while it timed its disk counted as missing in a rebuild | `a_stop_while_the_disk_is_timed_or_checked_leaves_nothing_to_set_aside` | a block in each commit |
 | [atime](atime.md) | fixed | Reading while the disk gave zeros had ext4 destroy other files' inodes | `a_read_leaves_the_files_inode_alone` | none |
+| [ruin-1](ruin-1.md) | fixed | A node hung when an identity file that was set aside could be read again | `identity_files_that_made_no_sense_at_a_start_are_taken_in_once_they_do` | none |
+| [ruin-2](ruin-2.md) | fixed | A segment's number could still come again, and the node then punched holes in sound slivers | `nor_if_the_index_is_lost_only_after_that_number_has_come_again` | a field in the index |
+| [ruin-3](ruin-3.md) | fixed | One node's identity that came back after a rebuild had the new ledger refused | `marks_that_were_set_aside_do_not_come_back_after_a_rebuild` | none |
+| [ruin-4](ruin-4.md) | fixed | Flash that had lost its log and its slice files never healed if it was over half full | `a_ruined_log_goes_after_the_wait_though_the_entries_are_ruined_too` | none |
+| [ruin-5](ruin-5.md) | fixed | The acknowledgements of a node that was started while retired never lapsed | `a_node_whose_retirement_is_undone_is_not_disowned_by_a_coordinator_that_is_behind` | none |
 | [identity-1](identity-1.md) | fixed | Identity files that made no sense at a start were written over, so a ledger that had gone back passed for sound | `identity_files_that_made_no_sense_at_a_start_are_taken_in_once_they_do` | a few blocks |
 | [aside-2](aside-2.md) | fixed | A hard disk whose slice files had rotted beside a sound index filled up, and never healed | `also_if_its_index_is_sound` | it heals a volume at a time |
 | [aside-3](aside-3.md) | fixed | Flash whose log was garbage kept that space, and never healed if it was three quarters full | `flash_whose_log_is_garbage_takes_replacements_without_room_for_both` | a read for each such record |

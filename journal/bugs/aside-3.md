@@ -4,7 +4,7 @@
 
 **Cause.** Since [aside-1](aside-1.md)'s fix only what is set aside is freed on an entry's word, and garbage in records that a checkpoint has flushed is only doubted. 
 **Fix.** A doubted sliver's own blocks are freed with its replacement whenever its record's header isn't whole. That rests on no segment's number being used twice, which aside-1's fix had left two ways round:
-a lost index beside a checkpoint that is older than a lost segment, and a second loss of everything. Now every start that goes by a file's trailer skips numbers, and draws from 2³¹ if no segment is left.
+a lost index beside a checkpoint that is older than a lost segment, and a second loss of everything. Now every start that goes by a file's trailer skips numbers, and draws from 2³¹ if no segment is left. That was [not enough](ruin-2.md), so an adopted file's entries still free only what is set aside.
 The rest of such a record, which for small slivers is all of it, is [set aside](sweep-1.md) after `--delete-after`, and freed after that time again.
 
 **Tests.** `flash_whose_log_is_garbage_takes_replacements_without_room_for_both`, `nor_after_the_loss_of_the_index_and_of_the_newest_segment`.

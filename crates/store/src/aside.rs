@@ -162,6 +162,12 @@ impl Aside {
         remnants.any(|it| matches!(it, Remnant::Blocks { start, end, .. } if (start..end).contains(&record.offset())))
     }
 
+    pub fn has_blocks_over(&self, name: Name, range: &Range<u64>) -> bool {
+        let is_over = |start, end| start <= range.start && range.end <= end;
+        self.of(name)
+            .any(|it| matches!(it, Remnant::Blocks { start, end, .. } if is_over(start, end)))
+    }
+
     pub fn all(&self) -> Vec<Remnant> {
         self.backoffs.keys().copied().collect()
     }

@@ -207,7 +207,12 @@ impl Rewrite {
                     handle.truncate(handle.size()?)?;
                 }
                 let (bytes, dead) = (now.bytes, now.dead.saturating_sub(self.old.dead));
-                Progress::Finished(SliceFile { bytes, dead, ..self.new.clone() })
+                Progress::Finished(SliceFile {
+                    bytes,
+                    dead,
+                    is_adopted: now.is_adopted,
+                    ..self.new.clone()
+                })
             }
         })
     }

@@ -183,7 +183,10 @@ impl Identity {
     fn take_in(&self, old: Saved) -> io::Result<()> {
         let (mut register, mut saved) = (self.register.lock(), self.saved());
         let clusters = self.owner().cluster.zip(old.high_water_mark.map(|it| it.cluster));
-        if old.salt != self.salt || clusters.is_some_and(|(ours, its)| ours != its) {
+        // A rebuild has read this disk since, and would be refused for a mark that it hadn't seen.
+        let is_outdated =
+            old.high_water_mark.is_some_and(|it| it.commit_number < saved.roots_checked);
+        if is_outdated || old.salt != self.salt || clusters.is_some_and(|(ours, its)| ours != its) {
             return Ok(());
         }
         let mut old_marks = old.marks;

@@ -65,8 +65,8 @@ impl Log {
     }
 
     /// For a start that goes by a file's trailer, before it commits anything. That file's entries may
-    /// point into later segments that have gone, and [blocks are freed](crate::replaced) on their word.
-    /// So those numbers must not come again, even if the same has happened before.
+    /// point into later segments that have gone. Those numbers had better not come again, even if the
+    /// same has happened before.
     pub fn skip_numbers(&mut self) -> io::Result<()> {
         let Segment { number, is_kept } = &mut self.end.segment;
         if *is_kept && !mem::replace(&mut self.has_skipped, true) {

@@ -32,6 +32,7 @@ use crate::{
     replaced,
     salvage::Lost,
     scan,
+    slice_file::SliceFile,
     window::Window,
     writer::Writer,
 };
@@ -245,7 +246,7 @@ fn adopt(
             handle.sync()?;
             let size = handle.size()?;
             if let Some((file, end)) = scan::trailer(&shared, name, size, Purpose::Control)? {
-                writer.set_file(partition, Some(file));
+                writer.set_file(partition, Some(SliceFile { is_adopted: true, ..file }));
                 (is_adopted, is_understood) = (true, end == size);
             }
         }

@@ -128,7 +128,8 @@ pub fn measure(shared: &Shared) {
 }
 
 /// Where doubted slivers lie whose records make no sense, so that the reclaimer would free nothing
-/// there. It goes by their entries, since no segment's number is [used twice](crate::log::Log::skip_numbers).
+/// there. It goes by their entries. An adopted file's may name blocks that have other slivers by now,
+/// so those count only where a walk of the log has found no record.
 pub struct OldCopies(Vec<(Name, Range<u64>)>);
 
 impl OldCopies {
@@ -138,11 +139,15 @@ impl OldCopies {
         let mut is_ruined = BTreeMap::new();
         for (partition, numbers) in doubted.iter().filter(|_| shared.limits.kind == DiskKind::Flash)
         {
+            let is_adopted = shared.index.read().file(*partition).is_some_and(|it| it.is_adopted);
             for number in numbers.iter() {
                 let Lookup::Found(found) = reader.look_up(partition.key(number))? else { continue };
                 let Some(record) = found.entry.record().filter(|it| it.segment.is_kept) else {
                     continue;
                 };
+                if is_adopted && !shared.aside.lock().has_blocks_over(found.name, &found.range) {
+                    continue;
+                }
                 let read =
                     || matches!(Record::has_whole_header(&window, shared.salt, record), Ok(false));
                 if *is_ruined.entry(record).or_insert_with(read) {

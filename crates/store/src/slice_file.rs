@@ -47,6 +47,10 @@ pub struct SliceFile {
     /// Those of `held` that are [doubted](crate::doubts).
     #[serde(default)]
     pub doubted: StripeSet,
+    /// It, or a file that it was compacted from, has been taken on its trailer's word. So an entry may
+    /// point into a segment that has gone, and whose number has come again.
+    #[serde(default)]
+    pub is_adopted: bool,
 }
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
@@ -131,6 +135,7 @@ impl SliceFile {
             table,
             recent,
             doubted,
+            is_adopted: false,
         }
     }
 

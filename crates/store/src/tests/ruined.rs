@@ -93,3 +93,17 @@ fn or_once_all_that_it_had_has_been_replaced() {
     assert!(blocks_of(&disk, "slice") < before * 5 / 4);
     assert_eq!(assert_truthful(&store, &all), all.len());
 }
+
+#[tokio::test(start_paused = true)]
+async fn a_ruined_log_goes_after_the_wait_though_the_entries_are_ruined_too() {
+    let (all, wait) = (of_length(100_000), Duration::from_secs(3600));
+    let disk = saved(Flash, all.chunks(1));
+    ["log", "slice"].into_iter().for_each(|files| fill_with_garbage(&disk, files));
+    let (store, before) = (Stepped::open(&disk), blocks_of(&disk, "log"));
+    store.scrub(1 << 20);
+    store.look_again_now(Some(wait));
+    assert!(blocks_of(&disk, "log") >= before);
+    tokio::time::advance(wait).await;
+    store.look_again_now(Some(wait));
+    assert!(blocks_of(&disk, "log") < before / 10);
+}
