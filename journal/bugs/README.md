@@ -189,7 +189,7 @@ IDs in one row are the same bug. Those like `store-2` come from the reviews of t
 | [old-key](old-key.md) | fixed | `verify` vouched for whatever stripes and quorum an old key had signed | `verify_takes_an_old_secrets_word_only_for_what_the_ledger_bears_out` | a request |
 | [plan-1](plan-1.md), [plan-1b](plan-1b.md) | fixed | During a change, one rack counted for more than its share, in the margin and for `maintenance` | `in_a_change_a_racks_outage_counts_for_no_more_than_its_share` | a leaver may have more successors |
 | [handoff-5](handoff-5.md) | fixed | A healthy machine that took a retired name was called sick | `a_retired_node_is_not_taken_for_stalled` | none |
-| [handoff-4](handoff-4.md) | partly fixed | In a change, one rack of ten counted for more than f | `in_a_change_each_committee_has_a_margin_of_its_own` | none |
+| [handoff-4](handoff-4.md) | fixed | In a change, one rack of ten counted for more than f | `in_a_change_each_committee_has_a_margin_of_its_own` | none |
 | [heal-6](heal-6.md) | fixed | `epoch advance --supersede` left over f shards on dead nodes, and nothing said why | `a_plan_says_that_it_keeps_dead_successors_and_who_could_stay_instead` | none |
 | [outside-4](outside-4.md), [s3-5](s3-5.md), [s3-7](s3-7.md) | fixed | A key's dates went back or repeated, or came too late | `test_an_upload_is_dated_by_its_beginning_but_never_before_the_keys_last_value` | a field; a row for each deleted key; a shared date satisfies no condition |
 | [s3-4](s3-4.md) | fixed | A conditional request took a lost object for saved | `a_blob_that_status_names_as_lost_does_not_pass_for_saved` | none |

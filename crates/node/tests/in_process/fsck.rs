@@ -54,6 +54,15 @@ async fn check(fleet: &InMemory, id: ContentId, since: CommitNumber) -> bool {
     read() >= before + 50_000
 }
 
+/// The first node's.
+fn metric(fleet: &InMemory, name: &str) -> f64 {
+    let (mut registry, mut text) = (Registry::default(), String::new());
+    fleet.nodes[0].node.upgrade().unwrap().register(&mut registry);
+    encode(&mut text, &registry).unwrap();
+    let mut lines = text.lines().filter_map(|line| line.split_once(' '));
+    lines.find(|(it, _)| it.ends_with(name)).expect(name).1.parse().unwrap()
+}
+
 /// Until it has ended, however that was.
 async fn scrub(fleet: &InMemory, since: CommitNumber) {
     let (node, call) = (first_node(fleet), Scrub { node: NodeId(0), since });
@@ -137,43 +146,34 @@ async fn a_sound_node_passes_while_too_few_others_are_up_to_vouch() {
 
 #[tokio::test(flavor = "multi_thread", worker_threads = 2)]
 async fn nothing_has_been_read_of_a_copy_that_takes_a_directorys_place() {
-    let (mut fleet, id) = with_a_blob().await;
+    let (mut fleet, _) = with_a_blob().await;
     for is_swapped in [false, true] {
         let since = now(&fleet).await;
         scrub(&fleet, since).await;
         let disk = fleet.stop(0);
         disk.state().fingerprint += u64::from(is_swapped);
         fleet.start(0, disk).await;
-        let read = || fleet.nodes[0].store.stats().read_bytes(protocol::Purpose::Scrub);
         scrub(&fleet, since).await;
-        check(&fleet, id, since).await;
-        assert_eq!(read() >= 50_000, is_swapped);
+        // Not by the bytes read, since the disk's own check reads a sliver now and then.
+        assert_eq!(metric(&fleet, "scrubs_total") > 0.0, is_swapped);
     }
 }
 
 #[tokio::test(flavor = "multi_thread", worker_threads = 2)]
 async fn a_scrub_whose_reads_were_refused_does_not_count_as_recent() {
     let (fleet, _) = with_a_blob().await;
-    let mut registry = Registry::default();
-    fleet.nodes[0].node.upgrade().unwrap().register(&mut registry);
-    let metric = |name: &str| -> f64 {
-        let mut text = String::new();
-        encode(&mut text, &registry).unwrap();
-        let mut lines = text.lines().filter_map(|line| line.split_once(' '));
-        lines.find(|(it, _)| it.ends_with(name)).expect(name).1.parse().unwrap()
-    };
     for fails_reads in [Some(Errno::ACCESS), None] {
         let since = now(&fleet).await;
         sleep(Duration::from_millis(200)).await;
         fleet.nodes[0].disk.state().fails_reads = fails_reads;
-        let (scrubs, began) = (metric("scrubs_total"), Instant::now());
+        let (scrubs, began) = (metric(&fleet, "scrubs_total"), Instant::now());
         let passed = async {
-            while metric("scrubs_total") == scrubs {
+            while metric(&fleet, "scrubs_total") == scrubs {
                 scrub(&fleet, since).await;
             }
         };
         timeout(LONG, passed).await.unwrap();
-        let (least, age) = (began.elapsed().as_secs_f64(), metric("scrub_age_seconds"));
+        let (least, age) = (began.elapsed().as_secs_f64(), metric(&fleet, "scrub_age_seconds"));
         match fails_reads {
             Some(_) => assert!(age > least),
             None => assert!(age < began.elapsed().as_secs_f64()),
