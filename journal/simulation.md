@@ -277,6 +277,15 @@ Four of 500 from 12000000 failed. None lost data or gave a wrong answer.
 | 12000273 | a rebuild was refused | A deleted stripe was left on n − 2f shards, and one of those had lost its file. [That refusal](../docs/ledger.md) is documented. The operator now adds `--abandon-volumes` as it says, but only for a stripe of no watched blob that the disks really have too little of. Giving up a blob would take another flag |
 | 12000313 | a node refused to start | As 11004714. Here the log shows the write that tore the identity |
 
+Then 801 more ran on three later builds, as other fixes landed: 234 ordinary seeds, 130 of `returning-holders`, and 29 or 30 each of `--rot` and of fourteen other cases. Four failed, and none of the 327 on the last build, df2e3aca.
+**That makes 1,301 seeds, where the aim was 2,000.** The machine was too busy for more, and later commits have had none.
+
+| seed | what it broke | why |
+| --- | --- | --- |
+| 12200039 of `returning-holders` | a change took 16.6 s of 14.6 | [change-8c](bugs/change-8c.md) |
+| 12300013 of `real-delay` | an upload was refused within f | [F1g](bugs/F1g.md) |
+| 12300198, and 12300313 of `short-lists` | a retired node was needed | A holder's identity rotted just before a rebuild, which took it for retired, and `status` offered it for erasing. The first fix of [twice-4](bugs/twice-4.md) had caused that, and 57ca3e0a mends it. df2e3aca had an excuse for it, which has been taken out. The seeds were not replayed on 57ca3e0a |
+
 ## Planted bugs
 
 `scripts/plant-bugs` builds one copy with every bug behind a switch, and tries seeds from 0 until one fails that passes without the bug.
