@@ -8,6 +8,6 @@
 
 **Fix.** [`losses.rs`](../../crates/coordinator/src/losses.rs) also goes by the fleet's health. A stripe is out of reach if over 2f of its shards are only on nodes that can't be read, which in a change depends on its epoch. `status` names some such blobs, and the metric counts them, and those that a rebuild has given up.
 
-**Test.** `status_names_a_blob_whose_nodes_are_dead`, and `scripts/repros words-6`.
+**Test.** `status_names_a_blob_whose_nodes_are_dead`, and `scripts/repros words-6`. The script no longer restarts its coordinator with another `--auto-epoch`, which was ignored and is now refused ([patch](../patches/words-6.patch)).
 
 **Cost.** Reads of the ledger, beyond 2f only.

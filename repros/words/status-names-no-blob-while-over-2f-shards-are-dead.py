@@ -11,9 +11,6 @@ from rig import *
 isolate()
 from extra import *
 cluster = Cluster(nodes=10, gateways=1, flags=["--dead-after", "3s", "--metrics", "127.0.0.1:7510"])
-cluster.kill("c0")
-set_flag(cluster, "c0", "--auto-epoch", "7d")
-cluster.start("c0")
 ids = [cluster.http(0, "PUT", "/v1/blobs", os.urandom(10_000_000)).json()["id"] for _ in range(3)]
 for node in cluster.nodes[:3]:
     cluster.kill(node)
