@@ -7,12 +7,20 @@
 **Cause.** Ten nodes with 600 files each share one disk with every other test. Beside only three other tests d0dc5ecb was late too, at 14 s. But the store has also become slower at this:
 each change now reads every file's trailer and the log's headers ([slivers-4](slivers-4.md)), and an audit mended each file with syncs of its own while readers waited.
 
-**Fix.** On flash eight slices' trailers are verified at once, and the files of one step of an audit are mended together. Neither has been measured by itself, or has a test of its own.
-`scripts/test` runs five such tests one at a time, after the rest. Their limits, loads and judge are unchanged. Alone, that change took 11 s.
+**Fix.** The files of one step of an audit are mended together. A trailer is read in one request with its file's table, and with its headers if the file is short. It took two of its own, since the first always
+came short of a block. Headers of the log that lie within 32 KB of each other share a request. With [small-reads](small-reads.md), a change of 200 small blobs on 1,000 shards takes of a node:
 
-**Cost.** The tests take several minutes longer.
+| | reads of slice files | of the log |
+| --- | --- | --- |
+| d0dc5ecb | 600 | 2,800 |
+| before | 1,400 | 2,870 |
+| now | 400 to 800 | 270 |
 
-**What remains.** Alone is easier than beside the others, so a pass does not show that the slowdown is gone. d0dc5ecb has not been timed alone. The bound has no term for the number of files that a change must verify.
+**Test.** `a_trailer_takes_no_request_of_its_own_nor_does_each_short_record`.
+
+**Cost.** Up to 128 KB more are read with a trailer, which is read again for every 1,024 stripes of its file. A file that has nothing but garbage is no longer verified.
+
+**What remains.** `scripts/test` runs five such tests after the rest. Their limits, loads and judge are unchanged. The bound has no term for the number of files, as it had none in d0dc5ecb.
 
 Drill 6 of `six_drills_keep_every_promise` was late for a [like reason](small-reads.md), and drill 4 [for one of its own](replanned.md).
 

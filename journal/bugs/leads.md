@@ -10,3 +10,22 @@ None of these has been shown on real processes.
 - **A cluster that has never run this version** has memos with no disks or volumes. So for blobs that neither a backup nor the record knows, only the older check of the list stands. The fragments are spared all the same.
 - **Tokens that d0dc5ecb's rebuild dropped** could come back in a rebuild from a better backup before it, since no row said so. Now a ledger that an earlier version has rebuilt lists its tokens in a row, once the nodes have vouched for it (`nor_does_one_that_an_earlier_versions_rebuild_has_dropped`). If it is lost before it has run this version, nothing shows what that rebuild dropped. No token that was revoked comes back even then.
 - **[upgrading-7](upgrading-7.md)** needed the backup's own rows, so a token that was a month older than the backup was still dropped. Fixed, as its page says.
+
+## The store
+
+By reading, unless a test is named.
+
+| lead | what became of it |
+| --- | --- |
+| a search lets a sliver go for an unread copy; a `wal-N`'s garbled tail is dropped | fixed with [last-1](last-1.md) |
+| one lost entry pins all that is set aside in the log | it became [ruin-4](ruin-4.md) |
+| a hard disk sets a segment aside at each restart, and then answers as salvaging | fixed with [reap-1](reap-1.md) |
+| a hard disk punches nothing of a file whose table couldn't be read | fixed with [aside-2](aside-2.md) |
+| a segment's number comes again after a second loss | it became [ruin-2](ruin-2.md) |
+| a stray comes back with a lost index, or from what was set aside | the roots are checked again (`a_sliver_that_comes_back_has_the_roots_checked_again`) |
+| an empty identity file answers for a disk | it doesn't (`an_empty_identity_file_does_not_answer_for_a_disk`) |
+| a short direct read passes for the file's end | `read_direct` reads on, and a sliver that comes short is only doubted |
+| a restart with no free inode can't delete | it became [disks-6](disks-6.md) |
+| a disk that has gone read-only can't be started | left. It counts against f, and a copy of its directory can be |
+| stale blocks of a recycled `wal-N` make a start slow | left. That is at most a minute, and no promise is broken |
+| a verdict of "lost" outlives the doubts that led to it | left, and not run. It lasts at most 10 minutes |
