@@ -299,5 +299,6 @@ fn set_repair_rate(txn: &mut Txn, command: SetRepairRate) -> Result<(), RpcError
     }
     let now = txn.now();
     txn.fleet_mut().set_repair_rate(command.bytes_per_second, now);
+    txn.fleet_mut().first_repair_rate = None;
     Ok(())
 }

@@ -19,7 +19,7 @@ use crate::{
 };
 
 /// Far more than can have passed without any node noting it.
-const EPOCHS_SKIPPED: u32 = 100;
+pub const EPOCHS_SKIPPED: u32 = 100;
 const COMMITS_SKIPPED: u64 = 1 << 44;
 
 /// The fleet that a rebuild founds. It begins with a change, so that every copy of a slice is kept
@@ -132,7 +132,9 @@ pub fn recover(
     let seen = nodes.high_water_mark;
     let backup = backup(nodes, remains)?;
     let mut fleet = Fleet::new(seen.cluster, seen.code, settings);
-    fleet.first_repair_rate = backup.and_then(|old| old.first_repair_rate);
+    // A command may have changed it since the backup.
+    fleet.first_repair_rate = None;
+    fleet.spared = backup.map(|old| old.spared.clone()).unwrap_or_default();
     fleet.settings_are_chosen = backup.is_some_and(|old| !old.awaits_settings());
     for node in nodes.members() {
         let (id, _) = fleet.join(node.profile.clone());

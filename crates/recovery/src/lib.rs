@@ -57,6 +57,10 @@ use crate::{
 /// cut off may still use its leases.
 const BLOCKS_SKIPPED: u32 = 1024;
 
+/// Beyond f the highest block may be on no list. But the marks show the epoch, which every rebuild raises
+/// by a hundred, and no volume uses so many blocks in each.
+const BLOCKS_AN_EPOCH: u32 = 1 << 14;
+
 /// A page of one volume waits for the slowest of its disks, so several are scanned side by side.
 const VOLUMES_AT_ONCE: usize = 8;
 
@@ -391,7 +395,11 @@ impl Rebuild {
 
     /// No gateway has had this block, nor any above it.
     fn unused_block(&self) -> u32 {
-        self.progress.last_block.max(self.remains.last_block).saturating_add(BLOCKS_SKIPPED)
+        let Progress { last_block, is_beyond_f, high_water_mark, .. } = self.progress;
+        let epochs = high_water_mark.epoch.0.saturating_add(fleet::EPOCHS_SKIPPED);
+        let unseen = epochs.saturating_mul(BLOCKS_AN_EPOCH).min(Lease::LAST_BLOCK / 2);
+        let seen = last_block.max(self.remains.last_block);
+        if is_beyond_f { seen.max(unseen) } else { seen }.saturating_add(BLOCKS_SKIPPED)
     }
 
     /// Either of two stripes with one number may be the certified one, so both are kept.
@@ -665,7 +673,10 @@ impl Rebuild {
         self.take_over().await?;
         mend::note_roots_checked(&self.nodes, self.fleet.commit_number).await?;
         let block = self.unused_block();
-        let has_all = self.progress.lacks_nothing() && self.progress.abandoned.lost_blobs == 0;
+        // What an earlier rebuild has gone without, this one may know nothing of.
+        let has_all = self.progress.lacks_nothing()
+            && self.progress.abandoned.lost_blobs == 0
+            && !self.progress.has_lost_tokens;
         let Rebuild { remains, nodes, fleet, dropped, progress, consent, resumed, .. } = self;
         let Progress { blobs, spared, weak_volumes, .. } = progress;
         let is_weak = |volume| weak_volumes.contains(&volume);
@@ -697,8 +708,12 @@ impl Rebuild {
             let fleet = fleet.switched(is_weak, blobs, now);
             // A node may yet find slivers that were in no list, as when its disk can be read again.
             let all = Spared::all_below(fleet.volumes().map(|volume| Lease { volume, block }));
+            let has_all = has_all && !fleet.spared.may_be_needed;
             Fleet { spared: if has_all { spared } else { all }, ..fleet }
         };
+        // With no record there is no gap, so only that row tells the next rebuild.
+        let none = || DroppedTokens { but: BTreeSet::new(), is_gap_open: false };
+        let dropped = dropped.or_else(|| (!progress.has_a_record && !has_all).then(none));
         let (kept_for, access) =
             remains.finish(fleet, progress.lacks_edits.as_ref(), dropped).await?;
         Ok(Report {

@@ -97,9 +97,14 @@ pub fn presumed(nodes: &Nodes, backup: Option<&Fleet>, progress: &Progress) -> B
         let namesake = backup.and_then(|it| Some(it.member(it.find(&profile.name)?)));
         // Only this version notes a node's directory. It may have lost its memo since.
         let is_old = memo.volumes == 0 && namesake.is_none_or(|it| it.disk.is_none());
+        let seen = node.high_water_mark.commit_number;
+        let has_gone_on_without = |it: &Fleet| {
+            it.has_forgotten(&profile.name, seen) || it.history.was_recovered_after(seen)
+        };
         let is_unrecorded = is_old
             || progress.lacks_edits.is_some()
-            || namesake.is_some_and(|it| !node.is_on(it.disk));
+            || namesake.is_some_and(|it| !node.is_on(it.disk))
+            || namesake.is_none() && backup.is_some_and(has_gone_on_without);
         let is_known = node.has_retired
             || node.disk.is_some_and(|it| progress.retired_disks.contains(&it))
             || namesake.is_some_and(|it| it.leaving);

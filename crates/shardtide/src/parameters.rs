@@ -46,12 +46,16 @@ impl ClusterParameters {
         Ok((code.with_stripe_size(self.stripe_size), settings))
     }
 
-    /// Refuses a flag or a key of the `--config` file that the ledger would overrule. A command changes
-    /// the repair rate, so the one that the cluster began with will do too.
+    /// Refuses a flag or a key of the `--config` file that the ledger would overrule. Once a command has
+    /// changed the repair rate, the one that is given is only what the cluster began with.
     pub fn check_given(self, given: Settings, fleet: &Fleet) -> Result<()> {
         let (code, kept) = (fleet.code, fleet.settings);
-        let has_had_rate = given.repair_rate == kept.repair_rate
-            || fleet.first_repair_rate.is_none_or(|first| first == given.repair_rate);
+        let has_had_rate = fleet.first_repair_rate.is_none_or(|first| first == given.repair_rate);
+        if has_had_rate && given.repair_rate != kept.repair_rate && config::is_given("repair-rate")
+        {
+            let rate = RepairRate(kept.repair_rate);
+            tracing::warn!("the repair rate stays {rate}; only `shardtide repair-rate` changes it");
+        }
         let time = |it| format!("\"{}\"", humantime::format_duration(it));
         let name =
             if code.scheme().column().is_some() { CodeName::Grid } else { CodeName::Redstuff };

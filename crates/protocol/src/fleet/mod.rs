@@ -93,7 +93,7 @@ pub struct Fleet {
     /// How many blobs a rebuild has given up, that have been neither uploaded again nor deleted.
     #[serde(default)]
     pub lost_blobs: u64,
-    /// The [`Settings::repair_rate`] that it was made with, if that is known.
+    /// The [`Settings::repair_rate`] that it was made with, until a command may have changed that.
     #[serde(default)]
     pub first_repair_rate: Option<Option<u64>>,
     /// See [`Fleet::awaits_settings`].

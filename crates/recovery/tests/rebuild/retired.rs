@@ -272,3 +272,18 @@ async fn one_that_only_may_have_retired_is_not_offered_for_erasing_with_a_slices
     secrets::decide(&db, |fleet| fleet.members[0].leaving = false).await;
     assert!(!secrets::rebuilt(&db, &archive).await.members[0].leaving);
 }
+
+/// Its retirement is older than the backup, which a rebuild without it has made.
+#[tokio::test(flavor = "multi_thread")]
+async fn nor_does_a_dead_one_that_the_backup_has_gone_on_without_get_any() {
+    let (mut archive, db) = (Archive::start().await, Scratch::sqlite());
+    archive.put(encoded(&sealed(), stripe_id(0, 0))).await;
+    let gone = add_predecessor(&mut archive).await;
+    let slices = [(vec!["gone".into()], gone.slices())].into();
+    gone.record_memo(Memo { slices, ..Memo::default() }).unwrap();
+    go_on(&archive.stores, 2);
+    go_on(&archive.stores[..4], 3);
+    rebuild_with(&db, &archive.addresses[..4], Consent::default()).await.unwrap();
+    rebuild_with(&db, &archive.addresses, Consent::default()).await.unwrap();
+    assert_needs_no_retired_node(&db, &archive).await;
+}

@@ -535,3 +535,24 @@ async fn leavers_that_may_have_what_is_missing_do_not_pass_for_retired() {
     rebuild_with(&db, &archive.addresses[2..], consent).await.unwrap();
     assert!(open(&db).await.cache().view().fleet.members.iter().all(|it| !it.leaving));
 }
+
+/// The first sees no stripe of the last blob, which is far beyond the others. The second lacks nothing
+/// that its ledger knows of.
+#[tokio::test(flavor = "multi_thread")]
+async fn what_one_rebuild_may_have_missed_is_spared_however_far_off_and_by_the_next_too() {
+    let (archive, db) = (Archive::start().await, Scratch::sqlite());
+    archive.add(0..1, content).await;
+    (0..2).for_each(|node| archive.remember(node, &["away"]));
+    let consent = Consent { volumes: (0..16).map(Volume).collect(), ..fragments() };
+    rebuild_with(&db, &archive.addresses, consent).await.unwrap();
+    let assert_is_spared = async || {
+        let spared = open(&db).await.cache().view().fleet.spared.clone();
+        let unseen = protocol::Lease { volume: Volume(0), block: 5000 }.extent(0).stripe(0);
+        assert!(spared.may_be_needed && !spared.among(Volume(0), &[unseen].into()).is_empty());
+    };
+    assert_is_spared().await;
+    (0..2).for_each(|node| archive.remember(node, &[&format!("node-{node}")]));
+    db.execute("DELETE FROM edits");
+    rebuild_with(&db, &archive.addresses, Consent::default()).await.unwrap();
+    assert_is_spared().await;
+}

@@ -303,6 +303,13 @@ fn a_coordinator_refuses_a_file_whose_settings_are_not_its_ledgers() {
         let run = format!("coordinator --{flag} {value} --secret-file cluster/secret {flags}");
         cluster.run(&run).fails(2, &format!("has {flag} = "));
     }
+    // It may have been right until this command.
+    cluster.operate("repair-rate 200MB").ok();
+    let host = cluster.node("node-0").host().to_owned();
+    let flags = flags.replace("127.0.0.1:0", &format!("{host}:7410"));
+    let run = "coordinator --name second --repair-rate 1234 --secret-file cluster/secret";
+    let _second = Running::of(cluster.command(&format!("{run} {flags}")).stdout(Stdio::null()));
+    await_status(&cluster, "it runs", |it| it.processes.iter().any(|it| it.name == "second"));
 }
 
 #[test]

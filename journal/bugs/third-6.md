@@ -1,0 +1,13 @@
+# third-6: a repair rate that had once been right kept every coordinator down
+
+**Found by** an independent test of the third round of fixes to the rebuild.
+
+**Seen.** The operator changed the rate by command, brought the coordinators' file in step, and later changed it again. At their next restart they all exited.
+
+**Cause.** A fix of [fleet-3](fleet-3.md) took only the first rate and the present one.
+
+**Fix.** Another rate is refused only until a command has changed it, or the ledger has been rebuilt from a backup. From then on a coordinator logs that the ledger's stays.
+
+**Test.** `a_coordinator_refuses_a_file_whose_settings_are_not_its_ledgers`.
+
+**Cost.** After that a `repair-rate` in the file is only what a new ledger would begin with.
