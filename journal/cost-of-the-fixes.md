@@ -85,3 +85,22 @@ The referee's `slow-disks`, under Red Stuff: flash of 25 MB/s that editors keep 
 | Violations | `change_overdue`, in all three | none. One run retried eight 503s |
 
 6b9345b gave up on its sound successors at 75 s. Now they get ready, and the stayers read back, so the disks are 93% busy where they were 85%. Editors pay for that.
+
+## Since d0dc5ecb
+
+Release builds of d0dc5ecb and eefe1dd4 ran in turn on an idle virtual machine of 32 cores, three times each, with the same `handoff-20` and the same starts as above.
+
+| | d0dc5ecb | eefe1dd4 |
+| --- | --- | --- |
+| Upload p50, calm | 85 ms (74 to 101) | 95 ms (81 to 97) |
+| Upload p99, calm | 225 ms (212 to 243) | 244 ms (228 to 263) |
+| Upload p50, during the change | 79 ms (75 to 81) | 82 ms (65 to 88) |
+| Upload p99, during the change | 226 ms (186 to 308) | 214 ms (160 to 218) |
+| The change | 18.0 s (17.9 to 18.2) | 18.0 s (17.9 to 18.0) |
+| Its bound | 65.6 s | 65.6 s |
+| Violations, warnings, failures and retries | none | none |
+| A node's start, until it has joined | 141 ms (130 to 171) | **203 ms** (186 to 219) |
+| The whole run, with the `put -r` before the starts | 153 s (151 to 158) | **177 s** (175 to 180) |
+
+Only the last two differ by more than their ranges. Which step of the run has grown was not measured. `put` now reads each file twice.
+In an earlier series, 8fcf5a16's change took 17.8 s twice and 23.4 s once, where d0dc5ecb's took 17.5 to 17.9.

@@ -26,6 +26,7 @@ IDs in one row are the same bug. Those like `store-2` come from the reviews of t
 | [recovery-2d](recovery-2d.md) | open in part | A rebuild within f is refused if the ledger was lost just after a switch that added a volume, or twice before a node's first memo. Fixed for a finish and for a rebuild | `the_first_holders_of_a_new_volume_are_not_missing_before_they_have_heard_of_it` | none |
 | | | **Fixed: lost or denied data** | | |
 | [manual-5](manual-5.md) | fixed | A rebuild gave a blob a rotten copy, and let the sound one expire | `of_two_copies_a_blob_gets_one_that_can_be_read` | a rebuild reads duplicated content |
+| [third-2](third-2.md), third-5 | fixed | A rebuild chose blindly between copies on returning disks, and stopped at a rotten last stripe that had a sound copy | `a_copy_that_can_be_read_is_chosen_though_no_shard_of_it_counts` | some refusals come after the scan |
 | [manual-3](manual-3.md), manual-4 | fixed | What a rebuild had missed was deleted, or offered for unplugging, before the time that it printed | `a_held_blob_is_missed_whatever_the_memos_say_and_is_never_denied` | garbage can stay for a week after a rebuild that lacks something |
 | [heal-1](heal-1.md) | fixed | One rack's outage put over 2f shards in another | `with_one_rack_too_few_a_large_one_gets_little_more_than_the_others` | small racks fill sooner; a plan may take more tries |
 | [heal-2](heal-2.md) | fixed | A new volume put racks over f while one was in maintenance | `a_new_volume_waits_for_a_rack_that_is_in_maintenance` | the volume comes a change later |

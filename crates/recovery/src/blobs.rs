@@ -6,7 +6,7 @@ use std::{
 };
 
 use ledger::{Assembled, Candidate, FoundManifest};
-use protocol::{Blob, CertifiedStripe, ContentId, Root};
+use protocol::{Blob, CertifiedStripe, ContentId, Root, StripeId};
 
 /// The stripes that have one root. Those on the most shards come first.
 #[derive(Default)]
@@ -52,7 +52,15 @@ impl Duplicates {
 pub fn assemble(
     manifests: &[FoundManifest],
     mut candidates: Vec<Candidate>,
+    is_readable: impl Fn(StripeId) -> bool,
 ) -> (Assembled, Vec<Wanted>) {
+    // Shards don't tell, where the slivers are on nodes that are only read from.
+    let root_if_readable =
+        |it: &Candidate| is_readable(it.certified.stripe.id).then_some(it.certified.stripe.root);
+    let readable = BTreeSet::from_iter(candidates.iter().filter_map(root_if_readable));
+    candidates.retain(|it| {
+        root_if_readable(it).is_some() || !readable.contains(&it.certified.stripe.root)
+    });
     candidates.sort_by_key(|it| Reverse(it.certified.shards));
     let mut by_root = BTreeMap::<Root, Duplicates>::new();
     for candidate in candidates {
@@ -61,7 +69,9 @@ pub fn assemble(
     let (mut assembled, mut wanted) = (Assembled::default(), vec![]);
     for uploads in manifests.chunk_by(|a, b| a.manifest.id == b.manifest.id) {
         let whole = uploads.iter().filter_map(|it| Some((strength(it, &by_root)?, it)));
-        let Some((_, upload)) = whole.min_by_key(|(strength, _)| Reverse(*strength)) else {
+        let can_be_read = |it: &FoundManifest| it.roots().all(|root| readable.contains(&root));
+        let best = whole.min_by_key(|&(strength, it)| Reverse((can_be_read(it), strength)));
+        let Some((_, upload)) = best else {
             continue;
         };
         let take =
@@ -103,7 +113,7 @@ fn strength(upload: &FoundManifest, by_root: &BTreeMap<Root, Duplicates>) -> Opt
 
 #[cfg(test)]
 mod tests {
-    use protocol::{Epoch, Manifest, Stripe, StripeId, StripeNumber, Volume};
+    use protocol::{Epoch, Manifest, Stripe, StripeNumber, Volume};
 
     use super::*;
 
@@ -126,7 +136,7 @@ mod tests {
 
     /// Each blob's stripes, and the shared ones.
     fn numbers(manifests: &[FoundManifest], stripes: Vec<Candidate>) -> (Vec<Vec<u64>>, Vec<u64>) {
-        let (Assembled { blobs, shared, .. }, _) = assemble(manifests, stripes);
+        let (Assembled { blobs, shared, .. }, _) = assemble(manifests, stripes, |_| true);
         let of = |blob: &Blob| blob.stripes.iter().map(|it| it.stripe.id.number.0).collect();
         (blobs.iter().map(of).collect(), shared.keys().map(|id| id.number.0).collect())
     }
@@ -152,6 +162,17 @@ mod tests {
         let lasts = [stripe(2, 2, 1, 10), stripe(3, 3, 1, 10)];
         let all = [[stripe(0, 1, 5, 9), stripe(1, 1, 5, 10)], lasts].concat();
         assert_eq!(numbers(&manifests, all), (vec![vec![1, 2], vec![1, 3]], vec![1]));
+    }
+
+    #[test]
+    fn a_copy_that_can_be_read_is_chosen_though_no_shard_of_it_counts() {
+        let (alike, apart) =
+            ([manifest(7, 6, &[], 1)], [manifest(7, 6, &[], 1), manifest(7, 6, &[], 2)]);
+        for (manifests, root) in [(&alike[..], 1), (&apart, 2)] {
+            let all = vec![stripe(0, 1, 6, 0), stripe(1, root, 6, 0)];
+            let (Assembled { blobs, .. }, _) = assemble(manifests, all, |id| id.number.0 == 1);
+            assert_eq!(blobs[0].stripes[0].stripe.id.number.0, 1);
+        }
     }
 
     #[test]

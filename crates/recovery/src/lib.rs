@@ -29,12 +29,13 @@ use std::{
     sync::Arc,
 };
 
-use anyhow::{Context, Result, ensure};
+use anyhow::{Context, Result, anyhow, ensure};
 use client::Client;
 use futures::future::try_join_all;
 use ledger::{DroppedTokens, FoundManifest, Remains, Replay};
 use protocol::{
-    Access, CertifiedStripe, ContentId, Extent, Lease, Root, Secrets, Spared, StripeId, Volume,
+    Access, CertifiedStripe, ContentId, Extent, Lease, Root, Secrets, Spared, Stripe, StripeId,
+    Volume,
     catalog::BlobReferences,
     edits::RowId,
     fleet::{Fleet, Profile, Settings},
@@ -50,7 +51,7 @@ use crate::{
     fleet::NewFleet,
     nodes::Nodes,
     progress::{Progress, Stage},
-    scan::Scanner,
+    scan::{ReadBack, Scanner},
 };
 
 /// Blocks that are skipped above the highest that anything is known of, since a gateway that was
@@ -376,7 +377,16 @@ impl Rebuild {
     }
 
     async fn decide(&mut self) -> Result<Progress> {
-        let decided = claims::decide(&self.progress, &self.consent);
+        let mut decided = claims::decide(&self.progress, &self.consent);
+        for Stripe { id, root, .. } in &self.progress.unread {
+            if !self.consent.volumes.contains(&id.volume) && !self.remains.has_root(*root).await? {
+                decided = Err(anyhow!(
+                    "can't read stripe {id}; look at the nodes' disks. If it has rotted, add \
+                     --abandon-volumes {}",
+                    id.volume
+                ));
+            }
+        }
         let progress = match decided {
             Ok(()) => self.progress.advanced(0, None, Stage::Clearing),
             Err(_) => Progress { is_refused: true, ..self.progress.clone() },
@@ -510,26 +520,31 @@ impl Rebuild {
         }
         let read = self.read_alternatives(&manifests).await?;
         let weak = self.renew(read).await?;
+        let is_readable = |id| weak.get(&id) != Some(&false);
         let (mut assembled, wanted) =
-            blobs::assemble(&manifests, self.remains.candidates(&manifests).await?);
+            blobs::assemble(&manifests, self.remains.candidates(&manifests).await?, is_readable);
         if !wanted.is_empty() {
             self.unshare(wanted).await?;
             progress.last_block = self.progress.last_block;
-            (assembled, _) =
-                blobs::assemble(&manifests, self.remains.candidates(&manifests).await?);
+            let candidates = self.remains.candidates(&manifests).await?;
+            (assembled, _) = blobs::assemble(&manifests, candidates, is_readable);
         }
         for it in assembled.blobs.iter().flat_map(|blob| &blob.stripes) {
             let id @ StripeId { volume, .. } = it.stripe.id;
-            let Some(&is_readable) = weak.get(&id) else { continue };
-            // The fault may pass, and the choice would be blind.
-            ensure!(
-                is_readable,
-                "no copy of stripe {id} can be read. Look at the nodes' disks and run it again. If \
-                 they have all rotted, add --abandon-volumes {volume}"
-            );
-            (self.consent.tell)(format!("Keeping stripe {id} on only {} shards", it.shards));
+            if !weak.contains_key(&id) {
+                continue;
+            }
             progress.weak_volumes.insert(volume);
-            progress.abandoned.weak_stripes += 1;
+            if !self.consent.volumes.contains(&volume) {
+                // The fault may pass, and the choice would be blind.
+                ensure!(
+                    is_readable(id),
+                    "no copy of stripe {id} can be read. Look at the nodes' disks and run it again. \
+                     If they have all rotted, add --abandon-volumes {volume}"
+                );
+                (self.consent.tell)(format!("Keeping stripe {id} on only {} shards", it.shards));
+                progress.abandoned.weak_stripes += 1;
+            }
         }
         for id in assembled.shared.keys() {
             (self.consent.tell)(format!("Sharing stripe {id}, which can't be copied"));
@@ -549,7 +564,7 @@ impl Rebuild {
 
     /// A copy that had been dropped has had no scrub and no repair since, so what the nodes list of it
     /// is no guide. Wherever there is a choice they read every copy. Gives those.
-    async fn read_alternatives(&mut self, of: &[FoundManifest]) -> Result<Vec<CertifiedStripe>> {
+    async fn read_alternatives(&mut self, of: &[FoundManifest]) -> Result<Vec<ReadBack>> {
         let mut read = BTreeMap::new();
         // Of a common root only the best few are given, and those may then fall behind others.
         loop {
@@ -564,8 +579,9 @@ impl Rebuild {
             let volumes = unread.chunk_by(|a, b| a.stripe.id.volume == b.stripe.id.volume);
             let counted = try_join_all(volumes.map(|it| scanner.read_back(it))).await;
             let counted = counted.context("run it again to go on")?.concat();
-            read.extend(counted.iter().map(|it| (it.stripe.id, *it)));
-            let news = counted.into_iter().zip(unread).filter(|(now, before)| now != before);
+            read.extend(counted.iter().map(|it| (it.found.stripe.id, *it)));
+            let news =
+                counted.iter().map(|it| it.found).zip(unread).filter(|(now, before)| now != before);
             let news = Vec::from_iter(news.map(|(now, _)| now));
             if !news.is_empty() {
                 self.remains.note_mended(&news, &self.progress).await?;
@@ -575,19 +591,17 @@ impl Rebuild {
 
     /// Makes those that lack a quorum anew, from the best with their root. Gives those that still
     /// lack one, and whether each could be read.
-    async fn renew(&mut self, read: Vec<CertifiedStripe>) -> Result<BTreeMap<StripeId, bool>> {
-        let (quorum, mut weak) = (self.nodes.high_water_mark.code.quorum(), BTreeMap::new());
-        let mended = mend::renew(&self.client, read, |it| {
+    async fn renew(&mut self, mut read: Vec<ReadBack>) -> Result<BTreeMap<StripeId, bool>> {
+        let quorum = self.nodes.high_water_mark.code.quorum();
+        let is_due = |it: &CertifiedStripe| {
             !it.has_quorum(quorum) && !self.consent.volumes.contains(&it.stripe.id.volume)
-        });
-        for page in mended.await.chunks(MENDED_A_PAGE) {
-            let stripes = Vec::from_iter(page.iter().map(|&(it, _)| it));
-            self.remains.note_mended(&stripes, &self.progress).await?;
-            for &(it, was_read) in page.iter().filter(|(it, _)| !it.has_quorum(quorum)) {
-                weak.insert(it.stripe.id, was_read || usize::from(it.shards) >= quorum.to_read());
-            }
+        };
+        for page in mend::renew(&self.client, quorum, &mut read, is_due).await.chunks(MENDED_A_PAGE)
+        {
+            self.remains.note_mended(page, &self.progress).await?;
         }
-        Ok(weak)
+        read.retain(|it| !it.found.has_quorum(quorum));
+        Ok(read.into_iter().map(|it| (it.found.stripe.id, it.is_readable)).collect())
     }
 
     /// Makes a stripe for each place in a blob that would otherwise share one. All else takes a

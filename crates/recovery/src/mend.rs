@@ -21,7 +21,7 @@ use protocol::{
 
 use crate::{
     nodes::{Node, Nodes},
-    scan::manifest,
+    scan::{ReadBack, manifest},
 };
 
 /// Each is in memory about four times over.
@@ -87,22 +87,28 @@ pub async fn duplicate(
     copies.into_iter().flatten().collect()
 }
 
-/// Makes the weak among these anew, from the best with their root. Gives them with the shards that
-/// they are on now, and whether that one could be read.
+/// Makes those that are due anew, from the best with their root. Gives those that have gained by it.
 pub async fn renew(
     client: &Arc<Client>,
-    mut all: Vec<CertifiedStripe>,
-    is_weak: impl Fn(&CertifiedStripe) -> bool,
-) -> Vec<(CertifiedStripe, bool)> {
-    all.sort_by_key(|it| (it.stripe.root, Reverse(it.shards)));
-    let alike = all.chunk_by(|a, b| a.stripe.root == b.stripe.root);
-    let pairs = alike.flat_map(|alike| alike.iter().map(|&it| (alike[0], it)));
-    let renew = |(best, weak): (CertifiedStripe, CertifiedStripe)| async move {
-        let stored = client.mend(&best, weak.stripe.id).await.ok();
-        (CertifiedStripe { shards: stored.unwrap_or(0).max(weak.shards), ..weak }, stored.is_some())
-    };
-    let renewals = Vec::from_iter(pairs.filter(|(_, it)| is_weak(it)).map(renew));
-    stream::iter(renewals).buffered(STRIPES_AT_ONCE).collect().await
+    quorum: Quorum,
+    all: &mut [ReadBack],
+    is_due: impl Fn(&CertifiedStripe) -> bool,
+) -> Vec<CertifiedStripe> {
+    all.sort_by_key(|it| (it.found.stripe.root, Reverse((it.is_readable, it.found.shards))));
+    let mut renewals = vec![];
+    for alike in all.chunk_by_mut(|a, b| a.found.stripe.root == b.found.stripe.root) {
+        let best = alike[0].found;
+        renewals.extend(alike.iter_mut().filter(|it| is_due(&it.found)).map(|it| async move {
+            let shards = client.mend(&best, it.found.stripe.id).await.unwrap_or(0);
+            it.is_readable |= usize::from(shards) >= quorum.to_read();
+            (shards > it.found.shards).then(|| {
+                it.found.shards = shards;
+                it.found
+            })
+        }));
+    }
+    let renewed: Vec<_> = stream::iter(renewals).buffered(STRIPES_AT_ONCE).collect().await;
+    renewed.into_iter().flatten().collect()
 }
 
 /// Gives them with the shards that they are on now. One that fails stays as it was found.

@@ -8,7 +8,7 @@ use std::{
 use ledger::Found;
 use protocol::{
     CommitNumber, ContentId, DiskId, Extent, HighWaterMark, Lease, PublicKey, Serial, Spared,
-    StripeId, Volume, catalog::Name, edits::RowId,
+    Stripe, StripeId, Volume, catalog::Name, edits::RowId,
 };
 use serde::{Deserialize, Serialize};
 
@@ -124,6 +124,9 @@ pub struct Progress {
     /// By the backup, which is gone once the ledger has been taken over.
     #[serde(default)]
     pub presumed_retired: BTreeSet<String>,
+    /// See [`Found::unread`].
+    #[serde(default)]
+    pub unread: Vec<Stripe>,
 }
 
 /// What a rebuild has had to give up, apart from fragments.
@@ -203,6 +206,7 @@ impl Progress {
             bytes: 0,
             spare_stripes: 0,
             flawed: 0,
+            unread: vec![],
             abandoned: Abandoned::default(),
             has_rivals: false,
             has_edits: false,
@@ -287,6 +291,7 @@ impl Progress {
         self.manifests +=
             page.stripes.iter().filter(|it| it.stripe.manifest_len > 0).count() as u64;
         self.flawed += page.flawed.len() as u64;
+        self.unread.extend(&page.unread);
         self.has_rivals |= page.flawed.iter().any(|it| !it.rivals.is_empty());
         self.fragments += page.fragments.len() as u64;
         self.some_fragment = self.some_fragment.or(page.fragments.first().copied());

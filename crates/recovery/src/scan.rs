@@ -24,6 +24,9 @@ const IDENTIFIED_AT_ONCE: usize = 2048;
 /// A node with a hundred shards on a hard disk reads this many in about two minutes.
 const READ_BACK_AT_ONCE: usize = 64;
 
+/// Last stripes that can't be read, and that wait until it is known whether they have a copy that can.
+const MOST_UNREAD: usize = 100;
+
 /// For each volume. Each may have to decode a whole stripe.
 const MANIFESTS_AT_ONCE: usize = 8;
 
@@ -37,6 +40,14 @@ pub struct Scanner<'a> {
     pub client: Arc<Client>,
     /// About how many stripes a page has.
     pub page: usize,
+}
+
+/// A stripe, with the shards that it is sound on.
+#[derive(Clone, Copy)]
+pub struct ReadBack {
+    pub found: CertifiedStripe,
+    /// With the help of the sources, whose shards don't count.
+    pub is_readable: bool,
 }
 
 impl Scanner<'_> {
@@ -97,8 +108,14 @@ impl Scanner<'_> {
         while let Some((read, last)) = manifests.next().await {
             match read {
                 Ok(manifest) => found.manifests.push(manifest),
-                Err(why) if !is_given_up => return Err(why.context(advice())),
+                Err(why)
+                    if !is_given_up
+                        && self.progress.unread.len() + found.unread.len() >= MOST_UNREAD =>
+                {
+                    return Err(why.context(advice()));
+                }
                 Err(_) => {
+                    found.unread.extend((!is_given_up).then_some(last.stripe));
                     found.stripes.retain(|it| *it != last);
                     found.flawed.retain(|it| it.found != last);
                     found.fragments.push(last.stripe.id);
@@ -121,8 +138,8 @@ impl Scanner<'_> {
         Ok((copies, Span { volume, from, next }))
     }
 
-    /// Has the nodes read these stripes of one volume, and gives each with the shards that it is sound on.
-    pub async fn read_back(&self, stripes: &[CertifiedStripe]) -> Result<Vec<CertifiedStripe>> {
+    /// Has the nodes read these stripes of one volume.
+    pub async fn read_back(&self, stripes: &[CertifiedStripe]) -> Result<Vec<ReadBack>> {
         let (code, mut counted) = (self.nodes.high_water_mark.code, vec![]);
         for chunk in stripes.chunks(READ_BACK_AT_ONCE) {
             let numbers = StripeSet::from_iter(chunk.iter().map(|it| it.stripe.id.number));
@@ -132,7 +149,8 @@ impl Scanner<'_> {
                 // One that has a quorum counts as no stronger, or its like would all be made anew.
                 let most = if it.has_quorum(code.quorum()) { it.shards } else { u16::MAX };
                 let shards = gaps.shards(it.stripe.id.number).min(most);
-                counted.push(CertifiedStripe { shards, ..it });
+                let is_readable = gaps.shards_if_readable(&it.stripe).is_some();
+                counted.push(ReadBack { found: CertifiedStripe { shards, ..it }, is_readable });
             }
         }
         Ok(counted)
@@ -144,7 +162,12 @@ impl Scanner<'_> {
         from: Extent,
         read: Option<&StripeSet>,
     ) -> Result<Vec<Copies<'_>>> {
-        let calls = self.nodes.having(volume).map(async |node| {
+        // Mending may have given any node slivers since its inventory.
+        let nodes = match read {
+            Some(_) => Vec::from_iter(&self.nodes.all),
+            None => Vec::from_iter(self.nodes.having(volume)),
+        };
+        let calls = nodes.into_iter().map(async |node| {
             let (name, high_water_mark) = (node.profile.name.clone(), node.high_water_mark);
             let (stripes, read) = (self.page as u32, read.cloned());
             let call = ListHeld { name, high_water_mark, volume, from, stripes, read };

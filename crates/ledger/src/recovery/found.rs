@@ -4,7 +4,7 @@
 use std::{collections::BTreeMap, ops::Range};
 
 use protocol::{
-    CertifiedStripe, ContentId, Extent, Manifest, Root, StripeId, StripeNumber, Volume,
+    CertifiedStripe, ContentId, Extent, Manifest, Root, Stripe, StripeId, StripeNumber, Volume,
 };
 use serde::{Deserialize, Serialize};
 use sqlx::{AssertSqlSafe, query_as};
@@ -29,6 +29,8 @@ pub struct Found {
     pub fragments: Vec<StripeId>,
     pub manifests: Vec<(StripeId, FoundManifest)>,
     pub flawed: Vec<Flawed>,
+    /// Fragments that enough nodes list, and whose manifests couldn't be read.
+    pub unread: Vec<Stripe>,
 }
 
 /// A volume's extents from one on, and up to another unless they are the last.
@@ -264,6 +266,11 @@ impl Remains {
         // Two roots may begin alike.
         found.retain(|it| needed.contains_key(&it.stripe.root));
         Ok(found)
+    }
+
+    pub async fn has_root(&mut self, root: Root) -> Result<bool> {
+        let alike = self.select_by_roots([root].into_iter(), EVERY_RANK, 8).await?;
+        Ok(alike.iter().any(|it| it.stripe.root == root))
     }
 
     async fn select_by_roots(

@@ -342,3 +342,17 @@ async fn of_two_copies_a_blob_gets_one_that_can_be_read() {
         }
     }
 }
+
+#[tokio::test(flavor = "multi_thread")]
+async fn a_rotten_last_stripe_stops_no_rebuild_if_it_has_a_sound_copy() {
+    let (archive, db) = (Archive::start().await, Scratch::sqlite());
+    let manifest = Manifest { id: blob_id(0), size: 1_000, earlier: vec![] };
+    let sealed = Sealed::new(vec![7; 1_000], Some(&manifest));
+    let rot = |it: Sliver| Sliver { bytes: vec![1; it.bytes.len()].into(), ..it };
+    archive.put(encoded(&sealed, stripe_id(0, 0)).into_iter().map(rot)).await;
+    archive.put(encoded(&sealed, stripe_id(1, 0))).await;
+    let consent = Consent { fragments: true, ..Consent::default() };
+    rebuild_with(&db, &archive.addresses, consent).await.unwrap();
+    let blob = open(&db).await.reader().blob(blob_id(0)).await.unwrap().unwrap();
+    assert_eq!(blob.stripes[0].stripe.id, stripe_id(1, 0));
+}
