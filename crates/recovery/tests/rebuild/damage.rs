@@ -323,9 +323,9 @@ async fn of_two_copies_a_blob_gets_one_that_can_be_read() {
         let manifest = Manifest { id: blob_id(0), size: 100_000, earlier };
         archive.put(encoded(&opening, stripe_id(rotten, 0))).await;
         for disk in &disks[1..] {
-            let files = disk.state().extents();
-            for (file, bytes) in files.into_iter().filter(|it| it.0.starts_with("log")) {
-                bytes.step_by(10_000).skip(1).for_each(|at| disk.state().rot(&file, at, 1));
+            let blocks = disk.state().extents();
+            for (file, block) in blocks.into_iter().filter(|it| it.0.starts_with("log")).skip(2) {
+                disk.state().rot(&file, block.start, 1);
             }
         }
         archive.put(encoded(&opening, stripe_id(1 - rotten, 0))).await;
