@@ -17,4 +17,4 @@ The AWS CLI copies the rest, names that one, keeps any local copy of it, and exi
 Hence the extra byte: a reader can't overwrite the object, so nothing is risked by showing it as different. The test now has a dry run by size, and failed before.
 `aws s3 sync --delete`, and `rclone sync` with and without `--checksum`, copied the rest and kept the local copy.
 
-**Since [tools-5](tools-5.md)** it takes a token whose name begins with `rescue`: a reader's own copy is at risk.
+**Since [tools-5](tools-5.md)** it takes `-rescue` after the access key: a reader's own copy is at risk.

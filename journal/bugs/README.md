@@ -68,14 +68,21 @@ IDs in one row are the same bug. Those like `store-2` come from the reviews of t
 | [keys-13](keys-13.md) | fixed | One machine's fast clock made `aws s3 sync` skip a changed file | `a_gateway_and_a_coordinator_that_share_a_wrong_clock_have_one_vote` | none |
 | [tools-1](tools-1.md) | no promise broken | Of two overlapping syncs the slower leaves the old file under the newer one's date | – | – |
 | [tools-2](tools-2.md) | fixed | `put -r card-a card-b` exited with 0 without card-b | `put_saves_all_of_a_folder_or_fails_and_names_what_it_left_out` | none |
-| [tools-3](tools-3.md) | fixed | MinIO's first try followed its retry and a master, within 2 s of that retry | `test_nor_does_one_that_comes_just_after_a_retry_with_its_own_signature` | a slow clock's repeated request may get 503 |
+| [tools-3](tools-3.md) | fixed | MinIO's first try followed its retry and a master, within 2 s of that retry | `test_nor_does_one_that_comes_just_after_a_retry_with_its_own_signature` | none, since order-2 |
 | [tools-4](tools-4.md) | fixed | Behind HAProxy, a refused put spoiled the next request of Debian's rclone | `whoever_asks_to_continue_is_told_to_or_is_told_that_the_connection_ends` | keys-10 is left for older Go clients |
-| [tools-5](tools-5.md) | fixed | A lost object's false size had rclone overwrite the last good copy | `a_reader_can_copy_out_all_the_rest_of_a_bucket_that_has_a_lost_object` | only a token called `rescue…` lists a page with a lost object |
+| [tools-5](tools-5.md) | fixed | A lost object's false size had rclone overwrite the last good copy | `a_reader_can_copy_out_all_the_rest_of_a_bucket_that_has_a_lost_object` | only a rescue lists a page with a lost object |
 | [tools-6](tools-6.md) | no promise broken | `s5cmd sync --delete` deletes its copies whenever a listing fails | – | – |
 | [tools-7](tools-7.md) | fixed | A small put that had waited in a paused gateway was dated by the waking | `a_put_that_has_waited_in_a_paused_gateway_is_dated_by_its_signature` | just after a pause a slow client's clock dates its objects |
 | [tools-10](tools-10.md) | fixed | An upload by a presigned link was dated by the slower of two servers | `a_gateway_and_a_coordinator_that_share_a_wrong_clock_have_one_vote` | none |
 | [tools-11](tools-11.md) | no promise broken | The retry of a client that sends no ID takes effect again, if its first try's answer was lost | – | – |
 | [tools-12](tools-12.md) | fixed | A connection that was accepted 3 to 8 s after a pause passed for fresh | `so_is_a_connection_that_is_accepted_later_from_a_queue_that_has_not_been_empty` | none |
+| [order-1](order-1.md) | fixed | After a rebuild one coordinator's clock decided what was late | `a_try_does_not_follow_its_retry_across_an_outage_or_a_rebuild` | none |
+| [order-2](order-2.md) | fixed | A client whose clock was slow could not make one request twice in a second | `test_but_a_slow_clock_can_make_one_request_twice_in_a_second` | none |
+| [order-3](order-3.md) | fixed | With a slow coordinator MinIO's first try still deleted a master | `test_nor_does_one_that_comes_just_after_a_retry_with_its_own_signature` | none |
+| [order-4](order-4.md) | fixed | The nodes' clocks outvoted a gateway and a coordinator that agreed | `a_gateway_and_a_coordinator_that_share_a_wrong_clock_have_one_vote` | keys-13 is left for presigned links |
+| [order-5](order-5.md) | fixed | The token for a rescue could not be made while nodes were away | `a_reader_can_copy_out_all_the_rest_of_a_bucket_that_has_a_lost_object` | none |
+| [order-7](order-7.md) | fixed | A `CreateBucket` that changed nothing locked a slower machine's rclone out of the bucket | `test_and_is_told_that_a_bucket_exists_whoever_has_asked_for_it` | none |
+| [order-6](order-6.md) | no promise broken | A proxy's copy of a conditional request fails all its call's tries with 503 | – | – |
 | [twice-3](twice-3.md) | fixed | A held-up copy followed its retry and a later copy | `test_nor_does_a_copy_with_other_metadata` | none |
 | [twice-5](twice-5.md) | fixed | New nodes at dead ones' addresses would make a gateway ready | `a_probe_counts_against_its_node_if_it_fails_and_not_if_it_is_late` | none |
 | [retry-1](retry-1.md) | fixed | A body that was read late made its request pass for new | `nor_with_a_body_that_it_reads_long_after_it_has_woken` | see [clients-1](clients-1.md) |

@@ -12,4 +12,4 @@
 
 **Test.** `a_gateway_and_a_coordinator_that_share_a_wrong_clock_have_one_vote`. `scripts/repros keys-13` runs the script that first showed it.
 
-**Cost.** None more than [tools-10](tools-10.md)'s.
+**Cost.** None. It is [left](order-4.md) for an upload by a presigned link, which has no client's clock to bear the nodes out.

@@ -6,8 +6,8 @@
 
 **Cause.** With no client's clock to decide between the gateway's and the coordinator's, the earlier was taken.
 
-**Fix.** The nodes' middle clock decides.
+**Fix.** The nodes' middle clock has the third vote.
 
 **Test.** `a_gateway_and_a_coordinator_that_share_a_wrong_clock_have_one_vote`. `scripts/repros tools-10` runs the script that first showed it.
 
-**Cost.** If most nodes' clocks are wrong, they date such uploads.
+**Cost.** None, since [order-4](order-4.md).

@@ -10,4 +10,4 @@
 
 **Test.** `test_nor_does_one_that_comes_just_after_a_retry_with_its_own_signature`. `scripts/repros tools-3` runs the script that first showed it.
 
-**Cost.** A field in `Signed`. A client whose clock is slow gets 503 if it makes the very same request twice in one second, with an edit between. One whose clock is fast by as long as it was held up still has the 2 s.
+**Cost.** A field in `Signed`. It caused [order-2](order-2.md). A client whose clock is fast by as long as it was held up still has the 2 s.

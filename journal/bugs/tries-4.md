@@ -10,4 +10,4 @@
 
 **Test.** `a_try_does_not_follow_its_retry_across_an_outage_or_a_rebuild`.
 
-**Cost.** This compares a client's clock with a coordinator's, for lack of anything else. After a rebuild a slow client gets 503 for its writes for as long as it is slow by, and a fast one is protected only for what it signed that much earlier. One more row is read for each signed edit.
+**Cost.** This compares a client's clock with [the cluster's](order-1.md), for lack of anything else. After a rebuild a slow client gets 503 for its writes for as long as it is slow by, and a fast one is protected only for what it signed that much earlier. One more row is read for each signed edit.

@@ -22,7 +22,7 @@ for number, part in (1, master[:40 << 20]), (2, master[40 << 20:]):
 s3.must("POST", "/reels/master.mov", f"<CompleteMultipartUpload>{parts}</CompleteMultipartUpload>".encode(), upload)
 reader = cluster.key_of(cluster.run("token", "create", "backup", "--role", "read").stdout.strip())
 open(cluster.work + "/conf", "w").write(f"[plain]\ntype=s3\nprovider=Other\nenv_auth=true\nendpoint={cluster.s3[0]}\n")
-rescue = cluster.key_of(cluster.run("token", "create", "rescue", "--role", "read").stdout.strip())
+rescue = reader[0] + "-rescue", reader[1]
 copy = cluster.work + "/mirror/master.mov"
 is_good = lambda: os.path.exists(copy) and open(copy, "rb").read() == master
 def mirror(key):

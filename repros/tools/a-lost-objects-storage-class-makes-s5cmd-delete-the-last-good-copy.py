@@ -12,7 +12,7 @@ cluster = Cluster("--nodes", "10", "--shards", "10", "--tolerate", "1", "--dead-
 s3, master = cluster.client(), os.urandom(3_000_000)
 s3.must("PUT", "/reels"), s3.must("PUT", "/reels/master.mov", master)
 reader = cluster.key_of(cluster.run("token", "create", "backup", "--role", "read").stdout.strip())
-rescue = cluster.key_of(cluster.run("token", "create", "rescue", "--role", "read").stdout.strip())
+rescue = reader[0] + "-rescue", reader[1]
 copy = cluster.work + "/mirror/master.mov"
 os.mkdir(cluster.work + "/mirror")
 is_good = lambda: os.path.exists(copy) and open(copy, "rb").read() == master

@@ -52,11 +52,13 @@ impl Skew {
 
     /// Two opinions of the date, of which one wrong machine has at most one. A gateway and a
     /// coordinator may share a clock, so where the nodes differ from both, they have the second.
-    /// The third is for a client that gives none: the nodes', or else the earlier.
+    /// The third is for a client that gives none: the middle one of all three, or the earlier of two.
     pub fn opinions(&self, coordinator: SystemTime, own: SystemTime) -> [SystemTime; 3] {
         let nearest = |nodes: SystemTime| nodes.clamp(coordinator.min(own), coordinator.max(own));
         match now(&self.nodes) {
-            Some(nodes) if gap(nearest(nodes), nodes) > NODES_LAG => [nearest(nodes), nodes, nodes],
+            Some(nodes) if gap(nearest(nodes), nodes) > NODES_LAG => {
+                [nearest(nodes), nodes, nearest(nodes)]
+            }
             nodes => [coordinator, own, nodes.map_or(coordinator.min(own), nearest)],
         }
     }
@@ -89,8 +91,8 @@ mod tests {
     async fn a_gateway_and_a_coordinator_that_share_a_wrong_clock_have_one_vote() {
         let at = |seconds| SystemTime::UNIX_EPOCH + Duration::from_secs(seconds);
         for (coordinator, own, nodes, opinions) in [
-            (900, 900, 500, [900, 500, 500]),
-            (100, 100, 500, [100, 500, 500]),
+            (900, 900, 500, [900, 500, 900]),
+            (100, 100, 500, [100, 500, 100]),
             (900, 500, 500, [900, 500, 500]),
             (100, 500, 500, [100, 500, 500]),
             (500, 500, 498, [500, 500, 500]),

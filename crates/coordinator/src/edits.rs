@@ -22,6 +22,11 @@ pub trait Decide: Edit {
 
     fn decide(self, txn: &mut Txn) -> impl Future<Output = Result<Self::Outcome>> + Send;
 
+    /// Whether it is sure to be refused. For an edit that tools send all the time, just in case.
+    fn is_moot(&self, _: &mut Txn) -> impl Future<Output = Result<bool>> + Send {
+        async { Ok(false) }
+    }
+
     /// For a try of a call that has taken effect.
     fn repeat(
         self,
@@ -37,7 +42,9 @@ pub fn prefetches_of(call: &Idempotent<impl Decide>) -> Vec<Prefetch> {
 }
 
 pub async fn carry_out<E: Decide>(txn: &mut Txn, call: Idempotent<E>) -> Result<E::Outcome> {
-    Guard::of(&call)
+    let mut guard = Guard::of(&call);
+    guard.is_moot = call.1.is_moot(txn).await?;
+    guard
         .apply_or_repeat(txn, |txn, earlier| match earlier {
             None => call.1.decide(txn).boxed(),
             Some(earlier) => call.1.repeat(txn, earlier).boxed(),
@@ -194,6 +201,10 @@ impl Decide for ChangeRetention {
 }
 
 impl Decide for CreateBucket {
+    async fn is_moot(&self, txn: &mut Txn) -> Result<bool> {
+        txn.has_bucket(&self.0.name).await
+    }
+
     async fn decide(self, txn: &mut Txn) -> Result<Moment> {
         txn.create_bucket(&self.0).await?;
         Ok(moment(txn))

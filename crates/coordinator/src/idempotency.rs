@@ -73,6 +73,27 @@ pub struct Guard {
     signed: Option<Signed>,
     /// If it is signed. A client that retries by itself gives each try another ID.
     alike: Vec<Likeness>,
+    /// It is going to be refused, so it undoes nothing however old its signature is.
+    pub is_moot: bool,
+}
+
+/// A subject's note. Each edit leaves another pair of numbers, which begin as the time of day.
+#[derive(Default, Serialize, serde::Deserialize)]
+struct Edited {
+    seconds: u64,
+    serial: u32,
+    #[serde(default)]
+    signed: Option<SystemTime>,
+}
+
+impl Edited {
+    fn after(last: Option<Edited>, signed: Option<SystemTime>) -> Edited {
+        let now = host::now().duration_since(UNIX_EPOCH).unwrap_or_default();
+        let (seconds, serial) = last.map_or((now.as_secs(), now.subsec_nanos()), |last| {
+            (last.seconds, last.serial.wrapping_add(1))
+        });
+        Edited { seconds, serial, signed }
+    }
 }
 
 impl Guard {
@@ -92,6 +113,7 @@ impl Guard {
             value: (!edit.1.is_conditional()).then(|| edit.1.value()),
             call: attempt.and_then(call),
             signed,
+            is_moot: false,
             alike: signed.map_or(vec![], |_| Likeness::all_of(requester.token, &edit.1)),
         }
     }
@@ -186,13 +208,11 @@ impl Guard {
         outcome
     }
 
-    /// Each edit leaves another value in a note that is read.
     async fn note_subjects(&self, txn: &mut Txn, has_succeeded: bool) -> Result<()> {
         for &note in &self.subjects.edited {
             let is_read = self.subjects.undone.contains(&note);
-            let last = if is_read { txn.noted::<SystemTime>(note).await? } else { None };
-            let next = last.and_then(|last| last.checked_add(Duration::from_nanos(1)));
-            txn.note(note, &next.unwrap_or_else(host::now));
+            let last = if is_read { txn.noted::<Edited>(note).await? } else { None };
+            txn.note(note, &Edited::after(last, self.signed.map(|it| it.date)));
         }
         let Some(signed) = self.signed else { return Ok(()) };
         for Likeness { note, subjects } in &self.alike {
@@ -204,12 +224,10 @@ impl Guard {
         Ok(())
     }
 
-    fn as_alike(&self, Signed { date, taken, signature }: Signed, left: Left) -> Alike {
-        let (issued, now) = (self.key.issued(), host::now());
-        let wall = now.duration_since(UNIX_EPOCH).unwrap_or_default();
-        let is_old = now.duration_since(date).is_ok_and(|age| age > taken + LATE_AFTER);
-        let came = [issued.saturating_sub(taken), issued, wall];
-        Alike { signed: date, came, left, old_signature: signature.filter(|_| is_old) }
+    fn as_alike(&self, Signed { date, taken, signature, age }: Signed, left: Left) -> Alike {
+        let (issued, now) = (self.key.issued(), host::now().duration_since(UNIX_EPOCH));
+        let came = [issued.saturating_sub(taken), issued, now.unwrap_or_default()];
+        Alike { signed: date, came, left, old_signature: signature.filter(|_| age > LATE_AFTER) }
     }
 
     /// With these subjects as they are now.
@@ -217,10 +235,8 @@ impl Guard {
         let Some(value) = self.value else { return Ok(Left(None)) };
         let mut left = blake3::Hasher::new_keyed(&value);
         for &note in subjects {
-            let edit = txn.noted::<SystemTime>(note).await?.unwrap_or(UNIX_EPOCH);
-            left.update(
-                &edit.duration_since(UNIX_EPOCH).unwrap_or_default().as_nanos().to_le_bytes(),
-            );
+            let Edited { seconds, serial, .. } = txn.noted(note).await?.unwrap_or_default();
+            left.update(&seconds.to_le_bytes()).update(&serial.to_le_bytes());
         }
         Ok(Left(Some(left.finalize().into())))
     }
@@ -228,14 +244,19 @@ impl Guard {
     /// Whether a retry of it may have been answered, by the date of its signature.
     async fn is_late(&self, txn: &mut Txn, signed: Signed) -> Result<bool> {
         for Likeness { note, subjects } in &self.alike {
-            if let Some(last) = txn.noted::<Alike>(*note).await?
-                && last.may_have_retried(self.as_alike(signed, self.left(txn, subjects).await?))
-            {
+            let Some(last) = txn.noted::<Alike>(*note).await? else { continue };
+            let mut this = self.as_alike(signed, self.left(txn, subjects).await?);
+            // A slow clock's signatures are all old, and are the same within a second. Then so are
+            // the dates of what comes between them.
+            if !has_fresh_edit_of_another_date(txn, subjects, signed.date).await? {
+                this.old_signature = None;
+            }
+            if last.may_have_retried(this) {
                 return Ok(true);
             }
         }
         // A rebuild has forgotten those notes, so the client's clock has to be believed.
-        let age = host::now().duration_since(signed.date).unwrap_or_default();
+        let age = signed.age.saturating_add(signed.taken);
         let rebuilt = txn.noted::<Duration>(Note::of_rebuild()).await?;
         Ok(rebuilt.is_some_and(|at| age > txn.now().saturating_sub(at) + LATE_AFTER))
     }
@@ -249,7 +270,7 @@ impl Guard {
                 return Ok(true);
             }
         }
-        if let Some(signed) = self.signed
+        if let Some(signed) = self.signed.filter(|_| !self.is_moot)
             && self.is_late(txn, signed).await?
         {
             return Ok(true);
@@ -257,6 +278,21 @@ impl Guard {
         let excused = if self.may_take_hours { worked_for } else { Duration::ZERO };
         Ok(txn.had_forgotten(since, excused))
     }
+}
+
+async fn has_fresh_edit_of_another_date(
+    txn: &mut Txn,
+    subjects: &[Note],
+    date: SystemTime,
+) -> Result<bool> {
+    let lately = txn.now().saturating_sub(2 * LATE_AFTER);
+    for &note in subjects {
+        let is_another = txn.noted::<Edited>(note).await?.is_some_and(|it| it.signed != Some(date));
+        if is_another && txn.was_noted_after(note, lately).await? {
+            return Ok(true);
+        }
+    }
+    Ok(false)
 }
 
 /// Whether the client is told of it, and may go on to other edits. A refusal counts, or an earlier
@@ -267,5 +303,18 @@ fn is_final<T>(outcome: &Result<T>) -> bool {
         Err(Error::Denied(Retry(_) | Doubt | Expired | Overtaken)) => false,
         Ok(_) | Err(Error::Denied(_) | Error::Refused(RpcError::Invalid(_))) => true,
         Err(_) => false,
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use protocol::encoding::{decode, encode};
+
+    use super::*;
+
+    #[test]
+    fn an_earlier_versions_note_of_a_subject_can_be_read() {
+        let note: Edited = decode(&encode(&(UNIX_EPOCH + Duration::new(7, 9)))).unwrap();
+        assert_eq!((note.seconds, note.serial, note.signed), (7, 9, None));
     }
 }

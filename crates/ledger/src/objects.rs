@@ -64,7 +64,7 @@ impl Txn {
         rows.iter().map(|(row,): &(Vec<u8>,)| decode(row)).collect()
     }
 
-    pub(crate) async fn has_bucket(&mut self, name: &str) -> Result<bool> {
+    pub async fn has_bucket(&mut self, name: &str) -> Result<bool> {
         Ok(!self.db.read(Prefetch::bucket(name)).await?.is_empty())
     }
 

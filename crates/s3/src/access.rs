@@ -20,6 +20,9 @@ use crate::{
     terms::{Error, Result, fail, header, parameters},
 };
 
+/// After a reader's access key, it asks for listings that have lost objects.
+const RESCUE: &str = "-rescue";
+
 #[derive(Clone)]
 pub struct Keys {
     pub client: Arc<Client>,
@@ -28,6 +31,7 @@ pub struct Keys {
 
 impl Keys {
     async fn find(&self, key: &str) -> Result<(AccessKey, TokenHash, Grant)> {
+        let key = key.strip_suffix(RESCUE).unwrap_or(key);
         let is_revoked = |access: &Access| access.has_revoked_key(key);
         match self
             .client
@@ -59,7 +63,7 @@ impl S3Access for Keys {
         let (_, token, Grant { name, role }) = self.find(&signer).await?;
         let connection = request.extensions_mut().get::<Arc<Ticket>>().map(Arc::as_ref);
         self.client.authenticate(token, role, connection).map_err(Error::from)?;
-        if role == Role::Read && name.starts_with("rescue") {
+        if role == Role::Read && signer.ends_with(RESCUE) {
             request.extensions_mut().insert(crate::listing::Rescue);
         }
         let asked = request.s3_op().name();

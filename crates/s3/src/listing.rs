@@ -91,7 +91,7 @@ impl Listing {
     }
 }
 
-/// Marks the requests of a token that has been made to copy out what is left.
+/// Marks a request that asks to copy out what is left.
 #[derive(Clone)]
 pub struct Rescue;
 
@@ -130,7 +130,7 @@ impl Archive {
         {
             let why = format!(
                 "too few nodes have the bytes of {key:?}; unless they come back, upload it again; \
-                 a token called `rescue` with the role `read` can copy the rest, into an empty folder"
+                 a reader's access key with `-rescue` added to it can copy the rest, into an empty folder"
             );
             return Err(client::Error::unavailable(protocol::Cause::Nodes, why).into());
         }

@@ -51,7 +51,7 @@ pub enum CatalogError {
     #[error("the token has been revoked")]
     Revoked,
     #[error(
-        "the request was held up or is a retry, or its client's clock is behind another's that has its token, and it might have undone a later edit; it has changed nothing"
+        "the request was held up or is a retry, or its client's clock is behind another's that has its token, and it might have undone a later edit; this try has changed nothing"
     )]
     Overtaken,
 }

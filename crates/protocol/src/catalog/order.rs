@@ -82,6 +82,9 @@ pub struct Signed {
     /// A hash of the signature, which some clients send again with each try.
     #[serde(default)]
     pub signature: Option<[u8; 32]>,
+    /// How old it was when it came, by the middle one of the cluster's clocks.
+    #[serde(default)]
+    pub age: Duration,
 }
 
 impl Order {

@@ -422,10 +422,10 @@ fn a_reader_can_copy_out_all_the_rest_of_a_bucket_that_has_a_lost_object() {
     let script = r#"
         echo sound >a; aws s3 cp a s3://reels/a; aws s3 cp a s3://reels/c
         refused ServiceUnavailable aws s3api list-objects-v2 --bucket reels
+        AWS_ACCESS_KEY_ID+=-rescue refused ServiceUnavailable aws s3api list-objects-v2 --bucket reels
         eval "$(SHARDTIDE_TOKEN=$(shardtide token create mirror --role read) shardtide token s3)"
         refused ServiceUnavailable aws s3api list-objects-v2 --bucket reels
-        token=$(shardtide token create rescue --role read)
-        eval "$(SHARDTIDE_TOKEN=$token shardtide token s3)"
+        AWS_ACCESS_KEY_ID+=-rescue
         mkdir rescued; cp b rescued
         aws s3 sync s3://reels rescued --delete || true
         cmp a rescued/a; cmp b rescued/b; cmp a rescued/c

@@ -89,6 +89,17 @@ class Tries(Case):
         self.put("a", b"master")
         self.assertEqual((delete.send()[0], self.read("a")), (503, b"master"))
 
+    def test_but_a_slow_clock_can_make_one_request_twice_in_a_second(self):
+        when, began, statuses = ahead(-10), time.monotonic(), []
+        for method, body in ("PUT", b"lock"), ("DELETE", b""), ("PUT", b"lock"):
+            statuses.append(Signed(method, f"/{self.bucket}/a", sha256(body), when=when).send(body)[0])
+        # On a busy machine the last is really late, and is then rightly refused.
+        self.assertIn(statuses, [[200, 204, 200]] + [[200, 204, 503]] * (time.monotonic() - began > 2))
+
+    def test_and_is_told_that_a_bucket_exists_whoever_has_asked_for_it(self):
+        create = lambda seconds: Signed("PUT", f"/{self.bucket}", sha256(b""), when=ahead(seconds)).send()[0]
+        self.assertEqual([create(300), create(0)], [409, 409])
+
     def test_nor_one_that_has_other_metadata(self):
         put = lambda seconds, body: self.signed(seconds, "PUT", body, {"x-amz-meta-nonce": body.hex()})
         self.assertEqual([put(0, b"try 2"), self.signed(0, "PUT", b"longer master")], [200] * 2)
