@@ -83,6 +83,7 @@ IDs in one row are the same bug. Those like `store-2` come from the reviews of t
 | [order-5](order-5.md) | fixed | The token for a rescue could not be made while nodes were away | `a_reader_can_copy_out_all_the_rest_of_a_bucket_that_has_a_lost_object` | none |
 | [order-7](order-7.md) | fixed | A `CreateBucket` that changed nothing locked a slower machine's rclone out of the bucket | `test_and_is_told_that_a_bucket_exists_whoever_has_asked_for_it` | none |
 | [order-6](order-6.md) | no promise broken | A proxy's copy of a conditional request fails all its call's tries with 503 | – | – |
+| [order-8](order-8.md) | fixed | rclone took a lost object for an empty folder, and deleted the last good copy | `a_reader_can_copy_out_all_the_rest_of_a_bucket_that_has_a_lost_object` | none |
 | [twice-3](twice-3.md) | fixed | A held-up copy followed its retry and a later copy | `test_nor_does_a_copy_with_other_metadata` | none |
 | [twice-5](twice-5.md) | fixed | New nodes at dead ones' addresses would make a gateway ready | `a_probe_counts_against_its_node_if_it_fails_and_not_if_it_is_late` | none |
 | [retry-1](retry-1.md) | fixed | A body that was read late made its request pass for new | `nor_with_a_body_that_it_reads_long_after_it_has_woken` | see [clients-1](clients-1.md) |

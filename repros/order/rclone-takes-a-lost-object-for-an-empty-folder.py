@@ -16,7 +16,7 @@ del env["AWS_ENDPOINT_URL"]
 os.mkdir(folder)
 open(folder + "/unrelated.mov", "wb").write(b"never uploaded")
 def run(verb, to):
-    done = subprocess.run([rclone, verb, "--low-level-retries", "2", ":s3:reels/master.mov", to], env=env, capture_output=True, text=True)
+    done = subprocess.run([rclone, verb, "--low-level-retries", "1", ":s3:reels/master.mov", to], env=env, capture_output=True, text=True)
     print(f"rclone {verb} exits with {done.returncode}, and leaves", found := sorted(os.listdir(to)) if os.path.isdir(to) else [], done.stderr[-200:])
     return done.returncode, found
 BOTH = ["master.mov", "unrelated.mov"]
@@ -24,7 +24,12 @@ run("sync", folder) == (0, BOTH) or give_up("the first run has failed")
 names = ["node-0", "node-1", "node-2"][:1 if CONTROL else 3]
 for name in names:
     cluster.signal(name, signal.SIGKILL)
-while not CONTROL and s3("HEAD", "/reels/master.mov").status == 200:
+time.sleep(1)
+for name in names:
+    shutil.rmtree(data := cluster.process(name)["data_dir"])
+    os.mkdir(data)
+cluster.start(*names)
+while not CONTROL and "Lost" not in cluster.run("status").stdout:
     time.sleep(0.5)
 time.sleep(3)
 wrong = ["copy exits with 0, and has copied nothing"] if run("copy", cluster.work + "/elsewhere") == (0, []) else []

@@ -21,10 +21,14 @@ impl Client {
         Err(Error::unavailable(Cause::Nodes, why))
     }
 
-    /// Those of these blobs that can't be read. Nobody is asked unless a loss has been reported, or
-    /// the fleet is beyond f, or a rebuild has given some up.
+    /// Whether a loss has been reported, or the fleet is beyond f, or a rebuild has given some up.
+    pub fn may_have_losses(&self) -> Result<bool> {
+        Ok(self.is_emergency()? || self.view()?.fleet.lost_blobs > 0)
+    }
+
+    /// Those of these blobs that can't be read. Nobody is asked unless there may be any.
     pub async fn lost_blobs(self: &Arc<Self>, ids: Vec<ContentId>) -> Result<BTreeSet<ContentId>> {
-        if ids.is_empty() || !self.is_emergency()? && self.view()?.fleet.lost_blobs == 0 {
+        if ids.is_empty() || !self.may_have_losses()? {
             return Ok(BTreeSet::new());
         }
         let lost = self.unreadable(ids).await?;

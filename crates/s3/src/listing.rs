@@ -2,13 +2,13 @@
 
 use axum::http::Extensions;
 use percent_encoding::{AsciiSet, NON_ALPHANUMERIC, utf8_percent_encode};
-use protocol::catalog::{self, ListMultiparts, ListObjects, PAGE, Page, Walk};
+use protocol::catalog::{self, GetObject, ListMultiparts, ListObjects, PAGE, Page, Walk};
 use s3s::{S3Request, S3Response, dto::*, s3_error};
 
 use crate::{
     Archive, checksum,
     read::to_the_second,
-    terms::{Reply, Result, etag, fail, owner},
+    terms::{self, Reply, Result, etag, fail, owner},
 };
 
 const ESCAPED: &AsciiSet = &NON_ALPHANUMERIC.remove(b'/').remove(b'-').remove(b'_').remove(b'.');
@@ -123,6 +123,9 @@ impl Archive {
     /// that if it were shown as different. So only a rescue, which has no copy yet, gets the last.
     async fn objects(&self, listing: &Listing, request: &Extensions) -> Result<Page<Listed>> {
         let page = listing.fit(self.client.ask(&ListObjects(listing.walk.clone())).await?);
+        if page.entries.is_empty() {
+            self.check_is_no_lost_object(&listing.walk).await?;
+        }
         let blobs = || page.entries.iter().filter_map(|(key, it)| Some((key, it.as_ref()?.blob)));
         let lost = self.client.lost_blobs(blobs().map(|(_, blob)| blob).collect()).await?;
         if request.get::<Rescue>().is_none()
@@ -138,6 +141,17 @@ impl Archive {
             |object: catalog::Object| Listed { is_lost: lost.contains(&object.blob), object };
         let entries = page.entries.into_iter().map(|(key, it)| (key, it.map(listed))).collect();
         Ok(Page { entries, truncated: page.truncated })
+    }
+
+    /// rclone takes an object whose `HEAD` fails for a folder, and would mirror that as an empty one.
+    async fn check_is_no_lost_object(&self, Walk { bucket, prefix, .. }: &Walk) -> Result<()> {
+        if let Some(name) = prefix.strip_suffix('/').and_then(|key| terms::name(bucket, key).ok())
+            && self.client.may_have_losses()?
+            && let Ok((object, _)) = self.client.call(&GetObject(name)).await?
+        {
+            self.client.check_not_lost(object.blob).await?;
+        }
+        Ok(())
     }
 
     pub async fn list_objects(

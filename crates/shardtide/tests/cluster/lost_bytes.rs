@@ -426,6 +426,8 @@ fn a_reader_can_copy_out_all_the_rest_of_a_bucket_that_has_a_lost_object() {
         eval "$(SHARDTIDE_TOKEN=$(shardtide token create mirror --role read) shardtide token s3)"
         refused ServiceUnavailable aws s3api list-objects-v2 --bucket reels
         AWS_ACCESS_KEY_ID+=-rescue
+        refused ServiceUnavailable aws s3api list-objects-v2 --bucket reels --prefix b/
+        aws s3api list-objects-v2 --bucket reels --prefix a/
         mkdir rescued; cp b rescued
         aws s3 sync s3://reels rescued --delete || true
         cmp a rescued/a; cmp b rescued/b; cmp a rescued/c
