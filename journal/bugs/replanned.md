@@ -7,7 +7,7 @@
 **Cause.** A node's read errors ended in between, while another was full, so the two plans were for different fleets. To follow the older plan would be worse: it might give shards to a node that has just died.
 
 **Fix.** `epoch advance` and the console tell the bound of the change that has begun, and the answer has `bound_seconds`. With `--max-bound` it refuses a longer one, in the transaction that would switch.
-The drill gives its plan's bound and one second, and plans again if that is refused. Its judge is unchanged, and still holds the change to the plan's bound, without that second.
+The drill gives its plan's bound and one second, and plans again if that is refused. It records each time, and fails at the fourth for one change. Its judge is unchanged, and still holds the change to the plan's bound, without that second.
 
 **Test.** `a_change_with_a_longer_bound_than_was_agreed_to_does_not_begin`, `unknown_names_too_many_leavers_and_a_second_change`.
 

@@ -32,6 +32,8 @@ const TIMEOUT: Duration = Duration::from_secs(60);
 /// Seconds that uploads may add to a bound between the plan and the advance. The judge goes by the
 /// plan's all the same.
 const BOUND_DRIFT: f64 = 1.0;
+/// For one change. A node's health changes only now and then, so any more show a bound that wavers.
+const MOST_REPLANS: usize = 3;
 const OVER_BOUND: &str = "which is over --max-bound";
 
 pub struct Run {
@@ -118,13 +120,15 @@ impl Run {
     pub fn advance(&self, flags: &[&str]) -> Result<u64> {
         let from = self.operator.status()?.epoch;
         let (epoch, mut bound_seconds) = (from + 1, self.operator.plan()?.bound_seconds);
-        let deadline = Instant::now() + TIMEOUT;
-        loop {
+        for replans in 0.. {
             let most = format!("{}ms", (1000.0 * (bound_seconds + BOUND_DRIFT)) as u64);
             let advance = ["epoch", "advance", "--from", &from.to_string(), "--max-bound", &most];
             match self.operator.command(&[&advance, flags].concat()) {
                 Ok(_) => break,
-                Err(why) if why.to_string().contains(OVER_BOUND) && Instant::now() < deadline => {}
+                Err(why) if why.to_string().contains(OVER_BOUND) && replans < MOST_REPLANS => {
+                    let remark = format!("the change to epoch {epoch} was planned again: {why}");
+                    self.cluster.recorder.remark(remark);
+                }
                 Err(why) => return Err(why),
             }
             // An earlier try may have begun it after all, and this plan would be for the next.
