@@ -76,9 +76,9 @@ IDs in one row are the same bug. Those like `store-2` come from the reviews of t
 | [tools-10](tools-10.md) | fixed | An upload by a presigned link was dated by the slower of two servers | `a_gateway_and_a_coordinator_that_share_a_wrong_clock_have_one_vote` | none |
 | [tools-11](tools-11.md) | no promise broken | The retry of a client that sends no ID takes effect again, if its first try's answer was lost | – | – |
 | [tools-12](tools-12.md) | fixed | A connection that was accepted 3 to 8 s after a pause passed for fresh | `so_is_a_connection_that_is_accepted_later_from_a_queue_that_has_not_been_empty` | none |
-| [order-1](order-1.md) | fixed | After a rebuild one coordinator's clock decided what was late | `a_try_does_not_follow_its_retry_across_an_outage_or_a_rebuild` | none |
+| [order-1](order-1.md) | fixed | After a rebuild one coordinator's clock decided what was late | `a_signature_is_as_old_as_its_gateway_says_whatever_the_coordinators_clock` | none |
 | [order-2](order-2.md) | fixed | A client whose clock was slow could not make one request twice in a second | `test_but_a_slow_clock_can_make_one_request_twice_in_a_second` | none |
-| [order-3](order-3.md) | fixed | With a slow coordinator MinIO's first try still deleted a master | `test_nor_does_one_that_comes_just_after_a_retry_with_its_own_signature` | none |
+| [order-3](order-3.md) | fixed | With a slow coordinator MinIO's first try still deleted a master | `a_signature_is_as_old_as_its_gateway_says_whatever_the_coordinators_clock` | none |
 | [order-4](order-4.md) | fixed | The nodes' clocks outvoted a gateway and a coordinator that agreed | `a_gateway_and_a_coordinator_that_share_a_wrong_clock_have_one_vote` | keys-13 is left for presigned links |
 | [order-5](order-5.md) | fixed | The token for a rescue could not be made while nodes were away | `a_reader_can_copy_out_all_the_rest_of_a_bucket_that_has_a_lost_object` | none |
 | [order-7](order-7.md) | fixed | A `CreateBucket` that changed nothing locked a slower machine's rclone out of the bucket | `test_and_is_told_that_a_bucket_exists_whoever_has_asked_for_it` | none |

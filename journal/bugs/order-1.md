@@ -8,6 +8,6 @@
 
 **Fix.** The gateway takes it, on the middle one of its own clock, a coordinator's and the nodes'.
 
-**Test.** `a_try_does_not_follow_its_retry_across_an_outage_or_a_rebuild`. `scripts/repros order-1` runs the script that first showed it.
+**Test.** `a_signature_is_as_old_as_its_gateway_says_whatever_the_coordinators_clock`. `scripts/repros order-1` runs the script that first showed it.
 
-**Cost.** A field in `Signed`. The test has right clocks, so only the script shows this bug.
+**Cost.** A field in `Signed`.

@@ -8,6 +8,6 @@
 
 **Fix.** That of order-1.
 
-**Test.** `test_nor_does_one_that_comes_just_after_a_retry_with_its_own_signature`. `scripts/repros order-3` runs the script that first showed it.
+**Test.** `a_signature_is_as_old_as_its_gateway_says_whatever_the_coordinators_clock`. `scripts/repros order-3` runs the script that first showed it.
 
-**Cost.** None more. The test has right clocks, so only the script shows this bug.
+**Cost.** None more.
