@@ -18,6 +18,6 @@ What is over one scan has two causes. Each crash has the first stripes read agai
 
 **What had failed.** With 1 or 2 batches on the way in place of 4 the busiest read up to 4.6 T, and with 8 all helpers together up to 2.2 times what they store.
 
-**Tests.** `no_call_about_one_axis_is_sent_ahead_of_the_other`. `rebuilders_keep_together_with_next_to_no_cache` holds each of its four seeds to two scans again, on both figures. It had allowed each 2.5, and their mean 2.
+**Tests.** `no_call_about_one_axis_is_sent_ahead_of_the_other`. `rebuilders_keep_together_with_next_to_no_cache` holds each of its four seeds to two scans again, on both figures. It had allowed each 2.5, and their mean 2. `so_they_do_in_the_seeds_that_have_come_closest` has three more.
 
 **Cost.** None. A stripe that lacks both slivers is described once, where it was twice.

@@ -305,7 +305,7 @@ impl Server {
             if this.is_written_off.get() && how.contains("secret has ended") {
                 return cluster.unplug(&this);
             } else if this.may_be_turned_away(&cluster) && how.contains("empty")
-                || this.may_have_lost_its_identity() && how.contains("lost its identity")
+                || this.has_lost_its_identity() && how.contains("lost its identity")
             {
                 this.turn_away(&cluster, launched).await;
             } else {
@@ -334,12 +334,14 @@ impl Server {
         self.is_estranged.get() && (self.is_damaged() || cluster.ledger.was_restored_after(0.0))
     }
 
-    /// A fault has struck three of the four files that have it, and a crash may have torn the last.
-    fn may_have_lost_its_identity(&self) -> bool {
+    /// A fault has struck three of the four files that have it, and a crash has torn the last.
+    fn has_lost_its_identity(&self) -> bool {
         let harmed = self.harmed_files.borrow();
         let count = |kind| harmed.iter().filter(|it| it.starts_with(kind)).count();
         let has_crashed = self.ended.borrow().keys().any(|kind| kind.restarts());
-        (count("identity"), count("checkpoint")) == (1, 2) && has_crashed
+        (count("identity"), count("checkpoint")) == (1, 2)
+            && has_crashed
+            && !self.machine.disk.state().has_a_sound_identity()
     }
 
     /// The operator does as the refusal says, unless the node is no longer part of the cluster.

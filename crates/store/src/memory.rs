@@ -167,6 +167,19 @@ impl State {
         self.names.iter().map(|(name, &at)| (name.clone(), self.inodes[at].cache.size)).collect()
     }
 
+    /// Whether any identity file would pass its checksum after a sync.
+    pub fn has_a_sound_identity(&self) -> bool {
+        self.names.iter().filter(|(name, _)| name.starts_with("identity")).any(|(_, &at)| {
+            let Inode { cache, platter, dirty, .. } = &self.inodes[at];
+            let block = |number| {
+                let image = if dirty.contains(&number) { cache } else { platter };
+                image.blocks.get(&number).map_or([0; _], |block| **block)
+            };
+            let bytes = (0..cache.size.div_ceil(BLOCK)).flat_map(block).take(cache.size as usize);
+            crate::frame::decode(0, &Vec::from_iter(bytes)).is_some()
+        })
+    }
+
     /// Like rot, this and the next two happen behind the store's back, and are durable.
     pub fn lose_file(&mut self, name: &str) {
         self.names.remove(name);
@@ -535,5 +548,21 @@ impl File for MemoryFile {
         let Image { blocks, size } = &state.inodes[self.inode].cache;
         let next = blocks.range(offset / BLOCK..).next().map(|(n, _)| offset.max(n * BLOCK));
         Ok(next.filter(|next| next < size))
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+    use crate::Store;
+
+    #[test]
+    fn one_identity_file_is_a_sound_identity_until_it_is_torn() {
+        let disk = MemoryDisk::new(0);
+        drop(Store::open(disk.clone(), "node").unwrap());
+        disk.state().lose_file("identity-0");
+        assert!(disk.state().has_a_sound_identity());
+        disk.state().zero("identity-1", 12..u64::MAX);
+        assert!(!disk.state().has_a_sound_identity());
     }
 }
