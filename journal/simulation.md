@@ -284,7 +284,7 @@ Then 801 more ran on three later builds, as other fixes landed: 234 ordinary see
 | --- | --- | --- |
 | 12200039 of `returning-holders` | a change took 16.6 s of 14.6 | [change-8c](bugs/change-8c.md) |
 | 12300013 of `real-delay` | an upload was refused within f | [F1g](bugs/F1g.md) |
-| 12300198, and 12300313 of `short-lists` | a retired node was needed | A holder's identity rotted just before a rebuild, which took it for retired, and `status` offered it for erasing. The first fix of [twice-4](bugs/twice-4.md) had caused that, and 57ca3e0a mends it. df2e3aca had an excuse for it, which has been taken out. The seeds were not replayed on 57ca3e0a |
+| 12300198, and 12300313 of `short-lists` | a retired node was needed | A holder's identity rotted just before a rebuild, which took it for retired, and `status` offered it for erasing. The first fix of [twice-4](bugs/twice-4.md) had caused that, and 57ca3e0a mends it. df2e3aca had an excuse for it, which has been taken out. On d699b160 the first has that rot at the same moment, and passes. The second has another history |
 
 ## Planted bugs
 
