@@ -52,7 +52,7 @@ Its script needs [a patch](patches/no-probes.patch) for this, as does disks-3's 
 | `Segments::delete_empty` | a `log-N` | the file system says that it is all holes |
 | `Log::trim`, `Appended::undo`, `go_on_with` | a write of our own | it failed or was abandoned, and was never acknowledged |
 | `recover` | files | a replayed record has dropped them; or the index and the whole log were read, and neither names them; or they are an older index, or a `wal-N` from before the checkpoint |
-| `search::free` | what was set aside | it has made no sense for `--delete-after`, nor just now, and the disk answers. In a `log-N`, all entries are read first, and what they point to stays. Only [one that has been doubted as long](bugs/ruin-4.md) may be unreadable. A file that waits for its record stays as long as any blocks do |
+| `search::free` | what was set aside | it has made no sense for `--delete-after`, nor just now, and the disk answers. In a `log-N`, all entries are read first, and what they point to stays. A file that waits for its record stays as long as any blocks do |
 | `Store::free_replaced` | a slice file that was set aside | the node is low on space, and has just read a sound sliver of each stripe in its range that a vouched view calls live. What it acknowledged before its start can be certified no more |
 | `OldCopies::punch` | a doubted sliver's blocks in the log | its entry was read, its replacement is synced, and its record's header is not whole. If its file was [ever adopted](bugs/ruin-2.md), those blocks are set aside too |
 | `Search::take_in` | a slice file that was set aside | a sound trailer ends it, and of every sliver that that names the store has a copy with the same root, just written or just read |

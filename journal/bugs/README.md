@@ -10,6 +10,7 @@ IDs in one row are the same bug. Those like `store-2` come from the reviews of t
 | ID | state | what | main test | cost |
 | --- | --- | --- | --- | --- |
 | | | **Open, with a script in [repros](../../repros) that is expected to show it** | | |
+| [ruin-4](ruin-4.md) | open | Flash that has lost its log and its slice files never heals if it is over half full | `scripts/repros ruin-4` | a fix caused ruin-6, and was undone |
 | | | **Open, with a test that is expected to fail** | | |
 | [net-5b](net-5b.md) | open | A link that drops large packets still makes a very short change late | `a_link_that_drops_large_packets_makes_no_short_change_late` | a fix saved 2 s of 3.5 |
 | [A3](A3.md) | open | Far beyond f, a backup from before a switch is believed | `nodes_that_missed_a_switch_do_not_vouch_for_a_backup_that_lacks_uploads` | a fix stopped uploads, and was undone |
@@ -110,7 +111,7 @@ IDs in one row are the same bug. Those like `store-2` come from the reviews of t
 | [ruin-1](ruin-1.md) | fixed | A node hung when an identity file that was set aside could be read again | `identity_files_that_made_no_sense_at_a_start_are_taken_in_once_they_do` | none |
 | [ruin-2](ruin-2.md) | fixed | A segment's number could still come again, and the node then punched holes in sound slivers | `nor_if_the_index_is_lost_only_after_that_number_has_come_again` | a field in the index |
 | [ruin-3](ruin-3.md) | fixed | One node's identity that came back after a rebuild had the new ledger refused | `marks_that_were_set_aside_do_not_come_back_after_a_rebuild` | none |
-| [ruin-4](ruin-4.md) | fixed | Flash that had lost its log and its slice files never healed if it was over half full | `a_ruined_log_goes_after_the_wait_though_the_entries_are_ruined_too` | none |
+| [ruin-6](ruin-6.md) | fixed | A long lie about the log and the entries destroyed sound slivers on every node | `a_lie_about_the_log_and_the_entries_that_outlasts_the_wait_costs_no_sliver` | ruin-4 is open |
 | [ruin-5](ruin-5.md) | fixed | The acknowledgements of a node that was started while retired never lapsed | `a_node_whose_retirement_is_undone_is_not_disowned_by_a_coordinator_that_is_behind` | none |
 | [identity-1](identity-1.md) | fixed | Identity files that made no sense at a start were written over, so a ledger that had gone back passed for sound | `identity_files_that_made_no_sense_at_a_start_are_taken_in_once_they_do` | a few blocks |
 | [aside-2](aside-2.md) | fixed | A hard disk whose slice files had rotted beside a sound index filled up, and never healed | `also_if_its_index_is_sound` | it heals a volume at a time |

@@ -16,7 +16,7 @@
 
 **Cost.** The replacements are read once more. Flash of under 16 GB or so makes more checkpoints.
 
-**Left.** If flash loses its log *and* its slice files, nothing says which blocks had what. With no room for a second copy it heals only after `--delete-after`, or once its directory is emptied.
+**Left.** If flash loses its log *and* its slice files, nothing says which blocks had what. With no room for a second copy it heals only [once its directory is emptied](ruin-4.md).
 Freeing sooner would rest on other nodes' word, and not on a replacement.
 
 **A sliver whose stripe was yet to be certified** could go with such a file, since only live stripes are replaced. By reading, that took a gateway that was paused across the node's restart.

@@ -6,8 +6,8 @@
 
 **Cause.** The rebuild had seen only the checkpoint's earlier mark. The true one then passed for that of a ledger which had gone on after the scan.
 
-**Fix.** A file that was set aside is dropped, with its marks, if a later rebuild than its mark is noted on the disk. That rebuild has read all that the disk holds.
+**Fix.** A file that was set aside is dropped, with its marks, if a later rebuild than its mark is noted on the disk, even in another such file. That rebuild has read all that the disk holds.
 
 **Test.** `marks_that_were_set_aside_do_not_come_back_after_a_rebuild`.
 
-**Left.** If a sliver turns up meanwhile that note is withdrawn for a moment, and a mark that comes back just then still takes a second rebuild.
+**Left.** If a sliver turns up meanwhile that note is withdrawn for a moment, and a mark that comes back just then, or before the file with that note, still takes a second rebuild.

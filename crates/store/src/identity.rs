@@ -165,11 +165,14 @@ impl Identity {
     /// has made no sense for `free_after`.
     pub fn look_again(&self, data_dir: &DataDir, free_after: Option<Duration>) {
         let (names, began) = (due(&self.aside.lock()), Instant::now());
-        for name in names {
+        let read = |name| Saved::decode(&register::read(data_dir, name).ok()??).ok();
+        let files = Vec::from_iter(names.into_iter().map(|name| (name, read(name))));
+        let noted = files.iter().filter_map(|(_, old)| Some(old.as_ref()?.roots_checked));
+        let rebuilt = noted.fold(self.roots_checked(), Ord::max);
+        for (name, old) in files {
             let age = self.aside.lock().get(&name).map(|it| it.since.elapsed());
-            let old = register::read(data_dir, name).ok().flatten();
-            let is_done = match old.and_then(|bytes| Saved::decode(&bytes).ok()) {
-                Some(old) => self.take_in(old).is_ok(),
+            let is_done = match old {
+                Some(old) => self.take_in(old, rebuilt).is_ok(),
                 None => free_after.is_some() && age >= free_after && data_dir.answers(),
             };
             if is_done && data_dir.delete(name).is_ok() {
@@ -180,12 +183,11 @@ impl Identity {
     }
 
     /// Keeps the newer of everything, and the marks of both.
-    fn take_in(&self, old: Saved) -> io::Result<()> {
+    fn take_in(&self, old: Saved, rebuilt: CommitNumber) -> io::Result<()> {
         let (mut register, mut saved) = (self.register.lock(), self.saved());
         let clusters = self.owner().cluster.zip(old.high_water_mark.map(|it| it.cluster));
         // A rebuild has read this disk since, and would be refused for a mark that it hadn't seen.
-        let is_outdated =
-            old.high_water_mark.is_some_and(|it| it.commit_number < saved.roots_checked);
+        let is_outdated = old.high_water_mark.is_some_and(|it| it.commit_number < rebuilt);
         if is_outdated || old.salt != self.salt || clusters.is_some_and(|(ours, its)| ours != its) {
             return Ok(());
         }

@@ -56,8 +56,7 @@ pub fn run(shared: &Arc<Shared>, free_after: Option<Duration>, goes_on: &dyn Fn(
         shared.aside.lock().backoffs().entry(remnant).and_modify(|it| it.is_blank = is_blank);
     }
     if !expired.is_empty()
-        && let Some(free_after) = free_after
-        && let Err(error) = free(shared, expired, free_after, goes_on)
+        && let Err(error) = free(shared, expired, goes_on)
     {
         shared.warn(format_args!("couldn't free what is set aside: {error}"));
     }
@@ -323,12 +322,7 @@ fn stopped() -> io::Error {
     io::Error::new(io::ErrorKind::Interrupted, "the store is closing")
 }
 
-fn free(
-    shared: &Shared,
-    mut expired: Vec<Remnant>,
-    free_after: Duration,
-    goes_on: &dyn Fn() -> bool,
-) -> io::Result<()> {
+fn free(shared: &Shared, mut expired: Vec<Remnant>, goes_on: &dyn Fn() -> bool) -> io::Result<()> {
     // A salvage has yet to say what is needed, and a search of a disk that is away was none.
     if shared.is_salvaging.load(SeqCst) || !shared.data_dir.answers() {
         return Ok(());
@@ -362,14 +356,7 @@ fn free(
         places.any(|it| it.0 == *name && it.1.start < range.end && range.start < it.1.end)
     };
     for partition in partitions {
-        // One that has been doubted for as long, and has no entry, holds nothing back.
-        let (entries, unread) = entries_in_log(shared, partition)?;
-        let age = shared.doubted.lock().get(&partition).map(|it| it.since.elapsed());
-        if !(unread.is_empty()
-            || age >= Some(free_after) && unread.is_subset(&shared.index.read().doubted(partition)))
-        {
-            return Err(io::Error::other(format!("{partition:?} has entries that can't be read")));
-        }
+        let entries = entries_in_log(shared, partition)?;
         needed.extend(entries.iter().filter_map(place).filter(is_in_question));
         goes_on().then_some(()).ok_or_else(stopped)?;
     }
@@ -378,25 +365,26 @@ fn free(
     shared.queue.ask(punch).ok_or_else(stopped)?
 }
 
-/// And the stripes of whose entries it can't be sure.
-fn entries_in_log(shared: &Shared, partition: Partition) -> io::Result<(Vec<Entry>, StripeSet)> {
+/// It fails unless it has read them all.
+fn entries_in_log(shared: &Shared, partition: Partition) -> io::Result<Vec<Entry>> {
     let index = shared.index.read();
     let mut entries = Vec::from_iter(index.memtable(partition).map(|it| it.entry));
-    let Some(file) = index.file(partition) else { return Ok((entries, StripeSet::new())) };
+    let Some(file) = index.file(partition) else { return Ok(entries) };
     drop(index);
-    let (mut reader, mut left) = (Reader::new(shared, Purpose::Scrub), file.held.clone());
+    let (mut reader, mut left) = (Reader::new(shared, Purpose::Scrub), file.held.len());
     for (piece, places) in file.cover(&reader.table(&file)?, &file.held).into_iter().rev() {
-        let is_sure = !reader.has_guessed || file.recent.contains(&piece);
-        let header = if piece.has_slivers { Arc::new([]) } else { reader.header(&file, &piece)? };
-        for number in places.iter().map(|it| piece.extent.stripe(it)) {
-            let entry = piece.find(&header, number).map(|(entry, _)| entry);
-            if is_sure && (piece.has_slivers || entry.is_some()) {
-                left.remove(number);
-            }
-            entries.extend(entry);
+        if piece.has_slivers {
+            left -= places.len() as u64;
+            continue;
         }
+        let header = reader.header(&file, &piece)?;
+        let found = places.iter().filter_map(|it| piece.find(&header, piece.extent.stripe(it)));
+        entries.extend(found.map(|(entry, _)| entry).inspect(|_| left -= 1));
     }
-    Ok((entries, left))
+    match left {
+        0 if !reader.has_guessed => Ok(entries),
+        _ => Err(io::Error::other(format!("{} has entries that can't be read", file.name()))),
+    }
 }
 
 impl Writer {

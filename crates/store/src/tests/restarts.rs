@@ -197,13 +197,20 @@ fn nor_do_the_stale_blocks_of_a_hard_disks_log() {
 
 #[test]
 fn marks_that_were_set_aside_do_not_come_back_after_a_rebuild() {
-    for (rebuilt, mark) in [(5, Some(high_water_mark(9))), (1000, None)] {
+    for (rebuilt, starts_again, mark) in
+        [(5, false, Some(high_water_mark(9))), (1000, false, None), (1000, true, None)]
+    {
         let disk = disk_of(Flash, 0);
         Stepped::open(&disk).record_high_water_mark(high_water_mark(9)).unwrap();
         let garble =
             |side| (0..600).for_each(|at| disk.state().rot(&format!("identity-{side}"), at, 90));
         (0..2).for_each(garble);
         Stepped::open(&disk).record_roots_checked(CommitNumber(rebuilt)).unwrap();
+        if starts_again {
+            (0..2).for_each(garble);
+            drop(Stepped::open(&disk));
+            (4..6).for_each(garble);
+        }
         (2..4).for_each(garble);
         assert_eq!(Stepped::open(&disk).high_water_mark(), mark);
     }

@@ -94,16 +94,28 @@ fn or_once_all_that_it_had_has_been_replaced() {
     assert_eq!(assert_truthful(&store, &all), all.len());
 }
 
+/// It may have struck every node.
 #[tokio::test(start_paused = true)]
-async fn a_ruined_log_goes_after_the_wait_though_the_entries_are_ruined_too() {
+async fn a_lie_about_the_log_and_the_entries_that_outlasts_the_wait_costs_no_sliver() {
     let (all, wait) = (of_length(100_000), Duration::from_secs(3600));
     let disk = saved(Flash, all.chunks(1));
-    ["log", "slice"].into_iter().for_each(|files| fill_with_garbage(&disk, files));
-    let (store, before) = (Stepped::open(&disk), blocks_of(&disk, "log"));
+    let garble = || {
+        let extents = disk.state().extents().into_iter();
+        for (name, range) in
+            extents.filter(|it| it.0.starts_with("log") || it.0.starts_with("slice"))
+        {
+            let mut disk = disk.state();
+            range.step_by(16).for_each(|at| disk.rot(&name, at, 90));
+        }
+    };
+    let sound = disk.copy();
+    garble();
+    let store = Stepped::open(&disk);
     store.scrub(1 << 20);
     store.look_again_now(Some(wait));
-    assert!(blocks_of(&disk, "log") >= before);
     tokio::time::advance(wait).await;
     store.look_again_now(Some(wait));
-    assert!(blocks_of(&disk, "log") < before / 10);
+    for (name, range) in sound.state().extents().into_iter().filter(|it| it.0.starts_with("log")) {
+        assert!(disk.state().extents().contains(&(name, range)), "a block has been freed");
+    }
 }
