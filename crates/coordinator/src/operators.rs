@@ -157,14 +157,19 @@ impl Coordinator {
                 if !txn.fleet().awaits_settings() {
                     return Ok(());
                 }
-                let (old, new) = (txn.fleet().settings, choose(txn.fleet().settings));
+                let (old, given) = (txn.fleet().settings, choose(txn.fleet().settings));
+                // A command may have fixed the rate since an earlier version's rebuild.
+                let new = Settings { repair_rate: old.repair_rate.or(given.repair_rate), ..given };
+                if new != old {
+                    tracing::warn!("the rebuilt ledger had {old}, and now takes {new}");
+                }
                 if new.repair_rate != old.repair_rate {
                     let now = txn.now();
                     txn.fleet_mut().set_repair_rate(new.repair_rate, now);
                 }
                 let fleet = txn.fleet_mut();
                 (fleet.settings, fleet.settings_are_chosen) = (new, true);
-                fleet.first_repair_rate = Some(new.repair_rate);
+                fleet.first_repair_rate = (new == given).then_some(new.repair_rate);
                 Ok(())
             });
             match chosen.await {

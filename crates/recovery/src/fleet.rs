@@ -31,6 +31,8 @@ pub struct NewFleet {
     pub has_a_plan: bool,
     /// The nodes that [may have retired](crate::retired::presumed), and so get no slice.
     pub presumed_retired: BTreeSet<String>,
+    /// Those, and any others that had a share in the backup, which may be an earlier run's own work.
+    in_doubt: BTreeSet<NodeId>,
     /// Before the switch, and with no slice for any [source](crate::retired::sources).
     found: Fleet,
     /// After it.
@@ -81,8 +83,7 @@ impl NewFleet {
             // One that only may have retired is not offered for erasing while it has a slice's only copy.
             let is_kept = needs_sources(volume)
                 || !member.leaving
-                || assignment.contents == Contents::Lacking
-                    && self.presumed_retired.contains(&member.profile.name);
+                || assignment.contents == Contents::Lacking && self.in_doubt.contains(&node);
             if is_kept && assignment.holder != node {
                 assignment.previous_holders.insert(0, node);
             }
@@ -171,6 +172,13 @@ pub fn recover(
     presumed_retired.retain(|name| fleet.find(name).is_some());
     fleet.set_leaving(&Vec::from_iter(presumed_retired.iter().cloned()), true)?;
 
+    let shares = backup.iter().flat_map(|old| old.members.iter().zip(old.shares()));
+    let had_a_share = shares.filter(|(_, it)| it.most_shards > 0).map(|(it, _)| &it.profile.name);
+    let names = BTreeSet::from_iter(had_a_share.chain(&presumed_retired));
+    let is_in_doubt = |(_, it): &(_, &Node)| !it.has_retired && names.contains(&it.profile.name);
+    let in_doubt =
+        (0..).map(NodeId).zip(nodes.members()).filter(is_in_doubt).map(|it| it.0).collect();
+
     let is_source = |node: &NodeId| progress.is_source(&nodes.all[node.index()]);
     fleet.committee = committee(&fleet, nodes, backup, progress.volumes, is_source);
     let copies = nodes.copies.iter().flat_map(|(&at, all)| all.iter().map(move |it| (at, it.node)));
@@ -198,6 +206,7 @@ pub fn recover(
     Ok(NewFleet {
         commit_number,
         presumed_retired,
+        in_doubt,
         has_a_plan: plan.is_some(),
         holders: plan
             .map_or_else(|| fleet.committee.iter().map(holders).collect(), |it| it.holders),

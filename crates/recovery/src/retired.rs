@@ -83,11 +83,12 @@ pub fn sources(nodes: &Nodes, remains: &Remains) -> BTreeSet<String> {
     names.filter(is_source).cloned().collect()
 }
 
-/// Those that have no share, and whose retirement nothing need show. The memos have every secret that has
+/// Those that have no share, and whose retirement nothing need show. The memos list the last secrets that have
 /// ended. But of a node with the join secret only the record tells, and only since this version.
 pub fn presumed(nodes: &Nodes, backup: Option<&Fleet>, progress: &Progress) -> BTreeSet<String> {
     let (having, in_use) = (nodes.having_any(), in_use(nodes));
     let has_switched = nodes.high_water_mark.epoch > Epoch(1);
+    let up_to = nodes.remembered(|memo| memo.ended.up_to).into_iter().max();
     let may_have_retired = |&(id, node): &(NodeId, &Node)| {
         let Node { memo, serial, profile, .. } = node;
         let has_a_share = having.contains(&id) && !progress.is_source(node)
@@ -108,7 +109,11 @@ pub fn presumed(nodes: &Nodes, backup: Option<&Fleet>, progress: &Progress) -> B
         let is_known = node.has_retired
             || node.disk.is_some_and(|it| progress.retired_disks.contains(&it))
             || namesake.is_some_and(|it| it.leaving);
-        serial.is_none() && !is_known && !has_a_share && has_met_a_committee && is_unrecorded
+        serial.is_none_or(|it| Some(it) <= up_to)
+            && !is_known
+            && !has_a_share
+            && has_met_a_committee
+            && is_unrecorded
     };
     (0..)
         .map(NodeId)

@@ -1,7 +1,9 @@
 //! Nodes that have retired, or that are left out half way, count for nothing.
 
 use ledger::testing::Scratch;
-use protocol::{Axis, Epoch, Manifest, Memo, Purpose, Sealed, Shard, Slice, StripeId, Volume};
+use protocol::{
+    Axis, Epoch, Manifest, Memo, Purpose, Sealed, Shard, Slice, StripeId, Volume, fleet::Fleet,
+};
 use recovery::Consent;
 use store::{Sliver, Store, memory::MemoryDisk};
 
@@ -265,8 +267,10 @@ async fn one_that_only_may_have_retired_is_not_offered_for_erasing_with_a_slices
     archive.stores[0].record_memo(Memo::default()).unwrap();
     let (_, told) = rebuild_with(&db, &archive.addresses, Consent::default()).await.unwrap();
     assert!(told.contains("retire --undo node-0"), "{told}");
-    let fleet = open(&db).await.cache().view().fleet.clone();
-    assert!(fleet.members[0].leaving && !fleet.has_retired(protocol::NodeId(0)));
+    let first = Fleet::clone(&open(&db).await.cache().view().fleet);
+    for fleet in [first, secrets::rebuilt(&db, &archive).await] {
+        assert!(fleet.members[0].leaving && !fleet.has_retired(protocol::NodeId(0)));
+    }
 
     // A backup that has its directory shows that the record would have its retirement.
     secrets::decide(&db, |fleet| fleet.members[0].leaving = false).await;

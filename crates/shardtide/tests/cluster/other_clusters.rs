@@ -322,7 +322,7 @@ fn after_a_rebuild_with_no_backup_the_first_coordinator_is_obeyed_and_another_re
     let config = "--config cluster/config/coordinator-0.toml";
     let ledger = format!("sqlite://{}", cluster.path("cluster/ledger/ledger.db").display());
     let rebuild = format!(
-        "ledger rebuild --ledger {ledger} --secret-file cluster/secret --nodes {}",
+        "ledger rebuild --ledger {ledger} --secret-file cluster/secret --repair-rate 77MB --nodes {}",
         addresses.join(",")
     );
     let rebuilt =
@@ -330,6 +330,8 @@ fn after_a_rebuild_with_no_backup_the_first_coordinator_is_obeyed_and_another_re
     assert!(rebuilt.stderr.contains("delete-after 3days"), "{}", rebuilt.stderr);
     cluster.local("up --detach").ok();
     await_readable(&cluster, &blob);
+    // A command may have set that.
+    assert!(cluster.run("status").ok().contains("77.0 MB/s"));
     let second = format!("coordinator {config} --listen 127.0.0.1:0 --metrics 127.0.0.1:0");
     cluster.run(&format!("{second} --delete-after 3d")).fails(2, "has delete-after = ");
 }
