@@ -10,6 +10,8 @@ IDs in one row are the same bug. Those like `store-2` come from the reviews of t
 | ID | state | what | main test | cost |
 | --- | --- | --- | --- | --- |
 | | | **Open, with a script in [repros](../../repros) that is expected to show it** | | |
+| [tools-1](tools-1.md) | open | Of two overlapping syncs the slower leaves the old file under the newer one's date | `scripts/repros tools-1` | each fix breaks a promise |
+| [order-6](order-6.md) | open | A proxy's copy of a conditional request fails all its call's tries with 503 | `scripts/repros order-6` | a fix could confirm what was not done |
 | [ruin-4](ruin-4.md) | open | Flash that has lost its log and its slice files never heals if it is over half full | `scripts/repros ruin-4` | a fix caused ruin-6, and was undone |
 | | | **Open, with a test that is expected to fail** | | |
 | [net-5b](net-5b.md) | open | A link that drops large packets still makes a very short change late | `a_link_that_drops_large_packets_makes_no_short_change_late` | a fix saved 2 s of 3.5 |
@@ -67,7 +69,6 @@ IDs in one row are the same bug. Those like `store-2` come from the reviews of t
 | [cli-17](cli-17.md) | fixed | A command took a cache's old 404 for a gateway's | `nor_can_a_cache_that_has_kept_the_answer_to_somebody_elses_request` | a proxy must pass `Shardtide-Echo` on |
 | [access-12](access-12.md) | fixed | The end of a password could be quoted in an error | `no_error_quotes_the_end_of_a_password` | none |
 | [keys-13](keys-13.md) | fixed | One machine's fast clock made `aws s3 sync` skip a changed file | `a_gateway_and_a_coordinator_that_share_a_wrong_clock_have_one_vote` | none |
-| [tools-1](tools-1.md) | no promise broken | Of two overlapping syncs the slower leaves the old file under the newer one's date | – | – |
 | [tools-2](tools-2.md) | fixed | `put -r card-a card-b` exited with 0 without card-b | `put_saves_all_of_a_folder_or_fails_and_names_what_it_left_out` | none |
 | [tools-3](tools-3.md) | fixed | MinIO's first try followed its retry and a master, within 2 s of that retry | `test_nor_does_one_that_comes_just_after_a_retry_with_its_own_signature` | none, since order-2 |
 | [tools-4](tools-4.md) | fixed | Behind HAProxy, a refused put spoiled the next request of Debian's rclone | `whoever_asks_to_continue_is_told_to_or_is_told_that_the_connection_ends` | keys-10 is left for older Go clients |
@@ -83,7 +84,6 @@ IDs in one row are the same bug. Those like `store-2` come from the reviews of t
 | [order-4](order-4.md) | fixed | The nodes' clocks outvoted a gateway and a coordinator that agreed | `a_gateway_and_a_coordinator_that_share_a_wrong_clock_have_one_vote` | keys-13 is left for presigned links |
 | [order-5](order-5.md) | fixed | The token for a rescue could not be made while nodes were away | `a_reader_can_copy_out_all_the_rest_of_a_bucket_that_has_a_lost_object` | none |
 | [order-7](order-7.md) | fixed | A `CreateBucket` that changed nothing locked a slower machine's rclone out of the bucket | `test_and_is_told_that_a_bucket_exists_whoever_has_asked_for_it` | none |
-| [order-6](order-6.md) | no promise broken | A proxy's copy of a conditional request fails all its call's tries with 503 | – | – |
 | [order-8](order-8.md) | fixed | rclone took a lost object for an empty folder, and deleted the last good copy | `a_reader_can_copy_out_all_the_rest_of_a_bucket_that_has_a_lost_object` | none |
 | [twice-3](twice-3.md) | fixed | A held-up copy followed its retry and a later copy | `test_nor_does_a_copy_with_other_metadata` | none |
 | [twice-5](twice-5.md) | fixed | New nodes at dead ones' addresses would make a gateway ready | `a_probe_counts_against_its_node_if_it_fails_and_not_if_it_is_late` | none |

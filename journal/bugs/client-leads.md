@@ -27,3 +27,6 @@
 | `get -o - 1<>old` leaves the old file's tail; `put` exits with 0 if the pipe for its IDs has closed | left. Standard output is a stream, which gets exactly the blob, and the files are saved |
 | `all = true` in a `--config` file counts for `rm` as for `ls` | left. Each key stands for the flag of its name, and the grace still runs |
 | `ls --all` lists a blob that nobody holds, with no mark | left. It exists, and `stat` shows its grace |
+| a connection that is queued through two pauses, over 3 s apart and within 8 s, counts as from before the second | left, and not run |
+| a like request that is signed up to 2 s later, and is retried too, displaces the signature that [tools-3](tools-3.md) notes | left, and not run |
+| `put -r a b` saves the card that is in b at its turn, if one with the same names has taken the first one's place | left. It saves each file as it is at the end |

@@ -17,4 +17,4 @@ copy("one", 2, "draft").status == 200 or give_up("the first copy has failed")
 time.sleep(3)
 answer = copy("two" if CONTROL else "one", 1, "approved")
 state = s3.must("HEAD", "/reels/ep1").headers["x-amz-meta-state"]
-verdict([] if state == "approved" or answer.status == 503 else [f"the second copy has got 200, and the object's metadata says {state}"])
+verdict([] if state == "approved" or answer.status == 503 and not CONTROL else [f"the second copy has got 200, and the object's metadata says {state}"])

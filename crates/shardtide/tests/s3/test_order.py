@@ -247,6 +247,15 @@ class Tries(Case):
             self.assertEqual(send(number), status)
             self.assertEqual(self.s3.list_parts(**upload)["Parts"][0]["ETag"], etag)
 
+    def test_nor_by_one_with_no_number(self):
+        upload = self.at("a") | {"UploadId": self.s3.create_multipart_upload(**self.at("a"))["UploadId"]}
+        path, sdk = f"/{self.bucket}/a?partNumber=1&uploadId={upload['UploadId']}", {"amz-sdk-invocation-id": uuid.uuid4().hex}
+        tries = [Signed("PUT", path, sha256(b"draft"), when=ahead(seconds)) for seconds in (-1, 0, 1)]
+        self.assertEqual(tries[1].send(b"draft", sdk)[0], 200)
+        etag = self.s3.upload_part(**upload, PartNumber=1, Body=b"master")["ETag"]
+        self.assertEqual([it.send(b"draft", sdk)[0] for it in tries], [503] * 3)
+        self.assertEqual(self.s3.list_parts(**upload)["Parts"][0]["ETag"], etag)
+
     def signed(self, seconds, method, body=b"", headers={}, key=S3):
         """With no invocation ID, by a clock that is so far ahead."""
         return Signed(method, f"/{self.bucket}/a", sha256(body), headers, ahead(seconds), key).send(body)[0]
