@@ -12,4 +12,4 @@
 
 **Test.** `a_gateway_is_ready_only_for_what_the_nodes_would_do`, and `scripts/repros names-5`.
 
-**Cost.** When over f shards crash at once, `/readyz/reads` fails until they count as dead.
+**Cost.** `/readyz/reads` fails only once that has lasted twice `--dead-after` ([names-5b](names-5b.md)).

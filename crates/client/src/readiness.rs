@@ -36,6 +36,8 @@ pub enum Service {
 pub struct Verdicts {
     /// For each service, what the nodes were last found to stand in the way of.
     nodes: Mutex<[Option<Error>; 2]>,
+    /// When the nodes that it reaches became too few for a hearing.
+    unheard_since: Mutex<Option<Instant>>,
     answers: Arc<Mutex<BTreeMap<NodeId, Answer>>>,
 }
 
@@ -128,8 +130,20 @@ impl Client {
         dates.sort_unstable();
         let middle = dates.get(dates.len() / 2).map(|&ms| UNIX_EPOCH + Duration::from_millis(ms));
         self.skew.note_nodes(middle);
-        *self.verdicts.nodes.lock() = [Service::Uploads, Service::Reads]
-            .map(|service| judge(fleet, &troubles, service).err());
+        self.verdicts.note(fleet, &troubles, Instant::now());
+    }
+}
+
+impl Verdicts {
+    fn note(&self, fleet: &Fleet, troubles: &BTreeMap<NodeId, Trouble>, now: Instant) {
+        let (hearing, mut since) = (check_hearing(fleet, troubles), self.unheard_since.lock());
+        *since = hearing.is_err().then(|| since.unwrap_or(now));
+        // Nodes that have crashed soon count as dead, and no other gateway does better meanwhile.
+        let has_lasted = since.is_some_and(|it| now >= it + 2 * fleet.settings.dead_after);
+        let reads = judge(fleet, troubles, Service::Reads);
+        let reads = if has_lasted { reads.and(hearing.clone()) } else { reads };
+        let uploads = judge(fleet, troubles, Service::Uploads).and(hearing);
+        *self.nodes.lock() = [uploads.err(), reads.err()];
     }
 }
 
@@ -194,7 +208,7 @@ fn judge(fleet: &Fleet, troubles: &BTreeMap<NodeId, Trouble>, service: Service) 
             return Err(NodeFailures::from_iter(faults).into_error(fleet, outcome));
         }
     }
-    check_hearing(fleet, troubles)
+    Ok(())
 }
 
 /// Every listing, denial and upload needs a [hearing](crate::testimony), for which nodes that the
@@ -225,6 +239,10 @@ mod tests {
 
     /// Of four nodes with a shard each, of which one may fail, and of which the first have a trouble.
     fn is_ready(troubled: u32, trouble: Trouble) -> [bool; 2] {
+        is_ready_after(Duration::from_secs(20), troubled, trouble)
+    }
+
+    fn is_ready_after(time: Duration, troubled: u32, trouble: Trouble) -> [bool; 2] {
         let settings = Settings {
             repair_rate: None,
             dead_after: Duration::from_secs(10),
@@ -243,7 +261,18 @@ mod tests {
         let volume = (0..4).map(assignment).collect();
         (fleet.committee, fleet.epoch) = (vec![volume], Epoch(1));
         let troubles = (0..troubled).map(|node| (NodeId(node), trouble)).collect();
-        [Service::Uploads, Service::Reads].map(|it| judge(&fleet, &troubles, it).is_ok())
+        let (verdicts, began) = (Verdicts::default(), Instant::now());
+        for now in [began, began + time] {
+            verdicts.note(&fleet, &troubles, now);
+        }
+        verdicts.nodes.into_inner().map(|it| it.is_none())
+    }
+
+    #[test]
+    fn it_stays_ready_for_reads_while_nodes_that_have_crashed_come_to_count_as_dead() {
+        let after =
+            |seconds| is_ready_after(Duration::from_secs(seconds), 2, Trouble::absent("away"));
+        assert_eq!([after(0), after(15)], [[false, true]; 2]);
     }
 
     #[test]
