@@ -504,7 +504,7 @@ IDs in one row are the same bug. Those like `store-2` come from the reviews of t
 | [life-5](life-5.md) | fixed | A hold, a second upload or an S3 copy made a gateway forget a blob, so it was refused when the ledger was away | `a_hold_does_not_make_a_gateway_forget_a_blob` | one lookup in such an upload |
 | [life-6](life-6.md) | fixed | A gateway never remembered a blob of many stripes, so it was refused when the ledger was away | `the_largest_blob_is_remembered` | lookups share one lock |
 | [words-7](words-7.md) | fixed | `/readyz` said ready while every upload was refused | `a_gateway_is_ready_only_for_what_the_nodes_would_do` | the call `GetFitness` |
-| [names-5](names-5.md) | fixed | A gateway that could list nothing, and couldn't say 404, stayed ready for reads | `a_gateway_is_ready_only_for_what_the_nodes_would_do` | when over f shards crash at once, `/readyz/reads` fails until they count as dead |
+| [names-5](names-5.md) | fixed | A gateway that could list nothing, and couldn't say 404, stayed ready for reads | `a_gateway_is_ready_only_for_what_the_nodes_would_do` | see names-5b |
 | [names-5b](names-5b.md) | fixed | When over f shards crashed, no gateway was ready for reads | `it_stays_ready_for_reads_while_nodes_that_have_crashed_come_to_count_as_dead` | a cut-off gateway is noticed later |
 | [names-3](names-3.md) | fixed | A gateway whose clock was out was ready, refused all signed S3 requests, and served expired links | `a_clock_is_out_only_if_a_coordinator_and_the_nodes_agree` | none |
 | [clients-10](clients-10.md) | fixed | `stat` showed 100 of a blob's names as if they were all | `a_list_of_names_that_is_cut_says_so` | two fields |
