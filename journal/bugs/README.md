@@ -131,6 +131,7 @@ IDs in one row are the same bug. Those like `store-2` come from the reviews of t
 | [third-4](third-4.md) | fixed | Nodes that were dead when they retired got shards, if the backup no longer had them | `nor_does_a_dead_one_that_the_backup_has_gone_on_without_get_any` | none |
 | [third-6](third-6.md) | fixed | A repair rate that had once been right kept every coordinator down | `a_coordinator_refuses_a_file_whose_settings_are_not_its_ledgers` | it then only warns |
 | [third-7](third-7.md) | fixed | An upgrade undid the repair rate of a ledger that had once been rebuilt | `after_a_rebuild_with_no_backup_the_first_coordinator_is_obeyed_and_another_refused` | none |
+| [fourth-5](fourth-5.md) | fixed | Expired edits were replayed if the oldest row that was left had no edit | `with_no_backup_no_row_is_replayed_whose_undoing_may_have_expired` | none |
 | [twice-4](twice-4.md) | fixed | A node that was dead when it retired took the place of the live one of its name, or got shards again | `two_directories_of_one_name_are_both_read_and_the_operator_says_which_stays` | a field in `Row`; sometimes a flag |
 | [again-4](again-4.md) | fixed | One stale node made an unanswered hold count again in a rebuild | `a_hold_is_made_though_no_node_has_vouched_for_the_ledger` | none |
 | [again-5](again-5.md) | fixed | A retired directory that was listed first took the place of the live node of its name | `but_not_one_that_has_retired_and_left_its_name_to_another` | none |

@@ -187,8 +187,8 @@ impl Record {
         let rows = page.rows.iter().filter_map(|it| Some((encoding::decode::<Row>(it).ok()?, it)));
         let mut rows = Vec::from_iter(rows.filter(|(row, _)| row.id > self.vouched));
         let ids = Vec::from_iter(rows.iter().map(|(row, _)| row.id));
-        // One with no edit may be a rebuild's own, and follow rows that it only couldn't verify.
-        let first = rows.first().filter(|(row, _)| !row.outcomes.is_empty()).map(|it| it.0.id);
+        // A rebuild's own may follow rows that it only couldn't verify.
+        let first = rows.first().filter(|(row, _)| row.tokens.is_none()).map(|it| it.0.id);
         rows.retain(|(row, _)| !self.rows.contains_key(&row.id));
         if !rows.is_empty() && !page.is_signed(self.cluster, &self.trusted) {
             self.unsigned.extend(rows.iter().map(|(row, _)| (row.id, node.to_owned())));

@@ -988,11 +988,12 @@ async fn with_no_backup_no_row_is_replayed_whose_undoing_may_have_expired() {
     rig.edit(&[Put("a", 0), Grace(0)]).await;
     rig.pages_of(&[Put("a", 1), Grace(9)], SECRET).await;
     // A new holder copies all that is left.
-    let mut page = rig.pages_of(&[Put("b", 2)], SECRET).await.remove(0);
+    let mut page = rig.pages_of(&[Attest], SECRET).await.remove(0);
     let rows = vec![(page.through, page.rows.remove(0))];
     let page =
         RowPage::sign(&Notary::new(&SECRET), CLUSTER, page.rebuilt, Default::default(), rows);
     rig.archive.stores[0].add_edits(page.unwrap()).unwrap();
+    rig.edit(&[Put("b", 2)]).await;
     db.lose();
     // The second is of the ledger that the first has made.
     for _ in 0..2 {
