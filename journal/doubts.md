@@ -13,7 +13,7 @@ A pause is also twenty times what the reading took, up to its age or an hour, so
 **Set aside.** Blocks of the log that begin no record, slivers in its last commit that fail their checksum, and slice files that a missed record may name are listed in the checkpoint.
 They are searched on the same schedule, and what is found is put again. They are freed once they have made no sense for `--delete-after`, by a node that may delete,
 or sooner if it is low on space and [has replaced them](bugs/doubt-4.md).
-A restart begins that wait again. The stale blocks of a hard disk's last segment can't be told from garbage, so a [filler](bugs/reap-1.md) marks where they begin.
+A restart begins that wait again. The stale blocks of a hard disk's last segment can't be told from garbage, so they are set aside too. A [filler](bugs/reap-1.md) before them says that they are no sign of a lie.
 
 What a start has passed over, the next one passes over too. Later records were written without knowing of it, and an earlier one that turned up would change their meaning.
 So the start saves its checkpoint again with the list, before it commits anything.
@@ -60,7 +60,6 @@ Its script needs [a patch](patches/no-probes.patch) for this, as does disks-3's 
 | `Identity::look_again` | an identity file that was set aside | what it has is saved in the new one, or [a rebuild has passed it](bugs/ruin-3.md), or it has made no sense for `--delete-after` |
 | `Edits::forget` | a file of edits | it has no row from the oldest on, and any block that makes no sense has made none for `--delete-after` |
 | `Edits::add` | a block of edits | it has been read, and says that it is free, or its pages have been packed |
-| `Replay::segment` | what follows a filler | no record follows it, and any later commit would have written over it |
 | `Log::append` | the stale end of a `wal-N` | it lies beyond all that this run has written there, in a segment that was released |
 | `Reserve::spend`, `condemned::save` | the reserve, the collector's notes | they hold no sliver |
 
@@ -70,5 +69,6 @@ Its script needs [a patch](patches/no-probes.patch) for this, as does disks-3's 
 - The list has at most 65,536 places. What a salvage can't read beyond that is not searched again.
 - A doubted sliver of a lost stripe stays until its blob is deleted. Its file gets holes, and no compaction.
 - A previous holder that has doubted a sliver counts against f until it is released, even if the doubt has ended.
+- A hard disk usually sets the stale end of its last segment aside at a restart. For `--delete-after` it then tells its peers that it is salvaging, so as a leaver it stays while a blob that it lacks is lost.
 - `fsck` and the scrub don't verify the log's headers, the index or the trailers. Only a change does.
 - [Flash that has lost all its files](bugs/doubt-4.md) needs room for a second copy, and so does one whose [log of tiny slivers](bugs/aside-3.md) is garbage.

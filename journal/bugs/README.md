@@ -106,13 +106,15 @@ IDs in one row are the same bug. Those like `store-2` come from the reviews of t
 | [slivers-2](slivers-2.md) | fixed | The file system's own errors passed for missing files | `a_disk_that_gives_zeros_for_its_identity_does_not_answer` | none |
 | [sweep-4](sweep-4.md) | fixed | A full hard disk deleted sound slice files that a start had set aside | `a_file_does_not_expire_while_its_record_is_waiting_for_room` | none |
 | [aside-1](aside-1.md) | fixed | A node that had lost its log and its checkpoints punched holes in slivers that it had just healed | `healing_frees_nothing_of_a_new_log_on_the_word_of_old_entries` | none |
-| [reap-1](reap-1.md), manual-8 | fixed | A node that was stopped while it timed its disk counted as missing in a rebuild | `a_stop_while_the_disk_is_timed_or_checked_leaves_nothing_to_set_aside` | a block in each commit |
+| [reap-1](reap-1.md), manual-8 | fixed | A node that was stopped while it timed its disk counted as missing in a rebuild | `a_stop_while_the_disk_is_timed_or_checked_leaves_no_store_salvaging` | a block in each commit |
 | [atime](atime.md) | fixed | Reading while the disk gave zeros had ext4 destroy other files' inodes | `a_read_leaves_the_files_inode_alone` | none |
 | [ruin-1](ruin-1.md) | fixed | A node hung when an identity file that was set aside could be read again | `identity_files_that_made_no_sense_at_a_start_are_taken_in_once_they_do` | none |
 | [ruin-2](ruin-2.md) | fixed | A segment's number could still come again, and the node then punched holes in sound slivers | `nor_if_the_index_is_lost_only_after_that_number_has_come_again` | a field in the index |
 | [ruin-3](ruin-3.md) | fixed | One node's identity that came back after a rebuild had the new ledger refused | `marks_that_were_set_aside_do_not_come_back_after_a_rebuild` | none |
 | [ruin-6](ruin-6.md) | fixed | A long lie about the log and the entries destroyed sound slivers on every node | `a_lie_about_the_log_and_the_entries_that_outlasts_the_wait_costs_no_sliver` | ruin-4 is open |
 | [ruin-5](ruin-5.md) | fixed | The acknowledgements of a node that was started while retired never lapsed | `a_node_whose_retirement_is_undone_is_not_disowned_by_a_coordinator_that_is_behind` | none |
+| [filler-1](filler-1.md) | fixed | One stale read at a start destroyed acknowledged slivers | `a_start_that_reads_a_filler_where_a_record_is_by_now_frees_nothing` | a restart sets a stale end aside |
+| [filler-2](filler-2.md) | fixed | After a rehearsed rebuild, identity files that were set aside were dropped | `an_identity_file_is_not_outdated_by_a_rebuild_that_it_notes_itself` | none |
 | [identity-1](identity-1.md) | fixed | Identity files that made no sense at a start were written over, so a ledger that had gone back passed for sound | `identity_files_that_made_no_sense_at_a_start_are_taken_in_once_they_do` | a few blocks |
 | [aside-2](aside-2.md) | fixed | A hard disk whose slice files had rotted beside a sound index filled up, and never healed | `also_if_its_index_is_sound` | it heals a volume at a time |
 | [aside-3](aside-3.md) | fixed | Flash whose log was garbage kept that space, and never healed if it was three quarters full | `flash_whose_log_is_garbage_takes_replacements_without_room_for_both` | a read for each such record |

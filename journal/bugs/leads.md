@@ -23,7 +23,7 @@ By reading, unless a test is named.
 | --- | --- |
 | a search lets a sliver go for an unread copy; a `wal-N`'s garbled tail is dropped | fixed with [last-1](last-1.md) |
 | one lost entry pins all that is set aside in the log | it became [ruin-4](ruin-4.md) |
-| a hard disk sets a segment aside at each restart, and then answers as salvaging | fixed with [reap-1](reap-1.md) |
+| a hard disk sets a segment aside at each restart, and then answers as salvaging | left, since [believing the log's end lost slivers](filler-1.md). A rebuild is [not held up](reap-1.md) by it |
 | a hard disk punches nothing of a file whose table couldn't be read | fixed with [aside-2](aside-2.md) |
 | a segment's number comes again after a second loss | it became [ruin-2](ruin-2.md) |
 | a stray comes back with a lost index, or from what was set aside | the roots are checked again (`a_sliver_that_comes_back_has_the_roots_checked_again`) |

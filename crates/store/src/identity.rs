@@ -187,7 +187,8 @@ impl Identity {
         let (mut register, mut saved) = (self.register.lock(), self.saved());
         let clusters = self.owner().cluster.zip(old.high_water_mark.map(|it| it.cluster));
         // A rebuild has read this disk since, and would be refused for a mark that it hadn't seen.
-        let is_outdated = old.high_water_mark.is_some_and(|it| it.commit_number < rebuilt);
+        let is_outdated = old.roots_checked < rebuilt
+            && old.high_water_mark.is_some_and(|it| it.commit_number < rebuilt);
         if is_outdated || old.salt != self.salt || clusters.is_some_and(|(ours, its)| ours != its) {
             return Ok(());
         }

@@ -184,7 +184,9 @@ impl Record {
         let found = frame::read(position.seed(salt), MAX_HEADER_BYTES, read);
         let is_bad = window.has_met_bad_block.get();
         window.has_met_bad_block.set(had_met_one || is_bad);
-        let found = match found? {
+        // It may be what the block had before, so it is kept like any other that begins no record.
+        let found = found?.filter(|(header, _): &(Header, _)| header.commit != NO_COMMIT);
+        let found = match found {
             // It has been given back.
             None if window.is_hole(name, start)? => return Ok(None),
             None if window.cache == Cache::Use => {
@@ -208,8 +210,10 @@ impl Record {
         Ok(frame::whole_size(position.seed(salt), MAX_HEADER_BYTES, read)?.is_some())
     }
 
-    pub fn is_filler(&self) -> bool {
-        self.header.commit == NO_COMMIT
+    pub fn is_filler(window: &Window, salt: u64, position: Position) -> io::Result<bool> {
+        let (name, start) = (Name::Segment(position.segment), position.offset());
+        let header = frame::parse(position.seed(salt), &window.read(name, start..start + BLOCK)?);
+        Ok(header.is_some_and(|it: Header| it.commit == NO_COMMIT))
     }
 
     /// Its blocks, as offsets in the segment.
@@ -253,8 +257,8 @@ impl Record {
     }
 }
 
-/// So many blocks, each a record that changes nothing. They lie beyond the log's end, where the next
-/// commits write over them. So a start that reads one knows that the debris after it hides nothing.
+/// So many blocks, which lie beyond the log's end, where the next commits write over them. A start
+/// sets them aside, but unlike zeros or garbage they are no sign of a disk whose reads lie.
 pub fn fillers(salt: u64, first: Position, count: usize) -> Vec<u8> {
     let header = Header { commit: NO_COMMIT, change: Change::Put(Vec::new()), has_footer: false };
     let mut bytes = Vec::with_capacity(count * BLOCK as usize);

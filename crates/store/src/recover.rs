@@ -319,8 +319,6 @@ impl Replay<'_> {
         let passed_over = self.passed_over.iter().map(|it| it.place());
         let passed_over = Vec::from_iter(passed_over.filter(|it| it.0 == name).map(|it| it.1));
         let mut offset = start.offset();
-        // Where the first filler after the last record is, and what had been set aside by then.
-        let mut end = None;
         while let Some(data) = file.next_data(offset)? {
             if let Some(range) = passed_over.iter().find(|range| range.contains(&data)) {
                 (offset, unread.is_in_run) = (range.end, false);
@@ -333,11 +331,6 @@ impl Replay<'_> {
                 continue;
             };
             offset = record.range().end;
-            if record.is_filler() {
-                end.get_or_insert((position.offset(), unread.remnants.len()));
-                continue;
-            }
-            end = None;
             if is_kept && commit.last().is_some_and(|it| it.header.commit != record.header.commit) {
                 // A later commit was begun, so this one had been synced.
                 for record in mem::take(&mut commit) {
@@ -347,13 +340,6 @@ impl Replay<'_> {
                 }
             }
             commit.push(record);
-        }
-        if let Some((end, remnants)) = end {
-            unread.remnants.truncate(remnants);
-            if is_kept {
-                let debris = end..file.size()?.next_multiple_of(BLOCK);
-                _ = data_dir.punch(&*file, &[debris]).and_then(|()| file.sync());
-            }
         }
         for record in commit {
             platter.load(name, record.range(), Cache::Bypass);

@@ -97,7 +97,9 @@ fn is_senseless(shared: &Shared, remnant: Remnant) -> bool {
             }
             Remnant::Blocks { segment, start: 0, end } if segment.is_kept => {
                 let Some(file) = shared.data_dir.open(name)? else { return Ok(false) };
+                let window = Window::new(&shared.data_dir, Cache::Bypass, Purpose::Scrub);
                 file.next_data(end)?.is_none()
+                    && !Record::is_filler(&window, shared.salt, Position { segment, block: 0 })?
             }
             _ => false,
         })

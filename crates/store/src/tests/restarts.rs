@@ -158,7 +158,7 @@ fn a_directory_whose_identity_has_rotted_is_still_no_other_nodes_or_clusters() {
 
 /// A rebuild of the ledger counts a store for nothing while it is salvaging.
 #[test]
-fn a_stop_while_the_disk_is_timed_or_checked_leaves_nothing_to_set_aside() {
+fn a_stop_while_the_disk_is_timed_or_checked_leaves_no_store_salvaging() {
     for (kind, puts, steps) in
         KINDS.into_iter().flat_map(|kind| (0..24).map(move |it| (kind, it % 2, it / 2)))
     {
@@ -166,7 +166,6 @@ fn a_stop_while_the_disk_is_timed_or_checked_leaves_nothing_to_set_aside() {
             (Vec::from_iter((0..puts).map(|it| long_sliver(0, it))), disk_of(kind, 0));
         let store = Stepped::open(&disk);
         store.put_now(&all, Purpose::Upload);
-        let before = disk.state().blocks_used();
         let at = disk.state().steps + steps;
         disk.state().halt_at = Some(at);
         _ = store.1.lock().log.test_speed();
@@ -176,7 +175,6 @@ fn a_stop_while_the_disk_is_timed_or_checked_leaves_nothing_to_set_aside() {
         let store = Stepped::open(&disk);
         store.look_again_now(None);
         assert!(!store.is_salvaging(), "{kind:?} after {steps} steps");
-        assert!(kind == Hdd || disk.state().blocks_used() <= before + 1);
         assert_eq!(assert_truthful(&store, &all), all.len());
     }
 }
@@ -190,7 +188,8 @@ fn nor_do_the_stale_blocks_of_a_hard_disks_log() {
     for (count, one) in (1..).zip(all.chunks(1)) {
         store.put_now(one, Purpose::Upload);
         let restarted = Stepped::open(&disk.copy());
-        assert!(!restarted.has_set_aside());
+        restarted.look_again_now(None);
+        assert!(!restarted.is_salvaging());
         assert_eq!(assert_truthful(&restarted, &all), count);
     }
 }
@@ -214,4 +213,42 @@ fn marks_that_were_set_aside_do_not_come_back_after_a_rebuild() {
         (2..4).for_each(garble);
         assert_eq!(Stepped::open(&disk).high_water_mark(), mark);
     }
+}
+
+/// As a cache does that is behind.
+#[test]
+fn a_start_that_reads_a_filler_where_a_record_is_by_now_frees_nothing() {
+    for kind in KINDS {
+        let (all, disk) = ([long_sliver(0, 0)], disk_of(kind, 0));
+        let store = Stepped::open(&disk);
+        store.put_now(&all, Purpose::Upload);
+        let found = store.reader(Purpose::Control).find(Key::of(&all[0])).unwrap();
+        let filler =
+            crate::record::fillers(store.0.0.shared.salt, found.entry.record().unwrap(), 1);
+        drop(store);
+        let file = disk.open(&found.name.to_string(), false).unwrap();
+        let header = file.read(0, filler.len(), crate::Cache::Use).unwrap();
+        file.write(0, &[&filler]).unwrap();
+        let store = Stepped::open(&disk);
+        store.look_again_now(Some(Duration::from_secs(3600)));
+        file.write(0, &[&header]).unwrap();
+        store.look_again_now(None);
+        assert_eq!(assert_truthful(&store, &all), 1);
+    }
+}
+
+/// It was rehearsed, and the cluster has gone on with its own ledger.
+#[test]
+fn an_identity_file_is_not_outdated_by_a_rebuild_that_it_notes_itself() {
+    let disk = disk_of(Flash, 0);
+    let store = Stepped::open(&disk);
+    store.record_roots_checked(CommitNumber(1000)).unwrap();
+    store.record_high_water_mark(high_water_mark(9)).unwrap();
+    drop(store);
+    let garble =
+        |side| (0..600).for_each(|at| disk.state().rot(&format!("identity-{side}"), at, 90));
+    (0..2).for_each(garble);
+    drop(Stepped::open(&disk));
+    (2..4).for_each(garble);
+    assert_eq!(Stepped::open(&disk).high_water_mark(), Some(high_water_mark(9)));
 }
