@@ -61,7 +61,8 @@ IDs in one row are the same bug. Those like `store-2` come from the reviews of t
 | [twice-2](twice-2.md) | fixed | A refused request let a held-up one undo a master | `test_a_refused_request_lets_no_late_one_pass` | none |
 | [tries-1](tries-1.md) | fixed | A held-up `UploadPartCopy` replaced a later copy of another range | `test_nor_does_a_parts_copy_follow_that_of_another_range` | none |
 | [tries-2](tries-2.md), tools-8 | fixed | A new call with an old ID got 200, and was not carried out | `test_tries_with_no_number_take_effect_once` | such a call may fail, though it has taken effect |
-| [tries-3](tries-3.md) | fixed | A held-up try passed for timely after an outage of the ledger | `a_try_does_not_follow_its_retry_across_an_outage_or_a_rebuild` | coordinators whose clocks differ may cause a 503 |
+| [tries-3](tries-3.md) | fixed | A held-up try passed for timely after an outage of the ledger | `a_try_does_not_follow_its_retry_across_an_outage_or_a_rebuild` | see tries-7 |
+| [tries-7](tries-7.md) | fixed | One coordinator's wrong clock had plain S3 requests refused | `a_try_is_late_by_the_clusters_date_and_not_by_one_coordinators` | a field |
 | [tries-4](tries-4.md) | fixed | A held-up try followed its retry across a rebuild | `a_try_does_not_follow_its_retry_across_an_outage_or_a_rebuild` | after a rebuild a slow clock gets 503 for as long as it is slow by |
 | [tries-5](tries-5.md) | fixed | A held-up try followed a retry that had other metadata, or other keys | `test_nor_one_that_has_other_metadata` | a row for each key of a batch delete; gate-11's 503 is wider |
 | [tries-6](tries-6.md) | fixed | The retry of a part was confirmed on its first try's copy | `a_parts_retry_takes_the_place_of_a_copy_that_may_be_lost` | none |

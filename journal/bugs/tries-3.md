@@ -6,8 +6,8 @@
 
 **Cause.** Lateness was measured on the ledger's clock, for which any outage takes a second.
 
-**Fix.** It is measured on the coordinators' wall clocks too, and either is enough.
+**Fix.** It is measured by the date too, and either is enough.
 
 **Test.** `a_try_does_not_follow_its_retry_across_an_outage_or_a_rebuild`, `a_try_is_late_by_any_clock_even_if_the_ledgers_has_stood_still`.
 
-**Cost.** If coordinators' clocks differ by over 2 s, the second of two like requests from one second may get 503. And an outage is still hidden if a coordinator whose clock is slower by as much takes over.
+**Cost.** It first went by each coordinator's own clock, which caused [tries-7](tries-7.md).

@@ -224,8 +224,9 @@ impl Guard {
         Ok(())
     }
 
-    fn as_alike(&self, Signed { date, taken, signature, age }: Signed, left: Left) -> Alike {
-        let (issued, now) = (self.key.issued(), host::now().duration_since(UNIX_EPOCH));
+    fn as_alike(&self, Signed { date, taken, signature, age, came }: Signed, left: Left) -> Alike {
+        let now = came.and_then(|it| it.checked_add(taken)).unwrap_or_else(host::now);
+        let (issued, now) = (self.key.issued(), now.duration_since(UNIX_EPOCH));
         let came = [issued.saturating_sub(taken), issued, now.unwrap_or_default()];
         Alike { signed: date, came, left, old_signature: signature.filter(|_| age > LATE_AFTER) }
     }

@@ -31,7 +31,7 @@ impl Left {
 pub struct Alike {
     pub signed: SystemTime,
     /// When it came to its gateway, and to the ledger, by the ledger's clock. That stands still in an
-    /// outage, so the last is by a coordinator's.
+    /// outage, so the last is by the middle one of the cluster's clocks.
     pub came: [Duration; 3],
     /// By the last such request to be decided.
     pub left: Left,

@@ -73,8 +73,9 @@ pub fn note(client: &Arc<Client>, context: &RequestContext, request: Request) ->
         since: since.map(|since| since.unwrap_or(OLDEST)),
         attempt: attempt(headers),
         signed: s3::signed_at(headers).map(|date| {
-            let age = client.date().duration_since(date).unwrap_or_default();
-            Signed { date, taken: Duration::ZERO, signature, age }
+            let came = client.date();
+            let age = came.duration_since(date).unwrap_or_default();
+            Signed { date, taken: Duration::ZERO, signature, age, came: Some(came) }
         }),
         arrival: queued.unwrap_or_else(|| client.arrival()).into(),
     });

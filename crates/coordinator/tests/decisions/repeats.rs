@@ -17,6 +17,7 @@ on_both_databases!(
     a_call_that_was_held_up_passes_no_later_edit_even_one_that_changed_nothing,
     a_parts_retry_takes_the_place_of_a_copy_that_may_be_lost,
     a_signature_is_as_old_as_its_gateway_says_whatever_the_coordinators_clock,
+    a_try_is_late_by_the_clusters_date_and_not_by_one_coordinators,
     a_command_that_was_refused_stays_refused,
     a_revoked_token_gets_its_old_answers_and_changes_nothing_more,
     a_revoked_token_starts_no_change,
@@ -126,10 +127,25 @@ async fn a_parts_retry_takes_the_place_of_a_copy_that_may_be_lost(db: &Scratch) 
     }
 }
 
+async fn a_try_is_late_by_the_clusters_date_and_not_by_one_coordinators(db: &Scratch) {
+    let ([a, _], seconds) = (cluster(db, NEVER).await, std::time::Duration::from_secs);
+    let date = host::now();
+    let at = |after| {
+        let (none, came) = (seconds(0), Some(date + seconds(after)));
+        Some(Signed { date, taken: none, signature: None, age: none, came })
+    };
+    for (bytes, signed, is_refused) in [(1, at(0), false), (2, None, false), (1, at(10), true)] {
+        let mut edit = begin(&a, SetRepairRate { bytes_per_second: Some(bytes) }).await;
+        let order = Some(Order { signed, ..Order::since(edit.0) });
+        edit.2 = Some(Requester { token: None, order });
+        assert_eq!(a.ask(&edit).await.err(), is_refused.then_some(CatalogError::Overtaken));
+    }
+}
+
 async fn a_signature_is_as_old_as_its_gateway_says_whatever_the_coordinators_clock(db: &Scratch) {
     let ([a, _], seconds) = (cluster(db, NEVER).await, std::time::Duration::from_secs);
     let (date, signature) = (host::now() + seconds(3600), Some([1; 32]));
-    let old = Some(Signed { date, taken: seconds(0), signature, age: seconds(10) });
+    let old = Some(Signed { date, taken: seconds(0), signature, age: seconds(10), came: None });
     for (bytes, signed, is_refused) in [(1, old, false), (2, None, false), (1, old, true)] {
         let mut edit = begin(&a, SetRepairRate { bytes_per_second: Some(bytes) }).await;
         let order = Some(Order { signed, ..Order::since(edit.0) });

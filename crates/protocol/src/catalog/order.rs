@@ -85,6 +85,9 @@ pub struct Signed {
     /// How old it was when it came, by the middle one of the cluster's clocks.
     #[serde(default)]
     pub age: Duration,
+    /// When it came, by that clock.
+    #[serde(default)]
+    pub came: Option<SystemTime>,
 }
 
 impl Order {
