@@ -12,6 +12,7 @@ IDs in one row are the same bug. Those like `store-2` come from the reviews of t
 | | | **Open, with a script in [repros](../../repros) that is expected to show it** | | |
 | [tools-1](tools-1.md) | open | Of two overlapping syncs the slower leaves the old file under the newer one's date | `scripts/repros tools-1` | each fix breaks a promise |
 | [order-6](order-6.md) | open | A proxy's copy of a conditional request fails all its call's tries with 503 | `scripts/repros order-6` | a fix could confirm what was not done |
+| [fourth-8](fourth-8.md) | open | A second rebuild from a later backup retires the nodes that have turned up, and fills the rest | `scripts/repros fourth-8` | no fix was tried |
 | [ruin-4](ruin-4.md) | open | Flash that has lost its log and its slice files never heals if it is over half full | `scripts/repros ruin-4` | a fix caused ruin-6, and was undone |
 | | | **Open, with a test that is expected to fail** | | |
 | [net-5b](net-5b.md) | open | A link that drops large packets still makes a very short change late | `a_link_that_drops_large_packets_makes_no_short_change_late` | a fix saved 2 s of 3.5 |
@@ -63,6 +64,8 @@ IDs in one row are the same bug. Those like `store-2` come from the reviews of t
 | [tries-2](tries-2.md), tools-8 | fixed | A new call with an old ID got 200, and was not carried out | `test_tries_with_no_number_take_effect_once` | such a call may fail, though it has taken effect |
 | [tries-3](tries-3.md) | fixed | A held-up try passed for timely after an outage of the ledger | `a_try_does_not_follow_its_retry_across_an_outage_or_a_rebuild` | see tries-7 |
 | [tries-7](tries-7.md) | fixed | One coordinator's wrong clock had plain S3 requests refused | `a_try_is_late_by_the_clusters_date_and_not_by_one_coordinators` | a field |
+| [fourth-1](fourth-1.md) to 4 | fixed | Four more ways in which MinIO's tries were misjudged | `a_try_that_is_slow_to_come_follows_no_other_tokens_edit_of_its_date` | a field |
+| [fourth-6](fourth-6.md) | fixed | rclone took a lost object for the folder of its name | `scripts/repros fourth-6` | that folder gets 503 |
 | [tries-4](tries-4.md) | fixed | A held-up try followed its retry across a rebuild | `a_try_does_not_follow_its_retry_across_an_outage_or_a_rebuild` | after a rebuild a slow clock gets 503 for as long as it is slow by |
 | [tries-5](tries-5.md) | fixed | A held-up try followed a retry that had other metadata, or other keys | `test_nor_one_that_has_other_metadata` | a row for each key of a batch delete; gate-11's 503 is wider |
 | [tries-6](tries-6.md) | fixed | The retry of a part was confirmed on its first try's copy | `a_parts_retry_takes_the_place_of_a_copy_that_may_be_lost` | none |

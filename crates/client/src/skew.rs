@@ -81,6 +81,11 @@ impl Client {
     pub fn date(&self) -> SystemTime {
         self.skew.correct(host::now())
     }
+
+    /// The same or the nodes', if that is later: a gateway and a coordinator may share a slow clock.
+    pub fn latest_date(&self) -> SystemTime {
+        now(&self.skew.nodes).map_or(self.date(), |nodes| nodes.max(self.date()))
+    }
 }
 
 #[cfg(test)]

@@ -84,15 +84,17 @@ struct Edited {
     serial: u32,
     #[serde(default)]
     signed: Option<SystemTime>,
+    #[serde(default)]
+    token: Option<TokenHash>,
 }
 
 impl Edited {
-    fn after(last: Option<Edited>, signed: Option<SystemTime>) -> Edited {
+    fn after(last: Option<Edited>, signed: Option<SystemTime>, token: Option<TokenHash>) -> Edited {
         let now = host::now().duration_since(UNIX_EPOCH).unwrap_or_default();
         let (seconds, serial) = last.map_or((now.as_secs(), now.subsec_nanos()), |last| {
             (last.seconds, last.serial.wrapping_add(1))
         });
-        Edited { seconds, serial, signed }
+        Edited { seconds, serial, signed, token }
     }
 }
 
@@ -212,7 +214,10 @@ impl Guard {
         for &note in &self.subjects.edited {
             let is_read = self.subjects.undone.contains(&note);
             let last = if is_read { txn.noted::<Edited>(note).await? } else { None };
-            txn.note(note, &Edited::after(last, self.signed.map(|it| it.date)));
+            txn.note(
+                note,
+                &Edited::after(last, self.signed.map(|it| it.date), self.requester.token),
+            );
         }
         let Some(signed) = self.signed else { return Ok(()) };
         for Likeness { note, subjects } in &self.alike {
@@ -228,7 +233,8 @@ impl Guard {
         let now = came.and_then(|it| it.checked_add(taken)).unwrap_or_else(host::now);
         let (issued, now) = (self.key.issued(), now.duration_since(UNIX_EPOCH));
         let came = [issued.saturating_sub(taken), issued, now.unwrap_or_default()];
-        Alike { signed: date, came, left, old_signature: signature.filter(|_| age > LATE_AFTER) }
+        let old_signature = signature.filter(|_| age.saturating_add(taken) > LATE_AFTER);
+        Alike { signed: date, came, left, old_signature }
     }
 
     /// With these subjects as they are now.
@@ -249,7 +255,8 @@ impl Guard {
             let mut this = self.as_alike(signed, self.left(txn, subjects).await?);
             // A slow clock's signatures are all old, and are the same within a second. Then so are
             // the dates of what comes between them.
-            if !has_fresh_edit_of_another_date(txn, subjects, signed.date).await? {
+            let ours = (Some(signed.date), self.requester.token);
+            if !has_fresh_edit_by_another(txn, subjects, ours, last.came[1]).await? {
                 this.old_signature = None;
             }
             if last.may_have_retried(this) {
@@ -257,7 +264,8 @@ impl Guard {
             }
         }
         // A rebuild has forgotten those notes, so the client's clock has to be believed.
-        let age = signed.age.saturating_add(signed.taken);
+        let age = signed.came.map(|it| it.duration_since(signed.date).unwrap_or_default());
+        let age = age.unwrap_or(signed.age).saturating_add(signed.taken);
         let rebuilt = txn.noted::<Duration>(Note::of_rebuild()).await?;
         Ok(rebuilt.is_some_and(|at| age > txn.now().saturating_sub(at) + LATE_AFTER))
     }
@@ -281,14 +289,17 @@ impl Guard {
     }
 }
 
-async fn has_fresh_edit_of_another_date(
+async fn has_fresh_edit_by_another(
     txn: &mut Txn,
     subjects: &[Note],
-    date: SystemTime,
+    ours: (Option<SystemTime>, Option<TokenHash>),
+    since: Duration,
 ) -> Result<bool> {
-    let lately = txn.now().saturating_sub(2 * LATE_AFTER);
+    let since = since.saturating_sub(Duration::from_millis(1));
+    let lately = txn.now().saturating_sub(2 * LATE_AFTER).max(since);
     for &note in subjects {
-        let is_another = txn.noted::<Edited>(note).await?.is_some_and(|it| it.signed != Some(date));
+        let is_another =
+            txn.noted::<Edited>(note).await?.is_some_and(|it| (it.signed, it.token) != ours);
         if is_another && txn.was_noted_after(note, lately).await? {
             return Ok(true);
         }

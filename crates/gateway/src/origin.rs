@@ -73,9 +73,8 @@ pub fn note(client: &Arc<Client>, context: &RequestContext, request: Request) ->
         since: since.map(|since| since.unwrap_or(OLDEST)),
         attempt: attempt(headers),
         signed: s3::signed_at(headers).map(|date| {
-            let came = client.date();
-            let age = came.duration_since(date).unwrap_or_default();
-            Signed { date, taken: Duration::ZERO, signature, age, came: Some(came) }
+            let age = client.latest_date().duration_since(date).unwrap_or_default();
+            Signed { date, taken: Duration::ZERO, signature, age, came: Some(client.date()) }
         }),
         arrival: queued.unwrap_or_else(|| client.arrival()).into(),
     });

@@ -123,7 +123,7 @@ impl Archive {
     /// that if it were shown as different. So only a rescue, which has no copy yet, gets the last.
     async fn objects(&self, listing: &Listing, request: &Extensions) -> Result<Page<Listed>> {
         let page = listing.fit(self.client.ask(&ListObjects(listing.walk.clone())).await?);
-        if page.entries.is_empty() {
+        if page.entries.is_empty() || request.get::<Rescue>().is_none() {
             self.check_is_no_lost_object(&listing.walk).await?;
         }
         let blobs = || page.entries.iter().filter_map(|(key, it)| Some((key, it.as_ref()?.blob)));

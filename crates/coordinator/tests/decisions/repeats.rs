@@ -18,6 +18,7 @@ on_both_databases!(
     a_parts_retry_takes_the_place_of_a_copy_that_may_be_lost,
     a_signature_is_as_old_as_its_gateway_says_whatever_the_coordinators_clock,
     a_try_is_late_by_the_clusters_date_and_not_by_one_coordinators,
+    a_try_that_is_slow_to_come_follows_no_other_tokens_edit_of_its_date,
     a_command_that_was_refused_stays_refused,
     a_revoked_token_gets_its_old_answers_and_changes_nothing_more,
     a_revoked_token_starts_no_change,
@@ -139,6 +140,23 @@ async fn a_try_is_late_by_the_clusters_date_and_not_by_one_coordinators(db: &Scr
         let order = Some(Order { signed, ..Order::since(edit.0) });
         edit.2 = Some(Requester { token: None, order });
         assert_eq!(a.ask(&edit).await.err(), is_refused.then_some(CatalogError::Overtaken));
+    }
+}
+
+async fn a_try_that_is_slow_to_come_follows_no_other_tokens_edit_of_its_date(db: &Scratch) {
+    let ([a, _], seconds) = (cluster(db, NEVER).await, std::time::Duration::from_secs);
+    let (date, none) = (host::now(), seconds(0));
+    let signed = |signature, taken| {
+        Some(Signed { date, taken, signature: Some([signature; 32]), age: none, came: None })
+    };
+    let (hash, grant) = (TokenHash::of("ada"), Grant { name: "ada".into(), role: Role::Admin });
+    a.ask(&Idempotent::new(GrantToken::new(hash, grant))).await.unwrap();
+    let tries = [(1, signed(1, seconds(3)), None), (2, signed(2, none), Some(hash))];
+    for (nth, (bytes, signed, token)) in tries.into_iter().chain([tries[0]]).enumerate() {
+        let mut edit = begin(&a, SetRepairRate { bytes_per_second: Some(bytes) }).await;
+        let order = Some(Order { signed, ..Order::since(edit.0) });
+        edit.2 = Some(Requester { token, order });
+        assert_eq!(a.ask(&edit).await.err(), (nth == 2).then_some(CatalogError::Overtaken));
     }
 }
 

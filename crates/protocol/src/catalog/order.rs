@@ -82,10 +82,10 @@ pub struct Signed {
     /// A hash of the signature, which some clients send again with each try.
     #[serde(default)]
     pub signature: Option<[u8; 32]>,
-    /// How old it was when it came, by the middle one of the cluster's clocks.
+    /// How old it was when it came, by the middle one of the cluster's clocks or by the nodes', if that is more.
     #[serde(default)]
     pub age: Duration,
-    /// When it came, by that clock.
+    /// When it came, by the middle one.
     #[serde(default)]
     pub came: Option<SystemTime>,
 }
@@ -418,6 +418,7 @@ impl About for CancelFsck {
 
 /// Earlier versions have an `Option<TokenHash>` here, which is encoded as the first two are.
 #[derive(Serialize, Deserialize)]
+#[expect(clippy::large_enum_variant, reason = "it lives only while a call is encoded")]
 enum Encoded {
     Nobody,
     Token(TokenHash),
