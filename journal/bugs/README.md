@@ -14,6 +14,7 @@ IDs in one row are the same bug. Those like `store-2` come from the reviews of t
 | [order-6](order-6.md) | open | A proxy's copy of a conditional request fails all its call's tries with 503 | `scripts/repros order-6` | a fix could confirm what was not done |
 | [fourth-8](fourth-8.md) | open | A second rebuild from a later backup retires the nodes that have turned up, and fills the rest | `scripts/repros fourth-8` | no fix was tried |
 | [fourth-7](fourth-7.md) | open | After a gateway's pause a fresh edit can get a needless 503 | `scripts/repros fourth-7` | no fix was tried |
+| [fourth-3b](fourth-3b.md) | open | After a rebuild one fast machine can refuse every signed S3 write | `scripts/repros fourth-3b` | no fix was tried |
 | [ruin-4](ruin-4.md) | open | Flash that has lost its log and its slice files never heals if it is over half full | `scripts/repros ruin-4` | a fix caused ruin-6, and was undone |
 | | | **Open, with a test that is expected to fail** | | |
 | [net-5b](net-5b.md) | open | A link that drops large packets still makes a very short change late | `a_link_that_drops_large_packets_makes_no_short_change_late` | a fix saved 2 s of 3.5 |

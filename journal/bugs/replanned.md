@@ -12,3 +12,5 @@ The drill gives its plan's bound and one second, and plans again if that is refu
 **Test.** `a_change_with_a_longer_bound_than_was_agreed_to_does_not_begin`, `unknown_names_too_many_leavers_and_a_second_change`.
 
 **Cost.** A field in the command, which an older coordinator ignores, and one in the answer.
+
+`a_drill_catches_a_lying_program` lies about the plan, so its liar now also leaves `--max-bound` out. What it must be caught for is unchanged.

@@ -42,6 +42,7 @@ fn a_drill_catches_a_lying_program() {
         r#"#!/bin/sh
         case "$1 $2" in
         "epoch plan") {SHARDTIDE} "$@" | sed 's/"bound_seconds":[0-9.]*/"bound_seconds":0.01/' ;;
+        "epoch advance") exec {SHARDTIDE} $(echo "$@" | sed 's/--max-bound [0-9]*ms//') ;;
         "status "*) said=$({SHARDTIDE} "$@") && echo "$said" | sed 's/"retiring"/"retired"/g
             s/"margin_shards":/&10/; s/"unready_slices":0/"unready_slices":1/g' ;;
         "verify "*) ;;
