@@ -25,3 +25,5 @@ came short of a block. Headers of the log that lie within 32 KB of each other sh
 Drill 6 of `six_drills_keep_every_promise` was late for a [like reason](small-reads.md), and drill 4 [for one of its own](replanned.md).
 
 `scripts/test` now runs the suites that only compute side by side, before the clusters.
+
+They were tried side by side, on a machine that was also building. Two failed: an upload took 11 s, and an `fsck` was not clean in 90 s. So they still run one at a time.
