@@ -112,15 +112,29 @@ pub fn plan(
                 .unwrap_or(Unplannable::TooFewTakers),
         });
     };
-    // Whether bytes fit is not searched in full. So where space has raised the limit, a better plan
+    // Whether bytes fit is not searched in full. So where space has had a say, a better plan
     // may be in reach from this one, and the next change would move slices for it.
     for _ in 0..MOST_REPLANS {
-        match (nth > 0).then(|| first_that_fits(&placed(&holders, volumes))) {
+        let is_tight = nth > 0 || has_a_full_node(candidates, &holders, volumes);
+        match is_tight.then(|| first_that_fits(&placed(&holders, volumes))) {
             Some(Some(next)) if next.1 != holders => (nth, holders) = next,
             _ => break,
         }
     }
     Ok(holders)
+}
+
+/// Whether one more slice would leave any node crowded.
+fn has_a_full_node(nodes: &[Candidate], holders: &[Vec<NodeId>], volumes: &[Placement]) -> bool {
+    let mut stored = BTreeMap::<NodeId, f64>::new();
+    for (holders, volume) in holders.iter().zip(volumes) {
+        holders.iter().for_each(|&it| *stored.entry(it).or_default() += volume.slice_bytes as f64);
+    }
+    let largest = volumes.iter().map(|volume| volume.slice_bytes).max().unwrap_or(0) as f64;
+    let is_full = |node: &Candidate| {
+        stored.get(&node.id).unwrap_or(&0.0) + largest > CROWDED * node.capacity as f64
+    };
+    nodes.iter().any(is_full)
 }
 
 /// The volumes as they would be with these holders.
