@@ -14,3 +14,5 @@ The drill gives its plan's bound and one second, and plans again if that is refu
 **Cost.** A field in the command, which an older coordinator ignores, and one in the answer.
 
 `a_drill_catches_a_lying_program` lies about the plan, so its liar now also leaves `--max-bound` out. What it must be caught for is unchanged.
+
+A drill first allowed the advance 1 s more than the plan. At a low repair rate uploads added more than that at every try, which failed `a_listing_in_pages_skips_and_repeats_no_name`. It now allows a quarter more, and still judges by the plan.

@@ -29,9 +29,9 @@ const LOOK_EVERY: Duration = Duration::from_millis(100);
 /// How long a run waits for what should have happened long before.
 const TIMEOUT: Duration = Duration::from_secs(60);
 
-/// Seconds that uploads may add to a bound between the plan and the advance. The judge goes by the
-/// plan's all the same.
-const BOUND_DRIFT: f64 = 1.0;
+/// By how much uploads may multiply a bound between the plan and the advance: at a low repair rate
+/// each adds seconds. The judge goes by the plan's all the same.
+const BOUND_DRIFT: f64 = 1.25;
 /// For one change. A node's health changes only now and then, so any more show a bound that wavers.
 const MOST_REPLANS: usize = 3;
 const OVER_BOUND: &str = "which is over --max-bound";
@@ -121,7 +121,7 @@ impl Run {
         let from = self.operator.status()?.epoch;
         let (epoch, mut bound_seconds) = (from + 1, self.operator.plan()?.bound_seconds);
         for replans in 0.. {
-            let most = format!("{}ms", (1000.0 * (bound_seconds + BOUND_DRIFT)) as u64);
+            let most = format!("{}ms", (1000.0 * bound_seconds * BOUND_DRIFT) as u64);
             let advance = ["epoch", "advance", "--from", &from.to_string(), "--max-bound", &most];
             match self.operator.command(&[&advance, flags].concat()) {
                 Ok(_) => break,
