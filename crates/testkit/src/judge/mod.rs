@@ -139,6 +139,15 @@ impl Verdict {
         broken.map(|(promise, _)| *promise).collect()
     }
 
+    /// A line for each broken promise, with its first violation. A test that fails begins with
+    /// these, since `scripts/test` repeats only the first lines.
+    pub fn breaches(&self) -> String {
+        let line = |(promise, Findings { violations, .. }): (&Promise, &Findings)| {
+            Some(format!("broke {promise:?} ({}): {}\n", violations.len(), violations.first()?))
+        };
+        self.promises.iter().filter_map(line).collect()
+    }
+
     fn expect(&mut self, promise: Promise, kept: bool, otherwise: impl FnOnce() -> String) {
         let findings = self.promises.entry(promise).or_default();
         findings.checks += 1;

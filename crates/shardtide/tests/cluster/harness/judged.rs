@@ -232,7 +232,7 @@ impl Judged {
             let path = format!("{}/{name}.jsonl", env!("CARGO_TARGET_TMPDIR"));
             let lines = events.iter().map(|event| serde_json::to_string(event).unwrap() + "\n");
             fs::write(&path, lines.collect::<String>()).unwrap();
-            panic!("the history is in {path}\n{verdict}");
+            panic!("{}the history is in {path}\n{verdict}", verdict.breaches());
         }
         let is_audit = |op: &&Operation| {
             op.effort == Effort::Audit && matches!(op.request, Request::Read { .. })
