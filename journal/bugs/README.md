@@ -29,6 +29,7 @@ IDs in one row are the same bug. Those like `store-2` come from the reviews of t
 | [C7](C7.md) | open for sums | By arithmetic, a storm on the grid asks more seeks of hard disks than the bound has | `the_bound_has_time_for_a_hard_disks_seeks_in_a_storm_on_the_grid` | decodes read 2 MB at a time |
 | [E8](E8.md) | open | On many small nodes repair's traffic passes 1.25 times | `a_rebuild_from_many_small_helpers_takes_little_more_traffic_than_its_size` | a fix was not enough |
 | [D10](D10.md) | open | A full node whose reserve another program has drained can't delete | `a_full_disk_whose_reserve_has_been_drained_can_still_be_emptied` | a fix failed the store's soak test; freeing a few blocks ends it |
+| [fill-2](fill-2.md) | open | A hard disk that is little larger than its log is fuller than it shows | `so_is_a_hard_disk_that_is_little_larger_than_its_log` | counting the log would stop an emptied fleet's uploads |
 | [recovery-2d](recovery-2d.md) | open in part | A rebuild within f is refused if the ledger was lost just after a switch that added a volume, or twice before a node's first memo. Fixed for a finish and for a rebuild | `the_first_holders_of_a_new_volume_are_not_missing_before_they_have_heard_of_it` | none |
 | | | **Fixed: lost or denied data** | | |
 | [manual-5](manual-5.md) | fixed | A rebuild gave a blob a rotten copy, and let the sound one expire | `of_two_copies_a_blob_gets_one_that_can_be_read` | a rebuild reads duplicated content |
@@ -206,6 +207,7 @@ IDs in one row are the same bug. Those like `store-2` come from the reviews of t
 | [A9](A9.md) | fixed | An upload was certified though its beginning was lost | `an_upload_whose_beginning_is_lost_is_not_certified_though_the_margin_is_whole` | a round for uploads of several stripes |
 | [D9b](D9b.md) | fixed | A node that a rebuild left out could join once its identity had rotted | `a_node_that_a_rebuild_left_out_stays_out_though_it_has_lost_its_mark` | a field in checkpoints and in `Join` |
 | | | **Fixed: wrong answers** | | |
+| [words-1b](words-1b.md) | fixed | A disk that failed every read could first pass for one that takes no writes | `a_page_that_fails_because_the_disk_gives_nothing_counts_as_a_failed_read` | a read after a failure |
 | [small-retire](small-retire.md) | fixed | `retire` underestimated a fleet of small blobs | `a_plan_allows_for_the_padding_of_small_blobs` | such a plan errs high |
 | [swapped](swapped.md) | fixed | `fsck` passed a rotten copy that had taken a directory's place during the job | `nothing_has_been_read_of_a_copy_that_takes_a_directorys_place` | a field in each scrub record |
 | [scrub-age](scrub-age.md) | fixed | A scrub whose reads were refused counted as recent | `a_scrub_whose_reads_were_refused_does_not_count_as_recent` | none |
@@ -280,6 +282,7 @@ IDs in one row are the same bug. Those like `store-2` come from the reviews of t
 | [security-11](security-11.md), F3 | fixed | Stored pages ran scripts | `test_a_stored_page_is_served_in_a_sandbox` | a video waits for the play button |
 | [security-12](security-12.md) | fixed | A new join secret locked a fleet out of its ledger | `the_ledger_has_tls_and_a_password_that_outlasts_a_change_of_the_join_secret` | one more file |
 | | | **Fixed: hangs, refusals and waste** | | |
+| [lock-1](lock-1.md) | fixed | A store that had been closed stayed locked while a child process was starting | `a_copy_of_its_descriptor_keeps_no_closed_directory_locked` | none |
 | [latin1](latin1.md) | fixed | In a database that isn't UTF-8, an odd name for a token failed a whole transaction | `a_name_that_the_database_cannot_store_is_refused_and_fails_no_transaction` | such names are refused |
 | [plan-3](plan-3.md) | fixed | handoff-3's fix refused a retirement just after a growth | `copies_that_have_just_been_released_are_not_planned_for` | none |
 | [life-4](life-4.md), [s3-10](s3-10.md) | fixed | At 80% full, uploads in parts that had begun were cut off | `near_the_mark_no_healthy_node_may_leave_and_past_it_begun_uploads_go_on` | they can use half of repair's room |

@@ -32,4 +32,5 @@ By reading, unless a test is named.
 | a restart with no free inode can't delete | it became [disks-6](disks-6.md) |
 | a disk that has gone read-only can't be started | left. It counts against f, and a copy of its directory can be |
 | stale blocks of a recycled `wal-N` make a start slow | left. That is at most a minute, and no promise is broken |
+| a plain restart warns that "log-N begins with zeros" | deletions had emptied it since the last checkpoint. A start can't tell that from harm, so it still checks the entries, but warns only if a sliver is gone |
 | a verdict of "lost" outlives the doubts that led to it | left, and not run. It lasts at most 10 minutes |

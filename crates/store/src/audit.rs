@@ -248,10 +248,16 @@ impl Writer {
             let start = end_of_known_zeros(&self.shared, name);
             match blank::end_of_zeros(&self.shared.data_dir, name, start)? {
                 Some(end) if end <= start => return Ok(()),
-                Some(end) => _ = self.audit.zeros.insert(segment, start..end),
-                None => _ = self.audit.short.insert(segment, 0),
+                Some(end) => {
+                    tracing::warn!("{name} begins with zeros");
+                    self.audit.zeros.insert(segment, start..end);
+                }
+                // Removals leave it so until a checkpoint. If any sliver is gone, the audit warns.
+                None => {
+                    tracing::info!("{name} is empty; checking that no sliver was in it");
+                    self.audit.short.insert(segment, 0);
+                }
             }
-            tracing::warn!("{name} begins with zeros");
             self.audit.add(self.shared.index.read().partitions(), Depth::File);
             return Ok(());
         }

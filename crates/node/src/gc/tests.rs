@@ -186,3 +186,23 @@ async fn a_disk_of_small_slivers_is_as_full_as_its_file_system_says() {
     assert_fill(1_600_000, false, 0.94).await;
     assert_fill(1 << 30, true, 0.25).await;
 }
+
+#[tokio::test]
+async fn so_is_a_hard_disk_that_is_little_larger_than_its_log() {
+    let disk = MemoryDisk::new(0);
+    disk.state().room = 4000;
+    disk.state().limits = Limits { commit_interval: Duration::ZERO, ..Limits::HDD };
+    let (store, Slice { volume, shard }) = (Store::open(disk.clone(), "node").unwrap(), SLICES[0]);
+    for nth in 0..3000 {
+        let id = StripeId { volume, number: Extent(nth / 3).stripe((nth % 3) as u8) };
+        let stripe = Stripe { id, root: Root([1; 32]), data_len: 1, manifest_len: 0 };
+        let sliver = Sliver { stripe, shard, axis: Axis::Primary, bytes: vec![7; 500].into() };
+        store.put(vec![sliver], Purpose::Upload).await.unwrap();
+    }
+    let gc = GarbageCollector::new(store.clone(), Threads::new(), 1 << 30);
+    *gc.overhead.lock() = store.overhead().unwrap();
+    let (fill, used) = (gc.space().unwrap().fill(), disk.state().blocks_used() as f64 / 4000.0);
+    testkit::known_bug::expect_failure("fill-2", "full, and not", || {
+        assert!((fill - used).abs() < 0.03, "it is {fill} full, and not {used}")
+    });
+}

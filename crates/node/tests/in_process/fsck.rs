@@ -146,7 +146,13 @@ async fn a_sound_node_passes_while_too_few_others_are_up_to_vouch() {
 
 #[tokio::test(flavor = "multi_thread", worker_threads = 2)]
 async fn nothing_has_been_read_of_a_copy_that_takes_a_directorys_place() {
-    let (mut fleet, _) = with_a_blob().await;
+    let (mut fleet, first) = with_a_blob().await;
+    // The disk's own check reads a sliver every ten seconds, which is little beside all of these.
+    let mut ids = vec![first];
+    for byte in 8..24 {
+        ids.push(save(&fleet.client, vec![byte; 100_000]).await);
+    }
+    while !fsck(&fleet, FsckScope::Everything).await.has_passed() {}
     for is_swapped in [false, true] {
         let since = now(&fleet).await;
         scrub(&fleet, since).await;
@@ -154,7 +160,12 @@ async fn nothing_has_been_read_of_a_copy_that_takes_a_directorys_place() {
         disk.state().fingerprint += u64::from(is_swapped);
         fleet.start(0, disk).await;
         scrub(&fleet, since).await;
-        // Not by the bytes read, since the disk's own check reads a sliver now and then.
+        for &id in &ids {
+            check(&fleet, id, since).await;
+        }
+        let stats = fleet.nodes[0].store.stats();
+        let (read, all) = (stats.read_bytes(protocol::Purpose::Scrub), stats.stored_bytes);
+        assert!(if is_swapped { read >= all } else { read < all / 2 }, "{read} of {all}");
         assert_eq!(metric(&fleet, "scrubs_total") > 0.0, is_swapped);
     }
 }

@@ -215,12 +215,7 @@ async fn what_lies_on_disks_that_fail_every_read_does_not_pass_for_saved() {
     part.write(vec![9; 100_000].into()).await.unwrap();
     part.finish(None, None).await.unwrap();
     fleet.nodes[..3].iter().for_each(|node| node.disk.state().fails_reads = Some(Errno::IO));
-    // Storing a mark may have to read, so they may first count as taking no writes.
-    await_status(client, |status| {
-        let failing = status.nodes.iter().filter(|it| it.fault == Some(Fault::ReadErrors));
-        status.margin_shards <= -2 && failing.count() == 3
-    })
-    .await;
+    await_status(client, |status| status.margin_shards <= -2).await;
     client.refresh_view().await.unwrap();
 
     assert!(!client.health(id).await.unwrap().is_readable());

@@ -142,3 +142,22 @@ async fn a_file_that_cannot_be_read_expires_only_after_the_wait() {
         assert_eq!(listed(&store), (first..5).collect());
     }
 }
+
+#[test]
+fn a_page_that_fails_because_the_disk_gives_nothing_counts_as_a_failed_read() {
+    let disk = disk_of(Flash, 0);
+    let store = Stepped::open(&disk);
+    disk.state().fails_writes = true;
+    store.add_edits(page(0, 100)).unwrap_err();
+    assert_eq!(store.stats().read_errors, 0);
+    disk.state().fails_writes = false;
+    store.add_edits(page(0, 100)).unwrap();
+    drop(store);
+
+    let store = Stepped::open(&disk);
+    disk.state().fails_reads = Some(rustix::io::Errno::IO);
+    store.add_edits(page(1, 100)).unwrap_err();
+    assert_eq!(store.stats().read_errors, 1);
+    assert!(store.list_edits(Place::default(), Purpose::Control).is_err());
+    assert_eq!(store.stats().read_errors, 2);
+}

@@ -1,6 +1,7 @@
 //! What a store still knows of its damage when it starts.
 
 use super::*;
+use crate::aside::Remnant;
 
 /// A previous holder counts against f by this alone: it compares no kept slice with the live set.
 #[test]
@@ -166,6 +167,7 @@ fn a_stop_while_the_disk_is_timed_or_checked_leaves_no_store_salvaging() {
             (Vec::from_iter((0..puts).map(|it| long_sliver(0, it))), disk_of(kind, 0));
         let store = Stepped::open(&disk);
         store.put_now(&all, Purpose::Upload);
+        let before = disk.state().blocks_used();
         let at = disk.state().steps + steps;
         disk.state().halt_at = Some(at);
         _ = store.1.lock().log.test_speed();
@@ -175,6 +177,11 @@ fn a_stop_while_the_disk_is_timed_or_checked_leaves_no_store_salvaging() {
         let store = Stepped::open(&disk);
         store.look_again_now(None);
         assert!(!store.is_salvaging(), "{kind:?} after {steps} steps");
+        assert_eq!(assert_truthful(&store, &all), all.len());
+        // Fillers are kept for the wait, and no longer.
+        store.look_again_now(Some(Duration::ZERO));
+        assert!(!store.has_set_aside(), "{kind:?} after {steps} steps");
+        assert!(kind == Hdd || disk.state().blocks_used() <= before + 1, "after {steps} steps");
         assert_eq!(assert_truthful(&store, &all), all.len());
     }
 }
@@ -190,6 +197,16 @@ fn nor_do_the_stale_blocks_of_a_hard_disks_log() {
         let restarted = Stepped::open(&disk.copy());
         restarted.look_again_now(None);
         assert!(!restarted.is_salvaging());
+        assert_eq!(assert_truthful(&restarted, &all), count);
+        // Nothing but what lies beyond the log's end is set aside, and only for the wait.
+        let (end, aside) = (store.1.lock().log.end(), restarted.0.0.shared.aside.lock().all());
+        let is_stale = |it: &Remnant| {
+            matches!(*it, Remnant::Blocks { segment, start, .. }
+                if (segment, start) == (end.segment, end.offset()))
+        };
+        assert!(aside.iter().all(is_stale), "{aside:?} with the end at {end:?}");
+        restarted.look_again_now(Some(Duration::ZERO));
+        assert!(!restarted.has_set_aside());
         assert_eq!(assert_truthful(&restarted, &all), count);
     }
 }
