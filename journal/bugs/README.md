@@ -12,7 +12,6 @@ IDs in one row are the same bug. Those like `store-2` come from the reviews of t
 | | | **Open, with a script in [repros](../../repros) that is expected to show it** | | |
 | [tools-1](tools-1.md) | open | Of two overlapping syncs the slower leaves the old file under the newer one's date | `scripts/repros tools-1` | each fix breaks a promise |
 | [order-6](order-6.md) | open | A proxy's copy of a conditional request fails all its call's tries with 503 | `scripts/repros order-6` | a fix could confirm what was not done |
-| [fourth-8](fourth-8.md) | open | A second rebuild from a later backup retires the nodes that have turned up, and fills the rest | `scripts/repros fourth-8` | no fix was tried |
 | [fourth-7](fourth-7.md) | open | After a gateway's pause a fresh edit can get a needless 503 | `scripts/repros fourth-7` | no fix was tried |
 | [fourth-3b](fourth-3b.md) | open | After a rebuild one fast machine can refuse every signed S3 write | `scripts/repros fourth-3b` | no fix was tried |
 | [ruin-4](ruin-4.md) | open | Flash that has lost its log and its slice files never heals if it is over half full | `scripts/repros ruin-4` | a fix caused ruin-6, and was undone |
@@ -137,10 +136,13 @@ IDs in one row are the same bug. Those like `store-2` come from the reviews of t
 | [manual-7](manual-7.md) | fixed | A rebuild that started over had dropped the backup's tokens | the same | none |
 | [third-1](third-1.md) | fixed | A later rebuild ended the week that an earlier one had promised | `what_one_rebuild_may_have_missed_is_spared_however_far_off_and_by_the_next_too` | the week begins anew |
 | [third-3](third-3.md) | fixed | A rebuild that saw nothing spared too little, and leased the same numbers again | `what_one_rebuild_may_have_missed_is_spared_however_far_off_and_by_the_next_too` | it skips 1.6 million blocks |
-| [third-4](third-4.md) | fixed | Nodes that were dead when they retired got shards, if the backup no longer had them | `nor_does_a_dead_one_that_the_backup_has_gone_on_without_get_any` | none |
-| [third-6](third-6.md) | fixed | A repair rate that had once been right kept every coordinator down | `a_coordinator_refuses_a_file_whose_settings_are_not_its_ledgers` | it then only warns |
+| [third-4](third-4.md) | fixed | Nodes that were dead when they retired got shards, if the backup no longer had them | `nor_does_a_dead_one_that_the_backup_has_gone_on_without_get_any` | a node that was only left out may need `retire --undo` |
+| [third-6](third-6.md) | fixed | A repair rate that had once been right kept every coordinator down | `a_coordinator_refuses_a_file_whose_settings_are_not_its_ledgers` | see third-6b |
+| [third-6b](third-6b.md) | fixed | Once a command had changed the repair rate, any other in a coordinator's file only warned | `a_coordinator_refuses_a_file_whose_settings_are_not_its_ledgers` | a rate that a command has replaced stays so |
 | [third-7](third-7.md) | fixed | An upgrade undid the repair rate of a ledger that had once been rebuilt | `after_a_rebuild_with_no_backup_the_first_coordinator_is_obeyed_and_another_refused` | none |
 | [fourth-5](fourth-5.md) | fixed | Expired edits were replayed if the oldest row that was left had no edit | `with_no_backup_no_row_is_replayed_whose_undoing_may_have_expired` | none |
+| [fourth-5b](fourth-5b.md) | fixed | So they were if it listed tokens, or if nothing had been edited for a month | `rows_before_a_gap_expire_in_a_quiet_cluster_too` | a field in each row |
+| [fourth-8](fourth-8.md) | fixed | A second rebuild from a later backup retired the nodes that had turned up, and filled the rest | `the_operator_is_asked_if_most_nodes_may_have_retired_or_the_others_would_be_full` | it asks for `--retired` |
 | [twice-4](twice-4.md) | fixed | A node that was dead when it retired took the place of the live one of its name, or got shards again | `two_directories_of_one_name_are_both_read_and_the_operator_says_which_stays` | a field in `Row`; sometimes a flag |
 | [again-4](again-4.md) | fixed | One stale node made an unanswered hold count again in a rebuild | `a_hold_is_made_though_no_node_has_vouched_for_the_ledger` | none |
 | [again-5](again-5.md) | fixed | A retired directory that was listed first took the place of the live node of its name | `but_not_one_that_has_retired_and_left_its_name_to_another` | none |

@@ -6,7 +6,7 @@
 
 **Cause.** So that a rebuild's own row would not count as a ledger's oldest, no row without an edit did.
 
-**Fix.** Only a row that lists a rebuild's tokens is left out.
+**Fix.** Only a row that lists a rebuild's tokens is left out. [fourth-5b](fourth-5b.md) is what that left.
 
 **Test.** `with_no_backup_no_row_is_replayed_whose_undoing_may_have_expired`, whose oldest row now has no edit.
 

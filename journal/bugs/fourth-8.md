@@ -1,12 +1,14 @@
-# fourth-8: a second rebuild retires the nodes that have turned up, and fills the rest
+# fourth-8: a second rebuild retired the nodes that had turned up, and filled the rest
 
-**Found by** an independent test of the fix of [third-4](third-4.md), which caused it. **Open.**
+**Found by** an independent test of the fix of [third-4](third-4.md), which caused it.
 
-**How it shows.** The nodes have the join secret. Seven of ten are away for a rebuild, and turn up. The operator rebuilds with them from the latest backup, and not from [the same one](../../docs/ledger.md).
-It names the seven as retired, and copies their data to the other three, which are then full. Uploads get 503 until `retire --undo` and a change. Nothing is lost.
+**Seen.** The nodes have the join secret. Seven of ten were away for a rebuild, and turned up. The operator rebuilt with them from the latest backup, and not from [the same one](../../docs/ledger.md).
+It named the seven as retired, and copied their data to the other three, which were then full. Uploads got 503 until `retire --undo` and a change. Nothing was lost.
 
-**Cause.** A node that the backup doesn't have is presumed to have retired, however many there are.
+**Cause.** A node that the backup doesn't have was presumed to have retired, however many there were.
 
-**To try.** Refuse, and ask for `--retired`, when they are many. No fix has been tried. third-4's stays, since that bug lost data.
+**Fix.** If those that have data outnumber the nodes that would stay, or would leave them 80% full, the rebuild refuses, and asks for `--retired`. Only `none` in that list ends the guess, since the flag may be there for another question.
 
-**Test.** `scripts/repros fourth-8`, which is expected to show it.
+**Test.** `the_operator_is_asked_if_most_nodes_may_have_retired_or_the_others_would_be_full`, and `scripts/repros fourth-8`, which now [follows the refusal's advice](../patches/fourth-8.patch).
+
+**Cost.** One more run, with a flag. Below those limits a wrong guess still costs copying, and `retire --undo`.

@@ -11,7 +11,7 @@ None of these has been shown on real processes.
 - **Tokens that d0dc5ecb's rebuild dropped** could come back in a rebuild from a better backup before it, since no row said so. Now a ledger that an earlier version has rebuilt lists its tokens in a row, once the nodes have vouched for it (`nor_does_one_that_an_earlier_versions_rebuild_has_dropped`). If it is lost before it has run this version, nothing shows what that rebuild dropped. No token that was revoked comes back even then.
 - **[upgrading-7](upgrading-7.md)** needed the backup's own rows, so a token that was a month older than the backup was still dropped. Fixed, as its page says.
 - **A rebuild that was repeated in place** took a node that only may have retired for one that had, and offered it with a slice's only copy. Fixed (`one_that_only_may_have_retired_is_not_offered_for_erasing_with_a_slices_only_copy`).
-- **Rows that an earlier rebuild couldn't verify** passed for [expired](manual-2.md) in a later one that had their secret. A rebuild's own row no longer counts as a ledger's oldest. No test.
+- **Rows that an earlier rebuild couldn't verify** passed for [expired](manual-2.md) in a later one that had their secret. A rebuild's own row no longer counts as the oldest of a ledger that had no other (`rows_that_a_rebuild_could_not_verify_do_not_pass_for_expired_in_the_next`).
 - **After 256 retirements** the memos no longer list a secret that has ended. A node with one that old, and no share, is now doubted as [one with the join secret is](twice-4.md). No test.
 - **A run with no backup that finds more rows after it has replaced the ledger** takes its own work for a backup, and asks for `--abandon-edits` if a gap is left. Left: that is only a refusal, and the flag gives up no more than the first run did.
 

@@ -10,4 +10,4 @@
 
 **Test.** `nor_does_a_dead_one_that_the_backup_has_gone_on_without_get_any`.
 
-**Cost.** One that had only been left out needs `retire --undo`, if it has the join secret.
+**Cost.** One that had only been left out needs `retire --undo`, if it has the join secret. If they are many the operator is [asked](fourth-8.md).

@@ -6,8 +6,8 @@
 
 **Cause.** A fix of [fleet-3](fleet-3.md) took only the first rate and the present one.
 
-**Fix.** Another rate is refused only until a command has changed it, or the ledger has been rebuilt from a backup. From then on a coordinator logs that the ledger's stays.
+**Fix.** A rate that the ledger has ever had is not refused, and the coordinator logs that the ledger's stays. At first no rate was, once a command had changed it ([third-6b](third-6b.md)).
 
 **Test.** `a_coordinator_refuses_a_file_whose_settings_are_not_its_ledgers`.
 
-**Cost.** After that a `repair-rate` in the file is only what a new ledger would begin with.
+**Cost.** See third-6b.

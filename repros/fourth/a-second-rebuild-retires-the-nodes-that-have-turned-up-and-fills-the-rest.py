@@ -12,7 +12,15 @@ def case(folder):
     blobs = [fleet.put(os.urandom(2_500_000)) for _ in range(22)]
     time.sleep(3)
     backup, loud = fleet.backup(), fleet.rebuild
-    fleet.rebuild = lambda *args: loud(*args, show=False)
+
+    def rebuild(*args):
+        done = loud(*args, show=False)
+        if done.returncode and "--retired none" in done.stderr:
+            say(done.stderr.splitlines()[-1])
+            done = loud(*args, "--retired", "none", show=False)
+        return done
+
+    fleet.rebuild = rebuild
     for names in list(fleet.nodes)[7:], list(fleet.nodes):
         fleet.stop_all()
         fleet.restore(backup)

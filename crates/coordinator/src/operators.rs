@@ -147,29 +147,31 @@ impl Coordinator {
         self.apply_command(call, set_repair_rate).await
     }
 
-    /// Does nothing unless the ledger [awaits](Fleet::awaits_settings) them, or while it has to be rebuilt.
+    /// Does nothing unless the ledger [awaits](Fleet::awaits_settings) them or its first repair rate, or
+    /// while it has to be rebuilt.
     pub async fn choose_settings(
         &self,
         choose: impl Fn(Settings) -> Settings + Copy + Send + 'static,
     ) -> anyhow::Result<()> {
-        while self.fleet().awaits_settings() {
+        let awaits = |fleet: &Fleet| fleet.awaits_settings() || fleet.first_repair_rate.is_none();
+        while awaits(&self.fleet()) {
             let chosen = self.ledger.decide(move |txn| {
-                if !txn.fleet().awaits_settings() {
+                if !awaits(txn.fleet()) {
                     return Ok(());
                 }
-                let (old, given) = (txn.fleet().settings, choose(txn.fleet().settings));
-                // A command may have fixed the rate since an earlier version's rebuild.
-                let new = Settings { repair_rate: old.repair_rate.or(given.repair_rate), ..given };
-                if new != old {
+                let (now, fleet) = (txn.now(), txn.fleet_mut());
+                let (old, given) = (fleet.settings, choose(fleet.settings));
+                if fleet.awaits_settings() {
+                    // A command may have fixed the rate since an earlier version's rebuild.
+                    fleet.set_repair_rate(old.repair_rate.or(given.repair_rate), now);
+                    fleet.settings = Settings { repair_rate: fleet.settings.repair_rate, ..given };
+                    fleet.settings_are_chosen = true;
+                }
+                fleet.take_first_repair_rate(given.repair_rate, now);
+                if fleet.settings != old {
+                    let new = fleet.settings;
                     tracing::warn!("the rebuilt ledger had {old}, and now takes {new}");
                 }
-                if new.repair_rate != old.repair_rate {
-                    let now = txn.now();
-                    txn.fleet_mut().set_repair_rate(new.repair_rate, now);
-                }
-                let fleet = txn.fleet_mut();
-                (fleet.settings, fleet.settings_are_chosen) = (new, true);
-                fleet.first_repair_rate = (new == given).then_some(new.repair_rate);
                 Ok(())
             });
             match chosen.await {
@@ -303,7 +305,6 @@ fn set_repair_rate(txn: &mut Txn, command: SetRepairRate) -> Result<(), RpcError
         return Err(RpcError::invalid("with a repair rate of 0 nothing would ever heal"));
     }
     let now = txn.now();
-    txn.fleet_mut().set_repair_rate(command.bytes_per_second, now);
-    txn.fleet_mut().first_repair_rate = None;
+    txn.fleet_mut().replace_repair_rate(command.bytes_per_second, now);
     Ok(())
 }

@@ -57,7 +57,17 @@ pub(crate) fn stored(rows: Vec<(Vec<u8>, Vec<u8>)>) -> Result<Vec<StoredRow>> {
 pub(crate) fn row_after(previous: RowId) -> Row {
     let id = previous.next(host::now());
     let (outcomes, retirements, tokens_from, attests, leavers, tokens) = Default::default();
-    Row { id, previous, outcomes, retirements, tokens_from, attests, leavers, tokens }
+    Row {
+        id,
+        previous,
+        outcomes,
+        retirements,
+        tokens_from,
+        attests,
+        leavers,
+        tokens,
+        begins_anew: false,
+    }
 }
 
 /// Before any row, if there is none.
@@ -131,7 +141,8 @@ impl Txn {
 
     pub(crate) async fn record_tokens(&mut self, previous: RowId) -> Result<()> {
         let tokens = Some(self.access().working());
-        self.insert_row(Row { tokens, ..row_after(previous) }).await.map(drop)
+        let begins_anew = self.newest_edit().await?.is_none();
+        self.insert_row(Row { tokens, begins_anew, ..row_after(previous) }).await.map(drop)
     }
 
     /// An earlier version's rebuild dropped tokens without a word in the record. This makes up for that,

@@ -98,6 +98,10 @@ pub struct Row {
     /// no later rebuild may bring them back.
     #[serde(default)]
     pub tokens: Option<BTreeSet<TokenHash>>,
+    /// A rebuild made it, in a ledger that had no other. So no row that is missing before it has expired
+    /// there.
+    #[serde(default)]
+    pub begins_anew: bool,
 }
 
 impl Row {

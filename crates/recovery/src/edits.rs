@@ -162,10 +162,12 @@ impl Record {
     /// expired. They would bring a backup nearer to the present, but with none they are only wrong.
     fn end_of_expired(&self) -> Option<RowId> {
         let newest = *self.rows.keys().next_back().filter(|_| self.vouched == RowId::default())?;
+        // Rows expire in a quiet cluster too.
+        let now = newest.next(host::now());
         let has_expired = |gap: &Gap| {
             gap.why.is_empty()
                 && !gap.after.is_origin()
-                && (self.firsts.contains(&gap.before) || newest.since(gap.after) > PROMISED_FOR)
+                && (self.firsts.contains(&gap.before) || now.since(gap.after) > PROMISED_FOR)
         };
         self.gaps().into_iter().filter(has_expired).map(|gap| gap.before).max()
     }
@@ -188,7 +190,7 @@ impl Record {
         let mut rows = Vec::from_iter(rows.filter(|(row, _)| row.id > self.vouched));
         let ids = Vec::from_iter(rows.iter().map(|(row, _)| row.id));
         // A rebuild's own may follow rows that it only couldn't verify.
-        let first = rows.first().filter(|(row, _)| row.tokens.is_none()).map(|it| it.0.id);
+        let first = rows.first().filter(|(row, _)| !row.begins_anew).map(|it| it.0.id);
         rows.retain(|(row, _)| !self.rows.contains_key(&row.id));
         if !rows.is_empty() && !page.is_signed(self.cluster, &self.trusted) {
             self.unsigned.extend(rows.iter().map(|(row, _)| (row.id, node.to_owned())));

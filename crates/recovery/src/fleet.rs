@@ -133,8 +133,7 @@ pub fn recover(
     let seen = nodes.high_water_mark;
     let backup = backup(nodes, remains)?;
     let mut fleet = Fleet::new(seen.cluster, seen.code, settings);
-    // A command may have changed it since the backup.
-    fleet.first_repair_rate = None;
+    fleet.inherit_repair_rates(backup);
     fleet.spared = backup.map(|old| old.spared.clone()).unwrap_or_default();
     fleet.settings_are_chosen = backup.is_some_and(|old| !old.awaits_settings());
     for node in nodes.members() {
@@ -193,12 +192,8 @@ pub fn recover(
     }
 
     // The slices that are missing will be as large as the others.
-    let mut sums = vec![(0, 0); fleet.committee.len()];
-    for (slice, copies) in &nodes.copies {
-        let (bytes, count) = &mut sums[slice.volume.index()];
-        (*bytes, *count) = (*bytes + copies[0].bytes, *count + 1);
-    }
-    let slice_bytes = Vec::from_iter(sums.into_iter().map(|(bytes, count)| bytes / count.max(1)));
+    let found = nodes.slice_bytes();
+    let slice_bytes = Vec::from_iter(fleet.volumes().map(|it| *found.get(&it).unwrap_or(&0)));
     // A fleet that is too small or too full to plan for can still serve what it has.
     let plan = fleet.plan(&slice_bytes, remains.now).ok();
     let holders = |all: &Vec<Assignment>| all.iter().map(|it| it.holder).collect();

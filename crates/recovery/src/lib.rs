@@ -88,6 +88,8 @@ pub struct Consent {
     pub edits: bool,
     /// The names or addresses of nodes that have retired, and `None` if the operator hasn't said.
     pub retired: Option<Vec<String>>,
+    /// The operator says that no others have.
+    pub others_stay: bool,
     /// Gets a line for each thing that the rebuild does without or gives up, before it does.
     pub tell: Box<dyn Fn(String) + Send + Sync>,
 }
@@ -100,6 +102,7 @@ impl Default for Consent {
             volumes: vec![],
             edits: false,
             retired: None,
+            others_stay: false,
             tell: Box::new(drop),
         }
     }
@@ -246,7 +249,11 @@ impl Rebuild {
             record.check(has_backup, &config.consent, &mut progress)?;
             (progress.has_edits, progress.keys) = (true, keys);
             let presumed = retired::presumed(&nodes, fleet::backup(&nodes, &remains)?, &progress);
-            progress.presumed_retired.extend(presumed);
+            if !retired::are_too_many(&nodes, &presumed) {
+                progress.presumed_retired.extend(presumed);
+            } else if !config.consent.others_stay {
+                return Err(retired::question(&presumed));
+            }
         }
         let empty = nodes.empty.iter().map(|it| format!("Going on without {it}, which is empty"));
         empty.for_each(&config.consent.tell);

@@ -358,6 +358,16 @@ impl Nodes {
         nodes.into_iter().map(|node| &self.all[node.index()])
     }
 
+    /// What one slice has, on average, in each volume of which there is any.
+    pub fn slice_bytes(&self) -> BTreeMap<Volume, u64> {
+        let mut sums = BTreeMap::<_, (u64, u64)>::new();
+        for (slice, copies) in &self.copies {
+            let (bytes, count) = sums.entry(slice.volume).or_default();
+            (*bytes, *count) = (*bytes + copies[0].bytes, *count + 1);
+        }
+        sums.into_iter().map(|(volume, (bytes, count))| (volume, bytes / count)).collect()
+    }
+
     /// About how many stripes they have between them.
     pub fn stripes(&self) -> u64 {
         self.volumes().into_iter().map(|volume| self.stripes_in(volume)).sum()

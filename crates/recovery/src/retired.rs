@@ -2,11 +2,12 @@
 //! but count for nothing, and they get no slice.
 //!
 //! To take a member for retired costs some copying and a command, and the reverse can lose blobs. So in
-//! doubt a node counts as retired, and where that could be most of them the operator is asked.
+//! doubt a node counts as retired. Where that could be most of them, or would fill the others, the
+//! operator is asked.
 
 use std::collections::BTreeSet;
 
-use anyhow::{Result, bail};
+use anyhow::{Error, Result, anyhow, bail};
 use ledger::Remains;
 use protocol::{
     Epoch, Memo, NodeId,
@@ -42,13 +43,17 @@ pub fn check_known(nodes: &Nodes, remains: &Remains) -> Result<()> {
     if names.is_empty() || current(nodes, remains).is_some() {
         return Ok(());
     }
-    let more = if names.len() > NAMED { " and more" } else { "" };
     bail!(
         "nothing was changed: these nodes last ran a version that kept no note of who had retired, and \
-         some have copies of the same slices: {}{more}. Name every listed node that had retired with \
+         some have copies of the same slices: {}. Name every listed node that had retired with \
          --retired NAME,…, or say --retired none",
-        Vec::from_iter(names.into_iter().take(NAMED)).join(", ")
+        list(names)
     )
+}
+
+fn list(names: BTreeSet<&str>) -> String {
+    let more = if names.len() > NAMED { " and more" } else { "" };
+    Vec::from_iter(names.into_iter().take(NAMED)).join(", ") + more
 }
 
 /// The names of the nodes that have, or may have, handed over all that they had. What they still have
@@ -121,4 +126,28 @@ pub fn presumed(nodes: &Nodes, backup: Option<&Fleet>, progress: &Progress) -> B
         .filter(may_have_retired)
         .map(|(_, it)| it.profile.name.clone())
         .collect()
+}
+
+/// Whether a wrong guess about these would cost more than some copying. Those that have nothing don't
+/// count, since the others do without them already.
+pub fn are_too_many(nodes: &Nodes, presumed: &BTreeSet<String>) -> bool {
+    let having = nodes.having_any();
+    let members = (0..).map(NodeId).zip(nodes.members()).filter(|(_, it)| !it.has_retired);
+    let (going, staying): (Vec<_>, Vec<_>) =
+        members.partition(|(_, it)| presumed.contains(&it.profile.name));
+    let going = going.iter().filter(|(id, _)| having.contains(id)).count();
+    let room: f64 = staying.iter().map(|(_, it)| it.profile.capacity as f64).sum();
+    let slice_bytes: u64 = nodes.slice_bytes().values().sum();
+    let bytes = slice_bytes as f64 * nodes.high_water_mark.code.shards() as f64;
+    going > staying.len() || going > 0 && bytes >= room * Fleet::REFUSE_UPLOADS_AT
+}
+
+pub fn question(presumed: &BTreeSet<String>) -> Error {
+    anyhow!(
+        "nothing was changed: nothing shows whether {} had retired, and the other nodes are too few or \
+         too small to take their data on a guess. If they only missed a rebuild, begin with the backup \
+         that it began with. Or name those that had retired, and say that no others had, with --retired \
+         NAME,…,none or --retired none",
+        list(presumed.iter().map(String::as_str).collect())
+    )
 }

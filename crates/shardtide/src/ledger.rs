@@ -56,8 +56,8 @@ pub struct Rebuild {
     /// Go on though the nodes' record of edits doesn't reach back to the backup. Older tokens are dropped
     #[arg(long)]
     abandon_edits: bool,
-    /// Listed nodes that had retired, by name or address, or `none`. They are only read from. It asks
-    /// for this if it can't tell
+    /// Listed nodes that had retired, by name or address, and `none` if no others had. They are only
+    /// read from. It asks for this if it can't tell
     #[arg(long, value_name = "NODE", value_delimiter = ',')]
     retired: Option<Vec<String>>,
     #[command(flatten)]
@@ -84,7 +84,8 @@ impl Command {
             blobs: flags.abandon_blobs,
             volumes: flags.abandon_volumes.into_iter().map(Volume).collect(),
             edits: flags.abandon_edits,
-            retired: flags.retired.map(|all| if all == ["none"] { vec![] } else { all }),
+            others_stay: flags.retired.iter().flatten().any(|it| it == "none"),
+            retired: flags.retired.map(|all| all.into_iter().filter(|it| it != "none").collect()),
             tell: Box::new(move |text| line.suspend(|| _ = writeln!(io::stderr(), "{text}."))),
         };
         let report = match (flags.dir, flags.ledger, flags.secret_file) {

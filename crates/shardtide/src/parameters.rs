@@ -46,11 +46,13 @@ impl ClusterParameters {
         Ok((code.with_stripe_size(self.stripe_size), settings))
     }
 
-    /// Refuses a flag or a key of the `--config` file that the ledger would overrule. Once a command has
-    /// changed the repair rate, the one that is given is only what the cluster began with.
+    /// Refuses a flag or a key of the `--config` file that the ledger would overrule. A repair rate
+    /// that a command has replaced was obeyed in its time.
     pub fn check_given(self, given: Settings, fleet: &Fleet) -> Result<()> {
         let (code, kept) = (fleet.code, fleet.settings);
-        let has_had_rate = fleet.first_repair_rate.is_none_or(|first| first == given.repair_rate);
+        // One that has yet to be rebuilt may have lost the command.
+        let has_had_rate =
+            fleet.first_repair_rate.is_none() || fleet.has_had_repair_rate(given.repair_rate);
         if has_had_rate && given.repair_rate != kept.repair_rate && config::is_given("repair-rate")
         {
             let rate = RepairRate(kept.repair_rate);

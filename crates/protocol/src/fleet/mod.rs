@@ -13,6 +13,7 @@ mod margin;
 mod mark_replicas;
 mod pace;
 mod packed;
+mod rates;
 mod roll;
 mod schedule;
 mod space;
@@ -93,12 +94,16 @@ pub struct Fleet {
     /// How many blobs a rebuild has given up, that have been neither uploaded again nor deleted.
     #[serde(default)]
     pub lost_blobs: u64,
-    /// The [`Settings::repair_rate`] that it was made with, until a command may have changed that.
+    /// The [`Settings::repair_rate`] that it was made with. After a rebuild or an upgrade it is the one
+    /// that the first coordinator is given.
     #[serde(default)]
     pub first_repair_rate: Option<Option<u64>>,
     /// See [`Fleet::awaits_settings`].
     #[serde(default)]
     pub settings_are_chosen: bool,
+    /// See [`Fleet::has_had_repair_rate`]. None are kept while an earlier version's are unknown.
+    #[serde(default)]
+    pub past_repair_rates: Vec<Option<u64>>,
 }
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Hash, Serialize, Deserialize)]
@@ -366,6 +371,7 @@ impl Fleet {
             lost_blobs: 0,
             first_repair_rate: Some(settings.repair_rate),
             settings_are_chosen: true,
+            past_repair_rates: vec![],
         }
     }
 

@@ -140,3 +140,16 @@ async fn a_manifest_that_has_rotted_everywhere_is_given_up_only_with_its_volume(
     let (report, _) = rebuild_with(&db, &archive.addresses, consent).await.unwrap();
     assert_eq!((report.blobs, report.abandoned_fragments), (1, 1));
 }
+
+#[tokio::test(flavor = "multi_thread")]
+async fn a_rebuild_that_lacks_nothing_spares_its_fragments_and_nothing_else() {
+    let (archive, db, fragment) = (Archive::start().await, Scratch::sqlite(), stripe_id(9, 0));
+    archive.add(0..1, content).await;
+    archive.put(made_up(fragment, 1, 3..4)).await;
+    let consent = Consent { fragments: true, ..Consent::default() };
+    let (report, _) = rebuild_with(&db, &archive.addresses, consent).await.unwrap();
+    let spared = open(&db).await.cache().view().fleet.spared.clone();
+    let both = StripeSet::from([fragment.number, stripe_id(81, 0).number]);
+    assert_eq!(spared.among(fragment.volume, &both), StripeSet::from([fragment.number]));
+    assert!(report.abandoned_fragments == 1 && !spared.may_be_needed);
+}

@@ -312,26 +312,32 @@ async fn it_changes_nothing_while_over_f_shards_are_being_salvaged() {
     assert_has(&db, BLOBS).await;
 }
 
-/// No scrub or change reads a copy that has been dropped, so rot adds up there, and no node knows.
+/// No scrub or change reads a copy that has been dropped, so rot adds up there, and no node knows. Gives
+/// the stripe that has two copies too.
+async fn with_a_rotten_copy(rotten: u64) -> (Archive, Sealed) {
+    let disks = [0; 4].map(MemoryDisk::new);
+    let archive = Archive::start_on(|it| disks[it].clone()).await;
+    let opening = Sealed::new((0..100_000).map(|it| (it % 251) as u8).collect(), None);
+    let earlier = vec![opening.named(stripe_id(0, 0)).root];
+    let manifest = Manifest { id: blob_id(0), size: 100_000, earlier };
+    archive.put(encoded(&opening, stripe_id(rotten, 0))).await;
+    for disk in &disks[1..] {
+        let blocks = disk.state().extents();
+        for (file, block) in blocks.into_iter().filter(|it| it.0.starts_with("log")).skip(2) {
+            disk.state().rot(&file, block.start, 1);
+        }
+    }
+    archive.put(encoded(&opening, stripe_id(1 - rotten, 0))).await;
+    for copy in [0, 1] {
+        archive.put(encoded(&Sealed::new(vec![], Some(&manifest)), stripe_id(copy, 1))).await;
+    }
+    (archive, opening)
+}
+
 #[tokio::test(flavor = "multi_thread")]
 async fn of_two_copies_a_blob_gets_one_that_can_be_read() {
     for rotten in [0, 1] {
-        let disks = [0; 4].map(MemoryDisk::new);
-        let (archive, db) = (Archive::start_on(|it| disks[it].clone()).await, Scratch::sqlite());
-        let opening = Sealed::new((0..100_000).map(|it| (it % 251) as u8).collect(), None);
-        let earlier = vec![opening.named(stripe_id(0, 0)).root];
-        let manifest = Manifest { id: blob_id(0), size: 100_000, earlier };
-        archive.put(encoded(&opening, stripe_id(rotten, 0))).await;
-        for disk in &disks[1..] {
-            let blocks = disk.state().extents();
-            for (file, block) in blocks.into_iter().filter(|it| it.0.starts_with("log")).skip(2) {
-                disk.state().rot(&file, block.start, 1);
-            }
-        }
-        archive.put(encoded(&opening, stripe_id(1 - rotten, 0))).await;
-        for copy in [0, 1] {
-            archive.put(encoded(&Sealed::new(vec![], Some(&manifest)), stripe_id(copy, 1))).await;
-        }
+        let ((archive, opening), db) = (with_a_rotten_copy(rotten).await, Scratch::sqlite());
         rebuild_with(&db, &archive.addresses, Consent::default()).await.unwrap();
 
         let first = open(&db).await.reader().blob(blob_id(0)).await.unwrap().unwrap().stripes[0];
@@ -340,6 +346,22 @@ async fn of_two_copies_a_blob_gets_one_that_can_be_read() {
             let read = store.read_from_disk(&stripe, axis, &[shard], Purpose::Download);
             assert!(read == [Some(bytes)], "with copy {rotten} rotten, {shard:?} can't be read");
         }
+    }
+}
+
+/// No shard of either counts, and in a volume that is given up nothing is mended.
+#[tokio::test(flavor = "multi_thread")]
+async fn so_it_does_if_both_are_on_nodes_that_are_only_read_from() {
+    for rotten in [0, 1] {
+        let ((mut archive, _), db) = (with_a_rotten_copy(rotten).await, Scratch::sqlite());
+        let retired = Some(archive.addresses.clone());
+        archive.add_node("stays", MemoryDisk::new(9), 1 << 40).await;
+        archive.set_commit_number(1);
+        let volumes = (0..16).map(Volume).collect();
+        let consent = Consent { volumes, retired, ..Consent::default() };
+        rebuild_with(&db, &archive.addresses, consent).await.unwrap();
+        let blob = open(&db).await.reader().blob(blob_id(0)).await.unwrap().unwrap();
+        assert_eq!(blob.stripes[0].stripe.id, stripe_id(1 - rotten, 0));
     }
 }
 

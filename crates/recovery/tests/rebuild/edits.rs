@@ -7,7 +7,8 @@ use ledger::{Text, Txn};
 use protocol::{
     ContentId, Grant, Notary, Role, Secret, Secrets, TokenHash,
     catalog::{Attributes, Bucket, Expect, Name, Object},
-    edits::RowPage,
+    edits::{Row, RowId, RowPage},
+    encoding,
 };
 
 use super::*;
@@ -1001,4 +1002,79 @@ async fn with_no_backup_no_row_is_replayed_whose_undoing_may_have_expired() {
         rig.assert_names(&[("a", None), ("b", Some(2))]).await;
         assert_eq!(rig.ask(|txn| txn.retention().boxed()).await, Retention::default());
     }
+}
+
+impl Rig<'_> {
+    /// As a holder does that copies the ledger's rows from its oldest on.
+    fn copy_as_oldest(&self, row: &Row, rebuilt: protocol::CommitNumber) {
+        let rows = vec![(row.id, encoding::encode(row))];
+        let page = RowPage::sign(&Notary::new(&SECRET), CLUSTER, rebuilt, RowId::default(), rows);
+        self.archive.stores[0].add_edits(page.unwrap()).unwrap();
+    }
+}
+
+fn last_row(pages: &[RowPage]) -> Row {
+    encoding::decode(pages.last().unwrap().rows.last().unwrap()).unwrap()
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn the_oldest_row_that_is_left_is_replayed_and_may_be_a_rebuilds_own() {
+    for is_a_rebuilds in [false, true] {
+        let db = Scratch::sqlite();
+        let rig = Rig::start(&db).await;
+        rig.edit(&[Put("a", 0)]).await;
+        rig.pages_of(&[Put("a", 1)], SECRET).await;
+        let edits = if is_a_rebuilds { vec![] } else { vec![Put("b", 2)] };
+        if is_a_rebuilds {
+            secrets::decide(&db, |fleet| fleet.history.has_noted_tokens = false).await;
+            rig.ask(|txn| txn.note_tokens(txn.commit_number()).boxed()).await;
+        }
+        let pages = rig.pages_of(&edits, SECRET).await;
+        assert_eq!(last_row(&pages).tokens.is_some(), is_a_rebuilds);
+        rig.copy_as_oldest(&last_row(&pages), pages[0].rebuilt);
+        db.lose();
+        rig.rebuild(Consent::default()).await.unwrap();
+        rig.assert_names(&[("a", None), ("b", (!is_a_rebuilds).then_some(2))]).await;
+    }
+}
+
+/// Nothing has been edited for forty days, and no holder has copied the record since.
+#[tokio::test(flavor = "multi_thread")]
+async fn rows_before_a_gap_expire_in_a_quiet_cluster_too() {
+    let db = Scratch::sqlite();
+    let rig = Rig::start(&db).await;
+    let then = SystemTime::now() - Duration::from_secs(40 * 86400);
+    let mut previous = RowId::default();
+    for (edit, is_kept) in [(Put("a", 0), true), (Put("a", 1), false), (Put("b", 2), true)] {
+        let pages = rig.pages_of(&[edit], SECRET).await;
+        let row = Row { id: previous.next(then), previous, ..last_row(&pages) };
+        let rows = vec![(row.id, encoding::encode(&row))];
+        let page = RowPage::sign(&Notary::new(&SECRET), CLUSTER, pages[0].rebuilt, previous, rows);
+        if is_kept {
+            rig.archive.stores[3].add_edits(page.unwrap()).unwrap();
+        }
+        previous = row.id;
+    }
+    db.lose();
+    rig.rebuild(Consent::default()).await.unwrap();
+    rig.assert_names(&[("a", None), ("b", Some(2))]).await;
+}
+
+/// The first rebuild's own row is then its ledger's oldest.
+#[tokio::test(flavor = "multi_thread")]
+async fn rows_that_a_rebuild_could_not_verify_do_not_pass_for_expired_in_the_next() {
+    let (db, earlier) = (Scratch::sqlite(), Secret([6; 32]));
+    let rig = Rig::start(&db).await;
+    for page in rig.pages_of(&[Put("a", 0)], earlier.clone()).await {
+        rig.archive.stores[1].add_edits(page).unwrap();
+    }
+    db.lose();
+    rig.rebuild(abandoning()).await.unwrap();
+    rig.edit(&[Put("b", 2)]).await;
+    db.lose();
+    let (ledger, nodes) = (db.url(), rig.archive.addresses.clone());
+    let config = Config { ledger, nodes, settings: settings(PAGE_SIZE), consent: abandoning() };
+    let both: Secrets = format!("{}\n{}", SECRET.reveal(), earlier.reveal()).parse().unwrap();
+    recover(config, &both, |_| {}).await.unwrap();
+    rig.assert_names(&[("a", Some(0)), ("b", Some(2))]).await;
 }

@@ -291,3 +291,39 @@ async fn nor_does_a_dead_one_that_the_backup_has_gone_on_without_get_any() {
     rebuild_with(&db, &archive.addresses, Consent::default()).await.unwrap();
     assert_needs_no_retired_node(&db, &archive).await;
 }
+
+/// A rebuild has gone on without all but so many of the four nodes, which then have every shard in their memos.
+async fn having_gone_on_with(staying: usize, capacity: u64) -> (Archive, Scratch) {
+    let (mut archive, db) = (Archive { stores: vec![], addresses: vec![] }, Scratch::sqlite());
+    for node in 0..4 {
+        archive.add_node(&format!("node-{node}"), MemoryDisk::new(node as u64), capacity).await;
+        archive.remember(node, &[&format!("node-{node}")]);
+    }
+    archive.set_commit_number(1);
+    archive.put(encoded(&sealed(), stripe_id(0, 0))).await;
+    go_on(&archive.stores, 2);
+    let mut memo = archive.stores[0].memo();
+    let theirs = archive.stores[staying..].iter().flat_map(|it| it.memo().slices.into_values());
+    memo.slices.values_mut().next().unwrap().extend(theirs.flatten());
+    archive.stores[0].record_memo(memo).unwrap();
+    go_on(&archive.stores[..staying], 3);
+    let consent = Consent { fragments: true, ..Consent::default() };
+    rebuild_with(&db, &archive.addresses[..staying], consent).await.unwrap();
+    (archive, db)
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn the_operator_is_asked_if_most_nodes_may_have_retired_or_the_others_would_be_full() {
+    // A shard has 83 KB.
+    for (staying, capacity) in [(1, 1 << 40), (3, 130_000)] {
+        let (archive, db) = having_gone_on_with(staying, capacity).await;
+        // A list that may only be an answer to another question is not enough.
+        for consent in [Consent::default(), having_retired(&[])] {
+            let why = rebuild_with(&db, &archive.addresses, consent).await.unwrap_err();
+            assert!(why.contains("node-3 had retired") && why.contains("--retired none"), "{why}");
+        }
+        let consent = Consent { others_stay: true, ..having_retired(&[]) };
+        rebuild_with(&db, &archive.addresses, consent).await.unwrap();
+        assert!(open(&db).await.cache().view().fleet.members.iter().all(|it| !it.leaving));
+    }
+}

@@ -303,8 +303,11 @@ fn a_coordinator_refuses_a_file_whose_settings_are_not_its_ledgers() {
         let run = format!("coordinator --{flag} {value} --secret-file cluster/secret {flags}");
         cluster.run(&run).fails(2, &format!("has {flag} = "));
     }
-    // It may have been right until this command.
+    // It was right until the second command. A rate that the ledger has never had is still refused.
+    cluster.operate("repair-rate 1234").ok();
     cluster.operate("repair-rate 200MB").ok();
+    let run = format!("coordinator --repair-rate 4321 --secret-file cluster/secret {flags}");
+    cluster.run(&run).fails(2, "has repair-rate = \"200000000\"");
     let host = cluster.node("node-0").host().to_owned();
     let flags = flags.replace("127.0.0.1:0", &format!("{host}:7410"));
     let run = "coordinator --name second --repair-rate 1234 --secret-file cluster/secret";
