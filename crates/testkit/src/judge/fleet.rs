@@ -32,6 +32,11 @@ pub fn check(run: &Run, verdict: &mut Verdict) {
     for sample in history::samples(run.events) {
         if let Some(before) = before.filter(|before| before.epoch != sample.epoch) {
             switched_after = before.asked;
+            // A real `status` doesn't say who only keeps old copies. The switch has replaced those
+            // that were leaving, though that may be undone before their copies are released.
+            for seen in fleet.values_mut().filter(|it| it.node.is_holder().is_none()) {
+                seen.held.take_if(|_| seen.node.leaving);
+            }
         }
         before = Some(sample);
         for node in &sample.nodes {
