@@ -20,10 +20,26 @@ came short of a block. Headers of the log that lie within 32 KB of each other sh
 
 **Cost.** Up to 128 KB more are read with a trailer, which is read again for every 1,024 stripes of its file. A file that has nothing but garbage is no longer verified.
 
-**What remains.** `scripts/test` runs five such tests after the rest. Their limits, loads and judge are unchanged. The bound has no term for the number of files, as it had none in d0dc5ecb.
+**What remains.** The bound has no term for the number of files, as it had none in d0dc5ecb.
 
 Drill 6 of `six_drills_keep_every_promise` was late for a [like reason](small-reads.md), and drill 4 [for one of its own](replanned.md).
 
-`scripts/test` now runs the suites that only compute side by side, before the clusters.
+## The tests asked more than their machine had
 
-They were tried side by side, on a machine that was also building. Two failed: an upload took 11 s, and an `fsck` was not clean in 90 s. So they still run one at a time.
+One full run took twice as long as usual, and in it all six drills, the drill that has no faults, and four judged tests failed. The drills' histories have uploads
+of 2 s at the median, and a stall of 10 to 18 s in all of them at the same moment. Whether that machine lacked more of its disk or of its processors is not known.
+
+The bound "takes disks, processors and a network that can sustain the repair rate". This is what drill 4 asks for, in about a minute:
+
+| | d0dc5ecb | b05f149a |
+| --- | --- | --- |
+| requests to its disk | 258,000 | 362,000 |
+| processor time | 149 s | 159 s |
+
+So seven drills at once wanted ten times the disk's 4,000 requests a second, and 25 of the 32 cores. The tests' set-up was wrong, and is changed:
+
+- `scripts/test` runs the suites `cluster` and `drills`, and the open repros, under `scripts/fast-disk`: on ext4 as before, but with its blocks in memory.
+- Three drills run at a time on 32 cores, where six did.
+- Drill 6 runs once more, alone, on the machine's own disk, since a slow disk has shown real bugs. The store's tests stay on that disk too.
+
+No test's limits, timing, load, seeds or judge were changed by this. What is lost is that the scripted faults no longer meet a disk that is slow by accident.

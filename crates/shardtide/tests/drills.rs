@@ -185,9 +185,9 @@ impl Drop for Cluster {
     }
 }
 
-/// A drill needs a core, and at its busiest two.
+/// A drill keeps three or four cores busy on average, and more in bursts. Two other tests run beside.
 fn parallel() -> usize {
-    std::thread::available_parallelism().unwrap().get().div_ceil(2)
+    std::thread::available_parallelism().unwrap().get().div_ceil(12)
 }
 
 fn shardtide(args: &[&str]) -> Output {
