@@ -7,8 +7,9 @@ use std::{
 };
 
 use anyhow::Result;
+use futures::future::join_all;
 use parking_lot::Mutex;
-use testkit::history::{Conditions, Event, Setup};
+use testkit::history::{Blob, Conditions, Event, Setup};
 use tokio::runtime::{Builder, Runtime};
 use tokio_util::{sync::CancellationToken, task::TaskTracker};
 
@@ -141,11 +142,23 @@ impl Run {
         Ok(epoch)
     }
 
+    /// Reads every blob that has a reference, and each must be there. But a running load may drop one
+    /// of its own first, so those are read as it reads them: the judge knows from when 410 is right.
+    pub fn read_all(&self) {
+        let workload = self.load.lock().as_ref().map(|load| load.catalog_workload.clone());
+        let may_go = |blob: &Blob| workload.as_ref().is_some_and(|it| it.may_drop(blob));
+        let (passing, lasting): (Vec<_>, Vec<_>) =
+            self.clients.kept().into_iter().partition(may_go);
+        let read_passing = passing.iter().map(|blob| self.clients.ask(Ask::retried(read(blob))));
+        self.block_on(join_all(read_passing));
+        self.block_on(self.clients.audit(lasting.iter().map(read)));
+    }
+
     /// Stops the load, and checks that every blob that should be there is. `fsck` comes last,
     /// since it could set off repairs that reads should not need.
     pub fn audit(&self) -> Result<()> {
         self.stop_load();
-        self.block_on(self.clients.audit(self.clients.kept().iter().map(read)));
+        self.read_all();
         self.clients.verify_certificates(&self.operator)
     }
 

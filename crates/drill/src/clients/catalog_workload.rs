@@ -103,6 +103,11 @@ impl CatalogWorkload {
         join_all(catalog_workload.collect::<Vec<_>>()).await;
     }
 
+    /// Whether it has dropped this blob, or may at any moment.
+    pub fn may_drop(&self, blob: &Blob) -> bool {
+        self.blobs.lock().contains_key(blob) || self.revived.lock().contains(blob)
+    }
+
     /// Looks at every name and blob. Then drops them all, and waits for each blob to go.
     pub async fn audit(&self) {
         let (names, blobs) = (self.names.lock().clone(), self.blobs.lock().clone());
@@ -256,8 +261,8 @@ impl CatalogWorkload {
         {
             sleep(Duration::from_millis(dice.random_range(0..3000))).await;
             if self.write(upload(&blob, Manner::Plain)).await {
-                self.blobs.lock().remove(&blob);
                 self.revived.lock().push(blob.clone());
+                self.blobs.lock().remove(&blob);
                 self.look(read(&blob)).await;
             }
         }

@@ -7,7 +7,7 @@ use std::{
 
 use drill::{
     Run,
-    clients::{Ask, Content, Reply, Workload, read, upload},
+    clients::{Ask, Content, Reply, Workload, upload},
 };
 use protocol::report::NodeState;
 use rand::seq::SliceRandom;
@@ -118,7 +118,7 @@ impl Judged {
 
     /// Every blob that has a reference must be readable now.
     pub fn read_all(&self) {
-        self.audit(self.run.clients.kept().iter().map(read));
+        self.run.read_all();
     }
 
     /// Each must succeed.
