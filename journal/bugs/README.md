@@ -39,6 +39,7 @@ IDs in one row are the same bug. Those like `store-2` come from the reviews of t
 | [clients-1](clients-1.md), [clients-2](clients-2.md) | fixed | A request that had been retried took effect again, over a newer master | `writers_that_retry_are_linearizable_by_their_calls` | up to three rows an edit; a request more for a command; 503 for a slow write of a busy key |
 | [words-1](words-1.md) | fixed | Blobs on dead disks passed for saved | `what_lies_on_disks_that_fail_every_read_does_not_pass_for_saved` | a field; 503 for `HEAD` just after a rebuild |
 | [core-2](core-2.md), [words-2](words-2.md) | fixed | A fresh copy was dropped for one with no margin | `beyond_f_no_upload_is_confirmed_on_a_copy_that_is_not_safe` | beyond f, a round for each upload |
+| [weak-parts](weak-parts.md) | fixed | Beyond f, a list of parts denied some that the cluster had | `beyond_f_no_upload_is_confirmed_on_a_copy_that_is_not_safe` | `put` then sends all parts again |
 | [keys-1](keys-1.md) | fixed | A new call with an earlier one's invocation ID got 200, and was not carried out | `test_a_new_call_with_an_old_id_is_carried_out` | a proxy's duplicate gets 503 |
 | [keys-2](keys-2.md) | fixed | A put that rclone had retried replaced a later master | `test_a_try_does_not_follow_its_retry_under_another_id` | a row for each S3 edit |
 | [keys-3](keys-3.md) | fixed | A copy that MinIO's SDK had retried was made again, from a newer source | `test_a_copy_does_not_follow_its_retry_from_a_newer_source` | none |
@@ -545,6 +546,7 @@ IDs in one row are the same bug. Those like `store-2` come from the reviews of t
 | [D5](D5.md) | no promise broken | A failover can outlast the 15 s that uploads wait | – | – |
 | [D12](D12.md) | no promise broken | A node's live sets grow for ever, and the margin is negative while a whole fleet loads them | – | – |
 | [D13](D13.md) | no fault found | A coordinator vanished, connections were refused after a restore, and a failure's record was lost. Each likely cause has been mended | `a_gateway_keeps_its_port_or_says_that_it_has_moved` | – |
+| [read-all](read-all.md) | the test was wrong | A test read a blob that its own load had deleted | – | – |
 | [B4](B4.md) | no promise broken | A rebuild brings back deleted and uncertified blobs, gives every blob a hold, and loses unfinished uploads | – | – |
 | [B5](B5.md) | no promise broken | A rebuild stops the whole fleet, for days at 40 PB by arithmetic | – | – |
 | [recovery-8e](recovery-8e.md) | no promise broken | S3 reads get 503 while over 2f shards of volume 0 are on dead newcomers | – | – |

@@ -7,7 +7,7 @@
 **Cause.** A copy counted as good if it could be read, at n − 2f.
 
 **Fix.** A copy is *safe* at n − f. The old one stays only if the nodes show it to be safe, or if it can be read and the fresh one is no safer. `put` skips only a safe one.
-While the margin is negative or a loss is known, no upload is committed or confirmed again unless n − f shards say that they have every stripe, and `put` is told to send weak parts again. Within f nothing is refused for this.
+While the margin is negative or a loss is known, no upload is committed or confirmed again unless n − f shards say that they have every stripe, and `put` is told to [send its parts again](weak-parts.md). Within f nothing is refused for this.
 A download that fails looks its blob up again, and goes on with the copy that has replaced its own.
 
 **Test.** `beyond_f_no_upload_is_confirmed_on_a_copy_that_is_not_safe`, `a_download_goes_on_with_the_copy_that_has_replaced_its_own`.

@@ -69,8 +69,8 @@ pub async fn save_part(
 /// See which parts of a blob this token has saved
 ///
 /// Any that the nodes have lost since are left out. The `Shardtide-Part-Size` header gives the size
-/// of part that fills a stripe. A 503 has it too if the parts' nodes are away, and sending every
-/// part again would work.
+/// of part that fills a stripe. A 503 has it too if the parts' nodes are away or too few have them,
+/// and sending every part again would work.
 #[utoipa::path(
     get, path = "/v1/uploads/{id}", params(("id" = ContentId, Path)),
     responses((status = 200, body = [SavedPart])),

@@ -8,7 +8,7 @@ use std::{
 };
 
 use protocol::{
-    catalog::{Listed, SavedPart},
+    catalog::{Listed, Multipart, SavedPart},
     report::NodeState,
 };
 use reqwest::{
@@ -122,7 +122,10 @@ fn beyond_f_no_upload_is_confirmed_on_a_copy_that_is_not_safe() {
     eventually("uploads work", || cluster.try_put(&Blob::random(9)).unwrap().status() == 201);
 
     assert_try_later(upload.finish());
-    assert!(upload.listed().is_empty(), "they have to be sent again");
+    // They are neither vouched for nor denied, and the header has `put` send them again.
+    let listing = upload.list();
+    assert!(listing.headers().contains_key(Multipart::PART_SIZE_HEADER));
+    assert_try_later(listing);
     s3(&cluster, "test \"$(listed)\" = '1 2'; refused ServiceUnavailable finish");
     cluster.put(&small);
     cluster.run("put large master").ok();
