@@ -32,7 +32,7 @@ use std::{
 use anyhow::{Context, Result, anyhow, ensure};
 use client::Client;
 use futures::future::try_join_all;
-use ledger::{DroppedTokens, FoundManifest, Remains, Replay};
+use ledger::{DroppedTokens, Found, FoundManifest, Remains, Replay};
 use protocol::{
     Access, CertifiedStripe, ContentId, Extent, Lease, Root, Secrets, Spared, Stripe, StripeId,
     Volume,
@@ -337,7 +337,7 @@ impl Rebuild {
         match stage {
             Stage::Scanning(places) => self.scan(places).await.context("run it again to go on"),
             Stage::Indexing => {
-                let renumbering = self.progress.has_rivals.then_some(Stage::Renumbering(None));
+                let renumbering = self.progress.has_strays.then_some(Stage::Renumbering(None));
                 let next = renumbering.unwrap_or(Stage::NotingClaims(None));
                 let progress = self.progress.advanced(0, None, next);
                 self.remains.index_roots(&progress).await?;
@@ -425,12 +425,16 @@ impl Rebuild {
         let same = flawed.last().map(|last| Stage::Renumbering(Some(last.found.stripe.id)));
         let mut progress = self.progress.advanced(flawed.len(), same, Stage::NotingClaims(None));
         let (quorum, mut copies) = (self.nodes.high_water_mark.code.quorum(), vec![]);
-        for (nth, rival) in (0..).zip(flawed.into_iter().flat_map(|it| it.rivals)) {
+        let (block, mut nth) = (self.unused_block(), 0);
+        let mut take_number = |volume, progress: &mut Progress| {
+            let new = StripeId { volume, number: Lease { volume, block }.extent(nth).stripe(0) };
+            // Also if the copy fails, since some nodes may have taken it.
+            (nth, progress.last_block) = (nth + 1, Lease::of(new).block);
+            new
+        };
+        for &rival in flawed.iter().flat_map(|it| &it.rivals) {
             let old @ StripeId { volume, .. } = rival.stripe.id;
-            let number = Lease { volume, block: self.unused_block() }.extent(nth).stripe(0);
-            let new = StripeId { volume, number };
-            // Also if it fails, since some nodes may have taken it.
-            progress.last_block = Lease::of(new).block;
+            let new = take_number(volume, &mut progress);
             match mend::renumber(&self.client, quorum, rival, new).await {
                 Ok(copy) => copies.push(copy),
                 Err(why) => {
@@ -446,6 +450,17 @@ impl Rebuild {
                     (self.consent.tell)(format!("Giving up {what}"));
                     progress.fragments += 1;
                 }
+            }
+        }
+        // In a volume that is given up, the rest of the strays' stripe may be on the missing disks. So
+        // the other gives way, and all that has the number is spared.
+        for found in flawed.iter().filter(|it| it.has_strays).map(|it| it.found) {
+            let old @ StripeId { volume, .. } = found.stripe.id;
+            if self.consent.volumes.contains(&volume) {
+                let new = take_number(volume, &mut progress);
+                let copy = mend::renumber(&self.client, quorum, found, new).await.ok();
+                let copy = copy.filter(|it| it.flawed.is_empty());
+                copies.extend(copy.map(|it| Found { vacated: vec![old], ..it }));
             }
         }
         copies.iter().for_each(|copy| progress.count(copy));

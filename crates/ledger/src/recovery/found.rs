@@ -31,6 +31,8 @@ pub struct Found {
     pub flawed: Vec<Flawed>,
     /// Fragments that enough nodes list, and whose manifests couldn't be read.
     pub unread: Vec<Stripe>,
+    /// Numbers of an earlier page, whose stripes these have replaced. They become fragments.
+    pub vacated: Vec<StripeId>,
 }
 
 /// A volume's extents from one on, and up to another unless they are the last.
@@ -137,6 +139,12 @@ impl Remains {
         for Range { start, end } in pages.iter().filter_map(|it| it.span).map(Span::keys) {
             db.write(sql!("DELETE FROM found_stripes WHERE id >= $1 AND id < $2", start, end));
             db.write(sql!("DELETE FROM found_flaws WHERE id >= $1 AND id < $2", start, end));
+        }
+        for id in pages.iter().flat_map(|it| &it.vacated).copied().map(key) {
+            let vacate =
+                "UPDATE found_stripes SET root = NULL, rank = 0, body = NULL WHERE id = $1";
+            db.write(sql!(vacate, id));
+            db.write(sql!("DELETE FROM found_flaws WHERE id = $1", id));
         }
         for Found { stripes, fragments, manifests, flawed, .. } in pages {
             for found @ CertifiedStripe { stripe, shards, .. } in stripes {

@@ -1,6 +1,6 @@
 //! Rebuilds that meet weak stripes, strays and a disk that hangs.
 
-use std::{sync::mpsc, thread, time::Duration};
+use std::{ops::Range, sync::mpsc, thread, time::Duration};
 
 use ledger::testing::Scratch;
 use protocol::{
@@ -134,6 +134,35 @@ async fn a_rival_that_can_not_be_copied_is_given_up_only_with_its_volume() {
     let consent = Consent { volumes: vec![id.volume], ..fragments() };
     let (report, told) = rebuild_with(&db, &archive.addresses, consent).await.unwrap();
     assert!(report.abandoned_fragments == 1 && told.contains("can't be copied"), "{told}");
+}
+
+/// The certified blob's other slivers are away, and another upload has taken their places.
+#[tokio::test(flavor = "multi_thread")]
+async fn in_a_volume_that_is_given_up_no_stray_is_deleted() {
+    for db in [Scratch::sqlite(), Scratch::postgres()] {
+        let (archive, id, size) = (Archive::start().await, stripe_id(0, 0), 100_000);
+        let sealed = |blob: u64| {
+            let manifest = Manifest { id: blob_id(blob), size, earlier: vec![] };
+            Sealed::new(vec![blob as u8; size as usize], Some(&manifest))
+        };
+        let on = |blob, shards: Range<u16>| {
+            encoded(&sealed(blob), id).into_iter().filter(move |it| shards.contains(&it.shard.0))
+        };
+        archive.put(on(0, 0..1).chain(on(1, 2..4))).await;
+        let consent =
+            || Consent { volumes: vec![id.volume], fragments: true, ..Consent::default() };
+        let (report, _) = rebuild_with(&db, &archive.addresses, consent()).await.unwrap();
+        let ledger = open(&db).await;
+        let copy = ledger.reader().blob(blob_id(1)).await.unwrap().unwrap().stripes[0];
+        assert_eq!((report.blobs, copy.shards), (1, 4));
+        let spared = ledger.cache().view().fleet.spared.among(id.volume, &[id.number].into());
+        assert!(!spared.is_empty());
+        ledger.close().await;
+
+        archive.put(on(0, 1..2)).await;
+        let (report, _) = rebuild_with(&db, &archive.addresses, consent()).await.unwrap();
+        assert_eq!(report.blobs, 2);
+    }
 }
 
 /// One upload failed on n − 2f shards, one is very short, and of one
