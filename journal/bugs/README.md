@@ -370,7 +370,7 @@ IDs in one row are the same bug. Those like `store-2` come from the reviews of t
 | [busy-disk](busy-disk.md) | partly fixed | Verifying many small files on a shared disk outlasted the bound | `a_trailer_takes_no_request_of_its_own_nor_does_each_short_record` | the clusters' tests run on a disk in memory |
 | [judge-1](judge-1.md) | fixed | A drill called a node healthy and replaced, though it had retired it | `a_retirement_that_is_undone_is_a_reason_to_have_replaced_a_node_only_if_a_switch_came_first` | none |
 | [small-reads](small-reads.md) | fixed | A change of a few small blobs was late on a busy flash disk, since each sliver took a request | `small_slivers_on_flash_are_read_back_and_copied_in_few_requests` | up to 16 KB more read for a small sliver |
-| [unsettled-plan](unsettled-plan.md) | partly fixed | In a crowded fleet, the change after a change moved slices again | `every_plan_is_safe_stable_and_blind_to_order` | a crowded plan takes twice as long |
+| [unsettled-plan](unsettled-plan.md) | fixed | In a crowded fleet, the change after a change moved slices again | `a_plan_that_only_just_fits_is_the_last` | a node that may be full is topped up only when something else moves |
 | [heal-5](heal-5.md) | fixed | Setting the same repair rate lengthened the bound | `setting_the_same_rate_again_leaves_the_bound_and_so_does_a_pause` | none |
 | [upgrading-2](upgrading-2.md) | fixed | Nothing refused a process of d0dc5ecb, whose nodes deleted spared fragments | `version_6_is_refused_at_either_end` | wire version 7 |
 | [net-1](net-1.md), [net-2](net-2.md) | fixed | Name lookups that hung took the threads that compute, and a dead name server stopped every new connection | `lookups_that_hang_take_one_thread_of_their_own_and_stop_no_dial` | a name's result is kept for 1 s |

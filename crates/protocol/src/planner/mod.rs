@@ -15,7 +15,7 @@ mod table;
 use std::collections::{BTreeMap, BTreeSet};
 
 use self::{
-    shares::{LEEWAY, Limits, Shares},
+    shares::{LEEWAY, Limits, Share, Shares},
     table::Table,
 };
 use crate::{Code, NodeId, Shard, fleet::Fleet};
@@ -39,7 +39,7 @@ const CROWDED_AT_2F: f64 = Fleet::REFUSE_UPLOADS_AT - 0.02;
 /// How much less full the fleet must be without a limit on domains, for that limit to be raised.
 const WORTHWHILE_RELIEF: f64 = 0.1;
 
-/// One is nearly always enough.
+/// Each one that changes anything reaches a better limit or adds volumes, unless some node may not gain.
 const MOST_REPLANS: usize = 16;
 
 /// A node that may hold slices next.
@@ -102,39 +102,27 @@ pub fn plan(
         let within = |domain| plan_within(code, candidates, volumes, domain, limit);
         domain_limits.iter().enumerate().find_map(|(nth, &domain)| Some((nth, within(domain)?)))
     };
+    let all_may_gain = candidates.iter().all(|node| node.may_gain);
     let Some((mut nth, mut holders)) = first_that_fits(volumes) else {
         let willing =
             candidates.iter().map(|it| Candidate { may_gain: true, is_pinned: false, ..*it });
-        return Err(match candidates.iter().all(|node| node.may_gain) {
+        return Err(match all_may_gain {
             true => shortfall(code, candidates, volumes, limit),
             false => plan(code, &Vec::from_iter(willing), volumes)
                 .err()
                 .unwrap_or(Unplannable::TooFewTakers),
         });
     };
-    // Whether bytes fit is not searched in full. So where space has had a say, a better plan
-    // may be in reach from this one, and the next change would move slices for it.
+    // Whether bytes fit is not searched in full. So a better limit may be in reach from this plan,
+    // and the next change would move slices for it. Its own limit leaves it as it is.
+    // While some nodes may not gain, only a better limit is worth more moves.
     for _ in 0..MOST_REPLANS {
-        let is_tight = nth > 0 || has_a_full_node(candidates, &holders, volumes);
-        match is_tight.then(|| first_that_fits(&placed(&holders, volumes))) {
+        match (all_may_gain || nth > 0).then(|| first_that_fits(&placed(&holders, volumes))) {
             Some(Some(next)) if next.1 != holders => (nth, holders) = next,
             _ => break,
         }
     }
     Ok(holders)
-}
-
-/// Whether one more slice would leave any node crowded.
-fn has_a_full_node(nodes: &[Candidate], holders: &[Vec<NodeId>], volumes: &[Placement]) -> bool {
-    let mut stored = BTreeMap::<NodeId, f64>::new();
-    for (holders, volume) in holders.iter().zip(volumes) {
-        holders.iter().for_each(|&it| *stored.entry(it).or_default() += volume.slice_bytes as f64);
-    }
-    let largest = volumes.iter().map(|volume| volume.slice_bytes).max().unwrap_or(0) as f64;
-    let is_full = |node: &Candidate| {
-        stored.get(&node.id).unwrap_or(&0.0) + largest > CROWDED * node.capacity as f64
-    };
-    nodes.iter().any(is_full)
 }
 
 /// The volumes as they would be with these holders.
@@ -254,6 +242,9 @@ fn balance(
     fresh: usize,
 ) -> Option<Vec<Vec<NodeId>>> {
     let mut start = Table::new(shares, volumes, fresh);
+    if fresh == 0 && is_settled(&start, shares, volumes) {
+        return Some(volumes.iter().map(|volume| volume.holders.clone()).collect());
+    }
     let has_pins = shares.nodes.iter().any(|node| node.is_pinned);
     // Shares are in slices, so that a plan doesn't change as volumes fill. Bytes come in only
     // here: a node that would overflow is allowed fewer slices, and the plan is made again.
@@ -269,21 +260,38 @@ fn balance(
             return None;
         }
         let mut fits = true;
-        for (at, node) in shares.nodes.iter().enumerate().filter(|(_, node)| !node.is_pinned) {
-            let counts = volumes.iter().enumerate().map(|(v, volume)| (table.count(at, v), volume));
-            let bytes = counts.map(|(count, volume)| count as f64 * volume.slice_bytes as f64);
-            let fill = bytes.sum::<f64>() / (USABLE * node.capacity as f64);
-            if fill > 1.0 {
-                let held = table.held(at);
-                start.lower_most(at, ((held as f64 / fill) as usize).min(held - 1));
-                fits = false;
-            }
+        for (at, fill) in overflowing(&table, shares, volumes) {
+            let held = table.held(at);
+            start.lower_most(at, ((held as f64 / fill) as usize).min(held - 1));
+            fits = false;
         }
         if fits && !(has_pins && start.spare_those_emptied_in(&table)) {
             return Some(numbering::choose(code, &table, &shares.names, volumes, &handovers));
         }
     }
     None
+}
+
+/// The nodes that the table gives more bytes than they have room for, and how many times that room.
+fn overflowing(table: &Table, shares: &Shares, volumes: &[Placement]) -> Vec<(usize, f64)> {
+    let fill = |(at, node): (usize, &Share)| {
+        let counts = volumes.iter().enumerate().map(|(v, volume)| (table.count(at, v), volume));
+        let bytes = counts.map(|(count, volume)| count as f64 * volume.slice_bytes as f64);
+        (at, bytes.sum::<f64>() / (USABLE * node.capacity as f64))
+    };
+    let free = shares.nodes.iter().enumerate().filter(|(_, node)| !node.is_pinned);
+    free.map(fill).filter(|&(_, fill)| fill > 1.0).collect()
+}
+
+/// Whether [`balance`] could have ended here. It leaves a node short of its share only with at least
+/// as many slices as fit whichever they are. To fill that node again would be another search, which
+/// may end elsewhere or fail, and so no plan would be the last.
+fn is_settled(table: &Table, shares: &Shares, volumes: &[Placement]) -> bool {
+    let largest = volumes.iter().map(|volume| volume.slice_bytes).max().unwrap_or(0) as f64;
+    let may_be_full = |at: usize| {
+        (table.held(at) + 1) as f64 * largest >= USABLE * shares.nodes[at].capacity as f64
+    };
+    table.is_within_bounds_but_for(may_be_full) && overflowing(table, shares, volumes).is_empty()
 }
 
 fn shortfall(

@@ -217,13 +217,19 @@ impl Table {
     }
 
     pub fn is_within_bounds(&self) -> bool {
+        self.is_within_bounds_but_for(|_| false)
+    }
+
+    /// The same, though some of the nodes that stay may hold too few.
+    pub fn is_within_bounds_but_for(&self, may_be_short: impl Fn(usize) -> bool) -> bool {
         self.nodes.iter().enumerate().all(|(at, node)| {
             let thin = |volume| {
                 self.count(at, volume) <= self.limit(at, volume)
                     && self.domain_count(node.domain, volume)
                         <= self.domain_limit(node.domain, volume)
             };
-            (node.least..=node.most).contains(&self.held[at]) && (0..self.volumes).all(thin)
+            let has_enough = self.held[at] >= node.least || may_be_short(at);
+            has_enough && self.held[at] <= node.most && (0..self.volumes).all(thin)
         })
     }
 }

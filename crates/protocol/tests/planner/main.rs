@@ -309,6 +309,29 @@ fn a_new_volume_waits_for_a_rack_that_is_in_maintenance() {
     }
 }
 
+/// The last of these fits the best limit from where it starts, and was then planned out of it again.
+#[test]
+fn a_plan_that_only_just_fits_is_the_last() {
+    let mut fleet = Fleet::new(60, 6);
+    for (leaving, sizes, racks, bytes) in [
+        (3, "17 1 10 3", "2543", 119_126_455_936),
+        (0, "7 13 18 17 10 4 17 7 14 5 19 2 6 1 5 4", "7527134102120100", 210_423_015_295),
+        (0, "18 9", "72", 35_055_740_538),
+        (5, "5 10 8 2 12 16 19", "3461000", 209_040_252_991),
+    ] {
+        fleet.retire(leaving.min(fleet.nodes.len()), &mut random());
+        for (size, rack) in sizes.split(' ').zip(racks.chars()) {
+            fleet.add(size.parse::<u64>().unwrap() * TB, rack.to_digit(10));
+        }
+        for (at, volume) in fleet.volumes.iter_mut().enumerate() {
+            volume.slice_bytes = bytes / (1 + at as u64 % 3);
+        }
+        fleet.change().unwrap();
+        assert_eq!(fleet.clone().change().unwrap().moved, 0);
+    }
+    assert_eq!(fleet.thickest_domain(), 8);
+}
+
 proptest! {
     /// Each step retires some nodes, adds some of given sizes and racks, and refills the volumes.
     #[test]
