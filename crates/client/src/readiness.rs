@@ -238,11 +238,15 @@ mod tests {
     use super::*;
 
     /// Of four nodes with a shard each, of which one may fail, and of which the first have a trouble.
+    /// It is the same at once, and when that has lasted.
     fn is_ready(troubled: u32, trouble: Trouble) -> [bool; 2] {
-        is_ready_after(Duration::from_secs(20), troubled, trouble)
+        let verdicts = verdicts(&[(0, troubled), (20, troubled)], trouble);
+        assert_eq!(verdicts[0], verdicts[1]);
+        verdicts[0]
     }
 
-    fn is_ready_after(time: Duration, troubled: u32, trouble: Trouble) -> [bool; 2] {
+    /// At each of these seconds, with so many nodes in trouble.
+    fn verdicts(steps: &[(u64, u32)], trouble: Trouble) -> Vec<[bool; 2]> {
         let settings = Settings {
             repair_rate: None,
             dead_after: Duration::from_secs(10),
@@ -260,19 +264,23 @@ mod tests {
         };
         let volume = (0..4).map(assignment).collect();
         (fleet.committee, fleet.epoch) = (vec![volume], Epoch(1));
-        let troubles = (0..troubled).map(|node| (NodeId(node), trouble)).collect();
         let (verdicts, began) = (Verdicts::default(), Instant::now());
-        for now in [began, began + time] {
-            verdicts.note(&fleet, &troubles, now);
-        }
-        verdicts.nodes.into_inner().map(|it| it.is_none())
+        let verdict = |&(second, troubled): &(u64, u32)| {
+            let troubles = (0..troubled).map(|node| (NodeId(node), trouble)).collect();
+            verdicts.note(&fleet, &troubles, began + Duration::from_secs(second));
+            verdicts.nodes.lock().each_ref().map(Option::is_none)
+        };
+        steps.iter().map(verdict).collect()
     }
 
     #[test]
     fn it_stays_ready_for_reads_while_nodes_that_have_crashed_come_to_count_as_dead() {
-        let after =
-            |seconds| is_ready_after(Duration::from_secs(seconds), 2, Trouble::absent("away"));
-        assert_eq!([after(0), after(15)], [[false, true]; 2]);
+        let (both, reads, neither) = ([true, true], [false, true], [false, false]);
+        let away = |steps| verdicts(steps, Trouble::absent("away"));
+        assert_eq!(away(&[(0, 2), (19, 2), (20, 2)]), [reads, reads, neither], "they aren't dead");
+        assert_eq!(away(&[(0, 2), (20, 2), (21, 1)]), [reads, neither, both]);
+        let twice = away(&[(0, 2), (10, 1), (15, 2), (34, 2), (35, 2)]);
+        assert_eq!(twice, [reads, both, reads, reads, neither], "each time counts by itself");
     }
 
     #[test]
@@ -286,7 +294,7 @@ mod tests {
         assert_eq!(is_ready(3, disk(true, true)), [false, false]);
         assert_eq!(is_ready(3, disk(false, true)), [false, true]);
         assert_eq!(is_ready(1, Trouble::absent("away")), [true, true]);
-        assert_eq!(is_ready(2, Trouble::absent("away")), [false, false], "they aren't dead");
+        assert_eq!(is_ready(3, Trouble::absent("away")), [false, false]);
     }
 
     #[tokio::test(start_paused = true)]
