@@ -32,6 +32,8 @@ IDs in one row are the same bug. Those like `store-2` come from the reviews of t
 | [recovery-2d](recovery-2d.md) | open in part | A rebuild within f is refused if the ledger was lost just after a switch that added a volume, or twice before a node's first memo. Fixed for a finish and for a rebuild | `the_first_holders_of_a_new_volume_are_not_missing_before_they_have_heard_of_it` | none |
 | | | **Fixed: lost or denied data** | | |
 | [manual-5](manual-5.md) | fixed | A rebuild gave a blob a rotten copy, and let the sound one expire | `of_two_copies_a_blob_gets_one_that_can_be_read` | a rebuild reads duplicated content |
+| [keeper-2](keeper-2.md) | fixed | A passing read fault in a rebuild's scan gave a blob its rotten copy | `but_it_does_if_only_the_manifest_of_that_copy_can_be_read` | a few stripes are read back |
+| [keeper-5](keeper-5.md) | fixed | Nodes of a2d5058f were not refused, and a rebuild then took rotten copies | `versions_6_and_7_are_refused_at_either_end` | wire version 8 |
 | [third-2](third-2.md), third-5 | fixed | A rebuild chose blindly between copies on returning disks, and stopped at a rotten last stripe that had a sound copy | `a_copy_that_can_be_read_is_chosen_though_no_shard_of_it_counts` | some refusals come after the scan |
 | [manual-3](manual-3.md), manual-4 | fixed | What a rebuild had missed was deleted, or offered for unplugging, before the time that it printed | `a_held_blob_is_missed_whatever_the_memos_say_and_is_never_denied` | garbage can stay for a week after a rebuild that lacks something |
 | [heal-1](heal-1.md) | fixed | One rack's outage put over 2f shards in another | `with_one_rack_too_few_a_large_one_gets_little_more_than_the_others` | small racks fill sooner; a plan may take more tries |
@@ -372,7 +374,7 @@ IDs in one row are the same bug. Those like `store-2` come from the reviews of t
 | [small-reads](small-reads.md) | fixed | A change of a few small blobs was late on a busy flash disk, since each sliver took a request | `small_slivers_on_flash_are_read_back_and_copied_in_few_requests` | up to 16 KB more read for a small sliver |
 | [unsettled-plan](unsettled-plan.md) | fixed | In a crowded fleet, the change after a change moved slices again | `a_plan_that_only_just_fits_is_the_last` | a node that may be full is topped up only when something else moves |
 | [heal-5](heal-5.md) | fixed | Setting the same repair rate lengthened the bound | `setting_the_same_rate_again_leaves_the_bound_and_so_does_a_pause` | none |
-| [upgrading-2](upgrading-2.md) | fixed | Nothing refused a process of d0dc5ecb, whose nodes deleted spared fragments | `version_6_is_refused_at_either_end` | wire version 7 |
+| [upgrading-2](upgrading-2.md) | fixed | Nothing refused a process of d0dc5ecb, whose nodes deleted spared fragments | `versions_6_and_7_are_refused_at_either_end` | wire version 7 |
 | [net-1](net-1.md), [net-2](net-2.md) | fixed | Name lookups that hung took the threads that compute, and a dead name server stopped every new connection | `lookups_that_hang_take_one_thread_of_their_own_and_stop_no_dial` | a name's result is kept for 1 s |
 | [net-3](net-3.md) | fixed | A link failed calls at once for a silence that was up to a minute old | `a_silence_that_nobody_has_checked_since_fails_no_call` | a first call may wait 3 s |
 | [net-4](net-4.md) | fixed | A coordinator that was cut off in mid-statement kept the ledger's lock | `a_coordinator_that_is_cut_off_in_mid_statement_loses_the_lock` | coordinators share one user |

@@ -9,6 +9,6 @@ And a new gateway on an old coordinator took every part of an S3 upload, and the
 
 **Fix.** The version is 7. CONTRIBUTING.md says to raise it for such a field.
 
-**Test.** `version_6_is_refused_at_either_end`. The two scripts that showed it can no longer make their mixed cluster.
+**Test.** `versions_6_and_7_are_refused_at_either_end`. The two scripts that showed it can no longer make their mixed cluster.
 
 **Cost.** None, since the cluster had to be stopped as a whole already.

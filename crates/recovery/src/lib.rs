@@ -385,8 +385,8 @@ impl Rebuild {
 
     async fn decide(&mut self) -> Result<Progress> {
         let mut decided = claims::decide(&self.progress, &self.consent);
-        for Stripe { id, root, .. } in &self.progress.unread {
-            if !self.consent.volumes.contains(&id.volume) && !self.remains.has_root(*root).await? {
+        for Stripe { id, root, .. } in self.progress.unread.clone() {
+            if !self.consent.volumes.contains(&id.volume) && !self.can_read_a_copy(root).await? {
                 decided = Err(anyhow!(
                     "can't read stripe {id}; look at the nodes' disks. If it has rotted, add \
                      --abandon-volumes {}",
@@ -400,6 +400,16 @@ impl Rebuild {
         };
         self.remains.note_progress(&progress).await?;
         decided.map(|()| progress)
+    }
+
+    /// The scan has read only their manifests.
+    async fn can_read_a_copy(&mut self, root: Root) -> Result<bool> {
+        let copies = self.remains.stripes_with_root(root).await?;
+        let (nodes, progress, given_up) = (&self.nodes, &self.progress, &self.consent.volumes);
+        let scanner =
+            Scanner { nodes, progress, given_up, client: self.client.clone(), page: self.page };
+        let read = try_join_all(copies.chunks(1).map(|it| scanner.read_back(it))).await;
+        Ok(read.context("run it again to go on")?.concat().iter().any(|it| it.is_readable))
     }
 
     async fn take_over(&mut self) -> Result<()> {

@@ -276,9 +276,11 @@ impl Remains {
         Ok(found)
     }
 
-    pub async fn has_root(&mut self, root: Root) -> Result<bool> {
-        let alike = self.select_by_roots([root].into_iter(), EVERY_RANK, 8).await?;
-        Ok(alike.iter().any(|it| it.stripe.root == root))
+    /// The best few.
+    pub async fn stripes_with_root(&mut self, root: Root) -> Result<Vec<CertifiedStripe>> {
+        let mut alike = self.select_by_roots([root].into_iter(), EVERY_RANK, 8).await?;
+        alike.retain(|it| it.stripe.root == root);
+        Ok(alike)
     }
 
     async fn select_by_roots(

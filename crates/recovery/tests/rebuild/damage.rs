@@ -407,3 +407,27 @@ async fn a_rotten_last_stripe_stops_no_rebuild_if_it_has_a_sound_copy() {
     let blob = open(&db).await.reader().blob(blob_id(0)).await.unwrap().unwrap();
     assert_eq!(blob.stripes[0].stripe.id, stripe_id(1, 0));
 }
+
+/// One of the four disks has the manifest. The other copy's fault may pass.
+#[tokio::test(flavor = "multi_thread")]
+async fn but_it_does_if_only_the_manifest_of_that_copy_can_be_read() {
+    for sound in 0..4 {
+        let (disks, db) = ([0; 4].map(MemoryDisk::new), Scratch::sqlite());
+        let archive = Archive::start_on(|it| disks[it].clone()).await;
+        let manifest = Manifest { id: blob_id(0), size: 200_000, earlier: vec![] };
+        let sealed =
+            Sealed::new((0..200_000).map(|it| (it % 251) as u8).collect(), Some(&manifest));
+        archive.put(encoded(&sealed, stripe_id(0, 0))).await;
+        for (_, disk) in disks.iter().enumerate().filter(|it| it.0 != sound) {
+            let blocks = disk.state().extents();
+            for (file, block) in blocks.into_iter().filter(|it| it.0.starts_with("log")).skip(2) {
+                disk.state().rot(&file, block.start, 1);
+            }
+        }
+        let rot = |it: Sliver| Sliver { bytes: vec![1; it.bytes.len()].into(), ..it };
+        archive.put(encoded(&sealed, stripe_id(1, 0)).into_iter().map(rot)).await;
+        let consent = Consent { fragments: true, ..Consent::default() };
+        let why = rebuild_with(&db, &archive.addresses, consent).await.unwrap_err();
+        assert!(why.contains("look at the nodes' disks"), "{why}");
+    }
+}
