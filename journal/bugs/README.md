@@ -144,9 +144,10 @@ IDs in one row are the same bug. Those like `store-2` come from the reviews of t
 | [third-6b](third-6b.md) | fixed | Once a command had changed the repair rate, any other in a coordinator's file only warned | `a_coordinator_refuses_a_file_whose_settings_are_not_its_ledgers` | a rate that a command has replaced stays so |
 | [third-7](third-7.md) | fixed | An upgrade undid the repair rate of a ledger that had once been rebuilt | `after_a_rebuild_with_no_backup_the_first_coordinator_is_obeyed_and_another_refused` | none |
 | [fourth-5](fourth-5.md) | fixed | Expired edits were replayed if the oldest row that was left had no edit | `with_no_backup_no_row_is_replayed_whose_undoing_may_have_expired` | none |
-| [fourth-5b](fourth-5b.md) | fixed | So they were if it listed tokens, or if nothing had been edited for a month | `rows_before_a_gap_expire_in_a_quiet_cluster_too` | a field in each row |
-| [manual-9](manual-9.md) | fixed | A rebuild deleted strays at once, though their stripe's other slivers could be on the missing disks | `in_a_volume_that_is_given_up_no_stray_is_deleted` | a copy of each such stripe |
-| [fourth-8](fourth-8.md) | fixed | A second rebuild from a later backup retired the nodes that had turned up, and filled the rest | `the_operator_is_asked_if_most_nodes_may_have_retired_or_the_others_would_be_full` | it asks for `--retired` |
+| [fourth-5b, keeper-6](fourth-5b.md) | fixed | So they were if it listed tokens, or if nothing had been edited for a month | `rows_before_a_gap_expire_in_a_quiet_cluster_too` | a field in each row |
+| [keeper-1](keeper-1.md) | fixed | A rebuild that resumed without a retired node replayed its expired edits | `a_run_that_resumes_replays_no_row_that_it_has_not_judged` | it may read the record twice |
+| [keeper-3](keeper-3.md) | fixed | A rebuild deleted at once what it gave up, under a number that two rebuilds had leased | `a_rebuild_that_may_lack_a_blob_deletes_no_stray` | a copy of each such stripe |
+| [fourth-8, keeper-4](fourth-8.md) | fixed | A second rebuild from a later backup retired the nodes that had turned up, and filled the rest | `the_operator_is_asked_if_most_nodes_may_have_retired_or_the_others_would_be_full` | it asks for `--retired` |
 | [twice-4](twice-4.md) | fixed | A node that was dead when it retired took the place of the live one of its name, or got shards again | `two_directories_of_one_name_are_both_read_and_the_operator_says_which_stays` | a field in `Row`; sometimes a flag |
 | [again-4](again-4.md) | fixed | One stale node made an unanswered hold count again in a rebuild | `a_hold_is_made_though_no_node_has_vouched_for_the_ledger` | none |
 | [again-5](again-5.md) | fixed | A retired directory that was listed first took the place of the live node of its name | `but_not_one_that_has_retired_and_left_its_name_to_another` | none |

@@ -12,7 +12,7 @@ None of these has been shown on real processes.
 - **[upgrading-7](upgrading-7.md)** needed the backup's own rows, so a token that was a month older than the backup was still dropped. Fixed, as its page says.
 - **A rebuild that was repeated in place** took a node that only may have retired for one that had, and offered it with a slice's only copy. Fixed (`one_that_only_may_have_retired_is_not_offered_for_erasing_with_a_slices_only_copy`).
 - **Rows that an earlier rebuild couldn't verify** passed for [expired](manual-2.md) in a later one that had their secret. A rebuild's own row no longer counts as the oldest of a ledger that had no other (`rows_that_a_rebuild_could_not_verify_do_not_pass_for_expired_in_the_next`).
-- **After 256 retirements** the memos no longer list a secret that has ended. A node with one that old, and no share, is now doubted as [one with the join secret is](twice-4.md). No test.
+- **After 256 retirements** the memos no longer list a secret that has ended. A node with one that old, and no share, is now doubted as [one with the join secret is](twice-4.md). If they are many the operator is [asked](fourth-8.md).
 - **A run with no backup that finds more rows after it has replaced the ledger** takes its own work for a backup, and asks for `--abandon-edits` if a gap is left. Left: that is only a refusal, and the flag gives up no more than the first run did.
 - **A backup that is being tried could store rows on the nodes with no mark,** if its commit numbers were below theirs. Since [manual-1](manual-1.md) a coordinator hands a gateway no row until the nodes have vouched for its ledger.
 - **A rebuild that is dropped for the real ledger** leaves its copies under numbers which that ledger will lease one day. Left: a node takes no other root for a number, so it acknowledges nothing false, and an upload that meets one on over f shards is not certified.

@@ -96,6 +96,8 @@ struct Gap {
 }
 
 impl Record {
+    /// If the rebuild has its edits already this stores none, since only those that are
+    /// [checked](Record::check) may be replayed.
     pub async fn collect(
         nodes: &Nodes,
         remains: &mut Remains,
@@ -134,7 +136,7 @@ impl Record {
                 places.extend(listed.next.map(|next| (node, next)));
                 new.extend(listed.pages.iter().flat_map(|it| record.add(it, &node.profile.name)));
             }
-            if !new.is_empty() {
+            if !new.is_empty() && !progress.has_edits {
                 remains.collect_edits(new, progress).await?;
             }
         }

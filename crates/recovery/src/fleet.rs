@@ -54,6 +54,11 @@ impl NewFleet {
         members.filter(|it| it.leaving).map(|it| &it.profile.name).collect()
     }
 
+    /// An earlier rebuild may have missed something, and its wait has not ended.
+    pub fn spares_all(&self) -> bool {
+        self.found.spared.may_be_needed
+    }
+
     /// For the rebuild's own use, with every node that has anything.
     pub fn to_read(&self, now: Duration) -> Fleet {
         let mut fleet = self.switched(|_| true, 0, now);

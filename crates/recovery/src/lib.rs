@@ -32,7 +32,7 @@ use std::{
 use anyhow::{Context, Result, anyhow, ensure};
 use client::Client;
 use futures::future::try_join_all;
-use ledger::{DroppedTokens, Found, FoundManifest, Remains, Replay};
+use ledger::{DroppedTokens, Flawed, Found, FoundManifest, Remains, Replay};
 use protocol::{
     Access, CertifiedStripe, ContentId, Extent, Lease, Root, Secrets, Spared, Stripe, StripeId,
     Volume,
@@ -232,15 +232,21 @@ impl Rebuild {
         }
         // What an earlier run lacked may be readable now. No progress has the tokens that it is to keep.
         let mut record = None;
-        if !progress.has_edits || !progress.has_every_edit || progress.tokens_from.is_some() {
+        if progress.has_edits && (!progress.has_every_edit || progress.tokens_from.is_some()) {
             let found = Record::collect(&nodes, &mut remains, keys.clone(), &progress).await?;
-            if progress.has_edits && found.collected > progress.rows_collected {
+            if found.collected > progress.rows_collected {
                 progress = Progress { has_edits: false, ..progress.looking_again(&nodes) };
                 remains.look_again(&progress).await?;
             }
             record = Some(found);
         }
-        if let Some(record) = record.as_ref().filter(|_| !progress.has_edits) {
+        if !progress.has_edits {
+            if resumed {
+                // Nothing would judge the rows of a node that has been left out since.
+                remains.forget_edits_before(RowId::MAX, &progress).await?;
+            }
+            let found = Record::collect(&nodes, &mut remains, keys.clone(), &progress).await?;
+            let record = record.insert(found);
             nodes.all.iter_mut().for_each(|node| node.is_salvaging |= record.is_hidden_by(node));
             let is_waived = |volume| config.consent.volumes.contains(&volume);
             absent = coverage::check(&nodes, &remains, &progress.presumed, is_waived)?;
@@ -337,7 +343,7 @@ impl Rebuild {
         match stage {
             Stage::Scanning(places) => self.scan(places).await.context("run it again to go on"),
             Stage::Indexing => {
-                let renumbering = self.progress.has_strays.then_some(Stage::Renumbering(None));
+                let renumbering = self.progress.has_rivals.then_some(Stage::Renumbering(None));
                 let next = renumbering.unwrap_or(Stage::NotingClaims(None));
                 let progress = self.progress.advanced(0, None, next);
                 self.remains.index_roots(&progress).await?;
@@ -425,6 +431,9 @@ impl Rebuild {
         let Progress { last_block, is_beyond_f, high_water_mark, .. } = self.progress;
         let epochs = high_water_mark.epoch.0.saturating_add(fleet::EPOCHS_SKIPPED);
         let unseen = epochs.saturating_mul(BLOCKS_AN_EPOCH).min(Lease::LAST_BLOCK / 2);
+        // Another rebuild may have gone on with only the other nodes, from the same epoch.
+        let lot = self.progress.nodes.first().map_or(0, |&it| it as u32);
+        let unseen = unseen + lot % (fleet::EPOCHS_SKIPPED / 2 * BLOCKS_AN_EPOCH);
         let seen = last_block.max(self.remains.last_block);
         if is_beyond_f { seen.max(unseen) } else { seen }.saturating_add(BLOCKS_SKIPPED)
     }
@@ -435,16 +444,12 @@ impl Rebuild {
         let same = flawed.last().map(|last| Stage::Renumbering(Some(last.found.stripe.id)));
         let mut progress = self.progress.advanced(flawed.len(), same, Stage::NotingClaims(None));
         let (quorum, mut copies) = (self.nodes.high_water_mark.code.quorum(), vec![]);
-        let (block, mut nth) = (self.unused_block(), 0);
-        let mut take_number = |volume, progress: &mut Progress| {
-            let new = StripeId { volume, number: Lease { volume, block }.extent(nth).stripe(0) };
-            // Also if the copy fails, since some nodes may have taken it.
-            (nth, progress.last_block) = (nth + 1, Lease::of(new).block);
-            new
-        };
-        for &rival in flawed.iter().flat_map(|it| &it.rivals) {
+        for (nth, rival) in (0..).zip(flawed.into_iter().flat_map(|it| it.rivals)) {
             let old @ StripeId { volume, .. } = rival.stripe.id;
-            let new = take_number(volume, &mut progress);
+            let number = Lease { volume, block: self.unused_block() }.extent(nth).stripe(0);
+            let new = StripeId { volume, number };
+            // Also if it fails, since some nodes may have taken it.
+            progress.last_block = Lease::of(new).block;
             match mend::renumber(&self.client, quorum, rival, new).await {
                 Ok(copy) => copies.push(copy),
                 Err(why) => {
@@ -462,17 +467,6 @@ impl Rebuild {
                 }
             }
         }
-        // In a volume that is given up, the rest of the strays' stripe may be on the missing disks. So
-        // the other gives way, and all that has the number is spared.
-        for found in flawed.iter().filter(|it| it.has_strays).map(|it| it.found) {
-            let old @ StripeId { volume, .. } = found.stripe.id;
-            if self.consent.volumes.contains(&volume) {
-                let new = take_number(volume, &mut progress);
-                let copy = mend::renumber(&self.client, quorum, found, new).await.ok();
-                let copy = copy.filter(|it| it.flawed.is_empty());
-                copies.extend(copy.map(|it| Found { vacated: vec![old], ..it }));
-            }
-        }
         copies.iter().for_each(|copy| progress.count(copy));
         self.remains.collect(&copies, &progress).await?;
         Ok(progress)
@@ -486,9 +480,13 @@ impl Rebuild {
     }
 
     async fn mend(&mut self, after: Option<StripeId>) -> Result<Progress> {
-        let flawed = self.remains.flawed(after, MENDED_A_PAGE).await?;
+        let mut flawed = self.remains.flawed(after, MENDED_A_PAGE).await?;
         let same = flawed.last().map(|last| Stage::Mending(Some(last.found.stripe.id)));
-        let mut progress = self.progress.advanced(flawed.len(), same, Stage::Assembling(None));
+        let count = flawed.len();
+        if self.may_lack_a_blob() {
+            self.give_way_to_strays(&mut flawed).await?;
+        }
+        let mut progress = self.progress.advanced(count, same, Stage::Assembling(None));
 
         let disputed = flawed.iter().filter(|it| it.has_strays).map(|it| it.found.stripe);
         let disputed = Vec::from_iter(disputed);
@@ -530,6 +528,32 @@ impl Rebuild {
         }
         self.remains.note_mended(&mended, &progress).await?;
         Ok(progress)
+    }
+
+    /// This rebuild, or an earlier one, has gone without something. So what it can't read may be needed.
+    fn may_lack_a_blob(&self) -> bool {
+        !self.progress.lacks_nothing() || self.progress.has_lost_tokens || self.fleet.spares_all()
+    }
+
+    /// The rest of the strays' stripe may be on the missing disks. So the other is copied to a new number,
+    /// and all that has the old one is spared as a fragment. Leaves those that can't be copied.
+    async fn give_way_to_strays(&mut self, flawed: &mut Vec<Flawed>) -> Result<()> {
+        let (block, quorum) = (self.unused_block(), self.nodes.high_water_mark.code.quorum());
+        let (disputed, mut copies) = (flawed.iter().filter(|it| it.has_strays), vec![]);
+        for (nth, found) in (0..).zip(disputed.map(|it| it.found)) {
+            let old @ StripeId { volume, .. } = found.stripe.id;
+            let new = StripeId { volume, number: Lease { volume, block }.extent(nth).stripe(0) };
+            self.progress.last_block = Lease::of(new).block;
+            self.remains.reserve(&[new], &self.progress).await?;
+            let copy = mend::renumber(&self.client, quorum, found, new).await.ok();
+            let copy = copy.filter(|it| it.flawed.is_empty());
+            copies.extend(copy.map(|it| Found { vacated: vec![old], ..it }));
+        }
+        if !copies.is_empty() {
+            flawed.retain(|it| copies.iter().all(|copy| copy.vacated != [it.found.stripe.id]));
+            self.remains.collect(&copies, &self.progress).await?;
+        }
+        Ok(())
     }
 
     async fn assemble(&mut self, after: Option<ContentId>) -> Result<Progress> {

@@ -44,7 +44,7 @@ pub struct Progress {
     #[serde(default)]
     pub abandoned: Abandoned,
     #[serde(default)]
-    pub has_strays: bool,
+    pub has_rivals: bool,
     /// Whether the nodes' record of edits has been collected and checked.
     #[serde(default)]
     pub has_edits: bool,
@@ -208,7 +208,7 @@ impl Progress {
             flawed: 0,
             unread: vec![],
             abandoned: Abandoned::default(),
-            has_strays: false,
+            has_rivals: false,
             has_edits: false,
             gap: None,
             presumed,
@@ -292,7 +292,7 @@ impl Progress {
             page.stripes.iter().filter(|it| it.stripe.manifest_len > 0).count() as u64;
         self.flawed += page.flawed.len() as u64;
         self.unread.extend(&page.unread);
-        self.has_strays |= page.flawed.iter().any(|it| it.has_strays);
+        self.has_rivals |= page.flawed.iter().any(|it| !it.rivals.is_empty());
         self.fragments += page.fragments.len() as u64;
         self.some_fragment = self.some_fragment.or(page.fragments.first().copied());
         let ids = page.stripes.iter().map(|found| &found.stripe.id).chain(&page.fragments);

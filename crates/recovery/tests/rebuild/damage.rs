@@ -138,7 +138,7 @@ async fn a_rival_that_can_not_be_copied_is_given_up_only_with_its_volume() {
 
 /// The certified blob's other slivers are away, and another upload has taken their places.
 #[tokio::test(flavor = "multi_thread")]
-async fn in_a_volume_that_is_given_up_no_stray_is_deleted() {
+async fn a_rebuild_that_may_lack_a_blob_deletes_no_stray() {
     for db in [Scratch::sqlite(), Scratch::postgres()] {
         let (archive, id, size) = (Archive::start().await, stripe_id(0, 0), 100_000);
         let sealed = |blob: u64| {
@@ -149,11 +149,11 @@ async fn in_a_volume_that_is_given_up_no_stray_is_deleted() {
             encoded(&sealed(blob), id).into_iter().filter(move |it| shards.contains(&it.shard.0))
         };
         archive.put(on(0, 0..1).chain(on(1, 2..4))).await;
-        let consent =
-            || Consent { volumes: vec![id.volume], fragments: true, ..Consent::default() };
+        let consent = || Consent { blobs: true, fragments: true, ..Consent::default() };
         let (report, _) = rebuild_with(&db, &archive.addresses, consent()).await.unwrap();
         let ledger = open(&db).await;
         let copy = ledger.reader().blob(blob_id(1)).await.unwrap().unwrap().stripes[0];
+        assert!(archive.stores[0].holds(id.slice(Shard(0)), Axis::Primary, id.number));
         assert_eq!((report.blobs, copy.shards), (1, 4));
         let spared = ledger.cache().view().fleet.spared.among(id.volume, &[id.number].into());
         assert!(!spared.is_empty());

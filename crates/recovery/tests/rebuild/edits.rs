@@ -1078,3 +1078,25 @@ async fn rows_that_a_rebuild_could_not_verify_do_not_pass_for_expired_in_the_nex
     recover(config, &both, |_| {}).await.unwrap();
     rig.assert_names(&[("a", Some(0)), ("b", Some(2))]).await;
 }
+
+/// As if the first run had stored the expired row of a node that the next leaves out.
+#[tokio::test(flavor = "multi_thread")]
+async fn a_run_that_resumes_replays_no_row_that_it_has_not_judged() {
+    let db = Scratch::sqlite();
+    let rig = Rig::start(&db).await;
+    let expired = last_row(&rig.pages_of(&[Put("a", 0)], SECRET).await);
+    rig.pages_of(&[Delete("a")], SECRET).await;
+    let pages = rig.pages_of(&[Put("b", 2)], SECRET).await;
+    rig.copy_as_oldest(&last_row(&pages), pages[0].rebuilt);
+    // The refusal for this one ends the first run before its record is checked.
+    for page in rig.pages_of(&[Attest], Secret([6; 32])).await {
+        rig.archive.stores[1].add_edits(page).unwrap();
+    }
+    db.lose();
+    rig.rebuild(Consent::default()).await.unwrap_err();
+    let hex = |bytes: &[u8]| String::from_iter(bytes.iter().map(|it| format!("{it:02x}")));
+    let (id, body) = (hex(&expired.id.0), hex(&encoding::encode(&expired)));
+    db.execute(&format!("INSERT INTO found_edits VALUES (x'{id}', x'{body}')"));
+    assert!(rebuild_with(&db, &rig.archive.addresses, abandoning()).await.unwrap().0.resumed);
+    rig.assert_names(&[("a", None), ("b", Some(2))]).await;
+}

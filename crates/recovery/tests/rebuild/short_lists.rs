@@ -556,3 +556,19 @@ async fn what_one_rebuild_may_have_missed_is_spared_however_far_off_and_by_the_n
     rebuild_with(&db, &archive.addresses, Consent::default()).await.unwrap();
     assert_is_spared().await;
 }
+
+#[tokio::test(flavor = "multi_thread")]
+async fn two_rebuilds_with_different_nodes_lease_different_numbers() {
+    let (archive, mut blocks) = (Archive::start().await, vec![]);
+    // A fragment in each half, or no volume would be in use.
+    for place in 0..4 {
+        archive.put(crate::made_up(crate::stripe_id(0, place), place, 0..1)).await;
+    }
+    for half in archive.addresses.chunks(2) {
+        let db = Scratch::sqlite();
+        let consent = Consent { volumes: (0..16).map(Volume).collect(), ..fragments() };
+        rebuild_with(&db, half, consent).await.unwrap();
+        blocks.push(ledger::Remains::open(&db.url()).await.unwrap().last_block);
+    }
+    assert_ne!(blocks[0], blocks[1]);
+}
