@@ -560,10 +560,7 @@ async fn what_one_rebuild_may_have_missed_is_spared_however_far_off_and_by_the_n
 #[tokio::test(flavor = "multi_thread")]
 async fn two_rebuilds_with_different_nodes_lease_different_numbers() {
     let (archive, mut blocks) = (Archive::start().await, vec![]);
-    // A fragment in each half, or no volume would be in use.
-    for place in 0..4 {
-        archive.put(crate::made_up(crate::stripe_id(0, place), place, 0..1)).await;
-    }
+    archive.put(crate::made_up(crate::stripe_id(0, 0), 0, 0..4)).await;
     for half in archive.addresses.chunks(2) {
         let db = Scratch::sqlite();
         let consent = Consent { volumes: (0..16).map(Volume).collect(), ..fragments() };
