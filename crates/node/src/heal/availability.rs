@@ -339,6 +339,16 @@ impl AvailabilityMap {
         self.shards_without(|node| self.has_answered(node))
     }
 
+    /// The same before everyone has been asked, if these nodes have since given no answer.
+    pub fn shards_out_of_reach_without(&self, nodes: &BTreeSet<NodeId>) -> usize {
+        let silent = self.silent();
+        self.shards_without(|node| {
+            self.roster.readable.contains(&node)
+                && !silent.contains(&node)
+                && !nodes.contains(&node)
+        })
+    }
+
     /// How many of those are with nodes that the roster calls readable.
     pub fn shards_cut_off(&self) -> usize {
         let is_well = |node| self.has_answered(node) || self.roster.readable.contains(&node);

@@ -317,6 +317,16 @@ impl<'a> Pass<'a> {
         }
     }
 
+    /// The grid asks few nodes at a time, so it would wait for each silence in turn before it had
+    /// asked everyone. Those that it has met may be too many already, whatever the rest have given.
+    pub fn note_unanswered_sum(&self, availability: &AvailabilityMap, survivor: NodeId) {
+        self.note_unanswered(availability, survivor);
+        let out_of_reach = availability.shards_out_of_reach_without(&self.unanswering.lock());
+        if out_of_reach > self.code.tolerance() {
+            self.note_cut_off();
+        }
+    }
+
     /// Over f shards are out of its reach. So if the fleet is within f, the fault is this node's.
     fn note_cut_off(&self) {
         let mut state = self.node.state.lock();
@@ -502,6 +512,24 @@ mod tests {
         answer::each,
         heal::{log::RepairLog, stand_in},
     };
+
+    #[tokio::test]
+    async fn a_successor_that_gets_some_sums_has_failed_once_over_f_shards_are_out_of_its_reach() {
+        let code = Code::grid(50, 10, 5).unwrap();
+        let (node, mut roster) =
+            (stand_in::node(code, String::new()), stand_in::first_roster(code, ""));
+        node.state.lock().assignments.epoch = Epoch(1);
+        roster.assignments[0].contents = protocol::fleet::Contents::Arriving;
+        let availability = AvailabilityMap::new(Volume(0), StripeSet::new(), roster);
+        let repair = RepairLog::default().begin(Volume(0), Epoch(1), &MissingSet::default());
+        let pass = Pass::new(&node, node.joined().unwrap(), &repair, Duration::ZERO, false);
+        pass.note_written(Purpose::Rebuild, 1);
+        for survivor in 1..=10 {
+            assert_eq!(node.state.lock().failed_in, None);
+            pass.note_unanswered_sum(&availability, NodeId(survivor));
+        }
+        assert_eq!(node.state.lock().failed_in, Some(Epoch(1)));
+    }
 
     #[tokio::test]
     async fn a_repair_that_has_long_stalled_tries_a_released_copy_that_turns_up() {

@@ -206,7 +206,7 @@ impl Rebuild<'_> {
             pass.node.known.peer(&pass.node.survivors, survivor, availability.address(survivor));
         let answer = peer.exchange(&AddUp { recipes, addresses }, vec![]).await;
         if let Err(wire::Error::Unreachable(_)) = answer {
-            pass.note_unanswered(availability, survivor);
+            pass.note_unanswered_sum(availability, survivor);
         }
         let (fetched, body) = answer?;
         let sliver = |(stripe, shard, bytes)| Sliver { stripe, shard, axis: AXIS, bytes };
