@@ -15,4 +15,4 @@ At first it went with the next mark, so the last edit before the ledger's loss w
 
 **Tests.** `nodes_that_can_not_give_the_last_rows_that_they_have_stored_count_as_missing`, `a_store_that_cannot_read_what_it_has_set_aside_is_still_salvaging`.
 
-**Cost.** A field in the identity and in `Inventory`. A node that stores an edit makes three syncs, where it made two, and an upload's hold is such an edit.
+**Cost.** A field in the identity and in `Inventory`. A node that stores an edit makes five syncs, where it made three, and an upload's hold is such an edit.

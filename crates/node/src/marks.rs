@@ -18,7 +18,7 @@ impl Node {
     pub(crate) async fn store_mark(self: Arc<Self>, call: StoreMark) -> Result<Marks, RpcError> {
         self.check_addressee(call.mark.cluster, &call.node)?;
         let turn = timeout(STORE_MARK_TIMEOUT, self.storing_mark.lock()).await;
-        let _turn = turn.map_err(|_| RpcError::unavailable("the disk is slow"))?;
+        let _turn = turn.map_err(|_| RpcError::unavailable(StoreMark::BUSY))?;
         self.store.merge_marks(&call.one_history);
         // The mark comes first, so that no ledger can lack the rows unnoticed.
         self.note_mark(call.mark, call.seal).await?;

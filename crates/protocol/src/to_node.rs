@@ -68,6 +68,11 @@ pub struct StoreMark {
     pub seal: Option<Seal>,
 }
 
+impl StoreMark {
+    /// The refusal of a node that has long been storing other gateways' marks. It may be asked again.
+    pub const BUSY: &str = "the disk is slow";
+}
+
 /// Asks what a node has seen of the ledger.
 #[derive(Debug, Serialize, Deserialize)]
 pub struct GetMarks {

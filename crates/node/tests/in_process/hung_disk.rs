@@ -304,6 +304,28 @@ async fn a_node_whose_writes_are_only_slow_is_not_called_hung() {
     .await;
 }
 
+/// Each node stores one gateway's mark at a time, and the other's gives way after a second.
+#[tokio::test(flavor = "multi_thread", worker_threads = 4)]
+async fn syncs_that_take_seconds_get_no_gateways_edit_refused() {
+    let (cluster, mut gates) = (Cluster::start(Duration::from_secs(3600)).await, vec![]);
+    for name in ["a", "b", "c", "d"] {
+        gates.push(cluster.add(name, Io::Sync).await);
+    }
+    cluster.save_blob().await;
+    let other = Client::new(Network::new(&SECRET.into()), &cluster.coordinators, 1 << 28);
+    other.refresh_view().await.unwrap();
+    let create = async |client: &Client, name: &str| {
+        let bucket = Bucket { name: name.into(), created: SystemTime::now() };
+        client.edit(CreateBucket(bucket)).await.unwrap();
+    };
+    let slow = join_all(gates.iter().map(|gate| gate.write())).await;
+    let sync = async {
+        sleep(Duration::from_millis(2500)).await;
+        drop(slow);
+    };
+    tokio::join!(create(&cluster.client, "reels"), create(&other, "stills"), sync);
+}
+
 /// Three of four successors hang once they are ready, so only the leavers can give the blob.
 #[tokio::test(flavor = "multi_thread", worker_threads = 4)]
 async fn old_copies_stay_while_their_ready_successors_hang_on_reads() {
