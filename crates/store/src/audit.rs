@@ -10,10 +10,12 @@ use std::{
     io, mem,
     ops::Range,
     sync::Arc,
+    time::Duration,
 };
 
 use parking_lot::Mutex;
 use protocol::{Purpose, StripeNumber, StripeSet};
+use tokio::time::Instant;
 
 use crate::{
     DiskKind, Limits, Shared,
@@ -36,6 +38,9 @@ const PROBES_PER_SPOT_CHECK: usize = 16;
 const PROBES_AT_START: usize = 256;
 /// Flash has so many times more.
 const FLASH_SPEEDUP: usize = 32;
+/// Spot checks that come more often than this share those, but each has at least a quarter. With a
+/// short `--dead-after`, ten idle nodes would otherwise ask 1,700 requests a second of one disk.
+const PROBE_EVERY: Duration = Duration::from_secs(10);
 
 /// The files that the writer should look into.
 #[derive(Default)]
@@ -44,6 +49,7 @@ pub struct Flaws {
     /// Where the last spot check stopped, and its probes.
     checked: Mutex<Option<Name>>,
     probed: Mutex<Option<Name>>,
+    probed_at: Mutex<Option<Instant>>,
 }
 
 impl Flaws {
@@ -70,7 +76,14 @@ pub fn spot_check(shared: &Shared) -> io::Result<()> {
         // What took one may have taken more.
         check_every_length(shared)?;
     }
-    probe(shared, PROBES_PER_SPOT_CHECK)
+    let last = shared.flaws.probed_at.lock().replace(Instant::now());
+    let share = last.filter(|_| shared.limits.kind == DiskKind::Flash);
+    let share = share.map_or(1.0, |it| it.elapsed().div_duration_f64(PROBE_EVERY).clamp(0.25, 1.0));
+    let count = (PROBES_PER_SPOT_CHECK as f64 * share) as usize;
+    if probe(shared, count)? {
+        probe(shared, PROBES_PER_SPOT_CHECK - count)?;
+    }
+    Ok(())
 }
 
 pub fn check_every_length(shared: &Shared) -> io::Result<()> {
@@ -78,13 +91,13 @@ pub fn check_every_length(shared: &Shared) -> io::Result<()> {
 }
 
 pub fn probe_first_files(shared: &Shared) -> io::Result<()> {
-    probe(shared, PROBES_AT_START)
+    probe(shared, PROBES_AT_START).map(drop)
 }
 
-fn probe(shared: &Shared, count: usize) -> io::Result<()> {
+fn probe(shared: &Shared, count: usize) -> io::Result<bool> {
     let speedup = if shared.limits.kind == DiskKind::Flash { FLASH_SPEEDUP } else { 1 };
     let is_flawed = |shared: &Shared, name, len| Ok(has_new_zeros(shared, name, len));
-    go_round(shared, &shared.flaws.probed, count * speedup, is_flawed).map(drop)
+    go_round(shared, &shared.flaws.probed, count * speedup, is_flawed)
 }
 
 fn has_new_zeros(shared: &Shared, name: Name, len: u64) -> bool {

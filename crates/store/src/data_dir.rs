@@ -1,7 +1,7 @@
 //! The files of a store, by name, with a bounded number kept open.
 
 use std::{
-    collections::{BTreeSet, HashMap},
+    collections::{BTreeMap, BTreeSet, HashMap},
     fmt, io, mem,
     ops::Range,
     sync::Arc,
@@ -94,6 +94,32 @@ pub struct DataDir {
     open: Mutex<HashMap<Name, Arc<dyn File>>>,
     /// Files that are yet to be deleted.
     leftovers: Mutex<BTreeSet<Name>>,
+    zeros: KnownZeros,
+}
+
+/// Where zeros have been confirmed, in files that are never written over. To find them there again is
+/// no news, and healing does so many times for each sliver.
+#[derive(Default)]
+struct KnownZeros(Mutex<BTreeMap<(Name, u64), u64>>);
+
+impl KnownZeros {
+    const MOST: usize = 1 << 14;
+
+    fn has(&self, name: Name, start: u64, len: usize) -> bool {
+        let ends = self.0.lock();
+        let last = ends.range((name, 0)..=(name, start)).next_back();
+        last.is_some_and(|(_, &end)| start + len as u64 <= end)
+    }
+
+    fn note(&self, name: Name, start: u64, len: usize) {
+        if matches!(name, Name::Slice(..) | Name::Segment(Segment { is_kept: true, .. })) {
+            let mut ends = self.0.lock();
+            if ends.len() >= Self::MOST {
+                ends.clear();
+            }
+            ends.insert((name, start), start + len as u64);
+        }
+    }
 }
 
 impl DataDir {
@@ -106,6 +132,7 @@ impl DataDir {
             gate: Gate::new(limits.kind),
             open: Mutex::default(),
             leftovers: Mutex::default(),
+            zeros: KnownZeros::default(),
         }
     }
 
@@ -138,11 +165,27 @@ impl DataDir {
         if !parts.any(is_zeros) || cache == Cache::Only || matches!(name, Name::Identity(_)) {
             return Ok(bytes);
         }
+        if is_zeros(&bytes) && self.zeros.has(name, range.start, bytes.len()) {
+            // The cache may have kept them from a fault that has passed.
+            return match cache {
+                Cache::Bypass => Ok(bytes),
+                _ => self.read_unconfirmed(name, range, Cache::Bypass, purpose),
+            };
+        }
         // Zeros have slivers doubted and healed, and a disk that gives them for everything may yet
         // recover. So they count only between two reads that give something else.
         self.check_for_zeros()?;
-        let bytes = self.read_unconfirmed(name, range, Cache::Bypass, purpose)?;
-        self.check_for_zeros().map(|()| bytes)
+        let bytes = self.read_unconfirmed(name, range.clone(), Cache::Bypass, purpose)?;
+        self.check_for_zeros()?;
+        if is_zeros(&bytes) {
+            self.zeros.note(name, range.start, bytes.len());
+        }
+        Ok(bytes)
+    }
+
+    /// For one who will free something if it still makes no sense.
+    pub fn forget_zeros(&self) {
+        self.zeros.0.lock().clear();
     }
 
     /// For a caller that will read again whatever is not as it expects.
@@ -365,7 +408,7 @@ impl DataDir {
     }
 }
 
-fn is_zeros(bytes: &[u8]) -> bool {
+pub fn is_zeros(bytes: &[u8]) -> bool {
     !bytes.is_empty() && bytes.iter().all(|&byte| byte == 0)
 }
 

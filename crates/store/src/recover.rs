@@ -326,6 +326,9 @@ impl Replay<'_> {
             }
             let Ok(block) = u32::try_from(data / BLOCK) else { break };
             let position = Position { block, ..start };
+            if is_kept && unread.is_in_run {
+                platter.load_run(name, position.offset());
+            }
             let Some(record) = Record::read_next(&platter, *salt, position, &mut unread)? else {
                 offset = position.offset() + BLOCK;
                 continue;

@@ -133,6 +133,7 @@ impl Salvage {
         };
         let file = shared.data_dir.open(Name::Segment(segment))?;
         let window = Window::new(&shared.data_dir, Cache::Use, Purpose::Control);
+        let mut platter = window.around_cache();
         let (mut find, mut bytes) = (Find { end: self.offset, ..Find::default() }, 0);
         find.unread.is_in_run = self.is_in_run;
         for _ in 0..RECORDS_PER_STEP {
@@ -141,8 +142,12 @@ impl Salvage {
             let Some(block) = block.filter(|_| bytes < shared.limits.step_bytes) else { break };
             let position = Position { segment, block };
             find.end = position.offset() + BLOCK;
-            if let Some(record) =
-                Record::read_next(&window, shared.salt, position, &mut find.unread)?
+            let is_in_run = find.unread.is_in_run;
+            if is_in_run {
+                platter.load_run(Name::Segment(segment), position.offset());
+            }
+            let from = if is_in_run { &platter } else { &window };
+            if let Some(record) = Record::read_next(from, shared.salt, position, &mut find.unread)?
             {
                 self.search(shared, &window, &record, &mut find)?;
                 (find.end, bytes) = (record.range().end, bytes + record.size as usize);

@@ -42,6 +42,9 @@ pub fn run(shared: &Arc<Shared>, free_after: Option<Duration>, goes_on: &dyn Fn(
     for &remnant in remnants.iter().rev() {
         let age = shared.aside.lock().backoffs().get(&remnant).map(|it| it.since.elapsed());
         let is_last_chance = free_after.is_some() && age >= free_after;
+        if is_last_chance {
+            shared.data_dir.forget_zeros();
+        }
         let (was_blank, is_long) = probe(shared, remnant);
         if is_last_chance || !(was_blank && is_long) {
             match Search::new(shared, goes_on).of(remnant) {

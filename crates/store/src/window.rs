@@ -10,6 +10,9 @@ use crate::{
     data_dir::{DataDir, Name},
 };
 
+/// Of blocks that begin no record, which a walk would otherwise confirm one by one.
+const RUN_AT_ONCE: u64 = 256 << 10;
+
 pub struct Window<'a> {
     data_dir: &'a DataDir,
     pub purpose: Purpose,
@@ -18,13 +21,16 @@ pub struct Window<'a> {
     /// The file, the offset and the bytes. A bad sector leaves none, so that it costs only the
     /// short reads that meet it again.
     loaded: Option<(Name, u64, Bytes)>,
+    /// Those bytes are from a [second look](Window::read_all_again).
+    is_second_look: bool,
     /// Whether [`Window::read_frame`] has met a block that can't be read.
     pub has_met_bad_block: Cell<bool>,
 }
 
 impl<'a> Window<'a> {
     pub fn new(data_dir: &'a DataDir, cache: Cache, purpose: Purpose) -> Window<'a> {
-        Window { data_dir, purpose, cache, loaded: None, has_met_bad_block: Cell::new(false) }
+        let (loaded, is_second_look, has_met_bad_block) = Default::default();
+        Window { data_dir, purpose, cache, loaded, is_second_look, has_met_bad_block }
     }
 
     /// Another, for what has made no sense in this one. The cache keeps what a failing disk gave it.
@@ -37,6 +43,20 @@ impl<'a> Window<'a> {
         if !self.has(name, &range) {
             let bytes = self.data_dir.read(name, range.clone(), cache, self.purpose);
             self.loaded = bytes.ok().map(|bytes| (name, range.start, bytes));
+            self.is_second_look = false;
+        }
+    }
+
+    /// The same for a walk that has come to this block, among others that make no sense.
+    pub fn load_run(&mut self, name: Name, start: u64) {
+        let first = start..start + BLOCK;
+        // After a load that came short, each block has to be tried by itself.
+        let was_tried = self
+            .loaded
+            .as_ref()
+            .is_some_and(|it| it.0 == name && (it.1..it.1 + RUN_AT_ONCE).contains(&start));
+        if !was_tried && !self.has(name, &first) {
+            self.load(name, start..start + RUN_AT_ONCE, Cache::Bypass);
         }
     }
 
@@ -46,11 +66,25 @@ impl<'a> Window<'a> {
             let bytes =
                 self.data_dir.read_unconfirmed(name, range.clone(), self.cache, self.purpose);
             self.loaded = bytes.ok().map(|bytes| (name, range.start, bytes));
+            self.is_second_look = false;
         }
     }
 
     pub fn read_again(&self, name: Name, range: Range<u64>) -> io::Result<Bytes> {
         self.data_dir.read(name, range, Cache::Bypass, self.purpose)
+    }
+
+    /// The same for zeros, which take four requests to confirm, and seldom come alone. So all that
+    /// is loaded is read again with the first.
+    pub fn read_all_again(&mut self, name: Name, range: Range<u64>) -> io::Result<Bytes> {
+        if !self.is_second_look
+            && self.has(name, &range)
+            && let Some((_, start, bytes)) = self.loaded.take()
+        {
+            let bytes = self.read_again(name, start..start + bytes.len() as u64)?;
+            (self.loaded, self.is_second_look) = (Some((name, start, bytes)), true);
+        }
+        self.get(name, &range).map_or_else(|| self.read_again(name, range), Ok)
     }
 
     /// Also if the file is missing, or ends before that.

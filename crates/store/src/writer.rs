@@ -332,7 +332,8 @@ impl Writer {
             }
         }
         let (_, mut records, _) = locate(&self.shared, &replaced)?;
-        records.retain(|record| record.segment.is_kept);
+        // One that has made no sense is examined anyway, as soon as it makes any.
+        records.retain(|it| it.segment.is_kept && !self.shared.unparsed.lock().contains_key(it));
         if !is_bulk || !records.is_empty() {
             let mut changes = Vec::from_iter(puts.iter().map(|it| (Change::put(it), &it[..])));
             // The doubted copies give their space back.

@@ -210,7 +210,12 @@ impl Judged {
     }
 
     pub fn come_clean(&self) {
-        within(HEALING, "fsck is clean", || (self.operate("fsck").code == 0).then_some(()));
+        let began = std::time::Instant::now();
+        within(HEALING, "fsck is clean", || {
+            let ran = self.operate("fsck");
+            println!("after {:.1?} fsck says: {}", began.elapsed(), ran.stdout.trim());
+            (ran.code == 0).then_some(())
+        });
     }
 
     /// Reads everything back, waits for a clean `fsck`, and judges the run.
