@@ -373,7 +373,7 @@ IDs in one row are the same bug. Those like `store-2` come from the reviews of t
 | [core-5](core-5.md) | fixed | An unfinished upload made a change read back dropped stripes | `what_is_not_live_is_not_read_back_though_its_extent_is_open` | none |
 | [handoff-2](handoff-2.md) | fixed | A leaver that froze on and off made the change late | `a_leaver_that_freezes_on_and_off_is_gone_round` | a slow change may try a rebuild in vain |
 | [handoff-1](handoff-1.md) | fixed | A change that superseded another was told far too short a bound | `a_change_that_supersedes_another_has_time_for_what_that_has_yet_to_move` | such a plan may overstate its bytes |
-| [busy-disk](busy-disk.md) | partly fixed | Verifying many small files on a shared disk outlasted the bound | `a_trailer_takes_no_request_of_its_own_nor_does_each_short_record` | the clusters' tests run on a disk in memory |
+| [busy-disk](busy-disk.md) | partly fixed | Verifying many small files on a shared disk outlasted the bound | `a_trailer_takes_no_request_of_its_own_nor_does_each_short_record` | most cluster tests run on a disk in memory |
 | [judge-1](judge-1.md) | fixed | A drill called a node healthy and replaced, though it had retired it | `a_retirement_that_is_undone_is_a_reason_to_have_replaced_a_node_only_if_a_switch_came_first` | none |
 | [small-reads](small-reads.md) | fixed | A change of a few small blobs was late on a busy flash disk, since each sliver took a request | `small_slivers_on_flash_are_read_back_and_copied_in_few_requests` | up to 16 KB more read for a small sliver |
 | [unsettled-plan](unsettled-plan.md) | fixed | In a crowded fleet, the change after a change moved slices again | `a_plan_that_only_just_fits_is_the_last` | a node that may be full is topped up only when something else moves |

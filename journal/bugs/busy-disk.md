@@ -36,10 +36,12 @@ The bound "takes disks, processors and a network that can sustain the repair rat
 | requests to its disk | 258,000 | 362,000 |
 | processor time | 149 s | 159 s |
 
-So seven drills at once wanted ten times the disk's 4,000 requests a second, and 25 of the 32 cores. The tests' set-up was wrong, and is changed:
+So seven drills at once wanted ten times the disk's 4,000 requests a second, and about 20 of the 32 cores. The set-up was wrong, and is changed:
 
-- `scripts/test` runs the suites `cluster` and `drills`, and the open repros, under `scripts/fast-disk`: on ext4 as before, but with its blocks in memory.
-- Three drills run at a time on 32 cores, where six did.
-- Drill 6 runs once more, alone, on the machine's own disk, since a slow disk has shown real bugs. The store's tests stay on that disk too.
+- The drills, and the four tests that keep a whole disk busy, have the machine's own disk, one at a time.
+- Meanwhile the other cluster tests run under `scripts/fast-disk`: on ext4 as before, but with its blocks in memory. So do `ten_changes_in_a_row…` and the open repros, afterwards.
 
-No test's limits, timing, load, seeds or judge were changed by this. What is lost is that the scripted faults no longer meet a disk that is slow by accident.
+No test's limits, load, seeds or judge were changed by this. But it is weaker in one way: those other tests no longer meet a disk that is slow by accident, and
+that has shown real bugs. `cargo test` by itself still runs them on the real disk.
+
+The 40% more requests are a cost of the fixes since d0dc5ecb. That drill's clients made 14% more calls, and the rest has not been divided among the fixes.

@@ -8,7 +8,8 @@
 The judge excused that only in the simulator, which tells it who merely keeps old copies.
 
 **Fix.** Where it isn't told that, a node that was leaving in the last `status` before a switch counts as replaced by that switch, with cause.
+If it is recalled, and still has its old copies at the next switch, that one must give it shards, as before.
 
-**Test.** `a_retirement_that_is_undone_is_a_reason_to_have_replaced_a_node_only_if_a_switch_came_first`. A retirement that is undone before the switch is still no excuse.
+**Test.** `a_retirement_that_is_undone_is_a_reason_to_have_replaced_a_node_only_if_a_switch_came_first`. A retirement that is undone before the switch is still no excuse, nor is one that a later switch ignores.
 
-**Cost.** None.
+**Cost.** A retirement that is undone between the last `status` and the switch is excused.

@@ -31,7 +31,7 @@ pub struct Args {
     /// One drill's seed, or A..B for a drill with each from A to B [default: random]
     #[arg(long, visible_alias = "seed", value_parser = crate::interval::<u64>)]
     seeds: Option<RangeInclusive<u64>>,
-    /// How many drills run at once. Each takes about a core
+    /// How many drills run at once. Each takes about three cores, and keeps a disk busy
     #[arg(long, default_value = "1")]
     parallel: NonZeroUsize,
     /// Faults to do without, beside those that this machine can't provide. This changes what a seed means

@@ -22,9 +22,10 @@ use testkit::fault::Kind;
 
 const SHARDTIDE: &str = env!("CARGO_BIN_EXE_shardtide");
 
+/// One at a time, since each keeps a whole disk busy.
 #[test]
 fn six_drills_keep_every_promise() {
-    let output = shardtide(&["drill", "--seeds", "1..6", "--parallel", &parallel().to_string()]);
+    let output = shardtide(&["drill", "--seeds", "1..6", "--parallel", "1"]);
     let report = String::from_utf8_lossy(&output.stdout);
     println!("{report}");
     let complaints = String::from_utf8_lossy(&output.stderr);
@@ -183,11 +184,6 @@ impl Drop for Cluster {
     fn drop(&mut self) {
         self.driver.local("down").output().ok();
     }
-}
-
-/// A drill keeps three or four cores busy on average, and more in bursts. Two other tests run beside.
-fn parallel() -> usize {
-    std::thread::available_parallelism().unwrap().get().div_ceil(12)
 }
 
 fn shardtide(args: &[&str]) -> Output {

@@ -18,6 +18,8 @@ struct Seen<'a> {
     node: &'a Node,
     /// The last sample in which it was certainly a holder, and not just a previous one.
     held: Option<&'a Sample>,
+    /// That, from before a switch at which it was leaving.
+    held_until_leaving: Option<&'a Sample>,
     /// It was certainly a holder no more by then.
     replaced_by: Moment,
     /// Its last maintenance had ended by then, or should have.
@@ -33,9 +35,16 @@ pub fn check(run: &Run, verdict: &mut Verdict) {
         if let Some(before) = before.filter(|before| before.epoch != sample.epoch) {
             switched_after = before.asked;
             // A real `status` doesn't say who only keeps old copies. The switch has replaced those
-            // that were leaving, though that may be undone before their copies are released.
+            // that were leaving, though that may be undone before their copies are released. One
+            // that is recalled, and still has them at the next switch, must get shards again.
             for seen in fleet.values_mut().filter(|it| it.node.is_holder().is_none()) {
-                seen.held.take_if(|_| seen.node.leaving);
+                if seen.node.leaving {
+                    seen.held_until_leaving = seen.held.take();
+                } else if seen.node.shards > 0 {
+                    seen.held = seen.held.or(seen.held_until_leaving.take());
+                } else {
+                    seen.held_until_leaving = None;
+                }
             }
         }
         before = Some(sample);
@@ -43,6 +52,7 @@ pub fn check(run: &Run, verdict: &mut Verdict) {
             let new = Seen {
                 node,
                 held: None,
+                held_until_leaving: None,
                 replaced_by: Moment::INFINITY,
                 maintained_until: Moment::NEG_INFINITY,
             };

@@ -308,16 +308,18 @@ fn a_disk_that_fills_after_the_switch_is_no_reason_to_have_replaced_its_node() {
 
 #[test]
 fn a_retirement_that_is_undone_is_a_reason_to_have_replaced_a_node_only_if_a_switch_came_first() {
-    let replaced = |undone| {
+    let replaced = |undone, last_epoch| {
         let at = |time, epoch, changing| {
             let node = Node { leaving: time < undone, ..node("n0", Active, 4, 0) };
             sample(time, epoch, changing, &[node])
         };
-        let released = sample(25.0, 2, false, &[node("n0", Joining, 0, 0)]);
+        let released = sample(25.0, last_epoch, false, &[node("n0", Joining, 0, 0)]);
         let [before, last] = [18.0, 19.0].map(|time| at(time, 1, false));
         broken_by_samples(&[before, last, at(20.0, 2, true), at(21.0, 2, true), released], vec![])
     };
-    assert_eq!((replaced(20.5), replaced(18.5)), (vec![], vec![HealthyNodesStay]));
+    assert_eq!(replaced(20.5, 2), []);
+    assert_eq!(replaced(18.5, 2), [HealthyNodesStay]);
+    assert_eq!(replaced(20.5, 3), [HealthyNodesStay]);
 }
 
 #[test]
