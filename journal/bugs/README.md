@@ -544,6 +544,7 @@ IDs in one row are the same bug. Those like `store-2` come from the reviews of t
 | [F2](F2.md), D7 | no promise broken | What a token's role allows: deleting any name, undoing a takedown, using up a gateway | – | – |
 | [A5](A5.md) | no promise broken | Old copies are released before a successor's fault has shown; a compaction's file is committed unread | – | – |
 | [E7](E7.md) | no promise broken | Deleted bytes stay on hard disks, and behind an open upload | – | – |
+| [not-reclaimed](not-reclaimed.md) | no promise broken | After a purge, a hard disk's log is most of what a small node uses | – | – |
 | [C8](C8.md) | no promise broken | A change finishes by giving up on slow holders, or without stripes that are lost | – | – |
 | [full-disks](full-disks.md) | no promise broken | A change can take all the shards of a node whose disk is full | – | – |
 | [E3](E3.md) | no promise broken | A firewall that spares open connections, and a disk that keeps losing a little, go unnoticed | – | – |
