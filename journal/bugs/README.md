@@ -14,8 +14,12 @@ IDs in one row are the same bug. Those like `store-2` come from the reviews of t
 | [order-6](order-6.md) | open | A proxy's copy of a conditional request fails all its call's tries with 503 | `scripts/repros order-6` | a fix could confirm what was not done |
 | [fourth-7](fourth-7.md) | open | After a gateway's pause a fresh edit can get a needless 503 | `scripts/repros fourth-7` | no fix was tried |
 | [fourth-3b](fourth-3b.md) | open | After a rebuild one fast machine can refuse every signed S3 write | `scripts/repros fourth-3b` | no fix was tried |
+| [fourth-8](fourth-8.md) | open | A second rebuild from a later backup retires the nodes that have turned up, and fills the rest | `scripts/repros fourth-8` | no fix was tried |
+| [fourth-3b](fourth-3b.md) | open | After a rebuild fast clocks can have every signed S3 write refused | `scripts/repros fourth-3b` | a fix would lose data with slow ones |
 | [ruin-4](ruin-4.md) | open | Flash that has lost its log and its slice files never heals if it is over half full | `scripts/repros ruin-4` | a fix caused ruin-6, and was undone |
 | | | **Open, with a test that is expected to fail** | | |
+| [fourth-1b](fourth-1b.md) | open | MinIO's first try can undo an edit that its own token signed in the same second | `a_late_try_follows_no_edit_that_its_token_signed_in_the_same_second` | a fix caused order-2 |
+| [tools-11](tools-11.md) | open | The retry of a client that sends no ID takes effect again, if its first try's answer was lost | `a_retry_with_no_id_does_not_take_effect_again` | no fix is possible |
 | [net-5b](net-5b.md) | open | A link that drops large packets still makes a very short change late | `a_link_that_drops_large_packets_makes_no_short_change_late` | a fix saved 2 s of 3.5 |
 | [A3](A3.md) | open | Far beyond f, a backup from before a switch is believed | `nodes_that_missed_a_switch_do_not_vouch_for_a_backup_that_lacks_uploads` | a fix stopped uploads, and was undone |
 | [F1c](F1c.md) | open | A node that is asked for help can answer with a forgery | `a_leaver_cannot_hand_over_a_forgery` | outside the promises; a fix needs a new format or protocol |
@@ -71,7 +75,18 @@ IDs in one row are the same bug. Those like `store-2` come from the reviews of t
 | [tries-3](tries-3.md) | fixed | A held-up try passed for timely after an outage of the ledger | `a_try_does_not_follow_its_retry_across_an_outage_or_a_rebuild` | see tries-7 |
 | [tries-7](tries-7.md) | fixed | One coordinator's wrong clock had plain S3 requests refused | `a_try_is_late_by_the_clusters_date_and_not_by_one_coordinators` | a field |
 | [fourth-1](fourth-1.md) to 4 | fixed | Four more ways in which MinIO's tries were misjudged | `a_try_that_is_slow_to_come_follows_no_other_tokens_edit_of_its_date` | a field |
-| [fourth-6](fourth-6.md) | fixed | rclone took a lost object for the folder of its name | `scripts/repros fourth-6` | that folder gets 503 |
+| [fourth-6](fourth-6.md) | fixed | rclone took a lost object for the folder of its name | `a_reader_can_copy_out_all_the_rest_of_a_bucket_that_has_a_lost_object` | that folder gets 503 |
+| [fourth-7](fourth-7.md) | fixed | After a gateway's pause a fresh edit got a needless 503 | `an_edit_that_is_sent_and_signed_after_a_pause_is_not_taken_for_one_that_waited` | for 3 s an unsigned one, or one on an older connection, still may |
+| [editor-5](editor-5.md) | fixed | A connection that was queued through two pauses passed for newer than the first | `one_that_is_queued_through_two_pauses_is_no_newer_than_the_first` | its first edit gets 503 |
+| [editor-1](editor-1.md) | fixed | `put` of a card that was pulled exited with 0 | `put_and_get_believe_neither_dates_nor_their_temporary_files` | none |
+| [editor-2](editor-2.md) | fixed | On exFAT `put` said that unchanged files had changed | `a_files_number_is_no_part_of_its_stamp_on_a_cameras_card` | there it goes by sizes, dates and bytes |
+| [editor-3](editor-3.md) | fixed | `put -r` took an unmounted share for unchanged | `put_fails_if_a_file_has_gone_before_its_last_look` | it fails if a file is removed |
+| [editor-4](editor-4.md) | fixed | A second `--config` was ignored | `rm_of_one_holders_hold_drops_no_other_whatever_a_file_of_settings_says` | none |
+| [editor-7](editor-7.md) | fixed | MinIO's first try deleted a master, if it had waited for the ledger | `nor_does_one_that_has_then_waited_for_the_ledger` | none |
+| [editor-8](editor-8.md) | fixed | One wrong machine made MinIO's second put fail | `gateways_share_a_date_though_one_is_on_a_coordinators_wrong_machine` | none |
+| [editor-9](editor-9.md) | fixed | A like retry displaced the signature that kept a first try out | `an_old_try_is_late_whichever_like_retry_has_been_noted` | more 503s for a slow clock on a busy key |
+| [tries-8](tries-8.md) | fixed | After a rebuild one slow machine let a held-up delete pass | `a_copy_that_comes_after_a_rebuild_is_refused` | fourth-3b is wider |
+| [cli-18](cli-18.md) to 22, editor-6 | fixed | Five ways in which a command's success could mislead | `put_saves_all_of_a_folder_or_fails_and_names_what_it_left_out` | those now fail |
 | [tries-4](tries-4.md) | fixed | A held-up try followed its retry across a rebuild | `a_try_does_not_follow_its_retry_across_an_outage_or_a_rebuild` | after a rebuild a slow clock gets 503 for as long as it is slow by |
 | [tries-5](tries-5.md) | fixed | A held-up try followed a retry that had other metadata, or other keys | `test_nor_one_that_has_other_metadata` | a row for each key of a batch delete; gate-11's 503 is wider |
 | [tries-6](tries-6.md) | fixed | The retry of a part was confirmed on its first try's copy | `a_parts_retry_takes_the_place_of_a_copy_that_may_be_lost` | none |
@@ -86,7 +101,6 @@ IDs in one row are the same bug. Those like `store-2` come from the reviews of t
 | [tools-6](tools-6.md) | no promise broken | `s5cmd sync --delete` deletes its copies whenever a listing fails | – | – |
 | [tools-7](tools-7.md) | fixed | A small put that had waited in a paused gateway was dated by the waking | `a_put_that_has_waited_in_a_paused_gateway_is_dated_by_its_signature` | just after a pause a slow client's clock dates its objects |
 | [tools-10](tools-10.md) | fixed | An upload by a presigned link was dated by the slower of two servers | `a_gateway_and_a_coordinator_that_share_a_wrong_clock_have_one_vote` | none |
-| [tools-11](tools-11.md) | no promise broken | The retry of a client that sends no ID takes effect again, if its first try's answer was lost | – | – |
 | [tools-12](tools-12.md) | fixed | A connection that was accepted 3 to 8 s after a pause passed for fresh | `so_is_a_connection_that_is_accepted_later_from_a_queue_that_has_not_been_empty` | none |
 | [order-1](order-1.md) | fixed | After a rebuild one coordinator's clock decided what was late | `a_signature_is_as_old_as_its_gateway_says_whatever_the_coordinators_clock` | none |
 | [order-2](order-2.md) | fixed | A client whose clock was slow could not make one request twice in a second | `test_but_a_slow_clock_can_make_one_request_twice_in_a_second` | none |

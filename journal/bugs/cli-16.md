@@ -6,7 +6,7 @@
 
 **Cause.** They asked only the ledger.
 
-**Fix.** They ask the nodes as a listing does. `stat` says `LOST`, or that it can't tell. The report has `LOST` in the place of `last_checked`, and JSON has `lost`. Like `ls`, both still exit with 0, since they have told what was asked.
+**Fix.** They ask the nodes as a listing does. `stat` says `LOST`, or that it can't tell. The report has `LOST` in the place of `last_checked`, and JSON has `lost`. Like `ls`, `fixity` still exits with 0. `stat` [no longer does](cli-18.md).
 
 **Test.** `a_blob_that_status_names_as_lost_does_not_pass_for_saved`.
 

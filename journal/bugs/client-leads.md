@@ -23,10 +23,11 @@
 | a version 2 link of over 7 days works in its last week | it has no date of signing, so the changelog now says that |
 | one request or part of over 4 GiB | right, as a put, a part and a copied part, by [a script](../../repros/s3/one-request-of-over-4-gib.py) |
 | a range of a lost object can get 206 | left. Those bytes are right, and a `HEAD` gets 503 |
-| a `get` that is cut after its last byte, behind a proxy that sends chunks, begins again | left, and not run. It claims no success that wasn't one |
-| `get -o - 1<>old` leaves the old file's tail; `put` exits with 0 if the pipe for its IDs has closed | left. Standard output is a stream, which gets exactly the blob, and the files are saved |
-| `all = true` in a `--config` file counts for `rm` as for `ls` | left. Each key stands for the flag of its name, and the grace still runs |
+| a `get` that is cut after its last byte, behind a proxy that sends chunks, begins again | fixed, as [cli-21](cli-18.md) |
+| `get -o - 1<>old` leaves the old file's tail | left. Standard output is a stream, which gets exactly the blob |
+| `put` exits with 0 if the pipe for its IDs has closed | fixed, as [cli-20](cli-18.md) |
+| `all = true` in a `--config` file counts for `rm` as for `ls` | fixed, as [cli-19](cli-18.md) |
 | `ls --all` lists a blob that nobody holds, with no mark | left. It exists, and `stat` shows its grace |
-| a connection that is queued through two pauses, over 3 s apart and within 8 s, counts as from before the second | left, and not run |
-| a like request that is signed up to 2 s later, and is retried too, displaces the signature that [tools-3](tools-3.md) notes | left, and not run |
-| `put -r a b` saves the card that is in b at its turn, if one with the same names has taken the first one's place | left. It saves each file as it is at the end |
+| a connection that is queued through two pauses, over 3 s apart and within 8 s, counts as from before the second | fixed, as [editor-5](editor-5.md) |
+| a like request that is signed up to 2 s later, and is retried too, displaces the signature that [tools-3](tools-3.md) notes | fixed, as [editor-9](editor-9.md) |
+| `put -r a b` saves the card that is in b at its turn, if one with the same names has taken the first one's place | fixed, as [cli-18](cli-18.md) |

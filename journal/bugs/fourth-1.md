@@ -11,8 +11,8 @@ MinIO's SDKs retry with the first try's signature. Within 2 s of the retry, only
 | fourth-3 | The same with a held delete, if a gateway and a coordinator shared a slow clock | They had two of the three votes | The nodes' date counts if it is later |
 | fourth-4 | A slow client's second copy in one second got 503 | An edit from before its first copy counted | Only later edits do |
 
-**Tests.** `a_try_that_is_slow_to_come_follows_no_other_tokens_edit_of_its_date` has the first two. The others have only their scripts: `scripts/repros fourth-1 fourth-2 fourth-3 fourth-4`.
+**Tests.** `a_try_that_is_slow_to_come_follows_no_other_tokens_edit_of_its_date` has the first two. `neither_one_slow_machine_nor_slow_nodes_make_a_signature_seem_newer` has the third, and `test_even_if_that_copies_what_another_has_just_written` the fourth. `scripts/repros fourth-1 fourth-2 fourth-3 fourth-4` runs their scripts.
 
 **Cost.** A token's hash in each subject's note.
 
-**Left.** A master that has the same token, and was signed in the same second as the held request, can't be told from that client's own edit.
+**Left.** A master that has the same token, and was signed in the same second as the held request, [can't be told](fourth-1b.md) from that client's own edit.

@@ -8,6 +8,6 @@
 
 **Fix.** Every page is, but for a rescue's.
 
-**Test.** `scripts/repros fourth-6`.
+**Test.** `a_reader_can_copy_out_all_the_rest_of_a_bucket_that_has_a_lost_object`, and `scripts/repros fourth-6`.
 
 **Cost.** That folder can't be listed while the object of its name is lost.

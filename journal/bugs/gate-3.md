@@ -8,6 +8,6 @@
 
 **Fix.** Only as far as its size can explain. [keys-13](keys-13.md) has had another fix since.
 
-**Test.** `test_a_put_is_dated_by_its_signature_only_if_a_proxy_may_have_buffered_it`. The script's editor now has [a token of his own](../patches/gate-3.patch), since [gate-11](gate-11.md) refuses him a shared one's key.
+**Test.** `test_a_put_is_dated_by_its_signature_only_if_a_proxy_may_have_buffered_it`. [The script](../patches/gate-3.patch) now has the editor upload with the draft's token, which [gate-11](gate-11.md) may refuse, and with one of his own. The mirrors must have what he was told.
 
 **Cost.** What keys-5 says of large puts.

@@ -10,4 +10,4 @@
 
 **Test.** `so_is_a_connection_that_is_accepted_later_from_a_queue_that_has_not_been_empty`. `scripts/repros tools-12` runs the script that first showed it.
 
-**Cost.** So does the first request of a connection that was open and silent during the pause.
+**Cost.** So does the first request of a connection that was made during the pause, however late it is sent.

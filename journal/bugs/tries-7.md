@@ -6,7 +6,7 @@
 
 **Cause.** The fix of [tries-3](tries-3.md) compared the two coordinators' own clocks.
 
-**Fix.** The gateway says when the request came, by the middle one of its own clock, a coordinator's and the nodes'.
+**Fix.** The gateway says when the request came, by the middle one of its own clock, a coordinator's and the nodes'. Since [editor-8](editor-8.md) it is by the nodes' alone.
 
 **Test.** `a_try_is_late_by_the_clusters_date_and_not_by_one_coordinators`.
 

@@ -4,7 +4,10 @@
 //! is taken to wait only for a few seconds after its last byte. For that long an edit that has been
 //! overtaken begins again. Later it is made only if nothing has overtaken it since that byte.
 
-use std::time::{Duration, SystemTime};
+use std::{
+    ops::Range,
+    time::{Duration, SystemTime},
+};
 
 use parking_lot::Mutex;
 use protocol::{
@@ -50,29 +53,52 @@ struct State {
     ran: Option<Instant>,
     /// The end of its last pause, and what it had heard before that.
     woke: Option<Arrival>,
+    /// That pause began no earlier.
+    stopped: Option<Instant>,
+    /// The end of the last pause that was over before it had heard that.
+    woke_before: Option<Instant>,
 }
 
 impl State {
     /// One that ran only briefly between two pauses may have read nothing since before the first.
-    fn wake(&mut self, last_ran: Instant) {
-        self.woke = Some(Arrival { at: Instant::now(), heard: self.heard_by(last_ran) });
+    fn wake(&mut self, stopped: Instant, last_ran: Instant) {
+        if self.waking(last_ran).is_none() {
+            (self.stopped, self.woke_before) = (Some(stopped), self.woke.map(|woke| woke.at));
+        }
+        self.woke = Some(Arrival::new(Instant::now(), self.heard_by(last_ran)));
     }
 
     /// Whatever runs first after a pause has to notice it.
     fn look_for_pause(&mut self) {
         if let Some(ran) = self.ran.filter(|ran| ran.elapsed() > STOOD_STILL_AFTER) {
             self.ran = Some(Instant::now());
-            self.wake(ran);
+            self.wake(ran, ran);
         }
     }
 
     fn arrival(&self) -> Arrival {
-        Arrival { at: Instant::now(), heard: self.heard_by(Instant::now()) }
+        Arrival::new(Instant::now(), self.heard_by(Instant::now()))
+    }
+
+    fn arrival_after(&self, sent_after: Option<Instant>) -> Arrival {
+        match sent_after.zip(self.woke) {
+            Some((sent_after, woke)) if sent_after > woke.at => {
+                Arrival { at: Instant::now(), heard: Some(self.last_heard()), is_fresh: true }
+            }
+            _ => self.arrival(),
+        }
+    }
+
+    fn waking(&self, then: Instant) -> Option<Arrival> {
+        self.woke.filter(|woke| then < woke.at + WAKING_TAKES)
+    }
+
+    fn last_heard(&self) -> IdempotencyKey {
+        self.heard.map_or(OLDEST, |(key, _)| key)
     }
 
     fn heard_by(&self, then: Instant) -> Option<IdempotencyKey> {
-        let waking = self.woke.filter(|woke| then < woke.at + WAKING_TAKES);
-        waking.map_or(Some(self.heard.map_or(OLDEST, |(key, _)| key)), |woke| woke.heard)
+        self.waking(then).map_or(Some(self.last_heard()), |woke| woke.heard)
     }
 }
 
@@ -86,19 +112,23 @@ impl Clock {
     fn hear(&self, key: IdempotencyKey, age: Duration) {
         let mut state = self.now();
         // A machine's own clock may have stood still with it.
-        let has_leapt = |(last, at): (IdempotencyKey, Instant)| {
+        let has_leapt = |&(last, at): &(IdempotencyKey, Instant)| {
             key.issued() > last.issued() + at.elapsed() + STOOD_STILL_AFTER
         };
-        if state.heard.is_some_and(has_leapt) {
-            state.wake(Instant::now());
+        if let Some((_, at)) = state.heard.filter(has_leapt) {
+            state.wake(at, Instant::now());
         }
         let now = Instant::now();
         state.heard = Some((key, now.checked_sub(age).unwrap_or(now)));
     }
 
-    fn before_pause_since(&self, at: Instant) -> Option<Arrival> {
-        let woke = self.now().woke.filter(|woke| at < woke.at + WAKING_TAKES)?;
-        Some(Arrival { at, heard: woke.heard })
+    fn before_pause_in(&self, queued: Range<Instant>) -> Option<Arrival> {
+        let state = self.now();
+        if state.woke_before.is_some_and(|woke| queued.start < woke + WAKING_TAKES) {
+            return Some(Arrival::new(queued.start, Some(OLDEST)));
+        }
+        let woke = state.waking(queued.start).filter(|_| state.stopped <= Some(queued.end))?;
+        Some(Arrival::new(queued.start, woke.heard))
     }
 
     fn is_client_waiting(&self, arrival: Arrival) -> bool {
@@ -107,7 +137,8 @@ impl Clock {
 
     /// `None` if the process may have stood still since those bytes were sent.
     fn has_run_for(&self, arrival: Arrival) -> Option<Duration> {
-        let is_awake = self.now().woke.is_none_or(|woke| arrival.at >= woke.at + WAKING_TAKES);
+        let waking = self.now().waking(arrival.at);
+        let is_awake = waking.is_none_or(|woke| arrival.is_fresh && arrival.at > woke.at);
         is_awake.then(|| arrival.at.elapsed())
     }
 }
@@ -122,7 +153,7 @@ pub struct Beginnings {
 impl Beginnings {
     pub fn new() -> Beginnings {
         let arrival = of_origin(|origin| Some(*origin.arrival.lock()));
-        let arrival = arrival.unwrap_or(Arrival { at: Instant::now(), heard: None });
+        let arrival = arrival.unwrap_or(Arrival::new(Instant::now(), None));
         Beginnings { arrival, nth: 0, is_last: false }
     }
 
@@ -173,14 +204,14 @@ impl Client {
         tokio::join!(watch, ask);
     }
 
-    /// For bytes that have just been read from a client.
-    pub fn arrival(&self) -> Arrival {
-        self.clock.now().arrival()
+    /// For bytes that have just been read from a client, who may be known to have sent them after some time.
+    pub fn arrival(&self, sent_after: Option<Instant>) -> Arrival {
+        self.clock.now().arrival_after(sent_after)
     }
 
-    /// For bytes that may have lain unread since then, if the process has stood still meanwhile or just before.
-    pub fn before_pause_since(&self, at: Instant) -> Option<Arrival> {
-        self.clock.before_pause_since(at)
+    /// For bytes that may have lain in a queue for that time, if the process has stood still in it or just before.
+    pub fn before_pause_in(&self, queued: Range<Instant>) -> Option<Arrival> {
+        self.clock.before_pause_in(queued)
     }
 
     /// Whether the client who sent those can be taken to be waiting still.
@@ -340,14 +371,61 @@ mod tests {
     async fn so_is_a_connection_that_is_accepted_later_from_a_queue_that_has_not_been_empty() {
         let clock = Clock::default();
         clock.hear(at(100), Duration::ZERO);
-        assert!(clock.before_pause_since(Instant::now()).is_none());
+        assert!(clock.before_pause_in(Instant::now()..Instant::now()).is_none());
         sleep(Duration::from_secs(1)).await;
         clock.hear(at(160), Duration::ZERO);
         let was_empty = Instant::now();
         sleep(Duration::from_secs(4)).await;
-        let queued = clock.before_pause_since(was_empty).unwrap();
+        let queued = clock.before_pause_in(was_empty..Instant::now()).unwrap();
         assert_eq!(order_of(&clock, queued, 164), (100, false));
-        assert!(clock.before_pause_since(Instant::now()).is_none());
+        assert!(clock.before_pause_in(Instant::now()..Instant::now()).is_none());
+    }
+
+    /// Gives the time of its end.
+    async fn pause(clock: &Clock, seconds: u64) -> Instant {
+        clock.now().ran = Some(Instant::now());
+        sleep(Duration::from_secs(seconds)).await;
+        clock.now().ran = None;
+        Instant::now()
+    }
+
+    #[tokio::test(start_paused = true)]
+    async fn one_that_is_queued_through_two_pauses_is_no_newer_than_the_first() {
+        let clock = Clock::default();
+        clock.hear(at(100), Duration::ZERO);
+        let was_empty = pause(&clock, 60).await;
+        sleep(Duration::from_secs(4)).await;
+        clock.hear(at(164), Duration::ZERO);
+        let between = Instant::now();
+        pause(&clock, 3).await;
+        for (was_empty, since) in [(was_empty, 0), (between, 164)] {
+            let queued = clock.before_pause_in(was_empty..Instant::now()).unwrap();
+            assert_eq!(order_of(&clock, queued, 167), (since, false));
+        }
+    }
+
+    #[tokio::test(start_paused = true)]
+    async fn one_that_was_accepted_before_a_pause_has_not_been_queued_in_it() {
+        let (clock, accepted) = (Clock::default(), Instant::now());
+        sleep(TICK).await;
+        clock.hear(at(100), Duration::ZERO);
+        pause(&clock, 3).await;
+        assert!(clock.before_pause_in(accepted..accepted).is_none());
+        assert!(clock.before_pause_in(accepted..Instant::now()).is_some());
+    }
+
+    #[tokio::test(start_paused = true)]
+    async fn what_is_known_to_have_been_sent_after_a_pause_is_fresh_until_the_next() {
+        let (clock, before) = (Clock::default(), Instant::now());
+        clock.hear(at(100), Duration::ZERO);
+        pause(&clock, 60).await;
+        sleep(TICK).await;
+        clock.hear(at(160), Duration::ZERO);
+        let [old, fresh] = [before, Instant::now()].map(|it| clock.now().arrival_after(Some(it)));
+        assert_eq!(order_of(&clock, old, 160), (100, false));
+        assert_eq!(order_of(&clock, fresh, 160), (160, true));
+        pause(&clock, 3).await;
+        assert_eq!(order_of(&clock, fresh, 163), (160, false));
     }
 
     #[tokio::test(start_paused = true)]

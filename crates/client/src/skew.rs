@@ -50,6 +50,14 @@ impl Skew {
         }
     }
 
+    fn latest(&self, own: SystemTime) -> SystemTime {
+        self.shared(own).max(self.correct(own))
+    }
+
+    fn shared(&self, own: SystemTime) -> SystemTime {
+        now(&self.nodes).unwrap_or_else(|| self.correct(own))
+    }
+
     /// Two opinions of the date, of which one wrong machine has at most one. A gateway and a
     /// coordinator may share a clock, so where the nodes differ from both, they have the second.
     /// The third is for a client that gives none: the middle one of all three, or the earlier of two.
@@ -82,9 +90,14 @@ impl Client {
         self.skew.correct(host::now())
     }
 
-    /// The same or the nodes', if that is later: a gateway and a coordinator may share a slow clock.
+    /// One that all gateways agree on, right or wrong: the nodes', once they have been heard.
+    pub fn shared_date(&self) -> SystemTime {
+        self.skew.shared(host::now())
+    }
+
+    /// [`Client::date`] or the nodes', if that is later: a gateway and a coordinator may share a slow clock.
     pub fn latest_date(&self) -> SystemTime {
-        now(&self.skew.nodes).map_or(self.date(), |nodes| nodes.max(self.date()))
+        self.skew.latest(host::now())
     }
 }
 
@@ -106,6 +119,26 @@ mod tests {
             skew.note_nodes(Some(at(nodes)));
             assert_eq!(skew.opinions(at(coordinator), at(own)), opinions.map(at));
         }
+    }
+
+    #[tokio::test(start_paused = true)]
+    async fn neither_one_slow_machine_nor_slow_nodes_make_a_signature_seem_newer() {
+        let at = |seconds| SystemTime::UNIX_EPOCH + Duration::from_secs(seconds);
+        for (coordinator, own, nodes) in [(100, 100, 500), (500, 500, 100), (900, 500, 500)] {
+            let skew = Skew::default();
+            skew.note_coordinator(at(coordinator));
+            skew.note_nodes(Some(at(nodes)));
+            assert_eq!(skew.latest(at(own)), at(500));
+        }
+    }
+
+    #[tokio::test(start_paused = true)]
+    async fn gateways_share_a_date_though_one_is_on_a_coordinators_wrong_machine() {
+        let at = |seconds| SystemTime::UNIX_EPOCH + Duration::from_secs(seconds);
+        let skew = Skew::default();
+        skew.note_coordinator(at(900));
+        skew.note_nodes(Some(at(500)));
+        assert_eq!(skew.shared(at(900)), skew.shared(at(500)));
     }
 
     #[tokio::test]

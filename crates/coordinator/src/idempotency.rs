@@ -256,7 +256,7 @@ impl Guard {
             // A slow clock's signatures are all old, and are the same within a second. Then so are
             // the dates of what comes between them.
             let ours = (Some(signed.date), self.requester.token);
-            if !has_fresh_edit_by_another(txn, subjects, ours, last.came[1]).await? {
+            if !has_edit_by_another(txn, subjects, ours, last.came[1]).await? {
                 this.old_signature = None;
             }
             if last.may_have_retried(this) {
@@ -264,8 +264,7 @@ impl Guard {
             }
         }
         // A rebuild has forgotten those notes, so the client's clock has to be believed.
-        let age = signed.came.map(|it| it.duration_since(signed.date).unwrap_or_default());
-        let age = age.unwrap_or(signed.age).saturating_add(signed.taken);
+        let age = signed.age.saturating_add(signed.taken);
         let rebuilt = txn.noted::<Duration>(Note::of_rebuild()).await?;
         Ok(rebuilt.is_some_and(|at| age > txn.now().saturating_sub(at) + LATE_AFTER))
     }
@@ -289,18 +288,17 @@ impl Guard {
     }
 }
 
-async fn has_fresh_edit_by_another(
+async fn has_edit_by_another(
     txn: &mut Txn,
     subjects: &[Note],
     ours: (Option<SystemTime>, Option<TokenHash>),
     since: Duration,
 ) -> Result<bool> {
     let since = since.saturating_sub(Duration::from_millis(1));
-    let lately = txn.now().saturating_sub(2 * LATE_AFTER).max(since);
     for &note in subjects {
         let is_another =
             txn.noted::<Edited>(note).await?.is_some_and(|it| (it.signed, it.token) != ours);
-        if is_another && txn.was_noted_after(note, lately).await? {
+        if is_another && txn.was_noted_after(note, since).await? {
             return Ok(true);
         }
     }

@@ -31,7 +31,7 @@ impl Left {
 pub struct Alike {
     pub signed: SystemTime,
     /// When it came to its gateway, and to the ledger, by the ledger's clock. That stands still in an
-    /// outage, so the last is by the middle one of the cluster's clocks.
+    /// outage, so the last is by the nodes' clocks.
     pub came: [Duration; 3],
     /// By the last such request to be decided.
     pub left: Left,
@@ -48,9 +48,10 @@ impl Alike {
             let mut times = self.came.into_iter().zip(other.came);
             times.any(|(ours, its)| its.saturating_add(earlier) > ours + LATE_AFTER)
         };
-        let is_twin = self.old_signature.is_some() && self.old_signature == other.old_signature;
+        // The signatures needn't be the same, since this may have displaced the other's retry.
+        let are_old = self.old_signature.is_some() && other.old_signature.is_some();
         !self.left.is(other.left)
-            && (is_twin || self.signed.duration_since(other.signed).is_ok_and(is_late))
+            && self.signed.duration_since(other.signed).is_ok_and(|it| are_old || is_late(it))
     }
 
     /// What is to be noted once this one has been decided.
@@ -163,6 +164,19 @@ mod tests {
             assert_eq!(found, verdicts, "{this:?} after {latest:?}");
             assert_eq!(judge(succeeded(), Left(None)), verdicts[2]);
             assert_eq!(judge(Outcome::Disputed, DRAFT) == Decide, verdicts[2] == Decide);
+        }
+    }
+
+    #[test]
+    fn an_old_try_is_late_whichever_like_retry_has_been_noted() {
+        let old = |signed, signature, left| Alike {
+            signed: at(signed),
+            came: [Duration::from_secs(50); 3],
+            left,
+            old_signature: Some([signature; 32]),
+        };
+        for (signed, is_late) in [(9, true), (10, true), (11, false)] {
+            assert_eq!(old(10, 1, DRAFT).may_have_retried(old(signed, 2, MASTER)), is_late);
         }
     }
 

@@ -79,7 +79,7 @@ impl Command {
                 let (api, output) = transfer.open()?;
                 let show = |path: &Path, saved: &Saved| match recursive {
                     true => show_with_path(output, path, saved),
-                    false => output.show(saved, saved.id),
+                    false => output.deliver(saved, saved.id),
                 };
                 transfer::put(&api, &files, recursive, show).await
             }
@@ -181,7 +181,7 @@ fn show_with_path(output: Output, path: &Path, saved: &Saved) -> Result<()> {
         answer["path_bytes"] = path.as_os_str().as_bytes().into();
     }
     let line = format!("{}{id}  {escaped}", if escaped.contains('\\') { "\\" } else { "" });
-    output.show(&answer, if io::stdout().is_terminal() { output::printable(line) } else { line })
+    output.deliver(&answer, if io::stdout().is_terminal() { output::printable(line) } else { line })
 }
 
 fn read_certificate(path: &Path) -> Result<Certificate> {

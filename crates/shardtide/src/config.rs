@@ -28,7 +28,7 @@ pub fn parse<T: Parser>() -> Result<T> {
         .display_order(usize::MAX)
         .global(true);
     let (mut command, mut given) = (T::command().arg(flag), BTreeSet::new());
-    if let Some(path) = named_file() {
+    if let Some(path) = named_file()? {
         command = read(Path::new(&path))
             .and_then(|table| check_role(&command, &table).map(|()| table))
             .and_then(|table| without_overruled(&command, table))
@@ -79,6 +79,12 @@ fn without_overruled(command: &Command, mut table: Table) -> Result<Table> {
     }
     let is_set = |key: &&str| table.get(*key).is_some_and(|value| value.as_bool() != Some(false));
     for arg in command.get_arguments() {
+        // The file may have it for `ls`.
+        if command.get_name() == "rm"
+            && let Some(key @ ("all" | "holder")) = arg.get_long().filter(is_set)
+        {
+            ensure!(is_given(arg), "`rm` takes --{key} only from the command line");
+        }
         if let Some(key) = arg.get_long().filter(is_set)
             && let Some(other) = rivals(arg).find_map(|rival| rival.get_long().filter(is_set))
         {
@@ -97,10 +103,14 @@ fn conflict(command: &Command, a: &Arg, b: &Arg) -> bool {
 }
 
 /// Found by hand, since the parser can't run until it knows which flags the file supplies.
-fn named_file() -> Option<String> {
+fn named_file() -> Result<Option<String>> {
     let mut args = env::args_os().map(|arg| arg.to_string_lossy().into_owned());
-    let flag = args.find(|arg| arg == "--config" || arg.starts_with("--config="))?;
-    flag.split_once('=').map(|(_, path)| path.into()).or_else(|| args.next())
+    let is_flag = |arg: &String| arg == "--config" || arg.starts_with("--config=");
+    let Some(flag) = args.find(is_flag) else { return Ok(None) };
+    let path = flag.split_once('=').map(|(_, path)| path.into()).or_else(|| args.next());
+    // The parser would take one on each side of a command's name.
+    ensure!(!args.any(|arg| is_flag(&arg)), usage("--config can be given only once"));
+    Ok(path)
 }
 
 fn read(path: &Path) -> Result<Table> {

@@ -12,7 +12,7 @@ use serde::Serialize;
 
 use crate::{
     api::{Api, Connection},
-    failure::Failures,
+    failure::{Failures, later},
     output::{self, Output, printable},
 };
 
@@ -30,7 +30,8 @@ pub enum Command {
         #[command(flatten)]
         cluster: Connection,
     },
-    /// Show blobs' sizes, when they were certified and last checked, and what refers to them
+    /// Show blobs' sizes, when they were certified and last checked, and what refers to them.
+    /// Exit with 75 if one is lost, or may be
     Stat(Blobs),
     /// Drop your hold on blobs. One with no hold and no name is deleted after a grace period
     Rm {
@@ -133,7 +134,8 @@ impl Blobs {
                 }
                 None => "\n  it is not known whether it can be read now",
             };
-            Ok((Stat { references, certified, last_checked, lost }, text))
+            let doubt = (lost != Some(false)).then_some("it can't be shown to be readable");
+            Ok((Stat { references, certified, last_checked, lost }, text, doubt))
         };
         try_all(self.ids, self.output, stat).await
     }
@@ -145,23 +147,28 @@ impl Blobs {
             let references: BlobReferences =
                 api.ask(|to| to.request(method.clone(), &path).query(&whose)).await?;
             let text = describe(&references);
-            Ok((references, text))
+            Ok((references, text, None))
         };
         try_all(self.ids, self.output, edit).await
     }
 }
 
 /// Does the work for every blob, whatever becomes of the others, and shows the answers in order.
+/// One that comes with a doubt is shown, and yet is no success.
 async fn try_all<T: Serialize>(
     ids: Vec<ContentId>,
     output: Output,
-    work: impl AsyncFn(ContentId) -> Result<(T, String)>,
+    work: impl AsyncFn(ContentId) -> Result<(T, String, Option<&'static str>)>,
 ) -> Result<()> {
-    let work = async |id| work(id).await.with_context(|| id.to_string());
+    let work = async |id| (id, work(id).await);
     let (mut answers, mut failures) =
         (stream::iter(ids).map(&work).buffered(AT_ONCE), Failures::default());
-    while let Some(answer) = answers.next().await {
-        failures.note(answer.and_then(|(answer, text)| output.show(&answer, text)));
+    while let Some((id, answer)) = answers.next().await {
+        let shown = answer.and_then(|(answer, text, doubt)| {
+            output.show(&answer, text)?;
+            doubt.map_or(Ok(()), |why| Err(later(why)))
+        });
+        failures.note(shown.with_context(|| id.to_string()));
     }
     failures.into_result()
 }

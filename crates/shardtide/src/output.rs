@@ -6,7 +6,7 @@ use std::{
     time::Duration,
 };
 
-use anyhow::Result;
+use anyhow::{Result, ensure};
 use bytesize::ByteSize;
 use indicatif::{ProgressBar, ProgressFinish, ProgressStyle};
 use serde::Serialize;
@@ -25,6 +25,12 @@ impl Output {
 
     pub fn show(self, answer: &impl Serialize, for_people: impl Display) -> Result<()> {
         self.offer(answer, for_people).map(drop)
+    }
+
+    /// For an answer that can't be asked for again.
+    pub fn deliver(self, answer: &impl Serialize, for_people: impl Display) -> Result<()> {
+        ensure!(self.offer(answer, for_people)?, "it is done, but nobody is reading the answer");
+        Ok(())
     }
 
     /// Returns whether anybody is still reading.

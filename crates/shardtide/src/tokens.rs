@@ -95,7 +95,7 @@ impl Command {
                         Created { token }
                     }
                 };
-                output.show(&created, &created.token)
+                output.deliver(&created, &created.token)
             }
             Command::List { output, cluster } => {
                 let mut grants: Vec<Grant> = cluster.open()?.get("/v1/tokens").await?;

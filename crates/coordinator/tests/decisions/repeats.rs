@@ -19,6 +19,7 @@ on_both_databases!(
     a_signature_is_as_old_as_its_gateway_says_whatever_the_coordinators_clock,
     a_try_is_late_by_the_clusters_date_and_not_by_one_coordinators,
     a_try_that_is_slow_to_come_follows_no_other_tokens_edit_of_its_date,
+    nor_does_one_that_has_then_waited_for_the_ledger,
     a_command_that_was_refused_stays_refused,
     a_revoked_token_gets_its_old_answers_and_changes_nothing_more,
     a_revoked_token_starts_no_change,
@@ -160,6 +161,24 @@ async fn a_try_that_is_slow_to_come_follows_no_other_tokens_edit_of_its_date(db:
     }
 }
 
+async fn nor_does_one_that_has_then_waited_for_the_ledger(db: &Scratch) {
+    let ([a, _], seconds) = (cluster(db, NEVER).await, std::time::Duration::from_secs);
+    let (date, signature, key) = (host::now(), Some([1; 32]), a.ask(&NewKey {}).await);
+    let old = Signed { date, taken: seconds(0), signature, age: seconds(10), came: Some(date) };
+    for (nth, (bytes, signed)) in
+        [(1, Some(old)), (2, None), (1, Some(old))].into_iter().enumerate()
+    {
+        let mut edit = begin(&a, SetRepairRate { bytes_per_second: Some(bytes) }).await;
+        let order = Some(Order { signed, ..Order::since(edit.0) });
+        edit.2 = Some(Requester { token: None, order });
+        if nth == 2 {
+            edit.0 = key;
+            db.execute("UPDATE head SET clock_ms = clock_ms + 10000");
+        }
+        assert_eq!(a.ask(&edit).await.err(), (nth == 2).then_some(CatalogError::Overtaken));
+    }
+}
+
 async fn a_signature_is_as_old_as_its_gateway_says_whatever_the_coordinators_clock(db: &Scratch) {
     let ([a, _], seconds) = (cluster(db, NEVER).await, std::time::Duration::from_secs);
     let (date, signature) = (host::now() + seconds(3600), Some([1; 32]));
@@ -293,4 +312,63 @@ async fn a_copy_that_comes_after_a_rebuild_is_refused(db: &Scratch) {
     let again = desk.call(&command).await;
     assert!(matches!(&again, Err(RpcError::Unavailable(why)) if why.contains("late")), "{again:?}");
     desk.ask(&set_rate(desk.ask(&NewKey {}).await)).await.unwrap();
+
+    // By the machine of its gateway and coordinator this one is new, but not by the nodes.
+    let (date, seconds) = (host::now(), std::time::Duration::from_secs);
+    for (age, is_refused) in [(800, true), (0, false)] {
+        let (taken, age) = (seconds(0), seconds(age));
+        let signed = Some(Signed { date, taken, signature: None, age, came: Some(date) });
+        let mut edit = begin(&desk, SetRepairRate { bytes_per_second: Some(8) }).await;
+        let order = Some(Order { signed, ..Order::since(edit.0) });
+        edit.2 = Some(Requester { token: None, order });
+        assert_eq!(desk.ask(&edit).await.err(), is_refused.then_some(CatalogError::Overtaken));
+    }
+}
+
+mod known_bugs {
+    use std::time::Duration;
+
+    use testkit::known_bug::expect_failure;
+
+    use super::*;
+
+    /// Whether the last of three edits with one token, which is like the first, undoes the second.
+    async fn is_undone(signed: [Signed; 3]) -> bool {
+        let db = Scratch::sqlite();
+        let [a, _] = cluster(&db, NEVER).await;
+        // Its key is the oldest, so that no slowness of this test makes it late.
+        let mut keys = vec![];
+        for _ in 0..3 {
+            keys.insert(0, a.ask(&NewKey {}).await);
+        }
+        let mut is_made = false;
+        for ((bytes, signed), key) in [1, 2, 1].into_iter().zip(signed).zip(keys) {
+            let Idempotent(now, edit, _) =
+                begin(&a, SetRepairRate { bytes_per_second: Some(bytes) }).await;
+            let order = Some(Order { signed: Some(signed), ..Order::since(now) });
+            let edit = Idempotent(key, edit, Some(Requester { token: None, order }));
+            is_made = a.ask(&edit).await.is_ok();
+        }
+        is_made
+    }
+
+    #[tokio::test(flavor = "multi_thread", worker_threads = 2)]
+    async fn a_late_try_follows_no_edit_that_its_token_signed_in_the_same_second() {
+        let (date, taken, age) = (host::now(), Duration::ZERO, Duration::from_secs(10));
+        let signed =
+            |it| Signed { date, taken, signature: Some([it; 32]), age, came: Some(date + age) };
+        let is_undone = is_undone([1, 2, 1].map(signed)).await;
+        expect_failure("fourth-1b", "undone", || assert!(!is_undone, "the master was undone"));
+    }
+
+    #[tokio::test(flavor = "multi_thread", worker_threads = 2)]
+    async fn a_retry_with_no_id_does_not_take_effect_again() {
+        let (now, none) = (host::now(), Duration::ZERO);
+        let signed = |it: u8| {
+            let date = now + Duration::from_secs(it.into());
+            Signed { date, taken: none, signature: Some([it; 32]), age: none, came: Some(date) }
+        };
+        let is_undone = is_undone([1, 2, 3].map(signed)).await;
+        expect_failure("tools-11", "undone", || assert!(!is_undone, "the master was undone"));
+    }
 }

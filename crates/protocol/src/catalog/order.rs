@@ -85,7 +85,7 @@ pub struct Signed {
     /// How old it was when it came, by the middle one of the cluster's clocks or by the nodes', if that is more.
     #[serde(default)]
     pub age: Duration,
-    /// When it came, by the middle one.
+    /// When it came, by the nodes' clocks, which are the same for every gateway.
     #[serde(default)]
     pub came: Option<SystemTime>,
 }

@@ -63,6 +63,10 @@ struct Download<'a, W> {
 impl<W: Write> Download<'_, W> {
     async fn resume(&mut self, gateway: &Gateway) -> Result<()> {
         let from = self.received.count();
+        // An answer in chunks may be cut after its last byte, and then there is no range to ask for.
+        if from > 0 && ContentId(self.received.finalize().into()) == self.id {
+            return Ok(());
+        }
         let mut request = gateway.request(Method::GET, &format!("/v1/blobs/{}", self.id));
         if from > 0 {
             request = request.header(RANGE, format!("bytes={from}-"));

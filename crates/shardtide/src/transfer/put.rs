@@ -50,8 +50,10 @@ pub async fn put(
     };
     let mut put_off = 0;
     // All at once, or a folder that is unmounted before its turn would pass for an empty one.
-    for inputs in Vec::from_iter(arguments.iter().map(|argument| list(argument, &mut failures))) {
-        for (nth, input) in inputs.into_iter().enumerate() {
+    let stamped = |input: Input| (input.stamp().filter(|_| !is_report(&input)), input);
+    let listed = |it: &PathBuf| Vec::from_iter(list(it, &mut failures).into_iter().map(stamped));
+    for inputs in Vec::from_iter(arguments.iter().map(listed)) {
+        for (nth, (stamp, input)) in inputs.into_iter().enumerate() {
             let outcome = match put_off {
                 0 => save(api, &input, &show).await,
                 OUTAGE.. if nth > 0 => Err(later("not tried, since the files before it failed")),
@@ -59,14 +61,12 @@ pub async fn put(
                 _ => save(&api.retrying_for(Default::default()), &input, &show).await,
             };
             put_off = if outcome.as_ref().is_err_and(may_pass) { put_off + 1 } else { 0 };
+            let outcome = outcome.and_then(|it| it.check_is_as_listed(stamp).map(|()| it));
             let saved = failures.note(outcome.with_context(|| name(&input)));
             tried.insert(input, saved);
         }
     }
 
-    // As in `put -r . > sums`.
-    let is_report =
-        |input: &Input| matches!(input, Input::Path(it) if leads_to_standard_output(it));
     // Not every write changes a file's dates, so each is read again. That takes long, so the dates
     // come last.
     for (input, saved) in tried.iter_mut().filter(|(input, _)| !is_report(input)) {
@@ -74,12 +74,13 @@ pub async fn put(
         *saved = failures.note(check.with_context(|| name(input))).and(*saved);
     }
     let now = Vec::from_iter(arguments.iter().flat_map(|argument| list(argument, &mut failures)));
-    for input in now.into_iter().filter(|input| !is_report(input)) {
-        let check = match tried.get(&input) {
-            Some(saved) => saved.map_or(Ok(()), |saved| saved.check_stamp(&input)),
-            None => Err(anyhow!("it appeared meanwhile, and has not been saved")),
-        };
-        failures.note(check.with_context(|| name(&input)));
+    for input in now.iter().filter(|input| !is_report(input) && !tried.contains_key(input)) {
+        let new = anyhow!("it appeared meanwhile, and has not been saved");
+        failures.note::<()>(Err(new.context(name(input))));
+    }
+    for (input, saved) in tried.iter().filter(|(input, _)| !is_report(input)) {
+        let check = saved.map_or(Ok(()), |saved| saved.check_stamp(input));
+        failures.note(check.with_context(|| name(input)));
     }
     failures.into_result()
 }
@@ -97,6 +98,11 @@ async fn save(
     snapshot.check_stamp(input)?;
     show(input.path(), &saved?)?;
     Ok(snapshot)
+}
+
+/// As in `put -r . > sums`.
+fn is_report(input: &Input) -> bool {
+    matches!(input, Input::Path(it) if leads_to_standard_output(it))
 }
 
 fn name(input: &Input) -> String {

@@ -15,13 +15,16 @@ use indicatif::ProgressBar;
 use nix::libc::O_NONBLOCK;
 use protocol::ContentId;
 use rustix::{
-    fs::{AtFlags, StatxFlags, statx},
+    fs::{AtFlags, StatxFlags, fstatfs, statx},
     io::Errno,
 };
 
 use super::copy_and_hash;
 
 const CHANGED: &str = "it changed while it was being saved; put it again once it is complete";
+
+/// FAT, exFAT, FUSE, CIFS and SMB may give a file a new number whenever it has left the cache.
+const RENUMBERING: [u32; 5] = [0x4d44, 0x2011_bab0, 0x6573_5546, 0xff53_4d42, 0xfe53_4d42];
 
 #[derive(PartialEq, Eq, PartialOrd, Ord)]
 pub enum Input {
@@ -48,6 +51,14 @@ impl Input {
         }
     }
 
+    /// `None` unless it names a file that can be looked at.
+    pub fn stamp(&self) -> Option<Stamp> {
+        // Even to open a pipe would disturb its writer.
+        let is_file = matches!(self, Input::Path(path) if path.is_file());
+        let (file, found) = is_file.then(|| self.open(O_NONBLOCK))?.ok()?;
+        Stamp::of(&file, &found)
+    }
+
     fn open(&self, flags: i32) -> io::Result<(File, Metadata)> {
         let file = match self {
             Input::Standard => io::stdin().as_fd().try_clone_to_owned()?.into(),
@@ -69,20 +80,25 @@ impl Input {
 /// Differs once a file has grown or been replaced, and after most other writes, even by a tool that
 /// sets its date back.
 #[derive(Clone, Copy, PartialEq)]
-struct Stamp {
-    inode: (u64, u64),
+pub struct Stamp {
+    /// Not its device's number, which a share gets anew each time that it is mounted.
+    inode: Option<u64>,
     size: u64,
     modified: (i64, i64),
     changed: (i64, i64),
 }
 
 impl Stamp {
-    fn of(file: &Metadata) -> Option<Stamp> {
-        file.is_file().then(|| Stamp {
-            inode: (file.dev(), file.ino()),
-            size: file.len(),
-            modified: (file.mtime(), file.mtime_nsec()),
-            changed: (file.ctime(), file.ctime_nsec()),
+    fn of(file: &File, found: &Metadata) -> Option<Stamp> {
+        Stamp::on(fstatfs(file).map_or(0, |it| it.f_type as u32), found)
+    }
+
+    fn on(file_system: u32, found: &Metadata) -> Option<Stamp> {
+        found.is_file().then(|| Stamp {
+            inode: (!RENUMBERING.contains(&file_system)).then(|| found.ino()),
+            size: found.len(),
+            modified: (found.mtime(), found.mtime_nsec()),
+            changed: (found.ctime(), found.ctime_nsec()),
         })
     }
 }
@@ -103,17 +119,23 @@ impl Snapshot {
         self.stamp.map_or(Ok(()), |_| self.open_again(input).map(drop))
     }
 
+    /// As when a card has been swapped for another that has the same names.
+    pub fn check_is_as_listed(&self, listed: Option<Stamp>) -> Result<()> {
+        let why = "it changed before its turn, so it has been saved only as it is now";
+        ensure!(listed.is_none() || listed == self.stamp, why);
+        Ok(())
+    }
+
     fn open_again(&self, input: &Input) -> Result<File> {
         // Or a pipe in its place would keep this waiting.
-        let (file, found) = input.open(O_NONBLOCK)?;
-        ensure!(self.stamp == Stamp::of(&found), CHANGED);
+        let (file, found) = input.open(O_NONBLOCK).context("can't look at it again")?;
+        ensure!(self.stamp == Stamp::of(&file, &found), CHANGED);
         Ok(file)
     }
 
-    /// Passes a file that has gone, which its folder no longer holds.
+    /// Fails for one that has gone, as with its card or share: it may have grown before that.
     pub fn check_bytes(&self, input: &Input) -> Result<()> {
-        let is_gone = matches!(input, Input::Path(path) if path.try_exists().is_ok_and(|is| !is));
-        let Some(start) = self.start.filter(|_| !is_gone) else { return Ok(()) };
+        let Some(start) = self.start else { return Ok(()) };
         let mut file = self.open_again(input)?;
         file.seek(SeekFrom::Start(start))?;
         let (id, _) = copy_and_hash(file, io::sink()).context("can't read it again")?;
@@ -135,6 +157,12 @@ impl Source {
         ensure!(!found.is_dir(), "it is a folder; `put -r` saves the files in it");
         let can_be_read_again = found.is_file() || found.file_type().is_block_device();
         let start = can_be_read_again.then(|| file.stream_position()).transpose()?;
+        let stamp = Stamp::of(&file, &found);
+        let mut end = None;
+        if let Some(start) = start.filter(|_| !found.is_file()) {
+            end = Some(file.seek(SeekFrom::End(0))?);
+            file.seek(SeekFrom::Start(start))?;
+        }
         bar.set_length(found.len());
         // A size of 0 may only mean that the file system doesn't know it, as in /proc.
         let (id, size) = if start == Some(0) && found.is_file() && found.len() > 0 {
@@ -146,6 +174,21 @@ impl Source {
             file = copy;
             hashed.context("can't copy it to a temporary file")?
         };
-        Ok(Source { file, snapshot: Snapshot { id, size, stamp: Stamp::of(&found), start } })
+        // A card that is pulled has no bytes from then on, so a read of it just ends.
+        let is_whole = |end| end > 0 && start.map(|start| start + size) == Some(end);
+        ensure!(end.is_none_or(is_whole), "the device is empty, or has ended early");
+        Ok(Source { file, snapshot: Snapshot { id, size, stamp, start } })
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn a_files_number_is_no_part_of_its_stamp_on_a_cameras_card() {
+        let found = tempfile::tempfile().unwrap().metadata().unwrap();
+        let [exfat, ext4] = [0x2011_bab0, 0xef53].map(|it| Stamp::on(it, &found).unwrap().inode);
+        assert_eq!((exfat, ext4), (None, Some(found.ino())));
     }
 }

@@ -46,6 +46,15 @@ class Files(unittest.TestCase):
             mapping.write(b"dirty")
             self.put_and_then("mapped", lambda: mapping.write(b"again"))
 
+    def test_a_card_that_has_been_pulled_and_so_has_no_bytes(self):
+        Path("image").touch()
+        try:
+            card = subprocess.check_output(["losetup", "--find", "--show", "image"], text=True).strip()
+        except (OSError, subprocess.CalledProcessError):
+            self.skipTest("it needs a loop device")
+        self.addCleanup(subprocess.run, ["losetup", "--detach", card])
+        self.fails(start("put", card), "the device is empty, or has ended early")
+
     def test_a_stream_that_is_damaged_on_its_way_in(self):
         for megabytes in 4, 25:
             put = start("put", "-", stdin=PIPE)

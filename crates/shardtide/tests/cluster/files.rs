@@ -2,7 +2,8 @@
 
 use std::{
     fs::{self, File},
-    io::Write,
+    io::{BufRead, BufReader, Write},
+    net::TcpListener,
     thread,
 };
 
@@ -61,6 +62,27 @@ fn put_saves_all_of_a_folder_or_fails_and_names_what_it_left_out() {
     shell(&cluster, "mkdir card; echo 5 > card/take");
     let pull_the_card = || fs::remove_file(cluster.path("card/take")).unwrap();
     put_while(&cluster, "-r day card", pull_the_card).fails(1, "card/take");
+
+    // A camera gives each card's files the same names.
+    shell(&cluster, "echo 5 > card/take; mkdir next; echo 6 > next/take");
+    let swap_the_card = || drop(shell(&cluster, "mv card pulled; mv next card"));
+    put_while(&cluster, "-r day card", swap_the_card).fails(1, "card/take");
+
+    for args in ["put -r day", "put day/one"] {
+        let nobody = std::io::pipe().unwrap().1;
+        Ran::of(cluster.command(args).stdout(nobody)).fails(1, "nobody is reading");
+    }
+}
+
+#[test]
+fn put_fails_if_a_file_has_gone_before_its_last_look() {
+    let cluster = Cluster::up(SMALL);
+    // Its IDs fill the pipe, so it can't end before they are read.
+    let script = r#"mkdir share; echo half > share/render; name=$(printf %0200d 0)
+        deep=notes/$name/$name/$name/$name/$name/$name/$name/$name/$name/$name/$name/$name
+        mkdir -p $deep; touch $deep/{1..40}
+        shardtide put -r share notes 2> said | { read; rm share/render; cat; } || cat said"#;
+    assert!(shell(&cluster, script).contains("share/render: can't look at it again"));
 }
 
 #[test]
@@ -148,6 +170,12 @@ fn rm_of_one_holders_hold_drops_no_other_whatever_a_file_of_settings_says() {
         for name in alice bob; do id=$(shardtide put cut --token $(shardtide token create $name)); done
         curl -s -X DELETE -H "Authorization: Bearer $SHARDTIDE_TOKEN" -o /dev/null -w '%{http_code}' \
             "$SHARDTIDE_ENDPOINT/v1/blobs/$id?holder=bob&all=true" | grep -x 400
+        shardtide rm --config admin.toml $id || test $? = 2
+        echo 'holder = "alice"' > list.toml
+        shardtide rm --config list.toml $id || test $? = 2
+        shardtide ls --config list.toml | grep $id
+        if shardtide --config list.toml ls --config admin.toml; then exit 1; fi
+        shardtide rm --config list.toml --holder bob $id
         shardtide rm --config admin.toml --holder bob $id
         echo 'holder = "bob"' >> admin.toml
         shardtide rm --config admin.toml $id || test $? = 2
@@ -170,6 +198,26 @@ fn get_puts_only_its_own_file_in_place_and_only_as_its_disk_has_it() {
     fs::write(&partial, &blob.bytes()[..50_001]).unwrap();
     run_while(&cluster, &get, || fs::write(&partial, [0; 50_000]).unwrap()).ok();
     assert!(fs::read(&copy).unwrap() == blob.bytes());
+}
+
+/// As behind a proxy that sends chunks.
+#[test]
+fn get_keeps_a_blob_whose_answer_was_cut_after_its_last_byte() {
+    let (dir, listener) = (tempfile::tempdir().unwrap(), TcpListener::bind("127.0.0.1:0").unwrap());
+    let (id, url) = (blake3::hash(b"master"), format!("http://{}", listener.local_addr().unwrap()));
+    thread::spawn(move || {
+        for mut socket in listener.incoming().flatten() {
+            let lines = BufReader::new(&socket).lines().map_while(Result::ok);
+            let head = Vec::from_iter(lines.take_while(|line| !line.is_empty()));
+            let status = if head.iter().any(|line| line.starts_with("range")) { 416 } else { 200 };
+            let fields = format!("x-request-id: 1\r\netag: {id}\r\ntransfer-encoding: chunked");
+            write!(socket, "HTTP/1.1 {status} -\r\n{fields}\r\n\r\n6\r\nmaster\r\n").ok();
+        }
+    });
+    let mut get = std::process::Command::new(env!("CARGO_BIN_EXE_shardtide"));
+    get.args(["get", &id.to_hex(), "-o", "copy", "--token", "t", "--endpoint", &url]);
+    Ran::of(get.current_dir(&dir)).ok();
+    assert_eq!(fs::read(dir.path().join("copy")).unwrap(), b"master");
 }
 
 /// As on a share that keeps locks to each machine.

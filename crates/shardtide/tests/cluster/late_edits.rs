@@ -108,6 +108,14 @@ fn a_put_that_has_waited_in_a_paused_gateway_is_dated_by_its_signature() {
     shell(&cluster, &format!("python3 -B '{tests}/paused_put.py' {pid}"));
 }
 
+#[test]
+fn an_edit_that_is_sent_and_signed_after_a_pause_is_not_taken_for_one_that_waited() {
+    let cluster = Cluster::up(&format!("{SMALL} --gateways 2"));
+    let (tests, pid) =
+        (concat!(env!("CARGO_MANIFEST_DIR"), "/tests/s3"), cluster.process("gateway-0").pid);
+    shell(&cluster, &format!("python3 -B '{tests}/after_a_pause.py' {pid}"));
+}
+
 /// They are fewer than the times that each may begin, and one wins each round.
 #[test]
 fn operators_requests_that_overtake_each_other_begin_again() {

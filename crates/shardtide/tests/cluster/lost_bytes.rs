@@ -309,7 +309,9 @@ fn a_lost_blob_can_be_held_but_not_copied() {
         refused ServiceUnavailable upload upload-part-copy --part-number 1 --copy-source reels/master";
     s3(&cluster, script);
     cluster.run(&format!("restore {}", blob.id)).fails(75, "it is held, but too few nodes have");
-    assert!(cluster.run(&format!("stat {}", blob.id)).ok().contains("held by"));
+    let stat = cluster.run(&format!("stat {}", blob.id));
+    assert!(stat.stdout.contains("held by"));
+    stat.fails(75, "readable");
     s3(&cluster, &format!("{put}; copy master late; aws s3 cp s3://reels/late - | cmp - master"));
 }
 
@@ -385,7 +387,12 @@ fn a_blob_that_status_names_as_lost_does_not_pass_for_saved() {
     assert_eq!(statuses(&blob), [503; 3]);
     assert_eq!(statuses(&sound), [200; 3]);
     assert_eq!(listed_as_lost(), [&*blob.id]);
-    let is_marked = |command: &str| cluster.run(command).ok().contains("LOST");
+    let is_marked = |command: &str| {
+        let ran = cluster.run(command);
+        let is_marked = ran.stdout.contains("LOST");
+        assert_eq!(ran.code, if is_marked && command.starts_with("stat") { 75 } else { 0 });
+        is_marked
+    };
     let marks = || [&*format!("stat {}", blob.id), "fixity s3://reels"].map(is_marked);
     assert!(marks() == [true; 2] && !is_marked(&format!("stat {}", sound.id)));
     let head = "aws s3api head-object --bucket reels --key master";
@@ -425,6 +432,10 @@ fn a_reader_can_copy_out_all_the_rest_of_a_bucket_that_has_a_lost_object() {
     let script = r#"
         echo sound >a; aws s3 cp a s3://reels/a; aws s3 cp a s3://reels/c
         refused ServiceUnavailable aws s3api list-objects-v2 --bucket reels
+        # rclone takes an object that it can't look at for a folder, and would mirror that.
+        aws s3 cp a s3://reels/b/notes
+        refused ServiceUnavailable aws s3api list-objects-v2 --bucket reels --prefix b/
+        aws s3 rm s3://reels/b/notes
         AWS_ACCESS_KEY_ID+=-rescue refused ServiceUnavailable aws s3api list-objects-v2 --bucket reels
         eval "$(SHARDTIDE_TOKEN=$(shardtide token create mirror --role read) shardtide token s3)"
         refused ServiceUnavailable aws s3api list-objects-v2 --bucket reels

@@ -96,6 +96,13 @@ class Tries(Case):
         # On a busy machine the last is really late, and is then rightly refused.
         self.assertIn(statuses, [[200, 204, 200]] + [[200, 204, 503]] * (time.monotonic() - began > 2))
 
+    def test_even_if_that_copies_what_another_has_just_written(self):
+        self.put("source", b"master")
+        when, began, copy = ahead(-10), time.monotonic(), {"x-amz-copy-source": f"{self.bucket}/source"}
+        requests = ("PUT", copy), ("DELETE", {}), ("PUT", copy)
+        statuses = [Signed(method, f"/{self.bucket}/a", sha256(b""), it, when).send()[0] for method, it in requests]
+        self.assertIn(statuses, [[200, 204, 200]] + [[200, 204, 503]] * (time.monotonic() - began > 2))
+
     def test_and_is_told_that_a_bucket_exists_whoever_has_asked_for_it(self):
         create = lambda seconds: Signed("PUT", f"/{self.bucket}", sha256(b""), when=ahead(seconds)).send()[0]
         self.assertEqual([create(300), create(0)], [409, 409])

@@ -1,0 +1,11 @@
+# fourth-1b: MinIO's first try can undo an edit that its own token signed in the same second
+
+**Found by** an independent test of the fix of [order-2](order-2.md). It is what the fix of [fourth-1](fourth-1.md) left. **Open.**
+
+**How it shows.** Two clients with one token delete a key and put it, in the same second. One stall holds both first tries, and both retry with their signatures. The delete is confirmed, and then the master.
+If the delete's first try arrives within 2 s of its retry, it deletes the master. Give each client a token of its own.
+
+**Why it stays.** One client with a slow clock that deletes, puts and deletes in one second sends the same bytes at the same times, and must be obeyed.
+The first fix of [tools-3](tools-3.md) refused both, and MinIO's SDK then failed in plain use whenever a clock was 3 s out (order-2).
+
+**Test.** `a_late_try_follows_no_edit_that_its_token_signed_in_the_same_second`, which is expected to fail.
