@@ -16,7 +16,9 @@ None of these has been shown on real processes.
 - **A run with no backup that finds more rows after it has replaced the ledger** takes its own work for a backup, and asks for `--abandon-edits` if a gap is left. Left: that is only a refusal, and the flag gives up no more than the first run did.
 - **A backup that is being tried could store rows on the nodes with no mark,** if its commit numbers were below theirs. Since [manual-1](manual-1.md) a coordinator hands a gateway no row until the nodes have vouched for its ledger.
 - **A rebuild that is dropped for the real ledger** leaves its copies under numbers which that ledger will lease one day. Left: a node takes no other root for a number, so it acknowledges nothing false, and an upload that meets one on over f shards is not certified.
-- **A last stripe that an interrupted run couldn't read** is refused once more, though the fault has passed. Left: after a refusal the next run reads it again, with `--abandon-volumes` or without.
+- **A last stripe that an interrupted run couldn't read** was given up unread, if the next run had `--abandon-volumes`. Now that one looks again (`a_manifest_that_an_interrupted_run_could_not_read_is_read_again_before_it_is_given_up`). Without the flag it is refused once, and then read again.
+- **With `--abandon-edits`** the retention is that of the last row that is left, which may have been undone in the gap. Nothing can tell, so the rebuild says to check it.
+- **An old machine that is listed without the new one of its name** has the new one's secret ended. Left: a second rebuild with both still reads the new one, and copies what it needs. It then takes a new secret.
 - **A small blob that has rotted, and was uploaded again in other parts,** has another root, and still needs `--abandon-volumes` ([third-5](third-2.md)). Left: with the flag only the rotten copy is given up, and a blob that is held and missing is still refused.
 
 ## The store

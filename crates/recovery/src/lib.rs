@@ -220,8 +220,12 @@ impl Rebuild {
         let has_news = progress.gap.is_some() && has_a_new_key;
         let is_beyond_f =
             |absent: &BTreeMap<_, _>| absent.values().any(|&it| it > code.tolerance());
+        // No refusal would have these read again.
+        let gives_up_unread =
+            progress.unread.iter().any(|it| config.consent.volumes.contains(&it.id.volume));
         let may_have_healed = progress.is_refused
-            || progress.is_beyond_f && !is_beyond_f(&absent) && !progress.stage.replaces();
+            || (gives_up_unread || progress.is_beyond_f && !is_beyond_f(&absent))
+                && !progress.stage.replaces();
         if !resumed {
             remains.start_over(&progress).await?;
         } else if !is_the_same_list || may_have_healed || has_news {

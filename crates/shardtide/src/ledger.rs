@@ -155,7 +155,8 @@ fn describe(report: &Report) -> String {
     }
     text += match report.lacks_edits {
         true => {
-            "Some edits of buckets, names and holds are missing, and older tokens are dropped.\n"
+            "Some edits of buckets, names and holds are missing, and older tokens are dropped.\n\
+             Check `shardtide retention` before anything is deleted: it may be out of date too.\n"
         }
         false => "Buckets, names, holds and tokens have every edit that the nodes had recorded.\n",
     };

@@ -2,15 +2,15 @@
 
 use futures::FutureExt;
 use ledger::testing::Scratch;
-use protocol::{Axis, CommitNumber, Shard, StripeSet, Volume, to_node::Identify};
+use protocol::{Axis, CommitNumber, Manifest, Sealed, Shard, StripeSet, Volume, to_node::Identify};
 use recovery::{Config, Consent, Status, recover};
 use rustix::io::Errno;
-use store::{DiskKind, Limits, memory::MemoryDisk};
+use store::{DiskKind, Limits, Sliver, memory::MemoryDisk};
 use wire::Network;
 
 use crate::{
     BLOBS, PAGE_SIZE,
-    archive::{Archive, SECRET, blob_id, distinct, made_up, settings, stripe_id},
+    archive::{Archive, SECRET, blob_id, distinct, encoded, made_up, settings, stripe_id},
     assert_has, content, open, rebuild, rebuild_with, remove,
 };
 
@@ -152,4 +152,19 @@ async fn a_rebuild_that_lacks_nothing_spares_its_fragments_and_nothing_else() {
     let both = StripeSet::from([fragment.number, stripe_id(81, 0).number]);
     assert_eq!(spared.among(fragment.volume, &both), StripeSet::from([fragment.number]));
     assert!(report.abandoned_fragments == 1 && !spared.may_be_needed);
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn a_manifest_that_an_interrupted_run_could_not_read_is_read_again_before_it_is_given_up() {
+    let (archive, db, id) = (Archive::start().await, Scratch::sqlite(), stripe_id(0, 0));
+    let manifest = Manifest { id: blob_id(0), size: 1_000, earlier: vec![] };
+    let slivers = encoded(&Sealed::new(vec![7; 1_000], Some(&manifest)), id);
+    let garble = |it: &Sliver| Sliver { bytes: vec![1; it.bytes.len()].into(), ..it.clone() };
+    archive.put(slivers.iter().map(garble)).await;
+    while rebuild(&db, &archive.addresses, 1).await.unwrap_err() < 2 {}
+    remove(&archive, id).await;
+    archive.put(slivers).await;
+    let consent = Consent { volumes: vec![id.volume], fragments: true, ..Consent::default() };
+    let (report, _) = rebuild_with(&db, &archive.addresses, consent).await.unwrap();
+    assert_eq!((report.resumed, report.blobs), (true, 1));
 }
