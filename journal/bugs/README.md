@@ -390,6 +390,7 @@ IDs in one row are the same bug. Those like `store-2` come from the reviews of t
 | [busy-disk](busy-disk.md) | partly fixed | Verifying many small files on a shared disk outlasted the bound | `a_trailer_takes_no_request_of_its_own_nor_does_each_short_record` | most cluster tests run on a disk in memory |
 | [judge-1](judge-1.md) | fixed | A drill called a node healthy and replaced, though it had retired it | `a_retirement_that_is_undone_is_a_reason_to_have_replaced_a_node_only_if_a_switch_came_first` | none |
 | [small-reads](small-reads.md) | fixed | A change of a few small blobs was late on a busy flash disk, since each sliver took a request | `small_slivers_on_flash_are_read_back_and_copied_in_few_requests` | up to 16 KB more read for a small sliver |
+| [slow-machine](slow-machine.md) | fixed | Two tests failed on a slow machine, by their own fault | those two | none |
 | [unsettled-plan](unsettled-plan.md) | fixed | In a crowded fleet, the change after a change moved slices again | `a_plan_that_only_just_fits_is_the_last` | a node that may be full is topped up only when something else moves |
 | [heal-5](heal-5.md) | fixed | Setting the same repair rate lengthened the bound | `setting_the_same_rate_again_leaves_the_bound_and_so_does_a_pause` | none |
 | [upgrading-2](upgrading-2.md) | fixed | Nothing refused a process of d0dc5ecb, whose nodes deleted spared fragments | `versions_6_and_7_are_refused_at_either_end` | wire version 7 |

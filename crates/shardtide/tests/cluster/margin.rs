@@ -7,9 +7,9 @@ use std::{
     time::{Duration, Instant},
 };
 
-use protocol::report::NodeState;
+use protocol::report::{NodeState, Status};
 
-use crate::harness::{Blob, Cluster, DEAD_AFTER, SMALL, eventually, files, nodes};
+use crate::harness::{Blob, Cluster, DEAD_AFTER, SMALL, eventually, files, nodes, wait_for};
 
 #[test]
 fn a_node_that_has_missed_uploads_counts_against_f_until_it_has_caught_up() {
@@ -116,10 +116,13 @@ fn a_lost_blob_is_named_and_holds_up_no_change() {
     let lost = Blob::random(5_000_000);
     cluster.put(&lost);
     cluster.wipe(&nodes(0..8));
-    cluster.start(&nodes(0..8));
-    let named = || Vec::from_iter(cluster.status().lost_blobs.iter().map(ToString::to_string));
-    eventually("it is named", || named() == [&*lost.id]);
-    assert!(cluster.status().warnings[0].contains(&lost.id));
+    // While they are away it is named too, as out of reach, and nothing can be uploaded.
+    cluster.start_and_await_reports(&nodes(0..8));
+    let names = |status: &Status| Vec::from_iter(status.lost_blobs.iter().map(ToString::to_string));
+    let named = || names(&cluster.status());
+    let status =
+        wait_for("it is named", || Some(cluster.status()).filter(|it| names(it) == [&*lost.id]));
+    assert!(status.warnings[0].contains(&lost.id), "{:?}", status.warnings);
 
     // One leaver has its part of the lost blob, and the other never had any.
     let mut blobs = cluster.fill();
