@@ -452,3 +452,25 @@ fn a_reader_can_copy_out_all_the_rest_of_a_bucket_that_has_a_lost_object() {
     let said = s3(&cluster, script);
     assert!(said.ends_with("GLACIER\tNone\n"), "{said}");
 }
+
+mod known_bugs {
+    use testkit::known_bug::expect_failure;
+
+    use super::*;
+
+    /// These are the requests of an old rclone's `sync :crypt:master copies`.
+    #[test]
+    fn a_lost_object_passes_for_no_empty_folder_under_another_name() {
+        let cluster = Cluster::up(SMALL);
+        s3(&cluster, "aws s3 mb s3://reels; echo last copy | aws s3 cp - s3://reels/master.bin");
+        cluster.wipe(&nodes(0..3));
+        cluster.start(&nodes(0..3));
+        eventually("it is named", || !cluster.status().lost_blobs.is_empty());
+        let sound = Blob::random(1000);
+        eventually("uploads work", || cluster.try_put(&sound).is_ok_and(|it| it.status() == 201));
+        let script = "refused 503 aws s3api head-object --bucket reels --key master.bin
+            if aws s3api list-objects-v2 --bucket reels --prefix master/; then echo empty; fi";
+        let said = s3(&cluster, script);
+        expect_failure("editor-10", "is empty", || assert!(!said.contains("empty"), "it is empty"));
+    }
+}
