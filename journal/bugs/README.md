@@ -306,6 +306,7 @@ IDs in one row are the same bug. Those like `store-2` come from the reviews of t
 | [security-12](security-12.md) | fixed | A new join secret locked a fleet out of its ledger | `the_ledger_has_tls_and_a_password_that_outlasts_a_change_of_the_join_secret` | one more file |
 | | | **Fixed: hangs, refusals and waste** | | |
 | [zeroed-files](zeroed-files.md) | fixed | To heal 10 MB of zeros took 200,000 requests of the disk | `healing_confirms_no_zeros_again_and_again` | fewer probes with a short `--dead-after` |
+| [zeroes-1](zeroes-1.md) | fixed | Zeros that had once been confirmed counted as damage while the whole disk gave zeros | `zeros_that_were_a_lie_are_confirmed_again_the_next_time` | none |
 | [lock-1](lock-1.md) | fixed | A store that had been closed stayed locked while a child process was starting | `a_copy_of_its_descriptor_keeps_no_closed_directory_locked` | none |
 | [latin1](latin1.md) | fixed | In a database that isn't UTF-8, an odd name for a token failed a whole transaction | `a_name_that_the_database_cannot_store_is_refused_and_fails_no_transaction` | such names are refused |
 | [plan-3](plan-3.md) | fixed | handoff-3's fix refused a retirement just after a growth | `copies_that_have_just_been_released_are_not_planned_for` | none |

@@ -183,7 +183,7 @@ impl DataDir {
         Ok(bytes)
     }
 
-    /// For one who will free something if it still makes no sense.
+    /// For one who will free something if it still makes no sense, or has found that the disk lied.
     pub fn forget_zeros(&self) {
         self.zeros.0.lock().clear();
     }

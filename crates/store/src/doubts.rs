@@ -104,6 +104,7 @@ impl Store {
         let has_found_any = shared.counters.recovered.get() > before;
         // The fault may have ended in the middle of this round.
         if has_found_any {
+            shared.data_dir.forget_zeros();
             self.look_again_soon();
         }
         has_found_any

@@ -89,3 +89,21 @@ async fn spot_checks_that_come_often_probe_no_more_files() {
         assert!((probes..probes + 10).contains(&made), "{made} after {seconds} s");
     }
 }
+
+#[test]
+fn zeros_that_were_a_lie_are_confirmed_again_the_next_time() {
+    let (disk, store) = filled(false);
+    let (slices, all) = (store.slices(), store.held(slice(0), Axis::Primary));
+    disk.state().lie = Some(crate::memory::Lie { fails: false, share: 1.0, seed: 0 });
+    assert_eq!(store.verify_across(&slices, &all, 1 << 30).failed, all);
+    store.finish_chores();
+    disk.state().lie = None;
+    store.look_again_now(None);
+    assert_eq!(store.held(slice(0), Axis::Primary), all);
+
+    disk.state().reads_zeros = true;
+    store.verify_across(&slices, &all, 1 << 30);
+    store.finish_chores();
+    disk.state().reads_zeros = false;
+    assert_eq!(store.held(slice(0), Axis::Primary), all);
+}
