@@ -286,6 +286,13 @@ Then 801 more ran on three later builds, as other fixes landed: 234 ordinary see
 | 12300013 of `real-delay` | an upload was refused within f | [F1g](bugs/F1g.md) |
 | 12300198, and 12300313 of `short-lists` | a retired node was needed | A holder's identity rotted just before a rebuild, which took it for retired, and `status` offered it for erasing. The first fix of [twice-4](bugs/twice-4.md) had caused that, and 57ca3e0a mends it. df2e3aca had an excuse for it, which has been taken out. On d699b160 the first has that rot at the same moment, and passes. The second has another history |
 
+## Seeds of 6764a41e
+
+| seed | it said | what it was |
+| --- | --- | --- |
+| 14000274 | a release succeeded for a blob that had answered 410 | A false alarm. The blob was released before a backup and deleted after it, and the rebuild [brought it back](bugs/B4.md). The judge knew that a backup may lack a client's write, and now also that it may lack the deletion |
+| 14000370 | something loops, or is deadlocked | A false alarm. The simulator takes 30 s of real time without a step for that, and the machine stood still. It passes when replayed |
+
 ## Planted bugs
 
 `scripts/plant-bugs` builds one copy with every bug behind a switch, and tries seeds from 0 until one fails that passes without the bug.

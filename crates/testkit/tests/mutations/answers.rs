@@ -224,6 +224,22 @@ fn a_recovery_may_forget_a_released_blob_but_not_one_that_was_held_again() {
 }
 
 #[test]
+fn a_recovery_may_bring_a_blob_back_only_if_its_backup_may_lack_the_deletion() {
+    for (backup, at, broken) in
+        [(5.0, 9.0, &[][..]), (7.5, 9.0, &[OnlyUnkeptBlobsGo]), (5.0, 5.5, &[OnlyUnkeptBlobsGo])]
+    {
+        let history = [
+            once(2.0, 3.0, upload("b"), saved("b")),
+            once(4.0, 4.1, release("b"), done()),
+            once(6.0, 7.0, read("b"), refusal(Gone)),
+            Event::Recovered { backup, at },
+            once(10.0, 11.0, release("b"), done()),
+        ];
+        assert_eq!(broken_by(history), broken, "from {backup} at {at}");
+    }
+}
+
+#[test]
 fn a_blob_that_nothing_keeps_must_go() {
     let ends_as = |answer| {
         let audit = op(Effort::Audit, release("b"), vec![attempt(8.0, 9.0, answer)]);

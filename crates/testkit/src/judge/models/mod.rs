@@ -140,12 +140,16 @@ impl<'a> Search<'a, '_> {
             call.request.is_write()
                 || matches!(call.request, Request::Set { .. } | Request::Part { .. })
         };
+        // A deletion is the ledger's own write, which it has made by the first 410.
+        let gone = calls.iter().filter(|call| call.outcome() == Outcome::Gone);
+        let deleted_by = gone.map(|call| call.attempt.ended).fold(Moment::INFINITY, f64::min);
         let loses_one = |&(backup, at): &(Moment, Moment)| {
             // Uploads in parts are lost whether or not the backup has them.
             let is_part = |call: &Call| matches!(call.request, Request::Part { .. });
             let late =
                 |call: &Call| call.is_unclear() || call.attempt.ended >= backup || is_part(call);
-            calls.iter().filter(writes).any(|call| call.attempt.began <= at && late(call))
+            (backup..=at).contains(&deleted_by)
+                || calls.iter().filter(writes).any(|call| call.attempt.began <= at && late(call))
         };
         self.run.recoveries().filter(loses_one).map(|(_, at)| at).fold(Moment::INFINITY, f64::min)
     }
