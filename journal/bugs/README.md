@@ -12,9 +12,7 @@ IDs in one row are the same bug. Those like `store-2` come from the reviews of t
 | | | **Open, with a script in [repros](../../repros) that is expected to show it** | | |
 | [tools-1](tools-1.md) | open | Of two overlapping syncs the slower leaves the old file under the newer one's date | `scripts/repros tools-1` | each fix breaks a promise |
 | [order-6](order-6.md) | open | A proxy's copy of a conditional request fails all its call's tries with 503 | `scripts/repros order-6` | a fix could confirm what was not done |
-| [fourth-7](fourth-7.md) | open | After a gateway's pause a fresh edit can get a needless 503 | `scripts/repros fourth-7` | no fix was tried |
-| [fourth-3b](fourth-3b.md) | open | After a rebuild one fast machine can refuse every signed S3 write | `scripts/repros fourth-3b` | no fix was tried |
-| [fourth-8](fourth-8.md) | open | A second rebuild from a later backup retires the nodes that have turned up, and fills the rest | `scripts/repros fourth-8` | no fix was tried |
+| [late-1](late-1.md) | open | A slow put gets 503 if a like one has only just passed it | `scripts/repros late-1` | a fix would let a first try through |
 | [fourth-3b](fourth-3b.md) | open | After a rebuild fast clocks can have every signed S3 write refused | `scripts/repros fourth-3b` | a fix would lose data with slow ones |
 | [ruin-4](ruin-4.md) | open | Flash that has lost its log and its slice files never heals if it is over half full | `scripts/repros ruin-4` | a fix caused ruin-6, and was undone |
 | | | **Open, with a test that is expected to fail** | | |
@@ -78,7 +76,8 @@ IDs in one row are the same bug. Those like `store-2` come from the reviews of t
 | [tries-7](tries-7.md) | fixed | One coordinator's wrong clock had plain S3 requests refused | `a_try_is_late_by_the_clusters_date_and_not_by_one_coordinators` | a field |
 | [fourth-1](fourth-1.md) to 4 | fixed | Four more ways in which MinIO's tries were misjudged | `a_try_that_is_slow_to_come_follows_no_other_tokens_edit_of_its_date` | a field |
 | [fourth-6](fourth-6.md) | fixed | rclone took a lost object for the folder of its name | `a_reader_can_copy_out_all_the_rest_of_a_bucket_that_has_a_lost_object` | that folder gets 503 |
-| [fourth-7](fourth-7.md) | fixed | After a gateway's pause a fresh edit got a needless 503 | `an_edit_that_is_sent_and_signed_after_a_pause_is_not_taken_for_one_that_waited` | for 3 s an unsigned one, or one on an older connection, still may |
+| [fourth-7](fourth-7.md) | fixed | After a gateway's pause a fresh edit got a needless 503 | `a_gateway_that_was_paused_is_ready_only_once_it_takes_new_edits_for_new` | for 3 s it still may, and `/readyz` fails |
+| [late-2](late-1.md) to 4 | fixed | Two more ways for a first try to undo a master, and a swapped card in a device | `an_old_try_is_late_whichever_like_retry_has_been_noted` | late-1 is wider |
 | [editor-5](editor-5.md) | fixed | A connection that was queued through two pauses passed for newer than the first | `one_that_is_queued_through_two_pauses_is_no_newer_than_the_first` | its first edit gets 503 |
 | [editor-1](editor-1.md) | fixed | `put` of a card that was pulled exited with 0 | `put_and_get_believe_neither_dates_nor_their_temporary_files` | none |
 | [editor-2](editor-2.md) | fixed | On exFAT `put` said that unchanged files had changed | `a_files_number_is_no_part_of_its_stamp_on_a_cameras_card` | there it goes by sizes, dates and bytes |

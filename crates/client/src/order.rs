@@ -11,7 +11,7 @@ use std::{
 
 use parking_lot::Mutex;
 use protocol::{
-    IdempotencyKey,
+    Cause, IdempotencyKey,
     catalog::{CatalogError, Edit, GetStamp, Idempotent, NewKey, Order, Requester, Signed, Stamp},
 };
 use telemetry::{Arrival, Origin, RequestContext};
@@ -65,7 +65,7 @@ impl State {
         if self.waking(last_ran).is_none() {
             (self.stopped, self.woke_before) = (Some(stopped), self.woke.map(|woke| woke.at));
         }
-        self.woke = Some(Arrival::new(Instant::now(), self.heard_by(last_ran)));
+        self.woke = Some(Arrival { at: Instant::now(), heard: self.heard_by(last_ran) });
     }
 
     /// Whatever runs first after a pause has to notice it.
@@ -77,28 +77,15 @@ impl State {
     }
 
     fn arrival(&self) -> Arrival {
-        Arrival::new(Instant::now(), self.heard_by(Instant::now()))
-    }
-
-    fn arrival_after(&self, sent_after: Option<Instant>) -> Arrival {
-        match sent_after.zip(self.woke) {
-            Some((sent_after, woke)) if sent_after > woke.at => {
-                Arrival { at: Instant::now(), heard: Some(self.last_heard()), is_fresh: true }
-            }
-            _ => self.arrival(),
-        }
+        Arrival { at: Instant::now(), heard: self.heard_by(Instant::now()) }
     }
 
     fn waking(&self, then: Instant) -> Option<Arrival> {
         self.woke.filter(|woke| then < woke.at + WAKING_TAKES)
     }
 
-    fn last_heard(&self) -> IdempotencyKey {
-        self.heard.map_or(OLDEST, |(key, _)| key)
-    }
-
     fn heard_by(&self, then: Instant) -> Option<IdempotencyKey> {
-        self.waking(then).map_or(Some(self.last_heard()), |woke| woke.heard)
+        self.waking(then).map_or(Some(self.heard.map_or(OLDEST, |(key, _)| key)), |woke| woke.heard)
     }
 }
 
@@ -125,10 +112,10 @@ impl Clock {
     fn before_pause_in(&self, queued: Range<Instant>) -> Option<Arrival> {
         let state = self.now();
         if state.woke_before.is_some_and(|woke| queued.start < woke + WAKING_TAKES) {
-            return Some(Arrival::new(queued.start, Some(OLDEST)));
+            return Some(Arrival { at: queued.start, heard: Some(OLDEST) });
         }
         let woke = state.waking(queued.start).filter(|_| state.stopped <= Some(queued.end))?;
-        Some(Arrival::new(queued.start, woke.heard))
+        Some(Arrival { at: queued.start, heard: woke.heard })
     }
 
     fn is_client_waiting(&self, arrival: Arrival) -> bool {
@@ -137,8 +124,7 @@ impl Clock {
 
     /// `None` if the process may have stood still since those bytes were sent.
     fn has_run_for(&self, arrival: Arrival) -> Option<Duration> {
-        let waking = self.now().waking(arrival.at);
-        let is_awake = waking.is_none_or(|woke| arrival.is_fresh && arrival.at > woke.at);
+        let is_awake = self.now().waking(arrival.at).is_none();
         is_awake.then(|| arrival.at.elapsed())
     }
 }
@@ -153,7 +139,7 @@ pub struct Beginnings {
 impl Beginnings {
     pub fn new() -> Beginnings {
         let arrival = of_origin(|origin| Some(*origin.arrival.lock()));
-        let arrival = arrival.unwrap_or(Arrival::new(Instant::now(), None));
+        let arrival = arrival.unwrap_or(Arrival { at: Instant::now(), heard: None });
         Beginnings { arrival, nth: 0, is_last: false }
     }
 
@@ -204,9 +190,15 @@ impl Client {
         tokio::join!(watch, ask);
     }
 
-    /// For bytes that have just been read from a client, who may be known to have sent them after some time.
-    pub fn arrival(&self, sent_after: Option<Instant>) -> Arrival {
-        self.clock.now().arrival_after(sent_after)
+    /// For bytes that have just been read from a client.
+    pub fn arrival(&self) -> Arrival {
+        self.clock.now().arrival()
+    }
+
+    /// Fails while a new edit would be taken for one that has waited through a pause.
+    pub fn check_awake(&self) -> Result<()> {
+        let why = "this gateway has just been paused, and can't yet tell new requests from old";
+        self.is_recent(self.arrival()).then_some(()).ok_or(Error::unavailable(Cause::Other, why))
     }
 
     /// For bytes that may have lain in a queue for that time, if the process has stood still in it or just before.
@@ -412,20 +404,6 @@ mod tests {
         pause(&clock, 3).await;
         assert!(clock.before_pause_in(accepted..accepted).is_none());
         assert!(clock.before_pause_in(accepted..Instant::now()).is_some());
-    }
-
-    #[tokio::test(start_paused = true)]
-    async fn what_is_known_to_have_been_sent_after_a_pause_is_fresh_until_the_next() {
-        let (clock, before) = (Clock::default(), Instant::now());
-        clock.hear(at(100), Duration::ZERO);
-        pause(&clock, 60).await;
-        sleep(TICK).await;
-        clock.hear(at(160), Duration::ZERO);
-        let [old, fresh] = [before, Instant::now()].map(|it| clock.now().arrival_after(Some(it)));
-        assert_eq!(order_of(&clock, old, 160), (100, false));
-        assert_eq!(order_of(&clock, fresh, 160), (160, true));
-        pause(&clock, 3).await;
-        assert_eq!(order_of(&clock, fresh, 163), (160, false));
     }
 
     #[tokio::test(start_paused = true)]

@@ -48,10 +48,10 @@ impl Alike {
             let mut times = self.came.into_iter().zip(other.came);
             times.any(|(ours, its)| its.saturating_add(earlier) > ours + LATE_AFTER)
         };
-        // The signatures needn't be the same, since this may have displaced the other's retry.
-        let are_old = self.old_signature.is_some() && other.old_signature.is_some();
+        // Its retry may have come promptly with the same signature, or have been displaced by this.
+        let is_old = other.old_signature.is_some();
         !self.left.is(other.left)
-            && self.signed.duration_since(other.signed).is_ok_and(|it| are_old || is_late(it))
+            && self.signed.duration_since(other.signed).is_ok_and(|it| is_old || is_late(it))
     }
 
     /// What is to be noted once this one has been decided.
@@ -176,7 +176,10 @@ mod tests {
             old_signature: Some([signature; 32]),
         };
         for (signed, is_late) in [(9, true), (10, true), (11, false)] {
-            assert_eq!(old(10, 1, DRAFT).may_have_retried(old(signed, 2, MASTER)), is_late);
+            let prompt = Alike { old_signature: None, ..old(10, 2, DRAFT) };
+            for retry in [old(10, 1, DRAFT), prompt] {
+                assert_eq!(retry.may_have_retried(old(signed, 2, MASTER)), is_late);
+            }
         }
     }
 

@@ -26,13 +26,6 @@ use crate::{Answer, Via, auth::Reader, json::Json, problem::Problem};
 /// After a stall or a pause, bytes may come from buffers whose client has long gone. Not for this long.
 const DRAINED_AFTER: Duration = Duration::from_secs(60);
 
-/// A signature's date is in whole seconds.
-const SIGNED_WITHIN: Duration = Duration::from_secs(2);
-
-/// A connection was made after this, when the kernel said that it had none waiting.
-#[derive(Clone, Copy)]
-pub struct MadeAfter(pub Instant);
-
 /// A connection may have waited in the kernel's queue since then, as when the gateway has too many.
 /// Its first request may be that old.
 #[derive(Clone, Copy)]
@@ -46,12 +39,11 @@ impl Queued {
         Queued { was_empty, accepted: Instant::now() }
     }
 
-    fn arrival(self, client: &Client, read: Arrival) -> Arrival {
-        if self.accepted - self.was_empty >= CLIENT_WAITS_FOR {
-            return Arrival::new(self.was_empty, Some(OLDEST));
+    fn arrival(&self, client: &Client) -> Option<Arrival> {
+        match self.accepted - self.was_empty >= CLIENT_WAITS_FOR {
+            true => Some(Arrival { at: self.was_empty, heard: Some(OLDEST) }),
+            false => client.before_pause_in(self.was_empty..self.accepted),
         }
-        let paused = client.before_pause_in(self.was_empty..self.accepted);
-        paused.filter(|_| !read.is_fresh).unwrap_or(read)
     }
 }
 
@@ -73,12 +65,7 @@ pub fn note(client: &Arc<Client>, context: &RequestContext, request: Request) ->
     let headers = request.headers();
     // One that makes no sense is as old as can be.
     let since = headers.get(Since::HEADER).map(|value| value.to_str().ok()?.parse().ok());
-    // A new connection isn't enough: a proxy may have kept the request all through a pause.
-    let is_current = s3::signed_at(headers).is_some_and(|date| {
-        client.date().duration_since(date).unwrap_or_else(|ahead| ahead.duration()) < SIGNED_WITHIN
-    });
-    let sent_after = request.extensions().get().filter(|_| is_current).map(|&MadeAfter(it)| it);
-    let (queued, read) = (request.extensions().get::<Queued>(), client.arrival(sent_after));
+    let queued = request.extensions().get().and_then(|it: &Queued| it.arrival(client));
     let signature = headers.get("authorization").map(|it| blake3::hash(it.as_bytes()).into());
     context.set_origin(Origin {
         began: Instant::now(),
@@ -88,13 +75,12 @@ pub fn note(client: &Arc<Client>, context: &RequestContext, request: Request) ->
             let age = client.latest_date().duration_since(date).unwrap_or_default();
             Signed { date, taken: Duration::ZERO, signature, age, came: Some(client.shared_date()) }
         }),
-        arrival: queued.map_or(read, |it| it.arrival(client, read)).into(),
+        arrival: queued.unwrap_or_else(|| client.arrival()).into(),
     });
     let (client, context) = (client.clone(), context.clone());
     request.map(|body| {
-        let stretch = Stretch::from(read);
-        let (waits_since, resumed) = (None, None);
-        Body::new(Arriving { body, client, context, sent_after, stretch, waits_since, resumed })
+        let stretch = Stretch::from(client.arrival());
+        Body::new(Arriving { body, client, context, stretch, waits_since: None, resumed: None })
     })
 }
 
@@ -103,7 +89,6 @@ struct Arriving {
     body: Body,
     client: Arc<Client>,
     context: RequestContext,
-    sent_after: Option<Instant>,
     stretch: Stretch,
     waits_since: Option<Instant>,
     resumed: Option<Instant>,
@@ -155,8 +140,7 @@ impl HttpBody for Arriving {
         this.waits_since = None;
         if let Some(Ok(frame)) = &next
             && let bytes = frame.data_ref().map_or(0, Bytes::len)
-            && let now = this.client.arrival(this.sent_after)
-            && let Some(sent) = this.stretch.add(bytes, since.elapsed(), now)
+            && let Some(sent) = this.stretch.add(bytes, since.elapsed(), this.client.arrival())
         {
             let mut arrival = this.context.origin().expect("`note` has set it").arrival.lock();
             if this.client.is_recent(*arrival)
@@ -203,7 +187,7 @@ mod tests {
     #[test]
     fn what_may_have_lain_in_a_socket_is_no_sign_of_its_client() {
         let start = Instant::now();
-        let at = |seconds| Arrival::new(start + Duration::from_secs(seconds), None);
+        let at = |seconds| Arrival { at: start + Duration::from_secs(seconds), heard: None };
         let mut stretch = Stretch::from(at(0));
         let mut read = |megabytes: usize, waited_ms, now| {
             let sent = stretch.add(megabytes << 20, Duration::from_millis(waited_ms), at(now));

@@ -29,7 +29,8 @@ pub async fn ready_for_reads(State(gateway): Via) -> Response {
 /// The client logs each change of the answer, so the answers are not logged.
 fn answer(gateway: &Gateway, service: Service) -> Response {
     let seat = || gateway.server.has_seat().then_some(()).ok_or_else(Error::too_many_connections);
-    match gateway.client.check_ready(service).and_then(|()| seat()) {
+    let awake = || if service == Service::Uploads { gateway.client.check_awake() } else { Ok(()) };
+    match gateway.client.check_ready(service).and_then(|()| seat()).and_then(|()| awake()) {
         Ok(()) => "ready\n".into_response(),
         Err(why) => Problem::from(why).into_unlogged_response(),
     }

@@ -56,14 +56,6 @@ pub struct Arrival {
     pub at: Instant,
     /// The last that the gateway had heard of the ledger's time.
     pub heard: Option<IdempotencyKey>,
-    /// It is known to have been sent after every pause of the gateway that had ended by then.
-    pub is_fresh: bool,
-}
-
-impl Arrival {
-    pub fn new(at: Instant, heard: Option<IdempotencyKey>) -> Arrival {
-        Arrival { at, heard, is_fresh: false }
-    }
 }
 
 /// It goes with the task that serves the request, since errors become answers in places that

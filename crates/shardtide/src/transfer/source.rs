@@ -1,7 +1,7 @@
 //! What `put` reads, and whether that is still all there is once it has been saved.
 
 use std::{
-    fs::{File, Metadata},
+    fs::{self, File, Metadata},
     io::{self, Read, Seek, SeekFrom},
     os::{
         fd::AsFd,
@@ -15,7 +15,7 @@ use indicatif::ProgressBar;
 use nix::libc::O_NONBLOCK;
 use protocol::ContentId;
 use rustix::{
-    fs::{AtFlags, StatxFlags, fstatfs, statx},
+    fs::{AtFlags, StatxFlags, fstatfs, major, minor, statx},
     io::Errno,
 };
 
@@ -51,11 +51,13 @@ impl Input {
         }
     }
 
-    /// `None` unless it names a file that can be looked at.
+    /// `None` unless it names a file or a block device that can be looked at.
     pub fn stamp(&self) -> Option<Stamp> {
         // Even to open a pipe would disturb its writer.
-        let is_file = matches!(self, Input::Path(path) if path.is_file());
-        let (file, found) = is_file.then(|| self.open(O_NONBLOCK))?.ok()?;
+        let Input::Path(path) = self else { return None };
+        let kind = path.metadata().ok()?.file_type();
+        let (file, found) =
+            (kind.is_file() || kind.is_block_device()).then(|| self.open(O_NONBLOCK))?.ok()?;
         Stamp::of(&file, &found)
     }
 
@@ -90,7 +92,20 @@ pub struct Stamp {
 
 impl Stamp {
     fn of(file: &File, found: &Metadata) -> Option<Stamp> {
+        if found.file_type().is_block_device() {
+            return Some(Stamp::of_device(found.rdev()));
+        }
         Stamp::on(fstatfs(file).map_or(0, |it| it.f_type as u32), found)
+    }
+
+    /// The kernel gives each medium another number, and a partition has its disk's.
+    fn of_device(device: u64) -> Stamp {
+        let read = |name| {
+            let path = format!("/sys/dev/block/{}:{}/{name}", major(device), minor(device));
+            fs::read_to_string(path).ok()?.trim().parse().ok()
+        };
+        let inode = read("diskseq").or_else(|| read("../diskseq"));
+        Stamp { inode, size: read("size").unwrap_or(0), modified: (0, 0), changed: (0, 0) }
     }
 
     fn on(file_system: u32, found: &Metadata) -> Option<Stamp> {
@@ -108,7 +123,7 @@ impl Stamp {
 pub struct Snapshot {
     pub id: ContentId,
     pub size: u64,
-    /// Only a file has one.
+    /// Only a file or a block device has one.
     stamp: Option<Stamp>,
     /// Where the bytes began in a file or a block device. Nothing else can be read again.
     start: Option<u64>,

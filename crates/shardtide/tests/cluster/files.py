@@ -46,14 +46,28 @@ class Files(unittest.TestCase):
             mapping.write(b"dirty")
             self.put_and_then("mapped", lambda: mapping.write(b"again"))
 
-    def test_a_card_that_has_been_pulled_and_so_has_no_bytes(self):
-        Path("image").touch()
+    def card(self, size):
+        Path("image").write_bytes(bytes(size))
         try:
             card = subprocess.check_output(["losetup", "--find", "--show", "image"], text=True).strip()
         except (OSError, subprocess.CalledProcessError):
             self.skipTest("it needs a loop device")
         self.addCleanup(subprocess.run, ["losetup", "--detach", card])
-        self.fails(start("put", card), "the device is empty, or has ended early")
+        return card
+
+    def test_a_card_that_has_been_pulled_and_so_has_no_bytes(self):
+        self.fails(start("put", self.card(0)), "the device is empty, or has ended early")
+
+    def test_a_card_that_is_swapped_before_its_turn(self):
+        card = self.card(4096)
+        if not Path(card.replace("/dev/", "/sys/block/")).exists():
+            self.skipTest("it needs /sys")
+        os.mkfifo("before")
+        put = start("put", "before", card)
+        with open("before", "w"):
+            os.truncate("image", 8192)
+            subprocess.check_call(["losetup", "--set-capacity", card])
+        self.fails(put, "it changed before its turn")
 
     def test_a_stream_that_is_damaged_on_its_way_in(self):
         for megabytes in 4, 25:

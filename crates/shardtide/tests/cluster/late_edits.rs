@@ -109,7 +109,7 @@ fn a_put_that_has_waited_in_a_paused_gateway_is_dated_by_its_signature() {
 }
 
 #[test]
-fn an_edit_that_is_sent_and_signed_after_a_pause_is_not_taken_for_one_that_waited() {
+fn a_gateway_that_was_paused_is_ready_only_once_it_takes_new_edits_for_new() {
     let cluster = Cluster::up(&format!("{SMALL} --gateways 2"));
     let (tests, pid) =
         (concat!(env!("CARGO_MANIFEST_DIR"), "/tests/s3"), cluster.process("gateway-0").pid);

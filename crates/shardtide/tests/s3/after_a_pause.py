@@ -8,7 +8,7 @@ import time
 from datetime import datetime, timedelta, timezone
 from urllib.parse import urlsplit
 
-from rig import S3, Signed, client, sha256
+from rig import CLUSTER, S3, Signed, client, send, sha256
 
 other, gateway = client(S3["endpoints"][1]), int(sys.argv[1])
 other.create_bucket(Bucket="reels")
@@ -27,12 +27,14 @@ waiting.request("DELETE", "/reels/waited", headers=delete("waited", began + time
 time.sleep(3)
 for key in "waited", "kept", "fresh":
     other.put_object(Bucket="reels", Key=key, Body=b"master")
-os.kill(gateway, signal.SIGCONT)
 woke = time.monotonic()
+os.kill(gateway, signal.SIGCONT)
 assert waiting.getresponse().status == 503
-time.sleep(0.6)
 
-# On a busy machine the one comes after the waking, and the other's signature is old by then.
-assert delete("kept", began).send()[0] == 503 or time.monotonic() - woke > 3
-signed = time.monotonic()
-assert delete("fresh").send()[0] == 204 or time.monotonic() - signed > 1
+# Or a proxy has kept such a request until now. On a busy machine it comes after the waking.
+assert delete("kept").send()[0] == 503 or time.monotonic() - woke > 3
+while send("GET", CLUSTER["gateways"][0] + "/readyz")[0] != 200:
+    assert time.monotonic() - woke < 60
+    time.sleep(0.1)
+ready = time.monotonic()
+assert delete("fresh").send()[0] == 204 or time.monotonic() - ready > 2
