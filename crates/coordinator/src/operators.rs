@@ -147,27 +147,20 @@ impl Coordinator {
         self.apply_command(call, set_repair_rate).await
     }
 
-    /// Does nothing unless the ledger [awaits](Fleet::awaits_settings) them or its first repair rate, or
-    /// while it has to be rebuilt.
+    /// Does nothing unless the ledger [would take](Fleet::would_take) them, or while it has to be rebuilt.
     pub async fn choose_settings(
         &self,
         choose: impl Fn(Settings) -> Settings + Copy + Send + 'static,
     ) -> anyhow::Result<()> {
-        let awaits = |fleet: &Fleet| fleet.awaits_settings() || fleet.first_repair_rate.is_none();
+        let awaits = move |fleet: &Fleet| fleet.would_take(choose(fleet.settings));
         while awaits(&self.fleet()) {
             let chosen = self.ledger.decide(move |txn| {
                 if !awaits(txn.fleet()) {
                     return Ok(());
                 }
                 let (now, fleet) = (txn.now(), txn.fleet_mut());
-                let (old, given) = (fleet.settings, choose(fleet.settings));
-                if fleet.awaits_settings() {
-                    // A command may have fixed the rate since an earlier version's rebuild.
-                    fleet.set_repair_rate(old.repair_rate.or(given.repair_rate), now);
-                    fleet.settings = Settings { repair_rate: fleet.settings.repair_rate, ..given };
-                    fleet.settings_are_chosen = true;
-                }
-                fleet.take_first_repair_rate(given.repair_rate, now);
+                let old = fleet.settings;
+                fleet.take_settings(choose(old), now);
                 if fleet.settings != old {
                     let new = fleet.settings;
                     tracing::warn!("the rebuilt ledger had {old}, and now takes {new}");

@@ -258,11 +258,17 @@ impl Rebuild {
             progress.may_lack_last_edits = absent.get(&Volume(0)) > Some(&(2 * code.tolerance()));
             record.check(has_backup, &config.consent, &mut progress)?;
             (progress.has_edits, progress.keys) = (true, keys);
-            let presumed = retired::presumed(&nodes, fleet::backup(&nodes, &remains)?, &progress);
-            if !retired::are_too_many(&nodes, &presumed) {
-                progress.presumed_retired.extend(presumed);
-            } else if !config.consent.others_stay {
+            let backup = fleet::backup(&nodes, &remains)?;
+            let presumed = retired::presumed(&nodes, backup, &progress);
+            let are_too_many = retired::are_too_many(&nodes, backup, &progress, &presumed);
+            // With no memos that word may only be about the nodes that another refusal has named.
+            if config.consent.others_stay && (are_too_many || nodes.have_memos()) {
+                let stays = |it| format!("{it} stays on your word, though it may have retired");
+                presumed.iter().map(stays).for_each(&config.consent.tell);
+            } else if are_too_many {
                 return Err(retired::question(&presumed));
+            } else {
+                progress.presumed_retired.extend(presumed);
             }
         }
         let empty = nodes.empty.iter().map(|it| format!("Going on without {it}, which is empty"));

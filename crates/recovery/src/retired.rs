@@ -88,6 +88,14 @@ pub fn sources(nodes: &Nodes, remains: &Remains) -> BTreeSet<String> {
     names.filter(is_source).cloned().collect()
 }
 
+/// With no guess.
+fn is_to_leave(node: &Node, backup: Option<&Fleet>, progress: &Progress) -> bool {
+    let namesake = backup.and_then(|it| Some(it.member(it.find(&node.profile.name)?)));
+    node.has_retired
+        || node.disk.is_some_and(|it| progress.retired_disks.contains(&it))
+        || namesake.is_some_and(|it| it.leaving)
+}
+
 /// Those that have no share, and whose retirement nothing need show. The memos list the last secrets that have
 /// ended. But of a node with the join secret only the record tells, and only since this version.
 pub fn presumed(nodes: &Nodes, backup: Option<&Fleet>, progress: &Progress) -> BTreeSet<String> {
@@ -111,11 +119,8 @@ pub fn presumed(nodes: &Nodes, backup: Option<&Fleet>, progress: &Progress) -> B
             || progress.lacks_edits.is_some()
             || namesake.is_some_and(|it| !node.is_on(it.disk))
             || namesake.is_none() && backup.is_some_and(has_gone_on_without);
-        let is_known = node.has_retired
-            || node.disk.is_some_and(|it| progress.retired_disks.contains(&it))
-            || namesake.is_some_and(|it| it.leaving);
         serial.is_none_or(|it| Some(it) <= up_to)
-            && !is_known
+            && !is_to_leave(node, backup, progress)
             && !has_a_share
             && has_met_a_committee
             && is_unrecorded
@@ -130,9 +135,17 @@ pub fn presumed(nodes: &Nodes, backup: Option<&Fleet>, progress: &Progress) -> B
 
 /// Whether a wrong guess about these would cost more than some copying. Those that have nothing don't
 /// count, since the others do without them already.
-pub fn are_too_many(nodes: &Nodes, presumed: &BTreeSet<String>) -> bool {
+pub fn are_too_many(
+    nodes: &Nodes,
+    backup: Option<&Fleet>,
+    progress: &Progress,
+    presumed: &BTreeSet<String>,
+) -> bool {
     let having = nodes.having_any();
-    let members = (0..).map(NodeId).zip(nodes.members()).filter(|(_, it)| !it.has_retired);
+    let members = (0..).map(NodeId).zip(nodes.members()).filter(|(_, it)| {
+        !is_to_leave(it, backup, progress)
+            && !it.serial.is_some_and(|it| progress.retired.contains(&it))
+    });
     let (going, staying): (Vec<_>, Vec<_>) =
         members.partition(|(_, it)| presumed.contains(&it.profile.name));
     let going = going.iter().filter(|(id, _)| having.contains(id)).count();

@@ -4,6 +4,7 @@ use std::{str::FromStr, time::Duration};
 
 use anyhow::Result;
 use bytesize::ByteSize;
+use coordinator::Coordinator;
 use protocol::{
     Code, Quorum, Scheme,
     fleet::{Fleet, Settings},
@@ -46,9 +47,20 @@ impl ClusterParameters {
         Ok((code.with_stripe_size(self.stripe_size), settings))
     }
 
+    /// Has the ledger take what it lacks of these, unless any is refused.
+    pub async fn give_to(self, coordinator: &Coordinator, given: Settings) -> Result<()> {
+        let mut fleet = Fleet::clone(&coordinator.fleet());
+        if let Some(choose) = given_of(given).filter(|it| fleet.would_take(it(fleet.settings))) {
+            fleet.take_settings(choose(fleet.settings), Duration::ZERO);
+            self.check_given(given, &fleet)?;
+            coordinator.choose_settings(choose).await?;
+        }
+        self.check_given(given, &coordinator.fleet())
+    }
+
     /// Refuses a flag or a key of the `--config` file that the ledger would overrule. A repair rate
     /// that a command has replaced was obeyed in its time.
-    pub fn check_given(self, given: Settings, fleet: &Fleet) -> Result<()> {
+    fn check_given(self, given: Settings, fleet: &Fleet) -> Result<()> {
         let (code, kept) = (fleet.code, fleet.settings);
         // One that has yet to be rebuilt may have lost the command.
         let has_had_rate =
@@ -89,7 +101,7 @@ impl ClusterParameters {
 }
 
 /// Puts those of these settings that are no defaults in the place of a ledger's, if there are any.
-pub fn given_of(ours: Settings) -> Option<impl Fn(Settings) -> Settings + Copy> {
+fn given_of(ours: Settings) -> Option<impl Fn(Settings) -> Settings + Copy> {
     let given = ["repair-rate", "dead-after", "delete-after", "auto-epoch"].map(config::is_given);
     given.contains(&true).then_some(move |kept: Settings| {
         let [rate, dead, delete, auto] = given.map(|is_given| if is_given { ours } else { kept });

@@ -94,16 +94,19 @@ pub struct Fleet {
     /// How many blobs a rebuild has given up, that have been neither uploaded again nor deleted.
     #[serde(default)]
     pub lost_blobs: u64,
-    /// The [`Settings::repair_rate`] that it was made with. After a rebuild or an upgrade it is the one
-    /// that the first coordinator is given.
+    /// The [`Settings::repair_rate`] that it was made with. After a rebuild or an upgrade it is the first
+    /// that a coordinator is given, and that the ledger doesn't know of.
     #[serde(default)]
     pub first_repair_rate: Option<Option<u64>>,
     /// See [`Fleet::awaits_settings`].
     #[serde(default)]
     pub settings_are_chosen: bool,
-    /// See [`Fleet::has_had_repair_rate`]. None are kept while an earlier version's are unknown.
+    /// See [`Fleet::has_had_repair_rate`].
     #[serde(default)]
     pub past_repair_rates: Vec<Option<u64>>,
+    /// It was rebuilt, and any rate that it doesn't know of was set since its backup.
+    #[serde(default)]
+    pub may_lack_a_repair_rate: bool,
 }
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Hash, Serialize, Deserialize)]
@@ -372,6 +375,7 @@ impl Fleet {
             first_repair_rate: Some(settings.repair_rate),
             settings_are_chosen: true,
             past_repair_rates: vec![],
+            may_lack_a_repair_rate: false,
         }
     }
 

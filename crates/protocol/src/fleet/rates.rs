@@ -5,7 +5,7 @@
 
 use std::time::Duration;
 
-use super::Fleet;
+use super::{Fleet, Settings};
 
 /// Every view has them. A file whose rate is older is refused, unless that was the first.
 const RATES_REMEMBERED: usize = 256;
@@ -19,28 +19,42 @@ impl Fleet {
 
     /// For an operator's command.
     pub fn replace_repair_rate(&mut self, rate: Option<u64>, now: Duration) {
-        if self.first_repair_rate.is_some() || !self.past_repair_rates.is_empty() {
-            self.remember_repair_rate(self.settings.repair_rate);
-        }
+        self.remember_repair_rate(self.settings.repair_rate);
         self.set_repair_rate(rate, now);
     }
 
     /// For a rebuild.
     pub fn inherit_repair_rates(&mut self, backup: Option<&Fleet>) {
         self.first_repair_rate = None;
+        self.may_lack_a_repair_rate =
+            backup.is_none_or(|it| it.first_repair_rate.is_some() || it.may_lack_a_repair_rate);
         if let Some(backup) = backup {
             self.past_repair_rates = backup.past_repair_rates.clone();
             backup.first_repair_rate.into_iter().for_each(|it| self.remember_repair_rate(it));
         }
     }
 
-    /// For the first coordinator after a rebuild or an upgrade. An earlier version's ledger doesn't show
-    /// whether a command has replaced that rate, so its own stays.
-    pub fn take_first_repair_rate(&mut self, given: Option<u64>, now: Duration) {
-        if !self.past_repair_rates.is_empty() && !self.has_had_repair_rate(given) {
-            self.replace_repair_rate(given, now);
+    /// Whether a coordinator that is given these has something to tell a rebuilt or upgraded ledger.
+    pub fn would_take(&self, given: Settings) -> bool {
+        self.awaits_settings()
+            || self.first_repair_rate.is_none() && !self.has_had_repair_rate(given.repair_rate)
+    }
+
+    /// An earlier version's ledger doesn't show whether a command has replaced that rate, so its own stays.
+    pub fn take_settings(&mut self, given: Settings, now: Duration) {
+        let rate = given.repair_rate;
+        if self.awaits_settings() {
+            // A command may have fixed the rate since an earlier version's rebuild.
+            self.set_repair_rate(self.settings.repair_rate.or(rate), now);
+            self.settings = Settings { repair_rate: self.settings.repair_rate, ..given };
+            self.settings_are_chosen = true;
+            self.remember_repair_rate(rate);
+        } else if self.would_take(given) {
+            if self.may_lack_a_repair_rate {
+                self.replace_repair_rate(rate, now);
+            }
+            self.first_repair_rate = Some(rate);
         }
-        self.first_repair_rate = Some(given);
     }
 
     fn remember_repair_rate(&mut self, rate: Option<u64>) {
@@ -55,7 +69,7 @@ impl Fleet {
 #[cfg(test)]
 mod tests {
     use super::*;
-    use crate::{ClusterId, Code, fleet::Settings};
+    use crate::{ClusterId, Code};
 
     const NOW: Duration = Duration::ZERO;
 
@@ -73,7 +87,9 @@ mod tests {
         for (given, taken) in [(None, 2), (Some(1), 2), (Some(2), 2), (Some(3), 3)] {
             let mut rebuilt = with_rate(backup.settings.repair_rate);
             rebuilt.inherit_repair_rates(Some(&backup));
-            rebuilt.take_first_repair_rate(given, NOW);
+            // The coordinator with the oldest file starts first.
+            rebuilt.take_settings(with_rate(None).settings, NOW);
+            rebuilt.take_settings(with_rate(given).settings, NOW);
             assert_eq!(rebuilt.settings.repair_rate, Some(taken));
             assert!([None, Some(1), Some(2)].iter().all(|&it| rebuilt.has_had_repair_rate(it)));
             assert!(!rebuilt.has_had_repair_rate(Some(4)));
@@ -84,8 +100,11 @@ mod tests {
     fn nor_does_it_after_an_upgrade() {
         let mut fleet = Fleet { first_repair_rate: None, ..with_rate(Some(1)) };
         fleet.replace_repair_rate(Some(2), NOW);
-        fleet.take_first_repair_rate(None, NOW);
+        fleet.take_settings(fleet.settings, NOW);
+        fleet.take_settings(with_rate(None).settings, NOW);
         assert_eq!(fleet.settings.repair_rate, Some(2));
+        assert!(fleet.has_had_repair_rate(Some(1)));
         assert!(fleet.has_had_repair_rate(None) && !fleet.has_had_repair_rate(Some(3)));
+        assert!(!fleet.would_take(with_rate(Some(3)).settings));
     }
 }

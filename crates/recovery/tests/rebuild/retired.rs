@@ -327,3 +327,21 @@ async fn the_operator_is_asked_if_most_nodes_may_have_retired_or_the_others_woul
         assert!(open(&db).await.cache().view().fleet.members.iter().all(|it| !it.leaving));
     }
 }
+
+#[tokio::test(flavor = "multi_thread")]
+async fn nodes_that_are_leaving_do_not_count_among_the_others() {
+    let (archive, db) = having_gone_on_with(2, 1 << 40).await;
+    secrets::decide(&db, |fleet| fleet.members[1].leaving = true).await;
+    let why = rebuild_with(&db, &archive.addresses, Consent::default()).await.unwrap_err();
+    assert!(why.contains("node-2, node-3 had retired"), "{why}");
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn the_operators_word_that_no_others_had_retired_stands_however_few_they_are() {
+    let (archive, db) = having_gone_on_with(1, 1 << 40).await;
+    let named = ["node-1".into(), "node-2".into()];
+    let consent = Consent { others_stay: true, ..having_retired(&named) };
+    let (_, told) = rebuild_with(&db, &archive.addresses, consent).await.unwrap();
+    let fleet = open(&db).await.cache().view().fleet.clone();
+    assert!(fleet.members.iter().map(|it| it.leaving).eq([false, true, true, false]), "{told}");
+}

@@ -169,10 +169,7 @@ impl Coordinator {
             ::ledger::start_writers_with(&["ledger", "writer"]);
             let config = coordinator::Config { ledger, code, settings };
             let coordinator = coordinator::Coordinator::open(config, &secrets, network).await?;
-            if let Some(choose) = crate::parameters::given_of(settings) {
-                coordinator.choose_settings(choose).await?;
-            }
-            if let Err(refusal) = parameters.check_given(settings, &coordinator.fleet()) {
+            if let Err(refusal) = parameters.give_to(&coordinator, settings).await {
                 coordinator.close().await;
                 return Err(refusal);
             }

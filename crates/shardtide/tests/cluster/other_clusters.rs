@@ -331,6 +331,9 @@ fn after_a_rebuild_with_no_backup_the_first_coordinator_is_obeyed_and_another_re
     let rebuilt =
         wait_for("it is rebuilt", || Some(cluster.run(&rebuild)).filter(|it| it.code == 0));
     assert!(rebuilt.stderr.contains("delete-after 3days"), "{}", rebuilt.stderr);
+    // One that is refused chooses nothing.
+    let wrong = "--listen 127.0.0.1:0 --metrics 127.0.0.1:0 --shards 999 --delete-after 9d";
+    cluster.run(&format!("coordinator {config} {wrong}")).fails(2, "has shards = ");
     cluster.local("up --detach").ok();
     await_readable(&cluster, &blob);
     // A command may have set that.
