@@ -6,7 +6,7 @@
 
 **Cause.** Beyond f the first unused block followed from the epoch alone, so both halves leased the same numbers. And slivers that lost the vote for a number were deleted, whenever they were too few to read.
 
-**Fix.** That block also depends on which nodes are listed. And a rebuild that may lack a blob, or follows one that may, copies the winner to a new number. All that has the old one is spared like any fragment.
+**Fix.** That block also depends on which nodes are listed. And a rebuild that gives up a volume, may lack a blob or follows one that may, copies the winner to a new number. All that has the old one is spared like any fragment.
 
 **Tests.** `a_rebuild_that_may_lack_a_blob_deletes_no_stray`, `two_rebuilds_with_different_nodes_lease_different_numbers`, and `scripts/repros keeper-3`.
 

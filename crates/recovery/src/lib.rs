@@ -542,7 +542,10 @@ impl Rebuild {
 
     /// This rebuild, or an earlier one, has gone without something. So what it can't read may be needed.
     fn may_lack_a_blob(&self) -> bool {
-        !self.progress.lacks_nothing() || self.progress.has_lost_tokens || self.fleet.spares_all()
+        !self.progress.lacks_nothing()
+            || !self.consent.volumes.is_empty()
+            || self.progress.has_lost_tokens
+            || self.fleet.spares_all()
     }
 
     /// The rest of the strays' stripe may be on the missing disks. So the other is copied to a new number,

@@ -139,7 +139,9 @@ async fn a_rival_that_can_not_be_copied_is_given_up_only_with_its_volume() {
 /// The certified blob's other slivers are away, and another upload has taken their places.
 #[tokio::test(flavor = "multi_thread")]
 async fn a_rebuild_that_may_lack_a_blob_deletes_no_stray() {
-    for db in [Scratch::sqlite(), Scratch::postgres()] {
+    for (db, blobs) in
+        [(Scratch::sqlite(), true), (Scratch::sqlite(), false), (Scratch::postgres(), false)]
+    {
         let (archive, id, size) = (Archive::start().await, stripe_id(0, 0), 100_000);
         let sealed = |blob: u64| {
             let manifest = Manifest { id: blob_id(blob), size, earlier: vec![] };
@@ -149,7 +151,10 @@ async fn a_rebuild_that_may_lack_a_blob_deletes_no_stray() {
             encoded(&sealed(blob), id).into_iter().filter(move |it| shards.contains(&it.shard.0))
         };
         archive.put(on(0, 0..1).chain(on(1, 2..4))).await;
-        let consent = || Consent { blobs: true, fragments: true, ..Consent::default() };
+        // The operator gives up either blobs or the volume.
+        let volumes = || Vec::from_iter((!blobs).then_some(id.volume));
+        let consent =
+            || Consent { blobs, volumes: volumes(), fragments: true, ..Consent::default() };
         let (report, _) = rebuild_with(&db, &archive.addresses, consent()).await.unwrap();
         let ledger = open(&db).await;
         let copy = ledger.reader().blob(blob_id(1)).await.unwrap().unwrap().stripes[0];
