@@ -10,4 +10,4 @@
 
 **Test.** `an_old_try_is_late_whichever_like_retry_has_been_noted`. `scripts/repros editor-9` runs the script that showed it.
 
-**Cost.** [order-2](order-2.md)'s now takes only like requests, and not the same one: a client that is over 2 s slow gets 503 for its second in one second, if somebody else has written the key in between. And there is [late-1](late-1.md).
+**Cost.** [order-2](order-2.md)'s now takes only like requests, and not the same one: a client that is over 1 s slow may get 503 for its second in one second, if somebody else has written the key in between. And there is [late-1](late-1.md).
