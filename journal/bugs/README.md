@@ -20,6 +20,7 @@ IDs in one row are the same bug. Those like `store-2` come from the reviews of t
 | [fourth-1b](fourth-1b.md) | open | MinIO's first try can undo an edit that its own token signed in the same second | `a_late_try_follows_no_edit_that_its_token_signed_in_the_same_second` | a fix caused order-2 |
 | [tools-11](tools-11.md) | open | The retry of a client that sends no ID takes effect again, if its first try's answer was lost | `a_retry_with_no_id_does_not_take_effect_again` | no fix is possible |
 | [net-5b](net-5b.md) | open | A link that drops large packets still makes a very short change late | `a_link_that_drops_large_packets_makes_no_short_change_late` | a fix saved 2 s of 3.5 |
+| [zeroes-2](zeroes-2.md) | open | On the grid a half cut off successor can still make a short change late | `silent_survivors_count_together_whichever_pass_has_met_them` | [half-cut-off](half-cut-off.md) made it rarer |
 | [A3](A3.md) | open | Far beyond f, a backup from before a switch is believed | `nodes_that_missed_a_switch_do_not_vouch_for_a_backup_that_lacks_uploads` | a fix stopped uploads, and was undone |
 | [F1c](F1c.md) | open | A node that is asked for help can answer with a forgery | `a_leaver_cannot_hand_over_a_forgery` | outside the promises; a fix needs a new format or protocol |
 | [store-11](store-11.md) | open | A partly zeroed file is claimed until it is read | `slivers_at_the_zeroed_end_of_a_segment_are_not_claimed` | no fix is possible |
@@ -46,7 +47,7 @@ IDs in one row are the same bug. Those like `store-2` come from the reviews of t
 | [words-1](words-1.md) | fixed | Blobs on dead disks passed for saved | `what_lies_on_disks_that_fail_every_read_does_not_pass_for_saved` | a field; 503 for `HEAD` just after a rebuild |
 | [core-2](core-2.md), [words-2](words-2.md) | fixed | A fresh copy was dropped for one with no margin | `beyond_f_no_upload_is_confirmed_on_a_copy_that_is_not_safe` | beyond f, a round for each upload |
 | [weak-parts](weak-parts.md) | fixed | Beyond f, a list of parts denied some that the cluster had | `beyond_f_no_upload_is_confirmed_on_a_copy_that_is_not_safe` | `put` then sends all parts again |
-| [slow-marks](slow-marks.md) | fixed | On slow disks edits were refused, with no node failed | `syncs_that_take_seconds_get_no_gateways_edit_refused` | beyond f a 503 comes later |
+| [slow-marks](slow-marks.md) | fixed | On slow disks edits were refused, with no node failed | `syncs_that_take_seconds_get_no_gateways_edit_refused` | on very slow disks certificates wait longer |
 | [keys-1](keys-1.md) | fixed | A new call with an earlier one's invocation ID got 200, and was not carried out | `test_a_new_call_with_an_old_id_is_carried_out` | a proxy's duplicate gets 503 |
 | [keys-2](keys-2.md) | fixed | A put that rclone had retried replaced a later master | `test_a_try_does_not_follow_its_retry_under_another_id` | a row for each S3 edit |
 | [keys-3](keys-3.md) | fixed | A copy that MinIO's SDK had retried was made again, from a newer source | `test_a_copy_does_not_follow_its_retry_from_a_newer_source` | none |
@@ -379,7 +380,7 @@ IDs in one row are the same bug. Those like `store-2` come from the reviews of t
 | [D11](D11.md) | fixed | `put` never got past parts with dead holders | `put_sends_again_a_part_whose_holders_are_dead_and_replaced` | it may send parts again |
 | | | **Fixed: late changes** | | |
 | [handoff-2b](handoff-2b.md) | fixed | A leaver that barely ran still made a short change late | `a_leaver_that_barely_runs_is_gone_round` | a few batches may be fetched twice |
-| [half-cut-off](half-cut-off.md) | fixed | On the grid a successor that could reach half of its peers made a change late | `a_successor_that_gets_some_sums_has_failed_once_over_f_shards_are_out_of_its_reach` | none within f |
+| [half-cut-off](half-cut-off.md) | fixed, but for zeroes-2 | On the grid a successor that could reach half of its peers made a change late | `a_successor_that_gets_some_sums_has_failed_once_over_f_shards_are_out_of_its_reach` | none within f |
 | [replanned](replanned.md) | fixed | An advance could have another bound than the plan told, and didn't say so | `a_change_with_a_longer_bound_than_was_agreed_to_does_not_begin` | two fields |
 | [stand-in](stand-in.md) | fixed | A rebuild waited without limit for a slow helper that stood in for another | `a_stand_in_that_is_slow_is_gone_round_too` | as sweep-2 |
 | [plan-2](plan-2.md) | fixed | A dead successor kept another from going round a leaver that trickled | `a_dead_successors_shards_keep_no_other_from_going_round_its_leaver` | none |

@@ -12,3 +12,5 @@ the survivors', and all of those again. Unanswered calls for sums counted only w
 **Test.** `a_successor_that_gets_some_sums_has_failed_once_over_f_shards_are_out_of_its_reach`. The same case in the simulator kept its bound without the fix, in 24 seeds.
 
 **Cost.** Beyond f, sound successors may be given up on at the bound and not at twice that. A change still finishes only with at most f shards unready.
+
+**What remains.** If no one pass meets enough silent nodes, the change is [late as before](zeroes-2.md).

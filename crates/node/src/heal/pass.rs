@@ -531,6 +531,25 @@ mod tests {
         assert_eq!(node.state.lock().failed_in, Some(Epoch(1)));
     }
 
+    /// Until it knows, a change waits for it past the bound.
+    #[tokio::test]
+    async fn silent_survivors_count_together_whichever_pass_has_met_them() {
+        let code = Code::grid(50, 10, 5).unwrap();
+        let node = stand_in::node(code, String::new());
+        node.state.lock().assignments.epoch = Epoch(1);
+        for (volume, survivors) in [(Volume(0), 1..=10), (Volume(1), 11..=20)] {
+            let roster = stand_in::first_roster(code, "");
+            let availability = AvailabilityMap::new(volume, StripeSet::new(), roster);
+            let repair = RepairLog::default().begin(volume, Epoch(1), &MissingSet::default());
+            let pass = Pass::new(&node, node.joined().unwrap(), &repair, Duration::ZERO, false);
+            survivors.for_each(|it| pass.note_unanswered_sum(&availability, NodeId(it)));
+        }
+        let failed_in = node.state.lock().failed_in;
+        testkit::known_bug::expect_failure("zeroes-2", "2f shards are silent", || {
+            assert_eq!(failed_in, Some(Epoch(1)), "2f shards are silent");
+        });
+    }
+
     #[tokio::test]
     async fn a_repair_that_has_long_stalled_tries_a_released_copy_that_turns_up() {
         let code = Code::red_stuff(4, 1).unwrap();
