@@ -164,6 +164,7 @@ IDs in one row are the same bug. Those like `store-2` come from the reviews of t
 | [fourth-5b, keeper-6](fourth-5b.md) | fixed | So they were if it listed tokens, or if nothing had been edited for a month | `rows_before_a_gap_expire_in_a_quiet_cluster_too` | a field in each row |
 | [fifth-1, 2](fifth-1.md) | fixed | A rebuild took leavers for room, and overruled `--retired none` | `nodes_that_are_leaving_do_not_count_among_the_others` | a wrong `none` is believed |
 | [fifth-3, 4](fifth-3.md) | fixed | After a rebuild a second coordinator's repair rate was refused, and a refused one's was taken | `after_a_rebuild_a_file_brings_a_lost_rate_back_and_undoes_no_command` | none |
+| [sixth-1, 4](sixth-1.md) | fixed | After a rebuild a coordinator's file undid a later `repair-rate`, and a resumed run overruled `--retired none` | `nor_one_that_has_followed_the_rebuild` | one unknown rate only warns |
 | [keeper-1](keeper-1.md) | fixed | A rebuild that resumed without a retired node replayed its expired edits | `a_run_that_resumes_replays_no_row_that_it_has_not_judged` | it may read the record twice |
 | [keeper-3](keeper-3.md) | fixed | A rebuild deleted at once what it gave up, under a number that two rebuilds had leased | `a_rebuild_that_may_lack_a_blob_deletes_no_stray` | a copy of each such stripe |
 | [fourth-8, keeper-4](fourth-8.md) | fixed | A second rebuild from a later backup retired the nodes that had turned up, and filled the rest | `the_operator_is_asked_if_most_nodes_may_have_retired_or_the_others_would_be_full` | it asks for `--retired` |

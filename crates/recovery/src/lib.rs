@@ -244,6 +244,9 @@ impl Rebuild {
             }
             record = Some(found);
         }
+        let tell_it_stays = |it: &String| {
+            (config.consent.tell)(format!("{it} stays on your word, though it may have retired"))
+        };
         if !progress.has_edits {
             if resumed {
                 // Nothing would judge the rows of a node that has been left out since.
@@ -263,13 +266,16 @@ impl Rebuild {
             let are_too_many = retired::are_too_many(&nodes, backup, &progress, &presumed);
             // With no memos that word may only be about the nodes that another refusal has named.
             if config.consent.others_stay && (are_too_many || nodes.have_memos()) {
-                let stays = |it| format!("{it} stays on your word, though it may have retired");
-                presumed.iter().map(stays).for_each(&config.consent.tell);
+                presumed.iter().for_each(tell_it_stays);
             } else if are_too_many {
                 return Err(retired::question(&presumed));
             } else {
                 progress.presumed_retired.extend(presumed);
             }
+        }
+        // An earlier run's guess gives way too, unless the ledger already has it.
+        if config.consent.others_stay && nodes.have_memos() && !progress.stage.replaces() {
+            std::mem::take(&mut progress.presumed_retired).iter().for_each(tell_it_stays);
         }
         let empty = nodes.empty.iter().map(|it| format!("Going on without {it}, which is empty"));
         empty.for_each(&config.consent.tell);

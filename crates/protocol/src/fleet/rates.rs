@@ -20,6 +20,8 @@ impl Fleet {
     /// For an operator's command.
     pub fn replace_repair_rate(&mut self, rate: Option<u64>, now: Duration) {
         self.remember_repair_rate(self.settings.repair_rate);
+        // Any that a rebuild has lost is older than this.
+        self.may_lack_a_repair_rate = false;
         self.set_repair_rate(rate, now);
     }
 
@@ -94,6 +96,15 @@ mod tests {
             assert!([None, Some(1), Some(2)].iter().all(|&it| rebuilt.has_had_repair_rate(it)));
             assert!(!rebuilt.has_had_repair_rate(Some(4)));
         }
+    }
+
+    #[test]
+    fn nor_one_that_has_followed_the_rebuild() {
+        let mut rebuilt = with_rate(None);
+        rebuilt.inherit_repair_rates(Some(&with_rate(None)));
+        rebuilt.replace_repair_rate(Some(2), NOW);
+        rebuilt.take_settings(with_rate(Some(1)).settings, NOW);
+        assert_eq!(rebuilt.settings.repair_rate, Some(2));
     }
 
     #[test]

@@ -345,3 +345,13 @@ async fn the_operators_word_that_no_others_had_retired_stands_however_few_they_a
     let fleet = open(&db).await.cache().view().fleet.clone();
     assert!(fleet.members.iter().map(|it| it.leaving).eq([false, true, true, false]), "{told}");
 }
+
+#[tokio::test(flavor = "multi_thread")]
+async fn and_ends_the_guess_of_a_run_that_was_interrupted() {
+    let (archive, db) = having_gone_on_with(3, 1 << 40).await;
+    rebuild(&db, &archive.addresses, 1).await.unwrap_err();
+    let consent = Consent { others_stay: true, ..having_retired(&[]) };
+    let (report, told) = rebuild_with(&db, &archive.addresses, consent).await.unwrap();
+    assert!(report.resumed && told.contains("node-3 stays on your word"), "{told}");
+    assert!(open(&db).await.cache().view().fleet.members.iter().all(|it| !it.leaving));
+}

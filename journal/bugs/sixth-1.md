@@ -1,0 +1,14 @@
+# sixth-1, sixth-2, sixth-4: what the fixes of fifth-2 and fifth-3 caused or left
+
+**Found by** an independent test of [those](fifth-1.md) [fixes](fifth-3.md).
+
+**Seen.** After a rebuild, a spare coordinator's file undid a later `repair-rate` command (sixth-1). A rebuild that resumed kept its guess against `--retired none` (sixth-4).
+After an upgrade, a coordinator was refused if the files had two different rates that commands had replaced (sixth-2).
+
+**Cause.** A command didn't end the ledger's readiness to obey a lost rate. `none` was looked at only by a run that checked the record. An earlier version's ledger doesn't show its past rates, and only one is taken on trust.
+
+**Fix.** A command ends it. `none` drops an earlier run's guess too, until the ledger has been replaced. sixth-2's refusal stays, since taking every rate on trust is [third-6b](third-6b.md), and the changelog now says to make the files agree.
+
+**Tests.** `nor_one_that_has_followed_the_rebuild`, `and_ends_the_guess_of_a_run_that_was_interrupted`, and `scripts/repros sixth-1 sixth-4`.
+
+**Cost.** After such a command, the first rate that the ledger doesn't know of only warns.
