@@ -11,4 +11,6 @@ After an upgrade, a coordinator was refused if the files had two different rates
 
 **Tests.** `nor_one_that_has_followed_the_rebuild`, `and_ends_the_guess_of_a_run_that_was_interrupted`, and `scripts/repros sixth-1 sixth-4`.
 
-**Cost.** After such a command, the first rate that the ledger doesn't know of only warns.
+With no backup, a second coordinator's `auto` also lifted the first one's limit (sixth-5). Now a limit stays (`with_no_backup_a_second_file_does_not_lift_the_first_ones_limit`).
+
+**Cost.** After such a command or limit, the first rate that the ledger doesn't know of only warns. So does the first after a rebuild from a backup of an upgraded ledger.

@@ -50,6 +50,8 @@ impl Fleet {
             self.set_repair_rate(self.settings.repair_rate.or(rate), now);
             self.settings = Settings { repair_rate: self.settings.repair_rate, ..given };
             self.settings_are_chosen = true;
+            // No other coordinator's file lifts a limit.
+            self.may_lack_a_repair_rate &= self.settings.repair_rate.is_none();
             self.remember_repair_rate(rate);
         } else if self.would_take(given) {
             if self.may_lack_a_repair_rate {
@@ -71,7 +73,7 @@ impl Fleet {
 #[cfg(test)]
 mod tests {
     use super::*;
-    use crate::{ClusterId, Code};
+    use crate::{ClusterId, Code, CommitNumber, History};
 
     const NOW: Duration = Duration::ZERO;
 
@@ -104,6 +106,16 @@ mod tests {
         rebuilt.inherit_repair_rates(Some(&with_rate(None)));
         rebuilt.replace_repair_rate(Some(2), NOW);
         rebuilt.take_settings(with_rate(Some(1)).settings, NOW);
+        assert_eq!(rebuilt.settings.repair_rate, Some(2));
+    }
+
+    #[test]
+    fn with_no_backup_a_second_file_does_not_lift_the_first_ones_limit() {
+        let history = History::recovered(CommitNumber(1), vec![]);
+        let mut rebuilt = Fleet { history, settings_are_chosen: false, ..with_rate(None) };
+        rebuilt.inherit_repair_rates(None);
+        rebuilt.take_settings(with_rate(Some(2)).settings, NOW);
+        rebuilt.take_settings(with_rate(None).settings, NOW);
         assert_eq!(rebuilt.settings.repair_rate, Some(2));
     }
 
