@@ -48,6 +48,7 @@ until their first memo. Hence the rule about half the stripes, with the test `bu
 
 A second check read that rule. It only takes copies out of the count, so it lets no rebuild go on that was refused before. It can refuse one within f, but only in the first epoch, while some nodes have yet to write their first memo,
 and have under half of a volume's stripes. The refusal changes nothing. Nodes of 6b9345b have no memos at all, so it doesn't apply to them.
+That is the likely cause of one refusal on real processes, of e9fb29c7: a cluster that was a second old had lost one node of 20, and was said to lack four. Three more runs were not refused.
 
 Of its 300 `short-lists` seeds, one was refused, and with no new volume: seed 321 lost the ledger again 0.5 s after a rebuild that had lacked 7 shards. The next found 16 of 31 missing, of 10 allowed, in one
 volume that had seen little use. Probably that volume's new holders hadn't heard of it, as above. **The cause is not proved, and this case has no test of its own.**
