@@ -104,3 +104,23 @@ Release builds of d0dc5ecb and eefe1dd4 ran in turn on an idle virtual machine o
 
 Only the last two differ by more than their ranges. Which step of the run has grown was not measured. `put` now reads each file twice.
 In an earlier series, 8fcf5a16's change took 17.8 s twice and 23.4 s once, where d0dc5ecb's took 17.5 to 17.9.
+
+### Four workloads, on both codes
+
+d0dc5ecb against eceaadbf, in turn on an idle machine of 32 cores. No run of 24 had a violation or a warning. A row is of one run of each build, but for `hard-storm`,
+the only one on emulated hard disks: there it is the median of four runs under Red Stuff, and the mean of two on the grid.
+
+| workload | code | the change, s | upload p99 when calm, ms | upload p99 in the change, ms |
+| --- | --- | --- | --- | --- |
+| `handoff-20` | Red Stuff | 17.9 → 18.1 | 150 → 137 | 124 → 124 |
+| `handoff-20` | grid | 12.0 → 11.9 | 130 → 145 | 106 → 119 |
+| `storm-400` | Red Stuff | 23.6 → 22.5 | 265 → 238 | 487 → 237 |
+| `storm-400` | grid | 19.4 → 19.5 | 223 → 222 | 245 → 283 |
+| `deleting-in-a-change` | Red Stuff | 28.2 → 28.2 | 145 → 136 | 162 → 168 |
+| `deleting-in-a-change` | grid | 22.9 → 22.5 | 132 → 233 | 198 → 179 |
+| `hard-storm` | Red Stuff | 48.7 → **67.9** | 669 → **915** | 1,150 → **1,803** |
+| `hard-storm` | grid | 24.4 → **28.9** | 653 → 768 | 672 → **928** |
+
+**On hard disks a change takes 20 to 40% longer, and uploads' p99 during it is 40 to 60% higher.** Under Red Stuff the two builds' ranges don't overlap.
+Each disk makes about one more flush for an upload (23.3 a second, from 19.5), which is the likely cause. Which fix added it was not measured.
+Earlier, in three noisy runs of `deleting-in-a-change`, p99 had risen by 29% for uploads and 49% for deletes.

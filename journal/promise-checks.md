@@ -18,6 +18,7 @@ clients send and get while it deals faults, and judges that record. Every run bu
 | e345fdc | 707 | all 89 | 232,767 | 750 | 310 | all 79 held |
 | 579af4f4 | 808 | all 89 | 224,718 | 744 | 310 | all 79 held |
 | 579af4f4 | 909 | all 89 | 226,839 | 774 | 313 | all 79 held |
+| 20c134fc | 4104 | all 89 | 225,849 | 775 | 314 | all 79 held. The check waits for `/readyz`, so it doesn't meet what is left of [fourth-7](bugs/fourth-7.md) |
 
 The runs of 639b8fd and 8ba77a6 cover later fixes to reading back and to the rebuild. They leave out the scenarios in which C3 was known to break.
 
