@@ -34,6 +34,8 @@ IDs in one row are the same bug. Those like `store-2` come from the reviews of t
 | [D10](D10.md) | open | A full node whose reserve another program has drained can't delete | `a_full_disk_whose_reserve_has_been_drained_can_still_be_emptied` | a fix failed the store's soak test; freeing a few blocks ends it |
 | [fill-2](fill-2.md) | open | A hard disk that is little larger than its log is fuller than it shows | `so_is_a_hard_disk_that_is_little_larger_than_its_log` | counting the log would stop an emptied fleet's uploads |
 | [plan-1c](plan-1c.md) | open | In a change, failures in two racks can show too low a margin | `a_successor_that_lacks_only_older_stripes_counts_only_in_the_old_committee` | a fix needs each stripe's epoch in the live sets |
+| [sixth-5b](sixth-5b.md) | open | After some rebuilds, a file's repair rate only warns | `a_rate_that_the_backup_of_an_upgraded_ledger_lacks_is_obeyed_or_refused` | |
+| [sixth-2](sixth-2.md) | open | After an upgrade, a coordinator whose repair rate was right is refused | `two_coordinators_whose_rates_were_right_before_an_upgrade_both_start` | |
 | [recovery-2d](recovery-2d.md) | open in part | A rebuild within f is refused if the ledger was lost just after a switch that added a volume, or twice before a node's first memo. Fixed for a finish and for a rebuild | `the_first_holders_of_a_new_volume_are_not_missing_before_they_have_heard_of_it` | none |
 | | | **Fixed: lost or denied data** | | |
 | [manual-5](manual-5.md) | fixed | A rebuild gave a blob a rotten copy, and let the sound one expire | `of_two_copies_a_blob_gets_one_that_can_be_read` | a rebuild reads duplicated content |

@@ -10,4 +10,5 @@
 
 **Tests.** `a_rebuild_that_may_lack_a_blob_deletes_no_stray`, `two_rebuilds_with_different_nodes_lease_different_numbers`, and `scripts/repros keeper-3`.
 
-**Cost.** One copy of each such stripe. If that can't be put on n − f shards, the strays are still deleted, and named.
+**Cost.** One copy of each such stripe. If that can't be put on n − f shards the rebuild refuses (`so_is_a_stray_if_the_stripe_that_has_its_number_can_not_be_copied`).
+Only with `--abandon-volumes` for that volume does it then delete the strays, and name them: the nodes would replace them as they heal the stripe that keeps the number.

@@ -555,7 +555,8 @@ impl Rebuild {
     }
 
     /// The rest of the strays' stripe may be on the missing disks. So the other is copied to a new number,
-    /// and all that has the old one is spared as a fragment. Leaves those that can't be copied.
+    /// and all that has the old one is spared as a fragment. Leaves those that can't be copied,
+    /// but only in a volume that is given up.
     async fn give_way_to_strays(&mut self, flawed: &mut Vec<Flawed>) -> Result<()> {
         let (block, quorum) = (self.unused_block(), self.nodes.high_water_mark.code.quorum());
         let (disputed, mut copies) = (flawed.iter().filter(|it| it.has_strays), vec![]);
@@ -566,6 +567,12 @@ impl Rebuild {
             self.remains.reserve(&[new], &self.progress).await?;
             let copy = mend::renumber(&self.client, quorum, found, new).await.ok();
             let copy = copy.filter(|it| it.flawed.is_empty());
+            ensure!(
+                copy.is_some() || self.consent.volumes.contains(&volume),
+                "stripe {old} can't be copied, so another upload's slivers under its number would be \
+                 deleted. Look at the nodes' disks and run it again, or allow that with \
+                 --abandon-volumes {volume}"
+            );
             copies.extend(copy.map(|it| Found { vacated: vec![old], ..it }));
         }
         if !copies.is_empty() {

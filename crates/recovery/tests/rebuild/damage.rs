@@ -136,6 +136,19 @@ async fn a_rival_that_can_not_be_copied_is_given_up_only_with_its_volume() {
     assert!(report.abandoned_fragments == 1 && told.contains("can't be copied"), "{told}");
 }
 
+#[tokio::test(flavor = "multi_thread")]
+async fn so_is_a_stray_if_the_stripe_that_has_its_number_can_not_be_copied() {
+    let (archive, db, id) = (Archive::start().await, Scratch::sqlite(), stripe_id(0, 0));
+    archive.put([made_up(id, 1, 0..1), made_up(id, 2, 1..4)].concat()).await;
+    let blobs = || Consent { blobs: true, fragments: true, ..Consent::default() };
+    let why = rebuild_with(&db, &archive.addresses, blobs()).await.unwrap_err();
+    assert!(why.contains(&format!("--abandon-volumes {}", id.volume)), "{why}");
+    assert!(archive.stores[0].holds(id.slice(Shard(0)), Axis::Primary, id.number));
+    let consent = Consent { volumes: vec![id.volume], ..blobs() };
+    let (_, told) = rebuild_with(&db, &archive.addresses, consent).await.unwrap();
+    assert!(told.contains("Deleting another upload's slivers"), "{told}");
+}
+
 /// The certified blob's other slivers are away, and another upload has taken their places.
 #[tokio::test(flavor = "multi_thread")]
 async fn a_rebuild_that_may_lack_a_blob_deletes_no_stray() {

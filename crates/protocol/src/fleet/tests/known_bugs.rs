@@ -43,3 +43,36 @@ fn a_successor_that_lacks_only_older_stripes_counts_only_in_the_old_committee() 
         assert!(fleet.margin() == 0, "the margin is {}", fleet.margin());
     });
 }
+
+/// As a ledger of d0dc5ecb is, after an upgrade.
+fn upgraded() -> Fleet {
+    Fleet { first_repair_rate: None, ..formed() }
+}
+
+fn with_rate(fleet: &Fleet, rate: u64) -> Settings {
+    Settings { repair_rate: Some(rate), ..fleet.settings }
+}
+
+/// Two commands have set the files' rates, and a third has replaced them.
+#[test]
+fn two_coordinators_whose_rates_were_right_before_an_upgrade_both_start() {
+    let mut fleet = upgraded();
+    [1, 2, 3].into_iter().for_each(|rate| fleet.set_repair_rate(Some(rate), Duration::ZERO));
+    for rate in [1, 2] {
+        fleet.take_settings(with_rate(&fleet, rate), Duration::ZERO);
+    }
+    expect_failure("sixth-2", "the second is refused", || {
+        assert!(fleet.has_had_repair_rate(Some(2)), "the second is refused");
+    });
+}
+
+#[test]
+fn a_rate_that_the_backup_of_an_upgraded_ledger_lacks_is_obeyed_or_refused() {
+    let mut rebuilt = formed();
+    rebuilt.inherit_repair_rates(Some(&upgraded()));
+    rebuilt.take_settings(with_rate(&rebuilt, 2), Duration::ZERO);
+    expect_failure("sixth-5b", "it only warns", || {
+        let is_obeyed = rebuilt.settings.repair_rate == Some(2);
+        assert!(is_obeyed || !rebuilt.has_had_repair_rate(Some(2)), "it only warns");
+    });
+}
