@@ -36,9 +36,11 @@ IDs in one row are the same bug. Those like `store-2` come from the reviews of t
 | [plan-1c](plan-1c.md) | open | In a change, failures in two racks can show too low a margin | `a_successor_that_lacks_only_older_stripes_counts_only_in_the_old_committee` | a fix needs each stripe's epoch in the live sets |
 | [sixth-5b](sixth-5b.md) | open | After some rebuilds, a file's repair rate only warns | `a_rate_that_the_backup_of_an_upgraded_ledger_lacks_is_obeyed_or_refused` | |
 | [sixth-2](sixth-2.md) | open | After an upgrade, a coordinator whose repair rate was right is refused | `two_coordinators_whose_rates_were_right_before_an_upgrade_both_start` | |
+| [seventh-2](seventh-2.md) | open | After a rebuild with no backup, a file undoes `repair-rate auto` | `no_file_undoes_a_command_to_lift_the_limit_after_a_rebuild_with_no_backup` | |
 | [recovery-2d](recovery-2d.md) | open in part | A rebuild within f is refused if the ledger was lost just after a switch that added a volume, or twice before a node's first memo. Fixed for a finish and for a rebuild | `the_first_holders_of_a_new_volume_are_not_missing_before_they_have_heard_of_it` | none |
 | | | **Fixed: lost or denied data** | | |
 | [manual-5](manual-5.md) | fixed | A rebuild gave a blob a rotten copy, and let the sound one expire | `of_two_copies_a_blob_gets_one_that_can_be_read` | a rebuild reads duplicated content |
+| [seventh-1](seventh-1.md) | fixed | A rebuild said that a node stays, and retired it | `but_it_does_not_say_so_once_the_ledger_has_that_guess` | one more field of progress |
 | [keeper-2](keeper-2.md) | fixed | A passing read fault in a rebuild's scan gave a blob its rotten copy | `but_it_does_if_only_the_manifest_of_that_copy_can_be_read` | a few stripes are read back |
 | [keeper-5](keeper-5.md) | fixed | Nodes of a2d5058f were not refused, and a rebuild then took rotten copies | `versions_6_and_7_are_refused_at_either_end` | wire version 8 |
 | [third-2](third-2.md), third-5 | fixed | A rebuild chose blindly between copies on returning disks, and stopped at a rotten last stripe that had a sound copy | `a_copy_that_can_be_read_is_chosen_though_no_shard_of_it_counts` | some refusals come after the scan |

@@ -40,6 +40,7 @@ So seven drills at once wanted ten times the disk's 4,000 requests a second, and
 
 - The drills, and the four tests that keep a whole disk busy, have the machine's own disk, one at a time.
 - Meanwhile the other cluster tests run under `scripts/fast-disk`: on ext4 as before, but with its blocks in memory. So do `ten_changes_in_a_row…` and the open repros, afterwards.
+- `decisions` runs first, by itself, once the programs are on the disk. Beside the simulator and other work, two of its ledgers once timed out.
 
 No test's limits, load, seeds or judge were changed by this. But it is weaker in one way: those other tests no longer meet a disk that is slow by accident, and
 that has shown real bugs. `cargo test` by itself still runs them on the real disk.

@@ -10,6 +10,7 @@ After an upgrade, a coordinator was refused if the files had two different rates
 **Fix.** A command ends it. `none` drops an earlier run's guess too, until the ledger has been replaced. sixth-2's refusal stays, since taking every rate on trust is [third-6b](third-6b.md), and the changelog now says to make the files agree.
 
 **Tests.** `nor_one_that_has_followed_the_rebuild`, `and_ends_the_guess_of_a_run_that_was_interrupted`, and `scripts/repros sixth-1 sixth-4`.
+The last showed in one run of three on a crowded machine. Probably its kill came after the ledger had been replaced, when the guess stays, and `retire --undo` is needed.
 
 With no backup, a second coordinator's `auto` also lifted the first one's limit (sixth-5). Now a limit stays (`with_no_backup_a_second_file_does_not_lift_the_first_ones_limit`).
 

@@ -274,7 +274,8 @@ impl Rebuild {
             }
         }
         // An earlier run's guess gives way too, unless the ledger already has it.
-        if config.consent.others_stay && nodes.have_memos() && !progress.stage.replaces() {
+        let has_replaced = progress.had_replaced || progress.stage.replaces();
+        if config.consent.others_stay && nodes.have_memos() && !has_replaced {
             std::mem::take(&mut progress.presumed_retired).iter().for_each(tell_it_stays);
         }
         let empty = nodes.empty.iter().map(|it| format!("Going on without {it}, which is empty"));

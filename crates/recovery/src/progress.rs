@@ -127,6 +127,9 @@ pub struct Progress {
     /// See [`Found::unread`].
     #[serde(default)]
     pub unread: Vec<Stripe>,
+    /// It had begun to replace the ledger before it went back to the scan.
+    #[serde(default)]
+    pub had_replaced: bool,
 }
 
 /// What a rebuild has had to give up, apart from fragments.
@@ -207,6 +210,7 @@ impl Progress {
             spare_stripes: 0,
             flawed: 0,
             unread: vec![],
+            had_replaced: false,
             abandoned: Abandoned::default(),
             has_rivals: false,
             has_edits: false,
@@ -267,6 +271,7 @@ impl Progress {
             has_lost_tokens: self.has_lost_tokens,
             rows_collected: self.rows_collected,
             presumed_retired: self.presumed_retired,
+            had_replaced: self.had_replaced || self.stage.replaces(),
             sources: self.sources,
             lacks_edits: self.lacks_edits,
             has_a_record: self.has_a_record,

@@ -76,3 +76,15 @@ fn a_rate_that_the_backup_of_an_upgraded_ledger_lacks_is_obeyed_or_refused() {
         assert!(is_obeyed || !rebuilt.has_had_repair_rate(Some(2)), "it only warns");
     });
 }
+
+#[test]
+fn no_file_undoes_a_command_to_lift_the_limit_after_a_rebuild_with_no_backup() {
+    let history = crate::History::recovered(crate::CommitNumber(1), vec![]);
+    let mut rebuilt = Fleet { history, settings_are_chosen: false, ..formed() };
+    rebuilt.inherit_repair_rates(None);
+    rebuilt.replace_repair_rate(None, Duration::ZERO);
+    rebuilt.take_settings(with_rate(&rebuilt, 2), Duration::ZERO);
+    expect_failure("seventh-2", "the limit is back", || {
+        assert!(rebuilt.settings.repair_rate.is_none(), "the limit is back");
+    });
+}
