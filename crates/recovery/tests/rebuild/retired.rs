@@ -356,17 +356,17 @@ async fn and_ends_the_guess_of_a_run_that_was_interrupted() {
     assert!(open(&db).await.cache().view().fleet.members.iter().all(|it| !it.leaving));
 }
 
-/// Another list sends it back to the scan.
+/// A shorter list sends it back to the scan.
 #[tokio::test(flavor = "multi_thread")]
 async fn but_it_does_not_say_so_once_the_ledger_has_that_guess() {
     for steps in 1.. {
-        let (mut archive, db) = having_gone_on_with(3, 1 << 40).await;
+        let (archive, db) = having_gone_on_with(3, 1 << 40).await;
         if rebuild(&db, &archive.addresses, steps).await.is_ok() {
             break;
         }
-        archive.add_node("late", MemoryDisk::new(99), 1 << 40).await;
         let consent = Consent { others_stay: true, ..having_retired(&[]) };
-        let (_, told) = rebuild_with(&db, &archive.addresses, consent).await.unwrap();
+        let without_one = [0, 2, 3].map(|it| archive.addresses[it].clone());
+        let (_, told) = rebuild_with(&db, &without_one, consent).await.unwrap();
         let fleet = open(&db).await.cache().view().fleet.clone();
         let is_leaving = fleet.member(fleet.find("node-3").unwrap()).leaving;
         assert!(!(is_leaving && told.contains("node-3 stays on your word")), "{steps}: {told}");
