@@ -6,13 +6,12 @@ use futures::FutureExt;
 use protocol::{
     Call, Cause, Certificate, ContentId, Epoch, Moment, MultipartId, StripeId,
     catalog::{
-        About, Answer, Bucket, CatalogError, Checked, CommitBlob, CommittedBlob, CreateBucket,
-        DeleteBucket, DeleteObjects, DropHolds, Duplicate, Edit, Idempotent, ListBlobs, Question,
-        Reference, Source,
+        Answer, CatalogError, Checked, CommitBlob, CommittedBlob, Duplicate, Edit, EditClass,
+        Idempotent, ListBlobs, Question, QuestionClass, Reference, Refusals, Source,
     },
     edits::FindEdit,
     fleet::Fleet,
-    to_coordinator::{Certify, GetCertificate, Retire, RevokeToken},
+    to_coordinator::{Certify, GetCertificate, Retire},
 };
 use tokio::time::{sleep, timeout};
 
@@ -32,8 +31,12 @@ use crate::{
 const SAVE_RETIREMENT_WITHIN: Duration = Duration::from_secs(5);
 
 /// A token that the ledger has lost is refused like one that was revoked.
-fn is_absence<T>(answer: &Answer<T>) -> bool {
-    answer.as_ref().is_err_and(|&denial| denial.is_absence() || denial == CatalogError::Revoked)
+fn is_absence(refusal: &CatalogError) -> bool {
+    refusal.is_absence() || *refusal == CatalogError::Revoked
+}
+
+fn denies(answer: &Answer<impl Refusals>) -> bool {
+    answer.as_ref().map_or_else(is_absence, |outcome| outcome.refusals().iter().any(is_absence))
 }
 
 fn before(ContentId(mut id): ContentId) -> Option<ContentId> {
@@ -47,14 +50,15 @@ impl Client {
     /// Asks for an editor. An answer that denies anything, or says what a name is, comes from a
     /// ledger that the nodes have vouched for since this call (rule 6).
     pub async fn ask<T, Q: Question<Reply = Answer<T>>>(&self, question: &Q) -> Result<T> {
-        if !Q::IS_LISTING {
-            let (answer, may_deny) = match Q::IS_BY_NAME {
-                true => self.call_after_hearing(Need::Read, Lane::of::<Q>(), question).await?,
-                false => (self.call(question).await?, false),
-            };
-            if may_deny || !is_absence(&answer) {
-                return Ok(answer?);
+        let (answer, may_deny) = match Q::CLASS {
+            QuestionClass::ById => (self.call(question).await?, false),
+            QuestionClass::ByName => {
+                self.call_after_hearing(Need::Read, Lane::of::<Q>(), question).await?
             }
+            QuestionClass::Listing => (self.call_vouched(question).await?, true),
+        };
+        if may_deny || !answer.as_ref().is_err_and(is_absence) {
+            return Ok(answer?);
         }
         self.ask_vouched(question).await
     }
@@ -77,50 +81,35 @@ impl Client {
         Ok(self.call(call).await??)
     }
 
-    /// Sends an edit with an idempotency key, so that retries of it take effect only once.
+    /// Carries out any edit, with the precautions that its [class](EditClass) needs. It has an
+    /// idempotency key, so that retries of it take effect only once.
     pub async fn edit<E: Edit + Clone>(&self, edit: E) -> Result<E::Outcome> {
-        self.edit_or_deny(edit, is_absence).await
-    }
-
-    /// Gives an answer for each key.
-    pub async fn delete_objects(&self, delete: DeleteObjects) -> Result<Vec<Answer<()>>> {
-        let denies =
-            |answer: &Answer<Vec<_>>| is_absence(answer) || answer.iter().flatten().any(is_absence);
-        self.edit_or_deny(delete, denies).await
-    }
-
-    async fn edit_or_deny<E: Edit + Clone>(
-        &self,
-        edit: E,
-        denies: impl Fn(&Answer<E::Outcome>) -> bool,
-    ) -> Result<E::Outcome> {
-        let destroys = matches!(E::KIND, DeleteObjects::KIND | DropHolds::KIND);
         let mut beginnings = Beginnings::new();
         loop {
             let edit = self.begin(&mut beginnings, edit.clone()).await?;
-            let outcome = self.decide(&edit, destroys, &denies).await;
+            let outcome = self.decide(&edit).await;
             if !beginnings.go_on(&outcome) {
                 return self.saved(&edit, outcome).await;
             }
         }
     }
 
-    /// A rebuild replays whatever a ledger has committed, even one that had gone back. So an edit
-    /// that `destroys` a name's value or a hold brings the nodes' marks, and its condition and its
-    /// token are not judged by such a ledger.
-    ///
     /// A denial is asked for again with the nodes' marks. The ledger that gave it has kept the
     /// answer, and any other decides anew.
-    async fn decide<E: Edit + Clone>(
-        &self,
-        edit: &Idempotent<E>,
-        destroys: bool,
-        denies: impl Fn(&Answer<E::Outcome>) -> bool,
-    ) -> Result<E::Outcome> {
+    async fn decide<E: Edit + Clone>(&self, edit: &Idempotent<E>) -> Result<E::Outcome> {
         let lane = Lane::of::<Idempotent<E>>();
-        let (answer, may_deny) = match destroys {
-            true => with_retries(|| self.call_after_hearing(Need::Read, lane, edit)).await?,
-            false => (self.call_with_retries(edit).await?, false),
+        let (answer, may_deny) = match edit.1.class() {
+            EditClass::Unrecorded | EditClass::Adds | EditClass::Revokes => {
+                (self.call_with_retries(edit).await?, false)
+            }
+            EditClass::Sets => {
+                self.check_no_edit_is_lost().await?;
+                (self.call_with_retries(edit).await?, false)
+            }
+            EditClass::Destroys | EditClass::Conditional => {
+                with_retries(|| self.call_after_hearing(Need::Read, lane, edit)).await?
+            }
+            EditClass::Denies => (self.call_vouched_with_retries(edit).await?, true),
         };
         if may_deny || !denies(&answer) {
             return Ok(answer?);
@@ -128,16 +117,13 @@ impl Client {
         Ok(self.call_vouched_with_retries(edit).await??)
     }
 
-    async fn decide_blob(&self, edit: &Idempotent<CommitBlob>) -> Result<CommittedBlob> {
-        self.decide(edit, matches!(edit.1.reference, Reference::Name(_)), is_absence).await
-    }
-
     /// Gives an edit's outcome once that would outlive the ledger. So it does a refusal, from which
     /// an editor may learn that an earlier try has worked.
     pub async fn saved<E: Edit, T>(&self, edit: &Idempotent<E>, outcome: Result<T>) -> Result<T> {
         let says_nothing =
             matches!(outcome, Err(Error::Unavailable(..) | Error::Denied(CatalogError::Overtaken)));
-        if !E::NEEDS_SAVING || says_nothing {
+        let class = edit.1.class();
+        if class == EditClass::Unrecorded || says_nothing {
             return outcome;
         }
         match self.call_with_retries(&FindEdit { key: edit.0 }).await? {
@@ -145,14 +131,14 @@ impl Client {
             Some(Moment { epoch: Epoch(0), .. }) => {
                 self.view().iter().try_for_each(|view| check_is_new(&view.fleet))?
             }
-            Some(moment) if E::KIND == RevokeToken::KIND => {
+            Some(moment) if class == EditClass::Revokes => {
                 self.replicate_revocation(moment.commit_number).await?
             }
             // Only their clocks could order the edits of two copies of the ledger.
             Some(moment) => {
                 self.replicate_mark_of_the_only_ledger(
                     moment.commit_number,
-                    edit.1.is_conditional(),
+                    class == EditClass::Conditional,
                 )
                 .await?
             }
@@ -189,48 +175,34 @@ impl Client {
         self.command_by(command, send).await
     }
 
-    pub async fn create_bucket(&self, bucket: Bucket) -> Result<()> {
-        self.edit(CreateBucket(bucket)).await.map(drop)
-    }
-
-    /// That it succeeds denies that the bucket has any key.
-    pub async fn delete_bucket(&self, name: String) -> Result<()> {
-        let mut beginnings = Beginnings::new();
-        loop {
-            let edit = self.begin(&mut beginnings, DeleteBucket(name.clone())).await?;
-            let outcome = self.call_vouched_with_retries(&edit).await?.map_err(Error::from);
-            if !beginnings.go_on(&outcome) {
-                return self.saved(&edit, outcome).await;
-            }
-        }
-    }
-
     /// Gives a blob a hold or a name, on which the editor can rely from then on.
     pub async fn commit_blob(&self, commit_blob: CommitBlob) -> Result<CommittedBlob> {
         let mut beginnings = Beginnings::new();
         loop {
             let edit = self.begin(&mut beginnings, commit_blob.clone()).await?;
-            let outcome = self.decide_blob(&edit).await;
+            let outcome = self.decide(&edit).await;
             if !beginnings.go_on(&outcome) {
                 return self.confirm_blob(&edit, outcome).await;
             }
         }
     }
 
-    /// Gives what the ledger has decided about a blob, once an editor may be told.
+    /// Gives what the ledger has decided about a blob, once an editor may be told. The answer names
+    /// its commit, which spares an upload the round trip that [`Client::saved`] takes.
     async fn confirm_blob(
         &self,
         edit: &Idempotent<CommitBlob>,
         outcome: Result<CommittedBlob>,
     ) -> Result<CommittedBlob> {
-        let committed = self.saved(edit, outcome).await?;
+        let committed = outcome?;
         self.found.doubt(edit.1.id);
         if edit.1.source.is_some() && self.found.has(edit.1.id) {
             // The upload may have revived it, or replaced its stripes.
             timeout(SILENT_AFTER, self.look_again(edit.1.id)).await.ok();
         }
         let commit_number = committed.moment.commit_number;
-        self.replicate_mark_of_the_only_ledger(commit_number, edit.1.is_conditional()).await?;
+        let is_conditional = edit.1.class() == EditClass::Conditional;
+        self.replicate_mark_of_the_only_ledger(commit_number, is_conditional).await?;
         Ok(committed)
     }
 
@@ -310,7 +282,7 @@ impl Staged {
             };
             let commit_blob = CommitBlob { id, source: Some(source), reference: reference.clone() };
             let edit = self.client.begin(&mut beginnings, commit_blob).await?;
-            match self.client.decide_blob(&edit).await {
+            match self.client.decide(&edit).await {
                 outcome if beginnings.go_on(&outcome) => {}
                 Err(Error::Denied(CatalogError::Retry(retry_reason))) => {
                     self.last.recover_from(retry_reason).await?

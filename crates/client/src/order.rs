@@ -12,7 +12,10 @@ use std::{
 use parking_lot::Mutex;
 use protocol::{
     Cause, IdempotencyKey,
-    catalog::{CatalogError, Edit, GetStamp, Idempotent, NewKey, Order, Requester, Signed, Stamp},
+    catalog::{
+        CatalogError, Edit, EditClass, GetStamp, Idempotent, NewKey, Order, Requester, Signed,
+        Stamp,
+    },
 };
 use telemetry::{Arrival, Origin, RequestContext};
 use tokio::time::{Instant, sleep};
@@ -280,6 +283,9 @@ impl Client {
         command: E,
         send: impl Fn(Idempotent<E>) -> F,
     ) -> Result<T> {
+        if command.class() == EditClass::Sets {
+            self.check_no_edit_is_lost().await?;
+        }
         let mut beginnings = Beginnings::new();
         loop {
             let stamp = self.exact_stamp(true).await?;

@@ -11,8 +11,8 @@ use ledger::{Error, Prefetch, Result, Txn};
 use protocol::{
     IdempotencyKey, RpcError, TokenHash,
     catalog::{
-        Answer, Attempt, CatalogError, Edit, GetStamp, Idempotent, Likeness, NewKey, Note, Order,
-        Requester, Signed, Stamp, Subjects,
+        Answer, Attempt, CatalogError, Edit, EditClass, GetStamp, Idempotent, Likeness, NewKey,
+        Note, Order, Requester, Signed, Stamp, Subjects,
     },
 };
 use serde::{Serialize, de::DeserializeOwned};
@@ -112,7 +112,7 @@ impl Guard {
             requester,
             subjects: edit.1.subjects(),
             may_take_hours: edit.1.may_take_hours(),
-            value: (!edit.1.is_conditional()).then(|| edit.1.value()),
+            value: edit.1.value().filter(|_| edit.1.class() != EditClass::Conditional),
             call: attempt.and_then(call),
             signed,
             is_moot: false,

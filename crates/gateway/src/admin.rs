@@ -147,7 +147,6 @@ pub async fn create_token(
     Query(Succession { take_over_holds }): Query<Succession>,
     Json(grant): Json<Grant>,
 ) -> Answer<Created> {
-    gateway.client.check_no_edit_is_lost().await?;
     let token = new_token();
     let command = GrantToken { token: TokenHash::of(&token), grant, take_over_holds };
     let client = &gateway.client;

@@ -163,7 +163,6 @@ pub async fn change_retention(
     admin: Admin,
     Json(change): Json<ChangeRetention>,
 ) -> Answer<Retention> {
-    gateway.client.check_no_edit_is_lost().await?;
     let client = &gateway.client;
     let changed = admin.command(client, change, |command| async move {
         let outcome = client.call_with_retries(&command).await?.map_err(client::Error::from);

@@ -187,7 +187,13 @@ impl Outcome {
             Outcome::Named { name, premise, .. } | Outcome::Unnamed { name, premise } => {
                 Some((name, (*premise)?))
             }
-            _ => None,
+            Outcome::BucketMade { .. }
+            | Outcome::BucketDeleted { .. }
+            | Outcome::Held { .. }
+            | Outcome::Dropped { .. }
+            | Outcome::Granted { .. }
+            | Outcome::Revoked { .. }
+            | Outcome::Retention { .. } => None,
         }
     }
 
@@ -196,7 +202,13 @@ impl Outcome {
         match self {
             Outcome::Named { object, .. } => Some(object.blob),
             Outcome::Held { blob, .. } => Some(*blob),
-            _ => None,
+            Outcome::BucketMade { .. }
+            | Outcome::BucketDeleted { .. }
+            | Outcome::Unnamed { .. }
+            | Outcome::Dropped { .. }
+            | Outcome::Granted { .. }
+            | Outcome::Revoked { .. }
+            | Outcome::Retention { .. } => None,
         }
     }
 }

@@ -1,6 +1,6 @@
 //! Buckets.
 
-use protocol::catalog::{self, GetBucket, ListBuckets};
+use protocol::catalog::{self, CreateBucket, DeleteBucket, GetBucket, ListBuckets};
 use s3s::{S3Request, S3Response, dto::*};
 
 use crate::{
@@ -23,7 +23,7 @@ impl Archive {
         }
         let location = Some(format!("/{}", input.bucket));
         let bucket = catalog::Bucket { name: input.bucket, created: host::now() };
-        self.client.create_bucket(bucket).await?;
+        self.client.edit(CreateBucket(bucket)).await?;
         Ok(S3Response::new(CreateBucketOutput { location }))
     }
 
@@ -31,7 +31,7 @@ impl Archive {
         &self,
         request: S3Request<DeleteBucketInput>,
     ) -> Reply<DeleteBucketOutput> {
-        self.client.delete_bucket(request.input.bucket).await?;
+        self.client.edit(DeleteBucket(request.input.bucket)).await?;
         Ok(S3Response::new(DeleteBucketOutput {}))
     }
 

@@ -204,7 +204,7 @@ impl Archive {
     ) -> Reply<DeleteObjectOutput> {
         let Name { bucket, key } = terms::name(&input.bucket, &input.key)?;
         let keys = vec![(key, terms::expect(&headers)?)];
-        self.client.delete_objects(DeleteObjects { bucket, keys }).await?.remove(0)?;
+        self.client.edit(DeleteObjects { bucket, keys }).await?.remove(0)?;
         Ok(S3Response::new(Default::default()))
     }
 
@@ -220,8 +220,7 @@ impl Archive {
         }
         let keys = objects.iter().map(|object| doomed(&input.bucket, object));
         let keys = keys.collect::<Result<Vec<_>>>()?;
-        let delete =
-            |keys| self.client.delete_objects(DeleteObjects { bucket: input.bucket.clone(), keys });
+        let delete = |keys| self.client.edit(DeleteObjects { bucket: input.bucket.clone(), keys });
         let answers = in_batches(&keys, delete).await?;
 
         let (mut deleted, mut errors) = (vec![], vec![]);

@@ -2,7 +2,11 @@
 
 use std::time::{Duration, SystemTime};
 
-use protocol::{Axis, catalog::Bucket, fleet::Settings};
+use protocol::{
+    Axis,
+    catalog::{Bucket, CreateBucket},
+    fleet::Settings,
+};
 use store::{DiskKind, Limits, Store};
 use tokio::time::{sleep, timeout};
 
@@ -61,7 +65,7 @@ async fn a_node_that_cannot_store_edits_or_marks_has_failed_until_it_can() {
     for files in ["edits", "identity"] {
         fleet.nodes[0].disk.state().unwritable = Some(files);
         let bucket = Bucket { name: files.into(), created: SystemTime::UNIX_EPOCH };
-        fleet.client.create_bucket(bucket).await.unwrap();
+        fleet.client.edit(CreateBucket(bucket)).await.unwrap();
         await_status(&fleet.client, |it| it.nodes[0].fault.is_some() && it.margin_shards == 0)
             .await;
         fleet.nodes[0].disk.state().unwritable = None;

@@ -92,7 +92,7 @@ async fn an_answer_covers_all_that_a_killed_gateway_had_committed() {
     let (_dir, stores, client) = start().await;
     only_commit(&client, CreateBucket(bucket())).await;
     let mut names = leave_a_backlog(&client).await;
-    client.delete_objects(delete(&["last".into()])).await.unwrap();
+    client.edit(delete(&["last".into()])).await.unwrap();
     names.extend([bucket().name, "last".into()]);
     assert_saved(&stores, &names).await;
 }
@@ -100,10 +100,10 @@ async fn an_answer_covers_all_that_a_killed_gateway_had_committed() {
 #[tokio::test(flavor = "multi_thread", worker_threads = 2)]
 async fn each_of_a_hundred_edits_that_share_rounds_is_on_the_nodes_when_it_is_answered() {
     let (_dir, stores, client) = start().await;
-    client.create_bucket(bucket()).await.unwrap();
+    client.edit(CreateBucket(bucket())).await.unwrap();
     let edit = async |nth| {
         let keys = [format!("take-{nth}")];
-        client.delete_objects(delete(&keys)).await.unwrap();
+        client.edit(delete(&keys)).await.unwrap();
         assert_saved(&stores, &keys).await;
     };
     join_all((0..100).map(edit)).await;
@@ -113,7 +113,7 @@ async fn each_of_a_hundred_edits_that_share_rounds_is_on_the_nodes_when_it_is_an
 async fn the_bound_grows_with_the_record() {
     let (_dir, _stores, client) = start().await;
     let bound = async || client.call_with_retries(&PlanEpoch).await.unwrap().bound_seconds;
-    client.create_bucket(bucket()).await.unwrap();
+    client.edit(CreateBucket(bucket())).await.unwrap();
     let before = bound().await;
     leave_a_backlog(&client).await;
     let grown = async {
@@ -142,7 +142,7 @@ async fn full_disks_go_on_taking_deletions_and_none_is_confirmed_that_they_have_
     let client = Client::new(network, &direct, 1 << 28);
     change(&client).await;
     client.refresh_view().await.unwrap();
-    client.create_bucket(bucket()).await.unwrap();
+    client.edit(CreateBucket(bucket())).await.unwrap();
     for mut disk in disks.iter().map(MemoryDisk::state) {
         disk.room = disk.blocks_used();
     }
@@ -150,11 +150,11 @@ async fn full_disks_go_on_taking_deletions_and_none_is_confirmed_that_they_have_
     let mut confirmed = vec![];
     for nth in 0..20 {
         confirmed.push(format!("take-{nth}"));
-        client.delete_objects(delete(&confirmed[nth..])).await.unwrap();
+        client.edit(delete(&confirmed[nth..])).await.unwrap();
     }
     let refused = loop {
         let keys = Vec::from_iter((0..100).map(|nth| format!("{:01000}", confirmed.len() + nth)));
-        match client.delete_objects(delete(&keys)).await {
+        match client.edit(delete(&keys)).await {
             Ok(_) => confirmed.extend(keys),
             Err(why) => break (why.cause(), keys),
         }
@@ -164,7 +164,7 @@ async fn full_disks_go_on_taking_deletions_and_none_is_confirmed_that_they_have_
     assert_saved(&stores, &confirmed).await;
 
     disks.iter().for_each(|disk| disk.state().room = usize::MAX);
-    client.delete_objects(delete(&["last".into()])).await.unwrap();
+    client.edit(delete(&["last".into()])).await.unwrap();
     assert_saved(&stores, &[confirmed, refused.1].concat()).await;
 }
 
@@ -173,7 +173,7 @@ async fn a_change_finishes_though_full_disks_have_no_room_for_the_record_and_the
 {
     let fleet = InMemory::form(settings(Duration::from_secs(3600)), Limits::FLASH).await;
     let client = &fleet.client;
-    client.create_bucket(bucket()).await.unwrap();
+    client.edit(CreateBucket(bucket())).await.unwrap();
     fleet.nodes[..2].iter().for_each(|node| node.disk.state().room = 0);
     let keys = leave_a_backlog(client).await;
     await_status(client, |it| it.nodes[..2].iter().all(|it| it.fault == Some(Fault::Full))).await;

@@ -10,8 +10,8 @@ use protocol::{
     Cause, Code, CommitNumber, ContentId, Grant, HighWaterMark, RESTORED, Role, RpcError,
     TokenHash,
     catalog::{
-        Bucket, CatalogError, CommitBlob, DropHolds, Expect, GetReferences, ListBlobs, Name,
-        Naming, Object, Reference,
+        Bucket, CatalogError, CommitBlob, CreateBucket, DropHolds, Expect, GetReferences,
+        ListBlobs, Name, Naming, Object, Reference,
     },
     edits::Outcome,
     fleet::Settings,
@@ -158,7 +158,7 @@ async fn nothing_is_confirmed_on_the_new_history() {
         let client = Client::new(network(), coordinators, 1 << 28);
         client.refresh_view().await.unwrap();
         let bucket = protocol::catalog::Bucket { name: "reels".into(), created: host::now() };
-        assert_noticed(client.create_bucket(bucket).await);
+        assert_noticed(client.edit(CreateBucket(bucket)).await);
     })
     .await;
 }
@@ -193,7 +193,10 @@ async fn a_condition_is_attested_on_the_nodes_before_its_edit_is_confirmed() {
     let (db, name) = (Scratch::sqlite(), Name { bucket: "reels".into(), key: "master".into() });
     let edit = async |client: &Client| {
         client.refresh_view().await.unwrap();
-        client.create_bucket(Bucket { name: "reels".into(), created: host::now() }).await.unwrap();
+        client
+            .edit(CreateBucket(Bucket { name: "reels".into(), created: host::now() }))
+            .await
+            .unwrap();
         let (blob, modified, (etag, checksum, multipart, named)) =
             (older(), host::now(), Default::default());
         let object = Object { blob, size: 1000, etag, checksum, modified, multipart, named };
@@ -204,7 +207,7 @@ async fn a_condition_is_attested_on_the_nodes_before_its_edit_is_confirmed() {
         assert_attested(client, &db, None).await;
         let keys = vec![(name.key.clone(), Expect::Something)];
         let delete = protocol::catalog::DeleteObjects { bucket: name.bucket.clone(), keys };
-        client.delete_objects(delete).await.unwrap();
+        client.edit(delete).await.unwrap();
         assert_attested(client, &db, Some(blob)).await;
     };
     go_back_on(&db, edit, async |_| (), async |_, ()| ()).await;
@@ -225,7 +228,7 @@ async fn a_put_whose_condition_holds_only_on_the_new_history_is_not_committed() 
     let (db, now) = (Scratch::sqlite(), host::now());
     let make_bucket = async |client: &Client| {
         client.refresh_view().await.unwrap();
-        client.create_bucket(Bucket { name: "reels".into(), created: now }).await.unwrap()
+        client.edit(CreateBucket(Bucket { name: "reels".into(), created: now })).await.unwrap();
     };
     let put_if_absent = async |coordinators: &[String]| {
         let client = Client::new(network(), coordinators, 1 << 28);
@@ -450,7 +453,7 @@ async fn nor_any_bucket() {
     beside_another_copy(async |client, other_copy_confirms| {
         other_copy_confirms();
         let bucket = Bucket { name: "reels".into(), created: host::now() };
-        assert_noticed(client.create_bucket(bucket).await);
+        assert_noticed(client.edit(CreateBucket(bucket)).await);
     })
     .await;
 }

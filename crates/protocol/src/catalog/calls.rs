@@ -5,7 +5,7 @@ use std::time::Duration;
 use serde::{Deserialize, Serialize, de::DeserializeOwned};
 use utoipa::ToSchema;
 
-use super::{About, Requester, records::*};
+use super::{About, EditClass, EditClass::*, QuestionClass, Refusals, Requester, records::*};
 use crate::{
     Call, Certificate, CommitNumber, ContentId, History, IdempotencyKey, Moment, MultipartId,
     Purpose, StripeId, TokenHash, UploadId,
@@ -61,7 +61,11 @@ impl CatalogError {
     /// condition that fails denies the version that it names.
     pub fn is_absence(self) -> bool {
         use CatalogError::*;
-        matches!(self, NoSuchBlob | Deleted | NoSuchBucket | NoSuchKey | NoSuchUpload | Unexpected)
+        match self {
+            NoSuchBlob | Deleted | NoSuchBucket | NoSuchKey | NoSuchUpload | Unexpected => true,
+            NoSuchPart | BucketExists | BucketNotEmpty | TooManyBuckets | Retry(_) | Doubt
+            | NoSuchJob | Expired | Revoked | Overtaken => false,
+        }
     }
 }
 
@@ -70,9 +74,9 @@ pub type Answer<T> = Result<T, CatalogError>;
 /// A change to the catalog, or an operator's command. It travels only inside an [`Idempotent`].
 pub trait Edit: About + Serialize + DeserializeOwned + Send + Sync + 'static {
     const KIND: u8;
-    /// It goes into the [record of edits](crate::edits), and its answer doesn't say in which commit.
-    const NEEDS_SAVING: bool = false;
-    type Outcome: Serialize + DeserializeOwned + Send + Sync + 'static;
+    type Outcome: Refusals + Serialize + DeserializeOwned + Send + Sync + 'static;
+
+    fn class(&self) -> EditClass;
 }
 
 /// An idempotent edit: its retries get the first attempt's answer. Carried out again, a put or a
@@ -134,33 +138,41 @@ impl<E: Edit> Call for Idempotent<E> {
     type Reply = Answer<E::Outcome>;
 }
 
+/// Declares edits, one a line: `kind: Edit => Outcome, |edit| class;`.
 macro_rules! edits {
-    ($($kind:literal: $edit:ty => $outcome:ty $(, $saving:ident)?;)*) => {$(
+    ($($kind:literal: $edit:ty => $outcome:ty, |$it:pat_param| $class:expr;)*) => {$(
         impl Edit for $edit {
             const KIND: u8 = $kind;
-            $(const $saving: bool = true;)?
             type Outcome = $outcome;
+
+            fn class(&self) -> EditClass {
+                let $it = self;
+                $class
+            }
         }
     )*};
 }
 
 edits! {
-    60: CommitBlob => CommittedBlob;
-    61: DropHolds => BlobReferences, NEEDS_SAVING;
-    62: ChangeRetention => Retention, NEEDS_SAVING;
-    63: CreateBucket => Moment, NEEDS_SAVING;
-    64: DeleteBucket => (), NEEDS_SAVING;
-    65: DeleteObjects => Vec<Answer<()>>, NEEDS_SAVING;
-    66: BeginMultipart => ();
-    67: AddPart => ();
-    68: AbortMultipart => ();
-    70: Retire => ();
-    71: Maintain => ();
-    72: SetRepairRate => ();
-    73: GrantToken => (), NEEDS_SAVING;
-    74: RevokeToken => (), NEEDS_SAVING;
-    78: StartFsck => u32;
-    79: CancelFsck => ();
+    60: CommitBlob => CommittedBlob, |it| match &it.reference {
+        Reference::Hold(_) => Adds,
+        Reference::Name(naming) => EditClass::of_names([&naming.expect]),
+    };
+    61: DropHolds => BlobReferences, |_| Destroys;
+    62: ChangeRetention => Retention, |_| Sets;
+    63: CreateBucket => Moment, |_| Adds;
+    64: DeleteBucket => (), |_| Denies;
+    65: DeleteObjects => Vec<Answer<()>>, |it| EditClass::of_names(it.keys.iter().map(|key| &key.1));
+    66: BeginMultipart => (), |_| Unrecorded;
+    67: AddPart => (), |_| Unrecorded;
+    68: AbortMultipart => (), |_| Unrecorded;
+    70: Retire => (), |_| Unrecorded;
+    71: Maintain => (), |_| Unrecorded;
+    72: SetRepairRate => (), |_| Unrecorded;
+    73: GrantToken => (), |_| Sets;
+    74: RevokeToken => (), |_| Revokes;
+    78: StartFsck => u32, |_| Unrecorded;
+    79: CancelFsck => (), |_| Unrecorded;
 }
 
 calls! {
@@ -181,34 +193,22 @@ calls! {
 /// A call that reads the catalog for an editor. It can also be sent as a
 /// [`Vouched`](crate::to_coordinator::Vouched), and so can an edit of the catalog.
 pub trait Question: Call + Clone {
-    /// Every answer then denies something: all that it leaves out.
-    const IS_LISTING: bool = false;
-    /// A ledger that has gone back would answer with what a name used to be.
-    const IS_BY_NAME: bool = false;
+    const CLASS: QuestionClass;
 }
 
-impl Question for GetReferences {}
-impl Question for GetMultipart {}
-impl Question for PeekMultipart {}
-impl Question for GetFixity {}
-
-impl Question for GetBucket {
-    const IS_BY_NAME: bool = true;
-}
-
-impl Question for GetObject {
-    const IS_BY_NAME: bool = true;
-}
-
-macro_rules! listings {
-    ($($listing:ty),*) => {$(
-        impl Question for $listing {
-            const IS_LISTING: bool = true;
+macro_rules! questions {
+    ($($class:ident: $($question:ty),*;)*) => {$($(
+        impl Question for $question {
+            const CLASS: QuestionClass = QuestionClass::$class;
         }
-    )*};
+    )*)*};
 }
 
-listings!(ListBlobs, ListBuckets, ListObjects, ListMultiparts, ListFixity);
+questions! {
+    ById: GetReferences, GetMultipart, PeekMultipart, GetFixity;
+    ByName: GetBucket, GetObject;
+    Listing: ListBlobs, ListBuckets, ListObjects, ListMultiparts, ListFixity;
+}
 
 /// Puts a hold or a name on a blob, recording the blob too if it is new. Every way in which a blob
 /// gets a reference is this one transaction, so none can race with its deletion.

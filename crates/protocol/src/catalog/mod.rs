@@ -1,9 +1,11 @@
 //! What refers to blobs: holds, names in buckets, and uploads that come in parts.
 
 mod calls;
+mod class;
 mod order;
 mod records;
 
 pub use calls::*;
+pub use class::*;
 pub use order::*;
 pub use records::*;

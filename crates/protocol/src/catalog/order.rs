@@ -216,9 +216,9 @@ pub trait About {
         None
     }
 
-    /// A hash of all that it gives its subjects. An S3 edit must have one, unless that is always the same.
-    fn value(&self) -> [u8; 32] {
-        [0; 32]
+    /// A hash of all that it gives its subjects. With none, no other request passes for the same.
+    fn value(&self) -> Option<[u8; 32]> {
+        None
     }
 
     /// Whether its gateway can rightly work on it for longer than notes are kept. Only one of its
@@ -226,12 +226,10 @@ pub trait About {
     fn may_take_hours(&self) -> bool {
         false
     }
-
-    /// Whether it takes effect only if a name has some value, or none.
-    fn is_conditional(&self) -> bool {
-        false
-    }
 }
+
+/// The value of an edit that leaves its subjects in only one state.
+const ALWAYS_THE_SAME: Option<[u8; 32]> = Some([0; 32]);
 
 fn hash_of(first: &[&[u8]], checksum: Option<&Checksum>, attributes: &Attributes) -> [u8; 32] {
     let pairs = attributes.headers.iter().chain(&attributes.metadata);
@@ -275,18 +273,14 @@ impl About for CommitBlob {
         self.source.as_ref().map(|_| naming.object.size)
     }
 
-    fn value(&self) -> [u8; 32] {
-        let Reference::Name(naming) = &self.reference else { return self.id.0 };
+    fn value(&self) -> Option<[u8; 32]> {
+        let Reference::Name(naming) = &self.reference else { return Some(self.id.0) };
         let Naming { object: Object { etag, checksum, .. }, attributes, .. } = &**naming;
-        hash_of(&[&self.id.0, etag.as_bytes()], checksum.as_ref(), attributes)
+        Some(hash_of(&[&self.id.0, etag.as_bytes()], checksum.as_ref(), attributes))
     }
 
     fn may_take_hours(&self) -> bool {
         self.source.as_ref().is_some_and(|source| source.multipart.is_some())
-    }
-
-    fn is_conditional(&self) -> bool {
-        matches!(&self.reference, Reference::Name(it) if !matches!(it.expect, Expect::Anything))
     }
 }
 
@@ -304,12 +298,12 @@ impl About for DeleteObjects {
         Subjects::all(keys.map(|(key, _)| Note::of_name(&self.bucket, key)))
     }
 
-    fn is_conditional(&self) -> bool {
-        self.keys.iter().any(|(_, expect)| !matches!(expect, Expect::Anything))
-    }
-
     fn content(&self) -> Option<Vec<u8>> {
         Some(vec![])
+    }
+
+    fn value(&self) -> Option<[u8; 32]> {
+        ALWAYS_THE_SAME
     }
 }
 
@@ -321,6 +315,10 @@ impl About for CreateBucket {
     fn content(&self) -> Option<Vec<u8>> {
         Some(vec![])
     }
+
+    fn value(&self) -> Option<[u8; 32]> {
+        ALWAYS_THE_SAME
+    }
 }
 
 impl About for DeleteBucket {
@@ -330,6 +328,10 @@ impl About for DeleteBucket {
 
     fn content(&self) -> Option<Vec<u8>> {
         Some(vec![])
+    }
+
+    fn value(&self) -> Option<[u8; 32]> {
+        ALWAYS_THE_SAME
     }
 }
 
@@ -344,6 +346,10 @@ impl About for AbortMultipart {
     fn subjects(&self) -> Subjects {
         Subjects::all([Note::of("upload", &[&self.0.0])])
     }
+
+    fn value(&self) -> Option<[u8; 32]> {
+        ALWAYS_THE_SAME
+    }
 }
 
 impl About for AddPart {
@@ -357,9 +363,9 @@ impl About for AddPart {
         self.copy_of.is_none().then_some(self.part.size)
     }
 
-    fn value(&self) -> [u8; 32] {
+    fn value(&self) -> Option<[u8; 32]> {
         let Part { md5, checksum, .. } = &self.part;
-        hash_of(&[&md5.unwrap_or_default()], checksum.as_ref(), &Attributes::default())
+        Some(hash_of(&[&md5.unwrap_or_default()], checksum.as_ref(), &Attributes::default()))
     }
 
     fn content(&self) -> Option<Vec<u8>> {
