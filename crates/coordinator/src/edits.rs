@@ -92,7 +92,7 @@ impl Decide for CommitBlob {
         }
         let object = match reference {
             Reference::Hold(holder) => {
-                txn.add_hold(id, Text::new(&holder)?);
+                txn.add_hold(id, Text::new(&holder)?).await?;
                 None
             }
             Reference::Name(naming) => {

@@ -13,7 +13,6 @@ use sqlx::{AssertSqlSafe, raw_sql};
 use crate::{
     Prefetch, Reader, Result, Txn, decode,
     dialect::Dialect,
-    encode,
     sql::{Sql, sql},
     walk::{beyond, path},
 };
@@ -23,7 +22,7 @@ const MOST_BUCKETS: i64 = 10_000;
 
 /// How long a name's former value is remembered, for its date or for a completion that is repeated.
 /// An upload is dated by its beginning, and one in parts may take weeks.
-const REMEMBERED_FOR: Duration = Duration::from_secs(31 * 24 * 3600);
+pub(crate) const REMEMBERED_FOR: Duration = Duration::from_secs(31 * 24 * 3600);
 
 impl Prefetch {
     pub fn bucket(name: &str) -> Prefetch {
@@ -40,7 +39,7 @@ impl Prefetch {
     }
 }
 
-pub(crate) fn first_object_in(bucket: &str) -> Sql {
+fn first_object_in(bucket: &str) -> Sql {
     let select = "SELECT 1 FROM objects WHERE path >= $1 AND path < $2 ORDER BY path LIMIT 1";
     sql!(select, path(bucket, ""), beyond(&path(bucket, "")))
 }
@@ -83,17 +82,7 @@ impl Txn {
             let why = "the uploads of an earlier bucket of that name are being aborted";
             return Err(RpcError::unavailable(why).into());
         }
-        self.put_bucket(bucket);
-        Ok(())
-    }
-
-    pub(crate) fn put_bucket(&mut self, bucket: &Bucket) {
-        self.record(Outcome::BucketMade { bucket: bucket.clone() });
-        self.db.write(sql!(
-            "INSERT INTO buckets VALUES ($1, $2) ON CONFLICT (name) DO UPDATE SET body = $2",
-            bucket.name.as_bytes(),
-            encode(bucket),
-        ));
+        self.apply(Outcome::BucketMade { bucket: bucket.clone() }).await
     }
 
     /// The caller is to [abandon](Txn::abandon_multiparts_in) the rest of its uploads, if it had many.
@@ -102,8 +91,7 @@ impl Txn {
         if self.db.first::<()>(first_object_in(name)).await?.is_some() {
             return Err(CatalogError::BucketNotEmpty.into());
         }
-        self.record(Outcome::BucketDeleted { name: name.into() });
-        self.db.write(sql!("DELETE FROM buckets WHERE name = $1", name.as_bytes()));
+        self.apply(Outcome::BucketDeleted { name: name.into() }).await?;
         self.abandon_multiparts_in(name).await.map(drop)
     }
 
@@ -134,48 +122,12 @@ impl Txn {
         object: &Object,
         attributes: &Attributes,
     ) -> Result<()> {
-        self.remove_object(name).await?;
-        self.record(Outcome::Named {
-            name: name.clone(),
-            object: object.clone().into(),
-            attributes: attributes.clone(),
-            premise: None,
-        });
-        let insert = sql!(
-            "INSERT INTO objects VALUES ($1, $2, $3, $4)",
-            path(&name.bucket, &name.key),
-            object.blob.0,
-            encode(object),
-            encode(attributes),
-        );
-        let row = (encode(&(object, attributes)), 0);
-        self.db.write_keys(insert).amend(&Prefetch::object(name), |rows| rows.push(row));
-        self.reprieve(object.blob);
-        Ok(())
+        let (name, object, attributes) = (name.clone(), object.clone().into(), attributes.clone());
+        self.apply(Outcome::Named { name, object, attributes, premise: None }).await
     }
 
     /// It is recorded also if there is no such name, which another history may have.
     pub async fn delete_object(&mut self, name: &Name) -> Result<()> {
-        self.record(Outcome::Unnamed { name: name.clone(), premise: None });
-        if let Some((object, _)) = self.object(name).await? {
-            self.note_for(REMEMBERED_FOR, Note::of_deleted(name), &object);
-        }
-        self.remove_object(name).await
-    }
-
-    async fn remove_object(&mut self, name: &Name) -> Result<()> {
-        if let Some((object, _)) = self.object(name).await? {
-            self.db
-                .write_keys(sql!(
-                    "DELETE FROM objects WHERE path = $1",
-                    path(&name.bucket, &name.key)
-                ))
-                .amend(&Prefetch::object(name), Vec::clear);
-            self.reconsider(object.blob);
-            if let Some(upload) = object.multipart {
-                self.note_for(REMEMBERED_FOR, Note::of_completed(upload, name), &object);
-            }
-        }
-        Ok(())
+        self.apply(Outcome::Unnamed { name: name.clone(), premise: None }).await
     }
 }

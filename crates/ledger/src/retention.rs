@@ -104,7 +104,10 @@ impl Txn {
     }
 
     pub async fn set_retention(&mut self, retention: Retention) -> Result<()> {
-        self.record(Outcome::Retention { retention });
+        self.apply(Outcome::Retention { retention }).await
+    }
+
+    pub(crate) async fn store_retention(&mut self, retention: Retention) -> Result<()> {
         let Retention { grace_seconds, abandon_seconds } = retention;
         let keeping = Keeping { grace_seconds, abandon_seconds, ..self.keeping().await? };
         self.set_document(DOCUMENT, &keeping).await

@@ -84,7 +84,7 @@ async fn take(txn: &mut Txn, Step { kind, a, b, serial }: Step) -> Result<String
         3 if txn.blob(id).await?.is_none() && !txn.stripes_of(upload(b)).await?.is_empty() => {
             let stripes = stripes_of(txn, upload(b)).await?;
             txn.add_blob(&Blob { id, size: serial.into(), stripes }, upload(b));
-            txn.add_hold(id, Text::new("editor")?);
+            txn.add_hold(id, Text::new("editor")?).await?;
         }
         4 => txn.drop_stripes_of(upload(a)).await?,
         5 => match stripes_of(txn, upload(a)).await?.first() {

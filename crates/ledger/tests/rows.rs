@@ -73,7 +73,7 @@ async fn record(ledger: &Ledger, stripes: Vec<CertifiedStripe>) -> Blob {
         Box::pin(async move {
             txn.add_stripes(upload(0), &blob.stripes).await?;
             txn.add_blob(&blob, upload(0));
-            txn.add_hold(blob.id, Text::new("an-editors-token")?);
+            txn.add_hold(blob.id, Text::new("an-editors-token")?).await?;
             Ok(blob)
         })
     })

@@ -140,8 +140,10 @@ async fn no_text_is_taken_for_sql(db: &Scratch) {
     let (ledger, id) = (open(db).await, ContentId([1; 32]));
     let references = ledger.transact(vec![], move |txn| {
         txn.add_blob(&Blob { id, size: 0, stripes: vec![] }, Owner::Nobody);
-        txn.add_hold(id, Text::new(HOLDER).unwrap());
-        txn.references(id).boxed()
+        Box::pin(async move {
+            txn.add_hold(id, Text::new(HOLDER).unwrap()).await?;
+            txn.references(id).await
+        })
     });
     assert_eq!(references.await.unwrap().holds, [HOLDER]);
 }

@@ -179,7 +179,7 @@ impl Remains {
                 continue;
             }
             let references = txn.references(decode(&id)?).await?;
-            let statements: &[_] = if references.holds.len() + references.names.len() > 0 {
+            let statements: &[_] = if txn.is_referenced(references.id).await? {
                 txn.head.blobs += 1;
                 txn.head.bytes += references.size;
                 &[
@@ -306,7 +306,7 @@ impl Txn {
                     ms
                 ));
             }
-            self.add_hold(blob.id, Text::new(HOLDER)?);
+            self.add_hold(blob.id, Text::new(HOLDER)?).await?;
         }
         let stripes = blobs.iter().flat_map(|blob| &blob.stripes);
         self.add_closed_leases(stripes.map(|it| Lease::of(it.stripe.id)).collect()).await?;

@@ -17,7 +17,6 @@ use super::{Remains, claims::VOID, replace::HOLDER};
 use crate::{
     Prefetch, Result, Text, Txn, decode,
     edits::{has_a_token, id_or_first, page_of},
-    objects::first_object_in,
     sql::sql,
     walk::{beyond, path},
 };
@@ -180,61 +179,46 @@ impl Txn {
         Ok(())
     }
 
+    /// Applies an outcome, once it has made up for what the backup or the nodes lack.
     async fn replay(&mut self, outcome: Outcome, how: Replay) -> Result<()> {
         let Replay { cleared, is_one_history } = how;
-        match outcome {
-            Outcome::BucketMade { bucket } => self.put_bucket(&bucket),
-            Outcome::BucketDeleted { name } => {
-                // It was empty. Rebuilds used to drop the names of missing blobs, which no row records.
-                if is_one_history {
-                    self.db.write(sql!(
-                        "DELETE FROM objects WHERE path >= $1 AND path < $2
-                           AND (SELECT certified FROM blobs WHERE blobs.id = objects.blob) <= $3",
-                        path(&name, ""),
-                        beyond(&path(&name, "")),
-                        cleared.0 as i64,
-                    ));
-                }
-                self.delete_unless_used(&name).await?
-            }
-            Outcome::Named { name, object, attributes, .. } => {
-                // Its creation may be beyond the record's reach.
-                if !self.has_bucket(&name.bucket).await? {
-                    self.put_bucket(&Bucket {
-                        name: name.bucket.clone(),
-                        created: object.modified,
-                    });
-                }
-                self.expect_blob(object.blob, object.size);
-                self.put_object(&name, &object, &attributes).await?;
-            }
-            Outcome::Unnamed { name, .. } => self.delete_object(&name).await?,
-            Outcome::Held { blob, holder, .. } => {
-                self.expect_blob(blob, 0);
-                self.add_hold(blob, Text::new(&holder)?);
-            }
-            // This rebuild's own hold stays. That of an earlier one goes, or the blob would be missed.
-            Outcome::Dropped { blob, holder } => self.db.write(sql!(
-                "DELETE FROM holds WHERE blob = $1 AND holder = coalesce($2, holder)
-                   AND (holder <> $3 OR (SELECT certified FROM blobs WHERE id = $1) <= $4)",
-                blob.0,
-                holder.as_deref().map(Text::new).transpose()?,
-                HOLDER,
+        match &outcome {
+            // It was empty. Rebuilds used to drop the names of missing blobs, which no row records.
+            Outcome::BucketDeleted { name } if is_one_history => self.db.write(sql!(
+                "DELETE FROM objects WHERE path >= $1 AND path < $2
+                   AND (SELECT certified FROM blobs WHERE blobs.id = objects.blob) <= $3",
+                path(name, ""),
+                beyond(&path(name, "")),
                 cleared.0 as i64,
             )),
-            Outcome::Granted { token, grant } => self.access_mut().replay_grant(token, grant),
-            Outcome::Revoked { token } => self.access_mut().replay_revocation(token),
-            Outcome::Retention { retention } => self.set_retention(retention).await?,
+            Outcome::Named { name, object, .. } => {
+                // Its creation may be beyond the record's reach.
+                if !self.has_bucket(&name.bucket).await? {
+                    let bucket = Bucket { name: name.bucket.clone(), created: object.modified };
+                    self.apply(Outcome::BucketMade { bucket }).await?;
+                }
+                self.expect_blob(object.blob, object.size);
+            }
+            Outcome::Held { blob, .. } => self.expect_blob(*blob, 0),
+            // This rebuild's own hold stays. That of an earlier one goes, or the blob would be missed.
+            Outcome::Dropped { blob, holder } if holder.as_ref().is_none_or(|it| it == HOLDER) => {
+                let select = sql!(
+                    "SELECT holder FROM holds WHERE blob = $1 AND holder = coalesce($2, holder)
+                       AND (holder <> $3 OR (SELECT certified FROM blobs WHERE id = $1) <= $4)",
+                    blob.0,
+                    holder.as_deref().map(Text::new).transpose()?,
+                    HOLDER,
+                    cleared.0 as i64,
+                );
+                for (holder,) in self.db.query(select).await? {
+                    self.apply(Outcome::Dropped { blob: *blob, holder: Some(holder) }).await?;
+                }
+                return Ok(());
+            }
+            // The others need nothing.
+            _ => {}
         }
-        Ok(())
-    }
-
-    /// A name from later, or from another history, keeps its bucket.
-    async fn delete_unless_used(&mut self, bucket: &str) -> Result<()> {
-        if self.db.first::<()>(first_object_in(bucket)).await?.is_none() {
-            self.db.write(sql!("DELETE FROM buckets WHERE name = $1", bucket.as_bytes()));
-        }
-        Ok(())
+        self.apply(outcome).await
     }
 
     /// If the nodes didn't have it, this leaves a row that is pruned like those of the backup.

@@ -1,6 +1,8 @@
 //! What a rebuild makes of the record of edits. The tests play the gateway, which takes the
 //! ledger's rows to the nodes.
 
+mod random;
+
 use std::time::SystemTime;
 
 use ledger::{Text, Txn};
@@ -38,7 +40,7 @@ ledger::on_both_databases!(
 
 const CLUSTER: ClusterId = ClusterId([2; 16]);
 
-#[derive(Clone, Copy)]
+#[derive(Clone, Copy, Debug)]
 enum Edit {
     Put(&'static str, u64),
     /// The same, in a row of its own. Many small ones would outlast a transaction on a busy machine.
@@ -49,6 +51,8 @@ enum Edit {
     /// On a ledger that no node has vouched for.
     HoldUnchecked(u64, &'static str),
     Delete(&'static str),
+    /// With its date, in seconds.
+    MakeBucket(u64),
     DeleteBucket,
     Hold(u64, &'static str),
     Release(u64, &'static str),
@@ -91,12 +95,16 @@ async fn apply(txn: &mut Txn, edit: Edit) -> ledger::Result<()> {
         Attest => _ = txn.record_attestation(txn.commit_number()),
         HoldUnchecked(blob, holder) => {
             let was_held = txn.has_hold(blob_id(blob), holder).await?;
-            txn.add_hold(blob_id(blob), Text::new(holder)?);
+            txn.add_hold(blob_id(blob), Text::new(holder)?).await?;
             txn.record_as_unchecked(blob_id(blob), was_held);
         }
         Delete(key) => txn.delete_object(&name(key)).await?,
+        MakeBucket(at) => {
+            let created = SystemTime::UNIX_EPOCH + Duration::from_secs(at);
+            txn.create_bucket(&Bucket { name: "reels".into(), created }).await?
+        }
         DeleteBucket => txn.delete_bucket("reels").await?,
-        Hold(blob, holder) => txn.add_hold(blob_id(blob), Text::new(holder)?),
+        Hold(blob, holder) => txn.add_hold(blob_id(blob), Text::new(holder)?).await?,
         Release(blob, holder) => txn.drop_holds(blob_id(blob), Some(holder.into())).await?,
         ReleaseAll(blob) => txn.drop_holds(blob_id(blob), None).await?,
         Create(name, token) => {

@@ -121,7 +121,7 @@ async fn record(txn: &mut Txn, blobs: Vec<(Upload, Blob)>) -> ledger::Result<()>
         txn.add_blob_row(blob);
         match upload.naming() {
             Some(it) => txn.put_object(&it.name, &it.object, &it.attributes).await?,
-            None => txn.add_hold(blob.id, Text::new(HOLDER)?),
+            None => txn.add_hold(blob.id, Text::new(HOLDER)?).await?,
         }
     }
     Ok(())

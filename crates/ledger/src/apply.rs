@@ -1,0 +1,105 @@
+//! The one path by which buckets, names, holds and retention change, live and in a replay.
+//!
+//! An edit makes its checks, and then has its [`Outcome`] applied. That refuses nothing, and may be
+//! repeated, since a rebuild replays rows that its backup already has. It also puts the outcome in
+//! the record of edits, so no change can be left out of that.
+
+use protocol::{
+    ContentId,
+    catalog::{Attributes, Name, Note, Object},
+    edits::Outcome,
+};
+
+use crate::{
+    Prefetch, Result, Text, Txn, encode,
+    objects::REMEMBERED_FOR,
+    sql::sql,
+    walk::{beyond, path},
+};
+
+impl Txn {
+    pub(crate) async fn apply(&mut self, outcome: Outcome) -> Result<()> {
+        match &outcome {
+            Outcome::BucketMade { bucket } => self.db.write(sql!(
+                "INSERT INTO buckets VALUES ($1, $2) ON CONFLICT (name) DO UPDATE SET body = $2",
+                bucket.name.as_bytes(),
+                encode(bucket),
+            )),
+            // In a replay, a name from later or from another history keeps its bucket.
+            Outcome::BucketDeleted { name } => self.db.write(sql!(
+                "DELETE FROM buckets WHERE name = $1 AND (SELECT 1 FROM objects
+                 WHERE path >= $2 AND path < $3 ORDER BY path LIMIT 1) IS NULL",
+                name.as_bytes(),
+                path(name, ""),
+                beyond(&path(name, "")),
+            )),
+            Outcome::Named { name, object, attributes, premise: _ } => {
+                self.remove_object(name).await?;
+                self.insert_object(name, object, attributes);
+            }
+            Outcome::Unnamed { name, premise: _ } => {
+                if let Some(object) = self.remove_object(name).await? {
+                    self.note_for(REMEMBERED_FOR, Note::of_deleted(name), &object);
+                }
+            }
+            Outcome::Held { blob, holder, was_held: _ } => {
+                let insert = "INSERT INTO holds VALUES ($1, $2) ON CONFLICT DO NOTHING";
+                self.db.write(sql!(insert, blob.0, Text::new(holder)?));
+                self.reprieve(*blob);
+            }
+            Outcome::Dropped { blob, holder } => {
+                self.remove_holds(*blob, holder.as_deref()).await?
+            }
+            Outcome::Retention { retention } => self.store_retention(*retention).await?,
+            // The commit records whatever has changed in the tokens.
+            Outcome::Granted { token, grant } => {
+                self.access_mut().replay_grant(*token, grant.clone());
+                return Ok(());
+            }
+            Outcome::Revoked { token } => {
+                self.access_mut().replay_revocation(*token);
+                return Ok(());
+            }
+        }
+        self.record(outcome);
+        Ok(())
+    }
+
+    fn insert_object(&mut self, name: &Name, object: &Object, attributes: &Attributes) {
+        let insert = sql!(
+            "INSERT INTO objects VALUES ($1, $2, $3, $4)",
+            path(&name.bucket, &name.key),
+            object.blob.0,
+            encode(object),
+            encode(attributes),
+        );
+        let row = (encode(&(object, attributes)), 0);
+        self.db.write_keys(insert).amend(&Prefetch::object(name), |rows| rows.push(row));
+        self.reprieve(object.blob);
+    }
+
+    async fn remove_object(&mut self, name: &Name) -> Result<Option<Object>> {
+        let Some((object, _)) = self.object(name).await? else { return Ok(None) };
+        let delete = sql!("DELETE FROM objects WHERE path = $1", path(&name.bucket, &name.key));
+        self.db.write_keys(delete).amend(&Prefetch::object(name), Vec::clear);
+        self.reconsider(object.blob);
+        if let Some(upload) = object.multipart {
+            self.note_for(REMEMBERED_FOR, Note::of_completed(upload, name), &object);
+        }
+        Ok(Some(object))
+    }
+
+    async fn remove_holds(&mut self, id: ContentId, holder: Option<&str>) -> Result<()> {
+        let dropped = self.db.first::<()>(sql!(
+            "DELETE FROM holds WHERE blob = $1 AND holder = coalesce($2, holder) RETURNING 1",
+            id.0,
+            holder.map(Text::new).transpose()?,
+        ));
+        // A token that had no hold can't begin a blob's grace, even if nothing is known to refer to
+        // the blob.
+        if dropped.await?.is_some() || holder.is_none() {
+            self.reconsider(id);
+        }
+        Ok(())
+    }
+}

@@ -1,0 +1,107 @@
+//! Random edits, a backup at a random point, and a rebuild: the catalog must be as it was.
+
+use std::collections::BTreeMap;
+
+use rand::{RngExt, SeedableRng, rngs::StdRng};
+
+use super::*;
+
+ledger::on_both_databases!(a_rebuild_gives_the_same_catalog_after_any_edits_and_from_any_backup);
+
+const KEYS: [&str; 3] = ["a", "b", "c"];
+const EDITORS: [&str; 2] = ["ada", "bo"];
+const TRANSACTIONS: usize = 8;
+
+/// Knows just enough of the catalog to draw no edit that would be refused.
+struct Editors {
+    random: StdRng,
+    has_bucket: bool,
+    keys: BTreeSet<&'static str>,
+    tokens: BTreeSet<&'static str>,
+}
+
+impl Editors {
+    fn draw(&mut self) -> Edit {
+        let random = &mut self.random;
+        let (key, editor) =
+            (KEYS[random.random_range(..3usize)], EDITORS[random.random_range(..2usize)]);
+        let (blob, number) = (random.random_range(0..3), random.random_range(3600..1 << 30));
+        match random.random_range(0..16) {
+            0 | 1 => Hold(blob, editor),
+            2 => Release(blob, editor),
+            3 => ReleaseAll(blob),
+            4 => Grace(number),
+            5 if self.tokens.remove(editor) => Revoke(editor),
+            5 => {
+                self.tokens.insert(editor);
+                Create(editor, number.to_string().leak())
+            }
+            _ if !self.has_bucket => {
+                self.has_bucket = true;
+                MakeBucket(number)
+            }
+            6..=10 => {
+                self.keys.insert(key);
+                Put(key, blob)
+            }
+            11 => {
+                self.keys.remove(key);
+                Delete(key)
+            }
+            _ => self.keys.pop_first().map(Delete).unwrap_or_else(|| {
+                self.has_bucket = false;
+                DeleteBucket
+            }),
+        }
+    }
+}
+
+async fn catalog(txn: &mut Txn) -> ledger::Result<BTreeMap<String, String>> {
+    let mut all = BTreeMap::new();
+    let mut note = |what: &str, value: String| all.insert(what.into(), value);
+    note("buckets", format!("{:?}", txn.buckets().await?));
+    note("tokens", format!("{:?}", txn.access()));
+    note("retention", format!("{:?}", txn.retention().await?));
+    for key in KEYS {
+        let found = txn.object(&name(key)).await?;
+        note(key, format!("{:?}", found.map(|(object, it)| (object, it.metadata.len()))));
+    }
+    for blob in 0..3 {
+        let mut holds = txn.references(blob_id(blob)).await?.holds;
+        holds.retain(|holder| holder != "(rebuilt)");
+        note(&format!("holds on {blob}"), format!("{holds:?}"));
+    }
+    Ok(all)
+}
+
+async fn a_rebuild_gives_the_same_catalog_after_any_edits_and_from_any_backup(db: &Scratch) {
+    let rig = Rig::start(db).await;
+    let (random, keys, tokens) = (StdRng::seed_from_u64(1), BTreeSet::new(), BTreeSet::new());
+    let mut editors = Editors { random, has_bucket: true, keys, tokens };
+    for round in 0..12 {
+        // The replay begins after the last row that was vouched for, so it repeats those up to the backup.
+        let backed_up = editors.random.random_range(..TRANSACTIONS);
+        let (vouched, mut made) = (editors.random.random_range(..=backed_up), vec![]);
+        for nth in 0..TRANSACTIONS {
+            if nth == vouched {
+                rig.vouch().await;
+            }
+            if nth == backed_up {
+                db.back_up();
+            }
+            let count = editors.random.random_range(1..6);
+            let edits = Vec::from_iter((0..count).map(|_| editors.draw()));
+            rig.edit(&edits).await;
+            made.push(edits);
+        }
+        let before = rig.ask(|txn| catalog(txn).boxed()).await;
+        if round % 4 == 3 {
+            db.lose()
+        } else {
+            db.restore()
+        }
+        rig.rebuild(Consent::default()).await.unwrap();
+        let after = rig.ask(|txn| catalog(txn).boxed()).await;
+        assert_eq!(after, before, "round {round}, at {vouched} and {backed_up} of {made:?}");
+    }
+}
