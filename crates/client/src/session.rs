@@ -41,6 +41,8 @@ struct State {
     exhausted: bool,
     fill: f64,
     has_losses: bool,
+    /// Why the coordinator would confirm no upload.
+    refusal: Option<String>,
     /// By serial number.
     uploads: BTreeMap<u64, Writer>,
     next_upload: u64,
@@ -131,8 +133,12 @@ impl Session {
         self.state.lock().has_losses
     }
 
-    /// Fails if the fleet is as full as this mark. Requests that have begun may finish.
+    /// Fails if the fleet is as full as this mark, when requests that have begun may finish, or if
+    /// the ledger takes no uploads.
     pub fn check_room(&self, mark: f64) -> Result<()> {
+        if let Some(why) = &self.state.lock().refusal {
+            return Err(Error::unavailable(Cause::Other, why));
+        }
         let fill = self.state.lock().fill;
         if fill < mark {
             return Ok(());
@@ -283,7 +289,7 @@ impl Client {
             let may_rest = {
                 let mut state = session.state.lock();
                 (state.fill, state.exhausted) = (renewed.fill, renewed.exhausted);
-                state.has_losses = renewed.has_losses;
+                (state.has_losses, state.refusal) = (renewed.has_losses, renewed.refusal);
                 if let Some(with_stripes) = &renewed.with_stripes {
                     let State { uploads, expired, .. } = &mut *state;
                     let lost = had_stripes.difference(with_stripes);

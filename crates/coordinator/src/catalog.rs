@@ -47,7 +47,7 @@ pub fn routes(routes: Routes<Coordinator>) -> Routes<Coordinator> {
     .call(Coordinator::delete_bucket)
     .call(Coordinator::delete_objects)
     .call(Coordinator::edit::<BeginMultipart>)
-    .call(Coordinator::edit::<AddPart>)
+    .call(Coordinator::add_part)
     .call(Coordinator::edit::<AbortMultipart>)
     .call(|me, GetReferences(id)| {
         me.consult(vec![Prefetch::blob(id), Prefetch::retention()], move |txn| {
@@ -112,8 +112,17 @@ impl Coordinator {
             self.discard_forgeries(&mut source.last).await?;
         }
         let signed = (source.is_some() && matches!(reference, Reference::Hold(_))).then_some(*id);
+        let is_only_a_hold = source.is_none() && matches!(reference, Reference::Hold(_));
+        let this = self.clone();
         let decided = self.clone().consult(prefetches_of(&call), move |txn| {
             Box::pin(async move {
+                if let Err(refusal) = this.check_durable(txn.unsafe_setting()) {
+                    // It may be all that keeps its blob until the ledger is mended.
+                    if is_only_a_hold {
+                        carry_out(txn, call).await?;
+                    }
+                    return Err(refusal.into());
+                }
                 let kept = carry_out(txn, call).await?;
                 Ok((kept, if let Some(id) = signed { txn.blob(id).await? } else { None }))
             })
@@ -124,6 +133,16 @@ impl Coordinator {
             }
             other => other.map(|(kept, _)| kept),
         })
+    }
+
+    async fn add_part(self: Arc<Self>, call: Idempotent<AddPart>) -> Reply<()> {
+        let added = self.clone().consult(prefetches_of(&call), move |txn| {
+            Box::pin(async move {
+                self.check_durable(txn.unsafe_setting())?;
+                carry_out(txn, call).await
+            })
+        });
+        added.await
     }
 
     /// A hold denies and destroys nothing, and may be all that keeps its blob once the nodes are

@@ -37,6 +37,7 @@ impl Coordinator {
             liveness = Arc::new(read.await?);
         }
         status.warnings.splice(..0, space::warnings(&view.fleet, &liveness, status.fill));
+        status.warnings.splice(..0, self.durability_warning());
         status.plan_warnings = self.rehearsal.warnings(view, usage, now).await;
         status.warnings.extend(status.plan_warnings.clone());
         self.name_losses(&liveness, &mut status).await;

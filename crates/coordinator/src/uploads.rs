@@ -43,7 +43,8 @@ impl Coordinator {
         let cache = self.ledger.cache();
         let mut reports = liveness.vitals.iter().zip(&cache.view().fleet.members);
         let has_losses = reports.any(|(it, member)| !it.lost.is_empty() && !member.is_dead());
-        Ok(Renewed { volume_bytes: cache.volume_bytes(), fill, has_losses, ..renewed })
+        let refusal = self.check_durable(cache.unsafe_setting()).err().map(|it| it.to_string());
+        Ok(Renewed { volume_bytes: cache.volume_bytes(), fill, has_losses, refusal, ..renewed })
     }
 
     pub(crate) async fn certify(
@@ -163,6 +164,7 @@ async fn renew(txn: &mut Txn, call: Renew) -> ledger::Result<Renewed> {
         volume_bytes: vec![],
         fill: 0.0,
         has_losses: false,
+        refusal: None,
     })
 }
 

@@ -392,6 +392,9 @@ pub struct Renewed {
     /// Any ledger that has this commit has those leases.
     #[serde(default)]
     pub moment: Option<Moment>,
+    /// Why the coordinator would confirm no upload, so that none need be sent in vain.
+    #[serde(default)]
+    pub refusal: Option<String>,
 }
 
 /// Makes a stripe live, on a quorum of acknowledgements.

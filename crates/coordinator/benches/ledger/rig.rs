@@ -76,6 +76,8 @@ impl Bench {
         };
         let config = Config { ledger: url.into(), code: Code::red_stuff(1000, 100)?, settings };
         let coordinator = Coordinator::open(config, &secrets, Network::new(&secrets)).await?;
+        // After a failover the new primary has no standby of its own.
+        coordinator.allow_unsafe_ledger();
         let (listener, stop) = (TcpListener::bind("127.0.0.1:0").await?, CancellationToken::new());
         let peer = Network::new(&secrets).peer(&listener.local_addr()?.to_string());
         tokio::spawn(coordinator.run(listener, stop.clone()));

@@ -169,6 +169,9 @@ impl Coordinator {
             ::ledger::start_writers_with(&["ledger", "writer"]);
             let config = coordinator::Config { ledger, code, settings };
             let coordinator = coordinator::Coordinator::open(config, &secrets, network).await?;
+            if std::env::var_os("SHARDTIDE_UNSAFE_LEDGER").is_some_and(|it| it == "1") {
+                coordinator.allow_unsafe_ledger();
+            }
             if let Err(refusal) = parameters.give_to(&coordinator, settings).await {
                 coordinator.close().await;
                 return Err(refusal);
@@ -210,6 +213,12 @@ pub struct Gateway {
     tls_certificate: Option<PathBuf>,
     #[arg(long, value_name = "FILE.pem")]
     tls_key: Option<PathBuf>,
+    /// Refuse to start without a certificate, unless it listens only on loopback addresses
+    #[arg(long)]
+    require_tls: bool,
+    /// Overrule --require-tls, for a network that nobody else can listen to
+    #[arg(long)]
+    allow_plain_http: bool,
     #[command(flatten)]
     service: Service,
 }
@@ -238,6 +247,8 @@ impl Gateway {
             memory,
             tls_certificate,
             tls_key,
+            require_tls,
+            allow_plain_http,
             service,
         } = self;
         let s3_listen = s3_listen.unwrap_or((listen.ip(), listen.port().wrapping_add(1)).into());
@@ -246,6 +257,13 @@ impl Gateway {
             (None, None) => None,
             _ => return Err(usage("--tls-certificate and --tls-key go together")),
         };
+        let is_exposed = [listen, s3_listen].iter().any(|it| !it.ip().to_canonical().is_loopback());
+        if require_tls && !allow_plain_http && is_exposed && tls.is_none() {
+            return Err(usage(
+                "tokens would cross the network in the clear; set tls-certificate and tls-key in \
+                 gateway.toml, or else allow-plain-http = true",
+            ));
+        }
         let memory = memory.map_or(memory::gateways_share()?, |bytes| bytes.0).try_into()?;
         memory::keep_freed_memory(memory)?;
         let (threads, memory) = memory::afford_threads(service.threads(), memory);

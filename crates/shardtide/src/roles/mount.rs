@@ -13,7 +13,7 @@ pub fn require(directory: &Path) -> Result<()> {
     };
     ensure!(
         device(directory)? != device(&directory.join(".."))?,
-        "no disk is mounted on {}, so the node would fill the file system above it",
+        "no disk is mounted on {}, so the node would fill the file system above it; mount one, or turn require-mount off",
         directory.display()
     );
     Ok(())

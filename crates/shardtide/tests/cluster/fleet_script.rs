@@ -106,7 +106,7 @@ fn a_machine_with_only_nodes_gets_neither_the_join_secret_nor_the_ledgers_passwo
     });
 }
 
-fn script(cluster: &Cluster, args: &str) -> Command {
+pub fn script(cluster: &Cluster, args: &str) -> Command {
     let mut script = Command::new(concat!(env!("CARGO_MANIFEST_DIR"), "/../../scripts/fleet"));
     script.args(args.split(' ')).current_dir(cluster.path(""));
     script.env("SHARDTIDE", env!("CARGO_BIN_EXE_shardtide"));

@@ -1,0 +1,99 @@
+//! PostgreSQL's own settings: those that may lose commits, and those that must not matter.
+
+use ledger::testing::Postgres;
+use reqwest::Method;
+
+use crate::harness::{Blob, Cluster, Ran, SMALL, assert_try_later, eventually, psql};
+
+fn set(server: &Postgres, setting: &str, value: &str) {
+    psql(&server.url(), &format!("ALTER SYSTEM SET {setting} = '{value}'"));
+    psql(&server.url(), "SELECT pg_reload_conf()");
+}
+
+fn warns(cluster: &Cluster, words: &str) -> bool {
+    cluster.status().warnings.iter().any(|it| it.contains(words))
+}
+
+fn refuses_only_uploads(server: &Postgres, url: &str, setting: &str, [safe, risky]: [&str; 2]) {
+    set(server, setting, safe);
+    let cluster = Cluster::up(&format!("{SMALL} --ledger {url}"));
+    let blobs = [Blob::random(100_000), Blob::random(100_000)];
+    cluster.put(&blobs[0]);
+    cluster.run("token create ada").ok();
+
+    set(server, setting, risky);
+    eventually("status says why", || warns(&cluster, setting));
+    let ready = |path| cluster.anonymous(Method::GET, path).send().unwrap();
+    eventually("the gateway says why", || ready("/readyz").text().unwrap().contains(setting));
+    assert_try_later(cluster.try_put(&blobs[1]).unwrap());
+    assert!(cluster.try_put(&blobs[0]).unwrap().text().unwrap().contains(setting));
+    assert_eq!(cluster.status().blobs, 1);
+    assert!(ready("/readyz/reads").status().is_success());
+    cluster.read_back(&blobs[..1]);
+    cluster.run("token revoke ada").ok();
+
+    set(server, setting, safe);
+    eventually("status is quiet", || !warns(&cluster, setting));
+    cluster.put(&blobs[1]);
+}
+
+#[test]
+fn no_upload_is_confirmed_without_fsync() {
+    let server = Postgres::start();
+    refuses_only_uploads(&server, &server.url(), "fsync", ["on", "off"]);
+}
+
+#[test]
+fn no_upload_is_confirmed_on_several_servers_without_a_synchronous_standby() {
+    let primary = Postgres::start();
+    let standby = primary.standby();
+    let url = Postgres::url_of(&[primary.dir(), standby.dir()]);
+    refuses_only_uploads(&primary, &url, "synchronous_standby_names", ["*", ""]);
+}
+
+#[test]
+fn an_unsafe_ledger_can_be_rebuilt_and_a_test_can_have_it_confirm_uploads() {
+    let server = Postgres::start();
+    let cluster = Cluster::up(&format!("{SMALL} --ledger {}", server.url()));
+    let blobs = [Blob::random(100_000), Blob::random(100_000)];
+    cluster.put(&blobs[0]);
+    set(&server, "fsync", "off");
+    cluster.run("ledger rebuild --dir cluster").ok();
+    cluster.read_back(&blobs[..1]);
+    assert!(warns(&cluster, "Uploads are refused"));
+
+    cluster.local("down").ok();
+    let mut up = cluster.command("local up --detach --dir cluster");
+    Ran::of(up.env("SHARDTIDE_UNSAFE_LEDGER", "1")).ok();
+    cluster.put(&blobs[1]);
+    assert!(warns(&cluster, "SHARDTIDE_UNSAFE_LEDGER"));
+    cluster.local("down").ok();
+}
+
+#[test]
+fn the_servers_defaults_for_sessions_do_not_matter() {
+    let settings = [
+        "bytea_output=escape",
+        "standard_conforming_strings=off",
+        "backslash_quote=off",
+        "transform_null_equals=on",
+        "array_nulls=off",
+        "quote_all_identifiers=on",
+        "default_transaction_isolation=serializable",
+        "default_transaction_deferrable=on",
+        "synchronous_commit=off",
+        "statement_timeout=1min",
+        "client_encoding=LATIN1",
+        "client_min_messages=debug1",
+        "datestyle=German",
+        "timezone=Asia/Kolkata",
+        "extra_float_digits=-15",
+    ];
+    let server = Postgres::start_with(&settings.map(|it| format!("-c {it}")).join(" "));
+    let cluster = Cluster::up(&format!("{SMALL} --ledger {}", server.url()));
+    let blobs = [Blob::random(100_000), Blob::random(100_000)];
+    cluster.put(&blobs[0]);
+    cluster.run("ledger rebuild --dir cluster").ok();
+    cluster.put(&blobs[1]);
+    cluster.read_back(&blobs);
+}
