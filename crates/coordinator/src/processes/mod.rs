@@ -17,7 +17,7 @@ use protocol::{
 use tokio::time::{Instant, sleep, timeout};
 use tokio_util::sync::CancellationToken;
 
-use self::table::{MOST_PROCESSES, ProcessTable};
+use self::table::{MOST_PROCESSES, ProcessTable, Standbys};
 use crate::{Coordinator, warnings::list};
 
 const DOCUMENT: &str = "processes";
@@ -75,7 +75,7 @@ impl Coordinator {
         self.with_cache(|_| ())?;
         if announce.stopping {
             // It won't be announced again, so it is written to the ledger now.
-            return Ok(self.pool(just_heard(ProcessRole::Gateway, announce), None).await?);
+            return Ok(self.pool(just_heard(ProcessRole::Gateway, announce), Standbys::default()).await?);
         }
         let mut heard = self.processes.heard.lock();
         if heard.len() < MOST_PROCESSES {
@@ -101,28 +101,32 @@ impl Coordinator {
             heard
         };
         let pause = || sleep(2 * self.fleet().settings.heartbeat());
-        // Apart from the rest, or a standby that is away would make this coordinator seem dead.
-        let cascaded = Mutex::new(vec![]);
-        let look_further = async {
-            loop {
-                let found = self.ledger.reader().standbys_of_standbys().await;
-                *cascaded.lock() = found;
+        // Apart from the rest, or a server that is away would make this coordinator seem dead.
+        let (servers, streaming) = (self.ledger.servers(), Mutex::new(vec![]));
+        let ask_servers = async {
+            while servers.len() > 1 {
+                let found = self.ledger.reader().streaming_servers().await;
+                *streaming.lock() = found;
                 pause().await;
             }
         };
         let keep_current = async {
             loop {
-                let cascaded = cascaded.lock().clone();
-                let standbys = self.ledger.reader().standbys(cascaded).await.ok();
+                let standbys = if servers.len() > 1 {
+                    Standbys::among(servers, self.ledger.primary(), &streaming.lock())
+                } else {
+                    let streaming = self.ledger.reader().standbys().await.unwrap_or_default();
+                    Standbys { streaming, ..Standbys::default() }
+                };
                 self.pool(news(false), standbys).await.ok();
                 pause().await;
             }
         };
-        stop.run_until_cancelled(async { tokio::join!(keep_current, look_further) }).await;
-        timeout(GOODBYE_WITHIN, self.pool(news(true), None)).await.ok();
+        stop.run_until_cancelled(async { tokio::join!(keep_current, ask_servers) }).await;
+        timeout(GOODBYE_WITHIN, self.pool(news(true), Standbys::default())).await.ok();
     }
 
-    async fn pool(&self, heard: Heard, standbys: Option<Vec<String>>) -> ledger::Result<()> {
+    async fn pool(&self, heard: Heard, standbys: Standbys) -> ledger::Result<()> {
         let _turn = self.processes.writing.lock().await;
         let report = self.ledger.transact(vec![Prefetch::document(DOCUMENT)], |txn| {
             async move {
@@ -131,7 +135,7 @@ impl Coordinator {
                 for ((role, _), (when, announce)) in heard {
                     table.hear(role, announce, now.saturating_sub(when.elapsed()));
                 }
-                table.hear_standbys(standbys.unwrap_or_default(), now);
+                table.hear_standbys(standbys, now);
                 table.prune(now);
                 txn.set_document(DOCUMENT, &table).await?;
                 // Twice a node's timeout, since a gateway's announcements are sent and recorded
@@ -146,7 +150,7 @@ impl Coordinator {
 }
 
 /// Those that they have announced, and those in their names: `HOST:PORT`, or `NAME at HOST` for a
-/// standby.
+/// standby that isn't in the ledger's URL.
 pub fn hosts(processes: &[ProcessStatus]) -> impl Iterator<Item = &str> {
     let wanted = processes.iter().filter(|process| process.state != ProcessState::Stopped);
     wanted.flat_map(|ProcessStatus { name, hosts, .. }| {

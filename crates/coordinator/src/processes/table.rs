@@ -15,6 +15,34 @@ pub const MOST_PROCESSES: usize = 500;
 #[derive(Default, Serialize, Deserialize)]
 pub struct ProcessTable(BTreeMap<(ProcessRole, String), (Duration, Announce)>);
 
+/// What one coordinator sees of the ledger's servers.
+#[derive(Default)]
+pub struct Standbys {
+    pub streaming: Vec<String>,
+    /// If the ledger's URL has several servers: all but the primary, and the primary.
+    pub listed: Vec<String>,
+    pub primary: Option<String>,
+}
+
+impl Standbys {
+    /// They go by their names in the URL. The primary's own list of them may not tell them apart,
+    /// and changes with a promotion. `streaming` may be from before one.
+    pub fn among(servers: &[String], primary: usize, streaming: &[String]) -> Standbys {
+        let primary = &servers[primary];
+        let others = |all: &[String]| all.iter().filter(|it| *it != primary).cloned().collect();
+        Standbys {
+            streaming: others(streaming),
+            listed: others(servers),
+            primary: Some(primary.clone()),
+        }
+    }
+}
+
+fn standby(name: &str) -> Announce {
+    let name = name.into();
+    Announce { name, run: 0, stopping: false, unready: None, hosts: vec![], can_read: false }
+}
+
 impl ProcessTable {
     pub fn hear(&mut self, role: ProcessRole, announce: Announce, at: Duration) {
         let key = (role, announce.name.clone());
@@ -28,24 +56,26 @@ impl ProcessTable {
         }
     }
 
-    /// A standby can't say that it is stopping, and one that is promoted just vanishes. So a new
-    /// one takes the place of one that is missing.
-    pub fn hear_standbys(&mut self, streaming: Vec<String>, now: Duration) {
+    pub fn hear_standbys(&mut self, standbys: Standbys, now: Duration) {
+        let Standbys { streaming, listed, primary } = standbys;
+        let key = |name: &String| (ProcessRole::Standby, name.clone());
+        // The old primary takes the place of the one that was promoted, and is missing since then.
+        if let Some((at, _)) = primary.and_then(|name| self.0.remove(&key(&name))) {
+            for name in &listed {
+                self.0.entry(key(name)).or_insert_with(|| (at, standby(name)));
+            }
+        }
         for name in &streaming {
-            if !self.0.contains_key(&(ProcessRole::Standby, name.clone())) {
+            // A standby can't say that it is stopping. So a new one takes the place of one that is
+            // missing, unless the URL still has that.
+            if !self.0.contains_key(&key(name)) {
                 self.forget_oldest(|(role, name)| {
-                    *role == ProcessRole::Standby && !streaming.contains(name)
+                    *role == ProcessRole::Standby
+                        && !streaming.contains(name)
+                        && !listed.contains(name)
                 });
             }
-            let announce = Announce {
-                name: name.clone(),
-                run: 0,
-                stopping: false,
-                unready: None,
-                hosts: vec![],
-                can_read: false,
-            };
-            self.hear(ProcessRole::Standby, announce, now);
+            self.hear(ProcessRole::Standby, standby(name), now);
         }
     }
 
@@ -137,12 +167,27 @@ mod tests {
         let mut table = ProcessTable::default();
         let mut at = |now, streaming: [&str; 2]| {
             let names = streaming.into_iter().filter(|name| !name.is_empty()).map(String::from);
-            table.hear_standbys(names.collect(), Duration::from_secs(now));
+            let standbys = Standbys { streaming: names.collect(), ..Standbys::default() };
+            table.hear_standbys(standbys, Duration::from_secs(now));
             states(&mut table, now)
         };
         at(0, ["b", "c"]);
         assert_eq!(at(20, ["c", ""]), [("b".into(), Dead), ("c".into(), Running)]);
         assert_eq!(at(40, ["a", "c"]), [("a".into(), Running), ("c".into(), Running)]);
+    }
+
+    #[test]
+    fn after_a_promotion_the_old_primary_is_the_one_that_is_missing() {
+        let (mut table, servers) = (ProcessTable::default(), ["a", "b", "c"].map(String::from));
+        let mut at = |now, primary, streaming: &[String]| {
+            let standbys = Standbys::among(&servers, primary, streaming);
+            table.hear_standbys(standbys, Duration::from_secs(now));
+            states(&mut table, now)
+        };
+        at(0, 0, &servers[1..]);
+        at(1, 1, &servers[1..]);
+        assert_eq!(at(20, 1, &servers[2..]), [("a".into(), Dead), ("c".into(), Running)]);
+        assert_eq!(at(40, 1, &servers[..1]), [("a".into(), Running), ("c".into(), Dead)]);
     }
 
     #[test]

@@ -124,14 +124,35 @@ fn a_standby_that_stops_streaming_is_shown_dead_with_no_special_privilege() {
 /// As the third ledger of `scripts/fleet` is.
 #[test]
 fn so_is_a_standby_of_a_standby() {
-    let primary = Postgres::start();
+    let primary = Postgres::start_with("-c synchronous_standby_names='*'");
     let second = primary.standby();
     let third = second.standby();
     let url = Postgres::url_of(&[primary.dir(), second.dir(), third.dir()]);
     let cluster = Cluster::up(&format!("{SMALL} --ledger {url}"));
-    await_states(&cluster, &[("walreceiver", Running), ("walreceiver #2", Running)]);
+    let names = [&second, &third].map(|it| it.dir().display().to_string());
+    await_states(&cluster, &[(&names[0], Running), (&names[1], Running)]);
     drop(third);
-    await_states(&cluster, &[("walreceiver", Running), ("walreceiver #2", Dead)]);
+    await_states(&cluster, &[(&names[0], Running), (&names[1], Dead)]);
+}
+
+/// To the primary they all have the same name and address.
+#[test]
+fn after_a_promotion_the_servers_that_are_off_are_named_and_no_others() {
+    let first = Postgres::start_with("-c synchronous_standby_names='*'");
+    let sql = "CREATE ROLE plain LOGIN; GRANT ALL ON SCHEMA public TO plain";
+    psql(&first.url(), &format!("SET synchronous_commit = off; {sql}"));
+    let second = first.standby();
+    let (third, fourth) = (second.standby(), second.standby());
+    let dirs = [&first, &second, &third, &fourth].map(Postgres::dir);
+    let url = Postgres::url_of(&dirs).replace("shardtide@", "plain@");
+    let [a, b, c, d] = dirs.map(|it| it.display().to_string());
+    let cluster = Cluster::up(&format!("{SMALL} --ledger {url}"));
+    await_states(&cluster, &[(&b, Running), (&c, Running), (&d, Running)]);
+
+    drop((first, third));
+    second.promote();
+    await_states(&cluster, &[(&a, Dead), (&c, Dead), (&d, Running)]);
+    assert!(cluster.run("status").ok().contains("1 of 3 standbys"));
 }
 
 #[test]
