@@ -62,7 +62,7 @@ impl Name {
         if let Name::Segment(segment) = self { Some(segment) } else { None }
     }
 
-    fn parse(text: &str) -> Option<Name> {
+    pub fn parse(text: &str) -> Option<Name> {
         let name = match text.split('-').collect::<Vec<_>>()[..] {
             ["identity", side] => Name::Identity(side.parse().ok()?),
             ["checkpoint", side] => Name::Checkpoint(side.parse().ok()?),

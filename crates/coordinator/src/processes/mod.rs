@@ -75,7 +75,9 @@ impl Coordinator {
         self.with_cache(|_| ())?;
         if announce.stopping {
             // It won't be announced again, so it is written to the ledger now.
-            return Ok(self.pool(just_heard(ProcessRole::Gateway, announce), Standbys::default()).await?);
+            return Ok(self
+                .pool(just_heard(ProcessRole::Gateway, announce), Standbys::default())
+                .await?);
         }
         let mut heard = self.processes.heard.lock();
         if heard.len() < MOST_PROCESSES {
