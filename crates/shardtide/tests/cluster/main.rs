@@ -51,6 +51,7 @@ mod repair_traffic;
 mod resuming;
 mod safe_defaults;
 mod security;
+mod stored;
 mod surroundings;
 mod trouble;
 mod watch;

@@ -1,0 +1,97 @@
+"""A local cluster, as its operator and its editors use it."""
+
+import hashlib
+import json
+import os
+import subprocess
+import time
+import urllib.error
+import urllib.request
+
+import boto3
+from botocore.config import Config
+
+SMALLEST_S3_PART = 5 << 20
+
+
+def content(label, size):
+    """The same bytes every time. Long ones repeat, so that they compress."""
+    period = hashlib.shake_256(label.encode()).digest(size if size < 1 << 20 else 64)
+    return (period * (size // max(len(period), 1) + 1))[:size]
+
+
+def joined(pieces):
+    return b"".join(content(*piece) for piece in pieces)
+
+
+def fetch(request):
+    try:
+        with urllib.request.build_opener(urllib.request.ProxyHandler({})).open(request, timeout=120) as answer:
+            return answer.status, answer.read()
+    except urllib.error.HTTPError as refusal:
+        return refusal.code, refusal.read()
+
+
+def wait_until(what, is_so):
+    deadline = time.monotonic() + 120
+    while not is_so():
+        assert time.monotonic() < deadline, f"it never happened: {what}"
+        time.sleep(0.2)
+
+
+class Cluster:
+    def __init__(self, program, home):
+        self.program, self.home = program, home
+
+    def listing(self):
+        return json.loads((self.home / "cluster.json").read_text())
+
+    def run(self, *words, fails=False):
+        env = dict(os.environ)
+        if (self.home / "cluster.json").exists():
+            env["SHARDTIDE_ENDPOINT"] = self.listing()["gateways"][0]
+            env["SHARDTIDE_TOKEN"] = self.listing()["token"]
+        done = subprocess.run([self.program, *map(str, words)], env=env, capture_output=True, text=True, check=False)
+        assert bool(done.returncode) == fails, (words, done.stdout, done.stderr)
+        return done.stderr if fails else done.stdout
+
+    def local(self, *words):
+        return self.run("local", *words, "--dir", self.home)
+
+    def status(self):
+        return json.loads(self.run("status", "--json"))
+
+    def http(self, method, path, body=None, token=None):
+        kind = "application/json" if method == "POST" else "application/octet-stream"
+        headers = {"Authorization": f"Bearer {token or self.listing()['token']}", "Content-Type": kind}
+        return fetch(urllib.request.Request(self.listing()["gateways"][0] + path, body, headers, method=method))
+
+    def ok(self, *request, **more):
+        status, body = self.http(*request, **more)
+        assert status < 300, (request[:2], status, body)
+        return body
+
+    def s3(self, keys=None):
+        own = self.listing()["s3"]
+        return boto3.client(
+            "s3",
+            endpoint_url=own["endpoints"][0],
+            region_name=own["region"],
+            aws_access_key_id=(keys or own)["access_key"],
+            aws_secret_access_key=(keys or own)["secret_key"],
+            config=Config(retries={"total_max_attempts": 1}, proxies={}),
+        )
+
+    def begin_change(self, leaver):
+        self.local("add", 1)
+        self.run("retire", leaver)
+        self.run("epoch", "advance")
+
+    def finish_change(self):
+        def is_settled():
+            status = self.status()
+            has_leavers = any(node["state"] == "retiring" for node in status["nodes"])
+            return not status["changing"] and not has_leavers and status["margin_shards"] == status["tolerate"]
+
+        self.run("repair-rate", "50MB")
+        wait_until("the change has finished", is_settled)
