@@ -20,7 +20,12 @@ use protocol::{
 use telemetry::{Arrival, Origin, RequestContext};
 use tokio::time::{Instant, sleep};
 
-use crate::{Client, Error, PAUSE, Result, lanes::Lane, with_retries};
+use crate::{
+    Client, Error, PAUSE, Result,
+    lanes::Lane,
+    ledger_clock::{LedgerClock, STOOD_STILL_AFTER},
+    with_retries,
+};
 
 /// Less than any client's timeout by default, and more than it takes to save a last stripe.
 pub const CLIENT_WAITS_FOR: Duration = Duration::from_secs(8);
@@ -35,14 +40,20 @@ const TICK: Duration = Duration::from_millis(250);
 /// client's own last one, and can't have followed its retry.
 const HEARD_WITHIN: Duration = Duration::from_secs(1);
 
-/// A longer gap is a pause of the process or its machine.
-const STOOD_STILL_AFTER: Duration = Duration::from_secs(2);
-
 /// What is read for this long after a pause may have lain in a socket all through it.
 const WAKING_TAKES: Duration = Duration::from_secs(3);
 
 /// For each time that an edit begins. The first may be overtaken only because its coordinator lags.
 const LEEWAYS_MS: [u64; 8] = [0, 0, 100, 200, 400, 800, 1600, 3200];
+
+/// A leeway ends this long after a request's last byte at the latest. The ledger's clock may lose the
+/// rest of [`CLIENT_WAITS_FOR`] unnoticed.
+const LEEWAY_ENDS_AFTER: Duration = CLIENT_WAITS_FOR.saturating_sub(Stamp::STALL);
+
+const _: () = {
+    assert!(HEARD_WITHIN.as_millis() <= LEEWAY_ENDS_AFTER.as_millis());
+    assert!(LEEWAYS_MS[LEEWAYS_MS.len() - 1] as u128 == Order::MOST_LEEWAY.as_millis());
+};
 
 /// The ledger's time, as this process has heard it.
 #[derive(Default)]
@@ -52,6 +63,7 @@ pub struct Clock(Mutex<State>);
 struct State {
     /// With when that was the ledger's time.
     heard: Option<(IdempotencyKey, Instant)>,
+    ledger: LedgerClock,
     /// When the process last ran, if anything keeps watch.
     ran: Option<Instant>,
     /// The end of its last pause, and what it had heard before that.
@@ -92,6 +104,12 @@ impl State {
     }
 }
 
+#[derive(Clone, Copy)]
+struct Heard {
+    stamp: Stamp,
+    steady_since: Duration,
+}
+
 impl Clock {
     fn now(&self) -> parking_lot::MutexGuard<'_, State> {
         let mut state = self.0.lock();
@@ -99,17 +117,14 @@ impl Clock {
         state
     }
 
-    fn hear(&self, key: IdempotencyKey, age: Duration) {
-        let mut state = self.now();
-        // A machine's own clock may have stood still with it.
-        let has_leapt = |&(last, at): &(IdempotencyKey, Instant)| {
-            key.issued() > last.issued() + at.elapsed() + STOOD_STILL_AFTER
-        };
-        if let Some((_, at)) = state.heard.filter(has_leapt) {
-            state.wake(at, Instant::now());
+    fn take_in(&self, stamp: Stamp, asked: Instant) -> Heard {
+        let (mut state, now) = (self.now(), Instant::now());
+        let comparison = state.ledger.compare(&stamp, asked..now);
+        if let Some((_, at)) = state.heard.filter(|_| comparison.was_paused) {
+            state.wake(at, now);
         }
-        let now = Instant::now();
-        state.heard = Some((key, now.checked_sub(age).unwrap_or(now)));
+        state.heard = Some((stamp.key, asked.checked_sub(stamp.age).unwrap_or(asked)));
+        Heard { stamp, steady_since: comparison.steady_since }
     }
 
     fn before_pause_in(&self, queued: Range<Instant>) -> Option<Arrival> {
@@ -153,15 +168,19 @@ impl Beginnings {
         again
     }
 
-    fn order(&mut self, clock: &Clock, key: IdempotencyKey) -> Order {
+    fn order(&mut self, clock: &Clock, Heard { stamp, steady_since }: Heard) -> Order {
+        let key = stamp.key;
         let heard = *self.arrival.heard.get_or_insert(key);
         let late = || (!clock.is_client_waiting(self.arrival)).then_some((heard, HEARD_WITHIN));
         let fixed = of_origin(|origin| origin.since).map(|it| (it, Duration::ZERO)).or_else(late);
         self.is_last = fixed.is_some() || self.nth + 1 == LEEWAYS_MS.len();
-        let (since, leeway) = fixed.unwrap_or((key, Duration::from_millis(LEEWAYS_MS[self.nth])));
+        let left = LEEWAY_ENDS_AFTER.saturating_sub(self.arrival.at.elapsed());
+        let leeway = Duration::from_millis(LEEWAYS_MS[self.nth]).min(left);
+        let (since, leeway) = fixed.unwrap_or((key, leeway));
         Order {
             since,
             leeway,
+            steady_since,
             attempt: of_origin(|origin| origin.attempt),
             signed: of_origin(|origin| {
                 Some(Signed { taken: origin.began.elapsed(), ..origin.signed? })
@@ -216,9 +235,14 @@ impl Client {
 
     /// For a command that is no edit, and so is not kept in order. Fails if it may have been held up.
     pub async fn check_not_held_up(&self) -> Result<()> {
-        let now = self.stamp(Lane::Keys, false).await?.map(|stamp| stamp.key.issued());
+        let now = self.stamp(Lane::Keys, false).await?;
+        let is_old = |since: IdempotencyKey| {
+            now.is_some_and(|Heard { stamp, steady_since }| {
+                since.issued() < steady_since
+                    || since.issued() + CLIENT_WAITS_FOR < stamp.key.issued()
+            })
+        };
         let is_held_up = |origin: &Origin| {
-            let is_old = |since: IdempotencyKey| now > Some(since.issued() + CLIENT_WAITS_FOR);
             Some(!self.is_recent(*origin.arrival.lock()) || origin.since.is_some_and(is_old))
         };
         match of_origin(is_held_up) {
@@ -240,25 +264,28 @@ impl Client {
 
     /// The ledger's time, which no edit that has been answered is later than.
     pub async fn exact_stamp(&self, is_for_operator: bool) -> Result<Option<Stamp>> {
-        self.stamp(if is_for_operator { Lane::Revocations } else { Lane::Other }, true).await
+        let lane = if is_for_operator { Lane::Revocations } else { Lane::Other };
+        Ok(self.stamp(lane, true).await?.map(|it| it.stamp))
     }
 
     /// When the current request began, by the cluster's [clocks](crate::skew::Skew::opinions).
     pub async fn dates_of_request(&self) -> Result<[SystemTime; 3]> {
         let stamp = with_retries(|| self.stamp(Lane::Keys, false)).await?;
-        let now = stamp.map_or_else(host::now, |stamp| stamp.date);
+        let now = stamp.map_or_else(host::now, |it| it.stamp.date);
         let taken = of_origin(|origin| Some(origin.began.elapsed())).unwrap_or_default();
         Ok(self.skew.opinions(now, host::now()).map(|now| now.checked_sub(taken).unwrap_or(now)))
     }
 
     /// A coordinator of an earlier version gives none, and takes no [`Order`].
-    async fn stamp(&self, lane: Lane, is_exact: bool) -> Result<Option<Stamp>> {
+    async fn stamp(&self, lane: Lane, is_exact: bool) -> Result<Option<Heard>> {
+        let asked = Instant::now();
         match self.coordinators.call(lane, &GetStamp { is_exact }).await {
             Err(Error::Invalid(_)) => Ok(None),
-            stamp => Ok(Some(stamp?).inspect(|stamp| {
-                self.clock.hear(stamp.key, stamp.age);
+            Err(error) => Err(error),
+            Ok(stamp) => {
                 self.skew.note_coordinator(stamp.date);
-            })),
+                Ok(Some(self.clock.take_in(stamp, asked)))
+            }
         }
     }
 
@@ -270,10 +297,10 @@ impl Client {
     ) -> Result<Idempotent<E>> {
         let stamp = with_retries(|| self.stamp(Lane::Keys, false)).await?;
         let key = match stamp {
-            Some(stamp) => stamp.key,
+            Some(it) => it.stamp.key,
             None => self.call_with_retries(&NewKey {}).await?,
         };
-        Ok(requested(key, edit, stamp.map(|_| beginnings.order(&self.clock, key))))
+        Ok(requested(key, edit, stamp.map(|it| beginnings.order(&self.clock, it))))
     }
 
     /// Has `send` carry out an operator's command, who is told at once if the ledger is away. It begins
@@ -288,12 +315,12 @@ impl Client {
         }
         let mut beginnings = Beginnings::new();
         loop {
-            let stamp = self.exact_stamp(true).await?;
+            let stamp = self.stamp(Lane::Revocations, true).await?;
             let key = match stamp {
-                Some(stamp) => stamp.key,
+                Some(it) => it.stamp.key,
                 None => self.call(&NewKey {}).await?,
             };
-            let order = stamp.map(|_| beginnings.order(&self.clock, key));
+            let order = stamp.map(|it| beginnings.order(&self.clock, it));
             let outcome = send(requested(key, command.clone(), order)).await;
             if !beginnings.go_on(&outcome) {
                 return outcome;
@@ -311,9 +338,16 @@ fn requested<E>(key: IdempotencyKey, edit: E, order: Option<Order>) -> Idempoten
 #[cfg(test)]
 mod tests {
     use super::*;
+    use crate::ledger_clock::tests::stamp;
 
-    fn at(seconds: u64) -> IdempotencyKey {
-        IdempotencyKey::issue(Duration::from_secs(seconds), &Default::default())
+    fn at(seconds: u64) -> Heard {
+        Heard { stamp: stamp(seconds * 1000, 0), steady_since: Duration::ZERO }
+    }
+
+    impl Clock {
+        fn hear(&self, Heard { stamp, .. }: Heard, age: Duration) {
+            self.take_in(Stamp { age, ..stamp }, Instant::now());
+        }
     }
 
     /// The time that an edit gives, and whether it may begin again.
@@ -345,6 +379,14 @@ mod tests {
             leeways.push(beginnings.order(&clock, at(100)).leeway.as_millis());
         }
         assert_eq!(leeways, [0, 0, 100, 200, 400, 800, 1600, 3200]);
+    }
+
+    #[tokio::test(start_paused = true)]
+    async fn no_leeway_outlasts_the_clients_wait() {
+        let clock = Clock::default();
+        let mut beginnings = Beginnings { arrival: clock.now().arrival(), nth: 7, is_last: false };
+        sleep(Duration::from_secs(6)).await;
+        assert_eq!(beginnings.order(&clock, at(100)).leeway, Duration::from_secs(1));
     }
 
     #[tokio::test(start_paused = true)]

@@ -28,19 +28,19 @@ const ISSUES_FOR: Duration = Duration::from_secs(60);
 
 impl Coordinator {
     pub(crate) async fn new_key(self: Arc<Self>, _: NewKey) -> Result<IdempotencyKey, RpcError> {
-        let cache = self.ledger.cache();
-        if cache.age() > ISSUES_FOR && !cache.is_restored() {
-            return Err(RpcError::unavailable("the ledger is unreachable"));
-        }
-        Ok(IdempotencyKey::issue(cache.now(), &cache.view().fleet.history))
+        Ok(self.stamp(GetStamp { is_exact: false }).await?.key)
     }
 
     pub(crate) async fn stamp(self: Arc<Self>, call: GetStamp) -> Result<Stamp, RpcError> {
         if call.is_exact {
             self.current(|_| ()).await?;
         }
-        let age = self.ledger.cache().age();
-        Ok(Stamp { key: self.new_key(NewKey {}).await?, date: host::now(), age })
+        let cache = self.ledger.cache();
+        if cache.age() > ISSUES_FOR && !cache.is_restored() {
+            return Err(RpcError::unavailable("the ledger is unreachable"));
+        }
+        let key = IdempotencyKey::issue(cache.now(), &cache.view().fleet.history);
+        Ok(Stamp { key, date: host::now(), age: cache.age(), resumed: cache.resumed() })
     }
 }
 
@@ -124,6 +124,12 @@ impl Guard {
         let notes = self.subjects.undone.iter().copied().chain(self.call.map(|(note, _)| note));
         let notes = notes.chain(self.alike.iter().map(|it| it.note));
         let notes = notes.chain(self.signed.map(|_| Note::of_rebuild()));
+        let order = self.requester.order;
+        let noted = order.filter(|it| self.key.issued() <= last_in_reach_of(it.steady_since));
+        let noted = noted.into_iter().flat_map(|_| &self.subjects.edited);
+        let read = order.filter(|it| !it.leeway.is_zero());
+        let read = read.into_iter().flat_map(|_| &self.subjects.undone);
+        let notes = notes.chain(noted.chain(read).copied().map(Note::of_stall));
         notes.map(Prefetch::note).chain([Prefetch::answer_to(self.key)]).collect()
     }
 
@@ -201,6 +207,7 @@ impl Guard {
         };
         if is_final(&outcome) {
             self.note_subjects(txn, outcome.is_ok()).await?;
+            self.note_stall(txn).await?;
         }
         if let Some((note, latest)) = self.call {
             let left = self.left(txn, &self.subjects.undone).await?;
@@ -225,6 +232,21 @@ impl Guard {
             let left = if has_succeeded { self.left(txn, subjects).await? } else { Left(None) };
             let last = txn.noted(*note).await?;
             txn.note(*note, &self.as_alike(signed, left).after(last));
+        }
+        Ok(())
+    }
+
+    /// The ledger can't tell how much time its clock has lost, but an edit's sender can.
+    async fn note_stall(&self, txn: &mut Txn) -> Result<()> {
+        let Some(order) = self.requester.order else { return Ok(()) };
+        let stall = order.steady_since.min(txn.now());
+        if txn.now() > last_in_reach_of(stall) {
+            return Ok(());
+        }
+        for note in self.subjects.edited.iter().copied().map(Note::of_stall) {
+            if txn.noted::<Duration>(note).await? < Some(stall) {
+                txn.note(note, &stall);
+            }
         }
         Ok(())
     }
@@ -274,7 +296,7 @@ impl Guard {
             return Ok(false);
         };
         for &note in &self.subjects.undone {
-            if txn.was_noted_after(note, since.issued().saturating_add(leeway)).await? {
+            if has_been_edited(txn, note, since.issued(), leeway).await? {
                 return Ok(true);
             }
         }
@@ -286,6 +308,25 @@ impl Guard {
         let excused = if self.may_take_hours { worked_for } else { Duration::ZERO };
         Ok(txn.had_forgotten(since, excused))
     }
+}
+
+/// The last time that a leeway from before a stall can reach.
+fn last_in_reach_of(stall: Duration) -> Duration {
+    stall.saturating_add(Order::MOST_LEEWAY)
+}
+
+/// A leeway is meant as real time, so it holds only where the ledger's clock has been seen to run.
+async fn has_been_edited(
+    txn: &mut Txn,
+    subject: Note,
+    since: Duration,
+    leeway: Duration,
+) -> Result<bool> {
+    if !txn.was_noted_after(subject, since).await? {
+        return Ok(false);
+    }
+    Ok(txn.was_noted_after(subject, since + leeway.min(Order::MOST_LEEWAY)).await?
+        || txn.noted::<Duration>(Note::of_stall(subject)).await? >= Some(since))
 }
 
 async fn has_edit_by_another(

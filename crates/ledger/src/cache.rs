@@ -3,7 +3,8 @@
 use std::time::Duration;
 
 use protocol::{
-    CommitNumber, Cursor, Extent, LiveSetPage, PageSize, StripeSet, Volume, to_coordinator::View,
+    CommitNumber, Cursor, Extent, LiveSetPage, PageSize, StripeSet, Volume, catalog::Stamp,
+    to_coordinator::View,
 };
 use tokio::time::Instant;
 
@@ -20,6 +21,7 @@ pub struct LedgerCache {
     commits: Commits,
     live_sets: LiveSets,
     updated: Instant,
+    resumed: Duration,
 }
 
 /// What one transaction found and did.
@@ -43,12 +45,16 @@ impl LedgerCache {
             commits: Commits::default(),
             live_sets: LiveSets::default(),
             updated: Instant::now(),
+            resumed: Duration::ZERO,
         }
     }
 
     pub(crate) fn apply(&mut self, update: Update) {
         let Update { head, view, commits, backlog, mut leases, ended } = update;
         let updated = Instant::now().min(ended + SLOW_COMMIT);
+        if self.age() >= Stamp::STALL || head.now >= self.head.now + Stamp::STALL {
+            self.resumed = head.now;
+        }
         (self.head, self.view, self.updated) = (head, view, updated);
         self.commits = commits;
         self.live_sets.merge(backlog);
@@ -87,6 +93,11 @@ impl LedgerCache {
     /// How long ago that transaction was.
     pub fn age(&self) -> Duration {
         self.updated.elapsed()
+    }
+
+    /// The ledger's time after the last stall that this coordinator has seen, or may have missed.
+    pub fn resumed(&self) -> Duration {
+        self.resumed
     }
 
     pub fn is_restored(&self) -> bool {

@@ -15,6 +15,8 @@ on_both_databases!(
     a_late_copy_of_a_command_undoes_no_later_one,
     a_late_copy_of_a_revocation_spares_the_next_token_of_that_name,
     a_call_that_was_held_up_passes_no_later_edit_even_one_that_changed_nothing,
+    no_leeway_reaches_across_a_stall,
+    a_stamp_says_when_the_ledger_resumed,
     a_parts_retry_takes_the_place_of_a_copy_that_may_be_lost,
     a_signature_is_as_old_as_its_gateway_says_whatever_the_coordinators_clock,
     a_try_is_late_by_the_clusters_date_and_not_by_one_coordinators,
@@ -103,6 +105,36 @@ async fn a_call_that_was_held_up_passes_no_later_edit_even_one_that_changed_noth
     a.ask(&begin(&a, drop_own).await).await.unwrap();
     assert_eq!(b.ask(&late_hold).await.unwrap_err(), CatalogError::Overtaken);
     assert!(a.ask(&GetReferences(BLOB)).await.unwrap().holds.is_empty());
+}
+
+async fn no_leeway_reaches_across_a_stall(db: &Scratch) {
+    let [a, b] = cluster(db, NEVER).await;
+    let with = |Idempotent(key, edit, _), order| {
+        Idempotent(key, edit, Some(Requester { token: None, order: Some(order) }))
+    };
+    let set = async || begin(&a, SetRepairRate { bytes_per_second: Some(1) }).await;
+    let (held_up, after_stall) = (set().await, set().await);
+    b.ask(&after_stall).await.unwrap();
+    // Another edit, whose gateway has seen no stall, doesn't cover that one up.
+    let (later, unaware) = (set().await, set().await);
+    let order = Order { steady_since: std::time::Duration::ZERO, ..Order::since(unaware.0) };
+    b.ask(&with(unaware, order)).await.unwrap();
+
+    let lenient = |it: Idempotent<_>| {
+        let order = Order { leeway: Order::MOST_LEEWAY, ..Order::since(it.0) };
+        with(it, order)
+    };
+    assert_eq!(a.ask(&lenient(held_up)).await, Err(CatalogError::Overtaken));
+    assert_eq!(a.ask(&lenient(later)).await, Ok(()));
+}
+
+async fn a_stamp_says_when_the_ledger_resumed(db: &Scratch) {
+    let desk = Desk::open(db, NEVER).await;
+    let before = desk.ask(&GetStamp { is_exact: true }).await.key.issued();
+    desk.pause().await;
+    tokio::time::sleep(Stamp::STALL).await;
+    let after = Desk::open(db, NEVER).await.ask(&GetStamp { is_exact: true }).await;
+    assert!(before < after.resumed && after.resumed <= after.key.issued());
 }
 
 async fn a_parts_retry_takes_the_place_of_a_copy_that_may_be_lost(db: &Scratch) {

@@ -38,6 +38,13 @@ pub struct Stamp {
     /// How long ago the coordinator read that time. It may have been cut off from the ledger since.
     #[serde(default)]
     pub age: Duration,
+    /// The ledger's time after the last stall that the coordinator has seen, or may have missed.
+    pub resumed: Duration,
+}
+
+impl Stamp {
+    /// A ledger whose clock has lost this much, or has not moved for this long, has stalled.
+    pub const STALL: Duration = Duration::from_secs(1);
 }
 
 /// The ledger's time, for a client to send with its next edit.
@@ -65,6 +72,9 @@ pub struct Order {
     pub since: IdempotencyKey,
     /// Edits up to this much later may be passed, so that no writer of a busy name starves.
     pub leeway: Duration,
+    /// Since this time of the ledger's, its clock has kept within [`Stamp::STALL`] of the sender's.
+    /// Over a longer span it may have lost any amount, so no leeway from then or before passes this edit.
+    pub steady_since: Duration,
     pub attempt: Option<Attempt>,
     #[serde(default)]
     pub signed: Option<Signed>,
@@ -91,10 +101,14 @@ pub struct Signed {
 }
 
 impl Order {
+    pub const MOST_LEEWAY: Duration = Duration::from_millis(3200);
+
+    /// For a key that has just been issued.
     pub fn since(since: IdempotencyKey) -> Order {
         Order {
             since,
             leeway: Duration::ZERO,
+            steady_since: since.issued(),
             attempt: None,
             signed: None,
             worked_for: Duration::ZERO,
@@ -136,6 +150,11 @@ impl Note {
     /// When a rebuild ended, by the ledger's clock. It has forgotten all other notes.
     pub fn of_rebuild() -> Note {
         Note::of("rebuild", &[])
+    }
+
+    /// The latest [`Order::steady_since`] of a subject's edits, if a leeway may reach across that.
+    pub fn of_stall(subject: Note) -> Note {
+        Note::of("stall", &[&subject.0])
     }
 
     /// The last value of a name that has been deleted.

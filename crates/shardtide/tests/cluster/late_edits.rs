@@ -116,6 +116,18 @@ fn a_gateway_that_was_paused_is_ready_only_once_it_takes_new_edits_for_new() {
     shell(&cluster, &format!("python3 -B '{tests}/after_a_pause.py' {pid}"));
 }
 
+#[test]
+fn no_deletion_that_has_waited_through_a_stall_of_the_ledger_follows_a_later_master() {
+    let cluster = Cluster::up(&format!("{SMALL} --gateways 3"));
+    let (tests, pid) =
+        (concat!(env!("CARGO_MANIFEST_DIR"), "/tests/s3"), cluster.process("gateway-0").pid);
+    let ledger = cluster.path("cluster/ledger/ledger.db");
+    shell(
+        &cluster,
+        &format!("python3 -B '{tests}/stalled_ledger.py' '{}' {pid}", ledger.display()),
+    );
+}
+
 /// They are fewer than the times that each may begin, and one wins each round.
 #[test]
 fn operators_requests_that_overtake_each_other_begin_again() {
