@@ -34,3 +34,28 @@ The second must be carried out. The first may be: its call was never answered, s
 - *Tell machines apart by their address or `User-Agent`.* Behind a balancer, or in a render farm, they are all one.
 
 [detour-3](bugs/detour-3.md#what-no-server-can-tell) has the other runs that no server can tell apart.
+
+## When the ledger's clock stands still
+
+That clock gains a second at most from one transaction to the next, so that an outage kills no node and ends no grace or lease. It puts edits in order, but it can't say how far apart they were.
+Two things asked it that ([stall-1](bugs/stall-1.md)): the leeway, by which an edit may pass those of the next moments, and a gateway's search for a pause of its machine.
+
+| design | why not |
+| --- | --- |
+| a step that is longer than every leeway | liveness, graces and leases rest on the step. And a stall may move the clock by nothing: a paused machine's clock may stand still, and a standby's may be behind |
+| a second clock in the ledger, with no limit on its step | it has the same blind spots, takes a migration, and any step of the server's clock would pass for a pause of every gateway |
+| the coordinator notes each stall, and no leeway reaches across one | a coordinator that is paused with its clock, and with SQLite, sees none |
+| no leeway | a far writer of a busy key starves ([clients-1](bugs/clients-1.md)), and a slow upload is overtaken by its own client's last edit |
+| every stall counts as a pause of every gateway | each slow commit would take all of them out of their balancer for 3 s |
+
+None of those was built. **The later edit brings the evidence,** since its gateway ran all the while. It says since when it has seen the ledger's clock stay within a second of its own ([`LedgerClock`](../crates/client/src/ledger_clock.rs)).
+The ledger notes that time for each subject, and a leeway that begins no later doesn't pass the edit. So an edit that is passed had its last byte within the leeway and one second, in real time, of the other's stamp.
+A leeway is also cut to end 7 s after its request's last byte, which with that second makes the 8 s for which a client waits. The size of the ledger's step appears nowhere in this.
+
+Only an edit within the longest leeway of such a time needs the note, so a ledger that runs steadily writes none for gateways.
+
+A gateway whose clocks stood still knew its pause by a leap of the ledger's time. A stamp now says when its coordinator last saw a stall. If that is since the gateway's last stamp, or the stall still lasts, a leap of the coordinator's date counts too, in either direction.
+At other times it doesn't, or coordinators whose dates differ would keep a gateway paused.
+
+**What is left.** If one machine has the gateway and its coordinator, is paused with all its clocks, and the ledger makes no transaction meanwhile, nothing that the gateway asks knows of the pause. A request that lay in its socket is then like one that was held up before it reached the machine.
+The nodes know, but an edit would have to wait for their dates before it begins.

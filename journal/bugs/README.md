@@ -81,6 +81,8 @@ IDs in one row are the same bug. Those like `store-2` come from the reviews of t
 | [tries-7](tries-7.md) | fixed | One coordinator's wrong clock had plain S3 requests refused | `a_try_is_late_by_the_clusters_date_and_not_by_one_coordinators` | a field |
 | [fourth-1](fourth-1.md) to 4 | fixed | Four more ways in which MinIO's tries were misjudged | `a_try_that_is_slow_to_come_follows_no_other_tokens_edit_of_its_date` | a field |
 | [fourth-6](fourth-6.md) | fixed | rclone took a lost object for the folder of its name | `a_reader_can_copy_out_all_the_rest_of_a_bucket_that_has_a_lost_object` | that folder gets 503 |
+| [stall-1](stall-1.md) | fixed | After a stall of the ledger, a delete removed a master that came 9 s later | `no_deletion_that_has_waited_through_a_stall_of_the_ledger_follows_a_later_master` | one more row for an edit just after a stall |
+| [sixth-6](sixth-6.md) | fixed | 2 s of lost packets failed `/readyz` on every gateway | `a_slow_answer_is_no_pause_and_hides_none` | |
 | [fourth-7](fourth-7.md) | fixed | After a gateway's pause a fresh edit got a needless 503 | `a_gateway_that_was_paused_is_ready_only_once_it_takes_new_edits_for_new` | for 3 s it still may, and `/readyz` fails |
 | [late-2](late-1.md) to 4 | fixed | Two more ways for a first try to undo a master, and a swapped card in a device | `an_old_try_is_late_whichever_like_retry_has_been_noted` | late-1 is wider |
 | [editor-5](editor-5.md) | fixed | A connection that was queued through two pauses passed for newer than the first | `one_that_is_queued_through_two_pauses_is_no_newer_than_the_first` | its first edit gets 503 |

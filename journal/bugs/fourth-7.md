@@ -16,4 +16,4 @@ An empty socket shows even less, since a proxy may keep a request in its queue, 
 
 **Cost.** A gateway is out of its balancer's pool for 3 s more. An edit that is sent to it all the same still gets 503 then, if it would undo one of the pause, as [guarantees.md](../../docs/guarantees.md#requests-that-are-held-up) says.
 That is the price of the fix of [clients-1](clients-1.md).
-A loss of packets for 2 to 3 s between a coordinator and its gateways can pass for a pause, so that all of them fail `/readyz` at once ([the script](../../repros/late/a-short-loss-of-packets-passes-for-a-pause-and-fails-readyz.py) shows it by chance).
+A short loss of packets could pass for a pause too ([sixth-6](sixth-6.md)).
