@@ -39,6 +39,7 @@ IDs in one row are the same bug. Those like `store-2` come from the reviews of t
 | [seventh-2](seventh-2.md) | open | After a rebuild with no backup, a file undoes `repair-rate auto` | `no_file_undoes_a_command_to_lift_the_limit_after_a_rebuild_with_no_backup` | |
 | [recovery-2d](recovery-2d.md) | open in part | A rebuild within f is refused if the ledger was lost just after a switch that added a volume, or twice before a node's first memo. Fixed for a finish and for a rebuild | `the_first_holders_of_a_new_volume_are_not_missing_before_they_have_heard_of_it` | none |
 | | | **Fixed: lost or denied data** | | |
+| [s3-clients](s3-clients.md) | fixed | Sound S3 requests were refused, so s3fs's `cp -p` emptied a master and `mc mirror -a` copied nothing | `s3fs_keeps_a_tree` | – |
 | [manual-5](manual-5.md) | fixed | A rebuild gave a blob a rotten copy, and let the sound one expire | `of_two_copies_a_blob_gets_one_that_can_be_read` | a rebuild reads duplicated content |
 | [seventh-1](seventh-1.md) | fixed | A rebuild said that a node stays, and retired it | `but_it_does_not_say_so_once_the_ledger_has_that_guess` | one more field of progress |
 | [keeper-2](keeper-2.md) | fixed | A passing read fault in a rebuild's scan gave a blob its rotten copy | `but_it_does_if_only_the_manifest_of_that_copy_can_be_read` | a few stripes are read back |

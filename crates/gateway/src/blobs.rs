@@ -10,6 +10,7 @@ use axum::{
 };
 use futures::StreamExt;
 use protocol::{Certificate, ContentId, report::Saved};
+use s3::range::{self, Wanted};
 use tokio::time::timeout;
 use utoipa::ToSchema;
 
@@ -19,7 +20,6 @@ use crate::{
     conditions,
     json::Json,
     problem::Problem,
-    range::{self, Wanted},
 };
 
 /// An upload that sends nothing for this long is abandoned.
@@ -148,7 +148,7 @@ pub async fn get(
     let (status, range) = match asked.map_or(Wanted::Whole, |asked| range::parse(asked, size)) {
         Wanted::Whole => (StatusCode::OK, 0..size),
         Wanted::Part(range) => (StatusCode::PARTIAL_CONTENT, range),
-        Wanted::Unsatisfiable => {
+        Wanted::Unsatisfiable | Wanted::Malformed => {
             let why = format!("the range is malformed, or lies outside the blob's {size} bytes");
             let problem = Problem::new(StatusCode::RANGE_NOT_SATISFIABLE, why);
             return Ok(

@@ -41,11 +41,12 @@ pub async fn refuse_unsupported(request: Request, next: Next) -> Response {
 /// Whether a condition lists this ETag, or `None` if the request has no such condition. A blob has
 /// no date, so HTTP says to ignore those on dates.
 pub fn lists(headers: &HeaderMap, name: &str, etag: &str) -> Option<bool> {
-    let lists = headers.get_all(name).iter().map(|list| list.to_str().unwrap_or_default());
-    let mut tags = lists.flat_map(|list| list.split(',')).map(str::trim);
+    let lists = headers.get_all(name).iter().map(|list| String::from_utf8_lossy(list.as_bytes()));
+    let list = Vec::from_iter(lists).join(",");
     let is_ours = |tag: &str| match name {
         "if-none-match" => tag == "*" || tag.trim_start_matches("W/") == etag,
+        "if-range" => tag == etag,
         _ => tag == "*" || tag == etag,
     };
-    headers.contains_key(name).then(|| tags.any(is_ours))
+    headers.contains_key(name).then(|| s3::entity_tags(&list).any(is_ours))
 }

@@ -17,7 +17,6 @@ mod openapi;
 mod origin;
 mod probes;
 mod problem;
-mod range;
 mod requests;
 mod resumable;
 mod revocation;

@@ -16,7 +16,7 @@ use wire::Ticket;
 use crate::{
     body::HeldBody,
     detour::Verified,
-    operations::{self, ONLY, Operation},
+    operations::{self, ONLY, Operation, in_any_place},
     terms::{Error, Result, fail, header, parameters},
 };
 
@@ -73,8 +73,10 @@ impl S3Access for Keys {
         if role < operation.role {
             fail!(AccessDenied, "the key of the token {name} lacks the role that {asked} takes");
         }
-        let as_sent = earlier.as_ref().map_or(request.uri(), |it| &it.uri);
-        require_supported(&operation, request.headers(), as_sent)?;
+        match &earlier {
+            Some(as_sent) => require_supported(&operation, &as_sent.headers, &as_sent.uri)?,
+            None => require_supported(&operation, request.headers(), request.uri())?,
+        }
         let carries_object = matches!(asked, "PutObject" | "UploadPart");
         let body = request.extensions_mut().get::<HeldBody>().expect("`front` holds every body");
         match carries_object {
@@ -99,15 +101,18 @@ fn require_supported(operation: &Operation, headers: &HeaderMap, uri: &Uri) -> R
     let parameters = parameters(uri).map(|(name, v)| (format!("?{name}"), v.as_bytes().to_vec()));
     for (word, value) in headers.chain(parameters) {
         if !operation.knows(&word) {
+            if operation.ignores(&word) {
+                continue;
+            }
             fail!(NotImplemented, "{word} is not supported here");
         }
         if word.starts_with("x-amz-meta-") && has_empty_encoded_word(&value) {
             fail!(InvalidArgument, "{word} is not encoded as RFC 2047 says");
         }
-        if let Some((_, only)) = ONLY.iter().find(|(setting, _)| *setting == word)
+        if let Some((_, only)) = ONLY.iter().find(|(setting, _)| *setting == in_any_place(&word))
             && !only.iter().any(|allowed| allowed.as_bytes() == value)
         {
-            fail!(NotImplemented, "{word} can only be {}", only[0]);
+            fail!(NotImplemented, "{word} can only be {:?}", only[0]);
         }
     }
     Ok(())

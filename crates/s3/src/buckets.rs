@@ -6,6 +6,7 @@ use s3s::{S3Request, S3Response, dto::*};
 use crate::{
     Archive, REGION,
     terms::{Reply, fail, owner},
+    xml,
 };
 
 impl Archive {
@@ -80,7 +81,7 @@ impl Archive {
             creation_date: Some(bucket.created.into()),
             bucket_region: Some(REGION.into()),
         });
-        let (buckets, prefix) = (Some(buckets.collect()), input.prefix);
+        let (buckets, prefix) = (Some(buckets.collect()), input.prefix.and_then(xml::repeated));
         Ok(S3Response::new(ListBucketsOutput {
             buckets,
             continuation_token,

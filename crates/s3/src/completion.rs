@@ -42,7 +42,7 @@ impl Archive {
             let mut output = CompleteMultipartUploadOutput {
                 location,
                 bucket: Some(bucket),
-                key: terms::repeated(key),
+                key: crate::xml::repeated(key),
                 e_tag: etag(&object.etag),
                 checksum_type: object.checksum.as_ref().map(|c| checksum::kind(c.parts.is_some())),
                 ..Default::default()

@@ -4,7 +4,12 @@
 use std::time::{Duration, SystemTime};
 
 use axum::http::HeaderMap;
-use time::{PrimitiveDateTime, macros::format_description};
+use s3s::dto::{Timestamp, TimestampFormat};
+use time::{
+    OffsetDateTime, PrimitiveDateTime,
+    format_description::{BorrowedFormatItem, well_known::Rfc2822},
+    macros::format_description,
+};
 
 use crate::{
     Archive,
@@ -13,6 +18,9 @@ use crate::{
 
 /// Bytes a second.
 const SLOWEST_LINE: u64 = 50_000;
+
+const IN_SIGNATURE: &[BorrowedFormatItem] =
+    format_description!("[year][month][day]T[hour][minute][second]Z");
 
 impl Archive {
     /// When this request began. A proxy may have gathered its body before any server saw it, so its
@@ -29,14 +37,25 @@ impl Archive {
 
 /// By the client's clock. A presigned URL has none, since it is used long after it was signed.
 pub fn signed_at(headers: &HeaderMap) -> Option<SystemTime> {
-    parse(header(headers, "x-amz-date")?)
+    let is_signed = header(headers, "authorization").is_some_and(|it| it.starts_with("AWS4-"));
+    let date = header(headers, "x-amz-date").or(header(headers, "date").filter(|_| is_signed))?;
+    parse(date).filter(|&date| date >= SystemTime::UNIX_EPOCH)
 }
 
-/// A signature's date.
+/// Takes the three forms of RFC 9110, and those of e-mail and ISO 8601, which S3's clients send too.
 pub fn parse(date: &str) -> Option<SystemTime> {
-    let format = format_description!("[year][month][day]T[hour][minute][second]Z");
-    let date = PrimitiveDateTime::parse(date, format).ok()?;
-    Some(date.assume_utc().into()).filter(|&date| date >= SystemTime::UNIX_EPOCH)
+    let in_format = |format| Timestamp::parse(format, date).ok().map(OffsetDateTime::from);
+    let found = (PrimitiveDateTime::parse(date, IN_SIGNATURE).ok().map(|it| it.assume_utc()))
+        .or_else(|| in_format(TimestampFormat::HttpDate))
+        .or_else(|| in_format(TimestampFormat::DateTime))
+        .or_else(|| OffsetDateTime::parse(&date.replace(" UTC", " GMT"), &Rfc2822).ok());
+    found.map(SystemTime::from).or_else(|| httpdate::parse_http_date(date).ok())
+}
+
+/// As a signature has it, if that has digits enough.
+pub fn in_signature(date: SystemTime) -> Option<String> {
+    let seconds = date.duration_since(SystemTime::UNIX_EPOCH).ok()?.as_secs().try_into().ok()?;
+    OffsetDateTime::from_unix_timestamp(seconds).ok()?.format(IN_SIGNATURE).ok()
 }
 
 /// The middle one of the two servers' and the client's, or the third if the client gives none.

@@ -1,5 +1,6 @@
 //! Sound requests that `s3s` would refuse: it takes only a date for `Expires`, only ASCII in the
-//! other stored headers and in their `response-` overrides, and no reference to an emoji in XML.
+//! other stored headers and in their `response-` overrides, no reference to an emoji in XML, and
+//! only the commonest form of a range or a condition.
 //!
 //! All of those are signed, so they can't be mended beforehand. Such a request passes `s3s` twice:
 //! as it came, for its signature, and then mended and unsigned, to be parsed and carried out.
@@ -10,10 +11,36 @@ use axum::{
 };
 use futures::stream;
 use s3s::{
-    S3Request, S3Response, S3Result, TrailingHeaders, route::S3Route, s3_error, service::S3Service,
+    S3Request, S3Response, S3Result, TrailingHeaders,
+    dto::{ETagCondition, Range, Timestamp, TimestampFormat},
+    route::S3Route,
+    s3_error,
+    service::S3Service,
 };
 
-use crate::terms::{STORED, parameters};
+use crate::{
+    head::set_query,
+    terms::{STORED, parameters},
+    xml::is_legal,
+};
+
+type Parses = fn(&str) -> bool;
+
+const IS_TAG: Parses = |it| it.parse::<ETagCondition>().is_ok();
+const IS_DATE: Parses = |it| Timestamp::parse(TimestampFormat::HttpDate, it).is_ok();
+
+/// Headers that the operations parse themselves, with what `s3s` demands of each.
+const SELECTORS: [(&str, Parses); 9] = [
+    ("range", |it| Range::parse(it).is_ok()),
+    ("if-match", IS_TAG),
+    ("if-none-match", IS_TAG),
+    ("if-modified-since", IS_DATE),
+    ("if-unmodified-since", IS_DATE),
+    ("x-amz-copy-source-if-match", IS_TAG),
+    ("x-amz-copy-source-if-none-match", IS_TAG),
+    ("x-amz-copy-source-if-modified-since", IS_DATE),
+    ("x-amz-copy-source-if-unmodified-since", IS_DATE),
+];
 
 /// Has the service for the second pass.
 pub struct Detour(pub S3Service);
@@ -23,7 +50,7 @@ pub struct Detour(pub S3Service);
 pub struct Verified {
     pub access_key: String,
     pub uri: Uri,
-    headers: HeaderMap,
+    pub headers: HeaderMap,
     trailers: Option<TrailingHeaders>,
 }
 
@@ -44,11 +71,14 @@ impl S3Route for Detour {
         headers: &HeaderMap,
         _: &mut Extensions,
     ) -> bool {
-        let is_odd = |name| headers.get(name).is_some_and(|value| value.to_str().is_err());
+        let is_odd = |(name, parses): (&str, Parses)| {
+            headers.get(name).is_some_and(|value| !value.to_str().is_ok_and(parses))
+        };
         deletes_a_batch(method, uri)
             || headers.contains_key("expires")
             || parameters(uri).any(|(name, _)| is_override(&name))
-            || STORED.into_iter().any(is_odd)
+            || STORED.into_iter().any(|name| is_odd((name, |_| true)))
+            || SELECTORS.into_iter().any(is_odd)
     }
 
     async fn call(&self, signed: S3Request<s3s::Body>) -> S3Result<S3Response<s3s::Body>> {
@@ -63,6 +93,7 @@ impl S3Route for Detour {
         });
         STORED
             .into_iter()
+            .chain(SELECTORS.map(|(name, _)| name))
             .chain([AUTHORIZATION.as_str()])
             .for_each(|name| _ = headers.remove(name));
 
@@ -92,28 +123,28 @@ fn is_override(parameter: &str) -> bool {
     parameter.strip_prefix("response-").is_some_and(|name| STORED.contains(&name))
 }
 
-fn mended(uri: Uri) -> Uri {
+fn mended(mut uri: Uri) -> Uri {
     let is_hidden = |pair: &str| {
         let mut parsed = form_urlencoded::parse(pair.as_bytes());
         parsed
             .any(|(name, _)| name == "Signature" || name == "X-Amz-Signature" || is_override(&name))
     };
     let rest = uri.query().unwrap_or_default().split('&').filter(|pair| !is_hidden(pair));
-    let target = format!("{}?{}", uri.path(), Vec::from_iter(rest).join("&"));
-    let mut parts = uri.into_parts();
-    parts.path_and_query = Some(target.try_into().expect("it is made of a URI's pieces"));
-    parts.try_into().expect("only its query has changed")
+    let query = Vec::from_iter(rest).join("&");
+    set_query(&mut uri, &query);
+    uri
 }
 
-/// Replaces each reference to a character beyond U+FFFF with that character. Blanks at the end keep
-/// the length.
+/// Replaces each reference to a character beyond U+FFFF, or to one that XML forbids and a listing
+/// may refer to, with that character. Blanks at the end keep the length.
 fn spell_out(xml: &[u8]) -> Vec<u8> {
+    let is_refused = |&it: &char| it > '\u{ffff}' || !is_legal(it);
     let referred = |piece: &[u8]| {
         let end = piece.iter().position(|&byte| byte == b';')?;
         let number = str::from_utf8(piece[..end].strip_prefix(b"#")?).ok()?;
         let number =
             number.strip_prefix('x').map_or(number.parse(), |it| u32::from_str_radix(it, 16));
-        Some((char::from_u32(number.ok()?).filter(|&it| it > '\u{ffff}')?, end + 1))
+        Some((char::from_u32(number.ok()?).filter(is_refused)?, end + 1))
     };
     let mut pieces = xml.split(|&byte| byte == b'&');
     let mut mended = pieces.next().unwrap_or_default().to_vec();
@@ -130,10 +161,10 @@ mod tests {
     use super::*;
 
     #[test]
-    fn only_references_beyond_the_first_plane_are_spelled_out() {
-        let kept = "&amp;#127916; &#60; &#xFFFF; &#x110000; &#; &#127916 &";
-        let xml = format!("&#127916;&#x1F3AC; {kept}");
+    fn only_references_that_would_be_refused_are_spelled_out() {
+        let kept = "&amp;#127916; &#60; &#xFFFD; &#x110000; &#; &#127916 &";
+        let xml = format!("&#127916;&#x1F3AC;&#1; {kept}");
         let mended = String::from_utf8(spell_out(xml.as_bytes())).unwrap();
-        assert_eq!((mended.trim_end(), mended.len()), (&*format!("🎬🎬 {kept}"), xml.len()));
+        assert_eq!((mended.trim_end(), mended.len()), (&*format!("🎬🎬\u{1} {kept}"), xml.len()));
     }
 }

@@ -19,8 +19,8 @@ use telemetry::RequestContext;
 use tokio::{sync::oneshot, time::timeout};
 
 use crate::{
-    front::escape_returns_in,
     terms::{Reply, set},
+    xml::with_references,
 };
 
 /// Of moving bytes. Every other wait is short, and ends in a real status.
@@ -77,7 +77,7 @@ where
     let work = async move {
         let (output, mut xml) = (operation.await?.output, vec![]);
         match document(output).serialize(&mut Serializer::new(&mut xml)) {
-            Ok(()) => Ok(escape_returns_in(xml.into())),
+            Ok(()) => Ok(with_references(xml.into())),
             Err(_) => Err(s3_error!(InternalError, "the answer could not be put into XML")),
         }
     };

@@ -8,7 +8,6 @@ use axum::{
     http::{Method, StatusCode, header as name},
     response::{IntoResponse, Response},
 };
-use bytes::Bytes;
 use client::Client;
 use futures::{FutureExt, TryStreamExt};
 use s3s::{S3Error, s3_error, service::S3Service};
@@ -16,9 +15,13 @@ use telemetry::RequestContext;
 
 use crate::{
     Domains,
+    access::Keys,
     body::HeldBody,
-    charge_answer, chunks, early, head, no_body, signing,
+    charge_answer, chunks, early, head, no_body,
+    restate::restate,
+    signing,
     terms::{CONTENT_ID, Error, header, parameters, set},
+    xml::{spell_out_illegal, with_references},
 };
 
 #[derive(Clone)]
@@ -26,6 +29,7 @@ pub struct Front {
     pub service: S3Service,
     pub domains: Domains,
     pub client: Arc<Client>,
+    pub keys: Keys,
 }
 
 pub async fn serve(State(front): State<Front>, request: Request) -> Response {
@@ -78,7 +82,7 @@ async fn finish(outcome: Result<Response, S3Error>, is_read: bool) -> Response {
     }
     // A cache may keep a 404 or a listing unless it is told not to.
     set(response.headers_mut(), "cache-control", "no-store");
-    escape_returns(with_request_id(response).await).await
+    escape(complete_error(response).await).await
 }
 
 /// The answer that S3 gives for one of our errors.
@@ -90,34 +94,25 @@ fn answer_of(error: S3Error) -> Response {
     error.to_http_response().expect("an error is plain XML").map(Body::new)
 }
 
-/// `s3s` writes a key's carriage return as it is, and an XML parser reads that as a line feed.
-pub fn escape_returns_in(xml: Bytes) -> Bytes {
-    match xml.contains(&b'\r') {
-        true => Vec::from_iter(xml.split(|&byte| byte == b'\r')).join(&b"&#13;"[..]).into(),
-        false => xml,
-    }
-}
-
 /// For any answer but an object's own bytes.
-async fn escape_returns(response: Response) -> Response {
+async fn escape(response: Response) -> Response {
     let (head, body) = response.into_parts();
     let body = match body.size_hint().exact() {
         Some(_) => {
-            escape_returns_in(axum::body::to_bytes(body, usize::MAX).await.unwrap_or_default())
-                .into()
+            with_references(axum::body::to_bytes(body, usize::MAX).await.unwrap_or_default()).into()
         }
-        None => Body::from_stream(body.into_data_stream().map_ok(escape_returns_in)),
+        None => Body::from_stream(body.into_data_stream().map_ok(with_references)),
     };
     Response::from_parts(head, body)
 }
 
-/// `s3s` has no way to put it in the errors that it makes itself, such as for a bad signature.
-async fn with_request_id(response: Response) -> Response {
+/// `s3s` has no way to put the request's ID in the errors that it makes itself, such as for a bad signature.
+async fn complete_error(response: Response) -> Response {
     let is_error = response.status() >= StatusCode::BAD_REQUEST;
     let Some(request) = RequestContext::current().filter(|_| is_error) else { return response };
     let (head, body) = response.into_parts();
     let xml = axum::body::to_bytes(body, usize::MAX).await.unwrap_or_default();
-    let mut xml = String::from_utf8_lossy(&xml).into_owned();
+    let mut xml = spell_out_illegal(&String::from_utf8_lossy(&xml));
     if !xml.contains("<RequestId>") {
         xml = xml.replace("</Error>", &format!("<RequestId>{}</RequestId></Error>", request.id()));
     }
@@ -131,7 +126,7 @@ async fn with_request_id(response: Response) -> Response {
 }
 
 async fn forward(
-    Front { service, domains, client }: Front,
+    Front { service, domains, client, keys }: Front,
     request: Request,
 ) -> Result<Response, S3Error> {
     let (mut head, mut body) = request.into_parts();
@@ -142,8 +137,11 @@ async fn forward(
     if head.method == Method::POST && kind.contains("multipart/form-data") {
         return Err(s3_error!(NotImplemented, "uploading with a form is not supported"));
     }
-    signing::check(&head)?;
+    let version_4 = signing::check(&mut head)?;
     signing::check_link(&head.uri, client.date())?;
+    if let Some(fields) = version_4 {
+        restate(&mut head, &fields, &keys).await?;
+    }
 
     if chunks::are_in(&head.headers) && !body.is_end_stream() {
         let reserve = move |bytes| {

@@ -6,7 +6,7 @@
 
 use std::collections::BTreeSet;
 
-use axum::http::{HeaderMap, HeaderName, HeaderValue, request::Parts};
+use axum::http::{HeaderMap, HeaderName, HeaderValue, Uri, request::Parts};
 
 use crate::terms::{Result, fail, header, parameters, set};
 
@@ -78,11 +78,17 @@ fn move_parameters_to_headers(Parts { uri, headers, .. }: &mut Parts) -> Result<
             fail!(SignatureDoesNotMatch, "the header {name} is not as the URL has it");
         }
     }
+    let query = rest.join("&");
+    set_query(uri, &query);
+    Ok(())
+}
+
+/// The query must be escaped already.
+pub fn set_query(uri: &mut Uri, query: &str) {
     let mut parts = uri.clone().into_parts();
-    let target = format!("{}?{}", uri.path(), rest.join("&"));
+    let target = format!("{}?{query}", uri.path());
     parts.path_and_query = Some(target.try_into().expect("it is made of a URI's pieces"));
     *uri = parts.try_into().expect("only its query has changed");
-    Ok(())
 }
 
 /// Any other that isn't text, such as a browser's cookie, can be dropped with no harm.

@@ -9,6 +9,7 @@ use crate::{
     Archive, checksum,
     read::to_the_second,
     terms::{self, Reply, Result, etag, fail, owner},
+    xml,
 };
 
 const ESCAPED: &AsciiSet = &NON_ALPHANUMERIC.remove(b'/').remove(b'-').remove(b'_').remove(b'.');
@@ -61,8 +62,7 @@ impl Listing {
 
     /// S3 may give fewer keys than were asked for, and clients go by `IsTruncated`.
     fn fit<T>(&self, mut page: Page<T>) -> Page<T> {
-        let in_xml = |byte| if b"&<>'\"\r".contains(&byte) { "&quot;".len() } else { 1 };
-        page.shorten(|key| self.write(key).bytes().map(in_xml).sum());
+        page.shorten(|key| self.write(key).chars().map(xml::most_bytes).sum());
         page
     }
 

@@ -64,7 +64,7 @@ impl Archive {
         self.client.edit(BeginMultipart(multipart)).await?;
         Ok(S3Response::new(CreateMultipartUploadOutput {
             bucket: Some(input.bucket),
-            key: terms::repeated(input.key),
+            key: crate::xml::repeated(input.key),
             upload_id: Some(id.to_string()),
             checksum_algorithm: algorithm.map(checksum::name_of),
             checksum_type: algorithm.map(|_| checksum::kind(composite)),
@@ -179,7 +179,7 @@ impl Archive {
         });
         Ok(S3Response::new(ListPartsOutput {
             bucket: Some(input.bucket),
-            key: terms::repeated(input.key),
+            key: crate::xml::repeated(input.key),
             upload_id: Some(input.upload_id),
             checksum_algorithm: upload.algorithm.map(checksum::name_of),
             checksum_type: upload.algorithm.map(|_| checksum::kind(upload.composite)),

@@ -12,7 +12,8 @@ use protocol::catalog::{Attributes, GetObject, Name, Object};
 use s3s::{S3Error, S3Request, S3Response, dto::*, s3_error};
 
 use crate::{
-    Archive, checksum,
+    Archive, checksum, dates,
+    range::{self, Wanted},
     terms::{self, Reply, Result, STORED, Tag, about, fail, header, parameters, set},
 };
 
@@ -31,14 +32,12 @@ struct Found {
 impl Archive {
     pub async fn get_object(&self, request: S3Request<GetObjectInput>) -> Reply<GetObjectOutput> {
         let name = terms::name(&request.input.bucket, &request.input.key)?;
-        let Found { object, metadata, range, headers } =
-            self.find(name, request.input.range, &request).await?;
+        let Found { object, metadata, range, headers } = self.find(name, &request).await?;
         let blob = self.client.find(object.blob).await?;
-        let body: BoxStream<Result<Bytes>> = match request.input.range {
-            Some(Range::Int { last: None, .. }) => {
-                self.client.seek(blob, range).await?.err_into().boxed()
-            }
-            _ => self.client.open(blob, range).await?.err_into().boxed(),
+        let is_open_ended = header(&request.headers, "range").is_some_and(|it| it.ends_with('-'));
+        let body: BoxStream<Result<Bytes>> = match is_open_ended {
+            true => self.client.seek(blob, range).await?.err_into().boxed(),
+            false => self.client.open(blob, range).await?.err_into().boxed(),
         };
         let body = body.map_err(S3Error::from);
         let body = s3s::Body::http_body_unsync(axum::body::Body::from_stream(body));
@@ -53,8 +52,7 @@ impl Archive {
         request: S3Request<HeadObjectInput>,
     ) -> Reply<HeadObjectOutput> {
         let name = terms::name(&request.input.bucket, &request.input.key)?;
-        let Found { object, metadata, headers, .. } =
-            self.find(name, request.input.range, &request).await?;
+        let Found { object, metadata, headers, .. } = self.find(name, &request).await?;
         self.client.check_not_lost(object.blob).await?;
         let mut response = about(object.blob, HeadObjectOutput { metadata, ..Default::default() });
         response.headers.extend(headers);
@@ -73,7 +71,6 @@ impl Archive {
     async fn find<T: Sync>(
         &self,
         name: Name,
-        range: Option<Range>,
         S3Request { headers: asked, uri, .. }: &S3Request<T>,
     ) -> Result<Found> {
         let (object, attributes) = self.client.ask(&GetObject(name)).await?;
@@ -99,22 +96,27 @@ impl Archive {
         }
 
         let size = object.size;
-        let same = |known| known == etag || known == modified && !object.shares_date();
-        let range = match range.filter(|_| header(asked, "if-range").is_none_or(same)) {
-            Some(range) => {
-                let Some(range) = range.check(size).ok().filter(|range| !range.is_empty()) else {
-                    let mut refusal =
-                        s3_error!(InvalidRange, "the range lies outside the object's {size} bytes");
-                    set(&mut headers, "content-range", &format!("bytes */{size}"));
-                    set(&mut headers, "content-type", "application/xml");
-                    refusal.set_headers(headers);
-                    return Err(refusal.into());
-                };
+        let same = |known| {
+            known == etag
+                || dates::parse(known) == Some(to_the_second(object.modified))
+                    && !object.shares_date()
+        };
+        let range = header(asked, "range").filter(|_| header(asked, "if-range").is_none_or(same));
+        let range = match range.map_or(Wanted::Whole, |range| range::parse(range, size)) {
+            Wanted::Unsatisfiable => {
+                let mut refusal =
+                    s3_error!(InvalidRange, "the range lies outside the object's {size} bytes");
+                set(&mut headers, "content-range", &format!("bytes */{size}"));
+                set(&mut headers, "content-type", "application/xml");
+                refusal.set_headers(headers);
+                return Err(refusal.into());
+            }
+            Wanted::Part(range) => {
                 let shown = format!("bytes {}-{}/{size}", range.start, range.end - 1);
                 set(&mut headers, "content-range", &shown);
                 range
             }
-            None => {
+            Wanted::Whole | Wanted::Malformed => {
                 if header(asked, "x-amz-checksum-mode") == Some("ENABLED")
                     || parameters(uri).any(|(name, _)| name == "x-amz-checksum-mode")
                 {
@@ -144,6 +146,14 @@ impl Archive {
     /// What a copy is to be made of, if it meets the request's conditions.
     pub async fn source(&self, headers: &HeaderMap) -> Result<(Name, Object, Attributes)> {
         let name = source_name(headers)?;
+        // A read ignores such a condition, but a copy would then overwrite what it was meant to spare.
+        for name in ["x-amz-copy-source-if-modified-since", "x-amz-copy-source-if-unmodified-since"]
+        {
+            if header(headers, name).is_some_and(|it| !it.is_empty() && dates::parse(it).is_none())
+            {
+                fail!(InvalidArgument, "{name} is not a date");
+            }
+        }
         let (object, attributes) = self.client.ask_with_retries(&GetObject(name.clone())).await?;
         if !is_wanted(&object, headers, "x-amz-copy-source-")? {
             self.client.check_not_lost(object.blob).await?;
@@ -177,10 +187,7 @@ fn is_wanted(object: &Object, headers: &HeaderMap, prefix: &str) -> Result<bool>
         };
         given(name).map(|etags| Tag::list(etags).any(is_ours))
     };
-    let changed_since = |name| {
-        let since = Timestamp::parse(TimestampFormat::HttpDate, given(name)?).ok()?;
-        Some(object.has_changed_since(time::OffsetDateTime::from(since).into()))
-    };
+    let changed_since = |name| Some(object.has_changed_since(dates::parse(given(name)?)?));
     if !matches("if-match").or(changed_since("if-unmodified-since").map(|c| !c)).unwrap_or(true) {
         fail!(PreconditionFailed, "the object is not as the request's condition says");
     }

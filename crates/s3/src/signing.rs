@@ -19,30 +19,50 @@ const WEEK: u64 = 7 * 24 * 3600;
 /// The seconds by which a signer's clock may be ahead.
 const SKEW: u64 = 15 * 60;
 
-/// For a head that has been [normalised](crate::head::normalise).
-pub fn check(Parts { headers, uri, .. }: &Parts) -> Result<()> {
+/// CloudFront adds these to a request that has been signed already. They mean nothing to us.
+const FROM_PROXIES: [&str; 2] = ["x-amz-cf-id", "x-amz-cf-pop"];
+
+/// Of a version 4 signature, in a header or a URL.
+pub struct Fields {
+    pub credential: String,
+    pub signed_headers: String,
+    pub signature: String,
+}
+
+/// For a head that has been [normalised](crate::head::normalise). Drops what proxies have added.
+pub fn check(Parts { headers, uri, .. }: &mut Parts) -> Result<Option<Fields>> {
     let parameter = |wanted| parameters(uri).find(|(name, _)| name == wanted).map(|(_, v)| v);
     // Any part of a URL's signature counts, or that could be moved to the header, and last longer.
     let is_version_4_url = parameter("X-Amz-Signature").or(parameter("X-Amz-Credential")).is_some();
-    let list = match (header(headers, AUTHORIZATION), is_version_4_url, parameter("Signature")) {
+    let fields = match (header(headers, AUTHORIZATION), is_version_4_url, parameter("Signature")) {
         (None, false, None) => fail!(AccessDenied, "sign the request"),
-        (Some(authorization), false, None) => signed_headers_in(authorization)?.into(),
+        (Some(authorization), false, None) => fields_in(authorization)?,
         (None, true, None) => {
             check_expiry(parameter("X-Amz-Expires").as_deref(), WEEK)?;
-            parameter("X-Amz-SignedHeaders").unwrap_or_default()
+            let field = |name| parameter(name).unwrap_or_default().into();
+            Fields {
+                credential: field("X-Amz-Credential"),
+                signed_headers: field("X-Amz-SignedHeaders"),
+                signature: field("X-Amz-Signature"),
+            }
         }
         // A version 2 URL, which boto3 makes unless told otherwise, signs every `x-amz-` header.
         (None, false, Some(_)) => {
             let now = host::now().duration_since(UNIX_EPOCH).unwrap_or_default().as_secs();
-            return check_expiry(parameter("Expires").as_deref(), now + WEEK + SKEW);
+            check_expiry(parameter("Expires").as_deref(), now + WEEK + SKEW)?;
+            FROM_PROXIES.into_iter().for_each(|name| _ = headers.remove(name));
+            return Ok(None);
         }
         _ => fail!(InvalidArgument, "a request may be signed in only one way"),
     };
 
     // `s3s` copies and hashes a header as often as it is listed, before it knows who is asking.
     let mut signed = BTreeSet::new();
-    if !list.split(';').all(|name| signed.insert(name)) {
+    if !fields.signed_headers.split(';').all(|name| signed.insert(name)) {
         fail!(InvalidArgument, "a signed header is listed twice");
+    }
+    for name in FROM_PROXIES.into_iter().filter(|name| !signed.contains(name)) {
+        headers.remove(name);
     }
     // It obeys the headers that aren't listed too. With an unsigned `x-amz-copy-source`, a URL for
     // uploading one key could fetch any other into it.
@@ -53,7 +73,7 @@ pub fn check(Parts { headers, uri, .. }: &Parts) -> Result<()> {
             fail!(AccessDenied, "the header {name} is not signed");
         }
     }
-    Ok(())
+    Ok(Some(fields))
 }
 
 /// `s3s` judges a link by this machine's clock, which may be slow.
@@ -82,20 +102,19 @@ fn check_expiry(seconds: Option<&str>, most: u64) -> Result<()> {
 
 /// Takes only `AWS4-HMAC-SHA256 Credential=…, SignedHeaders=…, Signature=…`. With just those two
 /// commas, no parser can find another list in it.
-fn signed_headers_in(authorization: &str) -> Result<&str> {
+fn fields_in(authorization: &str) -> Result<Fields> {
     // `s3s` would take a version 2 header of any age, and an expired URL's signature makes one.
     let Some(fields) = authorization.strip_prefix("AWS4-HMAC-SHA256 ") else {
         fail!(InvalidRequest, "sign the request with AWS4-HMAC-SHA256");
     };
-    let list = match Vec::from_iter(fields.split(','))[..] {
-        [_credential, list, _signature] => list.trim_ascii_start().strip_prefix("SignedHeaders="),
-        _ => None,
-    };
-    match list {
-        Some(list) => Ok(list),
-        None => {
-            fail!(AuthorizationHeaderMalformed, "it takes Credential, SignedHeaders, Signature")
+    let mut fields = fields.split(',');
+    let values = ["Credential=", "SignedHeaders=", "Signature="]
+        .map(|name| Some(fields.next()?.trim_ascii_start().strip_prefix(name)?.to_owned()));
+    match (values, fields.next()) {
+        ([Some(credential), Some(signed_headers), Some(signature)], None) => {
+            Ok(Fields { credential, signed_headers, signature })
         }
+        _ => fail!(AuthorizationHeaderMalformed, "it takes Credential, SignedHeaders, Signature"),
     }
 }
 

@@ -111,8 +111,10 @@ pub fn name(bucket: &str, key: &str) -> Result<Name> {
 }
 
 /// Everything belongs to the archive, not to the key that wrote it.
+pub const OWNER: &str = "shardtide";
+
 pub fn owner() -> Option<Owner> {
-    Some(Owner { id: Some("shardtide".into()), display_name: Some("shardtide".into()) })
+    Some(Owner { id: Some(OWNER.into()), display_name: Some(OWNER.into()) })
 }
 
 pub fn etag(value: &str) -> Option<ETag> {
@@ -184,6 +186,18 @@ pub fn attributes(headers: &HeaderMap, metadata: Option<Metadata>) -> Result<Att
     Ok(attributes)
 }
 
+/// The members of a condition's list, as they are written. A comma in quotes is part of its tag. A
+/// list of none has one empty tag, so that it stays a condition, which nothing meets.
+pub fn entity_tags(list: &str) -> impl Iterator<Item = &str> {
+    let mut in_quotes = false;
+    let members = list.split(move |character| {
+        in_quotes ^= character == '"';
+        character == ',' && !in_quotes
+    });
+    let mut tags = members.map(str::trim).filter(|tag| !tag.is_empty());
+    [tags.next().unwrap_or_default()].into_iter().chain(tags)
+}
+
 /// One of the ETags that a condition lists.
 #[derive(PartialEq)]
 pub enum Tag<'a> {
@@ -195,7 +209,7 @@ pub enum Tag<'a> {
 impl Tag<'_> {
     /// Many clients leave the quotes out.
     pub fn list(text: &str) -> impl Iterator<Item = Tag<'_>> {
-        text.split(',').map(|tag| match (tag.trim(), tag.trim().strip_prefix("W/")) {
+        entity_tags(text).map(|tag| match (tag, tag.strip_prefix("W/")) {
             ("*", _) => Tag::Any,
             (_, Some(weak)) => Tag::Weak(weak.trim_matches('"')),
             (strong, None) => Tag::Strong(strong.trim_matches('"')),
@@ -222,11 +236,4 @@ pub fn expect(headers: &HeaderMap) -> Result<Expect> {
         (1, []) => must_match.remove(0).expected(),
         _ => fail!(NotImplemented, "a write takes either one If-Match, or If-None-Match: *"),
     })
-}
-
-/// A key that an answer only repeats. It is left out if XML can't carry it, or the client could not
-/// read that its request has worked.
-pub fn repeated(key: String) -> Option<String> {
-    let is_legal = |it| matches!(it, '\t' | '\n' | '\r' | ' '..='\u{fffd}' | '\u{10000}'..);
-    key.chars().all(is_legal).then_some(key)
 }

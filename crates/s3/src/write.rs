@@ -16,6 +16,7 @@ use crate::{
     incoming::{Incoming, Verified},
     read::source_name,
     terms::{self, Reply, Result, Tag, about, code_of, etag, fail},
+    xml,
 };
 
 impl Archive {
@@ -225,18 +226,20 @@ impl Archive {
 
         let (mut deleted, mut errors) = (vec![], vec![]);
         for (ObjectIdentifier { key, version_id, .. }, answer) in objects.into_iter().zip(answers) {
-            let key = Some(key);
             match answer {
                 Ok(()) if quiet == Some(true) => {}
-                Ok(()) => deleted.push(DeletedObject { key, version_id, ..Default::default() }),
-                Err(catalog_error) => {
-                    let code = Some(code_of(catalog_error).as_str().into());
-                    errors.push(Error {
-                        code,
-                        key,
-                        message: Some(catalog_error.to_string()),
-                        version_id,
-                    });
+                Ok(()) => {
+                    let key = xml::repeated(key);
+                    deleted.push(DeletedObject { key, version_id, ..Default::default() });
+                }
+                Err(why) => {
+                    let (code, shown) = (code_of(why).as_str().into(), xml::repeated(key.clone()));
+                    let message = match shown {
+                        Some(_) => why.to_string(),
+                        None => format!("{}: {why}", xml::spell_out_illegal(&key)),
+                    };
+                    let (code, message) = (Some(code), Some(message));
+                    errors.push(Error { code, key: shown, message, version_id });
                 }
             }
         }

@@ -1,4 +1,4 @@
-//! The `Range` header (RFC 9110, section 14).
+//! The `Range` header (RFC 9110, section 14), on either of a gateway's ports.
 
 use std::ops::Range;
 
@@ -7,28 +7,39 @@ pub enum Wanted {
     Whole,
     Part(Range<u64>),
     Unsatisfiable,
+    /// The RFC lets a server refuse it, as the HTTP API does, or ignore it, as S3 does.
+    Malformed,
 }
 
 /// Several ranges at once, or a unit other than bytes, get the whole blob, as the RFC allows.
 pub fn parse(header: &str, size: u64) -> Wanted {
-    match header.trim().strip_prefix("bytes=") {
-        Some(spec) if !spec.contains(',') => within(spec, size)
-            .filter(|range| !range.is_empty())
-            .map_or(Wanted::Unsatisfiable, Wanted::Part),
-        _ => Wanted::Whole,
+    let Some((unit, list)) = header.trim().split_once('=') else { return Wanted::Whole };
+    if !unit.eq_ignore_ascii_case("bytes") {
+        return Wanted::Whole;
     }
+    let spec = match Vec::from_iter(list.split(',').map(str::trim).filter(|it| !it.is_empty()))[..]
+    {
+        [] => return Wanted::Malformed,
+        [spec] => spec,
+        _ => return Wanted::Whole,
+    };
+    within(spec, size).unwrap_or(Wanted::Malformed)
 }
 
-fn within(spec: &str, size: u64) -> Option<Range<u64>> {
+fn within(spec: &str, size: u64) -> Option<Wanted> {
     let number = |digits: &str| {
         let valid = !digits.is_empty() && digits.bytes().all(|digit| digit.is_ascii_digit());
         valid.then(|| digits.parse().unwrap_or(u64::MAX))
     };
-    Some(match spec.trim().split_once('-')? {
+    let range = match spec.split_once('-')? {
+        // The end of an empty blob is all of it, and no `Content-Range` can say so.
+        ("", suffix) if size == 0 && number(suffix)? > 0 => return Some(Wanted::Whole),
         ("", suffix) => size.saturating_sub(number(suffix)?)..size,
         (first, "") => number(first)?..size,
+        (first, last) if number(first)? > number(last)? => return None,
         (first, last) => number(first)?..number(last)?.saturating_add(1).min(size),
-    })
+    };
+    Some(if range.is_empty() { Wanted::Unsatisfiable } else { Wanted::Part(range) })
 }
 
 #[cfg(test)]
@@ -58,15 +69,18 @@ mod tests {
             ("bytes=-30", Part(0..10)),
             ("bytes=9-99999999999999999999999", Part(9..10)),
             ("bytes=10-", Unsatisfiable),
-            ("bytes=4-2", Unsatisfiable),
+            ("bytes=4-2", Malformed),
             ("bytes=-0", Unsatisfiable),
-            ("bytes=-", Unsatisfiable),
-            ("bytes=+1-x", Unsatisfiable),
+            ("bytes=-", Malformed),
+            ("bytes=+1-x", Malformed),
+            ("Bytes=2-4", Part(2..5)),
+            ("bytes=, 2-4 ,", Part(2..5)),
             ("bytes=0-1,4-5", Whole),
             ("frames=0-1", Whole),
         ] {
             assert_eq!(parse(header, 10), wanted, "{header}");
         }
         assert_eq!(parse("bytes=0-", 0), Unsatisfiable);
+        assert_eq!(parse("bytes=-1", 0), Whole);
     }
 }
