@@ -6,7 +6,7 @@ use std::fs;
 use drill::faults::disk::{READS, Tracer};
 use protocol::report::NodeState;
 
-use crate::harness::{Blob, Cluster, Ledger, SMALL, nodes, shell};
+use crate::harness::{Blob, Cluster, Ledger, SMALL, isolated, nodes, shell};
 
 on_both_ledgers!(boto3_is_answered_as_s3_would);
 
@@ -98,6 +98,133 @@ fn the_aws_cli_and_rclone_keep_a_folder_in_step() {
         aws s3 rb --force s3://reels"
     );
     shell(&cluster, &afterwards);
+}
+
+/// A client, on its defaults, copies a tree to the bucket `reels`, renames it, syncs it, and fetches
+/// it. `client` defines those steps, whose folders are local or in the bucket. After each, the AWS
+/// CLI must find the tree and no other key. The test has a network of its own, so no client can
+/// call its makers.
+fn keeps_a_tree(client: &str) {
+    if !isolated() {
+        return;
+    }
+    let cluster = Cluster::up(SMALL);
+    fs::create_dir_all(cluster.path("day/a b/ü+")).unwrap();
+    // The first is large enough that most clients upload and copy it in parts.
+    let files = [("master.mov", 52 << 20), ("a b/ü+/take & 1.mov", 300_000), ("a b/cut", 9)];
+    for (name, len) in files.into_iter().chain([("empty", 0), ("gone", 7)]) {
+        fs::write(cluster.path("day").join(name), Blob::random(len).bytes()).unwrap();
+    }
+    let script = format!(
+        r#"
+        export HOME=$PWD AWS_EC2_METADATA_DISABLED=true
+        bucket_has_only() {{
+            mkdir seen
+            aws s3 sync --quiet s3://reels seen
+            test "$(ls seen)" = $1
+            diff -r day seen/$1
+            rm -r seen
+        }}
+        {client}
+        copy day first
+        bucket_has_only first
+        rename first second
+        bucket_has_only second
+        rm day/gone
+        echo new > day/new
+        echo another cut > 'day/a b/cut'
+        synchronise day second
+        bucket_has_only second
+        fetch second back
+        diff -r day back
+        "#
+    );
+    shell(&cluster, &script);
+}
+
+#[test]
+fn s3fs_keeps_a_tree() {
+    keeps_a_tree(
+        r#"
+        aws s3 mb s3://reels
+        mkdir mount
+        export AWSACCESSKEYID=$AWS_ACCESS_KEY_ID AWSSECRETACCESSKEY=$AWS_SECRET_ACCESS_KEY
+        s3fs reels mount -f -o "url=$AWS_ENDPOINT_URL,use_path_request_style" >&2 &
+        trap 'umount mount; wait' EXIT
+        timeout 60 sh -c 'until mountpoint -q mount; do sleep 0.1; done'
+        copy() { cp -rp $1 mount/$2; }
+        rename() { mv mount/$1 mount/$2; }
+        synchronise() {
+            rsync -a --delete $1/ mount/$2
+            cp -p $1/master.mov $1/new mount/$2
+            chmod 600 mount/$2/master.mov
+        }
+        fetch() { cp -rp mount/$1 $2; }
+        "#,
+    );
+}
+
+#[test]
+fn mc_keeps_a_tree() {
+    keeps_a_tree(
+        r#"
+        export MC_UPDATE=off
+        mc alias set archive $AWS_ENDPOINT_URL $AWS_ACCESS_KEY_ID $AWS_SECRET_ACCESS_KEY
+        mc mb archive/reels
+        copy() { mc mirror -a $1 archive/reels/$2; }
+        rename() { mc mv --recursive archive/reels/$1/ archive/reels/$2; }
+        synchronise() { mc mirror --overwrite --remove $1 archive/reels/$2; }
+        fetch() { mc mirror -a archive/reels/$1 $2; }
+        "#,
+    );
+}
+
+#[test]
+fn s3cmd_keeps_a_tree() {
+    keeps_a_tree(
+        r#"
+        host=${AWS_ENDPOINT_URL#http://}
+        printf '%s\n' [default] host_base=$host host_bucket=$host use_https=False > .s3cfg
+        export LC_ALL=C.UTF-8
+        s3cmd mb s3://reels
+        s3cmd ls | grep s3://reels
+        copy() { s3cmd put --recursive $1/ s3://reels/$2/; }
+        rename() { s3cmd mv --recursive s3://reels/$1/ s3://reels/$2/; }
+        synchronise() { s3cmd sync --delete-removed $1/ s3://reels/$2/; }
+        fetch() { s3cmd sync s3://reels/$1/ $2/; }
+        "#,
+    );
+}
+
+#[test]
+fn rclone_keeps_a_tree() {
+    keeps_a_tree(
+        r#"
+        reels=:s3,provider=Other,env_auth=true:reels
+        rclone mkdir $reels
+        aws s3api put-object --bucket reels --key $'bell\a'
+        test "$(rclone lsf $reels)" = bell␇
+        aws s3api delete-object --bucket reels --key $'bell\a'
+        copy() { rclone copy $1 $reels/$2; }
+        rename() { rclone move $reels/$1 $reels/$2; }
+        synchronise() { rclone sync $1 $reels/$2; }
+        fetch() { rclone copy $reels/$1 $2; }
+        "#,
+    );
+}
+
+#[test]
+fn s5cmd_keeps_a_tree() {
+    keeps_a_tree(
+        r#"
+        export S3_ENDPOINT_URL=$AWS_ENDPOINT_URL
+        s5cmd mb s3://reels
+        copy() { s5cmd cp $1/ s3://reels/$2/; }
+        rename() { s5cmd mv "s3://reels/$1/*" s3://reels/$2/; }
+        synchronise() { s5cmd sync --delete $1/ s3://reels/$2/; }
+        fetch() { s5cmd cp "s3://reels/$1/*" $2/; }
+        "#,
+    );
 }
 
 #[test]
