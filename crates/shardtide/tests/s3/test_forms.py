@@ -31,7 +31,8 @@ class Forms(Case):
     def tearDown(self):
         self.assertEqual(self.read("a"), b"master")
 
-    def ask(self, method, target, headers={}, body=b"", unsigned={}):
+    def ask(self, method, target, headers=None, body=b"", unsigned=None):
+        headers, unsigned = headers or {}, unsigned or {}
         as_signed = {name: re.sub(" +", " ", it) for name, it in headers.items()}
         request = Signed(method, f"/{self.bucket}{target}", sha256(body), as_signed)
         sent = request.headers | headers | unsigned
