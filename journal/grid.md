@@ -116,3 +116,11 @@ With `--disk-kind hdd` the same 5 GB took 1.99 after 20 s. That adds about 85 MB
 - A helper reads whole slivers, since those are what the store's checksums cover. With a small n and full-size stripes a sliver is itself over 1 MB.
 - A stripe's slivers are at least 274 bytes each, so the smallest blob takes 274 KB. Neither code is for small files.
 - The scrub and `fsck` check the store's checksums, and not the gateway's.
+
+## The default
+
+A new cluster gets the grid. Timed in turn on 2,000 nodes, its change took 18 s against Red Stuff's 31 to 52, and it stored 1.9 bytes for each against 2.7. Red Stuff stalled
+uploads for over 5 s in two runs of three. On hard disks the change took 30 s against 55. Those runs are of b7cba580's time, and were not repeated for this change.
+
+If n doesn't suit columns of 5 it gets Red Stuff, so flags that worked before still do. Trying other heights was the other option: 1,024 shards would then get columns of 4,
+and a cost in space that nobody had chosen or read about. A `--grid-column` other than 5 asks for the grid, and is refused if it doesn't fit.

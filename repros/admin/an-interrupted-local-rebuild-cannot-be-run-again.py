@@ -21,7 +21,7 @@ def stop_all():
     time.sleep(0.5)
 
 
-run("local", "up", "--dir", top, "--detach", "--shards", 100, "--tolerate", 10, check=True)
+run("local", "up", "--dir", top, "--detach", "--code", "redstuff", "--shards", 100, "--tolerate", 10, check=True)
 cluster = json.load(open(f"{top}/cluster.json"))
 request(cluster["gateways"][0], cluster["token"], "PUT", "/v1/blobs", os.urandom(100_000))
 run("local", "down", "--dir", top, check=True)

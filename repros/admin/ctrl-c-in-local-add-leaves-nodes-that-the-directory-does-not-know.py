@@ -27,7 +27,7 @@ def reboot():
 
 
 atexit.register(reboot)
-run("local", "up", "--dir", top, "--detach", "--nodes", 10, "--shards", 100, "--tolerate", 10, "--dead-after", "2s", check=True)
+run("local", "up", "--dir", top, "--detach", "--code", "redstuff", "--nodes", 10, "--shards", 100, "--tolerate", 10, "--dead-after", "2s", check=True)
 cluster = json.load(open(f"{top}/cluster.json"))
 gateway, token = cluster["gateways"][0], cluster["token"]
 cli = lambda *words: run(*words, endpoint=gateway, token=token, check=True).stdout

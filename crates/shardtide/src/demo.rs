@@ -24,7 +24,7 @@ use crate::{
     local::{self, Shape},
     nodes,
     output::{size, table},
-    parameters::{RepairRate, SettingsArgs},
+    parameters::{CodeName, RepairRate, SettingsArgs},
     process::interruptible,
     transfer,
 };
@@ -36,9 +36,10 @@ const REPAIR_RATE: u64 = 4_000_000;
 
 const LEAVING: [&str; 2] = ["node-0", "node-1"];
 
-pub async fn run() -> Result<()> {
+pub async fn run(code: Option<CodeName>) -> Result<()> {
     let dir = tempfile::Builder::new().prefix("shardtide-demo-").tempdir()?;
     let mut shape = Shape::default();
+    shape.parameters.code = code;
     shape.parameters.settings = SettingsArgs {
         repair_rate: RepairRate(Some(REPAIR_RATE)),
         dead_after: Duration::from_secs(3),

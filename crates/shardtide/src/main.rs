@@ -45,7 +45,11 @@ use crate::process::block_on;
 #[command(name = "shardtide", version, after_help = failure::EXIT_CODES)]
 enum Command {
     /// Show a cluster on this machine replace its nodes under load, and survive a crash
-    Demo,
+    Demo {
+        /// The erasure code [default: grid]
+        #[arg(long, value_enum)]
+        code: Option<parameters::CodeName>,
+    },
     #[command(flatten)]
     Blobs(blobs::Command),
     #[command(flatten)]
@@ -80,7 +84,7 @@ fn main() {
     memory::refuse_huge_pages();
     process::raise_file_limit();
     let outcome = config::parse().and_then(|command| match command {
-        Command::Demo => block_on(demo::run()),
+        Command::Demo { code } => block_on(demo::run(code)),
         Command::Blobs(command) => block_on(command.run()),
         Command::Holds(command) => block_on(command.run()),
         Command::Fleet(command) => block_on(command.run()),

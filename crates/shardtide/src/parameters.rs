@@ -13,6 +13,8 @@ use serde::{Deserialize, Serialize};
 
 use crate::{config, failure::usage};
 
+const GRID_COLUMN: u16 = 5;
+
 #[derive(Clone, Copy, PartialEq, clap::Args, Serialize, Deserialize)]
 pub struct ClusterParameters {
     /// n: how many shards each stripe is spread over
@@ -22,10 +24,11 @@ pub struct ClusterParameters {
     #[arg(long, default_value_t = 100, value_name = "F")]
     pub tolerate: usize,
     /// The erasure code. The grid stores less, and Red Stuff moves less when many nodes crash at once
-    #[arg(long, value_enum, default_value_t = CodeName::Redstuff)]
-    pub code: CodeName,
+    /// [default: the grid, if n suits its columns]
+    #[arg(long, value_enum)]
+    pub code: Option<CodeName>,
     /// The shards in a column of the grid. Taller columns store less, and read more to repair
-    #[arg(long, default_value_t = 5, value_name = "N")]
+    #[arg(long, default_value_t = GRID_COLUMN, value_name = "N")]
     pub grid_column: u16,
     /// The most data in a stripe, rounded to what the code needs. Less makes a scale model
     #[arg(long, default_value = "24MB", value_name = "BYTES", value_parser = stripe_size)]
@@ -39,11 +42,14 @@ impl ClusterParameters {
     pub fn check(self, auto_epoch: Schedule) -> Result<(Code, Settings)> {
         let settings = self.settings.check(auto_epoch)?;
         let quorum = Quorum::new(self.shards, self.tolerate).map_err(usage)?;
-        let scheme = match self.code {
-            CodeName::Grid => Scheme::Grid { column: self.grid_column },
-            CodeName::Redstuff => Scheme::RedStuff,
+        let grid = Code::new(quorum, Scheme::Grid { column: self.grid_column });
+        let code = match self.code {
+            Some(CodeName::Redstuff) => Code::new(quorum, Scheme::RedStuff),
+            // Another height of column asks for the grid as clearly as its name does.
+            None if self.grid_column == GRID_COLUMN => grid.or(Code::new(quorum, Scheme::RedStuff)),
+            Some(CodeName::Grid) | None => grid,
         };
-        let code = Code::new(quorum, scheme).map_err(usage)?;
+        let code = code.map_err(usage)?;
         Ok((code.with_stripe_size(self.stripe_size), settings))
     }
 
@@ -79,7 +85,7 @@ impl ClusterParameters {
         let all = [
             ("shards", self.shards == code.shards(), code.shards().to_string()),
             ("tolerate", self.tolerate == code.tolerance(), code.tolerance().to_string()),
-            ("code", self.code == name, format!("\"{name}\"")),
+            ("code", self.code == Some(name), format!("\"{name}\"")),
             ("grid-column", self.grid_column == column, column.to_string()),
             ("stripe-size", stripe_size == code.stripe_size(), code.stripe_size().to_string()),
             ("dead-after", given.dead_after == kept.dead_after, time(kept.dead_after)),

@@ -21,11 +21,10 @@ const SMALL_FLEET: usize = 25;
 const LISTED: usize = 6;
 
 pub fn describe(status: &Status) -> String {
-    let Status { code, shards, tolerate, .. } = status;
-    let column = status.grid_column.map(|it| format!(" with columns of {it}")).unwrap_or_default();
+    let (Status { shards, tolerate, .. }, code) = (status, code(status));
     let mut facts = changing_facts(status);
     facts.extend([
-        ("Code", format!("{shards} shards, of which {tolerate} may fail; {code}{column}")),
+        ("Code", format!("{shards} shards, of which {tolerate} may fail; {code}")),
         ("Repair", format!("up to {}/s a node", size(status.repair_rate))),
         ("Cluster", status.cluster.to_string()),
         ("Public key", status.public_keys.last().map(ToString::to_string).unwrap_or_default()),
@@ -36,6 +35,11 @@ pub fn describe(status: &Status) -> String {
     parts.extend(warnings.map(|warning| format!("Warning: {warning}\n")));
     parts.push(notable(&status.nodes));
     parts.join("\n")
+}
+
+pub fn code(status: &Status) -> String {
+    let column = status.grid_column.map(|it| format!(" with columns of {it}")).unwrap_or_default();
+    format!("{}{column}", status.code)
 }
 
 /// The facts that are worth watching, with their labels. The margin is the first.

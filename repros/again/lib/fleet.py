@@ -86,7 +86,7 @@ class Fleet:
         self.procs[name] = subprocess.Popen([*wrap, self.programs.get(name, self.program), *args, "--threads", "2"], stdout=log, stderr=log, stdin=subprocess.DEVNULL)
 
     def start_coordinator(self, name="coordinator", wrap=()):
-        self.spawn(name, "coordinator", "--ledger", self.ledger, "--listen", "0.0.0.0:7410", "--secret-file", self.secret, *self.flags, wrap=wrap)
+        self.spawn(name, "coordinator", "--ledger", self.ledger, "--listen", "0.0.0.0:7410", "--secret-file", self.secret, *self.flags, *([] if "--code" in self.flags else ["--code", "redstuff"]), wrap=wrap)
 
     def start_gateway(self, n):
         self.spawn(f"gateway-{n}", "gateway", "--coordinators", self.COORDINATOR, "--secret-file", self.secret,

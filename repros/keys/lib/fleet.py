@@ -78,7 +78,7 @@ class Cluster:
         self.url = self.start_postgres() if ledger == "postgres" else f"sqlite://{self.dir}/ledger.db"
         self.coordinators = ",".join(f"127.0.0.1:{7410 + i}" for i in range(coordinators))
         for i in range(coordinators):
-            self.define(f"c{i}", "coordinator", "--ledger", self.url, "--listen", f"127.0.0.1:{7410 + i}", "--auto-epoch", "never", *flags)
+            self.define(f"c{i}", "coordinator", "--ledger", self.url, "--listen", f"127.0.0.1:{7410 + i}", "--auto-epoch", "never", *flags, *([] if "--code" in flags else ["--code", "redstuff"]))
             until(lambda: self.listens(7410 + i), 20) or cannot("a coordinator did not start: " + self.log(f"c{i}"))
         self.nodes = [self.add_node() for _ in range(nodes)]
         self.ports = [7500 + 2 * i for i in range(gateways)]

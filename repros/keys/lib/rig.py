@@ -46,7 +46,7 @@ class Cluster:
         self.work = tempfile.mkdtemp(prefix="s3-")
         self.dir = self.work + "/cluster"
         atexit.register(self.clean)
-        up = subprocess.run([SHARDTIDE, "local", "up", "--dir", self.dir, "--detach", *flags], capture_output=True, text=True)
+        up = subprocess.run([SHARDTIDE, "local", "up", "--dir", self.dir, "--detach", *flags, *([] if "--code" in flags else ["--code", "redstuff"])], capture_output=True, text=True)
         if up.returncode:
             give_up(up.stderr)
         info = self.info()

@@ -207,7 +207,7 @@ class Site:
         for name in self.coordinators + self.gateways + [f"s{n + 1}" for n in range(machines)]:
             self.machine(name)
         for name in self.coordinators:
-            self.role(name, name, "coordinator", "--ledger", self.ledger, *flags)
+            self.role(name, name, "coordinator", "--ledger", self.ledger, *flags, *([] if "--code" in flags else ["--code", "redstuff"]))
         for name in self.gateways:
             self.role(name, name, "gateway", "--coordinators", self.coordinators_flag(), "--memory", "2GB")
         for n in range(machines):

@@ -126,8 +126,15 @@ impl Coordinators {
     pub fn start(&self, count: usize) -> Result<Vec<Program>> {
         let start = |(nth, address): (usize, &String)| {
             // The nodes are not to count as dead while the ledger is being filled.
-            let args =
-                ["coordinator", "--dead-after=1h", "--ledger", &self.ledger, "--listen", address];
+            let args = [
+                "coordinator",
+                "--dead-after=1h",
+                "--code=redstuff",
+                "--ledger",
+                &self.ledger,
+                "--listen",
+                address,
+            ];
             Program::start(self.dir.path(), &format!("coordinator-{nth}"), &args)
         };
         self.addresses.iter().take(count).enumerate().map(start).collect()

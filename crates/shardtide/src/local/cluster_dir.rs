@@ -321,7 +321,9 @@ impl ClusterDir {
                 set("ledger", &self.ledger());
                 set("shards", &parameters.shards);
                 set("tolerate", &parameters.tolerate);
-                set("code", &parameters.code);
+                if let Some(code) = &parameters.code {
+                    set("code", code);
+                }
                 set("grid-column", &parameters.grid_column);
                 set("stripe-size", &parameters.stripe_size);
                 set("repair-rate", &parameters.settings.repair_rate);

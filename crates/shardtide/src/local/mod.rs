@@ -141,6 +141,7 @@ fn greet(cluster_dir: &ClusterDir, status: &Status) {
     let (dir, Status { epoch, shards, tolerate, nodes_can_fail, .. }) =
         (cluster_dir.dir.display(), status);
     println!("The cluster in {dir} is up, at epoch {epoch}.");
+    println!("Its code is {}.", crate::status::code(status));
     println!(
         "Of its {shards} shards {tolerate} may fail, which is any {nodes_can_fail} of its nodes."
     );

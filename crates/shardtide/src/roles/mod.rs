@@ -176,6 +176,10 @@ impl Coordinator {
                 coordinator.close().await;
                 return Err(refusal);
             }
+            let code = coordinator.fleet().code;
+            let (shards, tolerate, scheme) = (code.shards(), code.tolerance(), code.scheme());
+            let grid_column = scheme.column();
+            tracing::info!(shards, tolerate, grid_column, "the ledger's code is {}", scheme.name());
             let (listener, stop) = service.listen(listen, |to| coordinator.register(to)).await?;
             announce_ready();
             let track = coordinator.track_processes(

@@ -178,7 +178,7 @@ fn a_cluster_that_cannot_work_is_not_created() {
     assert_eq!(files(&cluster.path("cluster")).len(), 1, "only the coordinator's log is left");
     cluster.local("add 1").fails(1, "no cluster");
 
-    let small = cluster.local("up --detach --nodes 3");
+    let small = cluster.local("up --detach --nodes 3 --code redstuff");
     assert!(small.stderr.contains("can't survive losing one node"), "{}", small.stderr);
     small.ok();
     assert_eq!(cluster.status().nodes_can_fail, 0);

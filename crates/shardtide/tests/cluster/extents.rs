@@ -19,7 +19,8 @@ fn scale_model(gateways: usize) -> Cluster {
     // However busy the machine is, no session expires, and no upload seems to have been abandoned.
     let shape =
         format!("--nodes 10 --shards 20 --tolerate 2 --gateways {gateways} --dead-after 5m");
-    cluster.local(&format!("up --detach {shape} --stripe-size {}", 23_040_000 / SCALE)).ok();
+    let code = format!("--code redstuff --stripe-size {}", 23_040_000 / SCALE);
+    cluster.local(&format!("up --detach {shape} {code}")).ok();
     cluster
 }
 

@@ -68,7 +68,7 @@ fn a_machine_with_only_nodes_gets_neither_the_join_secret_nor_the_ledgers_passwo
     fs::create_dir(cluster.path("fleet")).unwrap();
     let write = |name, text: String| fs::write(cluster.path(name), text).unwrap();
     write("fleet/hosts", format!("{net}.1 coordinator gateway\n{net}.2 node node rack=r1\n"));
-    write("fleet/coordinator.toml", "ledger = 'sqlite://hunter2.db'\n".into());
+    write("fleet/coordinator.toml", "code = 'redstuff'\nledger = 'sqlite://hunter2.db'\n".into());
     for file in ["fleet/secret", "fleet/ledger-password"] {
         cluster.run(&format!("secret {file}")).ok();
     }

@@ -31,7 +31,9 @@ impl Machine {
         let _disk = SmallDisk::mount(mount_point.path(), 256 << 20).unwrap();
         symlink(mount_point.path(), cluster.path("cluster")).unwrap();
         let dead_after = DEAD_AFTER.as_secs();
-        cluster.local(&format!("up --detach --dead-after {dead_after}s {flags}")).ok();
+        cluster
+            .local(&format!("up --detach --code redstuff --dead-after {dead_after}s {flags}"))
+            .ok();
         Machine { cluster, _disk, mount_point }
     }
 

@@ -58,3 +58,42 @@ fn with_2f_shards_gone_every_blob_reads_and_a_rebuilt_ledger_keeps_the_shape() {
     assert_eq!((&status.code[..], status.grid_column), ("grid", Some(4)));
     cluster.read_back(&blobs);
 }
+
+#[test]
+fn a_new_cluster_gets_the_grid_if_its_shards_suit_that_and_says_so() {
+    for (flags, code) in [
+        ("", "grid with columns of 5"),
+        ("--shards 12 --tolerate 3", "redstuff"),
+        ("--shards 12 --tolerate 3 --grid-column 3", "grid with columns of 3"),
+    ] {
+        let cluster = Cluster::unstarted();
+        let said = cluster.local(&format!("up --detach --nodes 4 {flags}")).ok();
+        assert!(said.contains(&format!("Its code is {code}.")), "{said}");
+        let name = code.split(' ').next().unwrap();
+        cluster.assert_logged("coordinator-0", &[&format!("the ledger's code is {name}")]);
+    }
+    Cluster::unstarted().local("up --detach --grid-column 7").fails(2, "don't make a grid");
+}
+
+/// Its coordinators' files may have left out what was the default.
+#[test]
+fn a_cluster_keeps_red_stuff_though_no_file_names_it_and_its_ledger_is_lost() {
+    let cluster = Cluster::up("--code redstuff --nodes 5 --shards 10 --tolerate 2");
+    let blobs = cluster.fill();
+    cluster.local("down").ok();
+    let state = cluster.path("cluster/local.json");
+    let unnamed = std::fs::read_to_string(&state).unwrap().replace("\"redstuff\"", "null");
+    std::fs::write(state, unnamed).unwrap();
+    assert!(cluster.local("up --detach").ok().contains("Its code is redstuff."));
+    cluster.read_back(&blobs);
+
+    cluster.local("down").ok();
+    for file in files(&cluster.path("cluster/ledger")) {
+        std::fs::remove_file(file).unwrap();
+    }
+    // Its coordinator begins an empty ledger, on the grid.
+    cluster.local("up --detach").fails(1, "ledger rebuild");
+    cluster.run("ledger rebuild --dir cluster").ok();
+    assert_eq!(cluster.status().code, "redstuff");
+    cluster.read_back(&blobs);
+}

@@ -199,6 +199,8 @@ fn a_command_that_exits_during_its_first_handshake_does_not_abort() {
 
 #[test]
 fn the_demo_runs_to_its_end() {
-    let story = Cluster::unstarted().run("demo").ok();
-    assert!(story.contains("0 unreadable") && story.contains("node-0 is retired"), "{story}");
+    for demo in ["demo", "demo --code redstuff"] {
+        let story = Cluster::unstarted().run(demo).ok();
+        assert!(story.contains("0 unreadable") && story.contains("node-0 is retired"), "{story}");
+    }
 }

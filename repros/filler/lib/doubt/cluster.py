@@ -55,7 +55,7 @@ class Cluster:
         self.dir = self.work + "/cluster"
         self.mounts, self.children, self.servers = [], [], []
         atexit.register(self.close)
-        self.up(*flags)
+        self.up(*flags, *([] if "--code" in flags else ["--code", "redstuff"]))
 
     def close(self):
         for child in self.children:

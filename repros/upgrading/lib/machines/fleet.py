@@ -93,7 +93,7 @@ class Fleet:
     def start(self, name, *more, ledger=None, data=None, listen=None, label=None, secret=None):
         if name in self.coordinators:
             words = ["coordinator", "--secret-file", secret or self.secret, "--ledger", ledger or self.ledger,
-                     "--listen", self.coordinators[name], "--threads", 2, *self.flags]
+                     "--listen", self.coordinators[name], "--threads", 2, *self.flags, *([] if "--code" in self.flags else ["--code", "redstuff"])]
         elif name in self.gateways:
             words = ["gateway", *self.join(), "--listen", self.gateways[name], "--memory", "400MB", "--threads", 2]
         else:
