@@ -17,7 +17,7 @@ pub async fn mark(request: Request, next: Next) -> Response {
     let mut response = next.run(request).await;
     let headers = response.headers_mut();
     headers.entry(CACHE_CONTROL).or_insert(HeaderValue::from_static("no-store"));
-    // Or a kept answer to a request that had none would pass for an earlier version's.
+    // Or a kept answer to a request that had none would pass for a refusal that echoes nothing.
     headers.insert(ECHO, echo.unwrap_or(HeaderValue::from_static("none")));
     response
 }

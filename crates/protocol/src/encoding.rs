@@ -1,4 +1,5 @@
-//! How messages and stored records become bytes, so that neighbouring versions can run together.
+//! How messages and stored records become bytes, so that records which an earlier version
+//! stored can gain fields.
 //!
 //! The format is [postbag]'s `Slim`: a struct is its number of fields, its length, and the fields
 //! in order. So a reader skips fields at the end that it doesn't know, and gives those that it

@@ -264,12 +264,7 @@ async fn dated(request: RequestBuilder) -> Result<RequestBuilder> {
     });
     let request = RequestBuilder::from_parts(http, request);
     let Some(ask) = ask else { return Ok(request) };
-    let answer = exchange(ask).await?;
-    // It is a cluster of an earlier version.
-    if answer.status() == StatusCode::NOT_FOUND {
-        return Ok(request);
-    }
-    let Since { since } = json(success(answer).await?).await?;
+    let Since { since } = json(success(exchange(ask).await?).await?).await?;
     Ok(request.header(Since::HEADER, since.to_string()))
 }
 
@@ -281,9 +276,11 @@ pub async fn exchange(request: RequestBuilder) -> Result<Response> {
     let (status, headers) = (response.status(), response.headers());
     let is_gateways = match headers.get(gateway::ECHO) {
         Some(echoed) => *echoed == echo,
-        // An earlier version repeats nothing.
-        None if status.is_success() => headers.contains_key("x-request-id"),
-        None => headers.get(CONTENT_TYPE).is_some_and(|kind| kind == gateway::PROBLEM_JSON),
+        // Some refusals are made before a request is routed.
+        None => {
+            !status.is_success()
+                && headers.get(CONTENT_TYPE).is_some_and(|kind| kind == gateway::PROBLEM_JSON)
+        }
     };
     if is_gateways {
         return Ok(response);

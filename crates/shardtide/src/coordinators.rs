@@ -6,12 +6,12 @@ use anyhow::Result;
 use client::Client;
 use protocol::{
     Call,
-    catalog::{Edit, GetStamp, Idempotent, NewKey, Order, Requester, Stamp},
+    catalog::{Edit, GetStamp, Idempotent, Order, Requester, Stamp},
 };
 use tokio::time::sleep;
 use wire::{AnyOf, Network};
 
-use crate::{failure::may_pass, retry::RetryDeadline, roles::secret};
+use crate::{retry::RetryDeadline, roles::secret};
 
 /// For a coordinator to reach its ledger.
 pub const LEDGER_TIMEOUT: Duration = Duration::from_secs(20);
@@ -30,15 +30,9 @@ impl Coordinators {
 
     /// A command that is held up on its way must undo no later one.
     async fn begin<E: Edit>(&self, command: E, timeout: Duration) -> Result<Idempotent<E>> {
-        match self.ask(&GetStamp { is_exact: true }, timeout).await {
-            Ok(Stamp { key, .. }) => {
-                let requester = Requester { token: None, order: Some(Order::since(key)) };
-                Ok(Idempotent(key, command, Some(requester)))
-            }
-            Err(error) if may_pass(&error) => Err(error),
-            // It is a coordinator of an earlier version.
-            Err(_) => Ok(Idempotent(self.ask(&NewKey {}, timeout).await?, command, None)),
-        }
+        let Stamp { key, .. } = self.ask(&GetStamp { is_exact: true }, timeout).await?;
+        let requester = Requester { token: None, order: Some(Order::since(key)) };
+        Ok(Idempotent(key, command, Some(requester)))
     }
 
     pub async fn ask<C: Call>(&self, call: &C, timeout: Duration) -> Result<C::Reply> {

@@ -210,7 +210,9 @@ fn get_keeps_a_blob_whose_answer_was_cut_after_its_last_byte() {
             let lines = BufReader::new(&socket).lines().map_while(Result::ok);
             let head = Vec::from_iter(lines.take_while(|line| !line.is_empty()));
             let status = if head.iter().any(|line| line.starts_with("range")) { 416 } else { 200 };
-            let fields = format!("x-request-id: 1\r\netag: {id}\r\ntransfer-encoding: chunked");
+            let echo = head.iter().find(|line| line.starts_with("shardtide-echo"));
+            let echo = echo.map_or("shardtide-echo: none", String::as_str);
+            let fields = format!("{echo}\r\netag: {id}\r\ntransfer-encoding: chunked");
             write!(socket, "HTTP/1.1 {status} -\r\n{fields}\r\n\r\n6\r\nmaster\r\n").ok();
         }
     });
