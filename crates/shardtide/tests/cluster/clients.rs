@@ -203,7 +203,8 @@ fn rclone_keeps_a_tree() {
         reels=:s3,provider=Other,env_auth=true:reels
         rclone mkdir $reels
         aws s3api put-object --bucket reels --key $'bell\a'
-        test "$(rclone lsf $reels)" = bell␇
+        # Its first listing of that key can't be parsed, and would be retried for 40 s.
+        test "$(rclone lsf --low-level-retries 1 $reels)" = bell␇
         aws s3api delete-object --bucket reels --key $'bell\a'
         copy() { rclone copy $1 $reels/$2; }
         rename() { rclone move $reels/$1 $reels/$2; }
