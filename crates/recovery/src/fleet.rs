@@ -54,6 +54,11 @@ impl NewFleet {
         members.filter(|it| it.leaving).map(|it| &it.profile.name).collect()
     }
 
+    /// Whether it has a member of this name that is not to leave.
+    pub fn keeps(&self, name: &str) -> bool {
+        self.found.find(name).is_some_and(|node| !self.found.member(node).leaving)
+    }
+
     /// An earlier rebuild may have missed something, and its wait has not ended.
     pub fn spares_all(&self) -> bool {
         self.found.spared.may_be_needed
@@ -158,7 +163,7 @@ pub fn recover(
         History::recovered(commit_number, nodes.members().iter().map(scanned).collect());
     // Those that are unplugged or wiped too, or they could come back as new nodes.
     let leavers = backup.iter().flat_map(|old| old.members.iter().zip(old.shares()));
-    for (old, share) in leavers.filter(|(old, _)| old.leaving) {
+    for (old, share) in leavers.filter(|(old, _)| progress.is_leaving(old)) {
         // It would pass for retired, and may have what is missing. So it counts as left out.
         if progress.is_short && share.most_shards > 0 && fleet.find(&old.profile.name).is_none() {
             continue;

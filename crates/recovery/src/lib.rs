@@ -191,13 +191,17 @@ impl Rebuild {
                         can no longer use it";
             (config.consent.tell)(what.into());
         }
-        let earlier = remains.progress::<Progress>()?.filter(|it| it.has_included(&nodes));
-        let resumed = earlier.is_some();
-        let is_the_same_list = earlier.as_ref().is_some_and(|it| it.nodes == nodes.fingerprints());
-        let mut progress = earlier.unwrap_or_else(|| Progress {
-            sources: Some(retired::sources(&nodes, &remains)),
-            ..Progress::new(&nodes, coverage::presume(&nodes, &remains))
-        });
+        let earlier = remains.progress::<Progress>()?.map(Progress::noting_guesses_in_ledger);
+        let resumed = earlier.as_ref().is_some_and(|it| it.has_included(&nodes));
+        let mut progress = match earlier {
+            Some(earlier) if resumed => earlier,
+            earlier => Progress {
+                sources: Some(retired::sources(&nodes, &remains)),
+                ..Progress::new(&nodes, coverage::presume(&nodes, &remains))
+            }
+            .with_guesses_of(earlier),
+        };
+        let is_the_same_list = resumed && progress.nodes == nodes.fingerprints();
         nodes.high_water_mark = progress.high_water_mark;
 
         let backup = fleet::backup(&nodes, &remains)?;
@@ -244,9 +248,6 @@ impl Rebuild {
             }
             record = Some(found);
         }
-        let tell_it_stays = |it: &String| {
-            (config.consent.tell)(format!("{it} stays on your word, though it may have retired"))
-        };
         if !progress.has_edits {
             if resumed {
                 // Nothing would judge the rows of a node that has been left out since.
@@ -261,23 +262,11 @@ impl Rebuild {
             progress.may_lack_last_edits = absent.get(&Volume(0)) > Some(&(2 * code.tolerance()));
             record.check(has_backup, &config.consent, &mut progress)?;
             (progress.has_edits, progress.keys) = (true, keys);
-            let backup = fleet::backup(&nodes, &remains)?;
-            let presumed = retired::presumed(&nodes, backup, &progress);
-            let are_too_many = retired::are_too_many(&nodes, backup, &progress, &presumed);
-            // With no memos that word may only be about the nodes that another refusal has named.
-            if config.consent.others_stay && (are_too_many || nodes.have_memos()) {
-                presumed.iter().for_each(tell_it_stays);
-            } else if are_too_many {
-                return Err(retired::question(&presumed));
-            } else {
-                progress.presumed_retired.extend(presumed);
-            }
+            let presumed = retired::presumed(&nodes, fleet::backup(&nodes, &remains)?, &progress);
+            progress.presumed_retired.extend(presumed);
         }
-        // An earlier run's guess gives way too, unless the ledger already has it.
-        let has_replaced = progress.had_replaced || progress.stage.replaces();
-        if config.consent.others_stay && nodes.have_memos() && !has_replaced {
-            std::mem::take(&mut progress.presumed_retired).iter().for_each(tell_it_stays);
-        }
+        let backup = fleet::backup(&nodes, &remains)?;
+        let overruled = retired::review(&nodes, backup, &config.consent, &mut progress)?;
         let empty = nodes.empty.iter().map(|it| format!("Going on without {it}, which is empty"));
         empty.for_each(&config.consent.tell);
         for (volume, shards) in &absent {
@@ -305,6 +294,9 @@ impl Rebuild {
         (config.consent.tell)(format!("{whose} {settings}"));
         let edits_bytes = remains.edits_bytes().await?;
         let fleet = fleet::recover(&nodes, &progress, &remains, settings, secrets, edits_bytes)?;
+        for name in overruled.iter().filter(|name| fleet.keeps(name)) {
+            (config.consent.tell)(format!("{name} stays on your word, though it may have retired"));
+        }
         let (client, to_read) = (Client::new(network, &[], 1 << 30), fleet.to_read(remains.now));
         let page = 2 * to_read.settings.page_size.extents();
         client.assume(View {

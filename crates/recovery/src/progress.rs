@@ -8,7 +8,7 @@ use std::{
 use ledger::Found;
 use protocol::{
     CommitNumber, ContentId, DiskId, Extent, HighWaterMark, Lease, PublicKey, Serial, Spared,
-    Stripe, StripeId, Volume, catalog::Name, edits::RowId,
+    Stripe, StripeId, Volume, catalog::Name, edits::RowId, fleet::Member,
 };
 use serde::{Deserialize, Serialize};
 
@@ -130,6 +130,10 @@ pub struct Progress {
     /// It had begun to replace the ledger before it went back to the scan.
     #[serde(default)]
     pub had_replaced: bool,
+    /// Those that the ledger may have as leaving only because an earlier run has presumed so. Its fleet
+    /// is then that run's work, and no evidence about them.
+    #[serde(default)]
+    pub guesses_in_ledger: BTreeSet<String>,
 }
 
 /// What a rebuild has had to give up, apart from fragments.
@@ -211,6 +215,7 @@ impl Progress {
             flawed: 0,
             unread: vec![],
             had_replaced: false,
+            guesses_in_ledger: BTreeSet::new(),
             abandoned: Abandoned::default(),
             has_rivals: false,
             has_edits: false,
@@ -243,6 +248,31 @@ impl Progress {
         }
     }
 
+    /// For what an earlier run has saved.
+    pub fn noting_guesses_in_ledger(mut self) -> Progress {
+        self.had_replaced |= self.stage.replaces();
+        if self.had_replaced {
+            self.guesses_in_ledger.extend(self.presumed_retired.iter().cloned());
+        }
+        self
+    }
+
+    /// For a run that starts over. It can't make an earlier one's guess again once that has replaced
+    /// the backup's fleet.
+    pub fn with_guesses_of(self, earlier: Option<Progress>) -> Progress {
+        match earlier.filter(|it| it.had_replaced) {
+            Some(Progress { presumed_retired, guesses_in_ledger, had_replaced, .. }) => {
+                Progress { presumed_retired, guesses_in_ledger, had_replaced, ..self }
+            }
+            None => self,
+        }
+    }
+
+    /// Whether the ledger has this member as leaving, and not by a guess.
+    pub fn is_leaving(&self, member: &Member) -> bool {
+        member.leaving && !self.guesses_in_ledger.contains(&member.profile.name)
+    }
+
     /// It knows of every blob that is held or named, and has found them all.
     pub fn lacks_nothing(&self) -> bool {
         self.has_every_edit && !self.is_short
@@ -272,6 +302,7 @@ impl Progress {
             rows_collected: self.rows_collected,
             presumed_retired: self.presumed_retired,
             had_replaced: self.had_replaced || self.stage.replaces(),
+            guesses_in_ledger: self.guesses_in_ledger,
             sources: self.sources,
             lacks_edits: self.lacks_edits,
             has_a_record: self.has_a_record,

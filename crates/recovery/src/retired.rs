@@ -16,6 +16,7 @@ use protocol::{
 };
 
 use crate::{
+    Consent,
     nodes::{Node, Nodes},
     progress::Progress,
 };
@@ -93,7 +94,7 @@ fn is_to_leave(node: &Node, backup: Option<&Fleet>, progress: &Progress) -> bool
     let namesake = backup.and_then(|it| Some(it.member(it.find(&node.profile.name)?)));
     node.has_retired
         || node.disk.is_some_and(|it| progress.retired_disks.contains(&it))
-        || namesake.is_some_and(|it| it.leaving)
+        || namesake.is_some_and(|it| progress.is_leaving(it))
 }
 
 /// Those that have no share, and whose retirement nothing need show. The memos list the last secrets that have
@@ -133,9 +134,29 @@ pub fn presumed(nodes: &Nodes, backup: Option<&Fleet>, progress: &Progress) -> B
         .collect()
 }
 
+/// Holds the guess, an earlier run's too, against what the operator now says. Gives the nodes of which
+/// that has ended it.
+pub fn review(
+    nodes: &Nodes,
+    backup: Option<&Fleet>,
+    consent: &Consent,
+    progress: &mut Progress,
+) -> Result<BTreeSet<String>> {
+    let listed = nodes.members().iter().filter(|it| !is_to_leave(it, backup, progress));
+    let mut presumed = BTreeSet::from_iter(listed.map(|it| it.profile.name.clone()));
+    presumed.retain(|name| progress.presumed_retired.contains(name));
+    let are_too_many = are_too_many(nodes, backup, progress, &presumed);
+    // With no memos that word may only be about the nodes that another refusal has named.
+    if consent.others_stay && (are_too_many || nodes.have_memos()) {
+        progress.presumed_retired.retain(|name| !presumed.contains(name));
+        return Ok(presumed);
+    }
+    if are_too_many { Err(question(&presumed)) } else { Ok(BTreeSet::new()) }
+}
+
 /// Whether a wrong guess about these would cost more than some copying. Those that have nothing don't
 /// count, since the others do without them already.
-pub fn are_too_many(
+fn are_too_many(
     nodes: &Nodes,
     backup: Option<&Fleet>,
     progress: &Progress,
@@ -155,7 +176,7 @@ pub fn are_too_many(
     going > staying.len() || going > 0 && bytes >= room * Fleet::REFUSE_UPLOADS_AT
 }
 
-pub fn question(presumed: &BTreeSet<String>) -> Error {
+fn question(presumed: &BTreeSet<String>) -> Error {
     anyhow!(
         "nothing was changed: nothing shows whether {} had retired, and the other nodes are too few or \
          too small to take their data on a guess. If they only missed a rebuild, begin with the backup \

@@ -356,19 +356,53 @@ async fn and_ends_the_guess_of_a_run_that_was_interrupted() {
     assert!(open(&db).await.cache().view().fleet.members.iter().all(|it| !it.leaving));
 }
 
-/// A shorter list sends it back to the scan.
-#[tokio::test(flavor = "multi_thread")]
-async fn but_it_does_not_say_so_once_the_ledger_has_that_guess() {
-    for steps in 1.. {
+/// A first run guesses that node-3 has retired, and is killed after each page in turn. A run with a shorter
+/// list goes back to the scan, and one with a longer list starts over.
+async fn after_a_killed_run(first: &[usize], second: &[usize], others_stay: bool) {
+    for pages in 1.. {
         let (archive, db) = having_gone_on_with(3, 1 << 40).await;
-        if rebuild(&db, &archive.addresses, steps).await.is_ok() {
-            break;
+        let list = |it: &[usize]| Vec::from_iter(it.iter().map(|&it| archive.addresses[it].clone()));
+        if rebuild(&db, &list(first), pages).await.is_ok() {
+            return assert!(pages > 10);
         }
-        let consent = Consent { others_stay: true, ..having_retired(&[]) };
-        let without_one = [0, 2, 3].map(|it| archive.addresses[it].clone());
-        let (_, told) = rebuild_with(&db, &without_one, consent).await.unwrap();
+        let consent = Consent { others_stay, ..having_retired(&[]) };
+        let (_, told) = rebuild_with(&db, &list(second), consent).await.unwrap();
         let fleet = open(&db).await.cache().view().fleet.clone();
-        let is_leaving = fleet.member(fleet.find("node-3").unwrap()).leaving;
-        assert!(!(is_leaving && told.contains("node-3 stays on your word")), "{steps}: {told}");
+        let leaving = fleet.members.iter().filter(|it| it.leaving).map(|it| &*it.profile.name);
+        let is_listed = second.contains(&3);
+        let (leaves, stays) = (is_listed && !others_stay, is_listed && others_stay);
+        assert!(leaving.eq(leaves.then_some("node-3")), "{pages}: {told}");
+        assert_eq!(told.contains("retire --undo node-3"), leaves, "{pages}: {told}");
+        assert_eq!(told.contains("node-3 stays on your word"), stays, "{pages}: {told}");
     }
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn also_once_the_ledger_has_that_guess_and_whatever_the_list() {
+    after_a_killed_run(&[0, 1, 2, 3], &[0, 1, 2, 3], true).await;
+    after_a_killed_run(&[0, 1, 2, 3], &[0, 2, 3], true).await;
+    after_a_killed_run(&[0, 2, 3], &[0, 1, 2, 3], true).await;
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn a_killed_runs_guess_that_stands_is_named_by_the_next() {
+    after_a_killed_run(&[0, 1, 2, 3], &[0, 1, 2, 3], false).await;
+    after_a_killed_run(&[0, 2, 3], &[0, 1, 2, 3], false).await;
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn and_retires_no_node_that_the_next_leaves_out() {
+    after_a_killed_run(&[0, 1, 2, 3], &[0, 1, 2], false).await;
+}
+
+/// The second run saves that the guess has ended long before it replaces the ledger's fleet.
+#[tokio::test(flavor = "multi_thread")]
+async fn the_operators_word_outlasts_a_second_kill() {
+    let (archive, db) = having_gone_on_with(3, 1 << 40).await;
+    while rebuild(&db, &archive.addresses, 1).await.unwrap_err() < 4 {}
+    let nodes = [0, 2, 3].map(|it| archive.addresses[it].clone());
+    let consent = Consent { others_stay: true, ..having_retired(&[]) };
+    crate::rebuild_until(&db, &nodes, consent, 1).await.unwrap_err();
+    rebuild(&db, &nodes, usize::MAX).await.unwrap();
+    assert!(open(&db).await.cache().view().fleet.members.iter().all(|it| !it.leaving));
 }
