@@ -28,7 +28,7 @@ use crate::{
 };
 
 /// Far more than a round takes, and little for an operator whose nodes are frozen.
-const SAVE_RETIREMENT_WITHIN: Duration = Duration::from_secs(5);
+const SAVE_COMMAND_WITHIN: Duration = Duration::from_secs(5);
 
 /// A token that the ledger has lost is refused like one that was revoked.
 fn is_absence(refusal: &CatalogError) -> bool {
@@ -150,17 +150,21 @@ impl Client {
         outcome
     }
 
-    /// Waits until a retirement would outlive the ledger. If too few nodes can store it, it stands
-    /// all the same: to retire the dead is how an operator gets out of that.
-    pub async fn save_retirement(&self, retire: &Idempotent<Retire>) {
+    /// Waits until a retirement or a setting would outlive the ledger, and says whether it would. If too
+    /// few nodes can store it, it stands all the same: such commands are how an operator gets out of that.
+    pub async fn try_to_save<E>(&self, command: &Idempotent<E>) -> bool {
         let saving = async {
-            match self.call_with_retries(&FindEdit { key: retire.0 }).await? {
+            match self.call_with_retries(&FindEdit { key: command.0 }).await? {
                 Some(Moment { epoch: Epoch(0), .. }) => Ok(()),
                 Some(moment) => self.replicate_mark(moment.commit_number).await,
                 None => Err(Error::unavailable(Cause::Coordinator, "the ledger has lost the edit")),
             }
         };
-        if !matches!(timeout(SAVE_RETIREMENT_WITHIN, saving).await, Ok(Ok(()))) {
+        matches!(timeout(SAVE_COMMAND_WITHIN, saving).await, Ok(Ok(())))
+    }
+
+    pub async fn save_retirement(&self, retire: &Idempotent<Retire>) {
+        if !self.try_to_save(retire).await {
             let nodes = retire.1.names.join(" ");
             tracing::warn!(
                 nodes,

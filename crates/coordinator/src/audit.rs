@@ -7,7 +7,7 @@ use protocol::{
     catalog::{Answer, ChangeRetention, Idempotent},
     fsck::{CancelFsck, FsckScope, StartFsck},
     to_coordinator::{
-        Advance, GrantToken, Maintain, OnBehalf, Operator, Retire, RevokeToken, SetRepairRate,
+        Advance, ChangeSetting, GrantToken, Maintain, OnBehalf, Operator, Retire, RevokeToken,
     },
 };
 use wire::Routes;
@@ -21,7 +21,7 @@ pub fn routes(routes: Routes<Coordinator>) -> Routes<Coordinator> {
     let routes = route_with_token(routes, Coordinator::advance);
     let routes = route(routes, Coordinator::retire);
     let routes = route(routes, Coordinator::maintain);
-    let routes = route(routes, Coordinator::set_repair_rate);
+    let routes = route(routes, Coordinator::change_setting);
     let routes = route(routes, Coordinator::grant_token);
     let routes = route(routes, Coordinator::revoke_token);
     let routes = route(routes, Coordinator::start_fsck);
@@ -116,10 +116,9 @@ impl OperatorCommand for Idempotent<Maintain> {
     }
 }
 
-impl OperatorCommand for Idempotent<SetRepairRate> {
+impl OperatorCommand for Idempotent<ChangeSetting> {
     fn describe(&self) -> String {
-        let rate = self.1.bytes_per_second.map_or("auto".into(), |bytes| bytes.to_string());
-        format!("repair-rate {rate}")
+        format!("settings {}", self.1.setting)
     }
 }
 

@@ -10,6 +10,7 @@ use std::{
 use ledger::{Prefetch, Txn};
 use protocol::{
     CommitNumber, Incarnation, NodeId,
+    edits::PROMISED_FOR,
     fleet::{Evidence, Fleet, Member, Observation},
     to_coordinator::{Heartbeat, Vitals},
 };
@@ -42,6 +43,9 @@ pub struct Liveness {
     /// The ledger's time when a gateway was last heard.
     #[serde(default)]
     gateway_heard: Duration,
+    /// When the record of edits last got all the settings.
+    #[serde(default)]
+    settings_recorded: Option<Duration>,
 }
 
 /// What this coordinator has seen since its last liveness update.
@@ -117,6 +121,11 @@ pub async fn update(txn: &mut Txn, seen: Sightings) -> ledger::Result<Liveness> 
         liveness.vouched = vouched;
         txn.note_vouched(vouched);
         txn.note_tokens(vouched).await?;
+        liveness.record_settings_if_due(txn);
+    }
+    if txn.fleet().founded().is_none() {
+        // The first switch records them.
+        liveness.settings_recorded = Some(now);
     }
     txn.forget_old_commits(liveness.vouched);
     txn.set_document(DOCUMENT, &liveness).await?;
@@ -132,6 +141,17 @@ fn has_over_f_dead(fleet: &Fleet) -> bool {
 }
 
 impl Liveness {
+    /// Rows expire, so the record gets the settings again, once the nodes have vouched for this run of
+    /// the ledger.
+    fn record_settings_if_due(&mut self, txn: &mut Txn) {
+        let is_due = self.settings_recorded.is_none_or(|at| txn.now() >= at + PROMISED_FOR / 4);
+        let fleet = txn.fleet();
+        if is_due && fleet.founded().is_some() && self.vouched >= fleet.history.last_skip() {
+            self.settings_recorded = Some(txn.now());
+            txn.record_all_settings();
+        }
+    }
+
     /// From when nothing shows that an editor could have had a hold confirmed, which takes a gateway
     /// and enough nodes. It is no earlier than the last update, and may be yet to come.
     fn out_of_service_since(&self, fleet: &Fleet) -> Option<Duration> {
@@ -211,19 +231,22 @@ mod tests {
 
     use super::*;
 
-    /// A slow ledger does that, and a change may then finish on the first one's report.
-    #[tokio::test]
-    async fn a_loss_is_recorded_though_the_nodes_next_heartbeat_is_refused() {
-        let settings = Settings {
+    fn settings() -> Settings {
+        Settings {
             repair_rate: None,
             dead_after: Duration::from_secs(3600),
             delete_after: Duration::ZERO,
             auto_epoch: None,
             page_size: Default::default(),
-        };
+        }
+    }
+
+    /// A slow ledger does that, and a change may then finish on the first one's report.
+    #[tokio::test]
+    async fn a_loss_is_recorded_though_the_nodes_next_heartbeat_is_refused() {
         let (db, cluster, code) =
             (Scratch::sqlite(), ClusterId([0; 16]), Code::red_stuff(4, 1).unwrap());
-        let ledger = Ledger::open(&db.url(), Fleet::new(cluster, code, settings)).await.unwrap();
+        let ledger = Ledger::open(&db.url(), Fleet::new(cluster, code, settings())).await.unwrap();
         let lost = [StripeId { volume: Volume(0), number: StripeNumber(7) }];
         let recorded = ledger.decide(move |txn| {
             let [name, address, domain] = ["node"; 3].map(String::from);
@@ -243,5 +266,32 @@ mod tests {
             Ok(liveness.vitals[node.index()].lost.clone())
         });
         assert_eq!(recorded.await.unwrap(), lost);
+    }
+
+    #[tokio::test]
+    async fn the_settings_are_recorded_before_they_expire_but_only_by_a_ledger_that_is_vouched_for()
+    {
+        let db = Scratch::sqlite();
+        let mut fleet = Fleet::new(ClusterId([0; 16]), Code::red_stuff(4, 1).unwrap(), settings());
+        fleet.epoch = protocol::Epoch(1);
+        let ledger = Ledger::open(&db.url(), fleet).await.unwrap();
+        let (now, vouched) = (ledger.cache().now(), ledger.cache().view().commit_number);
+        let weeks = |count: u32| count * Duration::from_secs(7 * 24 * 3600);
+        db.execute(&format!("UPDATE head SET clock_ms = clock_ms + {}", weeks(3).as_millis()));
+        for (vouched, settings_recorded, rows) in [
+            (CommitNumber(0), None, 1),
+            (vouched, Some(now + weeks(2)), 1),
+            (vouched, Some(now), 2),
+            (vouched, None, 3),
+        ] {
+            let mut liveness = Liveness { vouched, settings_recorded, ..Liveness::default() };
+            let record = move |txn: &mut Txn| {
+                liveness.record_settings_if_due(txn);
+                Ok(())
+            };
+            ledger.decide(record).await.unwrap();
+            let unsaved = ledger.transact(vec![], |txn| Box::pin(txn.unsaved_edits()));
+            assert_eq!(unsaved.await.unwrap().1.len(), rows);
+        }
     }
 }

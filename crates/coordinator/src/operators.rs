@@ -7,11 +7,11 @@ use ledger::Txn;
 use protocol::{
     Epoch, Extent, RpcError, StripeSet, TokenHash,
     catalog::{Edit, Idempotent},
-    fleet::{Evidence, Fleet, Settings},
+    fleet::{Evidence, Fleet},
     report::Forecast,
     to_coordinator::{
-        Advance, GetLive, GrantToken, Maintain, PlanEpoch, PreviewEpoch, Retire, RevokeToken,
-        SetRepairRate,
+        Advance, ChangeSetting, GetLive, GrantToken, Maintain, PlanEpoch, PreviewEpoch, Retire,
+        RevokeToken,
     },
 };
 
@@ -76,6 +76,7 @@ impl Coordinator {
                             }
                             if epoch == Some(Epoch(1)) {
                                 txn.fleet_mut().strangers.clear();
+                                txn.record_all_settings();
                             }
                             Ok(epoch)
                         }
@@ -140,41 +141,16 @@ impl Coordinator {
             .await
     }
 
-    pub(crate) async fn set_repair_rate(
+    pub(crate) async fn change_setting(
         self: Arc<Self>,
-        call: Idempotent<SetRepairRate>,
+        call: Idempotent<ChangeSetting>,
     ) -> Reply<()> {
-        self.apply_command(call, set_repair_rate).await
-    }
-
-    /// Does nothing unless the ledger [would take](Fleet::would_take) them, or while it has to be rebuilt.
-    pub async fn choose_settings(
-        &self,
-        choose: impl Fn(Settings) -> Settings + Copy + Send + 'static,
-    ) -> anyhow::Result<()> {
-        let awaits = move |fleet: &Fleet| fleet.would_take(choose(fleet.settings));
-        while awaits(&self.fleet()) {
-            let chosen = self.ledger.decide(move |txn| {
-                if !awaits(txn.fleet()) {
-                    return Ok(());
-                }
-                let (now, fleet) = (txn.now(), txn.fleet_mut());
-                let old = fleet.settings;
-                fleet.take_settings(choose(old), now);
-                if fleet.settings != old {
-                    let new = fleet.settings;
-                    tracing::warn!("the rebuilt ledger had {old}, and now takes {new}");
-                }
-                Ok(())
-            });
-            match chosen.await {
-                Ok(()) | Err(ledger::Error::Restored) => break,
-                Err(away @ ledger::Error::Unreachable(_)) => tracing::warn!("{away}"),
-                Err(other) => return Err(other.into()),
-            }
-            tokio::time::sleep(Duration::from_millis(500)).await;
-        }
-        Ok(())
+        let (guard, setting) = (Guard::of(&call), call.1.setting);
+        setting.check()?;
+        let changed = self.ledger.transact(guard.prefetches(), move |txn| {
+            guard.apply_once(txn, move |txn| txn.change_setting(setting).boxed()).boxed()
+        });
+        Ok(answer(changed.await)?)
     }
 
     pub(crate) async fn grant_token(self: Arc<Self>, call: Idempotent<GrantToken>) -> Reply<()> {
@@ -291,13 +267,4 @@ fn maintain(txn: &mut Txn, command: Maintain, evidence: &Evidence) -> Result<(),
         evidence,
         now,
     )
-}
-
-fn set_repair_rate(txn: &mut Txn, command: SetRepairRate) -> Result<(), RpcError> {
-    if command.bytes_per_second == Some(0) {
-        return Err(RpcError::invalid("with a repair rate of 0 nothing would ever heal"));
-    }
-    let now = txn.now();
-    txn.fleet_mut().replace_repair_rate(command.bytes_per_second, now);
-    Ok(())
 }

@@ -125,7 +125,15 @@ impl Coordinator {
             // The reconcile loop logs what is wrong with the ledger, and `status` tells operators
             // why no plan will do.
             let planned_in_vain = matches!(self.change_if_due().await, Ok(Some(false)));
-            sleep(if planned_in_vain { settings.dead_after } else { settings.heartbeat() }).await;
+            let pause = if planned_in_vain { settings.dead_after } else { settings.heartbeat() };
+            // A long pause ends when a setting changes.
+            let until = tokio::time::Instant::now() + pause;
+            while let left = until - tokio::time::Instant::now()
+                && !left.is_zero()
+                && self.fleet().settings == settings
+            {
+                sleep(left.min(settings.heartbeat())).await;
+            }
         }
     }
 

@@ -43,7 +43,7 @@ impl Coordinator {
 
     async fn expired(&self, stripes: usize) -> ledger::Result<(Expired, Duration)> {
         let (now, fleet) = self.with_cache(|cache| (cache.now(), cache.view().fleet.clone()))?;
-        let timeout = SESSION_TIMEOUT_FACTOR * fleet.settings.dead_after;
+        let timeout = SESSION_TIMEOUT_FACTOR * fleet.dead_after(now);
         Ok((self.ledger.reader().expired(now, timeout, fleet.code, stripes).await?, timeout))
     }
 

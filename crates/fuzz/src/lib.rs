@@ -22,7 +22,7 @@ macro_rules! each_call {
                 StoreMark, GetMarks, Probe, HasJoined, GetFitness, ListLost, TakeInventory, ListHeld, ListEdits, Identify, SumRoots, DropStrays, NoteRootsChecked, Mend, DescribeHeld, AddUp, Decode, DecodeChecksums, Deliver;
             coordinator: Join, Heartbeat, GetRoster, Describe, Watch, Renew, Certify, Lookup,
                 GetCertificate, Attest, CheckMarks, FindEdit, GetUnsaved, CopyEdits, GetStatus, PlanEpoch, PreviewEpoch, Advance, GetLive, Announce;
-            coordinator: Idempotent<Retire>, Idempotent<Maintain>, Idempotent<SetRepairRate>, Idempotent<GrantToken>,
+            coordinator: Idempotent<Retire>, Idempotent<Maintain>, Idempotent<ChangeSetting>, Idempotent<GrantToken>,
                 Idempotent<RevokeToken>, OnBehalf<Advance>, OnBehalf<Idempotent<Retire>>;
             coordinator: Idempotent<CommitBlob>, Idempotent<DropHolds>, Idempotent<ChangeRetention>, Idempotent<CreateBucket>,
                 Idempotent<DeleteBucket>, Idempotent<DeleteObjects>, Idempotent<BeginMultipart>, Idempotent<AddPart>,

@@ -11,7 +11,6 @@ use protocol::{
     report::{Advanced, BlobHealth, Created, Forecast, Retired, Revoked, Status},
     to_coordinator::{
         Advance, GetStatus, GrantToken, Maintain, PlanEpoch, PreviewEpoch, Retire, RevokeToken,
-        SetRepairRate,
     },
 };
 use serde::Deserialize;
@@ -107,17 +106,6 @@ pub async fn health(
 #[utoipa::path(get, path = "/v1/whoami", responses((status = 200, body = Grant)))]
 pub async fn whoami(reader: Reader) -> Json<Grant> {
     Json(reader.0)
-}
-
-/// Set what each node may spend on handoff and repair
-#[utoipa::path(put, path = "/v1/repair-rate", responses((status = 200, body = SetRepairRate)))]
-pub async fn set_repair_rate(
-    State(gateway): Via,
-    admin: Admin,
-    Json(call): Json<SetRepairRate>,
-) -> Answer<SetRepairRate> {
-    admin.relay(&gateway.client, call).await?;
-    Ok(Json(call))
 }
 
 /// List the tokens' names and roles

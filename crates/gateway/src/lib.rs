@@ -21,6 +21,7 @@ mod requests;
 mod resumable;
 mod revocation;
 mod server;
+mod settings;
 mod traffic;
 
 use std::sync::Arc;
@@ -130,7 +131,9 @@ impl Gateway {
             .routes(routes!(admin::whoami))
             .routes(routes!(origin::since))
             .routes(routes!(traffic::traffic))
-            .routes(routes!(admin::set_repair_rate))
+            .routes(routes!(settings::list))
+            .routes(routes!(settings::change))
+            .routes(routes!(settings::set_repair_rate))
             .routes(routes!(fsck::start, fsck::jobs))
             .routes(routes!(fsck::job, fsck::cancel))
             .routes(routes!(fsck::findings))

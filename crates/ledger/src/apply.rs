@@ -51,6 +51,10 @@ impl Txn {
                 self.remove_holds(*blob, holder.as_deref()).await?
             }
             Outcome::Retention { retention } => self.store_retention(*retention).await?,
+            Outcome::Setting { setting } => {
+                let now = self.now();
+                self.fleet_mut().change_setting(*setting, now);
+            }
             // The commit records whatever has changed in the tokens.
             Outcome::Granted { token, grant } => {
                 self.access_mut().replay_grant(*token, grant.clone());

@@ -19,6 +19,7 @@ use crate::{
     call::calls,
     catalog::{Attributes, Bucket, Name, Object, Retention},
     fixity::Date,
+    fleet::Setting,
 };
 
 calls! {
@@ -178,6 +179,10 @@ pub enum Outcome {
     Retention {
         retention: Retention,
     },
+    /// A rebuild needs it to plan its first change, and so also reads it before the replay.
+    Setting {
+        setting: Setting,
+    },
 }
 
 impl Outcome {
@@ -193,7 +198,8 @@ impl Outcome {
             | Outcome::Dropped { .. }
             | Outcome::Granted { .. }
             | Outcome::Revoked { .. }
-            | Outcome::Retention { .. } => None,
+            | Outcome::Retention { .. }
+            | Outcome::Setting { .. } => None,
         }
     }
 
@@ -208,7 +214,8 @@ impl Outcome {
             | Outcome::Dropped { .. }
             | Outcome::Granted { .. }
             | Outcome::Revoked { .. }
-            | Outcome::Retention { .. } => None,
+            | Outcome::Retention { .. }
+            | Outcome::Setting { .. } => None,
         }
     }
 }

@@ -242,6 +242,29 @@ pub struct Retired {
     pub warning: Option<String>,
 }
 
+#[derive(Clone, Debug, Serialize, Deserialize, ToSchema)]
+#[serde(deny_unknown_fields)]
+pub struct SettingValue {
+    /// As for the coordinator's flag of that name, such as `30s`, `never` or `50MB`.
+    pub value: String,
+}
+
+#[derive(Clone, Debug, Serialize, Deserialize, ToSchema)]
+pub struct ChangedSetting {
+    pub name: String,
+    pub value: String,
+    /// If it is in force, but too few nodes have stored it for it to outlive the ledger.
+    pub warning: Option<String>,
+}
+
+#[derive(Clone, Copy, Debug, Serialize, Deserialize, ToSchema)]
+pub struct SetRepairRate {
+    /// With none, it is derived for each change, so that the bound fits the epoch.
+    #[serde(deserialize_with = "Option::deserialize")]
+    #[schema(required)]
+    pub bytes_per_second: Option<u64>,
+}
+
 /// A new token. It can't be shown again.
 #[derive(Serialize, Deserialize, ToSchema)]
 pub struct Created {

@@ -492,12 +492,9 @@ pub struct Maintain {
     pub seconds: u64,
 }
 
-#[derive(Clone, Copy, Debug, Serialize, Deserialize, ToSchema)]
-pub struct SetRepairRate {
-    /// With none, it is derived for each change, so that the bound fits the epoch.
-    #[serde(deserialize_with = "Option::deserialize")]
-    #[schema(required)]
-    pub bytes_per_second: Option<u64>,
+#[derive(Clone, Copy, Debug, Serialize, Deserialize)]
+pub struct ChangeSetting {
+    pub setting: crate::fleet::Setting,
 }
 
 #[derive(Clone, Debug, Serialize, Deserialize)]

@@ -12,6 +12,7 @@ use protocol::{
     ClusterId, CommitNumber, DiskId, PublicKey, Serial, TokenHash,
     edits::{ListEdits, Outcome, PROMISED_FOR, Place, Row, RowId, RowPage},
     encoding,
+    fleet::Setting,
 };
 
 use crate::{
@@ -39,6 +40,8 @@ pub struct Record {
     retirements: BTreeMap<Serial, (RowId, bool)>,
     /// The same for each data directory.
     leavers: BTreeMap<DiskId, (RowId, bool)>,
+    /// By its name, each setting's last value, and the row that has it.
+    settings: BTreeMap<&'static str, (RowId, Setting)>,
     /// By the commit number at which the ledger had last been rebuilt.
     histories: BTreeMap<CommitNumber, Pages>,
     /// An earlier rebuild has dropped the tokens that are older.
@@ -115,6 +118,7 @@ impl Record {
             unsigned,
             retirements,
             leavers: BTreeMap::new(),
+            settings: BTreeMap::new(),
             histories: BTreeMap::new(),
             tokens_from: None,
             tokens_listed: None,
@@ -155,6 +159,7 @@ impl Record {
             record.rows = record.rows.split_off(&first);
             record.retirements.retain(|_, (row, _)| *row >= first);
             record.leavers.retain(|_, (row, _)| *row >= first);
+            record.settings.retain(|_, (row, _)| *row >= first);
             remains.forget_edits_before(first, progress).await?;
         }
         Ok(record)
@@ -214,6 +219,11 @@ impl Record {
             if let Outcome::Granted { token, .. } = outcome {
                 let last = self.grants.entry(*token).or_default();
                 *last = row.id.max(*last);
+            }
+            if let Outcome::Setting { setting } = *outcome
+                && self.settings.get(setting.name()).is_none_or(|(last, _)| *last <= row.id)
+            {
+                self.settings.insert(setting.name(), (row.id, setting));
             }
         }
         let premise = row.outcomes.iter().find_map(Outcome::premise);
@@ -326,6 +336,7 @@ impl Record {
         progress.lacks_edits = progress.may_lack_last_edits.then(|| end.into());
         (progress.retired, progress.bypassed) = (standing(&self.retirements), self.bypassed());
         progress.retired_disks = standing(&self.leavers);
+        progress.settings = self.settings.values().map(|&(_, setting)| setting).collect();
         if gaps.is_empty() {
             if !progress.has_a_record {
                 (consent.tell)(

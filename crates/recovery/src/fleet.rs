@@ -10,10 +10,11 @@ use ledger::Remains;
 use protocol::{
     CommitNumber, Epoch, History, NodeId, Notary, PublicKey, Scanned, Secrets, Serial, Shard,
     Slice, Volume,
-    fleet::{Assignment, Contents, Fleet, Profile, Reading, Settings, Usage},
+    fleet::{Assignment, Contents, Fleet, Profile, Reading, Setting, Settings, Usage},
 };
 
 use crate::{
+    Consent,
     nodes::{Node, Nodes},
     progress::Progress,
 };
@@ -132,6 +133,29 @@ pub fn keys(nodes: &Nodes, backup: Option<&Fleet>, secrets: &Secrets) -> Vec<Pub
     keys
 }
 
+/// The backup's, with every change that the record of edits has.
+pub fn settings(
+    backup: Option<&Fleet>,
+    progress: &Progress,
+    given: Settings,
+    consent: &Consent,
+) -> Settings {
+    let base = backup.map_or(given, |old| old.settings);
+    let settings = progress.settings.iter().fold(base, |all, &it| all.with(it));
+    let list = |all: Vec<Setting>| Vec::from_iter(all.iter().map(Setting::to_string)).join(", ");
+    (consent.tell)(format!("The settings are {}", list(settings.all())));
+    let mut lost = settings.all();
+    lost.retain(|it| backup.is_none() && !progress.settings.contains(it));
+    if !lost.is_empty() {
+        (consent.tell)(format!(
+            "No backup or record has these, so they are this command's flags or defaults: {}. \
+             `shardtide settings` changes them, and a coordinator's file does not",
+            list(lost)
+        ));
+    }
+    settings
+}
+
 pub fn recover(
     nodes: &Nodes,
     progress: &Progress,
@@ -143,9 +167,7 @@ pub fn recover(
     let seen = nodes.high_water_mark;
     let backup = backup(nodes, remains)?;
     let mut fleet = Fleet::new(seen.cluster, seen.code, settings);
-    fleet.inherit_repair_rates(backup);
     fleet.spared = backup.map(|old| old.spared.clone()).unwrap_or_default();
-    fleet.settings_are_chosen = backup.is_some_and(|old| !old.awaits_settings());
     for node in nodes.members() {
         let (id, _) = fleet.join(node.profile.clone());
         fleet.note_secret(id, node.serial);

@@ -72,7 +72,7 @@ pub struct Config {
     pub ledger: String,
     /// The address of every node that has data.
     pub nodes: Vec<String>,
-    /// For when no backup has them.
+    /// For those that are in neither a backup nor the record of edits.
     pub settings: Settings,
     pub consent: Consent,
 }
@@ -208,11 +208,6 @@ impl Rebuild {
         if named.is_none() && !resumed {
             retired::check_known(&nodes, &remains)?;
         }
-        let settings = backup.map_or(config.settings, |old| old.settings);
-        let whose = match backup.is_none_or(Fleet::awaits_settings) {
-            true => "Until a coordinator is given others, the settings are",
-            false => "The settings are the backup's:",
-        };
         let (has_backup, keys) = (backup.is_some(), fleet::keys(&nodes, backup, secrets));
         // What was given up for this very list needs no leave again.
         let have_passed = is_the_same_list && progress.stage.replaces();
@@ -291,7 +286,7 @@ impl Rebuild {
                  them again, begin with a backup from before that, or with an empty database"
             ));
         }
-        (config.consent.tell)(format!("{whose} {settings}"));
+        let settings = fleet::settings(backup, &progress, config.settings, &config.consent);
         let edits_bytes = remains.edits_bytes().await?;
         let fleet = fleet::recover(&nodes, &progress, &remains, settings, secrets, edits_bytes)?;
         for name in overruled.iter().filter(|name| fleet.keeps(name)) {

@@ -8,7 +8,10 @@ use std::{
 use ledger::Found;
 use protocol::{
     CommitNumber, ContentId, DiskId, Extent, HighWaterMark, Lease, PublicKey, Serial, Spared,
-    Stripe, StripeId, Volume, catalog::Name, edits::RowId, fleet::Member,
+    Stripe, StripeId, Volume,
+    catalog::Name,
+    edits::RowId,
+    fleet::{Member, Setting},
 };
 use serde::{Deserialize, Serialize};
 
@@ -134,6 +137,9 @@ pub struct Progress {
     /// is then that run's work, and no evidence about them.
     #[serde(default)]
     pub guesses_in_ledger: BTreeSet<String>,
+    /// The last value of each that the record of edits has.
+    #[serde(default)]
+    pub settings: Vec<Setting>,
 }
 
 /// What a rebuild has had to give up, apart from fragments.
@@ -216,6 +222,7 @@ impl Progress {
             unread: vec![],
             had_replaced: false,
             guesses_in_ledger: BTreeSet::new(),
+            settings: vec![],
             abandoned: Abandoned::default(),
             has_rivals: false,
             has_edits: false,
@@ -303,6 +310,7 @@ impl Progress {
             presumed_retired: self.presumed_retired,
             had_replaced: self.had_replaced || self.stage.replaces(),
             guesses_in_ledger: self.guesses_in_ledger,
+            settings: self.settings,
             sources: self.sources,
             lacks_edits: self.lacks_edits,
             has_a_record: self.has_a_record,

@@ -11,6 +11,7 @@ use futures::{StreamExt, TryStreamExt, stream};
 use indicatif::ProgressBar;
 use protocol::{
     ContentId,
+    fleet::RepairRate,
     fsck::FsckScope,
     report::Forecast,
     to_coordinator::{Advance, Retire},
@@ -24,7 +25,7 @@ use crate::{
     local::{self, Shape},
     nodes,
     output::{size, table},
-    parameters::{CodeName, RepairRate, SettingsArgs},
+    parameters::{CodeName, SettingsArgs},
     process::interruptible,
     transfer,
 };

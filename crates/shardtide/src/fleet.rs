@@ -4,8 +4,9 @@ use std::time::Duration;
 
 use anyhow::Result;
 use protocol::{
-    report::Retired,
-    to_coordinator::{Maintain, Retire, SetRepairRate},
+    fleet::RepairRate,
+    report::{Retired, SetRepairRate},
+    to_coordinator::{Maintain, Retire},
 };
 use reqwest::Method;
 
@@ -13,8 +14,7 @@ use crate::{
     api::Connection,
     nodes::{self, Choice, Filter},
     output::{Output, few, size, time},
-    parameters::RepairRate,
-    status, watch,
+    settings, status, watch,
 };
 
 #[derive(clap::Subcommand)]
@@ -135,12 +135,7 @@ impl Command {
             }
             Command::RepairRate { rate, output, cluster } => {
                 let set = SetRepairRate { bytes_per_second: rate.0 };
-                cluster
-                    .open()?
-                    .for_commands()
-                    .await?
-                    .tell::<SetRepairRate>(Method::PUT, "/v1/repair-rate", &set)
-                    .await?;
+                settings::change(&cluster.open()?, "repair-rate", rate.to_string()).await?;
                 let rate =
                     rate.0.map_or("the derived rate".into(), |it| format!("up to {}/s", size(it)));
                 output.show(&set, format!("Each node repairs at {rate}."))

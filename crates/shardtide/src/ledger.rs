@@ -8,14 +8,14 @@ use std::{
 
 use anyhow::Result;
 use indicatif::ProgressBar;
-use protocol::Volume;
+use protocol::{Volume, fleet::Schedule};
 use recovery::{Abandoned, Config, Consent, Report, Status, recover};
 
 use crate::{
     failure::usage,
     local,
     output::{self, Output, percent, size, time},
-    parameters::{Schedule, SettingsArgs},
+    parameters::SettingsArgs,
     roles::secret,
 };
 
@@ -62,7 +62,7 @@ pub struct Rebuild {
     retired: Option<Vec<String>>,
     #[command(flatten)]
     output: Output,
-    #[command(flatten, next_help_heading = "If there is no backup")]
+    #[command(flatten, next_help_heading = "If neither a backup nor the nodes have them")]
     settings: SettingsArgs,
     /// How often the epoch changes by itself, or `never`
     #[arg(long, default_value = "7d", value_name = "EVERY")]

@@ -29,6 +29,7 @@ mod process;
 mod progress;
 mod retry;
 mod roles;
+mod settings;
 mod status;
 mod tokens;
 mod transfer;
@@ -56,6 +57,8 @@ enum Command {
     Holds(holds::Command),
     #[command(flatten)]
     Fleet(fleet::Command),
+    /// Show the cluster's settings, or change one while it runs
+    Settings(settings::Command),
     #[command(flatten)]
     Fsck(fsck::Command),
     /// Hand the shards to the next committee
@@ -88,6 +91,7 @@ fn main() {
         Command::Blobs(command) => block_on(command.run()),
         Command::Holds(command) => block_on(command.run()),
         Command::Fleet(command) => block_on(command.run()),
+        Command::Settings(command) => block_on(command.run()),
         Command::Fsck(command) => block_on(command.run()),
         Command::Epoch(command) => block_on(command.run()),
         Command::Token(command) => block_on(command.run()),

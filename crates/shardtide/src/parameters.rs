@@ -1,13 +1,12 @@
 //! What is chosen when a cluster is created, and what of that a rebuild may have to be told again.
 
-use std::{str::FromStr, time::Duration};
+use std::time::Duration;
 
 use anyhow::Result;
 use bytesize::ByteSize;
-use coordinator::Coordinator;
 use protocol::{
     Code, Quorum, Scheme,
-    fleet::{Fleet, Settings},
+    fleet::{Fleet, RepairRate, Schedule, Setting, Settings},
 };
 use serde::{Deserialize, Serialize};
 
@@ -53,72 +52,40 @@ impl ClusterParameters {
         Ok((code.with_stripe_size(self.stripe_size), settings))
     }
 
-    /// Has the ledger take what it lacks of these, unless any is refused.
-    pub async fn give_to(self, coordinator: &Coordinator, given: Settings) -> Result<()> {
-        let mut fleet = Fleet::clone(&coordinator.fleet());
-        if let Some(choose) = given_of(given).filter(|it| fleet.would_take(it(fleet.settings))) {
-            fleet.take_settings(choose(fleet.settings), Duration::ZERO);
-            self.check_given(given, &fleet)?;
-            coordinator.choose_settings(choose).await?;
-        }
-        self.check_given(given, &coordinator.fleet())
-    }
-
-    /// Refuses a flag or a key of the `--config` file that the ledger would overrule. A repair rate
-    /// that a command has replaced was obeyed in its time.
-    fn check_given(self, given: Settings, fleet: &Fleet) -> Result<()> {
-        let (code, kept) = (fleet.code, fleet.settings);
-        // One that has yet to be rebuilt may have lost the command.
-        let has_had_rate =
-            fleet.first_repair_rate.is_none() || fleet.has_had_repair_rate(given.repair_rate);
-        if has_had_rate && given.repair_rate != kept.repair_rate && config::is_given("repair-rate")
-        {
-            let rate = RepairRate(kept.repair_rate);
-            tracing::warn!("the repair rate stays {rate}; only `shardtide repair-rate` changes it");
-        }
-        let time = |it| format!("\"{}\"", humantime::format_duration(it));
+    /// Refuses a flag or a key of the `--config` file that is not the ledger's, and can never be. One
+    /// that a command could set gets a warning, since a command may have replaced it.
+    pub fn compare(self, given: Settings, fleet: &Fleet) -> Result<()> {
+        let code = fleet.code;
         let name =
             if code.scheme().column().is_some() { CodeName::Grid } else { CodeName::Redstuff };
         let column = code.scheme().column().unwrap_or(self.grid_column);
         let stripe_size = code.with_stripe_size(self.stripe_size).stripe_size();
-        let schedule = format!("\"{}\"", Schedule(kept.auto_epoch));
         let all = [
             ("shards", self.shards == code.shards(), code.shards().to_string()),
             ("tolerate", self.tolerate == code.tolerance(), code.tolerance().to_string()),
             ("code", self.code == Some(name), format!("\"{name}\"")),
             ("grid-column", self.grid_column == column, column.to_string()),
             ("stripe-size", stripe_size == code.stripe_size(), code.stripe_size().to_string()),
-            ("dead-after", given.dead_after == kept.dead_after, time(kept.dead_after)),
-            ("delete-after", given.delete_after == kept.delete_after, time(kept.delete_after)),
-            ("auto-epoch", given.auto_epoch == kept.auto_epoch, schedule),
-            ("repair-rate", has_had_rate, format!("\"{}\"", RepairRate(kept.repair_rate))),
         ];
         let overruled = all.iter().filter(|(key, is_same, _)| !is_same && config::is_given(key));
         let overruled = Vec::from_iter(overruled.map(|(key, _, kept)| format!("{key} = {kept}")));
-        if overruled.is_empty() {
-            return Ok(());
+        if !overruled.is_empty() {
+            return Err(usage(format!(
+                "the ledger has {}, which can't be changed by a coordinator's flags or --config file. \
+                 Give it the same, or leave that out",
+                overruled.join(", ")
+            )));
         }
-        Err(usage(format!(
-            "the ledger has {}, which can't be changed by a coordinator's flags or --config file. Give it \
-             the same, or leave that out",
-            overruled.join(", ")
-        )))
+        for (given, kept) in given.all().into_iter().zip(fleet.settings.all()) {
+            if given != kept && config::is_given(given.name()) {
+                tracing::warn!(
+                    "the ledger has {kept}, and flags and files count only for a new one; \
+                     `shardtide settings {given}` changes it"
+                );
+            }
+        }
+        Ok(())
     }
-}
-
-/// Puts those of these settings that are no defaults in the place of a ledger's, if there are any.
-fn given_of(ours: Settings) -> Option<impl Fn(Settings) -> Settings + Copy> {
-    let given = ["repair-rate", "dead-after", "delete-after", "auto-epoch"].map(config::is_given);
-    given.contains(&true).then_some(move |kept: Settings| {
-        let [rate, dead, delete, auto] = given.map(|is_given| if is_given { ours } else { kept });
-        Settings {
-            repair_rate: rate.repair_rate,
-            dead_after: dead.dead_after,
-            delete_after: delete.delete_after,
-            auto_epoch: auto.auto_epoch,
-            ..kept
-        }
-    })
 }
 
 #[derive(Clone, Copy, PartialEq, clap::ValueEnum, Serialize, Deserialize)]
@@ -170,53 +137,7 @@ impl SettingsArgs {
             auto_epoch,
             page_size: Default::default(),
         };
-        if repair_rate == Some(0) {
-            return Err(usage("with a repair rate of 0 nothing would ever heal"));
-        }
-        if dead_after < 4 * settings.heartbeat() {
-            return Err(usage("--dead-after is so short that living nodes would count as dead"));
-        }
+        settings.all().into_iter().try_for_each(Setting::check).map_err(usage)?;
         Ok(settings)
-    }
-}
-
-#[derive(Clone, Copy, PartialEq, Serialize, Deserialize)]
-pub struct Schedule(Option<Duration>);
-
-impl FromStr for Schedule {
-    type Err = humantime::DurationError;
-
-    fn from_str(text: &str) -> Result<Schedule, Self::Err> {
-        (text != "never").then(|| humantime::parse_duration(text)).transpose().map(Schedule)
-    }
-}
-
-impl std::fmt::Display for Schedule {
-    fn fmt(&self, f: &mut std::fmt::Formatter) -> std::fmt::Result {
-        match self.0 {
-            Some(every) => humantime::format_duration(every).fmt(f),
-            None => f.write_str("never"),
-        }
-    }
-}
-
-#[derive(Clone, Copy, PartialEq, Serialize, Deserialize)]
-pub struct RepairRate(pub Option<u64>);
-
-impl FromStr for RepairRate {
-    type Err = String;
-
-    fn from_str(text: &str) -> Result<RepairRate, String> {
-        let fixed = (text != "auto").then(|| text.parse::<ByteSize>()).transpose()?;
-        Ok(RepairRate(fixed.map(|size| size.0)))
-    }
-}
-
-impl std::fmt::Display for RepairRate {
-    fn fmt(&self, f: &mut std::fmt::Formatter) -> std::fmt::Result {
-        match self.0 {
-            Some(bytes) => bytes.fmt(f),
-            None => f.write_str("auto"),
-        }
     }
 }

@@ -8,9 +8,9 @@ use protocol::{
     Extent, Shard, StripeId,
     catalog::{ChangeRetention, DropHolds, GetReferences},
     fixity::GetFixity,
-    fleet::Fleet,
+    fleet::{Fleet, Setting},
     fsck::{Fsck, FsckScope},
-    to_coordinator::{GetLive, SetRepairRate},
+    to_coordinator::{ChangeSetting, GetLive},
 };
 use testkit::{
     fault::{Kind, Role},
@@ -86,7 +86,7 @@ async fn check_holds(cluster: &Cluster, blob: &Blob) {
 /// With nobody running `fsck`, a new blob comes to count as checked.
 async fn await_routine_scrub(cluster: &Rc<Cluster>) {
     let save = async |client: Arc<Client>| {
-        client.edit(SetRepairRate { bytes_per_second: Some(1 << 30) }).await?;
+        client.edit(ChangeSetting { setting: Setting::RepairRate(Some(1 << 30)) }).await?;
         let mut upload = client.upload().await?;
         upload.write(rand::random::<[u8; 32]>().to_vec().into()).await?;
         Ok(upload.stage(None).await?.hold("editor".into()).await?.0.id)

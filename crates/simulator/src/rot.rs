@@ -5,10 +5,10 @@
 use std::{rc::Rc, sync::Arc, time::Duration};
 
 use protocol::{
-    fleet::{Assignment, Fleet, Reading},
+    fleet::{Assignment, Fleet, Reading, Setting},
     fsck::FsckScope,
     report::Status,
-    to_coordinator::{Retire, SetRepairRate},
+    to_coordinator::{ChangeSetting, Retire},
 };
 use rand::{random_bool, random_range, seq::SliceRandom};
 use testkit::fault::Role;
@@ -49,7 +49,7 @@ pub async fn run(mut scenario: Scenario) -> Option<Failure> {
     // For the slivers that follow the quorum.
     sleep(Duration::from_secs(5)).await;
     let rate = fullest_node(cluster) / one_of(&[0.1, 3.0, 20.0]);
-    let command = SetRepairRate { bytes_per_second: Some(rate as u64) };
+    let command = ChangeSetting { setting: Setting::RepairRate(Some(rate as u64)) };
     cluster.ask(async move |client| client.command(command).await).await.expect("all is well");
 
     for _ in 0..EPOCHS {

@@ -142,7 +142,7 @@ impl Coordinator {
                 txn.set_document(DOCUMENT, &table).await?;
                 // Twice a node's timeout, since a gateway's announcements are sent and recorded
                 // half as often.
-                Ok(table.report(now, 2 * txn.fleet().settings.dead_after))
+                Ok(table.report(now, 2 * txn.fleet().dead_after(now)))
             }
             .boxed()
         });

@@ -3,7 +3,7 @@
 use ledger::{Remains, on_both_databases, testing::Scratch};
 use protocol::{
     CommitNumber, ContentId, Grant, History, Incarnation, Role, RpcError, TokenHash, catalog::*,
-    to_coordinator::*,
+    fleet::Setting, to_coordinator::*,
 };
 
 use crate::rig::{Desk, NEVER, NODES, cluster, eventually};
@@ -64,7 +64,7 @@ async fn a_late_copy_of_a_command_undoes_no_later_one(db: &Scratch) {
     overrule(&desks, retire(false), retire(true)).await;
     let maintain = |seconds| Maintain { names: names(), seconds };
     overrule(&desks, maintain(600), maintain(0)).await;
-    let rate = |bytes| SetRepairRate { bytes_per_second: Some(bytes) };
+    let rate = |bytes| ChangeSetting { setting: Setting::RepairRate(Some(bytes)) };
     overrule(&desks, rate(1), rate(2)).await;
 }
 
@@ -112,7 +112,7 @@ async fn no_leeway_reaches_across_a_stall(db: &Scratch) {
     let with = |Idempotent(key, edit, _), order| {
         Idempotent(key, edit, Some(Requester { token: None, order: Some(order) }))
     };
-    let set = async || begin(&a, SetRepairRate { bytes_per_second: Some(1) }).await;
+    let set = async || begin(&a, ChangeSetting { setting: Setting::RepairRate(Some(1)) }).await;
     let (held_up, after_stall) = (set().await, set().await);
     b.ask(&after_stall).await.unwrap();
     // Another edit, whose gateway has seen no stall, doesn't cover that one up.
@@ -169,7 +169,7 @@ async fn a_try_is_late_by_the_clusters_date_and_not_by_one_coordinators(db: &Scr
         Some(Signed { date, taken: none, signature: None, age: none, came })
     };
     for (bytes, signed, is_refused) in [(1, at(0), false), (2, None, false), (1, at(10), true)] {
-        let mut edit = begin(&a, SetRepairRate { bytes_per_second: Some(bytes) }).await;
+        let mut edit = begin(&a, ChangeSetting { setting: Setting::RepairRate(Some(bytes)) }).await;
         let order = Some(Order { signed, ..Order::since(edit.0) });
         edit.2 = Some(Requester { token: None, order });
         assert_eq!(a.ask(&edit).await.err(), is_refused.then_some(CatalogError::Overtaken));
@@ -186,7 +186,7 @@ async fn a_try_that_is_slow_to_come_follows_no_other_tokens_edit_of_its_date(db:
     a.ask(&Idempotent::new(GrantToken::new(hash, grant))).await.unwrap();
     let tries = [(1, signed(1, seconds(3)), None), (2, signed(2, none), Some(hash))];
     for (nth, (bytes, signed, token)) in tries.into_iter().chain([tries[0]]).enumerate() {
-        let mut edit = begin(&a, SetRepairRate { bytes_per_second: Some(bytes) }).await;
+        let mut edit = begin(&a, ChangeSetting { setting: Setting::RepairRate(Some(bytes)) }).await;
         let order = Some(Order { signed, ..Order::since(edit.0) });
         edit.2 = Some(Requester { token, order });
         assert_eq!(a.ask(&edit).await.err(), (nth == 2).then_some(CatalogError::Overtaken));
@@ -200,7 +200,7 @@ async fn nor_does_one_that_has_then_waited_for_the_ledger(db: &Scratch) {
     for (nth, (bytes, signed)) in
         [(1, Some(old)), (2, None), (1, Some(old))].into_iter().enumerate()
     {
-        let mut edit = begin(&a, SetRepairRate { bytes_per_second: Some(bytes) }).await;
+        let mut edit = begin(&a, ChangeSetting { setting: Setting::RepairRate(Some(bytes)) }).await;
         let order = Some(Order { signed, ..Order::since(edit.0) });
         edit.2 = Some(Requester { token: None, order });
         if nth == 2 {
@@ -216,7 +216,7 @@ async fn a_signature_is_as_old_as_its_gateway_says_whatever_the_coordinators_clo
     let (date, signature) = (host::now() + seconds(3600), Some([1; 32]));
     let old = Some(Signed { date, taken: seconds(0), signature, age: seconds(10), came: None });
     for (bytes, signed, is_refused) in [(1, old, false), (2, None, false), (1, old, true)] {
-        let mut edit = begin(&a, SetRepairRate { bytes_per_second: Some(bytes) }).await;
+        let mut edit = begin(&a, ChangeSetting { setting: Setting::RepairRate(Some(bytes)) }).await;
         let order = Some(Order { signed, ..Order::since(edit.0) });
         edit.2 = Some(Requester { token: None, order });
         assert_eq!(a.ask(&edit).await.err(), is_refused.then_some(CatalogError::Overtaken));
@@ -326,7 +326,8 @@ async fn a_completion_may_outlast_the_notes_only_by_work(db: &Scratch) {
 
 /// Its gateway was paused between two attempts.
 async fn a_copy_that_comes_after_a_rebuild_is_refused(db: &Scratch) {
-    let set_rate = |key| Idempotent(key, SetRepairRate { bytes_per_second: Some(7) }, None);
+    let set_rate =
+        |key| Idempotent(key, ChangeSetting { setting: Setting::RepairRate(Some(7)) }, None);
     let desk = Desk::open(db, NEVER).await;
     let command = set_rate(desk.ask(&NewKey {}).await);
     desk.ask(&command).await.unwrap();
@@ -350,7 +351,7 @@ async fn a_copy_that_comes_after_a_rebuild_is_refused(db: &Scratch) {
     for (age, is_refused) in [(800, true), (0, false)] {
         let (taken, age) = (seconds(0), seconds(age));
         let signed = Some(Signed { date, taken, signature: None, age, came: Some(date) });
-        let mut edit = begin(&desk, SetRepairRate { bytes_per_second: Some(8) }).await;
+        let mut edit = begin(&desk, ChangeSetting { setting: Setting::RepairRate(Some(8)) }).await;
         let order = Some(Order { signed, ..Order::since(edit.0) });
         edit.2 = Some(Requester { token: None, order });
         assert_eq!(desk.ask(&edit).await.err(), is_refused.then_some(CatalogError::Overtaken));
@@ -376,7 +377,7 @@ mod known_bugs {
         let mut is_made = false;
         for ((bytes, signed), key) in [1, 2, 1].into_iter().zip(signed).zip(keys) {
             let Idempotent(now, edit, _) =
-                begin(&a, SetRepairRate { bytes_per_second: Some(bytes) }).await;
+                begin(&a, ChangeSetting { setting: Setting::RepairRate(Some(bytes)) }).await;
             let order = Some(Order { signed: Some(signed), ..Order::since(now) });
             let edit = Idempotent(key, edit, Some(Requester { token: None, order }));
             is_made = a.ask(&edit).await.is_ok();

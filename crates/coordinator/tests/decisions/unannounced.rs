@@ -5,6 +5,7 @@ use ledger::{on_both_databases, testing::Scratch};
 use protocol::{
     Call, CommitNumber, Epoch, Grant, Marks, Role, TokenHash,
     catalog::{Bucket, CatalogError, CreateBucket, GetReferences, Idempotent, ListBuckets},
+    fleet::Setting,
     to_coordinator::*,
 };
 
@@ -29,7 +30,9 @@ on_both_databases!(
 /// Commits, and gives the number.
 async fn commit(desk: &Desk) -> CommitNumber {
     let bytes_per_second = Some(rand::random_range(1..1 << 40));
-    desk.ask(&Idempotent::new(SetRepairRate { bytes_per_second })).await.unwrap();
+    desk.ask(&Idempotent::new(ChangeSetting { setting: Setting::RepairRate(bytes_per_second) }))
+        .await
+        .unwrap();
     view(desk).await.commit_number
 }
 

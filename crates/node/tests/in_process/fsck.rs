@@ -5,8 +5,9 @@ use std::time::Duration;
 use prometheus_client::{encoding::text::encode, registry::Registry};
 use protocol::{
     CommitNumber, ContentId, NodeId, StripeId,
+    fleet::Setting,
     fsck::{Fsck, FsckJob, FsckScope, StartFsck},
-    to_coordinator::{Retire, SetRepairRate},
+    to_coordinator::{ChangeSetting, Retire},
     to_node::{Check, Scrub, SliceCheck},
 };
 use rustix::io::Errno;
@@ -38,7 +39,7 @@ fn first_node(fleet: &InMemory) -> Peer {
 /// A commit number that no scrub has seen.
 async fn now(fleet: &InMemory) -> CommitNumber {
     let rate = fleet.client.refresh_view().await.unwrap().fleet.repair_rate() + 1;
-    fleet.client.command(SetRepairRate { bytes_per_second: Some(rate) }).await.unwrap();
+    fleet.client.command(ChangeSetting { setting: Setting::RepairRate(Some(rate)) }).await.unwrap();
     fleet.client.refresh_view().await.unwrap().commit_number
 }
 

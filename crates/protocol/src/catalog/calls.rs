@@ -11,9 +11,10 @@ use crate::{
     Purpose, StripeId, TokenHash, UploadId,
     call::calls,
     fixity::{GetFixity, ListFixity},
+    fleet::Setting,
     fsck::{CancelFsck, StartFsck},
     to_coordinator::{
-        Certify, GrantToken, Maintain, Retire, RetryReason, RevokeToken, SetRepairRate,
+        Certify, ChangeSetting, GrantToken, Maintain, Retire, RetryReason, RevokeToken,
     },
 };
 
@@ -168,7 +169,11 @@ edits! {
     68: AbortMultipart => (), |_| Unrecorded;
     70: Retire => (), |_| Unrecorded;
     71: Maintain => (), |_| Unrecorded;
-    72: SetRepairRate => (), |_| Unrecorded;
+    // The others must work in an outage. This one guards against a ledger that has gone back.
+    72: ChangeSetting => (), |it| match it.setting {
+        Setting::DeleteAfter(_) => Sets,
+        _ => Unrecorded,
+    };
     73: GrantToken => (), |_| Sets;
     74: RevokeToken => (), |_| Revokes;
     78: StartFsck => u32, |_| Unrecorded;

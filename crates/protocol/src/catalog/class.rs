@@ -10,7 +10,8 @@ use crate::Moment;
 /// stored them. A rebuild replays whatever a ledger has committed, even one that had gone back.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub enum EditClass {
-    /// It is about the fleet or about work under way, which a rebuild doesn't replay.
+    /// It is about the fleet or about work under way, and needs no node. A retirement or a setting is
+    /// recorded all the same, and waits a little for them.
     Unrecorded,
     /// It displaces nothing, so any ledger may decide it.
     Adds,

@@ -13,7 +13,7 @@ use super::*;
 use crate::{
     ContentId, IdempotencyKey, MultipartId, Purpose, TokenHash,
     fsck::{CancelFsck, StartFsck},
-    to_coordinator::{GrantToken, Maintain, Retire, RevokeToken, SetRepairRate},
+    to_coordinator::{ChangeSetting, GrantToken, Maintain, Retire, RevokeToken},
 };
 
 /// Asks for a [`Stamp`].
@@ -398,9 +398,9 @@ impl About for ChangeRetention {
     }
 }
 
-impl About for SetRepairRate {
+impl About for ChangeSetting {
     fn subjects(&self) -> Subjects {
-        Subjects::named("setting", &["repair rate"])
+        Subjects::named("setting", &[self.setting.name()])
     }
 }
 

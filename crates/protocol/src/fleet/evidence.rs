@@ -219,7 +219,7 @@ impl Evidence {
     /// Counts it against a node that the coordinators can reach if its watchers can't. Too few votes
     /// clear nobody: a node that has been given new watchers has yet to fail their probes.
     fn note_peers(&mut self, fleet: &Fleet, now: Duration) {
-        let dead_after = fleet.settings.dead_after;
+        let dead_after = fleet.dead_after(now);
         let mut votes = vec![Votes::default(); self.nodes.len()];
         for (watcher, watched) in self.nodes.iter().zip(fleet.watched()) {
             if !watcher.is_out_of_touch(dead_after, now) {
@@ -381,7 +381,7 @@ impl Record {
 impl Fleet {
     /// Gives every node the diagnosis that follows from the evidence.
     pub fn diagnose(&mut self, evidence: &mut Evidence, now: Duration) {
-        let dead_after = self.settings.dead_after;
+        let dead_after = self.dead_after(now);
         evidence.note_joins(self, now);
         evidence.note_deafness(self, now);
         evidence.note_peers(self, now);
@@ -427,7 +427,7 @@ impl Fleet {
     }
 
     fn diagnose_each(&mut self, evidence: &Evidence, before: &[Option<Diagnosis>], now: Duration) {
-        let dead_after = self.settings.dead_after;
+        let dead_after = self.dead_after(now);
         for ((node, record), &before) in (0..).map(NodeId).zip(&evidence.nodes).zip(before) {
             self.members[node.index()].diagnosis =
                 record.diagnose(before, self.cut_off.contains(&node), dead_after, now);

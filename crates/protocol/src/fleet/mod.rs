@@ -13,9 +13,9 @@ mod margin;
 mod mark_replicas;
 mod pace;
 mod packed;
-mod rates;
 mod roll;
 mod schedule;
+mod settings;
 mod space;
 mod strangers;
 mod watchers;
@@ -23,7 +23,6 @@ mod word;
 
 use std::{
     collections::{BTreeMap, BTreeSet},
-    fmt,
     time::Duration,
 };
 
@@ -36,13 +35,14 @@ pub use pace::Pace;
 pub use roll::{Ended, Roll};
 pub use schedule::Trigger;
 use serde::{Deserialize, Serialize};
+pub use settings::{DeadAfterChange, RepairRate, Schedule, Setting, Settings};
 pub use space::Usage;
 pub use strangers::{OTHER_CLUSTER, OTHER_FOUNDED_CLUSTER, Stranger};
 pub use word::Word;
 
 use crate::{
     Ack, ClusterId, Code, CommitNumber, DiskId, Epoch, History, Incarnation, NodeId, NodeIdentity,
-    PageSize, PublicKey, RpcError, Serial, Shard, ShardSet, Slice, Spared, Volume,
+    PublicKey, RpcError, Serial, Shard, ShardSet, Slice, Spared, Volume,
 };
 
 #[derive(Clone, Debug, PartialEq, Eq, Hash, Serialize, Deserialize)]
@@ -94,54 +94,17 @@ pub struct Fleet {
     /// How many blobs a rebuild has given up, that have been neither uploaded again nor deleted.
     #[serde(default)]
     pub lost_blobs: u64,
-    /// The [`Settings::repair_rate`] that it was made with. After a rebuild or an upgrade it is the first
-    /// that a coordinator is given, and that the ledger doesn't know of.
+    /// Nothing reads these four. They keep the places of fields that earlier versions have stored.
     #[serde(default)]
-    pub first_repair_rate: Option<Option<u64>>,
-    /// See [`Fleet::awaits_settings`].
+    pub unused_1: Option<Option<u64>>,
     #[serde(default)]
-    pub settings_are_chosen: bool,
-    /// See [`Fleet::has_had_repair_rate`].
+    pub unused_2: bool,
     #[serde(default)]
-    pub past_repair_rates: Vec<Option<u64>>,
-    /// It was rebuilt, and any rate that it doesn't know of was set since its backup.
+    pub unused_3: Vec<Option<u64>>,
     #[serde(default)]
-    pub may_lack_a_repair_rate: bool,
-}
-
-#[derive(Clone, Copy, Debug, PartialEq, Eq, Hash, Serialize, Deserialize)]
-pub struct Settings {
-    /// Fixes [`Fleet::repair_rate`], which is otherwise derived for each change.
-    pub repair_rate: Option<u64>,
-    /// The silence after which a node counts as gone.
-    pub dead_after: Duration,
-    /// How long a node keeps what the ledger has condemned, in case the ledger has been rolled
-    /// back.
-    pub delete_after: Duration,
-    /// How often changes start by themselves, if they do.
-    pub auto_epoch: Option<Duration>,
-    pub page_size: PageSize,
-}
-
-impl Settings {
-    /// Often enough that a few lost heartbeats don't make a node dead.
-    pub fn heartbeat(&self) -> Duration {
-        (self.dead_after / 8).clamp(Duration::from_millis(100), Duration::from_secs(1))
-    }
-}
-
-impl fmt::Display for Settings {
-    fn fmt(&self, f: &mut fmt::Formatter) -> fmt::Result {
-        let time = |it| humantime::format_duration(it).to_string();
-        let (dead_after, delete_after) = (time(self.dead_after), time(self.delete_after));
-        let auto_epoch = self.auto_epoch.map_or("never".into(), time);
-        let repair_rate = self.repair_rate.map_or("auto".into(), |it| it.to_string());
-        write!(
-            f,
-            "dead-after {dead_after}, delete-after {delete_after}, auto-epoch {auto_epoch} and \
-             repair-rate {repair_rate}"
-        )
-    }
+    pub unused_4: bool,
+    #[serde(default)]
+    pub dead_after_change: DeadAfterChange,
 }
 
 /// What a node says of itself.
@@ -372,16 +335,12 @@ impl Fleet {
             spared: Spared::default(),
             spared_since: Duration::ZERO,
             lost_blobs: 0,
-            first_repair_rate: Some(settings.repair_rate),
-            settings_are_chosen: true,
-            past_repair_rates: vec![],
-            may_lack_a_repair_rate: false,
+            unused_1: None,
+            unused_2: false,
+            unused_3: vec![],
+            unused_4: false,
+            dead_after_change: DeadAfterChange::default(),
         }
-    }
-
-    /// A rebuild with no backup may have made them up. So the first coordinator that is given any decides.
-    pub fn awaits_settings(&self) -> bool {
-        !self.settings_are_chosen && self.history.last_rebuild() > CommitNumber(0)
     }
 
     pub fn member(&self, node: NodeId) -> &Member {

@@ -44,6 +44,10 @@ pub struct Pace {
     /// The most bytes for which the bound still has time, as of the last change of rate.
     #[serde(default)]
     work: Option<u64>,
+    /// The longest that a crash can have gone unnoticed, as of the last change of dead-after. `None`
+    /// if there has been none.
+    #[serde(default)]
+    unnoticed: Option<Duration>,
 }
 
 impl Pace {
@@ -86,7 +90,14 @@ impl Fleet {
         // And in an epoch too short for the fixed part, no rate would do.
         let time = (room - for_blobs.min(room / 2)).as_secs_f64().max(0.5);
         let needed = (work / time) as u64;
-        let pace = Pace { needed, disk_rate, for_blobs, for_edits, work: Some(work as u64) };
+        let pace = Pace {
+            needed,
+            disk_rate,
+            for_blobs,
+            for_edits,
+            work: Some(work as u64),
+            unnoticed: None,
+        };
         let for_bytes = work / pace.speed(self.settings.repair_rate);
         (pace, fixed + for_bytes.max(for_edits.as_secs_f64()))
     }
@@ -155,9 +166,25 @@ impl Fleet {
         self.settings.dead_after + Duration::from_millis(9500)
     }
 
+    /// Before dead-after changes. The running change's bound then has time to notice a crash by the new
+    /// value, and keeps what a crash may have cost under the old one, which has held `since` that time.
+    pub(super) fn rebound_for_dead_after(&mut self, new: Duration, since: Duration, now: Duration) {
+        let old = self.settings.dead_after;
+        if let Some(change) = self.changes.last_mut().filter(|change| change.finished.is_none()) {
+            let before = change.pace.unnoticed.unwrap_or(old);
+            let unnoticed = before.max(old.min(before + now.saturating_sub(since)));
+            change.pace.unnoticed = Some(unnoticed);
+            // One that is late stays so.
+            if now <= change.due {
+                let due = (change.due + unnoticed.max(new)).saturating_sub(before.max(old));
+                change.due = due.max(now);
+            }
+        }
+    }
+
     /// Fixes the repair rate, or with `None` goes back to the derived one. That changes the time
     /// that the running change has left.
-    pub fn set_repair_rate(&mut self, rate: Option<u64>, now: Duration) {
+    pub(super) fn set_repair_rate(&mut self, rate: Option<u64>, now: Duration) {
         let before = std::mem::replace(&mut self.settings.repair_rate, rate);
         let fixed = self.fixed_time();
         if let Some(change) = self.changes.last_mut().filter(|change| change.finished.is_none())
@@ -189,7 +216,7 @@ impl Fleet {
 mod tests {
     use super::*;
     use crate::fleet::{
-        Usage,
+        Setting, Usage,
         tests::{NOW, add, formed},
     };
 
@@ -292,6 +319,31 @@ mod tests {
             fleet.set_repair_rate(Some(200 * MB), NOW);
         }
         assert_eq!(due(&fleet).as_secs(), told.as_secs(), "nor does a spurt");
+    }
+
+    #[test]
+    fn the_bound_follows_dead_after_and_keeps_what_a_crash_may_have_cost() {
+        let (mut fleet, usage) = archive(16, None);
+        let seconds = Duration::from_secs;
+        fleet.settings.dead_after = seconds(10);
+        fleet.switch(&fleet.plan_to_fit(&usage, NOW).unwrap(), NOW);
+        let told = fleet.change().unwrap().due;
+        let late = (told - NOW).as_secs() + 1000;
+        for (at, dead_after, longer_by) in [
+            (100, 10, 0),
+            (100, 5, 0),
+            (200, 60, 50),
+            (200, 10, 0),
+            // A slip that is put right after 30 s.
+            (300, 1_000_000, 999_990),
+            (330, 10, 30),
+            (400, 60, 50),
+            (900, 10, 50),
+            (late, 1_000_000, 50),
+        ] {
+            fleet.change_setting(Setting::DeadAfter(seconds(dead_after)), NOW + seconds(at));
+            assert_eq!(fleet.change().unwrap().due, told + seconds(longer_by), "at {at}");
+        }
     }
 
     /// They will hold over f shards, so the change can't finish without them.

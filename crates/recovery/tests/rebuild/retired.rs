@@ -361,7 +361,8 @@ async fn and_ends_the_guess_of_a_run_that_was_interrupted() {
 async fn after_a_killed_run(first: &[usize], second: &[usize], others_stay: bool) {
     for pages in 1.. {
         let (archive, db) = having_gone_on_with(3, 1 << 40).await;
-        let list = |it: &[usize]| Vec::from_iter(it.iter().map(|&it| archive.addresses[it].clone()));
+        let list =
+            |it: &[usize]| Vec::from_iter(it.iter().map(|&it| archive.addresses[it].clone()));
         if rebuild(&db, &list(first), pages).await.is_ok() {
             return assert!(pages > 10);
         }

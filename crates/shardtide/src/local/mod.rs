@@ -16,14 +16,14 @@ use std::{
 
 use anyhow::{Context, Result};
 use clap::Parser;
-use protocol::{report::Status, to_coordinator::GetStatus};
+use protocol::{fleet::Schedule, report::Status, to_coordinator::GetStatus};
 use serde::{Deserialize, Serialize};
 
 pub use self::{cluster_dir::ClusterDir, recovery::recover_ledger, up::up};
 use self::{cluster_dir::Role, launch::launch};
 use crate::{
     coordinators::{Coordinators, LEDGER_TIMEOUT},
-    parameters::{ClusterParameters, Schedule},
+    parameters::ClusterParameters,
     process::interruption,
     roles::{DiskKind, S3Domains},
 };

@@ -31,7 +31,10 @@ pub async fn up(dir: &Path, shape: &Shape) -> Result<(ClusterDir, Status)> {
     shape.s3_domains.check()?;
     let (mut cluster_dir, new) = ClusterDir::open_or_create(dir, shape)?;
     if shape != cluster_dir.shape() && *shape != Shape::default() {
-        eprintln!("Warning: this cluster exists, and keeps the settings that it was created with.");
+        eprintln!(
+            "Warning: this cluster exists, and keeps the settings that it has. `shardtide settings` \
+             changes those that can be."
+        );
     }
     match interruptible(bring_up(&mut cluster_dir, new)).await {
         Ok(status) => Ok((cluster_dir, status)),

@@ -12,14 +12,11 @@ use std::{
 
 use anyhow::Result;
 use bytesize::ByteSize;
+use protocol::fleet::Schedule;
 use serde::{Deserialize, Serialize};
 
 use self::service::{Service, announce_ready, bind};
-use crate::{
-    failure::usage,
-    memory,
-    parameters::{ClusterParameters, Schedule},
-};
+use crate::{failure::usage, memory, parameters::ClusterParameters};
 
 /// Beyond one for each worker: a node's disk work must go on while a scan or a sync is slow.
 const SPARE_DISK_THREADS: usize = 3;
@@ -172,7 +169,7 @@ impl Coordinator {
             if std::env::var_os("SHARDTIDE_UNSAFE_LEDGER").is_some_and(|it| it == "1") {
                 coordinator.allow_unsafe_ledger();
             }
-            if let Err(refusal) = parameters.give_to(&coordinator, settings).await {
+            if let Err(refusal) = parameters.compare(settings, &coordinator.fleet()) {
                 coordinator.close().await;
                 return Err(refusal);
             }

@@ -51,6 +51,7 @@ mod repair_traffic;
 mod resuming;
 mod safe_defaults;
 mod security;
+mod settings;
 mod stored;
 mod surroundings;
 mod trouble;

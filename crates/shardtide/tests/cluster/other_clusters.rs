@@ -290,59 +290,6 @@ fn another_clusters_ledger_of_an_earlier_version_is_refused_before_it_is_migrate
 }
 
 #[test]
-fn a_coordinator_refuses_a_file_whose_settings_are_not_its_ledgers() {
-    let (cluster, _) = up_with_a_blob("");
-    let ledger = cluster.path("cluster/ledger/ledger.db");
-    let flags = format!("--ledger sqlite://{} --listen 127.0.0.1:0", ledger.display());
-    for (setting, why) in [("delete-after = '30d'", "delete-after"), ("shards = 999", "shards")] {
-        fs::write(cluster.path("role.toml"), setting).unwrap();
-        let run = format!("coordinator --config role.toml --secret-file cluster/secret {flags}");
-        cluster.run(&run).fails(2, &format!("has {why} = "));
-    }
-    for (flag, value) in [("dead-after", "1h"), ("repair-rate", "1234")] {
-        let run = format!("coordinator --{flag} {value} --secret-file cluster/secret {flags}");
-        cluster.run(&run).fails(2, &format!("has {flag} = "));
-    }
-    // It was right until the second command. A rate that the ledger has never had is still refused.
-    cluster.operate("repair-rate 1234").ok();
-    cluster.operate("repair-rate 200MB").ok();
-    let run = format!("coordinator --repair-rate 4321 --secret-file cluster/secret {flags}");
-    cluster.run(&run).fails(2, "has repair-rate = \"200000000\"");
-    let host = cluster.node("node-0").host().to_owned();
-    let flags = flags.replace("127.0.0.1:0", &format!("{host}:7410"));
-    let run = "coordinator --name second --repair-rate 1234 --secret-file cluster/secret";
-    let _second = Running::of(cluster.command(&format!("{run} {flags}")).stdout(Stdio::null()));
-    await_status(&cluster, "it runs", |it| it.processes.iter().any(|it| it.name == "second"));
-}
-
-#[test]
-fn after_a_rebuild_with_no_backup_the_first_coordinator_is_obeyed_and_another_refused() {
-    let (cluster, blob) = up_with_a_blob("");
-    let addresses = Vec::from_iter(cluster.status().nodes.into_iter().map(|it| it.address));
-    cluster.local("down").ok();
-    empty(&cluster, "ledger");
-    cluster.local(&format!("start {}", nodes(0..4).join(" "))).ok();
-    let config = "--config cluster/config/coordinator-0.toml";
-    let ledger = format!("sqlite://{}", cluster.path("cluster/ledger/ledger.db").display());
-    let rebuild = format!(
-        "ledger rebuild --ledger {ledger} --secret-file cluster/secret --repair-rate 77MB --nodes {}",
-        addresses.join(",")
-    );
-    let rebuilt =
-        wait_for("it is rebuilt", || Some(cluster.run(&rebuild)).filter(|it| it.code == 0));
-    assert!(rebuilt.stderr.contains("delete-after 3days"), "{}", rebuilt.stderr);
-    // One that is refused chooses nothing.
-    let wrong = "--listen 127.0.0.1:0 --metrics 127.0.0.1:0 --shards 999 --delete-after 9d";
-    cluster.run(&format!("coordinator {config} {wrong}")).fails(2, "has shards = ");
-    cluster.local("up --detach").ok();
-    await_readable(&cluster, &blob);
-    // A command may have set that.
-    assert!(cluster.run("status").ok().contains("77.0 MB/s"));
-    let second = format!("coordinator {config} --listen 127.0.0.1:0 --metrics 127.0.0.1:0");
-    cluster.run(&format!("{second} --delete-after 3d")).fails(2, "has delete-after = ");
-}
-
-#[test]
 fn a_node_that_starts_under_another_clusters_ledger_joins_when_its_own_is_back() {
     let (cluster, _) = up_with_a_blob("");
     let (other, _) = up_with_a_blob("");

@@ -60,6 +60,8 @@ fn every_route_takes_its_role() {
         (Method::POST, "/v1/nodes/retire", Role::Admin),
         (Method::POST, "/v1/nodes/maintenance", Role::Admin),
         (Method::PUT, "/v1/repair-rate", Role::Admin),
+        (Method::GET, "/v1/settings", Role::Read),
+        (Method::PUT, "/v1/settings/dead-after", Role::Admin),
         (Method::POST, "/v1/fsck", Role::Admin),
         (Method::GET, "/v1/fsck", Role::Admin),
         (Method::GET, "/v1/fsck/1", Role::Admin),

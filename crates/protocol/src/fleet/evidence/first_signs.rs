@@ -12,7 +12,7 @@ use crate::{
 impl Evidence {
     /// The nodes that have a diagnosis, or show one of these signs.
     pub(super) fn failing(&self, fleet: &Fleet, now: Duration) -> Vec<NodeId> {
-        let dead_after = fleet.settings.dead_after;
+        let dead_after = fleet.dead_after(now);
         // Silence goes by when the others were heard, since the coordinators may have been away.
         let living = self.nodes.iter().zip(&fleet.members).filter(|(_, it)| !it.is_dead());
         let mut heard = Vec::from_iter(living.map(|(record, _)| record.heard_at));

@@ -1,0 +1,55 @@
+//! `settings`.
+
+use std::collections::BTreeMap;
+
+use anyhow::Result;
+use protocol::report::{ChangedSetting, SettingValue};
+use reqwest::Method;
+
+use crate::{
+    api::{Api, Connection},
+    failure::usage,
+    output::Output,
+};
+
+#[derive(clap::Args)]
+pub struct Command {
+    /// Such as dead-after, auto-epoch or repair-rate [default: all]
+    name: Option<String>,
+    /// Its new value, as for the coordinator's flag of that name
+    value: Option<String>,
+    #[command(flatten)]
+    output: Output,
+    #[command(flatten)]
+    cluster: Connection,
+}
+
+impl Command {
+    pub async fn run(self) -> Result<()> {
+        let Command { name, value, output, cluster } = self;
+        let api = cluster.open()?;
+        let mut settings: BTreeMap<String, String> = api.get("/v1/settings").await?;
+        if let Some(name) = name {
+            let Some(old) = settings.remove(&name) else {
+                let names = Vec::from_iter(settings.into_keys()).join(", ");
+                return Err(usage(format!("there is no setting {name:?}, but there are {names}")));
+            };
+            let value = match value {
+                Some(new) => change(&api, &name, new).await?,
+                None => old,
+            };
+            settings = [(name, value)].into();
+        }
+        let width = settings.keys().map(String::len).max().unwrap_or(0);
+        let lines = settings.iter().map(|(name, value)| format!("{name:width$}  {value}"));
+        output.show(&settings, Vec::from_iter(lines).join("\n"))
+    }
+}
+
+/// Gives the value as the cluster has understood it.
+pub async fn change(api: &Api, name: &str, value: String) -> Result<String> {
+    let (api, path) = (api.for_commands().await?, format!("/v1/settings/{name}"));
+    let changed: ChangedSetting = api.tell(Method::PUT, &path, &SettingValue { value }).await?;
+    changed.warning.iter().for_each(|warning| eprintln!("Warning: {warning}."));
+    Ok(changed.value)
+}
