@@ -32,6 +32,7 @@ The open ones are in the README's [known issues](../README.md#known-issues). [pa
 
 - [planner](planner.md): volumes, and a balanced plan that moves little.
 - [epoch-change](epoch-change.md): the stages of a change that neither refuses uploads nor chases them.
+- [settings](settings.md): why only the ledger has them, and what changing dead-after does to a running cluster.
 - [health](health.md): telling a sick node from a healthy one, and from a sick network.
 - [healing](healing.md): one loop for everything that leaves a node lacking slivers.
 - [storm-control](storm-control.md): rebuilding after many crashes without swamping the survivors.

@@ -34,14 +34,11 @@ IDs in one row are the same bug. Those like `store-2` come from the reviews of t
 | [D10](D10.md) | open | A full node whose reserve another program has drained can't delete | `a_full_disk_whose_reserve_has_been_drained_can_still_be_emptied` | a fix failed the store's soak test; freeing a few blocks ends it |
 | [fill-2](fill-2.md) | open | A hard disk that is little larger than its log is fuller than it shows | `so_is_a_hard_disk_that_is_little_larger_than_its_log` | counting the log would stop an emptied fleet's uploads |
 | [plan-1c](plan-1c.md) | open | In a change, failures in two racks can show too low a margin | `a_successor_that_lacks_only_older_stripes_counts_only_in_the_old_committee` | a fix needs each stripe's epoch in the live sets |
-| [sixth-5b](sixth-5b.md) | open | After some rebuilds, a file's repair rate only warns | `a_rate_that_the_backup_of_an_upgraded_ledger_lacks_is_obeyed_or_refused` | |
-| [sixth-2](sixth-2.md) | open | After an upgrade, a coordinator whose repair rate was right is refused | `two_coordinators_whose_rates_were_right_before_an_upgrade_both_start` | |
-| [seventh-2](seventh-2.md) | open | After a rebuild with no backup, a file undoes `repair-rate auto` | `no_file_undoes_a_command_to_lift_the_limit_after_a_rebuild_with_no_backup` | |
 | [recovery-2d](recovery-2d.md) | open in part | A rebuild within f is refused if the ledger was lost just after a switch that added a volume, or twice before a node's first memo. Fixed for a finish and for a rebuild | `the_first_holders_of_a_new_volume_are_not_missing_before_they_have_heard_of_it` | none |
 | | | **Fixed: lost or denied data** | | |
 | [s3-clients](s3-clients.md) | fixed | Sound S3 requests were refused, so s3fs's `cp -p` emptied a master and `mc mirror -a` copied nothing | `s3fs_keeps_a_tree` | – |
 | [manual-5](manual-5.md) | fixed | A rebuild gave a blob a rotten copy, and let the sound one expire | `of_two_copies_a_blob_gets_one_that_can_be_read` | a rebuild reads duplicated content |
-| [seventh-1](seventh-1.md) | fixed | A rebuild said that a node stays, and retired it | `but_it_does_not_say_so_once_the_ledger_has_that_guess` | one more field of progress |
+| [seventh-1](seventh-1.md) | fixed | A rebuild said that a node stays, and retired it | `also_once_the_ledger_has_that_guess_and_whatever_the_list` | one more field of progress |
 | [keeper-2](keeper-2.md) | fixed | A passing read fault in a rebuild's scan gave a blob its rotten copy | `but_it_does_if_only_the_manifest_of_that_copy_can_be_read` | a few stripes are read back |
 | [keeper-5](keeper-5.md) | fixed | Nodes of a2d5058f were not refused, and a rebuild then took rotten copies | `versions_6_and_7_are_refused_at_either_end` | wire version 8 |
 | [third-2](third-2.md), third-5 | fixed | A rebuild chose blindly between copies on returning disks, and stopped at a rotten last stripe that had a sound copy | `a_copy_that_can_be_read_is_chosen_though_no_shard_of_it_counts` | some refusals come after the scan |
@@ -164,14 +161,18 @@ IDs in one row are the same bug. Those like `store-2` come from the reviews of t
 | [third-1](third-1.md) | fixed | A later rebuild ended the week that an earlier one had promised | `what_one_rebuild_may_have_missed_is_spared_however_far_off_and_by_the_next_too` | the week begins anew |
 | [third-3](third-3.md) | fixed | A rebuild that saw nothing spared too little, and leased the same numbers again | `what_one_rebuild_may_have_missed_is_spared_however_far_off_and_by_the_next_too` | it skips 1.6 million blocks |
 | [third-4](third-4.md) | fixed | Nodes that were dead when they retired got shards, if the backup no longer had them | `nor_does_a_dead_one_that_the_backup_has_gone_on_without_get_any` | a node that was only left out may need `retire --undo` |
-| [third-6](third-6.md) | fixed | A repair rate that had once been right kept every coordinator down | `a_coordinator_refuses_a_file_whose_settings_are_not_its_ledgers` | see third-6b |
-| [third-6b](third-6b.md) | fixed | Once a command had changed the repair rate, any other in a coordinator's file only warned | `a_coordinator_refuses_a_file_whose_settings_are_not_its_ledgers` | a rate that a command has replaced stays so |
-| [third-7](third-7.md) | fixed | An upgrade undid the repair rate of a ledger that had once been rebuilt | `after_a_rebuild_with_no_backup_the_first_coordinator_is_obeyed_and_another_refused` | none |
+| [third-6](third-6.md) | fixed | A repair rate that had once been right kept every coordinator down | `a_coordinators_file_undoes_no_command_and_gets_a_warning_that_names_one` | none: [only the ledger](../settings.md) has settings now |
+| [third-6b](third-6b.md) | fixed | Once a command had changed the repair rate, any other in a coordinator's file only warned | `a_coordinators_file_undoes_no_command_and_gets_a_warning_that_names_one` | none: [only the ledger](../settings.md) has settings now |
+| [third-7](third-7.md) | fixed | An upgrade undid the repair rate of a ledger that had once been rebuilt | `a_coordinators_file_undoes_no_command_and_gets_a_warning_that_names_one` | none: [only the ledger](../settings.md) has settings now |
 | [fourth-5](fourth-5.md) | fixed | Expired edits were replayed if the oldest row that was left had no edit | `with_no_backup_no_row_is_replayed_whose_undoing_may_have_expired` | none |
 | [fourth-5b, keeper-6](fourth-5b.md) | fixed | So they were if it listed tokens, or if nothing had been edited for a month | `rows_before_a_gap_expire_in_a_quiet_cluster_too` | a field in each row |
 | [fifth-1, 2](fifth-1.md) | fixed | A rebuild took leavers for room, and overruled `--retired none` | `nodes_that_are_leaving_do_not_count_among_the_others` | a wrong `none` is believed |
-| [fifth-3, 4](fifth-3.md) | fixed | After a rebuild a second coordinator's repair rate was refused, and a refused one's was taken | `after_a_rebuild_a_file_brings_a_lost_rate_back_and_undoes_no_command` | none |
-| [sixth-1, 4](sixth-1.md) | fixed | After a rebuild a coordinator's file undid a later `repair-rate`, and a resumed run overruled `--retired none` | `nor_one_that_has_followed_the_rebuild` | one unknown rate only warns |
+| [fifth-3, 4](fifth-3.md) | fixed | After a rebuild a second coordinator's repair rate was refused, and a refused one's was taken | `commands_outlast_a_rebuild_from_an_older_backup_or_from_none` | none: [only the ledger](../settings.md) has settings now |
+| [sixth-1, 4](sixth-1.md) | fixed | After a rebuild a coordinator's file undid a later `repair-rate`, and a resumed run overruled `--retired none` | `commands_outlast_a_rebuild_from_an_older_backup_or_from_none` | none: [only the ledger](../settings.md) has settings now |
+| [sixth-2](sixth-2.md) | fixed | After an upgrade, a coordinator whose repair rate was right was refused | `a_coordinators_file_undoes_no_command_and_gets_a_warning_that_names_one` | a file that disagrees only warns |
+| [sixth-5b](sixth-5b.md) | fixed | A rebuild lost a commanded repair rate, and a file's only warned | `commands_outlast_a_rebuild_from_an_older_backup_or_from_none` | a command waits for the nodes |
+| [seventh-2](seventh-2.md) | fixed | After a rebuild with no backup, a file undid `repair-rate auto` | `commands_outlast_a_rebuild_from_an_older_backup_or_from_none` | none |
+| [eighth-1, sixth-4](eighth-1.md) | fixed | A resumed rebuild retired guessed nodes unnamed, or against `--retired none` | `also_once_the_ledger_has_that_guess_and_whatever_the_list` | one more field of progress |
 | [keeper-1](keeper-1.md) | fixed | A rebuild that resumed without a retired node replayed its expired edits | `a_run_that_resumes_replays_no_row_that_it_has_not_judged` | it may read the record twice |
 | [keeper-3](keeper-3.md) | fixed | A rebuild deleted at once what it gave up, under a number that two rebuilds had leased | `a_rebuild_that_may_lack_a_blob_deletes_no_stray` | a copy of each such stripe |
 | [fourth-8, keeper-4](fourth-8.md) | fixed | A second rebuild from a later backup retired the nodes that had turned up, and filled the rest | `the_operator_is_asked_if_most_nodes_may_have_retired_or_the_others_would_be_full` | it asks for `--retired` |

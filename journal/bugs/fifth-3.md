@@ -11,3 +11,5 @@
 **Tests.** `after_a_rebuild_a_file_brings_a_lost_rate_back_and_undoes_no_command`, `nor_does_it_after_an_upgrade`, `after_a_rebuild_with_no_backup_the_first_coordinator_is_obeyed_and_another_refused`, and `scripts/repros fifth-3 fifth-4`.
 
 **Cost.** The ledger takes one such rate, whenever that comes, and refuses a second. The fleet has one more field.
+
+**Since then** [only the ledger has settings](../settings.md). That has replaced the rules above for files and rates, and their tests.

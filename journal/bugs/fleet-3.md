@@ -17,3 +17,5 @@ The settings under "If the ledger is new" count only then. At first a coordinato
 
 A rebuild with no backup has only its own flags or defaults, which it prints, and to refuse then kept the cluster down. So the first coordinator that is given any of the four settings is obeyed, and later ones are compared with that
 (`after_a_rebuild_with_no_backup_the_first_coordinator_is_obeyed_and_another_refused`). The same goes for a ledger that an earlier version has rebuilt. It cost two fields in `Fleet`.
+
+**Since then** [only the ledger has settings](../settings.md). That has replaced the rules above for files and rates, and their tests.

@@ -11,3 +11,5 @@
 **Test.** `but_it_does_not_say_so_once_the_ledger_has_that_guess`, and `scripts/repros seventh-1`.
 
 **Cost.** One more field in a rebuild's progress.
+
+**Since then** the fix of [eighth-1](eighth-1.md) lets the node stay, and its tests have replaced this one.

@@ -15,3 +15,5 @@ The last showed in one run of three on a crowded machine. Probably its kill came
 With no backup, a second coordinator's `auto` also lifted the first one's limit (sixth-5). Now a limit stays (`with_no_backup_a_second_file_does_not_lift_the_first_ones_limit`).
 
 **Cost.** After such a command or limit, the first rate that the ledger doesn't know of only warns. So does the first after a rebuild from a backup of an upgraded ledger.
+
+**Since then** [only the ledger has settings](../settings.md). That has replaced the rules above for files and rates, and their tests. sixth-4 was fixed only with [eighth-1](eighth-1.md).

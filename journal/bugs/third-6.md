@@ -11,3 +11,5 @@
 **Test.** `a_coordinator_refuses_a_file_whose_settings_are_not_its_ledgers`.
 
 **Cost.** See third-6b.
+
+**Since then** [only the ledger has settings](../settings.md). That has replaced the rules above for files and rates, and their tests.

@@ -12,3 +12,5 @@
 
 **Cost.** The fleet has one more field. Writing an earlier rate in the file again doesn't bring it back: the coordinator logs that only the command does. Obeying it would undo a limit at any restart ([third-7](third-7.md)), and refusing it is third-6.
 A ledger of an earlier version doesn't show its rates, so the first other one that a coordinator is given counts as the one that it began with.
+
+**Since then** [only the ledger has settings](../settings.md). That has replaced the rules above for files and rates, and their tests.

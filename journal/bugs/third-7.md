@@ -11,3 +11,5 @@
 **Test.** `after_a_rebuild_with_no_backup_the_first_coordinator_is_obeyed_and_another_refused`. [Its script](../../repros/manual/an-upgrade-undoes-the-repair-rate-of-a-ledger-that-was-once-rebuilt.py) needs d0dc5ecb's program in `$OLD_SHARDTIDE`.
 
 **Cost.** None. The other three settings of such a ledger still become the file's.
+
+**Since then** [only the ledger has settings](../settings.md). That has replaced the rules above for files and rates, and their tests.

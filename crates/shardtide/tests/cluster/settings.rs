@@ -9,7 +9,7 @@ use serde_json::json;
 use crate::harness::{Blob, Cluster, SMALL, eventually, nodes};
 
 fn settings(cluster: &Cluster) -> BTreeMap<String, String> {
-    serde_json::from_str(&cluster.operate("settings").ok()).unwrap()
+    cluster.operate("settings").json()
 }
 
 fn restart_coordinator(cluster: &Cluster) {

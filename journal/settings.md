@@ -1,0 +1,38 @@
+# Settings
+
+## The problem
+
+The repair rate had two sources, a coordinator's file and a command, and only the ledger knew which was newer. A rebuild or an upgrade lost that.
+Five rounds of fixes grew four fields in `Fleet` and a list of 256 past rates, and each round's test found another order of events:
+[third-6](bugs/third-6.md), [third-6b](bugs/third-6b.md), [third-7](bugs/third-7.md), [fifth-3](bugs/fifth-3.md), [sixth-1](bugs/sixth-1.md), and the three that stayed open,
+[sixth-2](bugs/sixth-2.md), [sixth-5b](bugs/sixth-5b.md) and [seventh-2](bugs/seventh-2.md). `dead-after`, `delete-after` and `auto-epoch` could never be changed at all.
+
+## One source
+
+A file counts when the cluster is founded. After that only `shardtide settings` changes anything, and each change is an `Outcome` in the record of edits.
+A file that disagrees gets a warning with the command that would make it true. It can't be refused, since every command makes some file disagree: that was third-6.
+n, f and the code are still refused, because nothing can make them true.
+
+Nothing here was timed. A command costs one more round of the nodes' marks, and the record one row of four settings a week.
+
+| question | chosen | not chosen |
+| --- | --- | --- |
+| What does a row hold? | One setting. | All of them: a command on a ledger that has gone back would then undo the others too. |
+| A rebuild with no backup has only 30 days of rows, and the file no longer helps. | The first switch records all settings, and so does a liveness update each week, and after a rebuild or an upgrade. It waits until the nodes have vouched for this run of the ledger. | The record's first row: a database that came up empty writes one too, and a rebuild into it replays that. Every switch: a fleet that never changes would have none. The nodes' memos: a second replicated store, with no order. |
+| When does a rebuild apply them? | When it collects the record, as with retirements. | In the replay: its first change has been planned by then, with the wrong bound. |
+| Too few nodes can store the row. | It takes effect, and the answer has a warning after 5 s, as a retirement does. | 503: an outage is when an operator needs a longer `dead-after` or another rate. |
+
+The four old fields keep their places in `Fleet`, since the encoding knows a field by its position.
+
+## Changing dead-after in a running cluster
+
+Nodes get it in every heartbeat's answer, and gateways in the view. Three things did not follow by themselves.
+
+- **Lowering it.** The heartbeat is an eighth of it, and a node that is asleep for 1 s doesn't know that 500 ms now count as death. The whole fleet would have been called dead.
+  So for four of the old heartbeats, no silence counts that is shorter than those four.
+- **The bound** has one dead-after in it, to notice a crash. Raising the setting adds the difference. Lowering it can't simply take that off, since a crash may have used it already.
+  Never taking it off would let one slip, `1y` for `1m`, ruin the bound for good. So the change keeps the longest that any crash can have gone unnoticed, which grows no faster than the time that passes.
+- **The scheduler** slept for one dead-after when no plan would do. It now wakes when a setting changes.
+
+Raising it applies to present faults too: a node that has been silent for less than the new value counts as well again, just as in a cluster that was founded with it.
+No release rests on that, since those need a fresh heartbeat. Times are limited to 1,000 years, because `2 * dead_after` would otherwise panic in every coordinator, for good.
