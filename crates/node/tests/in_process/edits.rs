@@ -70,6 +70,8 @@ fn edited(store: &Store) -> BTreeSet<String> {
             match outcome {
                 Outcome::BucketMade { bucket } => found.insert(bucket.name),
                 Outcome::Unnamed { name, .. } => found.insert(name.key),
+                // The first switch records them.
+                Outcome::Setting { .. } => continue,
                 other => panic!("{other:?}"),
             };
         }

@@ -330,6 +330,9 @@ fn a_ledger_lost_mid_change_is_rebuilt(ledger: Ledger) {
 
     let report: Value = cluster.run("ledger rebuild --dir cluster --json").json();
     assert_eq!(report["bytes"], before.bytes);
+    // The command that held the change up has survived too.
+    assert_eq!(cluster.status().repair_rate, before.repair_rate);
+    cluster.operate("repair-rate auto").ok();
     carries_on(&cluster, &before, blobs);
 }
 
