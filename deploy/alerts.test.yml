@@ -175,6 +175,21 @@ tests:
           - exp_labels: { severity: warning, role: gateway, name: g1 }
             exp_annotations: { summary: The gateway g1 is dead. Start it again. }
 
+  - name: a burst of deletions raises one alert, which outlasts it
+    interval: 1m
+    input_series:
+      - { series: 'shardtide_recent_deletions{instance="c1",what="objects"}', values: 999x9 1000x9 0x80 }
+      - { series: 'shardtide_recent_deletions{instance="c2",what="blobs"}', values: 999x9 1000x9 0x80 }
+    alert_rule_test:
+      - { eval_time: 9m, alertname: ShardtideMuchDeleted }
+      - eval_time: 70m
+        alertname: ShardtideMuchDeleted
+        exp_alerts:
+          - exp_labels: { severity: warning }
+            exp_annotations:
+              summary: Much was deleted or overwritten at once. If that was a mistake, see docs/undelete.md.
+      - { eval_time: 90m, alertname: ShardtideMuchDeleted }
+
   - name: counts that should be zero
     interval: 1m
     input_series:

@@ -94,6 +94,13 @@ groups:
         annotations:
           summary: Nodes that are low on space delete without the delay. `shardtide status` names them.
 
+      # It goes on for an hour, so that somebody sees it.
+      - alert: ShardtideMuchDeleted
+        expr: max by (cluster) (max_over_time(shardtide_recent_deletions[1h])) >= 1000
+        labels: { severity: warning }
+        annotations:
+          summary: Much was deleted or overwritten at once. If that was a mistake, see docs/undelete.md.
+
       - alert: ShardtideScrubOverdue
         expr: shardtide_scrub_age_seconds > 45 * 86400
         labels: { severity: warning }

@@ -8,4 +8,6 @@ If the delete's first try arrives within 2 s of its retry, it deletes the master
 **Why it stays.** One client with a slow clock that deletes, puts and deletes in one second sends the same bytes at the same times, and must be obeyed.
 The first fix of [tools-3](tools-3.md) refused both, and MinIO's SDK then failed in plain use whenever a clock was 3 s out (order-2).
 
+**The remedy.** The master is now a [hidden version](../undo.md), which `shardtide undelete` brings back within the grace period: `test_and_for_a_first_try_that_follows_an_edit_by_its_own_token`.
+
 **Test.** `a_late_try_follows_no_edit_that_its_token_signed_in_the_same_second`, which is expected to fail.

@@ -8,4 +8,6 @@
 
 **What was wrong** is that the documents said "AWS's SDKs". They now say which have been seen to send an ID.
 
+**The remedy.** The master is now a [hidden version](../undo.md), which `shardtide undelete` brings back within the grace period: `test_it_is_the_remedy_for_a_retry_that_has_no_id`.
+
 **Test.** `a_retry_with_no_id_does_not_take_effect_again`, which is expected to fail.

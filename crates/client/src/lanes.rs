@@ -10,7 +10,7 @@ use protocol::{
     Call, ClusterId,
     catalog::{
         AddPart, CommitBlob, DeleteObjects, GetMultipart, Idempotent, ListBlobs, ListBuckets,
-        ListMultiparts, ListObjects, NewKey,
+        ListHidden, ListMultiparts, ListObjects, NewKey, Undelete,
     },
     edits::{FindEdit, GetUnsaved},
     fixity::{GetFixity, ListFixity},
@@ -62,11 +62,12 @@ impl Lane {
             | FindEdit::KIND
             | Attest::KIND => Lane::Saving,
             NewKey::KIND => Lane::Keys,
-            Idempotent::<DeleteObjects>::KIND => Lane::Deletions,
+            Idempotent::<DeleteObjects>::KIND | Idempotent::<Undelete>::KIND => Lane::Deletions,
             GetStatus::KIND => Lane::Status,
             ListBlobs::KIND
             | ListBuckets::KIND
             | ListObjects::KIND
+            | ListHidden::KIND
             | ListMultiparts::KIND
             | GetCertificate::KIND
             | GetFixity::KIND => Lane::Listings,

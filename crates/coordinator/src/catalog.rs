@@ -46,6 +46,7 @@ pub fn routes(routes: Routes<Coordinator>) -> Routes<Coordinator> {
     .call(Coordinator::edit::<CreateBucket>)
     .call(Coordinator::delete_bucket)
     .call(Coordinator::delete_objects)
+    .call(Coordinator::undelete)
     .call(Coordinator::edit::<BeginMultipart>)
     .call(Coordinator::add_part)
     .call(Coordinator::edit::<AbortMultipart>)
@@ -65,6 +66,7 @@ pub fn routes(routes: Routes<Coordinator>) -> Routes<Coordinator> {
     .call(Coordinator::peek_multipart)
     .call(Coordinator::list_blobs)
     .call(Coordinator::list_objects)
+    .call(Coordinator::list_hidden)
     .call(Coordinator::list_multiparts)
     .call(Coordinator::fixity)
     .call(Coordinator::list_fixity);
@@ -192,6 +194,11 @@ impl Coordinator {
         self.clone().edit(call).await
     }
 
+    async fn undelete(self: Arc<Self>, call: Idempotent<Undelete>) -> Reply<Vec<Answer<()>>> {
+        let _turn = self.batches.turn().await?;
+        self.clone().edit(call).await
+    }
+
     async fn completed(self: Arc<Self>, call: GetCompleted) -> Result<Option<Object>, RpcError> {
         let GetCompleted { id, name } = call;
         let prefetches =
@@ -244,6 +251,13 @@ impl Coordinator {
             Ok(now) => Ok(self.ledger.reader().objects(now, list).await?),
             Err(catalog_error) => Err(catalog_error),
         })
+    }
+
+    async fn list_hidden(self: Arc<Self>, list: ListHidden) -> Reply<HiddenPage> {
+        let newest =
+            self.prove(vec![], |txn| async move { Ok((txn.commit_number(), txn.now())) }.boxed());
+        let (since, now) = newest.await?;
+        Ok(self.ledger.reader().hidden(since, now, list).await?.ok_or(CatalogError::NoSuchBucket))
     }
 
     async fn list_multiparts(self: Arc<Self>, list: ListMultiparts) -> Reply<Page<Multipart>> {

@@ -8,7 +8,7 @@ use ledger::{Owner, Prefetch, Result, Text, Txn};
 use protocol::{ContentId, Moment, MultipartId, RpcError, StripeId, UploadId, catalog::*};
 
 use crate::{
-    idempotency::Guard,
+    idempotency::{Guard, answer},
     uploads::{
         DedupDecision, certify, choose_stripes, dedup_decision, enter_blob, prefetches_of_blob,
     },
@@ -44,12 +44,15 @@ pub fn prefetches_of(call: &Idempotent<impl Decide>) -> Vec<Prefetch> {
 pub async fn carry_out<E: Decide>(txn: &mut Txn, call: Idempotent<E>) -> Result<E::Outcome> {
     let mut guard = Guard::of(&call);
     guard.is_moot = call.1.is_moot(txn).await?;
-    guard
+    txn.act_for(call.requester().token);
+    let outcome = guard
         .apply_or_repeat(txn, |txn, earlier| match earlier {
             None => call.1.decide(txn).boxed(),
             Some(earlier) => call.1.repeat(txn, earlier).boxed(),
         })
-        .await
+        .await;
+    txn.act_for(None);
+    outcome
 }
 
 impl Decide for CommitBlob {
@@ -97,7 +100,11 @@ impl Decide for CommitBlob {
             }
             Reference::Name(naming) => {
                 let last = txn.last_object(&naming.name).await?;
-                let object = Object { blob: id, ..naming.object }.after(last.as_ref(), host::now());
+                let object = Object { blob: id, ..naming.object }.after(
+                    last.as_ref(),
+                    host::now(),
+                    txn.actor_name(),
+                );
                 let found = found(txn, &naming.name, &naming.expect).await?;
                 txn.put_object(&naming.name, &object, &naming.attributes).await?;
                 record_premise(txn, &naming.expect, found);
@@ -239,6 +246,31 @@ impl Decide for DeleteObjects {
                 record_premise(txn, &expect, found);
             }
             answers.push(answer);
+        }
+        Ok(answers)
+    }
+}
+
+impl Decide for Undelete {
+    fn prefetches(&self) -> Vec<Prefetch> {
+        let of_key = |it: &Restoration| {
+            let name = Name { bucket: self.bucket.clone(), key: it.key.clone() };
+            let deleted = Prefetch::note(Note::of_deleted(&name));
+            [Prefetch::version(&name, it.version), Prefetch::object(&name), deleted]
+        };
+        let bucket = [Prefetch::bucket(&self.bucket), Prefetch::deleted_bucket(&self.bucket)];
+        let keys = self.versions.iter().take(DeleteObjects::MOST_KEYS).flat_map(of_key);
+        keys.chain(bucket).chain([Prefetch::retention()]).collect()
+    }
+
+    async fn decide(self, txn: &mut Txn) -> Result<Vec<Answer<()>>> {
+        if self.versions.len() > DeleteObjects::MOST_KEYS {
+            return Err(RpcError::invalid("those are too many keys for one transaction").into());
+        }
+        let (bucket, mut answers) = (txn.undelete_bucket(&self.bucket).await?, vec![]);
+        txn.prefetch_blobs_of(&self).await?;
+        for version in self.versions {
+            answers.push(answer(txn.undelete(&bucket, version).await)?);
         }
         Ok(answers)
     }

@@ -74,6 +74,8 @@ impl Coordinator {
         let lost = self.lost_stripes(cache, liveness);
         sink.gauge("lost_stripes", "That too few nodes have, at least", lost as f64);
 
+        self.recent_deletions.measure(sink);
+
         let processes = self.processes.report();
         let dead = processes.iter().map(|process| {
             let labels = [("role", process.role.label()), ("name", &process.name)];

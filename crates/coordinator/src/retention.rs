@@ -1,4 +1,4 @@
-//! Deleting what is no longer needed: blobs past their grace, abandoned uploads, and the sessions of
+//! Deleting what is no longer needed: blobs and versions past their grace, abandoned uploads, and the sessions of
 //! gateways that have gone.
 //!
 //! It has transactions of its own, so that however slow it is, liveness and changes go on.
@@ -48,7 +48,7 @@ impl Coordinator {
     }
 
     async fn delete(&self, expired: Expired, session_timeout: Duration) -> ledger::Result<()> {
-        let Expired { blobs, multiparts, session, abandoned_before } = expired;
+        let Expired { blobs, multiparts, session, hidden_ms, abandoned_before } = expired;
         let fleet = self.ledger.cache().view().fleet.clone();
         if !fleet.spared.is_empty() && fleet.spared_since < abandoned_before {
             self.prove(vec![Prefetch::retention()], |txn| txn.expire_fragments().boxed()).await?;
@@ -61,6 +61,10 @@ impl Coordinator {
         }
         if !blobs.is_empty() {
             self.prove(Prefetch::to_delete(&blobs), |txn| txn.delete_blobs(blobs).boxed()).await?;
+        }
+        if let Some(oldest) = hidden_ms {
+            self.prove(vec![Prefetch::retention()], move |txn| txn.forget_hidden(oldest).boxed())
+                .await?;
         }
         if !multiparts.is_empty() {
             let prefetches = Prefetch::to_expire(&multiparts);

@@ -40,6 +40,7 @@ impl Coordinator {
         status.warnings.splice(..0, self.durability_warning());
         status.plan_warnings = self.rehearsal.warnings(view, usage, now).await;
         status.warnings.extend(status.plan_warnings.clone());
+        status.warnings.extend(self.recent_deletions.warning());
         self.name_losses(&liveness, &mut status).await;
         status.public_keys.sort_by_key(|key| *key == self.notary.public_key());
         status.processes = self.processes.report();

@@ -29,7 +29,7 @@ macro_rules! each_call {
                 Idempotent<AbortMultipart>, GetReferences, ListBlobs, GetRetention, ListBuckets, GetBucket,
                 GetObject, ListObjects, ListMultiparts, GetMultipart, PeekMultipart, NewKey, GetStamp, GetCompleted;
             coordinator: Idempotent<StartFsck>, Idempotent<CancelFsck>, GetFsck, ListFscks, ListFindings, SyncScrubs,
-                GetFixity, ListFixity, Vouched<GetObject>;
+                Idempotent<Undelete>, ListHidden, GetFixity, ListFixity, Vouched<GetObject>;
         }
     }};
 }

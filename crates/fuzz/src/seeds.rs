@@ -365,10 +365,18 @@ fn to_catalog() -> Vec<Vec<u8>> {
         after: "a".into(),
         limit: 10,
     };
-    let day = Some(24 * 3600);
+    let (day, version) = (Some(24 * 3600), protocol::VersionId([1; 16]));
     vec![
         edit(DropHolds(BLOB, Some("x".into()))),
         edit(DeleteObjects { bucket: bucket(), keys: vec![(key(), Expect::Etag(key()))] }),
+        edit(Undelete {
+            bucket: bucket(),
+            versions: vec![Restoration { key: key(), version, replaces: Some(version) }],
+        }),
+        spell(
+            b'c',
+            ListHidden { bucket: bucket(), prefix: "a/".into(), after: Some((key(), version)) },
+        ),
         edit(AbortMultipart(id)),
         edit(DeleteBucket(bucket())),
         edit(ChangeRetention { grace_seconds: day, abandon_seconds: day }),

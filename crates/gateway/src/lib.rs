@@ -23,6 +23,7 @@ mod revocation;
 mod server;
 mod settings;
 mod traffic;
+mod undelete;
 
 use std::sync::Arc;
 
@@ -120,6 +121,8 @@ impl Gateway {
             .routes(routes!(holds::references))
             .routes(routes!(holds::hold))
             .routes(routes!(holds::retention, holds::change_retention))
+            .routes(routes!(undelete::hidden))
+            .routes(routes!(undelete::undelete))
             .routes(routes!(resumable::save_part))
             .routes(routes!(resumable::parts, resumable::finish, resumable::abort))
             .routes(routes!(admin::status))

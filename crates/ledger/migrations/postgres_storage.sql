@@ -29,3 +29,6 @@ ALTER TABLE commits SET (vacuum_truncate = false, autovacuum_vacuum_scale_factor
 -- The first is rewritten for every few edits, and the second loses its oldest rows all the time.
 ALTER TABLE edits_head SET (vacuum_truncate = false, autovacuum_vacuum_cost_delay = 0);
 ALTER TABLE edits SET (vacuum_truncate = false, autovacuum_vacuum_scale_factor = 0, autovacuum_vacuum_threshold = 100000);
+
+-- It loses its oldest rows all the time.
+ALTER TABLE versions SET (vacuum_truncate = false, autovacuum_vacuum_scale_factor = 0, autovacuum_vacuum_threshold = 100000);

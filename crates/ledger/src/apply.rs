@@ -6,7 +6,7 @@
 
 use protocol::{
     ContentId,
-    catalog::{Attributes, Name, Note, Object},
+    catalog::{Attributes, Name, Note, Object, Removal},
     edits::Outcome,
 };
 
@@ -25,20 +25,26 @@ impl Txn {
                 bucket.name.as_bytes(),
                 encode(bucket),
             )),
-            // In a replay, a name from later or from another history keeps its bucket.
-            Outcome::BucketDeleted { name } => self.db.write(sql!(
-                "DELETE FROM buckets WHERE name = $1 AND (SELECT 1 FROM objects
-                 WHERE path >= $2 AND path < $3 ORDER BY path LIMIT 1) IS NULL",
-                name.as_bytes(),
-                path(name, ""),
-                beyond(&path(name, "")),
-            )),
-            Outcome::Named { name, object, attributes, premise: _ } => {
-                self.remove_object(name).await?;
+            Outcome::BucketDeleted { name, removal } => {
+                // In a replay, a name from later or from another history keeps its bucket.
+                self.db.write(sql!(
+                    "DELETE FROM buckets WHERE name = $1 AND (SELECT 1 FROM objects
+                     WHERE path >= $2 AND path < $3 ORDER BY path LIMIT 1) IS NULL",
+                    name.as_bytes(),
+                    path(name, ""),
+                    beyond(&path(name, "")),
+                ));
+                removal.iter().for_each(|removal| self.hide_bucket(name, removal));
+            }
+            Outcome::Named { name, object, attributes, premise: _, removal } => {
+                // A replay may find this very version there.
+                let last = self.object(name).await?.map(|(last, _)| last.version());
+                let removal = removal.as_ref().filter(|_| last != Some(object.version()));
+                self.remove_object(name, removal).await?;
                 self.insert_object(name, object, attributes);
             }
-            Outcome::Unnamed { name, premise: _ } => {
-                if let Some(object) = self.remove_object(name).await? {
+            Outcome::Unnamed { name, premise: _, removal } => {
+                if let Some(object) = self.remove_object(name, removal.as_ref()).await? {
                     self.note_for(REMEMBERED_FOR, Note::of_deleted(name), &object);
                 }
             }
@@ -82,8 +88,14 @@ impl Txn {
         self.reprieve(object.blob);
     }
 
-    async fn remove_object(&mut self, name: &Name) -> Result<Option<Object>> {
-        let Some((object, _)) = self.object(name).await? else { return Ok(None) };
+    async fn remove_object(
+        &mut self,
+        name: &Name,
+        removal: Option<&Removal>,
+    ) -> Result<Option<Object>> {
+        let Some(value) = self.object(name).await? else { return Ok(None) };
+        removal.into_iter().for_each(|removal| self.hide(name, &value, removal));
+        let (object, _) = value;
         let delete = sql!("DELETE FROM objects WHERE path = $1", path(&name.bucket, &name.key));
         self.db.write_keys(delete).amend(&Prefetch::object(name), Vec::clear);
         self.reconsider(object.blob);

@@ -1,4 +1,4 @@
-//! Finding what has expired: blobs past their grace, abandoned uploads, and silent sessions.
+//! Finding what has expired: blobs and versions past their grace, abandoned uploads, and silent sessions.
 //!
 //! Each is a queue in an index, whose head is behind every entry that has died since the last
 //! vacuum. So they are read without the lock. The transaction that deletes looks each one up again,
@@ -26,6 +26,8 @@ pub struct Expired {
     pub blobs: Vec<ContentId>,
     pub multiparts: Vec<MultipartId>,
     pub session: Option<Session>,
+    /// When the oldest version or bucket that is past its grace was hidden.
+    pub hidden_ms: Option<i64>,
     /// What has waited since before this time is as old as an abandoned upload.
     pub abandoned_before: Duration,
 }
@@ -75,7 +77,11 @@ async fn expired(
              SELECT 1, id, stripes FROM multiparts WHERE touched_ms < $2 ORDER BY touched_ms LIMIT $4
          ) AS abandoned UNION ALL SELECT * FROM (
              SELECT 2, $6, id FROM sessions WHERE renewed_ms < $3 ORDER BY renewed_ms LIMIT 1
-         ) AS silent",
+         ) AS silent UNION ALL SELECT * FROM (
+             SELECT 3, $6, hidden_ms FROM versions WHERE hidden_ms < $1 ORDER BY hidden_ms LIMIT 1
+         ) AS hidden UNION ALL SELECT * FROM (
+             SELECT 3, $6, hidden_ms FROM deleted_buckets WHERE hidden_ms < $1 ORDER BY hidden_ms LIMIT 1
+         ) AS deleted",
         ms_ago(keeping.grace(now)),
         ms_ago(keeping.abandon_after(now)),
         ms_ago(session_timeout),
@@ -84,17 +90,18 @@ async fn expired(
         Vec::new(),
     );
     let rows = raw_sql(AssertSqlSafe(select.spell(Dialect::of(db)))).fetch_all(db).await?;
-    let (mut blobs, mut multiparts, mut session) = (vec![], vec![], None);
+    let (mut blobs, mut multiparts, mut session, mut hidden_ms) = (vec![], vec![], None, None);
     for (kind, id, number) in parse::<(i64, Vec<u8>, i64)>(&rows)? {
         match kind {
             0 => blobs.push((decode(&id)?, number as usize)),
             1 => multiparts.push((decode(&id)?, number as usize)),
-            _ => session = Some(Session(number as u64)),
+            2 => session = Some(Session(number as u64)),
+            _ => hidden_ms = Some(number.min(hidden_ms.unwrap_or(number))),
         }
     }
     let (blobs, multiparts) = (first_with(stripes, blobs), first_with(stripes, multiparts));
     let abandoned_before = now.saturating_sub(keeping.abandon_after(now));
-    Ok(Expired { blobs, multiparts, session, abandoned_before })
+    Ok(Expired { blobs, multiparts, session, hidden_ms, abandoned_before })
 }
 
 impl Txn {

@@ -20,6 +20,7 @@ const MIGRATIONS: &[&str] = &[
     include_str!("../migrations/10_edits.sql"),
     include_str!("../migrations/11_fence.sql"),
     include_str!("../migrations/12_claims.sql"),
+    include_str!("../migrations/13_versions.sql"),
 ];
 
 const VERSION: i64 = MIGRATIONS.len() as i64;

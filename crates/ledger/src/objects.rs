@@ -5,7 +5,7 @@ use std::time::Duration;
 use futures::FutureExt;
 use protocol::{
     MultipartId, RpcError,
-    catalog::{Attributes, Bucket, CatalogError, Name, Note, Object},
+    catalog::{Attributes, Bucket, CatalogError, Name, Note, Object, Reason},
     edits::Outcome,
 };
 use sqlx::{AssertSqlSafe, raw_sql};
@@ -14,6 +14,7 @@ use crate::{
     Prefetch, Reader, Result, Txn, decode,
     dialect::Dialect,
     sql::{Sql, sql},
+    versions::is_same,
     walk::{beyond, path},
 };
 
@@ -63,6 +64,10 @@ impl Txn {
         rows.iter().map(|(row,): &(Vec<u8>,)| decode(row)).collect()
     }
 
+    pub async fn bucket(&mut self, name: &str) -> Result<Option<Bucket>> {
+        self.value(Prefetch::bucket(name)).await
+    }
+
     pub async fn has_bucket(&mut self, name: &str) -> Result<bool> {
         Ok(!self.db.read(Prefetch::bucket(name)).await?.is_empty())
     }
@@ -91,7 +96,8 @@ impl Txn {
         if self.db.first::<()>(first_object_in(name)).await?.is_some() {
             return Err(CatalogError::BucketNotEmpty.into());
         }
-        self.apply(Outcome::BucketDeleted { name: name.into() }).await?;
+        let removal = self.removal(name, Reason::Deleted).await?;
+        self.apply(Outcome::BucketDeleted { name: name.into(), removal }).await?;
         self.abandon_multiparts_in(name).await.map(drop)
     }
 
@@ -115,19 +121,23 @@ impl Txn {
         }
     }
 
-    /// Gives a name to a blob that exists, and takes it from any other.
+    /// Gives a name to a blob that exists, and hides the value that the name had.
     pub async fn put_object(
         &mut self,
         name: &Name,
         object: &Object,
         attributes: &Attributes,
     ) -> Result<()> {
+        let is_repeat = self.object(name).await?.is_some_and(|it| is_same(&it, object, attributes));
+        let reason = if is_repeat { Reason::Rewritten } else { Reason::Overwritten };
+        let removal = self.removal(&name.bucket, reason).await?;
         let (name, object, attributes) = (name.clone(), object.clone().into(), attributes.clone());
-        self.apply(Outcome::Named { name, object, attributes, premise: None }).await
+        self.apply(Outcome::Named { name, object, attributes, premise: None, removal }).await
     }
 
     /// It is recorded also if there is no such name, which another history may have.
     pub async fn delete_object(&mut self, name: &Name) -> Result<()> {
-        self.apply(Outcome::Unnamed { name: name.clone(), premise: None }).await
+        let removal = self.removal(&name.bucket, Reason::Deleted).await?;
+        self.apply(Outcome::Unnamed { name: name.clone(), premise: None, removal }).await
     }
 }

@@ -88,6 +88,10 @@ impl Access {
         self.tokens.get(&TokenHash::of(token))
     }
 
+    pub fn grant_of(&self, token: TokenHash) -> Option<&Grant> {
+        self.tokens.get(&token)
+    }
+
     pub fn has(&self, token: TokenHash) -> bool {
         self.tokens.contains_key(&token)
     }

@@ -17,7 +17,7 @@ use crate::{
     ClusterId, CommitNumber, ContentId, DiskId, Grant, IdempotencyKey, Moment, Notary, PublicKey,
     Serial, TokenHash,
     call::calls,
-    catalog::{Attributes, Bucket, Name, Object, Retention},
+    catalog::{Attributes, Bucket, Name, Object, Removal, Retention},
     fixity::Date,
     fleet::Setting,
 };
@@ -144,6 +144,8 @@ pub enum Outcome {
     },
     BucketDeleted {
         name: String,
+        #[serde(default)]
+        removal: Option<Removal>,
     },
     Named {
         name: Name,
@@ -151,11 +153,16 @@ pub enum Outcome {
         attributes: Attributes,
         #[serde(default)]
         premise: Option<Premise>,
+        /// For whatever value it takes the place of. Earlier versions hid none.
+        #[serde(default)]
+        removal: Option<Removal>,
     },
     Unnamed {
         name: Name,
         #[serde(default)]
         premise: Option<Premise>,
+        #[serde(default)]
+        removal: Option<Removal>,
     },
     Held {
         blob: ContentId,
@@ -189,7 +196,7 @@ impl Outcome {
     /// With the name that it is about.
     pub fn premise(&self) -> Option<(&Name, Premise)> {
         match self {
-            Outcome::Named { name, premise, .. } | Outcome::Unnamed { name, premise } => {
+            Outcome::Named { name, premise, .. } | Outcome::Unnamed { name, premise, .. } => {
                 Some((name, (*premise)?))
             }
             Outcome::BucketMade { .. }

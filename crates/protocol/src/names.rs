@@ -155,4 +155,6 @@ digests! {
     MultipartId(16);
     /// Tells an edit of the catalog from all others but its own retries.
     IdempotencyKey(16);
+    /// One value of a name. Those of one name sort in the order in which they were written.
+    VersionId(16);
 }

@@ -141,7 +141,7 @@ fn scope(only: Vec<String>, nodes: Vec<String>) -> Result<FsckScope> {
     })
 }
 
-fn bucket_and_prefix(url: &str) -> Result<(&str, &str)> {
+pub fn bucket_and_prefix(url: &str) -> Result<(&str, &str)> {
     let path = url.strip_prefix("s3://").filter(|path| path.starts_with(char::is_alphanumeric));
     let path = path.ok_or_else(|| usage("give s3://BUCKET, or s3://BUCKET/PREFIX"))?;
     Ok(path.split_once('/').unwrap_or((path, "")))

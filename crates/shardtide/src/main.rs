@@ -33,6 +33,7 @@ mod settings;
 mod status;
 mod tokens;
 mod transfer;
+mod undelete;
 mod watch;
 
 use std::io::Write;
@@ -55,6 +56,11 @@ enum Command {
     Blobs(blobs::Command),
     #[command(flatten)]
     Holds(holds::Command),
+    /// Bring back objects that were deleted or overwritten within the grace period
+    ///
+    /// It shows what it would do, and asks. Each key gets the value that it had before the edits that
+    /// --since and --by select, or else its last.
+    Undelete(undelete::Command),
     #[command(flatten)]
     Fleet(fleet::Command),
     /// Show the cluster's settings, or change one while it runs
@@ -90,6 +96,7 @@ fn main() {
         Command::Demo { code } => block_on(demo::run(code)),
         Command::Blobs(command) => block_on(command.run()),
         Command::Holds(command) => block_on(command.run()),
+        Command::Undelete(command) => block_on(command.run()),
         Command::Fleet(command) => block_on(command.run()),
         Command::Settings(command) => block_on(command.run()),
         Command::Fsck(command) => block_on(command.run()),

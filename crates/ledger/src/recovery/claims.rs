@@ -102,7 +102,7 @@ impl Remains {
                     ));
                 }
                 // As in the replay.
-                Outcome::BucketDeleted { name } if is_one_history => {
+                Outcome::BucketDeleted { name, .. } if is_one_history => {
                     let (first, end) = (path(&name, ""), beyond(&path(&name, "")));
                     for statement in [
                         "UPDATE found_names SET blob = NULL WHERE path >= $1 AND path < $2",

@@ -184,20 +184,23 @@ impl Txn {
         let Replay { cleared, is_one_history } = how;
         match &outcome {
             // It was empty. Rebuilds used to drop the names of missing blobs, which no row records.
-            Outcome::BucketDeleted { name } if is_one_history => self.db.write(sql!(
+            Outcome::BucketDeleted { name, .. } if is_one_history => self.db.write(sql!(
                 "DELETE FROM objects WHERE path >= $1 AND path < $2
                    AND (SELECT certified FROM blobs WHERE blobs.id = objects.blob) <= $3",
                 path(name, ""),
                 beyond(&path(name, "")),
                 cleared.0 as i64,
             )),
-            Outcome::Named { name, object, .. } => {
+            Outcome::Named { name, object, removal, .. } => {
                 // Its creation may be beyond the record's reach.
                 if !self.has_bucket(&name.bucket).await? {
-                    let bucket = Bucket { name: name.bucket.clone(), created: object.modified };
+                    let created = removal.as_ref().map_or(object.modified, |it| it.bucket);
+                    let bucket = Bucket { name: name.bucket.clone(), created };
                     self.apply(Outcome::BucketMade { bucket }).await?;
                 }
                 self.expect_blob(object.blob, object.size);
+                // The backup may have it as hidden by a later row, or an earlier row has just hidden it.
+                self.unhide(name, object.version());
             }
             Outcome::Held { blob, .. } => self.expect_blob(*blob, 0),
             // This rebuild's own hold stays. That of an earlier one goes, or the blob would be missed.

@@ -5,7 +5,9 @@ use std::time::Duration;
 use serde::{Deserialize, Serialize, de::DeserializeOwned};
 use utoipa::ToSchema;
 
-use super::{About, EditClass, EditClass::*, QuestionClass, Refusals, Requester, records::*};
+use super::{
+    About, EditClass, EditClass::*, QuestionClass, Refusals, Requester, records::*, versions::*,
+};
 use crate::{
     Call, Certificate, CommitNumber, ContentId, History, IdempotencyKey, Moment, MultipartId,
     Purpose, StripeId, TokenHash, UploadId,
@@ -178,6 +180,7 @@ edits! {
     74: RevokeToken => (), |_| Revokes;
     78: StartFsck => u32, |_| Unrecorded;
     79: CancelFsck => (), |_| Unrecorded;
+    90: Undelete => Vec<Answer<()>>, |_| Conditional;
 }
 
 calls! {
@@ -192,6 +195,7 @@ calls! {
     87: ListMultiparts => Answer<Page<Multipart>>, Control;
     88: GetMultipart => Answer<(Multipart, Vec<Part>)>, Control;
     89: PeekMultipart => Answer<(Multipart, Vec<Part>)>, Control;
+    91: ListHidden => Answer<HiddenPage>, Control;
     98: GetCompleted => Option<Object>, Control;
 }
 
@@ -212,7 +216,7 @@ macro_rules! questions {
 questions! {
     ById: GetReferences, GetMultipart, PeekMultipart, GetFixity;
     ByName: GetBucket, GetObject;
-    Listing: ListBlobs, ListBuckets, ListObjects, ListMultiparts, ListFixity;
+    Listing: ListBlobs, ListBuckets, ListObjects, ListMultiparts, ListFixity, ListHidden;
 }
 
 /// Puts a hold or a name on a blob, recording the blob too if it is new. Every way in which a blob

@@ -4,8 +4,12 @@ mod calls;
 mod class;
 mod order;
 mod records;
+mod undelete;
+mod versions;
 
 pub use calls::*;
 pub use class::*;
 pub use order::*;
 pub use records::*;
+pub use undelete::*;
+pub use versions::*;

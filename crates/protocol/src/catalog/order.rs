@@ -326,6 +326,19 @@ impl About for DeleteObjects {
     }
 }
 
+impl About for Undelete {
+    /// It would undo its bucket's deletion too. Batches for one bucket don't refuse each other.
+    fn subjects(&self) -> Subjects {
+        let bucket = Subjects::named("bucket", &[&self.bucket]);
+        if self.versions.is_empty() {
+            return bucket;
+        }
+        let keys = self.versions.iter().take(DeleteObjects::MOST_KEYS);
+        let names = Subjects::all(keys.map(|it| Note::of_name(&self.bucket, &it.key)));
+        Subjects { undone: [names.undone, bucket.undone].concat(), ..names }
+    }
+}
+
 impl About for CreateBucket {
     fn subjects(&self) -> Subjects {
         Subjects::named("bucket", &[&self.0.name])

@@ -8,7 +8,7 @@ use std::{
 use serde::{Deserialize, Serialize};
 use utoipa::ToSchema;
 
-use crate::{CertifiedStripe, ContentId, MultipartId, Subtrees};
+use crate::{CertifiedStripe, ContentId, MultipartId, Subtrees, VersionId};
 
 #[derive(Clone, Debug, Serialize, Deserialize)]
 pub struct Bucket {
@@ -40,11 +40,17 @@ pub struct Object {
 }
 
 /// How an object came to have its name.
-#[derive(Clone, Copy, Debug, Serialize, Deserialize)]
+#[derive(Clone, Debug, Serialize, Deserialize)]
 pub struct Named {
     pub at: SystemTime,
     /// The name has had another value under the same date, as HTTP gives dates.
     pub shares_date: bool,
+    /// See [`Object::version`].
+    #[serde(default)]
+    pub version: Option<VersionId>,
+    /// The name of the token that wrote it.
+    #[serde(default)]
+    pub by: Option<String>,
 }
 
 fn second_of(time: SystemTime) -> u64 {
@@ -54,15 +60,16 @@ fn second_of(time: SystemTime) -> u64 {
 impl Object {
     /// Settles its date, as it takes the place of the name's `last` value. Dates that rose by a second
     /// with each write would run into the future, and a sync would then skip newer files.
-    pub fn after(self, last: Option<&Object>, now: SystemTime) -> Object {
+    pub fn after(self, last: Option<&Object>, now: SystemTime, by: Option<String>) -> Object {
         let modified = last.map_or(self.modified, |last| last.modified.max(self.modified));
         let shares_date = last.is_some_and(|last| second_of(last.modified) == second_of(modified));
-        Object { modified, named: Some(Named { at: now, shares_date }), ..self }
+        let version = Some(VersionId::after(last.map(Object::version), now));
+        Object { modified, named: Some(Named { at: now, shares_date, version, by }), ..self }
     }
 
     /// If it does, its date doesn't tell it from an earlier value.
     pub fn shares_date(&self) -> bool {
-        self.named.is_some_and(|named| named.shares_date)
+        self.named.as_ref().is_some_and(|named| named.shares_date)
     }
 
     /// Whether somebody who knows the name as of this date, to the second, may have another value.
@@ -70,13 +77,15 @@ impl Object {
         let (known, modified) = (second_of(date), second_of(self.modified));
         match known == modified {
             true => self.shares_date(),
-            false => known < modified || self.named.is_some_and(|it| known < second_of(it.at)),
+            false => {
+                known < modified || self.named.as_ref().is_some_and(|it| known < second_of(it.at))
+            }
         }
     }
 }
 
 /// What an object's writer wants its readers to be told.
-#[derive(Clone, Debug, Default, Serialize, Deserialize)]
+#[derive(Clone, Debug, Default, PartialEq, Serialize, Deserialize)]
 pub struct Attributes {
     /// Such as `content-type`.
     pub headers: BTreeMap<String, String>,

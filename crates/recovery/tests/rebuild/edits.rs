@@ -85,6 +85,8 @@ async fn apply(txn: &mut Txn, edit: Edit) -> ledger::Result<()> {
                 multipart: None,
                 named: None,
             };
+            let last = txn.last_object(&name(key)).await?;
+            let object = object.after(last.as_ref(), SystemTime::now(), None);
             let metadata = [("padding".into(), "x".repeat(padding))].into();
             let attributes = Attributes { metadata, ..Attributes::default() };
             txn.put_object(&name(key), &object, &attributes).await?;

@@ -55,5 +55,6 @@ mod settings;
 mod stored;
 mod surroundings;
 mod trouble;
+mod undelete;
 mod watch;
 mod wrong_slivers;

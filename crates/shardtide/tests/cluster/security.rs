@@ -69,6 +69,8 @@ fn every_route_takes_its_role() {
         (Method::GET, "/v1/fsck/1/findings", Role::Admin),
         (Method::GET, &format!("{}/fixity", blob.path()), Role::Read),
         (Method::GET, "/v1/buckets/reels/fixity", Role::Read),
+        (Method::GET, "/v1/buckets/reels/hidden", Role::Write),
+        (Method::POST, "/v1/buckets/reels/undelete", Role::Write),
         (Method::GET, "/v1/tokens", Role::Admin),
         (Method::POST, "/v1/tokens", Role::Admin),
         (Method::DELETE, "/v1/tokens/nobody", Role::Admin),

@@ -2,6 +2,7 @@
 
 use std::collections::BTreeMap;
 
+use protocol::catalog::ListHidden;
 use rand::{RngExt, SeedableRng, rngs::StdRng};
 
 use super::*;
@@ -74,6 +75,16 @@ async fn catalog(txn: &mut Txn) -> ledger::Result<BTreeMap<String, String>> {
     Ok(all)
 }
 
+async fn hidden(db: &Scratch) -> String {
+    let ledger = open(db).await;
+    let (since, now) = (ledger.cache().commit_number(), Duration::ZERO);
+    let list = ListHidden { bucket: "reels".into(), prefix: String::new(), after: None };
+    let page =
+        ledger.reader().hidden(since, now, list).await.unwrap().expect("it has had a bucket");
+    ledger.close().await;
+    format!("{:#?}", (page.bucket_deleted, page.versions))
+}
+
 async fn a_rebuild_gives_the_same_catalog_after_any_edits_and_from_any_backup(db: &Scratch) {
     let rig = Rig::start(db).await;
     let (random, keys, tokens) = (StdRng::seed_from_u64(1), BTreeSet::new(), BTreeSet::new());
@@ -94,14 +105,17 @@ async fn a_rebuild_gives_the_same_catalog_after_any_edits_and_from_any_backup(db
             rig.edit(&edits).await;
             made.push(edits);
         }
-        let before = rig.ask(|txn| catalog(txn).boxed()).await;
+        let before = (rig.ask(|txn| catalog(txn).boxed()).await, hidden(db).await);
         if round % 4 == 3 {
             db.lose()
         } else {
             db.restore()
         }
         rig.rebuild(Consent::default()).await.unwrap();
-        let after = rig.ask(|txn| catalog(txn).boxed()).await;
+        let after = (rig.ask(|txn| catalog(txn).boxed()).await, hidden(db).await);
         assert_eq!(after, before, "round {round}, at {vouched} and {backed_up} of {made:?}");
     }
+    let hidden = hidden(db).await;
+    let kinds = ["Deleted", "Overwritten", "Rewritten", "is_of_earlier_bucket: true"];
+    assert!(kinds.iter().all(|it| hidden.contains(it)), "{hidden}");
 }

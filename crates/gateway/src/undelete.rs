@@ -1,0 +1,82 @@
+//! Objects that have been deleted or overwritten within the grace period, and bringing them back.
+
+use axum::{
+    extract::{Path, Query, State},
+    http::StatusCode,
+};
+use protocol::{
+    Role, VersionId,
+    catalog::{
+        CatalogError, DeleteObjects, HiddenPage, ListHidden, Restoration, Restored, Undelete,
+    },
+};
+use serde::Deserialize;
+use utoipa::IntoParams;
+
+use crate::{Answer, Via, auth::Writer, json::Json, problem::Problem};
+
+#[derive(Deserialize, IntoParams)]
+#[into_params(parameter_in = Query)]
+#[serde(deny_unknown_fields)]
+pub struct Which {
+    /// Only keys that begin with this.
+    #[serde(default)]
+    prefix: String,
+    /// With `after_version`, the `next` of the page before.
+    after_key: Option<String>,
+    after_version: Option<VersionId>,
+}
+
+/// List the versions that have been deleted or overwritten within the grace period
+///
+/// They are in the order of their keys, and of one key the oldest first. The bucket may have been
+/// deleted. A page may be empty, and yet have a `next`.
+#[utoipa::path(
+    get, path = "/v1/buckets/{bucket}/hidden", params(("bucket" = String, Path), Which),
+    responses((status = 200, body = HiddenPage)),
+)]
+pub async fn hidden(
+    State(gateway): Via,
+    writer: Writer,
+    Path(bucket): Path<String>,
+    Query(Which { prefix, after_key, after_version }): Query<Which>,
+) -> Answer<HiddenPage> {
+    if after_key.is_some() != after_version.is_some() {
+        return Err(Problem::new(StatusCode::BAD_REQUEST, "after_key goes with after_version"));
+    }
+    let after = after_key.zip(after_version);
+    let mut page: HiddenPage = gateway.client.ask(&ListHidden { bucket, prefix, after }).await?;
+    if writer.0.role != Role::Admin {
+        page.has_more_for_admins = page.versions.iter().any(|it| it.is_of_earlier_bucket);
+        page.versions.retain(|it| !it.is_of_earlier_bucket);
+    }
+    let lost = gateway.client.lost_blobs(page.versions.iter().map(|it| it.id).collect()).await?;
+    page.versions.iter_mut().for_each(|it| it.lost = lost.contains(&it.id));
+    Ok(Json(page))
+}
+
+/// Bring back up to 100 hidden versions
+///
+/// What they replace is hidden in turn. A deleted bucket is made again, also with an empty list.
+#[utoipa::path(
+    post, path = "/v1/buckets/{bucket}/undelete", params(("bucket" = String, Path)),
+    responses((status = 200, body = [Restored], description = "One for each, in their order")),
+)]
+pub async fn undelete(
+    State(gateway): Via,
+    _: Writer,
+    Path(bucket): Path<String>,
+    Json(versions): Json<Vec<Restoration>>,
+) -> Answer<Vec<Restored>> {
+    if versions.len() > DeleteObjects::MOST_KEYS {
+        let why = format!("a request brings back at most {} versions", DeleteObjects::MOST_KEYS);
+        return Err(Problem::new(StatusCode::BAD_REQUEST, why));
+    }
+    let answers = gateway.client.edit(Undelete { bucket, versions }).await?;
+    let shown = answers.into_iter().map(|answer| match answer {
+        Ok(()) => Restored::Restored,
+        Err(CatalogError::Unexpected) => Restored::Changed,
+        Err(_) => Restored::Gone,
+    });
+    Ok(Json(shown.collect()))
+}

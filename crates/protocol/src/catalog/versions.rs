@@ -1,0 +1,171 @@
+//! The values that names have had. One that is overwritten or deleted is *hidden* for the grace period.
+//!
+//! A hidden version is no reference. Its blob's own grace begins no sooner, so the bytes outlast it.
+
+use std::time::{SystemTime, UNIX_EPOCH};
+
+use serde::{Deserialize, Serialize};
+use utoipa::ToSchema;
+
+use super::Object;
+use crate::{ContentId, VersionId, fixity::Date};
+
+impl VersionId {
+    /// Nanoseconds since 1970 come first.
+    fn new(nanos: u64, rest: u64) -> VersionId {
+        VersionId((u128::from(nanos) << 64 | u128::from(rest)).to_be_bytes())
+    }
+
+    /// It sorts after the name's last version, whatever the clocks say.
+    pub(super) fn after(last: Option<VersionId>, now: SystemTime) -> VersionId {
+        let least =
+            last.map_or(0, |it| ((u128::from_be_bytes(it.0) >> 64) as u64).saturating_add(1));
+        VersionId::new(nanos_of(now).max(least), rand::random())
+    }
+}
+
+fn nanos_of(time: SystemTime) -> u64 {
+    time.duration_since(UNIX_EPOCH).unwrap_or_default().as_nanos() as u64
+}
+
+impl Object {
+    /// One that was written before there were versions has an ID that follows from its value.
+    pub fn version(&self) -> VersionId {
+        self.named.as_ref().and_then(|named| named.version).unwrap_or_else(|| {
+            let hash = blake3::keyed_hash(&self.blob.0, self.etag.as_bytes());
+            let rest = u64::from_be_bytes(*hash.as_bytes().first_chunk().expect("32 bytes"));
+            VersionId::new(nanos_of(self.written_at()), rest)
+        })
+    }
+
+    fn written_at(&self) -> SystemTime {
+        self.named.as_ref().map_or(self.modified, |named| named.at)
+    }
+
+    pub fn written(&self) -> Action {
+        Action {
+            at: self.written_at().into(),
+            by: self.named.as_ref().and_then(|it| it.by.clone()),
+        }
+    }
+}
+
+/// When something was done, by a coordinator's clock, and by whom.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize, ToSchema)]
+pub struct Action {
+    pub at: Date,
+    /// A token's name, if that is known.
+    pub by: Option<String>,
+}
+
+/// What is kept of the edit that hides a version or deletes a bucket.
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub struct Removal {
+    pub action: Action,
+    pub reason: Reason,
+    /// When the bucket was made, which tells it from any other that has had its name.
+    pub bucket: SystemTime,
+}
+
+/// Why a version is hidden.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize, ToSchema)]
+#[serde(rename_all = "snake_case")]
+pub enum Reason {
+    Deleted,
+    Overwritten,
+    /// Overwritten with the same bytes and metadata, as by a retry.
+    Rewritten,
+    /// An earlier version has been brought back in its place.
+    Displaced,
+}
+
+/// Asks for a page of hidden versions, in the order of their keys, and of one key the oldest first.
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub struct ListHidden {
+    pub bucket: String,
+    pub prefix: String,
+    pub after: Option<(String, VersionId)>,
+}
+
+#[derive(Clone, Debug, Serialize, Deserialize, ToSchema)]
+pub struct HiddenPage {
+    /// By the clock that dates the edits.
+    pub now: Date,
+    /// If the bucket itself has been deleted.
+    pub bucket_deleted: Option<Action>,
+    pub versions: Vec<HiddenVersion>,
+    /// Versions of an earlier bucket of this name have been left out, which only an admin sees.
+    pub has_more_for_admins: bool,
+    /// The key and the version that the next page follows, unless this is the last.
+    #[schema(value_type = Option<Vec<String>>)]
+    pub next: Option<(String, VersionId)>,
+}
+
+#[derive(Clone, Debug, Serialize, Deserialize, ToSchema)]
+pub struct HiddenVersion {
+    pub key: String,
+    pub version: VersionId,
+    pub id: ContentId,
+    pub size: u64,
+    pub written: Action,
+    pub hidden: Action,
+    pub reason: Reason,
+    /// Its bucket was deleted, and another has had the name since.
+    pub is_of_earlier_bucket: bool,
+    /// Too few nodes are known to have its bytes.
+    pub lost: bool,
+    /// What the key stands for now.
+    pub current: Option<CurrentVersion>,
+}
+
+#[derive(Clone, Debug, Serialize, Deserialize, ToSchema)]
+pub struct CurrentVersion {
+    pub version: VersionId,
+    pub written: Action,
+    /// It has the hidden one's bytes and metadata.
+    pub is_same: bool,
+}
+
+/// Copies hidden versions to their keys, and makes the bucket again if it has been deleted. Whatever
+/// they replace is hidden in turn.
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub struct Undelete {
+    pub bucket: String,
+    /// As many as one [`DeleteObjects`](super::DeleteObjects) may have.
+    pub versions: Vec<Restoration>,
+}
+
+#[derive(Clone, Debug, Serialize, Deserialize, ToSchema)]
+#[serde(deny_unknown_fields)]
+pub struct Restoration {
+    pub key: String,
+    pub version: VersionId,
+    /// The key's current version, if it has one. With any other, the key is left alone.
+    #[serde(default)]
+    pub replaces: Option<VersionId>,
+}
+
+/// What has come of a [`Restoration`].
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize, ToSchema)]
+#[serde(rename_all = "snake_case")]
+pub enum Restored {
+    /// The key has that version's bytes and metadata.
+    Restored,
+    /// The key's current version is not the one that was to be replaced.
+    Changed,
+    /// There is no such version, or its grace is over.
+    Gone,
+}
+
+#[cfg(test)]
+mod tests {
+    use std::time::Duration;
+
+    use super::*;
+
+    #[test]
+    fn a_version_follows_the_last_though_the_clock_has_gone_back() {
+        let first = VersionId::after(None, UNIX_EPOCH + Duration::from_secs(9));
+        assert!(VersionId::after(Some(first), UNIX_EPOCH) > first);
+    }
+}

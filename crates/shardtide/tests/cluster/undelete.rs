@@ -1,0 +1,134 @@
+//! What is deleted or overwritten can be brought back for the grace period, whatever becomes of the ledger.
+
+use ledger::testing::Scratch;
+use serde_json::Value;
+
+use crate::harness::{Cluster, Ledger, SMALL, Servers, eventually, shell};
+
+on_both_ledgers!(mistakes_are_undone, a_version_keeps_no_blob_and_goes_with_its_grace);
+
+/// Runs Python with `s3`, which tries again after a 503.
+fn boto3(cluster: &Cluster, code: &str) -> String {
+    let head = "import boto3\nfrom botocore.config import Config\n\
+                s3 = boto3.client('s3', config=Config(retries={'total_max_attempts': 20}))";
+    shell(cluster, &format!("python3 -B - <<'END'\n{head}\n{code}\nEND"))
+}
+
+/// Leaves `reels` deleted, and in `trailers` a draft over the final cut.
+fn make_mistakes(cluster: &Cluster, meanwhile: impl FnOnce()) {
+    let save = "for bucket in 'reels', 'trailers':
+    s3.create_bucket(Bucket=bucket)
+    s3.put_object(Bucket=bucket, Key='master', Body=bucket, Metadata={'cut': 'final'})";
+    boto3(cluster, save);
+    meanwhile();
+    let spoil = "s3.delete_object(Bucket='reels', Key='master')
+s3.delete_bucket(Bucket='reels')
+s3.put_object(Bucket='trailers', Key='master', Body='draft')";
+    boto3(cluster, spoil);
+}
+
+fn assert_undone(cluster: &Cluster) {
+    let read = "for bucket in 'reels', 'trailers':
+    found = s3.get_object(Bucket=bucket, Key='master')
+    print(found['Body'].read().decode(), found['Metadata']['cut'])";
+    assert_eq!(boto3(cluster, read), "reels final\ntrailers final\n");
+}
+
+fn undo_mistakes(cluster: &Cluster) {
+    for bucket in ["reels", "trailers"] {
+        cluster.operate(&format!("undelete s3://{bucket} --by local --since 1h --yes")).ok();
+    }
+    assert_undone(cluster);
+}
+
+fn mistakes_are_undone(ledger: Ledger) {
+    let cluster = Cluster::up_on(ledger, &format!("{SMALL} --gateways 2 --coordinators 2"));
+    let script = concat!(env!("CARGO_MANIFEST_DIR"), "/tests/s3/undelete.py");
+    shell(&cluster, &format!("python3 -B '{script}'"));
+}
+
+fn a_version_keeps_no_blob_and_goes_with_its_grace(ledger: Ledger) {
+    let cluster = Cluster::up_on(ledger, SMALL);
+    make_mistakes(&cluster, || ());
+    // These bytes have another name, so only the version can expire.
+    let rename = "s3.copy_object(Bucket='trailers', Key='draft', CopySource='trailers/master')
+s3.delete_object(Bucket='trailers', Key='master')";
+    boto3(&cluster, rename);
+    cluster.run("retention --grace 0s").ok();
+    cluster.run("undelete s3://reels --yes").fails(3, "no such bucket");
+    eventually("the others' bytes go", || cluster.status().blobs == 1);
+    // The rows have gone too, and are not only out of sight.
+    eventually("the versions are forgotten", || {
+        cluster.run("retention --grace 1h").ok();
+        let plan = cluster.run("undelete s3://trailers --dry-run").ok();
+        let is_gone =
+            cluster.run("undelete s3://reels --dry-run").stderr.contains("no such bucket");
+        cluster.run("retention --grace 0s").ok();
+        is_gone && plan.contains("nothing to bring back")
+    });
+}
+
+#[test]
+fn versions_outlast_a_rebuild_and_so_does_an_undelete() {
+    for has_backup in [true, false] {
+        let db = Scratch::sqlite();
+        let cluster = Cluster::up(&format!("{SMALL} --ledger {}", db.url()));
+        let rebuild = || {
+            cluster.kill(&cluster.names());
+            if has_backup {
+                db.restore()
+            } else {
+                db.lose()
+            }
+            let report: Value = cluster.run("ledger rebuild --dir cluster --json").json();
+            assert_eq!(report["lacks_edits"], false);
+        };
+        make_mistakes(&cluster, || db.back_up());
+        rebuild();
+        undo_mistakes(&cluster);
+        rebuild();
+        assert_undone(&cluster);
+    }
+}
+
+#[test]
+fn versions_outlast_a_failover() {
+    let servers = Servers::start();
+    let cluster = Cluster::up(&format!("{SMALL} --ledger {}", servers.url));
+    let primary = servers.primary();
+    make_mistakes(&cluster, || ());
+    let _dead = primary.kill();
+    eventually("another server takes over", || servers.has_replaced(&primary));
+    undo_mistakes(&cluster);
+}
+
+#[test]
+fn a_thousand_deletions_at_once_raise_a_warning_and_are_all_undone() {
+    let cluster = Cluster::up(&format!("{SMALL} --coordinators 2"));
+    let fill = "from concurrent.futures import ThreadPoolExecutor
+s3.create_bucket(Bucket='reels')
+s3.put_object(Bucket='reels', Key='source', Body='master')
+copy = lambda n: s3.copy_object(Bucket='reels', Key=f'day/{n}', CopySource='reels/source')
+list(ThreadPoolExecutor(8).map(copy, range(1100)))";
+    boto3(&cluster, fill);
+    let delete = |range| {
+        let keys = format!("[{{'Key': f'day/{{n}}'}} for n in range{range:?}]");
+        boto3(
+            &cluster,
+            &format!("s3.delete_objects(Bucket='reels', Delete={{'Objects': {keys}}})"),
+        );
+    };
+    let counted = |count| {
+        let gauge = |name| cluster.gauge(name, "recent_deletions", "objects");
+        eventually("both count them", || {
+            ["coordinator-0", "coordinator-1"].map(gauge) == [count; 2]
+        });
+        cluster.status().warnings.iter().any(|it| it.contains("shardtide undelete"))
+    };
+    delete((0, 999));
+    assert!(!counted(999));
+    delete((999, 1100));
+    assert!(counted(1100));
+    assert!(cluster.run("undelete s3://reels/day/ --yes").ok().ends_with("back 1100 objects.\n"));
+    assert_eq!(shell(&cluster, "aws s3 ls s3://reels/day/ | wc -l"), "1100\n");
+}

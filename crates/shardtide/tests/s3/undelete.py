@@ -1,0 +1,194 @@
+"""`shardtide undelete`, after the mistakes that it is for."""
+
+import json
+import os
+import subprocess
+import time
+import unittest
+import urllib.error
+import urllib.request
+import uuid
+from concurrent.futures import ThreadPoolExecutor
+
+from rig import CLUSTER, MIB, Case, Signed, client, sha256, shardtide
+
+
+class Editor:
+    def __init__(self):
+        self.name = uuid.uuid4().hex
+        self.token = shardtide("token", "create", self.name)["token"]
+        self.key = shardtide("token", "s3", SHARDTIDE_TOKEN=self.token)
+        self.s3 = client(key=self.key)
+
+
+class Undelete(Case):
+    def command(self, *flags, prefix="", token=CLUSTER["token"], answer=""):
+        command = ["shardtide", "undelete", f"s3://{self.bucket}/{prefix}", *flags]
+        env = os.environ | {"SHARDTIDE_TOKEN": token}
+        return subprocess.run(command, env=env, input=answer, capture_output=True, text=True, check=False)
+
+    def undelete(self, *flags, **more):
+        """Gives the step that it showed for each key."""
+        ran = self.command("--yes", "--json", *flags, **more)
+        self.assertEqual(ran.returncode, 0, ran.stderr)
+        *plan, summary = map(json.loads, ran.stdout.splitlines())
+        self.assertEqual(summary["restored"] + summary["kept"], len(plan))
+        return {line["key"]: line["step"] for line in plan}
+
+    def api(self, path, body=None, token=CLUSTER["token"]):
+        url = f"{CLUSTER['gateways'][0]}/v1/buckets/{self.bucket}/{path}"
+        headers = {"authorization": f"Bearer {token}", "content-type": "application/json"}
+        data = None if body is None else json.dumps(body).encode()
+        try:
+            with urllib.request.urlopen(urllib.request.Request(url, data, headers)) as answer:
+                return json.load(answer)
+        except urllib.error.HTTPError as refusal:
+            with refusal:
+                return refusal.code
+
+    def delete(self, key, s3=None):
+        (s3 or self.s3).delete_object(**self.at(key))
+
+    def test_a_prefix_comes_back_with_its_metadata_and_only_once_it_is_confirmed(self):
+        odd = "reel/\x1b[2J é&'%.mov"
+        self.put(odd, b"master", ContentType="video/quicktime", Metadata={"cut": "final"})
+        upload = self.at("reel/parts") | {"UploadId": self.s3.create_multipart_upload(**self.at("reel/parts"))["UploadId"]}
+        parts = [{"PartNumber": n, "ETag": self.s3.upload_part(**upload, PartNumber=n, Body=b"x" * 5 * MIB)["ETag"]} for n in (1, 2)]
+        self.s3.complete_multipart_upload(**upload, MultipartUpload={"Parts": parts})
+        self.put("trailer", b"short")
+        fields = "ETag", "LastModified", "ContentType", "Metadata", "ContentLength"
+
+        def heads():
+            found = [self.other.head_object(**self.at(key)) for key in (odd, "reel/parts")]
+            return [[head[field] for field in fields] for head in found]
+
+        before = heads()
+        time.sleep(1.1)
+        self.s3.delete_objects(Bucket=self.bucket, Delete={"Objects": [{"Key": key} for key in self.keys()], "Quiet": True})
+        for flags, answer, code in ((), "", 2), ((), "n\n", 1), (("--dry-run",), "y\n", 0):
+            ran = self.command(*flags, prefix="reel/", answer=answer)
+            self.assertEqual((ran.returncode, self.keys()), (code, []))
+            self.assertIn("restore reel/parts", ran.stdout)
+            self.assertNotIn("\x1b", ran.stdout)
+        self.assertEqual(self.command(prefix="reel/", answer="y\n").returncode, 0)
+        self.assertEqual((self.keys(), heads(), self.read(odd)), ([odd, "reel/parts"], before, b"master"))
+        self.assertEqual(self.undelete(prefix="reel/"), {})
+
+    def test_what_it_overwrites_can_be_brought_back(self):
+        self.put("master", b"final")
+        self.put("master", b"draft")
+        self.assertEqual(self.undelete("--no-overwrite"), {"master": "keep"})
+        self.assertEqual((self.undelete(), self.read("master")), ({"master": "replace"}, b"final"))
+        self.assertEqual((self.undelete(), self.read("master")), ({}, b"final"))
+        self.assertEqual((self.undelete("--undo"), self.read("master")), ({"master": "replace"}, b"draft"))
+
+    def test_one_tokens_work_is_undone_and_nobody_elses(self):
+        vandal = Editor()
+        for key in "abcd":
+            self.put(key, b"master")
+        for body in b"junk", b"more junk":
+            vandal.s3.put_object(**self.at("a"), Body=body)
+        for key in "abc":
+            self.delete(key, vandal.s3)
+        self.put("c", b"made again")
+        self.delete("d")
+        shardtide("token", "revoke", vandal.name)
+        self.assertEqual(self.undelete("--by", vandal.name), {"a": "restore", "b": "restore", "c": "keep"})
+        self.assertEqual([self.read(key) for key in self.keys()], [b"master", b"master", b"made again"])
+
+    def test_only_recent_edits_are_undone(self):
+        for key in "ab":
+            self.put(key, b"master")
+        self.delete("a")
+        time.sleep(6)
+        between = time.monotonic() - 5
+        self.put("b", b"junk")
+        self.delete("b")
+        since = f"{time.monotonic() - between:.3f}s"
+        self.assertEqual((self.undelete("--since", since), self.read("b")), ({"b": "restore"}, b"master"))
+
+    def test_a_deleted_bucket_comes_back_empty_or_not(self):
+        def date():
+            return [it["CreationDate"] for it in self.other.list_buckets()["Buckets"] if it["Name"] == self.bucket]
+
+        editor, created = Editor(), date()
+        self.s3.delete_bucket(Bucket=self.bucket)
+        self.assertEqual((self.undelete("--by", editor.name), date()), ({}, []))
+        self.assertEqual((self.undelete(), date()), ({}, created))
+        self.put("master", b"final")
+        self.delete("master")
+        self.s3.delete_bucket(Bucket=self.bucket)
+        self.assertEqual(self.undelete(token=editor.token), {"master": "restore"})
+        self.assertEqual((self.read("master"), date()), (b"final", created))
+        self.bucket = "never-made"
+        self.assertEqual(self.command("--yes").returncode, 3)
+
+    def test_only_an_admin_reaches_an_earlier_bucket_of_the_same_name(self):
+        editor = Editor()
+        self.put("master", b"final")
+        self.delete("master")
+        [hidden] = self.api("hidden", token=editor.token)["versions"]
+        self.s3.delete_bucket(Bucket=self.bucket)
+        editor.s3.create_bucket(Bucket=self.bucket)
+        ran = self.command("--yes", token=editor.token)
+        self.assertIn("only an admin", ran.stderr)
+        wanted = [{"key": "master", "version": hidden["version"]}]
+        self.assertEqual((self.api("undelete", wanted, editor.token), self.keys()), (["gone"], []))
+        self.assertEqual((self.undelete(), self.read("master")), ({"master": "restore"}, b"final"))
+
+    def test_a_key_that_has_changed_since_the_plan_is_left_alone(self):
+        self.put("master", b"old")
+        self.delete("master")
+        [hidden] = self.api("hidden")["versions"]
+        self.put("master", b"new")
+        wanted = {"key": "master", "version": hidden["version"]}
+        others = [wanted | {"key": key} for key in ("other", "\0", "x" * 5000)]
+        self.assertEqual(self.api("undelete", [wanted, *others]), ["changed", "gone", "gone", "gone"])
+        self.assertEqual((self.api("undelete", [wanted] * 101), self.read("master")), (400, b"new"))
+        self.assertEqual((self.api("hidden?prefix=%00")["versions"], self.api("hidden?after_key=a")), ([], 400))
+
+    def test_pages_and_batches_of_the_longest_keys_leave_none_out(self):
+        keys = [f"{n:03}".ljust(1024, "\x01") for n in range(150)]
+        self.put("source", b"master")
+
+        def write_twice(key):
+            for cut in "rough", "final":
+                source = f"{self.bucket}/source"
+                self.s3.copy_object(**self.at(key), CopySource=source, MetadataDirective="REPLACE", Metadata={"cut": cut})
+            self.delete(key)
+
+        with ThreadPoolExecutor(8) as pool:
+            list(pool.map(write_twice, keys))
+            self.assertEqual(self.undelete(), dict.fromkeys(keys, "restore"))
+            cuts = set(pool.map(lambda key: self.other.head_object(**self.at(key))["Metadata"]["cut"], keys))
+        self.assertEqual(cuts, {"final"})
+
+    def test_it_is_the_remedy_for_a_retry_that_has_no_id(self):
+        """As rclone's have none. To a server they are new calls (tools-11)."""
+        tool = Editor()
+        for method, body, step in ("PUT", b"draft", "replace"), ("DELETE", b"", "restore"):
+
+            def call(method=method, body=body):
+                request = Signed(method, f"/{self.bucket}/{method}", sha256(body), key=tool.key)
+                self.assertLess(request.send(body)[0], 300)
+
+            call()
+            self.put(method, b"master")
+            time.sleep(1.1)
+            call()
+            self.assertEqual(self.undelete("--by", tool.name, prefix=method), {method: step})
+            self.assertEqual(self.read(method), b"master")
+
+    def test_and_for_a_first_try_that_follows_an_edit_by_its_own_token(self):
+        """It has its retry's signature (fourth-1b). On a busy machine it may be late enough to be refused."""
+        self.put("master", b"draft")
+        path = f"/{self.bucket}/master"
+        delete = Signed("DELETE", path, sha256(b""))
+        self.assertEqual(delete.send()[0], 204)
+        self.put("master", b"final")
+        if delete.send()[0] == 503:
+            self.delete("master")
+        self.assertEqual((self.keys(), self.undelete(), self.read("master")), ([], {"master": "restore"}, b"final"))
+
+
+unittest.main()
