@@ -32,7 +32,7 @@ IDs in one row are the same bug. Those like `store-2` come from the reviews of t
 | [C7](C7.md) | open for sums | By arithmetic, a storm on the grid asks more seeks of hard disks than the bound has | `the_bound_has_time_for_a_hard_disks_seeks_in_a_storm_on_the_grid` | decodes read 2 MB at a time |
 | [E8](E8.md) | open | On many small nodes repair's traffic passes 1.25 times | `a_rebuild_from_many_small_helpers_takes_little_more_traffic_than_its_size` | a fix was not enough |
 | [D10](D10.md) | open | A full node whose reserve another program has drained can't delete | `a_full_disk_whose_reserve_has_been_drained_can_still_be_emptied` | a fix failed the store's soak test; freeing a few blocks ends it |
-| [fill-2](fill-2.md) | open | A hard disk that is little larger than its log is fuller than it shows | `so_is_a_hard_disk_that_is_little_larger_than_its_log` | counting the log would stop an emptied fleet's uploads |
+| [fill-2](fill-2.md) | fixed | A hard disk that is little larger than its log is fuller than it shows | `so_is_a_hard_disk_that_is_little_larger_than_its_log` | smaller segments on a hard disk of under 9 GB |
 | [plan-1c](plan-1c.md) | open | In a change, failures in two racks can show too low a margin | `a_successor_that_lacks_only_older_stripes_counts_only_in_the_old_committee` | a fix needs each stripe's epoch in the live sets |
 | [recovery-2d](recovery-2d.md) | open in part | A rebuild within f is refused if the ledger was lost just after a switch that added a volume, or twice before a node's first memo. Fixed for a finish and for a rebuild | `the_first_holders_of_a_new_volume_are_not_missing_before_they_have_heard_of_it` | none |
 | | | **Fixed: lost or denied data** | | |

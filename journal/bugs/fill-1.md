@@ -13,4 +13,4 @@ A `--capacity` is still in slivers' bytes, and the node is as full as the fuller
 
 **Cost.** A `stat` of each file, every second on a small disk, and at least every minute.
 
-**Left.** A hard disk's `wal-N` is [not counted](fill-2.md).
+**Left.** A hard disk's `wal-N` was [not counted](fill-2.md).

@@ -4,9 +4,12 @@
 
 **Seen.** A file system of 20 MB was 72% full, and `status` said 24%.
 
-**Cause.** A hard disk's `wal-N` takes up to 1 GB, whatever is stored. `fill` counts it as it does another program's files: it only makes the disk smaller.
-So the two differ by more than 3 points only on a file system of under 35 GB. `fill` still reaches 80% before the disk is full, and 100% when it is.
+**Cause.** A hard disk's `wal-N` took up to 1 GB, whatever is stored. `fill` counted it as it did another program's files: it only made the disk smaller.
+So the two differed by more than 3 points only on a file system of under 35 GB.
 
-**Open.** Counting the log was weighed, and not tried. It doesn't shrink when blobs are deleted, so a small fleet that had been emptied would go on refusing uploads. A fix has to size the log by the disk.
+**Fix.** `fill` counts the log, the index and the checkpoints. The log doesn't shrink when blobs are deleted, so that alone would leave a small fleet that had been emptied refusing uploads.
+Its segments are therefore sized by the file system, and it takes at most about an eighth. With the log alone counted, the test's disk was still 3.1 points fuller than it showed.
 
-**Test.** `so_is_a_hard_disk_that_is_little_larger_than_its_log`, which is expected to fail.
+**Test.** `so_is_a_hard_disk_that_is_little_larger_than_its_log`, which also empties the disk.
+
+**Cost.** A listing of the directory with each measurement. A hard disk of under 9 GB has smaller segments, and so flushes and checkpoints more often.

@@ -124,7 +124,8 @@ impl KnownZeros {
 
 impl DataDir {
     pub fn new(disk: impl Disk) -> DataDir {
-        let (limits, writes) = (disk.limits(), Calls::default());
+        let limits = disk.limits().within(disk.capacity().unwrap_or(u64::MAX));
+        let writes = Calls::default();
         DataDir {
             limits,
             disk: Box::new(Timed { inner: disk, writes: writes.clone() }),

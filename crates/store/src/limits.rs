@@ -98,6 +98,16 @@ impl Limits {
         }
     }
 
+    /// A hard disk's log doesn't shrink when blobs are deleted, and counts in `fill`. So it gets at
+    /// most about an eighth of the file system, which changes nothing from 9 GB on.
+    pub(crate) fn within(self, capacity: u64) -> Limits {
+        let most = (capacity / 8 / u64::from(self.most_segments + 2)).max(64 << 10);
+        match self.kind {
+            DiskKind::Hdd => Limits { segment_bytes: self.segment_bytes.min(most), ..self },
+            DiskKind::Flash => self,
+        }
+    }
+
     /// For tests, which meet every boundary with little data.
     #[cfg(any(test, feature = "testing"))]
     pub fn tiny(kind: DiskKind) -> Limits {

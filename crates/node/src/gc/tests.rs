@@ -202,7 +202,12 @@ async fn so_is_a_hard_disk_that_is_little_larger_than_its_log() {
     let gc = GarbageCollector::new(store.clone(), Threads::new(), 1 << 30);
     *gc.overhead.lock() = store.overhead().unwrap();
     let (fill, used) = (gc.space().unwrap().fill(), disk.state().blocks_used() as f64 / 4000.0);
-    testkit::known_bug::expect_failure("fill-2", "full, and not", || {
-        assert!((fill - used).abs() < 0.03, "it is {fill} full, and not {used}")
-    });
+    assert!((fill - used).abs() < 0.03, "it is {fill} full, and not {used}");
+
+    let all = (0..3000).map(|nth| Extent(nth / 3).stripe((nth % 3) as u8));
+    store.remove(SLICES[0], all.collect()).await.unwrap();
+    let gc = GarbageCollector::new(store.clone(), Threads::new(), 1 << 30);
+    *gc.overhead.lock() = store.overhead().unwrap();
+    let fill = gc.space().unwrap().fill();
+    assert!(fill < 0.2, "its log keeps it {fill} full once it has been emptied");
 }
