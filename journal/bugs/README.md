@@ -32,8 +32,6 @@ IDs in one row are the same bug. Those like `store-2` come from the reviews of t
 | [C7](C7.md) | open for sums | By arithmetic, a storm on the grid asks more seeks of hard disks than the bound has | `the_bound_has_time_for_a_hard_disks_seeks_in_a_storm_on_the_grid` | decodes read 2 MB at a time |
 | [E8](E8.md) | open | On many small nodes repair's traffic passes 1.25 times | `a_rebuild_from_many_small_helpers_takes_little_more_traffic_than_its_size` | a fix was not enough |
 | [D10](D10.md) | open | A full node whose reserve another program has drained can't delete | `a_full_disk_whose_reserve_has_been_drained_can_still_be_emptied` | a fix failed the store's soak test; freeing a few blocks ends it |
-| [fill-2](fill-2.md) | fixed | A hard disk that is little larger than its log is fuller than it shows | `so_is_a_hard_disk_that_is_little_larger_than_its_log` | smaller segments on a hard disk of under 9 GB |
-| [plan-1c](plan-1c.md) | open | In a change, failures in two racks can show too low a margin | `a_successor_that_lacks_only_older_stripes_counts_only_in_the_old_committee` | a fix needs each stripe's epoch in the live sets |
 | [recovery-2d](recovery-2d.md) | open in part | A rebuild within f is refused if the ledger was lost just after a switch that added a volume, or twice before a node's first memo. Fixed for a finish and for a rebuild | `the_first_holders_of_a_new_volume_are_not_missing_before_they_have_heard_of_it` | none |
 | | | **Fixed: lost or denied data** | | |
 | [s3-clients](s3-clients.md) | fixed | Sound S3 requests were refused, so s3fs's `cp -p` emptied a master and `mc mirror -a` copied nothing | `s3fs_keeps_a_tree` | – |
@@ -149,6 +147,7 @@ IDs in one row are the same bug. Those like `store-2` come from the reviews of t
 | [aside-2](aside-2.md) | fixed | A hard disk whose slice files had rotted beside a sound index filled up, and never healed | `also_if_its_index_is_sound` | it heals a volume at a time |
 | [aside-3](aside-3.md) | fixed | Flash whose log was garbage kept that space, and never healed if it was three quarters full | `flash_whose_log_is_garbage_takes_replacements_without_room_for_both` | a read for each such record |
 | [fill-1](fill-1.md) | fixed | Flash that was 72% full of small blobs showed 23% | `a_disk_of_small_slivers_is_as_full_as_its_file_system_says` | a `stat` of each file |
+| [fill-2](fill-2.md) | fixed | A hard disk that was little larger than its log was fuller than it showed | `so_is_a_hard_disk_that_is_little_larger_than_its_log` | smaller segments on a hard disk of under 9 GB |
 | [last-1](last-1.md) | fixed | A node wrote over the edits that it couldn't read | `no_page_is_written_over_because_it_could_not_be_read` | a sync for each 64 KB of edits |
 | [doubt-1](doubt-1.md) | fixed | A rebuild took what the nodes couldn't read for absent | `a_store_that_cannot_read_what_it_has_set_aside_is_still_salvaging` | a zeroed log counts against f in a rebuild |
 | [last-2](last-2.md) | fixed | A rebuild took garbage for absent slivers and edits | `nodes_that_can_not_give_the_last_rows_that_they_have_stored_count_as_missing` | a field in the identity; a sync for each edit |
@@ -249,6 +248,7 @@ IDs in one row are the same bug. Those like `store-2` come from the reviews of t
 | [seats](seats.md) | fixed | A gateway with every connection taken was ready | `a_gateway_with_every_connection_taken_is_not_ready` | a token can take gateways out of a balancer |
 | [old-key](old-key.md) | fixed | `verify` vouched for whatever stripes and quorum an old key had signed | `verify_takes_an_old_secrets_word_only_for_what_the_ledger_bears_out` | a request |
 | [plan-1](plan-1.md), [plan-1b](plan-1b.md) | fixed | During a change, one rack counted for more than its share, in the margin and for `maintenance` | `in_a_change_a_racks_outage_counts_for_no_more_than_its_share` | a leaver may have more successors |
+| [plan-1c](plan-1c.md) | fixed | In a change, failures in two racks could show too low a margin | `a_successor_that_lacks_only_older_stripes_counts_only_in_the_old_committee` | a successor that counts against f asks the ledger for the epoch's stripes |
 | [handoff-5](handoff-5.md) | fixed | A healthy machine that took a retired name was called sick | `a_retired_node_is_not_taken_for_stalled` | none |
 | [handoff-4](handoff-4.md) | fixed | In a change, one rack of ten counted for more than f | `in_a_change_each_committee_has_a_margin_of_its_own` | none |
 | [heal-6](heal-6.md) | fixed | `epoch advance --supersede` left over f shards on dead nodes, and nothing said why | `a_plan_says_that_it_keeps_dead_successors_and_who_could_stay_instead` | none |

@@ -13,3 +13,6 @@ Its segments are therefore sized by the file system, and it takes at most about 
 **Test.** `so_is_a_hard_disk_that_is_little_larger_than_its_log`, which also empties the disk.
 
 **Cost.** A listing of the directory with each measurement. A hard disk of under 9 GB has smaller segments, and so flushes and checkpoints more often.
+
+**What `df` still has beyond `fill`.** Garbage that compaction is about to free, and the record of edits, which only makes the disk smaller. So fill-1's script still fails with `KIND=hdd`, since it looks after 4 s:
+on its 20 MB `df` said 42% then and 21% three seconds later, and `status` 18% and 17%. The record of edits was 4 of those points.

@@ -12,5 +12,5 @@
 
 **Cost.** No more slices move, but a leaver may have more successors.
 
-**Why the margin's rule stays.** A successor that is behind still counts in both committees. It can't tell a stripe from before the switch from an upload that it missed just after, so anything else could overstate the margin.
-So if a leaver and another's successor fail in different domains, or a change has been superseded, the margin can be lower than any stripe's, and is never higher. That is open, as [plan-1c](plan-1c.md).
+**Why the margin's rule stayed.** A successor that was behind still counted in both committees. It couldn't tell a stripe from before the switch from an upload that it missed just after, so anything else could overstate the margin.
+So if a leaver and another's successor fail in different domains, or a change has been superseded, the margin can be lower than any stripe's, and is never higher. That was [plan-1c](plan-1c.md).

@@ -11,7 +11,7 @@ use protocol::{
     edits::CopyEdits,
     fixity::SyncScrubs,
     fleet::{Condition, Fleet, Observation, Roll},
-    to_coordinator::{Describe, GetRoster, Heartbeat, Join, Joined, View, Vitals},
+    to_coordinator::{Describe, GetNewStripes, GetRoster, Heartbeat, Join, Joined, View, Vitals},
 };
 use tokio::time::Instant;
 use wire::ForNodes;
@@ -57,7 +57,13 @@ impl Coordinator {
     pub(crate) fn for_nodes(self: &Arc<Self>) -> ForNodes {
         let this = self.clone();
         ForNodes {
-            working: &[GetRoster::KIND, Describe::KIND, SyncScrubs::KIND, CopyEdits::KIND],
+            working: &[
+                GetRoster::KIND,
+                Describe::KIND,
+                GetNewStripes::KIND,
+                SyncScrubs::KIND,
+                CopyEdits::KIND,
+            ],
             any: &[Join::KIND, Heartbeat::KIND],
             is_working: Arc::new(move |serial| {
                 let view = this.ledger.cache().view().clone();

@@ -23,8 +23,7 @@ impl Coordinator {
         sink.gauge("epoch", "The current epoch", fleet.epoch.0.into());
         sink.gauge("blobs", "Certified blobs", blobs as f64);
         sink.gauge("blob_bytes", "Their sizes together", bytes as f64);
-        let margin = fleet
-            .margin_without(|node, slice| liveness.evidence.may_be_behind_with(fleet, node, slice));
+        let margin = fleet.margin_by(&liveness.evidence, |_| false);
         sink.gauge("margin_shards", "Shards that can still fail within f", margin as f64);
         sink.gauge("ledger_age_seconds", "Time since the last commit", cache.age().as_secs_f64());
         sink.gauge(

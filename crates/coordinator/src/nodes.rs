@@ -6,10 +6,11 @@ use futures::FutureExt;
 use ledger::LedgerCache;
 use protocol::{
     CommitNumber, HighWaterMark, Incarnation, LiveSetPage, Memo, NodeId, Party, Revocations,
-    RpcError, Stripe, Volume, check_stripe_count,
+    RpcError, Stripe, StripeSet, Volume, check_stripe_count,
     fleet::{Assignment, Fault, Fleet, NodeAssignments, Profile, Roll},
     to_coordinator::{
-        Describe, GetRoster, Heartbeat, HeartbeatResponse, Join, Joined, Roster, Watched,
+        Describe, GetNewStripes, GetRoster, Heartbeat, HeartbeatResponse, Join, Joined, Roster,
+        Watched,
     },
 };
 use tokio::time::{Instant, sleep_until, timeout};
@@ -402,6 +403,19 @@ impl Coordinator {
             assignments,
             returns: fleet.returns,
         })
+    }
+
+    pub(crate) async fn new_stripes(
+        self: Arc<Self>,
+        GetNewStripes { epoch, from }: GetNewStripes,
+    ) -> Result<Option<(StripeSet, Option<u32>)>, RpcError> {
+        // The node's live set may have come from a coordinator that is ahead of this one.
+        let look = |cache: &LedgerCache| {
+            let change = cache.view().fleet.change().filter(|it| it.epoch == epoch)?;
+            Some((change.commit_number?, cache.commit_number()))
+        };
+        let Some((switch, known)) = self.current(look).await? else { return Ok(None) };
+        Ok(Some(self.ledger.reader().stripes_certified_in(epoch, switch, from, known).await?))
     }
 
     pub(crate) async fn describe(self: Arc<Self>, call: Describe) -> Result<Vec<Stripe>, RpcError> {

@@ -132,9 +132,10 @@ pub fn nodes(cache: &LedgerCache, liveness: &Liveness) -> Vec<NodeStatus> {
 fn status(cache: &LedgerCache, liveness: &Liveness, change: Option<Progress>) -> Status {
     let (fleet, now) = (&cache.view().fleet, cache.now());
     let ((blobs, bytes), nodes) = (cache.totals(), nodes(cache, liveness));
-    let is_behind = |node, slice| liveness.evidence.may_be_behind_with(fleet, node, slice);
-    let (margin_shards, nodes_can_fail) =
-        (fleet.margin_without(is_behind), fleet.nodes_can_fail(is_behind));
+    let (margin_shards, nodes_can_fail) = (
+        fleet.margin_by(&liveness.evidence, |_| false),
+        fleet.nodes_can_fail(Some(&liveness.evidence)),
+    );
     let mut warnings = Vec::from_iter(warnings::margin(fleet, margin_shards, nodes_can_fail));
     warnings.extend(warnings::strangers(fleet, now));
     warnings.extend(warnings::faults(&nodes, liveness.evidence.is_outage()));

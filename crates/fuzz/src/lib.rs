@@ -20,7 +20,7 @@ macro_rules! each_call {
         $apply! {
             node: Put, Fetch, FetchAhead, DegradedRead, Recheck, Handoff, FetchForDecode, Many<InventoryQuery>, Many<Symbols>, Scrub, Check, Audit, IsGarbage, GetRevocations,
                 StoreMark, GetMarks, Probe, HasJoined, GetFitness, ListLost, TakeInventory, ListHeld, ListEdits, Identify, SumRoots, DropStrays, NoteRootsChecked, Mend, DescribeHeld, AddUp, Decode, DecodeChecksums, Deliver;
-            coordinator: Join, Heartbeat, GetRoster, Describe, Watch, Renew, Certify, Lookup,
+            coordinator: Join, Heartbeat, GetRoster, Describe, GetNewStripes, Watch, Renew, Certify, Lookup,
                 GetCertificate, Attest, CheckMarks, FindEdit, GetUnsaved, CopyEdits, GetStatus, PlanEpoch, PreviewEpoch, Advance, GetLive, Announce;
             coordinator: Idempotent<Retire>, Idempotent<Maintain>, Idempotent<ChangeSetting>, Idempotent<GrantToken>,
                 Idempotent<RevokeToken>, OnBehalf<Advance>, OnBehalf<Idempotent<Retire>>;

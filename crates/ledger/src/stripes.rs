@@ -5,7 +5,8 @@
 //! extent. That is most of the ledger, and its rows are never updated.
 
 use protocol::{
-    CertifiedStripe, Extent, Lease, Session, Stripe, StripeId, StripeSet, UploadId, Volume,
+    CertifiedStripe, CommitNumber, Epoch, Extent, Lease, Session, Stripe, StripeId, StripeSet,
+    UploadId, Volume,
 };
 use sqlx::{AssertSqlSafe, query_as};
 
@@ -16,6 +17,7 @@ use crate::{
     dialect::Dialect,
     encode,
     expiry::{STRIPES_AT_ONCE, first_with},
+    key,
     packed::{StripeRow, extent_key},
     sql::{Sql, Value, sql},
     statement_batch::{Rows, parse},
@@ -90,6 +92,29 @@ pub async fn find(
     found.retain(|(certified, _)| numbers.contains(certified.stripe.id.number));
     found.sort_unstable_by_key(|(certified, _)| certified.stripe.id);
     Ok(found)
+}
+
+/// Those of an epoch, in the first lease from this one on that has changed since its switch. Also
+/// gives the next block, unless there was no such lease.
+pub async fn certified_in(
+    db: &mut SqlConnection,
+    epoch: Epoch,
+    switch: CommitNumber,
+    Lease { volume, block }: Lease,
+) -> Result<(StripeSet, Option<u32>)> {
+    let changed = query_as(
+        "SELECT id FROM leases WHERE id BETWEEN $1 AND $2 AND commit_number >= $3
+         ORDER BY id LIMIT 1",
+    );
+    let changed = changed.bind(key(volume, block)).bind(key(volume, Lease::LAST_BLOCK));
+    let changed: Option<(i64,)> = changed.bind(switch.0 as i64).fetch_optional(&mut *db).await?;
+    let Some((id,)) = changed else { return Ok((StripeSet::new(), None)) };
+    let lease = Lease { volume, block: id as u32 };
+    let firsts =
+        (0..Lease::EXTENTS).map(|it| StripeId { volume, number: lease.extent(it).stripe(0) });
+    let found = in_extents_of(db, Vec::from_iter(firsts)).await?;
+    let new = found.into_iter().filter(|(it, _)| it.epoch >= epoch);
+    Ok((new.map(|(it, _)| it.stripe.id.number).collect(), Some(lease.block + 1)))
 }
 
 /// The stripes of blobs in a volume's last few extents, which were the last to be leased.

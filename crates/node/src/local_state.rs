@@ -319,6 +319,17 @@ impl LocalState {
         slices.filter(|&it| !self.handover.is_behind_with(it)).collect()
     }
 
+    /// See [`Condition::has_new_stripes`](protocol::fleet::Condition::has_new_stripes).
+    pub fn has_new_stripes(&self) -> (Epoch, Vec<Slice>) {
+        let is_sound = |it: &Slice| {
+            !self.damaged.contains(it)
+                && self.trusts_roots(*it)
+                && !self.handover.is_behind_with(*it)
+        };
+        let slices = self.volumes.values().flat_map(FollowedVolume::lacking_only_older);
+        (self.assignments.epoch, slices.filter(is_sound).collect())
+    }
+
     pub fn some_lost(&self) -> Vec<StripeId> {
         self.lost(LOST_NAMED).0
     }

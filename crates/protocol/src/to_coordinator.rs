@@ -31,6 +31,7 @@ calls! {
     2: Heartbeat => Option<HeartbeatResponse>, Control;
     3: GetRoster => Roster, Control;
     4: Describe => Vec<Stripe>, Control;
+    104: GetNewStripes => Option<(StripeSet, Option<u32>)>, Control;
     // From gateways, for editors.
     20: Watch => Option<View>, Control;
     21: Renew => Renewed, Control;
@@ -143,6 +144,7 @@ impl Heartbeat {
         self.vitals.missing.truncate(MOST);
         self.condition.behind.truncate(MOST);
         self.condition.up_to_date.truncate(MOST);
+        self.condition.has_new_stripes.1.truncate(MOST);
         self.condition.peers.truncate(MOST);
         self
     }
@@ -287,6 +289,14 @@ pub struct Roster {
 /// Those of these stripes that are live, in order.
 #[derive(Debug, Serialize, Deserialize)]
 pub struct Describe(pub Volume, pub StripeSet);
+
+/// Some of a volume's stripes that were certified in an epoch, and the block to go on from. There is
+/// no answer unless the change to that epoch is running.
+#[derive(Debug, Serialize, Deserialize)]
+pub struct GetNewStripes {
+    pub epoch: Epoch,
+    pub from: Lease,
+}
 
 /// Asks for a view that is newer than the one known.
 #[derive(Debug, Serialize, Deserialize)]

@@ -11,7 +11,7 @@ use std::{
 use protocol::{Extent, NodeId, ShardSet, Slice, StripeSet, fleet::Loss};
 use tokio::time::Instant;
 
-use super::lag::Lag;
+use super::{lag::Lag, new_stripes::NewStripes};
 
 /// Spans go by their first extent. No map has one in which nothing is lacking.
 #[derive(Default)]
@@ -25,6 +25,7 @@ pub struct Gaps {
     exposed: BTreeMap<Extent, BTreeMap<Slice, Lag>>,
     /// Those of them in which it has missed uploads.
     missed: BTreeSet<Extent>,
+    pub(super) new_stripes: NewStripes,
 }
 
 /// The required slivers that one slice lacks in one span, and isn't excused.
@@ -125,6 +126,7 @@ impl Gaps {
                 let lag = earlier.remove(&slice).unwrap_or(Lag::since(whole_at));
                 exposed.entry(slice).or_insert(lag).update(no_copy);
             }
+            self.new_stripes.update((slice, span), &lacked, required, whole_at);
             all |= &lacked;
             tally
         };

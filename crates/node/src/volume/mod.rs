@@ -6,6 +6,7 @@
 
 mod gaps;
 mod lag;
+mod new_stripes;
 #[cfg(test)]
 mod tests;
 mod window;
@@ -39,6 +40,7 @@ pub struct FollowedVolume {
     /// What was live when the set was first whole in this epoch. Readiness is measured against it,
     /// so no amount of uploading adds to what a change waits for.
     required: Option<Baseline>,
+    required_at: Instant,
     /// Stripes that the node has only just heard of, oldest first.
     stragglers: VecDeque<(Instant, StripeSet)>,
     gaps: Gaps,
@@ -63,6 +65,7 @@ impl FollowedVolume {
             live_set: LiveSet::default(),
             whole_at: Instant::now(),
             required: None,
+            required_at: Instant::now(),
             stragglers: VecDeque::new(),
             gaps: Gaps::default(),
             count_from: Extent(0),
@@ -121,7 +124,9 @@ impl FollowedVolume {
         }
         if is_last {
             self.whole_at = now;
-            self.required.get_or_insert_with(|| self.live_set.baseline());
+            if self.required.is_none() {
+                (self.required, self.required_at) = (Some(self.live_set.baseline()), now);
+            }
         }
         applied.forgotten
     }
@@ -201,6 +206,29 @@ impl FollowedVolume {
     /// The slices that it holds, and with which it is not behind.
     pub fn up_to_date(&self) -> impl Iterator<Item = Slice> {
         self.gaps.slices().iter().copied().filter(|slice| !self.behind.contains(slice))
+    }
+
+    /// Takes the ledger's list of this epoch's stripes, if that was asked for late enough.
+    pub fn note_new_stripes(&mut self, asked: Instant, stripes: StripeSet, lacking: Lacking) {
+        if self.required.is_some() && asked >= self.required_at {
+            self.gaps.new_stripes.list(stripes.clone());
+            self.look_again(&stripes, lacking);
+        }
+    }
+
+    /// Whether it lacks required stripes, and doesn't yet know how old they are.
+    pub fn awaits_new_stripes(&self) -> bool {
+        let gaps = self.gaps().filter(|gaps| !gaps.new_stripes.is_listed());
+        gaps.is_some_and(|gaps| gaps.slivers().any(|(_, count)| count > 0))
+    }
+
+    /// The slices that lack stripes, but none that was certified in this epoch.
+    pub fn lacking_only_older(&self) -> impl Iterator<Item = Slice> {
+        let gaps = self.gaps().filter(|_| self.whole_at.elapsed() <= BEHIND_AFTER);
+        gaps.into_iter().flat_map(|gaps| {
+            let unready = gaps.slivers().filter(|&(_, count)| count > 0).map(|(slice, _)| slice);
+            unready.filter(|&slice| gaps.new_stripes.are_all_in(slice))
+        })
     }
 
     /// Brings a span's tally up to date, and gives the stripes that any slice lacks there.

@@ -323,3 +323,32 @@ async fn what_is_not_live_is_not_read_back_though_its_extent_is_open() {
     rig.volume.begin_epoch(vec![SLICE]);
     assert_eq!(rig.volume.not_live(&held), None, "more may have been certified before the switch");
 }
+
+#[tokio::test(start_paused = true)]
+async fn a_successor_lacks_only_older_stripes_if_the_ledger_says_so_and_it_misses_no_upload() {
+    let early = Instant::now();
+    sleep(Duration::from_secs(1)).await;
+    let mut rig = Rig::counted(0..10, 9..10);
+    let lacks_only_older = |rig: &Rig| rig.volume.lacking_only_older().eq([SLICE]);
+    rig.volume.note_new_stripes(early, set(9..10), &rig.disk.lacking());
+    assert!(!lacks_only_older(&rig), "that list may be older than its live set");
+
+    rig.volume.note_new_stripes(Instant::now(), set(8..10), &rig.disk.lacking());
+    assert!(!lacks_only_older(&rig), "it missed one just after the switch");
+    *rig.disk.held.get_mut() |= set(8..9);
+    rig.volume.look_again(&set(8..9), &rig.disk.lacking());
+    assert!(lacks_only_older(&rig));
+
+    rig.live |= set(10..11);
+    rig.heartbeat();
+    assert!(lacks_only_older(&rig), "that one may be on its way");
+    sleep(2 * BEHIND_AFTER).await;
+    rig.heartbeat();
+    assert!(!lacks_only_older(&rig));
+
+    *rig.disk.held.get_mut() |= set(10..11);
+    rig.volume.look_again(&set(10..11), &rig.disk.lacking());
+    assert!(lacks_only_older(&rig));
+    sleep(2 * BEHIND_AFTER).await;
+    assert!(!lacks_only_older(&rig), "it is out of touch");
+}

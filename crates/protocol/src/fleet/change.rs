@@ -6,7 +6,7 @@ use serde::{Deserialize, Serialize};
 
 use super::{Assignment, Contents, Fault, Fleet, Pace, Reading, Usage, Word};
 use crate::{
-    Epoch, Incarnation, NodeId, RebuildCost, Shard, ShardSet, Slice, Volume,
+    CommitNumber, Epoch, Incarnation, NodeId, RebuildCost, Shard, ShardSet, Slice, Volume,
     planner::{self, Candidate, Placement, Unplannable},
     report::Forecast,
 };
@@ -46,6 +46,9 @@ pub struct Change {
     /// Since when it has waited only for its holders' [word](super::Word).
     #[serde(default)]
     pub confirming_since: Option<Duration>,
+    /// That of the switch. No lease that has been unchanged since has a stripe of this epoch.
+    #[serde(default)]
+    pub commit_number: Option<CommitNumber>,
 }
 
 /// A node's report on its slices, from what is durably on its disk (rule 3).
@@ -285,6 +288,7 @@ impl Fleet {
             move_bytes: plan.forecast.move_bytes,
             rebuild_bytes: plan.forecast.rebuild_bytes,
             confirming_since: None,
+            commit_number: None,
         });
     }
 

@@ -56,6 +56,9 @@ pub struct Condition {
     /// It has restarted, and `behind` doesn't yet cover what its previous holders can't give it.
     #[serde(default)]
     pub is_surveying: bool,
+    /// Slices that are unready only for stripes from before this epoch. In order.
+    #[serde(default)]
+    pub has_new_stripes: (Epoch, Vec<Slice>),
 }
 
 #[derive(Clone, Copy, Debug, Default, PartialEq, Serialize, Deserialize)]
@@ -167,6 +170,7 @@ impl Evidence {
                 (record.heard_at, record.probed_in, record.failed_probes) = (now, None, None);
                 (record.word, record.unheard_for) = (None, Duration::ZERO);
                 record.condition.is_surveying = true;
+                record.condition.has_new_stripes.1.clear();
             }
         }
     }
@@ -295,6 +299,17 @@ impl Evidence {
             || is_unsurveyed
             || self.is_behind_with(node, slice)
             || self.is_unanswered(node)
+    }
+
+    /// Whether it has said, in this run, that all that a slice lacks is from before this epoch.
+    pub fn has_new_stripes(&self, fleet: &Fleet, node: NodeId, slice: Slice) -> bool {
+        let member = fleet.member(node);
+        let has_said = |it: &Record| {
+            let (epoch, slices) = &it.condition.has_new_stripes;
+            (it.incarnation, *epoch) == (Some(member.incarnation), fleet.epoch)
+                && slices.binary_search(&slice).is_ok()
+        };
+        self.of(node).is_some_and(has_said) && !member.is_unchecked() && !self.is_unanswered(node)
     }
 
     /// With so many nodes in trouble, the cause is likelier the network or the observer.

@@ -30,10 +30,8 @@ impl Fleet {
             return Err(RpcError::invalid("maintenance lasts a day at most; retire them instead"));
         }
         let nodes = self.find_all(names)?;
-        let margin = self.margin_without(|node, slice| {
-            nodes.contains(&node)
-                || self.member(node).is_in_maintenance()
-                || evidence.may_be_behind_with(self, node, slice)
+        let margin = self.margin_by(evidence, |node| {
+            nodes.contains(&node) || self.member(node).is_in_maintenance()
         });
         if margin < 0 && !time.is_zero() {
             let f = self.code.tolerance() as i64;

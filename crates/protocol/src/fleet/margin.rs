@@ -2,7 +2,7 @@
 
 use std::collections::BTreeMap;
 
-use super::{Assignment, Contents, Fleet, Member};
+use super::{Assignment, Contents, Evidence, Fleet, Member, Reading};
 use crate::{Epoch, Incarnation, NodeId, Shard, Slice, Volume, report::NodeState};
 
 /// One node's part in the committee.
@@ -82,20 +82,39 @@ impl Fleet {
         &self,
         volume: Volume,
         age: Age,
+        evidence: Option<&Evidence>,
         away: impl Fn(NodeId, Slice) -> bool,
     ) -> impl Iterator<Item = &Assignment> {
         (0..).map(Shard).zip(self.assignments(volume)).filter_map(move |(shard, assignment)| {
-            let is_out =
-                |node| away(node, Slice { volume, shard }) || self.member(node).has_failed();
-            let has_failed =
-                assignment.is_lacking() || self.needed_for(age, assignment).any(is_out);
+            let (slice, holder) = (Slice { volume, shard }, assignment.holder);
+            let is_out = |node| away(node, slice) || self.member(node).has_failed();
+            let is_behind =
+                |node| evidence.is_some_and(|it| it.may_be_behind_with(self, node, slice));
+            // What a holder lacks counts against the new committee, unless it is known to be older.
+            // Then it counts against the old, whose own holder may not know that it lacks it too.
+            let lacks_only_older = assignment.reading != Reading::Overdue
+                && evidence.is_some_and(|it| it.has_new_stripes(self, holder, slice));
+            let has_failed = match age {
+                Age::ThisEpoch if lacks_only_older => is_out(holder),
+                Age::Older if lacks_only_older && is_behind(holder) => true,
+                _ => {
+                    assignment.is_lacking()
+                        || self.needed_for(age, assignment).any(|it| is_out(it) || is_behind(it))
+                }
+            };
             (!has_failed).then_some(assignment)
         })
     }
 
-    fn margin_of(&self, volume: Volume, age: Age, away: impl Fn(NodeId, Slice) -> bool) -> i64 {
-        let failed = self.assignments(volume).len() - self.sound(volume, age, away).count();
-        self.code.tolerance() as i64 - failed as i64
+    fn margin_of(
+        &self,
+        volume: Volume,
+        age: Age,
+        evidence: Option<&Evidence>,
+        away: impl Fn(NodeId, Slice) -> bool,
+    ) -> i64 {
+        let sound = self.sound(volume, age, evidence, away).count();
+        self.code.tolerance() as i64 - (self.assignments(volume).len() - sound) as i64
     }
 
     fn volumes_by_age(&self) -> impl Iterator<Item = (Volume, Age)> {
@@ -144,20 +163,29 @@ impl Fleet {
 
     /// The same, if these nodes can't be counted on for these slices either.
     pub fn margin_without(&self, away: impl Fn(NodeId, Slice) -> bool) -> i64 {
-        let margin = |(volume, age)| self.margin_of(volume, age, &away);
+        let margin = |(volume, age)| self.margin_of(volume, age, None, &away);
+        self.volumes_by_age().map(margin).min().unwrap_or(0)
+    }
+
+    /// The same with what the nodes have said that they lack, and if these were away.
+    pub fn margin_by(&self, evidence: &Evidence, away: impl Fn(NodeId) -> bool) -> i64 {
+        let margin = |(volume, age)| self.margin_of(volume, age, Some(evidence), |it, _| away(it));
         self.volumes_by_age().map(margin).min().unwrap_or(0)
     }
 
     /// How many more nodes, the worst ones, can then fail within f.
-    pub fn nodes_can_fail(&self, away: impl Fn(NodeId, Slice) -> bool) -> usize {
+    pub fn nodes_can_fail(&self, evidence: Option<&Evidence>) -> usize {
+        let away = |_, _| false;
         let can_fail = |(volume, age)| {
             let mut shards = BTreeMap::<NodeId, i64>::new();
-            for node in self.sound(volume, age, &away).flat_map(|it| self.needed_for(age, it)) {
+            for node in
+                self.sound(volume, age, evidence, away).flat_map(|it| self.needed_for(age, it))
+            {
                 *shards.entry(node).or_default() += 1;
             }
             let mut shards: Vec<_> = shards.into_values().collect();
             shards.sort_unstable();
-            let mut margin = self.margin_of(volume, age, &away);
+            let mut margin = self.margin_of(volume, age, evidence, away);
             let fits = |shards: &&i64| {
                 margin -= **shards;
                 margin >= 0

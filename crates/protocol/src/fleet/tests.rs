@@ -72,7 +72,7 @@ fn sicken(fleet: &mut Fleet, nodes: impl IntoIterator<Item = usize>, fault: Faul
 }
 
 fn margins(fleet: &Fleet) -> (i64, usize) {
-    (fleet.margin(), fleet.nodes_can_fail(|_, _| false))
+    (fleet.margin(), fleet.nodes_can_fail(None))
 }
 
 fn set_maintenance(fleet: &mut Fleet, names: &[&str], time: Duration) -> Result<(), RpcError> {

@@ -110,6 +110,44 @@ fn a_successor_that_restarts_waits_for_no_dead_predecessor_to_count_as_sound() {
     cluster.let_finish();
 }
 
+/// Each node has f shards. One leaver is dead, so the old committee has no margin left.
+#[test]
+fn a_successor_counts_in_the_new_committee_only_if_it_lacks_an_upload_of_this_epoch() {
+    let cluster = Cluster::up(SMALL);
+    let mut blobs = vec![];
+    let mut put = || {
+        blobs.push(Blob::random(20_000_000));
+        cluster.put(blobs.last().unwrap());
+    };
+    (0..4).for_each(|_| put());
+    cluster.kill(&nodes(0..1));
+    cluster.await_state(&nodes(0..1), NodeState::Dead);
+    let successors = cluster.replace(&nodes(0..2));
+    cluster.operate("repair-rate 20KB").ok();
+    cluster.operate("epoch advance").ok();
+    let may_go = |name: &String| {
+        let is_let = cluster.run(&format!("maintenance {name}")).code == 0;
+        cluster.operate(&format!("maintenance {name} --end")).ok();
+        is_let
+    };
+    put();
+    eventually("either may go", || successors.iter().all(may_go));
+    // After a restart only the ledger can say which stripes are of this epoch.
+    cluster.kill(&successors[..1]);
+    cluster.start_and_await_reports(&successors[..1]);
+    eventually("either may go after a restart", || successors.iter().all(may_go));
+
+    cluster.kill(&successors[..1]);
+    put();
+    cluster.start_and_await_reports(&successors[..1]);
+    let joined = Instant::now();
+    while joined.elapsed() < Duration::from_secs(8) {
+        assert!(!may_go(&successors[1]), "the upload that one has missed is on too few others");
+    }
+    cluster.let_finish();
+    cluster.await_healed(&blobs);
+}
+
 #[test]
 fn a_lost_blob_is_named_and_holds_up_no_change() {
     let cluster = Cluster::up("");

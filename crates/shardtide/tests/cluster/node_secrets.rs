@@ -19,7 +19,7 @@ use protocol::{
     fixity::SyncScrubs,
     fleet::Profile,
     report::NodeState,
-    to_coordinator::{Describe, GetRoster, Heartbeat, Join},
+    to_coordinator::{Describe, GetNewStripes, GetRoster, Heartbeat, Join},
     to_node::*,
     to_survivor::{AddUp, Decode, DecodeChecksums, Deliver},
 };
@@ -129,8 +129,13 @@ fn a_nodes_files_open_only_a_nodes_calls_and_a_retired_ones_only_its_farewell() 
     }
 
     let farewell = BTreeSet::from([Join::KIND, Heartbeat::KIND]);
-    let healing =
-        BTreeSet::from([GetRoster::KIND, Describe::KIND, SyncScrubs::KIND, CopyEdits::KIND]);
+    let healing = BTreeSet::from([
+        GetRoster::KIND,
+        Describe::KIND,
+        GetNewStripes::KIND,
+        SyncScrubs::KIND,
+        CopyEdits::KIND,
+    ]);
     assert_eq!(open_kinds(&runtime, &working, &cluster.coordinator()), &farewell | &healing);
     assert_eq!(open_kinds(&runtime, &retired, &cluster.coordinator()), farewell);
     let reads = [Handoff::KIND, FetchForDecode::KIND, Many::<Symbols>::KIND, AddUp::KIND];

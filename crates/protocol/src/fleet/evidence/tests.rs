@@ -4,7 +4,7 @@
 use super::*;
 use crate::fleet::{
     Blocker, Contents, Loss, Readiness, Reading, Trigger,
-    tests::{NOW, add, formed},
+    tests::{NOW, add, advance, formed, kill},
 };
 
 const SECOND: Duration = Duration::from_secs(1);
@@ -632,4 +632,57 @@ fn a_node_stays_cut_off_from_its_peers_until_its_new_watchers_have_tried_it() {
     assert_eq!(watch.fault(), Some(Fault::CutOffFromPeers));
     watch.run(1, 1, Behaviour::Well);
     assert_eq!(watch.fault(), None);
+}
+
+/// Nodes 0 to 3 have left, of which the first `dead` were dead. Gives each one's successor.
+fn replacing_four(dead: usize) -> (Fleet, [NodeId; 4]) {
+    let mut fleet = formed();
+    (10..14).for_each(|nth| _ = add(&mut fleet, &format!("n{nth}")));
+    fleet.set_leaving(&["n0", "n1", "n2", "n3"].map(String::from), true).unwrap();
+    kill(&mut fleet, 0..dead);
+    advance(&mut fleet);
+    let successors = [0, 1, 2, 3].map(|leaver| {
+        let mut all = fleet.committee.iter().flatten();
+        all.find(|it| it.previous_holders == [NodeId(leaver)]).unwrap().holder
+    });
+    (fleet, successors)
+}
+
+/// These are behind with all that they hold, and have the stripes of this epoch.
+fn behind_with_older(fleet: &Fleet, nodes: &[NodeId], epoch: Epoch) -> Evidence {
+    let mut evidence = Evidence::default();
+    evidence.note_joins(fleet, NOW);
+    for &node in nodes {
+        let has_new_stripes = (epoch, fleet.node_assignments().swap_remove(node.index()).held);
+        let behind = fleet.volumes().collect();
+        let condition = Condition { behind, has_new_stripes, ..Condition::default() };
+        let (high_water, word) = (CommitNumber(7), Word { sent_after: NOW, report_version: 0 });
+        let heartbeat = Observation::Heartbeat { condition, high_water, word };
+        evidence.note(node, Incarnation(0), NOW, heartbeat);
+    }
+    evidence
+}
+
+/// Two leavers are dead at the switch, and then the successors of two others die. That is f shards
+/// of each committee.
+#[test]
+fn a_successor_that_lacks_only_older_stripes_counts_only_in_the_old_committee() {
+    let (mut fleet, successors) = replacing_four(2);
+    assert_eq!(fleet.margin(), 0);
+    kill(&mut fleet, successors[2..].iter().map(|it| it.index()));
+    let evidence = behind_with_older(&fleet, &successors[..2], fleet.epoch);
+    assert_eq!(fleet.margin_by(&evidence, |_| false), 0);
+    assert_eq!(fleet.margin_by(&evidence, |it| it == successors[0]), -2);
+
+    let outdated = behind_with_older(&fleet, &successors[..2], Epoch(fleet.epoch.0 - 1));
+    assert_eq!(fleet.margin_by(&outdated, |_| false), -4);
+    add(&mut fleet, &format!("n{}", successors[0]));
+    assert_eq!(fleet.margin_by(&evidence, |_| false), -2, "it has restarted since");
+}
+
+#[test]
+fn older_stripes_that_a_living_leaver_cannot_give_count_in_the_old_committee() {
+    let (fleet, successors) = replacing_four(1);
+    let evidence = behind_with_older(&fleet, &successors[..2], fleet.epoch);
+    assert_eq!(fleet.margin_by(&evidence, |_| false), 0);
 }

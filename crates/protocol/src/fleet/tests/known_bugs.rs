@@ -23,23 +23,3 @@ fn nodes_that_missed_a_switch_do_not_vouch_for_a_backup_that_lacks_uploads() {
         assert!(!(takes_uploads && is_believed), "a backup that lacks uploads is believed");
     });
 }
-
-/// Two leavers are dead at the switch, and then the successors of two others die. That is f shards
-/// of each committee.
-#[test]
-fn a_successor_that_lacks_only_older_stripes_counts_only_in_the_old_committee() {
-    let mut fleet = formed();
-    (10..14).for_each(|nth| _ = add(&mut fleet, &format!("n{nth}")));
-    fleet.set_leaving(&["n0", "n1", "n2", "n3"].map(String::from), true).unwrap();
-    kill(&mut fleet, [0, 1]);
-    advance(&mut fleet);
-    assert_eq!(fleet.margin(), 0);
-    let others_successors = [2, 3].map(|leaver| {
-        let mut all = fleet.committee.iter().flatten();
-        all.find(|it| it.previous_holders == [NodeId(leaver)]).unwrap().holder.index()
-    });
-    kill(&mut fleet, others_successors);
-    expect_failure("plan-1c", "the margin is -4", || {
-        assert!(fleet.margin() == 0, "the margin is {}", fleet.margin());
-    });
-}
