@@ -118,6 +118,7 @@ pub mod tests {
             date: UNIX_EPOCH + millis(date_ms),
             age: Duration::ZERO,
             resumed: Duration::ZERO,
+            commit_number: Default::default(),
         }
     }
 

@@ -11,7 +11,7 @@ use std::{
 
 use parking_lot::Mutex;
 use protocol::{
-    Cause, IdempotencyKey,
+    Cause, CommitNumber, IdempotencyKey,
     catalog::{
         CatalogError, Edit, EditClass, GetStamp, Idempotent, NewKey, Order, Requester, Signed,
         Stamp,
@@ -190,6 +190,14 @@ impl Beginnings {
     }
 }
 
+/// When a request began.
+pub struct RequestStart {
+    /// By the cluster's [clocks](crate::skew::Skew::opinions).
+    pub dates: [SystemTime; 3],
+    /// After all that its coordinator had seen committed. Zero if it may have lain unread.
+    pub began_in: CommitNumber,
+}
+
 fn of_origin<T>(get: impl FnOnce(&Origin) -> Option<T>) -> Option<T> {
     get(RequestContext::current()?.origin()?)
 }
@@ -268,12 +276,17 @@ impl Client {
         Ok(self.stamp(lane, true).await?.map(|it| it.stamp))
     }
 
-    /// When the current request began, by the cluster's [clocks](crate::skew::Skew::opinions).
-    pub async fn dates_of_request(&self) -> Result<[SystemTime; 3]> {
+    /// To be asked before the current request's body is read.
+    pub async fn start_of_request(&self) -> Result<RequestStart> {
         let stamp = with_retries(|| self.stamp(Lane::Keys, false)).await?;
         let now = stamp.map_or_else(host::now, |it| it.stamp.date);
         let taken = of_origin(|origin| Some(origin.began.elapsed())).unwrap_or_default();
-        Ok(self.skew.opinions(now, host::now()).map(|now| now.checked_sub(taken).unwrap_or(now)))
+        let dates = self.skew.opinions(now, host::now());
+        let seen = stamp.filter(|_| !self.may_have_waited());
+        Ok(RequestStart {
+            dates: dates.map(|now| now.checked_sub(taken).unwrap_or(now)),
+            began_in: seen.map_or(CommitNumber(0), |it| it.stamp.commit_number.next()),
+        })
     }
 
     /// A coordinator of an earlier version gives none, and takes no [`Order`].

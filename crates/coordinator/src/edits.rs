@@ -81,6 +81,9 @@ impl Decide for CommitBlob {
             Reference::Name(naming) => {
                 txn.require_bucket(&naming.name.bucket).await?;
                 naming.expect.check(found(txn, &naming.name, &naming.expect).await?.as_ref())?;
+                if let Some(upload) = source.as_ref().and_then(|it| it.multipart) {
+                    check_not_superseded(txn, upload, &naming.name, id).await?;
+                }
             }
         }
         let created = match source {
@@ -100,7 +103,11 @@ impl Decide for CommitBlob {
             }
             Reference::Name(naming) => {
                 let last = txn.last_object(&naming.name).await?;
-                let object = Object { blob: id, ..naming.object }.after(
+                // The same bytes are no older for being copied onto themselves, or sent again.
+                let same = txn.object(&naming.name).await?.filter(|(it, _)| it.blob == id);
+                let began_in =
+                    naming.object.began_in.max(same.map(|(it, _)| it.began_in).unwrap_or_default());
+                let object = Object { blob: id, began_in, ..naming.object }.after(
                     last.as_ref(),
                     host::now(),
                     txn.actor_name(),
@@ -122,6 +129,23 @@ impl Decide for CommitBlob {
             take_stripes(txn, self.id, source).await?;
         }
         Ok(CommittedBlob { moment: moment(txn), ..earlier })
+    }
+}
+
+/// A key's dates never go back. So older bytes would take the newer ones' date, and no sync would
+/// send those again.
+async fn check_not_superseded(
+    txn: &mut Txn,
+    upload: MultipartId,
+    name: &Name,
+    blob: ContentId,
+) -> Result<()> {
+    let began_in = txn.multipart(upload).await?.began_in;
+    match txn.object(name).await? {
+        Some((now, _)) if now.blob != blob && now.began_in > began_in => {
+            Err(CatalogError::Superseded.into())
+        }
+        _ => Ok(()),
     }
 }
 
@@ -285,7 +309,8 @@ impl Decide for BeginMultipart {
         if let Some(name) = &self.0.name {
             txn.require_bucket(&name.bucket).await?;
         }
-        txn.begin_multipart(&self.0);
+        let began_in = txn.changes();
+        txn.begin_multipart(&Multipart { began_in, ..self.0 });
         Ok(())
     }
 }

@@ -40,7 +40,8 @@ impl Coordinator {
             return Err(RpcError::unavailable("the ledger is unreachable"));
         }
         let key = IdempotencyKey::issue(cache.now(), &cache.view().fleet.history);
-        Ok(Stamp { key, date: host::now(), age: cache.age(), resumed: cache.resumed() })
+        let (age, resumed, commit_number) = (cache.age(), cache.resumed(), cache.commit_number());
+        Ok(Stamp { key, date: host::now(), age, resumed, commit_number })
     }
 }
 

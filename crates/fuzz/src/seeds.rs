@@ -325,6 +325,7 @@ fn to_catalog() -> Vec<Vec<u8>> {
         modified,
         multipart: Some(id),
         named: None,
+        began_in: Default::default(),
     };
     let naming = Naming {
         name: name(),
@@ -340,6 +341,7 @@ fn to_catalog() -> Vec<Vec<u8>> {
         attributes: attributes(),
         algorithm: Some(algorithm),
         composite: true,
+        began_in: Default::default(),
     };
     let subtrees = SubtreeHasher::new(0, 0).finish();
     let part = Part {
@@ -350,6 +352,7 @@ fn to_catalog() -> Vec<Vec<u8>> {
         checksum: checksum(),
         subtrees,
         stripes: vec![],
+        is_copy: false,
     };
     let source = Source {
         stripes: vec![stripe().id],

@@ -22,6 +22,7 @@ fn a_late_copy_of_an_edit_gets_the_first_answer_and_undoes_nothing() {
             modified,
             multipart: None,
             named: None,
+            began_in: Default::default(),
         };
         let (name, attributes, expect) = (name.clone(), Attributes::default(), Expect::Nothing);
         let reference =

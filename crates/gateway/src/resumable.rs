@@ -56,7 +56,15 @@ pub async fn save_part(
     let (id, size) = (upload_of(&writer, id), incoming.size());
     let size = size.ok_or(Problem::new(StatusCode::LENGTH_REQUIRED, "a part needs a length"))?;
     let (began, attributes) = (host::now(), Default::default());
-    let upload = Multipart { id, name: None, began, attributes, algorithm: None, composite: false };
+    let upload = Multipart {
+        id,
+        name: None,
+        began,
+        attributes,
+        algorithm: None,
+        composite: false,
+        began_in: Default::default(),
+    };
     gateway.client.edit(BeginMultipart(upload)).await?;
     let mut part = gateway.client.upload_part(id, number, size).await?;
     while let Some(bytes) = part.wait_for(incoming.next()).await?? {

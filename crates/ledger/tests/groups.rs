@@ -103,6 +103,7 @@ async fn take(txn: &mut Txn, Step { kind, a, b, serial }: Step) -> Result<String
                 modified: EPOCH,
                 multipart: None,
                 named: None,
+                began_in: Default::default(),
             };
             txn.put_object(&name(b), &object, &Attributes::default()).await?
         }
@@ -117,6 +118,7 @@ async fn take(txn: &mut Txn, Step { kind, a, b, serial }: Step) -> Result<String
             attributes: Attributes::default(),
             algorithm: None,
             composite: false,
+            began_in: Default::default(),
         }),
         12 | 13 => {
             txn.multipart(multipart).await?;
@@ -130,6 +132,7 @@ async fn take(txn: &mut Txn, Step { kind, a, b, serial }: Step) -> Result<String
                 checksum: None,
                 subtrees,
                 stripes,
+                is_copy: false,
             };
             txn.add_part(multipart, &part, upload(b)).await?
         }

@@ -171,6 +171,7 @@ fn multipart(serial: u128) -> Multipart {
         attributes: Attributes::default(),
         algorithm: None,
         composite: false,
+        began_in: Default::default(),
     }
 }
 
@@ -215,6 +216,7 @@ async fn a_multipart_upload_cannot_outgrow_a_blob(db: &Scratch) {
             checksum: None,
             subtrees: SubtreeHasher::new(0, 0).finish(),
             stripes: vec![stripe(0, place)],
+            is_copy: false,
         };
         ledger.transact(vec![], |txn| {
             Box::pin(async move {

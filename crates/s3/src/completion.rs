@@ -5,6 +5,7 @@ use std::collections::BTreeSet;
 use axum::http::HeaderMap;
 use base64::{Engine, prelude::BASE64_STANDARD};
 use md5::{Digest, Md5};
+use protocol::CommitNumber;
 use protocol::catalog::{
     CatalogError, Checksum, GetCompleted, Multipart, Naming, Object, Part, Reference,
 };
@@ -106,6 +107,7 @@ impl Archive {
         let md5s: Vec<_> = parts.iter().filter_map(|part| part.md5).collect();
         let id = early.if_slow(self.client.identify(&parts)).await?;
         let staged = self.client.assemble(target.id, &parts, id).await?;
+        let has_copy = parts.iter().any(|part| part.is_copy);
         let object = Object {
             blob: staged.id,
             size,
@@ -114,6 +116,7 @@ impl Archive {
             modified: upload.began,
             multipart: Some(target.id),
             named: None,
+            began_in: if has_copy { CommitNumber(0) } else { upload.began_in },
         };
         let naming = Naming {
             name,

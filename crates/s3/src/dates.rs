@@ -4,6 +4,7 @@
 use std::time::{Duration, SystemTime};
 
 use axum::http::HeaderMap;
+use client::RequestStart;
 use s3s::dto::{Timestamp, TimestampFormat};
 use time::{
     OffsetDateTime, PrimitiveDateTime,
@@ -23,15 +24,20 @@ const IN_SIGNATURE: &[BorrowedFormatItem] =
     format_description!("[year][month][day]T[hour][minute][second]Z");
 
 impl Archive {
+    /// When this request, which has no body, began.
+    pub async fn date_of(&self, headers: &HeaderMap) -> Result<SystemTime> {
+        Ok(self.date_from(&self.client.start_of_request().await?, headers, 0))
+    }
+
     /// When this request began. A proxy may have gathered its body before any server saw it, so its
     /// signature is believed for as far back as so many bytes can explain, or altogether after a pause.
-    pub async fn date_of(&self, headers: &HeaderMap, bytes: u64) -> Result<SystemTime> {
-        let date = choose(self.client.dates_of_request().await?, headers);
+    pub fn date_from(&self, start: &RequestStart, headers: &HeaderMap, bytes: u64) -> SystemTime {
+        let date = choose(start.dates, headers);
         let earliest = match self.client.may_have_waited() {
             true => SystemTime::UNIX_EPOCH,
             false => date - Duration::from_secs(bytes / SLOWEST_LINE),
         };
-        Ok(signed_at(headers).map_or(date, |signed| signed.clamp(earliest, date)))
+        signed_at(headers).map_or(date, |signed| signed.clamp(earliest, date))
     }
 }
 

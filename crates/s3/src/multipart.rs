@@ -57,10 +57,18 @@ impl Archive {
             Some(other) => fail!(InvalidRequest, "that checksum can't be of the type {other}"),
         };
         // The time comes first, so that a key's uploads are listed in the order that they began.
-        let began = self.date_of(&headers, 0).await?;
+        let began = self.date_of(&headers).await?;
         let micros = began.duration_since(UNIX_EPOCH).unwrap_or_default().as_micros();
         let id = MultipartId((micros << 72 | rand::random::<u128>() >> 56).to_be_bytes());
-        let multipart = Multipart { id, name, began, attributes, algorithm, composite };
+        let multipart = Multipart {
+            id,
+            name,
+            began,
+            attributes,
+            algorithm,
+            composite,
+            began_in: Default::default(),
+        };
         self.client.edit(BeginMultipart(multipart)).await?;
         Ok(S3Response::new(CreateMultipartUploadOutput {
             bucket: Some(input.bucket),

@@ -95,6 +95,7 @@ pub fn code_of(catalog_error: CatalogError) -> S3ErrorCode {
         CatalogError::BucketNotEmpty => S3ErrorCode::BucketNotEmpty,
         CatalogError::TooManyBuckets => S3ErrorCode::TooManyBuckets,
         CatalogError::Revoked => S3ErrorCode::InvalidAccessKeyId,
+        CatalogError::Superseded => S3ErrorCode::InvalidRequest,
         CatalogError::Unexpected => S3ErrorCode::PreconditionFailed,
     }
 }

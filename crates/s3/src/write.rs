@@ -3,11 +3,11 @@
 use std::time::UNIX_EPOCH;
 
 use axum::http::HeaderMap;
-use protocol::ContentId;
 use protocol::catalog::{
     self, Answer, Attributes, CatalogError, CommitBlob, DeleteObjects, Duplicate, Expect,
     GetBucket, GetObject, Name, Naming, PAGE, Reference,
 };
+use protocol::{CommitNumber, ContentId};
 use s3s::{S3Request, S3Response, dto::*};
 
 use crate::{
@@ -25,7 +25,8 @@ impl Archive {
         let (name, expect) = (terms::name(&input.bucket, &input.key)?, terms::expect(&headers)?);
         let attributes = terms::attributes(&headers, input.metadata)?;
         let mut incoming = Incoming::sent(input.body, &headers, trailing_headers)?;
-        self.precheck(&name, &expect).await?;
+        let start = async { Ok(self.client.start_of_request().await?) };
+        let (start, ()) = futures::try_join!(start, self.precheck(&name, &expect))?;
 
         let mut upload = self.client.upload().await?;
         while let Some(bytes) = upload.wait_for(incoming.next()).await?? {
@@ -38,9 +39,10 @@ impl Archive {
             size: staged.size,
             etag: hex::encode(md5),
             checksum,
-            modified: self.date_of(&headers, staged.size).await?,
+            modified: self.date_from(&start, &headers, staged.size),
             multipart: None,
             named: None,
+            began_in: start.began_in,
         };
         let output = PutObjectOutput { e_tag: etag(&object.etag), ..Default::default() };
         let mut response = about(object.blob, output);
@@ -150,8 +152,9 @@ impl Archive {
             expect = Expect::Etag(source.etag.clone());
         }
 
-        let modified = self.date_of(headers, 0).await?;
-        let (id, object) = (source.blob, catalog::Object { modified, multipart: None, ..source });
+        let (modified, began_in) = (self.date_of(headers).await?, CommitNumber(0));
+        let (id, object) =
+            (source.blob, catalog::Object { modified, multipart: None, began_in, ..source });
         let naming =
             Naming { name, object: object.clone(), attributes, expect, copy_of: Some(from) };
         let reference = Reference::Name(naming.into());
@@ -186,6 +189,7 @@ impl Archive {
                 modified: UNIX_EPOCH,
                 multipart,
                 named,
+                began_in: Default::default(),
             },
             attributes: Attributes::default(),
             // The earlier try may have had a condition, and is then to be confirmed as one with it.

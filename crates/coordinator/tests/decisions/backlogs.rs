@@ -122,7 +122,15 @@ async fn an_upload_does_not_expire_under_a_part_that_has_just_begun() {
     let [desk, _] = cluster(&db, NEVER).await;
     let (id, began, attributes) =
         (MultipartId([1; 16]), SystemTime::UNIX_EPOCH, Default::default());
-    let upload = Multipart { id, name: None, began, attributes, algorithm: None, composite: false };
+    let upload = Multipart {
+        id,
+        name: None,
+        began,
+        attributes,
+        algorithm: None,
+        composite: false,
+        began_in: Default::default(),
+    };
     desk.ask(&Idempotent::new(BeginMultipart(upload))).await.unwrap();
     let pass_minutes = |minutes: u64| {
         db.execute(&format!("UPDATE head SET clock_ms = clock_ms + {}", minutes * 60_000));

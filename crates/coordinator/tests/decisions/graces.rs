@@ -108,7 +108,15 @@ async fn an_unfinished_uploads_time_stands_still_while_over_f_shards_are_dead() 
     })
     .await;
     let (name, attributes, algorithm, composite) = Default::default();
-    let upload = Multipart { id, name, began: host::now(), attributes, algorithm, composite };
+    let upload = Multipart {
+        id,
+        name,
+        began: host::now(),
+        attributes,
+        algorithm,
+        composite,
+        began_in: Default::default(),
+    };
     desk.ask(&Idempotent::new(BeginMultipart(upload))).await.unwrap();
     let change = ChangeRetention { grace_seconds: None, abandon_seconds: Some(4) };
     desk.ask(&Idempotent::new(change)).await.unwrap();

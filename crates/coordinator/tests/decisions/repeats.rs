@@ -141,14 +141,31 @@ async fn a_parts_retry_takes_the_place_of_a_copy_that_may_be_lost(db: &Scratch) 
     let [a, _] = cluster(db, NEVER).await;
     let (gateway, id, began) = (a.gateway().await, protocol::MultipartId([1; 16]), host::now());
     let (name, attributes, algorithm, composite) = Default::default();
-    let multipart = Multipart { id, name, began, attributes, algorithm, composite };
+    let multipart = Multipart {
+        id,
+        name,
+        began,
+        attributes,
+        algorithm,
+        composite,
+        began_in: Default::default(),
+    };
     a.ask(&Idempotent::new(BeginMultipart(multipart))).await.unwrap();
     for number in 1..3 {
         let (certify, stripe) = (gateway.certify(number.into(), number), gateway.stripe(number));
         a.ask(&certify).await.unwrap();
         let (md5, subtrees) = (Some([1; 16]), protocol::SubtreeHasher::new(0, 0).finish());
         let (checksum, stripes) = Default::default();
-        let part = Part { number: 1, size: 9, modified: began, md5, checksum, subtrees, stripes };
+        let part = Part {
+            number: 1,
+            size: 9,
+            modified: began,
+            md5,
+            checksum,
+            subtrees,
+            stripes,
+            is_copy: false,
+        };
         let (upload, stripes) = (certify.upload, vec![stripe]);
         let mut add =
             begin(&a, AddPart { multipart: id, part, upload, stripes, copy_of: None }).await;

@@ -34,7 +34,16 @@ async fn uploads_that_are_under_way_are_not_confirmed_once_fsync_is_off() {
     let (modified, subtrees) = (UNIX_EPOCH, SubtreeHasher::new(0, 0).finish());
     let part = AddPart {
         multipart: MultipartId([1; 16]),
-        part: Part { number: 1, size: 9, modified, md5, checksum, subtrees, stripes },
+        part: Part {
+            number: 1,
+            size: 9,
+            modified,
+            md5,
+            checksum,
+            subtrees,
+            stripes,
+            is_copy: false,
+        },
         upload: gateway.certify(2, 2).upload,
         stripes: vec![],
         copy_of: None,

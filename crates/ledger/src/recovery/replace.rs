@@ -283,6 +283,7 @@ impl Txn {
             attributes: Attributes::default(),
             algorithm: None,
             composite: false,
+            began_in: Default::default(),
         });
         let count = "UPDATE multiparts SET stripes = $2 WHERE id = $1";
         self.db.write(sql!(count, id.0, stripes.len() as i64));

@@ -219,8 +219,15 @@ async fn an_upload_that_has_expired_fails_at_once_and_one_that_had_saved_nothing
 async fn only_as_many_long_lists_of_parts_are_held_as_there_is_memory_for() {
     let page = async |_, GetMultipart { id, after, limit }| {
         let (began, attributes) = (UNIX_EPOCH, Default::default());
-        let upload =
-            Multipart { id, name: None, began, attributes, algorithm: None, composite: false };
+        let upload = Multipart {
+            id,
+            name: None,
+            began,
+            attributes,
+            algorithm: None,
+            composite: false,
+            began_in: Default::default(),
+        };
         let parts = (after + 1..=1500).take(limit).map(|number| Part {
             number,
             size: 0,
@@ -229,6 +236,7 @@ async fn only_as_many_long_lists_of_parts_are_held_as_there_is_memory_for() {
             checksum: None,
             subtrees: SubtreeHasher::new(0, 0).finish(),
             stripes: vec![],
+            is_copy: false,
         });
         Ok(Ok((upload, parts.collect())))
     };

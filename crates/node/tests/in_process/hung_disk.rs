@@ -562,6 +562,7 @@ async fn an_fsck_outlives_its_coordinator_and_another_can_be_cancelled() {
             modified: now,
             multipart: None,
             named: None,
+            began_in: Default::default(),
         };
         let (name, attributes) = (Name { bucket: bucket(), key }, Attributes::default());
         let naming = Naming { name, object, attributes, expect: Expect::Anything, copy_of: None };

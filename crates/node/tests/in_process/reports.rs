@@ -54,8 +54,15 @@ async fn unfinished_uploads_hide_no_lost_blob() {
     for nth in 0..40 {
         let (id, began, attributes) =
             (MultipartId([nth; _]), SystemTime::now(), Default::default());
-        let upload =
-            Multipart { id, name: None, began, attributes, algorithm: None, composite: false };
+        let upload = Multipart {
+            id,
+            name: None,
+            began,
+            attributes,
+            algorithm: None,
+            composite: false,
+            began_in: Default::default(),
+        };
         client.edit(BeginMultipart(upload)).await.unwrap();
         let mut part = client.upload_part(id, 1, 1).await.unwrap();
         part.write(vec![nth].into()).await.unwrap();

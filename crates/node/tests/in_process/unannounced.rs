@@ -199,7 +199,16 @@ async fn a_condition_is_attested_on_the_nodes_before_its_edit_is_confirmed() {
             .unwrap();
         let (blob, modified, (etag, checksum, multipart, named)) =
             (older(), host::now(), Default::default());
-        let object = Object { blob, size: 1000, etag, checksum, modified, multipart, named };
+        let object = Object {
+            blob,
+            size: 1000,
+            etag,
+            checksum,
+            modified,
+            multipart,
+            named,
+            began_in: Default::default(),
+        };
         let (attributes, expect) = (Default::default(), Expect::Nothing);
         let naming = Naming { name: name.clone(), object, attributes, expect, copy_of: None };
         let reference = Reference::Name(naming.into());
@@ -242,6 +251,7 @@ async fn a_put_whose_condition_holds_only_on_the_new_history_is_not_committed() 
             modified: now,
             multipart: None,
             named: None,
+            began_in: Default::default(),
         };
         let name = Name { bucket: "reels".into(), key: "master".into() };
         let naming = Naming {

@@ -208,8 +208,15 @@ async fn what_lies_on_disks_that_fail_every_read_does_not_pass_for_saved() {
     let client = &fleet.client;
     let id = save(client, vec![7; 100_000]).await;
     let (upload, began, attributes) = (MultipartId([1; 16]), SystemTime::now(), Default::default());
-    let begin =
-        Multipart { id: upload, name: None, began, attributes, algorithm: None, composite: false };
+    let begin = Multipart {
+        id: upload,
+        name: None,
+        began,
+        attributes,
+        algorithm: None,
+        composite: false,
+        began_in: Default::default(),
+    };
     client.edit(BeginMultipart(begin)).await.unwrap();
     let mut part = client.upload_part(upload, 1, 100_000).await.unwrap();
     part.write(vec![9; 100_000].into()).await.unwrap();

@@ -67,7 +67,15 @@ async fn a_completion_that_waits_to_read_its_parts_back_counts_as_one_client() {
     let (dir, stop) = (tempfile::tempdir().unwrap(), CancellationToken::new());
     let (_running, (direct, other)) = (stop.clone().drop_guard(), formed(&dir, &stop).await);
     let (id, began, attributes) = (MultipartId([1; 16]), SystemTime::now(), Default::default());
-    let begin = Multipart { id, name: None, began, attributes, algorithm: None, composite: false };
+    let begin = Multipart {
+        id,
+        name: None,
+        began,
+        attributes,
+        algorithm: None,
+        composite: false,
+        began_in: Default::default(),
+    };
     other.edit(BeginMultipart(begin)).await.unwrap();
     let mut part = other.upload_part(id, 1, 200_001).await.unwrap();
     part.write(vec![9; 200_001].into()).await.unwrap();

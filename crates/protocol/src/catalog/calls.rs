@@ -57,6 +57,10 @@ pub enum CatalogError {
         "the request was held up or is a retry, or its client's clock is behind another's that has its token, and it might have undone a later edit; this try has changed nothing"
     )]
     Overtaken,
+    #[error(
+        "the key has other bytes from an upload that began later, so this one was not completed; abort it, and upload again if it is to replace them"
+    )]
+    Superseded,
 }
 
 impl CatalogError {
@@ -67,7 +71,7 @@ impl CatalogError {
         match self {
             NoSuchBlob | Deleted | NoSuchBucket | NoSuchKey | NoSuchUpload | Unexpected => true,
             NoSuchPart | BucketExists | BucketNotEmpty | TooManyBuckets | Retry(_) | Doubt
-            | NoSuchJob | Expired | Revoked | Overtaken => false,
+            | NoSuchJob | Expired | Revoked | Overtaken | Superseded => false,
         }
     }
 }

@@ -11,7 +11,7 @@ use utoipa::ToSchema;
 
 use super::*;
 use crate::{
-    ContentId, IdempotencyKey, MultipartId, Purpose, TokenHash,
+    CommitNumber, ContentId, IdempotencyKey, MultipartId, Purpose, TokenHash,
     fsck::{CancelFsck, StartFsck},
     to_coordinator::{ChangeSetting, GrantToken, Maintain, Retire, RevokeToken},
 };
@@ -40,6 +40,8 @@ pub struct Stamp {
     pub age: Duration,
     /// The ledger's time after the last stall that the coordinator has seen, or may have missed.
     pub resumed: Duration,
+    /// The last that the coordinator had seen.
+    pub commit_number: CommitNumber,
 }
 
 impl Stamp {

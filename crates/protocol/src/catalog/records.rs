@@ -8,7 +8,7 @@ use std::{
 use serde::{Deserialize, Serialize};
 use utoipa::ToSchema;
 
-use crate::{CertifiedStripe, ContentId, MultipartId, Subtrees, VersionId};
+use crate::{CertifiedStripe, CommitNumber, ContentId, MultipartId, Subtrees, VersionId};
 
 #[derive(Clone, Debug, Serialize, Deserialize)]
 pub struct Bucket {
@@ -37,6 +37,10 @@ pub struct Object {
     /// The ledger fills it in. Earlier versions didn't.
     #[serde(default)]
     pub named: Option<Named>,
+    /// Where the put or the upload that sent these bytes began, in the ledger's order. Zero if they were
+    /// copied, since they may then be of any age, or if it is not known.
+    #[serde(default)]
+    pub began_in: CommitNumber,
 }
 
 /// How an object came to have its name.
@@ -121,6 +125,9 @@ pub struct Multipart {
     pub algorithm: Option<Algorithm>,
     /// Whether the object's checksum is to be of its parts' checksums.
     pub composite: bool,
+    /// The ledger fills it in. Zero if an earlier version began it.
+    #[serde(default)]
+    pub began_in: CommitNumber,
 }
 
 impl Multipart {
@@ -142,6 +149,9 @@ pub struct Part {
     /// Its share of the content ID, if it lies in the blob where it was expected to.
     pub subtrees: Subtrees,
     pub stripes: Vec<CertifiedStripe>,
+    /// Its bytes are from an object.
+    #[serde(default)]
+    pub is_copy: bool,
 }
 
 /// How long unreferenced and abandoned things are kept, in the ledger's time.

@@ -84,6 +84,7 @@ async fn apply(txn: &mut Txn, edit: Edit) -> ledger::Result<()> {
                 modified,
                 multipart: None,
                 named: None,
+                began_in: Default::default(),
             };
             let last = txn.last_object(&name(key)).await?;
             let object = object.after(last.as_ref(), SystemTime::now(), None);

@@ -196,8 +196,15 @@ impl Shared {
         let gateway = &self.gateways[last.map_or(0, |(gateway, _)| gateway)];
         let (id, began) = (MultipartId(rand::random()), SystemTime::now());
         let (name, attributes) = (upload.name(), Attributes::default());
-        let multipart =
-            Multipart { id, name, began, attributes, algorithm: None, composite: false };
+        let multipart = Multipart {
+            id,
+            name,
+            began,
+            attributes,
+            algorithm: None,
+            composite: false,
+            began_in: Default::default(),
+        };
         gateway.edit(BeginMultipart(multipart)).await?;
         let (began, gap) = (Instant::now(), UPLOAD_TAKES / parts.len().max(1) as u32);
         let mut sending = JoinSet::new();
@@ -261,6 +268,7 @@ impl Shared {
             checksum: None,
             subtrees: SubtreeHasher::new(0, 0).finish(),
             stripes: vec![],
+            is_copy: false,
         };
         gateway
             .edit(AddPart { multipart: id, part, upload, stripes: vec![stripe.id], copy_of: None })

@@ -91,8 +91,16 @@ impl Upload {
     pub fn naming(self) -> Option<Naming> {
         let (etag, modified) = (format!("{}-108", &self.id.to_string()[..32]), SystemTime::now());
         let (blob, size) = (self.id, self.size);
-        let object =
-            Object { blob, size, etag, checksum: None, modified, multipart: None, named: None };
+        let object = Object {
+            blob,
+            size,
+            etag,
+            checksum: None,
+            modified,
+            multipart: None,
+            named: None,
+            began_in: Default::default(),
+        };
         let (attributes, expect) = (Attributes::default(), Expect::Anything);
         Some(Naming { name: self.name()?, object, attributes, expect, copy_of: None })
     }

@@ -1,6 +1,7 @@
 """The ledger, whose file is the first argument, stalls. Deletes are sent, and 9 s later the last bytes of masters.
 
-Half of the deletes wait in a gateway that is paused, whose pid is the second argument.
+One delete waits in a gateway that is paused, whose pid is the second argument. The masters are few, so that they
+are in the first transaction after the stall.
 """
 
 import http.client
@@ -14,7 +15,7 @@ from urllib.parse import urlsplit
 from rig import S3, Signed, client, sha256
 
 ledger, paused = sqlite3.connect(sys.argv[1], timeout=60, isolation_level=None), int(sys.argv[2])
-s3, keys, master = client(S3["endpoints"][2]), [f"cut-{nth}" for nth in range(20)], os.urandom(10)
+s3, keys, master = client(S3["endpoints"][2]), ["paused", "running"], os.urandom(10)
 
 
 def send(gateway, method, key, body, first):
@@ -33,7 +34,7 @@ time.sleep(2)
 ledger.execute("BEGIN IMMEDIATE")
 time.sleep(1)
 os.kill(paused, signal.SIGSTOP)
-deletes = [send(nth % 2, "DELETE", key, b"", b"") for nth, key in enumerate(keys)]
+deletes = [send(nth, "DELETE", key, b"", b"") for nth, key in enumerate(keys)]
 for byte in master[1:]:
     time.sleep(1)
     for put in puts:

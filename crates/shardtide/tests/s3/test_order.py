@@ -326,6 +326,73 @@ class Tries(Case):
             list(pool.map(copy, range(100)))
 
 
+class OverlappingUploads(Case):
+    def begin(self, body=None):
+        """Gives the completion of an upload of these bytes, or of a copy of `source`."""
+        upload = {**self.at("a"), "UploadId": self.s3.create_multipart_upload(**self.at("a"))["UploadId"]}
+        if body:
+            part = self.s3.upload_part(**upload, PartNumber=1, Body=body)
+        else:
+            part = self.s3.upload_part_copy(**upload, PartNumber=1, CopySource=self.at("source"))["CopyPartResult"]
+        parts = {"Parts": [{"PartNumber": 1, "ETag": part["ETag"]}]}
+        # A put is placed by what its coordinator has seen, which may not be the one that began this upload.
+        time.sleep(1)
+        return lambda: self.other.complete_multipart_upload(**upload, MultipartUpload=parts)["ETag"]
+
+    def touch(self):
+        self.s3.copy_object(**self.at("a"), CopySource=self.at("a"), MetadataDirective="REPLACE")
+
+    def test_one_that_began_first_replaces_no_newer_master(self):
+        for write in lambda body: self.put("a", body), lambda body: self.begin(body)():
+            complete, master = self.begin(b"draft"), os.urandom(5)
+            write(master)
+            self.refused("InvalidRequest", complete)
+            self.touch()
+            self.refused("InvalidRequest", complete)
+            self.assertEqual(self.read("a"), master)
+
+    def test_a_repeated_completion_keeps_its_answer(self):
+        complete = self.begin(b"draft")
+        etag = complete()
+        self.put("a", b"master")
+        self.assertEqual((complete(), self.read("a")), (etag, b"master"))
+
+    def test_it_replaces_copies_its_own_bytes_and_a_deletion(self):
+        for meanwhile in (
+            self.touch,
+            lambda: self.s3.copy_object(**self.at("a"), CopySource=self.at("source")),
+            lambda: self.begin()(),
+            lambda: self.put("a", b"master"),
+            lambda: (self.put("a", b"draft"), self.s3.delete_object(**self.at("a"))),
+        ):
+            self.put("a", b"old")
+            complete = self.begin(b"master")
+            self.put("source", b"copied")
+            meanwhile()
+            complete()
+            self.assertEqual(self.read("a"), b"master")
+
+    def test_it_replaces_an_upload_that_began_before_it_and_has_ended_since(self):
+        first, second = self.begin(b"draft"), self.begin(b"master")
+        first()
+        second()
+        self.assertEqual(self.read("a"), b"master")
+
+    def test_and_a_put_that_did(self):
+        completions = []
+
+        def body():
+            yield b"dr"
+            time.sleep(2)
+            completions.append(self.begin(b"master"))
+            yield b"aft"
+
+        put = Signed("PUT", f"/{self.bucket}/a", sha256(b"draft"))
+        self.assertEqual(put.send(body(), {"content-length": "5"})[0], 200)
+        completions[0]()
+        self.assertEqual(self.read("a"), b"master")
+
+
 class Dates(Case):
     def date(self, key):
         return self.other.head_object(**self.at(key))["LastModified"]

@@ -120,7 +120,15 @@ async fn upload(
 
 async fn send_part(client: &Arc<Client>, content: &Content, number: u32) -> Result<Body> {
     let (id, began, attributes) = (content.multipart(), host::now(), Default::default());
-    let upload = Multipart { id, name: None, began, attributes, algorithm: None, composite: false };
+    let upload = Multipart {
+        id,
+        name: None,
+        began,
+        attributes,
+        algorithm: None,
+        composite: false,
+        began_in: Default::default(),
+    };
     client.edit(BeginMultipart(upload)).await?;
     let bytes = content.parts[&number].clone();
     let mut part = client.upload_part(id, number, bytes.len() as u64).await?;
