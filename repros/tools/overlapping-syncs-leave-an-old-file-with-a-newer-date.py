@@ -18,7 +18,7 @@ open(cluster.work + "/slow", "w").write("[default]\ns3 =\n  max_bandwidth = 450K
 sync = lambda **more: subprocess.Popen(["aws", "s3", "sync", "--no-progress", src, "s3://reels"], env=dict(cluster.env(), **more), stdout=subprocess.PIPE, text=True)
 def end(run, which):
     print(f"the {which} run says {run.communicate()[0].split(':')[0]!r}, and exits with {run.returncode}")
-    run.returncode and give_up("a run has failed")
+    run.returncode and which != "first" and give_up("a run has failed")
 first = sync(AWS_CONFIG_FILE=cluster.work + "/slow")
 while not subprocess.run(["ss", "-Htn", "dst", urlsplit(cluster.s3[0]).netloc], capture_output=True).stdout:
     time.sleep(0.05)

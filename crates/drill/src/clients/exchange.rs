@@ -99,7 +99,7 @@ impl Catalog {
                 self.add_etag(hex::encode(Md5::digest(content.range(0..blob.size))), blob);
                 let wire = Wire::s3(Method::PUT, name, &[]).content(content, 0..blob.size);
                 match condition {
-                    Condition::Anything => wire,
+                    Condition::Anything | Condition::NotSuperseded(_) => wire,
                     Condition::Nothing => wire.header("if-none-match", "*"),
                     Condition::Blob(blob) => wire.header("if-match", self.etag_of(blob)),
                 }

@@ -251,6 +251,7 @@ impl Clients {
     /// that succeeded.
     pub async fn put_name_in_parts(&self, name: &str, blob: &Blob, part_size: u64) -> bool {
         let step = |wire| self.ask(Ask::other(wire, &[Outcome::Done]));
+        let condition = Condition::NotSuperseded(now());
         let begun = step(Wire::s3(Method::POST, name, &[("uploads", "")])).await;
         let Some(id) = begun.element("UploadId") else { return false };
         let (content, mut list, mut sums) = (self.catalog.content(blob), String::new(), vec![]);
@@ -270,7 +271,8 @@ impl Clients {
             .add_etag(format!("{}-{}", hex::encode(Md5::digest(sums.concat())), sums.len()), blob);
         let list = format!("<CompleteMultipartUpload>{list}</CompleteMultipartUpload>");
         let complete = Wire::s3(Method::POST, name, &[("uploadId", id)]).bytes(list);
-        self.ask(Ask::once(put_name(name, blob)).sent_as(complete)).await.is_success()
+        let request = Request::PutName { name: name.into(), blob: blob.clone(), condition };
+        self.ask(Ask::once(request).sent_as(complete)).await.is_success()
     }
 
     /// Has every connection opened. Returns how many could be.

@@ -165,6 +165,8 @@ pub enum Condition {
     Anything,
     Nothing,
     Blob(Blob),
+    /// It completes an upload that began then, so no other bytes that began later.
+    NotSuperseded(Moment),
 }
 
 #[derive(Clone, Debug, Default, Serialize, Deserialize)]

@@ -7,7 +7,7 @@ use super::{
 };
 use crate::{
     fault::Kind,
-    history::{Answer, Attempt, Body, Conditions, Manner, Outcome, Request},
+    history::{Answer, Attempt, Body, Condition, Conditions, Manner, Outcome, Request},
 };
 
 pub fn check(run: &Run, verdict: &mut Verdict) {
@@ -126,6 +126,12 @@ fn is_deserved(run: &Run, call: &Call) -> bool {
             run.recoveries().any(|(_, at)| (call.attempt.began..=call.attempt.ended).contains(&at))
         }
         (NotFound | Unmet, PutName { .. }) => true,
+        (Invalid, PutName { name, blob, condition: Condition::NotSuperseded(began) }) => {
+            run.names()[&**name].iter().any(|it| {
+                matches!(it.request, PutName { blob: rival, .. } if rival != blob)
+                    && (it.is_unclear() || it.outcome() == Done && it.attempt.ended > *began)
+            })
+        }
         (NotFound, ListParts { .. } | Abort { .. } | CopyName { .. } | ReadName { .. }) => true,
         (NotFound | Gone, request) => is_lookup(request),
         _ => false,

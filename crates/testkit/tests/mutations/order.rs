@@ -52,6 +52,20 @@ fn listed(ids: &[&str]) -> (Request, Answer) {
 }
 
 #[test]
+fn a_completion_is_refused_only_while_its_name_has_other_bytes_that_may_have_begun_later() {
+    let refused = || (6, 7, wrote_if("y", Condition::NotSuperseded(2.0), Invalid));
+    each_breaks(&[], vec![vec![(3, 4, wrote("x")), refused()]]);
+    for rows in [
+        vec![(0, 1, wrote("x")), refused()],
+        vec![(3, 4, wrote("y")), refused()],
+        vec![(2, 3, wrote("x")), (4, 5, deleted("n")), refused()],
+        vec![(3, 4, wrote("x")), (6, 7, wrote_if("y", Condition::Anything, Invalid))],
+    ] {
+        assert!(!broken_by_rows(rows.clone(), &[]).is_empty(), "{rows:#?}");
+    }
+}
+
+#[test]
 fn lost_stale_invented_and_undeleted_names() {
     let x = || (0, 1, wrote("x"));
     let histories = vec![

@@ -15,6 +15,8 @@ pub enum Action {
     },
     Saw(Value),
     SawOtherThan(Value),
+    /// The name had a value, and not this one.
+    SawRivalOf(String),
     /// An answer that no value explains, such as a name that is listed twice.
     Absurd,
 }
@@ -25,7 +27,7 @@ pub fn steps(call: Call) -> Vec<Step<Action>> {
     let action = match (call.request, call.outcome(), &call.attempt.answer.body) {
         (Request::PutName { blob, condition, .. }, outcome, _) => {
             let only_over = match condition {
-                Condition::Anything => None,
+                Condition::Anything | Condition::NotSuperseded(_) => None,
                 Condition::Nothing => Some(None),
                 Condition::Blob(blob) => Some(Some(blob.id.clone())),
             };
@@ -33,6 +35,9 @@ pub fn steps(call: Call) -> Vec<Step<Action>> {
                 _ if took_effect => Action::Write { value: Some(blob.id.clone()), only_over },
                 Outcome::Unmet | Outcome::NotFound => {
                     only_over.map_or(Action::Absurd, Action::SawOtherThan)
+                }
+                Outcome::Invalid if matches!(condition, Condition::NotSuperseded(_)) => {
+                    Action::SawRivalOf(blob.id.clone())
                 }
                 _ => return vec![],
             }
@@ -63,6 +68,11 @@ impl Model for Register {
             }
             Action::Saw(value) if is(value) => vec![Some(value.clone())],
             Action::SawOtherThan(value) if !is(value) => vec![state.clone()],
+            Action::SawRivalOf(id)
+                if state.as_ref().is_none_or(|it| it.iter().any(|it| it != id)) =>
+            {
+                vec![state.clone()]
+            }
             _ => vec![],
         }
     }
