@@ -1,17 +1,22 @@
-# tools-1: of two overlapping syncs the slower leaves the old file under the newer one's date (open)
+# tools-1: of two overlapping syncs the slower left the old file under the newer one's date
 
 **Found by** an independent test of the clients and connectors.
 
-**How it shows.** `aws s3 sync` is sending a file slowly. A new version of the same size is saved, and a second run sends that and ends first. The first run completes, and every later one skips the file.
+**How it showed.** `aws s3 sync` was sending a file slowly. A new version of the same size was saved, and a second run sent that and ended first. The first run completed, and every later one skipped the file.
 
-**Cause.** An object is dated "by its key's last date if that is later" ([s3.md](../../docs/s3.md#where-it-differs)), and `sync` goes by size and date alone.
+**Cause.** A key's dates never go back, and `sync` goes by size and date alone. To date the old bytes by their own beginning is [outside-4](outside-4.md), and to confirm them and keep the other value is to confirm what is not saved.
 
-**Why it is open.** The second run's object is dated after the file. So any server whose dates never go back, and whose last confirmed write is the key's value, has the old bytes under such a date. Each way out breaks something that is promised:
+**Fix.** The completion gets 400 `InvalidRequest`, which no client retries, if the key has other bytes from a put or an upload that began later. The upload stays until it is aborted or expires.
 
-- To date it by its own beginning, if only in listings, is [outside-4](outside-4.md), and a mirror would then skip the value for good.
-- To confirm it and keep the other value is to confirm what is not saved.
-- To refuse it fails every overlapping upload, and doesn't help a single put: the SDK sends the old bytes again as a new request.
+- "Later" is by commit numbers, which no clock affects. An upload has that of its beginning. A put has the last that its coordinator had seen before its body was read, or none if it may have waited in a paused gateway.
+- A copy, or an upload with a copied part, has none. Its bytes may be of any age, and tools copy a key onto itself to change its metadata, which must not fail a master that is on its way. The same bytes keep the number that they had.
+- A repeated completion is known by its upload before any of this, so it keeps its answer.
 
-s3.md says so, and to keep runs from overlapping. [The script](../../repros/tools/overlapping-syncs-leave-an-old-file-with-a-newer-date.py) shows it.
+To refuse every upload that has overlapped another write would fail the later one too, and all that a change of metadata has crossed.
 
-**Test.** `scripts/repros tools-1` runs a form of it that needs no timing, and is expected to show it.
+**What is left.** A single put that began first still wins if it ends last. Refused, the SDK would send the old bytes again as a new request. So does an upload whose client begins it anew with bytes that it has already read.
+With several coordinators, a put that begins within about 0.2 s of an upload may count as the earlier.
+
+**Test.** `OverlappingUploads` in tests/s3/test_order.py, and `scripts/repros tools-1`. The drill's judge allows the refusal only while the name has other bytes, and a put may have begun later.
+
+**Cost.** Up to 9 bytes for each object. A put asks for the coordinator's time beside its first question, and no longer after its last byte. A completion that has to read its parts back learns of the refusal only after that, so its client may see an answer that ends short.
