@@ -30,6 +30,7 @@ class Multipart(Case):
     def test_uneven_parts_in_any_order_repeated_copied_and_left_out(self):
         source, first, last = os.urandom(6 * MIB), os.urandom(5 * MIB + 1), b"end"
         self.put("source", source)
+        etag = self.put("a")["ETag"]
         self.begin(ContentType="video/mp4")
         end, stale = self.part(9, last), self.part(1, b"replaced")
         self.part(4, b"left out")
@@ -45,7 +46,7 @@ class Multipart(Case):
         self.refused("InvalidPart", self.complete, [end | {"ChecksumCRC32": crc32(b"")}])
         self.refused("InvalidPartOrder", self.complete, parts[::-1])
         self.refused("EntityTooSmall", self.complete, [self.part(3, b"small"), end])
-        self.refused("PreconditionFailed", self.complete, parts, IfMatch=self.put("a")["ETag"][::-1])
+        self.refused("PreconditionFailed", self.complete, parts, IfMatch=etag[::-1])
         md5s = b"".join(hashlib.md5(data).digest() for data in (first, source[7:], last))
         for _ in "completed", "repeated":
             self.assertEqual(self.complete(parts)["ETag"], f'"{hashlib.md5(md5s).hexdigest()}-3"')

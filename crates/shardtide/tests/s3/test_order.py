@@ -407,8 +407,9 @@ class Dates(Case):
         keys = "new", "replaced", "deleted"
         completions = [self.begin(key) for key in keys]
         time.sleep(1.1)
-        for key in keys[1:]:
-            self.put(key, b"quick")
+        self.put("deleted", b"quick")
+        # After a put, that key's completion would be refused.
+        self.s3.copy_object(**self.at("replaced"), CopySource=self.at("deleted"))
         dates = {key: self.date(key) for key in keys[1:]}
         self.s3.delete_object(**self.at("deleted"))
         for complete in completions:
