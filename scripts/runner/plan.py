@@ -1,0 +1,117 @@
+"""Which jobs may run together, and in what order. journal/ci.md has the reasons and the figures."""
+
+from collections.abc import Iterable
+from dataclasses import dataclass
+from enum import Enum, auto
+from pathlib import Path
+
+from jobs import Job
+
+RECORD = Path(".config/test-times.tsv")
+
+# Each of these keeps a whole disk busy, and is judged by bounds that take the disk to be its own.
+DISK_BOUND = (
+    "six_drills_keep_every_promise",
+    "a_leaver_and_a_helper_lose_index_files",
+    "a_clean_fsck_is_true_however_files_were_wrecked",
+    "what_nodes_acknowledge_after_their_files_were_deleted_survives_a_restart",
+    "a_lost_index_costs_no_space",
+)
+# Its hundred nodes need the processors to themselves.
+HUNDRED_NODES = "ten_changes_in_a_row_replace_nodes_with_every_sickness_and_refuse_nothing"
+REPROS = "open-repros"
+
+
+class Lane(Enum):
+    DISK = auto()
+    """On the machine's own disk, one at a time."""
+    TIMED = auto()
+    """Has timeouts or bounds in real time, so it must get a core whenever it wants one."""
+    COMPUTING = auto()
+    """Only computes, at a low priority, on whatever the others leave."""
+    QUIET = auto()
+    """Once the timed and computing jobs have ended."""
+    ALONE = auto()
+    """Once everything else has ended."""
+
+
+@dataclass
+class Cost:
+    seconds: float
+    cpu_seconds: float
+
+
+@dataclass
+class Machine:
+    cores: int
+    has_fast_disk: bool
+
+
+class Plan:
+    def __init__(self, machine: Machine) -> None:
+        self.machine = machine
+        rows = (line.split("\t") for line in RECORD.read_text().splitlines()[1:])
+        self.recorded = {f"{suite} {name}": Cost(float(wall), float(cpu)) for suite, name, wall, cpu in rows}
+
+    def cost(self, job: Job) -> Cost:
+        """A test that is newer than the record is taken to be among the heavier of its kind."""
+        guess = Cost(60, 120) if job.suite.startswith(("shardtide/", "simulator/")) else Cost(5, 5)
+        return self.recorded.get(str(job), guess)
+
+    def lane(self, job: Job) -> Lane:
+        if job.suite == "check":
+            return Lane.QUIET if job.name == REPROS else Lane.COMPUTING
+        if job.suite.startswith(("simulator/", "protocol/model")):
+            return Lane.COMPUTING
+        if job.suite.startswith("store/") or any(it in job.name for it in DISK_BOUND):
+            return Lane.DISK if self.machine.has_fast_disk else Lane.ALONE
+        return Lane.ALONE if HUNDRED_NODES in job.name else Lane.TIMED
+
+    def weight(self, job: Job) -> float:
+        """How much of its lane a job takes, where the lane has room for 1."""
+        lane, cost, cores = self.lane(job), self.cost(job), max(self.machine.cores, 4)
+        if lane == Lane.COMPUTING:
+            # A range of seeds has a process for each core, and a process may take a gigabyte.
+            return 1 / 4 if job.suite == "simulator/seeds" else 1 / cores
+        if lane == Lane.TIMED:
+            # A cluster that mostly waits still works in bursts.
+            least = 1.0 if job.suite.startswith("shardtide/") else 0.5
+            # What is left over is the margin for a slower machine. A shared disk bears less.
+            share = 1 / 2 if self.machine.has_fast_disk else 1 / 4
+            return max(least, cost.cpu_seconds / max(cost.seconds, 1)) / max(cores * share, 2)
+        return 1
+
+    def prefix(self, job: Job) -> list[str]:
+        """What the job's command runs under."""
+        lane = self.lane(job)
+        if lane == Lane.COMPUTING:
+            return ["nice"]
+        if lane == Lane.DISK or not self.machine.has_fast_disk:
+            return []
+        return [str(Path("scripts/fast-disk").resolve()), "--unchecked"]
+
+    def is_quick(self, job: Job) -> bool:
+        if job.suite == "check":
+            return job.name != REPROS
+        if cost := self.recorded.get(str(job)):
+            return cost.seconds <= 10 and cost.cpu_seconds <= 10
+        # A test that is newer than the record is likely to be about the change at hand.
+        return self.lane(job) in (Lane.TIMED, Lane.COMPUTING)
+
+    def queues(self, jobs: Iterable[Job]) -> dict[Lane, list[Job]]:
+        """The longest first, so that none is left to run by itself at the end."""
+        queues: dict[Lane, list[Job]] = {lane: [] for lane in Lane}
+        for job in sorted(jobs, key=lambda job: (job.suite != "check", -self.cost(job).seconds)):
+            queues[self.lane(job)].append(job)
+        return queues
+
+    def next(self, queues: dict[Lane, list[Job]], running: list[Job]) -> Job | None:
+        """Takes a job that may start now out of its queue."""
+        busy = {lane for lane in Lane if queues[lane]} | {self.lane(job) for job in running}
+        waits_for = {Lane.QUIET: {Lane.TIMED, Lane.COMPUTING}, Lane.ALONE: set(Lane) - {Lane.ALONE}}
+        for lane, queue in queues.items():
+            if queue and busy.isdisjoint(waits_for.get(lane, ())):
+                taken = sum(self.weight(job) for job in running if self.lane(job) == lane)
+                if taken == 0 or taken + self.weight(queue[0]) <= 1.001:
+                    return queue.pop(0)
+        return None
