@@ -72,7 +72,7 @@ class Plan:
         lane, cost, cores = self.lane(job), self.cost(job), max(self.machine.cores, 4)
         if lane == Lane.COMPUTING:
             # A range of seeds has a process for each core, and a process may take a gigabyte.
-            return 1 / 4 if job.suite == "simulator/seeds" else 1 / cores
+            return 1 / 3 if job.suite == "simulator/seeds" else 1 / cores
         if lane == Lane.TIMED:
             # A cluster that mostly waits still works in bursts.
             least = 1.0 if job.suite.startswith("shardtide/") else 0.5
@@ -85,7 +85,8 @@ class Plan:
         """What the job's command runs under."""
         lane = self.lane(job)
         if lane == Lane.COMPUTING:
-            return ["nice"]
+            # No lower, since the simulator takes 30 s without a step for a hang.
+            return ["nice", "-n", "15"]
         if lane == Lane.DISK or not self.machine.has_fast_disk:
             return []
         return [str(Path("scripts/fast-disk").resolve()), "--unchecked"]
