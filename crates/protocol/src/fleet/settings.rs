@@ -90,15 +90,16 @@ impl Setting {
         }
     }
 
-    /// As it would be typed.
+    /// As it would be typed, and so in one word.
     pub fn value(self) -> String {
-        match self {
+        let text = match self {
             Setting::RepairRate(rate) => RepairRate(rate).to_string(),
             Setting::DeadAfter(time) | Setting::DeleteAfter(time) => {
                 format_duration(time).to_string()
             }
             Setting::AutoEpoch(every) => Schedule(every).to_string(),
-        }
+        };
+        text.replace(' ', "")
     }
 
     /// The same setting, with the value that has been typed.
@@ -250,6 +251,7 @@ mod tests {
             let changed = fleet.settings.all().into_iter().filter(|it| !before.all().contains(it));
             assert!(changed.eq([new]) && new.name() == name);
             assert_eq!(typed(name, &new.value()), Ok(new));
+            assert_eq!(new.to_string().split(' ').count(), 2, "{new} is no command");
         }
         assert_eq!(typed("auto-epoch", "never"), Ok(Setting::AutoEpoch(None)));
         assert_eq!(typed("repair-rate", "auto"), Ok(Setting::RepairRate(None)));
