@@ -253,6 +253,7 @@ mod tests {
             delete_after: Duration::ZERO,
             auto_epoch: None,
             page_size: Default::default(),
+            least_grace: Duration::ZERO,
         };
         let mut fleet = Fleet::new(ClusterId([1; 16]), Code::red_stuff(4, 1).unwrap(), settings);
         let assignment = |nth| {

@@ -5,7 +5,9 @@ use std::collections::BTreeSet;
 
 use futures::FutureExt;
 use ledger::{Owner, Prefetch, Result, Text, Txn};
-use protocol::{ContentId, Moment, MultipartId, RpcError, StripeId, UploadId, catalog::*};
+use protocol::{
+    ContentId, Moment, MultipartId, RpcError, StripeId, UploadId, catalog::*, fleet::Setting,
+};
 
 use crate::{
     idempotency::{Guard, answer},
@@ -226,6 +228,14 @@ impl Decide for ChangeRetention {
             grace_seconds: self.grace_seconds.unwrap_or(old.grace_seconds),
             abandon_seconds: self.abandon_seconds.unwrap_or(old.abandon_seconds),
         };
+        let least = txn.fleet().settings.least_grace;
+        if new.grace() < least {
+            let why = format!(
+                "the cluster has {}, so the grace can't be shorter",
+                Setting::LeastGrace(least)
+            );
+            return Err(RpcError::Invalid(why).into());
+        }
         txn.set_retention(new).await?;
         Ok(new)
     }

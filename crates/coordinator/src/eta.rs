@@ -236,6 +236,7 @@ mod tests {
             delete_after: Duration::ZERO,
             auto_epoch: None,
             page_size: Default::default(),
+            least_grace: Duration::ZERO,
         };
         let mut fleet = Fleet::new(ClusterId([0; 16]), Code::red_stuff(40, 8).unwrap(), settings);
         for name in (0..12).map(|node| node.to_string()) {

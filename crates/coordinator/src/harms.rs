@@ -94,6 +94,7 @@ pub mod tests {
             delete_after: Duration::ZERO,
             auto_epoch: None,
             page_size: Default::default(),
+            least_grace: Duration::ZERO,
         };
         let mut fleet = Fleet::new(ClusterId([0; 16]), Code::red_stuff(20, 2).unwrap(), settings);
         (0..nodes).for_each(|nth| add(&mut fleet, nth % racks));

@@ -238,6 +238,7 @@ mod tests {
             delete_after: Duration::ZERO,
             auto_epoch: None,
             page_size: Default::default(),
+            least_grace: Duration::ZERO,
         }
     }
 

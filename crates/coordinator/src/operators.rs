@@ -7,7 +7,7 @@ use ledger::Txn;
 use protocol::{
     Epoch, Extent, RpcError, StripeSet, TokenHash,
     catalog::{Edit, Idempotent},
-    fleet::{Evidence, Fleet},
+    fleet::{Evidence, Fleet, Setting},
     report::Forecast,
     to_coordinator::{
         Advance, ChangeSetting, GetLive, GrantToken, Maintain, PlanEpoch, PreviewEpoch, Retire,
@@ -77,6 +77,7 @@ impl Coordinator {
                             if epoch == Some(Epoch(1)) {
                                 txn.fleet_mut().strangers.clear();
                                 txn.record_all_settings();
+                                txn.raise_grace_to_least().await?;
                             }
                             Ok(epoch)
                         }
@@ -147,8 +148,9 @@ impl Coordinator {
     ) -> Reply<()> {
         let (guard, setting) = (Guard::of(&call), call.1.setting);
         setting.check()?;
+        let is_by_token = call.requester().token.is_some();
         let changed = self.ledger.transact(guard.prefetches(), move |txn| {
-            guard.apply_once(txn, move |txn| txn.change_setting(setting).boxed()).boxed()
+            guard.apply_once(txn, move |txn| change(txn, setting, is_by_token).boxed()).boxed()
         });
         Ok(answer(changed.await)?)
     }
@@ -242,6 +244,16 @@ async fn may_retire(
         ))),
         _ => Ok(()),
     }
+}
+
+/// So a stolen token can't make what it deletes go at once.
+async fn change(txn: &mut Txn, setting: Setting, is_by_token: bool) -> ledger::Result<()> {
+    let old = txn.fleet().settings;
+    if is_by_token && old.with(setting).least_grace < old.least_grace {
+        let why = "no token can lower least-grace; that takes the join secret, with --secret-file and --coordinators";
+        return Err(RpcError::invalid(why).into());
+    }
+    txn.change_setting(setting).await
 }
 
 async fn grant(txn: &mut Txn, command: GrantToken) -> ledger::Result<()> {

@@ -152,7 +152,14 @@ mod tests {
     fn a_running_neighbours_garbage_counts_as_free_up_to_a_nodes_capacity() {
         let (dead_after, delete_after) = (Duration::from_secs(60), Duration::MAX);
         let (repair_rate, auto_epoch, page_size) = Default::default();
-        let settings = Settings { repair_rate, dead_after, delete_after, auto_epoch, page_size };
+        let settings = Settings {
+            repair_rate,
+            dead_after,
+            delete_after,
+            auto_epoch,
+            page_size,
+            least_grace: Duration::ZERO,
+        };
         let mut fleet = Fleet::new(ClusterId([0; 16]), Code::red_stuff(4, 1).unwrap(), settings);
         let mut liveness = Liveness::default();
         for (nth, (file_system, condemned, capacity)) in

@@ -208,6 +208,7 @@ async fn found(dir: &TempDir, code: Code) -> (Peer, Peer) {
             delete_after: Duration::ZERO,
             auto_epoch: None,
             page_size: Default::default(),
+            least_grace: Duration::ZERO,
         },
     };
     let (coordinator, listener) = listen().await;

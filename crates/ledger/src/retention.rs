@@ -107,6 +107,17 @@ impl Txn {
         self.apply(Outcome::Retention { retention }).await
     }
 
+    /// Whatever gives the fleet a least grace calls this.
+    pub async fn raise_grace_to_least(&mut self) -> Result<()> {
+        let grace_seconds = self.fleet().settings.least_grace.as_secs_f64().ceil() as u64;
+        match self.retention().await? {
+            old if old.grace_seconds < grace_seconds => {
+                self.set_retention(Retention { grace_seconds, ..old }).await
+            }
+            _ => Ok(()),
+        }
+    }
+
     pub(crate) async fn store_retention(&mut self, retention: Retention) -> Result<()> {
         let Retention { grace_seconds, abandon_seconds } = retention;
         let keeping = Keeping { grace_seconds, abandon_seconds, ..self.keeping().await? };

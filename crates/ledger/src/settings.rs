@@ -6,7 +6,8 @@ use crate::{Result, Txn};
 
 impl Txn {
     pub async fn change_setting(&mut self, setting: Setting) -> Result<()> {
-        self.apply(Outcome::Setting { setting }).await
+        self.apply(Outcome::Setting { setting }).await?;
+        self.raise_grace_to_least().await
     }
 
     /// For a rebuild with no backup, which has only the rows that haven't expired. The ledger must be

@@ -28,6 +28,7 @@ async fn open(url: &str) -> Ledger {
         delete_after: Duration::ZERO,
         auto_epoch: None,
         page_size: Default::default(),
+        least_grace: Duration::ZERO,
     };
     let fleet = Fleet::new(ClusterId([1; 16]), Code::red_stuff(10, 2).unwrap(), settings);
     soon(async || Ledger::open(url, fleet.clone()).await).await

@@ -167,6 +167,7 @@ async fn answers(
         delete_after: Duration::ZERO,
         auto_epoch: None,
         page_size: Default::default(),
+        least_grace: Duration::ZERO,
     };
     let fleet = Fleet::new(ClusterId([0; 16]), Code::red_stuff(4, 1).unwrap(), settings);
     let ledger = Ledger::open(&db.url(), fleet).await.unwrap();

@@ -19,6 +19,7 @@ async fn open(db: &Scratch) -> Ledger {
         delete_after: Duration::ZERO,
         auto_epoch: None,
         page_size: Default::default(),
+        least_grace: Duration::ZERO,
     };
     let fleet = Fleet::new(ClusterId([0; 16]), Code::red_stuff(4, 1).unwrap(), settings);
     Ledger::open(&db.url(), fleet).await.unwrap()

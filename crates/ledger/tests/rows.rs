@@ -33,6 +33,7 @@ fn fleet() -> Fleet {
         delete_after: Duration::ZERO,
         auto_epoch: None,
         page_size: Default::default(),
+        least_grace: Duration::ZERO,
     };
     Fleet::new(ClusterId([0; 16]), Code::red_stuff(1000, 100).unwrap(), settings)
 }

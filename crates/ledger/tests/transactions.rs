@@ -37,6 +37,7 @@ async fn try_open(url: &str) -> Result<Ledger, Error> {
         delete_after: Duration::ZERO,
         auto_epoch: None,
         page_size: Default::default(),
+        least_grace: Duration::ZERO,
     };
     let fleet = Fleet::new(ClusterId(rand::random()), Code::red_stuff(10, 2).unwrap(), settings);
     Ledger::open(url, fleet).await

@@ -45,6 +45,7 @@ pub async fn run(code: Option<CodeName>) -> Result<()> {
         repair_rate: RepairRate(Some(REPAIR_RATE)),
         dead_after: Duration::from_secs(3),
         delete_after: None,
+        least_grace: None,
     };
 
     println!("1. Starting 20 storage nodes, a coordinator and a gateway, each its own process.");

@@ -6,6 +6,7 @@ use anyhow::Result;
 use bytesize::ByteSize;
 use protocol::{
     Code, Quorum, Scheme,
+    catalog::Retention,
     fleet::{Fleet, RepairRate, Schedule, Setting, Settings},
 };
 use serde::{Deserialize, Serialize};
@@ -121,6 +122,11 @@ pub struct SettingsArgs {
     /// [default: 3d; in a local cluster, --dead-after]
     #[arg(long, value_name = "TIME", value_parser = humantime::parse_duration)]
     pub delete_after: Option<Duration>,
+    /// The shortest grace period that a token can set. Only the join secret lowers this
+    /// [default: 7d; in a local cluster, 0s]
+    #[arg(long, value_name = "TIME", value_parser = humantime::parse_duration)]
+    #[serde(default)]
+    pub least_grace: Option<Duration>,
 }
 
 /// A long weekend.
@@ -128,7 +134,13 @@ const DELETE_AFTER: Duration = Duration::from_secs(3 * 24 * 3600);
 
 impl SettingsArgs {
     pub fn check(self, Schedule(auto_epoch): Schedule) -> Result<Settings> {
-        let SettingsArgs { repair_rate: RepairRate(repair_rate), dead_after, delete_after } = self;
+        let SettingsArgs {
+            repair_rate: RepairRate(repair_rate),
+            dead_after,
+            delete_after,
+            least_grace,
+        } = self;
+        let least_grace = least_grace.unwrap_or(Retention::default().grace());
         let delete_after = delete_after.unwrap_or(DELETE_AFTER);
         let settings = Settings {
             repair_rate,
@@ -136,6 +148,7 @@ impl SettingsArgs {
             delete_after,
             auto_epoch,
             page_size: Default::default(),
+            least_grace,
         };
         settings.all().into_iter().try_for_each(Setting::check).map_err(usage)?;
         Ok(settings)

@@ -1,13 +1,18 @@
 //! `settings`.
 
-use std::collections::BTreeMap;
+use std::{collections::BTreeMap, path::PathBuf, time::Duration};
 
 use anyhow::Result;
-use protocol::report::{ChangedSetting, SettingValue};
+use protocol::{
+    fleet::Setting,
+    report::{ChangedSetting, SettingValue},
+    to_coordinator::ChangeSetting,
+};
 use reqwest::Method;
 
 use crate::{
     api::{Api, Connection},
+    coordinators::command_and_save,
     failure::usage,
     output::Output,
 };
@@ -18,6 +23,12 @@ pub struct Command {
     name: Option<String>,
     /// Its new value, as for the coordinator's flag of that name
     value: Option<String>,
+    /// Ask the coordinators directly, with the join secret: to lower least-grace
+    #[arg(long, value_name = "FILE", requires = "coordinators")]
+    secret_file: Option<PathBuf>,
+    /// Goes with --secret-file
+    #[arg(long, value_name = "HOST:PORT", value_delimiter = ',')]
+    coordinators: Vec<String>,
     #[command(flatten)]
     output: Output,
     #[command(flatten)]
@@ -26,7 +37,16 @@ pub struct Command {
 
 impl Command {
     pub async fn run(self) -> Result<()> {
-        let Command { name, value, output, cluster } = self;
+        let Command { name, value, secret_file, coordinators, output, cluster } = self;
+        if let Some(path) = secret_file {
+            let least = Setting::LeastGrace(Duration::ZERO);
+            let value = value.filter(|_| name.as_deref() == Some(least.name()));
+            let value = value.ok_or(usage("--secret-file is only for changing least-grace"))?;
+            let setting = least.parse(&value).map_err(usage)?;
+            command_and_save(&path, &coordinators, ChangeSetting { setting }).await?;
+            let (name, value) = (setting.name(), setting.value());
+            return output.show(&BTreeMap::from([(name, &value)]), format!("{name}  {value}"));
+        }
         let api = cluster.open()?;
         let mut settings: BTreeMap<String, String> = api.get("/v1/settings").await?;
         if let Some(name) = name {

@@ -167,6 +167,7 @@ impl Scenario {
                     PageSize(2000),
                     PageSize::default(),
                 ]),
+                least_grace: Duration::ZERO,
             },
             grace_seconds: random_range(0..=3),
             timing: Timing {
@@ -227,6 +228,7 @@ impl Scenario {
                 delete_after: Duration::ZERO,
                 auto_epoch: None,
                 page_size: Default::default(),
+                least_grace: Duration::ZERO,
             },
             grace_seconds: 1,
             timing: Timing {

@@ -73,6 +73,7 @@ impl Bench {
             delete_after: Duration::ZERO,
             auto_epoch: None,
             page_size: Default::default(),
+            least_grace: Duration::ZERO,
         };
         let config = Config { ledger: url.into(), code: Code::red_stuff(1000, 100)?, settings };
         let coordinator = Coordinator::open(config, &secrets, Network::new(&secrets)).await?;

@@ -116,6 +116,7 @@ impl Desk {
             delete_after: Duration::ZERO,
             auto_epoch: None,
             page_size: Default::default(),
+            least_grace: Duration::ZERO,
         };
         let config = Config { ledger, code: Code::red_stuff(NODES, 2).unwrap(), settings };
         let opened = Coordinator::open(config, &secrets, Network::new(&secrets)).await.unwrap();

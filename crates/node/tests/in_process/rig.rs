@@ -79,6 +79,7 @@ pub fn settings(dead_after: Duration) -> Settings {
         delete_after: Duration::ZERO,
         auto_epoch: None,
         page_size: Default::default(),
+        least_grace: Duration::ZERO,
     }
 }
 

@@ -44,6 +44,7 @@ impl Coordinator {
             delete_after: Duration::ZERO,
             auto_epoch: None,
             page_size: Default::default(),
+            least_grace: Duration::ZERO,
         };
         let config = coordinator::Config { ledger: db.url(), code, settings };
         Coordinator(

@@ -177,7 +177,7 @@ edits! {
     71: Maintain => (), |_| Unrecorded;
     // The others must work in an outage. This one guards against a ledger that has gone back.
     72: ChangeSetting => (), |it| match it.setting {
-        Setting::DeleteAfter(_) => Sets,
+        Setting::DeleteAfter(_) | Setting::LeastGrace(_) => Sets,
         _ => Unrecorded,
     };
     73: GrantToken => (), |_| Sets;

@@ -34,6 +34,9 @@ pub struct Settings {
     /// How often changes start by themselves, if they do.
     pub auto_epoch: Option<Duration>,
     pub page_size: PageSize,
+    /// No token can make the grace period shorter, or lower this. A cluster from before it has none.
+    #[serde(default)]
+    pub least_grace: Duration,
 }
 
 impl Settings {
@@ -49,6 +52,7 @@ impl Settings {
             Setting::DeleteAfter(self.delete_after),
             Setting::AutoEpoch(self.auto_epoch),
             Setting::RepairRate(self.repair_rate),
+            Setting::LeastGrace(self.least_grace),
         ]
     }
 
@@ -65,6 +69,7 @@ impl Settings {
             Setting::DeadAfter(time) => self.dead_after = time,
             Setting::DeleteAfter(time) => self.delete_after = time,
             Setting::AutoEpoch(every) => self.auto_epoch = every,
+            Setting::LeastGrace(time) => self.least_grace = time,
         }
         self
     }
@@ -77,6 +82,7 @@ pub enum Setting {
     DeadAfter(Duration),
     DeleteAfter(Duration),
     AutoEpoch(Option<Duration>),
+    LeastGrace(Duration),
 }
 
 impl Setting {
@@ -87,6 +93,7 @@ impl Setting {
             Setting::DeadAfter(_) => "dead-after",
             Setting::DeleteAfter(_) => "delete-after",
             Setting::AutoEpoch(_) => "auto-epoch",
+            Setting::LeastGrace(_) => "least-grace",
         }
     }
 
@@ -94,7 +101,7 @@ impl Setting {
     pub fn value(self) -> String {
         let text = match self {
             Setting::RepairRate(rate) => RepairRate(rate).to_string(),
-            Setting::DeadAfter(time) | Setting::DeleteAfter(time) => {
+            Setting::DeadAfter(time) | Setting::DeleteAfter(time) | Setting::LeastGrace(time) => {
                 format_duration(time).to_string()
             }
             Setting::AutoEpoch(every) => Schedule(every).to_string(),
@@ -114,6 +121,7 @@ impl Setting {
             }
             Setting::DeadAfter(_) => Setting::DeadAfter(time()?),
             Setting::DeleteAfter(_) => Setting::DeleteAfter(time()?),
+            Setting::LeastGrace(_) => Setting::LeastGrace(time()?),
             Setting::AutoEpoch(_) => {
                 Setting::AutoEpoch(Schedule::from_str(text).map_err(|why| bad(&why))?.0)
             }
@@ -130,7 +138,9 @@ impl Setting {
             AutoEpoch(Some(Duration::ZERO)) => {
                 "with an auto-epoch of 0 changes would never stop; `never` turns them off".into()
             }
-            DeadAfter(time) | DeleteAfter(time) | AutoEpoch(Some(time)) if time > LONGEST_TIME => {
+            DeadAfter(time) | DeleteAfter(time) | LeastGrace(time) | AutoEpoch(Some(time))
+                if time > LONGEST_TIME =>
+            {
                 format!("{} can be {} at most", self.name(), format_duration(LONGEST_TIME))
             }
             _ => return Ok(()),
@@ -244,6 +254,7 @@ mod tests {
             ("delete-after", "45d"),
             ("auto-epoch", "2w"),
             ("repair-rate", "1.5GB"),
+            ("least-grace", "30d"),
         ] {
             let (before, mut fleet, new) =
                 (formed().settings, formed(), typed(name, value).unwrap());

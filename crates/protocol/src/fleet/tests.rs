@@ -27,6 +27,7 @@ pub fn formed() -> Fleet {
         delete_after: Duration::ZERO,
         auto_epoch: Some(Duration::from_secs(1000)),
         page_size: Default::default(),
+        least_grace: Duration::ZERO,
     };
     let mut fleet = Fleet::new(ClusterId([0; 16]), Code::red_stuff(20, 4).unwrap(), settings);
     for i in 0..10 {

@@ -114,6 +114,7 @@ impl World {
             delete_after: Duration::ZERO,
             auto_epoch: None,
             page_size: Default::default(),
+            least_grace: Duration::ZERO,
         };
         let mut world = World {
             fleet: Arc::new(Fleet::new(

@@ -329,6 +329,7 @@ impl ClusterDir {
                 set("repair-rate", &parameters.settings.repair_rate);
                 set("dead-after", &humantime::format_duration(parameters.settings.dead_after));
                 set("delete-after", &humantime::format_duration(self.shape().delete_after()));
+                set("least-grace", &humantime::format_duration(self.shape().least_grace()));
                 set("auto-epoch", auto_epoch);
             }
             Role::Gateway => {

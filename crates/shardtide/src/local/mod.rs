@@ -100,6 +100,10 @@ pub struct Shape {
 }
 
 impl Shape {
+    fn least_grace(&self) -> Duration {
+        self.parameters.settings.least_grace.unwrap_or_default()
+    }
+
     fn delete_after(&self) -> Duration {
         self.parameters.settings.delete_after.unwrap_or(self.parameters.settings.dead_after)
     }

@@ -40,6 +40,7 @@ pub async fn recover_ledger(
     let mut settings =
         cluster_dir.shape().parameters.settings.check(cluster_dir.shape().auto_epoch)?;
     settings.delete_after = cluster_dir.shape().delete_after();
+    settings.least_grace = cluster_dir.shape().least_grace();
     let config = Config { ledger: cluster_dir.ledger(), nodes, settings, consent };
     let report = recover(config, &secret::read(&cluster_dir.secret_file())?, show).await?;
     if !report.has_every_revocation && report.access.check(&cluster_dir.token).is_none() {

@@ -21,7 +21,13 @@ fn restart_coordinator(cluster: &Cluster) {
 fn settings_are_shown_and_changed_and_bad_ones_are_refused() {
     let cluster = Cluster::up(SMALL);
     let before = settings(&cluster);
-    assert!(before.keys().eq(["auto-epoch", "dead-after", "delete-after", "repair-rate"]));
+    assert!(before.keys().eq([
+        "auto-epoch",
+        "dead-after",
+        "delete-after",
+        "least-grace",
+        "repair-rate"
+    ]));
     cluster.run("settings shards 5").fails(2, "there are auto-epoch, ");
     cluster.run("settings dead-after soon").fails(1, "dead-after can't be \"soon\"");
     cluster.run("settings dead-after 1ms").fails(1, "so short");

@@ -1,6 +1,9 @@
 //! What is deleted or overwritten can be brought back for the grace period, whatever becomes of the ledger.
 
+use std::fs;
+
 use ledger::testing::Scratch;
+use protocol::catalog::Retention;
 use serde_json::Value;
 
 use crate::harness::{Cluster, Ledger, SMALL, Servers, eventually, shell};
@@ -131,4 +134,31 @@ list(ThreadPoolExecutor(8).map(copy, range(1100)))";
     assert!(counted(1100));
     assert!(cluster.run("undelete s3://reels/day/ --yes").ok().ends_with("back 1100 objects.\n"));
     assert_eq!(shell(&cluster, "aws s3 ls s3://reels/day/ | wc -l"), "1100\n");
+}
+
+#[test]
+fn only_the_join_secret_lets_the_grace_be_shorter_than_the_least() {
+    let cluster = Cluster::up(&format!("{SMALL} --least-grace 10d"));
+    let days = || cluster.operate("retention").json::<Retention>().grace_seconds / (24 * 3600);
+    assert_eq!(days(), 10);
+    cluster.operate("settings least-grace 20d").ok();
+    let assert_kept = || {
+        cluster.run("retention --grace 19d").fails(1, "has least-grace 20days");
+        cluster.run("settings least-grace 19d").fails(1, "takes the join secret");
+        assert_eq!(days(), 20);
+    };
+    assert_kept();
+    cluster.local("down").ok();
+    fs::remove_dir_all(cluster.path("cluster/ledger")).unwrap();
+    cluster.run("ledger rebuild --dir cluster").ok();
+    assert_kept();
+
+    let secret = format!("--secret-file cluster/secret --coordinators {}", cluster.coordinator());
+    cluster
+        .run(&format!("settings dead-after 1h {secret}"))
+        .fails(2, "only for changing least-grace");
+    cluster.run(&format!("settings least-grace 1d {secret}")).ok();
+    assert_eq!(days(), 20);
+    cluster.run("retention --grace 1d").ok();
+    assert_eq!(days(), 1);
 }
