@@ -34,7 +34,8 @@ const INERT: &str = "?x-id x-amz-user-agent x-amz-api-version x-amz-te x-amz-cf-
 const UPLOAD: &str = "x-amz-meta- x-amz-metadata-directive x-amz-checksum-algorithm \
     x-amz-checksum-type x-amz-sdk-checksum-algorithm";
 
-/// S3's subresources, conditions and encryption. A read that ignored one would answer another question.
+/// S3's subresources, conditions and encryption, and where each kind of listing begins. A read that
+/// ignored one would answer another question.
 const NEVER_IGNORED: &str = "if- x-amz-if- x-amz-server-side-encryption \
     x-amz-server-side-encryption- x-amz-expected-bucket-owner ?abac ?accelerate ?acl ?analytics \
     ?annotation ?attributes ?cors ?default-storage-class ?delete ?encryption ?intelligent-tiering \
@@ -42,7 +43,9 @@ const NEVER_IGNORED: &str = "if- x-amz-if- x-amz-server-side-encryption \
     ?metadataConfiguration ?metadataInventoryTable ?metadataJournalTable ?metadataTable ?metrics \
     ?notification ?object-lock ?ownershipControls ?partNumber ?policy ?policyStatus \
     ?publicAccessBlock ?renameObject ?replication ?requestPayment ?restore ?retention ?select \
-    ?session ?tagging ?torrent ?uploadId ?uploads ?versionId ?versioning ?versions ?website";
+    ?session ?tagging ?torrent ?uploadId ?uploads ?versionId ?versioning ?versions ?website \
+    ?continuation-token ?key-marker ?marker ?part-number-marker ?start-after ?upload-id-marker \
+    ?version-id-marker";
 
 const CHECKSUMS: &str = "x-amz-checksum-crc32 x-amz-checksum-crc32c x-amz-checksum-crc64nvme \
     x-amz-checksum-sha1 x-amz-checksum-sha256 x-amz-sdk-checksum-algorithm";

@@ -73,6 +73,10 @@ pub fn check(Parts { headers, uri, .. }: &mut Parts) -> Result<Option<Fields>> {
             fail!(AccessDenied, "the header {name} is not signed");
         }
     }
+    // Or one header could be listed, and hashed, in each of a thousand spellings.
+    if fields.signed_headers.contains(|it: char| it.is_ascii_uppercase()) {
+        fail!(InvalidArgument, "signed headers are listed in lower case");
+    }
     Ok(Some(fields))
 }
 

@@ -56,6 +56,10 @@ class Forms(Case):
         ]:
             self.assertEqual(self.ask(method, target, headers).status, 501, (target, headers))
 
+    def test_nor_where_another_kind_of_listing_begins(self):
+        for query in "start-after=a", "continuation-token=a", "key-marker=a", "list-type=2&marker=a", "marker=a&versions=":
+            self.assertEqual(self.ask("GET", f"?{query}").status, 501, query)
+
     def test_a_write_may_say_what_changes_nothing(self):
         inert = {"x-amz-request-payer": "requester", "x-amz-acl": "private", "x-amz-tagging": "", "x-amz-storage-class": "STANDARD"}
         repeated = inert | {"x-amz-metadata-directive": "REPLACE", "x-amz-meta-mode": "420"}

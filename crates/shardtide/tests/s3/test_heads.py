@@ -50,6 +50,11 @@ class Heads(Case):
         link = client(signature_version="s3v4").generate_presigned_url("get_object", self.at("a"))
         self.assertEqual(send_pairs("GET", link.replace("=host", "=host%3Bhost"), []), (400, "InvalidArgument", True))
 
+    def test_or_in_two_spellings(self):
+        request = Signed("GET", self.path, UNSIGNED)
+        request.headers["authorization"] = request.headers["authorization"].replace("=host;", "=Host;host;")
+        self.assertEqual(request.send(), (400, "InvalidArgument"))
+
     def test_no_second_header_hides_chunks_from_their_bound(self):
         more = {"x-amz-decoded-content-length": "4", "x-amz-trailer": "x-amz-checksum-crc32"}
         headers = list(Signed("PUT", self.path, "STREAMING-UNSIGNED-PAYLOAD-TRAILER", more).headers.items())
