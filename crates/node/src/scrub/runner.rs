@@ -5,6 +5,7 @@ use std::{
     time::Duration,
 };
 
+use futures::future::join;
 use protocol::{
     CommitNumber, Cursor, NodeId, RpcError, Slice, StripeSet,
     fixity::{Date, Directory, ScrubRecord, Stamp, SyncScrubs},
@@ -18,6 +19,9 @@ use crate::Node;
 /// The routine scrub uses one part in this many of the repair rate. If that rate can move a node in
 /// a day or two, every byte is read about once a month.
 const SHARE: u32 = 20;
+
+/// Nor does it take more than this part of the disk's time, which may be the scarcer.
+const DISK_SHARE: u32 = 10;
 
 /// The pause before a round, so that a nearly empty node doesn't read itself without end. It is
 /// short while the disk is in doubt, after a start or any rot, and doubles with each clean round.
@@ -208,9 +212,11 @@ impl Runner<'_> {
             // gets a few, since each step begins with a seek or two.
             let steps = if node.store.kind() == DiskKind::Hdd { 4 } else { 1 };
             let a_second = (node.reading.rate() / u64::from(SHARE)) as usize;
+            let reading = Instant::now();
             let step = node.read_next(slices, unread, steps * a_second.min(LONGEST_READ)).await?;
+            let rest = sleep((reading.elapsed() * (DISK_SHARE - 1)).min(MIN_PAUSE));
             tokio::select! {
-                () = node.reading.take_share(step.bytes, SHARE) => {}
+                _ = join(node.reading.take_share(step.bytes, SHARE), rest) => {}
                 () = scrubber.hurried.notified() => {}
             }
             step
