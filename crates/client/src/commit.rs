@@ -286,7 +286,7 @@ impl Staged {
             };
             let commit_blob = CommitBlob { id, source: Some(source), reference: reference.clone() };
             let edit = self.client.begin(&mut beginnings, commit_blob).await?;
-            match self.client.decide(&edit).await {
+            match self.last.slot().await_ledger(self.client.decide(&edit)).await {
                 outcome if beginnings.go_on(&outcome) => {}
                 Err(Error::Denied(CatalogError::Retry(retry_reason))) => {
                     self.last.recover_from(retry_reason).await?

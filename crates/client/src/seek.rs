@@ -7,7 +7,7 @@ use bytes::Bytes;
 use futures::{Stream, StreamExt, stream};
 use protocol::Blob;
 
-use crate::{Client, Result};
+use crate::{Client, Result, Transfer};
 
 /// Where the first steps end. They go on past what the sockets' buffers can swallow.
 const STEPS: [u64; 8] =
@@ -25,8 +25,9 @@ impl Client {
         let ends: Vec<_> = steps.chain([range.end]).collect();
         let first = self.open_current(&mut blob, range.start..ends[0]).await?;
         let later: Vec<_> = ends.windows(2).map(|ends| ends[0]..ends[1]).collect();
-        let client = self.clone();
-        let steps = stream::iter(later).flat_map(move |step| client.download(blob.clone(), step));
+        let (client, account) = (self.clone(), self.admission.account(Transfer::Read));
+        let steps = stream::iter(later)
+            .flat_map(move |step| client.download_for(account.clone(), blob.clone(), step));
         // Nothing follows an error, which would leave a gap.
         Ok(first.chain(steps).scan(false, |failed, frame| {
             ready((!mem::replace(failed, frame.is_err())).then_some(frame))

@@ -99,6 +99,7 @@ fn to_node() -> Vec<Vec<u8>> {
     vec![
         spell(b'n', Put { epoch: Epoch(1), stripe: stripe(), sent, sent_before, cluster: None }),
         spell(b'n', fetch()),
+        spell(b'n', Withdraw { stripe: stripe().id }),
         spell(b'n', Recheck { stripe: stripe(), shards: shards(), were_read_directly: false }),
         spell(b'n', DegradedRead { stripe: stripe(), shards: shards(), rows: vec![0, 1] }),
         spell(b'n', Handoff(fetch())),
@@ -258,6 +259,7 @@ fn to_coordinator(cluster: ClusterId) -> Vec<Vec<u8>> {
             b'c',
             protocol::processes::Announce {
                 can_read: true,
+                shedding: None,
                 name: name(),
                 run: 1,
                 stopping: true,

@@ -2,7 +2,7 @@
 
 use std::time::Duration;
 
-use client::{Client, Service};
+use client::{Client, Service, Transfer};
 use protocol::processes::Announce;
 use tokio::time::{sleep, timeout};
 use tokio_util::sync::CancellationToken;
@@ -15,7 +15,16 @@ pub async fn run(client: &Client, name: &str, hosts: &[String], stop: Cancellati
     let word = |stopping| {
         let unready = client.check_ready(Service::Uploads).err().map(|why| why.cause());
         let can_read = client.check_cluster(Service::Reads).is_ok();
-        Announce { name: name.into(), run, stopping, unready, hosts: hosts.into(), can_read }
+        let shedding = Transfer::ALL.into_iter().find_map(|it| client.pressure(it).shedding);
+        Announce {
+            name: name.into(),
+            run,
+            stopping,
+            unready,
+            hosts: hosts.into(),
+            can_read,
+            shedding,
+        }
     };
     let beat = async {
         loop {

@@ -8,7 +8,7 @@ use axum::{
     middleware::Next,
     response::Response,
 };
-use client::Service;
+use client::{Client, Service, Transfer};
 use prometheus_client::{
     metrics::{
         counter::Counter,
@@ -17,13 +17,11 @@ use prometheus_client::{
     },
     registry::Registry,
 };
-use telemetry::RefusedUploads;
+use protocol::Bottleneck;
+use telemetry::{RefusedUploads, Sink};
 use tokio::time::Instant;
 
-use crate::{
-    Gateway, Via,
-    traffic::{Traffic, Transfer},
-};
+use crate::{Gateway, Via, traffic::Traffic};
 
 type Labels = [(&'static str, String); 2];
 
@@ -61,8 +59,27 @@ impl Gateway {
             let ready = |service| u8::from(client.check_ready(service).is_ok()).into();
             sink.gauge("ready", "Whether it can save uploads", ready(Service::Uploads));
             sink.gauge("ready_for_reads", "Whether it can serve reads", ready(Service::Reads));
+            report_admission(&client, sink);
         });
     }
+}
+
+fn report_admission(client: &Client, sink: &mut Sink) {
+    let pressures = Transfer::ALL.map(|it| (("transfer", it.label()), client.pressure(it)));
+    let limits = pressures.iter().map(|(label, it)| ([*label], it.limit_bytes as f64));
+    sink.gauges("admission_limit_bytes", "Work that may be under way at once", limits);
+    let delays = pressures.iter().map(|(label, it)| ([*label], it.delay.as_secs_f64()));
+    sink.gauges("admission_delay_seconds", "What work has lately taken, once begun", delays);
+    let shedding = pressures.iter().flat_map(|(label, it)| {
+        Bottleneck::ALL.map(|at| {
+            ([*label, ("bottleneck", at.label())], u8::from(it.shedding == Some(at)).into())
+        })
+    });
+    sink.gauges(
+        "shedding",
+        "Whether it has refused transfers for overload in the last 10 s",
+        shedding,
+    );
 }
 
 pub async fn observe(State(gateway): Via, request: Request, next: Next) -> Response {

@@ -3,7 +3,7 @@
 use axum::{
     body::Body,
     extract::{Request, State},
-    http::{HeaderValue, Method},
+    http::{HeaderValue, Method, header},
     middleware::Next,
     response::Response,
 };
@@ -46,6 +46,11 @@ async fn serve(
     let id = HeaderValue::from_str(context.id()).expect("hexadecimal digits");
     for &name in id_headers {
         response.headers_mut().insert(name, id.clone());
+    }
+    if let (Some(seconds), Some(usual)) =
+        (context.retry_after(), response.headers_mut().get_mut(header::RETRY_AFTER))
+    {
+        *usual = seconds.into();
     }
     // The status has gone out by then, so the log is the only place for the reason.
     let log_cut = move |why: &axum::Error| {

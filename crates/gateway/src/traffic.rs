@@ -4,6 +4,7 @@
 use std::{collections::VecDeque, time::Duration};
 
 use axum::{Json, extract::State};
+use client::Transfer;
 use parking_lot::Mutex;
 use serde::Serialize;
 use tokio::time::Instant;
@@ -19,12 +20,6 @@ const STEPS: [u64; 3] = [2, 60, 1440];
 /// Latencies are counted in classes a quarter of a doubling wide, from 1 ms to over four hours.
 const CLASSES: usize = 96;
 const CLASSES_PER_DOUBLING: f64 = 4.0;
-
-#[derive(Clone, Copy)]
-pub enum Transfer {
-    Upload,
-    Read,
-}
 
 #[derive(Clone, Copy)]
 struct Tally {

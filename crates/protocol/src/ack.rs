@@ -16,6 +16,16 @@ pub struct Ack {
     mac: [u8; 16],
     #[serde(default)]
     pub incarnation: Option<Incarnation>,
+    /// For the gateway, which takes it out.
+    #[serde(default)]
+    pub timing: Option<PutTiming>,
+}
+
+/// Where a put has spent its time in a node, in milliseconds. It only names a bottleneck.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
+pub struct PutTiming {
+    pub disk: u16,
+    pub processor: u16,
 }
 
 impl Ack {
@@ -37,7 +47,13 @@ impl AckKey {
     }
 
     pub fn vouch(&self, node: NodeId, epoch: Epoch, stripe: &Stripe, shards: Vec<Shard>) -> Ack {
-        Ack { node, mac: self.mac(node, epoch, stripe, &shards), shards, incarnation: None }
+        Ack {
+            node,
+            mac: self.mac(node, epoch, stripe, &shards),
+            shards,
+            incarnation: None,
+            timing: None,
+        }
     }
 
     pub fn made(&self, ack: &Ack, epoch: Epoch, stripe: &Stripe) -> bool {

@@ -1,5 +1,7 @@
 //! Why a gateway answers 503.
 
+use std::fmt;
+
 use serde::{Deserialize, Serialize};
 use utoipa::ToSchema;
 
@@ -13,7 +15,7 @@ pub enum Cause {
     Nodes,
     /// The fleet has no room.
     Full,
-    /// This gateway has more work than it can take.
+    /// The cluster, or this gateway, has more work than it can take.
     Overload,
     /// Anything else, such as a race with another request.
     Other,
@@ -31,5 +33,58 @@ impl Cause {
             Self::Overload => "overload",
             Self::Other => "other",
         }
+    }
+}
+
+/// Where work waits longest while a gateway sheds load.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize, ToSchema)]
+#[serde(rename_all = "snake_case")]
+pub enum Bottleneck {
+    GatewayMemory,
+    GatewayProcessors,
+    /// Between the gateway and the nodes.
+    Network,
+    NodeProcessors,
+    Disks,
+    /// Any of the last three. Only uploads that are being acknowledged tell them apart.
+    Nodes,
+    Ledger,
+}
+
+impl Bottleneck {
+    pub const ALL: [Bottleneck; 7] = [
+        Self::GatewayMemory,
+        Self::GatewayProcessors,
+        Self::Network,
+        Self::NodeProcessors,
+        Self::Disks,
+        Self::Nodes,
+        Self::Ledger,
+    ];
+
+    pub fn label(self) -> &'static str {
+        match self {
+            Self::GatewayMemory => "gateway_memory",
+            Self::GatewayProcessors => "gateway_processors",
+            Self::Network => "network",
+            Self::NodeProcessors => "node_processors",
+            Self::Disks => "disks",
+            Self::Nodes => "nodes",
+            Self::Ledger => "ledger",
+        }
+    }
+}
+
+impl fmt::Display for Bottleneck {
+    fn fmt(&self, f: &mut fmt::Formatter) -> fmt::Result {
+        f.write_str(match self {
+            Self::GatewayMemory => "the gateway's memory",
+            Self::GatewayProcessors => "the gateway's processors",
+            Self::Network => "the network to the nodes",
+            Self::NodeProcessors => "the nodes' processors",
+            Self::Disks => "the nodes' disks",
+            Self::Nodes => "the nodes, or the network to them",
+            Self::Ledger => "the ledger",
+        })
     }
 }

@@ -4,7 +4,7 @@
 use serde::{Deserialize, Serialize};
 use utoipa::ToSchema;
 
-use crate::{Cause, call::calls};
+use crate::{Bottleneck, Cause, call::calls};
 
 calls! {
     30: Announce => (), Control;
@@ -25,6 +25,9 @@ pub struct Announce {
     /// It is a gateway, and reaches enough working nodes to read every volume.
     #[serde(default)]
     pub can_read: bool,
+    /// It is refusing transfers, for want of this.
+    #[serde(default)]
+    pub shedding: Option<Bottleneck>,
 }
 
 #[derive(Clone, Debug, PartialEq, Serialize, Deserialize, ToSchema)]
@@ -42,6 +45,9 @@ pub struct ProcessStatus {
     /// It is a gateway that runs, and reaches enough working nodes to read every volume.
     #[serde(default)]
     pub can_read: bool,
+    /// It is a gateway that is refusing transfers, since this is overloaded.
+    #[serde(default)]
+    pub shedding: Option<Bottleneck>,
 }
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize, ToSchema)]

@@ -33,6 +33,7 @@ calls! {
     12: HasJoined => bool, Control;
     13: Recheck => (), Download;
     14: FetchAhead => Fetched, Download;
+    15: Withdraw => (), Control;
     58: DescribeHeld => Vec<Stripe>, Control;
     33: IsGarbage => bool, Control;
     37: GetRevocations => Option<Revocations>, Control;
@@ -98,6 +99,13 @@ pub struct Put {
 impl Put {
     /// The timeout: how long a live node may take to acknowledge. Both ends apply it.
     pub const WITHIN: Duration = Duration::from_secs(20);
+}
+
+/// Has a node drop the [`Put`]s of a stripe that are still waiting for its disk, since their upload
+/// has been abandoned. They fail. Nothing that has been written is touched.
+#[derive(Debug, Serialize, Deserialize)]
+pub struct Withdraw {
+    pub stripe: StripeId,
 }
 
 /// Reads slivers for an editor.

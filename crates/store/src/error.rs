@@ -29,6 +29,8 @@ pub enum Error {
     TooLarge(usize),
     #[error("the data directory has been moved, unmounted or covered, so a restart won't find it")]
     OutOfPlace,
+    #[error("its upload has been abandoned")]
+    Withdrawn,
     #[error("the disk is full")]
     Full,
     #[error("the disk failed: {0}")]

@@ -66,6 +66,7 @@ pub struct RequestContext {
     span: Span,
     token: Arc<OnceLock<TokenHash>>,
     origin: Arc<OnceLock<Origin>>,
+    retry_after: Arc<OnceLock<u64>>,
     fields: usize,
     /// If it is an upload.
     refusals: Option<RefusedUploads>,
@@ -83,6 +84,7 @@ impl RequestContext {
             span,
             token: Arc::default(),
             origin: Arc::default(),
+            retry_after: Arc::default(),
             fields: 0,
             refusals,
         }
@@ -125,6 +127,15 @@ impl RequestContext {
 
     pub fn set_origin(&self, origin: Origin) {
         self.origin.get_or_init(|| origin);
+    }
+
+    /// In seconds, if it has been refused for overload.
+    pub fn retry_after(&self) -> Option<u64> {
+        self.retry_after.get().copied()
+    }
+
+    pub fn set_retry_after(&self, seconds: u64) {
+        self.retry_after.get_or_init(|| seconds);
     }
 
     /// Does some work as part of this request.

@@ -11,7 +11,7 @@ use futures::FutureExt;
 use ledger::Prefetch;
 use parking_lot::Mutex;
 use protocol::{
-    RpcError,
+    Bottleneck, RpcError,
     processes::{Announce, ProcessRole, ProcessState, ProcessStatus},
 };
 use tokio::time::{Instant, sleep, timeout};
@@ -98,6 +98,7 @@ impl Coordinator {
                 unready: None,
                 hosts: hosts.clone(),
                 can_read: false,
+                shedding: None,
             };
             heard.extend(just_heard(ProcessRole::Coordinator, announce));
             heard
@@ -164,7 +165,8 @@ pub fn hosts(processes: &[ProcessStatus]) -> impl Iterator<Item = &str> {
     })
 }
 
-/// One warning for each role that has dead processes, and one for gateways that aren't ready.
+/// One warning for each role that has dead processes, one for gateways that aren't ready, and one
+/// for each bottleneck.
 pub fn warnings(processes: &[ProcessStatus]) -> Vec<String> {
     let dead = ProcessRole::ALL.into_iter().filter_map(|role| {
         let dead = processes.iter().filter(|p| p.role == role && p.state == ProcessState::Dead);
@@ -183,7 +185,12 @@ pub fn warnings(processes: &[ProcessStatus]) -> Vec<String> {
     });
     let unready = few(unready)
         .map(|names| format!("Gateways that can't save uploads: {names}. Their /readyz says why."));
-    dead.chain(unready).collect()
+    let shedding = Bottleneck::ALL.into_iter().filter_map(|bottleneck| {
+        let gateways = processes.iter().filter(|process| process.shedding == Some(bottleneck));
+        let names = few(gateways.map(|process| process.name.clone()))?;
+        Some(format!("Gateways are shedding load: {names}. The bottleneck is {bottleneck}."))
+    });
+    dead.chain(unready).chain(shedding).collect()
 }
 
 fn few(names: impl Iterator<Item = String>) -> Option<String> {

@@ -40,7 +40,15 @@ impl Standbys {
 
 fn standby(name: &str) -> Announce {
     let name = name.into();
-    Announce { name, run: 0, stopping: false, unready: None, hosts: vec![], can_read: false }
+    Announce {
+        name,
+        run: 0,
+        stopping: false,
+        unready: None,
+        hosts: vec![],
+        can_read: false,
+        shedding: None,
+    }
 }
 
 impl ProcessTable {
@@ -105,7 +113,8 @@ impl ProcessTable {
             let (name, silent_seconds) = (last.name.clone(), silence.as_secs());
             let (hosts, can_read) =
                 (last.hosts.clone(), last.can_read && state == ProcessState::Running);
-            ProcessStatus { role, name, state, unready, silent_seconds, hosts, can_read }
+            let shedding = last.shedding.filter(|_| state == ProcessState::Running);
+            ProcessStatus { role, name, state, unready, silent_seconds, hosts, can_read, shedding }
         };
         self.0.iter().map(status).collect()
     }
@@ -133,6 +142,7 @@ mod tests {
             unready: None,
             hosts: vec![],
             can_read: false,
+            shedding: None,
         };
         table.hear(ProcessRole::Gateway, announce, Duration::from_secs(at));
     }

@@ -83,6 +83,7 @@ fn a_first_start_waits_until_status_has_the_gateways_as_ready() {
             unready,
             hosts: vec![],
             can_read: false,
+            shedding: None,
         };
         runtime.block_on(coordinator.call(&word)).unwrap();
     };
@@ -179,7 +180,8 @@ fn no_blob_is_called_lost_while_a_gateway_reaches_its_dead_nodes() {
     let _entered = runtime.enter();
     let coordinator = Network::new(&cluster.secret().parse().unwrap()).peer(&cluster.coordinator());
     let (name, unready, hosts) = ("another".into(), Some(Cause::Nodes), vec![]);
-    let word = Announce { name, run: 1, stopping: false, unready, hosts, can_read: true };
+    let word =
+        Announce { name, run: 1, stopping: false, unready, hosts, can_read: true, shedding: None };
     eventually("the gateway is believed", || {
         runtime.block_on(coordinator.call(&word)).unwrap();
         cluster.status().lost_blobs.is_empty()

@@ -1,0 +1,281 @@
+//! Admission control: taking on only the work that the cluster can finish soon.
+//!
+//! Every stripe that is saved, and every piece that is read, takes a [`Slot`]. A [limit](limit) that
+//! follows their delay keeps the queues at the nodes and the ledger short, so the excess waits here,
+//! where it costs nothing and goes when its client does. While that backlog is long, new transfers
+//! wait at the [door](door), or are refused. Those that have been admitted are only ever slowed.
+
+mod door;
+mod limit;
+mod queue;
+#[cfg(test)]
+mod tests;
+
+use std::{pin::pin, sync::Arc, time::Duration};
+
+use parking_lot::{MappedMutexGuard, Mutex, MutexGuard};
+use protocol::{Bottleneck, Cause, TokenHash};
+use scopeguard::defer;
+use telemetry::RequestContext;
+use tokio::{
+    sync::oneshot,
+    time::{Instant, timeout},
+};
+
+pub use self::door::CROWD;
+use self::{
+    limit::TARGET,
+    queue::{Id, Queue, Refusal, Started},
+};
+use crate::{Error, Result};
+
+/// Costs are in bytes. A call to each of a stripe's holders counts as this many.
+pub const FIXED_COST: usize = 8 << 20;
+
+/// How often a transfer at the door has its case looked at, if nothing else happens.
+const RECONSIDER: Duration = Duration::from_millis(100);
+
+/// While one kind of transfer floods the cluster, the other may have this part of its limit.
+const SHARE: usize = 2;
+
+/// Whose work it is. The gateway's own has none.
+pub type Token = Option<TokenHash>;
+
+#[derive(Clone, Copy, Debug, PartialEq)]
+pub enum Transfer {
+    Upload,
+    Read,
+}
+
+impl Transfer {
+    pub const ALL: [Transfer; 2] = [Transfer::Upload, Transfer::Read];
+
+    pub fn label(self) -> &'static str {
+        match self {
+            Transfer::Upload => "upload",
+            Transfer::Read => "read",
+        }
+    }
+}
+
+/// How admission stands for one kind of transfer.
+pub struct Pressure {
+    pub limit_bytes: usize,
+    pub delay: Duration,
+    /// Why it has lately refused transfers, if it has.
+    pub shedding: Option<Bottleneck>,
+}
+
+#[derive(Clone, Default)]
+pub struct Admission(Arc<Mutex<[Queue; 2]>>);
+
+impl Admission {
+    /// That of the request which this task is serving.
+    pub fn account(&self, transfer: Transfer) -> Account {
+        let token = RequestContext::current().and_then(|request| request.token());
+        Account { admission: self.clone(), transfer, token }
+    }
+
+    pub fn pressure(&self, transfer: Transfer) -> Pressure {
+        let queue = &self.0.lock()[transfer as usize];
+        Pressure {
+            limit_bytes: queue.limit.size,
+            delay: queue.limit.delay,
+            shedding: queue.shedding(),
+        }
+    }
+}
+
+/// One token's transfers of one kind.
+#[derive(Clone)]
+pub struct Account {
+    admission: Admission,
+    transfer: Transfer,
+    token: Token,
+}
+
+impl Account {
+    fn queue(&self) -> MappedMutexGuard<'_, Queue> {
+        MutexGuard::map(self.admission.0.lock(), |queues| &mut queues[self.transfer as usize])
+    }
+
+    /// Lets a new transfer begin, or refuses it.
+    pub async fn admit(&self) -> Result<Admitted> {
+        let (answer, mut answered) = oneshot::channel();
+        let (came, id) = (Instant::now(), self.queue().next_id());
+        let mut admitted = Admitted { account: self.clone(), id: Some(id), came: Some(came) };
+        self.queue().knock(self.token, id, answer);
+        let answer = loop {
+            match timeout(RECONSIDER, &mut answered).await {
+                Ok(answer) => break answer.expect("the door answers all who wait"),
+                Err(_) => self.queue().reconsider(self.token),
+            }
+        };
+        admitted.came.take_if(|came| answer.is_err() || came.elapsed() <= TARGET);
+        answer.map(|()| admitted).map_err(|refusal| self.refusal(refusal))
+    }
+
+    fn refusal(&self, Refusal { bottleneck, retry_after }: Refusal) -> Error {
+        RequestContext::current().inspect(|request| request.set_retry_after(retry_after));
+        let why = format!("there are too many {}s for {bottleneck}", self.transfer.label());
+        Error::unavailable(Cause::Overload, why)
+    }
+
+    /// For work that can be done without.
+    pub fn try_slot(&self, cost: usize) -> Option<Slot> {
+        let started = self.queue().try_start(self.token, cost)?;
+        Some(self.slot_for(cost, started))
+    }
+
+    /// Waits for its turn, which comes however long the line is.
+    pub async fn slot(&self, cost: usize) -> Slot {
+        let (turn, mut started) = oneshot::channel();
+        let id = {
+            let mut queue = self.queue();
+            if let Some(started) = queue.try_start(self.token, cost) {
+                return self.slot_for(cost, started);
+            }
+            let id = queue.next_id();
+            queue.wait_for_turn(self.token, id, cost, turn);
+            id
+        };
+        let gone = scopeguard::guard((), |()| {
+            let mut queue = self.queue();
+            if !queue.stop_waiting(self.token, id) {
+                queue.release(self.token, cost);
+            }
+        });
+        let started = (&mut started).await.expect("all who wait get a turn");
+        scopeguard::ScopeGuard::into_inner(gone);
+        self.slot_for(cost, started)
+    }
+
+    fn slot_for(&self, cost: usize, started: Started) -> Slot {
+        Slot {
+            account: self.clone(),
+            started,
+            cost: Mutex::new(Some(cost)),
+            delays: Mutex::default(),
+        }
+    }
+}
+
+/// A transfer that has been let in. To drop it before it [ends](Admitted::end) is to give up.
+pub struct Admitted {
+    account: Account,
+    /// Until it has brought work.
+    id: Option<Id>,
+    /// If it has waited long at the door, or is still waiting.
+    came: Option<Instant>,
+}
+
+impl Admitted {
+    /// It is about to ask for a slot, which speaks for it from now on.
+    pub fn arrive(&mut self) {
+        if let Some(id) = self.id.take() {
+            self.account.queue().leave(self.account.token, id);
+        }
+    }
+
+    pub fn end(mut self) {
+        self.came = None;
+    }
+}
+
+impl Drop for Admitted {
+    fn drop(&mut self) {
+        if self.came.is_some_and(|came| came.elapsed() > TARGET) {
+            self.account.queue().note_lost_client();
+        }
+        self.arrive();
+    }
+}
+
+/// Where one piece of work has spent its time. Waits that no load causes, such as for a silent node
+/// or for an editor, are left out.
+#[derive(Clone, Copy, Default)]
+pub struct Delays([Duration; Bottleneck::ALL.len()]);
+
+impl Delays {
+    fn total(&self) -> Duration {
+        self.0.iter().sum()
+    }
+
+    fn longest<'a>(of: impl Iterator<Item = &'a Delays> + Clone) -> Option<Bottleneck> {
+        let sum = |&at: &Bottleneck| of.clone().map(|it| it.0[at as usize]).sum::<Duration>();
+        Bottleneck::ALL.into_iter().max_by_key(sum)
+    }
+}
+
+/// Room for one piece of work. When it is dropped, the limit learns from the delays that it has noted.
+pub struct Slot {
+    account: Account,
+    started: Started,
+    /// Until the room has been given back.
+    cost: Mutex<Option<usize>>,
+    delays: Mutex<Option<Delays>>,
+}
+
+impl Slot {
+    pub fn note(&self, at: Bottleneck, delay: Duration) {
+        self.delays.lock().get_or_insert_default().0[at as usize] += delay;
+    }
+
+    pub async fn time<T>(&self, at: Bottleneck, work: impl Future<Output = T>) -> T {
+        let began = Instant::now();
+        defer! { self.note(at, began.elapsed()) }
+        work.await
+    }
+
+    /// Times a wait for the gateway's memory.
+    pub async fn await_memory<T>(&self, wait: impl Future<Output = T>) -> T {
+        let mut wait = pin!(wait);
+        if let Some(done) = futures::FutureExt::now_or_never(tokio::task::unconstrained(&mut wait))
+        {
+            return done;
+        }
+        self.account.queue().awaiting_memory += 1;
+        defer! { self.account.queue().awaiting_memory -= 1 }
+        self.time(Bottleneck::GatewayMemory, wait).await
+    }
+
+    /// Times a call to the ledger. If that is far later than any queue of ours would make it, the
+    /// ledger is away, and other uploads may as well get their stripes to the nodes meanwhile.
+    pub async fn await_ledger<T>(&self, call: impl Future<Output = T>) -> T {
+        let patience = {
+            let mut queue = self.account.queue();
+            queue.awaiting_ledger += 1;
+            2 * queue.limit.target
+        };
+        defer! { self.account.queue().awaiting_ledger -= 1 }
+        let (began, mut call) = (Instant::now(), pin!(call));
+        let outcome = match timeout(patience, &mut call).await {
+            Ok(outcome) => outcome,
+            Err(_) => {
+                self.release();
+                call.await
+            }
+        };
+        self.note(Bottleneck::Ledger, began.elapsed());
+        outcome
+    }
+
+    fn release(&self) {
+        if let Some(cost) = self.cost.lock().take() {
+            self.account.queue().release(self.account.token, cost);
+        }
+    }
+}
+
+impl Drop for Slot {
+    fn drop(&mut self) {
+        if let Some(delays) = *self.delays.get_mut() {
+            let (queues, at) =
+                (&mut *self.account.admission.0.lock(), self.account.transfer as usize);
+            let other = queues[1 - at].limit;
+            let share = if other.is_congested() { other.size / SHARE } else { 0 };
+            queues[at].note(self.started, delays, share);
+        }
+        self.release();
+    }
+}

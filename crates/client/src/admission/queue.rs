@@ -1,0 +1,292 @@
+//! The transfers of one kind: those at the door, and the work of those that have been admitted.
+
+use std::{
+    cmp::Reverse,
+    collections::{BTreeMap, BinaryHeap},
+    time::Duration,
+};
+
+use protocol::Bottleneck;
+use tokio::{sync::oneshot, time::Instant};
+
+use super::{
+    Delays, FIXED_COST, Token,
+    door::{Door, Verdict, longest_retry_after},
+    limit::{Limit, Round},
+};
+
+/// An admitted transfer counts as backlog until it brings work, or for this long if it is slow to.
+/// Otherwise all who were at the door would come in for one free place.
+const ARRIVAL: Duration = Duration::from_millis(500);
+
+/// For how long a refusal shows in `status`, and a client that has given up counts.
+const REMEMBERED_FOR: Duration = Duration::from_secs(10);
+
+/// They rise with time.
+pub type Id = u64;
+
+#[derive(Clone, Copy, Debug)]
+pub struct Refusal {
+    pub bottleneck: Bottleneck,
+    pub retry_after: u64,
+}
+
+#[derive(Default)]
+pub struct Queue {
+    pub limit: Limit,
+    /// The cost of the work that is under way.
+    load: usize,
+    tokens: BTreeMap<Token, Share>,
+    /// At the door, or for their turn.
+    waiting: usize,
+    arriving: BTreeMap<Id, (Token, Instant)>,
+    /// When those that were refused are due back.
+    refused: BinaryHeap<Reverse<Instant>>,
+    last_refusal: Option<(Instant, Bottleneck)>,
+    lost_a_client: Option<Instant>,
+    /// How many pieces of work are waiting for the gateway's memory, and for the ledger.
+    pub awaiting_memory: usize,
+    pub awaiting_ledger: usize,
+    last_id: Id,
+    /// The round: the last ID before it, and the load and the delays of what has ended in it.
+    round_after: Id,
+    samples: Vec<(usize, Delays)>,
+    was_limited: bool,
+    slowest: Option<Bottleneck>,
+}
+
+/// What one token has.
+#[derive(Default)]
+struct Share {
+    load: usize,
+    /// The cost of `turns`, and of its arrivals.
+    backlog: usize,
+    turns: BTreeMap<Id, (usize, oneshot::Sender<Started>)>,
+    door: BTreeMap<Id, (Instant, oneshot::Sender<Result<(), Refusal>>)>,
+}
+
+/// When work got its turn, and the load with it.
+#[derive(Clone, Copy)]
+pub struct Started {
+    id: Id,
+    load: usize,
+}
+
+impl Queue {
+    pub fn next_id(&mut self) -> Id {
+        self.last_id += 1;
+        self.last_id
+    }
+
+    /// Puts a new transfer at the door, which may answer at once.
+    pub fn knock(&mut self, token: Token, id: Id, answer: oneshot::Sender<Result<(), Refusal>>) {
+        let door = &mut self.tokens.entry(token).or_default().door;
+        let ahead = door.len();
+        door.insert(id, (Instant::now(), answer));
+        self.waiting += 1;
+        self.expire();
+        self.judge(token, id, ahead);
+    }
+
+    /// For a transfer that has waited a while, since the mere passing of time may decide.
+    pub fn reconsider(&mut self, token: Token) {
+        self.expire();
+        self.answer_door_for(token);
+    }
+
+    /// The transfer has left the door, or has brought its first work.
+    pub fn leave(&mut self, token: Token, id: Id) {
+        let Some(share) = self.tokens.get_mut(&token) else { return };
+        self.waiting -= usize::from(share.door.remove(&id).is_some());
+        if self.arriving.remove(&id).is_some() {
+            share.backlog -= FIXED_COST;
+        }
+        self.answer_door_for(token);
+    }
+
+    pub fn note_lost_client(&mut self) {
+        self.lost_a_client = Some(Instant::now());
+    }
+
+    /// Only if nothing else is waiting.
+    pub fn try_start(&mut self, token: Token, cost: usize) -> Option<Started> {
+        // Work waits only while the limit is reached.
+        let has_room = self.load < self.limit.size;
+        self.was_limited |= !has_room;
+        has_room.then(|| self.start(token, cost))
+    }
+
+    pub fn wait_for_turn(
+        &mut self,
+        token: Token,
+        id: Id,
+        cost: usize,
+        turn: oneshot::Sender<Started>,
+    ) {
+        let share = self.tokens.entry(token).or_default();
+        share.turns.insert(id, (cost, turn));
+        share.backlog += cost;
+        self.waiting += 1;
+    }
+
+    /// Says whether it was still waiting.
+    pub fn stop_waiting(&mut self, token: Token, id: Id) -> bool {
+        let Some(share) = self.tokens.get_mut(&token) else { return false };
+        let Some((cost, _)) = share.turns.remove(&id) else { return false };
+        share.backlog -= cost;
+        self.waiting -= 1;
+        self.answer_door_for(token);
+        true
+    }
+
+    /// Gives back the room of work that had started.
+    pub fn release(&mut self, token: Token, cost: usize) {
+        self.load -= cost;
+        self.tokens.get_mut(&token).expect("it has a load").load -= cost;
+        self.advance();
+        if self.tokens.is_empty() {
+            self.limit = self.limit.idle();
+        }
+    }
+
+    /// Takes in what a piece of work has met. See [`Limit::after`] for `share`.
+    pub fn note(&mut self, started: Started, delays: Delays, share: usize) {
+        self.samples.push((started.load.max(self.load), delays));
+        if started.id <= self.round_after {
+            return;
+        }
+        let samples = std::mem::take(&mut self.samples);
+        let round = Round {
+            delay: median(samples.iter().map(|(_, delays)| delays.total())),
+            load: median(samples.iter().map(|&(load, _)| load)),
+            last_delay: delays.total(),
+            was_limited: self.was_limited,
+        };
+        self.limit = self.limit.after(round, share);
+        self.slowest = Delays::longest(samples.iter().map(|(_, delays)| delays));
+        self.round_after = self.last_id;
+        self.advance();
+        self.was_limited = self.has_turns();
+    }
+
+    /// Why it has lately refused transfers, if it has.
+    pub fn shedding(&self) -> Option<Bottleneck> {
+        self.last_refusal.filter(|(at, _)| at.elapsed() < REMEMBERED_FOR).map(|(_, why)| why)
+    }
+
+    #[cfg(test)]
+    pub fn is_empty(&self) -> bool {
+        self.tokens.is_empty() && self.arriving.is_empty() && self.load + self.waiting == 0
+    }
+
+    fn has_turns(&self) -> bool {
+        self.tokens.values().any(|share| !share.turns.is_empty())
+    }
+
+    fn start(&mut self, token: Token, cost: usize) -> Started {
+        self.tokens.entry(token).or_default().load += cost;
+        self.load += cost;
+        Started { id: self.next_id(), load: self.load }
+    }
+
+    /// Starts what there is room for, of the token that has least under way, and then lets more in.
+    fn advance(&mut self) {
+        while self.load < self.limit.size {
+            let firsts = self.tokens.iter_mut().filter_map(|(&token, share)| {
+                Some(((share.load, *share.turns.first_key_value()?.0), token, share))
+            });
+            let Some((_, token, share)) = firsts.min_by_key(|&(rank, ..)| rank) else { break };
+            let (_, (cost, turn)) = share.turns.pop_first().expect("it has a first");
+            share.backlog -= cost;
+            self.waiting -= 1;
+            // Whoever stops waiting takes the same lock first, and so finds this.
+            turn.send(self.start(token, cost)).ok();
+        }
+        let firsts =
+            self.tokens.iter().filter_map(|(&token, it)| Some((*it.door.keys().next()?, token)));
+        for (_, token) in BTreeMap::from_iter(firsts) {
+            self.answer_door_for(token);
+        }
+        self.tokens.retain(|_, share| !share.is_empty());
+    }
+
+    fn expire(&mut self) {
+        let now = Instant::now();
+        while self.refused.peek().is_some_and(|&Reverse(due)| due <= now) {
+            self.refused.pop();
+        }
+        while let Some(first) = self.arriving.first_entry().filter(|it| it.get().1 <= now) {
+            let (token, _) = first.remove();
+            self.tokens.get_mut(&token).expect("it has a backlog").backlog -= FIXED_COST;
+        }
+    }
+
+    fn answer_door_for(&mut self, token: Token) {
+        let first = |queue: &Queue| queue.tokens.get(&token)?.door.keys().next().copied();
+        while first(self).is_some_and(|id| self.judge(token, id, 0)) {}
+        if self.tokens.get(&token).is_some_and(Share::is_empty) {
+            self.tokens.remove(&token);
+        }
+    }
+
+    /// Says whether the transfer, which is at the door, has had its answer.
+    fn judge(&mut self, token: Token, id: Id, ahead: usize) -> bool {
+        let (now, throughput) = (Instant::now(), self.limit.throughput() as f64);
+        let (share, clients) = (&self.tokens[&token], self.clients());
+        let in_turn = |other: &Share| other.backlog.min(share.backlog + FIXED_COST);
+        let door = Door {
+            backlog: self.tokens.values().map(in_turn).sum::<usize>() as f64 / throughput,
+            ahead: (ahead * FIXED_COST) as f64 / throughput,
+            waited: now - share.door[&id].0,
+            clients,
+            is_saturated: self.limit.is_congested() || self.awaiting_memory > 0,
+            has_lost_a_client: self.lost_a_client.is_some_and(|at| now < at + REMEMBERED_FOR),
+        };
+        let answer = match door.verdict() {
+            Verdict::Wait => return false,
+            Verdict::Admit => Ok(()),
+            Verdict::Refuse => Err(self.refuse((clients * FIXED_COST) as f64 / throughput)),
+        };
+        // While there is room to spare, any number of slow editors may come in at once.
+        let counts = answer.is_ok() && (self.limit.is_congested() || self.was_limited);
+        let share = self.tokens.get_mut(&token).expect("it is at the door");
+        if counts {
+            share.backlog += FIXED_COST;
+            self.arriving.insert(id, (token, now + ARRIVAL));
+        }
+        self.waiting -= 1;
+        share.door.remove(&id).expect("it is at the door").1.send(answer).ok();
+        true
+    }
+
+    fn clients(&self) -> usize {
+        self.waiting + self.awaiting_memory + self.refused.len()
+    }
+
+    fn refuse(&mut self, seconds_of_work: f64) -> Refusal {
+        let bottleneck = match self.slowest {
+            Some(slowest) if self.limit.is_congested() => slowest,
+            // Nothing is ending, so what counts is where the work is stuck.
+            _ if self.awaiting_ledger > 0 => Bottleneck::Ledger,
+            _ if self.awaiting_memory > 0 => Bottleneck::GatewayMemory,
+            _ => Bottleneck::Nodes,
+        };
+        let (now, retry_after) =
+            (Instant::now(), rand::random_range(1..=longest_retry_after(seconds_of_work)));
+        self.refused.push(Reverse(now + Duration::from_secs(retry_after)));
+        self.last_refusal = Some((now, bottleneck));
+        Refusal { bottleneck, retry_after }
+    }
+}
+
+impl Share {
+    fn is_empty(&self) -> bool {
+        self.load == 0 && self.backlog == 0 && self.door.is_empty()
+    }
+}
+
+fn median<T: Ord + Copy>(values: impl Iterator<Item = T>) -> T {
+    let mut values = Vec::from_iter(values);
+    let middle = (values.len() - 1) / 2;
+    *values.select_nth_unstable(middle).1
+}
