@@ -11,6 +11,7 @@ use protocol::{
     edits::CopyEdits,
     fixity::SyncScrubs,
     fleet::{Condition, Fleet, Observation, Roll},
+    repair_turns::{EndRepairTurn, TakeRepairTurn},
     to_coordinator::{Describe, GetNewStripes, GetRoster, Heartbeat, Join, Joined, View, Vitals},
 };
 use tokio::time::Instant;
@@ -63,6 +64,8 @@ impl Coordinator {
                 GetNewStripes::KIND,
                 SyncScrubs::KIND,
                 CopyEdits::KIND,
+                TakeRepairTurn::KIND,
+                EndRepairTurn::KIND,
             ],
             any: &[Join::KIND, Heartbeat::KIND],
             is_working: Arc::new(move |serial| {

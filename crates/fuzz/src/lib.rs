@@ -14,13 +14,13 @@ pub use rig::Rig;
 macro_rules! each_call {
     ($apply:ident) => {{
         use protocol::{
-            Many, catalog::*, edits::*, fixity::*, fsck::*, processes::Announce, to_coordinator::*, to_node::*,
+            Many, catalog::*, edits::*, fixity::*, fsck::*, processes::Announce, repair_turns::*, to_coordinator::*, to_node::*,
             to_survivor::*,
         };
         $apply! {
             node: Put, Fetch, FetchAhead, DegradedRead, Recheck, Withdraw, Handoff, FetchForDecode, Many<InventoryQuery>, Many<Symbols>, Scrub, Check, Audit, IsGarbage, GetRevocations,
                 StoreMark, GetMarks, Probe, HasJoined, GetFitness, ListLost, TakeInventory, ListHeld, ListEdits, Identify, SumRoots, DropStrays, NoteRootsChecked, Mend, DescribeHeld, AddUp, Decode, DecodeChecksums, Deliver;
-            coordinator: Join, Heartbeat, GetRoster, Describe, GetNewStripes, Watch, Renew, Certify, Lookup,
+            coordinator: Join, Heartbeat, GetRoster, TakeRepairTurn, EndRepairTurn, Describe, GetNewStripes, Watch, Renew, Certify, Lookup,
                 GetCertificate, Attest, CheckMarks, FindEdit, GetUnsaved, CopyEdits, GetStatus, PlanEpoch, PreviewEpoch, Advance, GetLive, Announce;
             coordinator: Idempotent<Retire>, Idempotent<Maintain>, Idempotent<ChangeSetting>, Idempotent<GrantToken>,
                 Idempotent<RevokeToken>, OnBehalf<Advance>, OnBehalf<Idempotent<Retire>>;

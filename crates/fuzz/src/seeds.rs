@@ -231,6 +231,8 @@ fn to_coordinator(cluster: ClusterId) -> Vec<Vec<u8>> {
         ),
         spell(b'c', heartbeat),
         spell(b'c', GetRoster(VOLUME)),
+        spell(b'c', protocol::repair_turns::TakeRepairTurn { node: NodeId(0) }),
+        spell(b'c', protocol::repair_turns::EndRepairTurn { node: NodeId(0) }),
         spell(b'c', Watch { known: commit_number, at_once: true }),
         spell(b'c', renew()),
         spell(b'c', certify()),

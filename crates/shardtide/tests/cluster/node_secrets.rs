@@ -18,6 +18,7 @@ use protocol::{
     edits::CopyEdits,
     fixity::SyncScrubs,
     fleet::Profile,
+    repair_turns::{EndRepairTurn, TakeRepairTurn},
     report::NodeState,
     to_coordinator::{Describe, GetNewStripes, GetRoster, Heartbeat, Join},
     to_node::*,
@@ -135,6 +136,8 @@ fn a_nodes_files_open_only_a_nodes_calls_and_a_retired_ones_only_its_farewell() 
         GetNewStripes::KIND,
         SyncScrubs::KIND,
         CopyEdits::KIND,
+        TakeRepairTurn::KIND,
+        EndRepairTurn::KIND,
     ]);
     assert_eq!(open_kinds(&runtime, &working, &cluster.coordinator()), &farewell | &healing);
     assert_eq!(open_kinds(&runtime, &retired, &cluster.coordinator()), farewell);
