@@ -6,7 +6,7 @@
 //! | [`world`] | machines, the network, the clock and entropy |
 //! | [`cluster`], [`server`], [`database`] | the processes that run on those |
 //! | [`scenario`], [`cases`] | what a seed draws |
-//! | [`workload`], [`operator`], [`maintenance`], [`faults`] | what is done to the cluster |
+//! | [`workload`], [`operator`], [`maintenance`], [`faults`], [`flood`] | what is done to the cluster |
 //! | [`monitor`], [`truth`], [`ending`] | what is seen of it, and the checks that only a simulator can make |
 //! | [`storm`] | one change, with what its repair costs |
 //! | [`rot`] | many changes, with rot that nobody reads |
@@ -18,6 +18,7 @@ mod cluster;
 mod database;
 mod ending;
 mod faults;
+mod flood;
 mod maintenance;
 mod monitor;
 mod operator;

@@ -14,6 +14,7 @@ use crate::{
     cluster::{Cluster, eventually},
     ending,
     faults::Faults,
+    flood,
     monitor::Monitor,
     operator::Operator,
     report::Failure,
@@ -44,6 +45,7 @@ pub async fn run(scenario: Scenario) -> Option<Failure> {
         () = changes => {}
         () = workload.run() => {}
         () = faults.deal() => {}
+        () = flood::deal_bursts(&cluster), if cluster.scenario.faults.floods => {}
     }
     faults.stop().await;
     ending::check(&cluster, &operator, workload.finish().await).await;

@@ -81,6 +81,8 @@ pub struct FaultMix {
     pub wipes_after_recovery: bool,
     /// Whether an operator has each node that rots checked by an `fsck`.
     pub fscks_rot: bool,
+    /// Whether gateways get bursts of uploads whose editors hang up.
+    pub floods: bool,
 }
 
 const KINDS: [Kind; 21] = {
@@ -206,6 +208,7 @@ impl Scenario {
                 restoring: Restoring::DRAWN,
                 wipes_after_recovery: false,
                 fscks_rot: false,
+                floods: random_bool(0.25),
             },
         }
     }

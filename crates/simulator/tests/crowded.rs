@@ -1,25 +1,32 @@
 //! Nodes on a saturated machine. The scenarios are in `src/storm/crowded.rs`.
 
-mod known_bugs {
-    use std::process::Command;
+use std::process::Command;
 
+/// Every seed that was tried shows each bug, and the first that does ends the test.
+fn simulate(args: &[&str]) {
+    for seed in ["1", "2", "3"] {
+        let mut simulator = Command::new(env!("CARGO_BIN_EXE_simulator"));
+        let output = simulator.args([seed, "--crowd"]).args(args).output().unwrap();
+        let printed = String::from_utf8_lossy(&output.stdout);
+        let failure = printed.lines().find(|it| it.contains("FAILED"));
+        assert!(output.status.success(), "{failure:?}");
+    }
+}
+
+#[test]
+fn missed_writes_on_a_crowded_machine_get_no_node_called_dead() {
+    simulate(&["missed-writes", "--red-stuff"]);
+}
+
+#[test]
+fn a_flood_costs_little_throughput_no_read_and_nothing_afterwards() {
+    simulate(&["flood"]);
+}
+
+mod known_bugs {
     use testkit::known_bug::expect_failure;
 
-    /// Every seed that was tried shows each bug, and the first that does ends the test.
-    fn simulate(args: &[&str]) {
-        for seed in ["1", "2", "3"] {
-            let mut simulator = Command::new(env!("CARGO_BIN_EXE_simulator"));
-            let output = simulator.args([seed, "--crowd"]).args(args).output().unwrap();
-            let printed = String::from_utf8_lossy(&output.stdout);
-            let failure = printed.lines().find(|it| it.contains("FAILED"));
-            assert!(output.status.success(), "{failure:?}");
-        }
-    }
-
-    #[test]
-    fn missed_writes_on_a_crowded_machine_get_no_node_called_dead() {
-        expect_failure("C6", "counted as failed", || simulate(&["missed-writes", "--red-stuff"]));
-    }
+    use super::simulate;
 
     #[test]
     fn successors_on_a_crowded_machine_are_ready_within_the_bound() {

@@ -1,15 +1,20 @@
-//! Nodes that share a saturated machine, where every packet waits its turn. These show bugs that are
-//! still open.
+//! Nodes that share a saturated machine, where every packet waits its turn. Some of these show bugs
+//! that are still open.
 
 use std::rc::Rc;
 
 use clap::ValueEnum;
-use protocol::{Scheme, fleet::Fleet, report::NodeState, to_coordinator::Retire};
+use protocol::{
+    Scheme,
+    fleet::Fleet,
+    report::{NodeState, NodeStatus},
+    to_coordinator::Retire,
+};
 use testkit::fault::Role;
 use tokio::time::sleep;
 
 use super::{Counters, Shape, Storm, advance_once, await_status, judge};
-use crate::{cluster::Cluster, report::Failure, server::Server, world::seconds};
+use crate::{cluster::Cluster, flood::Editors, report::Failure, server::Server, world::seconds};
 
 const NODES: usize = 50;
 
@@ -18,8 +23,12 @@ const PACKETS_A_SECOND: f64 = 30.0;
 
 #[derive(Clone, Copy, ValueEnum)]
 pub enum Crowd {
-    /// C6: the whole fleet shares a machine, and each node lacks one stripe
+    /// The whole fleet shares a machine, and each node lacks one stripe
     MissedWrites,
+    /// The whole fleet shares a machine, and is offered five times the uploads that it can save
+    Flood,
+    /// The same during a change whose leavers crash
+    FloodInAChange,
     /// C5: the successors share a machine, and their leavers crash
     Rebuilders,
     /// change-5b: a few nodes share a machine, and rebuild one's slivers of many small blobs
@@ -33,12 +42,16 @@ impl Crowd {
         let (nodes, shards, blobs, rate) = match self {
             Crowd::SmallBlobs => (11, 100, 400, 50 << 20),
             Crowd::SmallNodes => (100, 100, 1, 1 << 20),
+            Crowd::Flood | Crowd::FloodInAChange => (20, 20, 10, 1 << 20),
             _ => (NODES, NODES, 10, 1 << 20),
         };
         let blob_bytes = if let Crowd::SmallNodes = self { 1_000_000 } else { 10_000 };
         let shape = Shape { nodes, shards, blobs, blob_bytes, ..Storm::AtOnce.shape() };
         let mut scenario = shape.scenario(scheme);
         scenario.settings.repair_rate = Some(rate);
+        if let Crowd::Flood | Crowd::FloodInAChange = self {
+            scenario.gateways = 2;
+        }
         let cluster = Cluster::start(scenario);
         let stripes = shape.fill(&cluster).await;
         let (nodes, f) = (cluster.all(Role::Node), cluster.scenario.code.tolerance());
@@ -55,9 +68,15 @@ impl Crowd {
                         }
                     }
                 }
-                let failed = most_failed(&cluster, 20.0).await;
-                judge(&[("healthy nodes that counted as failed", failed, 0.0)])
+                let failed = most_failed(&cluster, 60.0).await;
+                let lacks = |node: &&Rc<Server>| Counters::of(&[Rc::clone(node)]).rebuilt == 0.0;
+                judge(&[
+                    ("healthy nodes that counted as failed", failed, 0.0),
+                    ("nodes that have not healed", nodes.iter().filter(lacks).count() as f64, 0.0),
+                ])
             }
+            Crowd::Flood => flood(&cluster, &[]).await,
+            Crowd::FloodInAChange => flood(&cluster, &nodes[..f]).await,
             Crowd::Rebuilders => rebuilders(&cluster, &nodes[..f]).await,
             Crowd::SmallBlobs => small_blobs(&cluster, &nodes).await,
             Crowd::SmallNodes => small_nodes(&cluster, &nodes[..f]).await,
@@ -89,6 +108,43 @@ async fn replace(cluster: &Rc<Cluster>, leavers: &[Rc<Server>]) -> Vec<Rc<Server
     let retire = Retire { names: leavers.iter().map(|it| it.name().into()).collect(), undo: false };
     cluster.ask(async |client| client.command(retire).await).await.expect("all is well");
     newcomers
+}
+
+/// The `leavers`, if there are any, crash in a change that begins in the middle of the flood.
+async fn flood(cluster: &Rc<Cluster>, leavers: &[Rc<Server>]) -> Option<Failure> {
+    if !leavers.is_empty() {
+        replace(cluster, leavers).await;
+    }
+    let names = cluster.all(Role::Node).iter().map(|it| it.name().to_owned()).collect();
+    cluster.world.network.share_machine(names, seconds(0.001));
+    let editors = Editors::new(cluster);
+    let capacity = editors.capacity(20.0).await;
+    let change = async {
+        sleep(seconds(10.0)).await;
+        if leavers.is_empty() {
+            return 0.0;
+        }
+        advance_once(cluster, &mut None).await;
+        leavers.iter().for_each(|leaver| leaver.stop());
+        let status = await_status(cluster, |it| it.changes.len() > 1).await;
+        sleep(seconds(status.changes[1].bound_seconds)).await;
+        let status = await_status(cluster, |_| true).await;
+        let is_late = |it: &&NodeStatus| it.unready_slices > 0 && it.state != NodeState::Dead;
+        (status.nodes.iter().filter(is_late).count() + usize::from(status.changing)) as f64
+    };
+    let (saved, failed, late) =
+        tokio::join!(editors.offer(5.0 * capacity, 60.0), most_failed(cluster, 60.0), change);
+    editors.offer(capacity / 5.0, 10.0).await;
+    let refused = editors.failed_uploads.get();
+    editors.offer(capacity / 5.0, 20.0).await;
+    println!("{capacity:.1} uploads a second, and {saved:.1} in the flood");
+    judge(&[
+        ("part of the capacity that the flood cost", 1.0 - saved / capacity, 0.2),
+        ("reads that failed", editors.failed_reads.get() as f64, 0.0),
+        ("uploads that failed afterwards", (editors.failed_uploads.get() - refused) as f64, 0.0),
+        ("healthy nodes that counted as failed", failed - leavers.len() as f64, 0.0),
+        ("holders that were not ready at the bound", late, 0.0),
+    ])
 }
 
 async fn small_nodes(cluster: &Rc<Cluster>, leavers: &[Rc<Server>]) -> Option<Failure> {
