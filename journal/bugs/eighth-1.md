@@ -16,3 +16,7 @@ so `none` ends it at any stage, and what stands is named.
 Also `the_operators_word_outlasts_a_second_kill`, and `scripts/repros eighth-1 sixth-4 seventh-1`.
 
 **Cost.** One more field in a rebuild's progress. A resumed run with a shorter list may ask who had retired, if the guess has become most of the nodes.
+
+**A relative, found by the simulator** (seed 7, at the time). A node had retired, that was undone, a switch gave it slices, and the ledger went back before the memos were written anew.
+They still had its secret as ended, so the rebuild retired it against its own backup, and `status` offered it with the only copy of a shard. Now a backup of a later epoch overrules such memos
+(`a_backup_of_a_later_epoch_overrules_a_memo_that_has_missed_an_undoing` covers the node's own). With no backup, or one from before that switch, the memos still win: that is [seed 14000804](../simulation.md).

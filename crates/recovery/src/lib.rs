@@ -191,6 +191,9 @@ impl Rebuild {
                         can no longer use it";
             (config.consent.tell)(what.into());
         }
+        if let Some(backup) = fleet::backup(&nodes, &remains)? {
+            nodes.note_undone_retirements(backup);
+        }
         let earlier = remains.progress::<Progress>()?.map(Progress::noting_guesses_in_ledger);
         let resumed = earlier.as_ref().is_some_and(|it| it.has_included(&nodes));
         let mut progress = match earlier {

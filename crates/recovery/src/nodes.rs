@@ -11,7 +11,7 @@ use futures::future::join_all;
 use protocol::{
     Call, DiskId, Epoch, HighWaterMark, Memo, NodeId, Serial, Shard, Slice, Successors, Volume,
     edits::RowId,
-    fleet::Profile,
+    fleet::{Fleet, Profile},
     to_node::{Inventory, TakeInventory},
 };
 use tokio::time::timeout;
@@ -51,6 +51,8 @@ pub struct Node {
     pub last_edit: RowId,
     /// By its own memo, by those of the others that have its secret as ended, or by the operator's word.
     pub has_retired: bool,
+    /// By the operator.
+    is_named_as_retired: bool,
     /// It has retired, and another data directory has its name. So it is no member of the new fleet.
     pub is_extra: bool,
     peer: Peer,
@@ -131,6 +133,7 @@ struct Answer<'a> {
     serial: Option<Serial>,
     peer: Peer,
     has_retired: bool,
+    is_named_as_retired: bool,
 }
 
 fn note_retired(answers: &mut [Answer], named: &[String]) -> Result<()> {
@@ -143,7 +146,7 @@ fn note_retired(answers: &mut [Answer], named: &[String]) -> Result<()> {
     for word in named {
         let is_meant = |it: &&mut Answer| [it.address, &it.inventory.profile.name].contains(&word);
         match &mut Vec::from_iter(answers.iter_mut().filter(is_meant))[..] {
-            [one] => one.has_retired = true,
+            [one] => (one.has_retired, one.is_named_as_retired) = (true, true),
             [] => bail!("nothing was changed: --retired has {word}, which is no listed node"),
             _ => bail!(
                 "nothing was changed: several nodes are called {word}; give --retired an address"
@@ -199,7 +202,14 @@ impl Nodes {
             let peer = network.peer(address);
             let (inventory, serial) =
                 take_inventory(&peer).await.map_err(|why| format!("{address}: {why}"))?;
-            Ok::<_, String>(Answer { address, inventory, serial, peer, has_retired: false })
+            Ok::<_, String>(Answer {
+                address,
+                inventory,
+                serial,
+                peer,
+                has_retired: false,
+                is_named_as_retired: false,
+            })
         });
         let (mut answers, mut silent) = (Vec::<Answer>::new(), vec![]);
         for answer in join_all(asked).await {
@@ -241,7 +251,27 @@ impl Nodes {
         Ok(nodes)
     }
 
-    fn add(&mut self, Answer { inventory, serial, peer, has_retired, .. }: Answer) -> Result<()> {
+    /// Memos may be older than a `retire --undo`. A backup of a later epoch knows better, and the node
+    /// may have taken slivers since.
+    pub fn note_undone_retirements(&mut self, backup: &Fleet) {
+        let staying = || backup.members.iter().filter(|it| !it.leaving);
+        let serials = BTreeSet::from_iter(staying().filter_map(|it| it.serial));
+        let disks = BTreeSet::from_iter(staying().filter_map(|it| it.disk));
+        for node in self.all.iter_mut().filter(|it| it.memo.epoch < backup.epoch) {
+            node.memo.ended.serials.retain(|it| !serials.contains(it));
+            node.memo.has_retired &= node.disk.is_none_or(|it| !disks.contains(&it));
+        }
+        let ended = BTreeSet::from_iter(self.remembered(|memo| memo.ended.serials.clone()));
+        for node in self.all.iter_mut().filter(|it| !it.is_extra && !it.is_named_as_retired) {
+            node.has_retired &=
+                node.memo.has_retired || node.serial.is_some_and(|it| ended.contains(&it));
+        }
+    }
+
+    fn add(
+        &mut self,
+        Answer { inventory, serial, peer, has_retired, is_named_as_retired, .. }: Answer,
+    ) -> Result<()> {
         let Inventory { profile, high_water_mark, slices, memo, successors, .. } = inventory;
         let Inventory { is_salvaging, disk, disk_rate, last_edit, .. } = inventory;
         let Some(high_water_mark @ HighWaterMark { cluster, epoch, .. }) = high_water_mark else {
@@ -272,6 +302,7 @@ impl Nodes {
             disk_rate,
             last_edit,
             has_retired,
+            is_named_as_retired,
             is_extra,
             peer: peer.expecting(serial),
         });

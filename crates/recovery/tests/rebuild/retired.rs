@@ -407,3 +407,18 @@ async fn the_operators_word_outlasts_a_second_kill() {
     rebuild(&db, &nodes, usize::MAX).await.unwrap();
     assert!(open(&db).await.cache().view().fleet.members.iter().all(|it| !it.leaving));
 }
+
+/// It was given slices again, and the ledger went back before its memo was written anew.
+#[tokio::test(flavor = "multi_thread")]
+async fn a_backup_of_a_later_epoch_overrules_a_memo_that_has_missed_an_undoing() {
+    let (archive, db) = (Archive::start().await, Scratch::sqlite());
+    archive.put(encoded(&sealed(), stripe_id(0, 0))).await;
+    go_on(&archive.stores, 2);
+    secrets::rebuilt(&db, &archive).await;
+    let memo = Memo { has_retired: true, ..archive.stores[0].memo() };
+    archive.stores[0].record_memo(memo).unwrap();
+    assert!(!secrets::rebuilt(&db, &archive).await.members[0].leaving);
+    // But not the operator.
+    rebuild_with(&db, &archive.addresses, having_retired(&["node-0".into()])).await.unwrap();
+    assert!(open(&db).await.cache().view().fleet.members[0].leaving);
+}
