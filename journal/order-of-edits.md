@@ -57,5 +57,7 @@ Only an edit within the longest leeway of such a time needs the note, so a ledge
 A gateway whose clocks stood still knew its pause by a leap of the ledger's time. A stamp now says when its coordinator last saw a stall. If that is since the gateway's last stamp, or the stall still lasts, a leap of the coordinator's date counts too, in either direction.
 At other times it doesn't, or coordinators whose dates differ would keep a gateway paused.
 
-**What is left.** If one machine has the gateway and its coordinator, is paused with all its clocks, and the ledger makes no transaction meanwhile, nothing that the gateway asks knows of the pause. A request that lay in its socket is then like one that was held up before it reached the machine.
-The nodes know, but an edit would have to wait for their dates before it begins.
+That was not enough: a coordinator on the gateway's machine stands still with it ([stall-2](bugs/stall-2.md)). So such a stamp also waits for the [dates of three nodes](../crates/client/src/node_clock.rs), and a leap of those, or 2 s with no answer, is a pause.
+
+**What is left.** If the paused machine also has the ledger's database, all clocks that the ledger goes by stand still, and no stamp shows a stall. A request that lay in that gateway's socket is then like one that was held up before it reached the machine.
+The nodes know, but every edit would have to wait for their dates before it begins.

@@ -71,6 +71,16 @@ impl Default for LedgerClock {
 }
 
 impl LedgerClock {
+    /// Whether the ledger's clock may have lost time since the last stamp, and so hide a pause.
+    pub fn has_stalled(&self, stamp: &Stamp) -> bool {
+        self.last.is_some_and(|last| stamp.age > Stamp::STALL || stamp.resumed >= last.issued)
+    }
+
+    /// After a pause that something else has shown.
+    pub fn forget(&mut self) {
+        self.last = None;
+    }
+
     /// Takes in a stamp that was asked for and answered at these times.
     pub fn compare(&mut self, stamp: &Stamp, call: Range<Instant>) -> Comparison {
         let (asked, answered) = (ms(call.start - self.started), ms(call.end - self.started));
@@ -81,9 +91,9 @@ impl LedgerClock {
         let mut next = Reading { issued, ledger, date, steady_since: latest, peak: ledger.most };
 
         let was_paused = self.last.is_some_and(|last| {
-            // A stall hides a pause from the ledger's clock. Only then does the date count, since
-            // coordinators may disagree about it. One that is behind may hide a pause too.
-            let has_stalled = stamp.age > Stamp::STALL || stamp.resumed >= last.issued;
+            // Only after a stall does the date count, since coordinators may disagree about it. One
+            // that is behind may hide a pause too.
+            let has_stalled = self.has_stalled(stamp);
             ledger.is_beyond(last.ledger)
                 || has_stalled && (date.is_beyond(last.date) || last.date.is_beyond(date))
         });

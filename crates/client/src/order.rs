@@ -24,6 +24,7 @@ use crate::{
     Client, Error, PAUSE, Result,
     lanes::Lane,
     ledger_clock::{LedgerClock, STOOD_STILL_AFTER},
+    node_clock::{NodeClock, Reading},
     with_retries,
 };
 
@@ -64,6 +65,7 @@ struct State {
     /// With when that was the ledger's time.
     heard: Option<(IdempotencyKey, Instant)>,
     ledger: LedgerClock,
+    nodes: NodeClock,
     /// When the process last ran, if anything keeps watch.
     ran: Option<Instant>,
     /// The end of its last pause, and what it had heard before that.
@@ -117,9 +119,25 @@ impl Clock {
         state
     }
 
-    fn take_in(&self, stamp: Stamp, asked: Instant) -> Heard {
-        let (mut state, now) = (self.now(), Instant::now());
-        let comparison = state.ledger.compare(&stamp, asked..now);
+    /// For a stamp that may hide a pause: looks for that by the nodes' date.
+    async fn check_by_nodes(&self, stamp: &Stamp, ask: impl Future<Output = Option<Reading>>) {
+        if !Some(self.now()).is_some_and(|it| it.ledger.has_stalled(stamp) && it.nodes.is_known()) {
+            return;
+        }
+        let fresh = ask.await;
+        let mut state = self.now();
+        if let Some((_, at)) = state.heard
+            && state.nodes.has_leapt(fresh)
+        {
+            state.wake(at, Instant::now());
+            // It may have missed a stall too.
+            state.ledger.forget();
+        }
+    }
+
+    fn take_in(&self, stamp: Stamp, call: Range<Instant>) -> Heard {
+        let (mut state, now, asked) = (self.now(), Instant::now(), call.start);
+        let comparison = state.ledger.compare(&stamp, call);
         if let Some((_, at)) = state.heard.filter(|_| comparison.was_paused) {
             state.wake(at, now);
         }
@@ -208,6 +226,7 @@ impl Client {
         let watch = async {
             loop {
                 self.clock.now().ran = Some(Instant::now());
+                self.clock.now().nodes.note(self.skew.nodes_date());
                 sleep(TICK).await;
             }
         };
@@ -297,7 +316,9 @@ impl Client {
             Err(error) => Err(error),
             Ok(stamp) => {
                 self.skew.note_coordinator(stamp.date);
-                Ok(Some(self.clock.take_in(stamp, asked)))
+                let call = asked..Instant::now();
+                self.clock.check_by_nodes(&stamp, Box::pin(self.ask_nodes_for_date())).await;
+                Ok(Some(self.clock.take_in(stamp, call)))
             }
         }
     }
@@ -359,7 +380,7 @@ mod tests {
 
     impl Clock {
         fn hear(&self, Heard { stamp, .. }: Heard, age: Duration) {
-            self.take_in(Stamp { age, ..stamp }, Instant::now());
+            self.take_in(Stamp { age, ..stamp }, Instant::now()..Instant::now());
         }
     }
 

@@ -172,6 +172,7 @@ async fn the_clock_stands_still_while_the_ledger_is_down(db: &Scratch) {
     tokio::time::sleep(Duration::from_millis(1200)).await;
     let after = ledger.decide(|txn| Ok(txn.now())).await.unwrap();
     assert_eq!(after - before, Duration::from_secs(1));
+    assert!(after - before >= protocol::catalog::Stamp::STALL, "a paused coordinator must see it");
 }
 
 #[tokio::test]
