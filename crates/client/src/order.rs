@@ -416,6 +416,20 @@ mod tests {
     }
 
     #[tokio::test(start_paused = true)]
+    async fn the_nodes_show_a_pause_that_a_stall_hides_and_a_coordinator_has_shared() {
+        let date = |seconds| SystemTime::UNIX_EPOCH + Duration::from_secs(seconds);
+        for (nodes, order) in [(500, (101, true)), (510, (100, false))] {
+            let clock = Clock::default();
+            clock.hear(at(100), Duration::ZERO);
+            clock.now().nodes.note(Some(date(500)));
+            let arrival = clock.now().arrival();
+            let stamp = Stamp { resumed: Duration::from_secs(101), ..at(101).stamp };
+            clock.check_by_nodes(&stamp, async { Some((date(nodes), Instant::now())) }).await;
+            assert_eq!(order_of(&clock, arrival, 101), order);
+        }
+    }
+
+    #[tokio::test(start_paused = true)]
     async fn no_leeway_outlasts_the_clients_wait() {
         let clock = Clock::default();
         let mut beginnings = Beginnings { arrival: clock.now().arrival(), nth: 7, is_last: false };
