@@ -99,6 +99,7 @@ impl Node {
             stats.read_bytes(p)
         });
         sink.by_purpose("sliver_written_bytes", "Slivers newly stored", |p| stats.written_bytes(p));
+        sink.counter("disk_syncs", "Of files and of the data directory", self.store.syncs());
         sink.gauge("stored_bytes", "Slivers on this node", stats.stored_bytes as f64);
         sink.gauge("capacity_bytes", "What this node may store", self.profile.capacity as f64);
         if let Some(space) = self.gc.space() {

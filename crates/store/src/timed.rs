@@ -17,6 +17,7 @@ struct Times {
     /// When each call that is under way began.
     began: Vec<Instant>,
     last_ended: Option<Instant>,
+    syncs: u64,
 }
 
 /// A call is under way until this is dropped.
@@ -32,6 +33,15 @@ impl Calls {
     pub fn time<T>(&self, call: impl FnOnce() -> T) -> T {
         let _under_way = self.begin();
         call()
+    }
+
+    fn time_sync<T>(&self, sync: impl FnOnce() -> T) -> T {
+        self.0.lock().syncs += 1;
+        self.time(sync)
+    }
+
+    pub fn syncs(&self) -> u64 {
+        self.0.lock().syncs
     }
 
     pub fn longest(&self) -> Duration {
@@ -81,7 +91,7 @@ impl<D: Disk> Disk for Timed<D> {
     }
 
     fn sync_names(&self) -> io::Result<()> {
-        self.writes.time(|| self.inner.sync_names())
+        self.writes.time_sync(|| self.inner.sync_names())
     }
 
     fn is_in_place(&self) -> io::Result<bool> {
@@ -136,7 +146,7 @@ impl File for Timed<Arc<dyn File>> {
     }
 
     fn sync(&self) -> io::Result<()> {
-        self.writes.time(|| self.inner.sync())
+        self.writes.time_sync(|| self.inner.sync())
     }
 
     fn truncate(&self, size: u64) -> io::Result<()> {
@@ -161,5 +171,22 @@ impl File for Timed<Arc<dyn File>> {
 
     fn advise(&self, range: Range<u64>, advice: Advice) {
         self.writes.time(|| self.inner.advise(range, advice));
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+    use crate::memory::MemoryDisk;
+
+    #[test]
+    fn syncs_of_files_and_of_names_are_counted_and_nothing_else() {
+        let disk = Timed { inner: MemoryDisk::new(0), writes: Calls::default() };
+        let file = disk.open("file", true).unwrap();
+        file.write(0, &[b"bytes"]).unwrap();
+        assert_eq!(disk.writes.syncs(), 0);
+        file.sync().unwrap();
+        disk.sync_names().unwrap();
+        assert_eq!(disk.writes.syncs(), 2);
     }
 }

@@ -57,12 +57,22 @@ impl Sink<'_> {
 
     /// A counter for each purpose.
     pub fn by_purpose(&mut self, name: &str, help: &str, value: impl Fn(Purpose) -> u64) {
+        self.counters(name, help, "purpose", Purpose::ALL.map(|it| (it.label(), value(it))));
+    }
+
+    /// A counter for each value of a label.
+    fn counters<'l>(
+        &mut self,
+        name: &str,
+        help: &str,
+        label: &str,
+        series: impl IntoIterator<Item = (&'l str, u64)>,
+    ) {
         self.outcome = self.outcome.and_then(|()| {
             let mut family =
                 self.encoder.encode_descriptor(name, help, None, MetricType::Counter)?;
-            Purpose::ALL.into_iter().try_for_each(|purpose| {
-                let labels = [("purpose", purpose.label())];
-                ConstCounter::new(value(purpose)).encode(family.encode_family(&labels)?)
+            series.into_iter().try_for_each(|(value, count)| {
+                ConstCounter::new(count).encode(family.encode_family(&[(label, value)])?)
             })
         });
     }
@@ -91,6 +101,9 @@ impl<F: Fn(&mut Sink) + Send + Sync + 'static> Collector for Role<F> {
         sink.by_purpose("network_received_bytes", "From other processes", |p| network.received(p));
         sink.by_purpose("network_sent_bytes", "To other processes", |p| network.sent(p));
         sink.gauge("connections", "Links to other processes", network.connections() as f64);
+        let served = network.calls_served();
+        let served = served.iter().map(|(kind, count)| (kind.as_str(), *count));
+        sink.counters("calls_served", "RPCs from other processes", "kind", served);
         (self.measure)(&mut sink);
         sink.outcome
     }

@@ -1,13 +1,22 @@
 //! The counters of a process's traffic.
 
-use std::sync::atomic::{AtomicU64, AtomicUsize, Ordering::Relaxed};
+use std::{
+    collections::BTreeMap,
+    sync::{
+        Arc,
+        atomic::{AtomicU64, AtomicUsize, Ordering::Relaxed},
+    },
+};
 
+use parking_lot::Mutex;
 use protocol::Purpose;
 
 #[derive(Default)]
 pub struct Meter {
     pub received: ByPurpose,
     pub sent: ByPurpose,
+    /// By the name of their kind.
+    pub calls_served: Mutex<BTreeMap<String, Arc<AtomicU64>>>,
     connections: AtomicUsize,
 }
 

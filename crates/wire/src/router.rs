@@ -1,6 +1,14 @@
 //! Which handler answers which call.
 
-use std::{any::type_name, collections::HashMap, panic::AssertUnwindSafe, sync::Arc};
+use std::{
+    any::type_name,
+    collections::HashMap,
+    panic::AssertUnwindSafe,
+    sync::{
+        Arc,
+        atomic::{AtomicU64, Ordering::Relaxed},
+    },
+};
 
 use bytes::Bytes;
 use futures::{FutureExt, TryFutureExt, future::BoxFuture};
@@ -14,12 +22,18 @@ use crate::{
 type Handler =
     Box<dyn Fn(Incoming, &Party) -> BoxFuture<'static, Result<Outgoing, RpcError>> + Send + Sync>;
 
+struct Route {
+    name: String,
+    served: Arc<AtomicU64>,
+    handler: Handler,
+}
+
 type Guard = Arc<dyn Fn(&[u8], &Party) -> Result<(), RpcError> + Send + Sync>;
 
 /// The calls that a process answers.
 #[derive(Clone)]
 pub struct Router {
-    handlers: Arc<HashMap<u8, Handler>>,
+    handlers: Arc<HashMap<u8, Route>>,
     guard: Option<Guard>,
     pub(crate) cluster: Option<Arc<dyn Fn() -> Option<ClusterId> + Send + Sync>>,
     pub(crate) background: Option<host::Runtime>,
@@ -30,7 +44,7 @@ pub struct Router {
 /// A [`Router`] in the making, whose handlers share a state.
 pub struct Routes<S> {
     state: Arc<S>,
-    handlers: HashMap<u8, Handler>,
+    handlers: HashMap<u8, Route>,
 }
 
 impl Router {
@@ -74,6 +88,10 @@ impl Router {
         Router { guard: Some(Arc::new(guard)), ..self }
     }
 
+    pub(crate) fn counters(&self) -> impl Iterator<Item = (String, Arc<AtomicU64>)> {
+        self.handlers.values().map(|route| (route.name.clone(), route.served.clone()))
+    }
+
     /// Every call gets an answer, or its caller would wait for ever on a living server.
     pub(crate) async fn answer(
         &self,
@@ -86,7 +104,9 @@ impl Router {
             self.guard.iter().try_for_each(|guard| guard(&call.body, caller))?;
             let unknown =
                 || RpcError::Invalid(format!("this process serves no call of kind {kind}"));
-            self.handlers.get(&kind).ok_or_else(unknown)?(call, caller).await
+            let route = self.handlers.get(&kind).ok_or_else(unknown)?;
+            route.served.fetch_add(1, Relaxed);
+            (route.handler)(call, caller).await
         };
         let panicked = |_| Err(RpcError::Unavailable("the call's handler panicked".into()));
         let outcome = AssertUnwindSafe(handle).catch_unwind().await.unwrap_or_else(panicked);
@@ -95,6 +115,11 @@ impl Router {
         let refuse = |rpc_error| Outgoing::new(&Err::<(), RpcError>(rpc_error), Vec::new());
         outcome.or_else(refuse).or_else(refuse).expect("a short RPC error fits in a frame")
     }
+}
+
+/// Without its paths, as in `Many<Symbols>`.
+fn short_name<C>() -> String {
+    type_name::<C>().split_inclusive('<').filter_map(|path| path.rsplit("::").next()).collect()
 }
 
 impl<S: Send + Sync + 'static> Routes<S> {
@@ -164,7 +189,8 @@ impl<S: Send + Sync + 'static> Routes<S> {
                 Outgoing::new(&Ok::<_, RpcError>(reply), body)
             })
         });
-        let taken = self.handlers.insert(C::KIND, erased).is_some();
+        let route = Route { name: short_name::<C>(), served: Arc::default(), handler: erased };
+        let taken = self.handlers.insert(C::KIND, route).is_some();
         assert!(!taken, "{} has kind {}, as another call does", type_name::<C>(), C::KIND);
         self
     }

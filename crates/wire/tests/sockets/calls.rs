@@ -25,6 +25,7 @@ async fn many_calls_share_one_connection_and_get_their_own_replies() {
     });
     soon(join_all(calls)).await;
     assert_eq!(server.network.connections(), 1);
+    assert_eq!(server.network.calls_served(), [("Echo".into(), 3000)]);
 
     network.separate().peer(&server.address).warm();
     until(|| network.connections() == 2).await;
