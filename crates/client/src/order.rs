@@ -13,8 +13,7 @@ use parking_lot::Mutex;
 use protocol::{
     Cause, CommitNumber, IdempotencyKey,
     catalog::{
-        CatalogError, Edit, EditClass, GetStamp, Idempotent, NewKey, Order, Requester, Signed,
-        Stamp,
+        CatalogError, Edit, EditClass, GetStamp, Idempotent, Order, Requester, Signed, Stamp,
     },
 };
 use telemetry::{Arrival, Origin, RequestContext};
@@ -262,12 +261,9 @@ impl Client {
 
     /// For a command that is no edit, and so is not kept in order. Fails if it may have been held up.
     pub async fn check_not_held_up(&self) -> Result<()> {
-        let now = self.stamp(Lane::Keys, false).await?;
+        let Heard { stamp, steady_since } = self.stamp(Lane::Keys, false).await?;
         let is_old = |since: IdempotencyKey| {
-            now.is_some_and(|Heard { stamp, steady_since }| {
-                since.issued() < steady_since
-                    || since.issued() + CLIENT_WAITS_FOR < stamp.key.issued()
-            })
+            since.issued() < steady_since || since.issued() + CLIENT_WAITS_FOR < stamp.key.issued()
         };
         let is_held_up = |origin: &Origin| {
             Some(!self.is_recent(*origin.arrival.lock()) || origin.since.is_some_and(is_old))
@@ -290,37 +286,33 @@ impl Client {
     }
 
     /// The ledger's time, which no edit that has been answered is later than.
-    pub async fn exact_stamp(&self, is_for_operator: bool) -> Result<Option<Stamp>> {
+    pub async fn exact_stamp(&self, is_for_operator: bool) -> Result<Stamp> {
         let lane = if is_for_operator { Lane::Revocations } else { Lane::Other };
-        Ok(self.stamp(lane, true).await?.map(|it| it.stamp))
+        Ok(self.stamp(lane, true).await?.stamp)
     }
 
     /// To be asked before the current request's body is read.
     pub async fn start_of_request(&self) -> Result<RequestStart> {
-        let stamp = with_retries(|| self.stamp(Lane::Keys, false)).await?;
-        let now = stamp.map_or_else(host::now, |it| it.stamp.date);
+        let Heard { stamp, .. } = with_retries(|| self.stamp(Lane::Keys, false)).await?;
         let taken = of_origin(|origin| Some(origin.began.elapsed())).unwrap_or_default();
-        let dates = self.skew.opinions(now, host::now());
-        let seen = stamp.filter(|_| !self.may_have_waited());
+        let dates = self.skew.opinions(stamp.date, host::now());
         Ok(RequestStart {
             dates: dates.map(|now| now.checked_sub(taken).unwrap_or(now)),
-            began_in: seen.map_or(CommitNumber(0), |it| it.stamp.commit_number.next()),
+            began_in: if self.may_have_waited() {
+                CommitNumber(0)
+            } else {
+                stamp.commit_number.next()
+            },
         })
     }
 
-    /// A coordinator of an earlier version gives none, and takes no [`Order`].
-    async fn stamp(&self, lane: Lane, is_exact: bool) -> Result<Option<Heard>> {
+    async fn stamp(&self, lane: Lane, is_exact: bool) -> Result<Heard> {
         let asked = Instant::now();
-        match self.coordinators.call(lane, &GetStamp { is_exact }).await {
-            Err(Error::Invalid(_)) => Ok(None),
-            Err(error) => Err(error),
-            Ok(stamp) => {
-                self.skew.note_coordinator(stamp.date);
-                let call = asked..Instant::now();
-                self.clock.check_by_nodes(&stamp, Box::pin(self.ask_nodes_for_date())).await;
-                Ok(Some(self.clock.take_in(stamp, call)))
-            }
-        }
+        let stamp = self.coordinators.call(lane, &GetStamp { is_exact }).await?;
+        self.skew.note_coordinator(stamp.date);
+        let call = asked..Instant::now();
+        self.clock.check_by_nodes(&stamp, Box::pin(self.ask_nodes_for_date())).await;
+        Ok(self.clock.take_in(stamp, call))
     }
 
     /// Begins an edit for the current request, and waits for the ledger if that is away.
@@ -329,12 +321,8 @@ impl Client {
         beginnings: &mut Beginnings,
         edit: E,
     ) -> Result<Idempotent<E>> {
-        let stamp = with_retries(|| self.stamp(Lane::Keys, false)).await?;
-        let key = match stamp {
-            Some(it) => it.stamp.key,
-            None => self.call_with_retries(&NewKey {}).await?,
-        };
-        Ok(requested(key, edit, stamp.map(|it| beginnings.order(&self.clock, it))))
+        let heard = with_retries(|| self.stamp(Lane::Keys, false)).await?;
+        Ok(requested(heard.stamp.key, edit, beginnings.order(&self.clock, heard)))
     }
 
     /// Has `send` carry out an operator's command, who is told at once if the ledger is away. It begins
@@ -349,13 +337,9 @@ impl Client {
         }
         let mut beginnings = Beginnings::new();
         loop {
-            let stamp = self.stamp(Lane::Revocations, true).await?;
-            let key = match stamp {
-                Some(it) => it.stamp.key,
-                None => self.call(&NewKey {}).await?,
-            };
-            let order = stamp.map(|it| beginnings.order(&self.clock, it));
-            let outcome = send(requested(key, command.clone(), order)).await;
+            let heard = self.stamp(Lane::Revocations, true).await?;
+            let order = beginnings.order(&self.clock, heard);
+            let outcome = send(requested(heard.stamp.key, command.clone(), order)).await;
             if !beginnings.go_on(&outcome) {
                 return outcome;
             }
@@ -364,9 +348,9 @@ impl Client {
 }
 
 /// An edit in the name of the current request's token, which the ledger checks as it applies it.
-fn requested<E>(key: IdempotencyKey, edit: E, order: Option<Order>) -> Idempotent<E> {
+fn requested<E>(key: IdempotencyKey, edit: E, order: Order) -> Idempotent<E> {
     let token = RequestContext::current().and_then(|request| request.token());
-    Idempotent(key, edit, Some(Requester { token, order }))
+    Idempotent(key, edit, Some(Requester { token, order: Some(order) }))
 }
 
 #[cfg(test)]

@@ -10,7 +10,7 @@ use std::{
 use axum::{
     body::{Body, Bytes, HttpBody},
     extract::{Request, State},
-    http::{HeaderMap, StatusCode},
+    http::HeaderMap,
 };
 use client::{CLIENT_WAITS_FOR, Client, OLDEST};
 use hyper::body::{Frame, SizeHint};
@@ -21,7 +21,7 @@ use protocol::{
 use telemetry::{Arrival, Origin, RequestContext};
 use tokio::time::Instant;
 
-use crate::{Answer, Via, auth::Reader, json::Json, problem::Problem};
+use crate::{Answer, Via, auth::Reader, json::Json};
 
 /// After a stall or a pause, bytes may come from buffers whose client has long gone. Not for this long.
 const DRAINED_AFTER: Duration = Duration::from_secs(60);
@@ -55,9 +55,7 @@ impl Queued {
 #[utoipa::path(get, path = "/v1/since", responses((status = 200, body = Since)))]
 pub async fn since(State(gateway): Via, reader: Reader) -> Answer<Since> {
     let stamp = gateway.client.exact_stamp(reader.0.role == Role::Admin).await?;
-    let too_old =
-        || Problem::new(StatusCode::NOT_FOUND, "the coordinators are of an earlier version");
-    Ok(Json(Since { since: stamp.ok_or_else(too_old)?.key }))
+    Ok(Json(Since { since: stamp.key }))
 }
 
 /// Gives the request back, with a body that notes its bytes' arrival.

@@ -16,7 +16,9 @@ use futures::{TryFutureExt, future::join_all};
 use protocol::{
     Call, CommitNumber, ContentId, Epoch, Extent, IdempotencyKey, Moment, MultipartId, Purpose,
     RpcError, Stripe, SubtreeHasher,
-    catalog::{CatalogError, GetMultipart, Idempotent, ListBlobs, Multipart, NewKey, Part, Walk},
+    catalog::{
+        CatalogError, GetMultipart, GetStamp, Idempotent, ListBlobs, Multipart, Part, Stamp, Walk,
+    },
     edits::FindEdit,
     fixity::ListFixity,
     to_coordinator::{
@@ -63,7 +65,11 @@ async fn no_backlog_of_calls_swamps_a_coordinator_or_delays_a_revocation() {
         .call(stall::<GetStatus>)
         .call(stall::<ListBlobs>)
         .call(stall::<Lookup>)
-        .call(async |_, _: NewKey| Ok(IdempotencyKey::issue(Duration::ZERO, &Default::default())))
+        .call(async |_, _: GetStamp| {
+            let key = IdempotencyKey::issue(Duration::ZERO, &Default::default());
+            let (date, age, resumed) = (host::now(), Duration::ZERO, Duration::ZERO);
+            Ok(Stamp { key, date, age, resumed, commit_number: CommitNumber(0) })
+        })
         .call(async |_, _: Idempotent<RevokeToken>| Ok(Ok(())))
         .call(async |_, _: FindEdit| {
             Ok(Some(Moment { commit_number: CommitNumber(1), epoch: Epoch(0) }))

@@ -12,7 +12,7 @@ use client::{Client, Error};
 use futures::future::join_all;
 use protocol::{
     Cause, ContentId,
-    catalog::{CatalogError, CommitBlob, GetReferences, Idempotent, NewKey},
+    catalog::{CatalogError, CommitBlob, GetReferences, GetStamp, Idempotent},
     edits::{FindEdit, GetUnsaved},
     to_coordinator::{Attest, Certify, Lookup, Renew, Vouched, Watch},
 };
@@ -42,7 +42,7 @@ async fn a_flood_of_denials_keeps_no_upload_waiting_and_takes_two_decisions_for_
     let proxy = Router::new(Arc::new(network.peer(&direct[0])))
         .call(pass_on::<Watch>)
         .call(pass_on::<Renew>)
-        .call(pass_on::<NewKey>)
+        .call(pass_on::<GetStamp>)
         .call(pass_on::<Certify>)
         .call(pass_on::<Idempotent<CommitBlob>>)
         .call(pass_on::<GetUnsaved>)

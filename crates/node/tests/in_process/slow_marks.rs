@@ -5,7 +5,7 @@ use std::sync::Arc;
 use client::Client;
 use futures::future::join_all;
 use protocol::{
-    catalog::{CommitBlob, Idempotent, NewKey},
+    catalog::{CommitBlob, GetStamp, Idempotent},
     edits::{FindEdit, GetUnsaved},
     to_coordinator::{Attest, Renew, Watch},
 };
@@ -33,7 +33,7 @@ async fn uploads_that_wait_for_the_mark_leave_their_memory_to_others() {
     let proxy = Router::new(Arc::new(network.peer(&direct[0])))
         .call(pass_on::<Watch>)
         .call(pass_on::<Renew>)
-        .call(pass_on::<NewKey>)
+        .call(pass_on::<GetStamp>)
         .call(pass_on::<FindEdit>)
         .call(pass_on::<GetUnsaved>)
         .call(move |coordinator, call: Idempotent<CommitBlob>| {

@@ -10,7 +10,7 @@ use futures::{FutureExt, TryStreamExt, future::join_all};
 use parking_lot::Mutex;
 use protocol::{
     Epoch, MultipartId,
-    catalog::{BeginMultipart, CatalogError, CommitBlob, Idempotent, Multipart, NewKey},
+    catalog::{BeginMultipart, CatalogError, CommitBlob, GetStamp, Idempotent, Multipart},
     edits::{FindEdit, GetUnsaved},
     to_coordinator::{Attest, Renew, RetryReason, Watch},
 };
@@ -123,7 +123,7 @@ async fn pauses_of_an_upload(refusals: usize, why: RetryReason) -> Vec<Duration>
     let proxy = Router::new(Arc::new(network.peer(&direct[0])))
         .call(pass_on::<Watch>)
         .call(pass_on::<Renew>)
-        .call(pass_on::<NewKey>)
+        .call(pass_on::<GetStamp>)
         .call(pass_on::<FindEdit>)
         .call(pass_on::<GetUnsaved>)
         .call(pass_on::<Attest>)
