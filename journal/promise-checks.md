@@ -77,3 +77,12 @@ On PostgreSQL the second look starts L3's 5 s about 0.3 s later. The lock was fr
 
 Two more came later, and each was read by someone who didn't write it. [recovery-6's](patches/recovery-6.patch) excuses fewer names after a rebuild than the original does.
 [change-3's](patches/change-3.patch) gives the repro's clones the join secret, since a node's own no longer serves under another name.
+
+## One library for the scripts
+
+The scripts were in 48 folders, named for the test that had found them, and each had its own copies of the libraries: 31,000 lines. They are now in [tests/regression](../tests/regression), by subject.
+The copies were of eight families, with different methods and different waits. One rig for all would have meant rewriting 277 scripts, and each could then have stopped showing its bug unnoticed.
+So each family became one module, its fullest copy with what the others had added, and what they all shared went to `base` and `faultfs`. A script's imports and a few names were changed by a program.
+
+To check it, 76 scripts ran before and after against d0dc5ecb, where most of their bugs show. 50 showed both times, 18 neither time, and 7 couldn't be set up either time. One broke, since it
+replaces a method of its library. 132 more ran afterwards against b7cba580, and two broke, which replaced `time.gmtime`. All three are mended. Those that take over 45 s were mostly not run.

@@ -9,7 +9,7 @@ IDs in one row are the same bug. Those like `store-2` come from the reviews of t
 
 | ID | state | what | main test | cost |
 | --- | --- | --- | --- | --- |
-| | | **Open, with a script in [repros](../../repros) that is expected to show it** | | |
+| | | **Open, with a script in [tests/regression](../../tests/regression) that is expected to show it** | | |
 | [order-6](order-6.md) | open | A proxy's copy of a conditional request fails all its call's tries with 503 | `scripts/repros order-6` | a fix could confirm what was not done |
 | [late-1](late-1.md) | open | A slow put gets 503 if a like one has only just passed it | `scripts/repros late-1` | a fix would let a first try through |
 | [fourth-3b](fourth-3b.md) | open | After a rebuild fast clocks can have every signed S3 write refused | `scripts/repros fourth-3b` | a fix would lose data with slow ones |

@@ -12,6 +12,6 @@ A node with no sliver counts as retired. So does one that has no share in a back
 A first fix only said to erase no node until `status` offered it anew.
 
 **Tests.** `with_no_memos_the_operator_must_say_which_of_two_holders_had_retired`, `one_with_no_memo_whose_slice_is_in_anothers_gets_none`, `nor_with_one_that_retired_before_there_were_memos`.
-[The script](../../repros/upgrading/nodes-that-retired-under-6b9345b-get-shards-again-in-a-rebuild.py) [now follows](../patches/again-2.patch) that refusal's advice.
+[The script](../../tests/regression/upgrading/nodes-that-retired-under-6b9345b-get-shards-again-in-a-rebuild.py) [now follows](../patches/again-2.patch) that refusal's advice.
 
 **Cost.** A flag, for a cluster whose ledger is lost before it has run a later version.

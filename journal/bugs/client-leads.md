@@ -21,7 +21,7 @@
 | 95 fields of metadata get 431; hashes that are taken and not checked | fixed, as [clients-14](clients-14.md) and [clients-8](clients-8.md) |
 | the console shows its own timeout as a failure | it says that the command may or may not have taken effect (`only_a_gateways_answer_counts_and_a_command_with_none_may_have_taken_effect`) |
 | a version 2 link of over 7 days works in its last week | it has no date of signing, so the changelog now says that |
-| one request or part of over 4 GiB | right, as a put, a part and a copied part, by [a script](../../repros/s3/one-request-of-over-4-gib.py) |
+| one request or part of over 4 GiB | right, as a put, a part and a copied part, by [a script](../../tests/regression/s3/one-request-of-over-4-gib.py) |
 | a range of a lost object can get 206 | left. Those bytes are right, and a `HEAD` gets 503 |
 | a `get` that is cut after its last byte, behind a proxy that sends chunks, begins again | fixed, as [cli-21](cli-18.md) |
 | `get -o - 1<>old` leaves the old file's tail | left. Standard output is a stream, which gets exactly the blob |

@@ -9,4 +9,4 @@
 **Why it stays.** Without the cipher's key no server can tie the two, and that listing is byte for byte the one with which an upload to a new folder begins.
 To refuse every empty listing while a loss is known would stop those uploads, in the whole archive, for as long as one blob stays lost. So [s3.md](../../docs/s3.md#where-it-differs) warns of it.
 
-**Test.** `a_lost_object_passes_for_no_empty_folder_under_another_name`, which is expected to fail. [The script](../../repros/editor/rclone-crypt-takes-a-lost-object-for-an-empty-folder.py) needs an old rclone, so it is not in the index.
+**Test.** `a_lost_object_passes_for_no_empty_folder_under_another_name`, which is expected to fail. [The script](../../tests/regression/s3/rclone-crypt-takes-a-lost-object-for-an-empty-folder.py) needs an old rclone, so it is not in the index.

@@ -8,6 +8,6 @@
 
 **Fix.** A rebuild's row says if its ledger had no other, and only such a one is left out. The age is measured from the rebuild's clock, if that is later than the newest row.
 
-**Tests.** `the_oldest_row_that_is_left_is_replayed_and_may_be_a_rebuilds_own`, `rows_before_a_gap_expire_in_a_quiet_cluster_too`, and for what must stay, `rows_that_a_rebuild_could_not_verify_do_not_pass_for_expired_in_the_next`. [keeper-6's script](../../repros/keeper/with-no-backup-a-rebuilds-own-row-lets-expired-edits-be-replayed.py) needs d0dc5ecb's program in `$OLD_SHARDTIDE`.
+**Tests.** `the_oldest_row_that_is_left_is_replayed_and_may_be_a_rebuilds_own`, `rows_before_a_gap_expire_in_a_quiet_cluster_too`, and for what must stay, `rows_that_a_rebuild_could_not_verify_do_not_pass_for_expired_in_the_next`. [keeper-6's script](../../tests/regression/upgrading/with-no-backup-a-rebuilds-own-row-lets-expired-edits-be-replayed.py) needs d0dc5ecb's program in `$OLD_SHARDTIDE`.
 
 **Cost.** A row has one more field. With no backup, a rebuild on a machine whose clock is weeks fast leaves out the rows before any gap.

@@ -8,6 +8,6 @@
 
 **Fix.** That rule has [gone](detour-3.md).
 
-**Test.** `test_a_slow_clock_with_no_id_writes_what_others_have_written`, and its script in repros/keys.
+**Test.** `test_a_slow_clock_with_no_id_writes_what_others_have_written`, and its script in tests/regression/clocks.
 
 **Cost.** None.

@@ -13,4 +13,4 @@
 `a_gateway_that_was_paused_is_ready_only_once_it_takes_new_edits_for_new`, and `scripts/repros late-2 late-3 late-4`.
 
 **Cost.** late-2's fix widens late-1: the put that passes needn't be slow itself. A later test (sixth-3) showed how far. A signature's age counts from its whole second, so a put that takes just over 1 s, or whose clock is that slow, can be old.
-And none need pass it: it is refused too if its client made a like one earlier in that second, and another has written the key since. That can't be told from late-2. [Its script](../../repros/late/a-put-of-1.5-s-that-no-like-one-has-passed-fails-at-every-try.py) needs minio, and is not in the index.
+And none need pass it: it is refused too if its client made a like one earlier in that second, and another has written the key since. That can't be told from late-2. [Its script](../../tests/regression/retries/a-put-of-1.5-s-that-no-like-one-has-passed-fails-at-every-try.py) needs minio, and is not in the index.

@@ -10,6 +10,6 @@ And after a second rebuild with no backup, `status` offered the retired nodes th
 
 **Fix.** One rule for both. Unless a rebuild has every edit, lacks at most f shards and has given up no blob, all that is older than it is spared, and no machine is offered, until `--abandon-after`.
 
-**Tests.** `a_held_blob_is_missed_whatever_the_memos_say_and_is_never_denied`, and `scripts/repros manual-3`. manual-4's script is in repros/manual, needs 6b9345b, and [now undoes](../patches/manual-4.patch) the retirements that a rebuild presumes.
+**Tests.** `a_held_blob_is_missed_whatever_the_memos_say_and_is_never_denied`, and `scripts/repros manual-3`. manual-4's script is in tests/regression/upgrading, needs 6b9345b, and [now undoes](../patches/manual-4.patch) the retirements that a rebuild presumes.
 
 **Cost.** For a week after such a rebuild, what was deleted keeps its space if the node restarts, a low disk frees no file that it has set aside, and no machine is offered for unplugging.

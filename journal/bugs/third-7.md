@@ -8,7 +8,7 @@
 
 **Fix.** A fixed rate stays. The coordinator logs whatever it changes.
 
-**Test.** `after_a_rebuild_with_no_backup_the_first_coordinator_is_obeyed_and_another_refused`. [Its script](../../repros/manual/an-upgrade-undoes-the-repair-rate-of-a-ledger-that-was-once-rebuilt.py) needs d0dc5ecb's program in `$OLD_SHARDTIDE`.
+**Test.** `after_a_rebuild_with_no_backup_the_first_coordinator_is_obeyed_and_another_refused`. [Its script](../../tests/regression/settings/an-upgrade-undoes-the-repair-rate-of-a-ledger-that-was-once-rebuilt.py) needs d0dc5ecb's program in `$OLD_SHARDTIDE`.
 
 **Cost.** None. The other three settings of such a ledger still become the file's.
 

@@ -8,4 +8,4 @@
 
 **What no server can fix.** s5cmd 2.3.0 takes a listing that has failed for an empty one, and deletes its copies all the same, even with `--exit-on-error`. It does so with no loss too, when the coordinator is only down.
 It would be spared by an entry that looks sound, which has rclone destroy its copy instead. So [s3.md](../../docs/s3.md#where-it-differs) warns of it.
-[The script](../../repros/tools/a-lost-objects-storage-class-makes-s5cmd-delete-the-last-good-copy.py) still shows it.
+[The script](../../tests/regression/s3/a-lost-objects-storage-class-makes-s5cmd-delete-the-last-good-copy.py) still shows it.

@@ -10,4 +10,4 @@ So the successor says that it has failed only after five silences in a row, when
 
 **To try.** Dial all the roster's holders when a previous holder is first found silent, and count those whose links are down. No fix has been tried.
 
-**Test.** `silent_survivors_count_together_whichever_pass_has_met_them`, which is expected to fail, and shows only the cause. A [script](../../repros/zeroes/a-successor-that-meets-one-silent-survivor-at-first-still-makes-a-change-late.py) shows the late change. It did so in six runs of eight, so it is not in the index.
+**Test.** `silent_survivors_count_together_whichever_pass_has_met_them`, which is expected to fail, and shows only the cause. A [script](../../tests/regression/changes/a-successor-that-meets-one-silent-survivor-at-first-still-makes-a-change-late.py) shows the late change. It did so in six runs of eight, so it is not in the index.

@@ -1,0 +1,40 @@
+#!/usr/bin/env python3
+"""A route round the fix of revive-6. One node has been off since the backup, and a blob is deleted meanwhile. The backup is restored, and
+a coordinator, a gateway and that node start first. An editor asks to hold the blob, and gets 503. The node copies that row of the
+record. The fleet is healthy, so its rebuild must not need --abandon-blobs.
+With CONTROL=1 that node starts only with the others, for the rebuild."""
+import os, sys, time
+sys.dont_write_bytecode = True
+sys.path.insert(0, os.path.join(os.path.dirname(os.path.abspath(__file__)), "../lib"))
+from base import CONTROL, SetUp, say
+from rebuild_rig import Fleet, SMALL, main, rebuild_abandoning, until
+
+
+def case(folder):
+    fleet = Fleet(folder, 10, 1, SMALL + ["--delete-after", "1s"])
+    id = fleet.put(os.urandom(900_000))
+    fleet.cli("retention", "--grace", "0s")
+    time.sleep(2)
+    fleet.stop("node-0")
+    backup = fleet.backup()
+    fleet.cli("rm", id)
+    until("the deletion", lambda: fleet.get(id)[0] == 410)
+    until("the collection", lambda: all(it["stored_bytes"] < 50_000 for it in fleet.status()["nodes"] if it["name"] != "node-0"))
+    time.sleep(2)
+    fleet.stop_all()
+    fleet.restore(backup)
+    fleet.start_control()
+    until("the gateway", fleet.status)
+    if not CONTROL:
+        fleet.start_nodes(["node-0"])
+        time.sleep(1)
+    status = fleet.http("PUT", f"/v1/blobs/{id}/hold")[0]
+    say("the hold gets", status)
+    if status != 503:
+        raise SetUp("it was answered")
+    fleet.stop_all()
+    fleet.start_nodes(fleet.nodes)
+    return "--abandon-blobs" in rebuild_abandoning(fleet, fleet.nodes)
+
+
+main(case)
