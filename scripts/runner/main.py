@@ -83,7 +83,6 @@ def main() -> None:
     every = build_tests() + checks()
     # Writing the programs out would hold up the tests' syncs.
     subprocess.run(["sync", "--file-system", "."], check=True)
-    print(f"Built in {time.monotonic() - began:.0f} s.")
 
     has_fast_disk = subprocess.run(["scripts/fast-disk", "true"], check=False).returncode == 0
     if not has_fast_disk:
@@ -97,7 +96,7 @@ def main() -> None:
     shutil.rmtree(LOGS, ignore_errors=True)
     counts = report(plan, run(plan, jobs))
     skipped = counts["skipped"] + len(every) - len(jobs)
-    print(f"\nIt took {time.monotonic() - began:.0f} s in all.")
+    print(f"\nThe tests took {time.monotonic() - began:.0f} s.")
     print(f"{counts['passed']} passed, {counts['FAILED']} failed" + (f", {skipped} skipped" if skipped else ""))
     sys.exit(1 if counts["FAILED"] else 0)
 
