@@ -151,16 +151,27 @@ impl Status {
 pub async fn recover(
     config: Config,
     secrets: &Secrets,
-    mut show: impl FnMut(Status),
+    mut show: impl FnMut(Status) + Send,
 ) -> Result<Report> {
-    let mut rebuild = Rebuild::open(config, secrets).await?;
-    loop {
-        show(rebuild.status());
-        if rebuild.progress.stage == Stage::Finishing {
-            return rebuild.finish().await;
+    recover_boxed(config, secrets, &mut show).await
+}
+
+/// An async function is compiled anew in each crate that awaits it. A boxed one is compiled here.
+fn recover_boxed<'a>(
+    config: Config,
+    secrets: &'a Secrets,
+    show: &'a mut (dyn FnMut(Status) + Send),
+) -> futures::future::BoxFuture<'a, Result<Report>> {
+    Box::pin(async move {
+        let mut rebuild = Rebuild::open(config, secrets).await?;
+        loop {
+            show(rebuild.status());
+            if rebuild.progress.stage == Stage::Finishing {
+                return rebuild.finish().await;
+            }
+            rebuild.progress = rebuild.step().await?;
         }
-        rebuild.progress = rebuild.step().await?;
-    }
+    })
 }
 
 struct Rebuild {

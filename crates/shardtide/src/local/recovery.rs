@@ -20,7 +20,7 @@ use crate::{coordinators::Coordinators, failure::may_pass, roles::secret};
 pub async fn recover_ledger(
     dir: &Path,
     consent: Consent,
-    show: impl FnMut(Status),
+    show: impl FnMut(Status) + Send,
 ) -> Result<Report> {
     let mut cluster_dir = ClusterDir::open(dir)?;
     cluster_dir.stop().await?;
