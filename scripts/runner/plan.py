@@ -19,6 +19,8 @@ DISK_BOUND = (
 )
 # Its hundred nodes need the processors to themselves.
 HUNDRED_NODES = "ten_changes_in_a_row_replace_nodes_with_every_sickness_and_refuse_nothing"
+# It gives a plan for 3,800 nodes two minutes, so it needs a core at its full speed.
+SLOW_PLAN = "dead_nodes_are_replaced_in_a_fleet_that_is_nearly_full"
 REPROS = "open-repros"
 
 
@@ -55,7 +57,7 @@ class Plan:
 
     def cost(self, job: Job) -> Cost:
         """A test that is newer than the record is taken to be among the heavier of its kind."""
-        guess = Cost(60, 120) if job.suite.startswith(("shardtide/", "simulator/")) else Cost(5, 5)
+        guess = Cost(30, 60) if job.suite.startswith(("shardtide/", "simulator/")) else Cost(5, 5)
         return self.recorded.get(str(job), guess)
 
     def lane(self, job: Job) -> Lane:
@@ -65,6 +67,8 @@ class Plan:
             return Lane.COMPUTING
         if job.suite.startswith("store/") or any(it in job.name for it in DISK_BOUND):
             return Lane.DISK if self.machine.has_fast_disk else Lane.ALONE
+        if SLOW_PLAN in job.name:
+            return Lane.QUIET
         return Lane.ALONE if HUNDRED_NODES in job.name else Lane.TIMED
 
     def weight(self, job: Job) -> float:
@@ -74,12 +78,14 @@ class Plan:
             # A range of seeds has a process for each core, and a process may take a gigabyte.
             return 1 / 3 if job.suite == "simulator/seeds" else 1 / cores
         if lane == Lane.TIMED:
-            # A cluster that mostly waits still works in bursts.
-            least = 1.0 if job.suite.startswith("shardtide/") else 0.5
+            wanted = max(cost.cpu_seconds / max(cost.seconds, 1), 0.5)
+            if job.suite.startswith("shardtide/"):
+                # A cluster works in bursts, which its average hides, and more so the longer it runs.
+                wanted = max(wanted, 1, min(cost.cpu_seconds / 30, 3))
             # What is left over is the margin for a slower machine. A shared disk bears less.
             share = 1 / 2 if self.machine.has_fast_disk else 1 / 4
-            return max(least, cost.cpu_seconds / max(cost.seconds, 1)) / max(cores * share, 2)
-        return 1
+            return wanted / max(cores * share, 2)
+        return 8 / cores if lane == Lane.QUIET else 1
 
     def prefix(self, job: Job) -> list[str]:
         """What the job's command runs under."""
