@@ -87,7 +87,8 @@ def main() -> None:
     has_fast_disk = subprocess.run(["scripts/fast-disk", "true"], check=False).returncode == 0
     if not has_fast_disk:
         print("So the tests share the machine's disk, fewer at a time, and may be late on a slow one.")
-    plan = Plan(Machine(len(os.sched_getaffinity(0)), has_fast_disk))
+    has_namespaces = subprocess.run(["scripts/runner/own-pids", "true"], check=False).returncode == 0
+    plan = Plan(Machine(len(os.sched_getaffinity(0)), has_fast_disk, has_namespaces))
     jobs = [job for job in every if not args.quick or plan.is_quick(job)]
     jobs = [job for job in jobs if not args.only or any(text in str(job) for text in args.only)]
     if not jobs:

@@ -47,6 +47,7 @@ class Cost:
 class Machine:
     cores: int
     has_fast_disk: bool
+    has_namespaces: bool
 
 
 class Plan:
@@ -93,9 +94,11 @@ class Plan:
         if lane == Lane.COMPUTING:
             # No lower, since the simulator takes 30 s without a step for a hang.
             return ["nice", "-n", "15"]
+        scripts = Path("scripts").resolve()
+        own_pids = [f"{scripts}/runner/own-pids"] if self.machine.has_namespaces else []
         if lane == Lane.DISK or not self.machine.has_fast_disk:
-            return []
-        return [str(Path("scripts/fast-disk").resolve()), "--unchecked"]
+            return own_pids
+        return [f"{scripts}/fast-disk", "--unchecked", *own_pids]
 
     def is_quick(self, job: Job) -> bool:
         if job.suite == "check":
