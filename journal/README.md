@@ -80,6 +80,7 @@ The open ones are in the README's [known issues](../README.md#known-issues). [pa
 - [model-check](model-check.md): searching the interleavings of the epoch's state machine.
 - [simulation](simulation.md): the whole cluster in virtual time, what it found, and how soon it finds planted bugs.
 - [drills](drills.md): every run of faults under load, and what it found.
+- [ci](ci.md): where the tests' time goes, which run together, and what the build compiles many times.
 - [independent-check](independent-check.md): the promises, checked by a program that was written without reading the code.
 - [promise-checks](promise-checks.md): each run of that kind of check since 6b9345b, with its commit, seed and result.
 - [cost-of-the-fixes](cost-of-the-fixes.md): what the fixes since 6b9345b cost, as measured.

@@ -45,4 +45,6 @@ So seven drills at once wanted ten times the disk's 4,000 requests a second, and
 No test's limits, load, seeds or judge were changed by this. But it is weaker in one way: those other tests no longer meet a disk that is slow by accident, and
 that has shown real bugs. `cargo test` by itself still runs them on the real disk.
 
+The order has [changed again](../ci.md) since.
+
 The 40% more requests are a cost of the fixes since d0dc5ecb. That drill's clients made 14% more calls, and the rest has not been divided among the fixes.

@@ -1,0 +1,73 @@
+# CI in half the time
+
+**Problem.** `scripts/test` took 33 to 50 minutes on 32 cores, and a test that was starved failed the whole run. The aim was 18 minutes, with the same tests, seeds and limits.
+It ran in stages: clippy, the build, `decisions` alone, the simulator beside the unit tests, and only then the clusters, eight at a time whatever their size.
+
+## Where the time goes
+
+Every test of 3fecdfbb but two drills and `ten_changes_in_a_row…` was run once in a process of its own. Other work kept the machine's 32 cores at a load of 60 to 330, so the processor times are the ones to trust.
+
+| | tests | processor time |
+| --- | --- | --- |
+| clusters | 380 | 5,250 s |
+| the simulator and the model check | 80 | 4,800 s |
+| all other tests | 1,300 | 1,300 s |
+| the six drills, measured apart | 1 | 190 s, in 340 s |
+| building the workspace, without its dependencies | | 3,530 s |
+| clippy, after the build | | 310 s |
+
+That is about nine minutes of 32 cores. The tests that have the real disk one at a time took 605 s at a load of 50 to 120, with one core busy on average.
+So the shortest run is the build, then that lane with everything else beside it, then the test of a hundred nodes.
+
+## The runner
+
+| option | |
+| --- | --- |
+| `cargo test`, with seats by the number of nodes in the harness | Not built. It can't start the longest first, and gives no test's time. Nodes also foretell little: the ten of `a_leaver_and_a_helper_lose_index_files` take three cores, and the twenty of most tests under one |
+| cargo-nextest | Not built. It has weights and priorities, but as lists that are kept by hand. It records no processor time, wraps tests only by an experimental feature, and would be compiled on each new machine |
+| **`scripts/runner`** | Weights come from the last record, which a run writes. Each test's process adopts its orphans, so a detached cluster's time is counted |
+
+[CONTRIBUTING.md](../CONTRIBUTING.md#how-the-tests-are-run) has the lanes.
+
+- **Timed tests get priority, and not a set of cores.** `local up` sizes each node's threads by the cores that it sees, so `taskset` would change what is tested. They are admitted up to half of the cores, and the simulator runs at `nice` 15.
+  It could go no lower safely: a seed keeps to one core, and 30 s without a step count as a hang.
+- **A record from a crowded machine makes tests look light.** One took 0.7 cores there, and 2.8 later. So a cluster counts as at least one core, and as up to three by its processor time alone.
+- **Each timed test has a disk in memory of its own,** which takes 60 ms to make. Unit tests, `decisions`, `in_process` and two short drills had the real disk, and now have that too, so that the six drills can have the real one from the start.
+  They no longer meet a disk that is slow by accident ([busy-disk](bugs/busy-disk.md)). `crates/store/tests` still has the real one.
+- **Each test in real time has process ids of its own.** `rebuilders_behind_one_narrow_link_all_heal` once asked a node that it had killed for its metrics. The driver takes any process with the node's id and no command line for the node,
+  and a kernel thread has none. That the id had come round is inferred, and was not seen.
+
+**What starvation breaks.** Five of the 1,760 failed, all at a load above 260, and all passed at 50 to 120: `the_data_outlives_every_original_node`, two of the tests that keep a disk busy, and
+`dead_nodes_are_replaced_in_a_fleet_that_is_nearly_full` on both ledgers. That last one gives a plan two minutes, and took up to 116 s of processor time in all, so it waits for a quiet machine.
+In a second, partial run at a load of 300, `masters_come_back_though_no_node_is_dead_any_more` missed a bound too.
+
+## The build
+
+An async function is compiled in each crate that awaits it. `node`'s own library had 1.3 MB of code, and its test `in_process` 34 MB.
+
+| change | processor time |
+| --- | --- |
+| boxing `Node::run`, `Coordinator::open`, `Coordinator::run` and `recover` | `decisions`: 170 s to 96 s. `node` and `coordinator` themselves take longer, once |
+| no unit-test build of the simulator, which has no unit tests | it had taken 259 s of a crowded machine's time, in the build's tail |
+| both | a fresh clone with its dependencies: about 3,000 s, where the workspace alone had taken 3,530 s |
+| not taken: `lto = "off"` | `decisions`: 170 s to 113 s |
+| not taken: `opt-level = 1` | to 141 s, and to 104 s with no LTO |
+| not taken: two codegen units | to 106 s, on two cores at most |
+
+The tests take four times the build's processor time, so code that is a tenth slower would cost what `lto = "off"` saves. How much slower it is was not measured. SQLite's C is built as before, beside the other dependencies.
+`client`'s calls are still compiled in `s3`, `gateway` and each test that has one.
+
+**`--profile quick`** is `release` with no LTO, and incremental. Rebuilding the program after a change to `client`, once each, with 16 jobs at a load of 50 to 70:
+
+| change | time | processor time |
+| --- | --- | --- |
+| a constant | 8 s | 10 s |
+| an `await` more in `Upload::write` | 34 s | 64 s |
+| a field in `Client`, and an `await` more in every call to a coordinator | 61 s | 255 s |
+
+The last two wait for `s3`, then `gateway`, then the program. What the profile costs in speed was not measured.
+
+## The linters
+
+Files from b7cba580 are exempt. Asking git would fail in a shallow clone, and hashes would end the exemption at the first edit, so they are listed by path.
+When a listed path is gone, its file name stays exempt in any folder. So a move needs no edit, but a new file may slip through under such a name.
