@@ -45,9 +45,12 @@ fn a_late_copy_of_an_edit_gets_the_first_answer_and_undoes_nothing() {
     };
     let etag = || Some(rig.call(&rig.coordinator, &GetObject(name.clone())).unwrap().ok()?.0.etag);
     let bucket = Bucket { name: name.bucket.clone(), created: SystemTime::now() };
-    rig.call(&rig.coordinator, &Idempotent(IdempotencyKey([0; 16]), CreateBucket(bucket), None))
-        .unwrap()
-        .unwrap();
+    rig.call(
+        &rig.coordinator,
+        &Idempotent(IdempotencyKey(5u128.to_le_bytes()), CreateBucket(bucket), None),
+    )
+    .unwrap()
+    .unwrap();
 
     assert_eq!([create(1, "first"), create(1, "first")], [Ok(()), Ok(())]);
     assert_eq!(create(2, "denied"), Err(CatalogError::Unexpected));
