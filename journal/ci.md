@@ -39,7 +39,8 @@ So the shortest run is the build, then that lane with everything else beside it,
 
 **What starvation breaks.** Five of the 1,760 failed, all at a load above 260, and all passed at 50 to 120: `the_data_outlives_every_original_node`, two of the tests that keep a disk busy, and
 `dead_nodes_are_replaced_in_a_fleet_that_is_nearly_full` on both ledgers. That last one gives a plan two minutes, and took up to 116 s of processor time in all, so it waits for a quiet machine.
-In a second, partial run at a load of 300, `masters_come_back_though_no_node_is_dead_any_more` missed a bound too.
+In later, partial runs at a load of 300 to 400 these failed too, and had passed before: `masters_come_back_though_no_node_is_dead_any_more`, `a_drill_catches_a_lying_program`,
+`status_warns_of_a_rack_that_cannot_be_lost_until_there_are_enough` and `put_goes_on_through_another_gateway`.
 
 ## The build
 
