@@ -3,7 +3,8 @@
 **CI opens stored clusters.** [`tests/stored`](../crates/shardtide/tests/stored) has twelve, 2.3 MB in all, which the programs of 6b9345b, d0dc5ecb and b7cba580 wrote. Building those programs in CI
 would have cost three minutes each. The first archives had no slice file on flash, where a node writes one only after 16,384 slivers, so a blob of 150 MB is saved and deleted there.
 On hard disks that left 340 to 480 MB of garbage to unpack, so there the slice files are those that a handoff writes. All twelve also opened with the clock 800 days on.
-They lack a rebuild that was left unfinished, nodes on the join secret, damaged files, and n = 1,000.
+At first the test passed with a damaged log, since the node quietly rebuilt what it had lost. Now three nodes must rebuild nothing, and that damage fails it.
+The archives lack a rebuild that was left unfinished, nodes on the join secret, damaged files, and n = 1,000.
 
 [`scripts/upgrade-trial OLD NEW`](../scripts/upgrade-trial) takes the two programs, and edits no file of the cluster but to restore a backup. It isn't in CI, which has no old program.
 

@@ -100,8 +100,8 @@ def check_nothing_was_mended():
     for process in cluster.listing()["processes"]:
         if process["name"] in ("node-2", "node-3", "node-4"):
             lines = fetch(process["metrics"])[1].decode().splitlines()
-            counts = [float(it.split()[-1]) for it in lines if it.startswith("shardtide_rotten_slivers_total")]
-            assert counts and not any(counts), process["name"]
+            for counter in "rotten_slivers_total", 'sliver_written_bytes_total{purpose="rebuild"}':
+                assert f"shardtide_{counter} 0" in lines, (process["name"], counter)
 
 
 def goes_on():
@@ -111,10 +111,10 @@ def goes_on():
     assert {it: status[it] for it in saved["change"]} == saved["change"]
     check_all(saved)
     assert cluster.http("GET", f"/v1/blobs/{saved['deleted']}")[0] == 410
-    finish_uploads(saved["uploads"])
     cluster.finish_change()
     cluster.run("fsck")
     check_nothing_was_mended()
+    finish_uploads(saved["uploads"])
     # Its slivers are then rebuilt from the others' old parity, and checked against their old checksums.
     os.kill(next(it["pid"] for it in cluster.listing()["processes"] if it["name"] == "node-2"), signal.SIGKILL)
     cluster.begin_change("node-2")
