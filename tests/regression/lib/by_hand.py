@@ -11,7 +11,7 @@ import tempfile
 import time
 from pathlib import Path
 
-from base import PROGRAM, give_up, say, with_code
+from base import PROGRAM, any_grace, give_up, say, with_code
 from s3_client import S3
 
 
@@ -77,7 +77,7 @@ class Fleet:
     def start(self, name, *more, ledger=None, data=None, listen=None, label=None, secret=None):
         if name in self.coordinators:
             words = ["coordinator", "--secret-file", secret or self.secret, "--ledger", ledger or self.ledger,
-                     "--listen", self.coordinators[name], "--threads", 2, *with_code(self.flags)]
+                     "--listen", self.coordinators[name], "--threads", 2, *with_code(self.flags), *any_grace(self.program)]
         elif name in self.gateways:
             words = ["gateway", *self.join(), "--listen", self.gateways[name], *self.gateway_flags]
         else:
