@@ -8,33 +8,24 @@ use std::{
     collections::{BTreeMap, BTreeSet},
     rc::Rc,
     sync::Arc,
-    time::Duration,
 };
 
 use bytes::Bytes;
 use futures::FutureExt;
 use protocol::{Certificate, CertifiedStripe, ContentId};
 use rand::{Rng, random_bool, random_range, seq::SliceRandom};
-use testkit::{
-    fault::Role,
-    history::{Answer, Attempt, Effort, Event, Manner, Moment, Operation, Outcome, Request, Span},
-};
-use tokio::time::{Instant, sleep, timeout};
+use testkit::history::{Effort, Manner, Moment, Request, Span};
+use tokio::time::{Instant, sleep};
 
-use super::calls::{self, Content, Reply};
+use super::{
+    calls::{self, Content, Reply},
+    retries,
+};
 use crate::{
     cluster::Cluster,
-    report,
     scenario::one_of,
     world::{now, seconds},
 };
-
-/// An editor waits this long for an answer, and the gateway carries on without them.
-const ANSWER_WITHIN: Duration = Duration::from_secs(20);
-
-/// Seconds after which an editor stops trying again: longer than any outage, unless data was lost.
-const GIVE_UP_AFTER: f64 = 600.0;
-const GIVE_UP_ON_THE_LOST_AFTER: f64 = 20.0;
 
 pub struct Blob {
     cluster: Rc<Cluster>,
@@ -218,46 +209,15 @@ impl Blob {
         self.stripes.replace(certificate.stripes);
     }
 
-    /// Tries one gateway after another, and records what each said.
     async fn perform(&self, request: Request, effort: Effort) -> Reply {
-        let (due, mut attempts, mut backoff) = (now(), vec![], 0.1);
-        let reply = loop {
-            let (gateway, began) = (one_of(&self.cluster.all(Role::Gateway)), now());
-            let reply = match gateway.process().zip(gateway.client()) {
-                None => (Answer { outcome: Outcome::NotSent, ..Answer::default() }, None),
-                Some((process, client)) => {
-                    if request.is_write() {
-                        self.cluster.activity.notify_waiters();
-                    }
-                    let under_way = request.saves().map(|_| self.uploads.clone());
-                    let call =
-                        calls::make(client, self.content.clone(), request.clone(), Instant::now());
-                    let call = process.spawn(call.inspect(|_| drop(under_way)));
-                    let reply = timeout(ANSWER_WITHIN, call).await;
-                    // The gateway carries on with it, so it may overlap the next try.
-                    if reply.is_err() && request.saves().is_some() {
-                        self.undisturbed.set(None);
-                    }
-                    reply.ok().and_then(Result::ok).unwrap_or_default()
-                }
-            };
-            let (gateway, answer) = (gateway.name().into(), reply.0.clone());
-            attempts.push(Attempt { gateway, began, ended: now(), answer });
-            let limit = match self.cluster.data_lost_at.get() {
-                Some(_) => GIVE_UP_ON_THE_LOST_AFTER,
-                None => GIVE_UP_AFTER,
-            };
-            if effort == Effort::Once || !reply.0.is_retryable() || now() > due + limit {
-                break reply;
-            }
-            sleep(seconds(backoff)).await;
-            backoff = f64::min(2.0 * backoff, 1.0);
+        let make = |client| {
+            let under_way = request.saves().map(|_| self.uploads.clone());
+            let call = calls::make(client, self.content.clone(), request.clone(), Instant::now());
+            call.inspect(|_| drop(under_way))
         };
-        let is_slow = matches!(request, Request::Upload { manner: Manner::Slow, .. });
-        let pauses = if is_slow { calls::PAUSE.as_secs_f64() } else { 0.0 };
-        self.cluster.record(Event::Operation(Operation { due, request, effort, pauses, attempts }));
-        report::count(|counts| counts.operations += 1);
-        reply
+        // The gateway carries on with it, so it may overlap the next try.
+        let left_running = || request.saves().into_iter().for_each(|_| self.undisturbed.set(None));
+        retries::perform(&self.cluster, request.clone(), effort, make, left_running).await
     }
 }
 

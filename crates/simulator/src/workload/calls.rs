@@ -42,21 +42,21 @@ pub async fn make(
 ) -> Reply {
     // This runs on the gateway, but an editor's pause doesn't wait for one that is frozen.
     let pause = PAUSE.saturating_sub(sent.elapsed());
-    carry_out(&client, &content, request, pause).await.unwrap_or_else(|error| {
-        let outcome = match &error {
-            Error::Denied(CatalogError::NoSuchBlob | CatalogError::NoSuchUpload) => {
-                Outcome::NotFound
-            }
-            Error::Denied(CatalogError::Deleted) => Outcome::Gone,
-            Error::Denied(CatalogError::NoSuchPart) | Error::Invalid(_) | Error::WrongId { .. } => {
-                Outcome::Invalid
-            }
-            Error::Denied(CatalogError::Overtaken) => Outcome::Unavailable,
-            Error::Denied(_) => Outcome::Failed,
-            _ => Outcome::Unavailable,
-        };
-        (Answer { outcome, detail: Some(error.to_string()), ..Answer::default() }, None)
-    })
+    carry_out(&client, &content, request, pause).await.unwrap_or_else(refusal)
+}
+
+pub fn refusal(error: Error) -> Reply {
+    use CatalogError::*;
+    let outcome = match &error {
+        Error::Denied(NoSuchBlob | NoSuchUpload | NoSuchBucket | NoSuchKey) => Outcome::NotFound,
+        Error::Denied(Deleted) => Outcome::Gone,
+        Error::Denied(Unexpected) => Outcome::Unmet,
+        Error::Denied(NoSuchPart) | Error::Invalid(_) | Error::WrongId { .. } => Outcome::Invalid,
+        Error::Denied(Overtaken) => Outcome::Unavailable,
+        Error::Denied(_) => Outcome::Failed,
+        _ => Outcome::Unavailable,
+    };
+    (Answer { outcome, detail: Some(error.to_string()), ..Answer::default() }, None)
 }
 
 async fn carry_out(
@@ -150,7 +150,7 @@ async fn complete(client: &Arc<Client>, content: &Content, holder: String) -> Re
     Ok(staged.hold(holder).await?.0)
 }
 
-async fn read(client: &Arc<Client>, content: &Content, span: Option<Span>) -> Result<Answer> {
+pub async fn read(client: &Arc<Client>, content: &Content, span: Option<Span>) -> Result<Answer> {
     let size = content.bytes.len() as u64;
     let (blob, range) = (client.find(content.id).await?, span.map_or(0..size, |it| it.of(size)));
     let mut frames = match span {

@@ -1,16 +1,20 @@
-//! Editors, who upload, read, delete and revive blobs while the faults go on.
+//! Editors, who upload, read, delete and revive blobs and objects while the faults go on.
 
+mod admin;
 mod blob;
 mod calls;
+mod names;
+mod retries;
 
 use std::{cell::RefCell, rc::Rc};
 
-use rand::{random_range, seq::IndexedRandom};
+use rand::{random_bool, random_range, seq::IndexedRandom};
 use testkit::history::{Effort, Manner};
 use tokio::time::sleep;
 use tokio_util::task::TaskTracker;
 
 pub use self::blob::Blob;
+use self::{admin::Admin, names::Names};
 use crate::{
     cluster::{Cluster, eventually},
     scenario::one_of,
@@ -20,6 +24,10 @@ use crate::{
 /// Requests are due whether or not others have been answered, but no more than this many wait, or a
 /// second's worth.
 const EDITORS: usize = 8;
+
+/// Edits of names, buckets and tokens come this often for each other request, or each second if that is less.
+const CATALOG_SHARE: f64 = 0.3;
+const CATALOG_EDITORS: usize = 3;
 
 /// So many blobs are saved first and never released, to go through every change.
 const MASTERS: usize = 2;
@@ -31,12 +39,24 @@ pub struct Workload {
     cluster: Rc<Cluster>,
     blobs: RefCell<Vec<Rc<Blob>>>,
     editors: TaskTracker,
+    names: Names,
+    admin: Admin,
+    /// Apart from the others, so that they take none of the blobs' turns.
+    catalog_editors: TaskTracker,
 }
 
 impl Workload {
     pub async fn begin(cluster: &Rc<Cluster>) -> Rc<Workload> {
-        let (blobs, editors) = Default::default();
-        let workload = Rc::new(Workload { cluster: cluster.clone(), blobs, editors });
+        let (blobs, editors, catalog_editors) = Default::default();
+        let (names, admin) = (Names::begin(cluster).await, Admin::new(cluster));
+        let workload = Rc::new(Workload {
+            cluster: cluster.clone(),
+            blobs,
+            editors,
+            names,
+            admin,
+            catalog_editors,
+        });
         for _ in 0..MASTERS {
             workload.new_blob(false).upload(Manner::Plain).await;
         }
@@ -51,20 +71,32 @@ impl Workload {
             if self.editors.len() < EDITORS.max(rate as usize) {
                 self.editors.spawn_local(self.clone().edit());
             }
+            if random_bool(CATALOG_SHARE / rate.max(1.0))
+                && self.catalog_editors.len() < CATALOG_EDITORS
+            {
+                self.catalog_editors.spawn_local(self.clone().edit_catalog());
+            }
         }
     }
 
     /// Waits for the requests that are under way, and gives every blob that was ever sent.
     pub async fn finish(&self) -> Vec<Rc<Blob>> {
         self.editors.close();
-        self.editors.wait().await;
+        self.catalog_editors.close();
+        tokio::join!(self.editors.wait(), self.catalog_editors.wait());
         // One whose editor gave up on a frozen gateway may yet succeed, and undo a later release.
         eventually("once faults stop, uploads end", 60.0, async || {
             let busy = self.blobs.borrow().iter().find(|blob| !blob.is_idle()).map(|it| it.id());
             busy.map_or(Ok(()), |id| Err(format!("a gateway is still saving {id}")))
         })
         .await;
+        self.names.finish().await;
+        self.admin.check().await;
         self.blobs.take()
+    }
+
+    async fn edit_catalog(self: Rc<Self>) {
+        if random_bool(0.75) { self.names.edit().await } else { self.admin.edit().await }
     }
 
     async fn edit(self: Rc<Self>) {
