@@ -285,8 +285,9 @@ impl Staged {
                 checked,
             };
             let commit_blob = CommitBlob { id, source: Some(source), reference: reference.clone() };
-            let edit = self.client.begin(&mut beginnings, commit_blob).await?;
-            match self.last.slot().await_ledger(self.client.decide(&edit)).await {
+            let slot = self.last.slot();
+            let edit = slot.await_ledger(self.client.begin(&mut beginnings, commit_blob)).await?;
+            match slot.await_ledger(self.client.decide(&edit)).await {
                 outcome if beginnings.go_on(&outcome) => {}
                 Err(Error::Denied(CatalogError::Retry(retry_reason))) => {
                     self.last.recover_from(retry_reason).await?
@@ -302,8 +303,9 @@ impl Staged {
                 }
                 outcome => {
                     // All uploads share the rounds that follow, so a slow one would fill the pool.
-                    drop(self.last);
-                    let outcome = self.client.confirm_blob(&edit, outcome).await;
+                    let slot = self.last.into_slot();
+                    let outcome = slot.await_marks(self.client.confirm_blob(&edit, outcome)).await;
+                    slot.done();
                     multipart.into_iter().for_each(|id| self.client.session.end_multipart(id));
                     return outcome;
                 }

@@ -27,7 +27,7 @@ impl Client {
         let later: Vec<_> = ends.windows(2).map(|ends| ends[0]..ends[1]).collect();
         let (client, account) = (self.clone(), self.admission.account(Transfer::Read));
         let steps = stream::iter(later)
-            .flat_map(move |step| client.download_for(account.clone(), blob.clone(), step));
+            .flat_map(move |step| client.download_for(account.clone(), None, blob.clone(), step));
         // Nothing follows an error, which would leave a gap.
         Ok(first.chain(steps).scan(false, |failed, frame| {
             ready((!mem::replace(failed, frame.is_err())).then_some(frame))

@@ -2,13 +2,14 @@
 
 use std::time::Duration;
 
-use super::limit::TARGET;
-
 /// Fewer clients than this are slowed and not refused, however hard they work, unless one gives up.
 pub const CROWD: usize = 32;
 
-/// The seconds of admitted work that may wait. That keeps the cluster busy while the next bodies arrive.
+/// The admitted work that may wait. That keeps the cluster busy while the next bodies arrive.
 const BACKLOG: f64 = 0.5;
+
+/// How long a transfer may wait at the door in an overload.
+const PATIENCE: Duration = Duration::from_millis(500);
 
 /// When nothing moves, a crowd waits for as long as an upload waits for a ledger's failover.
 const STALL: Duration = crate::LEDGER_TIMEOUT;
@@ -20,7 +21,7 @@ pub enum Verdict {
     Refuse,
 }
 
-/// What one transfer finds. Amounts of work are in seconds' worth.
+/// What one transfer finds. Amounts of work are in parts of what gets done in the target time.
 #[derive(Clone, Copy, Debug, Default)]
 pub struct Door {
     /// The admitted work that would be served before it, given that tokens take turns.
@@ -41,7 +42,7 @@ impl Door {
         let is_crowded = self.clients >= CROWD;
         let is_overloaded = self.is_saturated && (is_crowded || self.has_lost_a_client);
         // A few wait even so, in order that no room that comes free goes unused.
-        if is_overloaded && (self.waited > TARGET / 2 || self.ahead >= BACKLOG / 2.0) {
+        if is_overloaded && (self.waited > PATIENCE || self.ahead >= BACKLOG / 2.0) {
             Verdict::Refuse
         } else if self.backlog < BACKLOG && self.ahead == 0.0 {
             Verdict::Admit

@@ -8,11 +8,11 @@ use std::time::Duration;
 
 use super::FIXED_COST;
 
-/// Long enough for a disk's commits to be shared, and short beside any client's timeout.
-pub const TARGET: Duration = Duration::from_secs(1);
+/// Long enough for disks' commits and rounds of marks to be shared, and short beside any client's timeout.
+pub const TARGET: Duration = Duration::from_millis(1500);
 
 /// Gateways can't tell a slow cluster from each other's queues, so they may all come to this.
-const LONGEST_TARGET: Duration = Duration::from_millis(2500);
+const LONGEST_TARGET: Duration = Duration::from_secs(3);
 
 /// Eight full stripes, or 32 small ones. Any cluster gets through that in a few seconds.
 pub const FIRST: usize = 32 * FIXED_COST;
@@ -20,7 +20,7 @@ pub const FIRST: usize = 32 * FIXED_COST;
 /// One full stripe, or three small ones.
 pub const LEAST: usize = 3 * FIXED_COST;
 
-/// One stall makes one round late. It takes a standing queue to make this many in a row.
+/// One stall makes one round slow. It takes a standing queue to make this many in a row.
 const LATE_ROUNDS: u32 = 2;
 
 /// If the delay doesn't fall in so many rounds at the least limit, it is not one that load causes.
@@ -105,7 +105,7 @@ impl Limit {
             _ => self.target.min(patient),
         };
         let late_rounds = match was_limited && delay.min(last_delay) > self.target / 2 {
-            true => self.late_rounds.saturating_add((is_late || self.late_rounds > 0).into()),
+            true => self.late_rounds.saturating_add(1),
             false => 0,
         };
         Limit { size, target, delay, late_rounds, rounds_at_least }
@@ -116,9 +116,13 @@ impl Limit {
 mod tests {
     use super::*;
 
-    /// Sizes are in small stripes, and times in milliseconds.
+    fn time(thousandths_of_the_target: u64) -> Duration {
+        TARGET * thousandths_of_the_target as u32 / 1000
+    }
+
+    /// Sizes are in small stripes.
     fn limit((size, target, late_rounds): (usize, u64, u32)) -> Limit {
-        let (size, target) = (size * FIXED_COST, Duration::from_millis(target));
+        let (size, target) = (size * FIXED_COST, time(target));
         Limit { size, target, late_rounds, ..Limit::default() }
     }
 
@@ -128,7 +132,7 @@ mod tests {
             ("calm", (32, 1000, 0), (2, 50, 50, false), 0, (32, 1000, 0)),
             ("a burst", (32, 1000, 0), (32, 50, 50, true), 0, (64, 1000, 0)),
             ("no time at all", (32, 1000, 0), (32, 0, 0, true), 0, (64, 1000, 0)),
-            ("nearly full", (32, 1000, 0), (32, 800, 800, true), 0, (41, 1000, 0)),
+            ("nearly full", (32, 1000, 0), (32, 800, 800, true), 0, (41, 1000, 1)),
             ("late", (40, 1000, 0), (40, 1250, 1250, true), 0, (32, 1000, 1)),
             ("barely late", (40, 1000, 1), (40, 1001, 1001, true), 0, (36, 1000, 2)),
             ("very late", (40, 1000, 1), (40, 9000, 9000, true), 0, (5, 1000, 2)),
@@ -143,7 +147,7 @@ mod tests {
             ("a raised target", (20, 2000, 3), (20, 2100, 2100, true), 0, (18, 1960, 4)),
             ("quick again", (8, 2000, 3), (2, 100, 100, false), 0, (8, 1000, 0)),
         ] {
-            let [delay, last_delay] = [delay, last_delay].map(Duration::from_millis);
+            let [delay, last_delay] = [delay, last_delay].map(time);
             let round = Round { delay, load: load * FIXED_COST, last_delay, was_limited };
             assert_eq!(
                 limit(before).after(round, share * FIXED_COST),
@@ -155,13 +159,13 @@ mod tests {
 
     #[test]
     fn the_target_rises_only_if_the_least_load_is_late_again_and_again() {
-        for (delay, raised) in [(1200, 1800), (9000, 2500)] {
-            let delay = Duration::from_millis(delay);
+        for (delay, raised) in [(1200, 1800), (9000, 2000)] {
+            let delay = time(delay);
             let round = Round { delay, load: LEAST, last_delay: delay, was_limited: true };
             let limits =
                 std::iter::successors(Some(limit((3, 1000, 2))), |it| Some(it.after(round, 0)));
-            let targets = Vec::from_iter(limits.take(5).map(|it| it.target.as_millis()));
-            assert_eq!(targets, [1000, 1000, 1000, 1000, raised]);
+            let targets = Vec::from_iter(limits.take(5).map(|it| it.target));
+            assert_eq!(targets, [1000, 1000, 1000, 1000, raised].map(time));
         }
     }
 
@@ -187,7 +191,10 @@ mod tests {
     fn gateways_that_share_a_bottleneck_keep_it_busy_and_come_to_equal_shares() {
         let mut limits = [3, 30, 300].map(|size| limit((size, 1000, 0)));
         let (delay, used) = settle(&mut limits, 60.0, 0.05);
-        assert!((0.8..1.2).contains(&delay) && used > 0.99, "{delay} {used}");
+        assert!(
+            (0.8..1.2).contains(&(delay / TARGET.as_secs_f64())) && used > 0.99,
+            "{delay} {used}"
+        );
         assert!(
             limits.iter().all(|it| it.is_congested() && it.size > 15 * FIXED_COST),
             "{limits:?}"
@@ -196,7 +203,7 @@ mod tests {
 
     #[test]
     fn a_cluster_that_is_slow_whatever_the_load_is_not_starved() {
-        for base in [1.05, 1.5, 2.0] {
+        for base in [1.6, 2.0, 2.5] {
             let (_, used) = settle(&mut [Limit::default()], 100.0, base);
             assert!(used > 0.5, "{base}: {used}");
         }

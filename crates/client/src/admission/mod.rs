@@ -11,7 +11,14 @@ mod queue;
 #[cfg(test)]
 mod tests;
 
-use std::{pin::pin, sync::Arc, time::Duration};
+use std::{
+    pin::pin,
+    sync::{
+        Arc,
+        atomic::{AtomicBool, Ordering::Relaxed},
+    },
+    time::Duration,
+};
 
 use parking_lot::{MappedMutexGuard, Mutex, MutexGuard};
 use protocol::{Bottleneck, Cause, TokenHash};
@@ -127,16 +134,21 @@ impl Account {
         Some(self.slot_for(cost, started))
     }
 
-    /// Waits for its turn, which comes however long the line is.
-    pub async fn slot(&self, cost: usize) -> Slot {
+    /// Waits for its turn, which comes however long the line is. If it is the first work of a transfer
+    /// that was expected, it takes that one's place in the backlog.
+    pub async fn slot(&self, first_of: Option<&mut Admitted>, cost: usize) -> Slot {
         let (turn, mut started) = oneshot::channel();
         let id = {
             let mut queue = self.queue();
-            if let Some(started) = queue.try_start(self.token, cost) {
-                return self.slot_for(cost, started);
-            }
             let id = queue.next_id();
-            queue.wait_for_turn(self.token, id, cost, turn);
+            match queue.try_start(self.token, cost) {
+                Some(started) => drop(turn.send(started)),
+                None => queue.wait_for_turn(self.token, id, cost, turn),
+            }
+            first_of
+                .and_then(|it| it.id.take())
+                .into_iter()
+                .for_each(|it| queue.leave(self.token, it));
             id
         };
         let gone = scopeguard::guard((), |()| {
@@ -147,7 +159,9 @@ impl Account {
         });
         let started = (&mut started).await.expect("all who wait get a turn");
         scopeguard::ScopeGuard::into_inner(gone);
-        self.slot_for(cost, started)
+        let slot = self.slot_for(cost, started);
+        slot.note(Bottleneck::GatewayProcessors, started.at.elapsed());
+        slot
     }
 
     fn slot_for(&self, cost: usize, started: Started) -> Slot {
@@ -156,6 +170,7 @@ impl Account {
             started,
             cost: Mutex::new(Some(cost)),
             delays: Mutex::default(),
+            is_done: AtomicBool::new(false),
         }
     }
 }
@@ -170,11 +185,9 @@ pub struct Admitted {
 }
 
 impl Admitted {
-    /// It is about to ask for a slot, which speaks for it from now on.
-    pub fn arrive(&mut self) {
-        if let Some(id) = self.id.take() {
-            self.account.queue().leave(self.account.token, id);
-        }
+    /// Its work is on its way. A slow editor's isn't, so any number of those may come in at once.
+    pub fn announce(&self) {
+        self.id.into_iter().for_each(|id| self.account.queue().expect(self.account.token, id));
     }
 
     pub fn end(mut self) {
@@ -187,22 +200,26 @@ impl Drop for Admitted {
         if self.came.is_some_and(|came| came.elapsed() > TARGET) {
             self.account.queue().note_lost_client();
         }
-        self.arrive();
+        self.id.into_iter().for_each(|id| self.account.queue().leave(self.account.token, id));
     }
 }
 
 /// Where one piece of work has spent its time. Waits that no load causes, such as for a silent node
 /// or for an editor, are left out.
 #[derive(Clone, Copy, Default)]
-pub struct Delays([Duration; Bottleneck::ALL.len()]);
+pub struct Delays {
+    at: [Duration; Bottleneck::ALL.len()],
+    /// Storing the high-water mark takes the nodes and the ledger in turn, so it names neither.
+    marks: Duration,
+}
 
 impl Delays {
     fn total(&self) -> Duration {
-        self.0.iter().sum()
+        self.at.iter().sum::<Duration>() + self.marks
     }
 
     fn longest<'a>(of: impl Iterator<Item = &'a Delays> + Clone) -> Option<Bottleneck> {
-        let sum = |&at: &Bottleneck| of.clone().map(|it| it.0[at as usize]).sum::<Duration>();
+        let sum = |&at: &Bottleneck| of.clone().map(|it| it.at[at as usize]).sum::<Duration>();
         Bottleneck::ALL.into_iter().max_by_key(sum)
     }
 }
@@ -213,12 +230,18 @@ pub struct Slot {
     started: Started,
     /// Until the room has been given back.
     cost: Mutex<Option<usize>>,
-    delays: Mutex<Option<Delays>>,
+    delays: Mutex<Delays>,
+    is_done: AtomicBool,
 }
 
 impl Slot {
     pub fn note(&self, at: Bottleneck, delay: Duration) {
-        self.delays.lock().get_or_insert_default().0[at as usize] += delay;
+        self.delays.lock().at[at as usize] += delay;
+    }
+
+    /// Work that is dropped before this would have taken longer, so it counts only if it is late.
+    pub fn done(&self) {
+        self.is_done.store(true, Relaxed);
     }
 
     pub async fn time<T>(&self, at: Bottleneck, work: impl Future<Output = T>) -> T {
@@ -239,25 +262,27 @@ impl Slot {
         self.time(Bottleneck::GatewayMemory, wait).await
     }
 
-    /// Times a call to the ledger. If that is far later than any queue of ours would make it, the
-    /// ledger is away, and other uploads may as well get their stripes to the nodes meanwhile.
     pub async fn await_ledger<T>(&self, call: impl Future<Output = T>) -> T {
-        let patience = {
-            let mut queue = self.account.queue();
-            queue.awaiting_ledger += 1;
-            2 * queue.limit.target
-        };
+        self.account.queue().awaiting_ledger += 1;
         defer! { self.account.queue().awaiting_ledger -= 1 }
-        let (began, mut call) = (Instant::now(), pin!(call));
-        let outcome = match timeout(patience, &mut call).await {
-            Ok(outcome) => outcome,
-            Err(_) => {
-                self.release();
-                call.await
-            }
-        };
-        self.note(Bottleneck::Ledger, began.elapsed());
-        outcome
+        self.time(Bottleneck::Ledger, self.hold_unless_stalled(call)).await
+    }
+
+    pub async fn await_marks<T>(&self, rounds: impl Future<Output = T>) -> T {
+        let began = Instant::now();
+        defer! { self.delays.lock().marks += began.elapsed() }
+        self.hold_unless_stalled(rounds).await
+    }
+
+    /// If this is far later than any queue of ours would make it, the ledger is away, and other
+    /// uploads may as well get their stripes to the nodes meanwhile.
+    async fn hold_unless_stalled<T>(&self, wait: impl Future<Output = T>) -> T {
+        let (patience, mut wait) = (2 * self.account.queue().limit.target, pin!(wait));
+        if let Ok(outcome) = timeout(patience, &mut wait).await {
+            return outcome;
+        }
+        self.release();
+        wait.await
     }
 
     fn release(&self) {
@@ -269,7 +294,8 @@ impl Slot {
 
 impl Drop for Slot {
     fn drop(&mut self) {
-        if let Some(delays) = *self.delays.get_mut() {
+        let delays = *self.delays.get_mut();
+        if *self.is_done.get_mut() || delays.total() > self.account.queue().limit.target {
             let (queues, at) =
                 (&mut *self.account.admission.0.lock(), self.account.transfer as usize);
             let other = queues[1 - at].limit;

@@ -2,7 +2,7 @@
 
 use std::{
     cmp::Reverse,
-    collections::{BTreeMap, BinaryHeap},
+    collections::{BTreeMap, BinaryHeap, btree_map::Entry},
     time::Duration,
 };
 
@@ -15,11 +15,14 @@ use super::{
     limit::{Limit, Round},
 };
 
-/// An admitted transfer counts as backlog until it brings work, or for this long if it is slow to.
-/// Otherwise all who were at the door would come in for one free place.
-const ARRIVAL: Duration = Duration::from_millis(500);
+/// A transfer whose work is on its way counts as backlog until that has come, or for this long.
+/// Otherwise a busy gateway, on which bodies are slow to arrive, would let ever more in.
+const ARRIVAL: Duration = Duration::from_secs(2);
 
-/// For how long a refusal shows in `status`, and a client that has given up counts.
+/// A transfer that is at the door for longer has been held there.
+const WAITED: Duration = Duration::from_millis(10);
+
+/// For how long a refusal shows in `status`, and saturation or a client that has given up counts.
 const REMEMBERED_FOR: Duration = Duration::from_secs(10);
 
 /// They rise with time.
@@ -44,6 +47,7 @@ pub struct Queue {
     refused: BinaryHeap<Reverse<Instant>>,
     last_refusal: Option<(Instant, Bottleneck)>,
     lost_a_client: Option<Instant>,
+    congested: Option<Instant>,
     /// How many pieces of work are waiting for the gateway's memory, and for the ledger.
     pub awaiting_memory: usize,
     pub awaiting_ledger: usize,
@@ -70,6 +74,7 @@ struct Share {
 pub struct Started {
     id: Id,
     load: usize,
+    pub at: Instant,
 }
 
 impl Queue {
@@ -102,6 +107,14 @@ impl Queue {
             share.backlog -= FIXED_COST;
         }
         self.answer_door_for(token);
+    }
+
+    /// An admitted transfer's work is on its way.
+    pub fn expect(&mut self, token: Token, id: Id) {
+        if let Entry::Vacant(arrival) = self.arriving.entry(id) {
+            arrival.insert((token, Instant::now() + ARRIVAL));
+            self.tokens.entry(token).or_default().backlog += FIXED_COST;
+        }
     }
 
     pub fn note_lost_client(&mut self) {
@@ -151,7 +164,7 @@ impl Queue {
 
     /// Takes in what a piece of work has met. See [`Limit::after`] for `share`.
     pub fn note(&mut self, started: Started, delays: Delays, share: usize) {
-        self.samples.push((started.load.max(self.load), delays));
+        self.samples.push((started.load.max(self.load_with_arrivals()), delays));
         if started.id <= self.round_after {
             return;
         }
@@ -163,10 +176,11 @@ impl Queue {
             was_limited: self.was_limited,
         };
         self.limit = self.limit.after(round, share);
+        self.congested = self.limit.is_congested().then(Instant::now).or(self.congested);
         self.slowest = Delays::longest(samples.iter().map(|(_, delays)| delays));
         self.round_after = self.last_id;
         self.advance();
-        self.was_limited = self.has_turns();
+        self.was_limited = self.waiting > 0;
     }
 
     /// Why it has lately refused transfers, if it has.
@@ -179,14 +193,14 @@ impl Queue {
         self.tokens.is_empty() && self.arriving.is_empty() && self.load + self.waiting == 0
     }
 
-    fn has_turns(&self) -> bool {
-        self.tokens.values().any(|share| !share.turns.is_empty())
+    fn load_with_arrivals(&self) -> usize {
+        self.load + self.arriving.len() * FIXED_COST
     }
 
     fn start(&mut self, token: Token, cost: usize) -> Started {
         self.tokens.entry(token).or_default().load += cost;
         self.load += cost;
-        Started { id: self.next_id(), load: self.load }
+        Started { id: self.next_id(), load: self.load_with_arrivals(), at: Instant::now() }
     }
 
     /// Starts what there is room for, of the token that has least under way, and then lets more in.
@@ -217,7 +231,11 @@ impl Queue {
         }
         while let Some(first) = self.arriving.first_entry().filter(|it| it.get().1 <= now) {
             let (token, _) = first.remove();
-            self.tokens.get_mut(&token).expect("it has a backlog").backlog -= FIXED_COST;
+            let share = self.tokens.get_mut(&token).expect("it has a backlog");
+            share.backlog -= FIXED_COST;
+            if share.is_empty() {
+                self.tokens.remove(&token);
+            }
         }
     }
 
@@ -234,26 +252,29 @@ impl Queue {
         let (now, throughput) = (Instant::now(), self.limit.throughput() as f64);
         let (share, clients) = (&self.tokens[&token], self.clients());
         let in_turn = |other: &Share| other.backlog.min(share.backlog + FIXED_COST);
+        let is_recent = |at: Option<Instant>| at.is_some_and(|at| now < at + REMEMBERED_FOR);
+        // A lull in a flood must not let all of it in.
+        let is_shedding = is_recent(self.congested) && !self.refused.is_empty();
         let door = Door {
             backlog: self.tokens.values().map(in_turn).sum::<usize>() as f64 / throughput,
             ahead: (ahead * FIXED_COST) as f64 / throughput,
             waited: now - share.door[&id].0,
             clients,
-            is_saturated: self.limit.is_congested() || self.awaiting_memory > 0,
-            has_lost_a_client: self.lost_a_client.is_some_and(|at| now < at + REMEMBERED_FOR),
+            is_saturated: self.limit.is_congested() || is_shedding || self.awaiting_memory > 0,
+            has_lost_a_client: is_recent(self.lost_a_client),
         };
-        let answer = match door.verdict() {
+        let verdict = door.verdict();
+        self.was_limited |= verdict != Verdict::Admit;
+        let answer = match verdict {
             Verdict::Wait => return false,
             Verdict::Admit => Ok(()),
             Verdict::Refuse => Err(self.refuse((clients * FIXED_COST) as f64 / throughput)),
         };
-        // While there is room to spare, any number of slow editors may come in at once.
-        let counts = answer.is_ok() && (self.limit.is_congested() || self.was_limited);
-        let share = self.tokens.get_mut(&token).expect("it is at the door");
-        if counts {
-            share.backlog += FIXED_COST;
-            self.arriving.insert(id, (token, now + ARRIVAL));
+        // Or all who were at the door would come in for one free place.
+        if answer.is_ok() && (is_shedding || door.waited > WAITED || self.limit.is_congested()) {
+            self.expect(token, id);
         }
+        let share = self.tokens.get_mut(&token).expect("it is at the door");
         self.waiting -= 1;
         share.door.remove(&id).expect("it is at the door").1.send(answer).ok();
         true
@@ -265,7 +286,9 @@ impl Queue {
 
     fn refuse(&mut self, seconds_of_work: f64) -> Refusal {
         let bottleneck = match self.slowest {
-            Some(slowest) if self.limit.is_congested() => slowest,
+            Some(slowest) if self.congested.is_some_and(|at| at.elapsed() < REMEMBERED_FOR) => {
+                slowest
+            }
             // Nothing is ending, so what counts is where the work is stuck.
             _ if self.awaiting_ledger > 0 => Bottleneck::Ledger,
             _ if self.awaiting_memory > 0 => Bottleneck::GatewayMemory,

@@ -34,12 +34,17 @@ impl Cluster {
         Cluster { free_at: Instant::now().into(), outcomes: RefCell::default() }
     }
 
-    async fn work(&self, account: &Account) {
-        let slot = account.slot(FIXED_COST).await;
+    async fn work(&self, account: &Account, of: &mut Admitted) {
+        let slot = account.slot(Some(of), FIXED_COST).await;
         self.free_at.update(|at| at.max(Instant::now()) + SECOND / CAPACITY);
         // Once it has begun it can't be taken back.
         let done = sleep_until(self.free_at.get());
-        tokio::spawn(async move { slot.time(Bottleneck::Disks, done).await }).await.unwrap();
+        tokio::spawn(async move {
+            slot.time(Bottleneck::Disks, done).await;
+            slot.done()
+        })
+        .await
+        .unwrap();
     }
 
     /// Its editor takes `pause` over each stripe, and hangs up on one that takes 10 s.
@@ -50,8 +55,7 @@ impl Cluster {
             let mut admitted = admitted.or(Err(Outcome::HungUp))?.or(Err(Outcome::Refused))?;
             for _ in 0..stripes {
                 sleep(pause).await;
-                admitted.arrive();
-                tokio::time::timeout_at(deadline, self.work(account))
+                tokio::time::timeout_at(deadline, self.work(account, &mut admitted))
                     .await
                     .or(Err(Outcome::HungUp))?;
                 deadline = Instant::now() + 10 * SECOND + pause;
@@ -176,9 +180,9 @@ async fn a_stall_is_no_overload() {
     let upload = async |nth| {
         sleep(nth * SECOND / 50).await;
         let mut admitted = account.admit().await.unwrap();
-        admitted.arrive();
-        let slot = account.slot(FIXED_COST).await;
+        let slot = account.slot(Some(&mut admitted), FIXED_COST).await;
         slot.time(Bottleneck::Nodes, sleep_until(resumes.max(Instant::now()) + SECOND / 20)).await;
+        slot.done();
         admitted.end();
     };
     FuturesUnordered::from_iter((0..1000).map(upload)).count().await;
@@ -190,8 +194,8 @@ async fn a_stall_is_no_overload() {
 async fn work_that_is_dropped_just_as_it_gets_its_turn_gives_the_room_back() {
     let gateway = Admission::default();
     let account = account(&gateway, Transfer::Upload, "a");
-    let all = account.slot(limit::FIRST).await;
-    let [mut early, mut late] = [(); 2].map(|()| account.slot(1).boxed());
+    let all = account.slot(None, limit::FIRST).await;
+    let [mut early, mut late] = [(); 2].map(|()| account.slot(None, 1).boxed());
     assert!((&mut early).now_or_never().is_none() && (&mut late).now_or_never().is_none());
     assert!(account.try_slot(1).is_none());
     drop(early);
@@ -203,7 +207,7 @@ async fn work_that_is_dropped_just_as_it_gets_its_turn_gives_the_room_back() {
 #[tokio::test(start_paused = true)]
 async fn a_ledger_that_is_away_keeps_no_stripe_from_the_nodes() {
     let account = account(&Admission::default(), Transfer::Upload, "a");
-    let (first, began) = (account.slot(limit::FIRST).await, Instant::now());
-    let second = account.slot(1).map(|_| began.elapsed());
+    let (first, began) = (account.slot(None, limit::FIRST).await, Instant::now());
+    let second = account.slot(None, 1).map(|_| began.elapsed());
     assert_eq!(tokio::join!(first.await_ledger(sleep(15 * SECOND)), second).1, 2 * TARGET);
 }
