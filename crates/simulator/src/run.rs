@@ -37,6 +37,8 @@ pub async fn run(scenario: Scenario) -> Option<Failure> {
     set_grace(&cluster).await;
 
     let workload = Workload::begin(&cluster).await;
+    // A rebuild would bring back whole uploads that the history doesn't know of.
+    let has_floods = cluster.scenario.faults.floods && cluster.scenario.faults.restores == 0;
     let changes = async {
         tokio::join!(operator.make_changes(&faults), restore(&cluster, &monitor, &faults));
         faults.await_the_long().await;
@@ -45,7 +47,7 @@ pub async fn run(scenario: Scenario) -> Option<Failure> {
         () = changes => {}
         () = workload.run() => {}
         () = faults.deal() => {}
-        () = flood::deal_bursts(&cluster), if cluster.scenario.faults.floods => {}
+        () = flood::deal_bursts(&cluster), if has_floods => {}
     }
     faults.stop().await;
     ending::check(&cluster, &operator, workload.finish().await).await;

@@ -158,7 +158,7 @@ impl Faults {
             cluster.truth.check_disks(cluster);
             let is_named = |id: &StripeId| {
                 why.contains("If it has rotted")
-                    && [':', ','].iter().any(|end| why.contains(&format!("stripe {id}{end}")))
+                    && [':', ',', ';'].iter().any(|end| why.contains(&format!("stripe {id}{end}")))
             };
             volumes.extend(
                 cluster.truth.unreadable_garbage().into_iter().find(is_named).map(|it| it.volume),
