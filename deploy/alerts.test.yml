@@ -162,6 +162,20 @@ tests:
           - exp_labels: { severity: critical, instance: g2 }
             exp_annotations: { summary: "The gateway g2 can't save uploads. Its /readyz says why." }
 
+  - name: an overload that lasts names its bottleneck, and a burst raises nothing
+    interval: 1m
+    input_series:
+      - { series: 'shardtide_shedding{instance="g1",transfer="upload",bottleneck="disks"}', values: 0x9 1x10 }
+      - { series: 'shardtide_shedding{instance="g2",transfer="upload",bottleneck="disks"}', values: 0x9 1x10 }
+      - { series: 'shardtide_shedding{instance="g1",transfer="read",bottleneck="ledger"}', values: 0 1 0x18 }
+    alert_rule_test:
+      - { eval_time: 4m, alertname: ShardtideOverloaded }
+      - eval_time: 15m
+        alertname: ShardtideOverloaded
+        exp_alerts:
+          - exp_labels: { severity: warning, transfer: upload, bottleneck: disks }
+            exp_annotations: { summary: "Gateways are shedding uploads (bottleneck: disks). See docs/overload.md." }
+
   - name: a dead gateway raises one alert, and a restart none
     interval: 1m
     input_series:

@@ -35,6 +35,13 @@ groups:
         annotations:
           summary: "Uploads keep being refused (cause: {{ $labels.cause }}). The gateways' logs have the details."
 
+      - alert: ShardtideOverloaded
+        expr: max by (cluster, transfer, bottleneck) (max_over_time(shardtide_shedding[2m])) == 1
+        for: 3m
+        labels: { severity: warning }
+        annotations:
+          summary: "Gateways are shedding {{ $labels.transfer }}s (bottleneck: {{ $labels.bottleneck }}). See docs/overload.md."
+
       # A load balancer sends such a gateway no uploads, so it refuses none.
       - alert: ShardtideGatewayNotReady
         expr: shardtide_ready == 0

@@ -22,7 +22,7 @@ use protocol::{
 };
 use wire::AnyOf;
 
-use crate::{Result, memory::Pool};
+use crate::{Result, admission::Admission, memory::Pool};
 
 #[derive(Clone, Copy)]
 pub enum Lane {
@@ -80,14 +80,20 @@ impl Lane {
 
 pub struct Lanes {
     coordinators: AnyOf,
+    admission: Admission,
     /// Those of the first cluster that the client has known with a committee.
     ours: OnceLock<AnyOf>,
     places: [Pool; Lane::PLACES.len()],
 }
 
 impl Lanes {
-    pub fn new(coordinators: AnyOf) -> Lanes {
-        Lanes { coordinators, ours: OnceLock::new(), places: Lane::PLACES.map(Pool::new) }
+    pub fn new(coordinators: AnyOf, admission: Admission) -> Lanes {
+        Lanes {
+            coordinators,
+            admission,
+            ours: OnceLock::new(),
+            places: Lane::PLACES.map(Pool::new),
+        }
     }
 
     /// From now on no other cluster's coordinator answers.
@@ -96,7 +102,13 @@ impl Lanes {
     }
 
     pub async fn call<C: Call>(&self, lane: Lane, call: &C) -> Result<C::Reply> {
-        let place = self.places[lane as usize].take(1).await?;
+        let places = &self.places[lane as usize];
+        let place = match lane {
+            // Lookups come before admission, and may be a flood of their own.
+            Lane::Other => places.take_unless_behind(1).await,
+            _ => places.take(1).await,
+        };
+        let place = place.map_err(|_| self.admission.refuse_for_the_ledger())?;
         Ok(self.ours.get().unwrap_or(&self.coordinators).call_holding(call, place).await?)
     }
 }

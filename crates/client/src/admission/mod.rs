@@ -83,6 +83,14 @@ impl Admission {
         Account { admission: self.clone(), transfer, token }
     }
 
+    /// For a request that has got no place at the coordinators.
+    pub fn refuse_for_the_ledger(&self) -> Error {
+        let account = self.account(Transfer::Read);
+        let refusal = account.queue().refuse_for(Bottleneck::Ledger, 0.0);
+        RequestContext::current().inspect(|request| request.set_retry_after(refusal.retry_after));
+        Error::unavailable(Cause::Overload, "there are too many requests for the ledger")
+    }
+
     pub fn pressure(&self, transfer: Transfer) -> Pressure {
         let queue = &self.0.lock()[transfer as usize];
         Pressure {

@@ -224,11 +224,16 @@ impl Queue {
         self.tokens.retain(|_, share| !share.is_empty());
     }
 
-    fn expire(&mut self) {
+    fn forget_those_due_back(&mut self) {
         let now = Instant::now();
         while self.refused.peek().is_some_and(|&Reverse(due)| due <= now) {
             self.refused.pop();
         }
+    }
+
+    fn expire(&mut self) {
+        self.forget_those_due_back();
+        let now = Instant::now();
         while let Some(first) = self.arriving.first_entry().filter(|it| it.get().1 <= now) {
             let (token, _) = first.remove();
             let share = self.tokens.get_mut(&token).expect("it has a backlog");
@@ -294,6 +299,11 @@ impl Queue {
             _ if self.awaiting_memory > 0 => Bottleneck::GatewayMemory,
             _ => Bottleneck::Nodes,
         };
+        self.refuse_for(bottleneck, seconds_of_work)
+    }
+
+    pub fn refuse_for(&mut self, bottleneck: Bottleneck, seconds_of_work: f64) -> Refusal {
+        self.forget_those_due_back();
         let (now, retry_after) =
             (Instant::now(), rand::random_range(1..=longest_retry_after(seconds_of_work)));
         self.refused.push(Reverse(now + Duration::from_secs(retry_after)));
