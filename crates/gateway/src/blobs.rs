@@ -8,6 +8,7 @@ use axum::{
     http::{HeaderMap, Method, StatusCode, header},
     response::{IntoResponse, Response},
 };
+use client::Transfer;
 use futures::StreamExt;
 use protocol::{Certificate, ContentId, report::Saved};
 use s3::range::{self, Wanted};
@@ -130,6 +131,9 @@ pub async fn get(
     method: Method,
     headers: HeaderMap,
 ) -> Result<Response, Problem> {
+    if method == Method::GET {
+        gateway.client.screen(Transfer::Read)?;
+    }
     let blob = gateway.client.find(id).await?;
     let size = blob.size;
     let etag = format!("\"{id}\"");

@@ -17,8 +17,9 @@ const LONGEST_TARGET: Duration = Duration::from_secs(3);
 /// Eight full stripes, or 32 small ones. Any cluster gets through that in a few seconds.
 pub const FIRST: usize = 32 * FIXED_COST;
 
-/// One full stripe, or three small ones.
-pub const LEAST: usize = 3 * FIXED_COST;
+/// Three full stripes, or twelve small ones. Uploads share commits and rounds of marks, so with fewer
+/// each costs more, and the delay hardly falls.
+pub const LEAST: usize = 12 * FIXED_COST;
 
 /// One stall makes one round slow. It takes a standing queue to make this many in a row.
 const LATE_ROUNDS: u32 = 2;
@@ -135,15 +136,15 @@ mod tests {
             ("nearly full", (32, 1000, 0), (32, 800, 800, true), 0, (41, 1000, 1)),
             ("late", (40, 1000, 0), (40, 1250, 1250, true), 0, (32, 1000, 1)),
             ("barely late", (40, 1000, 1), (40, 1001, 1001, true), 0, (36, 1000, 2)),
-            ("very late", (40, 1000, 1), (40, 9000, 9000, true), 0, (5, 1000, 2)),
+            ("very late", (40, 1000, 1), (40, 9000, 9000, true), 0, (12, 1000, 2)),
             ("at its level", (16, 1000, 2), (16, 800, 800, true), 0, (21, 1000, 3)),
-            ("a stall is over", (40, 1000, 1), (40, 9000, 50, true), 0, (5, 1000, 0)),
+            ("a stall is over", (40, 1000, 1), (40, 9000, 50, true), 0, (12, 1000, 0)),
             ("the flood is over", (10, 1000, 9), (2, 900, 900, false), 0, (10, 1000, 0)),
             ("a trickle", (32, 1000, 0), (2, 1500, 1500, false), 0, (32, 1000, 0)),
-            ("one of many", (32, 1000, 0), (9, 3000, 3000, false), 0, (9, 1000, 0)),
+            ("one of many", (32, 1000, 0), (19, 3000, 3000, false), 0, (19, 1000, 0)),
             ("from better days", (900, 1000, 0), (200, 1600, 1600, false), 0, (125, 1000, 0)),
-            ("its share", (12, 1000, 2), (12, 2000, 2000, true), 10, (10, 1000, 3)),
-            ("the least", (4, 1000, 2), (4, 2000, 2000, true), 0, (3, 1000, 3)),
+            ("its share", (24, 1000, 2), (24, 2000, 2000, true), 20, (20, 1000, 3)),
+            ("the least", (14, 1000, 2), (14, 2000, 2000, true), 0, (12, 1000, 3)),
             ("a raised target", (20, 2000, 3), (20, 2100, 2100, true), 0, (18, 1960, 4)),
             ("quick again", (8, 2000, 3), (2, 100, 100, false), 0, (8, 1000, 0)),
         ] {
@@ -163,7 +164,7 @@ mod tests {
             let delay = time(delay);
             let round = Round { delay, load: LEAST, last_delay: delay, was_limited: true };
             let limits =
-                std::iter::successors(Some(limit((3, 1000, 2))), |it| Some(it.after(round, 0)));
+                std::iter::successors(Some(limit((12, 1000, 2))), |it| Some(it.after(round, 0)));
             let targets = Vec::from_iter(limits.take(5).map(|it| it.target));
             assert_eq!(targets, [1000, 1000, 1000, 1000, raised].map(time));
         }
@@ -189,7 +190,7 @@ mod tests {
 
     #[test]
     fn gateways_that_share_a_bottleneck_keep_it_busy_and_come_to_equal_shares() {
-        let mut limits = [3, 30, 300].map(|size| limit((size, 1000, 0)));
+        let mut limits = [12, 30, 300].map(|size| limit((size, 1000, 0)));
         let (delay, used) = settle(&mut limits, 60.0, 0.05);
         assert!(
             (0.8..1.2).contains(&(delay / TARGET.as_secs_f64())) && used > 0.99,

@@ -86,7 +86,7 @@ impl Admission {
     /// For a request that has got no place at the coordinators.
     pub fn refuse_for_the_ledger(&self) -> Error {
         let account = self.account(Transfer::Read);
-        let refusal = account.queue().refuse_for(Bottleneck::Ledger, 0.0);
+        let refusal = account.queue().refuse_for(Bottleneck::Ledger);
         RequestContext::current().inspect(|request| request.set_retry_after(refusal.retry_after));
         Error::unavailable(Cause::Overload, "there are too many requests for the ledger")
     }
@@ -112,6 +112,11 @@ pub struct Account {
 impl Account {
     fn queue(&self) -> MappedMutexGuard<'_, Queue> {
         MutexGuard::map(self.admission.0.lock(), |queues| &mut queues[self.transfer as usize])
+    }
+
+    pub fn screen(&self) -> Result<()> {
+        let screened = self.queue().screen(self.token);
+        screened.map_err(|refusal| self.refusal(refusal))
     }
 
     /// Lets a new transfer begin, or refuses it.

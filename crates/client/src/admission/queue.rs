@@ -12,7 +12,7 @@ use tokio::{sync::oneshot, time::Instant};
 use super::{
     Delays, FIXED_COST, Token,
     door::{Door, Verdict, longest_retry_after},
-    limit::{Limit, Round},
+    limit::{Limit, Round, TARGET},
 };
 
 /// A transfer whose work is on its way counts as backlog until that has come, or for this long.
@@ -91,6 +91,16 @@ impl Queue {
         self.waiting += 1;
         self.expire();
         self.judge(token, id, ahead);
+    }
+
+    /// Refuses a transfer that would be refused in any case, before anything is spent on it.
+    pub fn screen(&mut self, token: Token) -> Result<(), Refusal> {
+        self.expire();
+        let ahead = self.tokens.get(&token).map_or(0, |share| share.door.len());
+        match self.door(token, ahead, Duration::ZERO).verdict() {
+            Verdict::Refuse => Err(self.refuse()),
+            _ => Ok(()),
+        }
     }
 
     /// For a transfer that has waited a while, since the mere passing of time may decide.
@@ -252,31 +262,40 @@ impl Queue {
         }
     }
 
+    fn door(&self, token: Token, ahead: usize, waited: Duration) -> Door {
+        let own = self.tokens.get(&token).map_or(0, |share| share.backlog);
+        let in_turn = |other: &Share| other.backlog.min(own + FIXED_COST);
+        Door {
+            backlog: self.in_targets(self.tokens.values().map(in_turn).sum()),
+            ahead: self.in_targets(ahead * FIXED_COST),
+            waited,
+            clients: self.clients(),
+            is_saturated: self.is_congested() || self.awaiting_memory > 0,
+            has_lost_a_client: is_recent(self.lost_a_client),
+        }
+    }
+
+    fn in_targets(&self, cost: usize) -> f64 {
+        cost as f64 / self.limit.throughput() as f64
+    }
+
+    /// A lull in a flood must not let all of it in.
+    fn is_congested(&self) -> bool {
+        self.limit.is_congested() || is_recent(self.congested) && !self.refused.is_empty()
+    }
+
     /// Says whether the transfer, which is at the door, has had its answer.
     fn judge(&mut self, token: Token, id: Id, ahead: usize) -> bool {
-        let (now, throughput) = (Instant::now(), self.limit.throughput() as f64);
-        let (share, clients) = (&self.tokens[&token], self.clients());
-        let in_turn = |other: &Share| other.backlog.min(share.backlog + FIXED_COST);
-        let is_recent = |at: Option<Instant>| at.is_some_and(|at| now < at + REMEMBERED_FOR);
-        // A lull in a flood must not let all of it in.
-        let is_shedding = is_recent(self.congested) && !self.refused.is_empty();
-        let door = Door {
-            backlog: self.tokens.values().map(in_turn).sum::<usize>() as f64 / throughput,
-            ahead: (ahead * FIXED_COST) as f64 / throughput,
-            waited: now - share.door[&id].0,
-            clients,
-            is_saturated: self.limit.is_congested() || is_shedding || self.awaiting_memory > 0,
-            has_lost_a_client: is_recent(self.lost_a_client),
-        };
-        let verdict = door.verdict();
+        let waited = self.tokens[&token].door[&id].0.elapsed();
+        let verdict = self.door(token, ahead, waited).verdict();
         self.was_limited |= verdict != Verdict::Admit;
         let answer = match verdict {
             Verdict::Wait => return false,
             Verdict::Admit => Ok(()),
-            Verdict::Refuse => Err(self.refuse((clients * FIXED_COST) as f64 / throughput)),
+            Verdict::Refuse => Err(self.refuse()),
         };
         // Or all who were at the door would come in for one free place.
-        if answer.is_ok() && (is_shedding || door.waited > WAITED || self.limit.is_congested()) {
+        if answer.is_ok() && (waited > WAITED || self.is_congested()) {
             self.expect(token, id);
         }
         let share = self.tokens.get_mut(&token).expect("it is at the door");
@@ -289,9 +308,9 @@ impl Queue {
         self.waiting + self.awaiting_memory + self.refused.len()
     }
 
-    fn refuse(&mut self, seconds_of_work: f64) -> Refusal {
+    fn refuse(&mut self) -> Refusal {
         let bottleneck = match self.slowest {
-            Some(slowest) if self.congested.is_some_and(|at| at.elapsed() < REMEMBERED_FOR) => {
+            Some(slowest) if is_recent(self.congested) => {
                 slowest
             }
             // Nothing is ending, so what counts is where the work is stuck.
@@ -299,11 +318,12 @@ impl Queue {
             _ if self.awaiting_memory > 0 => Bottleneck::GatewayMemory,
             _ => Bottleneck::Nodes,
         };
-        self.refuse_for(bottleneck, seconds_of_work)
+        self.refuse_for(bottleneck)
     }
 
-    pub fn refuse_for(&mut self, bottleneck: Bottleneck, seconds_of_work: f64) -> Refusal {
+    pub fn refuse_for(&mut self, bottleneck: Bottleneck) -> Refusal {
         self.forget_those_due_back();
+        let seconds_of_work = TARGET.as_secs_f64() * self.in_targets(self.clients() * FIXED_COST);
         let (now, retry_after) =
             (Instant::now(), rand::random_range(1..=longest_retry_after(seconds_of_work)));
         self.refused.push(Reverse(now + Duration::from_secs(retry_after)));
@@ -316,6 +336,10 @@ impl Share {
     fn is_empty(&self) -> bool {
         self.load == 0 && self.backlog == 0 && self.door.is_empty()
     }
+}
+
+fn is_recent(at: Option<Instant>) -> bool {
+    at.is_some_and(|at| at.elapsed() < REMEMBERED_FOR)
 }
 
 fn median<T: Ord + Copy>(values: impl Iterator<Item = T>) -> T {
