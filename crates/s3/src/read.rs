@@ -32,6 +32,7 @@ struct Found {
 impl Archive {
     pub async fn get_object(&self, request: S3Request<GetObjectInput>) -> Reply<GetObjectOutput> {
         let name = terms::name(&request.input.bucket, &request.input.key)?;
+        self.client.screen(client::Transfer::Read)?;
         let Found { object, metadata, range, headers } = self.find(name, &request).await?;
         let blob = self.client.find(object.blob).await?;
         let is_open_ended = header(&request.headers, "range").is_some_and(|it| it.ends_with('-'));

@@ -26,6 +26,7 @@ impl Archive {
         let attributes = terms::attributes(&headers, input.metadata)?;
         let mut incoming = Incoming::sent(input.body, &headers, trailing_headers)?;
         let start = async { Ok(self.client.start_of_request().await?) };
+        self.client.screen(client::Transfer::Upload)?;
         let (start, ()) = futures::try_join!(start, self.precheck(&name, &expect))?;
 
         let mut upload = self.client.upload().await?;

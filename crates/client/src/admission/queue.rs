@@ -310,9 +310,7 @@ impl Queue {
 
     fn refuse(&mut self) -> Refusal {
         let bottleneck = match self.slowest {
-            Some(slowest) if is_recent(self.congested) => {
-                slowest
-            }
+            Some(slowest) if is_recent(self.congested) => slowest,
             // Nothing is ending, so what counts is where the work is stuck.
             _ if self.awaiting_ledger > 0 => Bottleneck::Ledger,
             _ if self.awaiting_memory > 0 => Bottleneck::GatewayMemory,

@@ -1,16 +1,19 @@
 //! A gateway that has more work than it can take, or thousands of slow connections.
 
 use std::{
+    collections::BTreeSet,
     fs,
     io::{BufRead, BufReader, Read, Write},
     net::TcpStream,
     process::Stdio,
+    sync::atomic::{AtomicBool, Ordering::SeqCst},
     thread,
     time::{Duration, Instant},
 };
 
 use nix::sys::resource::{Resource, getrlimit, setrlimit};
 use parking_lot::Mutex;
+use protocol::Bottleneck;
 use reqwest::Method;
 
 use crate::harness::{
@@ -112,6 +115,47 @@ fn the_excess_gets_503_and_the_rest_is_served() {
     assert!(saved.len() >= 32, "{} of {arrivals} were saved", saved.len());
     assert!(gateway.peak_megabytes() < 300, "{} MB", gateway.peak_megabytes());
     cluster.read_back(&saved);
+}
+
+#[test]
+fn an_overload_is_named_spreads_its_retries_and_lets_an_upload_in_parts_finish() {
+    let cluster = Cluster::up("");
+    // It saves one stripe at a time.
+    let gateway = SmallGateway::start(&cluster, 2);
+    let blob = Blob::random(20 * 1024);
+    let send_part = |number: usize| {
+        let path = format!("/v1/uploads/{}/parts/{number}", blob.id);
+        let part = blob.bytes()[(number - 1) * 1024..][..1024].to_vec();
+        assert_eq!(cluster.request(Method::PUT, &path).body(part).send().unwrap().status(), 204);
+    };
+    send_part(1);
+    let (waits, is_over) = (Mutex::new(BTreeSet::new()), AtomicBool::new(false));
+    let flood = || {
+        while !is_over.load(SeqCst) {
+            let response = cluster.try_put(&Blob::random(100)).unwrap();
+            if let Some(wait) = response.headers().get("retry-after") {
+                waits.lock().insert(wait.clone());
+                thread::sleep(Duration::from_millis(200));
+            }
+        }
+    };
+    thread::scope(|scope| {
+        (0..200).for_each(|_| _ = scope.spawn(flood));
+        let checks = scope.spawn(|| {
+            eventually("retries are spread", || waits.lock().len() > 1);
+            eventually("status names the bottleneck", || {
+                cluster.status().warnings.iter().any(|it| it.contains("are shedding load"))
+            });
+            eventually("so do the metrics", || {
+                let series = |at| format!("shedding{{transfer=\"upload\",bottleneck=\"{at}\"}}");
+                Bottleneck::ALL.iter().any(|at| gateway.measure(&series(at.label())) == 1)
+            });
+            thread::scope(|parts| (2..=20).for_each(|it| _ = parts.spawn(move || send_part(it))));
+        });
+        let outcome = checks.join();
+        is_over.store(true, SeqCst);
+        outcome.unwrap();
+    });
 }
 
 #[test]
