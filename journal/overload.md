@@ -1,5 +1,7 @@
 # Overload
 
+The admission that this page describes has been [replaced](admission.md). The pools remain.
+
 The aim: at three times what a cluster can take, and with 3,000 slow connections open, memory stays bounded, the excess gets 503,
 and useful throughput stays above 80% of its peak. The first design, a pool of memory for each stage, kept only the first part.
 

@@ -1,8 +1,8 @@
 # C6: a fleet whose processors are saturated collapses
 
-**Open.**
+**Fixed,** but for a change on saturated processors.
 
-**How it shows.** With 2,000 nodes on a host that withheld half of its processors, a change took 79 s of 74, four requests outlasted 60 s, and nodes were called dead 1,030 times: see
+**How it showed.** With 2,000 nodes on a host that withheld half of its processors, a change took 79 s of 74, four requests outlasted 60 s, and nodes were called dead 1,030 times: see
 [the runs](../rebuild-order.md#left). It takes less: with 400 nodes on two cores, 300 uploads a minute and 32 leavers that crash, no upload succeeded for 55 s, and 418 requests
 outlasted 60 s. No byte was wrong, and it recovered once the load stopped.
 
@@ -21,6 +21,8 @@ nine tenths of the capacity. But 200 real nodes on one core, offered 480 uploads
 in one pair and 9 against 28 in another, and a third showed no gain. The machine was busy with other work. Fewer than 32 clients may not be refused, and that many at each of two gateways
 were already 20 s of work. It was not kept.
 
-**Fixes to try.** That bound, with a lower floor. Turns for the repair of missed writes, given by the coordinators.
+**Fix.** [Admission by delay](../admission.md), in which the 32 wait at the door and not at the nodes, and turns for the repair of missed writes.
 
-**Test.** `missed_writes_on_a_crowded_machine_get_no_node_called_dead`, or `scripts/simulate 1 --red-stuff --crowd missed-writes`. It shows only the third cause.
+**Tests.** `missed_writes_on_a_crowded_machine_get_no_node_called_dead` and `a_flood_costs_little_throughput_no_read_and_nothing_afterwards`.
+
+**Still open.** Repair has no sure share of a saturated processor, so a change there may outlast its bound, with or without a flood.

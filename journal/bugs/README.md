@@ -24,7 +24,6 @@ IDs in one row are the same bug. Those like `store-2` come from the reviews of t
 | [F1c](F1c.md) | open | A node that is asked for help can answer with a forgery | `a_leaver_cannot_hand_over_a_forgery` | outside the promises; a fix needs a new format or protocol |
 | [store-11](store-11.md) | open | A partly zeroed file is claimed until it is read | `slivers_at_the_zeroed_end_of_a_segment_are_not_claimed` | no fix is possible |
 | [A6](A6.md) | partly fixed | `fsck` passes a sliver that a faulty gateway got wrong before its checksum | `a_clean_fsck_leaves_no_parity_that_was_wrong_before_its_checksum_was_made` | a holder that is reported decodes the stripe |
-| [C6](C6.md) | open | A fleet with saturated processors collapses | `missed_writes_on_a_crowded_machine_get_no_node_called_dead` | a fix didn't help; the test has one cause of three |
 | [change-19b](change-19b.md) | open on hard disks | Healing two epochs' rot outlasts the bound | `healing_two_epochs_of_rot_at_once_makes_no_change_late` | on flash, some reads bypass the cache |
 | [change-5b](change-5b.md) | open on shared cores | Many small blobs outlast the bound | `small_blobs_on_a_crowded_machine_are_rebuilt_within_the_bound` | the bound gains 3 ms a blob |
 | [C5](C5.md), part of E5 | open | Many rebuilders swamp one machine | `successors_on_a_crowded_machine_are_ready_within_the_bound` | a fix didn't help |
@@ -318,6 +317,7 @@ IDs in one row are the same bug. Those like `store-2` come from the reviews of t
 | [security-11](security-11.md), F3 | fixed | Stored pages ran scripts | `test_a_stored_page_is_served_in_a_sandbox` | a video waits for the play button |
 | [security-12](security-12.md) | fixed | A new join secret locked a fleet out of its ledger | `the_ledger_has_tls_and_a_password_that_outlasts_a_change_of_the_join_secret` | one more file |
 | | | **Fixed: hangs, refusals and waste** | | |
+| [C6](C6.md) | fixed | A fleet with saturated processors collapsed | `a_flood_costs_little_throughput_no_read_and_nothing_afterwards` | a change on such processors may still be late |
 | [zeroed-files](zeroed-files.md) | fixed | To heal 10 MB of zeros took 200,000 requests of the disk | `healing_confirms_no_zeros_again_and_again` | fewer probes with a short `--dead-after` |
 | [zeroes-1](zeroes-1.md) | fixed | Zeros that had once been confirmed counted as damage while the whole disk gave zeros | `zeros_that_were_a_lie_are_confirmed_again_the_next_time` | none |
 | [lock-1](lock-1.md) | fixed | A store that had been closed stayed locked while a child process was starting | `a_copy_of_its_descriptor_keeps_no_closed_directory_locked` | none |

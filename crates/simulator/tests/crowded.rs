@@ -23,6 +23,11 @@ fn a_flood_costs_little_throughput_no_read_and_nothing_afterwards() {
     simulate(&["flood"]);
 }
 
+#[test]
+fn a_flood_leaves_a_change_with_crashes_within_its_bound() {
+    simulate(&["flood-in-a-change"]);
+}
+
 mod known_bugs {
     use testkit::known_bug::expect_failure;
 

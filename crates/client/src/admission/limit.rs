@@ -18,7 +18,7 @@ const LONGEST_TARGET: Duration = Duration::from_secs(3);
 pub const FIRST: usize = 32 * FIXED_COST;
 
 /// Three full stripes, or twelve small ones. Uploads share commits and rounds of marks, so with fewer
-/// each costs more, and the delay hardly falls.
+/// each costs more, and the delay hardly falls. It goes lower only to keep to [`LONGEST_TARGET`].
 pub const LEAST: usize = 12 * FIXED_COST;
 
 /// One stall makes one round slow. It takes a standing queue to make this many in a row.
@@ -84,7 +84,10 @@ impl Limit {
         let Round { delay, load, last_delay, was_limited } = round;
         let patient = delay.mul_f64(1.5).clamp(TARGET, LONGEST_TARGET);
         let (is_late, old) = (delay > self.target, self.size);
-        let fitting = (load as f64 * self.target.div_duration_f64(delay)) as usize;
+        let fitting_for =
+            |target: Duration| (load as f64 * target.div_duration_f64(delay)) as usize;
+        let (fitting, least) =
+            (fitting_for(self.target), fitting_for(LONGEST_TARGET).clamp(LEAST / 4, LEAST));
         let size = match (was_limited, is_late) {
             (false, false) => old,
             // A trickle is hardly what makes the cluster slow, but those of many gateways may be.
@@ -92,7 +95,7 @@ impl Limit {
             (false, true) => old.min(load.max(LEAST).max(share)),
             // The step is the same for all gateways, which evens out their limits.
             (true, false) => fitting.saturating_add(FIXED_COST).clamp(old, 2 * old),
-            (true, true) => fitting.clamp(old / 8, old - old / 10).max(LEAST).max(share.min(old)),
+            (true, true) => fitting.clamp(old / 8, old - old / 10).max(least).max(share.min(old)),
         };
         let rounds_at_least = match was_limited && is_late && old == LEAST {
             true if delay < self.delay.mul_f64(0.8) => 0,
@@ -136,15 +139,16 @@ mod tests {
             ("nearly full", (32, 1000, 0), (32, 800, 800, true), 0, (41, 1000, 1)),
             ("late", (40, 1000, 0), (40, 1250, 1250, true), 0, (32, 1000, 1)),
             ("barely late", (40, 1000, 1), (40, 1001, 1001, true), 0, (36, 1000, 2)),
-            ("very late", (40, 1000, 1), (40, 9000, 9000, true), 0, (12, 1000, 2)),
+            ("very late", (40, 1000, 1), (40, 10_000, 10_000, true), 0, (8, 1000, 2)),
             ("at its level", (16, 1000, 2), (16, 800, 800, true), 0, (21, 1000, 3)),
-            ("a stall is over", (40, 1000, 1), (40, 9000, 50, true), 0, (12, 1000, 0)),
+            ("a stall is over", (40, 1000, 1), (40, 10_000, 50, true), 0, (8, 1000, 0)),
             ("the flood is over", (10, 1000, 9), (2, 900, 900, false), 0, (10, 1000, 0)),
             ("a trickle", (32, 1000, 0), (2, 1500, 1500, false), 0, (32, 1000, 0)),
             ("one of many", (32, 1000, 0), (19, 3000, 3000, false), 0, (19, 1000, 0)),
             ("from better days", (900, 1000, 0), (200, 1600, 1600, false), 0, (125, 1000, 0)),
             ("its share", (24, 1000, 2), (24, 2000, 2000, true), 20, (20, 1000, 3)),
             ("the least", (14, 1000, 2), (14, 2000, 2000, true), 0, (12, 1000, 3)),
+            ("back to it", (6, 1000, 2), (9, 1200, 1200, true), 0, (12, 1000, 3)),
             ("a raised target", (20, 2000, 3), (20, 2100, 2100, true), 0, (18, 1960, 4)),
             ("quick again", (8, 2000, 3), (2, 100, 100, false), 0, (8, 1000, 0)),
         ] {
@@ -160,7 +164,7 @@ mod tests {
 
     #[test]
     fn the_target_rises_only_if_the_least_load_is_late_again_and_again() {
-        for (delay, raised) in [(1200, 1800), (9000, 2000)] {
+        for (delay, raised) in [(1200, 1800), (1900, 2000)] {
             let delay = time(delay);
             let round = Round { delay, load: LEAST, last_delay: delay, was_limited: true };
             let limits =

@@ -1,0 +1,65 @@
+# Admission by delay
+
+**The problem.** [The first design](overload.md) bounded bytes. A gateway with 4 GB took on far more than its editors would wait for, they hung up and sent again, and the nodes stored and
+deleted what nobody wanted ([C6](bugs/C6.md)). At four or five times its capacity b7cba580 kept 0.3 to 0.4 of it.
+
+## The design
+
+[`client/admission`](../crates/client/src/admission/mod.rs) has three parts, once for uploads and once for reads.
+
+1. **A limit** on the stripes under way. Work that took d under a load L would have taken the target, 1.5 s, under L × 1.5 / d. It follows that once a round, by medians. So it needs no word from the
+   nodes or from other gateways, and works for any bottleneck. A quorum leaves out the slow nodes, and a read is timed by its middle answer.
+2. **A queue** before it, in which the token with least under way goes first. Waiting there costs the cluster nothing, and ends when the client hangs up.
+3. **A door,** which holds a new transfer while the backlog *that its token would wait behind* is over half a target. It refuses only after two slow rounds in a row, and only a crowd.
+
+The crowd is 32, counting those who have been told to come back. So it is a count of clients, and the old promise to a few stands. C6's attempt let 32 *in* at each gateway, which was 20 s of work.
+Here they wait outside.
+
+It replaces admission by the number waiting for a memory pool. The pools stay, as bounds on memory, and a wait for one counts as delay.
+
+| weighed, and not built | why not |
+| --- | --- |
+| A target relative to the least delay seen, as in Vegas or BBR | It needs the queue drained now and then, which gateways can't do alone. |
+| The nodes' own queueing delay as the signal | A starved node's queue is in its socket, where it can't time it. |
+| A deadline in each `Put` | A gateway doesn't know its editor's. It sends `Withdraw` when one hangs up, to nodes that are a second late. Fetches are not withdrawn. |
+| A door that never holds anybody | The first seconds of a flood are admitted before any delay has been measured. |
+| Last in, first out at the door | A few clients in a closed loop would starve one of their number. |
+
+## What each step gained
+
+One run each of the dev profile on the grid, with four workloads side by side on their own cores of an idle machine of 32. `overload` is 400 nodes on four cores, and `overload-disks` 16 disks of 8 MB/s.
+The figures are the flood's MB/s, and bytes written for each that was saved.
+
+| | `overload`, of 40 to 49 | `overload-disks`, of 62 |
+| --- | --- | --- |
+| a limit of 1 s on sealing, quorum and commit | collapsed; 3.97 | 58; 1.83 |
+| + the next three, and a target of 1.5 s | 37, and in another run 20; 1.79 and 1.94 | 59; 1.82 |
+
+What was wrong with the first version showed only on saturated processors:
+
+- **Abandoned stripes looked quick.** Each had timed only its sealing, so the limit rose from 3 to 128 while nothing was saved. Now unfinished work counts only if it is late.
+- **The marks' rounds were not counted,** though each waits in the same queues as a stripe.
+- **Bodies on their way were not counted** after half a second. A starved gateway is slow to receive them, so it let in more. Now one that has begun fast counts for 2 s. A slow editor never does.
+- **The least limit was 3 stripes.** A round of marks costs the same for one upload as for twenty, so a low limit made uploads dearer, the delay stayed, and the limit stayed low. That is the run of 20 MB/s. It is now 12, unless that takes over 3 s.
+- **Reads shrank into small pieces,** since a first piece is a share of the pool. Each looked cheap, so more reads came in, and 4,462 were cut short. Now a reader that keeps up has one turn for a whole stripe: 544 were.
+
+Three changes are separate from admission:
+
+- **The mutex** around the last check of the ledger woke its waiters one by one. With the prototype of [`SingleFlight`](../crates/client/src/single_flight.rs) alone, failed ranges fell from 238 of 503 to none.
+- **The routine scrub** begins a minute after a start, with a twentieth of the repair rate, which kept a slow disk 72% busy. Kept to a tenth of the disk's time, the uploads' p99 after the flood was 385 ms, and had been 583 (on a busy machine).
+- **Turns for missed writes:** two at once, and one more for each 50 nodes, until the pass ends or for 3 s. In the simulator all 50 nodes of a crowded machine counted as failed, and now none does.
+  A fixed pace was rejected by arithmetic: what that machine can take would have 20 idle nodes wait 20 s. A node that a change is waiting for needs no turn.
+
+## A cluster that is slow without load
+
+If a lone stripe takes over the target, the limit sinks to its least for nothing. After four late rounds there, with no fall in the delay, the target becomes 1.5 times the delay, and 3 s at most.
+But another gateway's queue looks the same, so in a model three gateways raised each other to the most and stayed there. Hence the low cap, and a raised target sinks by 2% in each late round.
+That costs a truly slow cluster about a third of its capacity in a flood, in the same model.
+
+With ten gateways before a cluster of 20 stripes a second, their first limits alone are 16 s of work. The model then loses the first 15 to 20 s of a flood.
+
+## Left
+
+- On processors that are saturated, a change with 30 crashes in a flood took 15, 60 and 61 s of a bound of 24 to 26, in three versions. Repair has no sure share of them.
+- A flood of reads on such processors left far less than the capacity.
+- `shardtide`'s own commands back off at random, and don't read `Retry-After`.
