@@ -13,23 +13,28 @@ use serde::{Deserialize, Serialize};
 
 use crate::{config, failure::usage};
 
+const TOLERATE: usize = 100;
 const GRID_COLUMN: u16 = 5;
 
 #[derive(Clone, Copy, PartialEq, clap::Args, Serialize, Deserialize)]
 pub struct ClusterParameters {
+    /// A preset, which the other flags override
+    #[arg(long, value_enum)]
+    pub profile: Option<Profile>,
     /// n: how many shards each stripe is spread over
     #[arg(long, default_value_t = 1000, value_name = "N")]
     pub shards: usize,
-    /// f: how many shards may fail within one epoch
-    #[arg(long, default_value_t = 100, value_name = "F")]
-    pub tolerate: usize,
+    /// f: how many shards may fail within one epoch [default: 100, or the profile's]
+    #[arg(long, value_name = "F")]
+    tolerate: Option<usize>,
     /// The erasure code. The grid stores less, and Red Stuff moves less when many nodes crash at once
     /// [default: the grid, if n suits its columns]
     #[arg(long, value_enum)]
     pub code: Option<CodeName>,
     /// The shards in a column of the grid. Taller columns store less, and read more to repair
-    #[arg(long, default_value_t = GRID_COLUMN, value_name = "N")]
-    pub grid_column: u16,
+    /// [default: 5, or the profile's]
+    #[arg(long, value_name = "N")]
+    grid_column: Option<u16>,
     /// The most data in a stripe, rounded to what the code needs. Less makes a scale model
     #[arg(long, default_value = "24MB", value_name = "BYTES", value_parser = stripe_size)]
     pub stripe_size: usize,
@@ -39,18 +44,41 @@ pub struct ClusterParameters {
 }
 
 impl ClusterParameters {
+    pub fn tolerate(self) -> usize {
+        self.tolerate.or(self.profile.map(Profile::tolerate)).unwrap_or(TOLERATE)
+    }
+
+    pub fn grid_column(self) -> u16 {
+        self.grid_column.or(self.profile.map(Profile::grid_column)).unwrap_or(GRID_COLUMN)
+    }
+
+    /// `None` leaves the choice to n.
+    pub fn code_name(self) -> Option<CodeName> {
+        self.code.or(self.profile.map(|Profile::Archive| CodeName::Grid))
+    }
+
     pub fn check(self, auto_epoch: Schedule) -> Result<(Code, Settings)> {
         let settings = self.settings.check(auto_epoch)?;
-        let quorum = Quorum::new(self.shards, self.tolerate).map_err(usage)?;
-        let grid = Code::new(quorum, Scheme::Grid { column: self.grid_column });
-        let code = match self.code {
+        let refuse = |why| usage(format!("{why}{}", self.profile_note()));
+        let quorum = Quorum::new(self.shards, self.tolerate()).map_err(refuse)?;
+        let grid = Code::new(quorum, Scheme::Grid { column: self.grid_column() });
+        let code = match self.code_name() {
             Some(CodeName::Redstuff) => Code::new(quorum, Scheme::RedStuff),
             // Another height of column asks for the grid as clearly as its name does.
-            None if self.grid_column == GRID_COLUMN => grid.or(Code::new(quorum, Scheme::RedStuff)),
+            None if self.grid_column() == GRID_COLUMN => {
+                grid.or(Code::new(quorum, Scheme::RedStuff))
+            }
             Some(CodeName::Grid) | None => grid,
         };
-        let code = code.map_err(usage)?;
+        let code = code.map_err(refuse)?;
         Ok((code.with_stripe_size(self.stripe_size), settings))
+    }
+
+    /// For an error about values that the user may never have written.
+    fn profile_note(self) -> String {
+        self.profile.map_or(String::new(), |profile| {
+            format!(". Unless other flags say otherwise, --profile {profile} is --code grid --tolerate {} --grid-column {}", profile.tolerate(), profile.grid_column())
+        })
     }
 
     /// Refuses a flag or a key of the `--config` file that is not the ledger's, and can never be. One
@@ -59,22 +87,25 @@ impl ClusterParameters {
         let code = fleet.code;
         let name =
             if code.scheme().column().is_some() { CodeName::Grid } else { CodeName::Redstuff };
-        let column = code.scheme().column().unwrap_or(self.grid_column);
+        let column = code.scheme().column().unwrap_or(self.grid_column());
         let stripe_size = code.with_stripe_size(self.stripe_size).stripe_size();
         let all = [
             ("shards", self.shards == code.shards(), code.shards().to_string()),
-            ("tolerate", self.tolerate == code.tolerance(), code.tolerance().to_string()),
-            ("code", self.code == Some(name), format!("\"{name}\"")),
-            ("grid-column", self.grid_column == column, column.to_string()),
+            ("tolerate", self.tolerate() == code.tolerance(), code.tolerance().to_string()),
+            ("code", self.code_name() == Some(name), format!("\"{name}\"")),
+            ("grid-column", self.grid_column() == column, column.to_string()),
             ("stripe-size", stripe_size == code.stripe_size(), code.stripe_size().to_string()),
         ];
-        let overruled = all.iter().filter(|(key, is_same, _)| !is_same && config::is_given(key));
+        let is_given =
+            |key| config::is_given(key) || self.profile.is_some() && Profile::KEYS.contains(&key);
+        let overruled = all.iter().filter(|(key, is_same, _)| !is_same && is_given(key));
         let overruled = Vec::from_iter(overruled.map(|(key, _, kept)| format!("{key} = {kept}")));
         if !overruled.is_empty() {
             return Err(usage(format!(
                 "the ledger has {}, which can't be changed by a coordinator's flags or --config file. \
-                 Give it the same, or leave that out",
-                overruled.join(", ")
+                 Give it the same, or leave that out{}",
+                overruled.join(", "),
+                self.profile_note()
             )));
         }
         for (given, kept) in given.all().into_iter().zip(fleet.settings.all()) {
@@ -86,6 +117,37 @@ impl ClusterParameters {
             }
         }
         Ok(())
+    }
+}
+
+#[derive(Clone, Copy, PartialEq, clap::ValueEnum, Serialize, Deserialize)]
+#[serde(rename_all = "lowercase")]
+pub enum Profile {
+    /// For large hard disks: the grid, with f = 75 and columns of 10. It stores 1.37 times the data,
+    /// and needs 14 failure domains to survive losing one
+    Archive,
+}
+
+impl Profile {
+    /// The flags that a profile stands in for.
+    const KEYS: [&str; 3] = ["code", "tolerate", "grid-column"];
+
+    fn tolerate(self) -> usize {
+        match self {
+            Profile::Archive => 75,
+        }
+    }
+
+    fn grid_column(self) -> u16 {
+        match self {
+            Profile::Archive => 10,
+        }
+    }
+}
+
+impl std::fmt::Display for Profile {
+    fn fmt(&self, f: &mut std::fmt::Formatter) -> std::fmt::Result {
+        self.serialize(f)
     }
 }
 

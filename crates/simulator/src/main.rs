@@ -34,8 +34,8 @@ mod world;
 
 use std::{num::NonZero, ops::Range, process::ExitCode, thread, time::Duration};
 
-use clap::{Parser, ValueEnum};
-use protocol::Scheme;
+use clap::{CommandFactory, Parser, ValueEnum, error::ErrorKind};
+use protocol::{Code, Quorum, Scheme};
 use rustix::thread::{CpuSet, sched_getcpu, sched_setaffinity};
 use tracing_subscriber::{EnvFilter, fmt::format::Writer};
 
@@ -89,12 +89,35 @@ struct Options {
     /// The archive or the storm uses Red Stuff, and not the grid
     #[arg(long)]
     red_stuff: bool,
+    /// The storm's n, in place of its own. The fleet is resized to suit
+    #[arg(long, requires_all = ["storm", "tolerate"])]
+    shards: Option<usize>,
+    /// The storm's f, in place of its own
+    #[arg(long, requires = "shards")]
+    tolerate: Option<usize>,
+    /// The shards in a column of the storm's grid
+    #[arg(long, default_value = "5", requires = "shards", conflicts_with = "red_stuff")]
+    grid_column: u16,
     /// The archive's nodes
     #[arg(long, default_value = "2000", requires = "weeks")]
     nodes: usize,
     /// As one of many seeds: keep to one core, and print only how it ended, as JSON
     #[arg(long, hide = true)]
     job: bool,
+}
+
+impl Options {
+    fn scheme(&self) -> Scheme {
+        if self.red_stuff { Scheme::RedStuff } else { Scheme::Grid { column: self.grid_column } }
+    }
+
+    /// Exits if n, f and the scheme don't make a code.
+    fn quorum(&self) -> Option<Quorum> {
+        let code =
+            Quorum::new(self.shards?, self.tolerate?).and_then(|it| Code::new(it, self.scheme()));
+        let refuse = |why| Options::command().error(ErrorKind::ValueValidation, why).exit();
+        Some(code.unwrap_or_else(refuse).quorum())
+    }
 }
 
 #[derive(Clone)]
@@ -123,6 +146,13 @@ fn main() -> ExitCode {
         }
         Seeds::One(seed) => simulate(seed, options),
         Seeds::Many(seeds) => {
+            let quorum = options.quorum().map(|it| {
+                [format!("--shards={}", it.shards()), format!("--tolerate={}", it.tolerance())]
+            });
+            let column = options
+                .shards
+                .and(options.scheme().column())
+                .map(|it| format!("--grid-column={it}"));
             let Options { jobs, until_failure, case, weeks, storm, rot, red_stuff, nodes, .. } =
                 options;
             let jobs = jobs.or(thread::available_parallelism().ok()).map_or(1, NonZero::get);
@@ -134,13 +164,20 @@ fn main() -> ExitCode {
             let storm = storm
                 .and_then(|storm| storm.to_possible_value())
                 .map(|it| format!("--storm={}", it.get_name()));
-            let others =
-                [case, storm, rot.then(|| "--rot".into()), red_stuff.then(|| "--red-stuff".into())];
+            let others = [
+                case,
+                storm,
+                column,
+                rot.then(|| "--rot".into()),
+                red_stuff.then(|| "--red-stuff".into()),
+            ];
             batch::run(
                 seeds,
                 jobs,
                 until_failure,
-                &Vec::from_iter(archive.into_iter().flatten().chain(others.into_iter().flatten())),
+                &Vec::from_iter(
+                    archive.into_iter().chain(quorum).flatten().chain(others.into_iter().flatten()),
+                ),
             )
         }
     }
@@ -154,7 +191,8 @@ fn keep_to_one_core() {
 }
 
 fn simulate(seed: u64, options: Options) -> ! {
-    let Options { log, case, weeks, storm, rot, red_stuff, nodes, job, .. } = options;
+    let (scheme, quorum) = (options.scheme(), options.quorum());
+    let Options { log, case, weeks, storm, rot, nodes, job, .. } = options;
     if let Some(filter) = log {
         let clock: fn(&mut Writer) -> _ = |to| {
             let host = host::simulated();
@@ -167,7 +205,6 @@ fn simulate(seed: u64, options: Options) -> ! {
         keep_to_one_core();
     }
     report::begin(seed, job);
-    let scheme = if red_stuff { Scheme::RedStuff } else { Scheme::Grid { column: 5 } };
     let draw = move || match (weeks, case) {
         (Some(weeks), _) => Scenario::archive(scheme, nodes, weeks),
         (None, Some(case)) => case.narrow(Scenario::draw()),
@@ -176,7 +213,7 @@ fn simulate(seed: u64, options: Options) -> ! {
     let run = async move || match storm {
         _ if let Some(how) = options.failed_holder => how.run(scheme).await,
         _ if let Some(crowd) = options.crowd => crowd.run(scheme).await,
-        Some(storm) => storm.run(scheme).await,
+        Some(storm) => storm.run(scheme, quorum).await,
         None if rot => rot::run(draw()).await,
         None => run::run(draw()).await,
     };

@@ -320,11 +320,11 @@ impl ClusterDir {
                 let Shape { parameters, auto_epoch, .. } = self.shape();
                 set("ledger", &self.ledger());
                 set("shards", &parameters.shards);
-                set("tolerate", &parameters.tolerate);
-                if let Some(code) = &parameters.code {
+                set("tolerate", &parameters.tolerate());
+                if let Some(code) = &parameters.code_name() {
                     set("code", code);
                 }
-                set("grid-column", &parameters.grid_column);
+                set("grid-column", &parameters.grid_column());
                 set("stripe-size", &parameters.stripe_size);
                 set("repair-rate", &parameters.settings.repair_rate);
                 set("dead-after", &humantime::format_duration(parameters.settings.dead_after));

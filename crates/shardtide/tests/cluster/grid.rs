@@ -75,6 +75,38 @@ fn a_new_cluster_gets_the_grid_if_its_shards_suit_that_and_says_so() {
     Cluster::unstarted().local("up --detach --grid-column 7").fails(2, "don't make a grid");
 }
 
+#[test]
+fn the_archive_profile_is_a_shape_that_other_flags_override() {
+    for (flags, shape) in [
+        ("", (75, Some(10))),
+        ("--tolerate 100", (100, Some(10))),
+        ("--grid-column 5", (75, Some(5))),
+        ("--code redstuff", (75, None)),
+    ] {
+        let status = Cluster::up(&format!("--nodes 4 --profile archive {flags}")).status();
+        assert_eq!((status.tolerate, status.grid_column), shape, "{flags}");
+    }
+    // Without the profile the second would get Red Stuff.
+    for flags in ["--shards 100", "--shards 1001 --grid-column 5"] {
+        let up = Cluster::unstarted().local(&format!("up --detach --profile archive {flags}"));
+        up.fails(2, "--profile archive is --code grid --tolerate 75 --grid-column 10");
+    }
+}
+
+#[test]
+fn a_profile_in_a_coordinators_file_must_agree_with_the_ledger() {
+    let cluster = Cluster::up("--nodes 4 --code grid");
+    for (keys, conflict) in [
+        ("", "has tolerate = 100, grid-column = 5, which"),
+        ("tolerate = 100", "has grid-column = 5, which"),
+    ] {
+        let file = format!("profile = 'archive'\nsecret-file = 'cluster/secret'\n{keys}");
+        std::fs::write(cluster.path("archive.toml"), file).unwrap();
+        let flags = "--ledger sqlite://cluster/ledger/ledger.db --listen 127.0.0.1:0";
+        cluster.run(&format!("coordinator --config archive.toml {flags}")).fails(2, conflict);
+    }
+}
+
 /// Its coordinators' files may have left out what was the default.
 #[test]
 fn a_cluster_keeps_red_stuff_though_no_file_names_it_and_its_ledger_is_lost() {

@@ -19,7 +19,7 @@ use super::{
 use crate::{
     cluster::Cluster,
     report::Failure,
-    scenario::{Scenario, code},
+    scenario::Scenario,
     server::Server,
     world::{now, seconds},
 };
@@ -37,8 +37,7 @@ pub async fn rolling_restart(shape: Shape, scheme: Scheme) -> Option<Failure> {
 }
 
 async fn crash_one_by_one(shape: Shape, scheme: Scheme, restarts: bool) -> Option<Failure> {
-    // There is room in f for many crashes.
-    let scenario = shape.scenario_with_f(shape.shards * 5 / 16, scheme);
+    let scenario = shape.scenario(scheme);
     let code = scenario.code;
     let change = Change::prepare(&shape, scenario).await;
     let fleet = change.cluster.fleet().expect("it has uploaded");
@@ -75,7 +74,7 @@ async fn crash_one_by_one(shape: Shape, scheme: Scheme, restarts: bool) -> Optio
 
 /// The other successors must not wait each time for it to catch up.
 pub async fn wiped_successor(shape: Shape, scheme: Scheme) -> Option<Failure> {
-    let change = Change::prepare(&shape, shape.scenario_with_f(150, scheme)).await;
+    let change = Change::prepare(&shape, shape.scenario(scheme)).await;
     let (cluster, wiped) = (&change.cluster, &change.newcomers[0]);
     let began = advance_once(cluster, &mut None).await;
     change.leavers.iter().for_each(|leaver| leaver.stop());
@@ -105,7 +104,7 @@ pub async fn urgent_stripes(shape: Shape, scheme: Scheme) -> Option<Failure> {
     const URGENT: usize = 6;
     // Their primaries have to wait for a second pass, so a scan must last for many.
     const SLOWER: u64 = 4;
-    let mut scenario = shape.scenario_with_f(100, scheme);
+    let mut scenario = shape.scenario(scheme);
     scenario.settings.repair_rate = Some(shape.rate(scenario.code) / SLOWER);
     let scan = SLOWER as f64 * SCAN_SECONDS;
     let change = Change::prepare(&shape, scenario).await;
@@ -151,15 +150,6 @@ pub async fn all_leave(shape: Shape, scheme: Scheme, slower: u64) -> Option<Fail
     let new = Counters::of(&change.newcomers);
     let ratio = (new.received + new.received_copies) / (new.rebuilt + new.copied);
     judge(&[("bytes received by new holders for each stored", ratio, 1.15)])
-}
-
-impl Shape {
-    fn scenario_with_f(&self, f: usize, scheme: Scheme) -> Scenario {
-        let code = code(self.shards, f, scheme);
-        let mut scenario = Scenario { code, ..self.scenario(scheme) };
-        scenario.settings.repair_rate = Some(self.rate(code));
-        scenario
-    }
 }
 
 struct Change {

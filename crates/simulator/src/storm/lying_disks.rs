@@ -9,18 +9,17 @@ use store::memory::Lie;
 use testkit::fault::Role;
 use tokio::time::sleep;
 
-use super::{Shape, Storm, advance_once, await_status};
+use super::{Shape, advance_once, await_status};
 use crate::{
     cluster::{Cluster, eventually},
     report::Failure,
-    scenario::{Scenario, code, one_of},
+    scenario::one_of,
     server::Server,
     world::seconds,
 };
 
-pub async fn run(scheme: Scheme) -> Option<Failure> {
-    let shape = Shape { nodes: 10, blobs: 12, blob_bytes: 150_000, ..Storm::AtOnce.shape() };
-    let mut scenario = Scenario { code: code(10, 2, scheme), ..shape.scenario(scheme) };
+pub async fn run(shape: Shape, scheme: Scheme) -> Option<Failure> {
+    let mut scenario = shape.scenario(scheme);
     (scenario.settings.repair_rate, scenario.settings.delete_after) =
         (Some(1 << 30), seconds(600.0));
     let cluster = Cluster::start(scenario);

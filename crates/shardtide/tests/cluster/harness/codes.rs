@@ -41,7 +41,7 @@ pub fn flags_beside(flags: &str) -> String {
         Code::grid(number("--shards", 1000), number("--tolerate", 100), column).is_ok()
     };
     match [5, 4, 2].into_iter().find(suits).filter(|_| is_on_the_grid()) {
-        _ if flags.contains("--code") => String::new(),
+        _ if flags.contains("--code") || flags.contains("--profile") => String::new(),
         Some(column) => format!("--code grid --grid-column {column}"),
         None => "--code redstuff".into(),
     }
