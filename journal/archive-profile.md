@@ -15,3 +15,7 @@ n/(n − 2f), and the parity of the columns and rows.
 The flags that it stands for have no default in the parser. A file's values become the parser's defaults, so with clap's `default_value_if` the profile would have beaten
 a `tolerate` in the file. For the same reason the sample `coordinator.toml` no longer sets `tolerate`: it would have overridden a profile added to it.
 A profile that disagrees with the ledger stops a coordinator, as the flags themselves do.
+
+## Space
+
+Six blobs of 900 MB through `put`, on 20 nodes in memory, by `du` of the nodes' folders, once: **1.371** for each byte with `--disk-kind flash`. The bar is 1.38.
