@@ -11,7 +11,7 @@
 use std::{collections::BTreeMap, sync::Arc, time::Duration};
 
 use protocol::{
-    CommitNumber, Purpose, RpcError, Shard, ShardSet, Slice, Volume,
+    CommitNumber, HighWaterMark, Purpose, RpcError, Seal, Shard, ShardSet, Slice, Volume,
     edits::{CopiedEdits, CopyEdits, ListEdits, ListedEdits, Place, RowId, RowPage},
     to_coordinator::GetRoster,
 };
@@ -223,8 +223,19 @@ impl Node {
         listed.map_err(RpcError::unavailable)
     }
 
-    pub(crate) async fn store_edits(&self, page: RowPage) -> Result<(), RpcError> {
-        self.add_edits(page).await?.map_err(RpcError::unavailable)
+    /// No row is stored without the mark, so that no ledger can lack it unnoticed.
+    pub(crate) async fn store_mark_and_edits(
+        &self,
+        seen: HighWaterMark,
+        seal: Option<Seal>,
+        page: Option<RowPage>,
+    ) -> Result<(), RpcError> {
+        let (store, bytes) = (self.store.clone(), page.as_ref().map_or(0, bytes_of));
+        let stored = unblock(move || store.record_mark_and_edits(seen, seal, page)).await?;
+        self.disk.note_record(&stored);
+        stored.map_err(RpcError::unavailable)?;
+        self.state.lock().edits_bytes += bytes;
+        Ok(())
     }
 
     async fn add_edits(&self, page: RowPage) -> Result<Result<(), store::Error>, RpcError> {

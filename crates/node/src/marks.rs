@@ -20,11 +20,8 @@ impl Node {
         let turn = timeout(STORE_MARK_TIMEOUT, self.storing_mark.lock()).await;
         let _turn = turn.map_err(|_| RpcError::unavailable(StoreMark::BUSY))?;
         self.store.merge_marks(&call.one_history);
-        // The mark comes first, so that no ledger can lack the rows unnoticed.
-        self.note_mark(call.mark, call.seal).await?;
-        if let Some(page) = call.edits {
-            self.store_edits(Arc::unwrap_or_clone(page)).await?;
-        }
+        self.store_mark_and_edits(call.mark, call.seal, call.edits.map(Arc::unwrap_or_clone))
+            .await?;
         if let Some(successors) = call.successors {
             // A full disk has room only for the mark.
             let store = self.store.clone();

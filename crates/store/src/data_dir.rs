@@ -37,6 +37,7 @@ pub enum Name {
     Reserve,
     Edits(u32),
     Condemned,
+    Marks,
 }
 
 impl fmt::Display for Name {
@@ -51,6 +52,7 @@ impl fmt::Display for Name {
             }
             Name::Index(generation) => write!(f, "index-{generation}"),
             Name::Reserve => write!(f, "reserve"),
+            Name::Marks => write!(f, "marks"),
             Name::Condemned => write!(f, "condemned"),
             Name::Edits(number) => write!(f, "edits-{number}"),
         }
@@ -77,6 +79,7 @@ impl Name {
             }
             ["index", generation] => Name::Index(generation.parse().ok()?),
             ["reserve"] => Name::Reserve,
+            ["marks"] => Name::Marks,
             ["condemned"] => Name::Condemned,
             ["edits", number] => Name::Edits(number.parse().ok()?),
             _ => return None,

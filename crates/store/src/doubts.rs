@@ -50,6 +50,10 @@ impl Backoff {
         self.next.is_none()
     }
 
+    pub fn is_due(&self) -> bool {
+        self.next <= Some(Instant::now())
+    }
+
     /// After a round that `began` then.
     pub fn put_off(&mut self, began: Instant) {
         if self.since > began || self.next > Some(began) {
@@ -66,8 +70,7 @@ impl Backoff {
 }
 
 pub fn due<K: Copy>(backoffs: &BTreeMap<K, Backoff>) -> Vec<K> {
-    let now = Some(Instant::now());
-    backoffs.iter().filter(|(_, it)| it.next <= now).map(|(&key, _)| key).collect()
+    backoffs.iter().filter(|(_, it)| it.is_due()).map(|(&key, _)| key).collect()
 }
 
 impl Store {
@@ -76,6 +79,7 @@ impl Store {
         let Shared { doubted, aside, unparsed, unpunched, identity, .. } = &*self.0.shared;
         !due(&doubted.lock()).is_empty()
             || !due(&identity.aside.lock()).is_empty()
+            || self.with_unread_marks(|it| it.is_due()) == Some(true)
             || !due(&unpunched.lock()).is_empty()
             || !due(aside.lock().backoffs()).is_empty()
             || !due(&unparsed.lock()).is_empty()
@@ -90,6 +94,7 @@ impl Store {
         let shared = &self.0.shared;
         let before = shared.counters.recovered.get();
         shared.identity.look_again(&shared.data_dir, free_after);
+        self.0.recent_marks.lock().look_again(&shared.data_dir, &shared.identity, free_after);
         *shared.owner.lock() = shared.identity.owner();
         // Also between the steps of a search, which can be long.
         let goes_on = || {
@@ -117,6 +122,12 @@ impl Store {
         self.0.shared.unparsed.lock().values_mut().for_each(Backoff::hurry);
         self.0.shared.unpunched.lock().values_mut().for_each(Backoff::hurry);
         self.0.shared.identity.aside.lock().values_mut().for_each(Backoff::hurry);
+        self.with_unread_marks(Backoff::hurry);
+    }
+
+    /// It doesn't wait for the lock, whose holder may be waiting for the disk.
+    fn with_unread_marks<T>(&self, act: impl FnOnce(&mut Backoff) -> T) -> Option<T> {
+        self.0.recent_marks.try_lock()?.backoff().map(act)
     }
 }
 

@@ -87,7 +87,7 @@ impl Edits {
     }
 
     /// After a failure the next write goes to the same place.
-    pub fn add(&self, page: RowPage, stored_bytes: u64) -> io::Result<()> {
+    pub fn add(&self, pages: &[RowPage], stored_bytes: u64) -> io::Result<()> {
         let mut ends = self.ends.lock();
         let ends = match &mut *ends {
             Some(ends) => ends,
@@ -97,13 +97,13 @@ impl Edits {
         if let Ok(room) = self.take_room(INTAKE, |size| size + lacking * BLOCK) {
             ends.free.extend(room.step_by(BLOCK as usize));
         }
-        let frame = self.frame(&[&page]);
+        let frame = self.frame(&Vec::from_iter(pages));
         if let Some(&offset) = ends.free.first().filter(|_| frame.len() as u64 == BLOCK) {
             self.write(Place { file: INTAKE, offset }, &frame)?;
             ends.used.push(ends.free.remove(0));
-            ends.unpacked.push(page);
+            ends.unpacked.extend_from_slice(pages);
         } else {
-            let frame = self.frame(&Vec::from_iter(ends.unpacked.iter().chain([&page])));
+            let frame = self.frame(&Vec::from_iter(ends.unpacked.iter().chain(pages)));
             self.write(ends.packed, &frame)?;
             ends.packed.offset += frame.len() as u64;
             ends.free.append(&mut ends.used);

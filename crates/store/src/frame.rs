@@ -21,7 +21,7 @@ pub fn checksum(bytes: &[u8]) -> u32 {
     crc_fast::crc32_iscsi(bytes)
 }
 
-fn seeded_checksum(seed: Seed, bytes: &[u8]) -> u32 {
+pub fn seeded_checksum(seed: Seed, bytes: &[u8]) -> u32 {
     let mut digest = Digest::new(CrcAlgorithm::Crc32Iscsi);
     digest.update(&seed.to_le_bytes());
     digest.update(bytes);

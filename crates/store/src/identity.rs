@@ -8,7 +8,7 @@ use std::{
     io,
     sync::{
         Arc,
-        atomic::{AtomicU64, Ordering::SeqCst},
+        atomic::{AtomicBool, AtomicU64, Ordering::SeqCst},
     },
     time::Duration,
 };
@@ -27,12 +27,16 @@ use crate::{
     data_dir::{DataDir, Name},
     doubts::{Backoff, due},
     error::is_full,
+    marks::{self, LatestMarks},
     register::{self, Register},
     reserve::Reserve,
 };
 
 /// Of the whole data directory. Every version starts its identity with this number.
-const VERSION: u32 = 2;
+const VERSION: u32 = 3;
+
+/// It differs only in having no `marks` file, which its programs would overlook.
+const EARLIER_VERSION: u32 = 2;
 
 /// A node that hears from a coordinator has a few.
 const MOST_MARKS: usize = 128;
@@ -42,6 +46,8 @@ const MARKS_BYTES: usize = 32 + (9 + 9 + size_of::<Seal>()) * MOST_MARKS;
 
 /// The files that are set aside have the numbers from this one on.
 const FIRST_ASIDE: u8 = 2;
+
+type SealedMark = (HighWaterMark, Option<Seal>);
 
 #[derive(Default, Serialize, Deserialize)]
 struct Saved {
@@ -63,6 +69,9 @@ struct Saved {
     earlier_mark: Option<HighWaterMark>,
     #[serde(default)]
     last_edit: RowId,
+    /// This has all the marks that the `marks` file had at that generation. `None` if no such file counts.
+    #[serde(default)]
+    mark_generation: Option<u64>,
 }
 
 /// What a lost identity is written again from. Each checkpoint has a copy.
@@ -95,7 +104,10 @@ pub struct Identity {
     roots_checked: Mutex<CommitNumber>,
     /// The newest row that the record of edits has been given.
     last_edit: Mutex<RowId>,
-    /// How often that has been withdrawn in this run.
+    mark_generation: Mutex<Option<u64>>,
+    /// The `marks` file may have a mark that the identity files lack.
+    is_behind: AtomicBool,
+    /// How often `roots_checked` has been withdrawn in this run.
     pub roots_doubted: AtomicU64,
     /// When each file that is set aside is read again.
     pub aside: Mutex<BTreeMap<Name, Backoff>>,
@@ -114,9 +126,21 @@ impl Identity {
         let saved = match found {
             Some(bytes) => Saved::decode(&bytes)?,
             None if let Some(Owner { node, salt, cluster, mark }) = owner => {
-                // The memo is gone, so a rebuild must not take it to have followed any change.
-                let earlier_mark = mark.map(|it| HighWaterMark { epoch: Epoch(0), ..it });
-                let saved = Saved { node, salt, cluster, earlier_mark, ..Saved::default() };
+                let (generation, latest) = marks::read_latest(data_dir, salt).unwrap_or_default();
+                let LatestMarks { high_water_mark, marks, last_edit, .. } = latest;
+                let mark =
+                    mark.into_iter().chain(high_water_mark).max_by_key(|it| it.commit_number);
+                let saved = Saved {
+                    node,
+                    salt,
+                    cluster,
+                    // The memo is gone, so a rebuild must not take it to have followed any change.
+                    earlier_mark: mark.map(|it| HighWaterMark { epoch: Epoch(0), ..it }),
+                    marks,
+                    last_edit,
+                    mark_generation: data_dir.list()?.contains(&Name::Marks).then_some(generation),
+                    ..Saved::default()
+                };
                 if saved.node == expected {
                     saved.replace_unread(data_dir, &mut register)?;
                 }
@@ -138,6 +162,7 @@ impl Identity {
             cluster,
             earlier_mark,
             last_edit,
+            mark_generation,
         } = saved;
         marks.extend(high_water_mark.map(|it| it.commit_number));
         let aside = data_dir.list()?.into_iter();
@@ -154,6 +179,8 @@ impl Identity {
             successors: Mutex::new(successors),
             roots_checked: Mutex::new(roots_checked),
             last_edit: Mutex::new(last_edit),
+            mark_generation: Mutex::new(mark_generation),
+            is_behind: AtomicBool::new(false),
             roots_doubted: AtomicU64::new(0),
             aside: Mutex::new(aside.map(|name| (name, Backoff::new())).collect()),
         };
@@ -172,7 +199,15 @@ impl Identity {
         for (name, old) in files {
             let age = self.aside.lock().get(&name).map(|it| it.since.elapsed());
             let is_done = match old {
-                Some(old) => self.take_in(old, rebuilt).is_ok(),
+                Some(old) => {
+                    let mut register = self.register.lock();
+                    !self.take_in(old, rebuilt) || {
+                        tracing::warn!(
+                            "an identity file that was set aside is sound, so its marks are back"
+                        );
+                        self.saved().save(&mut register).is_ok()
+                    }
+                }
                 None => free_after.is_some() && age >= free_after && data_dir.answers(),
             };
             if is_done && data_dir.delete(name).is_ok() {
@@ -182,28 +217,46 @@ impl Identity {
         }
     }
 
-    /// Keeps the newer of everything, and the marks of both.
-    fn take_in(&self, old: Saved, rebuilt: CommitNumber) -> io::Result<()> {
-        let (mut register, mut saved) = (self.register.lock(), self.saved());
+    /// What the `marks` file has. If the disk doesn't take it, that file still has it.
+    pub fn take_in_latest(&self, generation: u64, latest: LatestMarks) {
+        let mut register = self.register.lock();
+        if Some(generation) > self.mark_generation() {
+            let LatestMarks { high_water_mark, marks, last_edit, roots_checked } = latest;
+            let salt = self.salt;
+            let old = Saved {
+                salt,
+                high_water_mark,
+                marks,
+                last_edit,
+                roots_checked,
+                ..Saved::default()
+            };
+            self.take_in(old, self.roots_checked());
+            *self.mark_generation.lock() = Some(generation);
+            self.is_behind.store(self.saved().save(&mut register).is_err(), SeqCst);
+        }
+    }
+
+    /// Keeps the newer of everything, and the marks of both, unless it no longer counts. The caller has
+    /// locked the register, and saves it.
+    fn take_in(&self, old: Saved, rebuilt: CommitNumber) -> bool {
+        let mut saved = self.saved();
         let clusters = self.owner().cluster.zip(old.high_water_mark.map(|it| it.cluster));
         // A rebuild has read this disk since, and would be refused for a mark that it hadn't seen.
         let is_outdated = old.roots_checked < rebuilt
             && old.high_water_mark.is_some_and(|it| it.commit_number < rebuilt);
         if is_outdated || old.salt != self.salt || clusters.is_some_and(|(ours, its)| ours != its) {
-            return Ok(());
+            return false;
         }
         let mut old_marks = old.marks;
         if let Some(mut mark) = old.high_water_mark {
             old_marks.extend([mark.commit_number]);
-            if let Some(ours) = saved.high_water_mark {
+            if let Some(ours) = self.owner().mark {
                 mark.epoch = mark.epoch.max(ours.epoch);
                 mark.commit_number = mark.commit_number.max(ours.commit_number);
             }
             saved.high_water_mark = Some(mark);
         }
-        let add_marks =
-            |to: &mut Marks| old_marks.iter().for_each(|it| to.insert(it, old_marks.seal_of(it)));
-        add_marks(&mut saved.marks);
         if old.memo.supersedes(&saved.memo) {
             saved.memo = old.memo;
         }
@@ -211,14 +264,13 @@ impl Identity {
             saved.successors = old.successors;
         }
         saved.last_edit = saved.last_edit.max(old.last_edit);
-        saved.save(&mut register)?;
-        tracing::warn!("an identity file that was set aside is sound, so its marks are back");
-        add_marks(&mut self.marks.lock());
+        old_marks.iter().for_each(|it| self.marks.lock().insert(it, old_marks.seal_of(it)));
         *self.high_water_mark.lock() = saved.high_water_mark;
         *self.memo.lock() = saved.memo;
         *self.successors.lock() = saved.successors;
         *self.last_edit.lock() = saved.last_edit;
-        Ok(())
+        self.is_behind.store(true, SeqCst);
+        true
     }
 
     pub fn owner(&self) -> Owner {
@@ -241,26 +293,15 @@ impl Identity {
 
     pub fn record_high_water_mark(
         &self,
-        mut seen: HighWaterMark,
+        seen: HighWaterMark,
         seal: Option<Seal>,
     ) -> Result<(), Error> {
-        let (mut register, sealed) = (self.register.lock(), seen.commit_number);
-        if let Some(ours) = self.owner().cluster.filter(|&ours| ours != seen.cluster) {
-            return Err(Error::OtherCluster(ours));
+        let mut register = self.register.lock();
+        let raised = self.raised(seen, seal)?;
+        if raised.is_none() && !self.is_behind.load(SeqCst) {
+            return Ok(());
         }
-        if let Some(ours) = self.high_water_mark() {
-            (seen.epoch, seen.commit_number) =
-                (seen.epoch.max(ours.epoch), seen.commit_number.max(ours.commit_number));
-            if seen == ours {
-                return Ok(());
-            }
-        }
-        let (high_water_mark, mut marks) = (Some(seen), self.marks());
-        let seal = seal.filter(|_| sealed == seen.commit_number);
-        marks.insert(seen.commit_number, seal);
-        if marks.iter().len() > MOST_MARKS {
-            return Err(Error::TooManyMarks);
-        }
+        let LatestMarks { high_water_mark, marks, .. } = self.latest(raised);
         let saved = Saved { high_water_mark, marks, ..self.saved() };
         match saved.save(&mut register) {
             // It may have filled under a version that kept less room.
@@ -269,8 +310,81 @@ impl Identity {
             }
             outcome => outcome,
         }?;
-        self.marks.lock().insert(seen.commit_number, seal);
-        *self.high_water_mark.lock() = high_water_mark;
+        self.is_behind.store(false, SeqCst);
+        self.adopt(raised);
+        Ok(())
+    }
+
+    /// The same, and [`Identity::note_edit`], for a caller that saves to the `marks` file and gives its
+    /// generation. A mark that is no news is saved only with a row.
+    pub fn save_latest(
+        &self,
+        seen: Option<SealedMark>,
+        row: Option<RowId>,
+        save: impl FnOnce(&LatestMarks) -> Result<u64, Error>,
+    ) -> Result<(), Error> {
+        let _register = self.register.lock();
+        let raised = seen.map_or(Ok(None), |(seen, seal)| self.raised(seen, seal))?;
+        if seen.is_some() && raised.is_none() && row.is_none() {
+            return Ok(());
+        }
+        let last_edit = self.last_edit().max(row.unwrap_or_default());
+        let generation = save(&LatestMarks { last_edit, ..self.latest(raised) })?;
+        *self.mark_generation.lock() = Some(generation);
+        *self.last_edit.lock() = last_edit;
+        self.is_behind.store(true, SeqCst);
+        self.adopt(raised);
+        Ok(())
+    }
+
+    /// What the high-water mark becomes, unless it stays.
+    fn raised(
+        &self,
+        mut seen: HighWaterMark,
+        seal: Option<Seal>,
+    ) -> Result<Option<SealedMark>, Error> {
+        let sealed = seen.commit_number;
+        if let Some(ours) = self.owner().cluster.filter(|&ours| ours != seen.cluster) {
+            return Err(Error::OtherCluster(ours));
+        }
+        if let Some(ours) = self.high_water_mark() {
+            (seen.epoch, seen.commit_number) =
+                (seen.epoch.max(ours.epoch), seen.commit_number.max(ours.commit_number));
+            if seen == ours {
+                return Ok(None);
+            }
+        }
+        let raised = Some((seen, seal.filter(|_| sealed == seen.commit_number)));
+        match self.latest(raised).marks.iter().len() > MOST_MARKS {
+            true => Err(Error::TooManyMarks),
+            false => Ok(raised),
+        }
+    }
+
+    fn latest(&self, raised: Option<SealedMark>) -> LatestMarks {
+        let mut marks = self.marks();
+        raised.into_iter().for_each(|(mark, seal)| marks.insert(mark.commit_number, seal));
+        let high_water_mark = raised.map(|it| it.0).or(self.high_water_mark());
+        let (last_edit, roots_checked) = (self.last_edit(), self.roots_checked());
+        LatestMarks { high_water_mark, marks, last_edit, roots_checked }
+    }
+
+    /// It is durable.
+    fn adopt(&self, raised: Option<SealedMark>) {
+        if let Some((mark, seal)) = raised {
+            self.marks.lock().insert(mark.commit_number, seal);
+            *self.high_water_mark.lock() = Some(mark);
+        }
+    }
+
+    pub fn mark_generation(&self) -> Option<u64> {
+        *self.mark_generation.lock()
+    }
+
+    pub fn record_mark_generation(&self, mark_generation: Option<u64>) -> io::Result<()> {
+        let mut register = self.register.lock();
+        Saved { mark_generation, ..self.saved() }.save(&mut register)?;
+        *self.mark_generation.lock() = mark_generation;
         Ok(())
     }
 
@@ -368,6 +482,7 @@ impl Identity {
             successors: self.successors(),
             roots_checked: self.roots_checked(),
             last_edit: self.last_edit(),
+            mark_generation: self.mark_generation(),
         }
     }
 }
@@ -423,7 +538,9 @@ impl Saved {
 
     fn decode(bytes: &[u8]) -> Result<Saved, Error> {
         let saved = match encoding::decode(bytes).map_err(|_| Error::NoIdentity)? {
-            VERSION => encoding::decode::<(u32, Saved)>(bytes).map(|(_, saved)| saved),
+            VERSION | EARLIER_VERSION => {
+                encoding::decode::<(u32, Saved)>(bytes).map(|(_, saved)| saved)
+            }
             1 => return Err(Error::FromFirstRelease),
             other => return Err(Error::UnknownVersion(other)),
         };

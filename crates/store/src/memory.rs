@@ -101,6 +101,8 @@ pub struct State {
     /// If it is given, it gets each file and range that is read, or read ahead, through the cache.
     pub cached_reads: Option<Vec<(String, Range<u64>)>>,
     pub written_bytes: u64,
+    /// Of files.
+    pub syncs: u64,
     /// Writes fail to the files whose names start so.
     pub unwritable: Option<&'static str>,
     /// From this step on so many fail, and the ones after them work.
@@ -267,6 +269,7 @@ impl MemoryDisk {
             direct_bytes: 0,
             cached_reads: None,
             written_bytes: 0,
+            syncs: 0,
             unwritable: None,
             fail_at: None,
             failures: 1,
@@ -501,6 +504,7 @@ impl File for MemoryFile {
     fn sync(&self) -> io::Result<()> {
         let state = &mut *self.disk.state();
         let outcome = state.step();
+        state.syncs += 1;
         if !state.is_halted() {
             let inode = &mut state.inodes[self.inode];
             // It is data that a failed sync drops. The file system's own changes stay pending.

@@ -21,7 +21,7 @@ def case(folder):
     fleet.stop_all()
     fleet.restore(backup)
     disk = FaultyDisk(fleet, folder + "/data")
-    disk.set("lie", "garbage 0 49152 */edits-0")
+    disk.set("lie", "garbage 0 49152 */@(edits-0|marks)")
     fleet.start_nodes(fleet.nodes)
     if "--abandon-edits" not in fleet.rebuild(fleet.nodes).stderr:
         raise SetUp("the first run didn't ask for --abandon-edits")

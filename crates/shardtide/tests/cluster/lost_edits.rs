@@ -256,8 +256,10 @@ fn a_change_mends_the_copies_that_have_rotted() {
     put(&cluster, "-d final", "reels/master");
     cluster.change();
     for name in nodes(0..4) {
-        let path = cluster.process(&name).data_dir.join("edits-0");
-        fs::write(&path, vec![0; fs::metadata(&path).unwrap().len() as usize]).unwrap();
+        for file in ["edits-0", "marks"] {
+            let path = cluster.process(&name).data_dir.join(file);
+            fs::write(&path, vec![0; fs::metadata(&path).unwrap().len() as usize]).unwrap();
+        }
         cluster.change();
     }
     kill_all(&cluster);

@@ -430,8 +430,8 @@ fn a_data_directory_of_another_version_or_without_an_identity_is_refused() {
         Register::open(Arc::new(DataDir::new(disk.clone())), Name::Identity).unwrap();
     register.save(&[1, 0xff]).unwrap();
     assert!(matches!(open(&disk), Err(Error::FromFirstRelease)));
-    register.save(&[3, 0xff]).unwrap();
-    assert!(matches!(open(&disk), Err(Error::UnknownVersion(3))));
+    register.save(&[4, 0xff]).unwrap();
+    assert!(matches!(open(&disk), Err(Error::UnknownVersion(4))));
     (0..2).for_each(|side| disk.delete(&Name::Identity(side).to_string()).unwrap());
     assert!(matches!(open(&disk), Err(Error::NoIdentity)));
 }

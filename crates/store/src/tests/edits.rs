@@ -12,13 +12,13 @@ use crate::memory::Lie;
 
 const DAY: Duration = Duration::from_secs(24 * 3600);
 
-fn page(number: u8, bytes: usize) -> RowPage {
+pub fn page(number: u8, bytes: usize) -> RowPage {
     let (notary, rows) =
         (Notary::new(&Secret([1; 32])), vec![(RowId([number; 16]), vec![7; bytes])]);
     RowPage::sign(&notary, ClusterId([0; 16]), CommitNumber(0), RowId::default(), rows).unwrap()
 }
 
-fn listed(store: &Store) -> BTreeSet<u8> {
+pub fn listed(store: &Store) -> BTreeSet<u8> {
     let (mut numbers, mut from) = (BTreeSet::new(), Some(Place::default()));
     while let Some(place) = from {
         let listed = store.list_edits(place, Purpose::Control).unwrap();
