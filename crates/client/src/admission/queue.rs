@@ -40,6 +40,7 @@ pub struct Queue {
     /// The cost of the work that is under way.
     load: usize,
     tokens: BTreeMap<Token, Share>,
+    backlogs: Backlogs,
     /// At the door, or for their turn.
     waiting: usize,
     arriving: BTreeMap<Id, (Token, Instant)>,
@@ -63,10 +64,36 @@ pub struct Queue {
 #[derive(Default)]
 struct Share {
     load: usize,
-    /// The cost of `turns`, and of its arrivals.
-    backlog: usize,
     turns: BTreeMap<Id, (usize, oneshot::Sender<Started>)>,
     door: BTreeMap<Id, (Instant, oneshot::Sender<Result<(), Refusal>>)>,
+}
+
+/// The cost of each token's turns and arrivals, if it has any.
+#[derive(Default)]
+struct Backlogs(BTreeMap<Token, usize>);
+
+impl Backlogs {
+    fn add(&mut self, token: Token, cost: usize) {
+        *self.0.entry(token).or_default() += cost;
+    }
+
+    fn remove(&mut self, token: Token, cost: usize) {
+        let left = self.0.remove(&token).expect("it was added") - cost;
+        self.0.extend((left > 0).then_some((token, left)));
+    }
+
+    /// What would be served before more work of this token. It stops counting past `enough`, since
+    /// thousands of tokens may be asking.
+    fn before(&self, token: Token, enough: usize) -> usize {
+        let (own, mut sum) = (self.0.get(&token).map_or(0, |&it| it) + FIXED_COST, 0);
+        for &other in self.0.values() {
+            sum += other.min(own);
+            if sum > enough {
+                break;
+            }
+        }
+        sum
+    }
 }
 
 /// When work got its turn, and the load with it.
@@ -111,10 +138,10 @@ impl Queue {
 
     /// The transfer has left the door, or has brought its first work.
     pub fn leave(&mut self, token: Token, id: Id) {
-        let Some(share) = self.tokens.get_mut(&token) else { return };
-        self.waiting -= usize::from(share.door.remove(&id).is_some());
+        let left = self.tokens.get_mut(&token).and_then(|share| share.door.remove(&id));
+        self.waiting -= usize::from(left.is_some());
         if self.arriving.remove(&id).is_some() {
-            share.backlog -= FIXED_COST;
+            self.backlogs.remove(token, FIXED_COST);
         }
         self.answer_door_for(token);
     }
@@ -123,7 +150,7 @@ impl Queue {
     pub fn expect(&mut self, token: Token, id: Id) {
         if let Entry::Vacant(arrival) = self.arriving.entry(id) {
             arrival.insert((token, Instant::now() + ARRIVAL));
-            self.tokens.entry(token).or_default().backlog += FIXED_COST;
+            self.backlogs.add(token, FIXED_COST);
         }
     }
 
@@ -148,7 +175,7 @@ impl Queue {
     ) {
         let share = self.tokens.entry(token).or_default();
         share.turns.insert(id, (cost, turn));
-        share.backlog += cost;
+        self.backlogs.add(token, cost);
         self.waiting += 1;
     }
 
@@ -156,7 +183,7 @@ impl Queue {
     pub fn stop_waiting(&mut self, token: Token, id: Id) -> bool {
         let Some(share) = self.tokens.get_mut(&token) else { return false };
         let Some((cost, _)) = share.turns.remove(&id) else { return false };
-        share.backlog -= cost;
+        self.backlogs.remove(token, cost);
         self.waiting -= 1;
         self.answer_door_for(token);
         true
@@ -167,7 +194,7 @@ impl Queue {
         self.load -= cost;
         self.tokens.get_mut(&token).expect("it has a load").load -= cost;
         self.advance();
-        if self.tokens.is_empty() {
+        if self.tokens.is_empty() && self.arriving.is_empty() {
             self.limit = self.limit.idle();
         }
     }
@@ -200,7 +227,7 @@ impl Queue {
 
     #[cfg(test)]
     pub fn is_empty(&self) -> bool {
-        self.tokens.is_empty() && self.arriving.is_empty() && self.load + self.waiting == 0
+        self.tokens.is_empty() && self.backlogs.0.is_empty() && self.load + self.waiting == 0
     }
 
     fn load_with_arrivals(&self) -> usize {
@@ -221,7 +248,7 @@ impl Queue {
             });
             let Some((_, token, share)) = firsts.min_by_key(|&(rank, ..)| rank) else { break };
             let (_, (cost, turn)) = share.turns.pop_first().expect("it has a first");
-            share.backlog -= cost;
+            self.backlogs.remove(token, cost);
             self.waiting -= 1;
             // Whoever stops waiting takes the same lock first, and so finds this.
             turn.send(self.start(token, cost)).ok();
@@ -246,11 +273,7 @@ impl Queue {
         let now = Instant::now();
         while let Some(first) = self.arriving.first_entry().filter(|it| it.get().1 <= now) {
             let (token, _) = first.remove();
-            let share = self.tokens.get_mut(&token).expect("it has a backlog");
-            share.backlog -= FIXED_COST;
-            if share.is_empty() {
-                self.tokens.remove(&token);
-            }
+            self.backlogs.remove(token, FIXED_COST);
         }
     }
 
@@ -263,10 +286,8 @@ impl Queue {
     }
 
     fn door(&self, token: Token, ahead: usize, waited: Duration) -> Door {
-        let own = self.tokens.get(&token).map_or(0, |share| share.backlog);
-        let in_turn = |other: &Share| other.backlog.min(own + FIXED_COST);
         Door {
-            backlog: self.in_targets(self.tokens.values().map(in_turn).sum()),
+            backlog: self.in_targets(self.backlogs.before(token, self.limit.throughput())),
             ahead: self.in_targets(ahead * FIXED_COST),
             waited,
             clients: self.clients(),
@@ -332,7 +353,7 @@ impl Queue {
 
 impl Share {
     fn is_empty(&self) -> bool {
-        self.load == 0 && self.backlog == 0 && self.door.is_empty()
+        self.load == 0 && self.turns.is_empty() && self.door.is_empty()
     }
 }
 
