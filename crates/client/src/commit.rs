@@ -107,7 +107,7 @@ impl Client {
                 (self.call_with_retries(edit).await?, false)
             }
             EditClass::Destroys | EditClass::Conditional => {
-                with_retries(|| self.call_after_hearing(Need::Read, lane, edit)).await?
+                with_retries(|| self.call_after_hearing(Need::Edit, lane, edit)).await?
             }
             EditClass::Denies => (self.call_vouched_with_retries(edit).await?, true),
         };
