@@ -72,7 +72,7 @@ impl Coordinator {
                             check_bound(&plan.forecast, call)?;
                             let epoch = switch(txn, &plan, &snapshot.fleet).await?;
                             if epoch.is_some() && call.trust_ledger {
-                                txn.fleet_mut().witnesses.clear();
+                                txn.fleet_mut().trust_ledger();
                             }
                             if epoch == Some(Epoch(1)) {
                                 txn.fleet_mut().strangers.clear();

@@ -82,6 +82,7 @@ pub async fn switch(txn: &mut Txn, plan: &Plan, from: &Fleet) -> ledger::Result<
     fleet.retain_mark_replicas(commit_number, now);
     fleet.note_behind(|node, slice| evidence.is_behind_with(node, slice));
     fleet.switch(plan, now);
+    fleet.choose_mark_replicas();
     fleet.changes.last_mut().expect("one has begun").commit_number = Some(commit_number);
     Ok(Some(fleet.epoch))
 }

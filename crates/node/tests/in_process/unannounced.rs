@@ -1,5 +1,7 @@
 //! A gateway brings the nodes' marks to a ledger that has gone back, and that no node calls.
 
+mod narrow;
+
 use std::{sync::Arc, time::Duration};
 
 use client::{Client, Error};

@@ -4,6 +4,9 @@
 //! the blob has a certificate, and it takes the holders of all but 2f to vouch for a ledger. So
 //! one of them is heard, however slowly they return.
 //!
+//! It holds among any 4f + 1 shards as it does among all n, with 2f down too. So in a large fleet
+//! gateways use only that many. Coordinators hear every node in any case, and go on counting all n.
+//!
 //! That count holds within one committee, and a backup from before a switch waits for the old one.
 //! So the old one is asked too, until enough of its nodes have stored the switch's commit number.
 
@@ -16,7 +19,11 @@ use std::{
 use serde::{Deserialize, Serialize};
 
 use super::{Assignment, Contents, Fleet};
-use crate::{CommitNumber, NodeId};
+use crate::{CommitNumber, Epoch, NodeId};
+
+/// Fewer mark replicas each store more marks. That is worth it only if it spares a round this many
+/// calls, and half of them.
+const LEAST_CALLS_SPARED: usize = 32;
 
 /// Mark replicas (nodes that store the high-water mark), with how many shards each counts for.
 pub type ReplicaSet = BTreeMap<NodeId, usize>;
@@ -29,6 +36,10 @@ pub struct Outgoing {
     switched_at: Duration,
     /// The replicas that have that commit number on their disks, or a later one.
     informed: BTreeSet<NodeId>,
+    /// It or its successor is narrow, so the two may have no node in common though few have left.
+    /// It then stays until all but 2f of its shards know, dead or not, and no hearing does without it.
+    #[serde(default)]
+    is_essential: bool,
 }
 
 /// A count of the nodes that have shown their high-water marks, until they are enough to vouch for
@@ -36,6 +47,8 @@ pub struct Outgoing {
 pub struct Hearing {
     /// Replicas that have yet to be heard, and how many more shards of theirs must be.
     quotas: Vec<(ReplicaSet, usize)>,
+    /// So many of the first are for all but 2f shards of a set.
+    essential: usize,
 }
 
 impl Hearing {
@@ -54,10 +67,15 @@ impl Hearing {
         self.quotas.iter().all(|&(_, short)| short == 0)
     }
 
-    /// Whether it has n − 2f shards, as many as a read takes. They meet every mark, unless disks
-    /// have been lost as well.
+    /// The fewest shards that have yet to be heard.
+    pub fn shortfall(&self) -> usize {
+        self.quotas.iter().map(|&(_, short)| short).max().unwrap_or(0)
+    }
+
+    /// Whether it has all but 2f shards, as a read does. They meet every mark, unless disks have been
+    /// lost as well.
     pub fn meets_every_mark(&self) -> bool {
-        self.quotas[0].1 == 0
+        self.quotas[..self.essential].iter().all(|&(_, short)| short == 0)
     }
 }
 
@@ -94,16 +112,53 @@ impl Fleet {
         let holders = self.committee.iter().flatten().flat_map(|assignment| assignment.nodes());
         let outgoing = self.outgoing.iter().chain(&self.witnesses);
         let outgoing = outgoing.flat_map(|it| it.replica_set.keys().copied());
+        let allowed = self.fewest_mark_shards()..=self.code.shards();
         self.committee.iter().all(|volume| volume.len() == self.code.shards())
+            && self.mark_shards.is_none_or(|shards| allowed.contains(&shards))
             && holders
                 .chain(outgoing)
                 .chain(self.cut_off.iter().copied())
                 .all(|node| node.index() < self.members.len())
     }
 
-    /// The holders of the first volume, which every backup has.
     fn replica_set(&self) -> ReplicaSet {
-        count_shards(self.committee.first().into_iter().flatten().map(|it| it.holder))
+        self.holders_of_first(self.mark_shards.unwrap_or(self.code.shards()))
+    }
+
+    /// Of the first volume, which every backup has.
+    fn holders_of_first(&self, shards: usize) -> ReplicaSet {
+        count_shards(self.committee.first().into_iter().flatten().take(shards).map(|it| it.holder))
+    }
+
+    /// The fewest shards among which two quorums meet while 2f are down.
+    fn fewest_mark_shards(&self) -> usize {
+        2 * self.mark_quorum() - 1
+    }
+
+    /// To be called just after a switch, which has [retained](Self::retain_mark_replicas) the old ones.
+    pub fn choose_mark_replicas(&mut self) {
+        let shards = [self.fewest_mark_shards(), self.code.shards()];
+        let [few, all] = shards.map(|it| self.holders_of_first(it).len());
+        match all >= few + few.max(LEAST_CALLS_SPARED) {
+            true => self.narrow_mark_replicas(),
+            false => self.mark_shards = None,
+        }
+    }
+
+    /// A whole committee's marks may all lie outside the narrow set. So that takes over only from one
+    /// that can be heard, with no earlier one still in question.
+    pub fn narrow_mark_replicas(&mut self) {
+        if self.mark_shards.is_none() && self.epoch > Epoch(1) {
+            let may_hand_over = matches!(
+                (&self.outgoing[..], &self.witnesses[..]),
+                ([old], [_]) if self.living(&old.replica_set) >= self.code.quorum().to_write()
+            );
+            if !may_hand_over {
+                return;
+            }
+            self.outgoing[0].is_essential = true;
+        }
+        self.mark_shards = Some(self.fewest_mark_shards());
     }
 
     /// Each volume's holders, and those that they are taking over from. A revocation is stored on a
@@ -125,7 +180,7 @@ impl Fleet {
     /// One for each of those sets. Any of them will do.
     pub fn hearings_of_revocations(&self) -> Vec<Hearing> {
         let needed = self.code.shards() + 1 - self.mark_quorum();
-        let hearing = |replica_set| Hearing { quotas: vec![(replica_set, needed)] };
+        let hearing = |replica_set| Hearing { quotas: vec![(replica_set, needed)], essential: 1 };
         self.revocation_replicas().into_iter().map(hearing).collect()
     }
 
@@ -142,10 +197,24 @@ impl Fleet {
     /// replaces it.
     pub fn retain_mark_replicas(&mut self, switched: CommitNumber, now: Duration) {
         let (replica_set, informed) = (self.replica_set(), BTreeSet::new());
-        let outgoing = Outgoing { replica_set, switched, switched_at: now, informed };
+        let is_essential = self.mark_shards.is_some();
+        let outgoing = Outgoing { replica_set, switched, switched_at: now, informed, is_essential };
         self.outgoing.push(outgoing.clone());
         self.dismiss_mark_replicas(now);
         self.witnesses.push(outgoing);
+    }
+
+    /// For an operator who knows that the ledger has not gone back, and has given up the nodes that
+    /// could show it.
+    pub fn trust_ledger(&mut self) {
+        self.witnesses.clear();
+        self.outgoing.retain(|it| !it.is_essential);
+    }
+
+    /// Whether uploads wait for old mark replicas that are dead, until those return or an operator
+    /// [gives them up](Self::trust_ledger).
+    pub fn awaits_dead_mark_replicas(&self) -> bool {
+        self.essential_quotas().any(|(uninformed, short)| self.living(&uninformed) < short)
     }
 
     /// Records the high-water mark that each of these nodes has on its disk.
@@ -169,10 +238,14 @@ impl Fleet {
     }
 
     /// Drops each old committee once it would detect a backup from its own epoch. One that can't
-    /// has lost far more than f shards, and uploads must not wait for it.
-    pub(super) fn dismiss_mark_replicas(&mut self, now: Duration) {
+    /// has lost n − 2f shards, and uploads must not wait for it. A narrow one may have lost only
+    /// 2f + 1, which could return and vouch for that backup, so it stays.
+    pub fn dismiss_mark_replicas(&mut self, now: Duration) {
         let (needed, mut outgoing) = (self.mark_quorum(), std::mem::take(&mut self.outgoing));
-        outgoing.retain(|Outgoing { replica_set, switched_at, informed, .. }| {
+        outgoing.retain(|it @ Outgoing { replica_set, switched_at, informed, .. }| {
+            if it.is_essential {
+                return self.all_but_2f(replica_set, informed).1 > 0;
+            }
             shards_of(replica_set, |node| informed.contains(&node)) < needed
                 && self.living(replica_set) >= needed
                 && now.saturating_sub(*switched_at) <= self.settings.dead_after
@@ -193,22 +266,41 @@ impl Fleet {
         self.witness_quotas().map(|(_, (unheard, _))| unheard)
     }
 
-    /// Who must be heard. With fewer than n − 2f shards nothing could be read or healed in any
+    /// Whom a gateway must hear. With over 2f shards away nothing could be read or healed in any
     /// case. Of the live nodes' shards it takes all but f, which allows for mark replicas that have
     /// lost their disks. So it does of an old committee, or a ledger that had gone back could
     /// escape its witnesses by replacing them.
     pub fn hearing(&self) -> Hearing {
-        let replica_set = self.replica_set();
-        let alive = self.all_but_f_alive(&replica_set, &BTreeSet::new());
-        let mut quotas = vec![(replica_set, self.code.shards() + 1 - self.mark_quorum()), alive];
+        self.hearing_among(self.replica_set(), self.essential_quotas().collect())
+    }
+
+    fn essential_quotas(&self) -> impl Iterator<Item = (ReplicaSet, usize)> {
+        let essential = self.outgoing.iter().filter(|it| it.is_essential);
+        essential.map(|it| self.all_but_2f(&it.replica_set, &it.informed))
+    }
+
+    /// The same quota, if the answers to a mark that is being stored can meet it. Each node answers
+    /// once it has stored, so of two ledgers that have a node in common the later hears the other.
+    /// Among all n shards that would take too many syncs.
+    pub fn hearing_by_storing(&self) -> Option<Hearing> {
+        let is_alone = self.outgoing.is_empty() && self.witnesses.is_empty();
+        (self.mark_shards.is_some() && is_alone).then(|| self.hearing())
+    }
+
+    fn hearing_among(&self, set: ReplicaSet, mut quotas: Vec<(ReplicaSet, usize)>) -> Hearing {
+        // With no committee there is nobody to hear, and it is never enough.
+        let (unheard, short) = self.all_but_2f(&set, &BTreeSet::new());
+        quotas.push((unheard, short.max(1)));
+        let essential = quotas.len();
+        quotas.push(self.all_but_f_alive(&set, &BTreeSet::new()));
         quotas.extend(self.witness_quotas().map(|(_, quota)| quota));
-        Hearing { quotas }
+        Hearing { quotas, essential }
     }
 
     /// The newest commit that enough nodes have vouched for, given the newest for each. Or the
     /// same for the times at which they did.
     pub fn vouched<T: Ord>(&self, newest_of: impl Fn(NodeId) -> T) -> Option<T> {
-        let mut hearing = self.hearing();
+        let mut hearing = self.hearing_among(self.holders_of_first(self.code.shards()), vec![]);
         let mut replicas = Vec::from_iter(hearing.replicas());
         replicas.sort_by_key(|&node| Reverse(newest_of(node)));
         let last_needed = replicas.into_iter().find(|&node| {
@@ -216,6 +308,14 @@ impl Fleet {
             hearing.is_enough()
         });
         last_needed.map(newest_of)
+    }
+
+    /// The quota of a [`Hearing`] that meets every quorum of these replicas.
+    fn all_but_2f(&self, of: &ReplicaSet, heard: &BTreeSet<NodeId>) -> (ReplicaSet, usize) {
+        let mut awaited = of.clone();
+        awaited.retain(|node, _| !heard.contains(node));
+        let short = awaited.values().sum::<usize>().saturating_sub(2 * self.code.tolerance());
+        (awaited, short)
     }
 
     /// The quota of a [`Hearing`] that leaves only f of the live replicas' shards unheard.

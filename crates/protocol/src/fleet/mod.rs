@@ -105,6 +105,10 @@ pub struct Fleet {
     pub unused_4: bool,
     #[serde(default)]
     pub dead_after_change: DeadAfterChange,
+    /// How many of the first volume's shards have the mark replicas, if not all. It changes only at a
+    /// switch, since a gateway must ask the nodes that any other has told.
+    #[serde(default)]
+    pub mark_shards: Option<usize>,
 }
 
 /// What a node says of itself.
@@ -340,6 +344,7 @@ impl Fleet {
             unused_3: vec![],
             unused_4: false,
             dead_after_change: DeadAfterChange::default(),
+            mark_shards: None,
         }
     }
 

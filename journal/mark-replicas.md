@@ -1,0 +1,49 @@
+# A large fleet keeps its marks on 4f + 1 shards
+
+At 1,000 nodes an upload made 2,230 calls, and 1,227 of them were for [the high-water mark](vouching.md): 227 to store it, and 1,000 to hear whether another copy of the ledger had stored one.
+Two sets of 2f + 1 out of n need not meet, so the hearing had to take nearly everybody. A 404 and every S3 request took such a hearing too, and an S3 put two, which began at least 100 ms apart.
+
+## What it does now
+
+- **An edit's hearing begins with no pause.** The pause bounds a flood of reads and denials, and those keep it: 100 µs for each node that a round asks.
+- **Gateways use only the first 4f + 1 shards of volume 0,** if that spares a round half its nodes and at least 32. The arithmetic is the old one with 4f + 1 for n: store on 2f + 1, and hear all but f of the living, or after a second all but 2f.
+- **There, storing is the hearing.** A node answers once it has the mark. So a round stores on all but f of the set, and its answers count for each request that came before it began.
+  If it gets only 2f + 1, or an old committee is in question, or the request has nothing to store, a hearing follows as before.
+- **Coordinators still count all n** for the rollback check and for deletion, since heartbeats come anyway. All but 2f of n include 2f + 1 of the set.
+- **The set is in `Fleet`, and changes only at a switch.** A fleet of an earlier release has none, nor has a rebuilt one, and both use all n until their next switch.
+  The old set then stays until all but 2f of its shards have the switch, dead or not. The first narrowing waits for a switch at which n − f of the old committee are alive.
+
+The record of edits is as it was. Its rows go to holders of volume 0, all of which fetch the rest, and a rebuild reads every node.
+
+| | calls to store and hear | |
+| --- | --- | --- |
+| any 2f + 1 of n, and then all | 227 + 1,000 | what small fleets keep |
+| 4f + 1, and then a hearing | 227 + 401 | the fallback |
+| **4f + 1, stored on all but f** | 327 | the same quota as a hearing, so it needs no new argument |
+| 4f + 1, stored on 2.5f + 1 | 277 | Two such sets meet in over f. But a revocation, or a round with 2f down, stores on 2f + 1, which that meets in only f / 2. Not built |
+| 4f + 1, stored on 2f + 1 while the rest are heard | 227 + 174 | The model's `HearsBeforeStoring`: one wiped disk lets both copies confirm |
+| all n, stored on all but f | 926 | four times the syncs |
+| 3f + 1 | | With 2f down two quorums no longer meet |
+
+## The model
+
+    cargo test -p protocol --test model marks:: -- --nocapture
+
+[It](../crates/protocol/tests/model/marks.rs) has six nodes, f = 1, and two copies of the ledger, each with a real `Fleet`. A restore is the case in which one acts only after the other. Each copy stays, reorders its holders, or replaces half or all of them,
+with a whole committee, a narrow set, or the switch between them. Marks are stored one node at a time, in any order. No two copies may confirm, and neither may deny what the other has confirmed.
+
+- Within f, with a node wiped at any moment or taken for dead, both hold in all three schemes.
+- Beyond f, with two or three taken for dead, or gateways that make do with all but 2f, no scheme holds in every case. So the test is that the narrow set holds wherever the whole committee does.
+- It finds each of five lapses: 2f + 1 answers as a hearing, hearing before storing, skipping the old committee, narrowing with no switch, and dismissing a set that wasn't told.
+
+**It failed the first design.** A hearing that makes do with all but 2f looked only at the new committee. That is tolerable when the old one is nearly the same nodes, but a switch can change a narrow set wholly while nobody leaves.
+So an old set that is narrow, or gives way to a narrow one, is now part of every hearing until it has been told.
+
+It leaves out the gateway's own code, two switches by one copy, a rebuild, and the coordinators' count, which is unchanged.
+
+## What it costs
+
+- **Beyond 2f it stops sooner.** With 2f + 1 of the set down or unable to write, certificates, revocations and deletions get 503. That took n − 2f before.
+- **A set that has lost 2f + 1 shards is not given up unasked.** They could return and vouch for a ledger from before the switch, which is [A3](bugs/A3.md) at a quarter of its threshold. Uploads and S3 requests wait for them, or for `--trust-ledger`.
+- **A disk of the set has a mark in 82% of rounds,** where each of volume 0 had one in 23%. That is 0.82 syncs a round against 1.14, and only because a mark now takes one sync and not five.
+  A round also waits for three quarters of the set, where it took the idlest fifth of the volume.
