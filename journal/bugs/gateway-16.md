@@ -15,4 +15,4 @@ The failing seed's log is gone, so that this was its cause is an inference.
 
 **Since [recovery-6d](recovery-6d.md)** a put to a name waits for one shared round before the ledger decides, and keeps its last stripe meanwhile, since it may have to send that again. In the archive that is up to 100 ms and the round itself,
 or a second while over f shards are slow. So a slow round can again fill the pool with S3 puts, and further uploads then get 503 until it ends. That is by reading: neither the test nor the simulator puts to names.
-Hearing the nodes while the stripe is being sent would save that, but would widen the window of [recovery-6g](recovery-6g.md), so it was not done.
+Hearing the nodes while the stripe is being sent would save that, but would widen the window of [recovery-6g](recovery-6g.md), so it was not done. Now that is fixed, and [it is](../mark-replicas.md).

@@ -23,7 +23,7 @@ use crate::{
     lanes::Lane,
     order::Beginnings,
     session::Claim,
-    testimony::{Need, check_is_new},
+    testimony::{EarlyHearing, Heard, Need, check_is_new},
     with_retries,
 };
 
@@ -87,7 +87,7 @@ impl Client {
         let mut beginnings = Beginnings::new();
         loop {
             let edit = self.begin(&mut beginnings, edit.clone()).await?;
-            let outcome = self.decide(&edit).await;
+            let outcome = self.decide(&edit, None).await;
             if !beginnings.go_on(&outcome) {
                 return self.saved(&edit, outcome).await;
             }
@@ -96,7 +96,11 @@ impl Client {
 
     /// A denial is asked for again with the nodes' marks. The ledger that gave it has kept the
     /// answer, and any other decides anew.
-    async fn decide<E: Edit + Clone>(&self, edit: &Idempotent<E>) -> Result<E::Outcome> {
+    async fn decide<E: Edit + Clone>(
+        &self,
+        edit: &Idempotent<E>,
+        heard: Option<Heard>,
+    ) -> Result<E::Outcome> {
         let lane = Lane::of::<Idempotent<E>>();
         let (answer, may_deny) = match edit.1.class() {
             EditClass::Unrecorded | EditClass::Adds | EditClass::Revokes => {
@@ -107,7 +111,13 @@ impl Client {
                 (self.call_with_retries(edit).await?, false)
             }
             EditClass::Destroys | EditClass::Conditional => {
-                with_retries(|| self.call_after_hearing(Need::Edit, lane, edit)).await?
+                if let Some(heard) = heard
+                    && let Ok(Some(answer)) = self.call_with_marks(heard, lane, edit).await
+                {
+                    answer
+                } else {
+                    with_retries(|| self.call_after_hearing(Need::Edit, lane, edit)).await?
+                }
             }
             EditClass::Denies => (self.call_vouched_with_retries(edit).await?, true),
         };
@@ -184,7 +194,7 @@ impl Client {
         let mut beginnings = Beginnings::new();
         loop {
             let edit = self.begin(&mut beginnings, commit_blob.clone()).await?;
-            let outcome = self.decide(&edit).await;
+            let outcome = self.decide(&edit, None).await;
             if !beginnings.go_on(&outcome) {
                 return self.confirm_blob(&edit, outcome).await;
             }
@@ -268,7 +278,16 @@ pub struct Staged {
 }
 
 impl Staged {
-    pub async fn commit_blob(mut self, reference: Reference) -> Result<CommittedBlob> {
+    pub async fn commit_blob(self, reference: Reference) -> Result<CommittedBlob> {
+        self.commit_after(EarlyHearing(None), reference).await
+    }
+
+    /// The same, and the first try needs no hearing of its own.
+    pub async fn commit_after(
+        mut self,
+        EarlyHearing(mut heard): EarlyHearing,
+        reference: Reference,
+    ) -> Result<CommittedBlob> {
         let Staged { id, multipart, .. } = self;
         let (mut duplicate, mut beginnings) = (Duplicate::Unexamined, Beginnings::new());
         loop {
@@ -287,7 +306,7 @@ impl Staged {
             let commit_blob = CommitBlob { id, source: Some(source), reference: reference.clone() };
             let slot = self.last.slot();
             let edit = slot.await_ledger(self.client.begin(&mut beginnings, commit_blob)).await?;
-            match slot.await_ledger(self.client.decide(&edit)).await {
+            match slot.await_ledger(self.client.decide(&edit, heard.take())).await {
                 outcome if beginnings.go_on(&outcome) => {}
                 Err(Error::Denied(CatalogError::Retry(retry_reason))) => {
                     self.last.recover_from(retry_reason).await?

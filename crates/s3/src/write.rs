@@ -34,7 +34,8 @@ impl Archive {
             upload.write(bytes).await?;
         }
         let Verified { md5, checksum } = incoming.verify().await?;
-        let staged = upload.stage(None).await?;
+        let hear = async { Ok(self.client.hear_early().await) };
+        let (staged, heard) = futures::try_join!(upload.stage(None), hear)?;
         let object = catalog::Object {
             blob: staged.id,
             size: staged.size,
@@ -48,11 +49,8 @@ impl Archive {
         let output = PutObjectOutput { e_tag: etag(&object.etag), ..Default::default() };
         let mut response = about(object.blob, output);
         checksum::show(&mut response.headers, object.checksum.as_ref());
-        staged
-            .commit_blob(Reference::Name(
-                Naming { name, object, attributes, expect, copy_of: None }.into(),
-            ))
-            .await?;
+        let naming = Naming { name, object, attributes, expect, copy_of: None };
+        staged.commit_after(heard, Reference::Name(naming.into())).await?;
         Ok(response)
     }
 

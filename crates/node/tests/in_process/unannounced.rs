@@ -237,6 +237,32 @@ async fn assert_attested(client: &Client, db: &Scratch, replaced: Option<Content
 
 #[tokio::test(flavor = "multi_thread", worker_threads = 4)]
 async fn a_put_whose_condition_holds_only_on_the_new_history_is_not_committed() {
+    put_if_absent_on_both_histories(async |client, reference| {
+        client.commit_blob(CommitBlob { id: older(), source: None, reference }).await.map(drop)
+    })
+    .await;
+}
+
+#[tokio::test(flavor = "multi_thread", worker_threads = 4)]
+async fn nor_is_it_if_the_nodes_are_heard_while_it_is_saved() {
+    put_if_absent_on_both_histories(async |client, reference| {
+        let put = async {
+            let mut upload = client.upload().await?;
+            upload.write(vec![0; 1000].into()).await?;
+            let (staged, heard) = tokio::join!(upload.stage(None), client.hear_early());
+            staged?.commit_after(heard, reference).await.map(drop)
+        };
+        tokio::select! {
+            outcome = put => outcome,
+            () = client.run() => unreachable!(),
+        }
+    })
+    .await;
+}
+
+async fn put_if_absent_on_both_histories(
+    put: impl AsyncFn(&Arc<Client>, Reference) -> client::Result<()>,
+) {
     let (db, now) = (Scratch::sqlite(), host::now());
     let make_bucket = async |client: &Client| {
         client.refresh_view().await.unwrap();
@@ -264,8 +290,7 @@ async fn a_put_whose_condition_holds_only_on_the_new_history_is_not_committed() 
             expect: Expect::Nothing,
             copy_of: None,
         };
-        let reference = Reference::Name(naming.into());
-        client.commit_blob(CommitBlob { id: blob, source: None, reference }).await
+        put(&client, Reference::Name(naming.into())).await
     };
     let lose = async |coordinators: &[String]| put_if_absent(coordinators).await.unwrap();
     go_back_on(&db, make_bucket, lose, async |coordinators, _| {
