@@ -34,5 +34,5 @@ Nodes get it in every heartbeat's answer, and gateways in the view. Three things
   Never taking it off would let one slip, `1y` for `1m`, ruin the bound for good. So the change keeps the longest that any crash can have gone unnoticed, which grows no faster than the time that passes.
 - **The scheduler** slept for one dead-after when no plan would do. It now wakes when a setting changes.
 
-Raising it applies to present faults too: a node that has been silent for less than the new value counts as well again, just as in a cluster that was founded with it.
-No release rests on that, since those need a fresh heartbeat. Times are limited to 1,000 years, because `2 * dead_after` would otherwise panic in every coordinator, for good.
+At first, raising it applied to present faults too, as in a cluster that was founded with the new value. An independent test killed f nodes and raised it to an hour: `status` then called them all active,
+and `maintenance` let one more go. So a fault that has been found now stands until the node shows that it is well, and only its replacement is put off. Times are limited to 1,000 years, because `2 * dead_after` would otherwise panic in every coordinator, for good.

@@ -356,24 +356,36 @@ impl Record {
         &self,
         before: Option<Diagnosis>,
         was_cut_off: bool,
-        dead_after: Duration,
+        (dead_after, set_at): (Duration, Duration),
         now: Duration,
     ) -> Option<Diagnosis> {
         let disk = self.condition.disk;
-        let lasting = |streak: Option<Streak>| streak?.start_if_longer_than(dead_after);
+        // A fault that a shorter dead-after has found stands until the node shows that it is well.
+        let patience = |fault, began| {
+            let stands = began < set_at && before.is_some_and(|it| it.fault == fault);
+            if stands { Duration::ZERO } else { dead_after }
+        };
+        let lasting = |fault, streak: Option<Streak>| {
+            streak?.start_if_longer_than(patience(fault, streak?.first))
+        };
+        let is_silent = now > self.heard_at + patience(Fault::Silent, self.heard_at);
+        let unreachable = lasting(Fault::Unreachable, self.failed_probes);
         let restarts = self.restarts.filter(|streak| streak.count >= CRASH_LOOP_RESTARTS);
         // It failed the probe when it joined, or before it restarted, and has passed none since.
         let unproven =
             before.is_some_and(|it| it.fault == Fault::Unreachable) && self.probed_in.is_none();
         let faults = [
-            (Fault::Silent, (now > self.heard_at + dead_after).then_some(self.heard_at)),
-            (Fault::CrashLoop, lasting(restarts)),
-            (Fault::Unreachable, lasting(self.failed_probes).or(unproven.then_some(now))),
+            (Fault::Silent, is_silent.then_some(self.heard_at)),
+            (Fault::CrashLoop, lasting(Fault::CrashLoop, restarts)),
+            (Fault::Unreachable, unreachable.or(unproven.then_some(now))),
             (Fault::ReadErrors, disk.reads_fail.then_some(now)),
             (Fault::WriteErrors, disk.writes_fail.then_some(now)),
             (Fault::Stalled, (self.stalled_for > STALLED_AFTER && !disk.full).then_some(now)),
-            (Fault::CutOffFromGateways, lasting(self.gateway_complaints)),
-            (Fault::CutOffFromPeers, lasting(self.peer_complaints)),
+            (
+                Fault::CutOffFromGateways,
+                lasting(Fault::CutOffFromGateways, self.gateway_complaints),
+            ),
+            (Fault::CutOffFromPeers, lasting(Fault::CutOffFromPeers, self.peer_complaints)),
             (Fault::Full, disk.full.then_some(now)),
         ];
         let (fault, since) = faults.into_iter().find_map(|(fault, since)| Some((fault, since?)))?;
@@ -442,7 +454,7 @@ impl Fleet {
     }
 
     fn diagnose_each(&mut self, evidence: &Evidence, before: &[Option<Diagnosis>], now: Duration) {
-        let dead_after = self.dead_after(now);
+        let dead_after = (self.dead_after(now), self.dead_after_change.at);
         for ((node, record), &before) in (0..).map(NodeId).zip(&evidence.nodes).zip(before) {
             self.members[node.index()].diagnosis =
                 record.diagnose(before, self.cut_off.contains(&node), dead_after, now);

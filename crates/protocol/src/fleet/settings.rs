@@ -158,7 +158,7 @@ impl fmt::Display for Setting {
 /// The last change of dead-after.
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Hash, Serialize, Deserialize)]
 pub struct DeadAfterChange {
-    at: Duration,
+    pub(super) at: Duration,
     /// A process hears of it only with its next heartbeat, which is due at the old interval. So for
     /// this long, no silence counts that is shorter than this.
     grace: Duration,

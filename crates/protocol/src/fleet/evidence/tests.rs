@@ -3,7 +3,7 @@
 
 use super::*;
 use crate::fleet::{
-    Blocker, Contents, Loss, Readiness, Reading, Trigger,
+    Blocker, Contents, Loss, Readiness, Reading, Setting, Trigger,
     tests::{NOW, add, advance, formed, kill},
 };
 
@@ -175,6 +175,23 @@ fn a_fault_gets_a_node_replaced_only_once_it_has_lasted_dead_after() {
         assert_eq!(watch.fleet.members[0].diagnosis, before, "gateways would refetch the fleet");
         watch.run(31, 1, Behaviour::Well);
         assert_eq!((watch.fault(), watch.replaced()), (None, 0), "{fault:?}");
+    }
+}
+
+#[test]
+fn a_longer_dead_after_cures_no_fault_and_only_delays_the_next() {
+    use Behaviour::*;
+    for behaviour in [Silent, Restarts, Uncallable, CutOffFromGateways, CutOffFromPeers] {
+        let mut watch = Watch::new();
+        watch.run(20, 1, behaviour);
+        let fault = watch.fault();
+        watch.fleet.change_setting(Setting::DeadAfter(30 * SECOND), watch.now);
+        watch.run(5, 1, behaviour);
+        assert_eq!((watch.fault(), watch.fleet.margin()), (fault, 2));
+        assert_eq!(watch.replaced(), 0, "{fault:?}");
+        watch.run(91, 1, Well);
+        watch.run(20, 1, behaviour);
+        assert_eq!((watch.fault(), watch.fleet.margin()), (None, 4), "{fault:?}");
     }
 }
 
