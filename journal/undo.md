@@ -42,6 +42,8 @@ Dating it by the wall clock was rejected: the days of a rebuild would count agai
 
 **Which version.** "The last" is wrong after a token has overwritten twice, and "the first" brings back a stale draft. So it is the last one that the selected edits did not write themselves, which is why an object now records its writer.
 A retry that writes the same value ranks lowest. An undelete's own overwrites are selected only by `--undo`, or running an interrupted command again would swap the finished keys back.
+That let a token hide its work: an independent test rolled a master back to a draft with an undelete, and `--by` then found nothing. So `--by` also selects an undelete that displaced another token's work,
+which its own runs never do. Without `--by`, the command names an undelete that it leaves alone.
 The choice is a pure function in the command, over a plain listing, so a key with 100,000 versions needs no special case in a server.
 
 **The least grace** was first drafted as a field of the retention. As a setting it gets founding, the record of edits and a rebuild with no backup for nothing.

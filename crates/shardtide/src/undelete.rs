@@ -76,6 +76,8 @@ struct Plan {
     /// The bucket's deletion, if that is to be undone.
     bucket: Option<Action>,
     has_more_for_admins: bool,
+    /// An undelete that is left alone, though it was in that time and by that token.
+    other_undelete: Option<Action>,
 }
 
 #[derive(Default, Serialize)]
@@ -92,7 +94,7 @@ impl Command {
     pub async fn run(self) -> Result<()> {
         let (bucket, prefix) = bucket_and_prefix(&self.url)?;
         let api = self.cluster.open()?.for_commands().await?;
-        let Plan { keys, bucket: deleted, has_more_for_admins } =
+        let Plan { keys, bucket: deleted, has_more_for_admins, other_undelete } =
             self.filter.plan(&api, bucket, prefix).await?;
         for planned in &keys {
             self.output.show(planned, describe(planned))?;
@@ -101,6 +103,9 @@ impl Command {
             eprintln!(
                 "An earlier bucket of that name had more, which only an admin can bring back."
             );
+        }
+        if let Some(action) = other_undelete {
+            eprintln!("Add --undo to see what an undelete overwrote here, {}.", when(&action));
         }
         let (kept, wanted): (Vec<_>, Vec<_>) = keys.iter().partition(|it| it.step == Step::Keep);
         let mut summary = Summary { kept: kept.len(), ..Summary::default() };
@@ -164,7 +169,13 @@ impl Filter {
             let ago = |time: humantime::Duration| time.as_millis().try_into().unwrap_or(u64::MAX);
             let since = self.since.map(|time| Date(page.now.0.saturating_sub(ago(time))));
             selection.since = selection.since.or(since);
-            for version in page.versions.into_iter().filter(|it| selection.rank(it).is_some()) {
+            for version in page.versions {
+                if selection.rank(&version).is_none() {
+                    if version.reason == Reason::Displaced && selection.covers(&version.hidden) {
+                        plan.other_undelete = Some(version.hidden);
+                    }
+                    continue;
+                }
                 match chosen.last_mut().filter(|last| last.key == version.key) {
                     Some(last) if selection.rank(last) < selection.rank(&version) => {
                         *last = version

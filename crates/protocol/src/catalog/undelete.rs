@@ -10,7 +10,8 @@ use crate::fixity::Date;
 pub struct Selection {
     pub since: Option<Date>,
     pub by: Option<String>,
-    /// Those of earlier undeletes, which are otherwise left alone, so that a command can be repeated.
+    /// Only those of earlier undeletes. They are otherwise left alone, so that a command can be
+    /// repeated, unless the token `by` has thereby displaced another's work.
     pub undeletes: bool,
     pub may_overwrite: bool,
 }
@@ -38,8 +39,11 @@ impl Selection {
     /// `None` if the version isn't selected. Of a key's versions, the highest comes back: the last one
     /// from before the selected edits, or if they wrote them all, the last that was changed.
     pub fn rank(&self, it: &HiddenVersion) -> Option<impl Ord + use<>> {
-        let is_selected =
-            self.covers(&it.hidden) && (it.reason == Reason::Displaced) == self.undeletes;
+        let is_of_the_kind = match it.reason {
+            Reason::Displaced => self.undeletes || !self.covers_token_of(&it.written),
+            _ => !self.undeletes,
+        };
+        let is_selected = is_of_the_kind && self.covers(&it.hidden);
         is_selected.then(|| (!self.covers(&it.written), it.reason != Reason::Rewritten, it.version))
     }
 
@@ -115,6 +119,11 @@ mod tests {
             ("a1 x2 a3 x4", by("x"), Some((3, Replace))),
             ("a1 x- a2", by("x"), Some((1, Keep))),
             ("a1 a-", by("x"), None),
+            // Its undeletes are among them, but for those that only undid its own work.
+            ("a1 a2 x!1", by("x"), Some((2, Replace))),
+            ("a1 a2 x!1 x-", by("x"), Some((2, Restore))),
+            ("a1 x2 x!1", by("x"), None),
+            ("x1 x2 x!1", by("x"), None),
             ("x1 x2 x-", by("x"), Some((2, Restore))),
             ("a1 a2 a3 a4 a-", since(2), Some((2, Restore))),
             ("a1 a2 a-", since(0), Some((2, Restore))),

@@ -96,6 +96,17 @@ class Undelete(Case):
         self.assertEqual(self.undelete("--by", vandal.name), {"a": "restore", "b": "restore", "c": "keep"})
         self.assertEqual([self.read(key) for key in self.keys()], [b"master", b"master", b"made again"])
 
+    def test_a_token_cannot_hide_its_work_in_an_undelete(self):
+        vandal = Editor()
+        for key in "ab":
+            for body in b"draft", b"final":
+                self.put(key, body)
+        self.undelete(token=vandal.token)
+        self.assertRegex(self.command("--since", "1h", "--dry-run").stderr, f"--undo .* by {vandal.name}")
+        self.delete("b", vandal.s3)
+        self.assertEqual(self.undelete("--by", vandal.name), {"a": "replace", "b": "restore"})
+        self.assertEqual([self.read(key) for key in "ab"], [b"final", b"final"])
+
     def test_only_recent_edits_are_undone(self):
         for key in "ab":
             self.put(key, b"master")
