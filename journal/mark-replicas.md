@@ -47,3 +47,31 @@ It leaves out the gateway's own code, two switches by one copy, a rebuild, and t
 - **A set that has lost 2f + 1 shards is not given up unasked.** They could return and vouch for a ledger from before the switch, which is [A3](bugs/A3.md) at a quarter of its threshold. Uploads and S3 requests wait for them, or for `--trust-ledger`.
 - **A disk of the set has a mark in 82% of rounds,** where each of volume 0 had one in 23%. That is 0.82 syncs a round against 1.14, and only because a mark now takes one sync and not five.
   A round also waits for three quarters of the set, where it took the idlest fifth of the volume.
+
+## Measured
+
+1,000 nodes, the grid and tmpfs, one request at a time. It is one run of each, with one program, on 32 cores that had a load of over 200, and from when a mark still took five syncs.
+So the times are only a hint, and the puts' figures are mostly noise. The calls to nodes are by arithmetic.
+
+| whole committee → narrow set | calls | packets | CPU, ms | p50, ms |
+| --- | --- | --- | --- | --- |
+| put, 1 MB | 2,227 → 1,327 | 4,751 → 2,421 | 647 → 517 | 376 → 402 |
+| a 404 | 1,000 → 401 | 2,899 → 954 | 154 → 53 | 143 → 50 |
+| S3 put, 1 MB | 3,227 → 1,728 | 6,356 → 5,684 | 570 → 633 | 745 → 545 |
+| S3 `HEAD` | 1,000 → 401 | 2,337 → 902 | 116 → 38 | 153 → 56 |
+| S3 delete | 2,227 → 728 | 4,120 → 990 | 343 → 93 | 390 → 143 |
+
+Two changes are in both columns, and spare no call. Neither was timed by itself. Without the pause, an edit that soon follows a hearing waits up to 100 ms less.
+And an S3 put's first hearing runs while its last stripe is saved, which takes it out of the series.
+
+Small fleets keep the whole committee, so few tests have a narrow set. Once, with every fleet narrowed that has over 4f + 1 shards, the cluster tests of restores, rebuilds, late edits and stored clusters were run, and 80 seeds.
+Two tests failed, which replace five dead nodes of ten and expect uploads to go on unasked: that is the cost above. One seed failed as it did without the change.
+
+## Not done
+
+After its quorum an upload still takes five rounds: `GetStamp`, `CommitBlob`, `GetUnsaved`, `StoreMark` and `Attest`. Only one goes to the nodes, where two did, or three for S3.
+
+- **The unsaved rows in `CommitBlob`'s answer.** A transaction's own row is written as it ends, so the coordinator would need a second one all the same. And it would make that for each upload, where a gateway makes one for each round.
+- **One stamp.** The second is answered from a coordinator's memory. An earlier one would have more edits begin again.
+- **Marks in the `Put`s' answers** would spare an S3 put 401 calls. But of 2,000 nodes a stripe reaches only half of the set, and the rest would be asked for each upload, and not in a shared round.
+- **The check of earlier stripes in the last `Put`'s answer** would spare a blob of several stripes 1,000 calls. It was not tried.
