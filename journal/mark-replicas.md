@@ -65,7 +65,7 @@ Two changes are in both columns, and spare no call. Neither was timed by itself.
 And an S3 put's first hearing runs while its last stripe is saved, which takes it out of the series.
 
 Small fleets keep the whole committee, so few tests have a narrow set. Once, with every fleet narrowed that has over 4f + 1 shards, the cluster tests of restores, rebuilds, late edits and stored clusters were run, and 80 seeds.
-Two tests failed, which replace five dead nodes of ten and expect uploads to go on unasked: that is the cost above. One seed failed as it did without the change.
+Two tests failed, which replace five dead nodes of ten and expect uploads to go on unasked: that is the cost above. Seed 68 failed, on garbage after a flood and a restore, as it did on main. 60 more, with edits of names and one sync for a mark, passed.
 
 ## Not done
 
