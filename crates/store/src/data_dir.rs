@@ -294,6 +294,7 @@ impl DataDir {
         cache: Cache,
         purpose: Purpose,
     ) -> io::Result<Bytes> {
+        let _run = self.gate.scheduler.begin_run(purpose);
         let (mut bytes, mut start) =
             (Vec::with_capacity((range.end - range.start) as usize), range.start);
         // Unless a part has come short.

@@ -27,6 +27,8 @@ pub struct Scheduler {
     /// Each is held by the request of its kind whose turn it is.
     repair: Mutex<Account>,
     scrub: Mutex<Account>,
+    /// Held by the repair that is reading on through a file.
+    run: Mutex<()>,
     /// Held by the background request that is at the disk.
     disk: Mutex<()>,
     state: Mutex<State>,
@@ -50,6 +52,7 @@ impl Scheduler {
             piece_bytes: if disk_seeks { 2 << 20 } else { 256 << 10 },
             repair: Mutex::new(Account::new()),
             scrub: Mutex::new(Account::new()),
+            run: Mutex::new(()),
             disk: Mutex::new(()),
             state: Mutex::new(state),
             quieter: Condvar::new(),
@@ -69,6 +72,12 @@ impl Scheduler {
             Purpose::Copy | Purpose::Rebuild => self.for_repair(bytes, io),
             _ => self.in_turn(self.scrub.lock(), true, bytes, io),
         }
+    }
+
+    /// For requests that follow each other on the disk, until it is dropped. If two repairs took turns,
+    /// each request would begin with a seek. Editors and short repairs still go in between. Blocks.
+    pub fn begin_run(&self, purpose: Purpose) -> Option<MutexGuard<'_, ()>> {
+        matches!(purpose, Purpose::Copy | Purpose::Rebuild).then(|| self.run.lock())
     }
 
     pub fn speed(&self) -> MappedMutexGuard<'_, Speed> {

@@ -1,11 +1,13 @@
 //! Copying slivers from a peer that has them.
 
+use std::collections::BTreeMap;
+
 use futures::{StreamExt, stream};
 use protocol::{
-    Axis, Code, Purpose, RpcError, Stripe,
+    Axis, Code, Purpose, RpcError, Shard, Stripe,
     to_node::{Fetch, Handoff, Portion},
 };
-use store::Sliver;
+use store::{DiskKind, Sliver};
 use wire::Peer;
 
 use super::{
@@ -22,17 +24,31 @@ const PIPELINE: usize = 4;
 /// disk.
 const LEAST_BYTES: usize = 128 << 10;
 
+/// A hard disk copies a *run* at a time: this much of one slice, which lies in one file at both ends.
+/// Four fit in the memory for batches, and each is two steps of the store's writer.
+const RUN_BYTES: usize = 15 << 20;
+
 impl Pass<'_> {
-    pub(super) fn copy_batch_bytes(&self) -> usize {
+    pub(super) fn batch_bytes(&self) -> usize {
         self.node.receiving.batch_bytes().max(LEAST_BYTES)
+    }
+
+    /// At a low rate the disk has time for seeks, and a run would show no progress for too long.
+    fn copies_runs(&self) -> bool {
+        self.node.store.kind() == DiskKind::Hdd
+            && self.node.receiving.step_up_to(RUN_BYTES) == RUN_BYTES
+    }
+
+    pub(super) fn copy_batch_bytes(&self) -> usize {
+        if self.copies_runs() { RUN_BYTES } else { self.batch_bytes() }
     }
 
     pub(super) async fn copy(&self, peer: Peer, missing: &MissingSet) {
         let code = self.code;
-        let least = self.copy_batch_bytes();
         let fetches = self.pages(vec![missing.stripes()]).flat_map(|page| {
+            let (least, in_runs) = (self.copy_batch_bytes(), self.copies_runs());
             let [primaries, secondaries] =
-                Axis::BOTH.map(|axis| fetches(code, axis, &page, missing, least));
+                Axis::BOTH.map(|axis| fetches(code, axis, &page, missing, least, in_runs));
             // Stripe by stripe, so that what a crash leaves to rebuild is the same on both axes.
             let mut fetches: Vec<_> = primaries.chain(secondaries).collect();
             fetches.sort_by_key(|fetch| fetch.wanted[0].0.id);
@@ -56,7 +72,8 @@ impl Pass<'_> {
         if self.has_yielded() {
             return Ok(());
         }
-        let reservation = self.reserve(fetch.bytes(self.code)).await;
+        let (scheduler, rate) = (&self.node.healing.scheduler, &self.node.receiving);
+        let reservation = scheduler.reserve_copy(fetch.bytes(self.code), rate).await;
         drop(turn);
         let call = Handoff(fetch);
         let Some(answer) = self.until_it_yields(peer.exchange(&call, vec![])).await else {
@@ -78,12 +95,16 @@ fn fetches(
     stripes: &[Stripe],
     missing: &MissingSet,
     least: usize,
+    in_runs: bool,
 ) -> impl Iterator<Item = Fetch> + use<> {
     let slivers = stripes.iter().flat_map(|&stripe| {
         missing.shards_of(axis, stripe.id.number).into_iter().map(move |shard| (stripe, shard))
     });
-    let batches = batches(slivers, least, |(stripe, shard)| stripe.bytes_on(code, axis, &[*shard]));
-    batches.into_iter().map(move |batch| {
+    let mut groups = BTreeMap::<Option<Shard>, Vec<_>>::new();
+    slivers.for_each(|it| groups.entry(in_runs.then_some(it.1)).or_default().push(it));
+    let weight = move |(stripe, shard): &(Stripe, Shard)| stripe.bytes_on(code, axis, &[*shard]);
+    let batches = groups.into_values().flat_map(move |group| batches(group, least, weight));
+    batches.map(move |batch| {
         let by_stripe = batch.chunk_by(|a, b| a.0.id == b.0.id);
         let wanted =
             by_stripe.map(|same| (same[0].0, same.iter().map(|&(_, shard)| shard).collect()));

@@ -71,8 +71,16 @@ impl RepairScheduler {
 
     /// Waits until these bytes may be asked for.
     pub async fn reserve(&self, bytes: usize, rate: &Throttle) -> Reservation<'_> {
-        let permit = self.reserved.acquire_many(bytes.min(BYTES_RESERVED) as u32);
-        let permit = permit.await.expect("it is never closed");
+        self.reserve_as(bytes.min(BYTES_RESERVED), bytes, rate).await
+    }
+
+    /// The same for a copy. A long run counts as one batch, so that three can be on their way too.
+    pub async fn reserve_copy(&self, bytes: usize, rate: &Throttle) -> Reservation<'_> {
+        self.reserve_as(bytes.min(LARGEST_BATCH), bytes, rate).await
+    }
+
+    async fn reserve_as(&self, counted: usize, bytes: usize, rate: &Throttle) -> Reservation<'_> {
+        let permit = self.reserved.acquire_many(counted as u32).await.expect("it is never closed");
         rate.take(bytes).await;
         Reservation(permit)
     }

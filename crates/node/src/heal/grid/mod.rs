@@ -107,7 +107,7 @@ impl Rebuild<'_> {
     /// Each extent is planned only when its turn comes. Sums are stored in batches, as copies are.
     fn requests(&self, page: Vec<Stripe>) -> impl Iterator<Item = Request> {
         let ask_leavers = self.may_ask_leavers(&page);
-        let least = self.pass.copy_batch_bytes();
+        let least = self.pass.batch_bytes();
         let extents = page.chunk_by(|a, b| a.id.number.extent() == b.id.number.extent());
         let extents = Vec::from_iter(extents.map(<[Stripe]>::to_vec)).into_iter();
         let requests = extents.flat_map(move |it| self.plan_extent(&it, ask_leavers, least));
