@@ -83,6 +83,8 @@ fn write(shared: &Shared, writes: &[(Arc<dyn File>, Append)]) -> io::Result<()> 
         let step = (file.len / 16).next_power_of_two().clamp(BLOCK, MOST_ALLOCATED_AT_ONCE);
         let end = *start + parts.iter().map(|part| part.len() as u64).sum::<u64>();
         if shared.limits.kind == DiskKind::Hdd {
+            // What is as long as a step would only be cut in two by the rest of the last one.
+            let step = if end - *start >= step { BLOCK } else { step };
             handle.advise(*start..end.next_multiple_of(step), Advice::WillWrite);
         }
         handle.write(*start, &Vec::from_iter(parts.iter().map(|part| &part[..])))?;

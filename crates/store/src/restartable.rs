@@ -2,14 +2,18 @@
 //! nothing until then, and so would add up unseen. What is flawed is written afresh. The trailers are
 //! [read with their tables](Store::verify_lists).
 
-use std::{collections::BTreeSet, io};
+use std::{
+    collections::{BTreeMap, BTreeSet},
+    io,
+};
 
-use protocol::Purpose;
+use protocol::{Axis, Purpose, Shard, StripeId};
 
 use crate::{
     BLOCK, Cache, Shared, Store,
     data_dir::Name,
     index_file::IndexFile,
+    key::{Entry, Partition},
     record::{Position, Record},
     register,
     window::Window,
@@ -17,7 +21,7 @@ use crate::{
 };
 
 /// On a hard disk the records lie too close together to be worth a request each.
-const READ_AT_ONCE: u64 = 2 << 20;
+const READ_AT_ONCE: u64 = 16 << 20;
 
 /// So do those on flash that begin within this of each other, up to what one request may have.
 const NEAR: u64 = 32 << 10;
@@ -26,13 +30,19 @@ impl Store {
     /// Whether a restart would find the checkpoint, the index and every record that it must replay.
     /// If not, a checkpoint begins that needs none of them, and a later call will say so. Blocks.
     pub fn verify_log_and_index(&self) -> bool {
+        self.verify_log_and_index_noting(|_, _| ())
+    }
+
+    /// The same, and it tells of the gathered slivers that it has passed over and found sound. Those of
+    /// a slice lie all over a hard disk's log, which would be read again for each slice.
+    pub fn verify_log_and_index_noting(&self, note: impl FnMut(Axis, (StripeId, Shard))) -> bool {
         let shared = &self.0.shared;
         let needs = || shared.queue.ask(|writer| writer.needs());
         let Some(Some((index, records))) = needs() else { return false };
         let read = || -> io::Result<_> {
             let is_sound =
                 index.is_whole(shared)? && register::is_whole(&shared.data_dir, Name::Checkpoint)?;
-            Ok((is_sound, unreadable(shared, &records)?))
+            Ok((is_sound, unreadable(shared, &records, note)?))
         };
         match read() {
             Ok((true, flawed)) if flawed.is_empty() => true,
@@ -69,7 +79,12 @@ impl Writer {
     }
 }
 
-fn unreadable(shared: &Shared, records: &BTreeSet<Position>) -> io::Result<BTreeSet<Position>> {
+fn unreadable(
+    shared: &Shared,
+    records: &BTreeSet<Position>,
+    mut note_sound: impl FnMut(Axis, (StripeId, Shard)),
+) -> io::Result<BTreeSet<Position>> {
+    let gathered = gathered(shared);
     let mut window = Window::new(&shared.data_dir, Cache::Bypass, Purpose::Scrub);
     let (mut flawed, mut loaded) = (BTreeSet::new(), None);
     for &position in records {
@@ -84,9 +99,27 @@ fn unreadable(shared: &Shared, records: &BTreeSet<Position>) -> io::Result<BTree
         }
         if !Record::has_whole_header(&window, shared.salt, position)? {
             flawed.insert(position);
+            continue;
+        }
+        for (partition, entry) in gathered.get(&position).into_iter().flatten() {
+            let sliver = entry.location(None).and_then(|(name, range)| window.get(name, &range));
+            if sliver.is_some_and(|sliver| entry.matches(&sliver)) {
+                note_sound(partition.axis, (entry.stripe.id, partition.slice.shard));
+            }
         }
     }
     Ok(flawed)
+}
+
+/// By their records.
+fn gathered(shared: &Shared) -> BTreeMap<Position, Vec<(Partition, Entry)>> {
+    let mut gathered = BTreeMap::<_, Vec<_>>::new();
+    for (partition, item) in shared.index.read().unflushed() {
+        if let Some(record) = item.entry.record().filter(|it| !it.segment.is_kept) {
+            gathered.entry(record).or_default().push((partition, item.entry));
+        }
+    }
+    gathered
 }
 
 /// Of the first block of each.

@@ -129,7 +129,7 @@ impl<'a> Window<'a> {
         self.get(name, range).is_some()
     }
 
-    fn get(&self, name: Name, range: &Range<u64>) -> Option<Bytes> {
+    pub fn get(&self, name: Name, range: &Range<u64>) -> Option<Bytes> {
         let (_, start, bytes) = self.loaded.as_ref().filter(|loaded| loaded.0 == name)?;
         let within =
             range.start.checked_sub(*start)? as usize..range.end.checked_sub(*start)? as usize;

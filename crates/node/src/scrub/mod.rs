@@ -60,6 +60,8 @@ pub struct Scrubber {
     /// There are slices to read back.
     listed: Notify,
     to_verify: Notify,
+    /// Held while the log is verified. On a hard disk that reads back the slivers in it.
+    log_first: tokio::sync::Mutex<()>,
     /// The steps of that which wait for the disk.
     reading_back: AtomicUsize,
     /// Every slice has had a pass that began at or after this commit number, and the ledger knows.
@@ -90,6 +92,7 @@ impl Scrubber {
             hurried: Notify::new(),
             listed: Notify::new(),
             to_verify: Notify::new(),
+            log_first: tokio::sync::Mutex::default(),
             reading_back: AtomicUsize::new(0),
             scrubbed: watch::Sender::default(),
             schedule: Mutex::default(),

@@ -117,6 +117,9 @@ impl Node {
             } else if debt > 0 {
                 self.reading.pay_from_spare(&mut debt).await;
             } else if timeout(LOOK_EVERY, self.disk_turns.until_repair_pauses()).await.is_ok() {
+                if self.store.kind() == DiskKind::Hdd {
+                    drop(self.scrubber.log_first.lock().await);
+                }
                 let page = self.state.lock().unread.next(most_slices, is_urgent, Instant::now());
                 match page {
                     Some(page) if page.begins_again => sleep(RETRY_PAUSE).await,

@@ -3,6 +3,7 @@
 
 use std::time::Duration;
 
+use protocol::Axis;
 use tokio::time::sleep;
 
 use crate::{Node, serve::unblock};
@@ -27,8 +28,17 @@ impl Node {
                 continue;
             };
             let reading = self.scrubber.note_reading_back();
-            let is_sound = unblock(move || store.verify_log_and_index()).await == Ok(true);
-            drop(reading);
+            let verify = move || {
+                let mut sound = Axis::BOTH.map(|_| vec![]);
+                let note = |axis: Axis, sliver| sound[axis as usize].push(sliver);
+                (store.verify_log_and_index_noting(note), sound)
+            };
+            let turn = self.scrubber.log_first.lock().await;
+            let (is_sound, slivers) = unblock(verify).await.unwrap_or_default();
+            for (axis, slivers) in Axis::BOTH.into_iter().zip(slivers) {
+                self.note_read_back(switches, axis, &slivers);
+            }
+            drop((reading, turn));
             if is_sound {
                 let unread = &mut self.state.lock().unread;
                 unread.is_restartable |= unread.switches == switches;
