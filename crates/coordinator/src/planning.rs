@@ -37,12 +37,15 @@ pub struct Snapshot {
 impl Snapshot {
     fn of(cache: &LedgerCache, liveness: &Liveness) -> Snapshot {
         let fleet = cache.view().fleet.clone();
-        Snapshot { fleet, usage: usage(cache, liveness), now: cache.now() }
+        let usage = Usage { extents: cache.volume_extents(), ..usage(cache, liveness) };
+        Snapshot { fleet, usage, now: cache.now() }
     }
 
     /// Nodes that have joined since those figures were taken keep their own.
     fn going_by(mut self, told: DiskRates) -> Snapshot {
-        self.usage.disk_rates.iter_mut().zip(told).for_each(|(rate, told)| *rate = told);
+        let Usage { disk_rates, seek_rates, .. } = &mut self.usage;
+        let (bytes, seeks) = (disk_rates.iter_mut(), seek_rates.iter_mut());
+        bytes.zip(told.bytes).chain(seeks.zip(told.seeks)).for_each(|(rate, told)| *rate = told);
         self
     }
 
@@ -96,7 +99,9 @@ impl Coordinator {
 
     /// The same, with the newest figures of the disks, which the next change will then go by.
     pub(crate) async fn snapshot_to_tell(&self) -> Result<Snapshot, RpcError> {
-        let rates = self.liveness().vitals.iter().map(|vitals| vitals.disk_rate).collect();
+        let (bytes, seeks) =
+            self.liveness().vitals.iter().map(|it| (it.disk_rate, it.seek_rate)).unzip();
+        let rates = DiskRates { bytes, seeks };
         let told = self.ledger.transact(vec![], |txn| told::record(txn, rates).boxed());
         self.snapshot_with(told.await?)
     }

@@ -25,6 +25,9 @@ pub fn usage(cache: &LedgerCache, liveness: &Liveness) -> Usage {
         slice_bytes: cache.volume_bytes().iter().map(|bytes| bytes / shards).collect(),
         disks: disks(&cache.view().fleet, liveness),
         disk_rates: liveness.vitals.iter().map(|vitals| vitals.disk_rate).collect(),
+        seek_rates: liveness.vitals.iter().map(|vitals| vitals.seek_rate).collect(),
+        // Only a plan needs them.
+        extents: vec![],
         blobs: cache.volume_blobs(),
         edits_bytes: liveness.vitals.iter().map(|vitals| vitals.edits_bytes).collect(),
     }

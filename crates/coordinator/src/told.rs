@@ -14,29 +14,42 @@ const DOCUMENT: &str = "told";
 /// Time to read a plan and decide. After that, newer figures say more about the disks.
 const HOLDS_FOR: Duration = Duration::from_secs(3600);
 
-/// By `NodeId`.
-pub type DiskRates = Vec<Option<u64>>;
+/// For each second, by `NodeId`.
+#[derive(Default)]
+pub struct DiskRates {
+    pub bytes: Vec<Option<u64>>,
+    pub seeks: Vec<Option<u64>>,
+}
 
 #[derive(Serialize, Deserialize)]
 struct Told {
     epoch: Epoch,
     at: Duration,
-    disk_rates: DiskRates,
+    disk_rates: Vec<Option<u64>>,
+    #[serde(default)]
+    seek_rates: Vec<Option<u64>>,
+}
+
+impl Told {
+    fn rates(self) -> DiskRates {
+        DiskRates { bytes: self.disk_rates, seeks: self.seek_rates }
+    }
 }
 
 pub fn prefetch() -> Prefetch {
     Prefetch::document(DOCUMENT)
 }
 
-pub async fn record(txn: &mut Txn, disk_rates: DiskRates) -> ledger::Result<DiskRates> {
-    let told = Told { epoch: txn.fleet().epoch, at: txn.now(), disk_rates };
+pub async fn record(txn: &mut Txn, rates: DiskRates) -> ledger::Result<DiskRates> {
+    let DiskRates { bytes: disk_rates, seeks: seek_rates } = rates;
+    let told = Told { epoch: txn.fleet().epoch, at: txn.now(), disk_rates, seek_rates };
     txn.set_document(DOCUMENT, &told).await?;
-    Ok(told.disk_rates)
+    Ok(told.rates())
 }
 
 /// Empty if the next change has not been planned lately.
 pub async fn read(txn: &mut Txn) -> ledger::Result<DiskRates> {
     let told: Option<Told> = txn.document(DOCUMENT).await?;
     let holds = |it: &Told| it.epoch == txn.fleet().epoch && txn.now() <= it.at + HOLDS_FOR;
-    Ok(told.filter(holds).map(|it| it.disk_rates).unwrap_or_default())
+    Ok(told.filter(holds).map(Told::rates).unwrap_or_default())
 }

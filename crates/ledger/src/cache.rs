@@ -121,6 +121,11 @@ impl LedgerCache {
         self.view.fleet.volumes().map(blobs).collect()
     }
 
+    /// About how many extents each volume has. It reads some of the live sets.
+    pub fn volume_extents(&self) -> Vec<u64> {
+        self.view.fleet.volumes().map(|volume| self.live_sets.extents_of(volume)).collect()
+    }
+
     pub fn stripes_in(&self, volume: Volume) -> u64 {
         self.live_sets.stripes_of(volume)
     }

@@ -78,6 +78,7 @@ impl Node {
             space: self.gc.space(),
             file_system: self.gc.file_system,
             disk_rate: self.store.background_rate(),
+            seek_rate: self.store.background_seek_rate(),
             forgotten_stripes: state.forgotten_stripes,
             missing: readiness.unready.iter().copied().zip(missing).collect(),
             lost: state.some_lost(),

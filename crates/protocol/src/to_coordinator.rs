@@ -192,6 +192,9 @@ pub struct Vitals {
     /// It has only just started, and doesn't know yet how much is condemned.
     #[serde(default)]
     pub is_weighing: bool,
+    /// Seeks a second that a hard disk can give to repair.
+    #[serde(default)]
+    pub seek_rate: Option<u64>,
 }
 
 impl Vitals {

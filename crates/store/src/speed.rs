@@ -15,10 +15,6 @@ const RATE_OVER_BYTES: f64 = 500e6;
 /// The best of so many counts. The others met editors, whose time is allowed for once already.
 const TESTS_KEPT: usize = 3;
 
-/// A test reads what it has just written. Repair reads extents, which lie apart, and a slice has at
-/// most 0.9 MB of each.
-const SEEKS_A_PIECE: u32 = 2;
-
 /// The time between tests doubles from the first to the second.
 const TEST_EVERY: (Duration, Duration) = (Duration::from_secs(1), Duration::from_secs(600));
 
@@ -41,8 +37,8 @@ pub struct Speed {
     writes: Rate,
     /// The best test, when a write was last timed.
     test_at_write: Option<f64>,
-    /// Bytes a second, oldest first.
-    tests: VecDeque<f64>,
+    /// Bytes a second and the time of a seek, oldest first.
+    tests: VecDeque<(f64, Duration)>,
     opened: Instant,
     /// When the last test began, and the editors' bytes by then.
     tested: Option<(Instant, u64)>,
@@ -59,14 +55,26 @@ pub struct SpeedTest {
 }
 
 impl SpeedTest {
-    /// Repair reads a piece at a time, and syncs once for each step.
+    /// Of a run. Repair reads a piece at a time, and syncs once for each step. A hard disk seeks about
+    /// once for each piece: back from an editor's read, or to the logs that a step is committed in.
     pub fn rate(self, kind: DiskKind, piece_bytes: usize, step_bytes: usize) -> f64 {
         let pieces = (step_bytes / piece_bytes) as u32;
-        // On a hard disk a synced block takes about as long as a seek.
-        let seeks = if kind == DiskKind::Hdd { SEEKS_A_PIECE } else { 0 };
-        let read = self.read + self.block.min(self.write) * seeks;
-        let step = self.block.min(self.write) + self.write.saturating_sub(self.block) * pieces;
-        step_bytes as f64 / step.max(read * pieces).as_secs_f64()
+        let step = self.block.min(self.write) + self.transfer() * pieces;
+        let piece = self.read.max(self.transfer() + self.seek(kind));
+        step_bytes as f64 / step.max(piece * pieces).as_secs_f64()
+    }
+
+    /// A synced block takes one, or two if its file has grown. The read takes one at most.
+    pub fn seek(self, kind: DiskKind) -> Duration {
+        let block = self.block.min(self.write);
+        match kind {
+            DiskKind::Hdd => self.read.saturating_sub(self.transfer()).clamp(block / 2, block),
+            DiskKind::Flash => Duration::ZERO,
+        }
+    }
+
+    fn transfer(self) -> Duration {
+        self.write.saturating_sub(self.block)
     }
 }
 
@@ -94,8 +102,8 @@ impl Speed {
         self.test_at_write = self.best_test();
     }
 
-    pub fn note_test(&mut self, rate: f64) {
-        self.tests.push_back(rate);
+    pub fn note_test(&mut self, rate: f64, seek: Duration) {
+        self.tests.push_back((rate, seek));
         self.tests.drain(..self.tests.len().saturating_sub(TESTS_KEPT));
         if self.test_at_write.is_some_and(|then| rate >= RECOVERED_AT * then) {
             self.writes = Rate::default();
@@ -103,7 +111,7 @@ impl Speed {
     }
 
     fn best_test(&self) -> Option<f64> {
-        self.tests.iter().copied().reduce(f64::max)
+        self.tests.iter().map(|it| it.0).reduce(f64::max)
     }
 
     /// Whether one is due, given all that editors have read and written. If so it counts as made.
@@ -120,13 +128,24 @@ impl Speed {
 
     /// Bytes a second, by the slowest of what is known.
     pub fn rate(&mut self, stored_bytes: u64) -> Option<u64> {
-        let over = (stored_bytes as f64 / MEAN_OVER.0).clamp(MEAN_OVER.1, MEAN_OVER.2);
-        let left = (1.0 - self.editors.share(over)).max(SHARE);
+        let left = self.left(stored_bytes);
         let alone = [self.best_test(), self.writes.get()];
         let rates = alone.into_iter().flatten().map(|rate| rate * left).chain(self.reads.get());
         let rate = rates.reduce(f64::min)?;
         let is_near = |told: &f64| told.max(rate) < STEADY_WITHIN * told.min(rate);
         Some(*self.told.insert(self.told.filter(is_near).unwrap_or(rate)) as u64)
+    }
+
+    /// Seeks a second, if they take any time.
+    pub fn seek_rate(&mut self, stored_bytes: u64) -> Option<u64> {
+        let seek = self.tests.iter().map(|it| it.1).min().filter(|it| !it.is_zero())?;
+        Some((self.left(stored_bytes) / seek.as_secs_f64()).ceil() as u64)
+    }
+
+    /// The part of the disk's time that editors leave.
+    fn left(&mut self, stored_bytes: u64) -> f64 {
+        let over = (stored_bytes as f64 / MEAN_OVER.0).clamp(MEAN_OVER.1, MEAN_OVER.2);
+        (1.0 - self.editors.share(over)).max(SHARE)
     }
 }
 
@@ -204,15 +223,35 @@ mod tests {
             let test = SpeedTest { block: block * MS, write: write * MS, read: read * MS };
             assert_eq!((test.rate(DiskKind::Flash, 1_000_000, 8_000_000) / 1e6).round(), rate);
         }
-        let test = SpeedTest { block: 8 * MS, write: 18 * MS, read: 9 * MS };
-        assert_eq!((test.rate(DiskKind::Hdd, 2_000_000, 8_000_000) / 1e6).round(), 80.0);
+    }
+
+    #[test]
+    fn a_hard_disk_is_charged_a_seek_for_each_piece_whatever_the_test_has_met() {
+        // A block takes two seeks if the log grows, and a read none if the arm has stayed.
+        for (block, write, read) in [(8, 18, 18), (16, 26, 18), (16, 26, 9)] {
+            let test = SpeedTest { block: block * MS, write: write * MS, read: read * MS };
+            assert_eq!((test.rate(DiskKind::Hdd, 2_000_000, 8_000_000) / 1e6).round(), 111.0);
+            assert_eq!(test.seek(DiskKind::Hdd), 8 * MS);
+        }
+    }
+
+    #[tokio::test(start_paused = true)]
+    async fn repair_has_the_seeks_that_editors_leave_and_flash_counts_none() {
+        let (mut flash, mut hard) = (Speed::new(), Speed::new());
+        flash.note_test(1e9, Duration::ZERO);
+        [30, 8, 20].into_iter().for_each(|ms| hard.note_test(1e8, ms * MS));
+        for is_busy in [true, false] {
+            hard.set_busy(is_busy);
+            sleep(1000 * MS).await;
+        }
+        assert_eq!([flash.seek_rate(0), hard.seek_rate(0)], [None, Some(63)]);
     }
 
     #[tokio::test(start_paused = true)]
     async fn repair_is_left_what_editors_have_not_lately_used_or_else_its_share() {
         let mut speed = Speed::new();
         assert_eq!(speed.rate(0), None);
-        [10.0, 1000.0, 10.0].into_iter().for_each(|rate| speed.note_test(rate));
+        [10.0, 1000.0, 10.0].into_iter().for_each(|rate| speed.note_test(rate, MS));
         for (busy_ms, expected) in [(0, 1000.0), (500, 500.0), (1000, 250.0), (0, 1000.0)] {
             let mut rates = vec![];
             for _ in 0..60 {
@@ -231,10 +270,10 @@ mod tests {
     #[test]
     fn slow_writes_count_only_until_the_disk_has_recovered() {
         let mut speed = Speed::new();
-        speed.note_test(20e6);
+        speed.note_test(20e6, MS);
         (0..300).for_each(|_| speed.note_write(2_000_000, 200 * MS));
         for (test, expected) in [(25e6, 10.0), (100e6, 100.0)] {
-            speed.note_test(test);
+            speed.note_test(test, MS);
             assert_eq!((speed.rate(0).unwrap() as f64 / 1e6).round(), expected);
         }
     }

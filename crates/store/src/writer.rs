@@ -83,7 +83,8 @@ impl Writer {
         }
         let (speed_test, scheduler) =
             (self.log.test_speed()?, &self.shared.data_dir.gate.scheduler);
-        scheduler.speed().note_test(speed_test.rate(kind, scheduler.piece_bytes(), step_bytes));
+        let rate = speed_test.rate(kind, scheduler.piece_bytes(), step_bytes);
+        scheduler.speed().note_test(rate, speed_test.seek(kind));
         Ok(())
     }
 

@@ -20,6 +20,9 @@ use self::recent::RecentChanges;
 /// What an update takes in a message besides its set, roughly.
 const UPDATE_OVERHEAD: usize = 20;
 
+/// Of each volume, to tell how long its extents are.
+const LEASES_SAMPLED: usize = 16;
+
 /// A row of the table of leases.
 #[derive(Clone, Debug, Default)]
 pub struct CachedLease {
@@ -85,6 +88,18 @@ impl LiveSets {
 
     pub fn stripes_of(&self, volume: Volume) -> u64 {
         self.0.get(&volume).map_or(0, |volume| volume.stripes)
+    }
+
+    /// An estimate, by leases of every age.
+    pub fn extents_of(&self, volume: Volume) -> u64 {
+        let Some(CachedVolume { leases, stripes, .. }) = self.0.get(&volume) else { return 0 };
+        let live = || leases.values().filter(|it| it.counts.live > 0);
+        let (mut seen, mut extents) = (0, 0);
+        for lease in live().step_by(live().count().div_ceil(LEASES_SAMPLED).max(1)) {
+            let set = StripeSet::from_bytes(&lease.live).unwrap_or_default();
+            (seen, extents) = (seen + set.len(), extents + set.extents().count());
+        }
+        (*stripes as f64 * extents as f64 / seen.max(1) as f64).round() as u64
     }
 
     pub fn stripes(&self) -> u64 {

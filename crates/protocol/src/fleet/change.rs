@@ -223,13 +223,14 @@ impl Fleet {
             names.sort_by(|a, b| (a.len(), a).cmp(&(b.len(), b)));
         }
         let fullest = before.iter().chain(&after).flatten().max().copied().unwrap_or(0);
-        let disk_rate = self.disk_rate(usage, &holders);
+        let disk_rate = self.disk_rate(&usage.disk_rates, &holders);
         let (blobs, for_edits) =
             (most_blobs(usage, &holders), self.time_for_edits(usage, &holders));
-        let (pace, bound_seconds) = self.pace(fullest, blobs, for_edits, disk_rate);
+        let for_seeks = self.time_for_seeks(usage, &holders);
+        let (pace, bound_seconds) = self.pace(fullest, blobs, for_seeks, for_edits, disk_rate);
         let forecast = Forecast {
             bound_seconds,
-            warning: self.misfit(pace, bound_seconds),
+            warning: self.misfit(pace, for_seeks, bound_seconds),
             repair_rate: pace.repair_rate(self.settings.repair_rate),
             disk_rate,
             ..forecast

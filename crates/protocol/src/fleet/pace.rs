@@ -1,6 +1,9 @@
 //! How fast a change runs, and so how long it may take.
 
-use std::{collections::BTreeSet, time::Duration};
+use std::{
+    collections::{BTreeMap, BTreeSet},
+    time::Duration,
+};
 
 use serde::{Deserialize, Serialize};
 
@@ -16,6 +19,10 @@ const SHARE_OF_EPOCH: f64 = 0.75;
 /// However small a blob is, rebuilding it takes calls of its own. `journal/bugs/change-5b.md` has
 /// the measurements.
 const TIME_PER_BLOB: Duration = Duration::from_millis(3);
+
+/// Sums ask a survivor for at most this part of its extents, each by itself. With more losses stripes
+/// are decoded, which reads on through the files.
+const SEEKS_PER_EXTENT: f64 = 0.53;
 
 /// Bytes a second of the record of edits that one holder can read back or fetch, and that the ledger
 /// can give to all together. `journal/bugs/recovery-6.md` has the one measurement.
@@ -35,7 +42,7 @@ pub struct Pace {
     needed: u64,
     /// What the disks can give to repair, beside the editors' load.
     disk_rate: Option<u64>,
-    /// The part of the bound that goes by the number of blobs, and that no rate shortens.
+    /// The part of the bound that goes by the number of blobs or of seeks, and that no rate shortens.
     #[serde(default)]
     for_blobs: Duration,
     /// The same for the record of edits, which is handed on beside all else.
@@ -79,11 +86,13 @@ impl Fleet {
         &self,
         fullest: u64,
         blobs: u64,
+        for_seeks: Duration,
         for_edits: Duration,
         disk_rate: Option<u64>,
     ) -> (Pace, f64) {
         let work = self.scans() * fullest as f64;
-        let for_blobs = TIME_PER_BLOB.mul_f64(blobs as f64);
+        // The processor works while the disk seeks.
+        let for_blobs = TIME_PER_BLOB.mul_f64(blobs as f64).max(for_seeks);
         let fixed = (self.fixed_time() + for_blobs).as_secs_f64();
         let room = self.epoch_length().mul_f64(SHARE_OF_EPOCH).saturating_sub(self.fixed_time());
         // Blobs take half of it at most, or enough of them would leave repair with no limit.
@@ -100,6 +109,20 @@ impl Fleet {
         };
         let for_bytes = work / pace.speed(self.settings.repair_rate);
         (pace, fixed + for_bytes.max(for_edits.as_secs_f64()))
+    }
+
+    /// For the sums that may be asked of the hard disk that is to have the most extents.
+    pub(super) fn time_for_seeks(&self, usage: &Usage, planned: &[Vec<NodeId>]) -> Duration {
+        let rate = self.disk_rate(&usage.seek_rates, planned);
+        let Some(rate) = rate.filter(|_| self.code.scheme() != Scheme::RedStuff) else {
+            return Duration::ZERO;
+        };
+        let mut of_node = BTreeMap::<NodeId, u64>::new();
+        for (holders, extents) in planned.iter().zip(&usage.extents) {
+            holders.iter().for_each(|&it| *of_node.entry(it).or_default() += extents);
+        }
+        let seeks = of_node.into_values().max().unwrap_or(0) as f64 * SEEKS_PER_EXTENT;
+        Duration::from_secs_f64((seeks / rate.max(1) as f64).min(LONGEST_BOUND_SECONDS))
     }
 
     /// Each holder of the first volume reads its copy of the record back, and a new one fetches it.
@@ -127,10 +150,13 @@ impl Fleet {
     }
 
     /// Why a change with this bound may not have finished when the next is due.
-    pub(super) fn misfit(&self, pace: Pace, bound_seconds: f64) -> Option<String> {
+    pub(super) fn misfit(&self, pace: Pace, for_seeks: Duration, bound_seconds: f64) -> Option<String> {
         let fixed = self.settings.repair_rate;
         let why = match pace.disk_rate {
             _ if bound_seconds <= self.epoch_length().as_secs_f64() => return None,
+            _ if for_seeks.as_secs_f64() > bound_seconds / 2.0 => {
+                "the hard disks have too many short extents to seek for. Keep each upload on one gateway, or change less often"
+            }
             _ if pace.for_blobs.as_secs_f64() > bound_seconds / 2.0 => {
                 "each node has slivers of too many blobs. Change less often"
             }
@@ -215,10 +241,10 @@ impl Fleet {
 #[cfg(test)]
 mod tests {
     use super::*;
-    use crate::fleet::{
+    use crate::{Code, fleet::{
         Setting, Usage,
         tests::{NOW, add, formed},
-    };
+    }};
 
     const MB: u64 = 1_000_000;
     const DAY: f64 = 24.0 * 3600.0;
@@ -387,27 +413,25 @@ mod tests {
         assert!(forecast.repair_rate <= 2 * usual + 1, "{} for {usual}", forecast.repair_rate);
         assert!(forecast.warning.unwrap().contains("blobs"));
     }
-}
 
-#[cfg(test)]
-mod known_bugs {
-    use testkit::known_bug::expect_failure;
-
-    use super::*;
-    use crate::{Code, fleet::tests::formed};
-
-    /// A hard disk seeks in 8 ms and reads 200 MB/s, and so tests at 77 MB/s. This one has 16 TB, of
-    /// 20 million blobs, in pieces of 130 KB. With 6% of the shards lost, sums ask for 0.38 of
-    /// them, each at its own holder's pace. The decodes take one scan, and so does reading back.
+    /// A hard disk seeks in 8 ms and reads 200 MB/s, and so tests at 111 MB/s. This one has 16 TB, in
+    /// pieces of 130 KB. With 6% of the shards lost, sums ask for 0.38 of them, each at its own holder's
+    /// pace. The decodes take one scan, and so does reading back, even if that is only at 77 MB/s.
     #[test]
     fn the_bound_has_time_for_a_hard_disks_seeks_in_a_storm_on_the_grid() {
-        let (mut fleet, stored, piece) = (formed(), 16e12, 130e3);
-        fleet.code = Code::grid(1000, 100, 5).unwrap();
-        fleet.settings.repair_rate = Some(u64::MAX);
-        let (_, bound) = fleet.pace(stored as u64, 20_000_000, Duration::ZERO, Some(77_000_000));
+        let ((mut fleet, mut usage), stored, piece) = (archive(16, Some(u64::MAX)), 16e12, 130e3);
+        usage.disk_rates = vec![Some(111 * MB); 10];
+        usage.extents = vec![(usage.slice_bytes[0] as f64 / piece) as u64; fleet.committee.len()];
+        let forecast = |fleet: &Fleet, usage: &Usage| fleet.plan_to_fit(usage, NOW).unwrap().forecast;
+        let seeking = Usage { seek_rates: vec![Some(125); 10], ..usage.clone() };
+        let (shards, f) = (fleet.code.shards(), fleet.code.tolerance());
+        fleet.code = Code::red_stuff(shards as _, f as _).unwrap();
+        assert_eq!(forecast(&fleet, &seeking), forecast(&fleet, &usage), "Red Stuff has no sums");
+
+        fleet.code = Code::grid(shards as _, f as _, 5).unwrap();
         let needed = 0.38 * stored / piece * (0.008 + piece / 200e6) + 2.0 * stored / 77e6;
-        expect_failure("C7", "days", || {
-            assert!(needed <= bound, "{:.1} days, of {:.1}", needed / 86_400.0, bound / 86_400.0);
-        });
+        let (on_flash, told) = (forecast(&fleet, &usage), forecast(&fleet, &seeking));
+        assert!(on_flash.bound_seconds < needed && needed <= told.bound_seconds, "{told:?}");
+        assert!(told.warning.unwrap().contains("one gateway"));
     }
 }
