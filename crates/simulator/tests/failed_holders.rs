@@ -80,16 +80,13 @@ fn on_flash_healing_rot_while_f_shards_are_down_makes_no_change_late() {
     (1..=8).for_each(|seed| simulate(seed, "rots-and-crashes", &[]));
 }
 
+#[test]
+fn healing_two_epochs_of_rot_at_once_makes_no_change_late() {
+    (1..=32).for_each(|seed| simulate(seed, "rots-overlap", &[]));
+}
+
 mod known_bugs {
     use testkit::known_bug::expect_failure;
-
-    /// About one seed in three shows it, and the first that does ends the test.
-    #[test]
-    fn healing_two_epochs_of_rot_at_once_makes_no_change_late() {
-        expect_failure("change-19b", "seconds until", || {
-            (1..=32).for_each(|seed| super::simulate(seed, "rots-overlap", &[]));
-        });
-    }
 
     #[test]
     fn a_link_that_drops_large_packets_makes_no_short_change_late() {

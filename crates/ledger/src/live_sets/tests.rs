@@ -166,3 +166,20 @@ fn the_pages_of_live_stripes_are_bounded_and_add_up_to_all() {
     }
     assert_eq!(all, Vec::from_iter((0..1024).chain(2048..3072)));
 }
+
+#[test]
+fn the_extents_are_estimated_by_leases_of_every_age() {
+    let mut sets = LiveSets::default();
+    assert_eq!(sets.extents_of(VOLUME), 0);
+    // The older leases have long extents, and every other one has been emptied.
+    for block in 0..320 {
+        let lease = Lease { volume: VOLUME, block };
+        let mut row = LeaseRow::empty(lease, None, CommitNumber(1));
+        let places = [if block < 160 { 32 } else { 2 }, 0][block as usize % 2];
+        for (extent, place) in (0..10).flat_map(|it| (0..places).map(move |place| (it, place))) {
+            row.live().unwrap().insert(lease.extent(extent).stripe(place));
+        }
+        sets.load(lease, row.cached());
+    }
+    assert_eq!(sets.extents_of(VOLUME), 1600);
+}

@@ -9,6 +9,7 @@ mod read_back;
 mod restartable;
 mod runner;
 mod schedule;
+mod stretches;
 mod unread;
 
 use std::{

@@ -8,7 +8,7 @@
 use std::time::Duration;
 
 use protocol::{
-    Axis, Code, Purpose, Shard, Stripe, StripeId, StripeSet,
+    Axis, Code, Purpose, Shard, StripeId, StripeSet,
     to_node::{Fetch, Fetched},
 };
 use store::DiskKind;
@@ -19,7 +19,8 @@ use crate::{
     Node,
     answer::Answer,
     local_state::LocalState,
-    serve::{read, read_verified_from_disk, unblock},
+    long_reads,
+    serve::{fetched, read, read_verified_from_disk, unblock, verified},
 };
 
 /// On flash a stripe's slivers lie side by side, so several slices take fewer reads together. But
@@ -58,12 +59,10 @@ impl Node {
     }
 
     /// Whether a read for repair had better count as reading back too, since there may be no time to
-    /// read its slivers twice. For that it must go around the page cache, which would cost a hard
-    /// disk a seek for each sliver.
+    /// read its slivers twice. For that it must go around the page cache.
     pub(crate) fn should_read_back(&self, call: &Fetch) -> bool {
         let (speeds, unread) = (self.speeds(), &self.state.lock().unread);
-        self.store.kind() == DiskKind::Flash
-            && named(call).any(|sliver| unread.has(call.portion.axis(), sliver))
+        named(call).any(|sliver| unread.has(call.portion.axis(), sliver))
             && unread.is_behind(speeds, Instant::now())
     }
 
@@ -73,12 +72,28 @@ impl Node {
         call: Fetch,
         purpose: Purpose,
     ) -> Answer<Fetched> {
-        let (store, switches) = (self.store.clone(), self.state.lock().unread.switches);
-        let (axis, slivers) = (call.portion.axis(), Vec::from_iter(named(&call)));
-        let from_disk = move |stripe: &Stripe, axis, shards: &[Shard]| {
-            read_verified_from_disk(&store, code, stripe, axis, shards, purpose)
+        let (store, (switches, stretches)) = {
+            let unread = &self.state.lock().unread;
+            (self.store.clone(), (unread.switches, unread.stretches.clone()))
         };
-        let (fetched, body) = self.read_for_repair(move || read(code, &call, from_disk)).await??;
+        let (axis, slivers) = (call.portion.axis(), Vec::from_iter(named(&call)));
+        let bytes = call.bytes(code);
+        let from_disk = move || match store.kind() {
+            DiskKind::Flash => read(code, &call, |stripe, axis, shards| {
+                read_verified_from_disk(&store, code, stripe, axis, shards, purpose)
+            }),
+            DiskKind::Hdd if long_reads::suit(&call) => {
+                Ok(fetched(code, &call, long_reads::read(&store, code, &call, purpose, true)))
+            }
+            DiskKind::Hdd => read(code, &call, |stripe, axis, shards| {
+                let sliver = |&shard| {
+                    let bytes = stretches.read(&store, stripe, axis, shard, purpose)?;
+                    verified(&store, code, stripe, axis, shard, bytes)
+                };
+                shards.iter().map(sliver).collect()
+            }),
+        };
+        let (fetched, body) = self.read_bytes_for_repair(bytes, from_disk).await??;
         let sound = slivers.into_iter().zip(&fetched.0).filter_map(|(it, len)| len.map(|_| it));
         self.note_read_back(switches, axis, &Vec::from_iter(sound));
         Ok((fetched, body))
@@ -111,6 +126,7 @@ impl Node {
             };
             self.disk_turns.put_reading_first(is_urgent);
             if is_done {
+                self.state.lock().unread.stretches = Default::default();
                 self.scrubber.listed.notified().await;
             } else if debt > 0 && is_urgent {
                 self.reading.pay_first(&mut debt).await;
@@ -188,7 +204,7 @@ pub(crate) mod tests {
         ClusterId, Code, CommitNumber, Extent, Incarnation, Many, NodeId, Purpose, Sealed, Secret,
         Shard, Slice, StripeId, Volume,
         to_coordinator::Joined,
-        to_node::{Gave, ScanPoint, Symbols},
+        to_node::{Gave, Portion, ScanPoint, Symbols},
     };
     use store::{Limits, Sliver, memory::MemoryDisk};
     use wire::Network;
@@ -264,6 +280,53 @@ pub(crate) mod tests {
         let (requests, bytes) = (counts().0 - before.0, counts().1 - before.1);
         assert!((stored..stored + stored / 50).contains(&bytes), "it read {bytes} of {stored}");
         assert!(requests <= stored / 1_500_000, "it made {requests} requests for {stored}");
+    }
+
+    #[tokio::test]
+    async fn the_pass_over_the_log_reads_back_the_slivers_in_it_but_none_that_has_rotted() {
+        for is_rotten in [false, true] {
+            let (node, disk) = on_a_disk(Limits::HDD, Purpose::Upload, 2).await;
+            let all = node.state.lock().unread.slivers();
+            if is_rotten {
+                let files = disk.state().extents();
+                let (log, bytes) = files.into_iter().find(|it| it.0.starts_with("wal")).unwrap();
+                disk.state().rot(&log, bytes.start + 100_000, 1);
+            }
+            node.state.lock().assignments.unread = vec![slice(0, 0)];
+            tokio::select! { () = node.verify_for_a_restart() => {}, () = node.news.notified() => {} }
+            assert_eq!(node.state.lock().unread.slivers(), u64::from(is_rotten), "of {all}");
+            read_all_back(&node).await;
+            let held = Axis::BOTH.map(|axis| node.store.held(slice(0, 0), axis).len());
+            assert_eq!(held[0] + held[1], all - u64::from(is_rotten));
+        }
+    }
+
+    #[tokio::test]
+    async fn when_time_is_short_decodes_read_a_hard_disk_back_in_stretches_and_hide_no_rot() {
+        let (node, disk) = on_a_hard_disk(8).await;
+        let (axis, held) = (Axis::Primary, slice(0, 0));
+        let describe = |number| node.store.describe(held, number).unwrap();
+        let stripes = Vec::from_iter(node.store.held(held, axis).iter().map(describe));
+        // Memory has a sound copy of the one that rots.
+        node.store.read(&stripes[3], axis, &[held.shard], Purpose::Download);
+        let files = disk.state().extents();
+        let (file, bytes) = files.into_iter().find(|it| it.0.starts_with("slice-0-0-0")).unwrap();
+        let len = stripes[0].bytes_on(node.code().unwrap(), axis, &[held.shard]) as u64;
+        disk.state().rot(&file, bytes.start + len * 7 / 2, 1);
+        {
+            let unread = &mut node.state.lock().unread;
+            (unread.due, unread.sliver_bytes) = (Some(Instant::now()), len as f64);
+        }
+
+        let before = disk.state().direct_reads;
+        for (nth, &stripe) in stripes.iter().enumerate() {
+            let (portion, wanted) = (Portion::Whole(axis), vec![(stripe, vec![held.shard])]);
+            let answer = node.fetch_for_repair(Fetch { portion, wanted }, Purpose::Rebuild).await;
+            assert_eq!(answer.unwrap().0.0[0].is_some(), nth != 3);
+            assert_eq!(node.state.lock().unread.has(axis, (stripe.id, held.shard)), nth == 3);
+        }
+        let requests = disk.state().direct_reads - before;
+        assert!(requests < stripes.len() / 10, "{requests} requests");
     }
 
     #[tokio::test]

@@ -1,11 +1,11 @@
 //! What is left to read back since the last switch, and how soon. There is no I/O here.
 
-use std::{collections::BTreeMap, time::Duration};
+use std::{collections::BTreeMap, sync::Arc, time::Duration};
 
 use protocol::{Axis, Shard, Slice, StripeId, StripeNumber, StripeSet, Volume};
 use tokio::time::Instant;
 
-use super::STRIPES_A_READ;
+use super::{STRIPES_A_READ, stretches::Stretches};
 use crate::throttle::FIRST_SHARE;
 
 /// For the last read's damage to be counted, and for the report to reach the ledger. Or, if the node
@@ -35,6 +35,7 @@ pub struct Unread {
     /// The stripe that a helper's scan last read, and when it last read any.
     scanned_to: BTreeMap<(Volume, Part), StripeNumber>,
     scanned_at: Option<Instant>,
+    pub stretches: Arc<Stretches>,
 }
 
 /// A scan reads one axis. And the store's lists of where slivers lie cover a thousand extents each,

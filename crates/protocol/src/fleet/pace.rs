@@ -150,7 +150,12 @@ impl Fleet {
     }
 
     /// Why a change with this bound may not have finished when the next is due.
-    pub(super) fn misfit(&self, pace: Pace, for_seeks: Duration, bound_seconds: f64) -> Option<String> {
+    pub(super) fn misfit(
+        &self,
+        pace: Pace,
+        for_seeks: Duration,
+        bound_seconds: f64,
+    ) -> Option<String> {
         let fixed = self.settings.repair_rate;
         let why = match pace.disk_rate {
             _ if bound_seconds <= self.epoch_length().as_secs_f64() => return None,
@@ -241,10 +246,13 @@ impl Fleet {
 #[cfg(test)]
 mod tests {
     use super::*;
-    use crate::{Code, fleet::{
-        Setting, Usage,
-        tests::{NOW, add, formed},
-    }};
+    use crate::{
+        Code,
+        fleet::{
+            Setting, Usage,
+            tests::{NOW, add, formed},
+        },
+    };
 
     const MB: u64 = 1_000_000;
     const DAY: f64 = 24.0 * 3600.0;
@@ -422,7 +430,8 @@ mod tests {
         let ((mut fleet, mut usage), stored, piece) = (archive(16, Some(u64::MAX)), 16e12, 130e3);
         usage.disk_rates = vec![Some(111 * MB); 10];
         usage.extents = vec![(usage.slice_bytes[0] as f64 / piece) as u64; fleet.committee.len()];
-        let forecast = |fleet: &Fleet, usage: &Usage| fleet.plan_to_fit(usage, NOW).unwrap().forecast;
+        let forecast =
+            |fleet: &Fleet, usage: &Usage| fleet.plan_to_fit(usage, NOW).unwrap().forecast;
         let seeking = Usage { seek_rates: vec![Some(125); 10], ..usage.clone() };
         let (shards, f) = (fleet.code.shards(), fleet.code.tolerance());
         fleet.code = Code::red_stuff(shards as _, f as _).unwrap();

@@ -55,7 +55,7 @@ pub enum FailedHolder {
     RotsTwice,
     /// The same, and a disk takes a quarter of the time that the repair rate allows for a sliver
     RotsOnBusyDisks,
-    /// They rot while those are healing, on hard disks. On the grid that shows change-19b, which is still open
+    /// They rot while those are healing, on hard disks.
     RotsOverlap,
     /// The same on flash
     RotsOnFlash,
