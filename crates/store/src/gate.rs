@@ -39,16 +39,16 @@ impl Gate {
     }
 
     /// Writes or holes, with their syncs. None waits, for the same reason: the writer does a step
-    /// of other work between two commits of uploads.
+    /// of other work between two commits of uploads. Background reads wait for them.
     pub fn write<T>(&self, purpose: Purpose, bytes: usize, write: impl FnOnce() -> T) -> T {
         match purpose {
             Purpose::Upload => self.scheduler.run(purpose, bytes, write),
             Purpose::Copy | Purpose::Rebuild if bytes >= LEAST_TIMED_WRITE => {
-                let (began, outcome) = (Instant::now(), write());
+                let (began, outcome) = (Instant::now(), self.scheduler.write(write));
                 self.scheduler.speed().note_write(bytes, began.elapsed());
                 outcome
             }
-            _ => write(),
+            _ => self.scheduler.write(write),
         }
     }
 

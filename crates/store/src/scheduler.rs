@@ -23,6 +23,7 @@ const LONGEST_WAIT: Duration = Duration::from_secs(1);
 const MOST_CHARGED: Duration = Duration::from_millis(20);
 
 pub struct Scheduler {
+    disk_seeks: bool,
     piece_bytes: usize,
     /// Each is held by the request of its kind whose turn it is.
     repair: Mutex<Account>,
@@ -37,6 +38,8 @@ pub struct Scheduler {
 
 struct State {
     editors: usize,
+    /// Other writes, if the disk seeks.
+    writes: usize,
     /// Those that wait too.
     repairs: usize,
     last_repair: Instant,
@@ -45,9 +48,15 @@ struct State {
 
 impl Scheduler {
     pub fn new(disk_seeks: bool) -> Scheduler {
-        let state =
-            State { editors: 0, repairs: 0, last_repair: Instant::now(), speed: Speed::new() };
+        let state = State {
+            editors: 0,
+            writes: 0,
+            repairs: 0,
+            last_repair: Instant::now(),
+            speed: Speed::new(),
+        };
         Scheduler {
+            disk_seeks,
             // About 10 ms of a hard disk, or of the slowest flash.
             piece_bytes: if disk_seeks { 2 << 20 } else { 256 << 10 },
             repair: Mutex::new(Account::new()),
@@ -72,6 +81,20 @@ impl Scheduler {
             Purpose::Copy | Purpose::Rebuild => self.for_repair(bytes, io),
             _ => self.in_turn(self.scrub.lock(), true, bytes, io),
         }
+    }
+
+    /// A write that is no editor's own, but that one may be waiting behind: a mark, or a step of the
+    /// writer. Its sync takes several requests, and each would wait for a background read of its own.
+    pub fn write<T>(&self, io: impl FnOnce() -> T) -> T {
+        if !self.disk_seeks {
+            return io();
+        }
+        let mut state = self.state.lock();
+        state.writes += 1;
+        let outcome = MutexGuard::unlocked(&mut state, io);
+        state.writes -= 1;
+        self.quieter.notify_all();
+        outcome
     }
 
     /// For requests that follow each other on the disk, until it is dropped. If two repairs took turns,
@@ -129,7 +152,7 @@ impl Scheduler {
         let must_wait = |state: &mut State| {
             let behind_repair = yields_to_repair && state.repairs > 0;
             met_repair |= behind_repair;
-            state.editors > 0 || behind_repair
+            state.editors + state.writes > 0 || behind_repair
         };
         self.quieter.wait_while_for(&mut self.state.lock(), must_wait, account.longest_wait);
 
@@ -214,6 +237,30 @@ mod tests {
             });
         });
         assert_eq!(Vec::from_iter(order.try_iter()), ["read", "upload", "repair"]);
+    }
+
+    #[test]
+    fn on_a_hard_disk_repair_waits_for_any_write_and_for_the_end_of_another_s_run() {
+        let scheduler = &Scheduler::new(true);
+        scheduler.repair.lock().longest_wait = 3_600_000 * MS;
+        let (done, order) = mpsc::channel();
+        let run = |name| {
+            let _run = scheduler.begin_run(Purpose::Copy);
+            (0..20).for_each(|_| scheduler.run(Purpose::Copy, 1, || done.send(name).unwrap()));
+        };
+        thread::scope(|scope| {
+            scheduler.write(|| {
+                scope.spawn(|| run("first"));
+                while !scheduler.repair.is_locked() && order.try_iter().next().is_none() {
+                    thread::yield_now();
+                }
+                scope.spawn(|| run("second"));
+                thread::sleep(50 * MS);
+                done.send("write").unwrap();
+            });
+        });
+        let expected = [&["write"][..], &["first"; 20], &["second"; 20]].concat();
+        assert_eq!(Vec::from_iter(order.try_iter()), expected);
     }
 
     /// Makes a request for repair while `meanwhile` keeps something else outstanding.

@@ -111,3 +111,34 @@ fn fetches(
         Fetch { portion: Portion::Whole(axis), wanted: wanted.collect() }
     })
 }
+
+#[cfg(test)]
+mod tests {
+    use protocol::{Extent, Root, StripeId, Volume};
+
+    use super::*;
+
+    #[test]
+    fn a_run_is_of_one_slice_and_a_batch_of_whole_stripes() {
+        let code = Code::grid(1000, 100, 5).unwrap();
+        let stripe = |nth: u64| {
+            let id =
+                StripeId { volume: Volume(0), number: Extent(nth / 32).stripe(nth as u8 % 32) };
+            Stripe { id, root: Root([0; 32]), data_len: 23_000_000, manifest_len: 0 }
+        };
+        let (stripes, mut missing) = (Vec::from_iter((0..700).map(stripe)), MissingSet::default());
+        for shard in [Shard(3), Shard(8)] {
+            missing.add(Axis::Primary, shard, stripes.iter().map(|it| it.id.number).collect());
+        }
+        let shapes = |in_runs| {
+            let fetches = fetches(code, Axis::Primary, &stripes, &missing, RUN_BYTES, in_runs);
+            let shape = |it: Fetch| {
+                let shards = it.wanted.iter().flat_map(|(_, shards)| shards.iter().map(|it| it.0));
+                Vec::from_iter(std::collections::BTreeSet::from_iter(shards))
+            };
+            Vec::from_iter(fetches.map(shape))
+        };
+        assert_eq!(shapes(true), [[3], [3], [8], [8]]);
+        assert_eq!(shapes(false), [[3, 8]; 4]);
+    }
+}
