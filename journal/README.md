@@ -42,6 +42,7 @@ The open ones are in the README's [known issues](../README.md#known-issues). [pa
 - [gatherer](gatherer.md): why each rebuilder pulls its own symbols.
 - [grid-repair](grid-repair.md): why on the grid survivors do the work, and what that needs at 40 PB.
 - [joining](joining.md): two processes with one name, and a disk that isn't mounted.
+- [long-runs](long-runs.md): copying and reading back on hard disks with few seeks, and a bound that counts the rest.
 - [repair-rate](repair-rate.md): a rate that nobody has to work out, and a scheduler that puts editors first.
 - [time-left](time-left.md): estimating when a change will end.
 

@@ -74,7 +74,7 @@ larger writes are the next thing to try. With a load average over 200 the same r
 
 ## Limits
 
-- **Sums cost a helper a seek for each extent.** With the pieces of 130 KB that an upload through eight gateways leaves, that can [make a storm late](bugs/C7.md). Decodes read on through the file.
+- **Sums cost a helper a seek for each extent.** With the pieces of 130 KB that an upload through eight gateways leaves, that takes days, which [the bound counts](bugs/C7.md). Decodes read on through the file.
 - In a storm at full size every node has a connection to and from every other.
 - A new holder looks up each stripe in the ledger, though the nodes that it fetches from know them too.
 - A holder whose decoder can't be reached asks the next. If only some holders have that trouble, the stripe is decoded twice.

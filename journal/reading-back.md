@@ -29,7 +29,7 @@ and taking turns would have spent the two seconds that Red Stuff's helpers save 
 Under Red Stuff a helper's scan goes around the page cache, and counts as reading back for its axis ([storm-1](bugs/storm-1.md)). What lies ahead of a scan is left to it.
 Only sound slivers count so: damage stays unread, and is counted when reading back comes to it. The store's tables, and on flash its headers, may come from memory for all these reads, since a step of their own checks them on the disk.
 
-On flash, once the reading would take half of the time that is left, a read for repair goes around the page cache and counts as reading back ([change-19b](bugs/change-19b.md)).
+Once the reading would take half of the time that is left, a read for repair goes around the page cache and counts as reading back ([change-19b](bugs/change-19b.md)).
 
 While it is due, only `Fleet::blocker` and the time left look at it, so a healthy change keeps its margin. A holder that has failed, or that stays and has found damage, is waited for until the bound, and one that is only slow [until twice that](bugs/change-22.md). Beyond, it is waited for only if more than f shards would be lacking.
 Then its slices are *overdue*, and count against f, through any later switch or handoff, until they are read. So do those of a node that returns with an old disk.

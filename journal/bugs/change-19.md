@@ -12,7 +12,7 @@ A node that can't make it anyway leaves the rate to repair. The bound is as it w
 
 **Cost.** Late in such a change, repair has a tenth of those helpers' rate for up to 1.1 T. A field in the heartbeat response, with a default.
 
-If the two rots overlap, the change can still be late: [change-19b](change-19b.md).
+If the two rots overlap, the change could still be late: [change-19b](change-19b.md).
 
 **An independent check** gave each call to a disk a quarter of the time that the rate allows for a sliver. Reading paid, then read, and so fell short of its nine tenths.
 All four seeds gave up on sound helpers, and three took 188 to 190 s. Now it may be 2 s ahead of its payments, and they keep the bound, also with disks half as slow again.

@@ -1,4 +1,4 @@
-# change-19b: healing two epochs' rot at once can outlast the bound (fixed on flash, open on hard disks)
+# change-19b: healing two epochs' rot at once can outlast the bound
 
 **How it shows.** `scripts/simulate SEED --failed-holder rots-overlap`. On the grid with n = 10, holders of f shards rotted in the last epoch, and f more rot or crash while those are being healed.
 About one seed in three takes up to 198 s, of a bound of 164.6. Nothing is lost, and no sound node is given up on. Red Stuff keeps its bound.
@@ -15,7 +15,8 @@ Without the fix two of the first's eight seeds took 194 and 196 s, and one of th
 
 **Cost.** Those reads aren't served from memory.
 
-**What is left.** On a hard disk a decode's read pulls its extent into the page cache, for the decoders of the next stripes. Going around that would cost seeks for every sliver, in every storm.
-Tried there all the same, it kept the bound on eight seeds, but the simulator has no seeks. The node would have to keep the extents that it has verified in its own memory, about 100 MB of them.
-Serving the first f shards first may not be enough, since healing only those took a helper about 1.4 T in one run.
-`healing_two_epochs_of_rot_at_once_makes_no_change_late` is expected to fail.
+**Fix, on hard disks.** There a decode's read pulls its extent into the page cache, for the decoders of the next stripes, and going around that would cost a seek for every sliver.
+So it reads [a stretch of 2 MB](../../crates/node/src/scrub/stretches.rs) from the disk itself, and the node keeps the rest of that for the next decodes. A sliver counts as read back when it is handed out, and so has been paid for.
+Copies and sums, whose reads are long already, count as they are. The test is `healing_two_epochs_of_rot_at_once_makes_no_change_late`, with 32 seeds.
+
+**Cost.** Up to 64 MB of memory, late in such a change. What a stretch has and no decode asks for is read again. The simulator has no seeks, so only the count of requests is tested, in `when_time_is_short_decodes_read_a_hard_disk_back_in_stretches_and_hide_no_rot`.

@@ -104,6 +104,7 @@ fn unreadable(
         for (partition, entry) in gathered.get(&position).into_iter().flatten() {
             let sliver = entry.location(None).and_then(|(name, range)| window.get(name, &range));
             if sliver.is_some_and(|sliver| entry.matches(&sliver)) {
+                shared.counters.read(Purpose::Scrub).add(entry.len.into());
                 note_sound(partition.axis, (entry.stripe.id, partition.slice.shard));
             }
         }
