@@ -16,7 +16,7 @@ We logged every request of ten emulated disks (200 MB/s, 8 ms a seek) while one 
 1. **Copies go in runs** of 15 MB of one slice, if the receiver has a hard disk and the rate is 40 MB/s or more. The source finishes one long read before it begins another's, still in requests of 2 MB that wait for editors.
    The receiver appends 8 MB at a time as before, which the audit after a lost index covers. Such an append no longer begins in the rest of the last allocation.
    A run counts as one batch among the three that may be on their way, so a node can get 45 MB ahead of its rate, where it was 12. The watchdog gives it four batches' time.
-2. **The log is read once,** first, in reads of 16 MB. The slivers that it finds sound there count as read back.
+2. **The log is read once,** first, in reads of 16 MB. The slivers that it finds sound there count as read back. The first version checked only the store's checksum there, and not the gateway's, which rereading it showed.
 3. **Background reads wait for every write** on a hard disk, and not only for an upload's. They keep their quarter.
 
 ## The bound

@@ -7,10 +7,10 @@ use std::{
     io,
 };
 
-use protocol::{Axis, Purpose, Shard, StripeId};
+use protocol::Purpose;
 
 use crate::{
-    BLOCK, Cache, Shared, Store,
+    BLOCK, Cache, Shared, Sliver, Store,
     data_dir::Name,
     index_file::IndexFile,
     key::{Entry, Partition},
@@ -30,12 +30,12 @@ impl Store {
     /// Whether a restart would find the checkpoint, the index and every record that it must replay.
     /// If not, a checkpoint begins that needs none of them, and a later call will say so. Blocks.
     pub fn verify_log_and_index(&self) -> bool {
-        self.verify_log_and_index_noting(|_, _| ())
+        self.verify_log_and_index_noting(drop)
     }
 
-    /// The same, and it tells of the gathered slivers that it has passed over and found sound. Those of
-    /// a slice lie all over a hard disk's log, which would be read again for each slice.
-    pub fn verify_log_and_index_noting(&self, note: impl FnMut(Axis, (StripeId, Shard))) -> bool {
+    /// The same, and it gives the gathered slivers that it passes over, if they are as they were put. Those
+    /// of a slice lie all over a hard disk's log, which would be read again for each slice.
+    pub fn verify_log_and_index_noting(&self, note: impl FnMut(Sliver)) -> bool {
         let shared = &self.0.shared;
         let needs = || shared.queue.ask(|writer| writer.needs());
         let Some(Some((index, records))) = needs() else { return false };
@@ -82,7 +82,7 @@ impl Writer {
 fn unreadable(
     shared: &Shared,
     records: &BTreeSet<Position>,
-    mut note_sound: impl FnMut(Axis, (StripeId, Shard)),
+    mut note_sound: impl FnMut(Sliver),
 ) -> io::Result<BTreeSet<Position>> {
     let gathered = gathered(shared);
     let mut window = Window::new(&shared.data_dir, Cache::Bypass, Purpose::Scrub);
@@ -103,9 +103,10 @@ fn unreadable(
         }
         for (partition, entry) in gathered.get(&position).into_iter().flatten() {
             let sliver = entry.location(None).and_then(|(name, range)| window.get(name, &range));
-            if sliver.is_some_and(|sliver| entry.matches(&sliver)) {
+            if let Some(bytes) = sliver.filter(|sliver| entry.matches(sliver)) {
                 shared.counters.read(Purpose::Scrub).add(entry.len.into());
-                note_sound(partition.axis, (entry.stripe.id, partition.slice.shard));
+                let (shard, axis) = (partition.slice.shard, partition.axis);
+                note_sound(Sliver { stripe: entry.stripe, shard, axis, bytes });
             }
         }
     }

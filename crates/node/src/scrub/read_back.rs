@@ -302,6 +302,21 @@ pub(crate) mod tests {
     }
 
     #[tokio::test]
+    async fn the_pass_over_the_log_leaves_unread_a_sliver_that_its_gateway_did_not_make() {
+        let (node, _) = on_a_disk(Limits::HDD, Purpose::Upload, 1).await;
+        let (axis, wrong) = (Axis::Primary, slice(0, 1));
+        let stripe = node.store.describe(slice(0, 0), Extent(0).stripe(0)).unwrap();
+        let bytes = vec![1; stripe.bytes_on(node.code().unwrap(), axis, &[wrong.shard])].into();
+        let sliver = Sliver { stripe, shard: wrong.shard, axis, bytes };
+        node.store.put(vec![sliver], Purpose::Upload).await.unwrap();
+        node.state.lock().unread.list(wrong, |axis| node.store.held(wrong, axis));
+        node.state.lock().assignments.unread = vec![slice(0, 0), wrong];
+        tokio::select! { () = node.verify_for_a_restart() => {}, () = node.news.notified() => {} }
+        let unread = &node.state.lock().unread;
+        assert!(unread.slivers() == 1 && unread.has(axis, (stripe.id, wrong.shard)));
+    }
+
+    #[tokio::test]
     async fn when_time_is_short_decodes_read_a_hard_disk_back_in_stretches_and_hide_no_rot() {
         let (node, disk) = on_a_hard_disk(8).await;
         let (axis, held) = (Axis::Primary, slice(0, 0));

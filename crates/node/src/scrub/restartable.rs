@@ -4,6 +4,7 @@
 use std::time::Duration;
 
 use protocol::Axis;
+use store::Sliver;
 use tokio::time::sleep;
 
 use crate::{Node, serve::unblock};
@@ -21,7 +22,7 @@ impl Node {
                 let is_due = !state.assignments.unread.is_empty() && !state.unread.is_restartable;
                 is_due.then_some(state.unread.switches)
             };
-            let store = self.store.clone();
+            let (store, code) = (self.store.clone(), self.code().ok());
             let Some(switches) = switches else {
                 pause = PAUSES.0;
                 self.scrubber.to_verify.notified().await;
@@ -30,7 +31,11 @@ impl Node {
             let reading = self.scrubber.note_reading_back();
             let verify = move || {
                 let mut sound = Axis::BOTH.map(|_| vec![]);
-                let note = |axis: Axis, sliver| sound[axis as usize].push(sliver);
+                let note = |Sliver { stripe, shard, axis, bytes }| {
+                    if code.is_some_and(|code| stripe.verify(code, axis, shard, &bytes).is_ok()) {
+                        sound[axis as usize].push((stripe.id, shard));
+                    }
+                };
                 (store.verify_log_and_index_noting(note), sound)
             };
             let turn = self.scrubber.log_first.lock().await;
