@@ -21,7 +21,35 @@ We logged every request of ten emulated disks (200 MB/s, 8 ms a seek) while one 
 
 ## The bound
 
-The speed test gives the time of a seek, and the speed of a run: a piece of 2 MB and one seek, or 116 MB/s on the emulated disk. It charged three. T goes by that, times what editors leave.
+The speed test gives the time of a seek, and the speed of a run: a piece of 2 MB and two seeks, or 80 MB/s on the emulated disk. It charged three, or five if the log was growing. T goes by that, times what editors leave.
+We first charged one, for 116 MB/s, as the model had it. But the disks below read 52 MB/s in all with editors taking 40% of their time, which is at most 87 alone. And on a crowded machine a small change then took 52 s of a bound of 48.
 
 On the grid, sums ask a survivor for up to 53% of its extents, each by itself. So B is now the greater of 3 ms for each blob and 0.53 seeks for each extent of each slice, again in the time that editors leave.
 The coordinator estimates the extents from 16 leases of each volume. Flash reports no seeks, so its bound is as it was.
+
+## Measured
+
+On an idle machine of 32 cores, with the dev profile, the grid, and both workloads side by side. **One run of each,** with one change switched off at a time, before marks took one sync. No run broke a promise. Their bounds charged one seek.
+*Many disks* is 40 under the archive's load at 1/50, of which three are replaced and one of those crashes. *Big slices* is ten with 1.7 GB each, of which one is replaced.
+Filling counts until the change has finished, and so until every holder has read all back.
+
+| | many disks: fills at, MB/s | upload p50, calm; changing | p99 | leaver's seeks a second | big slices: fills at | leaver's; newcomer's seeks a second |
+| --- | --- | --- | --- | --- | --- | --- |
+| b7cba580, in earlier runs | 28 to 30 | 240; 560 | | | 22 | |
+| **all three** | 34 | 246; 404 | 640; 922 | 42 | 33 | 24; 52 |
+| without runs of copies | 36 | 235; 389 | 638; 756 | 57 | 29 | 40; 61 |
+| without the one pass over the log | 32 | 235; 392 | 699; 784 | 39 | 28 | 21; 48 |
+| without waiting for writes | 32 | 243; 514 | 532; 1,081 | 40 | 33 | 25; 55 |
+
+In the last row big slices also allocated as before. So runs save a leaver a quarter to two fifths of its seeks, the log's pass is worth 7 to 16% of a change, and waiting for writes takes the median upload from 2.1 times calm to 1.6.
+Differences of a tenth may be noise. **The aims were 50 and 90 MB/s, and 1.3 times calm. All are missed.**
+
+The copy is no longer what a change waits for: the disks that stay are 80 to 90% busy reading back, and the leaver's 35 to 50%. In the logs of requests, on a crowded machine, the newcomer wrote 62 to 65 MB/s while it was copying, where it had written 13 to 34.
+
+## What is left
+
+- **A step of the newcomer's writer** is 8.7 MB in 100 ms, with six seeks: the data, the record that names it, and the uploads' commit, each followed by the file system's log. A log that need not grow would save two. The record could also share the uploads' commit.
+- **An upload can wait behind that step,** which is 75 ms, and not one short request. To cut it up, the writer would have to commit in the middle of an append.
+- **Small files are in fragments** of 1 to 2 MB, since each grows by a sixteenth, so a request of 2 MB often seeks twice. From 128 MB on the steps are 8 MB. Larger steps would reserve more space, and were not tried.
+- **Sums** are asked for an extent at a time, as before. A survivor gives only some of its extents, so a longer call would save it no seek.
+- **A storm was not run** with the new bound, and no real disk was tried.

@@ -34,7 +34,7 @@ A node reports the least of three figures. *Left* is the part of the time in whi
 
 A test writes and syncs a block (b) and then a piece (w) beyond the end of the log, reads the piece around the cache (r), and cuts them off again. A piece is 256 KB, or 2 MB on a hard disk.
 Repair syncs once for a step of k pieces, which takes b + k (w − b). It reads a piece in r, or on a hard disk in r + 2 b, since a piece's worth of extents lie in two or three places.
-On the emulated hard disk that was 2.1 MB in 18 + 2 × 8 ms, or 61 MB/s, of which editors left 55%. The helpers really read 26 MB/s. Since [long-runs](long-runs.md#the-bound) a piece is charged one seek, and the others are counted apart.
+On the emulated hard disk that was 2.1 MB in 18 + 2 × 8 ms, or 61 MB/s, of which editors left 55%. The helpers really read 26 MB/s. Since [long-runs](long-runs.md#the-bound) a piece is charged two seeks in all, and those of sums are counted apart.
 
 Tests come at doubling intervals of up to ten minutes, and after each 64 pieces that editors move, so they add at most 1.6% to what a disk writes. *Left* is a mean over as long as it takes to read what the node holds,
 from 10 s to an hour. The figure changes only when it is off by a fifth, so that a change usually gets the bound that its plan told.

@@ -15,6 +15,10 @@ const RATE_OVER_BYTES: f64 = 500e6;
 /// The best of so many counts. The others met editors, whose time is allowed for once already.
 const TESTS_KEPT: usize = 3;
 
+/// A hard disk's run is broken by editors' requests, by the ends of the file system's allocations, and by
+/// the commits of its steps. `journal/long-runs.md` has the measurement.
+const SEEKS_A_PIECE: u32 = 2;
+
 /// The time between tests doubles from the first to the second.
 const TEST_EVERY: (Duration, Duration) = (Duration::from_secs(1), Duration::from_secs(600));
 
@@ -55,12 +59,11 @@ pub struct SpeedTest {
 }
 
 impl SpeedTest {
-    /// Of a run. Repair reads a piece at a time, and syncs once for each step. A hard disk seeks about
-    /// once for each piece: back from an editor's read, or to the logs that a step is committed in.
+    /// Of a run. Repair reads a piece at a time, and syncs once for each step.
     pub fn rate(self, kind: DiskKind, piece_bytes: usize, step_bytes: usize) -> f64 {
         let pieces = (step_bytes / piece_bytes) as u32;
         let step = self.block.min(self.write) + self.transfer() * pieces;
-        let piece = self.read.max(self.transfer() + self.seek(kind));
+        let piece = self.read.max(self.transfer() + self.seek(kind) * SEEKS_A_PIECE);
         step_bytes as f64 / step.max(piece * pieces).as_secs_f64()
     }
 
@@ -226,11 +229,11 @@ mod tests {
     }
 
     #[test]
-    fn a_hard_disk_is_charged_a_seek_for_each_piece_whatever_the_test_has_met() {
+    fn a_hard_disk_is_charged_two_seeks_for_each_piece_whatever_the_test_has_met() {
         // A block takes two seeks if the log grows, and a read none if the arm has stayed.
         for (block, write, read) in [(8, 18, 18), (16, 26, 18), (16, 26, 9)] {
             let test = SpeedTest { block: block * MS, write: write * MS, read: read * MS };
-            assert_eq!((test.rate(DiskKind::Hdd, 2_000_000, 8_000_000) / 1e6).round(), 111.0);
+            assert_eq!((test.rate(DiskKind::Hdd, 2_000_000, 8_000_000) / 1e6).round(), 77.0);
             assert_eq!(test.seek(DiskKind::Hdd), 8 * MS);
         }
     }

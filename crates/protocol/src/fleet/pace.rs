@@ -422,13 +422,13 @@ mod tests {
         assert!(forecast.warning.unwrap().contains("blobs"));
     }
 
-    /// A hard disk seeks in 8 ms and reads 200 MB/s, and so tests at 111 MB/s. This one has 16 TB, in
+    /// A hard disk seeks in 8 ms and reads 200 MB/s, and so tests at 77 MB/s. This one has 16 TB, in
     /// pieces of 130 KB. With 6% of the shards lost, sums ask for 0.38 of them, each at its own holder's
-    /// pace. The decodes take one scan, and so does reading back, even if that is only at 77 MB/s.
+    /// pace. The decodes take one scan, and so does reading back.
     #[test]
     fn the_bound_has_time_for_a_hard_disks_seeks_in_a_storm_on_the_grid() {
         let ((mut fleet, mut usage), stored, piece) = (archive(16, Some(u64::MAX)), 16e12, 130e3);
-        usage.disk_rates = vec![Some(111 * MB); 10];
+        usage.disk_rates = vec![Some(77 * MB); 10];
         usage.extents = vec![(usage.slice_bytes[0] as f64 / piece) as u64; fleet.committee.len()];
         let forecast =
             |fleet: &Fleet, usage: &Usage| fleet.plan_to_fit(usage, NOW).unwrap().forecast;
