@@ -2,7 +2,7 @@
 
 use std::{
     any::type_name,
-    collections::HashMap,
+    collections::BTreeMap,
     panic::AssertUnwindSafe,
     sync::{
         Arc,
@@ -33,24 +33,25 @@ type Guard = Arc<dyn Fn(&[u8], &Party) -> Result<(), RpcError> + Send + Sync>;
 /// The calls that a process answers.
 #[derive(Clone)]
 pub struct Router {
-    handlers: Arc<HashMap<u8, Route>>,
+    handlers: Arc<BTreeMap<u8, Route>>,
     guard: Option<Guard>,
     pub(crate) cluster: Option<Arc<dyn Fn() -> Option<ClusterId> + Send + Sync>>,
     pub(crate) background: Option<host::Runtime>,
     pub(crate) relayed: &'static [u8],
+    pub(crate) brief: &'static [u8],
     pub(crate) for_nodes: ForNodes,
 }
 
 /// A [`Router`] in the making, whose handlers share a state.
 pub struct Routes<S> {
     state: Arc<S>,
-    handlers: HashMap<u8, Route>,
+    handlers: BTreeMap<u8, Route>,
 }
 
 impl Router {
     #[expect(clippy::new_ret_no_self, reason = "the state's type is erased only at the end")]
     pub fn new<S: Send + Sync + 'static>(state: Arc<S>) -> Routes<S> {
-        Routes { state, handlers: HashMap::new() }
+        Routes { state, handlers: BTreeMap::new() }
     }
 
     /// Where to serve callers on a [`Network::background`](crate::Network::background): their
@@ -64,6 +65,12 @@ impl Router {
     /// be made on [separate](crate::Network::separate) connections.
     pub fn relayed(self, kinds: &'static [u8]) -> Router {
         Router { relayed: kinds, ..self }
+    }
+
+    /// The kinds of call that are often answered from memory, in microseconds. Their handlers begin
+    /// in their connection's task, and get one of their own only if they have to wait.
+    pub fn brief(self, kinds: &'static [u8]) -> Router {
+        Router { brief: kinds, ..self }
     }
 
     /// Without this, every call takes the join secret.
@@ -202,6 +209,7 @@ impl<S: Send + Sync + 'static> Routes<S> {
             cluster: None,
             background: None,
             relayed: &[],
+            brief: &[],
             for_nodes: ForNodes::default(),
         }
     }

@@ -7,8 +7,8 @@ use std::{
 
 use bytes::Bytes;
 use futures::future::join_all;
-use protocol::{Purpose, RpcError};
-use tokio::{net::TcpListener, time::sleep};
+use protocol::{Call, Purpose, RpcError};
+use tokio::{net::TcpListener, sync::Notify, time::sleep};
 use wire::{Error, MAX_BODY, MAX_HEAD};
 
 use crate::rig::*;
@@ -252,4 +252,33 @@ async fn calls_that_wait_for_other_servers_leave_memory_for_the_calls_that_those
     let peer = member().peer(&server.address);
     let echo = peer.exchange(&Echo(7), vec![zeros(1 << 20)]);
     assert_eq!(soon(echo).await.unwrap().0, 7);
+}
+
+#[tokio::test]
+async fn a_brief_call_that_waits_or_panics_holds_up_no_other() {
+    let listener = TcpListener::bind("127.0.0.1:0").await.unwrap();
+    let peer = member().peer(&listener.local_addr().unwrap().to_string());
+    let gate = Arc::new(Notify::new());
+    let router = wire::Router::new(gate.clone())
+        .call(|_, Echo(number)| async move { Ok(number) })
+        .call(|_, Fail(why)| async move { Err(RpcError::Invalid(why.expect("it is asked for"))) })
+        .call(|gate, Hold(())| async move {
+            gate.notified().await;
+            Ok(())
+        })
+        .build()
+        .brief(&[Echo::KIND, Fail::KIND, Hold::KIND]);
+    tokio::spawn(async move { member().serve(listener, router).await });
+
+    let others = async {
+        assert!(matches!(peer.call(&Fail(None)).await, Err(Error::Refused(_))));
+        let calls = (0..3 * wire::CALLS as u32).map(async |number| {
+            assert_eq!(peer.call(&Echo(number)).await, Ok(number));
+        });
+        join_all(calls).await;
+        // Longer than a caller bears silence.
+        sleep(Duration::from_secs(4)).await;
+        gate.notify_one();
+    };
+    soon(async { tokio::join!(biased; peer.call(&Hold(())), others) }).await.0.unwrap();
 }
