@@ -231,23 +231,10 @@ impl DiskHealth {
     async fn check_writes(&self, every: Duration) {
         if self.state.lock().writes.needs_check(every) {
             let store = self.store.clone();
-            let check = self.writes.watch(async move {
-                check_place(&store).await?;
-                store.check_writes().await
-            });
+            let check = self.writes.watch(async move { store.check_writes().await });
             check.await.iter().for_each(|outcome| self.note_write(outcome));
         }
     }
-}
-
-/// Comes before every put. The store goes on using a directory that a disk has been mounted over,
-/// but what it saved there would be gone with the next start.
-pub async fn check_place(store: &Store) -> Result<(), store::Error> {
-    if host::simulated().is_some() {
-        return Ok(()); // A simulated disk has no path.
-    }
-    let store = store.clone();
-    unblock(move || store.check_place()).await.unwrap_or(Err(store::Error::Stopped))
 }
 
 #[cfg(test)]

@@ -63,7 +63,7 @@ impl Writer {
         self.put(bulk);
         self.remove(turn.removals);
         if !turn.checks.is_empty() {
-            let checked = self.log.check().map_err(Error::from);
+            let checked = self.shared.check_place().and_then(|()| Ok(self.log.check()?));
             // A previous holder gets no put that would have its salvage tried again.
             self.is_resting &= checked.is_err() || self.salvage.is_done();
             answer(turn.checks, &checked);
@@ -247,6 +247,9 @@ impl Writer {
     /// Either all of them are bulk, or none.
     fn put(&mut self, puts: Vec<Put>) {
         let Some(&Put { is_bulk, purpose, .. }) = puts.first() else { return };
+        if let Err(error) = self.shared.check_place() {
+            return answer(puts.into_iter().map(|put| put.reply), &Err(error));
+        }
         let mut staged = HashMap::new();
         let (mut accepted, mut sizes, mut replies) = (Vec::new(), Vec::new(), Vec::new());
         for Put { slivers, purpose, reply, .. } in puts {
