@@ -175,7 +175,7 @@ impl DiskHealth {
         // A simulated disk's requests take no time.
         while host::simulated().is_none() {
             _ = self.store.test_speed_if_due().await;
-            sleep(Duration::from_secs(1)).await;
+            host::sleep_roughly(Duration::from_secs(1)).await;
         }
         std::future::pending().await
     }

@@ -9,8 +9,6 @@ use std::{
     time::Duration,
 };
 
-use tokio::time::sleep;
-
 use crate::{Node, serve::unblock};
 
 /// The store has its own, longer pauses for each thing.
@@ -31,7 +29,7 @@ impl Node {
                     self.work_found.notify_one();
                 }
             }
-            sleep(ASK_EVERY).await;
+            host::sleep_roughly(ASK_EVERY).await;
         }
     }
 }

@@ -15,6 +15,7 @@ mod tests;
 use std::{collections::BTreeSet, sync::Arc, time::Duration};
 
 use futures::future::join_all;
+use host::sleep_roughly;
 use parking_lot::Mutex;
 use protocol::{
     Axis, Extent, HighWaterMark, Seal, Slice, Space, StripeSet, to_coordinator::Joined,
@@ -40,6 +41,9 @@ const STEP_PAUSE: Duration = Duration::from_millis(10);
 
 /// Little beside the seconds that the gateways take to hear of a full fleet.
 const MEASURE_EVERY: Duration = Duration::from_millis(250);
+
+/// No disk fills this much in a few seconds, so one that has it free is measured less often.
+const ROOMY_BYTES: u64 = 16 << 30;
 
 /// The store's overhead takes a question about every file, so that gets one part in this many of the time.
 const OVERHEAD_SHARE: u32 = 200;
@@ -132,7 +136,8 @@ impl GarbageCollector {
     pub async fn keep_measuring(&self) {
         let usage = async {
             loop {
-                sleep(MEASURE_EVERY).await;
+                let is_roomy = self.space().is_some_and(|space| space.free > ROOMY_BYTES);
+                sleep_roughly(if is_roomy { IDLE_PAUSE } else { MEASURE_EVERY }).await;
                 self.measure().await;
             }
         };
@@ -142,7 +147,10 @@ impl GarbageCollector {
                 if let Ok(Ok(bytes)) = unblock(move || store.overhead()).await {
                     *self.overhead.lock() = bytes;
                 }
-                sleep((began.elapsed() * OVERHEAD_SHARE).clamp(IDLE_PAUSE, 60 * IDLE_PAUSE)).await;
+                sleep_roughly(
+                    (began.elapsed() * OVERHEAD_SHARE).clamp(IDLE_PAUSE, 60 * IDLE_PAUSE),
+                )
+                .await;
             }
         };
         futures::future::join(usage, overhead).await;
