@@ -6,10 +6,7 @@
 //!
 //! Numbers are little-endian. A reply repeats the id, kind and purpose of its call.
 
-use std::{
-    io::{self, IoSlice},
-    iter,
-};
+use std::io::{self, IoSlice};
 
 use bytes::{Buf, BufMut, Bytes};
 use protocol::{Purpose, RpcError, encoding};
@@ -155,8 +152,8 @@ impl Outgoing {
         meter: &Meter,
     ) -> io::Result<()> {
         let header = Header { label, head_len: self.head.len(), body_len: self.body_len }.encode();
-        let pieces = iter::once(&header[..]).chain([&self.head[..]]);
-        let pieces: Vec<&[u8]> = pieces.chain(self.body.iter().map(|piece| &piece[..])).collect();
+        let pieces =
+            [&header[..], &self.head].into_iter().chain(self.body.iter().map(Bytes::as_ref));
 
         let (mut batch, mut room) = (Vec::new(), BATCH);
         for mut piece in pieces {
