@@ -185,7 +185,7 @@ fn a_data_directory_has_one_user_one_node_and_one_cluster() {
     assert_eq!(open(&data_dir).high_water_mark(), Some(ours));
 }
 
-/// As after `umount -l`, which leaves an empty mount point.
+/// As after `umount -l`, which leaves an empty mount point. It takes no new slivers.
 #[test]
 fn a_data_directory_that_is_out_of_place_is_used_all_the_same() {
     for kind in [DiskKind::Flash, DiskKind::Hdd] {
@@ -193,20 +193,30 @@ fn a_data_directory_that_is_out_of_place_is_used_all_the_same() {
         let (path, elsewhere) = (parent.path().join("node"), parent.path().join("elsewhere"));
         let limits = Some(Limits { tail_records: 1, ..Limits::of(kind) });
         let open = || Store::open(OsDisk::new(&path).with_limits(limits), "node-1").unwrap();
-        let [before, meanwhile] = [0, 1].map(|number| slivers(number, 0..3, 300_000));
+        let [before, removed, refused] = [0, 1, 2].map(|number| slivers(number, 0..3, 300_000));
         let store = open();
-        block_on(store.put(before.clone(), Purpose::Copy)).unwrap();
+        block_on(store.put([&before[..], &removed].concat(), Purpose::Copy)).unwrap();
         drop(store);
 
         let store = open();
         fs::rename(&path, &elsewhere).unwrap();
         fs::create_dir(&path).unwrap();
         assert_reads(&store, &before);
-        block_on(store.put(meanwhile.clone(), Purpose::Copy)).unwrap();
+        for purpose in [Purpose::Upload, Purpose::Copy] {
+            assert!(matches!(
+                block_on(store.put(refused.clone(), purpose)),
+                Err(Error::OutOfPlace)
+            ));
+        }
+        assert!(matches!(block_on(store.check_writes()), Err(Error::OutOfPlace)));
+        // This makes the run's first segment.
+        block_on(store.remove(slice(0), [numbered(1)].into())).unwrap();
         drop(store);
         fs::remove_dir(&path).expect("nothing is written to the mount point");
         fs::rename(&elsewhere, &path).unwrap();
-        assert_reads(&open(), &[before, meanwhile].concat());
+        let store = open();
+        assert_reads(&store, &before);
+        assert_eq!(store.held(slice(0), Axis::Primary), [numbered(0)].into());
     }
 }
 
