@@ -24,6 +24,7 @@ The open ones are in the README's [known issues](../README.md#known-issues). [pa
 - [sick-disks](sick-disks.md): a disk that fills with the logs on it, one that hangs on reads, and the space behind a lost index.
 - [full-disks](full-disks.md): where uploads stop, and how a full fleet always gets out.
 - [transport](transport.md): plain frames over TLS, and what a call, a byte and a connection cost.
+- [cost-of-a-call](cost-of-a-call.md): the least that a call to a sleeping node can cost, and how near we are.
 - [unsafe-ledger](unsafe-ledger.md): refusing a PostgreSQL that may lose commits, bare mount points and plain HTTP.
 - [node-secrets](node-secrets.md): a secret for each node, how it ends, and why a node can't make up a mark.
 - [encoding](encoding.md): messages and records that neighbouring versions can both read.

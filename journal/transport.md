@@ -55,6 +55,8 @@ that waits after six beats of silence. The details that took thought:
 | with malloc keeping its memory (load 40): 64 KB | 0.48–0.60 | 0.61–0.68 | |
 | the same, 3 MB | 0.64–0.82 | 0.74–0.83 | |
 
+These are warm calls. A node that wakes for one pays [far more](cost-of-a-call.md).
+
 A handshake is 754 bytes. A call and its reply add 73 bytes between them, and 22 for each further
 16 KB. 2,000 idle connections send nothing, and took 0.3 ms of CPU in 3 s.
 
