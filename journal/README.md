@@ -11,7 +11,7 @@ The open ones are in the README's [known issues](../README.md#known-issues). [pa
 
 - [code](code.md): how a stripe is encoded, decoded and repaired quickly.
 - [grid](grid.md): a second code that stores a third less, the seam between the two, and checksums that verify a rebuilt sliver.
-- [archive-profile](archive-profile.md): f = 75 and columns of 10, what that stores, and the storms with it.
+- [archive-profile](archive-profile.md): f = 75 and columns of 10, what that stores, the storms with it, and a patch that has small blobs share an extent.
 - [second-dimension](second-dimension.md): what Red Stuff buys over plain Reed-Solomon, and its price in space.
 - [certificate](certificate.md): what a certificate says, and how a stripe is verified.
 - [store](store.md): a node's disk: one log, a file for each range of extents, and an LSM tree beside them.

@@ -19,3 +19,45 @@ A profile that disagrees with the ledger stops a coordinator, as the flags thems
 ## Space
 
 Six blobs of 900 MB through `put`, on 20 nodes in memory, by `du` of the nodes' folders, once: **1.371** for each byte with `--disk-kind flash`. The bar is 1.38.
+With `--disk-kind hdd` it was **1.718**: 1.9 GB more on the 20 disks, while `status` counted the same 7.4 GB. That was not traced, but a hard disk keeps its log to write over, and the log is
+about 1 GB at most, whatever the disk holds. A seventh blob, on a new cluster of that kind, came back whole. A blob of 1 KB added 544 bytes to each shard's slivers.
+
+## The storms
+
+No storm had run with this shape, since they fixed f at n/10 and the column at 5. They now take `--shards`, `--tolerate` and `--grid-column`. As many nodes fail as before, and the fleet is resized so that those
+have the same part of f: 50 nodes become 67. The limit on traffic goes by a column's other slivers, so 11 becomes 24.75. The limits on time and on new holders' traffic are as they were.
+
+Seed 1 of each, with n = 1,000, f = 75 and columns of 10, on the code of about 42a9db69, before copies went in long runs. T is 60 to 68 s, and 86 s in the last row.
+
+| storm | read for each byte rebuilt | received by new holders for each stored | seconds until successors were ready; the limit |
+| --- | --- | --- | --- |
+| handoff | 9.0 | 1.00 | 73; 102 |
+| at-once | 10.4 | 1.01 | 65; 100 |
+| long-extents | 10.9 | 1.02 | 71; 108 |
+| in-waves | 14.8 | 1.01 | 71; 100 |
+| frozen | 10.5 | 1.01 | 69; 100 |
+| unreplaced | 10.4 | no new holders | 53; 113 |
+| all-leave | 12.5 | 1.02 | 75; 100 |
+| survivors-fail | 17.4 | 1.01 | 80; 100 |
+| **stayers-down** | 10.7 | 1.02 | 77; 100 |
+| thirty | 11.7 | 1.02 | 70; 101 |
+| one-by-one-wide | 15.8 | 1.01 | 93; 138 |
+
+`all-leave-in-order` (1.09), the other three `one-by-one` storms, `rolling-restart`, `wiped-successor`, `urgent-stripes` and `lying-disks` passed too. **`all-leave-slowly` failed,** which is [simulator-6c](bugs/simulator-6c.md).
+`week` was stopped unfinished, at 10 GB of memory. `--failed-holder`, `--crowd`, `--rot` and `--weeks` don't take the shape.
+
+`stayers-down` is new. A tenth of the fleet leaves, and other nodes with up to f shards are dead, so those that stay have about 825 slivers where a decode takes 850. Each stripe was decoded once, and it cost 12 s more than `at-once`.
+CI has it at a fifth of the size, which takes 27 s of a core and not 64, and has `handoff` at full size, which takes 13.
+
+## Small blobs in one extent: built, and not merged
+
+Each blob begins an extent, and each extent costs every holder of a hard disk a seek in a change. [The patch](patches/small-blobs.patch), which applies to 8e81cd4a, gives a blob that is one stripe of under 1 MB the next place in its gateway's shared extent.
+That ends after 256 places, or `longest_pause` after it was opened: counted from the last blob, a trickle would hold garbage back for hours. The store no longer takes such a stripe for the end of its extent.
+
+Its test passed: 4,000 blobs of 1 KB lay in at most 40 extents, deleting every other one freed just half of the slivers, and a rebuilt ledger had the other 2,000. So did 50 cluster tests of deletion, extents, lost bytes and lost ledgers, on SQLite.
+
+Before it is merged:
+
+- Run the rest of the tests, and the simulator's seeds. Most use small blobs, which now share a volume and an arrangement, and whose garbage goes later. The patch's unit test of the extent's age has not been run.
+- Measure the seeks saved, and test the store's gathering. The bound still counts each blob, so the patch shortens no bound by itself.
+- Weigh one cost. While a blob's extent is open, nodes that have restarted can't show that it exists if the ledger is away. For a small blob that would last up to ten minutes.

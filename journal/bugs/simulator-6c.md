@@ -1,0 +1,20 @@
+# simulator-6c: with the archive profile at a few KB/s, new holders receive 1.3 times what they store
+
+It is open.
+
+**How it shows.** `scripts/simulate 1 --storm all-leave-slowly --shards 1000 --tolerate 75 --grid-column 10` gave 1.31, where 1.15 is promised. The whole fleet is replaced at about 3 KB/s, and five leavers crash.
+The change finished within its bound, in 515 s of 617. The five rebuilders were shown as making no progress for a minute.
+
+| the same storm, seed 1 | received for each byte stored |
+| --- | --- |
+| n = 1,000, f = 75, columns of 10 | **1.31** |
+| the same at four times the rate | 1.09 |
+| n = 200, f = 15, columns of 10 | 1.09 |
+| n = 1,000, f = 100, columns of 5 | 1.04 |
+
+**The cause is not known.** The excess is about 13 MB, on 42 MB stored. There are two guesses, and each new holder's `whole_stripe_decodes` would tell them apart.
+
+- As in [simulator-6b](simulator-6b.md), rebuilders that wait for others' copies keep asking what they have, and here they wait for three minutes.
+- `full_decode` is allowed after a stall of 30 s, which doesn't count the time of a copy's batch as `ask_leavers` does. So any failed request is followed by a decode on the holder. A dozen would explain it.
+
+**Test.** Only that command, which takes 80 s of a core. CI doesn't run it yet.
