@@ -77,6 +77,7 @@ IDs in one row are the same bug. Those like `store-2` come from the reviews of t
 | [stall-1](stall-1.md) | fixed | After a stall of the ledger, a delete removed a master that came 9 s later | `no_deletion_that_has_waited_through_a_stall_of_the_ledger_follows_a_later_master` | one more row for an edit just after a stall |
 | [tools-1](tools-1.md) | fixed | Of two overlapping syncs the slower left the old file under the newer one's date | `OverlappingUploads` | the slower upload in parts fails; a single put still wins |
 | [stall-2](stall-2.md) | fixed | A delete in a paused machine that had its coordinator too removed a later master | `the_nodes_show_a_pause_that_a_stall_hides_and_a_coordinator_has_shared` | not if that machine has the database too |
+| [slots-1](slots-1.md) | fixed | Reads of a lost blob held up those of sound ones | `scripts/repros slots-1` | |
 | [sixth-6](sixth-6.md) | fixed | 2 s of lost packets failed `/readyz` on every gateway | `a_slow_answer_is_no_pause_and_hides_none` | |
 | [fourth-7](fourth-7.md) | fixed | After a gateway's pause a fresh edit got a needless 503 | `a_gateway_that_was_paused_is_ready_only_once_it_takes_new_edits_for_new` | for 3 s it still may, and `/readyz` fails |
 | [late-2](late-1.md) to 4 | fixed | Two more ways for a first try to undo a master, and a swapped card in a device | `an_old_try_is_late_whichever_like_retry_has_been_noted` | late-1 is wider |

@@ -298,7 +298,8 @@ impl Slot {
         wait.await
     }
 
-    fn release(&self) {
+    /// Gives its room back early.
+    pub fn release(&self) {
         if let Some(cost) = self.cost.lock().take() {
             self.account.queue().release(self.account.token, cost);
         }
