@@ -18,7 +18,7 @@ A profile that disagrees with the ledger stops a coordinator, as the flags thems
 
 ## Space
 
-Six blobs of 900 MB through `put`, on 20 nodes in memory, by `du` of the nodes' folders, once: **1.371** for each byte with `--disk-kind flash`. The bar is 1.38.
+Six blobs of 900 MB through `put`, on 20 nodes in memory, by `du` of the nodes' folders, once: **1.371** for each byte with `--disk-kind flash`. The aim is 1.38.
 With `--disk-kind hdd` it was **1.718**: 1.9 GB more on the 20 disks, while `status` counted the same 7.4 GB. That was not traced, but a hard disk keeps its log to write over, and the log is
 about 1 GB at most, whatever the disk holds. A seventh blob, on a new cluster of that kind, came back whole. A blob of 1 KB added 544 bytes to each shard's slivers.
 

@@ -15,7 +15,7 @@ seeks in series, 55 to 70 ms, and in a trace of one node it was 273 of 569 syncs
 | the mark in the page's frame in `edits-0` | 1 | Not built. A frame that makes no sense may be torn or unread, so a rebuild could miss the newest edits without knowing |
 | **a file of two slots, written in place** | **1** | It needs no space and changes no metadata, so it is one seek, and waits for nothing |
 
-The log would save that one seek on a disk that is committing anyway. At the brief's 400 uploads a minute it is 5% of a disk that stores every mark.
+The log would save that one seek on a disk that is committing anyway. At 400 uploads a minute it is 5% of a disk that stores every mark.
 
 ## How it works
 
