@@ -94,7 +94,7 @@ impl Store {
         let shared = &self.0.shared;
         let before = shared.counters.recovered.get();
         shared.identity.look_again(&shared.data_dir, free_after);
-        self.0.recent_marks.lock().look_again(&shared.data_dir, &shared.identity, free_after);
+        self.look_again_at_marks(free_after);
         *shared.owner.lock() = shared.identity.owner();
         // Also between the steps of a search, which can be long.
         let goes_on = || {

@@ -41,10 +41,12 @@ pub struct MarkFile {
     is_formatted: bool,
 }
 
-/// The newest value that can have been confirmed.
+/// The newest value that can be read.
 pub struct Newest {
     pub generation: u64,
     pub value: Vec<u8>,
+    /// No later one can have been confirmed.
+    pub is_last: bool,
     slot: usize,
     has_damage: bool,
 }
@@ -82,7 +84,7 @@ impl MarkFile {
         MarkFile { data_dir, salt, generation, next_slot: 0, is_formatted: false }
     }
 
-    /// `None` if the newest value may be one that can't be read.
+    /// Unless it gives the last value, a save may write over that.
     pub fn open(&mut self) -> Option<Newest> {
         // A killed process leaves writes in the cache. Believe only what has reached the disk.
         self.data_dir.open(Name::Marks).ok()??.sync().ok()?;
@@ -185,8 +187,8 @@ impl MarkFile {
                 Slot::Torn => {}
             }
         }
-        let (generation, value, slot) = newest.filter(|it| it.0 > unread)?;
-        Some(Newest { generation, value, slot, has_damage })
+        let (generation, value, slot) = newest?;
+        Some(Newest { generation, value, is_last: generation > unread, slot, has_damage })
     }
 }
 

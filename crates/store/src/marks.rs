@@ -44,7 +44,7 @@ enum State {
     /// The identity says that no such file counts.
     Absent,
     Open,
-    /// With the last edit that was known at the start.
+    /// With the last edit that is known from before the start.
     Unread(Backoff, RowId),
 }
 
@@ -71,13 +71,21 @@ impl RecentMarks {
         recent
     }
 
+    /// Takes in what can be read. False if that may not be all.
     fn take_in(&mut self, identity: &Identity) -> bool {
-        let Some((generation, latest, pages)) = self.file.open().and_then(decode) else {
-            return false;
-        };
+        let Some(newest) = self.file.open() else { return false };
+        let (is_last, last_edit) = (newest.is_last, identity.last_edit());
+        let Some((generation, latest, pages)) = decode(newest) else { return false };
         identity.take_in_latest(generation, latest);
-        (self.pages, self.state) = (pages, State::Open);
-        true
+        if is_last || self.pages.is_empty() {
+            self.pages = pages;
+        }
+        match &mut self.state {
+            state if is_last => *state = State::Open,
+            State::Unread(_, known) if *known == last_edit => *known = identity.last_edit(),
+            _ => {}
+        }
+        is_last
     }
 
     /// The pages that a reader of the record must add. If the disk has lost them, it gets them again.
@@ -100,25 +108,6 @@ impl RecentMarks {
 
     pub fn backoff(&mut self) -> Option<&mut Backoff> {
         if let State::Unread(backoff, _) = &mut self.state { Some(backoff) } else { None }
-    }
-
-    /// Reads it again if it is unread and due, and gives it up once it has been for `free_after`.
-    pub fn look_again(
-        &mut self,
-        data_dir: &DataDir,
-        identity: &Identity,
-        free_after: Option<Duration>,
-    ) {
-        let Some(backoff) = self.backoff().filter(|it| it.is_due()) else { return };
-        let has_expired = free_after.is_some_and(|it| backoff.since.elapsed() >= it);
-        backoff.put_off(Instant::now());
-        if !self.take_in(identity)
-            && has_expired
-            && data_dir.answers()
-            && identity.record_mark_generation(None).is_ok()
-        {
-            self.state = State::Absent;
-        }
     }
 
     /// It counts only once it is whole, and the identity says so.
@@ -146,8 +135,10 @@ impl Store {
     ) -> Result<(), Error> {
         let (shared, mut recent) = (&self.0.shared, self.0.recent_marks.lock());
         if let State::Open = recent.state {
-            let row = page.as_ref().map(|it| it.through);
-            let save = |latest: &_| self.save_recent(&mut recent, latest, page.as_ref());
+            // The index is never locked under the identity's lock.
+            let (row, stored_bytes) = (page.as_ref().map(|it| it.through), shared.stored_bytes());
+            let save =
+                |latest: &_| self.save_recent(&mut recent, stored_bytes, latest, page.as_ref());
             if shared.identity.save_latest(Some((seen, seal)), row, save).is_ok() {
                 *shared.owner.lock() = shared.identity.owner();
                 return Ok(());
@@ -162,9 +153,34 @@ impl Store {
         Ok(())
     }
 
+    /// Reads the file again if it is unread and due, and gives it up once it has been for `free_after`.
+    pub(crate) fn look_again_at_marks(&self, free_after: Option<Duration>) {
+        let (shared, mut recent) = (&self.0.shared, self.0.recent_marks.lock());
+        let Some(backoff) = recent.backoff().filter(|it| it.is_due()) else { return };
+        let has_expired = free_after.is_some_and(|it| backoff.since.elapsed() >= it);
+        backoff.put_off(Instant::now());
+        if !recent.take_in(&shared.identity)
+            && has_expired
+            && shared.data_dir.answers()
+            && self.pack_pages(&mut recent, shared.stored_bytes()).is_ok()
+            && shared.identity.record_mark_generation(None).is_ok()
+        {
+            recent.state = State::Absent;
+        }
+    }
+
+    fn pack_pages(&self, recent: &mut RecentMarks, stored_bytes: u64) -> Result<(), Error> {
+        if !recent.pages.is_empty() {
+            self.0.edits.add(&recent.pages, stored_bytes)?;
+            recent.pages.clear();
+        }
+        Ok(())
+    }
+
     fn save_recent(
         &self,
         recent: &mut RecentMarks,
+        stored_bytes: u64,
         latest: &LatestMarks,
         page: Option<&RowPage>,
     ) -> Result<u64, Error> {
@@ -172,9 +188,8 @@ impl Store {
             encoding::encode(&(latest, Vec::from_iter(older.iter().chain(page))))
         };
         let mut value = encode(&recent.pages);
-        if value.len() > MOST_BYTES && !recent.pages.is_empty() {
-            self.0.edits.add(&recent.pages, self.0.shared.stored_bytes())?;
-            recent.pages.clear();
+        if value.len() > MOST_BYTES {
+            self.pack_pages(recent, stored_bytes)?;
             value = encode(&[]);
         }
         let generation = recent.file.save(&value)?;

@@ -165,6 +165,21 @@ fn a_file_that_is_lost_does_not_pass_for_empty_and_is_made_again_after_the_wait(
 }
 
 #[test]
+fn what_can_be_read_of_a_damaged_file_counts_and_outlasts_it() {
+    let disk = recorded(5);
+    let store = Stepped::open(&disk);
+    disk.state().zero("marks", 0..16 * BLOCK);
+    record(&store, 6, 100).unwrap();
+    drop(store);
+    let store = Stepped::open(&disk);
+    assert_eq!((mark(&store), listed(&store)), (6, (1..=6).collect()));
+    assert!(store.are_edits_blank());
+    store.look_again_now(Some(Duration::ZERO));
+    drop(store);
+    assert!(has_all(&Stepped::open(&disk), 6));
+}
+
+#[test]
 fn a_file_that_is_lost_under_a_running_store_is_written_again() {
     for (is_deleted, is_listed) in [(false, true), (true, true), (true, false)] {
         let disk = recorded(5);
