@@ -295,7 +295,7 @@ Then 801 more ran on three later builds, as other fixes landed: 234 ordinary see
 | 14000274 | a release succeeded for a blob that had answered 410 | A false alarm. The blob was released before a backup and deleted after it, and the rebuild [brought it back](bugs/B4.md). The judge knew that a backup may lack a client's write, and now also that it may lack the deletion |
 | 14000370 | something loops, or is deadlocked | A false alarm. The simulator takes 30 s of real time without a step for that, and the machine stood still. It passes when replayed |
 | 14000375 | the last copy of a certified shard was deleted | A false alarm, which the simulator can still raise. A rebuild recovered an upload that had never been confirmed, and a retired node with 3 of its 20 slivers was then unplugged. The retry's certificate counted the other 17, which were all there. The check took those 3 for acknowledged |
-| 14000804 | a retired node was needed | A node retired, that was undone, and the ledger was lost a second later, while the coordinators were cut off. By reading, the rebuild went by the node's own note, since [in doubt a node counts as retired](../crates/recovery/src/retired.rs). It was unplugged with 6 slivers of a new stripe. The other 44 were there, and n − f was 40. So it cost margin until they were rebuilt, and the simulator can still raise it |
+| 14000804 | a retired node was needed | A node retired, that was undone, and the ledger was lost a second later, while the coordinators were cut off. By reading, the rebuild went by the node's own note, since [in doubt a node counts as retired](../crates/recovery/src/retired.rs). It was unplugged with 6 slivers of a new stripe. The other 44 were there, and n − f was 40. So it cost margin until they were rebuilt. [The record of edits now overrules that note](bugs/eighth-1.md), if the undoing was confirmed; the seed was not replayed |
 | 14001532 | a retired node was needed | A holder was down through a change, and was then told to retire. A rebuild with no backup took it for retired, and it was unplugged with 2 slivers that nobody had rebuilt yet. The other 18 were there, and n − f was 16. The simulator can still raise it |
 | 14001637 | as 14000274 | The same order of events: a release, the backup, a 410, and the rebuild. Neither was replayed with the mended judge |
 | 14001435, 48, 51 and 53 | as 14000370 | They had next to no share of the processors. Each passes when replayed |

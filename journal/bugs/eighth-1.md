@@ -19,4 +19,5 @@ Also `the_operators_word_outlasts_a_second_kill`, and `scripts/repros eighth-1 s
 
 **A relative, found by the simulator** (seed 7, at the time). A node had retired, that was undone, a switch gave it slices, and the ledger went back before the memos were written anew.
 They still had its secret as ended, so the rebuild retired it against its own backup, and `status` offered it with the only copy of a shard. Now a backup of a later epoch overrules such memos
-(`a_backup_of_a_later_epoch_overrules_a_memo_that_has_missed_an_undoing` covers the node's own). With no backup, or one from before that switch, the memos still win: that is [seed 14000804](../simulation.md).
+(`a_backup_of_a_later_epoch_overrules_a_memo_that_has_missed_an_undoing` covers the node's own). With no backup, or an older one ([seed 14000804](../simulation.md)), the record of edits does: it has each confirmed undoing, now with its commit, and overrules the memos from before that
+(`the_record_of_edits_overrules_a_memo_that_has_missed_an_undoing_but_no_later_one`). It doesn't if a gap follows, which may hide a second retirement.

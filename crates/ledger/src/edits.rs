@@ -67,6 +67,7 @@ pub(crate) fn row_after(previous: RowId) -> Row {
         leavers,
         tokens,
         begins_anew: false,
+        retired_in: None,
     }
 }
 
@@ -135,7 +136,8 @@ impl Txn {
             return Ok(());
         }
         let previous = self.newest_edit().await?.unwrap_or_default();
-        let row = Row { retirements, leavers, ..row_after(previous) };
+        let retired_in = Some(self.changes());
+        let row = Row { retirements, leavers, retired_in, ..row_after(previous) };
         self.insert_row(row).await.map(drop)
     }
 

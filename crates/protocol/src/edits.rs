@@ -103,6 +103,9 @@ pub struct Row {
     /// there.
     #[serde(default)]
     pub begins_anew: bool,
+    /// The commit of its retirements and leavers, by which a memo is known to have missed them.
+    #[serde(default)]
+    pub retired_in: Option<CommitNumber>,
 }
 
 impl Row {

@@ -18,7 +18,7 @@ use protocol::{
 use crate::{
     Consent,
     nodes::{Node, Nodes},
-    progress::Progress,
+    progress::{Progress, Undone},
 };
 
 /// Each answer is about a megabyte.
@@ -40,6 +40,8 @@ pub struct Record {
     retirements: BTreeMap<Serial, (RowId, bool)>,
     /// The same for each data directory.
     leavers: BTreeMap<DiskId, (RowId, bool)>,
+    /// The commits of those rows.
+    retired_in: BTreeMap<RowId, CommitNumber>,
     /// By its name, each setting's last value, and the row that has it.
     settings: BTreeMap<&'static str, (RowId, Setting)>,
     /// By the commit number at which the ledger had last been rebuilt.
@@ -118,6 +120,7 @@ impl Record {
             unsigned,
             retirements,
             leavers: BTreeMap::new(),
+            retired_in: BTreeMap::new(),
             settings: BTreeMap::new(),
             histories: BTreeMap::new(),
             tokens_from: None,
@@ -229,6 +232,7 @@ impl Record {
         let premise = row.outcomes.iter().find_map(Outcome::premise);
         self.conditional.extend(premise.map(|(_, it)| (row.id, it.commit_number)));
         self.attestations.extend(row.attests.clone().map(|it| (row.id, it)));
+        self.retired_in.extend(row.retired_in.map(|it| (row.id, it)));
         for it in &row.retirements {
             let last = self.retirements.entry(it.serial).or_default();
             *last = (row.id, it.is_undone).max(*last);
@@ -237,6 +241,16 @@ impl Record {
             let last = self.leavers.entry(it.disk).or_default();
             *last = (row.id, it.is_undone).max(*last);
         }
+    }
+
+    /// Those whose last retirement has been undone, with the commit of that. A gap may hide another.
+    fn undone<T: Copy + Ord>(
+        &self,
+        retirements: &BTreeMap<T, (RowId, bool)>,
+        gap: Option<RowId>,
+    ) -> BTreeMap<T, CommitNumber> {
+        let last = retirements.iter().filter(|&(_, &(row, undone))| undone && Some(row) >= gap);
+        last.filter_map(|(&it, (row, _))| Some((it, *self.retired_in.get(row)?))).collect()
     }
 
     /// The rows that a later rebuild didn't find, and that its ledger has gone on without. That a row
@@ -336,6 +350,11 @@ impl Record {
         progress.lacks_edits = progress.may_lack_last_edits.then(|| end.into());
         (progress.retired, progress.bypassed) = (standing(&self.retirements), self.bypassed());
         progress.retired_disks = standing(&self.leavers);
+        let gap = progress.gap.max(all);
+        progress.undone = Undone {
+            serials: self.undone(&self.retirements, gap),
+            disks: self.undone(&self.leavers, gap),
+        };
         progress.settings = self.settings.values().map(|&(_, setting)| setting).collect();
         if gaps.is_empty() {
             if !progress.has_a_record {

@@ -274,6 +274,7 @@ impl Rebuild {
             let presumed = retired::presumed(&nodes, fleet::backup(&nodes, &remains)?, &progress);
             progress.presumed_retired.extend(presumed);
         }
+        nodes.note_recorded_undoings(&progress.undone);
         let backup = fleet::backup(&nodes, &remains)?;
         let overruled = retired::review(&nodes, backup, &config.consent, &mut progress)?;
         let empty = nodes.empty.iter().map(|it| format!("Going on without {it}, which is empty"));

@@ -17,6 +17,8 @@ use protocol::{
 use tokio::time::timeout;
 use wire::{Network, Peer};
 
+use crate::progress::Undone;
+
 /// A node says by itself, and far sooner, that its disk hangs. This is for whatever else may.
 const ANSWER_WITHIN: Duration = Duration::from_secs(300);
 
@@ -53,6 +55,8 @@ pub struct Node {
     pub has_retired: bool,
     /// By the operator.
     is_named_as_retired: bool,
+    /// The memos had it as retired, and the record of edits doesn't. Its fingerprint goes by the memos.
+    is_overruled: bool,
     /// It has retired, and another data directory has its name. So it is no member of the new fleet.
     pub is_extra: bool,
     peer: Peer,
@@ -261,6 +265,24 @@ impl Nodes {
             node.memo.ended.serials.retain(|it| !serials.contains(it));
             node.memo.has_retired &= node.disk.is_none_or(|it| !disks.contains(&it));
         }
+        self.judge_retirements_again();
+    }
+
+    /// With no such backup the record of edits knows, since an undoing is stored on the nodes.
+    pub fn note_recorded_undoings(&mut self, undone: &Undone) {
+        let before = Vec::from_iter(self.all.iter().map(|it| it.has_retired));
+        for Node { memo, disk, .. } in &mut self.all {
+            let is_known = |commit: Option<&_>| commit.is_none_or(|&it| it <= memo.commit_number);
+            memo.has_retired &= is_known(disk.and_then(|it| undone.disks.get(&it)));
+            memo.ended.serials.retain(|it| is_known(undone.serials.get(it)));
+        }
+        self.judge_retirements_again();
+        for (node, had_retired) in self.all.iter_mut().zip(before) {
+            node.is_overruled = had_retired && !node.has_retired;
+        }
+    }
+
+    fn judge_retirements_again(&mut self) {
         let ended = BTreeSet::from_iter(self.remembered(|memo| memo.ended.serials.clone()));
         for node in self.all.iter_mut().filter(|it| !it.is_extra && !it.is_named_as_retired) {
             node.has_retired &=
@@ -303,6 +325,7 @@ impl Nodes {
             last_edit,
             has_retired,
             is_named_as_retired,
+            is_overruled: false,
             is_extra,
             peer: peer.expecting(serial),
         });
@@ -412,15 +435,21 @@ impl Nodes {
     /// Otherwise only a rebuild stores or deletes there, so what a rebuild has learned of it stays true.
     /// One that is not salvaging has a second, since it may list more than it did then.
     pub fn fingerprints(&self) -> BTreeSet<u64> {
-        let fingerprint =
-            |Node { profile, high_water_mark: mark, disk, has_retired, .. }: &Node| {
-                let HighWaterMark { cluster, commit_number, .. } = mark;
-                let text =
-                    format!("{cluster} {commit_number} {} {disk:?} {has_retired}", profile.name);
-                u64::from_le_bytes(
-                    *blake3::hash(text.as_bytes()).as_bytes().first_chunk().expect("32 bytes"),
-                )
-            };
+        let fingerprint = |Node {
+                               profile,
+                               high_water_mark: mark,
+                               disk,
+                               has_retired,
+                               is_overruled,
+                               ..
+                           }: &Node| {
+            let has_retired = has_retired | is_overruled;
+            let HighWaterMark { cluster, commit_number, .. } = mark;
+            let text = format!("{cluster} {commit_number} {} {disk:?} {has_retired}", profile.name);
+            u64::from_le_bytes(
+                *blake3::hash(text.as_bytes()).as_bytes().first_chunk().expect("32 bytes"),
+            )
+        };
         let settled = self.all.iter().filter(|node| !node.is_salvaging);
         self.all.iter().map(fingerprint).chain(settled.map(|node| !fingerprint(node))).collect()
     }

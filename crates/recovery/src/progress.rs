@@ -140,6 +140,15 @@ pub struct Progress {
     /// The last value of each that the record of edits has.
     #[serde(default)]
     pub settings: Vec<Setting>,
+    #[serde(default)]
+    pub undone: Undone,
+}
+
+/// The retirements that the record of edits has as undone, each with the commit of that.
+#[derive(Clone, Default, Serialize, Deserialize)]
+pub struct Undone {
+    pub serials: BTreeMap<Serial, CommitNumber>,
+    pub disks: BTreeMap<DiskId, CommitNumber>,
 }
 
 /// What a rebuild has had to give up, apart from fragments.
@@ -249,6 +258,7 @@ impl Progress {
             unanswered: BTreeSet::new(),
             is_beyond_f: false,
             retired_disks: BTreeSet::new(),
+            undone: Undone::default(),
             has_lost_tokens: false,
             rows_collected: 0,
             presumed_retired: BTreeSet::new(),
@@ -305,6 +315,7 @@ impl Progress {
             gap: self.gap,
             retired: self.retired,
             retired_disks: self.retired_disks,
+            undone: self.undone,
             has_lost_tokens: self.has_lost_tokens,
             rows_collected: self.rows_collected,
             presumed_retired: self.presumed_retired,

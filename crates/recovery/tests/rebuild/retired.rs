@@ -422,3 +422,28 @@ async fn a_backup_of_a_later_epoch_overrules_a_memo_that_has_missed_an_undoing()
     rebuild_with(&db, &archive.addresses, having_retired(&["node-0".into()])).await.unwrap();
     assert!(open(&db).await.cache().view().fleet.members[0].leaving);
 }
+
+/// The ledger was lost, or went back, just after `retire --undo` was confirmed.
+#[tokio::test(flavor = "multi_thread")]
+async fn the_record_of_edits_overrules_a_memo_that_has_missed_an_undoing_but_no_later_one() {
+    for (has_backup, is_memo_later) in [(true, false), (false, false), (true, true)] {
+        let (archive, db) = (Archive::start().await, Scratch::sqlite());
+        archive.put(encoded(&sealed(), stripe_id(0, 0))).await;
+        let epoch = secrets::rebuilt(&db, &archive).await.epoch;
+        db.back_up();
+        let commit_number = async || open(&db).await.cache().commit_number();
+        secrets::decide(&db, |it| it.set_leaving(&["node-0".into()], true).unwrap()).await;
+        let retired_in = commit_number().await;
+        secrets::decide(&db, |it| it.set_leaving(&["node-0".into()], false).unwrap()).await;
+        let commit_number = if is_memo_later { commit_number().await.next() } else { retired_in };
+        let memo = Memo { has_retired: true, epoch, commit_number, ..archive.stores[0].memo() };
+        archive.stores[0].record_memo(memo).unwrap();
+        secrets::save(&db, &archive).await;
+        db.restore();
+        let db = if has_backup { db } else { Scratch::sqlite() };
+        // A run that resumes doesn't collect the record again.
+        rebuild(&db, &archive.addresses, 1).await.unwrap_err();
+        let leaves = secrets::rebuilt(&db, &archive).await.members[0].leaving;
+        assert_eq!(leaves, is_memo_later, "with a backup: {has_backup}");
+    }
+}
