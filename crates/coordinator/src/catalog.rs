@@ -49,6 +49,7 @@ pub fn routes(routes: Routes<Coordinator>) -> Routes<Coordinator> {
     .call(Coordinator::undelete)
     .call(Coordinator::edit::<BeginMultipart>)
     .call(Coordinator::add_part)
+    .call(Coordinator::refusal)
     .call(Coordinator::edit::<AbortMultipart>)
     .call(|me, GetReferences(id)| {
         me.consult(vec![Prefetch::blob(id), Prefetch::retention()], move |txn| {

@@ -1,10 +1,10 @@
 //! No upload is confirmed on a ledger that may lose commits. All else goes on, so that the archive
 //! can be read and the ledger mended.
 
-use std::sync::atomic::Ordering::Relaxed;
+use std::sync::{Arc, atomic::Ordering::Relaxed};
 
 use ledger::UnsafeSetting;
-use protocol::RpcError;
+use protocol::{RpcError, catalog::CheckDurable};
 
 use crate::Coordinator;
 
@@ -23,6 +23,14 @@ impl Coordinator {
                 "no upload is confirmed, since {why}; an operator must change that setting"
             ))),
         }
+    }
+
+    pub(crate) async fn refusal(
+        self: Arc<Self>,
+        _: CheckDurable,
+    ) -> Result<Option<String>, RpcError> {
+        let setting = self.current(|cache| cache.unsafe_setting()).await?;
+        Ok(self.check_durable(setting).err().map(|why| why.to_string()))
     }
 
     pub(crate) fn durability_warning(&self) -> Option<String> {

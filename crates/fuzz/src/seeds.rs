@@ -296,6 +296,7 @@ fn to_coordinator(cluster: ClusterId) -> Vec<Vec<u8>> {
         spell(b'c', GetFsck { id: 1 }),
         spell(b'c', ListFscks {}),
         spell(b'c', NewKey {}),
+        spell(b'c', CheckDurable {}),
         spell(
             b'c',
             GetCompleted {

@@ -13,7 +13,7 @@ use axum::{
 use client::Client;
 use protocol::{
     Cause, Certificate, ContentId, MultipartId, Stripe,
-    catalog::{BeginMultipart, CatalogError, Multipart, Part, SavedPart},
+    catalog::{BeginMultipart, CatalogError, CheckDurable, Multipart, Part, SavedPart},
     report::Saved,
 };
 use serde::Deserialize;
@@ -126,7 +126,12 @@ pub async fn finish(
     let (certificate, created) = match make_blob(&gateway.client, &writer, id, finish).await {
         // An earlier try may have made it.
         Err(over @ client::Error::Denied(CatalogError::NoSuchUpload)) => {
-            (gateway.client.certificate_if_held(id, writer.0.name).await?.ok_or(over)?, false)
+            let held = gateway.client.certificate_if_held(id, writer.0.name).await?.ok_or(over)?;
+            // A ledger that may lose a hold makes it all the same, and only withholds the answer.
+            if let Some(why) = gateway.client.call_with_retries(&CheckDurable {}).await? {
+                return Err(client::Error::unavailable(protocol::Cause::Other, why).into());
+            }
+            (held, false)
         }
         made => made?,
     };

@@ -117,6 +117,10 @@ impl<E: Edit> Idempotent<E> {
 #[derive(Debug, Serialize, Deserialize)]
 pub struct NewKey {}
 
+/// Asks why no upload may be confirmed on the ledger as it is set up, if that is so.
+#[derive(Debug, Serialize, Deserialize)]
+pub struct CheckDurable {}
+
 impl IdempotencyKey {
     pub fn issue(now: Duration, history: &History) -> IdempotencyKey {
         let mut key: [u8; 16] = rand::random();
@@ -189,6 +193,7 @@ edits! {
 
 calls! {
     69: NewKey => IdempotencyKey, Control;
+    46: CheckDurable => Option<String>, Control;
     80: GetReferences => Answer<BlobReferences>, Control;
     81: ListBlobs => Answer<Vec<Listed>>, Control;
     82: GetRetention => Answer<Retention>, Control;

@@ -9,6 +9,7 @@ use std::{
 use anyhow::{Context, Result, bail, ensure};
 use protocol::{
     Cause, Epoch, Grant, TokenHash,
+    catalog::CheckDurable,
     report::{NodeState, Status},
     to_coordinator::{Advance, GetStatus, GrantToken, PreviewEpoch},
 };
@@ -37,7 +38,10 @@ pub async fn up(dir: &Path, shape: &Shape) -> Result<(ClusterDir, Status)> {
         );
     }
     match interruptible(bring_up(&mut cluster_dir, new)).await {
-        Ok(status) => Ok((cluster_dir, status)),
+        Ok(status) => match Coordinators::of(&cluster_dir)?.ask(&CheckDurable {}, TIMEOUT).await? {
+            Some(why) => bail!("the cluster is running and can be read, but {why}"),
+            None => Ok((cluster_dir, status)),
+        },
         Err(error) if new => cluster_dir.discard().await.and(Err(error)),
         Err(error) if error.is::<WrongLedger>() => Err(error),
         Err(error) => Err(error.context("what could start is running, but uploads don't work")),

@@ -2,6 +2,7 @@
 
 use ledger::testing::Postgres;
 use reqwest::Method;
+use serde_json::json;
 
 use crate::harness::{Blob, Cluster, Ran, SMALL, assert_try_later, eventually, psql};
 
@@ -49,6 +50,40 @@ fn no_upload_is_confirmed_on_several_servers_without_a_synchronous_standby() {
     let standby = primary.standby();
     let url = Postgres::url_of(&[primary.dir(), standby.dir()]);
     refuses_only_uploads(&primary, &url, "synchronous_standby_names", ["*", ""]);
+}
+
+#[test]
+fn nor_is_a_hold_or_an_upload_in_parts_and_local_up_fails() {
+    let server = Postgres::start();
+    let cluster = Cluster::up(&format!("{SMALL} --ledger {}", server.url()));
+    let blobs = [Blob::random(5000), Blob::random(5000)];
+    cluster.put(&blobs[0]);
+    let ask = |method, path: String| cluster.request(method, &path);
+    let finish = |blob: &Blob| {
+        let request = ask(Method::POST, format!("/v1/uploads/{}", blob.id));
+        request.json(&json!({"parts": 1})).send().unwrap()
+    };
+    let send_part = || {
+        let request = ask(Method::PUT, format!("/v1/uploads/{}/parts/1", blobs[1].id));
+        request.body(blobs[1].bytes()).send().unwrap()
+    };
+    assert_eq!(send_part().status(), 204);
+    let held = format!("/v1/blobs/{}", blobs[0].id);
+    assert!(ask(Method::DELETE, held.clone()).send().unwrap().status().is_success());
+
+    set(&server, "fsync", "off");
+    eventually("status says why", || warns(&cluster, "fsync"));
+    let hold = ask(Method::PUT, held + "/hold").send().unwrap();
+    for refusal in [hold, finish(&blobs[0]), finish(&blobs[1]), send_part()] {
+        assert_eq!(refusal.status(), 503, "{}", refusal.url());
+        assert!(refusal.text().unwrap().contains("fsync"));
+    }
+    cluster.local("up --detach").fails(1, "fsync = off");
+    cluster.read_back(&blobs[..1]);
+
+    set(&server, "fsync", "on");
+    cluster.local("up --detach").ok();
+    assert_eq!([0, 1].map(|it| finish(&blobs[it]).status().as_u16()), [200, 201]);
 }
 
 #[test]
