@@ -35,7 +35,7 @@ truncated the object. The rest is `s3s`, which parses less than HTTP allows, tak
 **An independent test** found two faults in this. `start-after` without `list-type=2`, and every other marker in the wrong kind of listing, was ignored, so the page began at the first key. Those are refused again.
 And a header could be listed in 1,300 spellings, which got round the refusal of one that is listed twice: with only an access key, as any link shows it, one request took 0.95 s of a processor. Capitals in that list are now refused.
 
-**What is left.** A listing without `encoding-type` writes such a key with a reference (`&#1;`), as S3 does, and a strict parser rejects it: s3cmd fails, and rclone gets the page after 42 s of retries.
+**What is left.** A listing without `encoding-type` writes such a key with a reference (`&#x1;`), as [S3 does](https://github.com/basho/riak_cs/pull/1255), and a strict parser rejects it: s3cmd fails, and rclone gets the page after 42 s of retries.
 Signed chunks go on from the signature as it was sent, so they are refused if it had to be replaced: for a region in capitals, a date that
 isn't ISO 8601 in `x-amz-date`, or a tab or a Unicode space that was signed as it is. None of the tested clients sends that.
 

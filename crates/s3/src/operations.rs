@@ -15,8 +15,8 @@ pub struct Operation {
     words: &'static [&'static str],
 }
 
-/// What signs a request, or names its bucket's owner.
-const ANY: &str = "x-amz-date x-amz-content-sha256 x-amz-expected-bucket-owner \
+/// What signs a request.
+const ANY: &str = "x-amz-date x-amz-content-sha256 \
     ?X-Amz-Algorithm ?X-Amz-Credential ?X-Amz-Date ?X-Amz-Expires ?X-Amz-SignedHeaders \
     ?X-Amz-Signature ?X-Amz-Content-Sha256 ?AWSAccessKeyId ?Expires ?Signature";
 
@@ -25,7 +25,7 @@ const ANY: &str = "x-amz-date x-amz-content-sha256 x-amz-expected-bucket-owner \
 const INERT: &str = "?x-id x-amz-user-agent x-amz-api-version x-amz-te x-amz-cf-id x-amz-cf-pop \
     x-amz-security-token x-amz-request-payer x-amz-checksum-mode x-amz-mfa \
     x-amz-bypass-governance-retention x-amz-tagging-directive x-amz-object-annotation-directive \
-    x-amz-expected-bucket-owner x-amz-source-expected-bucket-owner x-amz-acl x-amz-storage-class \
+    x-amz-source-expected-bucket-owner x-amz-acl x-amz-storage-class \
     x-amz-tagging x-amz-object-lock-legal-hold x-amz-object-lock-event-hold \
     x-amz-server-side-encryption-bucket-key-enabled";
 
@@ -37,7 +37,7 @@ const UPLOAD: &str = "x-amz-meta- x-amz-metadata-directive x-amz-checksum-algori
 /// S3's subresources, conditions and encryption, and where each kind of listing begins. A read that
 /// ignored one would answer another question.
 const NEVER_IGNORED: &str = "if- x-amz-if- x-amz-server-side-encryption \
-    x-amz-server-side-encryption- x-amz-expected-bucket-owner ?abac ?accelerate ?acl ?analytics \
+    x-amz-server-side-encryption- ?abac ?accelerate ?acl ?analytics \
     ?annotation ?attributes ?cors ?default-storage-class ?delete ?encryption ?intelligent-tiering \
     ?inventory ?legal-hold ?lifecycle ?location ?logging ?metadataAnnotationTable \
     ?metadataConfiguration ?metadataInventoryTable ?metadataJournalTable ?metadataTable ?metrics \
@@ -80,6 +80,7 @@ pub const ONLY: [(&str, &[&str]); 13] = [
 impl Operation {
     pub fn knows(&self, word: &str) -> bool {
         self.words.iter().chain([&ANY]).any(|list| has(list, word))
+            || in_any_place(word) == "x-amz-expected-bucket-owner"
             || self.role > Read && has(INERT, &in_any_place(word))
     }
 

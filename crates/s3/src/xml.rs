@@ -18,7 +18,7 @@ pub fn most_bytes(character: char) -> usize {
     match character {
         '&' | '<' | '>' | '\'' | '"' | '\r' => "&quot;".len(),
         _ if is_legal(character) => character.len_utf8(),
-        _ => "&#65535;".len(),
+        _ => "&#xffff;".len(),
     }
 }
 
@@ -34,7 +34,7 @@ pub fn with_references(xml: Bytes) -> Bytes {
     let needs_one = |it| it == '\r' || !is_legal(it);
     match str::from_utf8(&xml) {
         Ok(text) if text.contains(needs_one) => {
-            replace(text, needs_one, |it| format!("&#{};", u32::from(it))).into()
+            replace(text, needs_one, |it| format!("&#x{:x};", u32::from(it))).into()
         }
         _ => xml,
     }

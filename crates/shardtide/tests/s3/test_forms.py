@@ -42,6 +42,10 @@ class Forms(Case):
         for target in "/a?metadata=true", "/a?v=7", "?list-type=2&metadata=true", "?location=&x=", "/a?x-amz-new=1":
             self.assertEqual(self.ask("GET", target, {"x-amz-new": "1", "x-amz-acl": "public-read"}).status, 200, target)
 
+    def test_a_read_may_name_the_owner_in_its_url(self):
+        for target in "/a?x-amz-expected-bucket-owner=shardtide", "?X-Amz-Expected-Bucket-Owner=shardtide":
+            self.assertEqual(self.ask("GET", target).status, 200, target)
+
     def test_but_no_subresource_condition_or_encryption(self):
         for method, target, headers in [
             ("HEAD", "/a?acl=", {}),
@@ -51,6 +55,7 @@ class Forms(Case):
             ("GET", "/a?X-Amz-Server-Side-Encryption-Customer-Algorithm=AES256", {}),
             ("GET", "/a", {"x-amz-server-side-encryption-customer-algorithm": "AES256"}),
             ("GET", "/a", {"x-amz-expected-bucket-owner": "123456789012"}),
+            ("GET", "/a?x-amz-expected-bucket-owner=123456789012", {}),
             ("GET", "/a", {"x-amz-if-match-size": "1"}),
             ("GET", "", {"if-match": "not, one tag"}),
         ]:
@@ -171,7 +176,7 @@ class Forms(Case):
 
     def test_a_key_that_xml_cannot_carry(self):
         for odd in "\x01", "\uffff":
-            key, reference = f"odd{odd}", f"odd&#{ord(odd)};"
+            key, reference = f"odd{odd}", f"odd&#x{ord(odd):x};"
             self.put(key)
             self.assertEqual(self.keys(), ["a", key])
             self.assertIn(f"<Key>{reference}</Key>".encode(), self.ask("GET", "").body)
