@@ -16,3 +16,4 @@ Its segments are therefore sized by the file system, and it takes at most about 
 
 **What `df` still has beyond `fill`.** Garbage that compaction is about to free, and the record of edits, which only makes the disk smaller. So fill-1's script still fails with `KIND=hdd`, since it looks after 4 s:
 on its 20 MB `df` said 42% then and 21% three seconds later, and `status` 18% and 17%. The record of edits was 4 of those points.
+In another run it had settled after 15 s at 22% against 15%: 5 points were the record of edits, and 2 were files that awaited compaction. So `fill` is right, as the share of the room for blobs that is taken.
