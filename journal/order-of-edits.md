@@ -57,7 +57,17 @@ Only an edit within the longest leeway of such a time needs the note, so a ledge
 A gateway whose clocks stood still knew its pause by a leap of the ledger's time. A stamp now says when its coordinator last saw a stall. If that is since the gateway's last stamp, or the stall still lasts, a leap of the coordinator's date counts too, in either direction.
 At other times it doesn't, or coordinators whose dates differ would keep a gateway paused.
 
-That was not enough: a coordinator on the gateway's machine stands still with it ([stall-2](bugs/stall-2.md)). So such a stamp also waits for the [dates of three nodes](../crates/client/src/node_clock.rs), and a leap of those, or 2 s with no answer, is a pause.
+That was not enough: a coordinator on the gateway's machine stands still with it ([stall-2](bugs/stall-2.md)). And if the ledger's database is there too, no stamp shows even a stall ([stall-3](bugs/stall-3.md)). Only the nodes' clocks have run.
 
-**What is left.** If the paused machine also has the ledger's database, all clocks that the ledger goes by stand still, and no stamp shows a stall. A request that lay in that gateway's socket is then like one that was held up before it reached the machine.
-The nodes know, but every edit would have to wait for their dates before it begins.
+| design | why not |
+| --- | --- |
+| every edit waits for the nodes' dates | a round trip and up to nine calls more for each upload. They can't go beside the stamp, since the pause may come between the two |
+| the coordinator passes on a stall that a later edit's gateway has seen | free, but the later edit may come through the paused gateway too |
+| nodes send their dates unasked | after the pause those race with the request |
+
+None of those was built. A stamp counts as [checked](../crates/client/src/node_clock.rs) once nodes that were asked after it came have answered, and most of three dates haven't leapt. A gateway checks one every second.
+An edit says that it has been on its way since the last checked stamp, so it costs nothing unless its subject has been edited since. Then the ledger refuses it, and it has its next stamp checked.
+What was read around a pause goes by the last stamp that was checked before it, with no leeway, since a later edit through a paused gateway may have noted no stall.
+
+**What is left,** by reading. An edit that had been overtaken twice, and was between its gateway and the ledger when the pause began, keeps its leeway. It could pass a master that gets to the ledger first through a *second* gateway on that machine.
+A gateway that no node has answered for 11 s goes by the stamps alone.

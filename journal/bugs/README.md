@@ -76,7 +76,8 @@ IDs in one row are the same bug. Those like `store-2` come from the reviews of t
 | [fourth-6](fourth-6.md) | fixed | rclone took a lost object for the folder of its name | `a_reader_can_copy_out_all_the_rest_of_a_bucket_that_has_a_lost_object` | that folder gets 503 |
 | [stall-1](stall-1.md) | fixed | After a stall of the ledger, a delete removed a master that came 9 s later | `no_deletion_that_has_waited_through_a_stall_of_the_ledger_follows_a_later_master` | one more row for an edit just after a stall |
 | [tools-1](tools-1.md) | fixed | Of two overlapping syncs the slower left the old file under the newer one's date | `OverlappingUploads` | the slower upload in parts fails; a single put still wins |
-| [stall-2](stall-2.md) | fixed | A delete in a paused machine that had its coordinator too removed a later master | `the_nodes_show_a_pause_that_a_stall_hides_and_a_coordinator_has_shared` | not if that machine has the database too |
+| [stall-2](stall-2.md) | fixed | A delete in a paused machine that had its coordinator too removed a later master | `the_nodes_show_a_pause_that_the_ledger_and_a_coordinator_have_shared` | |
+| [stall-3](stall-3.md) | fixed | So did one in a machine that had the ledger's database too | `scripts/repros stall-3` | |
 | [slots-1](slots-1.md) | fixed | Reads of a lost blob held up those of sound ones | `scripts/repros slots-1` | |
 | [sixth-6](sixth-6.md) | fixed | 2 s of lost packets failed `/readyz` on every gateway | `a_slow_answer_is_no_pause_and_hides_none` | |
 | [fourth-7](fourth-7.md) | fixed | After a gateway's pause a fresh edit got a needless 503 | `a_gateway_that_was_paused_is_ready_only_once_it_takes_new_edits_for_new` | for 3 s it still may, and `/readyz` fails |

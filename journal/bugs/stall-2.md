@@ -7,10 +7,8 @@ went to another gateway. The master was confirmed when the ledger was back, the 
 
 **Cause.** A gateway knew such a pause by a leap of the ledger's clock or of its coordinator's date. The stall hid the one, and the other had stood still with the gateway's own.
 
-**Fix.** After a stall a gateway asks a few nodes for the date before it uses a stamp.
+**Fix.** A gateway checks stamps by the nodes' dates. At first it did so only after a stall, which left [stall-3](stall-3.md).
 
-**What is left,** by reading: if that machine has the ledger's database too, [no stamp shows a stall](../order-of-edits.md#when-the-ledgers-clock-stands-still). A script for that got 503, probably because faketime doesn't stop the uptime by which SQLite's ledger goes.
+**Test.** `the_nodes_show_a_pause_that_the_ledger_and_a_coordinator_have_shared`, and `scripts/repros stall-2`.
 
-**Test.** `the_nodes_show_a_pause_that_a_stall_hides_and_a_coordinator_has_shared`, and `scripts/repros stall-2`.
-
-**Cost.** During a stall and just after, each stamp takes up to nine calls to nodes. If none answers within 2 s, that counts as a pause.
+**Cost.** See stall-3.

@@ -8,15 +8,15 @@
 
 **Fix.** The completion gets 400 `InvalidRequest`, which no client retries, if the key has other bytes from a put or an upload that began later. The upload stays until it is aborted or expires.
 
-- "Later" is by commit numbers, which no clock affects. An upload has that of its beginning. A put has the last that its coordinator had seen before its body was read, or none if it may have waited in a paused gateway.
+- "Later" is by commit numbers, which no clock affects. An upload has that of its beginning. A put has the one after the ledger's last before its body was read, or none if it may have waited in a paused gateway.
 - A copy, or an upload with a copied part, has none. Its bytes may be of any age, and tools copy a key onto itself to change its metadata, which must not fail a master that is on its way. The same bytes keep the number that they had.
 - A repeated completion is known by its upload before any of this, so it keeps its answer.
 
 To refuse every upload that has overlapped another write would fail the later one too, and all that a change of metadata has crossed.
 
 **What is left.** A single put that began first still wins if it ends last. Refused, the SDK would send the old bytes again as a new request. So does an upload whose client begins it anew with bytes that it has already read.
-With several coordinators, a put that begins within about 0.2 s of an upload may count as the earlier.
 
 **Test.** `OverlappingUploads` in tests/s3/test_order.py, and `scripts/repros tools-1`. The drill's judge allows the refusal only while the name has other bytes, and a put may have begun later.
 
-**Cost.** Up to 9 bytes for each object. A put asks for the coordinator's time beside its first question, and no longer after its last byte. A completion that has to read its parts back learns of the refusal only after that, so its client may see an answer that ends short.
+**Cost.** Up to 9 bytes for each object. A put asks for the ledger's commit number beside its first question, in a transaction, since one coordinator lags another by up to 0.2 s.
+A completion that has to read its parts back learns of the refusal only after that. If the key has a later value, its answer therefore begins after 22 s and not 2. A refusal that comes later still is an answer that ends short.

@@ -44,7 +44,7 @@ struct Reading {
 
 /// Bounds on how far a clock is ahead of ours, in milliseconds.
 #[derive(Clone, Copy)]
-struct Offset {
+pub struct Offset {
     least: i64,
     most: i64,
 }
@@ -54,12 +54,18 @@ fn ms(duration: Duration) -> i64 {
 }
 
 impl Offset {
-    fn is_beyond(self, other: Offset) -> bool {
+    /// Of a clock that showed this at some time in a call, against ours since it `started`.
+    pub fn of(shown: Duration, call: Range<Instant>, started: Instant) -> Offset {
+        let ahead = |ours: Instant| ms(shown) - ms(ours - started);
+        Offset { least: ahead(call.end), most: ahead(call.start) }
+    }
+
+    pub fn is_beyond(self, other: Offset) -> bool {
         self.least > other.most + ms(STOOD_STILL_AFTER)
     }
 
     /// Keeps the earlier upper bound, or a slow answer would hide a pause that follows it.
-    fn narrowed_by(self, earlier: Offset) -> Offset {
+    pub fn narrowed_by(self, earlier: Offset) -> Offset {
         Offset { most: earlier.most.clamp(self.least, self.most), ..self }
     }
 }
@@ -71,11 +77,6 @@ impl Default for LedgerClock {
 }
 
 impl LedgerClock {
-    /// Whether the ledger's clock may have lost time since the last stamp, and so hide a pause.
-    pub fn has_stalled(&self, stamp: &Stamp) -> bool {
-        self.last.is_some_and(|last| stamp.age > Stamp::STALL || stamp.resumed >= last.issued)
-    }
-
     /// After a pause that something else has shown.
     pub fn forget(&mut self) {
         self.last = None;
@@ -85,15 +86,15 @@ impl LedgerClock {
     pub fn compare(&mut self, stamp: &Stamp, call: Range<Instant>) -> Comparison {
         let (asked, answered) = (ms(call.start - self.started), ms(call.end - self.started));
         let (issued, date) = (stamp.key.issued(), stamp.date.duration_since(UNIX_EPOCH));
-        let (latest, date) = (issued.saturating_add(stamp.age), ms(date.unwrap_or_default()));
+        let latest = issued.saturating_add(stamp.age);
         let ledger = Offset { least: ms(issued) - answered, most: ms(latest) - asked };
-        let date = Offset { least: date - answered, most: date - asked };
+        let date = Offset::of(date.unwrap_or_default(), call.clone(), self.started);
         let mut next = Reading { issued, ledger, date, steady_since: latest, peak: ledger.most };
 
         let was_paused = self.last.is_some_and(|last| {
             // Only after a stall does the date count, since coordinators may disagree about it. One
             // that is behind may hide a pause too.
-            let has_stalled = self.has_stalled(stamp);
+            let has_stalled = stamp.age > Stamp::STALL || stamp.resumed >= last.issued;
             ledger.is_beyond(last.ledger)
                 || has_stalled && (date.is_beyond(last.date) || last.date.is_beyond(date))
         });

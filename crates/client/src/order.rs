@@ -5,6 +5,7 @@
 //! overtaken begins again. Later it is made only if nothing has overtaken it since that byte.
 
 use std::{
+    cmp::min_by_key,
     ops::Range,
     time::{Duration, SystemTime},
 };
@@ -23,7 +24,7 @@ use crate::{
     Client, Error, PAUSE, Result,
     lanes::Lane,
     ledger_clock::{LedgerClock, STOOD_STILL_AFTER},
-    node_clock::{NodeClock, Reading},
+    node_clock::{CHECK_EVERY, NodeClock, Reading},
     with_retries,
 };
 
@@ -41,7 +42,7 @@ const TICK: Duration = Duration::from_millis(250);
 const HEARD_WITHIN: Duration = Duration::from_secs(1);
 
 /// What is read for this long after a pause may have lain in a socket all through it.
-const WAKING_TAKES: Duration = Duration::from_secs(3);
+pub const WAKING_TAKES: Duration = Duration::from_secs(3);
 
 /// For each time that an edit begins. The first may be overtaken only because its coordinator lags.
 const LEEWAYS_MS: [u64; 8] = [0, 0, 100, 200, 400, 800, 1600, 3200];
@@ -63,6 +64,8 @@ pub struct Clock(Mutex<State>);
 struct State {
     /// With when that was the ledger's time.
     heard: Option<(IdempotencyKey, Instant)>,
+    /// The last that came.
+    stamp: Option<Heard>,
     ledger: LedgerClock,
     nodes: NodeClock,
     /// When the process last ran, if anything keeps watch.
@@ -109,6 +112,8 @@ impl State {
 struct Heard {
     stamp: Stamp,
     steady_since: Duration,
+    /// By the [nodes' dates](crate::node_clock).
+    is_checked: bool,
 }
 
 impl Clock {
@@ -118,20 +123,19 @@ impl Clock {
         state
     }
 
-    /// For a stamp that may hide a pause: looks for that by the nodes' date.
-    async fn check_by_nodes(&self, stamp: &Stamp, ask: impl Future<Output = Option<Reading>>) {
-        if !Some(self.now()).is_some_and(|it| it.ledger.has_stalled(stamp) && it.nodes.is_known()) {
-            return;
+    /// Looks for a pause in dates that were asked for after this stamp came.
+    fn check_by_nodes(&self, heard: Heard, readings: &[Reading]) -> Heard {
+        if readings.is_empty() {
+            return heard;
         }
-        let fresh = ask.await;
         let mut state = self.now();
-        if let Some((_, at)) = state.heard
-            && state.nodes.has_leapt(fresh)
-        {
-            state.wake(at, Instant::now());
+        if let Some(stopped) = state.nodes.check(heard.stamp.key, readings) {
+            state.wake(stopped, Instant::now());
             // It may have missed a stall too.
             state.ledger.forget();
+            return Heard { is_checked: true, steady_since: heard.stamp.key.issued(), ..heard };
         }
+        Heard { is_checked: true, ..heard }
     }
 
     fn take_in(&self, stamp: Stamp, call: Range<Instant>) -> Heard {
@@ -141,7 +145,11 @@ impl Clock {
             state.wake(at, now);
         }
         state.heard = Some((stamp.key, asked.checked_sub(stamp.age).unwrap_or(asked)));
-        Heard { stamp, steady_since: comparison.steady_since }
+        *state.stamp.insert(Heard {
+            stamp,
+            steady_since: comparison.steady_since,
+            is_checked: false,
+        })
     }
 
     fn before_pause_in(&self, queued: Range<Instant>) -> Option<Arrival> {
@@ -185,7 +193,18 @@ impl Beginnings {
         again
     }
 
-    fn order(&mut self, clock: &Clock, Heard { stamp, steady_since }: Heard) -> Order {
+    /// Whether to wait for the nodes' dates. Most edits needn't, since nothing has touched their
+    /// subjects since the last check.
+    fn needs_check(&self, clock: &Clock, edit: &impl Edit) -> bool {
+        let follows_own = clock.now().nodes.note_edit(&edit.subjects());
+        let is_own_stamp_used = of_origin(|origin| origin.since).is_none();
+        let is_known = clock.now().nodes.is_known();
+        is_own_stamp_used
+            && is_known
+            && (self.nth > 0 || follows_own || !clock.is_client_waiting(self.arrival))
+    }
+
+    fn order(&mut self, clock: &Clock, Heard { stamp, steady_since, is_checked }: Heard) -> Order {
         let key = stamp.key;
         let heard = *self.arrival.heard.get_or_insert(key);
         let late = || (!clock.is_client_waiting(self.arrival)).then_some((heard, HEARD_WITHIN));
@@ -194,6 +213,12 @@ impl Beginnings {
         let left = LEEWAY_ENDS_AFTER.saturating_sub(self.arrival.at.elapsed());
         let leeway = Duration::from_millis(LEEWAYS_MS[self.nth]).min(left);
         let (since, leeway) = fixed.unwrap_or((key, leeway));
+        let limit = clock.now().nodes.limit(self.arrival.at, is_checked);
+        // No leeway is safe then: an edit that came through a paused gateway has noted no stall.
+        let (since, leeway) = match limit.filter(|_| of_origin(|origin| origin.since).is_none()) {
+            Some(limit) => (min_by_key(since, limit, |it| it.issued()), Duration::ZERO),
+            None => (since, leeway),
+        };
         Order {
             since,
             leeway,
@@ -211,7 +236,7 @@ impl Beginnings {
 pub struct RequestStart {
     /// By the cluster's [clocks](crate::skew::Skew::opinions).
     pub dates: [SystemTime; 3],
-    /// After all that its coordinator had seen committed. Zero if it may have lain unread.
+    /// After all that had been committed. Zero if it may have lain unread.
     pub began_in: CommitNumber,
 }
 
@@ -225,7 +250,6 @@ impl Client {
         let watch = async {
             loop {
                 self.clock.now().ran = Some(Instant::now());
-                self.clock.now().nodes.note(self.skew.nodes_date());
                 sleep(TICK).await;
             }
         };
@@ -235,7 +259,17 @@ impl Client {
                     .await;
             }
         };
-        tokio::join!(watch, ask);
+        let check = async {
+            loop {
+                let stamp = self.clock.now().stamp;
+                if let Some(heard) = stamp {
+                    self.check_by_nodes(heard).await;
+                }
+                self.clock.now().nodes.forget_old_edits();
+                sleep(if stamp.is_some() { CHECK_EVERY } else { TICK }).await;
+            }
+        };
+        tokio::join!(watch, ask, check);
     }
 
     /// For bytes that have just been read from a client.
@@ -261,7 +295,7 @@ impl Client {
 
     /// For a command that is no edit, and so is not kept in order. Fails if it may have been held up.
     pub async fn check_not_held_up(&self) -> Result<()> {
-        let Heard { stamp, steady_since } = self.stamp(Lane::Keys, false).await?;
+        let Heard { stamp, steady_since, .. } = self.stamp(Lane::Keys, false).await?;
         let is_old = |since: IdempotencyKey| {
             since.issued() < steady_since || since.issued() + CLIENT_WAITS_FOR < stamp.key.issued()
         };
@@ -291,13 +325,23 @@ impl Client {
         Ok(self.stamp(lane, true).await?.stamp)
     }
 
-    /// To be asked before the current request's body is read.
-    pub async fn start_of_request(&self) -> Result<RequestStart> {
-        let Heard { stamp, .. } = with_retries(|| self.stamp(Lane::Keys, false)).await?;
+    /// When the current request began, by the cluster's [clocks](crate::skew::Skew::opinions).
+    pub async fn dates_of_request(&self) -> Result<[SystemTime; 3]> {
+        Ok(self.dates_by(with_retries(|| self.stamp(Lane::Keys, false)).await?.stamp))
+    }
+
+    fn dates_by(&self, stamp: Stamp) -> [SystemTime; 3] {
         let taken = of_origin(|origin| Some(origin.began.elapsed())).unwrap_or_default();
         let dates = self.skew.opinions(stamp.date, host::now());
+        dates.map(|now| now.checked_sub(taken).unwrap_or(now))
+    }
+
+    /// To be asked before the current request's body is read. It takes a transaction, since the
+    /// coordinator may not have seen what another has just committed.
+    pub async fn start_of_request(&self) -> Result<RequestStart> {
+        let stamp = with_retries(|| self.exact_stamp(false)).await?;
         Ok(RequestStart {
-            dates: dates.map(|now| now.checked_sub(taken).unwrap_or(now)),
+            dates: self.dates_by(stamp),
             began_in: if self.may_have_waited() {
                 CommitNumber(0)
             } else {
@@ -310,9 +354,12 @@ impl Client {
         let asked = Instant::now();
         let stamp = self.coordinators.call(lane, &GetStamp { is_exact }).await?;
         self.skew.note_coordinator(stamp.date);
-        let call = asked..Instant::now();
-        self.clock.check_by_nodes(&stamp, Box::pin(self.ask_nodes_for_date())).await;
-        Ok(self.clock.take_in(stamp, call))
+        Ok(self.clock.take_in(stamp, asked..Instant::now()))
+    }
+
+    async fn check_by_nodes(&self, heard: Heard) -> Heard {
+        let witnesses = self.clock.now().nodes.witnesses();
+        self.clock.check_by_nodes(heard, &Box::pin(self.ask_nodes_for_date(witnesses)).await)
     }
 
     /// Begins an edit for the current request, and waits for the ledger if that is away.
@@ -321,7 +368,10 @@ impl Client {
         beginnings: &mut Beginnings,
         edit: E,
     ) -> Result<Idempotent<E>> {
-        let heard = with_retries(|| self.stamp(Lane::Keys, false)).await?;
+        let mut heard = with_retries(|| self.stamp(Lane::Keys, false)).await?;
+        if beginnings.needs_check(&self.clock, &edit) {
+            heard = self.check_by_nodes(heard).await;
+        }
         Ok(requested(heard.stamp.key, edit, beginnings.order(&self.clock, heard)))
     }
 
@@ -337,7 +387,11 @@ impl Client {
         }
         let mut beginnings = Beginnings::new();
         loop {
-            let heard = self.stamp(Lane::Revocations, true).await?;
+            let mut heard = self.stamp(Lane::Revocations, true).await?;
+            if beginnings.needs_check(&self.clock, &command) {
+                // It goes on though no node answers: it may be what brings them back.
+                heard = Heard { is_checked: true, ..self.check_by_nodes(heard).await };
+            }
             let order = beginnings.order(&self.clock, heard);
             let outcome = send(requested(heard.stamp.key, command.clone(), order)).await;
             if !beginnings.go_on(&outcome) {
@@ -356,10 +410,10 @@ fn requested<E>(key: IdempotencyKey, edit: E, order: Order) -> Idempotent<E> {
 #[cfg(test)]
 mod tests {
     use super::*;
-    use crate::ledger_clock::tests::stamp;
+    use crate::{ledger_clock::tests::stamp, node_clock::tests::dates};
 
     fn at(seconds: u64) -> Heard {
-        Heard { stamp: stamp(seconds * 1000, 0), steady_since: Duration::ZERO }
+        Heard { stamp: stamp(seconds * 1000, 0), steady_since: Duration::ZERO, is_checked: false }
     }
 
     impl Clock {
@@ -400,16 +454,23 @@ mod tests {
     }
 
     #[tokio::test(start_paused = true)]
-    async fn the_nodes_show_a_pause_that_a_stall_hides_and_a_coordinator_has_shared() {
-        let date = |seconds| SystemTime::UNIX_EPOCH + Duration::from_secs(seconds);
-        for (nodes, order) in [(500, (101, true)), (510, (100, false))] {
+    async fn the_nodes_show_a_pause_that_the_ledger_and_a_coordinator_have_shared() {
+        for (nodes, second) in
+            [(Some(500), (101, true)), (Some(510), (100, false)), (None, (100, true))]
+        {
             let clock = Clock::default();
             clock.hear(at(100), Duration::ZERO);
-            clock.now().nodes.note(Some(date(500)));
+            clock.check_by_nodes(at(100), &dates([500; 3]));
+            // A master may have been committed by now, and the request is read only after that.
+            clock.hear(at(101), Duration::ZERO);
             let arrival = clock.now().arrival();
-            let stamp = Stamp { resumed: Duration::from_secs(101), ..at(101).stamp };
-            clock.check_by_nodes(&stamp, async { Some((date(nodes), Instant::now())) }).await;
-            assert_eq!(order_of(&clock, arrival, 101), order);
+            assert_eq!(order_of(&clock, arrival, 101), (100, true));
+
+            let heard = clock.check_by_nodes(at(101), &nodes.map_or(vec![], |it| dates([it; 3])));
+            let mut again = Beginnings { arrival, nth: 1, is_last: false };
+            let order = again.order(&clock, heard);
+            assert_eq!((order.since.issued().as_secs(), !again.is_last), second);
+            assert_eq!(order.leeway, Duration::ZERO);
         }
     }
 

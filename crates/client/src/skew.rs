@@ -42,10 +42,6 @@ impl Skew {
         *self.nodes.lock() = middle.map(|date| (date, Instant::now()));
     }
 
-    pub fn nodes_date(&self) -> Option<SystemTime> {
-        now(&self.nodes)
-    }
-
     /// The middle one of the three, or the others' if only they or it have been heard.
     fn correct(&self, own: SystemTime) -> SystemTime {
         match (now(&self.coordinator), now(&self.nodes)) {

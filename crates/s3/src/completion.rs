@@ -1,13 +1,14 @@
 //! Completing a multipart upload.
 
-use std::collections::BTreeSet;
+use std::{collections::BTreeSet, time::Duration};
 
 use axum::http::HeaderMap;
 use base64::{Engine, prelude::BASE64_STANDARD};
 use md5::{Digest, Md5};
 use protocol::CommitNumber;
 use protocol::catalog::{
-    CatalogError, Checksum, GetCompleted, Multipart, Naming, Object, Part, Reference,
+    CatalogError, Checksum, GetCompleted, GetObject, Multipart, Name, Naming, Object, Part,
+    Reference,
 };
 use s3s::{
     S3Request,
@@ -28,6 +29,9 @@ type Request = S3Request<CompleteMultipartUploadInput>;
 
 /// Of every part but the last, as in S3.
 const LEAST_PART: u64 = 5 << 20;
+
+/// How long a completion that is likely to be refused keeps its status open. Clients wait for 30 s.
+const REFUSAL_WORTH: Duration = Duration::from_secs(20);
 
 impl Archive {
     pub async fn complete_multipart_upload(
@@ -105,7 +109,8 @@ impl Archive {
         self.precheck(&name, &expect).await?;
 
         let md5s: Vec<_> = parts.iter().filter_map(|part| part.md5).collect();
-        let id = early.if_slow(self.client.identify(&parts)).await?;
+        let delay = self.await_likely_refusal(&name, &upload);
+        let id = early.if_slower_than(delay, self.client.identify(&parts)).await?;
         let staged = self.client.assemble(target.id, &parts, id).await?;
         let has_copy = parts.iter().any(|part| part.is_copy);
         let object = Object {
@@ -127,6 +132,18 @@ impl Archive {
         };
         staged.commit_blob(Reference::Name(naming.into())).await?;
         Ok(object)
+    }
+
+    /// A value that began later refuses the upload unless it has the same bytes, which only their
+    /// hash tells. An answer that has begun can't give that refusal.
+    async fn await_likely_refusal(&self, name: &Name, upload: &Multipart) {
+        let wait = async {
+            let found = self.client.call(&GetObject(name.clone())).await;
+            if matches!(found, Ok(Ok((it, _))) if it.began_in > upload.began_in) {
+                std::future::pending().await
+            }
+        };
+        tokio::time::timeout(REFUSAL_WORTH, wait).await.ok();
     }
 }
 

@@ -26,13 +26,17 @@ const IN_SIGNATURE: &[BorrowedFormatItem] =
 impl Archive {
     /// When this request, which has no body, began.
     pub async fn date_of(&self, headers: &HeaderMap) -> Result<SystemTime> {
-        Ok(self.date_from(&self.client.start_of_request().await?, headers, 0))
+        Ok(self.date_by(self.client.dates_of_request().await?, headers, 0))
     }
 
     /// When this request began. A proxy may have gathered its body before any server saw it, so its
     /// signature is believed for as far back as so many bytes can explain, or altogether after a pause.
     pub fn date_from(&self, start: &RequestStart, headers: &HeaderMap, bytes: u64) -> SystemTime {
-        let date = choose(start.dates, headers);
+        self.date_by(start.dates, headers, bytes)
+    }
+
+    fn date_by(&self, dates: [SystemTime; 3], headers: &HeaderMap, bytes: u64) -> SystemTime {
+        let date = choose(dates, headers);
         let earliest = match self.client.may_have_waited() {
             true => SystemTime::UNIX_EPOCH,
             false => date - Duration::from_secs(bytes / SLOWEST_LINE),

@@ -16,7 +16,10 @@ use s3s::{
     xml::{Serialize, Serializer},
 };
 use telemetry::RequestContext;
-use tokio::{sync::oneshot, time::timeout};
+use tokio::{
+    sync::oneshot,
+    time::{sleep, timeout},
+};
 
 use crate::{
     terms::{Reply, set},
@@ -50,9 +53,20 @@ pub struct Early(oneshot::Sender<()>);
 impl Early {
     /// For the one step that takes as long as its bytes are many.
     pub async fn if_slow<T>(self, step: impl Future<Output = T>) -> T {
+        self.if_slower_than(async {}, step).await
+    }
+
+    /// The same, but once the step has proved slow, the answer also waits for `delay`.
+    pub async fn if_slower_than<T>(
+        self,
+        delay: impl Future<Output = ()>,
+        step: impl Future<Output = T>,
+    ) -> T {
         let mut step = pin!(step);
-        if let Ok(outcome) = timeout(SILENT_FOR, &mut step).await {
-            return outcome;
+        tokio::select! {
+            biased;
+            outcome = &mut step => return outcome,
+            () = sleep(SILENT_FOR).then(|()| delay) => {}
         }
         self.0.send(()).ok();
         step.await
@@ -117,7 +131,6 @@ pub fn fill_in(mut answer: Response) -> Response {
 #[cfg(test)]
 mod tests {
     use s3s::dto::CopyPartResult;
-    use tokio::time::sleep;
 
     use super::*;
 

@@ -288,6 +288,15 @@ fn a_completion_that_fails_after_its_early_200_ends_short_of_its_length() {
 }
 
 #[test]
+fn a_completion_that_reads_its_parts_back_is_told_that_it_is_superseded() {
+    let cluster = Cluster::up(&format!("{SMALL} --dead-after 1h"));
+    let slow_down = |name: &String| Tracer::attach(&cluster.process(name), READS, "delay_enter=3s");
+    let _slow = Vec::from_iter(nodes(0..4).iter().map(|name| slow_down(name).unwrap()));
+    let tests = concat!(env!("CARGO_MANIFEST_DIR"), "/tests/s3");
+    shell(&cluster, &format!("python3 -B '{tests}/late_completion.py' Superseded"));
+}
+
+#[test]
 fn a_slow_copy_of_a_part_keeps_its_client_waiting() {
     let cluster = Cluster::up(&format!("{SMALL} --dead-after 1h --stripe-size 1MB"));
     let slow_down = |name: &String| Tracer::attach(&cluster.process(name), READS, "delay_enter=1s");

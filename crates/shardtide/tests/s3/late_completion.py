@@ -70,6 +70,15 @@ class SlowDisks(unittest.TestCase):
         self.assertRaises(IncompleteRead, answer.read)
 
 
+class Superseded(unittest.TestCase):
+    def test(self):
+        upload, parts = begin("cut", 5 * MIB + 1, 1000)
+        s3.put_object(Bucket="reels", Key="cut", Body=b"master")
+        with self.assertRaises(ClientError) as refusal:
+            s3.complete_multipart_upload(**upload, MultipartUpload={"Parts": parts})
+        self.assertEqual(refusal.exception.response["Error"]["Code"], "InvalidRequest")
+
+
 class SlowCopy(unittest.TestCase):
     def test(self):
         source = {"Bucket": "reels", "Key": "source"}

@@ -7,6 +7,7 @@ import time
 import uuid
 from concurrent.futures import ThreadPoolExecutor
 from datetime import datetime, timedelta, timezone
+from functools import partial
 
 from rig import S3, Case, Signed, sha256, shardtide
 
@@ -335,8 +336,6 @@ class OverlappingUploads(Case):
         else:
             part = self.s3.upload_part_copy(**upload, PartNumber=1, CopySource=self.at("source"))["CopyPartResult"]
         parts = {"Parts": [{"PartNumber": 1, "ETag": part["ETag"]}]}
-        # A put is placed by what its coordinator has seen, which may not be the one that began this upload.
-        time.sleep(1)
         return lambda: self.other.complete_multipart_upload(**upload, MultipartUpload=parts)["ETag"]
 
     def touch(self):
@@ -350,6 +349,13 @@ class OverlappingUploads(Case):
             self.touch()
             self.refused("InvalidRequest", complete)
             self.assertEqual(self.read("a"), master)
+
+    def test_however_soon_that_follows_through_another_coordinator(self):
+        for first, second in [(self.s3, self.other), (self.other, self.s3)] * 5:
+            upload = {**self.at("a"), "UploadId": first.create_multipart_upload(**self.at("a"))["UploadId"]}
+            second.put_object(**self.at("a"), Body=os.urandom(5))
+            parts = [{"PartNumber": 1, "ETag": first.upload_part(**upload, PartNumber=1, Body=b"draft")["ETag"]}]
+            self.refused("InvalidRequest", partial(first.complete_multipart_upload, **upload, MultipartUpload={"Parts": parts}))
 
     def test_a_repeated_completion_keeps_its_answer(self):
         complete = self.begin(b"draft")
