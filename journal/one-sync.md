@@ -33,6 +33,39 @@ the node with that earlier mark, as if its disk had gone back so far. Before, th
 
 Earlier programs would overlook the file, so the data directory's version is now 3. Version 2 opens as it is.
 
+## Measured
+
+Ten nodes on emulated hard disks of 8 ms and 200 MB/s, with the grid, stripes of 230 KB, 200 uploads and 200 whole reads a minute, and `--dead-after 5s`. That is a quarter of the hard-disks workload, with about
+its load on each disk. Runs of 45 s on a crowded machine, so only the counts mean much. The "after" also has the commits that lie between the two, but not the narrower set of marks.
+
+| for each disk | b7cba580, two runs | after, one run |
+| --- | --- | --- |
+| busy: median; worst | 38%; 39% | 31%; 32% |
+| seeks a second | 38.2, 37.8 | 29.6 |
+| flushes a second | 21.6, 22.2 | 14.2 |
+| one node's syncs for marks and edits in 30 s, its own too | 273 | 106 |
+
+That is 0.82 of the busy time, where 0.7 is wanted. The full workload has not been run. In the store's test, 200 marks with a page each take under 220 syncs.
+
+## Where the other seeks go
+
+Estimated from the system calls of one node, a second:
+
+| | seeks | the least, or what would help |
+| --- | --- | --- |
+| the log's commits | 5.3 to 5.7 | 3.3, one for each upload. A burst's first stripe is committed alone, and the rest then wait 100 ms |
+| checkpoints | about 5 | Each 32 MB they add to some 25 files, and take five more seeks. The syncs of one step already share the file system's commit, and that of the folder costs next to nothing |
+| editors' reads | 4 runs | |
+| spot checks | about 3.5 | 16 probes for each `--dead-after`, up to 10 s. Only flash spreads them over 10 s |
+| the node's own marks, and its copy of the edits | 2.7 | They fall with the number of holders |
+| reading a register's block, to write a part of it | about 1 | None |
+| the scrub, and the rest | about 8 | Not taken apart |
+
+[`fewer-seeks.patch`](patches/fewer-seeks.patch), for 500ff8de, goes after three of these. It commits a burst when it has ended, at no more than today's ten commits a second on average. It makes a checkpoint each
+three segments, which keeps about 64 MB more in memory and 128 MB more of log. And it writes registers in whole blocks. By the table that is 5 seeks a second, and so about 27%. **It has not been measured,** which is
+why it is only a patch. The store's tests pass with it, two of them adapted; no others were run. With it, docs/guarantees.md's "100 MB to 1 GB" of log and store.md need new figures.
+
 ## What failed
 
+- A start that couldn't rule out a later value at first used none, though the one that it could read was often the newest.
 - The first power-cut test took every page that a start had listed as a promise, even one whose call had failed. That failed at one seed of 200, and holds for confirmed pages. `edits-0` is read without a sync, as it always was, which is the likely cause.
