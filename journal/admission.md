@@ -25,6 +25,26 @@ It replaces admission by the number waiting for a memory pool. The pools stay, a
 | A door that never holds anybody | The first seconds of a flood are admitted before any delay has been measured. |
 | Last in, first out at the door | A few clients in a closed loop would starve one of their number. |
 
+## Results
+
+Three runs of 64047a8f in the dev profile, on the grid, on an idle machine of 32 cores. `overload` is 400 nodes on four cores, offered five to six times their capacity for 40 s by editors who hang up after 10.
+`overload-disks` is 16 disks of 8 MB/s, offered four times theirs. The two ran side by side, on cores of their own. b7cba580 was not run again.
+
+| | aim | `overload` | `overload-disks` |
+| --- | --- | --- | --- |
+| uploads' MB/s in the flood, of the capacity | 0.8 | **0.63**, 0.83, **0.57** (36, 50 and 39 MB/s) | 0.93, 0.93, 0.94 |
+| bytes written for each saved, in the flood and after, over the calm's | 1.2 | 1.11, 1.02, 1.19 | 1.08, 1.08, 1.07 |
+| failed reads; the longest stall, s | 0; 5 | 0; 2.2 | 0; 1.8 |
+| uploads' p99 afterwards, over the calm's | 2 | 0.6, 0.4, 0.4 | 1.3, 1.7, 1.7 |
+| ranges' p99, the same | 2 | 1.3, 1.4, 0.5 | **2.4, 2.3, 2.7** (207 to 299 ms) |
+| failures afterwards; lines about dead nodes in the coordinators' logs | 0 | 0 | 0 |
+
+With 16 clients flat out on 20 nodes, timed in turn with b7cba580, uploads were 1,569 to 1,651 MB/s against 1,329 to 1,663, and reads 3,815 to 3,945 against 3,872 to 3,927.
+About 3,000 editors at once, each taking 30 s over an upload, had no refusal in 4,431 uploads (one run). When 3,000 all ended in the same seconds, which is past the capacity, new ones were refused.
+
+We didn't find where `overload` loses the rest. Refusing 250 uploads a second, with their bodies, seemed to cost the gateways a tenth of the four cores, and the first scrub begins about then.
+That scrub is also our guess for the ranges on slow disks, since the calm is measured before it.
+
 ## What each step gained
 
 One run each of the dev profile on the grid, with four workloads side by side on their own cores of an idle machine of 32. `overload` is 400 nodes on four cores, and `overload-disks` 16 disks of 8 MB/s.
@@ -60,6 +80,7 @@ With ten gateways before a cluster of 20 stripes a second, their first limits al
 
 ## Left
 
-- On processors that are saturated, a change with 30 crashes in a flood took 15, 60 and 61 s of a bound of 24 to 26, in three versions. Repair has no sure share of them.
-- A flood of reads on such processors left far less than the capacity.
+- On saturated processors, a change with 30 crashes in a flood took 60, 15 and 61 s of a bound of 24 to 26, in three earlier versions. The last version has been tried only in the simulator, where it keeps the bound. Repair has no sure share of a processor.
+- A flood of 200 whole reads a second on those four cores left about 10 MB/s of reads, and half of the usual uploads. Since then a read is refused before its lookup, which has not been measured.
+- There the bottleneck is mostly named as the ledger, since the coordinators share the cores.
 - `shardtide`'s own commands back off at random, and don't read `Retry-After`.
