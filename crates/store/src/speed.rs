@@ -19,6 +19,9 @@ const TESTS_KEPT: usize = 3;
 /// the commits of its steps. `journal/long-runs.md` has the measurement.
 const SEEKS_A_PIECE: u32 = 2;
 
+/// A hard disk's mean seek and half turn take no less, so a block that is quicker has had only one.
+const USUAL_SEEK: Duration = Duration::from_millis(8);
+
 /// The time between tests doubles from the first to the second.
 const TEST_EVERY: (Duration, Duration) = (Duration::from_secs(1), Duration::from_secs(600));
 
@@ -70,8 +73,9 @@ impl SpeedTest {
     /// A synced block takes one, or two if its file has grown. The read takes one at most.
     pub fn seek(self, kind: DiskKind) -> Duration {
         let block = self.block.min(self.write);
+        let least = (block / 2).max(block.min(USUAL_SEEK));
         match kind {
-            DiskKind::Hdd => self.read.saturating_sub(self.transfer()).clamp(block / 2, block),
+            DiskKind::Hdd => self.read.saturating_sub(self.transfer()).clamp(least, block),
             DiskKind::Flash => Duration::ZERO,
         }
     }
@@ -231,7 +235,7 @@ mod tests {
     #[test]
     fn a_hard_disk_is_charged_two_seeks_for_each_piece_whatever_the_test_has_met() {
         // A block takes two seeks if the log grows, and a read none if the arm has stayed.
-        for (block, write, read) in [(8, 18, 18), (16, 26, 18), (16, 26, 9)] {
+        for (block, write, read) in [(8, 18, 18), (8, 18, 9), (16, 26, 18), (16, 26, 9)] {
             let test = SpeedTest { block: block * MS, write: write * MS, read: read * MS };
             assert_eq!((test.rate(DiskKind::Hdd, 2_000_000, 8_000_000) / 1e6).round(), 77.0);
             assert_eq!(test.seek(DiskKind::Hdd), 8 * MS);
