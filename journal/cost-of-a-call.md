@@ -33,8 +33,9 @@ By `strace` and `perf`:
 ## The changes
 
 1. **One loop for a connection** ([`server.rs`](../crates/wire/src/server.rs)). It has a timer only while it owes a reply or a call is arriving.
-   `GetMarks` and reads [begin in that task](../crates/wire/src/router.rs), and get their own only if memory can't answer. This is by kind, and
-   not for all, since a handler that computes would hold up its connection's beats.
+   `GetMarks` [begins in that task](../crates/wire/src/router.rs), and gets its own only if it has to wait. This is by kind, and
+   not for all, since a handler that computes would hold up its connection's beats. Reads began there too, and the figures below include that.
+   It was undone: with every read call slowed by 1 s, even those of the cache, nodes sent no beats and were taken for silent (`a_slow_copy_of_a_part_keeps_its_client_waiting`).
 2. **The writer checks the place,** once for each commit. So the check is later than it was, and no caller of the store can forget it.
 3. **Idle loops [share their wakings](../crates/host/src/ticks.rs),** and a disk with 16 GiB free is measured once a second, not four times.
 4. **Only the loop that was woken is polled.**

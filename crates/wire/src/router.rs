@@ -68,7 +68,8 @@ impl Router {
     }
 
     /// The kinds of call that are often answered from memory, in microseconds. Their handlers begin
-    /// in their connection's task, and get one of their own only if they have to wait.
+    /// in their connection's task, and get one of their own only if they have to wait. None may call the
+    /// file system there, even for what is cached, since a slow one would stop the connection's beats.
     pub fn brief(self, kinds: &'static [u8]) -> Router {
         Router { brief: kinds, ..self }
     }
