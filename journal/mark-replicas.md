@@ -75,3 +75,11 @@ After its quorum an upload still takes five rounds: `GetStamp`, `CommitBlob`, `G
 - **One stamp.** The second is answered from a coordinator's memory. An earlier one would have more edits begin again.
 - **Marks in the `Put`s' answers** would spare an S3 put 401 calls. But of 2,000 nodes a stripe reaches only half of the set, and the rest would be asked for each upload, and not in a shared round.
 - **The check of earlier stripes in the last `Put`'s answer** would spare a blob of several stripes 1,000 calls. It was not tried.
+
+## An independent test
+
+On 40 to 45 real nodes with f = 1, one run each: 2f of the set frozen and then dead, restores with old and wiped disks, superseded switches, two ledgers, and an upgrade from b7cba580 that was killed in mid-switch.
+None gave a false 404, a loss or a stall. It did not try PostgreSQL, power cuts or full disks.
+
+Both of its finds took 2f + 1 shards that were alive and couldn't write. The first narrowing counted them as able to store the switch, so uploads and S3 reads stopped once they were switched off. And `status` didn't name `--trust-ledger`.
+Both now count the nodes that can store a mark. A set that is already narrow still waits for an operator in that state, where b7cba580 recovered by itself.

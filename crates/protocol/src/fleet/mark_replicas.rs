@@ -18,7 +18,7 @@ use std::{
 
 use serde::{Deserialize, Serialize};
 
-use super::{Assignment, Contents, Fleet};
+use super::{Assignment, Contents, Fault, Fleet};
 use crate::{CommitNumber, Epoch, NodeId};
 
 /// Fewer mark replicas each store more marks. That is worth it only if it spares a round this many
@@ -151,7 +151,7 @@ impl Fleet {
         if self.mark_shards.is_none() && self.epoch > Epoch(1) {
             let may_hand_over = matches!(
                 (&self.outgoing[..], &self.witnesses[..]),
-                ([old], [_]) if self.living(&old.replica_set) >= self.code.quorum().to_write()
+                ([old], [_]) if self.storing(&old.replica_set) >= self.code.quorum().to_write()
             );
             if !may_hand_over {
                 return;
@@ -188,6 +188,14 @@ impl Fleet {
         shards_of(replica_set, |node| !self.member(node).is_dead())
     }
 
+    /// Those that can store a mark, as a full disk can.
+    fn storing(&self, replica_set: &ReplicaSet) -> usize {
+        use Fault::{ReadErrors, Silent, WriteErrors};
+        shards_of(replica_set, |node| {
+            !matches!(self.member(node).fault(), Some(Silent | ReadErrors | WriteErrors))
+        })
+    }
+
     /// How many shards' holders must store a high-water mark.
     pub fn mark_quorum(&self) -> usize {
         2 * self.code.tolerance() + 1
@@ -211,10 +219,10 @@ impl Fleet {
         self.outgoing.retain(|it| !it.is_essential);
     }
 
-    /// Whether uploads wait for old mark replicas that are dead, until those return or an operator
-    /// [gives them up](Self::trust_ledger).
+    /// Whether a change waits for old mark replicas that can't store its switch, until they can or an
+    /// operator [gives them up](Self::trust_ledger).
     pub fn awaits_dead_mark_replicas(&self) -> bool {
-        self.essential_quotas().any(|(uninformed, short)| self.living(&uninformed) < short)
+        self.essential_quotas().any(|(uninformed, short)| self.storing(&uninformed) < short)
     }
 
     /// Records the high-water mark that each of these nodes has on its disk.

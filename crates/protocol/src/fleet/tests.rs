@@ -769,6 +769,18 @@ fn only_an_operator_gives_up_a_narrow_set_that_has_not_heard_of_the_switch() {
     assert!(fleet.hearing_by_storing().is_some());
 }
 
+#[test]
+fn a_narrow_set_that_cannot_write_is_awaited_like_a_dead_one() {
+    let mut fleet = with_marks_chosen(40);
+    let old = Vec::from_iter(fleet.hearing().replicas().iter().map(|it| it.index()));
+    replace(&mut fleet, 0..40, 50);
+    for &node in &old[..3] {
+        assert!(!fleet.awaits_dead_mark_replicas());
+        sicken(&mut fleet, [node], Fault::WriteErrors);
+    }
+    assert!(fleet.awaits_dead_mark_replicas());
+}
+
 fn is_enough(fleet: &Fleet, heard: impl Fn(NodeId) -> bool) -> bool {
     let mut hearing = fleet.hearing();
     hearing.replicas().into_iter().filter(|&node| heard(node)).for_each(|node| hearing.hear(node));
