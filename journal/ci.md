@@ -72,3 +72,12 @@ The last two wait for `s3`, then `gateway`, then the program. What the profile c
 
 Files from b7cba580 are exempt. Asking git would fail in a shallow clone, and hashes would end the exemption at the first edit, so they are listed by path.
 When a listed path is gone, its file name stays exempt in any folder. So a move needs no edit, but a new file may slip through under such a name.
+
+## Whole runs
+
+| commit | machine | time | failures |
+| --- | --- | --- | --- |
+| cd382855 | a load of up to 340, from other work | 22 min | a test that looked for a name across the sectors of `marks`; and three that passed on the next run: `six_drills…` (seed 4: with no fault, puts took over the 3 s that its clients wait), `boto3_is_answered…` (503s for requests that were held up) and `masters_come_back…` (a late change) |
+| b4dbc1aa, from a fresh clone | about four cores of other work | 16 min 17 s | a stale pattern in `planted-bugs.toml`, and [a real bug](cost-of-a-call.md) |
+
+The record of times is from the second.
