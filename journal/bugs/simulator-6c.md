@@ -17,4 +17,4 @@ The change finished within its bound, in 515 s of 617. The five rebuilders were 
 - As in [simulator-6b](simulator-6b.md), rebuilders that wait for others' copies keep asking what they have, and here they wait for three minutes.
 - `full_decode` is allowed after a stall of 30 s, which doesn't count the time of a copy's batch as `ask_leavers` does. So any failed request is followed by a decode on the holder. A dozen would explain it.
 
-**Test.** Only that command, which takes 80 s of a core. CI doesn't run it yet.
+**Test.** `with_the_archive_profile_new_holders_receive_little_more_than_they_store_at_a_low_rate` runs that command, and is expected to fail. It takes 74 s of a core.
