@@ -69,5 +69,5 @@ None of those was built. A stamp counts as [checked](../crates/client/src/node_c
 An edit says that it has been on its way since the last checked stamp, so it costs nothing unless its subject has been edited since. Then the ledger refuses it, and it has its next stamp checked.
 What was read around a pause goes by the last stamp that was checked before it, with no leeway, since a later edit through a paused gateway may have noted no stall.
 
-**What is left,** by reading. An edit that had been overtaken twice, and was between its gateway and the ledger when the pause began, keeps its leeway. It could pass a master that gets to the ledger first through a *second* gateway on that machine.
+**What is left,** by reading. An edit that had been overtaken twice, and was between its gateway and the ledger when the pause began, keeps its leeway. It could pass a master that gets to the ledger first through a *second* gateway on that machine ([stall-4](bugs/stall-4.md)).
 A gateway that no node has answered for 11 s goes by the stamps alone.

@@ -589,4 +589,46 @@ mod tests {
         let arrival = clock.now().arrival();
         assert_eq!(order_of(&clock, arrival, 110), (110, true));
     }
+
+    mod known_bugs {
+        use protocol::{ContentId, catalog::DropHolds};
+        use testkit::known_bug::expect_failure;
+
+        use super::*;
+
+        #[tokio::test(start_paused = true)]
+        async fn no_leeway_reaches_across_a_pause_that_two_gateways_have_shared_with_the_ledger() {
+            let edit = DropHolds(ContentId([7; 32]), None);
+            let hear =
+                |clock: &Clock, ms| clock.take_in(stamp(ms, 0), Instant::now()..Instant::now());
+            let begin = |clock: &Clock, nth, ledger_ms, nodes| {
+                let mut heard = hear(clock, ledger_ms);
+                let arrival = clock.now().arrival();
+                let mut beginnings = Beginnings { arrival, nth, is_last: false };
+                if beginnings.needs_check(clock, &edit) {
+                    heard = clock.check_by_nodes(heard, &dates([nodes; 3]));
+                }
+                beginnings.order(clock, heard)
+            };
+            let gateways = [Clock::default(), Clock::default()];
+            for clock in &gateways {
+                clock.check_by_nodes(hear(clock, 100_000), &dates([500; 3]));
+            }
+            sleep(Duration::from_millis(500)).await;
+            let held_up = begin(&gateways[0], 2, 100_500, 500);
+            // The machine stands still for a minute, which only the nodes' dates show.
+            sleep(Duration::from_millis(50)).await;
+            let later = begin(&gateways[1], 0, 100_550, 560);
+
+            // The ledger lets the one pass the other, unless either of these holds.
+            let since = held_up.since.issued();
+            let is_beyond_leeway = since + held_up.leeway < Duration::from_millis(100_550);
+            expect_failure("stall-4", "passes the later edit", || {
+                assert!(
+                    is_beyond_leeway || later.steady_since >= since,
+                    "it passes the later edit"
+                );
+            });
+        }
+    }
 }
