@@ -80,6 +80,7 @@ IDs in one row are the same bug. Those like `store-2` come from the reviews of t
 | [stall-2](stall-2.md) | fixed | A delete in a paused machine that had its coordinator too removed a later master | `the_nodes_show_a_pause_that_the_ledger_and_a_coordinator_have_shared` | |
 | [stall-3](stall-3.md) | fixed | So did one in a machine that had the ledger's database too | `scripts/repros stall-3` | |
 | [slots-1](slots-1.md) | fixed | Reads of a lost blob held up those of sound ones | `scripts/repros slots-1` | |
+| [slots-2](slots-2.md) | fixed | Steady slow readers held up small reads | `scripts/repros slots-2` | |
 | [sixth-6](sixth-6.md) | fixed | 2 s of lost packets failed `/readyz` on every gateway | `a_slow_answer_is_no_pause_and_hides_none` | |
 | [fourth-7](fourth-7.md) | fixed | After a gateway's pause a fresh edit got a needless 503 | `a_gateway_that_was_paused_is_ready_only_once_it_takes_new_edits_for_new` | for 3 s it still may, and `/readyz` fails |
 | [late-2](late-1.md) to 4 | fixed | Two more ways for a first try to undo a master, and a swapped card in a device | `an_old_try_is_late_whichever_like_retry_has_been_noted` | late-1 is wider |

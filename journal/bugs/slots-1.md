@@ -10,5 +10,4 @@
 
 **Test.** `scripts/repros slots-1`.
 
-**Left.** A first try that waits for frozen nodes keeps its slot that long. And a slow reader keeps one for up to a stripe: beside 85 that took 300 kB/s each, small reads took 1.2 to 1.7 s.
-b7cba580 let in 47 of those, and its small reads took under 0.1 s after the first. Each is one run on a crowded machine, and the cause was only read from the code.
+**Left.** A first try that waits for frozen nodes keeps its slot that long. Slow readers kept theirs too: [slots-2](slots-2.md).
