@@ -69,3 +69,15 @@ the first rebuild gives shards to nodes that had missed a change, and the others
 Seed 4 of `lost-ledgers` at ed0174b4 had another way, which is fixed. A rebuild's change finished within half a second, and the coordinator was then cut off. Nodes took a memo only from a coordinator that had passed the rollback check,
 so by the log's times most still had theirs from before the rebuild, while one knew of the finish. Those then counted as having missed a change. Now a memo from before a rebuild gives way to any of the rebuilt ledger's
 (`only_a_memo_from_before_a_rebuild_gives_way_to_a_ledger_that_is_unchecked`). With that alone added to ed0174b4, the seed passes.
+
+## Two of the fixed seeds
+
+Both passed on b4dbc1aa. On 58b70c4d, where reads have tasks of their own again and so every history is another, each has its rebuild refused for 2 shards of 5, with nothing changed.
+
+| seed | what came before | like |
+| --- | --- | --- |
+| `2 --case lost-ledgers` | the ledger went back 0.14 s after a rebuild, and n5 had been cut off for four switches | seconds after another rebuild |
+| `10 --case fragile-stripes` | three switches in 2 s with no finish, with four nodes down, and a backup from before the last two | superseded changes, or a new volume |
+
+That is from their logs, and neither cause is proved. **No fix was tried.** Each seed still runs, and is expected to fail with just that refusal; the others of its range must pass.
+So nothing after the refusal is checked in those two. A change that gives them other histories will end the failure without fixing it: replay them on 58b70c4d.
