@@ -27,6 +27,7 @@ IDs in one row are the same bug. Those like `store-2` come from the reviews of t
 | [A6](A6.md) | partly fixed | `fsck` passes a sliver that a faulty gateway got wrong before its checksum | `a_clean_fsck_leaves_no_parity_that_was_wrong_before_its_checksum_was_made` | a holder that is reported decodes the stripe |
 | [change-5b](change-5b.md) | open on shared cores | Many small blobs outlast the bound | `small_blobs_on_a_crowded_machine_are_rebuilt_within_the_bound` | the bound gains 3 ms a blob |
 | [C5](C5.md), part of E5 | open | Many rebuilders swamp one machine | `successors_on_a_crowded_machine_are_ready_within_the_bound` | a fix didn't help |
+| [remnant-1](remnant-1.md) | open | A few blocks of a flash node's log can stay set aside | `nor_if_they_meet_a_start_or_outlast_one`, now and then | the cause is not known |
 | [simulator-6c](simulator-6c.md) | open | With the archive profile at a few KB/s, new holders receive 1.3 times what they store | `with_the_archive_profile_new_holders_receive_little_more_than_they_store_at_a_low_rate` | the cause is not known |
 | [E8](E8.md) | open | On many small nodes repair's traffic passes 1.25 times | `a_rebuild_from_many_small_helpers_takes_little_more_traffic_than_its_size` | a fix was not enough |
 | [D10](D10.md) | open | A full node whose reserve another program has drained can't delete | `a_full_disk_whose_reserve_has_been_drained_can_still_be_emptied` | a fix failed the store's soak test; freeing a few blocks ends it |
