@@ -25,7 +25,7 @@ const NOTED_EVERY: Duration = Duration::from_millis(20);
 #[derive(Default)]
 pub struct Callers {
     roll: Option<Arc<RollOfView>>,
-    retired_noted: BTreeMap<(NodeId, u8), Instant>,
+    retired_noted: BTreeMap<(NodeId, u16), Instant>,
 }
 
 /// Worked out once for each view, and not once for each call.

@@ -101,16 +101,17 @@ impl Rig {
     /// Makes the call that these bytes spell, if they do: a role, a kind and a head.
     /// Panics if any server has, and gives the reply's head if one came in time.
     pub fn offer(&self, input: &[u8]) -> Option<Vec<u8>> {
-        let [role, kind, head @ ..] = input else { return None };
-        let head = &with_its_own_key(*kind, head);
+        let [role, low, high, head @ ..] = input else { return None };
+        let kind = u16::from_le_bytes([*low, *high]);
+        let head = &with_its_own_key(kind, head);
         macro_rules! dispatch {
             ($($to:ident: $($call:ty),*;)*) => {$($(
-                if (*role, *kind) == (stringify!($to).as_bytes()[0], <$call>::KIND) {
+                if (*role, kind) == (stringify!($to).as_bytes()[0], <$call>::KIND) {
                     return self.offer_as::<$call>(&self.$to, head);
                 }
             )*)*};
         }
-        if !claims_a_later_commit(*kind, head) && !names_a_real_address(*kind, head) {
+        if !claims_a_later_commit(kind, head) && !names_a_real_address(kind, head) {
             each_call!(dispatch);
         }
         None
@@ -134,7 +135,7 @@ impl Rig {
 }
 
 /// Any member can stop the ledger by that, as rule 6 means it to, and no later call would get far.
-fn claims_a_later_commit(kind: u8, head: &[u8]) -> bool {
+fn claims_a_later_commit(kind: u16, head: &[u8]) -> bool {
     let commit_number = match kind {
         Join::KIND => {
             encoding::decode(head).ok().and_then(|j: Join| Some(j.high_water_mark?.commit_number))
@@ -159,7 +160,7 @@ fn claims_a_later_commit(kind: u8, head: &[u8]) -> bool {
 
 /// A node that joins is probed, and a survivor fetches from the addresses that it is given. No test
 /// may call out to wherever a mutation points.
-fn names_a_real_address(kind: u8, head: &[u8]) -> bool {
+fn names_a_real_address(kind: u16, head: &[u8]) -> bool {
     let is_real = |address: &String| address.contains(':');
     kind == Join::KIND && encoding::decode(head).is_ok_and(|it: Join| is_real(&it.profile.address))
         || kind == AddUp::KIND
@@ -168,7 +169,7 @@ fn names_a_real_address(kind: u8, head: &[u8]) -> bool {
 
 /// A mutated edit that kept its seed's idempotency key would be taken for a retry, and never
 /// carried out.
-fn with_its_own_key(kind: u8, head: &[u8]) -> Vec<u8> {
+fn with_its_own_key(kind: u16, head: &[u8]) -> Vec<u8> {
     let mut hasher = DefaultHasher::new();
     (kind, head).hash(&mut hasher);
     let mut head = head.to_vec();

@@ -60,7 +60,7 @@ pub fn certificate() -> Certificate {
 }
 
 fn spell<C: Call>(role: u8, call: C) -> Vec<u8> {
-    [vec![role, C::KIND], encoding::encode(&call)].concat()
+    [vec![role], C::KIND.to_le_bytes().into(), encoding::encode(&call)].concat()
 }
 
 fn to_node() -> Vec<Vec<u8>> {
@@ -418,7 +418,7 @@ impl Rig {
 
     /// For [`crate::parse`]: those calls, the replies that they get, and what files hold.
     pub fn seeds(&self) -> Vec<Vec<u8>> {
-        let exchange = |call: Vec<u8>| self.offer(&call).into_iter().chain([call[2..].into()]);
+        let exchange = |call: Vec<u8>| self.offer(&call).into_iter().chain([call[3..].into()]);
         let manifest = Manifest { id: BLOB, size: 1000, earlier: vec![stripe().root] };
         let view = self.call(&self.coordinator, &Watch { known: CommitNumber(0), at_once: true });
         let files = [

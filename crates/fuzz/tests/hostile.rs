@@ -69,7 +69,7 @@ fn try_calls(rig: Rig) {
     assert_eq!(rig.call(&rig.coordinator, &GetStatus).unwrap().blobs, 1, "the seeds are sound");
     // Volumes, shards and epochs that don't exist are one byte away from those that do.
     for call in &calls {
-        for at in 2..call.len().min(64) {
+        for at in 3..call.len().min(65) {
             rig.offer(&[&call[..at], &[127], &call[at + 1..]].concat());
         }
     }

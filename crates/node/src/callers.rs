@@ -14,7 +14,7 @@ use tokio::time::{Instant, sleep};
 use wire::{ForNodes, Network, Peer};
 
 /// All that repair needs. Every other call takes the join secret.
-const FOR_PEERS: &[u8] = &[
+const FOR_PEERS: &[u16] = &[
     Handoff::KIND,
     FetchForDecode::KIND,
     Many::<InventoryQuery>::KIND,

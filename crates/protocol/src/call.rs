@@ -2,10 +2,17 @@
 
 use serde::{Deserialize, Serialize, de::DeserializeOwned};
 
+/// The bit of a kind that marks a `Vouched` call. A plain call's kind is less than it.
+pub(crate) const VOUCHED: u16 = 1 << 9;
+/// The bit of a kind that marks a `Many` to a node, and an `OnBehalf` to a coordinator.
+pub(crate) const WRAPPED: u16 = 1 << 10;
+/// Every call's kind is less than this.
+pub const KINDS: u16 = WRAPPED << 1;
+
 /// A request, tied to the type of its reply. Either may travel with a body of raw bytes.
 pub trait Call: Serialize + DeserializeOwned + Send + Sync + 'static {
     /// Tells this call from the others that the same role serves.
-    const KIND: u8;
+    const KIND: u16;
     const PURPOSE: Purpose;
     type Reply: Serialize + DeserializeOwned + Send + 'static;
 }
@@ -16,16 +23,22 @@ pub trait Call: Serialize + DeserializeOwned + Send + Sync + 'static {
 pub struct Many<C>(pub Vec<C>);
 
 impl<C: Call> Call for Many<C> {
-    const KIND: u8 = C::KIND + 128;
+    const KIND: u16 = C::KIND | WRAPPED;
     const PURPOSE: Purpose = C::PURPOSE;
     type Reply = Vec<Result<(C::Reply, u32), RpcError>>;
+}
+
+/// Fails to compile for a kind that would pass for a wrapped call's.
+pub(crate) const fn plain(kind: u16) -> u16 {
+    assert!(kind < VOUCHED);
+    kind
 }
 
 /// Declares calls, one a line: `kind: Request => Reply, Purpose;`.
 macro_rules! calls {
     ($($kind:literal: $call:ty => $reply:ty, $purpose:ident;)*) => {$(
         impl $crate::Call for $call {
-            const KIND: u8 = $kind;
+            const KIND: u16 = $crate::call::plain($kind);
             const PURPOSE: $crate::Purpose = $crate::Purpose::$purpose;
             type Reply = $reply;
         }

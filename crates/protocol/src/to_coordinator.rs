@@ -350,7 +350,7 @@ pub struct Vouched<C> {
 }
 
 impl<C: Call> Call for Vouched<C> {
-    const KIND: u8 = C::KIND + 50;
+    const KIND: u16 = C::KIND | crate::call::VOUCHED;
     const PURPOSE: Purpose = C::PURPOSE;
     type Reply = Option<C::Reply>;
 }
@@ -454,7 +454,7 @@ pub struct PreviewEpoch {}
 pub struct OnBehalf<C>(pub Operator, pub C);
 
 impl<C: Call> Call for OnBehalf<C> {
-    const KIND: u8 = C::KIND + 128;
+    const KIND: u16 = C::KIND | crate::call::WRAPPED;
     const PURPOSE: Purpose = C::PURPOSE;
     type Reply = C::Reply;
 }

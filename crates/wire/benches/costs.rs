@@ -22,7 +22,7 @@ const PEERS: usize = 20;
 struct Put;
 
 impl Call for Put {
-    const KIND: u8 = 0;
+    const KIND: u16 = 0;
     const PURPOSE: Purpose = Purpose::Upload;
     type Reply = ();
 }

@@ -1,7 +1,7 @@
 //! The bytes of a frame: a fixed header, an [encoded](protocol::encoding) head, and a body of raw bytes.
 //!
 //! ```text
-//! id: u32 | kind: u8 | purpose: u8 | head length: u32 | body length: u32 | head | body
+//! id: u32 | kind: u16 | purpose: u8 | head length: u32 | body length: u32 | head | body
 //! ```
 //!
 //! Numbers are little-endian. A reply repeats the id, kind and purpose of its call.
@@ -28,7 +28,7 @@ const BATCH: usize = 8 * tls::RECORD;
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub struct Label {
     pub id: u32,
-    pub kind: u8,
+    pub kind: u16,
     pub purpose: Purpose,
 }
 
@@ -46,7 +46,7 @@ pub struct Header {
 }
 
 impl Header {
-    const LEN: usize = 14;
+    const LEN: usize = 15;
 
     pub fn payload_len(&self) -> usize {
         self.head_len + self.body_len
@@ -56,7 +56,7 @@ impl Header {
         let mut bytes = [0; Self::LEN];
         let mut to = &mut bytes[..];
         to.put_u32_le(self.label.id);
-        to.put_u8(self.label.kind);
+        to.put_u16_le(self.label.kind);
         to.put_u8(self.label.purpose as u8);
         to.put_u32_le(self.head_len as u32);
         to.put_u32_le(self.body_len as u32);
@@ -65,7 +65,7 @@ impl Header {
 
     fn decode(bytes: [u8; Self::LEN]) -> io::Result<Header> {
         let mut from = &bytes[..];
-        let (id, kind, purpose) = (from.get_u32_le(), from.get_u8(), from.get_u8());
+        let (id, kind, purpose) = (from.get_u32_le(), from.get_u16_le(), from.get_u8());
         let (head_len, body_len) = (from.get_u32_le() as usize, from.get_u32_le() as usize);
         let Some(&purpose) = Purpose::ALL.get(usize::from(purpose)) else {
             return Err(garbage(format!("a frame has the unknown purpose {purpose}")));
@@ -208,7 +208,7 @@ mod tests {
     proptest! {
         #[test]
         fn a_frame_comes_back_whole_or_not_at_all(
-            (id, kind, purpose) in (any::<u32>(), any::<u8>(), 0..Purpose::ALL.len()),
+            (id, kind, purpose) in (any::<u32>(), any::<u16>(), 0..Purpose::ALL.len()),
             head in any::<String>(),
             lengths in vec(prop_oneof![0..40usize, 0..2 * BATCH, Just(BATCH)], 0..5),
             cut in any::<prop::sample::Index>(),
@@ -230,7 +230,7 @@ mod tests {
 
         #[test]
         fn a_header_is_accepted_only_within_the_limits(
-            start in any::<[u8; 5]>(),
+            start in any::<[u8; 6]>(),
             purpose in 0..12u8,
             head in prop_oneof![any::<u32>(), 0..99u32, MAX_HEAD as u32 - 1..MAX_HEAD as u32 + 2],
             body in prop_oneof![any::<u32>(), 0..99u32, MAX_BODY as u32 - 1..MAX_BODY as u32 + 2],

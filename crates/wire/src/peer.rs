@@ -87,7 +87,7 @@ impl Peer {
 
     /// Sends a call of this kind that has no fields, and gives the refusal if there is one. With this
     /// a test can try every kind.
-    pub async fn knock(&self, kind: u8) -> Result<(), Error> {
+    pub async fn knock(&self, kind: u16) -> Result<(), Error> {
         let sent = self.link.send(kind, Purpose::Control, self.expected, Outgoing::default(), None);
         let (answer, _) = sent.await.map_err(Error::Unreachable)?;
         Ok(encoding::decode(&answer.head).unwrap_or(Ok::<(), RpcError>(()))?)

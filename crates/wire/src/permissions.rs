@@ -9,9 +9,9 @@ use protocol::{Party, RpcError, Serial};
 #[derive(Clone)]
 pub struct ForNodes {
     /// The kinds of call for a node whose secret works.
-    pub working: &'static [u8],
+    pub working: &'static [u16],
     /// Those for any node, even one that is new or has retired. Their handlers must check the caller.
-    pub any: &'static [u8],
+    pub any: &'static [u16],
     /// Asked at every call, so that a secret's end doesn't wait for a connection's.
     pub is_working: Arc<dyn Fn(Serial) -> bool + Send + Sync>,
 }
@@ -27,7 +27,7 @@ impl ForNodes {
         caller.serial().is_none_or(|serial| (self.is_working)(serial))
     }
 
-    pub(crate) fn check(&self, caller: &Party, is_member: bool, kind: u8) -> Result<(), RpcError> {
+    pub(crate) fn check(&self, caller: &Party, is_member: bool, kind: u16) -> Result<(), RpcError> {
         match self.working.contains(&kind) {
             _ if *caller == Party::Cluster || self.any.contains(&kind) => Ok(()),
             true if is_member => Ok(()),

@@ -33,19 +33,19 @@ type Guard = Arc<dyn Fn(&[u8], &Party) -> Result<(), RpcError> + Send + Sync>;
 /// The calls that a process answers.
 #[derive(Clone)]
 pub struct Router {
-    handlers: Arc<BTreeMap<u8, Route>>,
+    handlers: Arc<BTreeMap<u16, Route>>,
     guard: Option<Guard>,
     pub(crate) cluster: Option<Arc<dyn Fn() -> Option<ClusterId> + Send + Sync>>,
     pub(crate) background: Option<host::Runtime>,
-    pub(crate) relayed: &'static [u8],
-    pub(crate) brief: &'static [u8],
+    pub(crate) relayed: &'static [u16],
+    pub(crate) brief: &'static [u16],
     pub(crate) for_nodes: ForNodes,
 }
 
 /// A [`Router`] in the making, whose handlers share a state.
 pub struct Routes<S> {
     state: Arc<S>,
-    handlers: BTreeMap<u8, Route>,
+    handlers: BTreeMap<u16, Route>,
 }
 
 impl Router {
@@ -63,14 +63,14 @@ impl Router {
     /// The kinds of call whose handlers wait for calls to servers like this one. They get a budget
     /// of their own, so that they can't use up what those calls need. For the same reason they must
     /// be made on [separate](crate::Network::separate) connections.
-    pub fn relayed(self, kinds: &'static [u8]) -> Router {
+    pub fn relayed(self, kinds: &'static [u16]) -> Router {
         Router { relayed: kinds, ..self }
     }
 
     /// The kinds of call that are often answered from memory, in microseconds. Their handlers begin
     /// in their connection's task, and get one of their own only if they have to wait. None may call the
     /// file system there, even for what is cached, since a slow one would stop the connection's beats.
-    pub fn brief(self, kinds: &'static [u8]) -> Router {
+    pub fn brief(self, kinds: &'static [u16]) -> Router {
         Router { brief: kinds, ..self }
     }
 
@@ -103,7 +103,7 @@ impl Router {
     /// Every call gets an answer, or its caller would wait for ever on a living server.
     pub(crate) async fn answer(
         &self,
-        kind: u8,
+        kind: u16,
         call: Result<Incoming, RpcError>,
         caller: &Party,
     ) -> Outgoing {

@@ -32,7 +32,7 @@ use crate::rig::{ADVANCE, SECRET, await_status, place_node, save, start_coordina
 /// The first leaves, and the last succeeds it.
 const NODES: usize = 7;
 
-const FOR_PEERS: &[u8] = &[
+const FOR_PEERS: &[u16] = &[
     Handoff::KIND,
     AddUp::KIND,
     Decode::KIND,

@@ -80,7 +80,7 @@ pub type Answer<T> = Result<T, CatalogError>;
 
 /// A change to the catalog, or an operator's command. It travels only inside an [`Idempotent`].
 pub trait Edit: About + Serialize + DeserializeOwned + Send + Sync + 'static {
-    const KIND: u8;
+    const KIND: u16;
     type Outcome: Refusals + Serialize + DeserializeOwned + Send + Sync + 'static;
 
     fn class(&self) -> EditClass;
@@ -144,7 +144,7 @@ impl IdempotencyKey {
 }
 
 impl<E: Edit> Call for Idempotent<E> {
-    const KIND: u8 = E::KIND;
+    const KIND: u16 = E::KIND;
     const PURPOSE: Purpose = Purpose::Control;
     type Reply = Answer<E::Outcome>;
 }
@@ -153,7 +153,7 @@ impl<E: Edit> Call for Idempotent<E> {
 macro_rules! edits {
     ($($kind:literal: $edit:ty => $outcome:ty, |$it:pat_param| $class:expr;)*) => {$(
         impl Edit for $edit {
-            const KIND: u8 = $kind;
+            const KIND: u16 = $crate::call::plain($kind);
             type Outcome = $outcome;
 
             fn class(&self) -> EditClass {

@@ -24,7 +24,7 @@ pub struct GetStamp {
 }
 
 impl crate::Call for GetStamp {
-    const KIND: u8 = 99;
+    const KIND: u16 = 99;
     const PURPOSE: Purpose = Purpose::Control;
     type Reply = Stamp;
 }
@@ -133,6 +133,11 @@ pub struct Attempt {
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub struct Note(pub [u8; 32]);
 
+/// An edit's kind as it is hashed into notes. They are stored, so a kind that fits one byte has one.
+fn noted(kind: u16) -> Vec<u8> {
+    u8::try_from(kind).map_or_else(|_| kind.to_be_bytes().into(), |byte| vec![byte])
+}
+
 impl Note {
     fn of(kind: &str, fields: &[&[u8]]) -> Note {
         let mut hasher = blake3::Hasher::new();
@@ -146,7 +151,7 @@ impl Note {
     pub fn of_call<E: Edit>(attempt: Attempt, token: Option<TokenHash>, edit: &E) -> Option<Note> {
         let (content, token) = (edit.content()?, token.map_or([0; 32], |token| token.0));
         let subjects = Vec::from_iter(edit.subjects().edited.iter().flat_map(|note| note.0));
-        Some(Note::of("call", &[&attempt.call, &token, &[E::KIND], &subjects, &content]))
+        Some(Note::of("call", &[&attempt.call, &token, &noted(E::KIND), &subjects, &content]))
     }
 
     /// When a rebuild ended, by the ledger's clock. It has forgotten all other notes.
@@ -215,7 +220,10 @@ impl Likeness {
         let of = |thing| {
             let subjects = [&[thing], &sources[..]].concat();
             let names = Vec::from_iter(subjects.iter().flat_map(|note: &Note| note.0));
-            Likeness { note: Note::of("likeness", &[&token, &[E::KIND], &names, &size]), subjects }
+            Likeness {
+                note: Note::of("likeness", &[&token, &noted(E::KIND), &names, &size]),
+                subjects,
+            }
         };
         overwritten.into_iter().map(of).collect()
     }

@@ -104,10 +104,10 @@ fn only_a_true_certificate_verifies() {
 
 /// A well-framed call whose contents are nonsense.
 #[derive(Serialize, Deserialize)]
-struct Nonsense<const KIND: u8>(Vec<u8>);
+struct Nonsense<const KIND: u16>(Vec<u8>);
 
-impl<const KIND: u8> Call for Nonsense<KIND> {
-    const KIND: u8 = KIND;
+impl<const KIND: u16> Call for Nonsense<KIND> {
+    const KIND: u16 = KIND;
     const PURPOSE: Purpose = Purpose::Control;
     type Reply = ();
 }

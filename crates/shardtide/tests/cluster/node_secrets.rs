@@ -11,7 +11,7 @@ use std::{
 };
 
 use erasure::WorkerPool;
-use futures::future::join_all;
+use futures::{StreamExt, future::join_all, stream};
 use protocol::{
     AckKey, Axis, Call, Code, CommitNumber, Epoch, Incarnation, Many, Marks, NodeId, RpcError,
     Sealed, Secret, Secrets, Shard,
@@ -48,7 +48,7 @@ fn secret_of(cluster: &Cluster, name: &str) -> Secrets {
 
 /// The kinds of call that get as far as the server's table of handlers. Each has a connection of its
 /// own, so that no refusal hides another.
-fn open_kinds(runtime: &Runtime, secrets: &Secrets, address: &str) -> BTreeSet<u8> {
+fn open_kinds(runtime: &Runtime, secrets: &Secrets, address: &str) -> BTreeSet<u16> {
     let knock = async |kind| loop {
         match Network::new(secrets).peer(address).knock(kind).await {
             Err(Error::Unreachable(_)) => {}
@@ -59,7 +59,8 @@ fn open_kinds(runtime: &Runtime, secrets: &Secrets, address: &str) -> BTreeSet<u
             Ok(()) => break Some(kind),
         }
     };
-    let all = async { tokio::time::timeout(FOREVER, join_all((0..=u8::MAX).map(knock))).await };
+    let knocks = stream::iter(0..protocol::KINDS).map(knock).buffer_unordered(256);
+    let all = async { tokio::time::timeout(FOREVER, knocks.collect::<Vec<_>>()).await };
     runtime.block_on(all).unwrap().into_iter().flatten().collect()
 }
 

@@ -27,7 +27,7 @@ macro_rules! calls {
         pub struct $name(pub $field);
 
         impl Call for $name {
-            const KIND: u8 = $kind;
+            const KIND: u16 = $kind;
             const PURPOSE: Purpose = Purpose::$purpose;
             type Reply = $reply;
         }
