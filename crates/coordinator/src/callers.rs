@@ -1,18 +1,14 @@
 //! What a node's own secret opens here, and what becomes of it when the node has retired.
 
-use std::{
-    collections::{BTreeMap, BTreeSet},
-    sync::Arc,
-    time::Duration,
-};
+use std::{collections::BTreeMap, sync::Arc, time::Duration};
 
 use protocol::{
-    Call, ClusterId, CommitNumber, NodeId, Party, RpcError, Seal, Serial,
+    Call, ClusterId, CommitNumber, NodeId, Party, RpcError, Seal,
     edits::CopyEdits,
     fixity::SyncScrubs,
-    fleet::{Condition, Fleet, Observation, Roll},
+    fleet::{Condition, Fleet, Observation},
     repair_turns::{EndRepairTurn, TakeRepairTurn},
-    to_coordinator::{Describe, GetNewStripes, GetRoster, Heartbeat, Join, Joined, View, Vitals},
+    to_coordinator::{Describe, GetNewStripes, GetRoster, Heartbeat, Join, Joined, Vitals},
 };
 use tokio::time::Instant;
 use wire::ForNodes;
@@ -24,22 +20,7 @@ const NOTED_EVERY: Duration = Duration::from_millis(20);
 
 #[derive(Default)]
 pub struct Callers {
-    roll: Option<Arc<RollOfView>>,
     retired_noted: BTreeMap<(NodeId, u16), Instant>,
-}
-
-/// Worked out once for each view, and not once for each call.
-pub struct RollOfView {
-    view: CommitNumber,
-    pub roll: Arc<Roll>,
-    pub digest: u64,
-    working: BTreeSet<Serial>,
-}
-
-/// The member whose secret the caller has, if that has retired.
-pub fn retired(caller: &Party, fleet: &Fleet, roll: &Roll) -> Option<NodeId> {
-    let Party::Node(who) = caller else { return None };
-    fleet.owner_of(who).filter(|&node| roll.of(node).is_none())
 }
 
 pub fn has_ended(caller: &Party, fleet: &Fleet) -> bool {
@@ -68,23 +49,8 @@ impl Coordinator {
                 EndRepairTurn::KIND,
             ],
             any: &[Join::KIND, Heartbeat::KIND],
-            is_working: Arc::new(move |serial| {
-                let view = this.ledger.cache().view().clone();
-                this.roll(&view).working.contains(&serial)
-            }),
+            is_working: Arc::new(move |serial| this.derived().is_working(serial)),
         }
-    }
-
-    pub(crate) fn roll(&self, view: &View) -> Arc<RollOfView> {
-        let mut callers = self.callers.lock();
-        let known = callers.roll.take().filter(|it| it.view == view.commit_number);
-        let of_view = known.unwrap_or_else(|| {
-            let roll = Arc::new(view.fleet.roll());
-            let (digest, working) =
-                (roll.digest(), roll.working.iter().flatten().copied().collect());
-            Arc::new(RollOfView { view: view.commit_number, roll, digest, working })
-        });
-        callers.roll.insert(of_view).clone()
     }
 
     /// Whether a ledger that lacks this commit must stop on the caller's word. A mark that can't be

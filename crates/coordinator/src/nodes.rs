@@ -5,9 +5,9 @@ use std::sync::Arc;
 use futures::FutureExt;
 use ledger::LedgerCache;
 use protocol::{
-    CommitNumber, HighWaterMark, Incarnation, LiveSetPage, Memo, NodeId, Party, Revocations,
-    RpcError, Stripe, StripeSet, Volume, check_stripe_count,
-    fleet::{Assignment, Fault, Fleet, NodeAssignments, Profile, Roll},
+    CommitNumber, HighWaterMark, Incarnation, LiveSetPage, Memo, NodeId, Party, RpcError, Stripe,
+    StripeSet, Volume, check_stripe_count,
+    fleet::{Fault, Fleet, Profile},
     to_coordinator::{
         Describe, GetNewStripes, GetRoster, Heartbeat, HeartbeatResponse, Join, Joined, Roster,
         Watched,
@@ -17,7 +17,7 @@ use tokio::time::{Instant, sleep_until, timeout};
 
 use crate::{
     Coordinator,
-    callers::{self, has_ended, unsealed},
+    callers::{has_ended, unsealed},
     reconcile::lag_limit,
     rollback_check::RollbackCheck,
     strangers::same_cluster,
@@ -26,15 +26,6 @@ use crate::{
 /// Joins that may be in the ledger's queue. Each walks the committee, so when the whole fleet
 /// restarts, editors would otherwise wait for seconds behind thousands of them.
 pub const JOINS_AT_ONCE: usize = 200;
-
-/// Every node's assignments, worked out once for each view and not once for each heartbeat.
-#[derive(Default)]
-pub struct AssignmentsCache {
-    view: CommitNumber,
-    by_node: Vec<NodeAssignments>,
-    watched: Vec<Vec<NodeId>>,
-    revocations: Revocations,
-}
 
 fn check_not_missed(fleet: &Fleet, call: &Join, seen: HighWaterMark) -> Result<(), RpcError> {
     same_cluster(seen.cluster, fleet)?;
@@ -76,7 +67,7 @@ fn is_first_join_after_a_rebuild(fleet: &Fleet, name: &str) -> bool {
 fn join_as_retired(
     caller: &Party,
     fleet: &Fleet,
-    roll: &Roll,
+    retired: impl FnOnce() -> Option<NodeId>,
 ) -> Result<Option<(NodeId, Incarnation)>, RpcError> {
     if has_ended(caller, fleet) {
         return Err(RpcError::invalid(
@@ -84,7 +75,7 @@ fn join_as_retired(
              with `shardtide secret node`",
         ));
     }
-    Ok(callers::retired(caller, fleet, roll).map(|node| (node, Incarnation::RETIRED)))
+    Ok(retired().map(|node| (node, Incarnation::RETIRED)))
 }
 
 impl Coordinator {
@@ -127,7 +118,8 @@ impl Coordinator {
         is_believed: bool,
     ) -> Result<Option<(NodeId, Incarnation)>, RpcError> {
         let view = self.ledger.cache().view().clone();
-        let answer = join_as_retired(caller, &view.fleet, &self.roll(&view).roll);
+        let answer =
+            join_as_retired(caller, &view.fleet, || self.derived.of(&view).retired(caller));
         if answer != Ok(None) {
             check_if_markless(&view.fleet, call)?;
         }
@@ -191,12 +183,12 @@ impl Coordinator {
                     ));
                 }
             }
-            // The cache may have been behind. Only for a leaver is the roll worth its cost here.
-            let fleet = txn.fleet();
-            let leaves = fleet.find(&call.profile.name).is_some_and(|it| fleet.member(it).leaving);
-            if (leaves || has_ended(&caller, fleet))
-                && let Some(retired) = join_as_retired(&caller, fleet, &fleet.roll())?
-            {
+            // The cache may have been behind.
+            let retired = || {
+                let Party::Node(who) = &caller else { return None };
+                txn.fleet().owner_of(who).filter(|&node| txn.fleet().has_retired(node))
+            };
+            if let Some(retired) = join_as_retired(&caller, txn.fleet(), retired)? {
                 return Ok(Ok(retired));
             }
             let admitted =
@@ -246,8 +238,7 @@ impl Coordinator {
         self.check_beating(&call, &caller)?;
         // The others may refuse it too, and this coordinator be the first to get the lock.
         let refuse = |call: Heartbeat, why| {
-            let view = self.ledger.cache().view().clone();
-            if caller.may_act_as(self.roll(&view).roll.of(call.node)) {
+            if caller.may_act_as(self.derived().roll().latest().of(call.node)) {
                 self.reconciler.lock().hear_unchecked(call);
             }
             Err(why)
@@ -280,15 +271,13 @@ impl Coordinator {
             if call.all_seen().any(|it| cache.lacks(it)) {
                 return Err(unsealed());
             }
-            let (fleet, roll) = (&cache.view().fleet, self.roll(cache.view()));
-            let is_retired = callers::retired(&caller, fleet, &roll.roll) == Some(call.node);
+            let (fleet, derived) = (&cache.view().fleet, self.derived.of(cache.view()));
+            let is_retired = derived.retired(&caller) == Some(call.node);
             let is_current = fleet.members.get(call.node.index()).is_some_and(|member| {
                 caller.may_act_as(member.serial) && member.incarnation == call.incarnation
             });
-            let response = (is_current || is_retired).then(|| HeartbeatResponse {
-                roll: (call.roll != roll.digest).then(|| roll.roll.clone()),
-                ..self.heartbeat_response(cache, &call, rollback_check, vouched)
-            });
+            let response = (is_current || is_retired)
+                .then(|| self.heartbeat_response(cache, &call, rollback_check, vouched));
             Ok((response, fleet.clone(), is_retired))
         })??;
         if is_retired {
@@ -311,26 +300,13 @@ impl Coordinator {
         vouched: CommitNumber,
     ) -> HeartbeatResponse {
         let view = cache.view();
-        let (assignments, watched, revocations) = {
-            let mut cached = self.assignments_cache.lock();
-            if cached.view != view.commit_number {
-                *cached = AssignmentsCache {
-                    view: view.commit_number,
-                    by_node: view.fleet.node_assignments(),
-                    watched: view.fleet.watched(),
-                    revocations: view
-                        .access
-                        .revocations()
-                        .sealed(&self.seal_keys, view.fleet.cluster),
-                };
-            }
-            let watched = cached.watched[call.node.index()].iter().map(|&node| {
-                let Profile { name, address, .. } = &view.fleet.member(node).profile;
-                Watched { node, name: name.clone(), address: address.clone() }
-            });
-            let revocations = cached.revocations.unless_known(call.revocations);
-            (cached.by_node[call.node.index()].clone(), watched.collect(), revocations)
-        };
+        let derived = self.derived.of(view);
+        let (assignments, roll) = (derived.assignments_of(call.node).clone(), derived.roll());
+        let watched = Vec::from_iter(derived.watched_by(call.node).iter().map(|&node| {
+            let Profile { name, address, .. } = &view.fleet.member(node).profile;
+            Watched { node, name: name.clone(), address: address.clone() }
+        }));
+        let revocations = derived.revocations(&self.seal_keys).unless_known(call.revocations);
         let start_over = cache.commits().has_forgotten(call.commit_number);
         let (live_sets, has_more) = match start_over {
             true => (vec![], true),
@@ -361,7 +337,7 @@ impl Coordinator {
             due: view.fleet.change().map(|change| change.due),
             rebuilt: view.fleet.history.rebuilt(),
             seal: Some(self.seal_keys.seal(view.fleet.cluster, cache.commit_number())),
-            roll: None,
+            roll: (call.roll != roll.digest()).then(|| (roll.digest(), roll.since(call.roll))),
         }
     }
 
@@ -382,27 +358,9 @@ impl Coordinator {
     }
 
     pub(crate) async fn roster(self: Arc<Self>, call: GetRoster) -> Result<Roster, RpcError> {
-        let fleet = self.with_cache(|cache| cache.view().fleet.clone())?;
-        let assignments = fleet.assignments(call.0).to_vec();
-        if assignments.is_empty() {
-            return Err(RpcError::unavailable("this coordinator hasn't heard of that volume yet"));
-        }
-        let nodes = || assignments.iter().flat_map(Assignment::nodes);
-        let living = nodes().filter(|&node| !fleet.member(node).is_dead());
-        Ok(Roster {
-            epoch: fleet.epoch,
-            addresses: living.map(|it| (it, fleet.member(it).profile.address.clone())).collect(),
-            readable: nodes().filter(|&node| fleet.member(node).is_readable()).collect(),
-            troubled: nodes()
-                .filter(|&node| fleet.member(node).failed_in == Some(fleet.epoch))
-                .collect(),
-            healable: assignments
-                .iter()
-                .filter(|assignment| fleet.member(assignment.holder).is_writable())
-                .count(),
-            assignments,
-            returns: fleet.returns,
-        })
+        let derived = self.with_cache(|cache| self.derived.of(cache.view()))?;
+        let unknown = || RpcError::unavailable("this coordinator hasn't heard of that volume yet");
+        derived.roster(call.0).cloned().ok_or_else(unknown)
     }
 
     pub(crate) async fn new_stripes(

@@ -62,9 +62,7 @@ impl Coordinator {
     }
 
     fn note_stranger(&self, cluster: ClusterId, name: &str, caller: &Party) {
-        let view = self.ledger.cache().view().clone();
-        let has_retired = callers::retired(caller, &view.fleet, &self.roll(&view).roll).is_some();
-        if !has_retired && !callers::has_ended(caller, &view.fleet) {
+        if self.derived().retired(caller).is_none() && !callers::has_ended(caller, &self.fleet()) {
             self.reconciler.lock().stranger = Some((cluster, name.into()));
         }
     }

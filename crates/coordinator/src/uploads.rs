@@ -9,7 +9,9 @@ use protocol::{
     Ack, Blob, Certificate, CertifiedStripe, ContentId, Moment, RpcError, StripeId, UploadId,
     catalog::{CatalogError, Checked, Duplicate, Source},
     fleet::{Fleet, NoQuorum},
-    to_coordinator::{Certify, GetCertificate, Lookup, Renew, Renewed, RetryReason, View, Watch},
+    to_coordinator::{
+        Certify, GetCertificate, Lookup, Renew, Renewed, RetryReason, ViewUpdate, Watch,
+    },
 };
 
 use crate::{Coordinator, STALE_AFTER};
@@ -18,17 +20,22 @@ use crate::{Coordinator, STALE_AFTER};
 const WATCH_FOR: Duration = STALE_AFTER;
 
 impl Coordinator {
-    pub(crate) async fn watch(self: Arc<Self>, call: Watch) -> Result<Option<View>, RpcError> {
+    pub(crate) async fn watch(
+        self: Arc<Self>,
+        call: Watch,
+    ) -> Result<Option<ViewUpdate>, RpcError> {
         let newer = |cache: &LedgerCache| {
-            Some(cache.view().clone()).filter(|v| v.commit_number > call.known)
+            (cache.view().commit_number > call.known).then(|| self.derived.of(cache.view()))
         };
-        if call.at_once {
-            return self.current(newer).await;
-        }
-        let mut views = self.ledger.views();
-        let news = async { drop(views.wait_for(|view| view.commit_number > call.known).await) };
-        tokio::time::timeout(WATCH_FOR, news).await.ok();
-        self.with_cache(newer)
+        let newer = if call.at_once {
+            self.current(newer).await?
+        } else {
+            let mut views = self.ledger.views();
+            let news = async { drop(views.wait_for(|view| view.commit_number > call.known).await) };
+            tokio::time::timeout(WATCH_FOR, news).await.ok();
+            self.with_cache(newer)?
+        };
+        Ok(newer.map(|it| it.view_update(call.base.unwrap_or_default())))
     }
 
     pub(crate) async fn renew(self: Arc<Self>, mut call: Renew) -> Result<Renewed, RpcError> {

@@ -151,7 +151,7 @@ fn to_coordinator(cluster: ClusterId) -> Vec<Vec<u8>> {
     let profile = Profile { name: name(), address: name(), domain: name(), capacity: 1 << 40 };
     let slice = stripe().id.slice(Shard(0));
     let heartbeat = Heartbeat {
-        roll: 0,
+        roll: Default::default(),
         number: 1,
         cluster,
         node: NodeId(4),
@@ -233,7 +233,7 @@ fn to_coordinator(cluster: ClusterId) -> Vec<Vec<u8>> {
         spell(b'c', GetRoster(VOLUME)),
         spell(b'c', protocol::repair_turns::TakeRepairTurn { node: NodeId(0) }),
         spell(b'c', protocol::repair_turns::EndRepairTurn { node: NodeId(0) }),
-        spell(b'c', Watch { known: commit_number, at_once: true }),
+        spell(b'c', Watch { known: commit_number, ..Watch::WHOLE }),
         spell(b'c', renew()),
         spell(b'c', certify()),
         edit(CommitBlob { id: BLOB, source: Some(source), reference: Reference::Hold(name()) }),
@@ -420,11 +420,11 @@ impl Rig {
     pub fn seeds(&self) -> Vec<Vec<u8>> {
         let exchange = |call: Vec<u8>| self.offer(&call).into_iter().chain([call[3..].into()]);
         let manifest = Manifest { id: BLOB, size: 1000, earlier: vec![stripe().root] };
-        let view = self.call(&self.coordinator, &Watch { known: CommitNumber(0), at_once: true });
+        let view = self.call(&self.coordinator, &Watch::WHOLE);
         let files = [
             encoding::encode(&manifest),
             encoding::encode(&numbers()),
-            encoding::encode(&view.unwrap().unwrap().fleet),
+            encoding::encode(&view.unwrap().unwrap().whole().unwrap().fleet),
             encoding::encode(&certificate().stripes[0]),
             serde_json::to_vec(&certificate()).unwrap(),
             format!("{0}\n{0}\n", SECRET.reveal()).into(),

@@ -6,8 +6,8 @@ use cap::Cap;
 use fuzz::Rig;
 use proptest::{collection::vec, prelude::*, sample::Index, test_runner::TestRunner};
 use protocol::{
-    Axis, Code, CommitNumber, Epoch, Extent, Incarnation, Many, Places, RpcError, Runs, Sealed,
-    Session, Shard, Stripe, StripeId, StripeNumber, StripeSet, Volume, encoding,
+    Axis, Code, Epoch, Extent, Incarnation, Many, Places, RpcError, Runs, Sealed, Session, Shard,
+    Stripe, StripeId, StripeNumber, StripeSet, Volume, encoding,
     to_coordinator::{Describe, GetStatus, Join, Renew, Watch},
     to_node::{DegradedRead, Fetch, Handoff, Portion, Put, Symbols},
 };
@@ -213,8 +213,8 @@ fn a_small_call_cannot_make_a_coordinator_do_unbounded_work() {
 fn a_late_copy_of_its_join_does_not_displace_a_node() {
     let rig = Rig::start();
     let member = || {
-        let view = rig.call(&rig.coordinator, &Watch { known: CommitNumber(0), at_once: true });
-        view.unwrap().unwrap().fleet.members[0].clone()
+        let view = rig.call(&rig.coordinator, &Watch::WHOLE);
+        view.unwrap().and_then(|it| it.whole()).unwrap().fleet.members[0].clone()
     };
     let before = member();
     let profile = before.profile.clone();

@@ -6,7 +6,8 @@ use std::{collections::BTreeSet, sync::Arc, time::Duration};
 use parking_lot::RwLock;
 use protocol::{
     Call, Many, NodeId, Serial,
-    fleet::{Ended, Roll},
+    delta::{BadDelta, Diff, Digest, Update},
+    fleet::{Ended, Roll, RollDelta},
     to_node::{DescribeHeld, FetchForDecode, Handoff, InventoryQuery, Probe, Recheck, Symbols},
     to_survivor::{AddUp, Decode, DecodeChecksums, Deliver},
 };
@@ -38,20 +39,61 @@ pub struct KnownPeers(Arc<RwLock<Known>>);
 
 #[derive(Default)]
 struct Known {
-    roll: Arc<Roll>,
-    digest: u64,
-    working: BTreeSet<Serial>,
+    roll: Roll,
+    digest: Digest,
+    /// An index of the roll.
+    working: BTreeSet<(Serial, usize)>,
     until: Option<Instant>,
 }
 
+impl Known {
+    fn update(&mut self, update: Update<Roll, RollDelta>) -> Result<(), BadDelta> {
+        match update {
+            Update::Whole(roll) => {
+                self.roll = Arc::unwrap_or_clone(roll);
+                self.working = entries(&self.roll, 0..self.roll.working.len()).collect();
+            }
+            Update::Deltas(deltas) => {
+                for delta in deltas {
+                    let changed = || delta.working.places.iter().copied();
+                    let gone = changed().chain(delta.working.len..self.roll.working.len());
+                    entries(&self.roll, gone).for_each(|entry| _ = self.working.remove(&entry));
+                    self.roll.apply(&delta)?;
+                    self.working.extend(entries(&self.roll, changed()));
+                }
+            }
+        }
+        Ok(())
+    }
+
+    fn is_working(&self, serial: Serial) -> bool {
+        self.working.range((serial, 0)..).next().is_some_and(|it| it.0 == serial)
+    }
+}
+
+fn entries(
+    roll: &Roll,
+    places: impl Iterator<Item = usize>,
+) -> impl Iterator<Item = (Serial, usize)> {
+    places.filter_map(|at| Some(((*roll.working.get(at)?)?, at)))
+}
+
 impl KnownPeers {
-    /// Takes in the response to a heartbeat that was sent at `asked`.
-    pub fn adopt(&self, roll: Option<Arc<Roll>>, asked: Instant, dead_after: Duration) {
+    /// Takes in the response to a heartbeat that was sent at `asked`, with the last digest.
+    pub fn adopt(
+        &self,
+        roll: Option<(Digest, Update<Roll, RollDelta>)>,
+        asked: Instant,
+        dead_after: Duration,
+    ) {
         let mut known = self.0.write();
-        if let Some(roll) = roll {
-            let (digest, working) =
-                (roll.digest(), roll.working.iter().flatten().copied().collect());
-            *known = Known { roll, digest, working, until: None };
+        if let Some((digest, update)) = roll {
+            known.digest = digest;
+            if let Err(why) = known.update(update) {
+                tracing::error!("this node asks for the whole roll again, since {why}");
+                (known.digest, known.until) = Default::default();
+                return;
+            }
         }
         known.until = Some(asked + dead_after.clamp(BELIEVED_FOR.0, BELIEVED_FOR.1));
     }
@@ -63,7 +105,7 @@ impl KnownPeers {
         }
     }
 
-    pub fn digest(&self) -> u64 {
+    pub fn digest(&self) -> Digest {
         self.0.read().digest
     }
 
@@ -84,8 +126,43 @@ impl KnownPeers {
         let known = self.0.clone();
         let is_working = Arc::new(move |serial| {
             let known = known.read();
-            known.until.is_some_and(|it| Instant::now() < it) && known.working.contains(&serial)
+            known.until.is_some_and(|it| Instant::now() < it) && known.is_working(serial)
         });
         ForNodes { working: FOR_PEERS, any: &[], is_working }
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use protocol::delta::DeltaLog;
+
+    use super::*;
+
+    #[test]
+    fn a_node_that_follows_by_deltas_serves_exactly_the_secrets_that_work() {
+        let serial = |date| Serial { date, random: 7 };
+        let steps: [&dyn Fn(&mut Roll); 6] = [
+            &|roll| roll.working.extend((0..20).map(serial).map(Some)),
+            &|roll| roll.working.push(Some(serial(20))),
+            &|roll| roll.ended.insert(roll.working[3].take().unwrap()),
+            &|roll| roll.ended.insert(roll.working[4].replace(serial(21)).unwrap()),
+            // As a ledger that has been rebuilt, or has gone back.
+            &|roll| roll.working.swap(1, 9),
+            &|roll| (_, roll.ended) = (roll.working.truncate(18), Ended::default()),
+        ];
+        let (peers, mut roll, mut log) = (KnownPeers::default(), Roll::default(), None);
+        for (nth, step) in steps.into_iter().enumerate() {
+            step(&mut roll);
+            let next = DeltaLog::new(Arc::new(roll.clone()), log.as_ref());
+            let update = protocol::encoding::encode(&next.since(peers.digest()));
+            let update = protocol::encoding::decode(&update).unwrap();
+            assert_eq!(matches!(update, Update::Whole(_)), nth == 0);
+            peers.adopt(Some((next.digest(), update)), Instant::now(), Duration::MAX);
+            assert_eq!(peers.0.read().roll, roll);
+            for it in (0..22).map(serial) {
+                assert_eq!((peers.permissions().is_working)(it), roll.working.contains(&Some(it)));
+            }
+            log = Some(next);
+        }
     }
 }

@@ -7,21 +7,22 @@
 
 use std::{
     collections::{BTreeMap, BTreeSet},
-    sync::Arc,
     time::Duration,
 };
 
 use serde::{Deserialize, Serialize};
 use utoipa::ToSchema;
 
+pub use crate::view::{View, ViewDigests, ViewUpdate, Watch};
 use crate::{
-    Access, Ack, Blob, Call, Certificate, ClusterId, Code, CommitNumber, ContentId, Cursor, DiskId,
-    Epoch, Extent, Grant, HighWaterMark, Incarnation, Lease, LiveSetPage, Marks, Memo, Moment,
-    NodeId, PageSize, Purpose, Revocations, Seal, Session, Slice, Space, Spared, Stripe, StripeId,
+    Ack, Blob, Call, Certificate, ClusterId, Code, CommitNumber, ContentId, Cursor, DiskId, Epoch,
+    Extent, Grant, HighWaterMark, Incarnation, Lease, LiveSetPage, Marks, Memo, Moment, NodeId,
+    PageSize, Purpose, Revocations, Seal, Session, Slice, Space, Spared, Stripe, StripeId,
     StripeSet, TokenHash, UploadId, Volume,
     call::calls,
+    delta::{Digest, Update},
     edits::RowId,
-    fleet::{Assignment, Condition, Fleet, NodeAssignments, Profile, Readiness, Roll, Word},
+    fleet::{Assignment, Condition, NodeAssignments, Profile, Readiness, Roll, RollDelta, Word},
     report::{Forecast, Status},
 };
 
@@ -33,7 +34,7 @@ calls! {
     4: Describe => Vec<Stripe>, Control;
     104: GetNewStripes => Option<(StripeSet, Option<u32>)>, Control;
     // From gateways, for editors.
-    20: Watch => Option<View>, Control;
+    20: Watch => Option<ViewUpdate>, Control;
     21: Renew => Renewed, Control;
     22: Certify => Result<(), RetryReason>, Control;
     24: Lookup => Option<Blob>, Control;
@@ -107,9 +108,8 @@ pub struct Heartbeat {
     pub condemned_by: CommitNumber,
     /// The digest of the [`Revocations`] that it has.
     pub revocations: u64,
-    /// The [digest](Roll::digest) of the roll that it has.
-    #[serde(default)]
-    pub roll: u64,
+    /// Of the [`Roll`] that it has.
+    pub roll: Digest,
     /// Counts its process's heartbeats from 1, since they may overtake each other. 0 is in no order.
     #[serde(default)]
     pub number: u64,
@@ -132,7 +132,7 @@ impl Heartbeat {
             marks: Marks::default(),
             condemned_by: CommitNumber(0),
             revocations: 0,
-            roll: 0,
+            roll: Digest::default(),
             number: 0,
         }
     }
@@ -230,7 +230,7 @@ pub struct HeartbeatResponse {
     pub dead_after: Duration,
     /// The ledger's time, for the next heartbeat to repeat.
     pub now: Duration,
-    /// [`Fleet::returns`].
+    /// [`Fleet::returns`](crate::fleet::Fleet::returns).
     pub returns: u32,
     pub memo: Memo,
     /// The newest commit that enough nodes have vouched for.
@@ -241,7 +241,7 @@ pub struct HeartbeatResponse {
     /// When the running change is due, in the ledger's time.
     #[serde(default)]
     pub due: Option<Duration>,
-    /// The peers that it is to [watch](Fleet::watched).
+    /// The peers that it is to [watch](crate::fleet::Fleet::watched).
     pub watched: Vec<Watched>,
     /// Unless the node has them.
     pub revocations: Option<Revocations>,
@@ -251,13 +251,12 @@ pub struct HeartbeatResponse {
     /// That of `commit_number`.
     #[serde(default)]
     pub seal: Option<Seal>,
-    /// Left out if the node has it.
-    #[serde(default)]
-    pub roll: Option<Arc<Roll>>,
+    /// With the digest of the result. Left out if the node has that.
+    pub roll: Option<(Digest, Update<Roll, RollDelta>)>,
     /// It changes when a previous holder of one of the node's slices restarts, or is released.
     #[serde(default)]
     pub previous_holders_runs: u64,
-    /// [`Fleet::spared`].
+    /// [`Fleet::spared`](crate::fleet::Fleet::spared).
     #[serde(default)]
     pub spared: Spared,
 }
@@ -299,14 +298,6 @@ pub struct Describe(pub Volume, pub StripeSet);
 pub struct GetNewStripes {
     pub epoch: Epoch,
     pub from: Lease,
-}
-
-/// Asks for a view that is newer than the one known.
-#[derive(Debug, Serialize, Deserialize)]
-pub struct Watch {
-    pub known: CommitNumber,
-    /// Asks the ledger now, instead of waiting a while for news.
-    pub at_once: bool,
 }
 
 /// Fails unless a transaction finds this commit in the ledger, and all that the nodes which stored
@@ -362,15 +353,6 @@ pub struct CheckMarks {
     pub testimony: Testimony,
 }
 
-/// What a gateway needs to know.
-#[derive(Clone, Debug, Serialize, Deserialize)]
-pub struct View {
-    /// When either part last changed.
-    pub commit_number: CommitNumber,
-    pub fleet: Arc<Fleet>,
-    pub access: Arc<Access>,
-}
-
 /// Keeps a gateway's session alive. What it no longer lists is closed or abandoned.
 #[derive(Clone, Debug, Serialize, Deserialize)]
 pub struct Renew {
@@ -394,7 +376,7 @@ pub struct Renewed {
     pub exhausted: bool,
     /// What each volume stores, so that the emptier ones can be favoured.
     pub volume_bytes: Vec<u64>,
-    /// See [`Fleet::fill`].
+    /// See [`Fleet::fill`](crate::fleet::Fleet::fill).
     pub fill: f64,
     /// The session's uploads that own stripes. One that has lost its own has expired.
     #[serde(default)]

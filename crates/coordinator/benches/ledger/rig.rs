@@ -10,8 +10,8 @@ use anyhow::{Context, Result, ensure};
 use coordinator::{Config, Coordinator};
 use futures::{StreamExt, TryStreamExt, stream};
 use protocol::{
-    AckKey, Call, Code, CommitNumber, ContentId, Incarnation, Lease, NodeId, Root, Secret, Secrets,
-    Session, Shard, Stripe, StripeId, UploadId,
+    AckKey, Call, Code, ContentId, Incarnation, Lease, NodeId, Root, Secret, Secrets, Session,
+    Shard, Stripe, StripeId, UploadId,
     catalog::{CommitBlob, Idempotent, Reference, Source},
     fleet::{Fleet, Profile, Settings},
     to_coordinator::*,
@@ -86,8 +86,8 @@ impl Bench {
     }
 
     pub async fn fleet(&self) -> Result<Fleet> {
-        let view = self.peer.call(&Watch { known: CommitNumber(0), at_once: true }).await?;
-        Ok(Fleet::clone(&view.context("no view")?.fleet))
+        let view = self.peer.call(&Watch::WHOLE).await?;
+        Ok(Fleet::clone(&view.and_then(|it| it.whole()).context("no view")?.fleet))
     }
 
     pub async fn join(&self, nodes: std::ops::Range<usize>) -> Result<()> {

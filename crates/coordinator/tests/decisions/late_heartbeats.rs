@@ -4,7 +4,7 @@ use std::time::Duration;
 
 use ledger::{on_both_databases, testing::Scratch};
 use protocol::{
-    CommitNumber, HighWaterMark,
+    HighWaterMark,
     catalog::Idempotent,
     fleet::{Fleet, Readiness},
     to_coordinator::{Advance, GetStatus, Heartbeat, Retire, Watch},
@@ -52,7 +52,7 @@ async fn a_heartbeat_from_before_a_nodes_death_does_not_revive_it(db: &Scratch) 
 async fn a_node_that_is_heard_and_gets_no_answers_counts_against_f(db: &Scratch) {
     let [desk, _] = cluster(db, NEVER).await;
     let Fleet { cluster, code, epoch, .. } = desk.fleet().await;
-    let view = desk.ask(&Watch { known: CommitNumber(0), at_once: true }).await.unwrap();
+    let view = desk.ask(&Watch::WHOLE).await.and_then(|it| it.whole()).unwrap();
     let mark = HighWaterMark { cluster, code, epoch, commit_number: view.commit_number };
     let joined = desk.join(0, Some(mark)).await.unwrap();
     let margin = async || desk.call(&GetStatus).await.ok().map(|it| it.margin_shards);
@@ -88,11 +88,8 @@ async fn no_word_from_before_the_ledgers_clock_stood_still_releases_anything(db:
         let (epoch, mut now) = (desk.fleet().await.epoch, None);
         for &joined in &nodes {
             let readiness = Readiness { epoch, ..Readiness::default() };
-            let commit_number = desk
-                .ask(&Watch { known: CommitNumber(0), at_once: true })
-                .await
-                .unwrap()
-                .commit_number;
+            let commit_number =
+                desk.ask(&Watch::WHOLE).await.and_then(|it| it.whole()).unwrap().commit_number;
             let ready = Heartbeat {
                 sent_after,
                 readiness,
@@ -146,7 +143,7 @@ async fn a_ledger_whose_commits_take_seconds_is_waited_for() {
            FOR EACH ROW EXECUTE FUNCTION slow()",
     );
     // On a busy machine such a commit may be given up on.
-    let watch = Watch { known: CommitNumber(0), at_once: true };
+    let watch = Watch::WHOLE;
     tokio::join!(
         eventually(async || desk.call(&GetStatus).await.is_ok()),
         eventually(async || desk.call(&watch).await.is_ok()),

@@ -5,7 +5,7 @@ use std::{cell::Cell, time::Duration};
 use futures::future::join_all;
 use ledger::testing::Scratch;
 use protocol::{
-    CommitNumber, ContentId, StripeId,
+    ContentId, StripeId,
     catalog::{CatalogError, Checked},
     fleet::{Blocker, Condition, Loss, Readiness},
     to_coordinator::{Advance, GetStatus, Heartbeat, Joined, Vitals, Watch},
@@ -34,7 +34,7 @@ async fn the_first_status_after_a_change_names_the_blob_that_it_finished_without
     }
     let version = Cell::new(0);
     let report = async |nodes: &[Joined], is_ready: bool, is_lost: bool| {
-        let view = hears.ask(&Watch { known: CommitNumber(0), at_once: true }).await.unwrap();
+        let view = hears.ask(&Watch::WHOLE).await.and_then(|it| it.whole()).unwrap();
         let (fleet, commit_number) = (&view.fleet, view.commit_number);
         version.set(version.get() + 1);
         let beat = |&joined: &Joined| {
@@ -85,7 +85,7 @@ async fn the_first_status_after_a_change_names_the_blob_that_it_finished_without
 /// Has these nodes send a report of this number, in which they have lost these stripes. Their slices
 /// are ready if `is_ready`.
 async fn report(desk: &Desk, nodes: &[Joined], version: u32, is_ready: bool, lost: &[StripeId]) {
-    let view = desk.ask(&Watch { known: CommitNumber(0), at_once: true }).await.unwrap();
+    let view = desk.ask(&Watch::WHOLE).await.and_then(|it| it.whole()).unwrap();
     let (fleet, commit_number) = (&view.fleet, view.commit_number);
     let beat = |&joined: &Joined| {
         let held = fleet.node_assignments().swap_remove(joined.node.index()).held;
@@ -223,7 +223,7 @@ async fn an_upload_has_to_be_checked_again_if_the_fleet_fell_beyond_f_while_its_
     let [desk, _] = cluster(&db, NEVER).await;
     let gateway = desk.gateway().await;
     let upload = async || {
-        let view = desk.ask(&Watch { known: CommitNumber(0), at_once: true }).await.unwrap();
+        let view = desk.ask(&Watch::WHOLE).await.and_then(|it| it.whole()).unwrap();
         let mut upload = gateway.record(0, BLOB, &[0]);
         let checked = Checked { view: view.commit_number, margin: view.fleet.margin() };
         upload.1.source.as_mut().unwrap().checked = Some(checked);

@@ -26,7 +26,7 @@ async fn a_restart_counts_against_f_only_if_the_disk_has_gone_back(db: &Scratch)
     let Fleet { cluster, code, .. } = desk.fleet().await;
     let dir = |commit_number| Some(HighWaterMark { cluster, code, epoch: Epoch(1), commit_number });
     // The node has sent heartbeats already, so any older disk might count against f by now.
-    let view = desk.ask(&Watch { known: CommitNumber(0), at_once: true }).await.unwrap();
+    let view = desk.ask(&Watch::WHOLE).await.and_then(|it| it.whole()).unwrap();
     let mut joined = desk.join(0, dir(view.commit_number)).await.unwrap();
 
     // A heartbeat's high-water mark counts from the next liveness update, and nothing shows when
@@ -49,7 +49,7 @@ async fn a_restart_counts_against_f_only_if_the_disk_has_gone_back(db: &Scratch)
 async fn a_disk_that_has_the_newest_mark_counts_too_until_its_node_has_reported(db: &Scratch) {
     let [desk, _] = cluster(db, NEVER).await;
     let Fleet { cluster, code, epoch, .. } = desk.fleet().await;
-    let view = desk.ask(&Watch { known: CommitNumber(0), at_once: true }).await.unwrap();
+    let view = desk.ask(&Watch::WHOLE).await.and_then(|it| it.whole()).unwrap();
     let mark = HighWaterMark { cluster, code, epoch, commit_number: view.commit_number };
     let joined = desk.join(0, Some(mark)).await.unwrap();
     let status = desk.ask(&GetStatus).await;

@@ -11,8 +11,8 @@ use coordinator::{Config, Coordinator};
 use futures::future::join_all;
 use ledger::testing::Scratch;
 use protocol::{
-    AckKey, Call, Code, CommitNumber, ContentId, Cursor, Extent, HighWaterMark, Incarnation, Lease,
-    Root, RpcError, Secret, Secrets, Session, Shard, Stripe, StripeId, StripeSet, UploadId, Volume,
+    AckKey, Call, Code, ContentId, Cursor, Extent, HighWaterMark, Incarnation, Lease, Root,
+    RpcError, Secret, Secrets, Session, Shard, Stripe, StripeId, StripeSet, UploadId, Volume,
     catalog::{CommitBlob, Idempotent, Reference, Source},
     fleet::{Fleet, Profile, Settings},
     to_coordinator::*,
@@ -154,9 +154,7 @@ impl Desk {
     }
 
     pub async fn fleet(&self) -> Fleet {
-        Fleet::clone(
-            &self.ask(&Watch { known: CommitNumber(0), at_once: true }).await.unwrap().fleet,
-        )
+        Fleet::clone(&self.ask(&Watch::WHOLE).await.and_then(|it| it.whole()).unwrap().fleet)
     }
 
     pub async fn live(&self) -> StripeSet {

@@ -37,7 +37,7 @@ async fn commit(desk: &Desk) -> CommitNumber {
 }
 
 async fn view(desk: &Desk) -> View {
-    desk.ask(&Watch { known: CommitNumber(0), at_once: true }).await.unwrap()
+    desk.ask(&Watch::WHOLE).await.and_then(|it| it.whole()).unwrap()
 }
 
 async fn go_past(desk: &Desk, lost: CommitNumber) -> CommitNumber {

@@ -280,7 +280,7 @@ impl Cluster {
     /// A client of these nodes, and of a coordinator that has only their view and these routes.
     async fn client_of<S: Send + Sync + 'static>(&self, routes: Routes<S>) -> Arc<Client> {
         let view = self.client.view().unwrap();
-        let router = routes.call(move |_, _: Watch| ready(Ok(Some(view.clone())))).build();
+        let router = routes.call(move |_, _: Watch| ready(Ok(Some(view.clone().into())))).build();
         Client::new(Network::new(&SECRET.into()), &serve(router).await, MEMORY)
     }
 

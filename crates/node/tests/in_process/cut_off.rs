@@ -182,7 +182,7 @@ async fn a_gateway_takes_no_view_whose_committee_has_an_unknown_node() {
     };
     fleet.committee = vec![vec![unknown; 4]];
     let router = Router::new(Arc::new(view_of(fleet)));
-    let router = router.call(async |view, _: Watch| Ok(Some(View::clone(&view))));
+    let router = router.call(async |view, _: Watch| Ok(Some(View::clone(&view).into())));
     let gateway = Client::new(Network::new(&SECRET.into()), &serve(router.build()).await, 1 << 28);
 
     timeout(Duration::from_secs(2), gateway.run()).await.expect_err("it runs on");

@@ -40,7 +40,7 @@ async fn empty(stores: &[Store]) {
 
 /// It can look blobs up, but hears of no other view.
 async fn gateway_that_sees(view: View, coordinator: &str) -> Arc<Client> {
-    let watch = async |view: Arc<View>, _: Watch| Ok(Some(View::clone(&view)));
+    let watch = async |view: Arc<View>, _: Watch| Ok(Some(View::clone(&view).into()));
     let peer = Network::new(&SECRET.into()).peer(coordinator);
     let proxy = Router::new(Arc::new(view)).call(watch).call(move |_, lookup: Lookup| {
         let peer = peer.clone();

@@ -5,6 +5,7 @@
 //! when a step is taken, never whether it is safe.
 
 mod change;
+mod delta;
 mod evidence;
 mod forget;
 mod health;
@@ -27,12 +28,13 @@ use std::{
 };
 
 pub use change::{Blocker, Change, Loss, Plan, Readiness, Reports};
+pub use delta::FleetDelta;
 pub use evidence::{Condition, DiskCondition, Evidence, Observation};
 pub use health::{Diagnosis, Fault};
 pub use margin::Share;
 pub use mark_replicas::{Hearing, Outgoing, ReplicaSet};
 pub use pace::Pace;
-pub use roll::{Ended, Roll};
+pub use roll::{Ended, Roll, RollDelta};
 pub use schedule::Trigger;
 use serde::{Deserialize, Serialize};
 pub use settings::{DeadAfterChange, RepairRate, Schedule, Setting, Settings};

@@ -1,8 +1,5 @@
-//! The committee as bytes.
-//!
-//! Whenever a node joins or reports, one coordinator encodes the fleet and the others decode it,
-//! each while it holds the ledger's lock. Field by field, the archive's 64,000 assignments would
-//! keep uploads waiting for tens of milliseconds.
+//! The committee as bytes. Field by field, the archive's 64,000 assignments would take tens of
+//! milliseconds to encode, under the ledger's lock.
 
 use serde::{Deserialize, Deserializer, Serialize, Serializer, de::Error};
 
@@ -70,6 +67,31 @@ fn unpack(packed: &PackedVolume) -> Option<Vec<Assignment>> {
         volume.push(Assignment { holder, since, contents, previous_holders, reading });
     }
     Some(volume)
+}
+
+/// The same for what has changed in each volume.
+pub mod deltas {
+    use super::*;
+
+    type Delta = crate::delta::ListDelta<Assignment>;
+
+    pub fn serialize<S: Serializer>(deltas: &[Delta], to: S) -> Result<S::Ok, S::Error> {
+        to.collect_seq(deltas.iter().map(|delta| {
+            let mut shards = ShardSet::default();
+            shards.extend(delta.places.iter().map(|&at| Shard(at as u16)));
+            (delta.len, shards, pack(&delta.items))
+        }))
+    }
+
+    pub fn deserialize<'de, D: Deserializer<'de>>(from: D) -> Result<Vec<Delta>, D::Error> {
+        let delta = |(len, shards, items): (usize, ShardSet, PackedVolume)| {
+            let places = shards.iter().map(Shard::index).collect();
+            let items =
+                unpack(&items).ok_or_else(|| D::Error::custom("not the encoding of a delta"))?;
+            Ok(Delta { len, places, items })
+        };
+        Vec::deserialize(from)?.into_iter().map(delta).collect()
+    }
 }
 
 #[cfg(test)]

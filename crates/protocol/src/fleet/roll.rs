@@ -10,13 +10,13 @@ use serde::{Deserialize, Serialize};
 use super::{Fleet, Member};
 use crate::{
     DiskId, NodeId, NodeIdentity, Serial,
+    delta::{BadDelta, Diff, ListDelta},
     edits::{Leaver, Retirement},
-    encoding,
     report::NodeState,
 };
 
 /// What nodes know of each other's secrets.
-#[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
+#[derive(Clone, Debug, Default, PartialEq, Eq, Hash, Serialize, Deserialize)]
 pub struct Roll {
     /// Those that work, by [`NodeId`].
     pub working: Vec<Option<Serial>>,
@@ -28,11 +28,40 @@ impl Roll {
     pub fn of(&self, node: NodeId) -> Option<Serial> {
         *self.working.get(node.index())?
     }
+}
 
-    /// So that it is sent only when it has changed. If two versions disagree, it is sent each time.
-    pub fn digest(&self) -> u64 {
-        let hash = blake3::hash(&encoding::encode(self));
-        u64::from_le_bytes(*hash.as_bytes().first_chunk().expect("32 bytes"))
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub struct RollDelta {
+    pub working: ListDelta<Option<Serial>>,
+    /// Those that one of the two rolls lists as ended, and the other doesn't.
+    ended: BTreeSet<Serial>,
+    ended_up_to: Option<Serial>,
+}
+
+impl Diff for Roll {
+    type Delta = RollDelta;
+
+    fn delta_from(&self, old: &Roll) -> RollDelta {
+        RollDelta {
+            working: ListDelta::between(&old.working, &self.working),
+            ended: &old.ended.serials ^ &self.ended.serials,
+            ended_up_to: self.ended.up_to,
+        }
+    }
+
+    fn apply(&mut self, delta: &RollDelta) -> Result<(), BadDelta> {
+        for serial in &delta.ended {
+            if !self.ended.serials.remove(serial) {
+                self.ended.serials.insert(*serial);
+            }
+        }
+        self.ended.up_to = delta.ended_up_to;
+        delta.working.apply_to(&mut self.working)
+    }
+
+    fn share_of(&self, delta: &RollDelta) -> f64 {
+        (delta.working.items.len() + delta.ended.len()) as f64
+            / (self.working.len() + self.ended.serials.len()).max(1) as f64
     }
 }
 

@@ -14,8 +14,8 @@ use anyhow::{Context, Result, ensure};
 use futures::{FutureExt, future::try_join_all};
 use parking_lot::Mutex;
 use protocol::{
-    AckKey, Call, CommitNumber, ContentId, MultipartId, NodeId, Session, Shard, Stripe,
-    SubtreeHasher, UploadId, catalog::*, to_coordinator::*,
+    AckKey, Call, ContentId, MultipartId, NodeId, Session, Shard, Stripe, SubtreeHasher, UploadId,
+    catalog::*, to_coordinator::*,
 };
 use rand::seq::IndexedRandom;
 use tokio::{
@@ -298,8 +298,11 @@ struct Gateway {
 impl Gateway {
     async fn open(coordinator: &str, nth: usize, leases: Leases) -> Result<Arc<Gateway>> {
         let peer = Network::new(&SECRET.into()).peer(coordinator);
-        let view = peer.call(&Watch { known: CommitNumber(0), at_once: true }).await?;
-        let (view, session) = (watch::Sender::new(view.context("no view")?), Session(nth as u64));
+        let view = peer.call(&Watch::WHOLE).await?;
+        let (view, session) = (
+            watch::Sender::new(view.and_then(|it| it.whole()).context("no view")?),
+            Session(nth as u64),
+        );
         Ok(Arc::new(Gateway {
             peer,
             session,
@@ -330,10 +333,15 @@ impl Gateway {
     }
 
     async fn follow_views(self: Arc<Self>) {
+        let mut base = None;
         loop {
-            let known = self.view.borrow().commit_number;
-            match self.peer.call(&Watch { known, at_once: false }).await {
-                Ok(view) => view.into_iter().for_each(|view| drop(self.view.send_replace(view))),
+            let old = self.view.borrow().clone();
+            match self.peer.call(&Watch { known: old.commit_number, at_once: false, base }).await {
+                Ok(Some(update)) => {
+                    base = Some(update.digests);
+                    self.view.send_replace(update.applied_to(Some(old)).expect("it is the base"));
+                }
+                Ok(None) => {}
                 Err(_) => sleep(RENEW_EVERY).await,
             }
         }

@@ -173,6 +173,7 @@ impl StandIns {
             (heard, call.sent_after) = (Instant::now(), response.now);
             (call.high_water, call.commit_number) =
                 (response.commit_number, response.commit_number);
+            call.roll = response.roll.as_ref().map_or(call.roll, |(digest, _)| *digest);
             for page in &response.live_sets {
                 let bytes: usize = page.updates.iter().map(|update| update.live.len()).sum();
                 self.live_set_bytes.fetch_add(bytes as u64, Relaxed);

@@ -15,7 +15,7 @@ use nix::{
     unistd::Pid,
 };
 use protocol::{
-    CommitNumber, ContentId, Secret,
+    ContentId, Secret,
     fleet::Fleet,
     to_coordinator::{Advance, GetStatus, Lookup, Watch},
 };
@@ -116,8 +116,16 @@ impl Rig {
         until("the first epoch", async || coordinators.any.call(&Advance::default()).await.is_ok())
             .await?;
         stand_ins.until_loaded().await?;
-        let watch = Watch { known: CommitNumber(0), at_once: true };
-        let fleet = Fleet::clone(&coordinators.any.call(&watch).await?.context("no view")?.fleet);
+        let watch = Watch::WHOLE;
+        let fleet = Fleet::clone(
+            &coordinators
+                .any
+                .call(&watch)
+                .await?
+                .and_then(|it| it.whole())
+                .context("no view")?
+                .fleet,
+        );
         Ok(Rig { servers, fleet, stand_ins, coordinators, veteran })
     }
 }

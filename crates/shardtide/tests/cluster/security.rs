@@ -11,8 +11,8 @@ use std::{
 
 use ledger::testing::Postgres;
 use protocol::{
-    AckKey, CommitNumber, Epoch, Incarnation, Lease, Role, Sealed, Secret, Secrets, Session, Shard,
-    StripeId, TokenHash, UploadId, Volume, encoding,
+    AckKey, Epoch, Incarnation, Lease, Role, Sealed, Secret, Secrets, Session, Shard, StripeId,
+    TokenHash, UploadId, Volume, encoding,
     fleet::Profile,
     to_coordinator::{Certify, Join, Renew, RetryReason, Watch},
     to_node::{Fetch, Portion, Put},
@@ -155,8 +155,7 @@ fn an_outsider_cannot_join_read_acknowledge_or_certify() {
         let lease: Lease = ledger.call(&renew).await.unwrap().leases.into_iter().next().unwrap();
         let id = StripeId { volume, number: lease.extent(0).stripe(0) };
         let stripe = Sealed::new(vec![1], None).named(id);
-        let view =
-            ledger.call(&Watch { known: CommitNumber(0), at_once: true }).await.unwrap().unwrap();
+        let view = ledger.call(&Watch::WHOLE).await.unwrap().and_then(|it| it.whole()).unwrap();
         let certify = |secret| {
             let vouch = |(node, _)| AckKey::new(secret).vouch(node, epoch, &stripe, shards());
             let acks = view.fleet.nodes().map(vouch).collect();

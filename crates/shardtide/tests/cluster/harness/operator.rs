@@ -1,7 +1,6 @@
 //! An operator, who changes the fleet and asks how it is, by the command line.
 
 use protocol::{
-    CommitNumber,
     catalog::{Edit, Idempotent, NewKey},
     fleet::Member,
     fsck::{Fsck, FsckJob},
@@ -62,10 +61,10 @@ impl Cluster {
     #[track_caller]
     pub fn start_and_await_reports(&self, names: &[String]) {
         let (runtime, secrets) = (Runtime::new().unwrap(), self.secret().parse().unwrap());
-        let watch = Watch { known: CommitNumber(0), at_once: true };
+        let watch = Watch::WHOLE;
         let ask = async || Network::new(&secrets).peer(&self.coordinator()).call(&watch).await;
         let members = || -> Option<Vec<Member>> {
-            let view = runtime.block_on(ask()).ok()??;
+            let view = runtime.block_on(ask()).ok()??.whole()?;
             let named = view.fleet.members.iter().filter(|it| names.contains(&it.profile.name));
             Some(named.cloned().collect())
         };
