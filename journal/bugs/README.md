@@ -428,7 +428,7 @@ IDs in one row are the same bug. Those like `store-2` come from the reviews of t
 | [access-5](access-5.md) | fixed | Tiny unsigned chunks took many times the gateway's memory | `tiny_chunks_are_taken_apart_a_few_at_a_time` | none |
 | [access-4](access-4.md) | fixed | A read token could keep its own revocation out of a gateway | `with_every_seat_taken_a_token_holds_no_place_that_a_newcomer_needs` | 503 beyond 10,000 connections |
 | [access-2](access-2.md) | fixed | Uploads that stalled under 64 KiB kept every other upload out | `uploads_that_fall_silent_early_keep_no_other_out` | none |
-| [access-8](access-8.md) | fixed | An admin's dropping of other people's holds was not logged | `a_coordinator_logs_each_command_with_who_gave_it_and_how_it_ended` | none |
+| [access-8](access-8.md) | fixed | An admin's dropping of other people's holds was not logged | `each_command_is_recorded_with_who_gave_it` | none |
 | [access-7](access-7.md), [s3-11](s3-11.md) | fixed | Completions that read their parts back got other clients refused | `a_completion_that_waits_to_read_its_parts_back_counts_as_one_client` | none |
 | [names-2](names-2.md) | fixed | A gateway on a slow link refused a lone upload, and blamed sound nodes | `time_on_a_slow_line_is_not_counted_against_a_peer` | nodes that trickle are waited for longer |
 | [upgrading-6](upgrading-6.md) | fixed | A ledger server whose line was taken out confirmed commits for the next in line | `the_chain_of_ledgers_outlasts_a_new_disk_a_stale_pid_and_a_wrong_clock` | the servers have new names |

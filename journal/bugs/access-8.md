@@ -12,6 +12,6 @@
 
 **Fix.** The gateway logs it as it begins and as it ends, with the token's name and the request's ID. A coordinator gets it as an editor's edit, with the nodes' marks, and can't tell the request.
 
-**Test.** `a_coordinator_logs_each_command_with_who_gave_it_and_how_it_ended`. `scripts/repros access-8` runs the script that first showed it.
+**Test.** `each_command_is_recorded_with_who_gave_it`. `scripts/repros access-8` runs the script that first showed it.
 
 **Cost.** None.

@@ -13,11 +13,11 @@ use protocol::{
         ListHidden, ListMultiparts, ListObjects, NewKey, Undelete,
     },
     edits::{FindEdit, GetUnsaved},
+    events::ListEvents,
     fixity::{GetFixity, ListFixity},
     processes::Announce,
     to_coordinator::{
-        Attest, Certify, GetCertificate, GetStatus, OnBehalf, PlanEpoch, PreviewEpoch, Renew,
-        RevokeToken,
+        Attest, Certify, GetCertificate, GetStatus, PlanEpoch, PreviewEpoch, Renew, RevokeToken,
     },
 };
 use wire::AnyOf;
@@ -53,9 +53,7 @@ impl Lane {
     pub fn of<C: Call>() -> Lane {
         match C::KIND {
             Renew::KIND | Announce::KIND | GetUnsaved::KIND => Lane::Upkeep,
-            Idempotent::<RevokeToken>::KIND | OnBehalf::<Idempotent<RevokeToken>>::KIND => {
-                Lane::Revocations
-            }
+            Idempotent::<RevokeToken>::KIND => Lane::Revocations,
             Certify::KIND
             | Idempotent::<AddPart>::KIND
             | Idempotent::<CommitBlob>::KIND
@@ -68,6 +66,7 @@ impl Lane {
             | ListBuckets::KIND
             | ListObjects::KIND
             | ListHidden::KIND
+            | ListEvents::KIND
             | ListMultiparts::KIND
             | GetCertificate::KIND
             | GetFixity::KIND => Lane::Listings,

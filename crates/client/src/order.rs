@@ -403,8 +403,14 @@ impl Client {
 
 /// An edit in the name of the current request's token, which the ledger checks as it applies it.
 fn requested<E>(key: IdempotencyKey, edit: E, order: Order) -> Idempotent<E> {
-    let token = RequestContext::current().and_then(|request| request.token());
-    Idempotent(key, edit, Some(Requester { token, order: Some(order) }))
+    Idempotent(key, edit, Some(Requester { order: Some(order), ..requester() }))
+}
+
+/// The current request, and its token.
+pub fn requester() -> Requester {
+    let context = RequestContext::current();
+    let token = context.as_ref().and_then(RequestContext::token);
+    Requester { token, order: None, request: context.as_ref().map(RequestContext::source) }
 }
 
 #[cfg(test)]

@@ -4,7 +4,7 @@ use std::{sync::Arc, time::Duration};
 
 use futures::{StreamExt, stream::FuturesUnordered};
 use protocol::{
-    Cause, Revocations, Role, TokenHash, catalog::CatalogError, to_coordinator::View,
+    Cause, Grant, Revocations, Role, TokenHash, catalog::CatalogError, to_coordinator::View,
     to_node::GetRevocations,
 };
 use rand::seq::IteratorRandom;
@@ -63,17 +63,20 @@ impl Client {
     pub fn authenticate(
         &self,
         token: TokenHash,
-        role: Role,
+        grant: &Grant,
         connection: Option<&Ticket>,
     ) -> Result<()> {
-        RequestContext::current().inspect(|request| request.set_token(token));
+        if let Some(request) = RequestContext::current() {
+            request.set_token(token);
+            request.set_token_name(&grant.name);
+        }
         if let Some(connection) = connection {
             let revoked = self.revocation_of(token);
             connection.authenticate_until(async {
                 revoked.await;
                 sleep(LAST_WORDS).await;
             });
-            if !connection.is_authenticated() && role < Role::Admin {
+            if !connection.is_authenticated() && grant.role != Role::Admin {
                 return Err(Error::too_many_connections());
             }
         }

@@ -68,6 +68,7 @@ pub fn routes(routes: Routes<Coordinator>) -> Routes<Coordinator> {
     .call(Coordinator::list_blobs)
     .call(Coordinator::list_objects)
     .call(Coordinator::list_hidden)
+    .call(Coordinator::list_events)
     .call(Coordinator::list_multiparts)
     .call(Coordinator::fixity)
     .call(Coordinator::list_fixity);

@@ -5,12 +5,13 @@ use std::sync::Arc;
 use futures::FutureExt;
 use ledger::{Prefetch, StoredRow, Txn};
 use protocol::{
-    Moment, RpcError,
+    Epoch, EventCursor, Moment, RpcError,
     edits::{CopiedEdits, CopyEdits, FindEdit, GetUnsaved, Row, RowId, RowPage, Unsaved},
     encoding,
+    events::{FoundEvents, ListEvents},
 };
 
-use crate::Coordinator;
+use crate::{Coordinator, catalog::Reply};
 
 /// It covers every edit that had been answered when the transaction began.
 fn last_commit(txn: &Txn) -> Moment {
@@ -58,6 +59,20 @@ impl Coordinator {
             ));
         }
         Ok(CopiedEdits { page: self.sign_rows(after, rows), oldest, newest })
+    }
+
+    pub(crate) async fn list_events(self: Arc<Self>, list: ListEvents) -> Reply<FoundEvents> {
+        let ends = self.prove(vec![Prefetch::saved_edit()], |txn| {
+            async move { Ok((last_commit(txn), txn.saved_and_newest_edit().await?)) }.boxed()
+        });
+        let (moment, (saved, newest)) = ends.await?;
+        if list.after > Some(EventCursor::end_of(newest)) {
+            return Err(RpcError::invalid("this cluster has given out no such cursor"));
+        }
+        let found = self.ledger.reader().events(moment.commit_number, newest, list).await?;
+        // Before the first committee there is nobody to store them.
+        let is_unsaved = found.next > EventCursor::end_of(saved) && moment.epoch > Epoch(0);
+        Ok(Ok(FoundEvents { unsaved: is_unsaved.then_some(moment), ..found }))
     }
 
     fn sign_rows(&self, after: RowId, rows: Vec<StoredRow>) -> Option<RowPage> {

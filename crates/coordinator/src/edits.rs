@@ -46,15 +46,12 @@ pub fn prefetches_of(call: &Idempotent<impl Decide>) -> Vec<Prefetch> {
 pub async fn carry_out<E: Decide>(txn: &mut Txn, call: Idempotent<E>) -> Result<E::Outcome> {
     let mut guard = Guard::of(&call);
     guard.is_moot = call.1.is_moot(txn).await?;
-    txn.act_for(call.requester().token);
-    let outcome = guard
+    guard
         .apply_or_repeat(txn, |txn, earlier| match earlier {
             None => call.1.decide(txn).boxed(),
             Some(earlier) => call.1.repeat(txn, earlier).boxed(),
         })
-        .await;
-    txn.act_for(None);
-    outcome
+        .await
 }
 
 impl Decide for CommitBlob {

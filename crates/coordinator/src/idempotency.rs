@@ -14,6 +14,7 @@ use protocol::{
         Answer, Attempt, CatalogError, Edit, EditClass, GetStamp, Idempotent, Likeness, NewKey,
         Note, Order, Requester, Signed, Stamp, Subjects,
     },
+    events::EventKind,
 };
 use serde::{Serialize, de::DeserializeOwned};
 
@@ -65,6 +66,7 @@ pub fn check_token(txn: &Txn, token: Option<TokenHash>) -> Answer<()> {
 pub struct Guard {
     key: IdempotencyKey,
     requester: Requester,
+    command: Option<(EventKind, String)>,
     subjects: Subjects,
     may_take_hours: bool,
     /// `None` if it has a condition.
@@ -111,6 +113,7 @@ impl Guard {
         Guard {
             key: edit.0,
             requester,
+            command: edit.1.command(),
             subjects: edit.1.subjects(),
             may_take_hours: edit.1.may_take_hours(),
             value: edit.1.value().filter(|_| edit.1.class() != EditClass::Conditional),
@@ -164,8 +167,11 @@ impl Guard {
             return Err(RpcError::unavailable(why).into());
         }
         check_token(txn, self.requester.token)?;
+        txn.act_for(self.requester);
+        let outcome = self.decide_in_order(txn, decide).await;
+        txn.act_for(Requester::default());
         // A catalog error is stored too, or a delayed copy of the request might yet succeed.
-        let first = match answer(self.decide_in_order(txn, decide).await) {
+        let first = match answer(outcome) {
             Err(Error::Refused(invalid @ RpcError::Invalid(_))) => Err(invalid),
             other => Ok(other?),
         };
@@ -206,6 +212,9 @@ impl Guard {
             true => Err(CatalogError::Overtaken.into()),
             false => decide(txn, None).await,
         };
+        if outcome.is_ok() {
+            txn.record_command(self.command.clone());
+        }
         if is_final(&outcome) {
             self.note_subjects(txn, outcome.is_ok()).await?;
             self.note_stall(txn).await?;

@@ -5,15 +5,17 @@ use std::{sync::Arc, time::Duration};
 use futures::FutureExt;
 use ledger::Txn;
 use protocol::{
-    Epoch, Extent, RpcError, StripeSet, TokenHash,
-    catalog::{Edit, Idempotent},
+    Epoch, Extent, RpcError, StripeSet,
+    catalog::{ChangeRetention, Edit, Idempotent, Requester},
+    events::Audited,
     fleet::{Evidence, Fleet, Setting},
     report::Forecast,
     to_coordinator::{
-        Advance, ChangeSetting, GetLive, GrantToken, Maintain, PlanEpoch, PreviewEpoch, Retire,
-        RevokeToken,
+        Advance, ChangeSetting, GetLive, GrantToken, Maintain, OnBehalf, PlanEpoch, PreviewEpoch,
+        Retire, RevokeToken,
     },
 };
+use wire::Routes;
 
 use crate::{
     Coordinator,
@@ -22,6 +24,21 @@ use crate::{
     liveness,
     planning::{Snapshot, switch},
 };
+
+/// A command comes from a gateway, on behalf of a token, or from a CLI that has the join secret.
+pub fn routes(routes: Routes<Coordinator>) -> Routes<Coordinator> {
+    routes
+        .call(|me, call: Advance| me.advance(call, Requester::default()))
+        .call(|me, OnBehalf(by, call): OnBehalf<Advance>| me.advance(call, by))
+        .call(Coordinator::retire)
+        .call(Coordinator::maintain)
+        .call(Coordinator::change_setting)
+        .call(Coordinator::grant_token)
+        .call(Coordinator::revoke_token)
+        .call(Coordinator::start_fsck)
+        .call(Coordinator::cancel_fsck)
+        .call(Coordinator::edit::<ChangeRetention>)
+}
 
 impl Coordinator {
     pub(crate) async fn plan_epoch(self: Arc<Self>, _: PlanEpoch) -> Result<Forecast, RpcError> {
@@ -44,7 +61,7 @@ impl Coordinator {
     pub(crate) async fn advance(
         self: Arc<Self>,
         call: Advance,
-        token: Option<TokenHash>,
+        by: Requester,
     ) -> Result<Epoch, RpcError> {
         loop {
             // This detects a new instance, if there is one, so that the rollback check below is for
@@ -66,11 +83,16 @@ impl Coordinator {
             let advanced = self.ledger.transact(vec![liveness::prefetch()], move |txn| {
                 Box::pin(async move {
                     // The wait above, and the plan, may have outlasted the token.
-                    check_token(txn, token).map_err(RpcError::invalid)?;
+                    check_token(txn, by.token).map_err(RpcError::invalid)?;
                     match already_advanced(txn.fleet(), call, checked == Some(txn.instance()))? {
                         None => {
                             check_bound(&plan.forecast, call)?;
                             let epoch = switch(txn, &plan, &snapshot.fleet).await?;
+                            if epoch.is_some() {
+                                txn.act_for(by);
+                                txn.record_command(call.command());
+                                txn.act_for(Requester::default());
+                            }
                             if epoch.is_some() && call.trust_ledger {
                                 txn.fleet_mut().trust_ledger();
                             }

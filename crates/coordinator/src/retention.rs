@@ -48,7 +48,7 @@ impl Coordinator {
     }
 
     async fn delete(&self, expired: Expired, session_timeout: Duration) -> ledger::Result<()> {
-        let Expired { blobs, multiparts, session, hidden_ms, abandoned_before } = expired;
+        let Expired { blobs, multiparts, session, hidden_ms, event, abandoned_before } = expired;
         let fleet = self.ledger.cache().view().fleet.clone();
         if !fleet.spared.is_empty() && fleet.spared_since < abandoned_before {
             self.prove(vec![Prefetch::retention()], |txn| txn.expire_fragments().boxed()).await?;
@@ -65,6 +65,13 @@ impl Coordinator {
         if let Some(oldest) = hidden_ms {
             self.prove(vec![Prefetch::retention()], move |txn| txn.forget_hidden(oldest).boxed())
                 .await?;
+        }
+        if let Some(oldest) = event {
+            let forget = self.ledger.decide(move |txn| {
+                txn.forget_events(oldest);
+                Ok(())
+            });
+            forget.await?;
         }
         if !multiparts.is_empty() {
             let prefetches = Prefetch::to_expire(&multiparts);

@@ -14,7 +14,7 @@ pub use rig::Rig;
 macro_rules! each_call {
     ($apply:ident) => {{
         use protocol::{
-            Many, catalog::*, edits::*, fixity::*, fsck::*, processes::Announce, repair_turns::*, to_coordinator::*, to_node::*,
+            Many, catalog::*, edits::*, events::ListEvents, fixity::*, fsck::*, processes::Announce, repair_turns::*, to_coordinator::*, to_node::*,
             to_survivor::*,
         };
         $apply! {
@@ -23,13 +23,13 @@ macro_rules! each_call {
             coordinator: Join, Heartbeat, GetRoster, TakeRepairTurn, EndRepairTurn, Describe, GetNewStripes, Watch, Renew, Certify, Lookup,
                 GetCertificate, Attest, CheckMarks, FindEdit, GetUnsaved, CopyEdits, GetStatus, PlanEpoch, PreviewEpoch, Advance, GetLive, Announce;
             coordinator: Idempotent<Retire>, Idempotent<Maintain>, Idempotent<ChangeSetting>, Idempotent<GrantToken>,
-                Idempotent<RevokeToken>, OnBehalf<Advance>, OnBehalf<Idempotent<Retire>>;
+                Idempotent<RevokeToken>, OnBehalf<Advance>;
             coordinator: Idempotent<CommitBlob>, Idempotent<DropHolds>, Idempotent<ChangeRetention>, Idempotent<CreateBucket>,
                 Idempotent<DeleteBucket>, Idempotent<DeleteObjects>, Idempotent<BeginMultipart>, Idempotent<AddPart>,
                 Idempotent<AbortMultipart>, GetReferences, ListBlobs, GetRetention, ListBuckets, GetBucket,
                 GetObject, ListObjects, ListMultiparts, GetMultipart, PeekMultipart, NewKey, CheckDurable, GetStamp, GetCompleted;
             coordinator: Idempotent<StartFsck>, Idempotent<CancelFsck>, GetFsck, ListFscks, ListFindings, SyncScrubs,
-                Idempotent<Undelete>, ListHidden, GetFixity, ListFixity, Vouched<GetObject>;
+                Idempotent<Undelete>, ListHidden, ListEvents, GetFixity, ListFixity, Vouched<GetObject>;
         }
     }};
 }

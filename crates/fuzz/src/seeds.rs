@@ -147,7 +147,7 @@ fn to_coordinator(cluster: ClusterId) -> Vec<Vec<u8>> {
         HighWaterMark { cluster, code: Code::red_stuff(4, 1).unwrap(), epoch, commit_number };
     let marks = || protocol::Marks::from_iter([commit_number]);
     let name = || "x".to_owned();
-    let operator = || Operator { token: name(), request: Some(name()), hash: None };
+
     let profile = Profile { name: name(), address: name(), domain: name(), capacity: 1 << 40 };
     let slice = stripe().id.slice(Shard(0));
     let heartbeat = Heartbeat {
@@ -274,17 +274,14 @@ fn to_coordinator(cluster: ClusterId) -> Vec<Vec<u8>> {
         spell(b'c', PreviewEpoch {}),
         spell(b'c', Advance { supersede: true, ..Advance::default() }),
         edit(Retire { names: vec![name()], undo: false }),
-        spell(b'c', OnBehalf(operator(), Advance::default())),
+        spell(b'c', OnBehalf(Requester::default(), Advance::default())),
         spell(
             b'c',
-            OnBehalf(
-                operator(),
-                Idempotent(
-                    IdempotencyKey(9u128.to_le_bytes()),
-                    Retire { names: vec![], undo: true },
-                    None,
-                ),
-            ),
+            protocol::events::ListEvents {
+                by: Some(name()),
+                under: Some((name(), name())),
+                ..Default::default()
+            },
         ),
         edit(Maintain { names: vec![name()], seconds: 60 }),
         edit(ChangeSetting { setting: Setting::RepairRate(Some(1 << 40)) }),

@@ -10,7 +10,8 @@ use protocol::{
     AccessKey, ContentId, Grant, Role, TokenHash, new_token,
     report::{Advanced, BlobHealth, Created, Forecast, Retired, Revoked, Status},
     to_coordinator::{
-        Advance, GetStatus, GrantToken, Maintain, PlanEpoch, PreviewEpoch, Retire, RevokeToken,
+        Advance, GetStatus, GrantToken, Maintain, OnBehalf, PlanEpoch, PreviewEpoch, Retire,
+        RevokeToken,
     },
 };
 use serde::Deserialize;
@@ -45,7 +46,7 @@ pub async fn plan(State(gateway): Via, reader: Reader) -> Answer<Forecast> {
 #[utoipa::path(post, path = "/v1/epoch/advance", responses((status = 200, body = Advanced)))]
 pub async fn advance(
     State(gateway): Via,
-    admin: Admin,
+    _: Admin,
     Json(mut call): Json<Advance>,
 ) -> Answer<Advanced> {
     if call.from.is_none() {
@@ -55,7 +56,7 @@ pub async fn advance(
     }
     // The coordinator checks it too, but its refusal would be a 400.
     gateway.client.confirm_token().await?;
-    let epoch = gateway.client.call(&admin.sign(call)).await?;
+    let epoch = gateway.client.call(&OnBehalf(client::requester(), call)).await?;
     let view = timeout(PREVIEW_WITHIN, gateway.client.refresh_view()).await;
     let change =
         view.iter().flatten().flat_map(|it| &it.fleet.changes).find(|it| it.epoch == epoch);
@@ -65,14 +66,10 @@ pub async fn advance(
 
 /// Mark nodes to leave at the next epoch
 #[utoipa::path(post, path = "/v1/nodes/retire", responses((status = 200, body = Retired)))]
-pub async fn retire(
-    State(gateway): Via,
-    admin: Admin,
-    Json(call): Json<Retire>,
-) -> Answer<Retired> {
+pub async fn retire(State(gateway): Via, _: Admin, Json(call): Json<Retire>) -> Answer<Retired> {
     let client = &gateway.client;
     let send = |command| async move { client.relay(&command).await.map(|()| command) };
-    client.save_retirement(&admin.command(client, call.clone(), send).await?.1).await;
+    client.save_retirement(&client.command_by(call.clone(), send).await?).await;
     let forecast = timeout(PREVIEW_WITHIN, client.call(&PreviewEpoch {})).await;
     let warning = forecast.ok().and_then(|forecast| forecast.ok()?.warning);
     Ok(Json(Retired { names: call.names, undo: call.undo, warning }))
@@ -82,10 +79,10 @@ pub async fn retire(
 #[utoipa::path(post, path = "/v1/nodes/maintenance", responses((status = 200, body = Maintain)))]
 pub async fn maintain(
     State(gateway): Via,
-    admin: Admin,
+    _: Admin,
     Json(call): Json<Maintain>,
 ) -> Answer<Maintain> {
-    admin.relay(&gateway.client, call.clone()).await?;
+    gateway.client.command(call.clone()).await?;
     Ok(Json(call))
 }
 
@@ -131,17 +128,13 @@ pub struct Succession {
 )]
 pub async fn create_token(
     State(gateway): Via,
-    admin: Admin,
+    _: Admin,
     Query(Succession { take_over_holds }): Query<Succession>,
     Json(grant): Json<Grant>,
 ) -> Answer<Created> {
     let token = new_token();
     let command = GrantToken { token: TokenHash::of(&token), grant, take_over_holds };
-    let client = &gateway.client;
-    let save = admin.command(client, command, |command| async move {
-        client.saved(&command.1, client.relay(&command).await).await
-    });
-    save.await?;
+    gateway.client.command(command).await?;
     Ok(Json(Created { token }))
 }
 
@@ -149,11 +142,11 @@ pub async fn create_token(
 #[utoipa::path(delete, path = "/v1/tokens/{name}", responses((status = 200, body = Revoked)))]
 pub async fn revoke_token(
     State(gateway): Via,
-    admin: Admin,
+    _: Admin,
     Path(name): Path<String>,
 ) -> Answer<Revoked> {
     let (client, revoke) = (&gateway.client, RevokeToken(name.clone()));
-    admin.command(client, revoke, |command| async move { client.revoke(&command).await }).await?;
+    client.command_by(revoke, |command| async move { client.revoke(&command).await }).await?;
     Ok(Json(Revoked { revoked: name }))
 }
 

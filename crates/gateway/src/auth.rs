@@ -6,12 +6,7 @@ use axum::{
     extract::FromRequestParts,
     http::{HeaderMap, StatusCode, header, request::Parts},
 };
-use protocol::{
-    Call, Grant, Role, TokenHash,
-    catalog::{Edit, Idempotent},
-    to_coordinator::{OnBehalf, Operator},
-};
-use telemetry::RequestContext;
+use protocol::{Grant, Role, TokenHash};
 use wire::Ticket;
 
 use crate::{Gateway, problem::Problem};
@@ -22,35 +17,6 @@ pub type Admin = Bearer<{ Role::Admin as u8 }>;
 
 /// The bearer of a token with at least this role.
 pub struct Bearer<const ROLE: u8>(pub Grant);
-
-impl Admin {
-    /// Names this token and this request in a call, for the coordinator's log.
-    pub fn sign<C: Call>(&self, call: C) -> OnBehalf<C> {
-        let context = RequestContext::current();
-        let request = context.as_ref().map(|request| request.id().into());
-        let hash = context.and_then(|request| request.token());
-        OnBehalf(Operator { token: self.0.name.clone(), request, hash }, call)
-    }
-
-    /// The same, with an idempotency key, for a command that must take effect only once.
-    pub async fn command<E: Edit + Clone, T, F: Future<Output = client::Result<T>>>(
-        &self,
-        client: &client::Client,
-        command: E,
-        send: impl Fn(OnBehalf<Idempotent<E>>) -> F,
-    ) -> client::Result<T> {
-        client.command_by(command, |command| send(self.sign(command))).await
-    }
-
-    /// For one whose answer is the ledger's.
-    pub async fn relay<E: Edit + Clone>(
-        &self,
-        client: &client::Client,
-        command: E,
-    ) -> client::Result<E::Outcome> {
-        self.command(client, command, |command| async move { client.relay(&command).await }).await
-    }
-}
 
 impl<const ROLE: u8> FromRequestParts<Arc<Gateway>> for Bearer<ROLE> {
     type Rejection = Problem;
@@ -63,7 +29,7 @@ impl<const ROLE: u8> FromRequestParts<Arc<Gateway>> for Bearer<ROLE> {
         let grant = gateway.client.grant_of(token).await?;
         let grant = grant.ok_or_else(|| unauthorized("the token is wrong, or has been revoked"))?;
         let connection = parts.extensions.get::<Arc<Ticket>>().map(Arc::as_ref);
-        gateway.client.authenticate(TokenHash::of(token), grant.role, connection)?;
+        gateway.client.authenticate(TokenHash::of(token), &grant, connection)?;
         if (grant.role as u8) < ROLE {
             let why = format!("the token {} lacks the role that this takes", grant.name);
             return Err(Problem::new(StatusCode::FORBIDDEN, why));

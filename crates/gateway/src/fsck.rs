@@ -35,15 +35,15 @@ const LONGEST_WAIT: Duration = Duration::from_secs(2);
 #[utoipa::path(post, path = "/v1/fsck", responses((status = 202, body = FsckJob)))]
 pub async fn start(
     State(gateway): Via,
-    admin: Admin,
+    _: Admin,
     Json(call): Json<StartFsck>,
 ) -> Result<(StatusCode, Json<FsckJob>), Problem> {
     // A job can start while too few nodes are up to vouch for the ledger, since it is needed most
     // then. But no blob or bucket is denied without them (rule 6).
-    let id = match admin.relay(&gateway.client, call.clone()).await {
+    let id = match gateway.client.command(call.clone()).await {
         Err(client::Error::Denied(denial)) if denial.is_absence() => {
             gateway.client.check_may_deny().await?;
-            admin.relay(&gateway.client, call).await?
+            gateway.client.command(call).await?
         }
         outcome => outcome?,
     };
@@ -88,8 +88,8 @@ pub async fn job(
     delete, path = "/v1/fsck/{job}", params(("job" = u32, Path)),
     responses((status = 200, body = FsckJob)),
 )]
-pub async fn cancel(State(gateway): Via, admin: Admin, Path(id): Path<u32>) -> Answer<FsckJob> {
-    admin.relay(&gateway.client, CancelFsck { id }).await?;
+pub async fn cancel(State(gateway): Via, _: Admin, Path(id): Path<u32>) -> Answer<FsckJob> {
+    gateway.client.command(CancelFsck { id }).await?;
     Ok(Json(gateway.client.relay(&GetFsck { id }).await?))
 }
 

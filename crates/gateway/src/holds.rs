@@ -57,24 +57,10 @@ pub async fn drop_hold(
     Query(whose): Query<Whose>,
 ) -> Answer<BlobReferences> {
     let holder = whose.or(&writer.0)?;
-    if holder.as_ref() == Some(&writer.0.name) {
-        return Ok(Json(gateway.client.edit(DropHolds(id, holder)).await?));
-    } else if writer.0.role < Role::Admin {
+    if holder.as_ref() != Some(&writer.0.name) && writer.0.role != Role::Admin {
         return Err(Problem::new(StatusCode::FORBIDDEN, "only an admin may drop others' holds"));
     }
-    let command = match &holder {
-        Some(holder) => format!("rm --holder {holder:.200} {id}"),
-        None => format!("rm --all {id}"),
-    };
-    // Beforehand too, since an admin who hangs up ends this task, and not the edit.
-    let by = &*writer.0.name;
-    tracing::info!(by, command, "began a command");
-    let outcome = gateway.client.edit(DropHolds(id, holder)).await;
-    match &outcome {
-        Ok(_) => tracing::info!(by, command, "carried out a command"),
-        Err(why) => tracing::warn!(by, command, why = why.to_string(), "a command failed"),
-    }
-    Ok(Json(outcome?))
+    Ok(Json(gateway.client.edit(DropHolds(id, holder)).await?))
 }
 
 /// Hold a blob that exists
@@ -160,13 +146,13 @@ pub async fn retention(State(gateway): Via, _: Reader) -> Answer<Retention> {
 #[utoipa::path(patch, path = "/v1/retention", responses((status = 200, body = Retention)))]
 pub async fn change_retention(
     State(gateway): Via,
-    admin: Admin,
+    _: Admin,
     Json(change): Json<ChangeRetention>,
 ) -> Answer<Retention> {
     let client = &gateway.client;
-    let changed = admin.command(client, change, |command| async move {
+    let changed = client.command_by(change, |command| async move {
         let outcome = client.call_with_retries(&command).await?.map_err(client::Error::from);
-        client.saved(&command.1, outcome).await
+        client.saved(&command, outcome).await
     });
     Ok(Json(changed.await?))
 }

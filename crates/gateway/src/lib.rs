@@ -1,10 +1,12 @@
 //! A gateway: the cluster's HTTP API, on top of its client. It keeps nothing that matters.
 
+mod access_log;
 mod admin;
 mod auth;
 mod blobs;
 mod conditions;
 mod console;
+mod events;
 mod expect;
 mod freshness;
 mod fsck;
@@ -67,6 +69,7 @@ pub struct Gateway {
     s3_domains: s3::Domains,
     server: Server,
     meters: metrics::Meters,
+    access_log: access_log::AccessLog,
 }
 
 impl Gateway {
@@ -84,6 +87,7 @@ impl Gateway {
             s3_domains: config.s3_domains,
             server: Server::new(config.tls.as_ref(), MOST_HEAD)?,
             meters: metrics::Meters::default(),
+            access_log: access_log::AccessLog::start()?,
         }))
     }
 
@@ -107,6 +111,7 @@ impl Gateway {
             stop.clone(),
         );
         tokio::join!(serve, heartbeat::run(&self.client, &self.name, &self.hosts, stop));
+        self.access_log.flush().await;
         Ok(())
     }
 
@@ -123,6 +128,7 @@ impl Gateway {
             .routes(routes!(holds::retention, holds::change_retention))
             .routes(routes!(undelete::hidden))
             .routes(routes!(undelete::undelete))
+            .routes(routes!(events::events))
             .routes(routes!(resumable::save_part))
             .routes(routes!(resumable::parts, resumable::finish, resumable::abort))
             .routes(routes!(admin::status))

@@ -54,6 +54,8 @@ impl Gateway {
         registry.register("downloaded_bytes", "Of blobs that were asked for", downloaded.clone());
         registry.register("request_seconds", "Until the answer began", requests.clone());
         self.meters.refused_uploads.register(registry);
+        let help = "Lines of the access log that could not be written";
+        registry.register("access_log_dropped_lines", help, self.access_log.dropped.clone());
         let client = self.client.clone();
         telemetry::register(registry, &self.network, move |sink| {
             let ready = |service| u8::from(client.check_ready(service).is_ok()).into();

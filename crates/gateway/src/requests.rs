@@ -40,9 +40,10 @@ async fn serve(
     let context = RequestContext::new(request.method().as_str(), request.uri().path(), refusals);
     let parameters = request.uri().query().map_or(0, |query| query.split('&').count());
     let context = context.with_fields(request.headers().len() + parameters);
+    let context = context.with_address(request.extensions().get().copied());
+    let entry = gateway.access_log.begin(&context, &request);
     let request = origin::note(&gateway.client, &context, request);
     let mut response = context.scope(next.run(request)).await;
-    tracing::debug!(parent: context.span(), status = response.status().as_u16(), "answered");
     let id = HeaderValue::from_str(context.id()).expect("hexadecimal digits");
     for &name in id_headers {
         response.headers_mut().insert(name, id.clone());
@@ -56,5 +57,5 @@ async fn serve(
     let log_cut = move |why: &axum::Error| {
         context.span().in_scope(|| tracing::warn!("cut an answer short: {why}"));
     };
-    response.map(|body| Body::new(body.inspect_err(log_cut)))
+    entry.answer(response.map(|body| Body::new(body.inspect_err(log_cut))))
 }

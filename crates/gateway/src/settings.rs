@@ -29,13 +29,13 @@ pub async fn list(State(gateway): Via, _: Reader) -> Answer<BTreeMap<&'static st
 #[utoipa::path(put, path = "/v1/settings/{name}", responses((status = 200, body = ChangedSetting)))]
 pub async fn change(
     State(gateway): Via,
-    admin: Admin,
+    _: Admin,
     Path(name): Path<String>,
     Json(SettingValue { value }): Json<SettingValue>,
 ) -> Answer<ChangedSetting> {
     let setting = gateway.client.view()?.fleet.settings.get(&name).and_then(|it| it.parse(&value));
     let setting = setting.map_err(client::Error::from)?;
-    let warning = apply(&gateway.client, admin, setting).await?;
+    let warning = apply(&gateway.client, setting).await?;
     Ok(Json(ChangedSetting { name, value: setting.value(), warning }))
 }
 
@@ -43,17 +43,17 @@ pub async fn change(
 #[utoipa::path(put, path = "/v1/repair-rate", responses((status = 200, body = SetRepairRate)))]
 pub async fn set_repair_rate(
     State(gateway): Via,
-    admin: Admin,
+    _: Admin,
     Json(call): Json<SetRepairRate>,
 ) -> Answer<SetRepairRate> {
-    apply(&gateway.client, admin, Setting::RepairRate(call.bytes_per_second)).await?;
+    apply(&gateway.client, Setting::RepairRate(call.bytes_per_second)).await?;
     Ok(Json(call))
 }
 
 /// Gives a warning if the nodes have not stored the change.
-async fn apply(client: &Client, admin: Admin, setting: Setting) -> client::Result<Option<String>> {
+async fn apply(client: &Client, setting: Setting) -> client::Result<Option<String>> {
     let send = |command| async move { client.relay(&command).await.map(|()| command) };
-    let command = admin.command(client, ChangeSetting { setting }, send).await?.1;
+    let command = client.command_by(ChangeSetting { setting }, send).await?;
     if client.try_to_save(&command).await {
         return Ok(None);
     }

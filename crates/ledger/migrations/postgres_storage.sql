@@ -32,3 +32,6 @@ ALTER TABLE edits SET (vacuum_truncate = false, autovacuum_vacuum_scale_factor =
 
 -- It loses its oldest rows all the time.
 ALTER TABLE versions SET (vacuum_truncate = false, autovacuum_vacuum_scale_factor = 0, autovacuum_vacuum_threshold = 100000);
+
+-- So does this, and each vacuum reads its large indexes whole.
+ALTER TABLE events SET (vacuum_truncate = false, autovacuum_vacuum_scale_factor = 0, autovacuum_vacuum_threshold = 500000);

@@ -2,7 +2,7 @@
 //!
 //! An edit makes its checks, and then has its [`Outcome`] applied. That refuses nothing, and may be
 //! repeated, since a rebuild replays rows that its backup already has. It also puts the outcome in
-//! the record of edits, so no change can be left out of that.
+//! the record of edits, with its event, so no change can be left out of that.
 
 use protocol::{
     ContentId,
@@ -19,6 +19,7 @@ use crate::{
 
 impl Txn {
     pub(crate) async fn apply(&mut self, outcome: Outcome) -> Result<()> {
+        let event = self.event_of(&outcome).await?;
         match &outcome {
             Outcome::BucketMade { bucket } => self.db.write(sql!(
                 "INSERT INTO buckets VALUES ($1, $2) ON CONFLICT (name) DO UPDATE SET body = $2",
@@ -72,6 +73,7 @@ impl Txn {
             }
         }
         self.record(outcome);
+        self.record_event(event);
         Ok(())
     }
 

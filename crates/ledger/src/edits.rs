@@ -68,6 +68,7 @@ pub(crate) fn row_after(previous: RowId) -> Row {
         tokens,
         begins_anew: false,
         retired_in: None,
+        events: vec![],
     }
 }
 
@@ -169,20 +170,23 @@ impl Txn {
             let previous = self.newest_edit().await?.unwrap_or_default();
             self.insert_row(Row { attests, ..row_after(previous) }).await?;
         }
-        let mut outcomes = self.outcomes.take().unwrap_or_default().into_iter().peekable();
-        if outcomes.peek().is_none() {
+        let mut outcomes = self.outcomes.take().unwrap_or_default().into_iter();
+        let mut events = std::mem::take(&mut self.events).into_iter().peekable();
+        let all = outcomes.len();
+        if all + events.len() == 0 {
             return Ok(());
         }
         let mut previous = self.newest_edit().await?.unwrap_or_default();
-        while outcomes.peek().is_some() {
-            let (mut row, mut bytes) = (vec![], 0);
-            while bytes < ROW_BYTES
-                && let Some(outcome) = outcomes.next()
-            {
-                bytes += encode(&outcome).len();
-                row.push(outcome);
+        while outcomes.len() + events.len() > 0 {
+            let (mut row, mut bytes) = (row_after(previous), 0);
+            while bytes < ROW_BYTES && outcomes.len() + events.len() > 0 {
+                row.outcomes.extend(outcomes.next().inspect(|it| bytes += encode(it).len()));
+                while let Some((_, event)) = events.next_if(|it| it.0 <= all - outcomes.len()) {
+                    bytes += encode(&event).len();
+                    row.events.push(event);
+                }
             }
-            previous = self.add_row(previous, row).await?;
+            previous = self.insert_row(row).await?;
         }
         Ok(())
     }
@@ -198,6 +202,7 @@ impl Txn {
     pub(crate) async fn insert_row(&mut self, row: Row) -> Result<RowId> {
         const INSERT: &str = "INSERT INTO edits VALUES ($1, $2, $3, $4)";
         let (commit_number, now) = (self.changes().0 as i64, self.ms_ago(Duration::ZERO));
+        self.insert_events(&row);
         if has_a_token(&row) {
             let insert = query(INSERT).bind(row.id.0.to_vec()).bind(commit_number).bind(now);
             insert.bind(encode(&row)).execute(self.db.bypass(&Prefetch::newest_edit())).await?;
@@ -211,10 +216,15 @@ impl Txn {
         self.value(Prefetch::newest_edit()).await
     }
 
+    /// The last row that a quorum of nodes is known to have, and the last of all.
+    pub async fn saved_and_newest_edit(&mut self) -> Result<(RowId, RowId)> {
+        let saved = self.value(Prefetch::saved_edit()).await?.unwrap_or_default();
+        Ok((saved, self.newest_edit().await?.unwrap_or_default()))
+    }
+
     /// The last row that a quorum of nodes is known to have, the next ones, and whether there are more.
     pub async fn unsaved_edits(&mut self) -> Result<(RowId, Vec<StoredRow>, bool)> {
-        let saved: RowId = self.value(Prefetch::saved_edit()).await?.unwrap_or_default();
-        let newest = self.newest_edit().await?.unwrap_or_default();
+        let (saved, newest) = self.saved_and_newest_edit().await?;
         if saved >= newest {
             return Ok((saved, vec![], false));
         }

@@ -7,12 +7,14 @@
 use std::time::Duration;
 
 use futures::FutureExt;
-use protocol::{Code, ContentId, MultipartId, Session, Spared, Stripe};
+use protocol::{
+    Code, ContentId, EventCursor, MultipartId, Session, Spared, Stripe, events::KEPT_FOR,
+};
 use sqlx::{AssertSqlSafe, raw_sql};
 
 use crate::{
-    Reader, Result, Txn, connection::SqlConnection, decode, dialect::Dialect, retention::Keeping,
-    sql::sql, statement_batch::parse,
+    Reader, Result, Txn, connection::SqlConnection, decode, dialect::Dialect,
+    events::end_of_expired, retention::Keeping, sql::sql, statement_batch::parse,
 };
 
 /// One decision drops about this many stripes at most, since editors wait for its lock.
@@ -28,6 +30,8 @@ pub struct Expired {
     pub session: Option<Session>,
     /// When the oldest version or bucket that is past its grace was hidden.
     pub hidden_ms: Option<i64>,
+    /// The oldest event, if it has expired.
+    pub event: Option<EventCursor>,
     /// What has waited since before this time is as old as an abandoned upload.
     pub abandoned_before: Duration,
 }
@@ -81,27 +85,31 @@ async fn expired(
              SELECT 3, $6, hidden_ms FROM versions WHERE hidden_ms < $1 ORDER BY hidden_ms LIMIT 1
          ) AS hidden UNION ALL SELECT * FROM (
              SELECT 3, $6, hidden_ms FROM deleted_buckets WHERE hidden_ms < $1 ORDER BY hidden_ms LIMIT 1
-         ) AS deleted",
+         ) AS deleted UNION ALL SELECT 4, id, at_ms FROM (
+             SELECT id, at_ms FROM events WHERE id < $7 ORDER BY id LIMIT 1
+         ) AS oldest WHERE at_ms < $8",
         ms_ago(keeping.grace(now)),
         ms_ago(keeping.abandon_after(now)),
         ms_ago(session_timeout),
         stripes.div_ceil(OVERHEAD) as i64,
         Stripe::capacity(code) as i64,
-        Vec::new(),
+        Vec::new(), end_of_expired().0, ms_ago(KEPT_FOR),
     );
     let rows = raw_sql(AssertSqlSafe(select.spell(Dialect::of(db)))).fetch_all(db).await?;
     let (mut blobs, mut multiparts, mut session, mut hidden_ms) = (vec![], vec![], None, None);
+    let mut event = None;
     for (kind, id, number) in parse::<(i64, Vec<u8>, i64)>(&rows)? {
         match kind {
             0 => blobs.push((decode(&id)?, number as usize)),
             1 => multiparts.push((decode(&id)?, number as usize)),
             2 => session = Some(Session(number as u64)),
+            4 => event = Some(decode(&id)?),
             _ => hidden_ms = Some(number.min(hidden_ms.unwrap_or(number))),
         }
     }
     let (blobs, multiparts) = (first_with(stripes, blobs), first_with(stripes, multiparts));
     let abandoned_before = now.saturating_sub(keeping.abandon_after(now));
-    Ok(Expired { blobs, multiparts, session, hidden_ms, abandoned_before })
+    Ok(Expired { blobs, multiparts, session, hidden_ms, event, abandoned_before })
 }
 
 impl Txn {

@@ -18,6 +18,7 @@ use crate::{
     Serial, TokenHash,
     call::calls,
     catalog::{Attributes, Bucket, Name, Object, Removal, Retention},
+    events::Event,
     fixity::Date,
     fleet::Setting,
 };
@@ -54,6 +55,12 @@ impl RowId {
     pub fn next(self, now: SystemTime) -> RowId {
         let now = now.duration_since(UNIX_EPOCH).unwrap_or_default().as_nanos() as u64;
         RowId::new(now.max(self.nanos().saturating_add(1)), rand::random())
+    }
+
+    /// Every row that was made from this time on has a higher ID.
+    pub fn before(time: SystemTime) -> RowId {
+        let nanos = time.duration_since(UNIX_EPOCH).unwrap_or_default().as_nanos() as u64;
+        RowId::new(nanos.saturating_sub(1), u64::MAX)
     }
 
     pub fn is_origin(self) -> bool {
@@ -106,6 +113,9 @@ pub struct Row {
     /// The commit of its retirements and leavers, by which a memo is known to have missed them.
     #[serde(default)]
     pub retired_in: Option<CommitNumber>,
+    /// Who has asked for its outcomes, and for any commands.
+    #[serde(default)]
+    pub events: Vec<Event>,
 }
 
 impl Row {

@@ -157,4 +157,8 @@ digests! {
     IdempotencyKey(16);
     /// One value of a name. Those of one name sort in the order in which they were written.
     VersionId(16);
+    /// An HTTP or S3 request, as its answer and the gateway's log name it.
+    RequestId(8);
+    /// A place in the record of events: the ID of a row of edits, and an index in that row.
+    EventCursor(20);
 }

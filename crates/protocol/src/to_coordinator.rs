@@ -431,25 +431,14 @@ pub struct PlanEpoch;
 #[derive(Debug, Serialize, Deserialize)]
 pub struct PreviewEpoch {}
 
-/// An operator's command, with who gave it, for the coordinator's log.
+/// A command that is no edit, with who gave it.
 #[derive(Debug, Serialize, Deserialize)]
-pub struct OnBehalf<C>(pub Operator, pub C);
+pub struct OnBehalf<C>(pub crate::catalog::Requester, pub C);
 
 impl<C: Call> Call for OnBehalf<C> {
     const KIND: u16 = C::KIND | crate::call::WRAPPED;
     const PURPOSE: Purpose = C::PURPOSE;
     type Reply = C::Reply;
-}
-
-#[derive(Clone, Debug, Serialize, Deserialize)]
-pub struct Operator {
-    /// Its name.
-    pub token: String,
-    /// The ID of the HTTP request.
-    pub request: Option<String>,
-    /// The token's own, for a command that is not an edit, and so doesn't carry it.
-    #[serde(default)]
-    pub hash: Option<TokenHash>,
 }
 
 /// Starts a change, and answers with its epoch.

@@ -11,6 +11,7 @@ use s3s::{
     auth::{S3Auth, SecretKey},
     s3_error,
 };
+use telemetry::RequestContext;
 use wire::Ticket;
 
 use crate::{
@@ -60,13 +61,15 @@ impl S3Access for Keys {
             .map(|it| it.access_key.clone())
             .or(earlier.as_ref().map(|it| it.access_key.clone()));
         let signer = signer.ok_or(s3_error!(AccessDenied, "sign the request"))?;
-        let (_, token, Grant { name, role }) = self.find(&signer).await?;
+        let (_, token, grant) = self.find(&signer).await?;
         let connection = request.extensions_mut().get::<Arc<Ticket>>().map(Arc::as_ref);
-        self.client.authenticate(token, role, connection).map_err(Error::from)?;
+        self.client.authenticate(token, &grant, connection).map_err(Error::from)?;
+        let Grant { name, role } = grant;
         if role == Role::Read && signer.ends_with(RESCUE) {
             request.extensions_mut().insert(crate::listing::Rescue);
         }
         let asked = request.s3_op().name();
+        RequestContext::current().inspect(|context| context.set_operation(asked));
         let Some(operation) = operations::find(asked) else {
             fail!(NotImplemented, "{asked} is not supported");
         };

@@ -14,6 +14,7 @@ mod config;
 mod coordinators;
 mod demo;
 mod epoch;
+mod events;
 mod failure;
 mod fleet;
 mod fsck;
@@ -61,6 +62,8 @@ enum Command {
     /// It shows what it would do, and asks. Each key gets the value that it had before the edits that
     /// --since and --by select, or else its last.
     Undelete(undelete::Command),
+    /// Show who wrote, deleted, granted or ordered what, the oldest first
+    Events(events::Command),
     #[command(flatten)]
     Fleet(fleet::Command),
     /// Show the cluster's settings, or change one while it runs
@@ -97,6 +100,7 @@ fn main() {
         Command::Blobs(command) => block_on(command.run()),
         Command::Holds(command) => block_on(command.run()),
         Command::Undelete(command) => block_on(command.run()),
+        Command::Events(command) => block_on(command.run()),
         Command::Fleet(command) => block_on(command.run()),
         Command::Settings(command) => block_on(command.run()),
         Command::Fsck(command) => block_on(command.run()),

@@ -2,6 +2,7 @@
 
 use std::{
     fmt::Display,
+    net::IpAddr,
     sync::{Arc, OnceLock},
 };
 
@@ -11,8 +12,9 @@ use prometheus_client::{
     registry::Registry,
 };
 use protocol::{
-    Cause, IdempotencyKey, TokenHash,
+    Cause, IdempotencyKey, RequestId, TokenHash,
     catalog::{Attempt, Signed},
+    events::RequestSource,
 };
 use tokio::time::Instant;
 use tracing::{Instrument, Span};
@@ -63,8 +65,11 @@ pub struct Arrival {
 #[derive(Clone)]
 pub struct RequestContext {
     id: Arc<str>,
+    source: RequestSource,
     span: Span,
     token: Arc<OnceLock<TokenHash>>,
+    token_name: Arc<OnceLock<String>>,
+    operation: Arc<OnceLock<String>>,
     origin: Arc<OnceLock<Origin>>,
     retry_after: Arc<OnceLock<u64>>,
     fields: usize,
@@ -75,19 +80,30 @@ pub struct RequestContext {
 impl RequestContext {
     /// `path` is without the query, which may hold a signature.
     pub fn new(method: &str, path: &str, refusals: Option<RefusedUploads>) -> RequestContext {
-        let id = format!("{:016x}", rand::random::<u64>());
+        let id = RequestId(rand::random::<u64>().to_be_bytes());
         let path = &path[..path.floor_char_boundary(LOGGED_PATH)];
         // At this level, every line that is logged at all has it.
         let span = tracing::error_span!("request", %id, %method, %path);
         RequestContext {
-            id: id.into(),
+            id: id.to_string().into(),
+            source: RequestSource { id, address: None },
             span,
             token: Arc::default(),
+            token_name: Arc::default(),
+            operation: Arc::default(),
             origin: Arc::default(),
             retry_after: Arc::default(),
             fields: 0,
             refusals,
         }
+    }
+
+    pub fn with_address(self, address: Option<IpAddr>) -> RequestContext {
+        RequestContext { source: RequestSource { address, ..self.source }, ..self }
+    }
+
+    pub fn source(&self) -> RequestSource {
+        self.source
     }
 
     pub fn with_fields(self, fields: usize) -> RequestContext {
@@ -119,6 +135,23 @@ impl RequestContext {
 
     pub fn set_token(&self, token: TokenHash) {
         self.token.get_or_init(|| token);
+    }
+
+    pub fn token_name(&self) -> Option<&str> {
+        self.token_name.get().map(String::as_str)
+    }
+
+    pub fn set_token_name(&self, name: &str) {
+        self.token_name.get_or_init(|| name.into());
+    }
+
+    /// S3's name for it, such as `GetObject`.
+    pub fn operation(&self) -> Option<&str> {
+        self.operation.get().map(String::as_str)
+    }
+
+    pub fn set_operation(&self, name: &str) {
+        self.operation.get_or_init(|| name.into());
     }
 
     pub fn origin(&self) -> Option<&Origin> {

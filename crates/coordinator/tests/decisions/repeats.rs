@@ -84,7 +84,11 @@ async fn begin<E: Edit>(desk: &Desk, edit: E) -> Idempotent<E> {
     let Stamp { key, .. } = desk.ask(&GetStamp { is_exact: true }).await;
     // The ledger's clock counts milliseconds.
     tokio::time::sleep(std::time::Duration::from_millis(5)).await;
-    Idempotent(key, edit, Some(Requester { token: None, order: Some(Order::since(key)) }))
+    Idempotent(
+        key,
+        edit,
+        Some(Requester { request: None, token: None, order: Some(Order::since(key)) }),
+    )
 }
 
 async fn a_call_that_was_held_up_passes_no_later_edit_even_one_that_changed_nothing(db: &Scratch) {
@@ -110,7 +114,7 @@ async fn a_call_that_was_held_up_passes_no_later_edit_even_one_that_changed_noth
 async fn no_leeway_reaches_across_a_stall(db: &Scratch) {
     let [a, b] = cluster(db, NEVER).await;
     let with = |Idempotent(key, edit, _), order| {
-        Idempotent(key, edit, Some(Requester { token: None, order: Some(order) }))
+        Idempotent(key, edit, Some(Requester { request: None, token: None, order: Some(order) }))
     };
     let set = async || begin(&a, ChangeSetting { setting: Setting::RepairRate(Some(1)) }).await;
     let (held_up, after_stall) = (set().await, set().await);
@@ -170,8 +174,11 @@ async fn a_parts_retry_takes_the_place_of_a_copy_that_may_be_lost(db: &Scratch) 
         let mut add =
             begin(&a, AddPart { multipart: id, part, upload, stripes, copy_of: None }).await;
         let attempt = Some(Attempt { call: [1; 32], number, request: number.into() });
-        add.2 =
-            Some(Requester { token: None, order: Some(Order { attempt, ..Order::since(add.0) }) });
+        add.2 = Some(Requester {
+            request: None,
+            token: None,
+            order: Some(Order { attempt, ..Order::since(add.0) }),
+        });
         a.ask(&add).await.unwrap();
         let (_, parts) = a.ask(&GetMultipart { id, after: 0, limit: 1 }).await.unwrap();
         assert_eq!(parts[0].stripes[0].stripe.id, stripe);
@@ -188,7 +195,7 @@ async fn a_try_is_late_by_the_clusters_date_and_not_by_one_coordinators(db: &Scr
     for (bytes, signed, is_refused) in [(1, at(0), false), (2, None, false), (1, at(10), true)] {
         let mut edit = begin(&a, ChangeSetting { setting: Setting::RepairRate(Some(bytes)) }).await;
         let order = Some(Order { signed, ..Order::since(edit.0) });
-        edit.2 = Some(Requester { token: None, order });
+        edit.2 = Some(Requester { request: None, token: None, order });
         assert_eq!(a.ask(&edit).await.err(), is_refused.then_some(CatalogError::Overtaken));
     }
 }
@@ -205,7 +212,7 @@ async fn a_try_that_is_slow_to_come_follows_no_other_tokens_edit_of_its_date(db:
     for (nth, (bytes, signed, token)) in tries.into_iter().chain([tries[0]]).enumerate() {
         let mut edit = begin(&a, ChangeSetting { setting: Setting::RepairRate(Some(bytes)) }).await;
         let order = Some(Order { signed, ..Order::since(edit.0) });
-        edit.2 = Some(Requester { token, order });
+        edit.2 = Some(Requester { request: None, token, order });
         assert_eq!(a.ask(&edit).await.err(), (nth == 2).then_some(CatalogError::Overtaken));
     }
 }
@@ -219,7 +226,7 @@ async fn nor_does_one_that_has_then_waited_for_the_ledger(db: &Scratch) {
     {
         let mut edit = begin(&a, ChangeSetting { setting: Setting::RepairRate(Some(bytes)) }).await;
         let order = Some(Order { signed, ..Order::since(edit.0) });
-        edit.2 = Some(Requester { token: None, order });
+        edit.2 = Some(Requester { request: None, token: None, order });
         if nth == 2 {
             edit.0 = key;
             db.execute("UPDATE head SET clock_ms = clock_ms + 10000");
@@ -235,7 +242,7 @@ async fn a_signature_is_as_old_as_its_gateway_says_whatever_the_coordinators_clo
     for (bytes, signed, is_refused) in [(1, old, false), (2, None, false), (1, old, true)] {
         let mut edit = begin(&a, ChangeSetting { setting: Setting::RepairRate(Some(bytes)) }).await;
         let order = Some(Order { signed, ..Order::since(edit.0) });
-        edit.2 = Some(Requester { token: None, order });
+        edit.2 = Some(Requester { request: None, token: None, order });
         assert_eq!(a.ask(&edit).await.err(), is_refused.then_some(CatalogError::Overtaken));
     }
 }
@@ -273,7 +280,7 @@ async fn a_revoked_token_starts_no_change(db: &Scratch) {
     let (name, hash) = (String::from("stolen"), TokenHash::of("stolen"));
     let grant = GrantToken::new(hash, Grant { name: name.clone(), role: Role::Admin });
     a.ask(&Idempotent::new(grant)).await.unwrap();
-    let thief = Operator { token: name.clone(), request: None, hash: Some(hash) };
+    let thief = Requester { token: Some(hash), ..Requester::default() };
     let advance =
         OnBehalf(thief, Advance { supersede: true, trust_ledger: true, ..Advance::default() });
     let epoch = b.ask(&advance).await;
@@ -335,7 +342,11 @@ async fn a_completion_may_outlast_the_notes_only_by_work(db: &Scratch) {
     for (seconds, is_refused) in [(0, true), (3700, false)] {
         let Stamp { key, .. } = a.ask(&GetStamp { is_exact: true }).await;
         let order = Some(Order { worked_for: std::time::Duration::from_secs(seconds), ..since });
-        let edit = Idempotent(key, completion.clone(), Some(Requester { token: None, order }));
+        let edit = Idempotent(
+            key,
+            completion.clone(),
+            Some(Requester { request: None, token: None, order }),
+        );
         let answer = a.call(&edit).await;
         assert_eq!(matches!(answer, Ok(Err(CatalogError::Overtaken))), is_refused, "{answer:?}");
     }
@@ -370,7 +381,7 @@ async fn a_copy_that_comes_after_a_rebuild_is_refused(db: &Scratch) {
         let signed = Some(Signed { date, taken, signature: None, age, came: Some(date) });
         let mut edit = begin(&desk, ChangeSetting { setting: Setting::RepairRate(Some(8)) }).await;
         let order = Some(Order { signed, ..Order::since(edit.0) });
-        edit.2 = Some(Requester { token: None, order });
+        edit.2 = Some(Requester { request: None, token: None, order });
         assert_eq!(desk.ask(&edit).await.err(), is_refused.then_some(CatalogError::Overtaken));
     }
 }
@@ -396,7 +407,7 @@ mod known_bugs {
             let Idempotent(now, edit, _) =
                 begin(&a, ChangeSetting { setting: Setting::RepairRate(Some(bytes)) }).await;
             let order = Some(Order { signed: Some(signed), ..Order::since(now) });
-            let edit = Idempotent(key, edit, Some(Requester { token: None, order }));
+            let edit = Idempotent(key, edit, Some(Requester { request: None, token: None, order }));
             is_made = a.ask(&edit).await.is_ok();
         }
         is_made

@@ -121,7 +121,9 @@ impl Remains {
             }
             _ => None,
         }));
-        for Row { outcomes, tokens, .. } in rows {
+        for row in rows {
+            txn.insert_events(&row);
+            let Row { outcomes, tokens, .. } = row;
             tokens.iter().for_each(|tokens| txn.access_mut().keep_only(tokens));
             for outcome in outcomes {
                 txn.replay(outcome, how).await?;

@@ -12,6 +12,7 @@ use crate::{
     Call, Certificate, CommitNumber, ContentId, History, IdempotencyKey, Moment, MultipartId,
     Purpose, StripeId, TokenHash, UploadId,
     call::calls,
+    events::{Audited, ListEvents},
     fixity::{GetFixity, ListFixity},
     fleet::Setting,
     fsck::{CancelFsck, StartFsck},
@@ -79,7 +80,7 @@ impl CatalogError {
 pub type Answer<T> = Result<T, CatalogError>;
 
 /// A change to the catalog, or an operator's command. It travels only inside an [`Idempotent`].
-pub trait Edit: About + Serialize + DeserializeOwned + Send + Sync + 'static {
+pub trait Edit: About + Audited + Serialize + DeserializeOwned + Send + Sync + 'static {
     const KIND: u16;
     type Outcome: Refusals + Serialize + DeserializeOwned + Send + Sync + 'static;
 
@@ -89,11 +90,7 @@ pub trait Edit: About + Serialize + DeserializeOwned + Send + Sync + 'static {
 /// An idempotent edit: its retries get the first attempt's answer. Carried out again, a put or a
 /// delete might undo a later write, or fail the condition that it had itself made false.
 #[derive(Clone, Debug, Serialize, Deserialize)]
-pub struct Idempotent<E>(
-    pub IdempotencyKey,
-    pub E,
-    #[serde(with = "super::order")] pub Option<Requester>,
-);
+pub struct Idempotent<E>(pub IdempotencyKey, pub E, pub Option<Requester>);
 
 impl<E: Edit> Idempotent<E> {
     pub fn requester(&self) -> Requester {
@@ -108,7 +105,7 @@ impl<E: Edit> Idempotent<E> {
     /// For tests too.
     pub fn by(token: Option<TokenHash>, edit: E) -> Idempotent<E> {
         let key = IdempotencyKey::issue(Duration::ZERO, &History::default());
-        Idempotent(key, edit, Some(Requester { token, order: None }))
+        Idempotent(key, edit, Some(Requester { request: None, token, order: None }))
     }
 }
 
@@ -225,7 +222,8 @@ macro_rules! questions {
 questions! {
     ById: GetReferences, GetMultipart, PeekMultipart, GetFixity;
     ByName: GetBucket, GetObject;
-    Listing: ListBlobs, ListBuckets, ListObjects, ListMultiparts, ListFixity, ListHidden;
+    Listing: ListBlobs, ListBuckets, ListObjects, ListMultiparts, ListFixity, ListHidden,
+        ListEvents;
 }
 
 /// Puts a hold or a name on a blob, recording the blob too if it is new. Every way in which a blob

@@ -6,12 +6,13 @@
 
 use std::time::{Duration, SystemTime};
 
-use serde::{Deserialize, Deserializer, Serialize, Serializer};
+use serde::{Deserialize, Serialize};
 use utoipa::ToSchema;
 
 use super::*;
 use crate::{
     CommitNumber, ContentId, IdempotencyKey, MultipartId, Purpose, TokenHash,
+    events::RequestSource,
     fsck::{CancelFsck, StartFsck},
     to_coordinator::{ChangeSetting, GrantToken, Maintain, Retire, RevokeToken},
 };
@@ -64,8 +65,9 @@ impl Since {
 pub struct Requester {
     /// It must still stand when the edit is applied.
     pub token: Option<TokenHash>,
-    /// Earlier versions give none.
     pub order: Option<Order>,
+    /// For the record of events.
+    pub request: Option<RequestSource>,
 }
 
 #[derive(Clone, Copy, Debug, Serialize, Deserialize)]
@@ -461,63 +463,5 @@ impl About for CancelFsck {
     /// A job's number is never given again.
     fn subjects(&self) -> Subjects {
         Subjects { edited: vec![Note::of("cancelled an fsck", &[])], undone: vec![] }
-    }
-}
-
-/// Earlier versions have an `Option<TokenHash>` here, which is encoded as the first two are.
-#[derive(Serialize, Deserialize)]
-#[expect(clippy::large_enum_variant, reason = "it lives only while a call is encoded")]
-enum Encoded {
-    Nobody,
-    Token(TokenHash),
-    Ordered(Requester),
-}
-
-pub(super) fn serialize<S: Serializer>(it: &Option<Requester>, to: S) -> Result<S::Ok, S::Error> {
-    match it.unwrap_or_default() {
-        Requester { token, order: None } => token.map_or(Encoded::Nobody, Encoded::Token),
-        ordered => Encoded::Ordered(ordered),
-    }
-    .serialize(to)
-}
-
-pub(super) fn deserialize<'de, D: Deserializer<'de>>(
-    from: D,
-) -> Result<Option<Requester>, D::Error> {
-    Ok(match Encoded::deserialize(from)? {
-        Encoded::Nobody => None,
-        Encoded::Token(token) => Some(Requester { token: Some(token), order: None }),
-        Encoded::Ordered(requester) => Some(requester),
-    })
-}
-
-#[cfg(test)]
-mod tests {
-    use super::*;
-    use crate::{
-        encoding::{decode, encode},
-        to_coordinator::{OnBehalf, Operator},
-    };
-
-    #[test]
-    fn an_edit_with_no_order_is_encoded_as_earlier_versions_have_it() {
-        #[derive(Serialize)]
-        struct Earlier(IdempotencyKey, RevokeToken, Option<TokenHash>);
-        /// A value that ends a struct is encoded differently.
-        #[derive(Serialize, Deserialize)]
-        struct Last<T> {
-            call: T,
-        }
-        for token in [None, Some(TokenHash::of("secret"))] {
-            let edit = Idempotent::by(token, RevokeToken("ada".into()));
-            let earlier = || Earlier(edit.0, edit.1.clone(), token);
-            let by = || Operator { token: "admin".into(), request: None, hash: None };
-            assert_eq!(encode(&edit), encode(&earlier()));
-            assert_eq!(encode(&OnBehalf(by(), &edit)), encode(&OnBehalf(by(), earlier())));
-            assert_eq!(encode(&Last { call: &edit }), encode(&Last { call: earlier() }));
-            let read: Last<Idempotent<RevokeToken>> =
-                decode(&encode(&Last { call: earlier() })).unwrap();
-            assert_eq!(read.call.requester().token, token);
-        }
     }
 }

@@ -1,11 +1,12 @@
-//! What the logs say of repairs and of operators' commands.
+//! What the logs say of repairs and of requests.
 
 use std::time::Instant;
 
 use drill::faults::network::Firewall;
 use reqwest::Method;
+use serde_json::{Value, json};
 
-use crate::harness::{Blob, Cluster, SMALL, eventually, isolated, nodes};
+use crate::harness::{Blob, Cluster, SMALL, eventually, isolated, nodes, shell};
 
 /// Adds up a field over the lines that have these words.
 fn total(log: &str, words: &str, field: &str) -> u64 {
@@ -40,35 +41,44 @@ fn a_handoff_logs_what_each_successor_lacked_and_what_it_copied_or_rebuilt() {
 }
 
 #[test]
-fn a_coordinator_logs_each_command_with_who_gave_it_and_how_it_ended() {
-    let cluster = Cluster::up(SMALL);
-    let token = cluster.run("token create ada --role admin").ok();
-    let logged = |words: &[&str]| cluster.assert_logged("coordinator-0", words);
-    logged(&["carried out", "the join secret", "epoch advance --from 0"]);
-    logged(&["carried out", "token create ada --role admin"]);
-    for command in [
-        "repair-rate 1000000",
-        "repair-rate auto",
-        "retention --grace 60s",
-        "maintenance --for 90s node-1",
-        "maintenance --end node-1",
-        "retire --undo node-1 node-2",
-        "epoch advance --from 1",
-    ] {
-        cluster.run(&format!("{command} --token {token}")).ok();
-        logged(&["carried out", r#"by="ada""#, command]);
-    }
-    let blob = Blob::random(1000);
+fn a_gateway_logs_one_line_for_each_request_however_fast_they_come() {
+    let (cluster, blob) = (Cluster::up(SMALL), Blob::random(1000));
     cluster.put(&blob);
-    for command in [format!("rm --holder local {}", blob.id), format!("rm --all {}", blob.id)] {
-        cluster.run(&format!("{command} --token {token}"));
-        cluster.assert_logged("gateway-0", &["began a command", r#"by="ada""#, &command]);
+    let lines = || {
+        let log = cluster.log("gateway-0");
+        Vec::<Value>::from_iter(log.lines().filter_map(|line| serde_json::from_str(line).ok()))
+    };
+    let count = |fields: Value| {
+        let has_all =
+            |line: &&Value| fields.as_object().unwrap().iter().all(|it| line[it.0] == *it.1);
+        lines().iter().filter(has_all).count()
+    };
+    // More than the burst that any other statement may log.
+    for _ in 0..1200 {
+        cluster.get(&blob).bytes().unwrap();
     }
-    cluster.assert_logged("gateway-0", &["carried out", r#"by="ada""#, "rm --holder"]);
     let refused = cluster.request(Method::DELETE, "/v1/tokens/nobody").send().unwrap();
     let id = refused.headers()["x-request-id"].to_str().unwrap();
-    logged(&["a command failed", id, "token revoke nobody", "why="]);
-    assert!(!cluster.log("coordinator-0").contains(token.trim()));
+    cluster.anonymous(Method::GET, "/v1/status").bearer_auth("mistyped").send().unwrap();
+    let link = shell(
+        &cluster,
+        r#"link=$(aws s3 presign 's3://reels/a"b'); curl -s "$link" >&2; echo "$link""#,
+    );
+    let get =
+        json!({"by": "local", "operation": "GetObject", "path": "/reels/a%22b", "status": 404});
+    eventually("the last one is logged", || count(get.clone()) == 1);
+    let read = json!({"by": "local", "address": "127.0.0.1", "method": "GET", "path": blob.path(), "response_bytes": 1000});
+    assert_eq!(count(read), 1200);
+    assert_eq!(
+        count(json!({"request": id, "by": "local", "path": "/v1/tokens/nobody", "status": 400})),
+        1
+    );
+    assert_eq!(count(json!({"by": null, "status": 401})), 1);
+    let log = cluster.log("gateway-0");
+    assert!(link.contains("Signature="));
+    assert!(
+        ["mistyped", "Signature=", &cluster.listing().token].iter().all(|it| !log.contains(it))
+    );
 }
 
 #[test]

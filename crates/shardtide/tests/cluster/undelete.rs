@@ -11,7 +11,7 @@ use crate::harness::{Cluster, Ledger, SMALL, Servers, eventually, shell};
 on_both_ledgers!(mistakes_are_undone, a_version_keeps_no_blob_and_goes_with_its_grace);
 
 /// Runs Python with `s3`, which tries again after a 503.
-fn boto3(cluster: &Cluster, code: &str) -> String {
+pub fn boto3(cluster: &Cluster, code: &str) -> String {
     let head = "import boto3\nfrom botocore.config import Config\n\
                 s3 = boto3.client('s3', config=Config(retries={'total_max_attempts': 20}))";
     shell(cluster, &format!("python3 -B - <<'END'\n{head}\n{code}\nEND"))

@@ -1,0 +1,68 @@
+//! Searching and following the record of who did what.
+
+use std::time::Duration;
+
+use axum::{
+    extract::{Query, State},
+    http::StatusCode,
+};
+use protocol::{
+    EventCursor, Grant, Role,
+    events::{Event, EventKind, EventPage, FoundEvents, ListEvents, ListedEvent},
+};
+use serde::Deserialize;
+use utoipa::IntoParams;
+
+use crate::{Answer, Via, auth::Reader, json::Json, problem::Problem};
+
+#[derive(Deserialize, IntoParams)]
+#[into_params(parameter_in = Query)]
+#[serde(deny_unknown_fields)]
+pub struct Which {
+    /// An event's `cursor`, or a page's `next`.
+    after: Option<EventCursor>,
+    /// Begin this long ago.
+    since_seconds: Option<u64>,
+    /// A token's name.
+    by: Option<String>,
+    bucket: Option<String>,
+    /// Only the bucket's keys that begin with this.
+    prefix: Option<String>,
+}
+
+/// List who wrote, deleted, granted or ordered what
+///
+/// The events are in the order in which they took effect. A page may be empty, and yet have more
+/// after it. To follow them, keep asking with `after` set to the last page's `next`.
+#[utoipa::path(get, path = "/v1/events", params(Which), responses((status = 200, body = EventPage)))]
+pub async fn events(
+    State(gateway): Via,
+    reader: Reader,
+    Query(Which { after, since_seconds, by, bucket, prefix }): Query<Which>,
+) -> Answer<EventPage> {
+    if prefix.is_some() && bucket.is_none() {
+        return Err(Problem::new(StatusCode::BAD_REQUEST, "prefix goes with bucket"));
+    }
+    let under = bucket.map(|bucket| (bucket, prefix.unwrap_or_default()));
+    let list = ListEvents { after, within: since_seconds.map(Duration::from_secs), by, under };
+    let now = gateway.client.date().into();
+    let FoundEvents { events, next, has_more, .. } = gateway.client.events(&list).await?;
+    let listed = |(cursor, event)| Some(ListedEvent { cursor, event: shown_to(&reader.0, event)? });
+    Ok(Json(EventPage {
+        events: events.into_iter().filter_map(listed).collect(),
+        next,
+        has_more,
+        now,
+    }))
+}
+
+fn shown_to(grant: &Grant, event: Event) -> Option<Event> {
+    use EventKind::*;
+    match event.what {
+        _ if grant.role == Role::Admin => Some(event),
+        Put | Delete | Undelete | CreateBucket | DeleteBucket | Hold | DropHold => {
+            Some(Event { address: None, ..event })
+        }
+        Grant | Revoke | Command => None,
+    }
+}

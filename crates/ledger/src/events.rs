@@ -1,0 +1,207 @@
+//! The ledger's side of the [record of events](protocol::events).
+
+use std::time::{Duration, UNIX_EPOCH};
+
+use futures::FutureExt;
+use protocol::{
+    CommitNumber, EventCursor,
+    catalog::{Name, Object, PAGE, Reason},
+    edits::{Outcome, Row, RowId},
+    events::{Event, EventKind, FoundEvents, KEPT_FOR, ListEvents},
+};
+use sqlx::{AssertSqlSafe, raw_sql};
+
+use crate::{
+    Reader, Result, Txn,
+    connection::SqlConnection,
+    decode,
+    dialect::Dialect,
+    encode,
+    sql::sql,
+    statement_batch::parse,
+    walk::{beyond, path},
+};
+
+/// A page looks at no more than this many, however few of them match.
+const SEARCHED: i64 = 20_000;
+
+/// A page of long keys ends early, so that a gateway can hold it for a slow reader.
+const PAGE_BYTES: usize = 256 << 10;
+
+/// How many expire in one transaction.
+const FORGOTTEN: i64 = 1024;
+
+fn cursor_ago(time: Duration) -> EventCursor {
+    EventCursor::end_of(RowId::before(host::now().checked_sub(time).unwrap_or(UNIX_EPOCH)))
+}
+
+/// Events before this have expired by the wall clock, which may be fast. The ledger's must say so too.
+pub(crate) fn end_of_expired() -> EventCursor {
+    cursor_ago(KEPT_FOR)
+}
+
+impl Txn {
+    fn event(&self, what: EventKind) -> Event {
+        Event {
+            at: host::now().into(),
+            by: self.actor_name(),
+            what,
+            bucket: None,
+            key: None,
+            id: None,
+            size: None,
+            version: None,
+            replaced: None,
+            command: None,
+            request: self.request.map(|it| it.id),
+            address: self.request.and_then(|it| it.address),
+        }
+    }
+
+    fn event_of_object(&self, what: EventKind, name: &Name, object: &Object) -> Event {
+        Event {
+            bucket: Some(name.bucket.clone()),
+            key: Some(name.key.clone()),
+            id: Some(object.blob),
+            size: Some(object.size),
+            version: Some(object.version()),
+            ..self.event(what)
+        }
+    }
+
+    /// For an outcome that is about to be applied.
+    pub(crate) async fn event_of(&mut self, outcome: &Outcome) -> Result<Option<Event>> {
+        Ok(match outcome {
+            Outcome::BucketMade { bucket } => {
+                let bucket = Some(bucket.name.clone());
+                Some(Event { bucket, ..self.event(EventKind::CreateBucket) })
+            }
+            Outcome::BucketDeleted { name, .. } => {
+                Some(Event { bucket: Some(name.clone()), ..self.event(EventKind::DeleteBucket) })
+            }
+            Outcome::Named { name, object, removal, .. } => {
+                let is_undelete = removal.as_ref().is_some_and(|it| it.reason == Reason::Displaced);
+                let what = if is_undelete { EventKind::Undelete } else { EventKind::Put };
+                let replaced = self.object(name).await?.map(|(last, _)| last.blob);
+                Some(Event { replaced, ..self.event_of_object(what, name, object) })
+            }
+            Outcome::Unnamed { name, .. } => {
+                let last = self.object(name).await?;
+                last.map(|(last, _)| self.event_of_object(EventKind::Delete, name, &last))
+            }
+            Outcome::Held { blob, .. } => {
+                Some(Event { id: Some(*blob), ..self.event(EventKind::Hold) })
+            }
+            Outcome::Dropped { blob, holder } => {
+                let command = Some(match holder {
+                    Some(holder) => format!("rm --holder {holder:.200} {blob}"),
+                    None => format!("rm --all {blob}"),
+                });
+                Some(Event { id: Some(*blob), command, ..self.event(EventKind::DropHold) })
+            }
+            // Their commands are the events.
+            Outcome::Granted { .. }
+            | Outcome::Revoked { .. }
+            | Outcome::Retention { .. }
+            | Outcome::Setting { .. } => None,
+        })
+    }
+
+    /// For a [command](protocol::events::Audited) that has just been carried out.
+    pub fn record_command(&mut self, command: Option<(EventKind, String)>) {
+        let event = command.map(|(what, text)| Event { command: Some(text), ..self.event(what) });
+        self.record_event(event);
+    }
+
+    /// It goes into the row of the last outcome. A replay makes none, since its rows have theirs.
+    pub(crate) fn record_event(&mut self, event: Option<Event>) {
+        if let Some((outcomes, event)) = self.outcomes.as_ref().zip(event) {
+            self.events.push((outcomes.len(), event));
+            self.changes();
+        }
+    }
+
+    /// A replay may find them there.
+    pub(crate) fn insert_events(&mut self, row: &Row) {
+        for (index, event) in (0..).zip(&row.events) {
+            let key = event.key.as_deref().unwrap_or_default();
+            _ = self.db.write_row(sql!(
+                "INSERT INTO events VALUES ($1, $2, $3, $4, $5, $6) ON CONFLICT DO NOTHING",
+                EventCursor::new(row.id, index).0,
+                event.by.as_deref().map(str::as_bytes),
+                event.bucket.as_deref().map(str::as_bytes),
+                event.bucket.as_deref().map(|bucket| path(bucket, key)),
+                self.ms_ago(Duration::ZERO),
+                encode(event),
+            ));
+        }
+    }
+
+    /// Forgets some that have expired. None is before `oldest`, which spares the search all the dead
+    /// entries at the head of the index.
+    pub fn forget_events(&mut self, oldest: EventCursor) {
+        self.db.write(sql!(
+            "DELETE FROM events WHERE at_ms < $3 AND id IN
+                (SELECT id FROM events WHERE id >= $1 AND id < $2 ORDER BY id LIMIT $4)",
+            oldest.0,
+            end_of_expired().0,
+            self.ms_ago(KEPT_FOR),
+            FORGOTTEN,
+        ));
+    }
+}
+
+impl Reader {
+    /// Searches up to the row `newest`, which the commit `since` had.
+    pub async fn events(
+        &self,
+        since: CommitNumber,
+        newest: RowId,
+        list: ListEvents,
+    ) -> Result<FoundEvents> {
+        let _turn = self.turn_to_list().await?;
+        self.read_since(since, move |db| search(db, EventCursor::end_of(newest), list).boxed())
+            .await
+    }
+}
+
+async fn search(db: &mut SqlConnection, end: EventCursor, list: ListEvents) -> Result<FoundEvents> {
+    let ListEvents { after, within, by, under } = list;
+    let after = after.max(within.map(cursor_ago)).unwrap_or(EventCursor([0; 20]));
+    let indexed = match (&by, &under) {
+        (Some(_), _) => "actor = $3 AND",
+        (None, Some(_)) => "bucket = $4 AND",
+        (None, None) => "",
+    };
+    let matches =
+        if under.is_some() { "bucket = $4 AND path >= $5 AND path < $6" } else { "1 = 1" };
+    // The last one that was looked at comes too, without its body unless it matches.
+    let select = format!(
+        "SELECT id, CASE WHEN {matches} THEN body END, nth FROM (
+             SELECT id, bucket, path, body, row_number() OVER (ORDER BY id) AS nth FROM events
+             WHERE {indexed} id > $1 AND id <= $2 ORDER BY id LIMIT $7
+         ) AS searched WHERE ({matches}) OR nth = $7 ORDER BY id LIMIT $8"
+    );
+    let is_sparse = under.as_ref().is_some_and(|(_, prefix)| by.is_some() || !prefix.is_empty());
+    let searched = if is_sparse { SEARCHED } else { PAGE as i64 };
+    let (bucket, prefix) = under.unwrap_or_default();
+    let (by, prefix) = (by.map(String::into_bytes), path(&bucket, &prefix));
+    let (bucket, limit) = (bucket.into_bytes(), PAGE as i64);
+    let values =
+        sql!("", after.0, end.0, by, bucket, &prefix[..], beyond(&prefix), searched, limit);
+    let select = raw_sql(AssertSqlSafe(values.spell_part(&select, Dialect::of(db))));
+    let rows: Vec<(Vec<u8>, Option<Vec<u8>>, i64)> = parse(&select.fetch_all(db).await?)?;
+    let (mut events, mut next, mut bytes) = (vec![], end, 0);
+    for (id, body, nth) in rows {
+        let cursor = decode(&id)?;
+        if let Some(body) = body {
+            bytes += body.len();
+            events.push((cursor, decode(&body)?));
+        }
+        if nth == searched || events.len() == PAGE || bytes > PAGE_BYTES {
+            next = cursor;
+            break;
+        }
+    }
+    Ok(FoundEvents { events, next, has_more: next < end, unsaved: None })
+}
