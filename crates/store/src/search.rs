@@ -370,7 +370,7 @@ fn free(shared: &Shared, mut expired: Vec<Remnant>, goes_on: &dyn Fn() -> bool) 
     shared.queue.ask(punch).ok_or_else(stopped)?
 }
 
-/// It fails unless it has read them all.
+/// It fails unless it has read all that are still on the disk.
 fn entries_in_log(shared: &Shared, partition: Partition) -> io::Result<Vec<Entry>> {
     let index = shared.index.read();
     let mut entries = Vec::from_iter(index.memtable(partition).map(|it| it.entry));
@@ -383,6 +383,16 @@ fn entries_in_log(shared: &Shared, partition: Partition) -> io::Result<Vec<Entry
             continue;
         }
         let header = reader.header(&file, &piece)?;
+        // A start that misses a removal holds the sliver again, though its entry may have been
+        // punched out. Unlike a failed read, a hole never comes back.
+        let Range { start, end } = piece.header();
+        if header.is_empty()
+            && end <= shared.data_dir.size(file.name())?
+            && shared.data_dir.next_hole(file.name(), start)? < end
+        {
+            left -= places.len() as u64;
+            continue;
+        }
         let found = places.iter().filter_map(|it| piece.find(&header, piece.extent.stripe(it)));
         entries.extend(found.map(|(entry, _)| entry).inspect(|_| left -= 1));
     }

@@ -60,6 +60,34 @@ fn the_records_of_small_slivers_go_after_the_wait_and_the_others_stay() {
     assert!(blocks_of(&disk, "log") <= 4);
 }
 
+/// An entry that can't be read may point into what is set aside, and may be read later.
+#[test]
+fn an_unreadable_entry_keeps_the_log_set_aside_but_a_punched_one_does_not() {
+    let (all, disk) = (of_length(5000), disk_of(Flash, 0));
+    make_lazy(&disk);
+    let store = Stepped::open(&disk);
+    all.chunks(1).for_each(|one| store.put_now(one, Purpose::Upload));
+    for extent in 0..2 {
+        store.put_now(&[long_sliver(1, extent)], Purpose::Upload);
+        store.1.lock().checkpoints.make_due();
+        store.finish_chores();
+    }
+    disk.state().bad_block = Some((names(&disk, "log").remove(0), 0));
+    disk.state().more_bad_blocks = 31;
+    let entries = names(&disk, "slice-1-1-").remove(0);
+    disk.state().zero(&entries, 0..BLOCK);
+    let numbers = all[..8].iter().map(|it| it.stripe.id.number).collect();
+    store.wait(store.remove(slice(0), numbers)).unwrap();
+    store.look_again_now(Some(Duration::ZERO));
+    assert!(store.has_set_aside());
+
+    disk.open(&entries, false).unwrap().punch(0..BLOCK).unwrap();
+    store.look_again_now(Some(Duration::ZERO));
+    assert!(!store.has_set_aside());
+    disk.state().bad_block = None;
+    assert_eq!(assert_truthful(&store, &all), 8);
+}
+
 #[test]
 fn a_full_hard_disk_punches_a_file_once_its_table_can_be_read() {
     let all = of_length(100_000);
