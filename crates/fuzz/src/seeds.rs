@@ -204,7 +204,15 @@ fn to_coordinator(cluster: ClusterId) -> Vec<Vec<u8>> {
         ),
         spell(
             b'n',
-            NoteRootsChecked { name: "node-0".into(), high_water_mark, rebuilt: CommitNumber(1) },
+            NoteRootsChecked {
+                name: "node-0".into(),
+                high_water_mark,
+                rebuilt: protocol::LastRebuild {
+                    commit_number: CommitNumber(1),
+                    epoch: high_water_mark.epoch,
+                    disks: Some(1),
+                },
+            },
         ),
         spell(
             b'n',

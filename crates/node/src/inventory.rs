@@ -77,6 +77,7 @@ impl Node {
             disk: Some(self.store.disk_id()),
             disk_rate: self.store.background_rate(),
             last_edit: self.store.last_edit(),
+            last_rebuild: self.store.last_rebuild(),
         })
     }
 
@@ -175,7 +176,7 @@ impl Node {
     ) -> Result<(), RpcError> {
         self.check_same_disk(&call.name, call.high_water_mark)?;
         let store = self.store.clone();
-        let record = unblock(move || store.record_roots_checked(call.rebuilt));
+        let record = unblock(move || store.record_rebuild(call.rebuilt));
         self.disk.writes.watch(record).await??.map_err(RpcError::unavailable)
     }
 

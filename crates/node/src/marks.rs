@@ -23,9 +23,9 @@ impl Node {
         self.store_mark_and_edits(call.mark, call.seal, call.edits.map(Arc::unwrap_or_clone))
             .await?;
         if let Some(successors) = call.successors {
-            // A full disk has room only for the mark.
             let store = self.store.clone();
-            unblock(move || _ = store.record_successors(&successors)).await?;
+            let record = unblock(move || store.record_successors(&successors));
+            record.await?.map_err(RpcError::unavailable)?;
         }
         Ok(self.all_seen())
     }

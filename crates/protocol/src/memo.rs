@@ -91,6 +91,14 @@ pub struct Successors {
     /// Of those that are there only as previous holders, the last change that took a slice from each.
     #[serde(default)]
     pub replaced_in: BTreeMap<String, Epoch>,
+    /// The slices of new volumes that have yet to move, by their holder's data directory.
+    /// No memo speaks for one until that node has heard of it.
+    #[serde(default)]
+    pub sole_holders: BTreeMap<DiskId, Vec<Slice>>,
+    /// How many there are. A node keeps the most that it has been told, even if it has no room for the
+    /// rest. So nothing has been confirmed in a volume beyond every mark replica's count.
+    #[serde(default)]
+    pub volumes: usize,
 }
 
 impl Successors {
@@ -102,10 +110,18 @@ impl Successors {
         // Otherwise the previous holders' memos name them.
         let has_superseded = earlier.take(1).any(|it| it.finished.is_none());
         let (mut slices, mut replaced_in) = (BTreeMap::<_, Vec<_>>::new(), BTreeMap::new());
-        let mut holders = vec![];
+        let (mut holders, mut sole_holders) = (vec![], BTreeMap::<_, Vec<_>>::new());
         for volume in fleet.volumes() {
             let assignments = (0..).map(Shard).zip(fleet.assignments(volume));
             for (shard, assignment) in assignments.filter(|(_, it)| it.since > finished) {
+                let slice = Slice { volume, shard };
+                if let Some(disk) = fleet.member(assignment.holder).disk
+                    && fleet.change().is_some()
+                    && assignment.previous_holders.is_empty()
+                    && !custodians(fleet, slice).is_empty()
+                {
+                    sole_holders.entry(disk).or_default().push(slice);
+                }
                 let is_needed = |&node: &NodeId| {
                     node == assignment.holder || has_superseded && !assignment.is_ready()
                 };
@@ -117,12 +133,32 @@ impl Successors {
                         let last = replaced_in.entry(name.clone()).or_insert(assignment.since);
                         *last = assignment.since.max(*last);
                     }
-                    slices.entry(name).or_default().push(Slice { volume, shard });
+                    slices.entry(name).or_default().push(slice);
                 }
             }
         }
         holders.iter().for_each(|name| _ = replaced_in.remove(name));
-        Successors { epoch: fleet.epoch, slices, replaced_in }
+        let (epoch, volumes) = (fleet.epoch, fleet.committee.len());
+        Successors { epoch, slices, replaced_in, sole_holders, volumes }
+    }
+}
+
+/// What a rebuild leaves on each disk that it has scanned. It speaks for the node until that has a
+/// memo from the rebuilt ledger. An earlier copy of the disk lacks it, and so does an empty one.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
+pub struct LastRebuild {
+    /// With which the rebuilt ledger's history begins.
+    pub commit_number: CommitNumber,
+    /// Of its first change.
+    pub epoch: Epoch,
+    /// The [sum](LastRebuild::sum) of its members' disks, unless it lacked more than f shards.
+    pub disks: Option<u64>,
+}
+
+impl LastRebuild {
+    /// The IDs are random, so this tells one set of them from another.
+    pub fn sum(disks: impl Iterator<Item = Option<DiskId>>) -> Option<u64> {
+        disks.map(|disk| Some(u64::from(disk?.0) + 1)).sum()
     }
 }
 

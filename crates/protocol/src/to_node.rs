@@ -432,6 +432,7 @@ pub struct Inventory {
     /// It has stored a page of the record of edits that ends with this row.
     #[serde(default)]
     pub last_edit: crate::edits::RowId,
+    pub last_rebuild: Option<crate::LastRebuild>,
 }
 
 #[derive(Debug, Serialize, Deserialize)]
@@ -506,7 +507,7 @@ pub struct DropStrays {
 pub struct NoteRootsChecked {
     pub name: String,
     pub high_water_mark: HighWaterMark,
-    pub rebuilt: CommitNumber,
+    pub rebuilt: crate::LastRebuild,
 }
 
 /// Stores slivers on a node that follows no ledger. The body is as that of a [`Put`].

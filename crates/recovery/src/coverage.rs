@@ -10,7 +10,7 @@ use std::collections::{BTreeMap, BTreeSet};
 
 use anyhow::{Result, bail};
 use ledger::Remains;
-use protocol::{DiskId, Epoch, Memo, Shard, Slice, Successors, Volume};
+use protocol::{DiskId, Epoch, LastRebuild, Memo, Shard, Slice, Successors, Volume};
 
 use crate::nodes::{Node, Nodes};
 
@@ -108,17 +108,34 @@ pub fn check(
     )
 }
 
+/// The first of the volumes that the `latest` switch has added, if nothing has been confirmed in them.
+/// The mark replicas would know. Those of an earlier switch may have been replaced, and not be listed.
+fn first_unused_volume(nodes: &Nodes, remains: &Remains, latest: Epoch) -> Option<usize> {
+    let Successors { epoch, volumes: confirmed, slices, .. } = &nodes.successors;
+    let counts = nodes.memos().into_iter().map(|it| (it.epoch, it.volumes));
+    let counts = counts.chain([(*epoch, *confirmed)]);
+    let before = counts.filter(|it| it.0.next() >= latest && it.1 > 0).map(|it| it.1).min()?;
+    // Successors from an earlier release have no count.
+    let named = slices.values().flatten().map(|it| &it.volume);
+    let is_unused = named.chain(&remains.volumes_in_use).all(|it| it.index() < before);
+    (is_unused && *confirmed <= before && nodes.finished() < latest).then_some(before)
+}
+
 /// For each volume that may have data and lacks anything.
 fn absent(nodes: &Nodes, remains: &Remains, presumed: &Presumed) -> BTreeMap<Volume, Absent> {
     let (finished, memos, custodians) = (nodes.finished(), nodes.memos(), nodes.custodians());
-    let settled = nodes.all.iter().filter(|node| !node.is_salvaging);
+    let settled = Vec::from_iter(nodes.all.iter().filter(|node| !node.is_salvaging));
     let mut listed = BTreeMap::<_, Vec<_>>::new();
-    settled.for_each(|node| listed.entry(&node.profile.name).or_default().push(node));
+    settled.iter().for_each(|node| listed.entry(&node.profile.name).or_default().push(node));
     // A name is not enough: an empty mount point or an old machine may go by it.
     let blank = nodes.blank();
+    // A node that had missed a change has what the last rebuild found on it, and needs no more.
+    let rebuild = nodes.fresh_rebuild();
+    let was_scanned = |node: &Node| rebuild.is_some() && node.last_rebuild == rebuild;
+    let is_current = |node: &Node| node.is_informed(finished) || was_scanned(node);
     let is_listed = |name: &String, disk: Option<DiskId>| {
         listed.get(name).into_iter().flatten().any(|node| {
-            node.is_informed(finished)
+            is_current(node)
                 && node.is_on(disk)
                 && (node.disk.and(disk).is_some() || !blank.contains(name))
         })
@@ -129,7 +146,8 @@ fn absent(nodes: &Nodes, remains: &Remains, presumed: &Presumed) -> BTreeMap<Vol
     };
     let mut away = BTreeMap::from_iter(custodians.iter().map(|(&it, word)| (it, unlisted(word))));
     // A word from before a switch doesn't name the successor.
-    let Successors { epoch: switched, slices: successors, replaced_in } = &nodes.successors;
+    let Successors { epoch: switched, slices: successors, replaced_in, sole_holders, .. } =
+        &nodes.successors;
     let is_behind = |slice: &&Slice| custodians.get(slice).is_none_or(|it| it.0.epoch < *switched);
     for (name, slices) in
         successors.iter().filter(|it| *switched > finished && !is_listed(it.0, None))
@@ -190,7 +208,25 @@ fn absent(nodes: &Nodes, remains: &Remains, presumed: &Presumed) -> BTreeMap<Vol
     };
     let presumed = presumed.iter().filter(|(name, _)| listed.contains_key(name));
     let presumed = BTreeSet::from_iter(presumed.flat_map(|(_, slices)| slices));
-    let is_there = |slice| has_a_copy(slice) || presumed.contains(&slice);
+    let current = settled.iter().filter(|it| *switched > finished && is_current(it));
+    let sole = current.filter_map(|node| Some((node, sole_holders.get(&node.disk?)?)));
+    let sole = sole.filter(|(node, _)| node.memo.epoch < *switched).flat_map(|it| it.1);
+    let sole = BTreeSet::from_iter(sole);
+    // Until its second switch, a rebuilt ledger gives slices only to the nodes that it has scanned.
+    let scanned = LastRebuild::sum(
+        settled.iter().filter(|it| was_scanned(it) && !it.is_extra).map(|it| it.disk),
+    );
+    let has_everybody =
+        rebuild.is_some_and(|it| latest <= it.epoch && it.disks.is_some() && it.disks == scanned);
+    let unused = first_unused_volume(nodes, remains, latest);
+    // For a slice on which no memo speaks.
+    let is_there = |slice: Slice| {
+        has_everybody
+            || unused.is_some_and(|first| slice.volume.index() >= first)
+            || sole.contains(&slice)
+            || presumed.contains(&slice)
+            || has_a_copy(slice)
+    };
     let mut absent = BTreeMap::<_, Absent>::new();
     // It has the record of edits, even if it has no stripe.
     let is_first_unused = volumes.insert(Volume(0));

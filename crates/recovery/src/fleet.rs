@@ -48,6 +48,11 @@ pub struct NewFleet {
 }
 
 impl NewFleet {
+    /// That of the change with which it begins.
+    pub fn first_epoch(&self) -> Epoch {
+        self.found.epoch.next()
+    }
+
     /// The names of the retired nodes that have anything of these volumes.
     pub fn sources_in(&self, volumes: impl Fn(Volume) -> bool) -> BTreeSet<&String> {
         let sources = self.sources.iter().filter(|(slice, _)| volumes(slice.volume));

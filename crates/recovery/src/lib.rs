@@ -34,8 +34,8 @@ use client::Client;
 use futures::future::try_join_all;
 use ledger::{DroppedTokens, Flawed, Found, FoundManifest, Remains, Replay};
 use protocol::{
-    Access, CertifiedStripe, ContentId, Extent, Lease, Root, Secrets, Spared, Stripe, StripeId,
-    Volume,
+    Access, CertifiedStripe, ContentId, Extent, LastRebuild, Lease, Root, Secrets, Spared, Stripe,
+    StripeId, Volume,
     catalog::BlobReferences,
     edits::RowId,
     fleet::{Fleet, Profile, Settings},
@@ -770,7 +770,13 @@ impl Rebuild {
     /// The change begins only now, or the rebuild would have used up its time.
     async fn finish(mut self) -> Result<Report> {
         self.take_over().await?;
-        mend::note_roots_checked(&self.nodes, self.fleet.commit_number).await?;
+        let disks = LastRebuild::sum(self.nodes.members().iter().map(|it| it.disk));
+        let rebuild = LastRebuild {
+            commit_number: self.fleet.commit_number,
+            epoch: self.fleet.first_epoch(),
+            disks: disks.filter(|_| !self.progress.is_beyond_f),
+        };
+        mend::note_roots_checked(&self.nodes, rebuild).await?;
         let block = self.unused_block();
         // What an earlier rebuild has gone without, this one may know nothing of.
         let has_all = self.progress.lacks_nothing()

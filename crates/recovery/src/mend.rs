@@ -15,7 +15,7 @@ use futures::{
 };
 use ledger::{Flawed, Found};
 use protocol::{
-    CertifiedStripe, CommitNumber, Quorum, RpcError, Stripe, StripeId,
+    CertifiedStripe, LastRebuild, Quorum, RpcError, Stripe, StripeId,
     to_node::{DropStrays, NoteRootsChecked},
 };
 
@@ -61,7 +61,7 @@ pub async fn drop_strays(nodes: &Nodes, stripes: &[Stripe]) -> Result<()> {
 
 /// A node that this misses checks its disk by itself, as one with an older disk does. But it fails if
 /// one says that it has changed since the scan.
-pub async fn note_roots_checked(nodes: &Nodes, rebuilt: CommitNumber) -> Result<()> {
+pub async fn note_roots_checked(nodes: &Nodes, rebuilt: LastRebuild) -> Result<()> {
     let note = async |node: &Node| {
         let (name, high_water_mark) = (node.profile.name.clone(), node.high_water_mark);
         node.call(&NoteRootsChecked { name, high_water_mark, rebuilt }).await.err()

@@ -9,7 +9,8 @@ use std::{
 use anyhow::{Context, Result, bail, ensure};
 use futures::future::join_all;
 use protocol::{
-    Call, DiskId, Epoch, HighWaterMark, Memo, NodeId, Serial, Shard, Slice, Successors, Volume,
+    Call, DiskId, Epoch, HighWaterMark, LastRebuild, Memo, NodeId, Serial, Shard, Slice,
+    Successors, Volume,
     edits::RowId,
     fleet::{Fleet, Profile},
     to_node::{Inventory, TakeInventory},
@@ -32,7 +33,7 @@ pub struct Nodes {
     pub all: Vec<Node>,
     /// The names of the others. Their disks may only be unmounted.
     pub empty: Vec<String>,
-    /// The newest that any of them has.
+    /// The newest that any of them has, with the highest count of volumes.
     pub successors: Successors,
     /// Those of them that have secrets of their own.
     pub empty_with_secrets: Vec<(Profile, Serial)>,
@@ -51,6 +52,7 @@ pub struct Node {
     pub disk: Option<DiskId>,
     pub disk_rate: Option<u64>,
     pub last_edit: RowId,
+    pub last_rebuild: Option<LastRebuild>,
     /// By its own memo, by those of the others that have its secret as ended, or by the operator's word.
     pub has_retired: bool,
     /// By the operator.
@@ -295,7 +297,7 @@ impl Nodes {
         Answer { inventory, serial, peer, has_retired, is_named_as_retired, .. }: Answer,
     ) -> Result<()> {
         let Inventory { profile, high_water_mark, slices, memo, successors, .. } = inventory;
-        let Inventory { is_salvaging, disk, disk_rate, last_edit, .. } = inventory;
+        let Inventory { is_salvaging, disk, disk_rate, last_edit, last_rebuild, .. } = inventory;
         let Some(high_water_mark @ HighWaterMark { cluster, epoch, .. }) = high_water_mark else {
             let name = &profile.name;
             ensure!(slices.is_empty(), "{name} can't say whose slivers it has; leave it out");
@@ -306,9 +308,11 @@ impl Nodes {
         let (name, others) = (&profile.name, self.high_water_mark.cluster);
         ensure!(cluster == others, "{name} is of cluster {cluster}, and others are of {others}");
         self.high_water_mark.epoch = self.high_water_mark.epoch.max(epoch);
+        let volumes = successors.volumes.max(self.successors.volumes);
         if successors.epoch > self.successors.epoch {
             self.successors = successors;
         }
+        self.successors.volumes = volumes;
         let (node, is_extra) = (NodeId(self.all.len() as u32), self.names().any(|it| it == name));
         for it in slices {
             let copy = SliceCopy { node, primaries: it.primaries, bytes: it.bytes };
@@ -323,6 +327,7 @@ impl Nodes {
             disk,
             disk_rate,
             last_edit,
+            last_rebuild,
             has_retired,
             is_named_as_retired,
             is_overruled: false,
@@ -347,6 +352,16 @@ impl Nodes {
     /// The last change that any of them knows to have finished.
     pub fn finished(&self) -> Epoch {
         self.all.iter().map(|node| node.memo.finished).max().unwrap_or_default()
+    }
+
+    /// The last rebuild, if some of them have followed its ledger, and know of no change that it has
+    /// finished. Nothing that it scanned has been released since.
+    pub fn fresh_rebuild(&self) -> Option<LastRebuild> {
+        let memos = self.all.iter().map(|it| it.memo.commit_number);
+        let followed = memos.fold(self.high_water_mark.commit_number, Ord::max);
+        let rebuilds = self.all.iter().filter_map(|it| it.last_rebuild);
+        let last = rebuilds.filter(|it| it.commit_number <= followed).max();
+        last.filter(|it| self.finished() < it.epoch)
     }
 
     /// The memos of those that are informed, the newest last.

@@ -15,8 +15,8 @@ use std::{
 
 use parking_lot::Mutex;
 use protocol::{
-    ClusterId, CommitNumber, Epoch, HighWaterMark, Marks, Memo, Seal, Successors, edits::RowId,
-    encoding,
+    ClusterId, CommitNumber, Epoch, HighWaterMark, LastRebuild, Marks, Memo, Seal, Successors,
+    edits::RowId, encoding,
 };
 use serde::{Deserialize, Serialize};
 use tokio::time::Instant;
@@ -72,6 +72,8 @@ struct Saved {
     /// This has all the marks that the `marks` file had at that generation. `None` if no such file counts.
     #[serde(default)]
     mark_generation: Option<u64>,
+    #[serde(default)]
+    last_rebuild: Option<LastRebuild>,
 }
 
 /// What a lost identity is written again from. Each checkpoint has a copy.
@@ -102,6 +104,7 @@ pub struct Identity {
     /// Only until the memo says that their change has finished, since each mark rewrites them.
     successors: Mutex<Successors>,
     roots_checked: Mutex<CommitNumber>,
+    last_rebuild: Mutex<Option<LastRebuild>>,
     /// The newest row that the record of edits has been given.
     last_edit: Mutex<RowId>,
     mark_generation: Mutex<Option<u64>>,
@@ -163,6 +166,7 @@ impl Identity {
             earlier_mark,
             last_edit,
             mark_generation,
+            last_rebuild,
         } = saved;
         marks.extend(high_water_mark.map(|it| it.commit_number));
         let aside = data_dir.list()?.into_iter();
@@ -178,6 +182,7 @@ impl Identity {
             marks: Mutex::new(marks),
             successors: Mutex::new(successors),
             roots_checked: Mutex::new(roots_checked),
+            last_rebuild: Mutex::new(last_rebuild),
             last_edit: Mutex::new(last_edit),
             mark_generation: Mutex::new(mark_generation),
             is_behind: AtomicBool::new(false),
@@ -260,6 +265,7 @@ impl Identity {
         if old.memo.supersedes(&saved.memo) {
             saved.memo = old.memo;
         }
+        let volumes = old.successors.volumes.max(saved.successors.volumes);
         if old.successors.epoch > saved.successors.epoch.max(saved.memo.finished) {
             saved.successors = old.successors;
         }
@@ -267,7 +273,7 @@ impl Identity {
         old_marks.iter().for_each(|it| self.marks.lock().insert(it, old_marks.seal_of(it)));
         *self.high_water_mark.lock() = saved.high_water_mark;
         *self.memo.lock() = saved.memo;
-        *self.successors.lock() = saved.successors;
+        *self.successors.lock() = Successors { volumes, ..saved.successors };
         *self.last_edit.lock() = saved.last_edit;
         self.is_behind.store(true, SeqCst);
         true
@@ -426,7 +432,8 @@ impl Identity {
         let mut register = self.register.lock();
         let mut saved = Saved { memo, ..self.saved() };
         if saved.successors.epoch <= saved.memo.finished {
-            saved.successors = Successors::default();
+            saved.successors =
+                Successors { volumes: saved.successors.volumes, ..Successors::default() };
         }
         saved.save(&mut register)?;
         *self.memo.lock() = saved.memo;
@@ -439,11 +446,16 @@ impl Identity {
     }
 
     pub fn record_successors(&self, successors: &Successors) -> Result<(), Error> {
-        let (mut register, mut saved) = (self.register.lock(), self.saved());
-        if successors.epoch > saved.successors.epoch.max(saved.memo.finished) {
-            saved.successors = successors.clone();
-            saved.save(&mut register)?;
-            *self.successors.lock() = saved.successors;
+        let (mut register, old) = (self.register.lock(), self.successors());
+        let volumes = old.volumes.max(successors.volumes);
+        let mut save = |successors| {
+            let saved = Saved { successors: Successors { volumes, ..successors }, ..self.saved() };
+            saved.save(&mut register).map(|()| *self.successors.lock() = saved.successors)
+        };
+        let is_newest = successors.epoch > old.epoch.max(self.memo.lock().finished);
+        let is_saved = is_newest && save(successors.clone()).is_ok();
+        if !is_saved && volumes > old.volumes {
+            save(old)?;
         }
         Ok(())
     }
@@ -452,9 +464,20 @@ impl Identity {
         *self.roots_checked.lock()
     }
 
-    pub fn record_roots_checked(&self, roots_checked: CommitNumber) -> Result<(), Error> {
+    pub fn last_rebuild(&self) -> Option<LastRebuild> {
+        *self.last_rebuild.lock()
+    }
+
+    /// The check was made `by` a rebuild, or else by the node itself.
+    pub fn record_roots_checked(
+        &self,
+        roots_checked: CommitNumber,
+        by: Option<LastRebuild>,
+    ) -> Result<(), Error> {
         let mut register = self.register.lock();
-        Saved { roots_checked, ..self.saved() }.save(&mut register)?;
+        let last_rebuild = by.or(self.last_rebuild());
+        Saved { roots_checked, last_rebuild, ..self.saved() }.save(&mut register)?;
+        *self.last_rebuild.lock() = last_rebuild;
         *self.roots_checked.lock() = roots_checked;
         Ok(())
     }
@@ -483,6 +506,7 @@ impl Identity {
             roots_checked: self.roots_checked(),
             last_edit: self.last_edit(),
             mark_generation: self.mark_generation(),
+            last_rebuild: self.last_rebuild(),
         }
     }
 }

@@ -2,12 +2,11 @@
 
 use ledger::testing::Scratch;
 use protocol::{
-    Axis, DiskId, Epoch, HighWaterMark, Memo, PublicKey, Sealed, Shard, Slice, StripeId,
-    Successors, Volume, fleet::Profile,
+    Axis, CommitNumber, DiskId, Epoch, HighWaterMark, LastRebuild, Memo, PublicKey, Sealed, Shard,
+    Slice, StripeId, Successors, Volume, fleet::Profile,
 };
 use recovery::{Consent, Status};
 use store::Store;
-use testkit::known_bug::expect_failure;
 
 use crate::{
     archive::{Archive, SECRET, blob_id, distinct, encoded, made_up, settings, stripe_id},
@@ -105,22 +104,49 @@ async fn but_not_if_they_have_only_the_last_stripes() {
     assert!(why.contains("lack 2 of the 4 shards"), "{why}");
 }
 
+async fn rebuild_without_backup(addresses: &[String]) -> Result<(), String> {
+    rebuild_with(&Scratch::sqlite(), addresses, fragments()).await.map(drop)
+}
+
+/// The node gets its first memo from the rebuilt ledger.
+fn follow_the_rebuild(store: &Store) {
+    let LastRebuild { commit_number, epoch, .. } = store.last_rebuild().unwrap();
+    store.record_memo(Memo { epoch, commit_number, finished: Epoch(0), ..store.memo() }).unwrap();
+}
+
+/// As on a copy of the disk from before the last rebuild.
+fn forget_the_rebuild(store: &Store) {
+    let earlier = LastRebuild { commit_number: CommitNumber(1), epoch: Epoch(1), disks: None };
+    store.record_rebuild(earlier).unwrap();
+}
+
 /// Two nodes have had no memo from either ledger.
-#[tokio::test(flavor = "multi_thread")]
-async fn a_second_rebuild_with_every_node_is_not_refused_before_their_first_memos() {
+async fn rebuilt_before_the_first_memos() -> Archive {
     let (archive, db) = (half_without_memos(Epoch(1)).await, Scratch::sqlite());
     rebuild_with(&db, &archive.addresses, fragments()).await.unwrap();
     let epoch = open(&db).await.cache().view().fleet.epoch;
-    for store in &archive.stores[2..] {
-        store.record_memo(Memo { epoch, ..store.memo() }).unwrap();
-    }
-    let outcome = rebuild_with(&Scratch::sqlite(), &archive.addresses, fragments()).await;
-    expect_failure("recovery-2d", "lack 2 of the 4 shards", || _ = outcome.unwrap());
+    assert_eq!(archive.stores[0].last_rebuild().unwrap().epoch, epoch);
+    archive.stores[2..].iter().for_each(follow_the_rebuild);
+    archive
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn a_second_rebuild_with_every_node_is_not_refused_before_their_first_memos() {
+    rebuild_without_backup(&rebuilt_before_the_first_memos().await.addresses).await.unwrap();
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn but_it_is_without_every_disk_as_the_first_had_left_it() {
+    let archive = rebuilt_before_the_first_memos().await;
+    let why = rebuild_without_backup(&archive.addresses[2..]).await.unwrap_err();
+    assert!(why.contains("lack 2 of the 4 shards"), "{why}");
+    archive.stores[..2].iter().for_each(forget_the_rebuild);
+    let why = rebuild_without_backup(&archive.addresses).await.unwrap_err();
+    assert!(why.contains("lack 2 of the 4 shards"), "{why}");
 }
 
 /// Two nodes had missed a change. The first rebuild has given them shards, as only the others have heard.
-#[tokio::test(flavor = "multi_thread")]
-async fn a_rebuild_with_every_node_is_not_refused_seconds_after_another() {
+async fn just_rebuilt() -> Archive {
     let (mut archive, db) = (Archive::start().await, Scratch::sqlite());
     archive.add(0..1, content).await;
     for store in &archive.stores {
@@ -132,13 +158,29 @@ async fn a_rebuild_with_every_node_is_not_refused_seconds_after_another() {
     }
     archive.set_commit_number(2);
     rebuild_with(&db, &archive.addresses, fragments()).await.unwrap();
-    let epoch = open(&db).await.cache().view().fleet.epoch;
     for (nth, store) in archive.stores[..2].iter().enumerate() {
         archive.remember(nth, &[&format!("late-{nth}"), &format!("node-{nth}")]);
-        store.record_memo(Memo { epoch, finished: Epoch(0), ..store.memo() }).unwrap();
+        follow_the_rebuild(store);
     }
-    let outcome = rebuild_with(&Scratch::sqlite(), &archive.addresses, fragments()).await;
-    expect_failure("recovery-2d", "listed, but out of date", || _ = outcome.unwrap());
+    archive
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn a_rebuild_with_every_node_is_not_refused_seconds_after_another() {
+    rebuild_without_backup(&just_rebuilt().await.addresses).await.unwrap();
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn a_rebuild_speaks_for_no_earlier_copy_of_a_disk_nor_once_its_change_has_finished() {
+    let (old_copies, finished) = (just_rebuilt().await, just_rebuilt().await);
+    old_copies.stores[4..].iter().for_each(forget_the_rebuild);
+    finished.stores[..4].iter().for_each(follow_the_rebuild);
+    let memo = finished.stores[0].memo();
+    finished.stores[0].record_memo(Memo { finished: memo.epoch, ..memo }).unwrap();
+    for archive in [old_copies, finished] {
+        let why = rebuild_without_backup(&archive.addresses).await.unwrap_err();
+        assert!(why.contains("late-0 (listed, but out of date"), "{why}");
+    }
 }
 
 async fn half_without_memos(epoch: Epoch) -> Archive {
@@ -159,7 +201,7 @@ async fn before_a_switch() -> Archive {
     let archive = Archive::start().await;
     archive.add(0..1, content).await;
     for store in &archive.stores {
-        store.record_memo(Memo { epoch: Epoch(1), ..store.memo() }).unwrap();
+        store.record_memo(Memo { epoch: Epoch(1), volumes: 16, ..store.memo() }).unwrap();
     }
     archive
 }
@@ -169,20 +211,35 @@ async fn before_a_switch() -> Archive {
 async fn the_first_holders_of_a_new_volume_are_not_missing_before_they_have_heard_of_it() {
     let archive = before_a_switch().await;
     let slice = |it| vec![Slice { volume: NEW, shard: Shard(it) }];
-    let slices = (0..4).map(|it| (format!("node-{}", it + 1), slice(it))).collect();
-    archive.stores[2]
-        .record_successors(&Successors { epoch: Epoch(2), slices, ..Successors::default() })
-        .unwrap();
-    let outcome = rebuild_with(&Scratch::sqlite(), &archive.addresses, fragments()).await;
-    expect_failure("recovery-2d", "lack 4 of the 4 shards of volume 16", || _ = outcome.unwrap());
+    let rebuild = async |epoch, disks: [DiskId; 4]| {
+        let successors = Successors {
+            epoch,
+            slices: (0..4).map(|it| (format!("node-{}", it + 1), slice(it))).collect(),
+            sole_holders: disks.into_iter().zip((0..).map(slice)).collect(),
+            volumes: 17,
+            ..Successors::default()
+        };
+        archive.stores[2].record_successors(&successors).unwrap();
+        rebuild_without_backup(&archive.addresses).await
+    };
+    let [a, b, c] = [1, 2, 3].map(|it| archive.stores[it].disk_id());
+    // One more has been wiped since.
+    let why = rebuild(Epoch(2), [a.next(), b, c, c.next()]).await.unwrap_err();
+    assert!(why.contains("lack 2 of the 4 shards of volume 16"), "{why}");
+    rebuild(Epoch(3), [a, b, c, c.next()]).await.unwrap();
 }
 
 #[tokio::test(flavor = "multi_thread")]
 async fn a_new_volume_that_has_only_an_upload_that_was_cut_short_lacks_nothing() {
     let archive = before_a_switch().await;
     archive.put(made_up(StripeId { volume: NEW, ..stripe_id(0, 0) }, 0, 0..1)).await;
-    let outcome = rebuild_with(&Scratch::sqlite(), &archive.addresses, fragments()).await;
-    expect_failure("recovery-2d", "lack 3 of the 4 shards of volume 16", || _ = outcome.unwrap());
+    rebuild_without_backup(&archive.addresses).await.unwrap();
+
+    // A full disk knows this much of an upload that was confirmed.
+    let count = Successors { volumes: 17, ..Successors::default() };
+    archive.stores[2].record_successors(&count).unwrap();
+    let why = rebuild_without_backup(&archive.addresses).await.unwrap_err();
+    assert!(why.contains("lack 3 of the 4 shards of volume 16"), "{why}");
 }
 
 /// Its ledger may be lost too, when only some of the nodes have heard from it.

@@ -1,6 +1,6 @@
 //! The high-water marks that show a ledger which has gone back.
 
-use protocol::Marks;
+use protocol::{Marks, Memo, Successors};
 
 use super::*;
 
@@ -59,4 +59,24 @@ fn either_identity_file_has_the_last_mark() {
         disk.state().bad_block = Some((format!("identity-{side}"), 0));
         assert_eq!(Stepped::open(&disk).marks(), marks([10, 20]));
     }
+}
+
+/// A rebuild takes any later volume to have nothing that was confirmed.
+#[test]
+fn the_count_of_volumes_outlasts_a_full_disk_a_finish_and_a_ledger_that_has_gone_back() {
+    let disk = disk_of(Flash, 0);
+    let store = Stepped::open(&disk);
+    let used = disk.state().blocks_used();
+    disk.state().room = used;
+    let slices = [("successor".into(), vec![slice(0); 10_000])].into();
+    let long = Successors { epoch: Epoch(2), slices, volumes: 20, ..Successors::default() };
+    store.record_successors(&long).unwrap();
+    let only_the_count = Successors { volumes: 20, ..Successors::default() };
+    assert_eq!(Stepped::open(&disk.copy()).successors(), only_the_count);
+
+    let fewer = Successors { epoch: Epoch(3), volumes: 16, ..Successors::default() };
+    store.record_successors(&fewer).unwrap();
+    store.record_memo(Memo { finished: Epoch(3), ..Memo::default() }).unwrap();
+    drop(store);
+    assert_eq!(Stepped::open(&disk).successors(), only_the_count);
 }
