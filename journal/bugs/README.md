@@ -27,11 +27,10 @@ IDs in one row are the same bug. Those like `store-2` come from the reviews of t
 | [A6](A6.md) | partly fixed | `fsck` passes a sliver that a faulty gateway got wrong before its checksum | `a_clean_fsck_leaves_no_parity_that_was_wrong_before_its_checksum_was_made` | a holder that is reported decodes the stripe |
 | [change-5b](change-5b.md) | open on shared cores | Many small blobs outlast the bound | `small_blobs_on_a_crowded_machine_are_rebuilt_within_the_bound` | the bound gains 3 ms a blob |
 | [C5](C5.md), part of E5 | open | Many rebuilders swamp one machine | `successors_on_a_crowded_machine_are_ready_within_the_bound` | a fix didn't help |
-| [remnant-1](remnant-1.md) | open | A few blocks of a flash node's log can stay set aside | `nor_if_they_meet_a_start_or_outlast_one`, now and then | the cause is not known |
 | [simulator-6c](simulator-6c.md) | open | With the archive profile at a few KB/s, new holders receive 1.3 times what they store | `with_the_archive_profile_new_holders_receive_little_more_than_they_store_at_a_low_rate` | the cause is not known |
 | [E8](E8.md) | open | On many small nodes repair's traffic passes 1.25 times | `a_rebuild_from_many_small_helpers_takes_little_more_traffic_than_its_size` | a fix was not enough |
 | [D10](D10.md) | open | A full node whose reserve another program has drained can't delete | `a_full_disk_whose_reserve_has_been_drained_can_still_be_emptied` | a fix failed the store's soak test; freeing a few blocks ends it |
-| [recovery-2d](recovery-2d.md) | open in part | A rebuild within f is refused if the ledger was lost just after a switch that added a volume, or twice before a node's first memo. Fixed for a finish and for a rebuild | `the_first_holders_of_a_new_volume_are_not_missing_before_they_have_heard_of_it` | none |
+| [recovery-2d](recovery-2d.md) | open in part | A rebuild within f can be refused after a superseded change. Fixed for a finish, a rebuild and a new volume | `nor_does_it_once_its_change_has_been_superseded` | three fields in a node's identity |
 | | | **Fixed: lost or denied data** | | |
 | [s3-clients](s3-clients.md) | fixed | Sound S3 requests were refused, so s3fs's `cp -p` emptied a master and `mc mirror -a` copied nothing | `s3fs_keeps_a_tree` | – |
 | [manual-5](manual-5.md) | fixed | A rebuild gave a blob a rotten copy, and let the sound one expire | `of_two_copies_a_blob_gets_one_that_can_be_read` | a rebuild reads duplicated content |
@@ -134,6 +133,7 @@ IDs in one row are the same bug. Those like `store-2` come from the reviews of t
 | [leads-7](leads-7.md) | fixed | An upload was certified though its disks were known to be gone | `an_upload_has_to_be_checked_again_if_the_fleet_fell_beyond_f_while_its_call_waited` | a field |
 | [clients-9](clients-9.md) | fixed | A refused `DeleteBucket` had aborted uploads | `a_buckets_uploads_are_abandoned_a_page_at_a_time` | none |
 | [slivers-1](slivers-1.md) | fixed | Zeros left in the page cache had sound slivers forgotten | `zeros_that_stay_in_the_cache_have_nothing_doubted_and_nothing_set_aside` | a field in the log and the index |
+| [remnant-1](remnant-1.md) | fixed | A punched-out entry kept a few blocks of a flash node's log set aside | `an_unreadable_entry_keeps_the_log_set_aside_but_a_punched_one_does_not` | none |
 | [disks-3](disks-3.md) | fixed | A start punched out records for such zeros | `nor_if_they_meet_a_start_or_outlast_one` | torn writes keep their space for `--delete-after` |
 | [slivers-2](slivers-2.md) | fixed | The file system's own errors passed for missing files | `a_disk_that_gives_zeros_for_its_identity_does_not_answer` | none |
 | [sweep-4](sweep-4.md) | fixed | A full hard disk deleted sound slice files that a start had set aside | `a_file_does_not_expire_while_its_record_is_waiting_for_room` | none |

@@ -17,9 +17,9 @@ Three of the four seeds lost the ledger just after a rebuild, and pass with the 
 A node with no memo no longer stands for its shards where others have one. That refused the rebuild of a cluster that was seconds old, with every node listed, in one run of the tests. So it doesn't apply in the first epoch:
 `the_first_committee_stands_for_its_shards_before_it_has_its_memos`. In that epoch its copy counts if it has at least half as many stripes as the volume's fullest.
 
-**Still open: a switch that adds a volume.** Its first holders count as missing until they have heard of it. That matters if the [successors](recovery-2b.md) name an unlisted holder in it, or an upload to it was cut short.
-The refusal changes nothing, and names the volume. Two tests are expected to fail: `the_first_holders_of_a_new_volume_are_not_missing_before_they_have_heard_of_it` and `a_new_volume_that_has_only_an_upload_that_was_cut_short_lacks_nothing`.
-So `short-lists` stays out of CI. Three fixes made such tests pass, and were taken out because each could let a rebuild go on without more than f shards:
+**A switch that adds a volume** ([since fixed](#evidence-that-comes-before-the-memos)). Its first holders counted as missing until they have heard of it. That matters if the [successors](recovery-2b.md) name an unlisted holder in it, or an upload to it was cut short.
+Its tests are `the_first_holders_of_a_new_volume_are_not_missing_before_they_have_heard_of_it` and `a_new_volume_that_has_only_an_upload_that_was_cut_short_lacks_nothing`.
+Three earlier fixes made such tests pass, and were taken out because each could let a rebuild go on without more than f shards:
 
 | attempt | why not |
 | --- | --- |
@@ -27,9 +27,9 @@ So `short-lists` stays out of CI. Three fixes made such tests pass, and were tak
 | skip a volume that is newer than the memos, if no node has newer successors | a full disk stores a mark without the successors, so blobs may have been confirmed in it |
 | the first, but only holders with a memo from before the switch, and only if the list has no sliver of the volume | an old volume whose holders are all being replaced, and are all unlisted, looks just the same. The successors would have to say which volumes are new |
 
-**Also open: a second rebuild before the first memos.** A new cluster is rebuilt before some nodes have had any memo, and the ledger is lost again before they have. The first rebuild ended the first epoch, so they no longer stand for their shards,
+**A second rebuild before the first memos** (since fixed). A new cluster is rebuilt before some nodes have had any memo, and the ledger is lost again before they have. The first rebuild ended the first epoch, so they no longer stand for their shards,
 and the second is refused though every node is listed. It changes nothing. They look just like wiped nodes that have taken an upload, which must not count.
-`a_second_rebuild_with_every_node_is_not_refused_before_their_first_memos` is expected to fail, and `names_and_revocations_that_are_newer_than_the_backup_outlast_a_restore` waits for the memos to keep clear of it.
+`a_second_rebuild_with_every_node_is_not_refused_before_their_first_memos` shows it, and `names_and_revocations_that_are_newer_than_the_backup_outlast_a_restore` waits for the memos to keep clear of it.
 
 **Not changed.**
 
@@ -63,21 +63,40 @@ Two more such refusals follow superseded changes, and have no test either: what 
 
 ## Seconds after another rebuild
 
-In seed 11003677 of f5fe1444 the ledger went back 4 s after a rebuild, and the next was refused with every node listed. Probably the memos were from before the first. Other code gives that seed another history. `a_rebuild_with_every_node_is_not_refused_seconds_after_another` is expected to fail on one way to such a refusal, which may or may not be the seed's:
+In seed 11003677 of f5fe1444 the ledger went back 4 s after a rebuild, and the next was refused with every node listed. Probably the memos were from before the first. Other code gives that seed another history. `a_rebuild_with_every_node_is_not_refused_seconds_after_another` shows one way to such a refusal, which may or may not be the seed's:
 the first rebuild gives shards to nodes that had missed a change, and the others' memos name them before they have new memos of their own. To count such a node for its disk's ID would also count an old copy of that disk, so that was not done.
 
 Seed 4 of `lost-ledgers` at ed0174b4 had another way, which is fixed. A rebuild's change finished within half a second, and the coordinator was then cut off. Nodes took a memo only from a coordinator that had passed the rollback check,
 so by the log's times most still had theirs from before the rebuild, while one knew of the finish. Those then counted as having missed a change. Now a memo from before a rebuild gives way to any of the rebuilt ledger's
 (`only_a_memo_from_before_a_rebuild_gives_way_to_a_ledger_that_is_unchecked`). With that alone added to ed0174b4, the seed passes.
 
-## Two of the fixed seeds
+## Evidence that comes before the memos
 
-Both passed on b4dbc1aa. On 58b70c4d, where reads have tasks of their own again and so every history is another, each has its rebuild refused for 2 shards of 5, with nothing changed.
+Two of the fixed seeds were refused on 45ad0bed, each for 2 shards of 5 with every node listed. A dump of the memos at the refusal showed why.
 
-| seed | what came before | like |
-| --- | --- | --- |
-| `2 --case lost-ledgers` | the ledger went back 0.14 s after a rebuild, and n5 had been cut off for four switches | seconds after another rebuild |
-| `10 --case fragile-stripes` | three switches in 2 s with no finish, with four nodes down, and a backup from before the last two | superseded changes, or a new volume |
+| seed | cause |
+| --- | --- |
+| `2 --case lost-ledgers` | n5 had missed whole changes. A rebuild scanned it and gave it shards, and the ledger was lost 0.14 s later. The new ledger's word named n5, whose own memo was still of epoch 6, while other old memos said that epoch 8 had finished. |
+| `10 --case fragile-stripes` | Epoch 7 added volume 24, and two of its holders were down from before that. The successors named them, but could only ever count against a list. |
 
-That is from their logs, and neither cause is proved. **No fix was tried.** Each seed still runs, and is expected to fail with just that refusal; the others of its range must pass.
-So nothing after the refusal is checked in those two. A change that gives them other histories will end the failure without fixing it: replay them on 58b70c4d.
+Both are one kind. Slices are handed out before their holders have memos, and a holder that hasn't heard looked like one with a wiped or an old disk. The three attempts above tried to infer the difference. Now whatever hands out the slices writes it down.
+
+| evidence | written | what it allows | why that is sound |
+| --- | --- | --- | --- |
+| `LastRebuild` | by a rebuild, on each disk, in the write that notes its check of the roots | until the rebuilt ledger finishes a change, such a node counts where others name it | an earlier copy of the disk and a wiped one lack it, and nothing is released before a finish |
+| its sum of the disks' IDs | the same | with every one of those disks listed, a slice that no memo mentions is not missing | until its second switch the ledger has no other holders |
+| `Successors::sole_holders` | by a gateway, before it confirms anything in an epoch | a new volume's listed holder counts before it has heard | it goes by the disk's ID, and only for a slice that has no previous holder |
+| `Successors::volumes` | the same, even on a full disk, or the mark is refused | the latest switch's volumes lack nothing if no listed node counts them | nothing was confirmed in them |
+
+A disk that goes back to a time since the last finished change still passes for itself, as it does in any volume.
+With these the two seeds have the same restores at the same times, and pass. The four tests that were expected to fail pass too, given that evidence, and each has a counterpart that must be refused.
+
+| instead | why not |
+| --- | --- |
+| have the rebuild write every node's memo | after a rehearsal into a spare database, the real ledger's memos would be a hundred epochs too old to replace them |
+| go by `roots_checked` | a node also sets that by itself, and withdraws it |
+| put a new volume's holders in every memo | volumes can double at a switch, and a memo is in every heartbeat's response |
+
+**Still open.** The count of volumes is believed only for the latest switch. After a superseding one, the mark replicas that knew better may have handed everything over, and not be listed.
+So a volume with only a failed upload is still refused if its change was superseded, nothing has been confirmed since, and holders of over f shards heard of neither switch: `nor_does_it_once_its_change_has_been_superseded` is expected to fail.
+A memo that said how many volumes have live stripes would close that. What [recovery-2g](recovery-2g.md) leaves is open too, so `short-lists` stays out of CI.

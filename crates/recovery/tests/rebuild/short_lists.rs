@@ -7,6 +7,7 @@ use protocol::{
 };
 use recovery::{Consent, Status};
 use store::Store;
+use testkit::known_bug::expect_failure;
 
 use crate::{
     archive::{Archive, SECRET, blob_id, distinct, encoded, made_up, settings, stripe_id},
@@ -242,6 +243,16 @@ async fn a_new_volume_that_has_only_an_upload_that_was_cut_short_lacks_nothing()
     assert!(why.contains("lack 3 of the 4 shards of volume 16"), "{why}");
 }
 
+#[tokio::test(flavor = "multi_thread")]
+async fn nor_does_it_once_its_change_has_been_superseded() {
+    let archive = before_a_switch().await;
+    archive.put(made_up(StripeId { volume: NEW, ..stripe_id(0, 0) }, 0, 0..1)).await;
+    let mark = HighWaterMark { epoch: Epoch(3), ..archive.stores[0].high_water_mark().unwrap() };
+    archive.stores[0].record_high_water_mark(mark).unwrap();
+    let outcome = rebuild_without_backup(&archive.addresses).await;
+    expect_failure("recovery-2d", "lack 3 of the 4 shards of volume 16", || outcome.unwrap());
+}
+
 /// Its ledger may be lost too, when only some of the nodes have heard from it.
 #[tokio::test(flavor = "multi_thread")]
 async fn a_rebuild_takes_no_empty_slice_out_of_a_memo() {
@@ -365,7 +376,9 @@ async fn leavers_are_not_missed_once_a_memo_says_that_their_change_has_finished(
         let slices = (0..2).map(|it| Slice { volume: Volume(0), shard: Shard(it) });
         let slices = [("leaver".into(), slices.collect())].into();
         let replaced_in = [("leaver".into(), replaced_in)].into();
-        archive.stores[2].record_successors(&Successors { epoch, slices, replaced_in }).unwrap();
+        archive.stores[2]
+            .record_successors(&Successors { epoch, slices, replaced_in, ..Successors::default() })
+            .unwrap();
         rebuild_with(&Scratch::sqlite(), &archive.addresses, fragments()).await
     };
     let why = rebuild(Epoch(4), Epoch(3)).await.unwrap_err();
