@@ -52,8 +52,6 @@ None of those was built. **The later edit brings the evidence,** since its gatew
 The ledger notes that time for each subject, and a leeway that begins no later doesn't pass the edit. So an edit that is passed had its last byte within the leeway and one second, in real time, of the other's stamp.
 A leeway is also cut to end 7 s after its request's last byte, which with that second makes the 8 s for which a client waits. The size of the ledger's step appears nowhere in this.
 
-Only an edit within the longest leeway of such a time needs the note, so a ledger that runs steadily writes none for gateways.
-
 A gateway whose clocks stood still knew its pause by a leap of the ledger's time. A stamp now says when its coordinator last saw a stall. If that is since the gateway's last stamp, or the stall still lasts, a leap of the coordinator's date counts too, in either direction.
 At other times it doesn't, or coordinators whose dates differ would keep a gateway paused.
 
@@ -69,5 +67,22 @@ None of those was built. A stamp counts as [checked](../crates/client/src/node_c
 An edit says that it has been on its way since the last checked stamp, so it costs nothing unless its subject has been edited since. Then the ledger refuses it, and it has its next stamp checked.
 What was read around a pause goes by the last stamp that was checked before it, with no leeway, since a later edit through a paused gateway may have noted no stall.
 
-**What is left,** by reading. An edit that had been overtaken twice, and was between its gateway and the ledger when the pause began, keeps its leeway. It could pass a master that gets to the ledger first through a *second* gateway on that machine ([stall-4](bugs/stall-4.md)).
-A gateway that no node has answered for 11 s goes by the stamps alone.
+## No proof, no leeway
+
+That left [stall-4](bugs/stall-4.md): the later edit came through a second gateway on the paused machine, which had no reason to ask the nodes. All four bugs had one shape. An edit could be passed *unless* somebody had noticed that a clock stood still.
+Now it can be passed *only if* its gateway had the nodes check a stamp after the request came, and has seen every clock run since before the leeway began. Any other edit is a barrier, which compares no durations.
+That time is a field of the subject's own note, so the separate notes of stalls are gone. So is the leeway of a request that has waited for over 8 s: its gateway adds the second itself, and only if it has seen every clock run meanwhile.
+
+A far writer doesn't starve, since a busy key has few barriers. A gateway checks every edit of what it has edited in the last 2 s, and the ledger refuses an unchecked edit if the key has been edited since that gateway's last check.
+So there is at most one barrier for each gateway in 2 s, and none from a gateway that writes the key all the time.
+
+Without a clock the ledger can't tell an edit that is a moment late from one that is a minute late. So with no leeway at all, somebody has to give way:
+
+| design | why not |
+| --- | --- |
+| an edit that has been overtaken reserves its key, and later requests wait | It needs no clock for safety. But every writer of a busy key then goes at the pace of the farthest, and a gateway that dies blocks the key until its reservation ends |
+| an overtaken put counts as made just before the one that overtook it | That one may have had a condition, or have been refused. And the put would be confirmed with no version for `undelete` |
+
+Neither was built.
+
+**What is left,** by reading. A gateway that no node has answered for 11 s dates its own requests by the stamps alone. Pauses of under 2 s each are not noticed, and several in a row add up.

@@ -15,7 +15,6 @@ IDs in one row are the same bug. Those like `store-2` come from the reviews of t
 | [fourth-3b](fourth-3b.md) | open | After a rebuild fast clocks can have every signed S3 write refused | `scripts/repros fourth-3b` | a fix would lose data with slow ones |
 | [ruin-4](ruin-4.md) | open | Flash that has lost its log and its slice files never heals if it is over half full | `scripts/repros ruin-4` | a fix caused ruin-6, and was undone |
 | | | **Open, with a test that is expected to fail** | | |
-| [stall-4](stall-4.md) | open | An edit's leeway reaches across a pause that two gateways have shared with the ledger | `no_leeway_reaches_across_a_pause_that_two_gateways_have_shared_with_the_ledger` | a fix would cost each edit a note or a round trip |
 | [editor-10](editor-10.md) | open | An old `rclone crypt` takes a lost object for an empty folder | `a_lost_object_passes_for_no_empty_folder_under_another_name` | a fix would stop uploads to new folders |
 | [fourth-1b](fourth-1b.md) | open | MinIO's first try can undo an edit that its own token signed in the same second | `a_late_try_follows_no_edit_that_its_token_signed_in_the_same_second` | a fix caused order-2 |
 | [tools-11](tools-11.md) | open | The retry of a client that sends no ID takes effect again, if its first try's answer was lost | `a_retry_with_no_id_does_not_take_effect_again` | no fix is possible |
@@ -79,6 +78,7 @@ IDs in one row are the same bug. Those like `store-2` come from the reviews of t
 | [tools-1](tools-1.md) | fixed | Of two overlapping syncs the slower left the old file under the newer one's date | `OverlappingUploads` | the slower upload in parts fails; a single put still wins |
 | [stall-2](stall-2.md) | fixed | A delete in a paused machine that had its coordinator too removed a later master | `the_nodes_show_a_pause_that_the_ledger_and_a_coordinator_have_shared` | |
 | [stall-3](stall-3.md) | fixed | So did one in a machine that had the ledger's database too | `scripts/repros stall-3` | |
+| [stall-4](stall-4.md) | fixed | An edit's leeway reached across a pause that two gateways had shared with the ledger | `no_leeway_reaches_across_a_pause_that_two_gateways_have_shared_with_the_ledger` | nine small calls for bytes that are uploaded twice in 2 s |
 | [slots-1](slots-1.md) | fixed | Reads of a lost blob held up those of sound ones | `scripts/repros slots-1` | |
 | [slots-2](slots-2.md) | fixed | Steady slow readers held up small reads | `scripts/repros slots-2` | |
 | [sixth-6](sixth-6.md) | fixed | 2 s of lost packets failed `/readyz` on every gateway | `a_slow_answer_is_no_pause_and_hides_none` | |

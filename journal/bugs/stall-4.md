@@ -1,6 +1,4 @@
-# stall-4: an edit's leeway reaches across a pause that two gateways have shared with the ledger
-
-It is open.
+# stall-4: an edit's leeway reached across a pause that two gateways had shared with the ledger
 
 **Found by** reading the fix of [stall-3](stall-3.md). It has not been shown on a cluster.
 
@@ -11,14 +9,11 @@ It is open.
 3. The machine wakes. The master is committed before the delete, within that leeway by the ledger's clock, and before its gateway's next check of the nodes' dates.
 4. The delete passes it, and removes it.
 
-**Cause.** A leeway stops at an edit whose `steady_since` says that there was a stall. The master's stamp is unchecked, and its gateway has not yet seen one. Nothing makes it ask the nodes, if its last check came after the key's last edit.
-The first gateway would ask, since it has just begun an edit of that key. One on another machine has seen the stall itself.
+**Cause.** A leeway passed every edit, unless that edit's gateway had reported a stall. The master's stamp was unchecked, so its gateway had seen none.
 
-**Why it is not fixed.** Neither of these was built or timed.
+**Fix.** The default is the other way round. A leeway passes only an edit that [brings proof](../order-of-edits.md#no-proof-no-leeway) that every clock has run since that leeway began.
 
-| design | cost |
-| --- | --- |
-| an edit with an unchecked stamp notes a stall | one more write for nearly every edit, and no leeway passes those, so a far writer may starve again ([clients-1](clients-1.md)) |
-| every edit waits for the nodes' dates | a round trip, and up to nine calls |
+**Test.** `no_leeway_reaches_across_a_pause_that_two_gateways_have_shared_with_the_ledger` for the gateways, and `no_leeway_passes_an_edit_whose_stamp_was_not_checked` for the ledger.
 
-**Test.** `no_leeway_reaches_across_a_pause_that_two_gateways_have_shared_with_the_ledger` is expected to fail. It takes the orders that two gateways give, and compares them by the ledger's rule. A fix in the ledger alone would need another test.
+**Cost.** An upload of bytes that its gateway has taken in the last 2 to 3 s waits for three nodes' dates, and so does a command's second edit of one thing. The notes of stalls are gone, with their reads and writes.
+A request that has waited for over 8 s may get 503 for its own client's last edit if the ledger has stalled at any time since, and that edit came within a quarter of a second of its last byte.

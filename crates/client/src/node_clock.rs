@@ -39,6 +39,8 @@ pub struct NodeClock {
     offsets: BTreeMap<NodeId, Offset>,
     /// The last stamp that was checked, and when.
     checked: Option<(IdempotencyKey, Instant)>,
+    /// The time of the last stamp whose dates had none before them to be compared with.
+    compared_since: Duration,
     /// The last that was checked before a pause, and when the pause was found.
     before_pause: Option<(IdempotencyKey, Instant)>,
     /// When this process last began an edit of each subject, if that may be after `checked`.
@@ -47,8 +49,15 @@ pub struct NodeClock {
 
 impl Default for NodeClock {
     fn default() -> NodeClock {
-        let (offsets, checked, before_pause, edited) = Default::default();
-        NodeClock { started: Instant::now(), offsets, checked, before_pause, edited }
+        let (offsets, checked, compared_since, before_pause, edited) = Default::default();
+        NodeClock {
+            started: Instant::now(),
+            offsets,
+            checked,
+            compared_since,
+            before_pause,
+            edited,
+        }
     }
 }
 
@@ -56,6 +65,15 @@ impl NodeClock {
     /// Whether nodes have lately answered. Without them, the stamps have to do.
     pub fn is_known(&self) -> bool {
         self.checked.is_some_and(|(_, at)| at.elapsed() < PAUSE_MATTERS_FOR)
+    }
+
+    pub fn has_no_dates(&self) -> bool {
+        self.checked.is_none()
+    }
+
+    /// A pause before this time of the ledger's may have gone unnoticed.
+    pub fn compared_since(&self) -> Duration {
+        self.compared_since
     }
 
     /// Takes in dates that were asked for after this stamp came. If they show a pause, it gives a
@@ -70,6 +88,9 @@ impl NodeClock {
                 Some(last) if offset.is_beyond(last) => leapt.insert(*node, offset),
                 _ => kept.insert(*node, last.map_or(offset, |last| offset.narrowed_by(last))),
             };
+        }
+        if compared == 0 {
+            self.compared_since = stamp.issued();
         }
         let last = self.checked.replace((stamp, Instant::now()));
         let pause = last.filter(|_| !leapt.is_empty() && 2 * leapt.len() >= compared);
@@ -89,10 +110,11 @@ impl NodeClock {
         pause.or(self.checked.filter(|_| !is_checked && self.is_known())).map(|(key, _)| key)
     }
 
-    /// Says whether this process's own edits would overtake this one, unless its stamp is checked.
-    /// That only spares the ledger a refusal.
+    /// Says whether this process has just edited one of these subjects. The stamp is then worth a check:
+    /// that edit would overtake this one, and no other writer could pass a run of unchecked ones.
     pub fn note_edit(&mut self, subjects: &Subjects) -> bool {
-        let follows_own = subjects.undone.iter().any(|it| self.edited.contains_key(&it.0));
+        let mut all = subjects.undone.iter().chain(&subjects.edited);
+        let follows_own = all.any(|it| self.edited.contains_key(&it.0));
         if self.is_known() {
             self.edited.extend(subjects.edited.iter().map(|it| (it.0, Instant::now())));
         }

@@ -135,7 +135,8 @@ impl Clock {
             state.ledger.forget();
             return Heard { is_checked: true, steady_since: heard.stamp.key.issued(), ..heard };
         }
-        Heard { is_checked: true, ..heard }
+        let steady_since = heard.steady_since.max(state.nodes.compared_since());
+        Heard { is_checked: true, steady_since, ..heard }
     }
 
     fn take_in(&self, stamp: Stamp, call: Range<Instant>) -> Heard {
@@ -198,24 +199,30 @@ impl Beginnings {
     fn needs_check(&self, clock: &Clock, edit: &impl Edit) -> bool {
         let follows_own = clock.now().nodes.note_edit(&edit.subjects());
         let is_own_stamp_used = of_origin(|origin| origin.since).is_none();
-        let is_known = clock.now().nodes.is_known();
-        is_own_stamp_used
-            && is_known
-            && (self.nth > 0 || follows_own || !clock.is_client_waiting(self.arrival))
+        let is_old = self.nth > 0 || !clock.is_client_waiting(self.arrival);
+        let state = clock.now();
+        // Its client's next request may stall, and passes it only if the dates reach back this far.
+        let is_first = state.ran.is_some() && state.nodes.has_no_dates();
+        is_first || state.nodes.is_known() && (follows_own || is_own_stamp_used && is_old)
     }
 
     fn order(&mut self, clock: &Clock, Heard { stamp, steady_since, is_checked }: Heard) -> Order {
         let key = stamp.key;
         let heard = *self.arrival.heard.get_or_insert(key);
-        let late = || (!clock.is_client_waiting(self.arrival)).then_some((heard, HEARD_WITHIN));
-        let fixed = of_origin(|origin| origin.since).map(|it| (it, Duration::ZERO)).or_else(late);
+        let limit = clock.now().nodes.limit(self.arrival.at, is_checked);
+        // Any clock but the nodes' may have stood still with this machine.
+        let steady_since = (is_checked && limit.is_none()).then_some(steady_since);
+        let late = || match steady_since.is_some_and(|it| it <= heard.issued()) {
+            true => heard.reissue(key.issued().min(heard.issued() + HEARD_WITHIN)),
+            false => heard,
+        };
+        let given = of_origin(|origin| origin.since);
+        let fixed = given.or_else(|| (!clock.is_client_waiting(self.arrival)).then(late));
         self.is_last = fixed.is_some() || self.nth + 1 == LEEWAYS_MS.len();
         let left = LEEWAY_ENDS_AFTER.saturating_sub(self.arrival.at.elapsed());
         let leeway = Duration::from_millis(LEEWAYS_MS[self.nth]).min(left);
-        let (since, leeway) = fixed.unwrap_or((key, leeway));
-        let limit = clock.now().nodes.limit(self.arrival.at, is_checked);
-        // No leeway is safe then: an edit that came through a paused gateway has noted no stall.
-        let (since, leeway) = match limit.filter(|_| of_origin(|origin| origin.since).is_none()) {
+        let (since, leeway) = fixed.map_or((key, leeway), |since| (since, Duration::ZERO));
+        let (since, leeway) = match limit.filter(|_| given.is_none()) {
             Some(limit) => (min_by_key(since, limit, |it| it.issued()), Duration::ZERO),
             None => (since, leeway),
         };
@@ -389,8 +396,11 @@ impl Client {
         loop {
             let mut heard = self.stamp(Lane::Revocations, true).await?;
             if beginnings.needs_check(&self.clock, &command) {
-                // It goes on though no node answers: it may be what brings them back.
-                heard = Heard { is_checked: true, ..self.check_by_nodes(heard).await };
+                heard = self.check_by_nodes(heard).await;
+                if !heard.is_checked {
+                    // It goes on though no node answers: it may be what brings them back.
+                    heard = Heard { is_checked: true, steady_since: Duration::MAX, ..heard };
+                }
             }
             let order = beginnings.order(&self.clock, heard);
             let outcome = send(requested(heard.stamp.key, command.clone(), order)).await;
@@ -415,6 +425,8 @@ pub fn requester() -> Requester {
 
 #[cfg(test)]
 mod tests {
+    use protocol::{ContentId, catalog::DropHolds};
+
     use super::*;
     use crate::{ledger_clock::tests::stamp, node_clock::tests::dates};
 
@@ -596,45 +608,59 @@ mod tests {
         assert_eq!(order_of(&clock, arrival, 110), (110, true));
     }
 
-    mod known_bugs {
-        use protocol::{ContentId, catalog::DropHolds};
-        use testkit::known_bug::expect_failure;
+    fn hear_ms(clock: &Clock, ledger_ms: u64) -> Heard {
+        clock.take_in(stamp(ledger_ms, 0), Instant::now()..Instant::now())
+    }
 
-        use super::*;
+    /// Its ledger's time is 100 s, and its nodes' date 500 s.
+    fn checked_clock() -> Clock {
+        let clock = Clock::default();
+        clock.check_by_nodes(hear_ms(&clock, 100_000), &dates([500; 3]));
+        clock
+    }
 
-        #[tokio::test(start_paused = true)]
-        async fn no_leeway_reaches_across_a_pause_that_two_gateways_have_shared_with_the_ledger() {
-            let edit = DropHolds(ContentId([7; 32]), None);
-            let hear =
-                |clock: &Clock, ms| clock.take_in(stamp(ms, 0), Instant::now()..Instant::now());
-            let begin = |clock: &Clock, nth, ledger_ms, nodes| {
-                let mut heard = hear(clock, ledger_ms);
-                let arrival = clock.now().arrival();
-                let mut beginnings = Beginnings { arrival, nth, is_last: false };
-                if beginnings.needs_check(clock, &edit) {
-                    heard = clock.check_by_nodes(heard, &dates([nodes; 3]));
-                }
-                beginnings.order(clock, heard)
-            };
-            let gateways = [Clock::default(), Clock::default()];
-            for clock in &gateways {
-                clock.check_by_nodes(hear(clock, 100_000), &dates([500; 3]));
+    #[tokio::test(start_paused = true)]
+    async fn no_leeway_reaches_across_a_pause_that_two_gateways_have_shared_with_the_ledger() {
+        let edit = DropHolds(ContentId([7; 32]), None);
+        let begin = |clock: &Clock, nth, ledger_ms, nodes| {
+            let mut heard = hear_ms(clock, ledger_ms);
+            let mut beginnings = Beginnings { arrival: clock.now().arrival(), nth, is_last: false };
+            if beginnings.needs_check(clock, &edit) {
+                // The check that runs every second may be the first to find the pause.
+                clock.check_by_nodes(heard, &dates([nodes; 3]));
+                heard = clock.check_by_nodes(heard, &dates([nodes; 3]));
             }
+            beginnings.order(clock, heard)
+        };
+        for (nth, paused_for, is_passed) in [(0, 60, false), (1, 60, false), (1, 0, true)] {
+            let gateways = [checked_clock(), checked_clock()];
             sleep(Duration::from_millis(500)).await;
             let held_up = begin(&gateways[0], 2, 100_500, 500);
-            // The machine stands still for a minute, which only the nodes' dates show.
+            assert_eq!(held_up.leeway, Duration::from_millis(100));
+            // Only the nodes' dates show for how long the machine stands still.
             sleep(Duration::from_millis(50)).await;
-            let later = begin(&gateways[1], 0, 100_550, 560);
+            let later = begin(&gateways[1], nth, 100_550, 500 + paused_for);
+            assert_eq!(later.steady_since.is_some_and(|it| it < held_up.since.issued()), is_passed);
+        }
+    }
 
-            // The ledger lets the one pass the other, unless either of these holds.
-            let since = held_up.since.issued();
-            let is_beyond_leeway = since + held_up.leeway < Duration::from_millis(100_550);
-            expect_failure("stall-4", "passes the later edit", || {
-                assert!(
-                    is_beyond_leeway || later.steady_since >= since,
-                    "it passes the later edit"
-                );
-            });
+    #[tokio::test(start_paused = true)]
+    async fn the_first_dates_of_the_nodes_say_nothing_of_the_time_before_them() {
+        let clock = Clock::default();
+        hear_ms(&clock, 100_000);
+        let heard = clock.check_by_nodes(hear_ms(&clock, 100_250), &dates([560; 3]));
+        assert_eq!(heard.steady_since, Duration::from_millis(100_250));
+    }
+
+    #[tokio::test(start_paused = true)]
+    async fn a_slow_request_passes_its_clients_last_edit_only_if_every_clock_has_run() {
+        for (ledger, nodes, since) in [(110, 510, 101), (101, 510, 100), (110, 570, 100)] {
+            let clock = checked_clock();
+            let mut slow = Beginnings { arrival: clock.now().arrival(), nth: 0, is_last: false };
+            sleep(Duration::from_secs(10)).await;
+            let heard = clock.check_by_nodes(hear_ms(&clock, ledger * 1000), &dates([nodes; 3]));
+            let order = slow.order(&clock, heard);
+            assert_eq!((order.since.issued().as_secs(), order.leeway), (since, Duration::ZERO));
         }
     }
 }

@@ -89,6 +89,9 @@ struct Edited {
     signed: Option<SystemTime>,
     #[serde(default)]
     token: Option<TokenHash>,
+    /// Only a leeway that begins after this time of the ledger's passes the edits so far.
+    #[serde(default)]
+    steady_since: Option<Duration>,
 }
 
 impl Edited {
@@ -97,7 +100,7 @@ impl Edited {
         let (seconds, serial) = last.map_or((now.as_secs(), now.subsec_nanos()), |last| {
             (last.seconds, last.serial.wrapping_add(1))
         });
-        Edited { seconds, serial, signed, token }
+        Edited { seconds, serial, signed, token, steady_since: None }
     }
 }
 
@@ -128,13 +131,17 @@ impl Guard {
         let notes = self.subjects.undone.iter().copied().chain(self.call.map(|(note, _)| note));
         let notes = notes.chain(self.alike.iter().map(|it| it.note));
         let notes = notes.chain(self.signed.map(|_| Note::of_rebuild()));
-        let order = self.requester.order;
-        let noted = order.filter(|it| self.key.issued() <= last_in_reach_of(it.steady_since));
-        let noted = noted.into_iter().flat_map(|_| &self.subjects.edited);
-        let read = order.filter(|it| !it.leeway.is_zero());
-        let read = read.into_iter().flat_map(|_| &self.subjects.undone);
-        let notes = notes.chain(noted.chain(read).copied().map(Note::of_stall));
+        let notes = notes.chain(self.subjects.edited.iter().copied().filter(|it| self.reads(it)));
         notes.map(Prefetch::note).chain([Prefetch::answer_to(self.key)]).collect()
+    }
+
+    /// Whether the edit needs this subject's last note in order to write the next.
+    fn reads(&self, subject: &Note) -> bool {
+        self.steady_since().is_some() || self.subjects.undone.contains(subject)
+    }
+
+    fn steady_since(&self) -> Option<Duration> {
+        self.requester.order?.steady_since
     }
 
     /// Runs the decision, unless the edit or an earlier try of its call has been applied, a later
@@ -217,7 +224,6 @@ impl Guard {
         }
         if is_final(&outcome) {
             self.note_subjects(txn, outcome.is_ok()).await?;
-            self.note_stall(txn).await?;
         }
         if let Some((note, latest)) = self.call {
             let left = self.left(txn, &self.subjects.undone).await?;
@@ -229,12 +235,13 @@ impl Guard {
 
     async fn note_subjects(&self, txn: &mut Txn, has_succeeded: bool) -> Result<()> {
         for &note in &self.subjects.edited {
-            let is_read = self.subjects.undone.contains(&note);
-            let last = if is_read { txn.noted::<Edited>(note).await? } else { None };
-            txn.note(
-                note,
-                &Edited::after(last, self.signed.map(|it| it.date), self.requester.token),
-            );
+            let last = if self.reads(&note) { txn.noted::<Edited>(note).await? } else { None };
+            let of_earlier = last.as_ref().map_or(Some(Duration::ZERO), |it| it.steady_since);
+            let of_all =
+                self.steady_since().zip(of_earlier).map(|(this, earlier)| this.max(earlier));
+            let steady_since = Some(of_all.unwrap_or(Duration::MAX).min(txn.now()));
+            let edited = Edited::after(last, self.signed.map(|it| it.date), self.requester.token);
+            txn.note(note, &Edited { steady_since, ..edited });
         }
         let Some(signed) = self.signed else { return Ok(()) };
         for Likeness { note, subjects } in &self.alike {
@@ -242,21 +249,6 @@ impl Guard {
             let left = if has_succeeded { self.left(txn, subjects).await? } else { Left(None) };
             let last = txn.noted(*note).await?;
             txn.note(*note, &self.as_alike(signed, left).after(last));
-        }
-        Ok(())
-    }
-
-    /// The ledger can't tell how much time its clock has lost, but an edit's sender can.
-    async fn note_stall(&self, txn: &mut Txn) -> Result<()> {
-        let Some(order) = self.requester.order else { return Ok(()) };
-        let stall = order.steady_since.min(txn.now());
-        if txn.now() > last_in_reach_of(stall) {
-            return Ok(());
-        }
-        for note in self.subjects.edited.iter().copied().map(Note::of_stall) {
-            if txn.noted::<Duration>(note).await? < Some(stall) {
-                txn.note(note, &stall);
-            }
         }
         Ok(())
     }
@@ -320,11 +312,6 @@ impl Guard {
     }
 }
 
-/// The last time that a leeway from before a stall can reach.
-fn last_in_reach_of(stall: Duration) -> Duration {
-    stall.saturating_add(Order::MOST_LEEWAY)
-}
-
 /// A leeway is meant as real time, so it holds only where the ledger's clock has been seen to run.
 async fn has_been_edited(
     txn: &mut Txn,
@@ -335,8 +322,9 @@ async fn has_been_edited(
     if !txn.was_noted_after(subject, since).await? {
         return Ok(false);
     }
-    Ok(txn.was_noted_after(subject, since + leeway.min(Order::MOST_LEEWAY)).await?
-        || txn.noted::<Duration>(Note::of_stall(subject)).await? >= Some(since))
+    let steady_since = txn.noted::<Edited>(subject).await?.and_then(|it| it.steady_since);
+    Ok(steady_since.is_none_or(|it| it >= since)
+        || txn.was_noted_after(subject, since + leeway.min(Order::MOST_LEEWAY)).await?)
 }
 
 async fn has_edit_by_another(

@@ -16,6 +16,7 @@ on_both_databases!(
     a_late_copy_of_a_revocation_spares_the_next_token_of_that_name,
     a_call_that_was_held_up_passes_no_later_edit_even_one_that_changed_nothing,
     no_leeway_reaches_across_a_stall,
+    no_leeway_passes_an_edit_whose_stamp_was_not_checked,
     a_stamp_says_when_the_ledger_resumed,
     a_parts_retry_takes_the_place_of_a_copy_that_may_be_lost,
     a_signature_is_as_old_as_its_gateway_says_whatever_the_coordinators_clock,
@@ -112,16 +113,31 @@ async fn a_call_that_was_held_up_passes_no_later_edit_even_one_that_changed_noth
 }
 
 async fn no_leeway_reaches_across_a_stall(db: &Scratch) {
+    no_leeway_passes(db, Some).await;
+}
+
+async fn no_leeway_passes_an_edit_whose_stamp_was_not_checked(db: &Scratch) {
+    no_leeway_passes(db, |_| None).await;
+}
+
+/// Takes what that edit says of the ledger's clock, from the time of its stamp.
+async fn no_leeway_passes(
+    db: &Scratch,
+    steady_since: fn(std::time::Duration) -> Option<std::time::Duration>,
+) {
     let [a, b] = cluster(db, NEVER).await;
     let with = |Idempotent(key, edit, _), order| {
         Idempotent(key, edit, Some(Requester { request: None, token: None, order: Some(order) }))
     };
     let set = async || begin(&a, ChangeSetting { setting: Setting::RepairRate(Some(1)) }).await;
     let (held_up, after_stall) = (set().await, set().await);
-    b.ask(&after_stall).await.unwrap();
+    let steady_since = steady_since(after_stall.0.issued());
+    let order = Order { steady_since, ..Order::since(after_stall.0) };
+    b.ask(&with(after_stall, order)).await.unwrap();
+    tokio::time::sleep(std::time::Duration::from_millis(5)).await;
     // Another edit, whose gateway has seen no stall, doesn't cover that one up.
     let (later, unaware) = (set().await, set().await);
-    let order = Order { steady_since: std::time::Duration::ZERO, ..Order::since(unaware.0) };
+    let order = Order { steady_since: Some(std::time::Duration::ZERO), ..Order::since(unaware.0) };
     b.ask(&with(unaware, order)).await.unwrap();
 
     let lenient = |it: Idempotent<_>| {

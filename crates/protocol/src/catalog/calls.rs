@@ -120,10 +120,19 @@ pub struct CheckDurable {}
 
 impl IdempotencyKey {
     pub fn issue(now: Duration, history: &History) -> IdempotencyKey {
+        IdempotencyKey::draw(now, &history.rebuild_tag())
+    }
+
+    /// Another key of the same history, with this time.
+    pub fn reissue(self, time: Duration) -> IdempotencyKey {
+        IdempotencyKey::draw(time, &self.0[14..])
+    }
+
+    fn draw(time: Duration, rebuild_tag: &[u8]) -> IdempotencyKey {
         let mut key: [u8; 16] = rand::random();
-        key[..4].copy_from_slice(&(now.as_secs() as u32).to_be_bytes());
-        key[4..6].copy_from_slice(&(now.subsec_millis() as u16).to_be_bytes());
-        key[14..].copy_from_slice(&history.rebuild_tag());
+        key[..4].copy_from_slice(&(time.as_secs() as u32).to_be_bytes());
+        key[4..6].copy_from_slice(&(time.subsec_millis() as u16).to_be_bytes());
+        key[14..].copy_from_slice(rebuild_tag);
         IdempotencyKey(key)
     }
 

@@ -76,9 +76,10 @@ pub struct Order {
     pub since: IdempotencyKey,
     /// Edits up to this much later may be passed, so that no writer of a busy name starves.
     pub leeway: Duration,
-    /// Since this time of the ledger's, its clock has kept within [`Stamp::STALL`] of the sender's.
-    /// Over a longer span it may have lost any amount, so no leeway from then or before passes this edit.
-    pub steady_since: Duration,
+    /// Since this time of the ledger's, and until after the request came, its clock has kept within
+    /// [`Stamp::STALL`] of the sender's, and the nodes' dates have shown no pause of that. Only a leeway
+    /// that begins later passes this edit. Without such a time, none does.
+    pub steady_since: Option<Duration>,
     pub attempt: Option<Attempt>,
     #[serde(default)]
     pub signed: Option<Signed>,
@@ -112,7 +113,7 @@ impl Order {
         Order {
             since,
             leeway: Duration::ZERO,
-            steady_since: since.issued(),
+            steady_since: None,
             attempt: None,
             signed: None,
             worked_for: Duration::ZERO,
@@ -159,11 +160,6 @@ impl Note {
     /// When a rebuild ended, by the ledger's clock. It has forgotten all other notes.
     pub fn of_rebuild() -> Note {
         Note::of("rebuild", &[])
-    }
-
-    /// The latest [`Order::steady_since`] of a subject's edits, if a leeway may reach across that.
-    pub fn of_stall(subject: Note) -> Note {
-        Note::of("stall", &[&subject.0])
     }
 
     /// The last value of a name that has been deleted.
