@@ -153,6 +153,15 @@ impl Clock {
         })
     }
 
+    /// The last stamp, with a key of its own. While nodes answer, an unchecked edit goes by the last
+    /// stamp that they have checked, so a newer one would tell the ledger nothing.
+    fn reissue_stamp(&self) -> Option<Heard> {
+        let state = self.now();
+        let (heard, (key, at)) = state.stamp.zip(state.heard)?;
+        let stamp = Stamp { key: key.reissue(key.issued()), ..heard.stamp };
+        (state.nodes.is_known() && at.elapsed() < 2 * TICK).then_some(Heard { stamp, ..heard })
+    }
+
     fn before_pause_in(&self, queued: Range<Instant>) -> Option<Arrival> {
         let state = self.now();
         if state.woke_before.is_some_and(|woke| queued.start < woke + WAKING_TAKES) {
@@ -375,10 +384,14 @@ impl Client {
         beginnings: &mut Beginnings,
         edit: E,
     ) -> Result<Idempotent<E>> {
-        let mut heard = with_retries(|| self.stamp(Lane::Keys, false)).await?;
-        if beginnings.needs_check(&self.clock, &edit) {
-            heard = self.check_by_nodes(heard).await;
-        }
+        let ask = || with_retries(|| self.stamp(Lane::Keys, false));
+        let heard = if beginnings.needs_check(&self.clock, &edit) {
+            self.check_by_nodes(ask().await?).await
+        } else if let Some(heard) = self.clock.reissue_stamp() {
+            heard
+        } else {
+            ask().await?
+        };
         Ok(requested(heard.stamp.key, edit, beginnings.order(&self.clock, heard)))
     }
 
@@ -642,6 +655,17 @@ mod tests {
             let later = begin(&gateways[1], nth, 100_550, 500 + paused_for);
             assert_eq!(later.steady_since.is_some_and(|it| it < held_up.since.issued()), is_passed);
         }
+    }
+
+    #[tokio::test(start_paused = true)]
+    async fn a_stamp_is_used_again_only_while_it_is_recent_and_nodes_answer() {
+        let (clock, unchecked) = (checked_clock(), Clock::default());
+        hear_ms(&unchecked, 100_000);
+        assert!(unchecked.reissue_stamp().is_none());
+        let [first, second] = [(); 2].map(|()| clock.reissue_stamp().unwrap().stamp.key);
+        assert!(first != second && first.issued() == Duration::from_secs(100));
+        sleep(HEARD_WITHIN).await;
+        assert!(clock.reissue_stamp().is_none());
     }
 
     #[tokio::test(start_paused = true)]
