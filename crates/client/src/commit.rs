@@ -9,17 +9,18 @@ use protocol::{
         Answer, CatalogError, Checked, CommitBlob, CommittedBlob, Duplicate, Edit, EditClass,
         Idempotent, ListBlobs, Question, QuestionClass, Reference, Refusals, Source,
     },
-    edits::FindEdit,
+    edits::{FindEdit, FoundEdit},
     fleet::Fleet,
     to_coordinator::{Certify, GetCertificate, Retire},
 };
-use tokio::time::{sleep, timeout};
+use tokio::time::{Instant, sleep, timeout};
 
 use crate::{
     Client, Error, REFRESH_WITHIN, Result, SILENT_AFTER,
     audit::Age,
     deliver::Delivery,
     health::Silent,
+    high_water_mark::Commit,
     lanes::Lane,
     order::Beginnings,
     session::Claim,
@@ -136,21 +137,20 @@ impl Client {
         if class == EditClass::Unrecorded || says_nothing {
             return outcome;
         }
+        let asked = Instant::now();
         match self.call_with_retries(&FindEdit { key: edit.0 }).await? {
             // There is nobody to ask. The first committee fetches the record as soon as it is formed.
-            Some(Moment { epoch: Epoch(0), .. }) => {
+            Some(FoundEdit { moment: Moment { epoch: Epoch(0), .. }, .. }) => {
                 self.view().iter().try_for_each(|view| check_is_new(&view.fleet))?
             }
-            Some(moment) if class == EditClass::Revokes => {
+            Some(FoundEdit { moment, .. }) if class == EditClass::Revokes => {
                 self.replicate_revocation(moment.commit_number).await?
             }
             // Only their clocks could order the edits of two copies of the ledger.
-            Some(moment) => {
-                self.replicate_mark_of_the_only_ledger(
-                    moment.commit_number,
-                    class == EditClass::Conditional,
-                )
-                .await?
+            Some(FoundEdit { moment, unsaved }) => {
+                let commit = Commit::new(moment.commit_number, asked, unsaved);
+                self.replicate_mark_of_the_only_ledger(commit, class == EditClass::Conditional)
+                    .await?
             }
             None if outcome.is_ok() => {
                 return Err(Error::unavailable(Cause::Coordinator, "the ledger has lost the edit"));
@@ -164,7 +164,7 @@ impl Client {
     /// few nodes can store it, it stands all the same: such commands are how an operator gets out of that.
     pub async fn try_to_save<E>(&self, command: &Idempotent<E>) -> bool {
         let saving = async {
-            match self.call_with_retries(&FindEdit { key: command.0 }).await? {
+            match self.call_with_retries(&FindEdit { key: command.0 }).await?.map(|it| it.moment) {
                 Some(Moment { epoch: Epoch(0), .. }) => Ok(()),
                 Some(moment) => self.replicate_mark(moment.commit_number).await,
                 None => Err(Error::unavailable(Cause::Coordinator, "the ledger has lost the edit")),
@@ -194,9 +194,9 @@ impl Client {
         let mut beginnings = Beginnings::new();
         loop {
             let edit = self.begin(&mut beginnings, commit_blob.clone()).await?;
-            let outcome = self.decide(&edit, None).await;
+            let (asked, outcome) = (Instant::now(), self.decide(&edit, None).await);
             if !beginnings.go_on(&outcome) {
-                return self.confirm_blob(&edit, outcome).await;
+                return self.confirm_blob(&edit, asked, outcome).await;
             }
         }
     }
@@ -206,17 +206,18 @@ impl Client {
     async fn confirm_blob(
         &self,
         edit: &Idempotent<CommitBlob>,
+        asked: Instant,
         outcome: Result<CommittedBlob>,
     ) -> Result<CommittedBlob> {
-        let committed = outcome?;
+        let mut committed = outcome?;
         self.found.doubt(edit.1.id);
         if edit.1.source.is_some() && self.found.has(edit.1.id) {
             // The upload may have revived it, or replaced its stripes.
             timeout(SILENT_AFTER, self.look_again(edit.1.id)).await.ok();
         }
-        let commit_number = committed.moment.commit_number;
+        let commit = Commit::new(committed.moment.commit_number, asked, committed.unsaved.take());
         let is_conditional = edit.1.class() == EditClass::Conditional;
-        self.replicate_mark_of_the_only_ledger(commit_number, is_conditional).await?;
+        self.replicate_mark_of_the_only_ledger(commit, is_conditional).await?;
         Ok(committed)
     }
 
@@ -226,7 +227,8 @@ impl Client {
             return Err(self.why_absent(id).await);
         };
         // The earlier try may have had a condition. A rebuild since has given the blob a later commit.
-        self.replicate_mark_of_the_only_ledger(moment.commit_number, true).await?;
+        self.replicate_mark_of_the_only_ledger(Commit::numbered(moment.commit_number), true)
+            .await?;
         self.check_not_lost(id).await?;
         self.check_is_safe(id).await
     }
@@ -304,7 +306,7 @@ impl Staged {
                 checked,
             };
             let commit_blob = CommitBlob { id, source: Some(source), reference: reference.clone() };
-            let slot = self.last.slot();
+            let (slot, asked) = (self.last.slot(), Instant::now());
             let edit = slot.await_ledger(self.client.begin(&mut beginnings, commit_blob)).await?;
             match slot.await_ledger(self.client.decide(&edit, heard.take())).await {
                 outcome if beginnings.go_on(&outcome) => {}
@@ -323,7 +325,8 @@ impl Staged {
                 outcome => {
                     // All uploads share the rounds that follow, so a slow one would fill the pool.
                     let slot = self.last.into_slot();
-                    let outcome = slot.await_marks(self.client.confirm_blob(&edit, outcome)).await;
+                    let outcome =
+                        slot.await_marks(self.client.confirm_blob(&edit, asked, outcome)).await;
                     slot.done();
                     multipart.into_iter().for_each(|id| self.client.session.end_multipart(id));
                     return outcome;

@@ -2,14 +2,15 @@
 
 use protocol::events::{FoundEvents, ListEvents};
 
-use crate::{Client, Result};
+use crate::{Client, Result, high_water_mark::Commit};
 
 impl Client {
     /// It misses none that had been answered by now, and gives none that a rebuild could take back.
     pub async fn events(&self, list: &ListEvents) -> Result<FoundEvents> {
         let found: FoundEvents = self.ask(list).await?;
         if let Some(moment) = found.unsaved {
-            self.replicate_mark_of_the_only_ledger(moment.commit_number, false).await?;
+            self.replicate_mark_of_the_only_ledger(Commit::numbered(moment.commit_number), false)
+                .await?;
         }
         Ok(found)
     }

@@ -118,7 +118,8 @@ impl Coordinator {
         let signed = (source.is_some() && matches!(reference, Reference::Hold(_))).then_some(*id);
         let is_only_a_hold = source.is_none() && matches!(reference, Reference::Hold(_));
         let this = self.clone();
-        let decided = self.clone().consult(prefetches_of(&call), move |txn| {
+        let prefetches = prefetches_of(&call).into_iter().chain(Prefetch::tail()).collect();
+        let decided = self.clone().consult(prefetches, move |txn| {
             Box::pin(async move {
                 if let Err(refusal) = this.check_durable(txn.unsafe_setting()) {
                     // It may be all that keeps its blob until the ledger is mended.
@@ -128,14 +129,17 @@ impl Coordinator {
                     return Err(refusal.into());
                 }
                 let kept = carry_out(txn, call).await?;
+                txn.keep_tail();
                 Ok((kept, if let Some(id) = signed { txn.blob(id).await? } else { None }))
             })
         });
         Ok(match decided.await? {
-            Ok((kept, Some(blob))) => {
-                Ok(CommittedBlob { certificate: Some(self.sign(blob)?), ..kept })
-            }
-            other => other.map(|(kept, _)| kept),
+            Ok((kept, blob)) => Ok(CommittedBlob {
+                certificate: blob.map(|blob| self.sign(blob)).transpose()?,
+                unsaved: self.cached_unsaved(kept.moment),
+                ..kept
+            }),
+            Err(refusal) => Err(refusal),
         })
     }
 

@@ -3,10 +3,12 @@
 use std::sync::Arc;
 
 use futures::FutureExt;
-use ledger::{Prefetch, StoredRow, Txn};
+use ledger::{Prefetch, StoredRow, Tail, Txn};
 use protocol::{
     Epoch, EventCursor, Moment, RpcError,
-    edits::{CopiedEdits, CopyEdits, FindEdit, GetUnsaved, Row, RowId, RowPage, Unsaved},
+    edits::{
+        CopiedEdits, CopyEdits, FindEdit, FoundEdit, GetUnsaved, Row, RowId, RowPage, Unsaved,
+    },
     encoding,
     events::{FoundEvents, ListEvents},
 };
@@ -26,11 +28,25 @@ impl Coordinator {
     pub(crate) async fn find_edit(
         self: Arc<Self>,
         FindEdit { key }: FindEdit,
-    ) -> Result<Option<Moment>, RpcError> {
-        let found = self.ledger.transact(vec![Prefetch::answer_to(key)], move |txn| {
+    ) -> Result<Option<FoundEdit>, RpcError> {
+        let prefetches = [Prefetch::answer_to(key)].into_iter().chain(Prefetch::tail()).collect();
+        let found = self.ledger.transact(prefetches, move |txn| {
+            txn.keep_tail();
             async move { Ok(txn.answer_to::<()>(key).await?.map(|()| last_commit(txn))) }.boxed()
         });
-        Ok(found.await?)
+        Ok(found.await?.map(|moment| FoundEdit { moment, unsaved: self.cached_unsaved(moment) }))
+    }
+
+    /// What [`Coordinator::unsaved`] would have answered after that commit or a later one, if a
+    /// transaction has kept it.
+    pub(crate) fn cached_unsaved(&self, since: Moment) -> Option<Unsaved> {
+        let rollback_check = self.reconciler.lock().rollback_check;
+        let Tail { moment, after, rows } = {
+            let cache = self.ledger.cache();
+            let tail = cache.tail().filter(|it| it.moment.commit_number >= since.commit_number);
+            tail.filter(|_| rollback_check.covers(cache.instance()))?.clone()
+        };
+        Some(Unsaved { moment, page: self.sign_rows(after, rows), has_more: false })
     }
 
     /// A backup that is only being tried has the nodes' addresses too, and its mark would condemn the

@@ -117,7 +117,7 @@ impl Decide for CommitBlob {
                 Some(object)
             }
         };
-        Ok(CommittedBlob { moment: moment(txn), created, certificate: None, object })
+        Ok(CommittedBlob { moment: moment(txn), created, certificate: None, object, unsaved: None })
     }
 
     /// The earlier try's copy may have been lost since.

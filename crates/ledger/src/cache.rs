@@ -8,7 +8,7 @@ use protocol::{
 };
 use tokio::time::Instant;
 
-use crate::{Commits, Instance, Result, leases::LeaseRow, live_sets::LiveSets, txn::Head};
+use crate::{Commits, Instance, Result, Tail, leases::LeaseRow, live_sets::LiveSets, txn::Head};
 
 /// A commit holds the lock, so nothing ages while it takes its time. But an answer that is later than
 /// this may have lain in the socket of a coordinator that was frozen.
@@ -20,6 +20,7 @@ pub struct LedgerCache {
     pub(crate) view: View,
     commits: Commits,
     live_sets: LiveSets,
+    tail: Option<Tail>,
     updated: Instant,
     resumed: Duration,
 }
@@ -33,6 +34,7 @@ pub struct Update {
     pub backlog: LiveSets,
     /// The leases that have changed since.
     pub leases: Vec<LeaseRow>,
+    pub tail: Option<Tail>,
     /// When it asked to commit.
     pub ended: Instant,
 }
@@ -44,17 +46,19 @@ impl LedgerCache {
             view,
             commits: Commits::default(),
             live_sets: LiveSets::default(),
+            tail: None,
             updated: Instant::now(),
             resumed: Duration::ZERO,
         }
     }
 
     pub(crate) fn apply(&mut self, update: Update) {
-        let Update { head, view, commits, backlog, mut leases, ended } = update;
+        let Update { head, view, commits, backlog, mut leases, tail, ended } = update;
         let updated = Instant::now().min(ended + SLOW_COMMIT);
         if self.age() >= Stamp::STALL || head.now >= self.head.now + Stamp::STALL {
             self.resumed = head.now;
         }
+        self.tail = tail.or(self.tail.take().filter(|_| head.instance == self.head.instance));
         (self.head, self.view, self.updated) = (head, view, updated);
         self.commits = commits;
         self.live_sets.merge(backlog);
@@ -70,6 +74,11 @@ impl LedgerCache {
 
     pub fn commit_number(&self) -> CommitNumber {
         self.head.commit_number
+    }
+
+    /// As of the last transaction on this instance that has [kept](crate::Txn::keep_tail) one.
+    pub fn tail(&self) -> Option<&Tail> {
+        self.tail.as_ref().filter(|_| !self.is_restored())
     }
 
     pub fn commits(&self) -> &Commits {

@@ -164,6 +164,10 @@ impl Txn {
     }
 
     pub(crate) async fn write_record(&mut self) -> Result<()> {
+        if let Some(through) = self.saved {
+            let raise = "UPDATE edits_head SET saved = $1 WHERE saved IS NULL OR saved < $1";
+            self.db.write(sql!(raise, through.0));
+        }
         if let Some(through) = self.attested.take() {
             // A rebuild has put rows of other histories before this one.
             let attests = Some(self.fleet().history.last_rebuild()..=through);
@@ -203,7 +207,9 @@ impl Txn {
         const INSERT: &str = "INSERT INTO edits VALUES ($1, $2, $3, $4)";
         let (commit_number, now) = (self.changes().0 as i64, self.ms_ago(Duration::ZERO));
         self.insert_events(&row);
+        self.tail.iter_mut().for_each(|(_, rows)| rows.push((row.id, encode(&row))));
         if has_a_token(&row) {
+            self.db.known().forget(&Prefetch::unsaved_rows());
             let insert = query(INSERT).bind(row.id.0.to_vec()).bind(commit_number).bind(now);
             insert.bind(encode(&row)).execute(self.db.bypass(&Prefetch::newest_edit())).await?;
         } else {
@@ -216,9 +222,14 @@ impl Txn {
         self.value(Prefetch::newest_edit()).await
     }
 
+    /// The last row that a quorum of nodes is known to have.
+    pub(crate) async fn saved_edit(&mut self) -> Result<RowId> {
+        Ok(self.value(Prefetch::saved_edit()).await?.max(self.saved).unwrap_or_default())
+    }
+
     /// The last row that a quorum of nodes is known to have, and the last of all.
     pub async fn saved_and_newest_edit(&mut self) -> Result<(RowId, RowId)> {
-        let saved = self.value(Prefetch::saved_edit()).await?.unwrap_or_default();
+        let saved = self.saved_edit().await?;
         Ok((saved, self.newest_edit().await?.unwrap_or_default()))
     }
 
@@ -235,8 +246,7 @@ impl Txn {
 
     /// A quorum of nodes has every row of this ledger up to that one.
     pub fn note_saved(&mut self, through: RowId) {
-        let raise = "UPDATE edits_head SET saved = $1 WHERE saved IS NULL OR saved < $1";
-        self.db.write(sql!(raise, through.0));
+        self.saved = self.saved.max(Some(through));
     }
 
     /// Notes which rows that commit covers, since a rebuild need look for no others. Forgets some of

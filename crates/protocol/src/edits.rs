@@ -26,7 +26,7 @@ use crate::{
 calls! {
     // To coordinators.
     7: CopyEdits => CopiedEdits, Control;
-    27: FindEdit => Option<Moment>, Control;
+    27: FindEdit => Option<FoundEdit>, Control;
     28: GetUnsaved => Unsaved, Control;
     // To nodes.
     43: ListEdits => ListedEdits, Control;
@@ -291,11 +291,18 @@ pub struct FindEdit {
     pub key: IdempotencyKey,
 }
 
+#[derive(Debug, Serialize, Deserialize)]
+pub struct FoundEdit {
+    pub moment: Moment,
+    /// As of that commit or a later one, if they are few. It spares the gateway a [`GetUnsaved`].
+    pub unsaved: Option<Unsaved>,
+}
+
 /// Asks for the first of the rows that no quorum of nodes is known to have.
 #[derive(Debug, Serialize, Deserialize)]
 pub struct GetUnsaved {}
 
-#[derive(Debug, Serialize, Deserialize)]
+#[derive(Clone, Debug, Serialize, Deserialize)]
 pub struct Unsaved {
     /// A ledger that has this commit has those rows.
     pub moment: Moment,

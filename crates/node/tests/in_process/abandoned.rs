@@ -19,7 +19,7 @@ use protocol::{
     catalog::{
         CatalogError, GetMultipart, GetStamp, Idempotent, ListBlobs, Multipart, Part, Stamp, Walk,
     },
-    edits::FindEdit,
+    edits::{FindEdit, FoundEdit},
     fixity::ListFixity,
     to_coordinator::{
         CheckMarks, GetLive, GetStatus, Lookup, PlanEpoch, RevokeToken, Vouched, Watch,
@@ -72,7 +72,8 @@ async fn no_backlog_of_calls_swamps_a_coordinator_or_delays_a_revocation() {
         })
         .call(async |_, _: Idempotent<RevokeToken>| Ok(Ok(())))
         .call(async |_, _: FindEdit| {
-            Ok(Some(Moment { commit_number: CommitNumber(1), epoch: Epoch(0) }))
+            let moment = Moment { commit_number: CommitNumber(1), epoch: Epoch(0) };
+            Ok(Some(FoundEdit { moment, unsaved: None }))
         })
         .call(move |_, _: Watch| {
             note_watch.notify_one();

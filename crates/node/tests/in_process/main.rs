@@ -17,6 +17,7 @@ mod previous_holders;
 mod refused;
 mod reports;
 mod rig;
+mod rounds;
 mod slow_marks;
 mod stale_view;
 mod stalled;

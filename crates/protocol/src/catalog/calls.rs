@@ -327,6 +327,9 @@ pub struct CommittedBlob {
     /// For a name: its value, as the ledger has dated it.
     #[serde(default)]
     pub object: Option<Object>,
+    /// As in a [`FoundEdit`](crate::edits::FoundEdit). Like the certificate, it is not stored with the answer.
+    #[serde(default)]
+    pub unsaved: Option<crate::edits::Unsaved>,
 }
 
 /// Drops one token's hold, or with `None` everybody's.
