@@ -14,7 +14,8 @@ use parking_lot::Mutex;
 use protocol::{
     Cause, CommitNumber, IdempotencyKey,
     catalog::{
-        CatalogError, Edit, EditClass, GetStamp, Idempotent, Order, Requester, Signed, Stamp,
+        CatalogError, Edit, EditClass, GetBucket, GetStamp, Idempotent, Order, Requester, Signed,
+        Stamp, StartPut,
     },
 };
 use telemetry::{Arrival, Origin, RequestContext};
@@ -353,9 +354,18 @@ impl Client {
     }
 
     /// To be asked before the current request's body is read. It takes a transaction, since the
-    /// coordinator may not have seen what another has just committed.
-    pub async fn start_of_request(&self) -> Result<RequestStart> {
-        let stamp = with_retries(|| self.exact_stamp(false)).await?;
+    /// coordinator may not have seen what another has just committed. It fails if there is no such bucket.
+    pub async fn start_of_put(&self, bucket: &str) -> Result<RequestStart> {
+        let call = StartPut { bucket: bucket.into() };
+        let start = || async {
+            let asked = Instant::now();
+            let (stamp, has_bucket) = self.call(&call).await?;
+            Ok((self.take_in(stamp, asked).stamp, has_bucket))
+        };
+        let (stamp, has_bucket) = with_retries(start).await?;
+        if !has_bucket {
+            self.call_vouched_with_retries(&GetBucket(bucket.into())).await??;
+        }
         Ok(RequestStart {
             dates: self.dates_by(stamp),
             began_in: if self.may_have_waited() {
@@ -369,8 +379,12 @@ impl Client {
     async fn stamp(&self, lane: Lane, is_exact: bool) -> Result<Heard> {
         let asked = Instant::now();
         let stamp = self.coordinators.call(lane, &GetStamp { is_exact }).await?;
+        Ok(self.take_in(stamp, asked))
+    }
+
+    fn take_in(&self, stamp: Stamp, asked: Instant) -> Heard {
         self.skew.note_coordinator(stamp.date);
-        Ok(self.clock.take_in(stamp, asked..Instant::now()))
+        self.clock.take_in(stamp, asked..Instant::now())
     }
 
     async fn check_by_nodes(&self, heard: Heard) -> Heard {

@@ -38,6 +38,7 @@ impl Batches {
 }
 
 pub fn routes(routes: Routes<Coordinator>) -> Routes<Coordinator> {
+    let routes = routes.call(Coordinator::start_put);
     let routes = Vouchable(
         routes.call(Coordinator::new_key).call(Coordinator::stamp).call(Coordinator::completed),
     )
@@ -217,6 +218,11 @@ impl Coordinator {
     async fn bucket(self: Arc<Self>, name: String) -> Reply<()> {
         let prefetches = vec![Prefetch::bucket(&name)];
         self.consult(prefetches, |txn| async move { txn.require_bucket(&name).await }.boxed()).await
+    }
+
+    async fn start_put(self: Arc<Self>, call: StartPut) -> Result<(Stamp, bool), RpcError> {
+        let has_bucket = self.clone().bucket(call.bucket).await?.is_ok();
+        Ok((self.stamp(GetStamp { is_exact: false }).await?, has_bucket))
     }
 
     async fn newest_commit_number(&self) -> ledger::Result<CommitNumber> {

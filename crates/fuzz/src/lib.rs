@@ -27,7 +27,7 @@ macro_rules! each_call {
             coordinator: Idempotent<CommitBlob>, Idempotent<DropHolds>, Idempotent<ChangeRetention>, Idempotent<CreateBucket>,
                 Idempotent<DeleteBucket>, Idempotent<DeleteObjects>, Idempotent<BeginMultipart>, Idempotent<AddPart>,
                 Idempotent<AbortMultipart>, GetReferences, ListBlobs, GetRetention, ListBuckets, GetBucket,
-                GetObject, ListObjects, ListMultiparts, GetMultipart, PeekMultipart, NewKey, CheckDurable, GetStamp, GetCompleted;
+                GetObject, ListObjects, ListMultiparts, GetMultipart, PeekMultipart, NewKey, CheckDurable, GetStamp, StartPut, GetCompleted;
             coordinator: Idempotent<StartFsck>, Idempotent<CancelFsck>, GetFsck, ListFscks, ListFindings, SyncScrubs,
                 Idempotent<Undelete>, ListHidden, ListEvents, GetFixity, ListFixity, Vouched<GetObject>;
         }

@@ -310,6 +310,7 @@ fn to_coordinator(cluster: ClusterId) -> Vec<Vec<u8>> {
             },
         ),
         spell(b'c', GetStamp { is_exact: true }),
+        spell(b'c', StartPut { bucket: "reels".into() }),
         spell(b'c', ListFindings { id: 1, from: 0 }),
         edit(CancelFsck { id: 1 }),
     ]

@@ -25,9 +25,15 @@ impl Archive {
         let (name, expect) = (terms::name(&input.bucket, &input.key)?, terms::expect(&headers)?);
         let attributes = terms::attributes(&headers, input.metadata)?;
         let mut incoming = Incoming::sent(input.body, &headers, trailing_headers)?;
-        let start = async { Ok(self.client.start_of_request().await?) };
+        let start = async { Ok(self.client.start_of_put(&name.bucket).await?) };
+        let condition = async {
+            match expect {
+                Expect::Anything => Ok(()),
+                _ => self.precheck(&name, &expect).await,
+            }
+        };
         self.client.screen(client::Transfer::Upload)?;
-        let (start, ()) = futures::try_join!(start, self.precheck(&name, &expect))?;
+        let (start, ()) = futures::try_join!(start, condition)?;
 
         let mut upload = self.client.upload().await?;
         while let Some(bytes) = upload.wait_for(incoming.next()).await?? {

@@ -30,6 +30,16 @@ impl crate::Call for GetStamp {
     type Reply = Stamp;
 }
 
+/// An exact stamp, and whether this bucket exists. A put needs both, and they share a transaction.
+#[derive(Debug, Serialize, Deserialize)]
+pub struct StartPut {
+    pub bucket: String,
+}
+
+crate::call::calls! {
+    200: StartPut => (Stamp, bool), Control;
+}
+
 #[derive(Clone, Copy, Debug, Serialize, Deserialize)]
 pub struct Stamp {
     /// As from [`NewKey`], so it has the ledger's time.
