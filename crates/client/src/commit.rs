@@ -22,9 +22,10 @@ use crate::{
     health::Silent,
     high_water_mark::Commit,
     lanes::Lane,
+    last_stripe::Reports,
     order::Beginnings,
     session::Claim,
-    testimony::{EarlyHearing, Heard, Need, check_is_new},
+    testimony::{Heard, Need, check_is_new},
     with_retries,
 };
 
@@ -277,25 +278,19 @@ pub struct Staged {
     /// again.
     pub(crate) last: Delivery,
     pub(crate) quorum: Certify,
+    pub(crate) reports: Reports,
 }
 
 impl Staged {
-    pub async fn commit_blob(self, reference: Reference) -> Result<CommittedBlob> {
-        self.commit_after(EarlyHearing(None), reference).await
-    }
-
-    /// The same, and the first try needs no hearing of its own.
-    pub async fn commit_after(
-        mut self,
-        EarlyHearing(mut heard): EarlyHearing,
-        reference: Reference,
-    ) -> Result<CommittedBlob> {
+    pub async fn commit_blob(mut self, reference: Reference) -> Result<CommittedBlob> {
         let Staged { id, multipart, .. } = self;
         let (mut duplicate, mut beginnings) = (Duplicate::Unexamined, Beginnings::new());
         loop {
             let view = self.client.view()?;
             let checked = Some(Checked { view: view.commit_number, margin: view.fleet.margin() });
-            self.check_stripes().await?;
+            // They serve only the first try.
+            let reports = std::mem::take(&mut self.reports);
+            self.check_stripes(&reports).await?;
             let stripes = self.stripes();
             let source = Source {
                 stripes: stripes.clone(),
@@ -308,7 +303,7 @@ impl Staged {
             let commit_blob = CommitBlob { id, source: Some(source), reference: reference.clone() };
             let (slot, asked) = (self.last.slot(), Instant::now());
             let edit = slot.await_ledger(self.client.begin(&mut beginnings, commit_blob)).await?;
-            match slot.await_ledger(self.client.decide(&edit, heard.take())).await {
+            match slot.await_ledger(self.client.decide(&edit, reports.heard)).await {
                 outcome if beginnings.go_on(&outcome) => {}
                 Err(Error::Denied(CatalogError::Retry(retry_reason))) => {
                     self.last.recover_from(retry_reason).await?
@@ -341,12 +336,15 @@ impl Staged {
     }
 
     /// A slow upload may have outlasted a loss, and a disk may take what it can't give back.
-    async fn check_stripes(&self) -> Result<()> {
+    async fn check_stripes(&self, reports: &Reports) -> Result<()> {
         let client = &self.client;
         // Nearly every upload passes here, so silence is judged by the margin, and not by doubt,
         // which any change raises.
         let is_suspect = |fleet: &Fleet, _| fleet.margin() < 0;
-        let (_, lost) = client.lost_or_suspect(&self.earlier, Age::Fresh, is_suspect).await?;
+        let found_in = reports.have_just_found_earlier().then_some(self.quorum.stripe.id.volume);
+        let unseen =
+            Vec::from_iter(self.earlier.iter().copied().filter(|id| Some(id.volume) != found_in));
+        let (_, lost) = client.lost_or_suspect(&unseen, Age::Fresh, is_suspect).await?;
         let why = if !lost.stripes.is_empty() {
             "some of the upload was lost after it had been saved"
         } else if client.is_emergency()? && !self.is_safe().await? {

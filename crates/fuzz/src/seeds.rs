@@ -97,7 +97,17 @@ fn to_node() -> Vec<Vec<u8>> {
     };
     let (sent, sent_before) = (shards()[..3].into(), vec![Shard(3)]);
     vec![
-        spell(b'n', Put { epoch: Epoch(1), stripe: stripe(), sent, sent_before, cluster: None }),
+        spell(
+            b'n',
+            Put {
+                epoch: Epoch(1),
+                stripe: stripe(),
+                sent,
+                sent_before,
+                cluster: None,
+                query: None,
+            },
+        ),
         spell(b'n', fetch()),
         spell(b'n', Withdraw { stripe: stripe().id }),
         spell(b'n', Recheck { stripe: stripe(), shards: shards(), were_read_directly: false }),

@@ -92,8 +92,14 @@ fn a_small_call_cannot_make_a_node_do_unbounded_work() {
     let (rig, volume) = (Rig::start(), Volume(0));
     let stripe =
         Sealed::new(vec![0; 10_000], None).named(StripeId { volume, number: StripeNumber(0) });
-    let put =
-        |stripe, sent| Put { epoch: Epoch(1), stripe, sent, sent_before: vec![], cluster: None };
+    let put = |stripe, sent| Put {
+        epoch: Epoch(1),
+        stripe,
+        sent,
+        sent_before: vec![],
+        cluster: None,
+        query: None,
+    };
     rig.call(&rig.node, &put(stripe, vec![Shard(0)])).unwrap();
 
     let (again, axis) = (vec![Shard(0); 4 << 20], Axis::Primary);
@@ -156,6 +162,7 @@ fn a_sliver_that_fails_its_checksum_is_neither_acknowledged_nor_stored() {
             sent: shards.clone(),
             sent_before: vec![],
             cluster: None,
+            query: None,
         };
         let right = rig.body(&put);
         for at in [0, right.len() - 1] {
@@ -169,6 +176,7 @@ fn a_sliver_that_fails_its_checksum_is_neither_acknowledged_nor_stored() {
             sent: vec![],
             sent_before: shards.clone(),
             cluster: None,
+            query: None,
         };
         assert_eq!(rig.call(&rig.node, &again).unwrap().shards, []);
         assert_eq!(rig.send(&rig.node, &put, right).unwrap().shards, shards);
@@ -180,8 +188,14 @@ fn a_stripe_is_not_padded_to_a_length_that_it_never_had() {
     let (rig, shards) = (Rig::start(), vec![Shard(0)]);
     let stripe = Sealed::new(vec![0; 10_000], None)
         .named(StripeId { volume: Volume(0), number: StripeNumber(0) });
-    let put =
-        Put { epoch: Epoch(1), stripe, sent: shards.clone(), sent_before: vec![], cluster: None };
+    let put = Put {
+        epoch: Epoch(1),
+        stripe,
+        sent: shards.clone(),
+        sent_before: vec![],
+        cluster: None,
+        query: None,
+    };
     rig.call(&rig.node, &put).unwrap();
 
     let degraded_read = |stripe| DegradedRead { stripe, shards: shards.clone(), rows: vec![0, 1] };

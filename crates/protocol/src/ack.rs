@@ -19,6 +19,17 @@ pub struct Ack {
     /// For the gateway, which takes it out.
     #[serde(default)]
     pub timing: Option<PutTiming>,
+    /// So is this.
+    #[serde(default)]
+    pub report: Option<Box<PutReport>>,
+}
+
+/// The answer to a [`PutQuery`](crate::to_node::PutQuery).
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct PutReport {
+    /// Whether an audit would find those stripes' primaries, for every shard that is acknowledged.
+    pub has_earlier: bool,
+    pub marks: Option<crate::Marks>,
 }
 
 /// Where a put has spent its time in a node, in milliseconds. It only names a bottleneck.
@@ -53,6 +64,7 @@ impl AckKey {
             shards,
             incarnation: None,
             timing: None,
+            report: None,
         }
     }
 

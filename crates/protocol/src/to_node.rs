@@ -94,6 +94,16 @@ pub struct Put {
     /// Another cluster may have the same join secret, and one of this one's addresses.
     #[serde(default)]
     pub cluster: Option<ClusterId>,
+    #[serde(default)]
+    pub query: Option<PutQuery>,
+}
+
+/// Goes with a blob's last stripe, and spares the gateway a second call to each of its holders.
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub struct PutQuery {
+    /// The blob's earlier stripes in the same volume.
+    pub earlier: StripeSet,
+    pub wants_marks: bool,
 }
 
 impl Put {

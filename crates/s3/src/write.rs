@@ -40,8 +40,7 @@ impl Archive {
             upload.write(bytes).await?;
         }
         let Verified { md5, checksum } = incoming.verify().await?;
-        let hear = async { Ok(self.client.hear_early().await) };
-        let (staged, heard) = futures::try_join!(upload.stage(None), hear)?;
+        let staged = upload.stage_for_name().await?;
         let object = catalog::Object {
             blob: staged.id,
             size: staged.size,
@@ -56,7 +55,7 @@ impl Archive {
         let mut response = about(object.blob, output);
         checksum::show(&mut response.headers, object.checksum.as_ref());
         let naming = Naming { name, object, attributes, expect, copy_of: None };
-        staged.commit_after(heard, Reference::Name(naming.into())).await?;
+        staged.commit_blob(Reference::Name(naming.into())).await?;
         Ok(response)
     }
 

@@ -102,11 +102,23 @@ async fn go_back_on<T>(
     lose: impl AsyncFnOnce(&[String]) -> T,
     then: impl AsyncFnOnce(&[String], T),
 ) {
+    go_back_with(4, db, keep, lose, then).await
+}
+
+/// Each node has one shard, and one of those may fail.
+async fn go_back_with<T>(
+    nodes: usize,
+    db: &Scratch,
+    keep: impl AsyncFnOnce(&Client),
+    lose: impl AsyncFnOnce(&[String]) -> T,
+    then: impl AsyncFnOnce(&[String], T),
+) {
+    let open = || Coordinator::open_with(db, Code::red_stuff(nodes as _, 1).unwrap());
     let (dir, stop) = (tempfile::tempdir().unwrap(), CancellationToken::new());
     let _nodes = stop.clone().drop_guard();
-    let (sleeper, other) = (Coordinator::open(db).await, Coordinator::open(db).await);
+    let (sleeper, other) = (open().await, open().await);
     let ((sleepers, awake), (others, running)) = (sleeper.run().await, other.run().await);
-    for nth in 0..4 {
+    for nth in 0..nodes {
         let (config, listener) =
             place_node(dir.path(), format!("node-{nth}"), others.clone()).await;
         let node = Node::open(config, &SECRET.into(), network()).unwrap();
@@ -237,7 +249,7 @@ async fn assert_attested(client: &Client, db: &Scratch, replaced: Option<Content
 
 #[tokio::test(flavor = "multi_thread", worker_threads = 4)]
 async fn a_put_whose_condition_holds_only_on_the_new_history_is_not_committed() {
-    put_if_absent_on_both_histories(async |client, reference| {
+    put_if_absent_on_both_histories(4, async |client, reference| {
         client.commit_blob(CommitBlob { id: older(), source: None, reference }).await.map(drop)
     })
     .await;
@@ -245,22 +257,32 @@ async fn a_put_whose_condition_holds_only_on_the_new_history_is_not_committed() 
 
 #[tokio::test(flavor = "multi_thread", worker_threads = 4)]
 async fn nor_is_it_if_the_nodes_are_heard_while_it_is_saved() {
-    put_if_absent_on_both_histories(async |client, reference| {
-        let put = async {
-            let mut upload = client.upload().await?;
-            upload.write(vec![0; 1000].into()).await?;
-            let (staged, heard) = tokio::join!(upload.stage(None), client.hear_early());
-            staged?.commit_after(heard, reference).await.map(drop)
-        };
-        tokio::select! {
-            outcome = put => outcome,
-            () = client.run() => unreachable!(),
-        }
+    put_if_absent_on_both_histories(4, upload_as).await;
+}
+
+#[tokio::test(flavor = "multi_thread", worker_threads = 4)]
+async fn nor_if_their_marks_come_with_their_acknowledgements() {
+    put_if_absent_on_both_histories(37, async |client, reference| {
+        assert!(client.view().unwrap().fleet.hearing_by_storing().is_some());
+        upload_as(client, reference).await
     })
     .await;
 }
 
+async fn upload_as(client: &Arc<Client>, reference: Reference) -> client::Result<()> {
+    let put = async {
+        let mut upload = client.upload().await?;
+        upload.write(vec![0; 1000].into()).await?;
+        upload.stage_for_name().await?.commit_blob(reference).await.map(drop)
+    };
+    tokio::select! {
+        outcome = put => outcome,
+        () = client.run() => unreachable!(),
+    }
+}
+
 async fn put_if_absent_on_both_histories(
+    nodes: usize,
     put: impl AsyncFn(&Arc<Client>, Reference) -> client::Result<()>,
 ) {
     let (db, now) = (Scratch::sqlite(), host::now());
@@ -293,7 +315,7 @@ async fn put_if_absent_on_both_histories(
         put(&client, Reference::Name(naming.into())).await
     };
     let lose = async |coordinators: &[String]| put_if_absent(coordinators).await.unwrap();
-    go_back_on(&db, make_bucket, lose, async |coordinators, _| {
+    go_back_with(nodes, &db, make_bucket, lose, async |coordinators, _| {
         assert_noticed(put_if_absent(coordinators).await);
     })
     .await;

@@ -52,6 +52,18 @@ async fn gateway_that_sees(view: View, coordinator: &str) -> Arc<Client> {
 /// As when its holders come back with disks that are too little older to be told from their own.
 #[tokio::test(flavor = "multi_thread", worker_threads = 2)]
 async fn an_upload_whose_beginning_is_lost_is_not_certified_though_the_margin_is_whole() {
+    lose_the_beginning(false).await;
+}
+
+#[tokio::test(flavor = "multi_thread", worker_threads = 2)]
+async fn nor_is_one_that_loses_it_while_it_waits_after_its_last_stripe() {
+    lose_the_beginning(true).await;
+}
+
+/// By then the last stripe's answers are too old, and a commit asks the nodes again.
+const ASKS_AGAIN_AFTER: Duration = Duration::from_millis(100);
+
+async fn lose_the_beginning(after_last_stripe: bool) {
     let (dir, stop) = (tempfile::tempdir().unwrap(), CancellationToken::new());
     let _running = stop.clone().drop_guard();
     let (stores, client) = with_stores(&dir, &stop).await;
@@ -66,10 +78,19 @@ async fn an_upload_whose_beginning_is_lost_is_not_certified_though_the_margin_is
     let first = |store: &Store| (store.slices()[0], store.held(store.slices()[0], Axis::Primary));
     let firsts = Vec::from_iter(stores.iter().map(first));
 
-    // By then nothing is on its way that could bring the first stripe back.
-    let staged = upload.stage(None).await.unwrap();
-    let losses = stores.iter().zip(firsts).map(|(store, (slice, it))| store.remove(slice, it));
-    try_join_all(losses).await.unwrap();
+    let lose = async {
+        let losses = stores.iter().zip(firsts).map(|(store, (slice, it))| store.remove(slice, it));
+        try_join_all(losses).await.unwrap();
+    };
+    let staged = if after_last_stripe {
+        // By then nothing is on its way that could bring the first stripe back.
+        let staged = upload.stage(None).await.unwrap();
+        tokio::join!(lose, sleep(ASKS_AGAIN_AFTER));
+        staged
+    } else {
+        lose.await;
+        upload.stage(None).await.unwrap()
+    };
     let saved = staged.hold("editor".into()).await;
     let health = match saved {
         Ok((certificate, _)) => Some(client.health(certificate.id).await.unwrap()),
@@ -135,6 +156,7 @@ async fn a_change_is_no_reason_to_refuse_an_upload_whose_holders_are_slow_to_say
         upload.stage(None).await.unwrap()
     };
     let staged = select! { staged = stage => staged, _ = client.run() => unreachable!() };
+    sleep(ASKS_AGAIN_AFTER).await;
 
     // Two views that the gateway has yet to hear of.
     let newer_view = async |name: &str| {

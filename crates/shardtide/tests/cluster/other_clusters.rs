@@ -204,7 +204,7 @@ fn a_cluster_with_the_same_secret_has_neither_its_slivers_nor_its_certificates_t
     let stripe = Sealed::new(vec![1], None).named(id);
     let put = |cluster: ClusterId| {
         let (epoch, cluster) = (Epoch(1), Some(cluster));
-        let put = Put { epoch, stripe, sent: vec![], sent_before: vec![], cluster };
+        let put = Put { epoch, stripe, sent: vec![], sent_before: vec![], cluster, query: None };
         let send = async { Network::new(&secrets).peer(&address).call(&put).await };
         Runtime::new().unwrap().block_on(send)
     };

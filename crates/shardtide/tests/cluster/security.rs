@@ -137,7 +137,8 @@ fn an_outsider_cannot_join_read_acknowledge_or_certify() {
         turned_away(outsider.peer(&node).call(&fetch).await.err());
         assert!(!member.peer(&node).exchange(&fetch, vec![]).await.unwrap().1.is_empty());
 
-        let put = Put { epoch, stripe, sent: vec![], sent_before: shards(), cluster: None };
+        let put =
+            Put { epoch, stripe, sent: vec![], sent_before: shards(), cluster: None, query: None };
         turned_away(outsider.peer(&node).call(&put).await.err());
         assert_eq!(member.peer(&node).call(&put).await.unwrap().shards.len(), 1);
 

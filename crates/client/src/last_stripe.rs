@@ -1,0 +1,109 @@
+//! Saving a blob's last stripe, whose holders' answers also tell what its commit needs to know.
+//!
+//! That stripe leaves once the whole request has come, so its answers are as recent as those of any
+//! audit or hearing need be. If they are not enough, the commit makes its own.
+
+use std::{collections::BTreeSet, pin::pin};
+
+use futures::{StreamExt, stream::FuturesUnordered};
+use protocol::{
+    Ack, Marks, NodeId, StripeId,
+    fleet::{Assignment, Fault, Fleet},
+    to_coordinator::{Certify, Testimony, View},
+    to_node::PutQuery,
+};
+use tokio::time::Instant;
+
+use crate::{Client, PAUSE, Result, deliver::Delivery, testimony::Heard};
+
+/// What the nodes have said while the last stripe was saved.
+#[derive(Default)]
+pub struct Reports {
+    pub heard: Option<Heard>,
+    /// When it had its quorum, if n − 2f shards of that had the earlier stripes of its volume.
+    found_earlier: Option<Instant>,
+}
+
+impl Reports {
+    /// They count only for a commit that follows at once.
+    pub fn have_just_found_earlier(&self) -> bool {
+        self.found_earlier.is_some_and(|at| at.elapsed() < PAUSE)
+    }
+}
+
+impl Client {
+    /// With `hears`, it also makes the hearing that precedes a put to a name.
+    pub(crate) async fn save_last_stripe(
+        &self,
+        last: &mut Delivery,
+        earlier: &[StripeId],
+        hears: bool,
+    ) -> Result<(Certify, Reports)> {
+        let (view, volume) = (self.view()?, last.id().volume);
+        // In a whole committee a quorum's answers are barely enough, and often fall short.
+        let wants_marks = hears && view.fleet.hearing_by_storing().is_some();
+        let mut query = PutQuery { earlier: Default::default(), wants_marks };
+        for id in earlier.iter().filter(|id| id.volume == volume) {
+            query.earlier.insert(id.number);
+        }
+        if wants_marks || !query.earlier.is_empty() {
+            last.ask(query);
+        }
+        let (mut quorum, heard) = if wants_marks {
+            self.reach_quorum_and_hear(last, &view).await?
+        } else {
+            let hear = async { Ok(if hears { self.hear_for_edit().await } else { None }) };
+            futures::try_join!(last.reach_quorum(), hear)?
+        };
+        let is_readable = quorum.epoch == view.fleet.epoch
+            && shards_with_earlier(&view.fleet, &quorum) >= view.fleet.code.quorum().to_read();
+        quorum.acks.iter_mut().for_each(|ack| ack.report = None);
+        Ok((quorum, Reports { heard, found_earlier: is_readable.then(Instant::now) }))
+    }
+
+    /// Mark replicas that hold none of the stripe are asked meanwhile.
+    async fn reach_quorum_and_hear(
+        &self,
+        last: &mut Delivery,
+        View { commit_number, fleet, .. }: &View,
+    ) -> Result<(Certify, Option<Heard>)> {
+        let (mut hearing, began) = (fleet.hearing(), Instant::now());
+        let holders = fleet.assignments(last.id().volume).iter().map(|it| it.holder);
+        let others = &hearing.replicas() - &BTreeSet::from_iter(holders);
+        let ask = |node| async move { Some((node, self.marks_of(fleet, node, began).await.ok()?)) };
+        let mut calls = FuturesUnordered::from_iter(others.into_iter().map(ask));
+        let (mut quorum, mut answers) = (pin!(last.reach_quorum()), Vec::<(NodeId, Marks)>::new());
+        let mut quorum = loop {
+            tokio::select! {
+                biased;
+                Some(answer) = calls.next() => answers.extend(answer),
+                quorum = &mut quorum => break quorum?,
+            }
+        };
+        let marks_in = |ack: &mut Ack| Some((ack.node, ack.report.as_mut()?.marks.take()?));
+        let acknowledged = quorum.acks.iter_mut().filter_map(marks_in);
+        answers.extend(acknowledged.filter(|(_, marks)| self.are_sealed(fleet, marks)));
+        // With this, the ledger checks that the view's committee is its own.
+        let mut marks = Marks::from_iter([*commit_number]);
+        for (node, theirs) in answers {
+            marks.extend(theirs.iter());
+            hearing.hear(node);
+        }
+        let testimony = Testimony { cluster: fleet.cluster, epoch: fleet.epoch, marks };
+        Ok((quorum, hearing.is_enough().then_some(Heard { testimony, will_do_for_a_denial: true })))
+    }
+}
+
+fn shards_with_earlier(fleet: &Fleet, Certify { stripe, acks, .. }: &Certify) -> usize {
+    let has_earlier = |ack: &&Ack| {
+        ack.report.as_ref().is_some_and(|it| it.has_earlier)
+            && fleet.member(ack.node).fault() != Some(Fault::ReadErrors)
+    };
+    let mut shards = BTreeSet::new();
+    for Ack { node, shards: own, .. } in acks.iter().filter(has_earlier) {
+        let holder_of =
+            |at| fleet.assignments(stripe.id.volume).get(at).map(|it: &Assignment| it.holder);
+        shards.extend(own.iter().map(|it| it.index()).filter(|&at| holder_of(at) == Some(*node)));
+    }
+    shards.len()
+}
