@@ -47,7 +47,7 @@ pub struct Record {
     pub commits: Vec<Duration>,
     pub failures: Vec<String>,
     /// Those that the coordinators and the primary kept busy.
-    cores: [f64; 2],
+    pub cores: [f64; 2],
 }
 
 pub struct Editors<'a> {

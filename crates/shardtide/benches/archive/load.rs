@@ -101,12 +101,12 @@ async fn under_load(rig: &Rig, editors: &Editors<'_>, window: Duration) -> Resul
 
 /// A twenty-fifth of the nodes are replaced. The newcomers load their live sets and begin to heal.
 async fn change(rig: &Rig, options: &Options, filled: Filled, window: Duration) -> Result<String> {
-    let (replaced, stand_ins, any) = (options.nodes / 25, &rig.stand_ins, &rig.coordinators.any);
+    let (replaced, stand_ins, any) = (options.nodes() / 25, &rig.stand_ins, &rig.coordinators.any);
     let newcomer = rig.coordinators.real_node("newcomer")?;
     let process = newcomer.start()?;
-    stand_ins.start(options.nodes + 1..options.nodes + replaced);
+    stand_ins.start(options.nodes() + 1..options.nodes() + replaced);
     sleep(Duration::from_secs(3)).await;
-    rig.coordinators.until_there_are(options.nodes + replaced).await?;
+    rig.coordinators.until_there_are(options.nodes() + replaced).await?;
     let names = (1..=replaced).map(|nth| name_of(nth * 24)).collect();
     any.call(&Idempotent(any.call(&NewKey {}).await?, Retire { names, undo: false }, None))
         .await??;

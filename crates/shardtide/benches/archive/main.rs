@@ -1,13 +1,14 @@
 //! The bookkeeping of an archive of 40 PB, without its bytes. docs/benchmarks-ledger.md has results.
 //!
 //! ```text
-//! cargo bench -p shardtide --bench archive [-- rows | starts | load] [--help]
+//! cargo bench -p shardtide --bench archive [-- rows | starts | load | control] [--help]
 //! ```
 //!
 //! The coordinators and two of the nodes are the real program. The other nodes and the gateways are
 //! stand-ins that make the same calls. PostgreSQL has four cores to itself and a synchronous
 //! standby, and keeps its files under `$TMPDIR`, which should be on a disk with 10 GB free.
 
+mod control;
 mod editors;
 mod fill;
 mod load;
@@ -39,14 +40,21 @@ pub struct Options {
     /// Those of them that also get their rows, at about 7 KB each on either server
     #[arg(long, default_value_t = 135_000)]
     with_rows: u64,
-    #[arg(long, default_value_t = 4000)]
-    nodes: usize,
+    /// [default: 4000, and for `control` 10000]
+    #[arg(long)]
+    nodes: Option<usize>,
     /// How long each load is measured for
     #[arg(long, default_value_t = 20)]
     seconds: u64,
     /// Cargo passes it
     #[arg(long, hide = true)]
     bench: bool,
+}
+
+impl Options {
+    fn nodes(&self) -> usize {
+        self.nodes.unwrap_or(4000)
+    }
 }
 
 #[derive(Clone, Copy, ValueEnum)]
@@ -57,6 +65,8 @@ enum Part {
     Starts,
     /// What editors feel of a change, of restarts, and of ten times the load
     Load,
+    /// What a larger fleet costs the coordinators and the lock, idle and through a change
+    Control,
 }
 
 fn main() -> Result<()> {
@@ -64,6 +74,8 @@ fn main() -> Result<()> {
     let (_, most_files) = getrlimit(Resource::RLIMIT_NOFILE)?;
     setrlimit(Resource::RLIMIT_NOFILE, most_files, most_files)?;
     for part in if options.parts.is_empty() { Part::value_variants() } else { &options.parts } {
+        let nodes = options.nodes.or(matches!(part, Part::Control).then_some(10_000));
+        let options = Options { nodes, ..options.clone() };
         let servers = Servers::start()?;
         // A runtime for each part, so that no stand-in outlives it.
         tokio::runtime::Runtime::new()?.block_on(async {
@@ -72,6 +84,7 @@ fn main() -> Result<()> {
                 Part::Rows => rows::run(rig, &options).await,
                 Part::Starts => starts::run(rig, &options).await,
                 Part::Load => load::run(rig, &options).await,
+                Part::Control => control::run(rig, &options).await,
             }
         })?;
         let load = std::fs::read_to_string("/proc/loadavg")?;

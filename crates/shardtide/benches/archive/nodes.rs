@@ -5,14 +5,15 @@ use std::{
     ops::Range,
     sync::{
         Arc,
-        atomic::{AtomicU64, AtomicUsize, Ordering::Relaxed},
+        atomic::{AtomicBool, AtomicU64, AtomicUsize, Ordering::Relaxed},
     },
     time::Duration,
 };
 
 use anyhow::Result;
 use protocol::{
-    CommitNumber, Cursor, Epoch, HighWaterMark, Incarnation, Space, StripeSet, Volume,
+    CommitNumber, Cursor, DiskId, Epoch, HighWaterMark, Incarnation, Marks, NodeIdentity, Secrets,
+    Serial, Space, StripeSet, Volume,
     fleet::{NodeAssignments, Profile, Readiness},
     to_coordinator::{Describe, Heartbeat, Join, Joined, Vitals},
     to_node::Probe,
@@ -28,6 +29,9 @@ use crate::rig::{SECRET, until};
 
 pub const CAPACITY: u64 = 24_000_000_000_000;
 const HEARTBEAT: Duration = Duration::from_secs(1);
+
+/// A secret of its own takes a port and another connection, and a process may open only so many.
+const OWN_SECRET_EVERY: usize = 5;
 
 /// A healer's page.
 const DESCRIBED_AT_ONCE: usize = 2048;
@@ -46,8 +50,10 @@ pub struct StandIns(Arc<Shared>);
 #[derive(Default)]
 pub struct Shared {
     coordinators: Vec<String>,
-    /// Where one server answers the probes of them all.
+    /// Where one server answers the probes of all that have the join secret.
     address: String,
+    /// They have all that has moved to them.
+    pub have_healed: AtomicBool,
     /// They restart whenever this rises.
     restarts: AtomicUsize,
     /// They pretend to have their live sets as of this commit number.
@@ -69,10 +75,7 @@ impl std::ops::Deref for StandIns {
 
 impl StandIns {
     pub async fn serve(coordinators: &[String]) -> Result<StandIns> {
-        let listener = TcpListener::bind("127.0.0.1:0").await?;
-        let (address, coordinators) = (listener.local_addr()?.to_string(), coordinators.to_vec());
-        let router = Router::new(Arc::new(())).call(|_, _: Probe| async { Ok(()) }).build();
-        tokio::spawn(async { Network::new(&SECRET.into()).serve(listener, router).await });
+        let (address, coordinators) = (answer_probes(&SECRET.into()).await?, coordinators.to_vec());
         Ok(StandIns(Arc::new(Shared { coordinators, address, ..Shared::default() })))
     }
 
@@ -122,7 +125,13 @@ impl StandIns {
     }
 
     async fn run(self, nth: usize) {
-        let (name, domain, address) = (name_of(nth), domain_of(nth), self.address.clone());
+        let (name, domain) = (name_of(nth), domain_of(nth));
+        let (mut secrets, mut address) = (Secrets::from(SECRET), self.address.clone());
+        if nth.is_multiple_of(OWN_SECRET_EVERY) {
+            let serial = Serial { date: 1_800_000_000, random: rand::random() };
+            secrets = secrets.for_node(NodeIdentity { name: name.clone(), serial });
+            address = answer_probes(&secrets).await.expect("a port is free");
+        }
         let profile = Profile { name, address, domain, capacity: CAPACITY };
         let mut join = Join {
             profile,
@@ -132,10 +141,11 @@ impl StandIns {
             process: 0,
             seal: None,
             earlier_mark: None,
-            disk: None,
+            disk: Some(DiskId(rand::random())),
         };
         loop {
-            let (ledger, run) = (self.connect(), self.restarts.load(Relaxed));
+            let ledger = AnyOf::new(&Network::new(&secrets), &self.coordinators);
+            let run = self.restarts.load(Relaxed);
             join.process = run as u64;
             self.loading.fetch_add(1, Relaxed);
             sleep(HEARTBEAT.mul_f64(rand::random())).await;
@@ -174,6 +184,9 @@ impl StandIns {
             (call.high_water, call.commit_number) =
                 (response.commit_number, response.commit_number);
             call.roll = response.roll.as_ref().map_or(call.roll, |(digest, _)| *digest);
+            (call.marks, call.number) = (Marks::default(), call.number + 1);
+            call.marks.insert(response.commit_number, response.seal);
+            call.condition.peers = response.watched.iter().map(|it| (it.node, true)).collect();
             for page in &response.live_sets {
                 let bytes: usize = page.updates.iter().map(|update| update.live.len()).sum();
                 self.live_set_bytes.fetch_add(bytes as u64, Relaxed);
@@ -188,6 +201,7 @@ impl StandIns {
                 _ => {}
             }
             if !is_loading {
+                first_epoch.take_if(|_| self.have_healed.load(Relaxed));
                 let had = first_epoch.get_or_insert_with(|| response.assignments.clone());
                 call.readiness = readiness(had, &response.assignments).following(&call.readiness);
             }
@@ -199,6 +213,15 @@ impl StandIns {
         let (epoch, commit_number) = (call.readiness.epoch, call.commit_number);
         HighWaterMark { cluster, code, epoch, commit_number }
     }
+}
+
+/// Gives the address.
+async fn answer_probes(secrets: &Secrets) -> Result<String> {
+    let (listener, network) = (TcpListener::bind("127.0.0.1:0").await?, Network::new(secrets));
+    let address = listener.local_addr()?.to_string();
+    let router = Router::new(Arc::new(())).call(|_, _: Probe| async { Ok(()) }).build();
+    tokio::spawn(async move { network.serve(listener, router).await });
+    Ok(address)
 }
 
 /// A slice that has moved to it stays unready, as it would for days.

@@ -111,8 +111,8 @@ impl Rig {
         let veteran = coordinators.real_node("veteran")?;
         let _joined = veteran.start()?;
         let stand_ins = StandIns::serve(&coordinators.addresses).await?;
-        stand_ins.start(1..options.nodes);
-        coordinators.until_there_are(options.nodes).await?;
+        stand_ins.start(1..options.nodes());
+        coordinators.until_there_are(options.nodes()).await?;
         until("the first epoch", async || coordinators.any.call(&Advance::default()).await.is_ok())
             .await?;
         stand_ins.until_loaded().await?;
