@@ -6,7 +6,7 @@
 
 use std::{collections::BTreeMap, time::Duration};
 
-use ledger::LedgerCache;
+use ledger::LedgerSummary;
 use protocol::{
     Code, Epoch, NodeId, RebuildCost, Scheme, Shard, ShardSet, Slice, Volume,
     fleet::{Assignment, Fleet, Reading},
@@ -52,7 +52,7 @@ impl HelpersReads {
 impl EtaEstimator {
     pub fn look<'a>(
         &mut self,
-        cache: &LedgerCache,
+        cache: &LedgerSummary,
         vitals: impl Fn(NodeId) -> Option<&'a Vitals>,
     ) -> Left {
         let fleet = &cache.view().fleet;

@@ -2,7 +2,7 @@
 
 use std::sync::Arc;
 
-use ledger::LedgerCache;
+use ledger::LedgerSummary;
 use protocol::{
     Epoch,
     fleet::{Change, Fleet, Member},
@@ -20,15 +20,15 @@ pub struct EventLog {
 }
 
 impl EventLog {
-    pub fn new(cache: &LedgerCache) -> EventLog {
-        EventLog { fleet: cache.view().fleet.clone(), late: Epoch(0), outage: false }
+    pub fn new(summary: &LedgerSummary) -> EventLog {
+        EventLog { fleet: summary.view().fleet.clone(), late: Epoch(0), outage: false }
     }
 
     /// Logs what is new since the last call.
-    pub fn catch_up(&mut self, cache: &LedgerCache, outage: bool) {
-        let (fleet, now) = (&cache.view().fleet, cache.now());
+    pub fn catch_up(&mut self, summary: &LedgerSummary, outage: bool) {
+        let (fleet, now) = (&summary.view().fleet, summary.now());
         if self.fleet.cluster != fleet.cluster {
-            *self = EventLog::new(cache);
+            *self = EventLog::new(summary);
         }
         if let Some(doubt) = fleet.doubt().filter(|_| self.fleet.doubt().is_none()) {
             warn!("{doubt}");

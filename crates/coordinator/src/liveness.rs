@@ -3,26 +3,32 @@
 
 use std::{
     collections::{BTreeMap, BTreeSet},
-    mem,
+    sync::Arc,
     time::Duration,
 };
 
-use ledger::{Prefetch, Txn};
+use ledger::{Commits, Prefetch, Txn};
 use protocol::{
-    CommitNumber, Incarnation, NodeId,
+    CommitNumber, Incarnation, NodeId, RpcError,
     edits::PROMISED_FOR,
+    encoding,
     fleet::{Evidence, Fleet, Member, Observation},
     to_coordinator::{Heartbeat, Vitals},
 };
 use serde::{Deserialize, Serialize};
 use tokio::time::Instant;
 
+use crate::Coordinator;
+
 const DOCUMENT: &str = "liveness";
+
+/// A copy of [`Liveness::version`], which is cheap to read under the lock.
+const VERSION: &str = "liveness_version";
 
 /// Gateways and nodes are heard at least every two seconds, unless they are out of touch.
 const OUT_OF_TOUCH: Duration = Duration::from_secs(5);
 
-#[derive(Default, Serialize, Deserialize)]
+#[derive(Clone, Default, Serialize, Deserialize)]
 pub struct Liveness {
     pub evidence: Evidence,
     /// By [`NodeId`].
@@ -46,10 +52,13 @@ pub struct Liveness {
     /// When the record of edits last got all the settings.
     #[serde(default)]
     settings_recorded: Option<Duration>,
+    /// Drawn anew for each update, so that a ledger which has gone back doesn't repeat one.
+    #[serde(default)]
+    pub version: u64,
 }
 
 /// What this coordinator has seen since its last liveness update.
-#[derive(Default)]
+#[derive(Clone, Default)]
 pub struct Sightings {
     /// Each with its heartbeat's number, or 0.
     observations: Vec<(NodeId, Incarnation, Instant, u64, Observation)>,
@@ -94,7 +103,7 @@ impl Sightings {
     }
 }
 
-/// What [`read`] and [`update`] read.
+/// What [`read`] reads.
 pub fn prefetch() -> Prefetch {
     Prefetch::document(DOCUMENT)
 }
@@ -103,33 +112,60 @@ pub async fn read(txn: &mut Txn) -> ledger::Result<Liveness> {
     Ok(txn.document(DOCUMENT).await?.unwrap_or_default())
 }
 
-/// Adds what this coordinator has seen to what the others have, and diagnoses every node.
-pub async fn update(txn: &mut Txn, seen: Sightings) -> ledger::Result<Liveness> {
-    let now = txn.now();
-    let mut liveness = read(txn).await?;
-    if !liveness.updated.is_zero() && has_over_f_dead(txn.fleet()) {
-        txn.pause_uploads(liveness.updated).await?;
+pub fn prefetch_version() -> Prefetch {
+    Prefetch::document(VERSION)
+}
+
+pub async fn read_version(txn: &mut Txn) -> ledger::Result<u64> {
+    Ok(txn.document(VERSION).await?.unwrap_or_default())
+}
+
+impl Coordinator {
+    /// Takes no lock, and so proves nothing.
+    pub(crate) async fn read_liveness(&self) -> Result<Liveness, RpcError> {
+        let body = self.ledger.reader().encoded_document(DOCUMENT).await?;
+        let decode = move || body.map_or(Ok(Liveness::default()), |it| encoding::decode(&it));
+        self.walk_fleet(decode).await?.map_err(RpcError::unavailable)
     }
-    if let Some(since) = liveness.out_of_service_since(txn.fleet()) {
-        txn.pause_retention(since).await?;
+}
+
+/// One moment, by the ledger's clock and by this process's.
+#[derive(Clone, Copy)]
+pub struct Clocks {
+    pub ledger: Duration,
+    pub own: Instant,
+}
+
+/// What a liveness update has to write.
+pub struct Writes {
+    body: Vec<u8>,
+    version: u64,
+    uploads_paused_since: Option<Duration>,
+    retention_paused_since: Option<Duration>,
+    vouched: CommitNumber,
+    is_newly_vouched: bool,
+    records_settings: bool,
+}
+
+impl Writes {
+    pub async fn apply(self, txn: &mut Txn) -> ledger::Result<()> {
+        if let Some(since) = self.uploads_paused_since {
+            txn.pause_uploads(since).await?;
+        }
+        if let Some(since) = self.retention_paused_since {
+            txn.pause_retention(since).await?;
+        }
+        if self.is_newly_vouched {
+            txn.note_vouched(self.vouched);
+            txn.note_tokens(self.vouched).await?;
+        }
+        if self.records_settings {
+            txn.record_all_settings();
+        }
+        txn.forget_old_commits(self.vouched);
+        txn.set_short_document(VERSION, &self.version);
+        txn.set_encoded_document(DOCUMENT, self.body).await
     }
-    liveness.add(txn, seen, now);
-    liveness.updated = now;
-    txn.fleet_mut().diagnose(&mut liveness.evidence, now);
-    let vouched = txn.fleet().vouched(|node| liveness.vouched_by[node.index()]);
-    if let Some(vouched) = vouched.filter(|&it| it > liveness.vouched) {
-        liveness.vouched = vouched;
-        txn.note_vouched(vouched);
-        txn.note_tokens(vouched).await?;
-        liveness.record_settings_if_due(txn);
-    }
-    if txn.fleet().founded().is_none() {
-        // The first switch records them.
-        liveness.settings_recorded = Some(now);
-    }
-    txn.forget_old_commits(liveness.vouched);
-    txn.set_document(DOCUMENT, &liveness).await?;
-    Ok(liveness)
 }
 
 /// Then parts can't be saved.
@@ -141,15 +177,45 @@ fn has_over_f_dead(fleet: &Fleet) -> bool {
 }
 
 impl Liveness {
+    /// Adds what this coordinator has seen to what the others have, and diagnoses every node.
+    pub fn update(
+        &mut self,
+        fleet: &mut Fleet,
+        commits: &Commits,
+        seen: &[Arc<Sightings>],
+        clocks: Clocks,
+    ) -> Writes {
+        let uploads_paused_since =
+            Some(self.updated).filter(|it| !it.is_zero() && has_over_f_dead(fleet));
+        let retention_paused_since = self.out_of_service_since(fleet);
+        seen.iter().for_each(|it| self.add(fleet, commits, Sightings::clone(it), clocks));
+        let now = clocks.ledger;
+        (self.updated, self.version) = (now, rand::random());
+        fleet.diagnose(&mut self.evidence, now);
+        let vouched = fleet.vouched(|node| self.vouched_by[node.index()]).unwrap_or_default();
+        let is_newly_vouched = vouched > self.vouched;
+        self.vouched = vouched.max(self.vouched);
+        let records_settings = is_newly_vouched && self.are_settings_due(fleet, now);
+        // The first switch records them too.
+        if records_settings || fleet.founded().is_none() {
+            self.settings_recorded = Some(now);
+        }
+        Writes {
+            body: encoding::encode(self),
+            version: self.version,
+            uploads_paused_since,
+            retention_paused_since,
+            vouched: self.vouched,
+            is_newly_vouched,
+            records_settings,
+        }
+    }
+
     /// Rows expire, so the record gets the settings again, once the nodes have vouched for this run of
     /// the ledger.
-    fn record_settings_if_due(&mut self, txn: &mut Txn) {
-        let is_due = self.settings_recorded.is_none_or(|at| txn.now() >= at + PROMISED_FOR / 4);
-        let fleet = txn.fleet();
-        if is_due && fleet.founded().is_some() && self.vouched >= fleet.history.last_skip() {
-            self.settings_recorded = Some(txn.now());
-            txn.record_all_settings();
-        }
+    fn are_settings_due(&self, fleet: &Fleet, now: Duration) -> bool {
+        let is_due = self.settings_recorded.is_none_or(|at| now >= at + PROMISED_FOR / 4);
+        is_due && fleet.founded().is_some() && self.vouched >= fleet.history.last_skip()
     }
 
     /// From when nothing shows that an editor could have had a hold confirmed, which takes a gateway
@@ -161,14 +227,15 @@ impl Liveness {
         (!self.updated.is_zero()).then_some(served_until.max(self.updated))
     }
 
-    fn add(&mut self, txn: &Txn, mut seen: Sightings, now: Duration) {
-        self.evidence.note_joins(txn.fleet(), now);
-        let Fleet { cluster, history, members, .. } = txn.fleet();
-        for ((node, run), (when, heartbeat)) in mem::take(&mut seen.unchecked) {
+    fn add(&mut self, fleet: &Fleet, commits: &Commits, mut seen: Sightings, clocks: Clocks) {
+        let now = clocks.ledger;
+        self.evidence.note_joins(fleet, now);
+        let Fleet { cluster, history, members, .. } = fleet;
+        for ((node, run), (when, heartbeat)) in std::mem::take(&mut seen.unchecked) {
             let is_ours = heartbeat.cluster == *cluster
                 && !history.was_recovered_after(heartbeat.commit_number)
                 && members.get(node.index()).is_some_and(|it| it.incarnation == run);
-            if is_ours && !heartbeat.all_seen().any(|it| txn.lacks(it)) {
+            if is_ours && !heartbeat.all_seen().any(|it| commits.lacks(history, it)) {
                 seen.note_vouched(node, heartbeat.commit_number);
                 // With its vitals, since its number makes those of earlier heartbeats void.
                 seen.note_heartbeat(heartbeat, when);
@@ -181,17 +248,17 @@ impl Liveness {
             }
         }
         for (node, run, when, number, observation) in seen.observations {
-            if !self.is_newest(txn.fleet(), node, run, number) {
+            if !self.is_newest(fleet, node, run, number) {
                 continue;
             }
             // It may have been sent before the node died. A node that is back is asked for another.
             if let Observation::Heartbeat { word, .. } = &observation
-                && word.sent_after < txn.fleet().word_counts_from(now)
-                && txn.fleet().members.get(node.index()).is_some_and(Member::is_dead)
+                && word.sent_after < fleet.word_counts_from(now)
+                && fleet.members.get(node.index()).is_some_and(Member::is_dead)
             {
                 continue;
             }
-            self.evidence.note(node, run, now.saturating_sub(when.elapsed()), observation);
+            self.evidence.note(node, run, now.saturating_sub(clocks.own - when), observation);
         }
         if let Some(cut_off) = seen.cut_off {
             self.gateway_heard = now;
@@ -199,7 +266,7 @@ impl Liveness {
         }
         self.vitals.resize(members.len(), Vitals::default());
         for (node, (run, number, vitals)) in seen.vitals {
-            if self.is_newest(txn.fleet(), node, run, number) {
+            if self.is_newest(fleet, node, run, number) {
                 self.vitals[node.index()] = vitals.following(&self.vitals[node.index()]);
             }
         }
@@ -263,7 +330,8 @@ mod tests {
             let (mut seen, mut liveness) = (Sightings::default(), Liveness::default());
             seen.note_heartbeat(heartbeat(1), Instant::now());
             seen.note_unchecked(heartbeat(2));
-            liveness.add(txn, seen, txn.now());
+            let clocks = Clocks { ledger: txn.now(), own: Instant::now() };
+            liveness.add(txn.fleet(), txn.commits(), seen, clocks);
             Ok(liveness.vitals[node.index()].lost.clone())
         });
         assert_eq!(recorded.await.unwrap(), lost);
@@ -285,9 +353,11 @@ mod tests {
             (vouched, Some(now), 2),
             (vouched, None, 3),
         ] {
-            let mut liveness = Liveness { vouched, settings_recorded, ..Liveness::default() };
+            let liveness = Liveness { vouched, settings_recorded, ..Liveness::default() };
             let record = move |txn: &mut Txn| {
-                liveness.record_settings_if_due(txn);
+                if liveness.are_settings_due(txn.fleet(), txn.now()) {
+                    txn.record_all_settings();
+                }
                 Ok(())
             };
             ledger.decide(record).await.unwrap();

@@ -9,7 +9,7 @@ use std::{
     time::Duration,
 };
 
-use ledger::{LedgerCache, Owner};
+use ledger::{LedgerSummary, Owner};
 use protocol::{
     ContentId, Epoch, NodeId, StripeId, StripeSet, Volume, fleet::Fleet, report::Status,
     to_coordinator::Vitals, to_node::ListLost,
@@ -68,17 +68,18 @@ impl Coordinator {
     }
 
     /// The stripes of the volumes that can't be read at all.
-    fn in_volumes_out_of_reach(&self, cache: &LedgerCache) -> u64 {
-        let fleet = &cache.view().fleet;
+    fn in_volumes_out_of_reach(&self, summary: &LedgerSummary) -> u64 {
+        let fleet = &summary.view().fleet;
         let volumes = self.volumes_out_of_reach(fleet).into_iter();
         let volumes = volumes.filter(|&it| fleet.is_out_of_reach(it, Epoch(0)));
-        volumes.map(|volume| cache.stripes_in(volume)).sum()
+        volumes.map(|volume| summary.stripes_in(volume)).sum()
     }
 
     /// At least so many can't be read. A blob that a rebuild has given up counts as one.
-    pub(crate) fn lost_stripes(&self, cache: &LedgerCache, liveness: &Liveness) -> u64 {
-        let fleet = &cache.view().fleet;
-        let away = self.in_volumes_out_of_reach(cache).max(self.stripes_out_of_reach.load(Relaxed));
+    pub(crate) fn lost_stripes(&self, summary: &LedgerSummary, liveness: &Liveness) -> u64 {
+        let fleet = &summary.view().fleet;
+        let away =
+            self.in_volumes_out_of_reach(summary).max(self.stripes_out_of_reach.load(Relaxed));
         reported(fleet, liveness).1.max(away).saturating_add(fleet.lost_blobs)
     }
 
@@ -152,8 +153,8 @@ impl Coordinator {
 
     async fn out_of_reach(&self) -> OutOfReach {
         let (fleet, in_whole_volumes) = {
-            let cache = self.ledger.cache();
-            (cache.view().fleet.clone(), self.in_volumes_out_of_reach(&cache))
+            let summary = self.ledger.cache().summary();
+            (summary.view().fleet.clone(), self.in_volumes_out_of_reach(&summary))
         };
         let mut found = OutOfReach::default();
         for volume in self.volumes_out_of_reach(&fleet) {

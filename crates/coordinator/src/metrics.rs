@@ -2,7 +2,7 @@
 
 use std::sync::Arc;
 
-use ledger::LedgerCache;
+use ledger::LedgerSummary;
 use prometheus_client::registry::Registry;
 use protocol::{processes::ProcessState, report::NodeState};
 use telemetry::Sink;
@@ -17,31 +17,30 @@ impl Coordinator {
 
     fn measure(&self, sink: &mut Sink) {
         let liveness = self.liveness();
-        let cache = self.ledger.cache();
-        let fleet = &cache.view().fleet;
-        let (blobs, bytes) = cache.totals();
+        let (summary, age, is_restored) = {
+            let cache = self.ledger.cache();
+            (cache.summary(), cache.age(), cache.is_restored())
+        };
+        let fleet = &summary.view().fleet;
+        let (blobs, bytes) = summary.totals();
         sink.gauge("epoch", "The current epoch", fleet.epoch.0.into());
         sink.gauge("blobs", "Certified blobs", blobs as f64);
         sink.gauge("blob_bytes", "Their sizes together", bytes as f64);
         let margin = fleet.margin_by(&liveness.evidence, |_| false);
         sink.gauge("margin_shards", "Shards that can still fail within f", margin as f64);
-        sink.gauge("ledger_age_seconds", "Time since the last commit", cache.age().as_secs_f64());
-        sink.gauge(
-            "ledger_restored",
-            "Whether it needs a rebuild",
-            u8::from(cache.is_restored()).into(),
-        );
+        sink.gauge("ledger_age_seconds", "Time since the last commit", age.as_secs_f64());
+        sink.gauge("ledger_restored", "Whether it needs a rebuild", u8::from(is_restored).into());
         sink.gauge("tolerate_shards", "f", fleet.code.tolerance() as f64);
 
         let states = fleet.members.iter().zip(fleet.shares()).map(|(m, share)| m.state(share));
         let dead = states.filter(|&state| state == NodeState::Dead).count();
         sink.gauge("dead_nodes", "Nodes that are silent and not retired", dead as f64);
-        space::measure(&cache, &liveness, sink);
+        space::measure(&summary, &liveness, sink);
         // A coordinator without the ledger would keep alerts firing that the others have ended.
-        if cache.age() <= STALE_AFTER {
-            self.measure_trouble(&cache, &liveness, sink);
+        if age <= STALE_AFTER {
+            self.measure_trouble(&summary, &liveness, sink);
         }
-        if let Some(change) = self.progress(&cache, &liveness) {
+        if let Some(change) = self.progress(&summary, &liveness) {
             sink.gauge("change_elapsed_seconds", "Of the running change", change.elapsed_seconds);
             sink.gauge("change_left_seconds", "At the rate observed so far", change.left_seconds);
             sink.gauge(
@@ -53,8 +52,8 @@ impl Coordinator {
         }
     }
 
-    fn measure_trouble(&self, cache: &LedgerCache, liveness: &Liveness, sink: &mut Sink) {
-        let (fleet, nodes) = (&cache.view().fleet, status::nodes(cache, liveness));
+    fn measure_trouble(&self, summary: &LedgerSummary, liveness: &Liveness, sink: &mut Sink) {
+        let (fleet, nodes) = (&summary.view().fleet, status::nodes(summary, liveness));
         let sick = nodes.iter().filter(|node| node.is_sick() && node.maintenance_seconds.is_none());
         sink.gauge(
             "sick_nodes",
@@ -70,7 +69,7 @@ impl Coordinator {
         sink.gauge("nodes_behind", "That count against f until they have healed", behind as f64);
         let given_up = warnings::given_up_on(fleet, &nodes).len();
         sink.gauge("nodes_given_up_on", "By the last change, and still unready", given_up as f64);
-        let lost = self.lost_stripes(cache, liveness);
+        let lost = self.lost_stripes(summary, liveness);
         sink.gauge("lost_stripes", "That too few nodes have, at least", lost as f64);
 
         self.recent_deletions.measure(sink);

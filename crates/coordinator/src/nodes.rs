@@ -23,7 +23,7 @@ use crate::{
     strangers::same_cluster,
 };
 
-/// Joins that may be in the ledger's queue. Each walks the committee, so when the whole fleet
+/// Joins that may be in the ledger's queue. A restart walks the committee, so when the whole fleet
 /// restarts, editors would otherwise wait for seconds behind thousands of them.
 pub const JOINS_AT_ONCE: usize = 200;
 
@@ -58,9 +58,9 @@ fn check_if_markless(fleet: &Fleet, call: &Join) -> Result<(), RpcError> {
 
 /// That is no restart, though the node is a member, and the change is running.
 fn is_first_join_after_a_rebuild(fleet: &Fleet, name: &str) -> bool {
-    let member = fleet.find(name).map(|node| fleet.member(node));
+    let member = || fleet.find(name).map(|node| fleet.member(node));
     fleet.history.rebuilt().is_some()
-        && member.is_some_and(|it| it.process.is_none() && !it.is_dead())
+        && member().is_some_and(|it| it.process.is_none() && !it.is_dead())
 }
 
 /// Refuses a secret that has ended, and gives the answer for one whose node has retired.
@@ -183,16 +183,16 @@ impl Coordinator {
                     ));
                 }
             }
+            let admitted =
+                txn.fleet().find(&call.profile.name).map(|it| (it, txn.fleet().member(it)));
             // The cache may have been behind.
             let retired = || {
-                let Party::Node(who) = &caller else { return None };
-                txn.fleet().owner_of(who).filter(|&node| txn.fleet().has_retired(node))
+                let (serial, (node, member)) = caller.serial().zip(admitted)?;
+                (member.serial == Some(serial) && txn.fleet().has_retired(node)).then_some(node)
             };
             if let Some(retired) = join_as_retired(&caller, txn.fleet(), retired)? {
                 return Ok(Ok(retired));
             }
-            let admitted =
-                txn.fleet().find(&call.profile.name).map(|it| (it, txn.fleet().member(it)));
             if let Some((node, member)) = admitted.filter(|it| it.1.process == Some(call.process)) {
                 return Ok(Ok((node, member.incarnation)));
             }
@@ -215,10 +215,8 @@ impl Coordinator {
             (member.process, member.disk) = (Some(call.process), call.disk);
             member.failed_in.take_if(|_| is_first);
             txn.fleet_mut().note_secret(node, caller.serial());
-            if liveness
-                .evidence
-                .disk_went_back(node, call.high_water_mark.map(|seen| seen.commit_number))
-            {
+            let on_disk = call.high_water_mark.map(|seen| seen.commit_number);
+            if incarnation > Incarnation(0) && liveness.evidence.disk_went_back(node, on_disk) {
                 txn.fleet_mut().note_lost_disk(node);
             }
             if is_unreachable {

@@ -37,7 +37,7 @@ pub struct Snapshot {
 impl Snapshot {
     fn of(cache: &LedgerCache, liveness: &Liveness) -> Snapshot {
         let fleet = cache.view().fleet.clone();
-        let usage = Usage { extents: cache.volume_extents(), ..usage(cache, liveness) };
+        let usage = Usage { extents: cache.volume_extents(), ..usage(&cache.summary(), liveness) };
         Snapshot { fleet, usage, now: cache.now() }
     }
 
@@ -147,8 +147,8 @@ impl Coordinator {
     /// If a change is due, says whether it could be planned.
     async fn change_if_due(&self) -> Result<Option<bool>, RpcError> {
         let liveness = self.liveness();
-        let due = self.with_cache(|it| it.view().fleet.trigger(&liveness.evidence, it.now()))?;
-        let Some(trigger) = due else { return Ok(None) };
+        let (fleet, now) = self.with_cache(|it| (it.view().fleet.clone(), it.now()))?;
+        let Some(trigger) = fleet.trigger(&liveness.evidence, now) else { return Ok(None) };
         let snapshot = self.snapshot().await?;
         let plan = snapshot.plan().await?.ok();
         let Snapshot { fleet, now, .. } = snapshot;

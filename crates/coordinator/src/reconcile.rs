@@ -4,24 +4,26 @@
 use std::{
     collections::{BTreeMap, BTreeSet},
     mem,
+    ops::ControlFlow::{Break, Continue},
     sync::Arc,
     time::Duration,
 };
 
-use futures::FutureExt;
-use ledger::{Prefetch, Txn};
+use futures::future::OptionFuture;
+use ledger::Txn;
 use protocol::{
-    ClusterId, CommitNumber, Incarnation, NodeId, PublicKey, RpcError,
+    ClusterId, CommitNumber, Incarnation, NodeId, RpcError,
     fleet::{Observation, Reports},
     to_coordinator::Heartbeat,
 };
-use tokio::time::{Instant, sleep};
+use tokio::time::{Instant, sleep, timeout_at};
 
 use crate::{
     Coordinator,
     blackouts::Blackouts,
     events::EventLog,
-    liveness::{self, Liveness, Sightings},
+    liveness::{self, Clocks, Liveness, Sightings},
+    reconcile_pass::{Basis, Draft, Outcome, ReconcilePass},
     rollback_check::RollbackCheck,
     space,
 };
@@ -122,28 +124,28 @@ impl Reconciler {
     pub fn note_gateway(&mut self, unreachable: BTreeSet<NodeId>) {
         self.seen.note_gateway(unreachable);
     }
-}
 
-/// What goes into one pass's transaction.
-struct ReconcilePass {
-    key: PublicKey,
-    readiness: Reports,
-    commits_on_disk: BTreeMap<NodeId, CommitNumber>,
-    condemned_by: CommitNumber,
-    updates_liveness: bool,
-    liveness: Arc<Liveness>,
-    rollback_check: RollbackCheck,
-}
+    fn check_cluster(&self, txn: &Txn) -> Result<(), RpcError> {
+        let replaced = || RpcError::unavailable("the ledger has been replaced");
+        (self.cluster == txn.fleet().cluster).then_some(()).ok_or_else(replaced)
+    }
 
-/// What comes out of it.
-struct Outcome {
-    liveness: Arc<Liveness>,
-    rollback_check: RollbackCheck,
+    /// Gives a pass what is taken only under the lock, since the wait for that would otherwise count
+    /// as the nodes' silence.
+    fn hand_over(&mut self, pass: &mut ReconcilePass, txn: &mut Txn) -> Clocks {
+        let clocks = Clocks { ledger: txn.now(), own: Instant::now() };
+        if let Some((cluster, name)) = self.stranger.take() {
+            txn.fleet_mut().note_stranger(cluster, &name, clocks.ledger);
+        }
+        pass.seen.extend(pass.updates_liveness.then(|| Arc::new(mem::take(&mut self.seen))));
+        pass.words_from = self.blackouts.clock_has_run_since(clocks.ledger);
+        clocks
+    }
 }
 
 impl Coordinator {
     pub(crate) async fn reconcile_loop(self: &Arc<Self>) {
-        let (mut failing, mut events) = (false, EventLog::new(&self.ledger.cache()));
+        let (mut failing, mut events) = (false, EventLog::new(&self.ledger.cache().summary()));
         loop {
             let outcome = self.reconcile().await;
             match (&outcome, failing) {
@@ -153,7 +155,8 @@ impl Coordinator {
             }
             failing = outcome.is_err();
             let is_outage = self.liveness().evidence.is_outage();
-            events.catch_up(&self.ledger.cache(), is_outage);
+            let summary = self.ledger.cache().summary();
+            events.catch_up(&summary, is_outage);
             sleep(RECONCILE_EVERY).await;
         }
     }
@@ -181,34 +184,24 @@ impl Coordinator {
             }
             ReconcilePass {
                 key: self.notary.public_key(),
-                readiness,
-                commits_on_disk,
+                readiness: Arc::new(readiness),
+                commits_on_disk: Arc::new(commits_on_disk),
+                seen: vec![],
+                words_from: Duration::MAX,
                 condemned_by: reconciler.condemned_by,
                 updates_liveness: liveness_due,
                 liveness: reconciler.liveness.clone(),
                 rollback_check: reconciler.rollback_check,
             }
         };
-        let (this, updates_liveness) = (self.clone(), pass.updates_liveness);
-        let decided = self.ledger.transact(pass.prefetches(), move |txn| {
-            let mut reconciler = this.reconciler.lock();
-            if reconciler.cluster != txn.fleet().cluster {
-                let replaced = RpcError::unavailable("the ledger has been replaced");
-                return std::future::ready(Err(replaced.into())).boxed();
-            }
-            if let Some((cluster, name)) = reconciler.stranger.take() {
-                let now = txn.now();
-                txn.fleet_mut().note_stranger(cluster, &name, now);
-            }
-            // Taken only now, or the wait for the lock would count as the nodes' silence.
-            let seen = updates_liveness.then(|| mem::take(&mut reconciler.seen));
-            let words_from = reconciler.blackouts.clock_has_run_since(txn.now());
-            pass.decide(txn, seen, words_from).boxed()
-        });
-        let Outcome { liveness, rollback_check } = decided.await?;
-        if updates_liveness {
-            self.progress(&self.ledger.cache(), &liveness);
-            let fill = space::fill(&self.ledger.cache(), &liveness);
+        if let Some(Outcome { liveness, rollback_check }) = self.commit_pass(pass).await? {
+            let (this, summary, updated) =
+                (self.clone(), self.ledger.cache().summary(), liveness.clone());
+            let fill = self.walk_fleet(move || {
+                this.progress(&summary, &updated);
+                space::fill(&summary, &updated)
+            });
+            let fill = fill.await?;
             let mut reconciler = self.reconciler.lock();
             (reconciler.fill, reconciler.liveness_updated) = (fill, Instant::now());
             (reconciler.liveness, reconciler.rollback_check) = (liveness, rollback_check);
@@ -217,45 +210,61 @@ impl Coordinator {
         }
         Ok(())
     }
-}
 
-impl ReconcilePass {
-    fn prefetches(&self) -> Vec<Prefetch> {
-        Vec::from_iter(self.updates_liveness.then(liveness::prefetch))
+    /// In a large fleet a pass is worked out between two transactions, without the lock, and the
+    /// second commits it unless another has got in first. One that has lost that race for a whole
+    /// heartbeat is worked out under the lock, so that the nodes which it has heard aren't called dead.
+    async fn commit_pass(
+        self: &Arc<Self>,
+        mut pass: ReconcilePass,
+    ) -> ledger::Result<Option<Outcome>> {
+        let patience = Instant::now() + self.fleet().settings.heartbeat();
+        let (mut draft, mut in_place) = (None::<Draft>, !self.has_large_fleet());
+        loop {
+            let (this, prefetches) = (self.clone(), pass.prefetches(in_place && draft.is_none()));
+            let attempt = self.ledger.transact(prefetches, move |txn| {
+                Box::pin(async move {
+                    this.reconciler.lock().check_cluster(txn)?;
+                    if let Some(draft) = draft
+                        && draft.is_current(txn).await?
+                    {
+                        return draft.commit(txn).await.map(Break);
+                    }
+                    let clocks = this.reconciler.lock().hand_over(&mut pass, txn);
+                    let basis = pass.begin(txn, clocks).await?;
+                    if !in_place {
+                        return Ok(Continue((pass, basis)));
+                    }
+                    let stored =
+                        OptionFuture::from(pass.updates_liveness.then(|| liveness::read(txn)));
+                    pass.decide(basis, stored.await.transpose()?).commit(txn).await.map(Break)
+                })
+            });
+            let basis;
+            (pass, basis) = match attempt.await? {
+                Break(outcome) => return Ok(outcome),
+                Continue(begun) => begun,
+            };
+            if pass.is_idle(&basis) {
+                return Ok(None);
+            }
+            draft = self.draft(pass.clone(), basis, patience).await;
+            if draft.as_ref().is_some_and(Draft::is_empty) {
+                return Ok(None);
+            }
+            in_place = draft.is_none() || Instant::now() >= patience;
+        }
     }
 
-    async fn decide(
-        mut self,
-        txn: &mut Txn,
-        seen: Option<Sightings>,
-        words_from: Duration,
-    ) -> ledger::Result<Outcome> {
-        let now = txn.now();
-        let mut outcome = Outcome { liveness: self.liveness, rollback_check: self.rollback_check };
-        if let Some(seen) = seen {
-            outcome.liveness = Arc::new(liveness::update(txn, seen).await?);
-            outcome.rollback_check = self.rollback_check.after(&outcome.liveness, txn);
-        }
-        if self.condemned_by == txn.commit_number() {
-            txn.changes();
-        }
-        let (rollback_checked, evidence) =
-            (self.rollback_check.covers(txn.instance()), &outcome.liveness.evidence);
-        let fleet = txn.fleet_mut();
-        if !fleet.keys.contains(&self.key) {
-            fleet.keys.push(self.key);
-        }
-        self.readiness.retain(|&node, (run, _)| evidence.was_probed(node, *run, fleet.epoch));
-        fleet.report(&self.readiness);
-        fleet.note_marks(&self.commits_on_disk);
-        if !rollback_checked {
-            return Ok(outcome);
-        }
-        let word = |node| evidence.word_of(node).filter(|word| word.sent_after >= words_from);
-        fleet.settle(now, word);
-        fleet.release_despite_losses(&self.readiness, now, word);
-        fleet.expire_maintenance(now);
-        txn.forget_old_answers();
-        Ok(outcome)
+    /// `None` if the liveness record can't be read in time without the lock.
+    async fn draft(&self, pass: ReconcilePass, basis: Basis, until: Instant) -> Option<Draft> {
+        let stored = match basis.liveness_version {
+            None => None,
+            Some(version) if version == pass.liveness.version && version != 0 => {
+                Some(pass.liveness.clone())
+            }
+            Some(_) => Some(Arc::new(timeout_at(until, self.read_liveness()).await.ok()?.ok()?)),
+        };
+        self.walk_fleet(move || pass.decide(basis, stored.map(Arc::unwrap_or_clone))).await.ok()
     }
 }

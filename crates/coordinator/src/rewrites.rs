@@ -1,7 +1,7 @@
 //! When joins and readiness reports may go into the ledger.
 //!
-//! Each transaction that has any rewrites the whole fleet, and the other coordinators read it again,
-//! all under the lock. With 4,000 nodes that is tens of milliseconds. So they wait, and go together.
+//! Each transaction that has any rewrites the whole fleet under the lock, and every coordinator then
+//! works out what follows from the new view. So they wait, and go together.
 
 use std::time::Duration;
 

@@ -13,6 +13,7 @@ use futures::{FutureExt, TryFutureExt, future::BoxFuture};
 use ledger::{Instance, LedgerCache, Prefetch, Txn};
 use protocol::{
     CommitNumber, Epoch, Marks, RpcError,
+    fleet::Fleet,
     to_coordinator::{Attest, Attested, CheckMarks, Testimony},
 };
 use tokio::time::{Instant, sleep, timeout};
@@ -57,11 +58,15 @@ impl RollbackCheck {
     }
 
     /// The state of the check once the transaction with this liveness update has committed.
-    pub fn after(mut self, liveness: &Liveness, txn: &Txn) -> RollbackCheck {
-        if self.instance != txn.instance() {
+    pub fn after(
+        mut self,
+        liveness: &Liveness,
+        fleet: &Fleet,
+        instance: Instance,
+    ) -> RollbackCheck {
+        if self.instance != instance {
             // This coordinator made a skip when it found the instance.
-            let commit_number = txn.fleet().history.last_skip();
-            let (instance, since) = (txn.instance(), txn.now());
+            let (commit_number, since) = (fleet.history.last_skip(), liveness.updated);
             self = RollbackCheck { instance, since, commit_number, passed: false };
         }
         RollbackCheck { passed: liveness.vouched >= self.commit_number, ..self }

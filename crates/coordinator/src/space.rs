@@ -2,7 +2,7 @@
 
 use std::collections::BTreeMap;
 
-use ledger::LedgerCache;
+use ledger::LedgerSummary;
 use protocol::{
     NodeId, Space,
     fleet::{Fleet, Usage},
@@ -15,20 +15,20 @@ use crate::{liveness::Liveness, warnings::names};
 /// How far below the fill limit `status` begins to warn, as the alert does.
 const WARN_BEFORE: f64 = 0.1;
 
-pub fn usage(cache: &LedgerCache, liveness: &Liveness) -> Usage {
-    let shards = cache.view().fleet.code.shards() as u64;
+pub fn usage(summary: &LedgerSummary, liveness: &Liveness) -> Usage {
+    let shards = summary.view().fleet.code.shards() as u64;
     let sizes = liveness.vitals.iter().filter_map(|it| Some((it.stored_bytes, it.space?.stored)));
     let (slivers, taken) =
         sizes.fold((0.0, 0.0), |sum, it| (sum.0 + it.0 as f64, sum.1 + it.1 as f64));
     Usage {
         padding: (taken / f64::max(slivers, 1.0) - 1.0).max(0.0),
-        slice_bytes: cache.volume_bytes().iter().map(|bytes| bytes / shards).collect(),
-        disks: disks(&cache.view().fleet, liveness),
+        slice_bytes: summary.volume_bytes().iter().map(|bytes| bytes / shards).collect(),
+        disks: disks(&summary.view().fleet, liveness),
         disk_rates: liveness.vitals.iter().map(|vitals| vitals.disk_rate).collect(),
         seek_rates: liveness.vitals.iter().map(|vitals| vitals.seek_rate).collect(),
         // Only a plan needs them.
         extents: vec![],
-        blobs: cache.volume_blobs(),
+        blobs: summary.volume_blobs(),
         edits_bytes: liveness.vitals.iter().map(|vitals| vitals.edits_bytes).collect(),
     }
 }
@@ -54,8 +54,8 @@ pub fn disks(fleet: &Fleet, liveness: &Liveness) -> Vec<Option<Space>> {
     disks.collect()
 }
 
-pub fn fill(cache: &LedgerCache, liveness: &Liveness) -> f64 {
-    cache.view().fleet.fill(&usage(cache, liveness))
+pub fn fill(summary: &LedgerSummary, liveness: &Liveness) -> f64 {
+    summary.view().fleet.fill(&usage(summary, liveness))
 }
 
 /// The live nodes whose last heartbeat was like this.
@@ -111,14 +111,14 @@ pub fn warnings(fleet: &Fleet, liveness: &Liveness, fill: f64) -> Vec<String> {
     warnings
 }
 
-pub fn measure(cache: &LedgerCache, liveness: &Liveness, sink: &mut Sink) {
-    sink.gauge("fill_ratio", "How full the fleet is", fill(cache, liveness));
+pub fn measure(summary: &LedgerSummary, liveness: &Liveness, sink: &mut Sink) {
+    sink.gauge("fill_ratio", "How full the fleet is", fill(summary, liveness));
     sink.gauge(
         "refuse_uploads_at_ratio",
         "The fill from which uploads are refused",
         Fleet::REFUSE_UPLOADS_AT,
     );
-    let low = nodes_with(&cache.view().fleet, liveness, is_low).len();
+    let low = nodes_with(&summary.view().fleet, liveness, is_low).len();
     sink.gauge("nodes_low_on_space", "Nodes that delete without the delay", low as f64);
     sink.gauge(
         "forgotten_stripes",

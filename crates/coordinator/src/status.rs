@@ -2,8 +2,7 @@
 
 use std::{collections::BTreeMap, sync::Arc, time::Duration};
 
-use futures::FutureExt;
-use ledger::LedgerCache;
+use ledger::{LedgerCache, LedgerSummary};
 use protocol::{
     NodeId, RpcError, Space,
     fleet::{Blocker, Change, Fleet, Member},
@@ -13,7 +12,7 @@ use protocol::{
 
 use crate::{
     Coordinator,
-    liveness::{self, Liveness},
+    liveness::Liveness,
     processes, space,
     warnings::{self, names},
 };
@@ -24,17 +23,17 @@ fn vitals<'a>(liveness: &'a Liveness) -> impl Fn(NodeId) -> Option<&'a Vitals> {
 
 impl Coordinator {
     pub(crate) async fn status(self: Arc<Self>, _: GetStatus) -> Result<Status, RpcError> {
-        let look = |cache: &LedgerCache| {
-            let liveness = self.liveness();
-            let status = status(cache, &liveness, self.progress(cache, &liveness));
-            (status, cache.view().clone(), space::usage(cache, &liveness), cache.now(), liveness)
+        let (summary, this) = (self.current(LedgerCache::summary).await?, self.clone());
+        let look = move || {
+            let liveness = this.liveness();
+            let status = status(&summary, &liveness, this.progress(&summary, &liveness));
+            let usage = space::usage(&summary, &liveness);
+            (status, summary.view().clone(), usage, summary.now(), liveness)
         };
-        let (mut status, view, usage, now, mut liveness) = self.current(look).await?;
+        let (mut status, view, usage, now, mut liveness) = self.walk_fleet(look).await?;
         // Another coordinator may just have finished a change, on hearing that a stripe is lost.
         if view.fleet.changes.iter().any(|change| change.finished >= Some(liveness.updated)) {
-            let read =
-                self.ledger.transact(vec![liveness::prefetch()], |txn| liveness::read(txn).boxed());
-            liveness = Arc::new(read.await?);
+            liveness = self.read_liveness().await.map_or(liveness, Arc::new);
         }
         status.warnings.splice(..0, space::warnings(&view.fleet, &liveness, status.fill));
         status.warnings.splice(..0, self.durability_warning());
@@ -63,10 +62,14 @@ impl Coordinator {
 
     /// Also samples the change's rate, so the reconcile loop calls it whether or not anybody is
     /// looking.
-    pub(crate) fn progress(&self, cache: &LedgerCache, liveness: &Liveness) -> Option<Progress> {
-        let (fleet, now) = (&cache.view().fleet, cache.now());
+    pub(crate) fn progress(
+        &self,
+        summary: &LedgerSummary,
+        liveness: &Liveness,
+    ) -> Option<Progress> {
+        let (fleet, now) = (&summary.view().fleet, summary.now());
         let change = fleet.change()?;
-        let left = self.eta.lock().look(cache, vitals(liveness));
+        let left = self.eta.lock().look(summary, vitals(liveness));
 
         let current = liveness.vitals.iter().filter(|vitals| vitals.epoch == fleet.epoch);
         let sum = |of: fn(&Vitals) -> u64| current.clone().map(of).fold(0, u64::saturating_add);
@@ -93,8 +96,8 @@ impl Coordinator {
     }
 }
 
-pub fn nodes(cache: &LedgerCache, liveness: &Liveness) -> Vec<NodeStatus> {
-    let (fleet, now) = (&cache.view().fleet, cache.now());
+pub fn nodes(summary: &LedgerSummary, liveness: &Liveness) -> Vec<NodeStatus> {
+    let (fleet, now) = (&summary.view().fleet, summary.now());
     let is_behind = |node, volume| {
         liveness.evidence.is_behind(node, volume) || liveness.evidence.is_unanswered(node)
     };
@@ -129,9 +132,9 @@ pub fn nodes(cache: &LedgerCache, liveness: &Liveness) -> Vec<NodeStatus> {
     nodes.collect()
 }
 
-fn status(cache: &LedgerCache, liveness: &Liveness, change: Option<Progress>) -> Status {
-    let (fleet, now) = (&cache.view().fleet, cache.now());
-    let ((blobs, bytes), nodes) = (cache.totals(), nodes(cache, liveness));
+fn status(summary: &LedgerSummary, liveness: &Liveness, change: Option<Progress>) -> Status {
+    let (fleet, now) = (&summary.view().fleet, summary.now());
+    let ((blobs, bytes), nodes) = (summary.totals(), nodes(summary, liveness));
     let (margin_shards, nodes_can_fail) = (
         fleet.margin_by(&liveness.evidence, |_| false),
         fleet.nodes_can_fail(Some(&liveness.evidence)),
@@ -151,7 +154,7 @@ fn status(cache: &LedgerCache, liveness: &Liveness, change: Option<Progress>) ->
         margin_shards,
         blobs,
         bytes,
-        fill: space::fill(cache, liveness),
+        fill: space::fill(summary, liveness),
         refuse_uploads_at: Fleet::REFUSE_UPLOADS_AT,
         secret_warnings: warnings::secrets(fleet),
         cluster: fleet.cluster,

@@ -8,7 +8,10 @@ use protocol::{
 };
 use tokio::time::Instant;
 
-use crate::{Commits, Instance, Result, Tail, leases::LeaseRow, live_sets::LiveSets, txn::Head};
+use crate::{
+    Commits, Instance, LedgerSummary, Result, Tail, leases::LeaseRow, live_sets::LiveSets,
+    txn::Head,
+};
 
 /// A commit holds the lock, so nothing ages while it takes its time. But an answer that is later than
 /// this may have lain in the socket of a coordinator that was frozen.
@@ -123,20 +126,19 @@ impl LedgerCache {
         self.view.fleet.volumes().map(|volume| self.live_sets.bytes(volume)).collect()
     }
 
-    /// The blobs, shared out as the stripes are.
-    pub fn volume_blobs(&self) -> Vec<u64> {
-        let per_stripe = self.head.blobs as f64 / self.live_stripes().max(1) as f64;
-        let blobs = |volume| (self.live_sets.stripes_of(volume) as f64 * per_stripe).round() as u64;
-        self.view.fleet.volumes().map(blobs).collect()
+    pub fn summary(&self) -> LedgerSummary {
+        let stripes = self.view.fleet.volumes().map(|it| self.live_sets.stripes_of(it)).collect();
+        LedgerSummary {
+            head: self.head,
+            view: self.view.clone(),
+            bytes: self.volume_bytes(),
+            stripes,
+        }
     }
 
     /// About how many extents each volume has. It reads some of the live sets.
     pub fn volume_extents(&self) -> Vec<u64> {
         self.view.fleet.volumes().map(|volume| self.live_sets.extents_of(volume)).collect()
-    }
-
-    pub fn stripes_in(&self, volume: Volume) -> u64 {
-        self.live_sets.stripes_of(volume)
     }
 
     pub fn live_stripes(&self) -> u64 {

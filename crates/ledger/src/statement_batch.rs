@@ -196,8 +196,8 @@ impl StatementBatch {
         Ok(())
     }
 
-    /// The connection itself, for a write that affects only this prefetched read, to a table that
-    /// no other statement touches.
+    /// The connection itself, for a write that affects only this prefetched read, to a row that
+    /// no buffered statement touches.
     pub fn bypass(&mut self, prefetch: &Prefetch) -> &mut SqlConnection {
         self.known.remove(prefetch);
         &mut self.db

@@ -1,6 +1,6 @@
 //! What the ledger itself promises, whatever is decided in it.
 
-use std::time::Duration;
+use std::{sync::Arc, time::Duration};
 
 use futures::{FutureExt, future::join_all};
 use ledger::{
@@ -9,9 +9,10 @@ use ledger::{
 };
 use protocol::{
     Blob, CertifiedStripe, ClusterId, Code, CommitNumber, ContentId, Epoch, History,
-    IdempotencyKey, RpcError, Sealed, StripeId, StripeNumber, StripeSet, Volume,
+    IdempotencyKey, RpcError, Sealed, StripeId, StripeNumber, StripeSet, TokenHash, Volume,
     catalog::{CatalogError, ListObjects, Retention, Walk},
-    fleet::{Fleet, Settings},
+    fleet::{Fleet, Profile, Settings},
+    to_coordinator::View,
 };
 use sqlx::{Connection, PgConnection, query_scalar, raw_sql};
 
@@ -27,6 +28,7 @@ on_both_databases!(
     a_lookup_passes_bulk_reads_that_are_stuck,
     the_clock_stands_still_while_the_ledger_is_down,
     a_recovery_replaces_the_blobs_and_a_shared_stripe_outlives_either,
+    a_coordinator_follows_anothers_view_by_deltas_or_else_whole,
 );
 
 async fn try_open(url: &str) -> Result<Ledger, Error> {
@@ -357,4 +359,46 @@ async fn a_listing_that_meets_a_restore_fails() {
     let list = ListObjects(Walk { bucket: "reels".into(), limit: 1, ..Walk::default() });
     let (listed, ()) = tokio::join!(ledger.reader().objects(since, list), restore);
     assert!(matches!(listed, Err(Error::Unreachable(_))), "{listed:?}");
+}
+
+async fn add_node(ledger: &Ledger) {
+    let join = ledger.decide(|txn| {
+        let [name, address, domain] = [(); 3].map(|()| txn.fleet().members.len().to_string());
+        Ok(txn.fleet_mut().join(Profile { name, address, domain, capacity: 1 }))
+    });
+    join.await.unwrap();
+}
+
+async fn current_view(ledger: &Ledger) -> View {
+    ledger.decide(|_| Ok(())).await.unwrap();
+    ledger.cache().view().clone()
+}
+
+async fn a_coordinator_follows_anothers_view_by_deltas_or_else_whole(db: &Scratch) {
+    let (writer, reader) = (open(db).await, open(db).await);
+    let agree = async || {
+        let (written, read) = (current_view(&writer).await, current_view(&reader).await);
+        assert_eq!((&written.fleet, &written.access), (&read.fleet, &read.access));
+        read
+    };
+    let before = agree().await;
+    add_node(&writer).await;
+    db.execute("DELETE FROM documents WHERE name IN ('fleet', 'access')");
+    assert!(Arc::ptr_eq(&agree().await.access, &before.access));
+
+    for joins in [1, 40] {
+        let revoke = writer.decide(move |txn| {
+            txn.access_mut().replay_revocation(TokenHash::of(&joins.to_string()));
+            Ok(())
+        });
+        revoke.await.unwrap();
+        for _ in 0..joins {
+            add_node(&writer).await;
+        }
+        agree().await;
+    }
+
+    add_node(&writer).await;
+    db.execute("UPDATE documents SET body = substr(body, 1, 9) WHERE name = 'view_log'");
+    assert_eq!(agree().await.fleet.members.len(), 43);
 }

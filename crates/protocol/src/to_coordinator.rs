@@ -85,7 +85,7 @@ pub struct Joined {
 
 /// A node's whole state, over and over, so that a lost call loses nothing. The answer is `None`
 /// if a later incarnation has taken the node's place.
-#[derive(Debug, Serialize, Deserialize)]
+#[derive(Clone, Debug, Serialize, Deserialize)]
 pub struct Heartbeat {
     pub cluster: ClusterId,
     pub node: NodeId,

@@ -90,7 +90,7 @@ impl Remains {
     pub async fn clear(&mut self, last_block: u32, progress: &impl Serialize) -> Result<()> {
         let mut txn = self.begin().await?;
         txn.db.truncate(CLEARED);
-        txn.db.write(sql!("DELETE FROM documents WHERE name = 'liveness'"));
+        txn.db.write(sql!("DELETE FROM documents WHERE name IN ('liveness', 'liveness_version')"));
         (txn.head.blobs, txn.head.bytes) = (0, 0);
         txn.leases.clear();
         let last = txn.fleet().volumes().map(|volume| Lease { volume, block: last_block });

@@ -18,7 +18,7 @@ impl Fleet {
         let long_dead = |m: &Member| {
             m.is_dead() && m.diagnosis.is_some_and(|it| now >= it.since + REMEMBERED_FOR)
         };
-        if self.find(&profile.name).is_some() || !self.members.iter().any(long_dead) {
+        if !self.members.iter().any(long_dead) || self.find(&profile.name).is_some() {
             return;
         }
         let mut members = self.shares().into_iter().zip(&mut self.members);

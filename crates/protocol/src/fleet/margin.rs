@@ -1,7 +1,5 @@
 //! What each node holds, and how much more of the fleet can fail.
 
-use std::collections::BTreeMap;
-
 use super::{Assignment, Contents, Evidence, Fleet, Member, Reading};
 use crate::{Epoch, Incarnation, NodeId, Shard, Slice, Volume, report::NodeState};
 
@@ -46,8 +44,8 @@ impl Fleet {
     /// Every node's share, by [`NodeId`].
     pub fn shares(&self) -> Vec<Share> {
         let mut shares = vec![Share::default(); self.members.len()];
+        let mut shards = vec![0; shares.len()];
         for assignments in &self.committee {
-            let mut shards = vec![0; shares.len()];
             for assignment in assignments {
                 shares[assignment.holder.index()].held += 1;
                 shares[assignment.holder.index()].unready += usize::from(!assignment.is_ready());
@@ -57,9 +55,10 @@ impl Fleet {
                     shards[previous_holder.index()] += 1;
                 }
             }
-            for (share, shards) in shares.iter_mut().zip(shards) {
-                share.most_shards = share.most_shards.max(shards);
-            }
+            assignments.iter().flat_map(Assignment::nodes).for_each(|node| {
+                let most = &mut shares[node.index()].most_shards;
+                *most = std::mem::take(&mut shards[node.index()]).max(*most);
+            });
         }
         shares
     }
@@ -113,7 +112,10 @@ impl Fleet {
         evidence: Option<&Evidence>,
         away: impl Fn(NodeId, Slice) -> bool,
     ) -> i64 {
-        let sound = self.sound(volume, age, evidence, away).count();
+        self.margin_with(volume, self.sound(volume, age, evidence, away).count())
+    }
+
+    fn margin_with(&self, volume: Volume, sound: usize) -> i64 {
         self.code.tolerance() as i64 - (self.assignments(volume).len() - sound) as i64
     }
 
@@ -177,15 +179,13 @@ impl Fleet {
     pub fn nodes_can_fail(&self, evidence: Option<&Evidence>) -> usize {
         let away = |_, _| false;
         let can_fail = |(volume, age)| {
-            let mut shards = BTreeMap::<NodeId, i64>::new();
-            for node in
-                self.sound(volume, age, evidence, away).flat_map(|it| self.needed_for(age, it))
-            {
-                *shards.entry(node).or_default() += 1;
-            }
-            let mut shards: Vec<_> = shards.into_values().collect();
+            let sound = Vec::from_iter(self.sound(volume, age, evidence, away));
+            let mut needed = Vec::from_iter(sound.iter().flat_map(|it| self.needed_for(age, it)));
+            needed.sort_unstable();
+            let mut shards =
+                Vec::from_iter(needed.chunk_by(PartialEq::eq).map(|it| it.len() as i64));
             shards.sort_unstable();
-            let mut margin = self.margin_of(volume, age, evidence, away);
+            let mut margin = self.margin_with(volume, sound.len());
             let fits = |shards: &&i64| {
                 margin -= **shards;
                 margin >= 0

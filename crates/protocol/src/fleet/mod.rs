@@ -23,7 +23,7 @@ mod watchers;
 mod word;
 
 use std::{
-    collections::{BTreeMap, BTreeSet},
+    collections::{BTreeMap, BTreeSet, HashMap},
     time::Duration,
 };
 
@@ -364,7 +364,9 @@ impl Fleet {
 
     pub fn find_all(&self, names: &[String]) -> Result<BTreeSet<NodeId>, RpcError> {
         let unknown = |name| RpcError::Invalid(format!("no node is called {name}"));
-        names.iter().map(|name| self.find(name).ok_or_else(|| unknown(name))).collect()
+        let nodes =
+            HashMap::<_, _>::from_iter(self.nodes().map(|(node, it)| (&it.profile.name, node)));
+        names.iter().map(|name| nodes.get(name).copied().ok_or_else(|| unknown(name))).collect()
     }
 
     pub fn volumes(&self) -> impl Iterator<Item = Volume> + use<> {
@@ -424,7 +426,7 @@ impl Fleet {
         let profile = Profile { address, domain, ..profile };
         let node = self.find(&profile.name).unwrap_or(NodeId(self.members.len() as u32));
         let earlier = self.members.get(node.index());
-        let incarnation = self.next_incarnation(&profile.name);
+        let incarnation = earlier.map_or(Incarnation(0), |member| member.incarnation.next());
         let leaving = earlier.is_some_and(|member| member.leaving);
         let maintenance_until = earlier.and_then(|member| member.maintenance_until);
         let since = earlier.map_or(self.forgot, |member| member.since);
@@ -448,10 +450,11 @@ impl Fleet {
             uses_own_secret: false,
             disk: None,
         };
-        match self.members.get_mut(node.index()) {
-            Some(earlier) => *earlier = member,
-            None => self.members.push(member),
-        }
+        let Some(earlier) = self.members.get_mut(node.index()) else {
+            self.members.push(member);
+            return (node, incarnation);
+        };
+        *earlier = member;
         // Its disk may be empty now, whatever it reported before.
         let assignments = self.committee.iter_mut().flatten();
         assignments.filter(|assignment| assignment.holder == node).for_each(Assignment::doubt);

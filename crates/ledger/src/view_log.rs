@@ -1,0 +1,98 @@
+//! The last few changes to the view. The ledger has the fleet and the tokens whole, and this only
+//! spares the other coordinators reading all of both again while they hold the lock.
+
+use std::{collections::VecDeque, sync::Arc, time::Duration};
+
+use bytes::Bytes;
+use protocol::{Access, CommitNumber, delta::Diff, fleet::Fleet, to_coordinator::View};
+use serde::{Deserialize, Serialize};
+
+use crate::{Error, Prefetch, Result, Txn, decode, encode};
+
+const DOCUMENT: &str = "view_log";
+
+/// A coordinator that is well makes several transactions in this time.
+const KEPT_FOR: Duration = Duration::from_secs(1);
+const MOST_STEPS: usize = 16;
+
+/// Oldest first. Each step begins where the one before it ends.
+#[derive(Default, Serialize, Deserialize)]
+struct ViewLog {
+    steps: VecDeque<Step>,
+}
+
+#[derive(Serialize, Deserialize)]
+struct Step {
+    from: CommitNumber,
+    to: CommitNumber,
+    at: Duration,
+    /// A [`FleetDelta`](protocol::fleet::FleetDelta), which only those decode who need it.
+    fleet: Option<Bytes>,
+    changes_access: bool,
+}
+
+impl ViewLog {
+    /// The fleet as of that commit, and the tokens if they are still the old ones.
+    fn replay(&self, old: &View, to: CommitNumber) -> Option<(Arc<Fleet>, Option<Arc<Access>>)> {
+        self.steps.back().filter(|last| last.to == to)?;
+        let first = self.steps.iter().rposition(|step| step.from == old.commit_number)?;
+        let (mut fleet, mut access) = (old.fleet.clone(), Some(old.access.clone()));
+        for step in self.steps.range(first..) {
+            if let Some(delta) = &step.fleet {
+                Arc::make_mut(&mut fleet).apply(&decode(delta).ok()?).ok()?;
+            }
+            access.take_if(|_| step.changes_access);
+        }
+        Some((fleet, access))
+    }
+}
+
+impl Txn {
+    async fn view_log(&mut self) -> Result<ViewLog> {
+        match self.document(DOCUMENT).await {
+            // Nothing is lost with one that can't be decoded.
+            Err(Error::Unusable(_)) => Ok(ViewLog::default()),
+            log => Ok(log?.unwrap_or_default()),
+        }
+    }
+
+    /// Reads the ledger's view, which has this commit number, given an earlier one.
+    pub(crate) async fn read_view(
+        &mut self,
+        old: View,
+        commit_number: CommitNumber,
+    ) -> Result<View> {
+        let (fleet, access) = match self.view_log().await?.replay(&old, commit_number) {
+            Some(replayed) => replayed,
+            None => {
+                self.db.declare(["fleet", "access"].map(Prefetch::document));
+                (self.document("fleet").await?.unwrap_or(old.fleet), None)
+            }
+        };
+        let access = match access {
+            Some(unchanged) => unchanged,
+            None => self.document("access").await?.unwrap_or_default(),
+        };
+        Ok(View { commit_number, fleet, access })
+    }
+
+    /// `fleet` is the new one, if this transaction has changed it.
+    pub(crate) async fn log_view(
+        &mut self,
+        old: &View,
+        fleet: Option<&Fleet>,
+        changes_access: bool,
+    ) -> Result<()> {
+        let (from, to, at) = (old.commit_number, self.changes(), self.now());
+        let mut log = self.view_log().await?;
+        let continues = log.steps.back().is_some_and(|last| last.to == from);
+        while log.steps.len() >= MOST_STEPS
+            || log.steps.front().is_some_and(|first| !continues || first.at + KEPT_FOR < at)
+        {
+            log.steps.pop_front();
+        }
+        let fleet = fleet.map(|new| encode(&new.delta_from(&old.fleet)).into());
+        log.steps.push_back(Step { from, to, at, fleet, changes_access });
+        self.set_document(DOCUMENT, &log).await
+    }
+}
