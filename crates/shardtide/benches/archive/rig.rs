@@ -137,6 +137,7 @@ impl Coordinators {
             let args = [
                 "coordinator",
                 "--dead-after=1h",
+                "--least-grace=0s",
                 "--code=redstuff",
                 "--ledger",
                 &self.ledger,
