@@ -19,6 +19,11 @@ impl Losses {
         self.0.iter().map(|&(shard, _)| shard).collect()
     }
 
+    /// The shards that have lost this stripe.
+    pub fn of(&self, number: crate::StripeNumber) -> ShardSet {
+        self.0.iter().filter(|(_, lost)| lost.contains(number)).map(|&(shard, _)| shard).collect()
+    }
+
     /// Sorts stripes by how many shards have lost them, without visiting them one by one.
     pub fn tiers(&self, stripes: StripeSet) -> BTreeMap<usize, StripeSet> {
         let mut tiers = BTreeMap::from([(0, stripes)]);

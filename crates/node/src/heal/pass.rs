@@ -303,7 +303,9 @@ impl<'a> Pass<'a> {
         if availability.shards_cut_off() > f {
             self.note_cut_off();
         }
-        self.found(Finding::Lost(availability.lost(all, 2 * f)));
+        let mut lost = availability.lost(all, 2 * f);
+        lost.stripes -= &self.with_sums_left(availability, &lost.stripes).await;
+        self.found(Finding::Lost(lost));
     }
 
     /// A link that drops large packets passes inventory queries, and brings no sliver.

@@ -10,6 +10,7 @@ mod plan;
 mod requests;
 mod roots;
 mod sum;
+mod sums_left;
 mod window;
 
 use std::{collections::BTreeMap, sync::Arc, time::Duration};

@@ -59,7 +59,15 @@ pub fn next(
             Action::AddUp(ours.map(|sum| state.assign(code, stripe, sum, shunned)).collect())
         }
         Plan::Decode => Action::Decode,
-        Plan::TooFew | Plan::Symbols(_) => Action::TooFew,
+        // Each sum brings a decode nearer, whether or not the other losses have one.
+        Plan::TooFew | Plan::Symbols(_) => {
+            let has = |index| state.giver(stripe.shard_of(code, index)).is_some();
+            let sums = mine.iter().filter_map(|&it| code.sums(&[stripe.sliver_on(code, it)], has));
+            let ours = sums.flatten().map(|sum| state.assign(code, stripe, &sum, shunned));
+            Some(Vec::from_iter(ours))
+                .filter(|it| !it.is_empty())
+                .map_or(Action::TooFew, Action::AddUp)
+        }
     }
 }
 
@@ -288,7 +296,19 @@ mod tests {
             ("just enough stay", storm(195), Other(Decode)),
             ("too many leave", storm(196), Other(Wait)),
             ("and nothing is copied", Case { ask_leavers: true, ..storm(196) }, Other(Decode)),
-            ("over 2f", Case { unwanted: (100..300).collect(), ..storm(0) }, Other(TooFew)),
+            (
+                "over 2f",
+                Case {
+                    unwanted: (100..300).collect(),
+                    ..Case::wanting(&[&rectangle[..], &[7]].concat())
+                },
+                Other(TooFew),
+            ),
+            (
+                "over 2f, but its own sliver has a sum",
+                Case { unwanted: (100..300).collect(), moved: others(9), ..storm(0) },
+                Sum(24, 9),
+            ),
         ];
         for (name, case, does) in table {
             assert_eq!(case.plan(), does, "{name}");
