@@ -21,6 +21,7 @@ The open ones are in the README's [known issues](../README.md#known-issues). [pa
 - [fsck](fsck.md): a job that resumes, and dating every blob's last check without a write for each.
 - [scrub](scrub.md): checking a disk in the order of its log, without trusting the log to be whole.
 - [reading-back](reading-back.md): why every change reads all that is stored, and what that costs at 40 PB.
+- [turns](turns.md): reading an eighth back in each change, and following up the rot that it finds.
 - [sick-disks](sick-disks.md): a disk that fills with the logs on it, one that hangs on reads, and the space behind a lost index.
 - [full-disks](full-disks.md): where uploads stop, and how a full fleet always gets out.
 - [transport](transport.md): plain frames over TLS, and what a call, a byte and a connection cost.

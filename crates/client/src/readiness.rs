@@ -254,6 +254,8 @@ mod tests {
             auto_epoch: None,
             page_size: Default::default(),
             least_grace: Duration::ZERO,
+            read_back_turns: Default::default(),
+            scale_model: false,
         };
         let mut fleet = Fleet::new(ClusterId([1; 16]), Code::red_stuff(4, 1).unwrap(), settings);
         let assignment = |nth| {

@@ -237,6 +237,8 @@ mod tests {
             auto_epoch: None,
             page_size: Default::default(),
             least_grace: Duration::ZERO,
+            read_back_turns: Default::default(),
+            scale_model: false,
         };
         let mut fleet = Fleet::new(ClusterId([0; 16]), Code::red_stuff(40, 8).unwrap(), settings);
         for name in (0..12).map(|node| node.to_string()) {

@@ -1,6 +1,7 @@
 //! Keeping the slices' scrub records, and working out from them when a blob was last checked.
 
 use std::{
+    cmp::max_by_key,
     collections::{BTreeMap, BTreeSet},
     sync::Arc,
 };
@@ -11,6 +12,7 @@ use protocol::{
     ContentId, Party, RpcError, Volume,
     catalog::{ListObjects, Page},
     fixity::{Fixity, GetFixity, ListFixity, Stamp, SyncScrubs, SyncedScrubs, last_checked},
+    fleet::Fleet,
 };
 
 use crate::{Coordinator, catalog::Reply};
@@ -18,7 +20,7 @@ use crate::{Coordinator, catalog::Reply};
 /// Reads blobs' fixity. It reads each volume's scrub records only once.
 struct FixityReader<'a> {
     reader: &'a Reader,
-    shards: usize,
+    fleet: Arc<Fleet>,
     volumes: BTreeMap<Volume, Stamp>,
 }
 
@@ -30,7 +32,9 @@ impl FixityReader<'_> {
         let volumes = BTreeSet::from_iter(blob.stripes.iter().map(|it| it.stripe.id.volume));
         for &volume in &volumes {
             if !self.volumes.contains_key(&volume) {
-                self.volumes.insert(volume, self.reader.oldest_check(volume, self.shards).await?);
+                let by_scrub = self.reader.oldest_check(volume, self.fleet.code.shards()).await?;
+                let by_turns = self.fleet.read_back.checked(volume);
+                self.volumes.insert(volume, max_by_key(by_turns, by_scrub, |it| it.commit_number));
             }
         }
         let last_checked =
@@ -103,7 +107,7 @@ impl Coordinator {
     }
 
     fn fixity_reader(&self) -> Result<FixityReader<'_>, RpcError> {
-        let shards = self.with_cache(|cache| cache.view().fleet.code.shards())?;
-        Ok(FixityReader { reader: self.ledger.reader(), shards, volumes: BTreeMap::new() })
+        let fleet = self.with_cache(|cache| cache.view().fleet.clone())?;
+        Ok(FixityReader { reader: self.ledger.reader(), fleet, volumes: BTreeMap::new() })
     }
 }

@@ -95,6 +95,8 @@ pub mod tests {
             auto_epoch: None,
             page_size: Default::default(),
             least_grace: Duration::ZERO,
+            read_back_turns: Default::default(),
+            scale_model: false,
         };
         let mut fleet = Fleet::new(ClusterId([0; 16]), Code::red_stuff(20, 2).unwrap(), settings);
         (0..nodes).for_each(|nth| add(&mut fleet, nth % racks));

@@ -275,6 +275,7 @@ async fn change(txn: &mut Txn, setting: Setting, is_by_token: bool) -> ledger::R
         let why = "no token can lower least-grace; that takes the join secret, with --secret-file and --coordinators";
         return Err(RpcError::invalid(why).into());
     }
+    old.with(setting).check_turns(txn.fleet().code.tolerance())?;
     txn.change_setting(setting).await
 }
 

@@ -10,6 +10,7 @@ use futures::{FutureExt, future::join_all};
 use ledger::{LedgerCache, Txn};
 use protocol::{
     Epoch, RpcError,
+    fixity::Stamp,
     fleet::{Fleet, Plan, Usage},
     planner::Unplannable,
     report::Forecast,
@@ -87,6 +88,7 @@ pub async fn switch(txn: &mut Txn, plan: &Plan, from: &Fleet) -> ledger::Result<
     fleet.switch(plan, now);
     fleet.choose_mark_replicas();
     fleet.changes.last_mut().expect("one has begun").commit_number = Some(commit_number);
+    fleet.read_back.began = Stamp { commit_number, date: host::now().into() };
     Ok(Some(fleet.epoch))
 }
 

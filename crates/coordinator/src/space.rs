@@ -162,6 +162,8 @@ mod tests {
             auto_epoch,
             page_size,
             least_grace: Duration::ZERO,
+            read_back_turns: Default::default(),
+            scale_model: false,
         };
         let mut fleet = Fleet::new(ClusterId([0; 16]), Code::red_stuff(4, 1).unwrap(), settings);
         let mut liveness = Liveness::default();

@@ -172,6 +172,8 @@ fn status(summary: &LedgerSummary, liveness: &Liveness, change: Option<Progress>
         nodes,
         left_out: fleet.left_out.keys().cloned().collect(),
         plan_warnings: vec![],
+        read_back_turns: fleet.settings.read_back_turns.0,
+        scale_model: fleet.settings.scale_model,
     }
 }
 

@@ -210,6 +210,8 @@ async fn found(dir: &TempDir, code: Code) -> (Peer, Peer) {
             auto_epoch: None,
             page_size: Default::default(),
             least_grace: Duration::ZERO,
+            read_back_turns: Default::default(),
+            scale_model: false,
         },
     };
     let (coordinator, listener) = listen().await;

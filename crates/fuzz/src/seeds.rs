@@ -174,6 +174,12 @@ fn to_coordinator(cluster: ClusterId) -> Vec<Vec<u8>> {
         cursors: [(VOLUME, protocol::Cursor::Before(CommitNumber(1), 1))].into(),
         readiness: Readiness {
             unread: vec![stripe().id.slice(Shard(1))],
+            lacks_edits: vec![stripe().id.slice(Shard(1))],
+            scope_revision: 1,
+            damage: vec![protocol::fleet::SliceDamage {
+                slice: stripe().id.slice(Shard(1)),
+                blocks: [0].into(),
+            }],
             version: 1,
             epoch,
             unready: vec![slice],

@@ -49,6 +49,7 @@ async function preview() {
       ? `, for which nodes read ${size(plan.rebuild_read_bytes)} and send ${size(plan.rebuild_network_bytes)}` : "")],
     ["Repair rate", `${size(plan.repair_rate)}/s a node`],
     ["Takes at most", time(plan.bound_seconds)],
+    ...plan.read_back_turns > 1 ? [["If much rot is found", time(plan.bound_with_rot_seconds)]] : [],
     ...plan.warning ? [["Warning", plan.warning]] : [],
   ];
   show("forecast", make("table", facts.map((fact) => row("td", fact))));

@@ -29,6 +29,8 @@ async fn open(url: &str) -> Ledger {
         auto_epoch: None,
         page_size: Default::default(),
         least_grace: Duration::ZERO,
+        read_back_turns: Default::default(),
+        scale_model: false,
     };
     let fleet = Fleet::new(ClusterId([1; 16]), Code::red_stuff(10, 2).unwrap(), settings);
     soon(async || Ledger::open(url, fleet.clone()).await).await

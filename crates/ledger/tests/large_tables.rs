@@ -20,6 +20,8 @@ async fn open(db: &Scratch) -> Ledger {
         auto_epoch: None,
         page_size: Default::default(),
         least_grace: Duration::ZERO,
+        read_back_turns: Default::default(),
+        scale_model: false,
     };
     let fleet = Fleet::new(ClusterId([0; 16]), Code::red_stuff(4, 1).unwrap(), settings);
     Ledger::open(&db.url(), fleet).await.unwrap()

@@ -32,6 +32,8 @@ async fn try_open(url: &str) -> Result<Ledger, Error> {
         auto_epoch: None,
         page_size: Default::default(),
         least_grace: Duration::ZERO,
+        read_back_turns: Default::default(),
+        scale_model: false,
     };
     let fleet = Fleet::new(ClusterId(rand::random()), Code::red_stuff(10, 2).unwrap(), settings);
     Ledger::open(url, fleet).await

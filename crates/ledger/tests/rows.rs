@@ -34,6 +34,8 @@ fn fleet() -> Fleet {
         auto_epoch: None,
         page_size: Default::default(),
         least_grace: Duration::ZERO,
+        read_back_turns: Default::default(),
+        scale_model: false,
     };
     Fleet::new(ClusterId([0; 16]), Code::red_stuff(1000, 100).unwrap(), settings)
 }

@@ -20,6 +20,8 @@ async fn a_coordinator_that_is_never_idle_does_not_keep_another_from_the_lock() 
         auto_epoch: None,
         page_size: Default::default(),
         least_grace: Duration::ZERO,
+        read_back_turns: Default::default(),
+        scale_model: false,
     };
     let fleet = Fleet::new(ClusterId([0; 16]), Code::red_stuff(4, 1).unwrap(), settings);
     let busy = Ledger::open(&db.url(), fleet.clone()).await.unwrap();

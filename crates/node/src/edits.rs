@@ -3,7 +3,7 @@
 //!
 //! A gateway gives a row to only some of the holders, and those leave and fail in time. So after a
 //! switch each holder reads its copy back, and fetches what that lacks from the ledger. Until then
-//! its slices of that volume count as unread, and the change waits for it (rule 3).
+//! it reports that its slices of that volume lack edits, and the change waits for it (rule 3).
 //!
 //! A full disk may get room only from the change's end. Then its node counts against f instead, and
 //! the change waits only for the slices whose previous holders it would release.

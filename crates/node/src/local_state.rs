@@ -17,7 +17,7 @@ use tokio::time::Instant;
 use crate::{
     Node,
     edits::Handover,
-    scrub::Unread,
+    scrub::{Unread, UnreportedDamage},
     volume::{FollowedVolume, Lacking},
 };
 
@@ -72,6 +72,7 @@ pub struct LocalState {
     /// those here, and the successor may take hours to come to the gap.
     damaged: BTreeSet<Slice>,
     pub unread: Unread,
+    unreported: UnreportedDamage,
     pub handover: Handover,
     /// For [`Vitals::edits_bytes`](protocol::to_coordinator::Vitals::edits_bytes).
     pub edits_bytes: u64,
@@ -105,7 +106,9 @@ impl LocalState {
         if switched {
             self.unread.begin_anew();
             self.handover.begin_anew();
+            self.unreported.begin_epoch();
         }
+        self.unreported.acknowledge(&response.assignments);
         for volume in volumes {
             let is_new = switched || !self.volumes.contains_key(&volume);
             let followed = self.volumes.entry(volume);
@@ -161,9 +164,22 @@ impl LocalState {
         if !slices.is_empty() {
             self.failed_in = Some(self.assignments.epoch);
         }
+        slices.iter().for_each(|&slice| self.unreported.note(&self.assignments, slice, None));
         self.damaged.extend(slices);
         self.damaged.retain(|slice| self.assignments.kept.binary_search(slice).is_ok());
         &self.damaged
+    }
+
+    /// Takes from the store the leases in which a checksum has failed, once the node knows what it holds.
+    pub fn note_rot(&mut self, take: impl FnOnce() -> BTreeSet<(Slice, u32)>) {
+        for (slice, block) in self.asked.map(|_| take()).unwrap_or_default() {
+            self.unreported.note(&self.assignments, slice, Some(block));
+        }
+    }
+
+    /// Whether the changes' turns are reading everything often enough.
+    pub fn scrub_may_rest(&self) -> bool {
+        self.assignments.scope.as_ref().is_some_and(|it| self.ledger_time < it.scrub_rests_until)
     }
 
     pub fn cursors(&self) -> BTreeMap<Volume, Cursor> {
@@ -276,9 +292,11 @@ impl LocalState {
             }
         }
         let is_read = |it| self.unread.is_read(it) && self.unread.is_restartable;
-        let is_unread = |&&it: &&Slice| !is_read(it) || self.handover.holds_up(it);
-        let unread = self.assignments.unread.iter().filter(is_unread);
-        readiness.unread = unread.copied().collect();
+        let awaited = self.assignments.unread.iter().copied();
+        readiness.unread = awaited.clone().filter(|&it| !is_read(it)).collect();
+        readiness.lacks_edits = awaited.filter(|&it| self.handover.holds_up(it)).collect();
+        (readiness.scope_revision, readiness.damage) =
+            (self.unread.scope_revision(), self.unreported.report());
         (readiness, slivers)
     }
 

@@ -43,6 +43,11 @@ impl Counts {
         }
     }
 
+    /// It is not overdue while the changes' turns stand in for it.
+    pub fn scrub_rests(&self) {
+        *self.scrubbed.lock() = Instant::now();
+    }
+
     pub fn decoded_for_holders(&self) {
         self.survivor_decodes.fetch_add(1, Relaxed);
     }
@@ -133,7 +138,7 @@ impl Node {
         );
         sink.gauge(
             "scrub_age_seconds",
-            "Since a pass read all, or the start",
+            "Since a pass read all, the start, or the scrub's last rest",
             unscrubbed.as_secs_f64(),
         );
         sink.counter("rotten_slivers", "Slivers that failed their checksum", stats.rotten);

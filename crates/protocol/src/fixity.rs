@@ -3,7 +3,7 @@
 //! Nothing is written for each blob. The ledger has a [`ScrubRecord`] for each slice, and a blob
 //! has been checked once every slice of its volumes has had a pass that began after the blob was
 //! certified. Commit numbers decide that. Dates are only shown, so a wrong clock can't make a blob
-//! seem checked.
+//! seem checked. A cluster that reads back in turns also has [their dates](crate::fleet::ReadBack::checked).
 
 use std::{
     fmt,
@@ -25,8 +25,18 @@ calls! {
     102: ListFixity => Answer<Page<Fixity>>, Control;
 }
 
+/// The routine scrub uses one part in this many of the repair rate. If that rate can move a node in
+/// a day or two, every byte is read about once a month.
+pub const SCRUB_SHARE: u32 = 20;
+
+/// Nor does it take more than this part of the disk's time, which may be the scarcer.
+pub const SCRUB_DISK_SHARE: u32 = 10;
+
+/// Between its rounds over a disk that has long been sound.
+pub const SCRUB_LONGEST_PAUSE: Duration = Duration::from_secs(24 * 3600);
+
 /// Milliseconds since 1970, by a coordinator's clock. People and JSON see it as in RFC 3339.
-#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, PartialOrd, Ord, ToSchema)]
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, PartialOrd, Ord, Hash, ToSchema)]
 #[schema(value_type = String, format = DateTime)]
 pub struct Date(pub u64);
 
@@ -61,7 +71,7 @@ impl<'de> Deserialize<'de> for Date {
 }
 
 /// A point in the ledger's history, and a date that is no later.
-#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Hash, Serialize, Deserialize)]
 pub struct Stamp {
     pub commit_number: CommitNumber,
     pub date: Date,

@@ -62,6 +62,12 @@ pub struct Status {
     /// Those of `warnings` that are about the next change.
     #[serde(default)]
     pub plan_warnings: Vec<String>,
+    /// The changes that it takes to read every sliver back.
+    #[serde(default)]
+    pub read_back_turns: u16,
+    /// The cluster is only for timing, and may have more turns than are safe.
+    #[serde(default)]
+    pub scale_model: bool,
 }
 
 /// How far a change has come.
@@ -193,6 +199,14 @@ pub struct Forecast {
     pub moved_slices: usize,
     pub joining: Vec<String>,
     pub leaving: Vec<String>,
+    /// The change reads back one part in this many of what stays.
+    pub read_back_turns: u16,
+    /// The most that the bound can grow to, if so much rot is found that everything has to be read.
+    pub bound_with_rot_seconds: f64,
+    /// What the fullest disk reads and writes in a year, with such a change in every epoch, and with
+    /// the scrub. Editors' uploads and reads come on top.
+    pub yearly_read_bytes: u64,
+    pub yearly_written_bytes: u64,
 }
 
 /// How much the nodes have of one blob.

@@ -143,10 +143,16 @@ pub fn settings(
     backup: Option<&Fleet>,
     progress: &Progress,
     given: Settings,
+    tolerance: usize,
     consent: &Consent,
 ) -> Settings {
     let base = backup.map_or(given, |old| old.settings);
-    let settings = progress.settings.iter().fold(base, |all, &it| all.with(it));
+    let mut settings = progress.settings.iter().fold(base, |all, &it| all.with(it));
+    // Only the nodes know f, and no record says that a cluster is a scale model.
+    if let Err(why) = settings.check_turns(tolerance) {
+        (consent.tell)(format!("It takes fewer turns, since {why}"));
+        settings.read_back_turns = settings.most_turns(tolerance);
+    }
     let list = |all: Vec<Setting>| Vec::from_iter(all.iter().map(Setting::to_string)).join(", ");
     (consent.tell)(format!("The settings are {}", list(settings.all())));
     let mut lost = settings.all();

@@ -301,7 +301,9 @@ impl Rebuild {
                  them again, begin with a backup from before that, or with an empty database"
             ));
         }
-        let settings = fleet::settings(backup, &progress, config.settings, &config.consent);
+        let tolerance = nodes.high_water_mark.code.tolerance();
+        let settings =
+            fleet::settings(backup, &progress, config.settings, tolerance, &config.consent);
         let edits_bytes = remains.edits_bytes().await?;
         let fleet = fleet::recover(&nodes, &progress, &remains, settings, secrets, edits_bytes)?;
         for name in overruled.iter().filter(|name| fleet.keeps(name)) {

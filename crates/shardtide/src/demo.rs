@@ -46,6 +46,8 @@ pub async fn run(code: Option<CodeName>) -> Result<()> {
         dead_after: Duration::from_secs(3),
         delete_after: None,
         least_grace: None,
+        read_back_turns: None,
+        scale_model: false,
     };
 
     println!("1. Starting 20 storage nodes, a coordinator and a gateway, each its own process.");

@@ -193,6 +193,8 @@ pub fn describe_forecast(forecast: &Forecast) -> String {
             "Disks deliver",
             forecast.disk_rate.map_or("not yet measured".into(), |it| size(it) + "/s"),
         ),
+        ("Reads back", describe_reading_back(forecast)),
+        ("A disk's year", describe_year(forecast)),
         ("Takes at most", time(forecast.bound_seconds)),
     ];
     let table = output::table(&facts.map(|(label, fact)| [label.into(), fact]));
@@ -201,6 +203,21 @@ pub fn describe_forecast(forecast: &Forecast) -> String {
             .warning
             .as_ref()
             .map_or(String::new(), |warning| format!("\n\nWarning: {warning}"))
+}
+
+fn describe_reading_back(forecast: &Forecast) -> String {
+    match forecast.read_back_turns {
+        1 => "everything".into(),
+        turns => format!(
+            "1/{turns} of the slivers; rot that it finds can raise the bound to {}",
+            time(forecast.bound_with_rot_seconds)
+        ),
+    }
+}
+
+fn describe_year(forecast: &Forecast) -> String {
+    let [read, written] = [forecast.yearly_read_bytes, forecast.yearly_written_bytes].map(size);
+    format!("{read} read and {written} written, beside editors' uploads and reads")
 }
 
 fn describe_rebuild(forecast: &Forecast) -> String {

@@ -7,7 +7,7 @@ use bytesize::ByteSize;
 use protocol::{
     Code, Quorum, Scheme,
     catalog::Retention,
-    fleet::{Fleet, RepairRate, Schedule, Setting, Settings},
+    fleet::{Fleet, RepairRate, Schedule, Setting, Settings, Turns},
 };
 use serde::{Deserialize, Serialize};
 
@@ -57,8 +57,17 @@ impl ClusterParameters {
         self.code.or(self.profile.map(|Profile::Archive| CodeName::Grid))
     }
 
+    /// With another f than its own, a profile has no more turns than are sound.
+    pub fn settings(self, auto_epoch: Schedule) -> Result<Settings> {
+        let mut settings = self.settings.check(auto_epoch)?;
+        if let Some(profile) = self.profile.filter(|_| self.settings.read_back_turns.is_none()) {
+            settings.read_back_turns = profile.turns().min(settings.most_turns(self.tolerate()));
+        }
+        Ok(settings)
+    }
+
     pub fn check(self, auto_epoch: Schedule) -> Result<(Code, Settings)> {
-        let settings = self.settings.check(auto_epoch)?;
+        let settings = self.settings(auto_epoch)?;
         let refuse = |why| usage(format!("{why}{}", self.profile_note()));
         let quorum = Quorum::new(self.shards, self.tolerate()).map_err(refuse)?;
         let grid = Code::new(quorum, Scheme::Grid { column: self.grid_column() });
@@ -71,6 +80,7 @@ impl ClusterParameters {
             Some(CodeName::Grid) | None => grid,
         };
         let code = code.map_err(refuse)?;
+        settings.check_turns(code.tolerance()).map_err(usage)?;
         Ok((code.with_stripe_size(self.stripe_size), settings))
     }
 
@@ -84,7 +94,7 @@ impl ClusterParameters {
     /// Refuses a flag or a key of the `--config` file that is not the ledger's, and can never be. One
     /// that a command could set gets a warning, since a command may have replaced it.
     pub fn compare(self, given: Settings, fleet: &Fleet) -> Result<()> {
-        let code = fleet.code;
+        let (code, scale_model) = (fleet.code, fleet.settings.scale_model);
         let name =
             if code.scheme().column().is_some() { CodeName::Grid } else { CodeName::Redstuff };
         let column = code.scheme().column().unwrap_or(self.grid_column());
@@ -95,6 +105,7 @@ impl ClusterParameters {
             ("code", self.code_name() == Some(name), format!("\"{name}\"")),
             ("grid-column", self.grid_column() == column, column.to_string()),
             ("stripe-size", stripe_size == code.stripe_size(), code.stripe_size().to_string()),
+            ("scale-model", given.scale_model == scale_model, scale_model.to_string()),
         ];
         let is_given =
             |key| config::is_given(key) || self.profile.is_some() && Profile::KEYS.contains(&key);
@@ -123,8 +134,8 @@ impl ClusterParameters {
 #[derive(Clone, Copy, PartialEq, clap::ValueEnum, Serialize, Deserialize)]
 #[serde(rename_all = "lowercase")]
 pub enum Profile {
-    /// For large hard disks: the grid, with f = 75 and columns of 10. It stores 1.37 times the data,
-    /// and needs 14 failure domains to survive losing one
+    /// For large hard disks: the grid, with f = 75, columns of 10 and 8 read-back turns. It stores 1.37
+    /// times the data, and needs 14 failure domains to survive losing one
     Archive,
 }
 
@@ -141,6 +152,12 @@ impl Profile {
     fn grid_column(self) -> u16 {
         match self {
             Profile::Archive => 10,
+        }
+    }
+
+    fn turns(self) -> Turns {
+        match self {
+            Profile::Archive => Turns(8),
         }
     }
 }
@@ -189,6 +206,17 @@ pub struct SettingsArgs {
     #[arg(long, value_name = "TIME", value_parser = humantime::parse_duration)]
     #[serde(default)]
     pub least_grace: Option<Duration>,
+    /// Each change reads back 1/K of the slivers, and follows up any rot. With 1 it finds all rot. With
+    /// more, it misses rot in over f slivers of a stripe with a chance of (1 - 1/K)^(f+1): 4e-5 for
+    /// K = 8 and f = 75. Over 1e-4 is refused [default: 1, or the profile's]
+    #[arg(long, value_name = "K")]
+    #[serde(default)]
+    pub read_back_turns: Option<Turns>,
+    /// Allow more read-back turns than are safe with this f. Only for timing: rot may lose data
+    #[arg(long, num_args = 0..=1, default_value = "false", default_missing_value = "true")]
+    #[arg(action = clap::ArgAction::Set, value_name = "BOOL", hide_possible_values = true)]
+    #[serde(default)]
+    pub scale_model: bool,
 }
 
 /// A long weekend.
@@ -201,6 +229,8 @@ impl SettingsArgs {
             dead_after,
             delete_after,
             least_grace,
+            read_back_turns,
+            scale_model,
         } = self;
         let least_grace = least_grace.unwrap_or(Retention::default().grace());
         let delete_after = delete_after.unwrap_or(DELETE_AFTER);
@@ -211,6 +241,8 @@ impl SettingsArgs {
             auto_epoch,
             page_size: Default::default(),
             least_grace,
+            read_back_turns: read_back_turns.unwrap_or_default(),
+            scale_model,
         };
         settings.all().into_iter().try_for_each(Setting::check).map_err(usage)?;
         Ok(settings)

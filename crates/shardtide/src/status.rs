@@ -39,7 +39,12 @@ pub fn describe(status: &Status) -> String {
 
 pub fn code(status: &Status) -> String {
     let column = status.grid_column.map(|it| format!(" with columns of {it}")).unwrap_or_default();
-    format!("{}{column}", status.code)
+    let turns = match status.read_back_turns {
+        ..=1 => String::new(),
+        turns => format!(", read back in {turns} turns"),
+    };
+    let model = if status.scale_model { ", a scale model that is only for timing" } else { "" };
+    format!("{}{column}{turns}{model}", status.code)
 }
 
 /// The facts that are worth watching, with their labels. The margin is the first.

@@ -8,7 +8,7 @@ use protocol::{
     Extent, Shard, StripeId,
     catalog::{ChangeRetention, DropHolds, GetReferences},
     fixity::GetFixity,
-    fleet::{Fleet, Setting},
+    fleet::{Fleet, Setting, Turns},
     fsck::{Fsck, FsckScope},
     to_coordinator::{ChangeSetting, GetLive},
 };
@@ -85,7 +85,11 @@ async fn check_holds(cluster: &Cluster, blob: &Blob) {
 
 /// With nobody running `fsck`, a new blob comes to count as checked.
 async fn await_routine_scrub(cluster: &Rc<Cluster>) {
-    let save = async |client: Arc<Client>| {
+    let rests = cluster.scenario.settings.read_back_turns > Turns::ONE;
+    let save = async move |client: Arc<Client>| {
+        if rests {
+            client.edit(ChangeSetting { setting: Setting::ReadBackTurns(Turns::ONE) }).await?;
+        }
         client.edit(ChangeSetting { setting: Setting::RepairRate(Some(1 << 30)) }).await?;
         let mut upload = client.upload().await?;
         upload.write(rand::random::<[u8; 32]>().to_vec().into()).await?;

@@ -10,6 +10,7 @@
 //! | [`monitor`], [`truth`], [`ending`] | what is seen of it, and the checks that only a simulator can make |
 //! | [`storm`] | one change, with what its repair costs |
 //! | [`rot`] | many changes, with rot that nobody reads |
+//! | [`turns`] | rot that is aimed at a cluster which reads back in turns |
 //! | [`run`], [`batch`], [`report`] | one seed, many, and how each ended |
 
 mod batch;
@@ -29,6 +30,7 @@ mod scenario;
 mod server;
 mod storm;
 mod truth;
+mod turns;
 mod workload;
 mod world;
 
@@ -86,6 +88,9 @@ struct Options {
     /// In place of the drawn faults and load, f shards rot or crash in every epoch, and nobody reads
     #[arg(long, conflicts_with_all = ["weeks", "case", "storm"])]
     rot: bool,
+    /// In place of a drawn scenario, rot in chosen slivers of a cluster with the archive's profile
+    #[arg(long, conflicts_with_all = ["weeks", "case", "storm", "rot"])]
+    turns: Option<turns::Attack>,
     /// The archive or the storm uses Red Stuff, and not the grid
     #[arg(long)]
     red_stuff: bool,
@@ -169,6 +174,8 @@ fn main() -> ExitCode {
                 storm,
                 column,
                 rot.then(|| "--rot".into()),
+                (options.turns.and_then(|attack| attack.to_possible_value()))
+                    .map(|it| format!("--turns={}", it.get_name())),
                 red_stuff.then(|| "--red-stuff".into()),
             ];
             batch::run(
@@ -213,6 +220,7 @@ fn simulate(seed: u64, options: Options) -> ! {
     let run = async move || match storm {
         _ if let Some(how) = options.failed_holder => how.run(scheme).await,
         _ if let Some(crowd) = options.crowd => crowd.run(scheme).await,
+        _ if let Some(attack) = options.turns => attack.run(scheme).await,
         Some(storm) => storm.run(scheme, quorum).await,
         None if rot => rot::run(draw()).await,
         None => run::run(draw()).await,

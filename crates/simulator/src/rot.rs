@@ -108,11 +108,11 @@ async fn epoch(cluster: &Rc<Cluster>, trouble: Trouble) {
     });
 }
 
-async fn fleet(cluster: &Cluster) -> Arc<Fleet> {
+pub async fn fleet(cluster: &Cluster) -> Arc<Fleet> {
     cluster.ask(async |client| client.refresh_view().await).await.expect("all is well").fleet
 }
 
-async fn replace_a_node(cluster: &Rc<Cluster>) {
+pub async fn replace_a_node(cluster: &Rc<Cluster>) {
     let newcomer = cluster.add_node();
     let status =
         await_status(cluster, |it| it.nodes.iter().any(|it| it.name == newcomer.name())).await;

@@ -170,6 +170,8 @@ impl Scenario {
                     PageSize::default(),
                 ]),
                 least_grace: Duration::ZERO,
+                read_back_turns: Default::default(),
+                scale_model: false,
             },
             grace_seconds: random_range(0..=3),
             timing: Timing {
@@ -232,6 +234,8 @@ impl Scenario {
                 auto_epoch: None,
                 page_size: Default::default(),
                 least_grace: Duration::ZERO,
+                read_back_turns: Default::default(),
+                scale_model: false,
             },
             grace_seconds: 1,
             timing: Timing {

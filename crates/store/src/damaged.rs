@@ -3,7 +3,9 @@
 
 use std::{collections::BTreeSet, mem};
 
-use protocol::Slice;
+use protocol::{Lease, Slice, StripeId};
+
+use crate::key::Partition;
 
 #[derive(Default)]
 pub struct Damaged {
@@ -12,6 +14,8 @@ pub struct Damaged {
     new: BTreeSet<Slice>,
     /// Some have been dismissed, and a restart would bring them back.
     needs_checkpoint: bool,
+    /// The leases in which a checksum has failed, and that the node has yet to hear of.
+    rotten: BTreeSet<(Slice, u32)>,
 }
 
 impl Damaged {
@@ -20,6 +24,17 @@ impl Damaged {
             self.all.insert(slice);
             self.new.insert(slice);
         }
+    }
+
+    pub fn note_rot(&mut self, partitions: impl IntoIterator<Item = Partition>) {
+        self.rotten.extend(partitions.into_iter().map(|it| {
+            let first = StripeId { volume: it.slice.volume, number: it.extents().start.stripe(0) };
+            (it.slice, Lease::of(first).block)
+        }));
+    }
+
+    pub fn take_rotten(&mut self) -> BTreeSet<(Slice, u32)> {
+        mem::take(&mut self.rotten)
     }
 
     pub fn take_new(&mut self) -> BTreeSet<Slice> {

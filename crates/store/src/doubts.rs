@@ -183,6 +183,8 @@ impl Writer {
         if let Some(first) = suspects.first() {
             tracing::warn!(count = suspects.len(), first = ?first.key, "doubting rotten slivers");
         }
+        let rotten = suspects.iter().filter(|it| !it.is_cut_off);
+        self.shared.damaged.lock().note_rot(rotten.map(|it| it.key.partition()));
         for is_entry_lost in [true, false] {
             let mut rotten = Unwanted::new();
             for Suspect { key, .. } in

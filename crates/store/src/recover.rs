@@ -121,6 +121,9 @@ pub fn recover(shared: Arc<Shared>) -> io::Result<Writer> {
         names.iter().filter_map(|it| if let Name::Slice(_, it) = it { Some(*it) } else { None });
     let in_index = shared.index.read().files().map(|file| file.generation).max();
     writer.generation = generations.chain(in_index).max().unwrap_or(0);
+    // The last run may not have lived to report these.
+    let doubted_before = Vec::from_iter(shared.index.read().with_doubts());
+    shared.damaged.lock().note_rot(doubted_before);
     let missing = replace_missing_files(&mut writer, &names)?;
     set_files_aside(&shared, &names, has_index, &missing)?;
     newest.iter_mut().for_each(|newest| writer.checkpoints.amend(newest));

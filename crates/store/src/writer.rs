@@ -386,6 +386,7 @@ impl Writer {
         tracing::warn!(?key, "forgetting a wrong sliver");
         self.shared.counters.rotten.add(1);
         self.shared.damaged.lock().note([key.slice]);
+        self.shared.damaged.lock().note_rot([key.partition()]);
         let wrong = [(key.partition(), [key.number].into())].into();
         if self.forget(&wrong, true).is_err()
             && let Ok((removals, ..)) = locate(&self.shared, &wrong)

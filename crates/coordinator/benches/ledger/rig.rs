@@ -74,6 +74,8 @@ impl Bench {
             auto_epoch: None,
             page_size: Default::default(),
             least_grace: Duration::ZERO,
+            read_back_turns: Default::default(),
+            scale_model: false,
         };
         let config = Config { ledger: url.into(), code: Code::red_stuff(1000, 100)?, settings };
         let coordinator = Coordinator::open(config, &secrets, Network::new(&secrets)).await?;

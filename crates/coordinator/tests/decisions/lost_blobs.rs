@@ -45,7 +45,7 @@ async fn the_first_status_after_a_change_names_the_blob_that_it_finished_without
             let (version, epoch) = (version.get(), fleet.epoch);
             let stripes = Vec::from_iter(is_lost.then(|| gateway.stripe(0)));
             Heartbeat {
-                readiness: Readiness { version, epoch, unready, lost, unread: vec![] },
+                readiness: Readiness { version, epoch, unready, lost, ..Readiness::default() },
                 vitals: Vitals { lost: stripes, ..Vitals::default() },
                 commit_number,
                 high_water: commit_number,

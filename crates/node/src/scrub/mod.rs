@@ -3,8 +3,10 @@
 //!
 //! One loop goes through the slices, slowly by default, and at full speed while an `fsck` asks for
 //! that. It keeps its place in the ledger, where each slice's record also dates the blobs' fixity.
-//! [Another](read_back) reads every slice once after each switch, for the change to finish on.
+//! [Another](read_back) reads every slice once after each switch, for the change to finish on. If
+//! that goes in turns, it takes the place of the slow one.
 
+mod damage;
 mod read_back;
 mod restartable;
 mod runner;
@@ -34,7 +36,7 @@ use tokio::{
 
 #[cfg(test)]
 pub(crate) use self::read_back::tests::on_a_hard_disk;
-pub use self::{runner::run, unread::Unread};
+pub use self::{damage::UnreportedDamage, runner::run, unread::Unread};
 use crate::{
     Node,
     serve::verified,

@@ -3,6 +3,7 @@
 //! A finish renews the budget of f failures, so it must not rest on slivers that have rotted unseen.
 //! What arrives after the switch is verified as it comes. All that was here before is read, with
 //! whatever repair leaves of the repair rate and of the disk, until that would make the change late.
+//! A cluster that takes turns reads only the part that the ledger's [`ReadScope`](protocol::fleet::ReadScope) covers.
 //! The ledger keeps which slices are done, so a restart repeats only those that were under way.
 
 use std::time::Duration;
@@ -46,6 +47,7 @@ impl Node {
             let slivers: u64 = self.store.slices().iter().flat_map(held).sum();
             unread.sliver_bytes = self.store.stats().stored_bytes as f64 / slivers.max(1) as f64;
         }
+        unread.set_scope(assignments.scope.as_ref(), Instant::now());
         for &slice in &assignments.unread {
             unread.list(slice, |axis| self.store.held(slice, axis));
             self.scrubber.listed.notify_one();
@@ -342,6 +344,28 @@ pub(crate) mod tests {
         }
         let requests = disk.state().direct_reads - before;
         assert!(requests < stripes.len() / 10, "{requests} requests");
+    }
+
+    #[tokio::test]
+    async fn a_failed_checksum_names_its_lease_and_a_short_or_missing_file_does_not() {
+        for harm in ["rot", "cut", "lose"] {
+            let (node, disk) = on_a_hard_disk(2).await;
+            let files = disk.state().sizes();
+            let (file, _) = files.into_iter().find(|it| it.0.starts_with("slice-0-0-0")).unwrap();
+            match harm {
+                "rot" => disk.state().rot(&file, 100_000, 1),
+                "cut" => disk.state().cut_file(&file, 100_000),
+                _ => disk.state().lose_file(&file),
+            }
+            read_all_back(&node).await;
+            assert!(harm == "lose" || node.store.held(slice(0, 0), Axis::Primary).len() < 64);
+            let named = Vec::from_iter(node.store.take_rotten());
+            assert_eq!(
+                named,
+                Vec::from_iter((harm == "rot").then_some((slice(0, 0), 0))),
+                "{harm}"
+            );
+        }
     }
 
     #[tokio::test]

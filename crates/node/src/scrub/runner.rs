@@ -8,7 +8,10 @@ use std::{
 use futures::future::join;
 use protocol::{
     CommitNumber, Cursor, NodeId, RpcError, Slice, StripeSet,
-    fixity::{Date, Directory, ScrubRecord, Stamp, SyncScrubs},
+    fixity::{
+        Date, Directory, SCRUB_DISK_SHARE, SCRUB_LONGEST_PAUSE, SCRUB_SHARE, ScrubRecord, Stamp,
+        SyncScrubs,
+    },
 };
 use store::DiskKind;
 use tokio::time::{Instant, sleep, timeout, timeout_at};
@@ -16,17 +19,9 @@ use tokio::time::{Instant, sleep, timeout, timeout_at};
 use super::{LONGEST_READ, Step, high_water, schedule::Duty};
 use crate::Node;
 
-/// The routine scrub uses one part in this many of the repair rate. If that rate can move a node in
-/// a day or two, every byte is read about once a month.
-const SHARE: u32 = 20;
-
-/// Nor does it take more than this part of the disk's time, which may be the scarcer.
-const DISK_SHARE: u32 = 10;
-
 /// The pause before a round, so that a nearly empty node doesn't read itself without end. It is
 /// short while the disk is in doubt, after a start or any rot, and doubles with each clean round.
 const MIN_PAUSE: Duration = Duration::from_secs(60);
-const MAX_PAUSE: Duration = Duration::from_secs(24 * 3600);
 
 /// The most reading that a restart repeats. For 4,000 nodes it is 13 rows a second.
 const SAVE_EVERY: Duration = Duration::from_secs(300);
@@ -68,6 +63,11 @@ struct Runner<'a> {
 impl Runner<'_> {
     /// Makes one pass, or waits until there may be one to make.
     async fn turn(&mut self) -> Result<(), RpcError> {
+        if self.node.state.lock().scrub_may_rest() {
+            self.node.scrubber.schedule.lock().end_round();
+            self.node.counts.scrub_rests();
+            self.round_due = Instant::now() + MIN_PAUSE;
+        }
         let (scrubber, is_round) = (&self.node.scrubber, Instant::now() >= self.round_due);
         let (wanted, known) = (scrubber.wanted(), self.known());
         if wanted > Some(known) {
@@ -132,7 +132,7 @@ impl Runner<'_> {
         if was_round {
             let rotten = self.node.store.stats().rotten;
             let is_clean = std::mem::replace(&mut self.rotten, rotten) == rotten;
-            self.pause = if is_clean { MAX_PAUSE.min(2 * self.pause) } else { MIN_PAUSE };
+            self.pause = if is_clean { SCRUB_LONGEST_PAUSE.min(2 * self.pause) } else { MIN_PAUSE };
             self.round_due = Instant::now() + self.pause;
         }
         Ok(())
@@ -211,12 +211,12 @@ impl Runner<'_> {
             // At most a second's share, since a repair may have to wait behind it. A hard disk
             // gets a few, since each step begins with a seek or two.
             let steps = if node.store.kind() == DiskKind::Hdd { 4 } else { 1 };
-            let a_second = (node.reading.rate() / u64::from(SHARE)) as usize;
+            let a_second = (node.reading.rate() / u64::from(SCRUB_SHARE)) as usize;
             let reading = Instant::now();
             let step = node.read_next(slices, unread, steps * a_second.min(LONGEST_READ)).await?;
-            let rest = sleep((reading.elapsed() * (DISK_SHARE - 1)).min(MIN_PAUSE));
+            let rest = sleep((reading.elapsed() * (SCRUB_DISK_SHARE - 1)).min(MIN_PAUSE));
             tokio::select! {
-                _ = join(node.reading.take_share(step.bytes, SHARE), rest) => {}
+                _ = join(node.reading.take_share(step.bytes, SCRUB_SHARE), rest) => {}
                 () = scrubber.hurried.notified() => {}
             }
             step

@@ -1,8 +1,15 @@
 //! What is left to read back since the last switch, and how soon. There is no I/O here.
 
-use std::{collections::BTreeMap, sync::Arc, time::Duration};
+use std::{
+    collections::{BTreeMap, BTreeSet},
+    sync::Arc,
+    time::Duration,
+};
 
-use protocol::{Axis, Shard, Slice, StripeId, StripeNumber, StripeSet, Volume};
+use protocol::{
+    Axis, Extent, Lease, Shard, Slice, StripeId, StripeNumber, StripeSet, Volume,
+    fleet::{ReadScope, Turns},
+};
 use tokio::time::Instant;
 
 use super::{STRIPES_A_READ, stretches::Stretches};
@@ -24,6 +31,11 @@ pub struct Unread {
     /// A read that began before a switch says nothing of the time after it.
     pub switches: u64,
     parts: BTreeMap<(Slice, Part), Left>,
+    scope: Option<ReadScope>,
+    /// The slices whose skipped stripes have been compared with that.
+    in_scope: BTreeSet<Slice>,
+    /// When it heard that this change reads only a turn.
+    turn_began: Option<Instant>,
     /// Those that were listed before the node could tell what is garbage.
     with_garbage: Vec<Slice>,
     /// All else that a restart needs has been verified.
@@ -49,10 +61,13 @@ pub enum Part {
 const PRIMARIES: Part = Part::Slivers(Axis::Primary);
 const SECONDARIES: Part = Part::Slivers(Axis::Secondary);
 
+#[derive(Default)]
 struct Left {
     untried: StripeSet,
     /// These are tried again once all else has been, so that they hold up no other slice.
     refused: StripeSet,
+    /// Held at the switch, and not in the scope so far.
+    skipped: StripeSet,
 }
 
 /// The stripes for one read, and the slices of one volume that it is made in.
@@ -76,6 +91,20 @@ pub struct Speeds {
 impl Unread {
     pub fn begin_anew(&mut self) {
         *self = Unread { switches: self.switches + 1, ..Unread::default() };
+    }
+
+    /// Every unread slice must be [listed](Self::list) again before the next report.
+    pub fn set_scope(&mut self, scope: Option<&ReadScope>, now: Instant) {
+        if scope != self.scope.as_ref() {
+            (self.scope, self.in_scope) = (scope.cloned(), BTreeSet::new());
+        }
+        if scope.is_some_and(|it| it.turn.of > Turns::ONE) {
+            self.turn_began.get_or_insert(now);
+        }
+    }
+
+    pub fn scope_revision(&self) -> u32 {
+        self.scope.as_ref().map_or(0, |scope| scope.revision)
     }
 
     pub fn is_listed(&self) -> bool {
@@ -104,9 +133,12 @@ impl Unread {
     /// Whether reading must now go ahead of repair. The change can give up on a holder that is healing
     /// damage, but not on all the helpers that it keeps from reading. If it is too late anyway, repair
     /// had better have the rate and the disk.
+    ///
+    /// A turn goes ahead from half of the bound on, to leave time to follow up what it finds.
     pub fn is_urgent(&self, debt: usize, speeds: Speeds, now: Instant) -> bool {
         let (least, most) = self.seconds_needed(debt, speeds);
-        let urgent = least..most / FIRST_SHARE + TIME_TO_REPORT.as_secs_f64();
+        let half = self.turn_began.and_then(|it| self.seconds_left(it)).unwrap_or(0.0) / 2.0;
+        let urgent = least..half.max(most / FIRST_SHARE + TIME_TO_REPORT.as_secs_f64());
         self.seconds_left(now).is_some_and(|left| urgent.contains(&left)) && !self.is_all_read()
     }
 
@@ -149,6 +181,7 @@ impl Unread {
     }
 
     /// Fixes what has to be read of a slice, so that no amount of uploading or healing adds to it.
+    /// Only a wider scope does. The lists are read whole in any scope.
     pub fn list(&mut self, slice: Slice, held: impl Fn(Axis) -> StripeSet) {
         if !self.parts.contains_key(&(slice, Part::Lists)) {
             let [primaries, secondaries] = Axis::BOTH.map(held);
@@ -156,12 +189,15 @@ impl Unread {
                 true => primaries.clone(),
                 false => &primaries | &secondaries,
             };
-            for (part, untried) in
-                [(Part::Lists, either), (PRIMARIES, primaries), (SECONDARIES, secondaries)]
-            {
-                self.parts.insert((slice, part), Left { untried, refused: StripeSet::new() });
+            self.parts.insert((slice, Part::Lists), Left { untried: either, ..Left::default() });
+            for (part, skipped) in [(PRIMARIES, primaries), (SECONDARIES, secondaries)] {
+                self.parts.insert((slice, part), Left { skipped, ..Left::default() });
             }
             self.with_garbage.push(slice);
+        }
+        if self.in_scope.insert(slice) {
+            let slivers = self.parts.range_mut((slice, PRIMARIES)..=(slice, SECONDARIES));
+            slivers.for_each(|(_, left)| left.widen(slice, self.scope.as_ref()));
         }
     }
 
@@ -173,7 +209,10 @@ impl Unread {
                 return true;
             };
             let of_slice = parts.range_mut((slice, Part::Lists)..=(slice, SECONDARIES));
-            of_slice.for_each(|(_, it)| it.untried -= &garbage);
+            for (_, left) in of_slice {
+                left.untried -= &garbage;
+                left.skipped -= &garbage;
+            }
             false
         });
     }
@@ -199,6 +238,11 @@ impl Unread {
         let keys = self.parts.keys().filter(|key| !is_ahead(key));
         let mut pages = keys.map(|&key| (key, first_of(key)));
         let ((first, part), mut stripes) = pages.find(|(_, stripes)| !stripes.is_empty())?;
+        // Slices that share a read in one lease's turn don't share the next one's.
+        if self.turn_began.is_some() && part != Part::Lists {
+            let lease = Lease::of(StripeId { volume: first.volume, number: stripes.min()? });
+            stripes = stripes.within(lease.extents());
+        }
         let mut parts = vec![part];
         // A stripe's two slivers were written together.
         if part == PRIMARIES {
@@ -229,6 +273,24 @@ impl Unread {
 }
 
 impl Left {
+    fn widen(&mut self, slice: Slice, scope: Option<&ReadScope>) {
+        let (mut covered, mut from) = (self.skipped.clone(), Extent(0));
+        while let Some(scope) = scope
+            && let Some((extent, _)) = self.skipped.extents_from(from).next()
+        {
+            let lease = Lease::of(StripeId { volume: slice.volume, number: extent.stripe(0) });
+            // No lease has the numbers beyond the last block.
+            if !lease.extents().contains(&extent) {
+                break;
+            } else if !scope.covers(slice, lease.block) {
+                covered.remove_within(lease.extents());
+            }
+            from = lease.extents().end;
+        }
+        self.skipped -= &covered;
+        self.untried |= covered;
+    }
+
     fn is_empty(&self) -> bool {
         self.untried.is_empty() && self.refused.is_empty()
     }
@@ -239,6 +301,7 @@ mod tests {
     use std::ops::Range;
 
     use super::*;
+    use crate::scrub::damage::tests::eight_turns;
 
     fn slice(volume: u16, shard: u16) -> Slice {
         Slice { volume: Volume(volume), shard: Shard(shard) }
@@ -327,6 +390,49 @@ mod tests {
                 assert_eq!(unread.is_urgent(0, speeds, now), is_urgent, "{seconds_left} s left");
             }
         }
+    }
+
+    /// Reads all that is listed, and gives the shard and the lease of each sliver.
+    fn read_all(unread: &mut Unread) -> BTreeSet<(Slice, u32)> {
+        let mut read = BTreeSet::new();
+        while let Some(page) = next(unread, 64) {
+            for number in page.stripes.iter().filter(|_| page.parts != [Part::Lists]) {
+                let block = Lease::of(stripe(number.0)).block;
+                assert!(page.slices.iter().all(|&it| read.insert((it, block))), "read twice");
+            }
+            unread.note(&page, &page.stripes, &StripeSet::new());
+        }
+        read
+    }
+
+    #[test]
+    fn only_the_scope_is_read_and_a_wider_one_repeats_nothing() {
+        let (mut unread, mut scope) = (Unread::default(), eight_turns());
+        let leases = (0..40).map(|block| Lease { volume: Volume(0), block });
+        let held = StripeSet::from_iter(leases.map(|it| it.extent(3).stripe(0)));
+        let all = (0..20).flat_map(|shard| (0..40).map(move |block| (slice(0, shard), block)));
+        let mut done = BTreeSet::new();
+        for _ in 0..2 {
+            unread.set_scope(Some(&scope), Instant::now());
+            (0..20).for_each(|shard| unread.list(slice(0, shard), |_| held.clone()));
+            assert!(!unread.is_read(slice(0, 1)));
+            let covered = BTreeSet::from_iter(all.clone().filter(|it| scope.covers(it.0, it.1)));
+            assert_eq!(read_all(&mut unread), &covered - &done);
+            done = covered;
+            (scope.whole, scope.suspects) =
+                ([slice(0, 1)].into(), [(Volume(0), [7].into())].into());
+        }
+    }
+
+    #[test]
+    fn a_turn_goes_ahead_of_repair_from_half_of_the_bound() {
+        let (mut unread, now) = (Unread::default(), Instant::now());
+        unread.set_scope(Some(&eight_turns()), now);
+        unread.list(slice(0, 0), |_| stripes(0..1));
+        unread.due = Some(now + Duration::from_secs(1000));
+        let speeds = Speeds { rate: 1000, disk: None };
+        let is_urgent = |after| unread.is_urgent(0, speeds, now + Duration::from_secs(after));
+        assert_eq!([499, 501].map(is_urgent), [false, true]);
     }
 
     #[test]

@@ -80,6 +80,8 @@ pub fn settings(dead_after: Duration) -> Settings {
         auto_epoch: None,
         page_size: Default::default(),
         least_grace: Duration::ZERO,
+        read_back_turns: Default::default(),
+        scale_model: false,
     }
 }
 

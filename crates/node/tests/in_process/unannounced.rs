@@ -47,6 +47,8 @@ impl Coordinator {
             auto_epoch: None,
             page_size: Default::default(),
             least_grace: Duration::ZERO,
+            read_back_turns: Default::default(),
+            scale_model: false,
         };
         let config = coordinator::Config { ledger: db.url(), code, settings };
         Coordinator(

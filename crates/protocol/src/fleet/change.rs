@@ -4,7 +4,10 @@ use std::{collections::BTreeMap, time::Duration};
 
 use serde::{Deserialize, Serialize};
 
-use super::{Assignment, Contents, Fault, Fleet, Pace, Reading, Usage, Word};
+use super::{
+    Assignment, Contents, Fault, Fleet, Pace, Reading, SliceDamage, Usage, Word,
+    follow_up::FollowUp,
+};
 use crate::{
     CommitNumber, Epoch, Incarnation, NodeId, RebuildCost, Shard, ShardSet, Slice, Volume,
     planner::{self, Candidate, Placement, Unplannable},
@@ -28,6 +31,7 @@ pub struct Plan {
     pub holders: Vec<Vec<NodeId>>,
     pub pace: Pace,
     pub forecast: Forecast,
+    pub follow_up: FollowUp,
 }
 
 #[derive(Clone, Debug, PartialEq, Eq, Hash, Serialize, Deserialize)]
@@ -65,6 +69,14 @@ pub struct Readiness {
     /// Held slices that it has yet to read back since the switch. In order.
     #[serde(default)]
     pub unread: Vec<Slice>,
+    /// Held slices for which it has yet to complete its copy of the record of edits. In order.
+    #[serde(default)]
+    pub lacks_edits: Vec<Slice>,
+    /// That of the [`ReadScope`](super::ReadScope) by which `unread` was made.
+    #[serde(default)]
+    pub scope_revision: u32,
+    #[serde(default)]
+    pub damage: Vec<SliceDamage>,
 }
 
 #[derive(Clone, Debug, PartialEq, Eq, Hash, Serialize, Deserialize)]
@@ -227,15 +239,22 @@ impl Fleet {
         let (blobs, for_edits) =
             (most_blobs(usage, &holders), self.time_for_edits(usage, &holders));
         let for_seeks = self.time_for_seeks(usage, &holders);
-        let (pace, bound_seconds) = self.pace(fullest, blobs, for_seeks, for_edits, disk_rate);
-        let forecast = Forecast {
+        let (follow_up, beyond_turn) = self.plan_follow_up(&holders, &bytes, fullest);
+        let work = self.scans(follow_up.turns) * fullest as f64 + beyond_turn as f64;
+        let (pace, bound_seconds) = self.pace(work, blobs, for_seeks, for_edits, disk_rate);
+        let for_rot = follow_up.most_seconds(pace.speed(self.settings.repair_rate));
+        let mut forecast = Forecast {
             bound_seconds,
+            bound_with_rot_seconds: bound_seconds + for_rot,
+            read_back_turns: follow_up.turns.0,
             warning: self.misfit(pace, for_seeks, bound_seconds),
             repair_rate: pace.repair_rate(self.settings.repair_rate),
             disk_rate,
             ..forecast
         };
-        Plan { holders, pace, forecast }
+        (forecast.yearly_read_bytes, forecast.yearly_written_bytes) =
+            self.yearly_bytes(&forecast, fullest, after.iter().flatten().sum());
+        Plan { holders, pace, forecast, follow_up }
     }
 
     /// To be called before a switch. A node says that it is behind only while it holds the volume,
@@ -291,6 +310,7 @@ impl Fleet {
             confirming_since: None,
             commit_number: None,
         });
+        (self.read_back.follow_up, self.read_back.revision) = (plan.follow_up.clone(), 0);
     }
 
     /// Takes in nodes' words on their slices.
@@ -316,10 +336,15 @@ impl Fleet {
                 // sliver is rotten, and would list it again after a restart.
                 if assignment.contents != Contents::Lacking
                     && report.unread.binary_search(&slice).is_err()
+                    && report.scope_revision == self.read_back.revision
+                    && report.lacks_edits.binary_search(&slice).is_err()
                 {
                     assignment.reading = Reading::Done;
                 }
             }
+        }
+        for (node, report) in (0..).map(NodeId).zip(current) {
+            report.iter().flat_map(|it| &it.damage).for_each(|it| self.note_damage(node, it));
         }
     }
 
@@ -445,6 +470,7 @@ impl Fleet {
     /// successor is ready, has not failed and has just said so, once no change is running (rule 4).
     pub fn settle(&mut self, now: Duration, word: impl Fn(NodeId) -> Option<Word>) {
         self.dismiss_mark_replicas(now);
+        self.allow_for_suspects(now);
         let is_blocked = self.blocker(now).is_some();
         if let Some(change) = self.changes.last_mut().filter(|it| it.finished.is_none()) {
             change.confirming_since = (!is_blocked).then(|| change.confirming_since.unwrap_or(now));
@@ -488,6 +514,7 @@ impl Fleet {
         let change = self.changes.last_mut().expect("one is running");
         (change.finished, change.gave_up_on) = (Some(now), gave_up_on);
         change.confirming_since = None;
+        self.end_turn();
     }
 }
 

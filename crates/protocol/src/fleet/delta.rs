@@ -34,6 +34,7 @@ impl Fleet {
             strangers: self.strangers.clone(),
             spared: self.spared.clone(),
             unused_3: self.unused_3.clone(),
+            read_back: self.read_back.clone(),
             ..*self
         }
     }

@@ -7,6 +7,7 @@
 mod change;
 mod delta;
 mod evidence;
+mod follow_up;
 mod forget;
 mod health;
 mod maintenance;
@@ -14,12 +15,15 @@ mod margin;
 mod mark_replicas;
 mod pace;
 mod packed;
+mod read_back;
 mod roll;
 mod schedule;
 mod settings;
 mod space;
 mod strangers;
+mod turns;
 mod watchers;
+mod wear;
 mod word;
 
 use std::{
@@ -34,12 +38,14 @@ pub use health::{Diagnosis, Fault};
 pub use margin::Share;
 pub use mark_replicas::{Hearing, Outgoing, ReplicaSet};
 pub use pace::Pace;
+pub use read_back::{ReadBack, ReadScope, SliceDamage};
 pub use roll::{Ended, Roll, RollDelta};
 pub use schedule::Trigger;
 use serde::{Deserialize, Serialize};
 pub use settings::{DeadAfterChange, RepairRate, Schedule, Setting, Settings};
 pub use space::Usage;
 pub use strangers::{OTHER_CLUSTER, OTHER_FOUNDED_CLUSTER, Stranger};
+pub use turns::{Turn, Turns};
 pub use word::Word;
 
 use crate::{
@@ -111,6 +117,8 @@ pub struct Fleet {
     /// switch, since a gateway must ask the nodes that any other has told.
     #[serde(default)]
     pub mark_shards: Option<usize>,
+    #[serde(default)]
+    pub read_back: ReadBack,
 }
 
 /// What a node says of itself.
@@ -190,8 +198,8 @@ pub struct Assignment {
     pub reading: Reading,
 }
 
-/// Whether the holder has read back, since the last switch, all that it had of the slice then
-/// (rule 3). Its index alone would not show rot, which could then add up over the epochs.
+/// Whether the holder has read back, since the last switch, all that it had of the slice then, or
+/// its [`ReadScope`] of that (rule 3). Its index alone would not show rot, which could then add up over the epochs.
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Hash, Serialize, Deserialize)]
 pub enum Reading {
     #[default]
@@ -290,6 +298,9 @@ pub struct NodeAssignments {
     /// Those held that it has yet to read back. In order.
     #[serde(default)]
     pub unread: Vec<Slice>,
+    /// `None` if the cluster takes no turns.
+    #[serde(default)]
+    pub scope: Option<ReadScope>,
 }
 
 impl NodeAssignments {
@@ -347,6 +358,7 @@ impl Fleet {
             unused_4: false,
             dead_after_change: DeadAfterChange::default(),
             mark_shards: None,
+            read_back: ReadBack::default(),
         }
     }
 
@@ -400,6 +412,7 @@ impl Fleet {
                 }
             }
         }
+        all.iter_mut().for_each(|it| it.scope = self.read_scope(&it.held));
         all
     }
 
@@ -546,3 +559,5 @@ impl Fleet {
 mod reading_tests;
 #[cfg(test)]
 mod tests;
+#[cfg(test)]
+mod turn_tests;

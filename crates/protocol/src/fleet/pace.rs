@@ -7,7 +7,7 @@ use std::{
 
 use serde::{Deserialize, Serialize};
 
-use super::{Fleet, Usage};
+use super::{Fleet, Turns, Usage};
 use crate::{NodeId, Scheme};
 
 /// A derived rate is never less, so that a small fleet doesn't spread an hour's work over a week.
@@ -63,8 +63,14 @@ impl Pace {
         fixed.unwrap_or(self.needed.max(LEAST_DERIVED_RATE))
     }
 
-    fn speed(self, fixed: Option<u64>) -> f64 {
+    pub(super) fn speed(self, fixed: Option<u64>) -> f64 {
         self.repair_rate(fixed).min(self.disk_rate.unwrap_or(u64::MAX)).max(1) as f64
+    }
+
+    /// Gives the time that these bytes take.
+    pub(super) fn add_work(&mut self, bytes: u64, fixed: Option<u64>) -> Duration {
+        self.work = self.work.map(|work| work.saturating_add(bytes));
+        Duration::from_secs_f64((bytes as f64 / self.speed(fixed)).min(LONGEST_BOUND_SECONDS))
     }
 }
 
@@ -76,21 +82,20 @@ impl Fleet {
     }
 
     /// The time that a change should fit in.
-    fn epoch_length(&self) -> Duration {
+    pub(super) fn epoch_length(&self) -> Duration {
         self.settings.auto_epoch.unwrap_or(WEEK)
     }
 
-    /// The pace of a change whose fullest node stores so much, and in which none has slivers of
+    /// The pace of a change in which no node reads more bytes than `work`, and none has slivers of
     /// more blobs than these. Also its bound in seconds.
     pub(super) fn pace(
         &self,
-        fullest: u64,
+        work: f64,
         blobs: u64,
         for_seeks: Duration,
         for_edits: Duration,
         disk_rate: Option<u64>,
     ) -> (Pace, f64) {
-        let work = self.scans() * fullest as f64;
         // The processor works while the disk seeks.
         let for_blobs = TIME_PER_BLOB.mul_f64(blobs as f64).max(for_seeks);
         let fixed = (self.fixed_time() + for_blobs).as_secs_f64();
@@ -178,7 +183,7 @@ impl Fleet {
     }
 
     /// How many times over the bound allows for the fullest node to be read.
-    fn scans(&self) -> f64 {
+    pub(super) fn scans(&self, turns: Turns) -> f64 {
         let to_heal = match self.code.scheme() {
             // Once to copy or to help rebuild, and once more if a second wave of crashes needs
             // another scan. The rest is a safety margin.
@@ -187,8 +192,8 @@ impl Fleet {
             // losses it is spared, and the others are read less than once.
             Scheme::Grid { .. } => 1.5,
         };
-        // And once to read back what it holds, which goes behind all that.
-        to_heal + 1.0
+        // And to read back its turn of what it holds, which goes behind all that.
+        to_heal + turns.share()
     }
 
     /// The part of a change's bound that doesn't depend on bytes: for a crash to be noticed, and

@@ -11,7 +11,7 @@ use bytesize::ByteSize;
 use humantime::{format_duration, parse_duration};
 use serde::{Deserialize, Serialize};
 
-use super::Fleet;
+use super::{Fleet, Turns};
 use crate::{PageSize, RpcError};
 
 /// A node may lose all but one of so many heartbeats, and still be alive.
@@ -37,6 +37,13 @@ pub struct Settings {
     /// No token can make the grace period shorter, or lower this. A cluster from before it has none.
     #[serde(default)]
     pub least_grace: Duration,
+    /// It counts from the next switch.
+    #[serde(default)]
+    pub read_back_turns: Turns,
+    /// The cluster is only for timing, and may take more turns than its f makes sound. No command
+    /// changes this.
+    #[serde(default)]
+    pub scale_model: bool,
 }
 
 impl Settings {
@@ -53,7 +60,27 @@ impl Settings {
             Setting::AutoEpoch(self.auto_epoch),
             Setting::RepairRate(self.repair_rate),
             Setting::LeastGrace(self.least_grace),
+            Setting::ReadBackTurns(self.read_back_turns),
         ]
+    }
+
+    pub fn most_turns(&self, tolerance: usize) -> Turns {
+        if self.scale_model { Turns::MOST } else { Turns::most_for(tolerance) }
+    }
+
+    /// Refuses more turns than are sound with this f.
+    pub fn check_turns(&self, tolerance: usize) -> Result<(), RpcError> {
+        let (turns, most) = (self.read_back_turns, self.most_turns(tolerance));
+        if turns <= most {
+            return Ok(());
+        }
+        Err(RpcError::Invalid(format!(
+            "read-back-turns can be {most} at most with f = {tolerance}. With {turns}, the chance \
+             that a change misses rot in over f slivers of a stripe is {:.1e}, and the limit is \
+             {:e}. Only a cluster that was created with --scale-model, for timing, may have more",
+            turns.risk(tolerance),
+            Turns::MOST_RISK,
+        )))
     }
 
     pub fn get(&self, name: &str) -> Result<Setting, RpcError> {
@@ -70,6 +97,7 @@ impl Settings {
             Setting::DeleteAfter(time) => self.delete_after = time,
             Setting::AutoEpoch(every) => self.auto_epoch = every,
             Setting::LeastGrace(time) => self.least_grace = time,
+            Setting::ReadBackTurns(turns) => self.read_back_turns = turns,
         }
         self
     }
@@ -83,6 +111,7 @@ pub enum Setting {
     DeleteAfter(Duration),
     AutoEpoch(Option<Duration>),
     LeastGrace(Duration),
+    ReadBackTurns(Turns),
 }
 
 impl Setting {
@@ -94,6 +123,7 @@ impl Setting {
             Setting::DeleteAfter(_) => "delete-after",
             Setting::AutoEpoch(_) => "auto-epoch",
             Setting::LeastGrace(_) => "least-grace",
+            Setting::ReadBackTurns(_) => "read-back-turns",
         }
     }
 
@@ -105,6 +135,7 @@ impl Setting {
                 format_duration(time).to_string()
             }
             Setting::AutoEpoch(every) => Schedule(every).to_string(),
+            Setting::ReadBackTurns(turns) => turns.to_string(),
         };
         text.replace(' ', "")
     }
@@ -122,6 +153,9 @@ impl Setting {
             Setting::DeadAfter(_) => Setting::DeadAfter(time()?),
             Setting::DeleteAfter(_) => Setting::DeleteAfter(time()?),
             Setting::LeastGrace(_) => Setting::LeastGrace(time()?),
+            Setting::ReadBackTurns(_) => {
+                Setting::ReadBackTurns(text.parse().map_err(|why| bad(&why))?)
+            }
             Setting::AutoEpoch(_) => {
                 Setting::AutoEpoch(Schedule::from_str(text).map_err(|why| bad(&why))?.0)
             }
@@ -142,6 +176,9 @@ impl Setting {
                 if time > LONGEST_TIME =>
             {
                 format!("{} can be {} at most", self.name(), format_duration(LONGEST_TIME))
+            }
+            ReadBackTurns(turns) if !(Turns::ONE..=Turns::MOST).contains(&turns) => {
+                format!("read-back-turns is from 1 to {}", Turns::MOST)
             }
             _ => return Ok(()),
         };
@@ -255,6 +292,7 @@ mod tests {
             ("auto-epoch", "2w"),
             ("repair-rate", "1.5GB"),
             ("least-grace", "30d"),
+            ("read-back-turns", "8"),
         ] {
             let (before, mut fleet, new) =
                 (formed().settings, formed(), typed(name, value).unwrap());
@@ -279,6 +317,8 @@ mod tests {
             ("auto-epoch", "1001y", "at most"),
             ("auto-epoch", "0s", "never"),
             ("repair-rate", "0", "heal"),
+            ("read-back-turns", "0", "from 1 to 32"),
+            ("read-back-turns", "33", "from 1 to 32"),
         ] {
             let refusal = typed(name, value).unwrap_err().to_string();
             assert!(refusal.contains(why), "{refusal}");

@@ -28,6 +28,8 @@ pub fn formed() -> Fleet {
         auto_epoch: Some(Duration::from_secs(1000)),
         page_size: Default::default(),
         least_grace: Duration::ZERO,
+        read_back_turns: Default::default(),
+        scale_model: false,
     };
     let mut fleet = Fleet::new(ClusterId([0; 16]), Code::red_stuff(20, 4).unwrap(), settings);
     for i in 0..10 {

@@ -123,6 +123,8 @@ fn founded(is_narrow: bool) -> Fleet {
         auto_epoch: None,
         page_size: Default::default(),
         least_grace: Duration::ZERO,
+        read_back_turns: Default::default(),
+        scale_model: false,
     };
     let code = Code::red_stuff(SHARED as usize, 1).unwrap();
     let mut fleet = Fleet::new(ClusterId([0; 16]), code, settings);

@@ -115,6 +115,8 @@ impl World {
             auto_epoch: None,
             page_size: Default::default(),
             least_grace: Duration::ZERO,
+            read_back_turns: Default::default(),
+            scale_model: false,
         };
         let mut world = World {
             fleet: Arc::new(Fleet::new(

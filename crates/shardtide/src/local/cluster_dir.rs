@@ -331,6 +331,9 @@ impl ClusterDir {
                 set("delete-after", &humantime::format_duration(self.shape().delete_after()));
                 set("least-grace", &humantime::format_duration(self.shape().least_grace()));
                 set("auto-epoch", auto_epoch);
+                let settings = parameters.settings(*auto_epoch)?;
+                set("read-back-turns", &settings.read_back_turns);
+                set("scale-model", &settings.scale_model);
             }
             Role::Gateway => {
                 set("coordinators", &self.coordinators().join(","));

@@ -37,8 +37,7 @@ pub async fn recover_ledger(
     timeout(TIMEOUT, listening).await.ok();
 
     fs::create_dir_all(cluster_dir.dir.join("ledger"))?;
-    let mut settings =
-        cluster_dir.shape().parameters.settings.check(cluster_dir.shape().auto_epoch)?;
+    let mut settings = cluster_dir.shape().parameters.settings(cluster_dir.shape().auto_epoch)?;
     settings.delete_after = cluster_dir.shape().delete_after();
     settings.least_grace = cluster_dir.shape().least_grace();
     let config = Config { ledger: cluster_dir.ledger(), nodes, settings, consent };

@@ -2,6 +2,8 @@
 
 use std::{fs, os::unix::fs::FileExt};
 
+use serde_json::Value;
+
 use crate::harness::{Blob, Cluster, eventually, files, nodes};
 
 const TEN_NODES: &str = "--nodes 10 --shards 10 --tolerate 1";
@@ -72,4 +74,62 @@ fn holders_read_back_at_the_repair_rate_with_the_margin_whole() {
     let before = read();
     cluster.let_finish();
     assert!(read() - before >= stored / 2, "{} of {stored}", read() - before);
+}
+
+#[test]
+fn the_archive_reads_an_eighth_in_each_change_and_dates_a_blob_after_eight() {
+    let cluster = Cluster::up("--nodes 14 --profile archive --disk-kind flash");
+    let blobs = Vec::from_iter((0..4).map(|_| Blob::random(20_000_000)));
+    blobs.iter().for_each(|blob| _ = cluster.put(blob));
+    let sum =
+        |name, label| nodes(0..14).iter().map(|it| cluster.count(it, name, label)).sum::<u64>();
+    let is_dated = || {
+        let stat: Value = cluster.operate(&format!("stat {}", blobs[0].id)).json();
+        stat["last_checked"].is_string()
+    };
+    let mut read = vec![sum("disk_read_bytes", "scrub")];
+    for _ in 0..8 {
+        assert!(!is_dated());
+        cluster.change();
+        read.push(sum("disk_read_bytes", "scrub"));
+    }
+    let stored = sum("sliver_written_bytes", "");
+    assert!(read.windows(2).all(|it| it[1] - it[0] <= stored * 15 / 100), "{read:?} of {stored}");
+    assert!(read[8] - read[0] >= stored && is_dated(), "{read:?} of {stored}");
+}
+
+#[test]
+fn rot_that_nobody_reads_is_healed_by_the_next_turn() {
+    let cluster = Cluster::up("--nodes 14 --profile archive --read-back-turns 2 --disk-kind flash");
+    let blobs = Vec::from_iter((0..4).map(|_| Blob::random(20_000_000)));
+    blobs.iter().for_each(|blob| _ = cluster.put(blob));
+    cluster.await_healed(&blobs);
+    for name in nodes(0..4) {
+        cluster.rot(&name);
+        cluster.change();
+        let found = cluster.count(&name, "rotten_slivers", "");
+        assert!(found > 0 && cluster.fsck().degraded == 0);
+        assert_eq!(cluster.count(&name, "rotten_slivers", ""), found, "the change left some");
+    }
+    cluster.read_back(&blobs);
+}
+
+#[test]
+fn only_a_scale_model_gets_more_turns_than_its_f_allows_and_a_rebuild_keeps_them() {
+    let unsound = format!("{TEN_NODES} --read-back-turns 8");
+    Cluster::unstarted().local(&format!("up --detach {unsound}")).fails(2, "1 at most with f = 1");
+    let real = Cluster::up(TEN_NODES);
+    real.run("settings read-back-turns 2").fails(1, "--scale-model");
+    assert!(!real.status().scale_model && real.status().read_back_turns == 1);
+    drop(real);
+
+    let model = Cluster::up(&format!("{unsound} --scale-model"));
+    model.put(&Blob::random(1000));
+    model.operate("settings read-back-turns 4").ok();
+    model.local("down").ok();
+    fs::remove_dir_all(model.path("cluster/ledger")).unwrap();
+    model.run("ledger rebuild --dir cluster --abandon-fragments").ok();
+    model.await_finish();
+    assert!(model.run("status").ok().contains("in 4 turns, a scale model"));
+    assert!(model.run("epoch plan").ok().contains("1/4 of the slivers"));
 }

@@ -1,0 +1,43 @@
+# Reading back in turns
+
+**The problem.** [Reading everything back](reading-back.md) in each weekly change costs a disk with 22.5 TB 1,170 TB a year, against a rating of 550, and is one T of a bound of 2.5.
+No schedule that reads less can keep the promise about silent rot with certainty: each epoch may damage f slivers of one stripe that the next change won't read. So one turn stays the default, and more come with [a stated chance](../docs/guarantees.md#reading-back-in-turns).
+
+## Options
+
+The first three were judged by a Monte Carlo model, before anything was built. It counted the runs in which a change finished with over f slivers of a stripe bad.
+
+- **Turns alone,** or with the damaged slice read whole: 100 of 100, when f shards of one stripe rot each week.
+- **Turns, and every holder reads a lease in which a checksum failed:** 0 of 100 for that, but 100 of 100 when 200 leases rot at once with f = 20.
+- **Turns, and both:** none in either. Chosen.
+- **A certain promise, paid for by the slack** needs (K + 1) f ≤ 150, so f = 16 for eight turns. A bad week's crashes would use that up.
+
+## How it is built
+
+- **An arc of a circle, and not `hash % K == turn % K`.** With remainders, a change of K begins another cycle, and some leases wait for both. An arc begins where the last ended, so the setting can change at any time, and fixity dates go on through it.
+- **The ledger widens the reading, and the node doesn't.** A node only reports damage, until its assignments show it. So a restart forgets nothing that the ledger has heard, and one counter tells which reports are too old.
+  The first version kept that counter across switches, and a node with one turn reports 0: going back to one turn would have stopped every change. Rereading found it.
+- **Damage that an editor's read or `fsck` finds is reported too,** and the next change follows it up. Otherwise healing it would destroy the evidence.
+- **A bad sector names its lease, and a short or missing file doesn't.** Both give a short read, so the store then looks at the file's size. After a restart any sliver that is still doubted names its lease, since the log doesn't say why.
+- **The bound** grows by the most that a suspect lease can hold, until all is allowed for, and by 30 s at most for leases that are named just before it. Past that the change is late, and still reads them.
+  A volume with 1,024 suspects is read whole, which bounds the list.
+- **The change after a rebuild of the ledger reads everything,** since the arc and the suspects are lost.
+- **A successor reads all that it has** until a change has finished, because nobody can tell whether it had an older copy. So a change that supersedes a handoff may have the bound of one turn.
+- **The handover of the record of edits** has its own list in a node's report. The ledger still has one state for both, so a slice that is overdue only for the record is read whole.
+- **Sums before giving up** count only for holders that have answered. Nobody makes a dead holder's sum, and its stripe would never be named as lost.
+
+## Measured
+
+Twenty real nodes with the profile, in memory, and eight changes that move nothing, once each. The figures are parts of what is stored.
+
+| | slivers and lists read in a change | in all eight | bytes that the processes read in a change | slivers with one turn |
+| --- | --- | --- | --- | --- |
+| `--disk-kind flash`, 1.4 GB | **10.5 to 13.4%** | 100.0% | 13.2 to 16.5% | 100% |
+| `--disk-kind hdd`, 7.4 GB | **37 to 39%** | 306% | 38 to 41% | 100% |
+
+The aim was 15%. **A small hard disk misses it,** because every change still passes over the log that a restart would replay. By the difference that was 110 MB of a node's 370. The log is about 1 GB at most,
+so by arithmetic a disk is under 15% from 35 GB on. To read only the records' headers would take a seek for each, and was not tried.
+
+## Not done
+
+No change was timed on emulated or real hard disks. The model check still has one turn.
