@@ -161,7 +161,12 @@ impl Faults {
                     && [':', ',', ';'].iter().any(|end| why.contains(&format!("stripe {id}{end}")))
             };
             volumes.extend(
-                cluster.truth.unreadable_garbage().into_iter().find(is_named).map(|it| it.volume),
+                cluster
+                    .truth
+                    .unreadable_garbage(cluster)
+                    .into_iter()
+                    .find(is_named)
+                    .map(|it| it.volume),
             );
             Err(why)
         })

@@ -167,13 +167,21 @@ impl Truth {
         self.copies.borrow().primaries_on(stripe, will_work) >= self.code.quorum().to_read()
     }
 
-    /// The stripes of no watched blob of which some primary slivers are left, but too few.
-    pub fn unreadable_garbage(&self) -> Vec<StripeId> {
+    /// The stripes of no watched blob of which some primary slivers are left, but too few that aren't
+    /// doubted.
+    pub fn unreadable_garbage(&self, cluster: &Cluster) -> Vec<StripeId> {
         let (copies, watched) = (self.copies.borrow(), self.watched.borrow());
         let watched = BTreeSet::from_iter(watched.values().flatten().map(|it| it.stripe.id));
         let is_unreadable =
             |&id: &_| copies.primaries_on(id, |_| true) < self.code.quorum().to_read();
-        copies.stripes().filter(|it| !watched.contains(it)).filter(is_unreadable).collect()
+        let mut left = BTreeSet::from_iter(copies.stripes());
+        for store in cluster.servers().iter().filter_map(|it| it.store()) {
+            for slice @ Slice { volume, .. } in store.slices() {
+                let stored = store.stored(slice, Axis::Primary);
+                left.extend(stored.iter().map(|number| StripeId { volume, number }));
+            }
+        }
+        left.into_iter().filter(|it| !watched.contains(it)).filter(is_unreadable).collect()
     }
 
     fn update_margin(&self, cluster: &Cluster) {
