@@ -10,6 +10,8 @@
 
 **Test.** `a_running_neighbours_garbage_counts_as_free_up_to_a_nodes_capacity`.
 
+Its script retires the nodes while the fleet is empty. At 46% `retire` refuses, since the successors pass 80% while both copies must be kept. The script also used to fill by a `status` that was seconds behind.
+
 **Cost.** A field in the heartbeat.
 
 **Left.** Nodes on several machines that share one network file system aren't known as neighbours. Nor does a node that has been stopped delete anything: empty its directory.

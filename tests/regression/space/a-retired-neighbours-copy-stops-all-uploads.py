@@ -26,13 +26,19 @@ for i in range(10):
     F.mounts.append(F.data(f"m{i}"))
     add(f"n{i}", f"m{i}")
 F.found()
-while F.status()["fill"] < 0.455:
-    F.preload(1, 24_000_000 if F.status()["fill"] < 0.36 else 3_000_000), time.sleep(0 if F.status()["fill"] < 0.3 else 1.3)
-say(f"the fleet is {F.status()['fill']:.0%} full")
 for i in range(3):
     add(f"new{i}", f"m{i}")
 F.joined([f"new{i}" for i in range(3)])
-F.must("retire", "n0", "n1", "n2"), F.must("epoch", "advance", "--wait")
+# Later this is refused, since uploads stop while both copies are kept.
+F.must("retire", "n0", "n1", "n2")
+# `status` is seconds behind, so only small steps go by it.
+for _ in range(15):
+    F.preload(1, 24_000_000)
+time.sleep(5)
+while F.status()["fill"] < 0.455:
+    F.preload(1, 3_000_000), time.sleep(1.3)
+say(f"the fleet is {F.status()['fill']:.0%} full")
+F.must("epoch", "advance", "--wait")
 time.sleep(12)
 code, body = F.put(1000)
 say(f"after the change it is {F.status()['fill']:.0%} full, and an upload gets {code}", body[:200] if code != 201 else "")
