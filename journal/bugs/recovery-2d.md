@@ -91,6 +91,8 @@ Both are one kind. Slices are handed out before their holders have memos, and a 
 A disk that goes back to a time since the last finished change still passes for itself, as it does in any volume.
 With these the two seeds have the same restores at the same times, and pass. The four tests that were expected to fail pass too, given that evidence, and each has a counterpart that must be refused.
 
+Fresh seeds are too few to show a gain. Before, none failed of 200 of `lost-ledgers`, 200 of `fragile-stripes` and 124 of `short-lists`. After, none failed of 200 and 251 of the first two.
+
 | instead | why not |
 | --- | --- |
 | have the rebuild write every node's memo | after a rehearsal into a spare database, the real ledger's memos would be a hundred epochs too old to replace them |
