@@ -1,7 +1,7 @@
 # A node's own secret
 
 160 machines leave the building each week, and each had the join secret. Now a node's secret is derived from that, its name and a serial.
-[guarantees.md](../docs/guarantees.md#what-each-credential-can-do) says what it opens.
+[security.md](../docs/security.md#what-each-credential-can-do) says what it opens.
 
 ## Showing who one is
 

@@ -1,7 +1,7 @@
 # F2, D7 and the trust model: what a token may do
 
 **No promise is broken.** These are the roles as designed. The brief asks for none, and the documents at 6b9345b promised that "a token can do only what its role allows".
-[guarantees.md](../../docs/guarantees.md#what-each-credential-can-do) now states each plainly.
+[security.md](../../docs/security.md#what-each-credential-can-do) now states each plainly.
 
 | | why it is no bug |
 | --- | --- |

@@ -85,7 +85,7 @@ impl Client {
 
     /// Carries out any edit, with the precautions that its [class](EditClass) needs. It has an
     /// idempotency key, so that retries of it take effect only once.
-    pub async fn edit<E: Edit + Clone>(&self, edit: E) -> Result<E::Outcome> {
+    pub async fn edit<E: Edit>(&self, edit: E) -> Result<E::Outcome> {
         let mut beginnings = Beginnings::new();
         loop {
             let edit = self.begin(&mut beginnings, edit.clone()).await?;
@@ -98,7 +98,7 @@ impl Client {
 
     /// A denial is asked for again with the nodes' marks. The ledger that gave it has kept the
     /// answer, and any other decides anew.
-    async fn decide<E: Edit + Clone>(
+    async fn decide<E: Edit>(
         &self,
         edit: &Idempotent<E>,
         heard: Option<Heard>,
@@ -185,7 +185,7 @@ impl Client {
     }
 
     /// An edit by an operator, who is told at once if the ledger is away.
-    pub async fn command<E: Edit + Clone>(&self, command: E) -> Result<E::Outcome> {
+    pub async fn command<E: Edit>(&self, command: E) -> Result<E::Outcome> {
         let send = |command| async move { self.saved(&command, self.relay(&command).await).await };
         self.command_by(command, send).await
     }

@@ -411,7 +411,7 @@ impl Client {
 
     /// Has `send` carry out an operator's command, who is told at once if the ledger is away. It begins
     /// again as any edit does.
-    pub async fn command_by<E: Edit + Clone, T, F: Future<Output = Result<T>>>(
+    pub async fn command_by<E: Edit, T, F: Future<Output = Result<T>>>(
         &self,
         command: E,
         send: impl Fn(Idempotent<E>) -> F,

@@ -1,15 +1,15 @@
-//! Tying a request to its token, so that it can do nothing once that has been revoked.
+//! Tying a request to its token, so that it can do nothing once that is revoked or expires.
 
 use std::{sync::Arc, time::Duration};
 
 use futures::{StreamExt, stream::FuturesUnordered};
 use protocol::{
-    Cause, Grant, Revocations, Role, TokenHash, catalog::CatalogError, to_coordinator::View,
-    to_node::GetRevocations,
+    Cause, Grant, Revocations, Role, TokenHash, catalog::CatalogError, fixity::Date,
+    to_coordinator::View, to_node::GetRevocations,
 };
 use rand::seq::IteratorRandom;
 use telemetry::RequestContext;
-use tokio::time::{sleep, timeout};
+use tokio::time::{Instant, sleep, timeout, timeout_at};
 use wire::Ticket;
 
 use crate::{Client, Error, Result, SILENT_AFTER};
@@ -70,6 +70,9 @@ impl Client {
             request.set_token(token);
             request.set_token_name(&grant.name);
         }
+        if self.time_left(grant) == Some(Duration::ZERO) {
+            return Err(CatalogError::Revoked.into());
+        }
         if let Some(connection) = connection {
             let revoked = self.revocation_of(token);
             connection.authenticate_until(async {
@@ -83,14 +86,32 @@ impl Client {
         Ok(())
     }
 
-    /// Ends once the view no longer has this token.
+    /// By the middle one of the cluster's clocks, so that no single one keeps a token alive.
+    fn time_left(&self, grant: &Grant) -> Option<Duration> {
+        let left = |expires: Date| expires.0.saturating_sub(Date::from(self.date()).0);
+        grant.expires.map(left).map(Duration::from_millis)
+    }
+
+    fn time_left_of(&self, token: TokenHash) -> Option<Duration> {
+        self.time_left(self.view.borrow().as_ref()?.access.grant_of(token)?)
+    }
+
+    /// Ends once this token has expired, or the view no longer has it.
     pub fn revocation_of(&self, token: TokenHash) -> impl Future<Output = ()> + use<> {
         let mut views = self.view.subscribe();
-        async move { drop(views.wait_for(|view| lacks(view, token)).await) }
+        let expiry = self.time_left_of(token).and_then(|left| Instant::now().checked_add(left));
+        async move {
+            let revoked = async { drop(views.wait_for(|view| lacks(view, token)).await) };
+            match expiry {
+                Some(expiry) => timeout_at(expiry, revoked).await.unwrap_or_default(),
+                None => revoked.await,
+            }
+        }
     }
 
     pub fn is_revoked(&self, token: TokenHash) -> bool {
-        lacks(&self.view.borrow(), token)
+        let is_unknown = lacks(&self.view.borrow(), token);
+        is_unknown || self.time_left_of(token) == Some(Duration::ZERO)
     }
 
     /// Asks the ledger whether the current request's token still stands. An edit needs no such call.

@@ -67,6 +67,7 @@ pub fn routes(routes: Routes<Coordinator>) -> Routes<Coordinator> {
     .call(Coordinator::get_multipart)
     .call(Coordinator::peek_multipart)
     .call(Coordinator::list_blobs)
+    .call(Coordinator::find_in_scope)
     .call(Coordinator::list_objects)
     .call(Coordinator::list_hidden)
     .call(Coordinator::list_events)
@@ -251,6 +252,12 @@ impl Coordinator {
             Some(found) => Ok(Ok(found)),
             None => self.get_multipart(get()).await,
         }
+    }
+
+    async fn find_in_scope(self: Arc<Self>, find: FindInScope) -> Reply<()> {
+        let now = self.newest_commit_number().await?;
+        let is_found = self.ledger.reader().is_in_scope(now, find).await?;
+        Ok(is_found.then_some(()).ok_or(CatalogError::NoSuchBlob))
     }
 
     async fn list_blobs(self: Arc<Self>, list: ListBlobs) -> Reply<Vec<Listed>> {

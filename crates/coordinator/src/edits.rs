@@ -6,7 +6,7 @@ use std::collections::BTreeSet;
 use futures::FutureExt;
 use ledger::{Owner, Prefetch, Result, Text, Txn};
 use protocol::{
-    ContentId, Moment, MultipartId, RpcError, StripeId, UploadId, catalog::*, fleet::Setting,
+    ContentId, Moment, MultipartId, Right, RpcError, StripeId, UploadId, catalog::*, fleet::Setting,
 };
 
 use crate::{
@@ -74,12 +74,14 @@ impl Decide for CommitBlob {
 
     async fn decide(self, txn: &mut Txn) -> Result<CommittedBlob> {
         let CommitBlob { id, source, reference } = self;
+        let mut kept = None;
         match &reference {
             // The hold is added last, when it is too late to refuse its name.
             Reference::Hold(holder) => _ = Text::new(holder)?,
             Reference::Name(naming) => {
                 txn.require_bucket(&naming.name.bucket).await?;
                 naming.expect.check(found(txn, &naming.name, &naming.expect).await?.as_ref())?;
+                kept = object_to_keep(txn, naming, id).await?;
                 if let Some(upload) = source.as_ref().and_then(|it| it.multipart) {
                     check_not_superseded(txn, upload, &naming.name, id).await?;
                 }
@@ -100,6 +102,7 @@ impl Decide for CommitBlob {
                 txn.add_hold(id, Text::new(&holder)?).await?;
                 None
             }
+            Reference::Name(_) if kept.is_some() => kept,
             Reference::Name(naming) => {
                 let last = txn.last_object(&naming.name).await?;
                 // The same bytes are no older for being copied onto themselves, or sent again.
@@ -131,6 +134,27 @@ impl Decide for CommitBlob {
     }
 }
 
+/// A token that may not overwrite can put the value that a key has, as a retry does. That changes nothing.
+async fn object_to_keep(txn: &mut Txn, new: &Naming, blob: ContentId) -> Result<Option<Object>> {
+    if txn.actor_is(|it| it.may(Right::Write)) {
+        return Ok(None);
+    }
+    match txn.object(&new.name).await? {
+        None => Ok(None),
+        Some((old, attributes))
+            if (old.blob, &old.etag, &attributes) == (blob, &new.object.etag, &new.attributes) =>
+        {
+            Ok(Some(old))
+        }
+        Some(_) => Err(CatalogError::MayNotOverwrite.into()),
+    }
+}
+
+async fn upload_to_edit(txn: &mut Txn, id: MultipartId) -> Result<Multipart> {
+    let upload = txn.multipart(id).await?;
+    txn.actor_is(|it| upload.is_open_to(it)).then_some(upload).ok_or(CatalogError::Forbidden.into())
+}
+
 /// A key's dates never go back. So older bytes would take the newer ones' date, and no sync would
 /// send those again.
 async fn check_not_superseded(
@@ -139,7 +163,7 @@ async fn check_not_superseded(
     name: &Name,
     blob: ContentId,
 ) -> Result<()> {
-    let began_in = txn.multipart(upload).await?.began_in;
+    let began_in = upload_to_edit(txn, upload).await?.began_in;
     match txn.object(name).await? {
         Some((now, _)) if now.blob != blob && now.began_in > began_in => {
             Err(CatalogError::Superseded.into())
@@ -317,7 +341,7 @@ impl Decide for BeginMultipart {
             txn.require_bucket(&name.bucket).await?;
         }
         let began_in = txn.changes();
-        txn.begin_multipart(&Multipart { began_in, ..self.0 });
+        txn.begin_multipart(&Multipart { began_in, by: txn.actor_name(), ..self.0 });
         Ok(())
     }
 }
@@ -329,7 +353,7 @@ impl Decide for AddPart {
     }
 
     async fn decide(self, txn: &mut Txn) -> Result<()> {
-        txn.multipart(self.multipart).await?;
+        upload_to_edit(txn, self.multipart).await?;
         let stripes = choose_stripes(txn, self.upload.into(), &self.stripes).await?;
         txn.add_part(self.multipart, &Part { stripes, ..self.part }, self.upload.into()).await
     }
@@ -351,7 +375,7 @@ impl Decide for AbortMultipart {
     }
 
     async fn decide(self, txn: &mut Txn) -> Result<()> {
-        txn.multipart(self.0).await?;
+        upload_to_edit(txn, self.0).await?;
         txn.end_multipart(self.0).await
     }
 }

@@ -9,7 +9,7 @@ use std::{
 use futures::future::BoxFuture;
 use ledger::{Error, Prefetch, Result, Txn};
 use protocol::{
-    IdempotencyKey, RpcError, TokenHash,
+    Grant, IdempotencyKey, RpcError, TokenHash,
     catalog::{
         Answer, Attempt, CatalogError, Edit, EditClass, GetStamp, Idempotent, Likeness, NewKey,
         Note, Order, Requester, Signed, Stamp, Subjects,
@@ -67,6 +67,7 @@ pub struct Guard {
     key: IdempotencyKey,
     requester: Requester,
     command: Option<(EventKind, String)>,
+    is_permitted: Box<dyn Fn(&Grant) -> bool + Send + Sync>,
     subjects: Subjects,
     may_take_hours: bool,
     /// `None` if it has a condition.
@@ -113,8 +114,10 @@ impl Guard {
             let this = Try { number, signed: signed.map(|it| it.date), request };
             Some((Note::of_call(it, requester.token, &edit.1)?, this))
         };
+        let copy = edit.1.clone();
         Guard {
             key: edit.0,
+            is_permitted: Box::new(move |grant| copy.is_permitted(grant)),
             requester,
             command: edit.1.command(),
             subjects: edit.1.subjects(),
@@ -174,6 +177,10 @@ impl Guard {
             return Err(RpcError::unavailable(why).into());
         }
         check_token(txn, self.requester.token)?;
+        let grant = self.requester.token.and_then(|token| txn.access().grant_of(token));
+        if !grant.is_none_or(&self.is_permitted) {
+            return Err(CatalogError::Forbidden.into());
+        }
         txn.act_for(self.requester);
         let outcome = self.decide_in_order(txn, decide).await;
         txn.act_for(Requester::default());

@@ -280,7 +280,9 @@ async fn change(txn: &mut Txn, setting: Setting, is_by_token: bool) -> ledger::R
 }
 
 async fn grant(txn: &mut Txn, command: GrantToken) -> ledger::Result<()> {
-    let GrantToken { token, grant, take_over_holds } = command;
+    let GrantToken { token, grant, take_over_holds, now } = command;
+    // The view changes now in any case, and without this it could only grow.
+    txn.access_mut().forget_expired(now.min(host::now().into()));
     let name = &grant.name;
     let is_free = txn.access().grants().all(|other| other.name != *name);
     // That also refuses a name which the database can't store.

@@ -29,7 +29,7 @@ macro_rules! each_call {
                 Idempotent<AbortMultipart>, GetReferences, ListBlobs, GetRetention, ListBuckets, GetBucket,
                 GetObject, ListObjects, ListMultiparts, GetMultipart, PeekMultipart, NewKey, CheckDurable, GetStamp, StartPut, GetCompleted;
             coordinator: Idempotent<StartFsck>, Idempotent<CancelFsck>, GetFsck, ListFscks, ListFindings, SyncScrubs,
-                Idempotent<Undelete>, ListHidden, ListEvents, GetFixity, ListFixity, Vouched<GetObject>;
+                Idempotent<Undelete>, ListHidden, ListEvents, FindInScope, GetFixity, ListFixity, Vouched<GetObject>;
         }
     }};
 }

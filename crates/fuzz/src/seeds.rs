@@ -294,6 +294,14 @@ fn to_coordinator(cluster: ClusterId) -> Vec<Vec<u8>> {
             },
         ),
         spell(b'c', GetStatus),
+        spell(
+            b'c',
+            FindInScope {
+                id: BLOB,
+                holder: name(),
+                scopes: "reels/a".parse().into_iter().collect(),
+            },
+        ),
         spell(b'c', PlanEpoch),
         spell(b'c', PreviewEpoch {}),
         spell(b'c', Advance { supersede: true, ..Advance::default() }),
@@ -309,7 +317,7 @@ fn to_coordinator(cluster: ClusterId) -> Vec<Vec<u8>> {
         ),
         edit(Maintain { names: vec![name()], seconds: 60 }),
         edit(ChangeSetting { setting: Setting::RepairRate(Some(1 << 40)) }),
-        edit(GrantToken::new(TokenHash::of("x"), Grant { name: name(), role: Role::Read })),
+        edit(GrantToken::new(TokenHash::of("x"), Grant::new(name(), Role::Read))),
         edit(RevokeToken(name())),
         spell(b'c', GetLive { volume: VOLUME, from: protocol::Extent(0) }),
         spell(b'c', SyncScrubs { save: vec![(slice, ScrubRecord::default())], load: vec![slice] }),
@@ -369,6 +377,7 @@ fn to_catalog() -> Vec<Vec<u8>> {
         algorithm: Some(algorithm),
         composite: true,
         began_in: Default::default(),
+        by: None,
     };
     let subtrees = SubtreeHasher::new(0, 0).finish();
     let part = Part {

@@ -15,7 +15,7 @@ const main = document.querySelector("main");
 
 async function refresh() {
   const [status, traffic, grant] = await Promise.all(["status", "traffic", "whoami"].map(get));
-  document.body.classList.toggle("is-admin", grant.role === "admin");
+  document.body.classList.toggle("is-admin", ["admin", "operator"].includes(grant.role));
   show("sign-out", `Sign out ${grant.name}`);
   showAnswers(status);
   showSick(status);

@@ -3,12 +3,12 @@
 use std::time::Duration;
 
 use axum::{
-    extract::{Path, Query, State},
+    extract::{Path, Query},
     http::HeaderMap,
 };
 use protocol::{
-    AccessKey, ContentId, Grant, Role, TokenHash, new_token,
-    report::{Advanced, BlobHealth, Created, Forecast, Retired, Revoked, Status},
+    AccessKey, ContentId, Grant, Right, TokenHash, new_token,
+    report::{Advanced, BlobHealth, Created, Forecast, NewToken, Retired, Revoked, Status},
     to_coordinator::{
         Advance, GetStatus, GrantToken, Maintain, OnBehalf, PlanEpoch, PreviewEpoch, Retire,
         RevokeToken,
@@ -19,8 +19,8 @@ use tokio::time::timeout;
 use utoipa::IntoParams;
 
 use crate::{
-    Answer, Via,
-    auth::{Admin, Reader, token_in},
+    Answer,
+    auth::{Admin, Inspector, Observer, Operator, token_in},
     json::Json,
 };
 
@@ -29,26 +29,30 @@ const PREVIEW_WITHIN: Duration = Duration::from_secs(3);
 
 /// See the epoch, the nodes and any change in progress
 #[utoipa::path(get, path = "/v1/status", responses((status = 200, body = Status)))]
-pub async fn status(State(gateway): Via, _: Reader) -> Answer<Status> {
-    Ok(Json(gateway.client.call(&GetStatus).await?))
+pub async fn status(observer: Observer) -> Answer<Status> {
+    let gateway = observer.any_scope();
+    let status = gateway.client.call(&GetStatus).await?;
+    Ok(Json(match observer.grant.is_scoped() {
+        // Warnings name objects.
+        true => Status { lost_blobs: vec![], warnings: vec![], secret_warnings: vec![], ..status },
+        false => status,
+    }))
 }
 
 /// See what the next change would do
 #[utoipa::path(get, path = "/v1/epoch/plan", responses((status = 200, body = Forecast)))]
-pub async fn plan(State(gateway): Via, reader: Reader) -> Answer<Forecast> {
-    Ok(Json(match reader.0.role {
-        Role::Admin => gateway.client.call(&PlanEpoch).await?,
-        Role::Read | Role::Write => gateway.client.call(&PreviewEpoch {}).await?,
+pub async fn plan(observer: Observer) -> Answer<Forecast> {
+    let gateway = observer.unscoped()?;
+    Ok(Json(match observer.grant.may(Right::Operate) {
+        true => gateway.client.call(&PlanEpoch).await?,
+        false => gateway.client.call(&PreviewEpoch {}).await?,
     }))
 }
 
 /// Start a change
 #[utoipa::path(post, path = "/v1/epoch/advance", responses((status = 200, body = Advanced)))]
-pub async fn advance(
-    State(gateway): Via,
-    _: Admin,
-    Json(mut call): Json<Advance>,
-) -> Answer<Advanced> {
+pub async fn advance(operator: Operator, Json(mut call): Json<Advance>) -> Answer<Advanced> {
+    let gateway = operator.unscoped()?;
     if call.from.is_none() {
         // The call may go to a second coordinator after the first has carried it out.
         call.from = Some(gateway.client.call(&GetStatus).await?.epoch);
@@ -66,7 +70,8 @@ pub async fn advance(
 
 /// Mark nodes to leave at the next epoch
 #[utoipa::path(post, path = "/v1/nodes/retire", responses((status = 200, body = Retired)))]
-pub async fn retire(State(gateway): Via, _: Admin, Json(call): Json<Retire>) -> Answer<Retired> {
+pub async fn retire(operator: Operator, Json(call): Json<Retire>) -> Answer<Retired> {
+    let gateway = operator.unscoped()?;
     let client = &gateway.client;
     let send = |command| async move { client.relay(&command).await.map(|()| command) };
     client.save_retirement(&client.command_by(call.clone(), send).await?).await;
@@ -77,11 +82,8 @@ pub async fn retire(State(gateway): Via, _: Admin, Json(call): Json<Retire>) -> 
 
 /// Let nodes be away for a while without being replaced
 #[utoipa::path(post, path = "/v1/nodes/maintenance", responses((status = 200, body = Maintain)))]
-pub async fn maintain(
-    State(gateway): Via,
-    _: Admin,
-    Json(call): Json<Maintain>,
-) -> Answer<Maintain> {
+pub async fn maintain(operator: Operator, Json(call): Json<Maintain>) -> Answer<Maintain> {
+    let gateway = operator.unscoped()?;
     gateway.client.command(call.clone()).await?;
     Ok(Json(call))
 }
@@ -91,24 +93,23 @@ pub async fn maintain(
     get, path = "/v1/blobs/{id}/health", params(("id" = ContentId, Path)),
     responses((status = 200, body = BlobHealth)),
 )]
-pub async fn health(
-    State(gateway): Via,
-    _: Reader,
-    Path(id): Path<ContentId>,
-) -> Answer<BlobHealth> {
+pub async fn health(inspector: Inspector, Path(id): Path<ContentId>) -> Answer<BlobHealth> {
+    let gateway = inspector.for_blob(id).await?;
     Ok(Json(gateway.client.health(id).await?))
 }
 
-/// See this token's name and role
+/// See this token's name, role, scopes and expiry
 #[utoipa::path(get, path = "/v1/whoami", responses((status = 200, body = Grant)))]
-pub async fn whoami(reader: Reader) -> Json<Grant> {
-    Json(reader.0)
+pub async fn whoami(observer: Observer) -> Json<Grant> {
+    Json(observer.grant)
 }
 
-/// List the tokens' names and roles
+/// List the tokens that have not expired
 #[utoipa::path(get, path = "/v1/tokens", responses((status = 200, body = [Grant])))]
-pub async fn tokens(State(gateway): Via, _: Admin) -> Answer<Vec<Grant>> {
-    Ok(Json(gateway.client.refresh_view().await?.access.grants().cloned().collect()))
+pub async fn tokens(admin: Admin) -> Answer<Vec<Grant>> {
+    let gateway = admin.unscoped()?;
+    let (access, now) = (gateway.client.refresh_view().await?.access, gateway.client.date().into());
+    Ok(Json(access.grants().filter(|it| !it.has_expired(now)).cloned().collect()))
 }
 
 #[derive(Deserialize, IntoParams)]
@@ -127,31 +128,31 @@ pub struct Succession {
     post, path = "/v1/tokens", params(Succession), responses((status = 200, body = Created)),
 )]
 pub async fn create_token(
-    State(gateway): Via,
-    _: Admin,
+    admin: Admin,
     Query(Succession { take_over_holds }): Query<Succession>,
-    Json(grant): Json<Grant>,
+    Json(new): Json<NewToken>,
 ) -> Answer<Created> {
-    let token = new_token();
-    let command = GrantToken { token: TokenHash::of(&token), grant, take_over_holds };
+    let gateway = admin.unscoped()?;
+    let (token, now) = (new_token(), gateway.client.date().into());
+    let grant = new.grant(now);
+    let (scopes, expires) = (grant.scopes.clone(), grant.expires);
+    let command = GrantToken { token: TokenHash::of(&token), grant, take_over_holds, now };
     gateway.client.command(command).await?;
-    Ok(Json(Created { token }))
+    Ok(Json(Created { token, scopes, expires }))
 }
 
 /// Revoke a token, and its S3 key. Its holds stay
 #[utoipa::path(delete, path = "/v1/tokens/{name}", responses((status = 200, body = Revoked)))]
-pub async fn revoke_token(
-    State(gateway): Via,
-    _: Admin,
-    Path(name): Path<String>,
-) -> Answer<Revoked> {
+pub async fn revoke_token(admin: Admin, Path(name): Path<String>) -> Answer<Revoked> {
+    let gateway = admin.unscoped()?;
     let (client, revoke) = (&gateway.client, RevokeToken(name.clone()));
     client.command_by(revoke, |command| async move { client.revoke(&command).await }).await?;
     Ok(Json(Revoked { revoked: name }))
 }
 
-/// Get this token's key for S3, which has the same role
+/// Get this token's key for S3, which can do the same
 #[utoipa::path(get, path = "/v1/access-key", responses((status = 200, body = AccessKey)))]
-pub async fn access_key(State(gateway): Via, _: Reader, headers: HeaderMap) -> Answer<AccessKey> {
+pub async fn access_key(observer: Observer, headers: HeaderMap) -> Answer<AccessKey> {
+    let gateway = observer.any_scope();
     Ok(Json(AccessKey::of(TokenHash::of(token_in(&headers)?), gateway.secrets.current())))
 }

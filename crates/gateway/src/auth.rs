@@ -1,40 +1,123 @@
-//! Tokens. A handler that takes a [`Reader`], [`Writer`] or [`Admin`] runs only for one.
+//! Tokens. A handler gets the gateway from a [`Bearer`] and from nowhere else, by naming the right that
+//! it needs and what it is about. So one that checks no role, or no scope, doesn't compile.
 
-use std::sync::Arc;
+use std::{marker::PhantomData, sync::Arc};
 
 use axum::{
     extract::FromRequestParts,
     http::{HeaderMap, StatusCode, header, request::Parts},
 };
-use protocol::{Grant, Role, TokenHash};
+use protocol::{
+    ContentId, Grant, Right, TokenHash,
+    catalog::{CatalogError, FindInScope},
+};
 use wire::Ticket;
 
 use crate::{Gateway, problem::Problem};
 
-pub type Reader = Bearer<{ Role::Read as u8 }>;
-pub type Writer = Bearer<{ Role::Write as u8 }>;
-pub type Admin = Bearer<{ Role::Admin as u8 }>;
+/// The routes' state, which only this module can open.
+#[derive(Clone)]
+pub struct Guarded(Arc<Gateway>);
 
-/// The bearer of a token with at least this role.
-pub struct Bearer<const ROLE: u8>(pub Grant);
+impl Guarded {
+    pub fn new(gateway: Arc<Gateway>) -> Guarded {
+        Guarded(gateway)
+    }
 
-impl<const ROLE: u8> FromRequestParts<Arc<Gateway>> for Bearer<ROLE> {
+    /// For a route that needs no token.
+    pub fn for_anybody(&self) -> &Gateway {
+        &self.0
+    }
+}
+
+pub trait Needs {
+    const RIGHT: Right;
+}
+
+macro_rules! bearers {
+    ($($bearer:ident: $right:ident,)*) => {$(
+        pub struct $right;
+
+        impl Needs for $right {
+            const RIGHT: Right = Right::$right;
+        }
+
+        pub type $bearer = Bearer<$right>;
+    )*};
+}
+
+bearers! {
+    Observer: Observe,
+    Inspector: Inspect,
+    Reader: Read,
+    Adder: Add,
+    Writer: Write,
+    Operator: Operate,
+    Admin: Administer,
+}
+
+/// The bearer of a token whose role has a right.
+pub struct Bearer<R> {
+    pub grant: Grant,
+    gateway: Arc<Gateway>,
+    right: PhantomData<R>,
+}
+
+type Opened<'a> = Result<&'a Gateway, Problem>;
+
+impl<R> Bearer<R> {
+    /// For a request that no scope covers.
+    pub fn unscoped(&self) -> Opened<'_> {
+        self.open_if(!self.grant.is_scoped())
+    }
+
+    /// For one about the keys that begin so.
+    pub fn for_keys(&self, bucket: &str, prefix: &str) -> Opened<'_> {
+        self.open_if(self.grant.covers(bucket, prefix))
+    }
+
+    /// A scoped token must hold the blob, or cover a name of it. It doesn't learn whether any other exists.
+    pub async fn for_blob(&self, id: ContentId) -> Opened<'_> {
+        if !self.grant.is_scoped() {
+            return Ok(&self.gateway);
+        }
+        let Grant { name: holder, scopes, .. } = self.grant.clone();
+        match self.gateway.client.ask(&FindInScope { id, holder, scopes }).await {
+            Err(client::Error::Denied(CatalogError::NoSuchBlob)) => self.open_if(false),
+            found => Ok(found.map(|()| &self.gateway)?),
+        }
+    }
+
+    /// For one that tells of no name or blob but the token's own, or whose handler leaves the others out.
+    pub fn any_scope(&self) -> &Gateway {
+        &self.gateway
+    }
+
+    fn open_if(&self, is_covered: bool) -> Opened<'_> {
+        let refusal = || Problem::new(StatusCode::FORBIDDEN, self.grant.refusal());
+        is_covered.then_some(&*self.gateway).ok_or_else(refusal)
+    }
+}
+
+impl<R: Needs> FromRequestParts<Guarded> for Bearer<R> {
     type Rejection = Problem;
 
     async fn from_request_parts(
         parts: &mut Parts,
-        gateway: &Arc<Gateway>,
+        Guarded(gateway): &Guarded,
     ) -> Result<Self, Problem> {
         let token = token_in(&parts.headers)?;
         let grant = gateway.client.grant_of(token).await?;
-        let grant = grant.ok_or_else(|| unauthorized("the token is wrong, or has been revoked"))?;
+        let grant = grant.ok_or_else(|| {
+            unauthorized("the token is wrong, or has been revoked, or has expired")
+        })?;
         let connection = parts.extensions.get::<Arc<Ticket>>().map(Arc::as_ref);
         gateway.client.authenticate(TokenHash::of(token), &grant, connection)?;
-        if (grant.role as u8) < ROLE {
+        if !grant.may(R::RIGHT) {
             let why = format!("the token {} lacks the role that this takes", grant.name);
             return Err(Problem::new(StatusCode::FORBIDDEN, why));
         }
-        Ok(Bearer(grant))
+        Ok(Bearer { grant, gateway: gateway.clone(), right: PhantomData })
     }
 }
 

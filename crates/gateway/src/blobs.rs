@@ -4,20 +4,20 @@ use std::time::Duration;
 
 use axum::{
     body::{Body, BodyDataStream, HttpBody},
-    extract::{FromRequest, Path, Request, State},
+    extract::{FromRequest, Path, Request},
     http::{HeaderMap, Method, StatusCode, header},
     response::{IntoResponse, Response},
 };
 use client::Transfer;
 use futures::StreamExt;
-use protocol::{Certificate, ContentId, report::Saved};
+use protocol::{Certificate, ContentId, Grant, report::Saved};
 use s3::range::{self, Wanted};
 use tokio::time::timeout;
 use utoipa::ToSchema;
 
 use crate::{
-    Answer, Gateway, Via,
-    auth::{Reader, Writer},
+    Answer, Gateway,
+    auth::{Adder, Inspector, Reader},
     conditions,
     json::Json,
     problem::Problem,
@@ -67,12 +67,9 @@ impl Incoming {
     request_body(content = Bytes, content_type = "application/octet-stream"),
     responses((status = 201, body = Saved), (status = 200, body = Saved, description = "It existed")),
 )]
-pub async fn put(
-    State(gateway): Via,
-    writer: Writer,
-    incoming: Incoming,
-) -> Result<Response, Problem> {
-    upload(&gateway, writer, None, incoming).await
+pub async fn put(adder: Adder, incoming: Incoming) -> Result<Response, Problem> {
+    let gateway = adder.any_scope();
+    upload(gateway, &adder, None, incoming).await
 }
 
 /// Save a blob, and hold it, if it hashes to this ID
@@ -82,17 +79,17 @@ pub async fn put(
     responses((status = 201, body = Saved), (status = 200, body = Saved, description = "It existed")),
 )]
 pub async fn put_as(
-    State(gateway): Via,
-    writer: Writer,
+    adder: Adder,
     Path(id): Path<ContentId>,
     incoming: Incoming,
 ) -> Result<Response, Problem> {
-    upload(&gateway, writer, Some(id), incoming).await
+    let gateway = adder.any_scope();
+    upload(gateway, &adder, Some(id), incoming).await
 }
 
 async fn upload(
     gateway: &Gateway,
-    writer: Writer,
+    adder: &Adder,
     id: Option<ContentId>,
     mut incoming: Incoming,
 ) -> Result<Response, Problem> {
@@ -100,13 +97,19 @@ async fn upload(
     while let Some(bytes) = upload.wait_for(incoming.next()).await?? {
         upload.write(bytes).await?;
     }
-    let (certificate, created) = upload.stage(id).await?.hold(writer.0.name).await?;
-    Ok(saved(gateway, certificate, created))
+    let (certificate, created) = upload.stage(id).await?.hold(adder.grant.name.clone()).await?;
+    Ok(saved(gateway, &adder.grant, certificate, created))
 }
 
-pub fn saved(gateway: &Gateway, certificate: Certificate, created: bool) -> Response {
+pub fn saved(
+    gateway: &Gateway,
+    grant: &Grant,
+    certificate: Certificate,
+    created: bool,
+) -> Response {
     gateway.meters.uploaded.inc_by(certificate.size);
-    let status = if created { StatusCode::CREATED } else { StatusCode::OK };
+    // A scoped token is not told that somebody else has the same blob.
+    let status = if created || grant.is_scoped() { StatusCode::CREATED } else { StatusCode::OK };
     let location = [(header::LOCATION, format!("/v1/blobs/{}", certificate.id))];
     let saved = Saved { id: certificate.id, size: certificate.size, certificate };
     (status, location, Json(saved)).into_response()
@@ -125,12 +128,12 @@ pub fn saved(gateway: &Gateway, certificate: Certificate, created: bool) -> Resp
     ),
 )]
 pub async fn get(
-    State(gateway): Via,
-    _: Reader,
+    reader: Reader,
     Path(id): Path<ContentId>,
     method: Method,
     headers: HeaderMap,
 ) -> Result<Response, Problem> {
+    let gateway = reader.for_blob(id).await?;
     if method == Method::GET {
         gateway.client.screen(Transfer::Read)?;
     }
@@ -186,11 +189,8 @@ pub async fn get(
     get, path = "/v1/blobs/{id}/certificate", params(("id" = ContentId, Path)),
     responses((status = 200, body = Certificate)),
 )]
-pub async fn certificate(
-    State(gateway): Via,
-    _: Reader,
-    Path(id): Path<ContentId>,
-) -> Answer<Certificate> {
+pub async fn certificate(inspector: Inspector, Path(id): Path<ContentId>) -> Answer<Certificate> {
+    let gateway = inspector.for_blob(id).await?;
     let certificate = gateway.client.certificate(id).await?;
     gateway.client.check_not_lost(id).await?;
     Ok(Json(certificate))

@@ -2,18 +2,15 @@
 
 use std::time::Duration;
 
-use axum::{
-    extract::{Query, State},
-    http::StatusCode,
-};
+use axum::{extract::Query, http::StatusCode};
 use protocol::{
-    EventCursor, Grant, Role,
+    EventCursor, Grant, Right,
     events::{Event, EventKind, EventPage, FoundEvents, ListEvents, ListedEvent},
 };
 use serde::Deserialize;
 use utoipa::IntoParams;
 
-use crate::{Answer, Via, auth::Reader, json::Json, problem::Problem};
+use crate::{Answer, auth::Observer, json::Json, problem::Problem};
 
 #[derive(Deserialize, IntoParams)]
 #[into_params(parameter_in = Query)]
@@ -36,18 +33,22 @@ pub struct Which {
 /// after it. To follow them, keep asking with `after` set to the last page's `next`.
 #[utoipa::path(get, path = "/v1/events", params(Which), responses((status = 200, body = EventPage)))]
 pub async fn events(
-    State(gateway): Via,
-    reader: Reader,
+    observer: Observer,
     Query(Which { after, since_seconds, by, bucket, prefix }): Query<Which>,
 ) -> Answer<EventPage> {
     if prefix.is_some() && bucket.is_none() {
         return Err(Problem::new(StatusCode::BAD_REQUEST, "prefix goes with bucket"));
     }
     let under = bucket.map(|bucket| (bucket, prefix.unwrap_or_default()));
+    let gateway = match &under {
+        Some((bucket, prefix)) => observer.for_keys(bucket, prefix)?,
+        None => observer.any_scope(),
+    };
     let list = ListEvents { after, within: since_seconds.map(Duration::from_secs), by, under };
     let now = gateway.client.date().into();
     let FoundEvents { events, next, has_more, .. } = gateway.client.events(&list).await?;
-    let listed = |(cursor, event)| Some(ListedEvent { cursor, event: shown_to(&reader.0, event)? });
+    let listed =
+        |(cursor, event)| Some(ListedEvent { cursor, event: shown_to(&observer.grant, event)? });
     Ok(Json(EventPage {
         events: events.into_iter().filter_map(listed).collect(),
         next,
@@ -58,11 +59,16 @@ pub async fn events(
 
 fn shown_to(grant: &Grant, event: Event) -> Option<Event> {
     use EventKind::*;
-    match event.what {
-        _ if grant.role == Role::Admin => Some(event),
-        Put | Delete | Undelete | CreateBucket | DeleteBucket | Hold | DropHold => {
-            Some(Event { address: None, ..event })
+    let [bucket, key] = [&event.bucket, &event.key].map(|it| it.as_deref().unwrap_or_default());
+    let (right, is_covered) = match event.what {
+        Put | Delete | Undelete => (Right::Read, grant.covers(bucket, key)),
+        CreateBucket | DeleteBucket => (Right::Read, grant.sees(bucket)),
+        Hold | DropHold => {
+            (Right::Read, !grant.is_scoped() || event.by.as_ref() == Some(&grant.name))
         }
-        Grant | Revoke | Command => None,
-    }
+        Command => (Right::Operate, true),
+        Grant | Revoke => (Right::Administer, true),
+    };
+    let address = event.address.filter(|_| grant.may(Right::Administer));
+    (grant.may(right) && is_covered).then_some(Event { address, ..event })
 }

@@ -4,7 +4,7 @@ use std::{sync::Arc, time::Duration};
 
 use axum::{
     body::Body,
-    extract::{Path, Query, State},
+    extract::{Path, Query},
     http::{StatusCode, Version, header},
     response::{IntoResponse, Response},
 };
@@ -19,8 +19,8 @@ use serde::Deserialize;
 use utoipa::IntoParams;
 
 use crate::{
-    Answer, Via,
-    auth::{Admin, Reader},
+    Answer,
+    auth::{Inspector, Operator, Reader},
     json::Json,
     problem::Problem,
 };
@@ -34,10 +34,10 @@ const LONGEST_WAIT: Duration = Duration::from_secs(2);
 /// loss of any process.
 #[utoipa::path(post, path = "/v1/fsck", responses((status = 202, body = FsckJob)))]
 pub async fn start(
-    State(gateway): Via,
-    _: Admin,
+    operator: Operator,
     Json(call): Json<StartFsck>,
 ) -> Result<(StatusCode, Json<FsckJob>), Problem> {
+    let gateway = operator.unscoped()?;
     // A job can start while too few nodes are up to vouch for the ledger, since it is needed most
     // then. But no blob or bucket is denied without them (rule 6).
     let id = match gateway.client.command(call.clone()).await {
@@ -53,7 +53,8 @@ pub async fn start(
 
 /// List the running fscks and the latest others, oldest first
 #[utoipa::path(get, path = "/v1/fsck", responses((status = 200, body = [FsckJob])))]
-pub async fn jobs(State(gateway): Via, _: Admin) -> Answer<Vec<FsckJob>> {
+pub async fn jobs(operator: Operator) -> Answer<Vec<FsckJob>> {
+    let gateway = operator.unscoped()?;
     Ok(Json(gateway.client.call(&ListFscks {}).await?))
 }
 
@@ -74,11 +75,11 @@ pub struct Wait {
     responses((status = 200, body = FsckJob)),
 )]
 pub async fn job(
-    State(gateway): Via,
-    _: Admin,
+    operator: Operator,
     Path(id): Path<u32>,
     Query(Wait { wait }): Query<Wait>,
 ) -> Answer<FsckJob> {
+    let gateway = operator.unscoped()?;
     let time_limit = if wait { LONGEST_WAIT } else { Duration::ZERO };
     Ok(Json(gateway.client.await_fsck(id, time_limit).await?))
 }
@@ -88,7 +89,8 @@ pub async fn job(
     delete, path = "/v1/fsck/{job}", params(("job" = u32, Path)),
     responses((status = 200, body = FsckJob)),
 )]
-pub async fn cancel(State(gateway): Via, _: Admin, Path(id): Path<u32>) -> Answer<FsckJob> {
+pub async fn cancel(operator: Operator, Path(id): Path<u32>) -> Answer<FsckJob> {
+    let gateway = operator.unscoped()?;
     gateway.client.command(CancelFsck { id }).await?;
     Ok(Json(gateway.client.relay(&GetFsck { id }).await?))
 }
@@ -108,11 +110,11 @@ pub struct Skip {
     responses((status = 200, body = [Finding], description = "Up to 1,000")),
 )]
 pub async fn findings(
-    State(gateway): Via,
-    _: Admin,
+    operator: Operator,
     Path(id): Path<u32>,
     Query(Skip { from }): Query<Skip>,
 ) -> Answer<Vec<Finding>> {
+    let gateway = operator.unscoped()?;
     Ok(Json(gateway.client.relay(&ListFindings { id, from }).await?))
 }
 
@@ -121,7 +123,8 @@ pub async fn findings(
     get, path = "/v1/blobs/{id}/fixity", params(("id" = ContentId, Path)),
     responses((status = 200, body = Fixity)),
 )]
-pub async fn fixity(State(gateway): Via, _: Reader, Path(id): Path<ContentId>) -> Answer<Fixity> {
+pub async fn fixity(inspector: Inspector, Path(id): Path<ContentId>) -> Answer<Fixity> {
+    let gateway = inspector.for_blob(id).await?;
     let fixity = gateway.client.ask(&GetFixity { id }).await?;
     let lost = gateway.client.lost_blobs(vec![id]).await.ok().map(|lost| lost.contains(&id));
     Ok(Json(Fixity { lost, ..fixity }))
@@ -151,12 +154,12 @@ pub struct Keys {
     responses((status = 200, content((String = "text/csv"), (FixityPage = "application/json")))),
 )]
 pub async fn report(
-    State(gateway): Via,
-    _: Reader,
+    reader: Reader,
     version: Version,
     Path(bucket): Path<String>,
     Query(Keys { prefix, after, paged }): Query<Keys>,
 ) -> Result<Response, Problem> {
+    let gateway = reader.for_keys(&bucket, &prefix)?;
     let walk = Walk { bucket, prefix, delimiter: String::new(), after, limit: PAGE };
     let first = gateway.client.ask(&ListFixity { walk: walk.clone() }).await?;
     let first = with_losses(&gateway.client, first.into()).await?;
@@ -164,8 +167,9 @@ pub async fn report(
         return Ok(Json(first).into_response());
     }
     let head = format!("{}\n{}", ObjectFixity::COLUMNS, rows(&first));
+    let client = gateway.client.clone();
     let rest = stream::try_unfold(first.next.clone(), move |after| {
-        let (client, walk) = (gateway.client.clone(), walk.clone());
+        let (client, walk) = (client.clone(), walk.clone());
         async move {
             let Some(after) = after else { return Ok::<_, client::Error>(None) };
             let list = ListFixity { walk: Walk { after, ..walk } };

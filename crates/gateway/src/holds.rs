@@ -1,7 +1,7 @@
 //! Blobs' references: holds, dropping them, and the grace period in which that can be undone.
 
 use axum::{
-    extract::{Path, Query, RawQuery, State},
+    extract::{Path, Query, RawQuery},
     http::StatusCode,
 };
 use protocol::{
@@ -15,8 +15,8 @@ use serde::Deserialize;
 use utoipa::IntoParams;
 
 use crate::{
-    Answer, Via,
-    auth::{Admin, Reader, Writer},
+    Answer,
+    auth::{Adder, Admin, Inspector, Observer, Reader, Writer},
     json::Json,
     problem::Problem,
 };
@@ -42,6 +42,15 @@ impl Whose {
     }
 }
 
+fn shown_to(grant: &Grant, mut references: BlobReferences) -> Json<BlobReferences> {
+    if grant.is_scoped() {
+        references.holds.retain(|holder| *holder == grant.name);
+        references.more_holds = false;
+        references.names.retain(|it| it.split_once('/').is_some_and(|it| grant.covers(it.0, it.1)));
+    }
+    Json(references)
+}
+
 /// Drop a hold
 ///
 /// A blob with no hold and no S3 name stays readable for a grace period, and is then deleted.
@@ -51,16 +60,16 @@ impl Whose {
     responses((status = 200, body = BlobReferences, description = "The references that remain")),
 )]
 pub async fn drop_hold(
-    State(gateway): Via,
     writer: Writer,
     Path(id): Path<ContentId>,
     Query(whose): Query<Whose>,
 ) -> Answer<BlobReferences> {
-    let holder = whose.or(&writer.0)?;
-    if holder.as_ref() != Some(&writer.0.name) && writer.0.role != Role::Admin {
+    let gateway = writer.for_blob(id).await?;
+    let holder = whose.or(&writer.grant)?;
+    if holder.as_ref() != Some(&writer.grant.name) && writer.grant.role != Role::Admin {
         return Err(Problem::new(StatusCode::FORBIDDEN, "only an admin may drop others' holds"));
     }
-    Ok(Json(gateway.client.edit(DropHolds(id, holder)).await?))
+    Ok(shown_to(&writer.grant, gateway.client.edit(DropHolds(id, holder)).await?))
 }
 
 /// Hold a blob that exists
@@ -72,25 +81,29 @@ pub async fn drop_hold(
     responses((status = 200, body = BlobReferences)),
 )]
 pub async fn hold(
-    State(gateway): Via,
-    writer: Writer,
+    adder: Adder,
     Path(id): Path<ContentId>,
     RawQuery(query): RawQuery,
 ) -> Answer<BlobReferences> {
+    let gateway = adder.for_blob(id).await?;
     // Such as `holder`, which dropping a hold takes.
     if query.is_some_and(|query| !query.is_empty()) {
         return Err(Problem::new(StatusCode::BAD_REQUEST, "a hold takes no parameters"));
     }
     gateway
         .client
-        .commit_blob(CommitBlob { id, source: None, reference: Reference::Hold(writer.0.name) })
+        .commit_blob(CommitBlob {
+            id,
+            source: None,
+            reference: Reference::Hold(adder.grant.name.clone()),
+        })
         .await?;
     gateway
         .client
         .check_not_lost(id)
         .await
         .map_err(|why| client::Error::unavailable(why.cause(), format!("it is held, but {why}")))?;
-    Ok(Json(gateway.client.ask(&GetReferences(id)).await?))
+    Ok(shown_to(&adder.grant, gateway.client.ask(&GetReferences(id)).await?))
 }
 
 /// See a blob's references
@@ -98,12 +111,9 @@ pub async fn hold(
     get, path = "/v1/blobs/{id}/references", params(("id" = ContentId, Path)),
     responses((status = 200, body = BlobReferences)),
 )]
-pub async fn references(
-    State(gateway): Via,
-    _: Reader,
-    Path(id): Path<ContentId>,
-) -> Answer<BlobReferences> {
-    Ok(Json(gateway.client.ask_vouched(&GetReferences(id)).await?))
+pub async fn references(inspector: Inspector, Path(id): Path<ContentId>) -> Answer<BlobReferences> {
+    let gateway = inspector.for_blob(id).await?;
+    Ok(shown_to(&inspector.grant, gateway.client.ask_vouched(&GetReferences(id)).await?))
 }
 
 #[derive(Deserialize, IntoParams)]
@@ -125,11 +135,12 @@ pub struct Which {
     responses((status = 200, body = [Listed], description = "Up to 1,000, in the order of their IDs")),
 )]
 pub async fn list(
-    State(gateway): Via,
     reader: Reader,
     Query(Which { holder, all, after }): Query<Which>,
 ) -> Answer<Vec<Listed>> {
-    let holder = Whose { holder, all }.or(&reader.0)?;
+    let holder = Whose { holder, all }.or(&reader.grant)?;
+    let is_own = holder.as_ref() == Some(&reader.grant.name);
+    let gateway = if is_own { reader.any_scope() } else { reader.unscoped()? };
     let mut page: Vec<Listed> = gateway.client.ask(&ListBlobs { holder, after }).await?;
     let lost = gateway.client.lost_blobs(page.iter().map(|it| it.id).collect()).await?;
     page.iter_mut().for_each(|it| it.lost = lost.contains(&it.id));
@@ -138,17 +149,18 @@ pub async fn list(
 
 /// See how long unreferenced blobs and unfinished uploads are kept
 #[utoipa::path(get, path = "/v1/retention", responses((status = 200, body = Retention)))]
-pub async fn retention(State(gateway): Via, _: Reader) -> Answer<Retention> {
+pub async fn retention(observer: Observer) -> Answer<Retention> {
+    let gateway = observer.any_scope();
     Ok(Json(gateway.client.relay(&GetRetention).await?))
 }
 
 /// Change how long they are kept, those that are already waiting too
 #[utoipa::path(patch, path = "/v1/retention", responses((status = 200, body = Retention)))]
 pub async fn change_retention(
-    State(gateway): Via,
-    _: Admin,
+    admin: Admin,
     Json(change): Json<ChangeRetention>,
 ) -> Answer<Retention> {
+    let gateway = admin.unscoped()?;
     let client = &gateway.client;
     let changed = client.command_by(change, |command| async move {
         let outcome = client.call_with_retries(&command).await?.map_err(client::Error::from);

@@ -45,6 +45,7 @@ use crate::{json::Json, problem::Problem};
 /// An S3 copy may name two keys of 3 KB, once they are escaped, and store 8 KB of headers.
 const MOST_HEAD: usize = 32 << 10;
 
+/// For middleware. Handlers go through [`auth`].
 type Via = State<Arc<Gateway>>;
 type Answer<T> = Result<Json<T>, Problem>;
 
@@ -163,7 +164,7 @@ impl Gateway {
             .layer(middleware::from_fn_with_state(self.clone(), metrics::observe))
             .layer(middleware::from_fn_with_state(self.clone(), requests::identify))
             .layer(middleware::from_fn(freshness::mark))
-            .with_state(self.clone())
+            .with_state(auth::Guarded::new(self.clone()))
     }
 }
 

@@ -21,7 +21,7 @@ pub fn complete(mut api: OpenApi) -> OpenApi {
 
     let problem = ContentBuilder::new().schema(Some(Ref::from_schema_name("Problem")));
     let failure = ResponseBuilder::new().content(PROBLEM_JSON, problem.build()).description(
-        "401: the token is wrong. 403: it lacks the role. 404: the blob was never certified. \
+        "401: the token is wrong. 403: it lacks the role or the scope. 404: the blob was never certified. \
          410: it has been deleted. 503: try again, after `Retry-After`.",
     );
     let failure = failure.build();

@@ -9,19 +9,19 @@ use std::{
 
 use axum::{
     body::{Body, Bytes, HttpBody},
-    extract::{Request, State},
+    extract::Request,
     http::HeaderMap,
 };
 use client::{CLIENT_WAITS_FOR, Client, OLDEST};
 use hyper::body::{Frame, SizeHint};
 use protocol::{
-    Role,
+    Right,
     catalog::{Attempt, Signed, Since},
 };
 use telemetry::{Arrival, Origin, RequestContext};
 use tokio::time::Instant;
 
-use crate::{Answer, Via, auth::Reader, json::Json};
+use crate::{Answer, auth::Observer, json::Json};
 
 /// After a stall or a pause, bytes may come from buffers whose client has long gone. Not for this long.
 const DRAINED_AFTER: Duration = Duration::from_secs(60);
@@ -53,8 +53,9 @@ impl Queued {
 /// undo an edit that has been made since. So a try that was given up can't take effect later, wherever
 /// it was held up. Get another for each try. It lasts for an hour. An advance should give `from` instead.
 #[utoipa::path(get, path = "/v1/since", responses((status = 200, body = Since)))]
-pub async fn since(State(gateway): Via, reader: Reader) -> Answer<Since> {
-    let stamp = gateway.client.exact_stamp(reader.0.role == Role::Admin).await?;
+pub async fn since(observer: Observer) -> Answer<Since> {
+    let gateway = observer.any_scope();
+    let stamp = gateway.client.exact_stamp(observer.grant.may(Right::Operate)).await?;
     Ok(Json(Since { since: stamp.key }))
 }
 

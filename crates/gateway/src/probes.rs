@@ -6,7 +6,7 @@ use axum::{
 };
 use client::{Error, Service};
 
-use crate::{Gateway, Via, problem::Problem};
+use crate::{Gateway, auth::Guarded, problem::Problem};
 
 /// See whether the gateway runs
 #[utoipa::path(get, path = "/healthz", security(()), responses((status = 200, body = str)))]
@@ -16,14 +16,14 @@ pub async fn healthy() -> &'static str {
 
 /// See whether it can save uploads
 #[utoipa::path(get, path = "/readyz", security(()), responses((status = 200, body = str)))]
-pub async fn ready(State(gateway): Via) -> Response {
-    answer(&gateway, Service::Uploads)
+pub async fn ready(State(guarded): State<Guarded>) -> Response {
+    answer(guarded.for_anybody(), Service::Uploads)
 }
 
 /// See whether it can serve reads, which outlast uploads
 #[utoipa::path(get, path = "/readyz/reads", security(()), responses((status = 200, body = str)))]
-pub async fn ready_for_reads(State(gateway): Via) -> Response {
-    answer(&gateway, Service::Reads)
+pub async fn ready_for_reads(State(guarded): State<Guarded>) -> Response {
+    answer(guarded.for_anybody(), Service::Reads)
 }
 
 /// The client logs each change of the answer, so the answers are not logged.

@@ -57,6 +57,7 @@ impl From<client::Error> for Problem {
             }
             client::Error::Invalid(_) | client::Error::WrongId { .. } => StatusCode::BAD_REQUEST,
             client::Error::Denied(CatalogError::Revoked) => StatusCode::UNAUTHORIZED,
+            client::Error::Denied(CatalogError::Forbidden) => StatusCode::FORBIDDEN,
             client::Error::Denied(CatalogError::Overtaken) => StatusCode::SERVICE_UNAVAILABLE,
             client::Error::Denied(CatalogError::Deleted) => StatusCode::GONE,
             client::Error::Denied(

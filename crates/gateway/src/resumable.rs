@@ -6,7 +6,7 @@
 use std::sync::Arc;
 
 use axum::{
-    extract::{Path, State},
+    extract::Path,
     http::StatusCode,
     response::{IntoResponse, Response},
 };
@@ -20,17 +20,16 @@ use serde::Deserialize;
 use utoipa::ToSchema;
 
 use crate::{
-    Via,
-    auth::Writer,
+    auth::Adder,
     blobs::{self, Bytes, Incoming},
     json::Json,
     problem::Problem,
 };
 
-fn upload_of(writer: &Writer, blob: ContentId) -> MultipartId {
+fn upload_of(adder: &Adder, blob: ContentId) -> MultipartId {
     let mut id = MultipartId([0; 16]);
     blake3::Hasher::new_keyed(&blob.0)
-        .update(writer.0.name.as_bytes())
+        .update(adder.grant.name.as_bytes())
         .finalize_xof()
         .fill(&mut id.0);
     id
@@ -48,12 +47,12 @@ fn upload_of(writer: &Writer, blob: ContentId) -> MultipartId {
     responses((status = 204, description = "It is kept until the upload ends or expires")),
 )]
 pub async fn save_part(
-    State(gateway): Via,
-    writer: Writer,
+    adder: Adder,
     Path((id, number)): Path<(ContentId, u32)>,
     mut incoming: Incoming,
 ) -> Result<StatusCode, Problem> {
-    let (id, size) = (upload_of(&writer, id), incoming.size());
+    let gateway = adder.any_scope();
+    let (id, size) = (upload_of(&adder, id), incoming.size());
     let size = size.ok_or(Problem::new(StatusCode::LENGTH_REQUIRED, "a part needs a length"))?;
     let (began, attributes) = (host::now(), Default::default());
     let upload = Multipart {
@@ -64,6 +63,7 @@ pub async fn save_part(
         algorithm: None,
         composite: false,
         began_in: Default::default(),
+        by: None,
     };
     gateway.client.edit(BeginMultipart(upload)).await?;
     let mut part = gateway.client.upload_part(id, number, size).await?;
@@ -83,12 +83,9 @@ pub async fn save_part(
     get, path = "/v1/uploads/{id}", params(("id" = ContentId, Path)),
     responses((status = 200, body = [SavedPart])),
 )]
-pub async fn parts(
-    State(gateway): Via,
-    writer: Writer,
-    Path(id): Path<ContentId>,
-) -> Result<impl IntoResponse, Problem> {
-    let parts = match gateway.client.list_all_parts(upload_of(&writer, id)).await {
+pub async fn parts(adder: Adder, Path(id): Path<ContentId>) -> Result<impl IntoResponse, Problem> {
+    let gateway = adder.any_scope();
+    let parts = match gateway.client.list_all_parts(upload_of(&adder, id)).await {
         Err(client::Error::Denied(CatalogError::NoSuchUpload)) => Ok(vec![]),
         Err(away @ client::Error::Unavailable(Cause::Nodes, _))
             if gateway.client.check_cluster(client::Service::Uploads).is_ok() =>
@@ -118,15 +115,19 @@ pub struct Finish {
     responses((status = 201, body = Saved), (status = 200, body = Saved, description = "It existed")),
 )]
 pub async fn finish(
-    State(gateway): Via,
-    writer: Writer,
+    adder: Adder,
     Path(id): Path<ContentId>,
     Json(finish): Json<Finish>,
 ) -> Result<Response, Problem> {
-    let (certificate, created) = match make_blob(&gateway.client, &writer, id, finish).await {
+    let gateway = adder.any_scope();
+    let (certificate, created) = match make_blob(&gateway.client, &adder, id, finish).await {
         // An earlier try may have made it.
         Err(over @ client::Error::Denied(CatalogError::NoSuchUpload)) => {
-            let held = gateway.client.certificate_if_held(id, writer.0.name).await?.ok_or(over)?;
+            let held = gateway
+                .client
+                .certificate_if_held(id, adder.grant.name.clone())
+                .await?
+                .ok_or(over)?;
             // A ledger that may lose a hold makes it all the same, and only withholds the answer.
             if let Some(why) = gateway.client.call_with_retries(&CheckDurable {}).await? {
                 return Err(client::Error::unavailable(protocol::Cause::Other, why).into());
@@ -135,16 +136,16 @@ pub async fn finish(
         }
         made => made?,
     };
-    Ok(blobs::saved(&gateway, certificate, created))
+    Ok(blobs::saved(gateway, &adder.grant, certificate, created))
 }
 
 async fn make_blob(
     client: &Arc<Client>,
-    writer: &Writer,
+    adder: &Adder,
     id: ContentId,
     finish: Finish,
 ) -> client::Result<(Certificate, bool)> {
-    let upload = upload_of(writer, id);
+    let upload = upload_of(adder, id);
     let (_, parts, _permit) = client.chosen_parts(upload, |it| it <= finish.parts).await?;
     if parts.len() != finish.parts as usize {
         return Err(CatalogError::NoSuchPart.into());
@@ -156,7 +157,7 @@ async fn make_blob(
         return Err(client::Error::WrongId { expected: id, actual });
     }
     let staged = client.assemble(upload, &parts, id).await?;
-    staged.hold(writer.0.name.clone()).await
+    staged.hold(adder.grant.name.clone()).await
 }
 
 /// Drop the parts that this token has saved of a blob
@@ -164,11 +165,8 @@ async fn make_blob(
     delete, path = "/v1/uploads/{id}", params(("id" = ContentId, Path)),
     responses((status = 204)),
 )]
-pub async fn abort(
-    State(gateway): Via,
-    writer: Writer,
-    Path(id): Path<ContentId>,
-) -> Result<StatusCode, Problem> {
-    gateway.client.abort_multipart(upload_of(&writer, id)).await?;
+pub async fn abort(adder: Adder, Path(id): Path<ContentId>) -> Result<StatusCode, Problem> {
+    let gateway = adder.any_scope();
+    gateway.client.abort_multipart(upload_of(&adder, id)).await?;
     Ok(StatusCode::NO_CONTENT)
 }

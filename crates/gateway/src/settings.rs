@@ -2,7 +2,7 @@
 
 use std::collections::BTreeMap;
 
-use axum::extract::{Path, State};
+use axum::extract::Path;
 use client::Client;
 use protocol::{
     fleet::Setting,
@@ -11,8 +11,8 @@ use protocol::{
 };
 
 use crate::{
-    Answer, Via,
-    auth::{Admin, Reader},
+    Answer,
+    auth::{Observer, Operator},
     json::Json,
 };
 
@@ -20,7 +20,8 @@ use crate::{
 #[utoipa::path(
     get, path = "/v1/settings", responses((status = 200, body = BTreeMap<String, String>)),
 )]
-pub async fn list(State(gateway): Via, _: Reader) -> Answer<BTreeMap<&'static str, String>> {
+pub async fn list(observer: Observer) -> Answer<BTreeMap<&'static str, String>> {
+    let gateway = observer.any_scope();
     let settings = gateway.client.refresh_view().await?.fleet.settings;
     Ok(Json(settings.all().into_iter().map(|it| (it.name(), it.value())).collect()))
 }
@@ -28,11 +29,11 @@ pub async fn list(State(gateway): Via, _: Reader) -> Answer<BTreeMap<&'static st
 /// Change a setting
 #[utoipa::path(put, path = "/v1/settings/{name}", responses((status = 200, body = ChangedSetting)))]
 pub async fn change(
-    State(gateway): Via,
-    _: Admin,
+    operator: Operator,
     Path(name): Path<String>,
     Json(SettingValue { value }): Json<SettingValue>,
 ) -> Answer<ChangedSetting> {
+    let gateway = operator.unscoped()?;
     let setting = gateway.client.view()?.fleet.settings.get(&name).and_then(|it| it.parse(&value));
     let setting = setting.map_err(client::Error::from)?;
     let warning = apply(&gateway.client, setting).await?;
@@ -42,10 +43,10 @@ pub async fn change(
 /// Set what each node may spend on handoff and repair
 #[utoipa::path(put, path = "/v1/repair-rate", responses((status = 200, body = SetRepairRate)))]
 pub async fn set_repair_rate(
-    State(gateway): Via,
-    _: Admin,
+    operator: Operator,
     Json(call): Json<SetRepairRate>,
 ) -> Answer<SetRepairRate> {
+    let gateway = operator.unscoped()?;
     apply(&gateway.client, Setting::RepairRate(call.bytes_per_second)).await?;
     Ok(Json(call))
 }

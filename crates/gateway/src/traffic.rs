@@ -3,14 +3,14 @@
 
 use std::{collections::VecDeque, time::Duration};
 
-use axum::{Json, extract::State};
+use axum::Json;
 use client::Transfer;
 use parking_lot::Mutex;
 use serde::Serialize;
 use tokio::time::Instant;
 use utoipa::ToSchema;
 
-use crate::{Via, auth::Reader};
+use crate::auth::Observer;
 
 const SLOTS: u64 = 120;
 
@@ -124,7 +124,8 @@ impl Tally {
 
 /// See this gateway's recent uploads and reads
 #[utoipa::path(get, path = "/v1/traffic", responses((status = 200, body = [Window])))]
-pub async fn traffic(State(gateway): Via, _: Reader) -> Json<Vec<Window>> {
+pub async fn traffic(observer: Observer) -> Json<Vec<Window>> {
+    let gateway = observer.any_scope();
     Json(gateway.meters.traffic.windows())
 }
 

@@ -1,7 +1,7 @@
 //! Objects that have been deleted or overwritten within the grace period, and bringing them back.
 
 use axum::{
-    extract::{Path, Query, State},
+    extract::{Path, Query},
     http::StatusCode,
 };
 use protocol::{
@@ -13,7 +13,7 @@ use protocol::{
 use serde::Deserialize;
 use utoipa::IntoParams;
 
-use crate::{Answer, Via, auth::Writer, json::Json, problem::Problem};
+use crate::{Answer, auth::Writer, json::Json, problem::Problem};
 
 #[derive(Deserialize, IntoParams)]
 #[into_params(parameter_in = Query)]
@@ -36,17 +36,17 @@ pub struct Which {
     responses((status = 200, body = HiddenPage)),
 )]
 pub async fn hidden(
-    State(gateway): Via,
     writer: Writer,
     Path(bucket): Path<String>,
     Query(Which { prefix, after_key, after_version }): Query<Which>,
 ) -> Answer<HiddenPage> {
+    let gateway = writer.for_keys(&bucket, &prefix)?;
     if after_key.is_some() != after_version.is_some() {
         return Err(Problem::new(StatusCode::BAD_REQUEST, "after_key goes with after_version"));
     }
     let after = after_key.zip(after_version);
     let mut page: HiddenPage = gateway.client.ask(&ListHidden { bucket, prefix, after }).await?;
-    if writer.0.role != Role::Admin {
+    if writer.grant.role != Role::Admin {
         page.has_more_for_admins = page.versions.iter().any(|it| it.is_of_earlier_bucket);
         page.versions.retain(|it| !it.is_of_earlier_bucket);
     }
@@ -63,8 +63,7 @@ pub async fn hidden(
     responses((status = 200, body = [Restored], description = "One for each, in their order")),
 )]
 pub async fn undelete(
-    State(gateway): Via,
-    _: Writer,
+    writer: Writer,
     Path(bucket): Path<String>,
     Json(versions): Json<Vec<Restoration>>,
 ) -> Answer<Vec<Restored>> {
@@ -72,7 +71,8 @@ pub async fn undelete(
         let why = format!("a request brings back at most {} versions", DeleteObjects::MOST_KEYS);
         return Err(Problem::new(StatusCode::BAD_REQUEST, why));
     }
-    let answers = gateway.client.edit(Undelete { bucket, versions }).await?;
+    // The ledger refuses them all unless the token covers each.
+    let answers = writer.any_scope().client.edit(Undelete { bucket, versions }).await?;
     let shown = answers.into_iter().map(|answer| match answer {
         Ok(()) => Restored::Restored,
         Err(CatalogError::Unexpected) => Restored::Changed,

@@ -110,6 +110,9 @@ impl Txn {
         }
         let removal: Option<Removal> = self.hidden(Prefetch::deleted_bucket(name)).await?;
         let created = removal.ok_or(CatalogError::NoSuchBucket)?.bucket;
+        if !self.actor_is(|it| it.covers(name, "")) {
+            return Err(CatalogError::Forbidden.into());
+        }
         let bucket = Bucket { name: name.into(), created };
         self.create_bucket(&bucket).await.map(|()| bucket)
     }
@@ -127,7 +130,7 @@ impl Txn {
     /// Copies a hidden version to its key. If the key has its value already, that is success.
     pub async fn undelete(&mut self, bucket: &Bucket, wanted: Restoration) -> Result<()> {
         let name = Name { bucket: bucket.name.clone(), key: wanted.key };
-        let is_admin = self.actor.as_ref().is_none_or(|it| it.role == Role::Admin);
+        let is_admin = self.actor_is(|it| it.role == Role::Admin);
         let found = self.hidden(Prefetch::version(&name, wanted.version)).await?;
         let (object, attributes, _): (Object, Attributes, Removal) = found
             .filter(|(.., it): &(_, _, Removal)| is_admin || it.bucket == bucket.created)

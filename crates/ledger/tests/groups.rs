@@ -119,6 +119,7 @@ async fn take(txn: &mut Txn, Step { kind, a, b, serial }: Step) -> Result<String
             algorithm: None,
             composite: false,
             began_in: Default::default(),
+            by: None,
         }),
         12 | 13 => {
             txn.multipart(multipart).await?;

@@ -175,6 +175,7 @@ fn multipart(serial: u128) -> Multipart {
         algorithm: None,
         composite: false,
         began_in: Default::default(),
+        by: None,
     }
 }
 

@@ -3,25 +3,18 @@
 use std::collections::{BTreeMap, BTreeSet};
 
 use serde::{Deserialize, Serialize};
-use utoipa::ToSchema;
 
-use crate::{ClusterId, RpcError, Seal, SealKeys, edits::Outcome};
+use crate::{ClusterId, Grant, RpcError, Seal, SealKeys, edits::Outcome, fixity::Date};
 
 /// All tokens are in every view, even revoked ones, and a view has to fit in a frame of 16 MiB. This
 /// is room for 100,000 with names of 40 bytes, or 200,000 that have been revoked.
 const MOST_BYTES: usize = 8_000_000;
 
-/// What one takes there, besides its name.
+/// What one takes there, besides its name and its scopes.
 const EACH: usize = 40;
 
-/// Each role may do all that the ones before it may.
-#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize, ToSchema)]
-#[serde(rename_all = "lowercase")]
-pub enum Role {
-    Read,
-    Write,
-    Admin,
-}
+/// What an expiry or any scope adds to that.
+const LIMITED: usize = 16;
 
 pub fn new_token() -> String {
     hex::encode(rand::random::<[u8; 32]>())
@@ -35,13 +28,6 @@ impl TokenHash {
     pub fn of(token: &str) -> TokenHash {
         TokenHash(blake3::derive_key("shardtide 1 token", token.as_bytes()))
     }
-}
-
-/// What a token stands for.
-#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize, ToSchema)]
-pub struct Grant {
-    pub name: String,
-    pub role: Role,
 }
 
 #[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
@@ -121,11 +107,7 @@ impl Access {
     }
 
     pub fn grant(&mut self, token: TokenHash, grant: Grant) -> Result<(), RpcError> {
-        // Revoking puts the name in a URL's path, and every upload puts it in a row of the ledger.
-        let name = &grant.name;
-        if name.len() > 200 || name.chars().all(|c| c == '.') || name.contains(char::is_control) {
-            return Err(RpcError::invalid("a token's name must be a short line of text"));
-        }
+        grant.check()?;
         if self.revoked.contains(&token) {
             return Err(RpcError::invalid("that token has been revoked"));
         }
@@ -133,12 +115,18 @@ impl Access {
             let why = format!("a token is already called {}; revoke it first", grant.name);
             return Err(RpcError::Invalid(why));
         }
-        let bytes = self.grants().map(|it| it.name.len() + EACH).sum::<usize>();
+        let limits = |it: &Grant| if it.is_scoped() || it.expires.is_some() { LIMITED } else { 0 };
+        let bytes = self.grants().map(|it| it.text_len() + EACH + limits(it)).sum::<usize>();
         if !self.has(token) && bytes + EACH * self.revoked.len() > MOST_BYTES {
             return Err(RpcError::invalid("the cluster has had as many tokens as it can list"));
         }
         self.tokens.insert(token, grant);
         Ok(())
+    }
+
+    /// They need no place among the revoked, since whatever brings one back brings its expiry too.
+    pub fn forget_expired(&mut self, now: Date) {
+        self.tokens.retain(|_, grant| !grant.has_expired(now));
     }
 
     pub fn revoke(&mut self, name: &str) -> Result<(), RpcError> {
@@ -186,9 +174,10 @@ impl Access {
 #[cfg(test)]
 mod tests {
     use super::*;
+    use crate::Role;
 
     fn grant(access: &mut Access, name: &str) -> Result<(), RpcError> {
-        access.grant(TokenHash::of("token"), Grant { name: name.into(), role: Role::Admin })
+        access.grant(TokenHash::of("token"), Grant::new(name, Role::Admin))
     }
 
     #[test]
@@ -222,7 +211,7 @@ mod tests {
         let mut access = Access::default();
         access.revoked.extend((0..200_000).map(|nth| TokenHash::of(&nth.to_string())));
         grant(&mut access, "ada").unwrap();
-        let next = Grant { name: "bob".into(), role: Role::Read };
+        let next = Grant::new("bob", Role::Read);
         assert!(access.grant(TokenHash::of("next"), next).is_err());
         access.revoke("ada").unwrap();
         assert!(crate::encoding::encode(&access).len() < MOST_BYTES);

@@ -65,7 +65,7 @@ mod tests {
         let (old, new, token) = (Secret([1; 32]), Secret([2; 32]), TokenHash::of("a token"));
         let rotating: Secrets = format!("{} {}", new.reveal(), old.reveal()).parse().unwrap();
         let mut access = Access::default();
-        access.grant(token, Grant { name: "ada".into(), role: Role::Read }).unwrap();
+        access.grant(token, Grant::new("ada", Role::Read)).unwrap();
 
         let (old_key, new_key) = (AccessKey::of(token, &old), AccessKey::of(token, &new));
         assert_ne!(old_key.secret_key, new_key.secret_key);

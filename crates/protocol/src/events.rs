@@ -9,7 +9,7 @@ use serde::{Deserialize, Serialize};
 use utoipa::ToSchema;
 
 use crate::{
-    ContentId, EventCursor, Moment, RequestId, VersionId,
+    ContentId, EventCursor, Grant, Moment, RequestId, VersionId,
     call::calls,
     catalog::*,
     edits::RowId,
@@ -152,9 +152,10 @@ audited! {
     no command: CommitBlob, DropHolds, CreateBucket, DeleteBucket, DeleteObjects, Undelete,
         BeginMultipart, AddPart, AbortMultipart;
     GrantToken: Grant, |it| {
-        let role = format!("{:?}", it.grant.role).to_lowercase();
+        let Grant { name, role, scopes, expires } = &it.grant;
+        let scopes = String::from_iter(scopes.iter().map(|it| option("--scope", Some(it))));
         let holds = flag("--take-over-holds", it.take_over_holds);
-        format!("token create {} --role {role}{holds}", it.grant.name)
+        format!("token create {name} --role {role}{scopes}{}{holds}", option("--expires", *expires))
     };
     RevokeToken: Revoke, |it| format!("token revoke {}", it.0);
     Advance: Command, |it| [

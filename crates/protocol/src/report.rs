@@ -4,7 +4,8 @@ use serde::{Deserialize, Serialize};
 use utoipa::ToSchema;
 
 use crate::{
-    Certificate, ClusterId, ContentId, Epoch, PublicKey, fleet::Fault, processes::ProcessStatus,
+    Certificate, ClusterId, ContentId, Epoch, Grant, PublicKey, Role, Scope, fixity::Date,
+    fleet::Fault, processes::ProcessStatus,
 };
 
 /// The answer to an upload.
@@ -279,10 +280,35 @@ pub struct SetRepairRate {
     pub bytes_per_second: Option<u64>,
 }
 
+/// Asks for a token. A field that is misspelled must not leave it without its limits.
+#[derive(Serialize, Deserialize, ToSchema)]
+#[serde(deny_unknown_fields)]
+pub struct NewToken {
+    pub name: String,
+    pub role: Role,
+    /// With none it covers every bucket and every blob.
+    #[serde(default)]
+    pub scopes: Vec<Scope>,
+    #[serde(default)]
+    pub expires_in_seconds: Option<u64>,
+}
+
+impl NewToken {
+    pub fn grant(self, now: Date) -> Grant {
+        let NewToken { name, role, scopes, expires_in_seconds } = self;
+        let after = |seconds: u64| Date(now.0.saturating_add(seconds.saturating_mul(1000)));
+        Grant { name, role, scopes, expires: expires_in_seconds.map(after) }
+    }
+}
+
 /// A new token. It can't be shown again.
 #[derive(Serialize, Deserialize, ToSchema)]
 pub struct Created {
     pub token: String,
+    #[serde(default)]
+    pub scopes: Vec<Scope>,
+    #[serde(default)]
+    pub expires: Option<Date>,
 }
 
 #[derive(Serialize, Deserialize, ToSchema)]

@@ -487,11 +487,13 @@ pub struct GrantToken {
     pub grant: Grant,
     /// Holds go by name. Without this, a name under which an earlier token has left some is refused.
     pub take_over_holds: bool,
+    /// Its gateway's date. Tokens that have expired by that and by the coordinator's are forgotten.
+    pub now: crate::fixity::Date,
 }
 
 impl GrantToken {
     pub fn new(token: TokenHash, grant: Grant) -> GrantToken {
-        GrantToken { token, grant, take_over_holds: false }
+        GrantToken { token, grant, take_over_holds: false, now: Default::default() }
     }
 }
 

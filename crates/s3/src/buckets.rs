@@ -1,6 +1,6 @@
 //! Buckets.
 
-use protocol::catalog::{self, CreateBucket, DeleteBucket, GetBucket, ListBuckets};
+use protocol::catalog::{self, CatalogError, CreateBucket, DeleteBucket, GetBucket, ListBuckets};
 use s3s::{S3Request, S3Response, dto::*};
 
 use crate::{
@@ -21,6 +21,14 @@ impl Archive {
         }
         if location_constraint.is_some_and(|region| !["", REGION].contains(&region.as_str())) {
             fail!(InvalidLocationConstraint, "the only region is {REGION}");
+        }
+        // Tools make a bucket before they upload, just in case, and go on if it exists.
+        if !self.grant.covers(&input.bucket, "") {
+            return match self.client.ask(&GetBucket(input.bucket)).await {
+                Ok(()) => Err(CatalogError::BucketExists.into()),
+                Err(client::Error::Denied(_)) => Err(CatalogError::Forbidden.into()),
+                Err(why) => Err(why.into()),
+            };
         }
         let location = Some(format!("/{}", input.bucket));
         let bucket = catalog::Bucket { name: input.bucket, created: host::now() };
@@ -73,6 +81,7 @@ impl Archive {
             Some(_) => fail!(InvalidArgument, "max-buckets must be at least 1"),
         };
         let mut buckets = self.client.ask(&ListBuckets).await?;
+        buckets.retain(|bucket| self.grant.sees(&bucket.name));
         let (prefix, after) = (input.prefix.as_deref(), input.continuation_token.as_deref());
         buckets.retain(|b| b.name.starts_with(prefix.unwrap_or("")) && Some(&*b.name) > after);
         let continuation_token = (buckets.len() > limit).then(|| buckets[limit - 1].name.clone());

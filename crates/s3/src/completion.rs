@@ -105,7 +105,7 @@ impl Archive {
         let size: u64 = parts.iter().map(|part| part.size).sum();
         let checksum = checksum_of(&upload, &parts);
         check_claims(request, size, checksum.as_ref(), upload.composite)?;
-        let (name, expect) = (target.name.clone(), terms::expect(&request.headers)?);
+        let (name, expect) = (target.name.clone(), terms::expect(&request.headers, &self.grant)?);
         self.precheck(&name, &expect).await?;
 
         let md5s: Vec<_> = parts.iter().filter_map(|part| part.md5).collect();

@@ -44,7 +44,8 @@ impl Archive {
         &self,
         S3Request { input, headers, .. }: S3Request<CreateMultipartUploadInput>,
     ) -> Reply<CreateMultipartUploadOutput> {
-        let name = Some(terms::name(&input.bucket, &input.key)?);
+        let name = terms::name(&input.bucket, &input.key)?;
+        self.precheck_overwrite(&name, &terms::expect(&headers, &self.grant)?, None).await?;
         let attributes = terms::attributes(&headers, input.metadata)?;
         let algorithm = input.checksum_algorithm.map(|name| checksum::named(name.as_str()));
         let algorithm = algorithm.transpose()?;
@@ -62,12 +63,13 @@ impl Archive {
         let id = MultipartId((micros << 72 | rand::random::<u128>() >> 56).to_be_bytes());
         let multipart = Multipart {
             id,
-            name,
+            name: Some(name),
             began,
             attributes,
             algorithm,
             composite,
             began_in: Default::default(),
+            by: None,
         };
         self.client.edit(BeginMultipart(multipart)).await?;
         Ok(S3Response::new(CreateMultipartUploadOutput {

@@ -4,13 +4,20 @@
 //! or `x-amz-write-offset-bytes` would destroy an object. A read refuses only those that would make
 //! its answer wrong.
 
-use protocol::Role::{self, Read, Write};
-use s3s::{S3Request, S3Response, S3Result, dto::*};
+use std::sync::Arc;
 
-use crate::{Archive, REGION, detour, terms::OWNER};
+use axum::http::HeaderMap;
+use client::Client;
+use protocol::{
+    Grant,
+    Right::{self, Add, Read, Write},
+};
+use s3s::{S3Request, S3Response, S3Result, dto::*, s3_error};
+
+use crate::{Archive, REGION, detour, read::source_name, terms::OWNER};
 
 pub struct Operation {
-    pub role: Role,
+    pub right: Right,
     /// Lists of header and parameter names. One that ends in `-` stands for all that begin so.
     words: &'static [&'static str],
 }
@@ -81,12 +88,12 @@ impl Operation {
     pub fn knows(&self, word: &str) -> bool {
         self.words.iter().chain([&ANY]).any(|list| has(list, word))
             || in_any_place(word) == "x-amz-expected-bucket-owner"
-            || self.role > Read && has(INERT, &in_any_place(word))
+            || self.right != Read && has(INERT, &in_any_place(word))
     }
 
     /// For a word that it doesn't know.
     pub fn ignores(&self, word: &str) -> bool {
-        self.role == Read && !has(NEVER_IGNORED, &in_any_place(word))
+        self.right == Read && !has(NEVER_IGNORED, &in_any_place(word))
     }
 }
 
@@ -100,19 +107,58 @@ pub fn in_any_place(word: &str) -> String {
     if name.starts_with("x-amz-") { name } else { word.into() }
 }
 
+/// The only maker of an [`Archive`], so that no operation runs outside its token's scopes.
+pub struct Dispatcher(pub Arc<Client>);
+
+/// Whether a token covers what a request is about.
+macro_rules! is_covered {
+    (bucket, $grant:ident, $it:ident) => {
+        $grant.covers(&$it.input.bucket, "")
+    };
+    (some_of_bucket, $grant:ident, $it:ident) => {
+        $grant.sees(&$it.input.bucket)
+    };
+    (prefix, $grant:ident, $it:ident) => {
+        $grant.covers(&$it.input.bucket, $it.input.prefix.as_deref().unwrap_or_default())
+    };
+    (key, $grant:ident, $it:ident) => {
+        $grant.covers(&$it.input.bucket, &$it.input.key)
+    };
+    (key_and_source, $grant:ident, $it:ident) => {
+        is_covered!(key, $grant, $it) && covers_source(&$grant, &$it.headers)
+    };
+    // The operation leaves out what the token doesn't cover.
+    (filtered, $grant:ident, $it:ident) => {
+        true
+    };
+}
+
+/// A source that is malformed is the operation's to refuse.
+fn covers_source(grant: &Grant, headers: &HeaderMap) -> bool {
+    source_name(headers).ok().is_none_or(|name| grant.covers(&name.bucket, &name.key))
+}
+
 macro_rules! operations {
-    ($($name:ident $method:ident($input:ty) -> $output:ty, $role:expr, $words:expr;)*) => {
+    ($($name:ident $method:ident($input:ty) -> $output:ty, $right:ident $about:ident, $words:expr;)*) => {
+        /// Their names.
+        pub const OPERATIONS: &[&str] = &[$(stringify!($name)),*];
+
         pub fn find(name: &str) -> Option<Operation> {
             match name {
-                $(stringify!($name) => Some(Operation { role: $role, words: &$words }),)*
+                $(stringify!($name) => Some(Operation { right: $right, words: &$words }),)*
                 _ => None,
             }
         }
 
         #[async_trait::async_trait]
-        impl s3s::S3 for Archive {$(
+        impl s3s::S3 for Dispatcher {$(
             async fn $method(&self, request: S3Request<$input>) -> S3Result<S3Response<$output>> {
-                Ok(Archive::$method(self, detour::restore(request)).await?)
+                let grant: Arc<Grant> = request.extensions.get().cloned().ok_or(s3_error!(AccessDenied))?;
+                if !is_covered!($about, grant, request) {
+                    return Err(s3_error!(AccessDenied, "{}", grant.refusal()));
+                }
+                let archive = Archive { client: self.0.clone(), grant };
+                Ok(archive.$method(detour::restore(request)).await?)
             }
         )*}
     };
@@ -120,56 +166,56 @@ macro_rules! operations {
 
 operations! {
     CreateBucket create_bucket(CreateBucketInput) -> CreateBucketOutput,
-        Write, ["x-amz-object-ownership x-amz-bucket-object-lock-enabled x-amz-bucket-namespace"];
+        Add some_of_bucket, ["x-amz-object-ownership x-amz-bucket-object-lock-enabled x-amz-bucket-namespace"];
     DeleteBucket delete_bucket(DeleteBucketInput) -> DeleteBucketOutput,
-        Write, [];
+        Write bucket, [];
     HeadBucket head_bucket(HeadBucketInput) -> HeadBucketOutput,
-        Read, [];
+        Read some_of_bucket, [];
     ListBuckets list_buckets(ListBucketsInput) -> ListBucketsOutput,
-        Read, ["?prefix ?bucket-region ?max-buckets ?continuation-token"];
+        Read filtered, ["?prefix ?bucket-region ?max-buckets ?continuation-token"];
     GetBucketLocation get_bucket_location(GetBucketLocationInput) -> GetBucketLocationOutput,
-        Read, ["?location"];
+        Read some_of_bucket, ["?location"];
     GetBucketVersioning get_bucket_versioning(GetBucketVersioningInput) -> GetBucketVersioningOutput,
-        Read, ["?versioning"];
+        Read some_of_bucket, ["?versioning"];
 
     PutObject put_object(PutObjectInput) -> PutObjectOutput,
-        Write, [UPLOAD, EXPECT, CHECKSUMS, CHUNKS];
+        Add key, [UPLOAD, EXPECT, CHECKSUMS, CHUNKS];
     CopyObject copy_object(CopyObjectInput) -> CopyObjectOutput,
-        Write, [UPLOAD, EXPECT, SOURCE];
+        Add key_and_source, [UPLOAD, EXPECT, SOURCE];
     DeleteObject delete_object(DeleteObjectInput) -> DeleteObjectOutput,
-        Write, ["if-match ?versionId"];
+        Write key, ["if-match ?versionId"];
     DeleteObjects delete_objects(DeleteObjectsInput) -> DeleteObjectsOutput,
-        Write, [CHECKSUMS, "?delete"];
+        Write some_of_bucket, [CHECKSUMS, "?delete"];
     GetObject get_object(GetObjectInput) -> GetObjectOutput,
-        Read, [READ];
+        Read key, [READ];
     HeadObject head_object(HeadObjectInput) -> HeadObjectOutput,
-        Read, [READ];
+        Read key, [READ];
     GetObjectTagging get_object_tagging(GetObjectTaggingInput) -> GetObjectTaggingOutput,
-        Read, ["?tagging ?versionId"];
+        Read key, ["?tagging ?versionId"];
 
     ListObjects list_objects(ListObjectsInput) -> ListObjectsOutput,
-        Read, [WALK, "?marker ?max-keys"];
+        Read prefix, [WALK, "?marker ?max-keys"];
     ListObjectsV2 list_objects_v2(ListObjectsV2Input) -> ListObjectsV2Output,
-        Read, [WALK, "?list-type ?continuation-token ?start-after ?fetch-owner ?max-keys"];
+        Read prefix, [WALK, "?list-type ?continuation-token ?start-after ?fetch-owner ?max-keys"];
     ListObjectVersions list_object_versions(ListObjectVersionsInput) -> ListObjectVersionsOutput,
-        Read, [WALK, "?versions ?key-marker ?version-id-marker ?max-keys"];
+        Read prefix, [WALK, "?versions ?key-marker ?version-id-marker ?max-keys"];
     ListMultipartUploads list_multipart_uploads(ListMultipartUploadsInput)
         -> ListMultipartUploadsOutput,
-        Read, [WALK, "?uploads ?key-marker ?upload-id-marker ?max-uploads"];
+        Read prefix, [WALK, "?uploads ?key-marker ?upload-id-marker ?max-uploads"];
 
     CreateMultipartUpload create_multipart_upload(CreateMultipartUploadInput)
         -> CreateMultipartUploadOutput,
-        Write, [UPLOAD, "?uploads"];
+        Add key, [UPLOAD, "?uploads"];
     UploadPart upload_part(UploadPartInput) -> UploadPartOutput,
-        Write, [UPLOAD, CHECKSUMS, CHUNKS, "?uploadId ?partNumber"];
+        Add key, [UPLOAD, CHECKSUMS, CHUNKS, "?uploadId ?partNumber"];
     UploadPartCopy upload_part_copy(UploadPartCopyInput) -> UploadPartCopyOutput,
-        Write, [UPLOAD, SOURCE, "x-amz-copy-source-range ?uploadId ?partNumber"];
+        Add key_and_source, [UPLOAD, SOURCE, "x-amz-copy-source-range ?uploadId ?partNumber"];
     ListParts list_parts(ListPartsInput) -> ListPartsOutput,
-        Read, ["?uploadId ?part-number-marker ?max-parts"];
+        Read key, ["?uploadId ?part-number-marker ?max-parts"];
     CompleteMultipartUpload complete_multipart_upload(CompleteMultipartUploadInput)
         -> CompleteMultipartUploadOutput,
-        Write, [UPLOAD, EXPECT, CHECKSUMS, "?uploadId x-amz-mp-object-size"];
+        Add key, [UPLOAD, EXPECT, CHECKSUMS, "?uploadId x-amz-mp-object-size"];
     AbortMultipartUpload abort_multipart_upload(AbortMultipartUploadInput)
         -> AbortMultipartUploadOutput,
-        Write, ["?uploadId"];
+        Add key, ["?uploadId"];
 }

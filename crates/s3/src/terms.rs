@@ -4,7 +4,7 @@ use std::borrow::Cow;
 
 use axum::http::{HeaderMap, HeaderName, HeaderValue, Uri, header::AsHeaderName};
 use protocol::{
-    Cause, ContentId,
+    Cause, ContentId, Grant, Right,
     catalog::{Attributes, CatalogError, Expect, Name},
 };
 use s3s::{
@@ -95,6 +95,7 @@ pub fn code_of(catalog_error: CatalogError) -> S3ErrorCode {
         CatalogError::BucketNotEmpty => S3ErrorCode::BucketNotEmpty,
         CatalogError::TooManyBuckets => S3ErrorCode::TooManyBuckets,
         CatalogError::Revoked => S3ErrorCode::InvalidAccessKeyId,
+        CatalogError::Forbidden | CatalogError::MayNotOverwrite => S3ErrorCode::AccessDenied,
         CatalogError::Superseded => S3ErrorCode::InvalidRequest,
         CatalogError::Unexpected => S3ErrorCode::PreconditionFailed,
     }
@@ -228,11 +229,12 @@ impl Tag<'_> {
 }
 
 /// A write's condition.
-pub fn expect(headers: &HeaderMap) -> Result<Expect> {
+pub fn expect(headers: &HeaderMap, grant: &Grant) -> Result<Expect> {
     let tags = |name| Vec::from_iter(header(headers, name).into_iter().flat_map(Tag::list));
     let mut must_match = tags("if-match");
     Ok(match (must_match.len(), &tags("if-none-match")[..]) {
-        (0, []) => Expect::Anything,
+        (0, []) if grant.may(Right::Write) => Expect::Anything,
+        (0, []) => Expect::NoOther,
         (0, [Tag::Any]) => Expect::Nothing,
         (1, []) => must_match.remove(0).expected(),
         _ => fail!(NotImplemented, "a write takes either one If-Match, or If-None-Match: *"),

@@ -22,18 +22,20 @@ use crate::{
 impl Archive {
     pub async fn put_object(&self, request: S3Request<PutObjectInput>) -> Reply<PutObjectOutput> {
         let S3Request { input, headers, trailing_headers, .. } = request;
-        let (name, expect) = (terms::name(&input.bucket, &input.key)?, terms::expect(&headers)?);
+        let (name, expect) =
+            (terms::name(&input.bucket, &input.key)?, terms::expect(&headers, &self.grant)?);
         let attributes = terms::attributes(&headers, input.metadata)?;
         let mut incoming = Incoming::sent(input.body, &headers, trailing_headers)?;
         let start = async { Ok(self.client.start_of_put(&name.bucket).await?) };
         let condition = async {
             match expect {
-                Expect::Anything => Ok(()),
+                Expect::Anything | Expect::NoOther => Ok(()),
                 _ => self.precheck(&name, &expect).await,
             }
         };
         self.client.screen(client::Transfer::Upload)?;
         let (start, ()) = futures::try_join!(start, condition)?;
+        self.precheck_overwrite(&name, &expect, Some(incoming.size)).await?;
 
         let mut upload = self.client.upload().await?;
         while let Some(bytes) = upload.wait_for(incoming.next()).await?? {
@@ -62,7 +64,7 @@ impl Archive {
     /// Refuses a write that would be refused at its end, before the work is done.
     pub async fn precheck(&self, name: &Name, expect: &Expect) -> Result<()> {
         // The nodes needn't vouch for an answer on which the write goes on.
-        if let Expect::Anything = expect {
+        if let Expect::Anything | Expect::NoOther = expect {
             let get = GetBucket(name.bucket.clone());
             if self.client.call_with_retries(&get).await?.is_err() {
                 self.client.call_vouched_with_retries(&get).await??;
@@ -86,6 +88,26 @@ impl Archive {
                     if self.client.may_be_retry() => {}
                 checked => checked?,
             }
+        }
+        Ok(())
+    }
+
+    /// The same for a token that may not overwrite. A put of the object's own size may be a retry.
+    pub async fn precheck_overwrite(
+        &self,
+        name: &Name,
+        expect: &Expect,
+        size: Option<u64>,
+    ) -> Result<()> {
+        let is_other =
+            |found: Answer<(catalog::Object, _)>| found.is_ok_and(|it| Some(it.0.size) != size);
+        if let Expect::NoOther = expect
+            && let get = GetObject(name.clone())
+            && is_other(self.client.call_with_retries(&get).await?)
+            && is_other(self.client.call_vouched_with_retries(&get).await?)
+            && !self.client.may_be_retry()
+        {
+            return Err(CatalogError::MayNotOverwrite.into());
         }
         Ok(())
     }
@@ -124,7 +146,8 @@ impl Archive {
         headers: &HeaderMap,
         (from, source, attributes): (Name, catalog::Object, Attributes),
     ) -> Result<client::Result<S3Response<CopyObjectOutput>>> {
-        let (name, mut expect) = (terms::name(&input.bucket, &input.key)?, terms::expect(headers)?);
+        let (name, mut expect) =
+            (terms::name(&input.bucket, &input.key)?, terms::expect(headers, &self.grant)?);
         let attributes = match input.metadata_directive.as_ref().map(MetadataDirective::as_str) {
             Some(MetadataDirective::REPLACE) => terms::attributes(headers, input.metadata.clone())?,
             None | Some(MetadataDirective::COPY) if from != name => attributes,
@@ -212,7 +235,7 @@ impl Archive {
         S3Request { input, headers, .. }: S3Request<DeleteObjectInput>,
     ) -> Reply<DeleteObjectOutput> {
         let Name { bucket, key } = terms::name(&input.bucket, &input.key)?;
-        let keys = vec![(key, terms::expect(&headers)?)];
+        let keys = vec![(key, terms::expect(&headers, &self.grant)?)];
         self.client.edit(DeleteObjects { bucket, keys }).await?.remove(0)?;
         Ok(S3Response::new(Default::default()))
     }
@@ -228,13 +251,16 @@ impl Archive {
             fail!(MalformedXML, "a request deletes 1 to {PAGE} objects");
         }
         let keys = objects.iter().map(|object| doomed(&input.bucket, object));
-        let keys = keys.collect::<Result<Vec<_>>>()?;
+        let mut keys = keys.collect::<Result<Vec<_>>>()?;
+        let is_covered = |key: &str| self.grant.covers(&input.bucket, key);
+        keys.retain(|(key, _)| is_covered(key));
         let delete = |keys| self.client.edit(DeleteObjects { bucket: input.bucket.clone(), keys });
-        let answers = in_batches(&keys, delete).await?;
+        let mut answers = in_batches(&keys, delete).await?.into_iter();
 
         let (mut deleted, mut errors) = (vec![], vec![]);
-        for (ObjectIdentifier { key, version_id, .. }, answer) in objects.into_iter().zip(answers) {
-            match answer {
+        for ObjectIdentifier { key, version_id, .. } in objects {
+            let answer = if is_covered(&key) { answers.next() } else { None };
+            match answer.unwrap_or(Err(CatalogError::Forbidden)) {
                 Ok(()) if quiet == Some(true) => {}
                 Ok(()) => {
                     let key = xml::repeated(key);

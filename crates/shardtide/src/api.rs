@@ -308,6 +308,7 @@ pub async fn success(response: Response) -> Result<Response> {
     Err(match status {
         StatusCode::NOT_FOUND if why != gateway::NO_SUCH_REQUEST => Failure::NotFound(why).into(),
         StatusCode::GONE => Failure::Gone(why).into(),
+        StatusCode::FORBIDDEN => Failure::Forbidden(why).into(),
         StatusCode::CONFLICT => Failure::Conflict(why).into(),
         // The second comes if this process was suspended.
         StatusCode::SERVICE_UNAVAILABLE | StatusCode::REQUEST_TIMEOUT => later(why),

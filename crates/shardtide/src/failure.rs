@@ -5,7 +5,7 @@ use protocol::RpcError;
 pub const EXIT_CODES: &str =
     "Exit codes: 0 done, 1 failed, 2 bad usage, 3 not found, 75 try again later.";
 
-/// A conflict exits with 1, as any other error does.
+/// A conflict and a refusal exit with 1, as any other error does.
 #[derive(Debug, thiserror::Error)]
 pub enum Failure {
     #[error("{0}")]
@@ -19,6 +19,8 @@ pub enum Failure {
     Later(String),
     #[error("{0}")]
     Conflict(String),
+    #[error("{0}")]
+    Forbidden(String),
     /// With its exit code.
     #[error("some of it failed")]
     Reported(i32),
@@ -60,6 +62,10 @@ pub fn is_not_found(error: &anyhow::Error) -> bool {
 
 pub fn is_gone(error: &anyhow::Error) -> bool {
     matches!(error.downcast_ref(), Some(Failure::Gone(_)))
+}
+
+pub fn is_forbidden(error: &anyhow::Error) -> bool {
+    matches!(error.downcast_ref(), Some(Failure::Forbidden(_)))
 }
 
 pub fn is_conflict(error: &anyhow::Error) -> bool {

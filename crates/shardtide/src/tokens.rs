@@ -1,12 +1,12 @@
 //! `token create`, `token list`, `token s3` and `token revoke`.
 
-use std::path::PathBuf;
+use std::{path::PathBuf, time::SystemTime};
 
-use anyhow::Result;
+use anyhow::{Result, ensure};
 use clap::builder::{PossibleValuesParser, TypedValueParser};
 use protocol::{
-    AccessKey, Grant, Role, TokenHash, new_token,
-    report::{Created, Revoked},
+    AccessKey, Grant, Role, Scope, TokenHash, new_token,
+    report::{Created, NewToken, Revoked},
     to_coordinator::GrantToken,
 };
 use reqwest::{Method, Url};
@@ -14,7 +14,7 @@ use reqwest::{Method, Url};
 use crate::{
     api::Connection,
     coordinators::command_and_save,
-    output::{Output, table},
+    output::{Output, printable, table},
 };
 
 #[derive(clap::Subcommand)]
@@ -23,8 +23,15 @@ pub enum Command {
     Create {
         /// Whose it is
         name: String,
+        /// `add` can't delete or overwrite, and `operator` runs the fleet but reads no content
         #[arg(long, default_value = "write", value_parser = roles())]
         role: Role,
+        /// Limit it to a bucket, or to the keys that begin with a prefix. It can be given again
+        #[arg(long, value_name = "BUCKET[/PREFIX]")]
+        scope: Vec<Scope>,
+        /// Have it stop working after this time, such as 12h
+        #[arg(long, value_name = "TIME")]
+        expires: Option<humantime::Duration>,
         /// Give it the holds that a revoked token has left under this name
         #[arg(long)]
         take_over_holds: bool,
@@ -39,14 +46,14 @@ pub enum Command {
         #[command(flatten)]
         cluster: Connection,
     },
-    /// Show the tokens' names and roles
+    /// Show the tokens' names, roles, scopes and expiry
     List {
         #[command(flatten)]
         output: Output,
         #[command(flatten)]
         cluster: Connection,
     },
-    /// Print your token's key for S3, as settings for a shell. It has the token's role
+    /// Print your token's key for S3, as settings for a shell. It can do what the token can
     S3 {
         #[command(flatten)]
         output: Output,
@@ -64,7 +71,7 @@ pub enum Command {
 }
 
 fn roles() -> impl TypedValueParser<Value = Role> {
-    PossibleValuesParser::new(["read", "write", "admin"])
+    PossibleValuesParser::new(["read", "add", "write", "operator", "admin"])
         .try_map(|role| serde_json::from_value(role.into()))
 }
 
@@ -74,33 +81,61 @@ impl Command {
             Command::Create {
                 name,
                 role,
+                scope,
+                expires,
                 take_over_holds,
                 secret_file,
                 coordinators,
                 output,
                 cluster,
             } => {
-                let grant = Grant { name, role };
-                let created = match secret_file {
+                let expires_in_seconds = expires.map(|it| it.as_secs_f64().ceil() as u64);
+                let new = NewToken { name, role, scopes: scope.clone(), expires_in_seconds };
+                let created: Created = match secret_file {
                     None => {
                         let path = format!("/v1/tokens?take_over_holds={take_over_holds}");
-                        cluster.open()?.for_commands().await?.post(&path, &grant).await?
+                        cluster.open()?.for_commands().await?.post(&path, &new).await?
                     }
                     Some(path) => {
-                        let token = new_token();
-                        let call =
-                            GrantToken { token: TokenHash::of(&token), grant, take_over_holds };
+                        let (token, now) = (new_token(), SystemTime::now().into());
+                        let grant = new.grant(now);
+                        let (scopes, expires) = (grant.scopes.clone(), grant.expires);
+                        let call = GrantToken {
+                            token: TokenHash::of(&token),
+                            grant,
+                            take_over_holds,
+                            now,
+                        };
                         // A cluster's first token is often asked for while it is starting.
                         command_and_save(&path, &coordinators, call).await?;
-                        Created { token }
+                        Created { token, scopes, expires }
                     }
                 };
+                ensure!(
+                    created.scopes == scope && created.expires.is_some() == expires.is_some(),
+                    "the gateway is too old to limit a token, and has made one without limits; revoke it"
+                );
+                for scope in scope {
+                    if let (_, prefix) = scope.bucket_and_prefix()
+                        && !prefix.is_empty()
+                        && !prefix.ends_with('/')
+                    {
+                        eprintln!(
+                            "Note: with no `/` at its end, {0} covers {0}2 too.",
+                            printable(&scope)
+                        );
+                    }
+                }
                 output.deliver(&created, &created.token)
             }
             Command::List { output, cluster } => {
                 let mut grants: Vec<Grant> = cluster.open()?.get("/v1/tokens").await?;
                 grants.sort_by(|a, b| a.name.cmp(&b.name));
-                let row = |g: &Grant| [g.name.clone(), format!("{:?}", g.role).to_lowercase()];
+                let row = |it: &Grant| {
+                    let scopes = Vec::from_iter(it.scopes.iter().map(printable)).join(" ");
+                    let until = it.expires.map(|date| format!("until {date}")).unwrap_or_default();
+                    [it.name.clone(), it.role.to_string(), until, scopes]
+                };
                 output.show(&grants, table(&grants.iter().map(row).collect::<Vec<_>>()))
             }
             Command::S3 { output, cluster } => {

@@ -130,6 +130,7 @@ async fn an_upload_does_not_expire_under_a_part_that_has_just_begun() {
         algorithm: None,
         composite: false,
         began_in: Default::default(),
+        by: None,
     };
     desk.ask(&Idempotent::new(BeginMultipart(upload))).await.unwrap();
     let pass_minutes = |minutes: u64| {

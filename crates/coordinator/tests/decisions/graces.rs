@@ -116,6 +116,7 @@ async fn an_unfinished_uploads_time_stands_still_while_over_f_shards_are_dead() 
         algorithm,
         composite,
         began_in: Default::default(),
+        by: None,
     };
     desk.ask(&Idempotent::new(BeginMultipart(upload))).await.unwrap();
     let change = ChangeRetention { grace_seconds: None, abandon_seconds: Some(4) };

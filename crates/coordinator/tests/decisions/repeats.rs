@@ -71,7 +71,7 @@ async fn a_late_copy_of_a_command_undoes_no_later_one(db: &Scratch) {
 
 async fn a_late_copy_of_a_revocation_spares_the_next_token_of_that_name(db: &Scratch) {
     let [a, b] = cluster(db, NEVER).await;
-    let ada = || Grant { name: "ada".into(), role: Role::Read };
+    let ada = || Grant::new("ada", Role::Read);
     let revoke = Idempotent::new(RevokeToken(ada().name));
     a.ask(&Idempotent::new(GrantToken::new(TokenHash::of("old"), ada()))).await.unwrap();
     a.ask(&revoke).await.unwrap();
@@ -169,6 +169,7 @@ async fn a_parts_retry_takes_the_place_of_a_copy_that_may_be_lost(db: &Scratch) 
         algorithm,
         composite,
         began_in: Default::default(),
+        by: None,
     };
     a.ask(&Idempotent::new(BeginMultipart(multipart))).await.unwrap();
     for number in 1..3 {
@@ -222,7 +223,7 @@ async fn a_try_that_is_slow_to_come_follows_no_other_tokens_edit_of_its_date(db:
     let signed = |signature, taken| {
         Some(Signed { date, taken, signature: Some([signature; 32]), age: none, came: None })
     };
-    let (hash, grant) = (TokenHash::of("ada"), Grant { name: "ada".into(), role: Role::Admin });
+    let (hash, grant) = (TokenHash::of("ada"), Grant::new("ada", Role::Admin));
     a.ask(&Idempotent::new(GrantToken::new(hash, grant))).await.unwrap();
     let tries = [(1, signed(1, seconds(3)), None), (2, signed(2, none), Some(hash))];
     for (nth, (bytes, signed, token)) in tries.into_iter().chain([tries[0]]).enumerate() {
@@ -275,9 +276,7 @@ async fn a_command_that_was_refused_stays_refused(db: &Scratch) {
 
 async fn a_revoked_token_gets_its_old_answers_and_changes_nothing_more(db: &Scratch) {
     let [a, b] = cluster(db, NEVER).await;
-    let grant = |name: &str| {
-        GrantToken::new(TokenHash::of(name), Grant { name: name.into(), role: Role::Admin })
-    };
+    let grant = |name: &str| GrantToken::new(TokenHash::of(name), Grant::new(name, Role::Admin));
     let stolen = Some(TokenHash::of("stolen"));
     a.ask(&Idempotent::new(grant("stolen"))).await.unwrap();
     let early = Idempotent::by(stolen, grant("early"));
@@ -294,7 +293,7 @@ async fn a_revoked_token_gets_its_old_answers_and_changes_nothing_more(db: &Scra
 async fn a_revoked_token_starts_no_change(db: &Scratch) {
     let [a, b] = cluster(db, NEVER).await;
     let (name, hash) = (String::from("stolen"), TokenHash::of("stolen"));
-    let grant = GrantToken::new(hash, Grant { name: name.clone(), role: Role::Admin });
+    let grant = GrantToken::new(hash, Grant::new(name.clone(), Role::Admin));
     a.ask(&Idempotent::new(grant)).await.unwrap();
     let thief = Requester { token: Some(hash), ..Requester::default() };
     let advance =

@@ -190,7 +190,7 @@ async fn the_check_of_a_reads_token_does_not_need_the_lock() {
 async fn but_it_does_if_the_coordinator_has_missed_a_revocation() {
     let db = Scratch::sqlite();
     let [a, b] = cluster(&db, NEVER).await;
-    let grant = Grant { name: "leaked".into(), role: Role::Read };
+    let grant = Grant::new("leaked", Role::Read);
     a.ask(&Idempotent::new(GrantToken::new(TokenHash::of("leaked"), grant))).await.unwrap();
     let (fleet, a) = (a.fleet().await, a.pause().await);
     b.ask(&Idempotent::new(RevokeToken("leaked".into()))).await.unwrap();

@@ -285,6 +285,7 @@ impl Txn {
             algorithm: None,
             composite: false,
             began_in: Default::default(),
+            by: None,
         });
         let count = "UPDATE multiparts SET stripes = $2 WHERE id = $1";
         self.db.write(sql!(count, id.0, stripes.len() as i64));

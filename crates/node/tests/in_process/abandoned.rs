@@ -234,6 +234,7 @@ async fn only_as_many_long_lists_of_parts_are_held_as_there_is_memory_for() {
             algorithm: None,
             composite: false,
             began_in: Default::default(),
+            by: None,
         };
         let parts = (after + 1..=1500).take(limit).map(|number| Part {
             number,

@@ -84,7 +84,7 @@ async fn a_gateway_that_has_no_coordinator_hears_of_a_revocation_from_the_nodes(
     let running = other.clone();
     tokio::spawn(async move { running.run().await });
     for name in ["kept", "leaked"] {
-        let grant = Grant { name: name.into(), role: Role::Read };
+        let grant = Grant::new(name, Role::Read);
         other.command(GrantToken::new(TokenHash::of(name), grant)).await.unwrap();
     }
 

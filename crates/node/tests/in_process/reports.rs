@@ -62,6 +62,7 @@ async fn unfinished_uploads_hide_no_lost_blob() {
             algorithm: None,
             composite: false,
             began_in: Default::default(),
+            by: None,
         };
         client.edit(BeginMultipart(upload)).await.unwrap();
         let mut part = client.upload_part(id, 1, 1).await.unwrap();

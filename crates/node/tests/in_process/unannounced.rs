@@ -187,7 +187,7 @@ async fn a_lost_token_is_not_called_revoked() {
     let make_token = async |coordinators: &[String]| {
         let client = Client::new(network(), coordinators, 1 << 28);
         client.refresh_view().await.unwrap();
-        let grant = Grant { name: "curator".into(), role: Role::Write };
+        let grant = Grant::new("curator", Role::Write);
         client.command(GrantToken::new(token, grant)).await.unwrap();
         client.refresh_view().await.unwrap()
     };
@@ -428,7 +428,7 @@ async fn the_nodes_that_have_a_blob_are_enough_to_read_it_and_have_every_revocat
     let (second, _running) = coordinator.run().await;
     let client = Client::new(network(), &second, 1 << 28);
     assert!(client.refresh_view().await.unwrap().fleet.change().is_some());
-    let grant = Grant { name: "leaked".into(), role: Role::Read };
+    let grant = Grant::new("leaked", Role::Read);
     client.command(GrantToken::new(TokenHash::of("leaked"), grant)).await.unwrap();
     let granted = client.refresh_view().await.unwrap().commit_number;
     client.command(RevokeToken("leaked".into())).await.unwrap();

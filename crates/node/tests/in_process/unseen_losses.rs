@@ -160,7 +160,7 @@ async fn a_change_is_no_reason_to_refuse_an_upload_whose_holders_are_slow_to_say
 
     // Two views that the gateway has yet to hear of.
     let newer_view = async |name: &str| {
-        let grant = Grant { name: name.into(), role: Role::Read };
+        let grant = Grant::new(name, Role::Read);
         operator.refresh_view().await.unwrap();
         operator.command(GrantToken::new(TokenHash::of(name), grant)).await.unwrap();
         operator.refresh_view().await.unwrap()
@@ -238,6 +238,7 @@ async fn what_lies_on_disks_that_fail_every_read_does_not_pass_for_saved() {
         algorithm: None,
         composite: false,
         began_in: Default::default(),
+        by: None,
     };
     client.edit(BeginMultipart(begin)).await.unwrap();
     let mut part = client.upload_part(upload, 1, 100_000).await.unwrap();

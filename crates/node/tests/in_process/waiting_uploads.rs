@@ -75,6 +75,7 @@ async fn a_completion_that_waits_to_read_its_parts_back_counts_as_one_client() {
         algorithm: None,
         composite: false,
         began_in: Default::default(),
+        by: None,
     };
     other.edit(BeginMultipart(begin)).await.unwrap();
     let mut part = other.upload_part(id, 1, 200_001).await.unwrap();

@@ -6,11 +6,12 @@ use serde::{Deserialize, Serialize, de::DeserializeOwned};
 use utoipa::ToSchema;
 
 use super::{
-    About, EditClass, EditClass::*, QuestionClass, Refusals, Requester, records::*, versions::*,
+    About, EditClass, EditClass::*, Permitted, QuestionClass, Refusals, Requester, records::*,
+    versions::*,
 };
 use crate::{
     Call, Certificate, CommitNumber, ContentId, History, IdempotencyKey, Moment, MultipartId,
-    Purpose, StripeId, TokenHash, UploadId,
+    Purpose, Scope, StripeId, TokenHash, UploadId,
     call::calls,
     events::{Audited, ListEvents},
     fixity::{GetFixity, ListFixity},
@@ -52,7 +53,7 @@ pub enum CatalogError {
     NoSuchJob,
     #[error("the gateway was silent for so long that the upload expired")]
     Expired,
-    #[error("the token has been revoked")]
+    #[error("the token has been revoked, or has expired")]
     Revoked,
     #[error(
         "the request was held up or is a retry, or its client's clock is behind another's that has its token, and it might have undone a later edit; this try has changed nothing"
@@ -62,6 +63,10 @@ pub enum CatalogError {
         "the key has other bytes from an upload that began later, so this one was not completed; abort it, and upload again if it is to replace them"
     )]
     Superseded,
+    #[error("the token's role or scope does not allow that")]
+    Forbidden,
+    #[error("the key has an object, and a token with the role add can't overwrite it")]
+    MayNotOverwrite,
 }
 
 impl CatalogError {
@@ -72,7 +77,8 @@ impl CatalogError {
         match self {
             NoSuchBlob | Deleted | NoSuchBucket | NoSuchKey | NoSuchUpload | Unexpected => true,
             NoSuchPart | BucketExists | BucketNotEmpty | TooManyBuckets | Retry(_) | Doubt
-            | NoSuchJob | Expired | Revoked | Overtaken | Superseded => false,
+            | NoSuchJob | Expired | Revoked | Overtaken | Superseded | Forbidden
+            | MayNotOverwrite => false,
         }
     }
 }
@@ -80,7 +86,9 @@ impl CatalogError {
 pub type Answer<T> = Result<T, CatalogError>;
 
 /// A change to the catalog, or an operator's command. It travels only inside an [`Idempotent`].
-pub trait Edit: About + Audited + Serialize + DeserializeOwned + Send + Sync + 'static {
+pub trait Edit:
+    About + Audited + Permitted + Clone + Serialize + DeserializeOwned + Send + Sync + 'static
+{
     const KIND: u16;
     type Outcome: Refusals + Serialize + DeserializeOwned + Send + Sync + 'static;
 
@@ -212,6 +220,7 @@ calls! {
     89: PeekMultipart => Answer<(Multipart, Vec<Part>)>, Control;
     91: ListHidden => Answer<HiddenPage>, Control;
     98: GetCompleted => Option<Object>, Control;
+    261: FindInScope => Answer<()>, Control;
 }
 
 /// A call that reads the catalog for an editor. It can also be sent as a
@@ -229,7 +238,7 @@ macro_rules! questions {
 }
 
 questions! {
-    ById: GetReferences, GetMultipart, PeekMultipart, GetFixity;
+    ById: GetReferences, GetMultipart, PeekMultipart, GetFixity, FindInScope;
     ByName: GetBucket, GetObject;
     Listing: ListBlobs, ListBuckets, ListObjects, ListMultiparts, ListFixity, ListHidden,
         ListEvents;
@@ -302,6 +311,9 @@ pub enum Expect {
     Nothing,
     Something,
     Etag(String),
+    /// For a token that may not overwrite: nothing, or this very value. The ledger goes by the token,
+    /// and this only makes the edit conditional.
+    NoOther,
 }
 
 impl Expect {
@@ -385,6 +397,14 @@ pub const PAGE: usize = 1000;
 
 #[derive(Clone, Debug, Serialize, Deserialize)]
 pub struct GetReferences(pub ContentId);
+
+/// Succeeds if a blob has this hold, or a name within these scopes. Any other is no such blob.
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub struct FindInScope {
+    pub id: ContentId,
+    pub holder: String,
+    pub scopes: Vec<Scope>,
+}
 
 /// A page of the blobs that a token holds, or of all, in the order of their IDs.
 #[derive(Clone, Debug, Serialize, Deserialize)]

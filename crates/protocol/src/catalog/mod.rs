@@ -3,6 +3,7 @@
 mod calls;
 mod class;
 mod order;
+mod permission;
 mod records;
 mod undelete;
 mod versions;
@@ -10,6 +11,7 @@ mod versions;
 pub use calls::*;
 pub use class::*;
 pub use order::*;
+pub use permission::Permitted;
 pub use records::*;
 pub use undelete::*;
 pub use versions::*;

@@ -128,6 +128,9 @@ pub struct Multipart {
     /// The ledger fills it in. Zero if an earlier version began it.
     #[serde(default)]
     pub began_in: CommitNumber,
+    /// The name of the token that began it, which the ledger fills in too.
+    #[serde(default)]
+    pub by: Option<String>,
 }
 
 impl Multipart {

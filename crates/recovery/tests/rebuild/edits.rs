@@ -111,7 +111,7 @@ async fn apply(txn: &mut Txn, edit: Edit) -> ledger::Result<()> {
         Release(blob, holder) => txn.drop_holds(blob_id(blob), Some(holder.into())).await?,
         ReleaseAll(blob) => txn.drop_holds(blob_id(blob), None).await?,
         Create(name, token) => {
-            let grant = Grant { name: name.into(), role: Role::Admin };
+            let grant = Grant::new(name, Role::Admin);
             txn.access_mut().grant(TokenHash::of(token), grant)?
         }
         Revoke(name) => txn.access_mut().revoke(name)?,

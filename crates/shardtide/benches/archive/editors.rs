@@ -204,6 +204,7 @@ impl Shared {
             algorithm: None,
             composite: false,
             began_in: Default::default(),
+            by: None,
         };
         gateway.edit(BeginMultipart(multipart)).await?;
         let (began, gap) = (Instant::now(), UPLOAD_TAKES / parts.len().max(1) as u32);

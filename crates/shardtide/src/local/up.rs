@@ -170,10 +170,11 @@ impl Coordinators {
     }
 
     pub async fn grant_token(&self, cluster_dir: &ClusterDir) -> Result<()> {
-        let admin = Grant { name: "local".into(), role: protocol::Role::Admin };
+        let admin = Grant::new("local", protocol::Role::Admin);
         // It is the same token as ever, though a rebuilt ledger may know only its holds.
         let token = TokenHash::of(&cluster_dir.token);
-        self.command(GrantToken { token, grant: admin, take_over_holds: true }, TIMEOUT).await
+        self.command(GrantToken { take_over_holds: true, ..GrantToken::new(token, admin) }, TIMEOUT)
+            .await
     }
 }
 

@@ -24,7 +24,7 @@ use serde_json::json;
 use super::CHUNK;
 use crate::{
     api::{Api, Gateway, exchange, json, send, success},
-    failure::{is_conflict, is_not_found, later},
+    failure::{is_conflict, is_forbidden, is_not_found, later},
 };
 
 /// A part's answer waits for the nodes' disks, and the others keep the network busy meanwhile.
@@ -90,7 +90,8 @@ pub async fn hold(api: &Api, id: ContentId) -> Result<Option<Saved>> {
     };
     match held.await {
         Ok(true) => {}
-        Err(error) if !is_not_found(&error) => return Err(error),
+        // A scoped token is not told whether the cluster has it.
+        Err(error) if !is_not_found(&error) && !is_forbidden(&error) => return Err(error),
         _ => return Ok(None),
     }
     let certificate: Certificate = api.get(&format!("/v1/blobs/{id}/certificate")).await?;

@@ -44,6 +44,7 @@ mod openapi;
 mod operating;
 mod other_clusters;
 mod overload;
+mod privileges;
 mod processes;
 mod proxies;
 mod reading_back;

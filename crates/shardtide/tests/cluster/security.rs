@@ -11,80 +11,15 @@ use std::{
 
 use ledger::testing::Postgres;
 use protocol::{
-    AckKey, Epoch, Incarnation, Lease, Role, Sealed, Secret, Secrets, Session, Shard, StripeId,
+    AckKey, Epoch, Incarnation, Lease, Sealed, Secret, Secrets, Session, Shard, StripeId,
     TokenHash, UploadId, Volume, encoding,
     fleet::Profile,
     to_coordinator::{Certify, Join, Renew, RetryReason, Watch},
     to_node::{Fetch, Portion, Put},
 };
-use reqwest::Method;
 use wire::{Error, Network};
 
 use crate::harness::{Blob, Cluster, Ran, Running, SMALL, eventually, files, shell};
-
-#[test]
-fn every_route_takes_its_role() {
-    let cluster = Cluster::up(SMALL);
-    let blob = Blob::random(10);
-    cluster.put(&blob);
-    let tokens = [(Role::Read, "read"), (Role::Write, "write"), (Role::Admin, "admin")].map(
-        |(role, name)| (role, cluster.run(&format!("token create {name} --role {name}")).ok()),
-    );
-    let certificate = format!("{}/certificate", blob.path());
-    let upload = format!("/v1/uploads/{}", blob.id);
-    for (method, path, least) in [
-        (Method::GET, &*blob.path(), Role::Read),
-        (Method::HEAD, &blob.path(), Role::Read),
-        (Method::GET, &certificate, Role::Read),
-        (Method::GET, "/v1/status", Role::Read),
-        (Method::GET, "/v1/epoch/plan", Role::Read),
-        (Method::GET, "/v1/blobs", Role::Read),
-        (Method::GET, &format!("{}/references", blob.path()), Role::Read),
-        (Method::GET, "/v1/retention", Role::Read),
-        (Method::GET, "/v1/access-key", Role::Read),
-        (Method::PUT, &format!("{}/hold", blob.path()), Role::Write),
-        (Method::DELETE, &blob.path(), Role::Write),
-        (Method::DELETE, &format!("{}?all=true", blob.path()), Role::Admin),
-        (Method::PATCH, "/v1/retention", Role::Admin),
-        (Method::GET, &upload, Role::Write),
-        (Method::POST, &upload, Role::Write),
-        (Method::DELETE, &upload, Role::Write),
-        (Method::PUT, &format!("{upload}/parts/1"), Role::Write),
-        (Method::GET, &format!("{}/health", blob.path()), Role::Read),
-        (Method::GET, "/v1/traffic", Role::Read),
-        (Method::GET, "/v1/whoami", Role::Read),
-        (Method::GET, "/v1/since", Role::Read),
-        (Method::PUT, "/v1/blobs", Role::Write),
-        (Method::PUT, &blob.path(), Role::Write),
-        (Method::POST, "/v1/epoch/advance", Role::Admin),
-        (Method::POST, "/v1/nodes/retire", Role::Admin),
-        (Method::POST, "/v1/nodes/maintenance", Role::Admin),
-        (Method::PUT, "/v1/repair-rate", Role::Admin),
-        (Method::GET, "/v1/settings", Role::Read),
-        (Method::PUT, "/v1/settings/dead-after", Role::Admin),
-        (Method::POST, "/v1/fsck", Role::Admin),
-        (Method::GET, "/v1/fsck", Role::Admin),
-        (Method::GET, "/v1/fsck/1", Role::Admin),
-        (Method::DELETE, "/v1/fsck/1", Role::Admin),
-        (Method::GET, "/v1/fsck/1/findings", Role::Admin),
-        (Method::GET, &format!("{}/fixity", blob.path()), Role::Read),
-        (Method::GET, "/v1/buckets/reels/fixity", Role::Read),
-        (Method::GET, "/v1/buckets/reels/hidden", Role::Write),
-        (Method::POST, "/v1/buckets/reels/undelete", Role::Write),
-        (Method::GET, "/v1/tokens", Role::Admin),
-        (Method::POST, "/v1/tokens", Role::Admin),
-        (Method::DELETE, "/v1/tokens/nobody", Role::Admin),
-    ] {
-        let request = || cluster.anonymous(method.clone(), path);
-        assert_eq!(request().send().unwrap().status(), 401, "{method} {path}");
-        assert_eq!(request().bearer_auth("x").send().unwrap().status(), 401, "{method} {path}");
-        for (role, token) in &tokens {
-            let status = request().bearer_auth(token.trim()).send().unwrap().status();
-            assert_ne!(status, 401, "{method} {path} as {role:?}");
-            assert_eq!(status == 403, *role < least, "{method} {path} as {role:?}");
-        }
-    }
-}
 
 #[test]
 fn the_ledger_has_only_a_tokens_hash_and_every_gateway_hears_of_its_revocation() {

@@ -46,7 +46,7 @@ impl Admin {
             }
             (Thing::Token(name), true) => client.command(RevokeToken(name.to_string())).await,
             (Thing::Token(name), false) => {
-                let grant = Grant { name: name.to_string(), role: Role::Write };
+                let grant = Grant::new(name.to_string(), Role::Write);
                 client.command(GrantToken::new(TokenHash::of(&grant.name), grant)).await
             }
         };

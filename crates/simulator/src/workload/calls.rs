@@ -128,6 +128,7 @@ async fn send_part(client: &Arc<Client>, content: &Content, number: u32) -> Resu
         algorithm: None,
         composite: false,
         began_in: Default::default(),
+        by: None,
     };
     client.edit(BeginMultipart(upload)).await?;
     let bytes = content.parts[&number].clone();

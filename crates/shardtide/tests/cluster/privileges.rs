@@ -1,0 +1,65 @@
+//! A token can do what its role, its scopes and its expiry allow, and nothing more.
+
+use ledger::testing::Scratch;
+use reqwest::Method;
+
+use crate::{
+    harness::{Blob, Cluster, Ledger, SMALL, Servers, eventually, shell},
+    undelete::boto3,
+};
+
+on_both_ledgers!(every_route_and_operation_takes_its_role_and_scope);
+
+fn every_route_and_operation_takes_its_role_and_scope(ledger: Ledger) {
+    let cluster = Cluster::up_on(ledger, SMALL);
+    let script = concat!(env!("CARGO_MANIFEST_DIR"), "/tests/s3/privileges.py");
+    shell(&cluster, &format!("OPERATIONS='{}' python3 -B '{script}'", s3::OPERATIONS.join(" ")));
+}
+
+fn assert_limits_outlast(cluster: &Cluster, fault: impl FnOnce()) {
+    let blob = Blob::random(10);
+    cluster.put(&blob);
+    boto3(cluster, "s3.create_bucket(Bucket='reels')");
+    let [ada, bob] = ["ada --role add --scope reels/a/ --expires 1h", "bob --expires 0s"]
+        .map(|flags| cluster.run(&format!("token create {flags}")).ok());
+    let listed = cluster.operate("token list").ok();
+    fault();
+    assert_eq!(cluster.operate("token list").ok(), listed);
+    for (token, path, expected) in [
+        (&ada, "/v1/buckets/reels/fixity?prefix=a/", 200),
+        (&ada, "/v1/buckets/reels/fixity?prefix=b/", 403),
+        (&ada, "/v1/buckets/reels/hidden?prefix=a/", 403),
+        (&ada, &blob.path(), 403),
+        (&bob, &blob.path(), 401),
+    ] {
+        eventually("it is answered", || {
+            let request = cluster.anonymous(Method::GET, path).bearer_auth(token.trim());
+            let status = request.send().unwrap().status();
+            assert!(status == expected || status == 503, "{path}: {status}");
+            status == expected
+        });
+    }
+}
+
+#[test]
+fn a_tokens_limits_outlast_a_rebuild() {
+    let db = Scratch::sqlite();
+    let cluster = Cluster::up(&format!("{SMALL} --ledger {}", db.url()));
+    db.back_up();
+    assert_limits_outlast(&cluster, || {
+        cluster.kill(&cluster.names());
+        db.restore();
+        cluster.run("ledger rebuild --dir cluster").ok();
+    });
+}
+
+#[test]
+fn a_tokens_limits_outlast_a_failover() {
+    let servers = Servers::start();
+    let cluster = Cluster::up(&format!("{SMALL} --ledger {}", servers.url));
+    let (primary, mut dead) = (servers.primary(), None);
+    assert_limits_outlast(&cluster, || {
+        dead = Some(primary.kill());
+        eventually("another server takes over", || servers.has_replaced(&primary));
+    });
+}
