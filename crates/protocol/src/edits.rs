@@ -249,6 +249,7 @@ pub struct RowPage {
     pub after: RowId,
     pub through: RowId,
     /// Each is a [`Row`], in the bytes that the ledger has.
+    #[serde(serialize_with = "serialize_rows")]
     pub rows: Vec<Vec<u8>>,
     key: PublicKey,
     signature: Vec<u8>,
@@ -273,6 +274,15 @@ impl RowPage {
     pub fn is_signed(&self, cluster: ClusterId, trusted: &[PublicKey]) -> bool {
         trusted.contains(&self.key)
             && self.key.has_signed(&message(cluster, &self.rows), &self.signature)
+    }
+}
+
+/// A node encodes all its recent rows for each mark, so they are copied whole, and not byte by byte.
+/// The result is the same, except that a short list's length may be escaped.
+fn serialize_rows<S: serde::Serializer>(rows: &[Vec<u8>], to: S) -> Result<S::Ok, S::Error> {
+    match rows.iter().all(|row| row.len() >= 128) {
+        true => to.collect_seq(rows.iter().map(|row| serde_bytes::Bytes::new(row))),
+        false => rows.serialize(to),
     }
 }
 
@@ -372,5 +382,26 @@ mod tests {
         assert!(page.is_signed(cluster, &keys));
         assert!(!page.is_signed(cluster, &[]) && !page.is_signed(ClusterId([3; 16]), &keys));
         assert!(!RowPage { rows: vec![vec![1], vec![2]], ..page }.is_signed(cluster, &keys));
+    }
+
+    #[test]
+    fn rows_of_any_length_are_stored_as_lists_of_bytes() {
+        #[derive(Serialize)]
+        struct Page<T> {
+            rows: T,
+        }
+        #[derive(Serialize)]
+        #[serde(transparent)]
+        struct Whole(#[serde(serialize_with = "serialize_rows")] Vec<Vec<u8>>);
+        for len in (0..300).chain([16_383, 16_384, 70_000]) {
+            for count in [1, 2, 125] {
+                let rows = vec![vec![200; len]; count];
+                let by_byte = crate::encoding::encode(&Page { rows: &rows });
+                assert!(
+                    crate::encoding::encode(&Page { rows: Whole(rows) }) == by_byte,
+                    "{count} of {len}"
+                );
+            }
+        }
     }
 }
