@@ -287,7 +287,10 @@ impl Staged {
         let (mut duplicate, mut beginnings) = (Duplicate::Unexamined, Beginnings::new());
         loop {
             let view = self.client.view()?;
-            let checked = Some(Checked { view: view.commit_number, margin: view.fleet.margin() });
+            let checked = Some(Checked {
+                view: view.commit_number,
+                margin: self.client.margin_of(&view.fleet),
+            });
             // They serve only the first try.
             let reports = std::mem::take(&mut self.reports);
             self.check_stripes(&reports).await?;

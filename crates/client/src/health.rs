@@ -128,7 +128,7 @@ impl Client {
     /// Whether a loss has been reported, or the fleet is beyond f. Otherwise what was certified
     /// can be counted on.
     pub(crate) fn is_emergency(&self) -> Result<bool> {
-        Ok(self.session.knows_of_losses() || self.view()?.fleet.margin() < 0)
+        Ok(self.session.knows_of_losses() || self.margin_of(&self.view()?.fleet) < 0)
     }
 
     /// The stripes that would not outlast the loss of f more shards.
