@@ -57,6 +57,7 @@ The open ones are in the README's [known issues](../README.md#known-issues). [pa
 - [ledger-rebuild](ledger-rebuild.md): noticing a restored ledger, and rebuilding a lost one.
 - [rebuild-gives-up-nothing](rebuild-gives-up-nothing.md): checking a rebuild's result, and giving up without destroying.
 - [mark-replicas](mark-replicas.md): a large fleet keeps its marks on 4f + 1 shards, where storing one is also the hearing.
+- [three-rounds](three-rounds.md): what an upload does after its quorum, what the last stripe's answers carry, and a commit delay that gained nothing.
 - [vouching](vouching.md): no denial and no deletion on a ledger that the nodes haven't vouched for.
 - [upgrade](upgrade.md): real clusters of 6b9345b, started with this version.
 - [order-of-edits](order-of-edits.md): keeping a request that was held up from undoing a later one.

@@ -69,6 +69,8 @@ Two tests failed, which replace five dead nodes of ten and expect uploads to go 
 
 ## Not done
 
+All of this has [since been done](three-rounds.md).
+
 After its quorum an upload still takes five rounds: `GetStamp`, `CommitBlob`, `GetUnsaved`, `StoreMark` and `Attest`. Only one goes to the nodes, where two did, or three for S3.
 
 - **The unsaved rows in `CommitBlob`'s answer.** A transaction's own row is written as it ends, so the coordinator would need a second one all the same. And it would make that for each upload, where a gateway makes one for each round.

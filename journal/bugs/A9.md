@@ -14,7 +14,7 @@ The answers come from the nodes' indexes, so rot that no node has met is still n
 **Tests.** `an_upload_whose_beginning_is_lost_is_not_certified_though_the_margin_is_whole`, `uploading_a_blob_again_brings_it_back_though_its_loss_has_not_shown`.
 
 **Cost.** An upload of more than one stripe makes one more small call to each holder of each volume that it has used, and waits for n − 2f shards' answers. So does each listing or completion of parts, and each S3 copy.
-A duplicate takes that, a lookup and two more transactions.
+The last stripe's answers [now spare](../three-rounds.md) that for its own volume. A duplicate takes that, a lookup and two more transactions.
 
 **An independent check** found a refusal within f. Every switch puts the volumes in doubt, so during any change a finished upload got 503 if its question, which shares the links of reads, went unanswered for 5 s.
 For an upload's own stripes silence now counts only if the margin is negative, as before this fix

@@ -15,5 +15,5 @@
 
 **Test.** `no_leeway_reaches_across_a_pause_that_two_gateways_have_shared_with_the_ledger` for the gateways, and `no_leeway_passes_an_edit_whose_stamp_was_not_checked` for the ledger.
 
-**Cost.** An upload of bytes that its gateway has taken in the last 2 to 3 s waits for three nodes' dates, and so does a command's second edit of one thing. The notes of stalls are gone, with their reads and writes.
+**Cost.** An upload of bytes that its gateway has taken in the last 2 to 3 s waits for three nodes' dates, and so does a command's second edit of one thing. So does a gateway's first edit, if no node has yet told it the date: without that, `scripts/repros detour-4` showed again. The notes of stalls are gone, with their reads and writes.
 A request that has waited for over 8 s may get 503 for its own client's last edit if the ledger has stalled at any time since, and that edit came within a quarter of a second of its last byte.

@@ -1,0 +1,54 @@
+# Three rounds after the quorum
+
+After its last stripe had its quorum, an upload took five rounds in series: `GetStamp`, `CommitBlob`, `GetUnsaved`, `StoreMark` and `Attest`. Three of those were transactions.
+An S3 put also heard 401 nodes, and a blob of several stripes asked all its holders about the earlier ones. Now it is `CommitBlob`, `StoreMark` and `Attest`.
+
+## Counted
+
+1,000 nodes, the grid and tmpfs, one request at a time. Each figure is the mean of eight, from `shardtide_calls_served_total`, without what an idle cluster does.
+The machine was crowded, and each program ran once, so the times are only a hint.
+
+| | calls to nodes | to coordinators | transactions | p50, ms |
+| --- | --- | --- | --- | --- |
+| put, 1 MB | 1,327 → 1,330 | 4 → 2 | 3 → 2 | 70 → 57 |
+| put, 64 MB | 4,294 → 3,449 | 6 → 4 | 5 → 4 | 345 → 272 |
+| S3 put, 1 MB | 1,728 → 1,327 | 6 → 3 | 5 → 3 | 74 → 64 |
+| S3 `HEAD` | 401 → 327 | 1 | 1 | 15 → 12 |
+| S3 delete | 728 → 654 | 5 → 3 | 4 → 3 | 38 → 24 |
+
+Each change removes calls of its own kind, so those counts give its gain by itself:
+
+| change | spares | it falls back |
+| --- | --- | --- |
+| An edit begins with the gateway's last stamp. It was dated by the last one that the nodes had [checked](order-of-edits.md) anyway | a round for each edit | if that stamp is half a second old, or the edit needs a check |
+| `CommitBlob` and `FindEdit` answer with the [unsaved rows](../crates/ledger/src/tail.rs) | a round and a transaction for each round of marks | beyond 32 rows or 16 KB, or after 4 s |
+| `StartPut` gives S3's stamp, and finds its bucket | a call and a transaction for each S3 put | if there is no such bucket |
+| The [last stripe's](../crates/client/src/last_stripe.rs) answers say who has the earlier ones | 967 calls, in seven of eight blobs of 64 MB | if it has overtaken them, or the commit is 100 ms late, and for stripes in other volumes |
+| They also carry the nodes' marks | 401 calls for each S3 put. At 2,000 nodes about half of the set holds none of the stripe, and is asked meanwhile | if those are too few. A whole committee is heard as before |
+| A hearing asks as many as a round of marks does | 74 calls for each 404, S3 read and delete | after 15 ms of silence |
+
+No quota has changed, and the [model](mark-replicas.md#the-model) already lets any nodes that meet one be heard in any order, so it has not changed either.
+
+An earlier guess was that the rows would take a second transaction, since a transaction's own row is written as it ends. They don't: the older ones are read along with the lock, and the commit adds its own in memory.
+With 64 clients on 2,000 nodes, four gateways and three coordinators, no `GetUnsaved` was made in 35 s.
+
+A round of marks counts as the hearing of every blob whose commit was sent before it began. It used to count only for those whose answer had come by then.
+Without the wait for `GetUnsaved`, all but the first of one transaction's uploads would have missed it.
+
+## A round that waits for others gained nothing
+
+[The patch](patches/commit-delay.patch), for c6f2be19, has a round wait while two more last stripes are on their way, for half of what its own has taken and 200 ms at most.
+With 64 clients on 2,000 nodes it was switched on and off every 7 s. One node in 41 was counted.
+
+| | on | off | on | off |
+| --- | --- | --- | --- | --- |
+| `StoreMark` calls for each upload | 71 | 66 | 69 | 106 |
+| uploads a second, on about 13 cores of a crowded machine | 21 | 25 | 24 | 17 |
+
+Load makes a round slow, and then four or five uploads share it unasked. Marks are under a tenth of the calls at the peak. With cores to spare the wait would save calls, and cost latency.
+
+## Not done
+
+- **A lone upload still stores its mark on 327 nodes.** 301 are the hearing's quota, and [fewer](mark-replicas.md) would not meet a revocation's.
+- **A delete still takes `FindEdit`.** Its answer could bring the rows too, if every edit's answer had a place for them.
+- **An edit of what was edited in the last 2 to 3 s** takes a stamp and the nodes' dates first, as before.
