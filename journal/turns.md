@@ -38,6 +38,19 @@ Twenty real nodes with the profile, in memory, and eight changes that move nothi
 The aim was 15%. **A small hard disk misses it,** because every change still passes over the log that a restart would replay. By the difference that was 110 MB of a node's 370. The log is about 1 GB at most,
 so by arithmetic a disk is under 15% from 35 GB on. To read only the records' headers would take a seek for each, and was not tried.
 
+## In the simulator
+
+The attacks have n = 1,000, f = 75 and eight turns, on 40 nodes. No seed failed.
+
+| | seeds | with a part switched off |
+| --- | --- | --- |
+| `--turns one-stripe`: 25 or 75 slivers of a stripe rot in each of 12 epochs, and then three nodes crash | 200 | without following the lease, the first seed fails |
+| `--turns whole-slices`: two slices rot in 12 leases | 4 | without following the slice, the first seed fails |
+| `--turns beyond-decoding`: 150 shards are gone, and 10 more slivers have rotted | 40 | without the sums, four seeds were stopped unfinished, after 20 times the usual processor time |
+| `--case in-turns`: drawn clusters and faults, with eight turns | 16 | |
+
+The last case first failed because the ending waits for the routine scrub, which rests. It now goes back to one turn before that, and so shows that the scrub resumes.
+
 ## Not done
 
 No change was timed on emulated or real hard disks. The model check still has one turn.
