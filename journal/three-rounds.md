@@ -47,6 +47,23 @@ With 64 clients on 2,000 nodes it was switched on and off every 7 s. One node in
 
 Load makes a round slow, and then four or five uploads share it unasked. Marks are under a tenth of the calls at the peak. With cores to spare the wait would save calls, and cost latency.
 
+## Under load
+
+fleet-peak's uploads ran for 12 s on 2,000 nodes, twice with each program, on 32 cores whose load from other work was 130 to 460. The new one was a dev build with only the changes on this page to its upload path.
+
+| uploads a second | b7cba580 | with three rounds |
+| --- | --- | --- |
+| first pair; the load tripled between the two | 15.8 | 13.8 |
+| second pair, on 17 to 18 cores each | 23.2 | 32.5 |
+| in that pair, CPU seconds for each GB stored | 61 | 45 |
+
+That is far from 2.5 times. Nodes take four fifths of the processor, and about nine in ten of an upload's calls are `Put`s. Three coordinators take 0.6 of a core without their writers, and they already commit in groups.
+So the rest has to come from [the cost of a call](cost-of-a-call.md).
+
+fleet-rush's calm phase, for 12 s and with no change, had no violation and no failure. But it was far beyond what the crowded machine could do: 817 uploads took 1,929 retries, and their p99 was 37 s.
+
+Two small changes were not measured by themselves. A gateway works a view's margin out once, and a page's rows are encoded whole.
+
 ## Not done
 
 - **A lone upload still stores its mark on 327 nodes.** 301 are the hearing's quota, and [fewer](mark-replicas.md) would not meet a revocation's.
