@@ -1,0 +1,56 @@
+# Events, and tokens with limits
+
+**The problem.** A token that was meant for one project deleted another's bucket, and no log had a line about it. Coordinators logged only operators' commands, in a log that drops lines.
+
+## Events
+
+| option | why, or why not |
+| --- | --- |
+| read the rows of `edits` | they last 31 days, have no index by token or bucket, and most commands have no outcome |
+| a table of its own, and nothing else | it would be lost with the ledger |
+| a token's name beside each outcome, and events derived in a replay | a replay meets later values, so it can't tell what a deletion removed |
+| **whole events in the row, copied to a table** | chosen. The row goes to the nodes anyway, and the table's rows share one statement of the same commit. A key is in the row twice |
+
+The design had a reader stop at the last saved row. A command such as `maintenance` would then not show until somebody's next upload. So the gateway that reads has the nodes store what is unsaved, and then answers.
+
+It also had a reader start anew after a rebuild, which would transcode a year's masters again. A cursor is a row's ID and an index, which a rebuild keeps. Only a second copy of the ledger can put rows behind a cursor,
+and within f at most one of two copies confirms anything.
+
+A prefix has no index: a page searches 20,000 of the bucket's events. An index by key would cost every upload a random write.
+
+The access log has a thread and a bounded queue, since an append can wait for the file system's journal. It loses its last 20 ms in a crash.
+
+## Limits
+
+| question | answer, and what lost |
+| --- | --- |
+| How does an older program fail closed? | A limited grant is a new variant where the role was, so it can decode neither `Access` nor the row. The ledger's version alone would not stop an old `ledger rebuild` with no backup |
+| When do expired tokens go? | When the next is made, if the gateway's and the coordinator's clocks agree. A sweep would change the view every 14 s, with 3,000 tokens of 12 h |
+| Who checks expiry? | Gateways, by the middle of three clocks. A coordinator has only its own, and a fast one would refuse good tokens. So an edit that has left its gateway may land just after the expiry |
+| How does `add` not overwrite? | The ledger goes by the role, and the edit counts as conditional, so a rebuild judges it again. That costs such a put the extra round of any conditional one. A plain `If-None-Match` would fail the retry of a put that had worked |
+| A listing above a token's prefix? | 403. A filtered one would have a sync delete what it doesn't show |
+| A blob outside the scope? | 403, whether or not it exists. 404 is only for a blob that was never certified |
+
+Left open: a scoped token that uploads bytes which the cluster had always gets 201, but the certificate is that of the older copy. Replacing the stripes would hide that, and would let any token displace a good copy.
+A scope also shows the events of an earlier bucket of the same name.
+
+## Figures
+
+`scripts/measure-access`, in the dev profile, on SQLite and 10 nodes with a disk in memory. The machine's 32 cores had a load of 150 to 320 from other work, so these are upper bounds, from one run.
+
+| `shardtide events`, among 100,003 | lines | three runs |
+| --- | --- | --- |
+| `--json` | 100,003 | 9.9, 13.6, 11.3 s |
+| one key's prefix | 25 | 0.62, 0.19, 0.24 s |
+| `--by` a token that did nothing | 0 | 0.03, 0.03, 0.02 s |
+| `--since 0s` | 0 | 0.05, 0.03, 0.04 s |
+
+An event with a key of 11 bytes took 294 bytes there, with its indexes. At 400 uploads a minute, 400 days are at least 68 GB.
+
+| median of 200, in ms | admin, 1 scoped token | admin, 3,000 | scoped, 1 | scoped, 3,000 |
+| --- | --- | --- | --- | --- |
+| read by ID | 4.0 | 4.0 | 16.6 | 15.4 |
+| S3 get | 24.6 | 22.8 | 23.6 | 22.2 |
+| S3 put | 148 | 128 | 142 | 133 |
+
+Making a token took 66 ms at first, and 74 ms at last. A scoped read by ID takes a transaction and a query, and nothing caches its answer. Upload p99 and peak throughput were not compared.
