@@ -1,4 +1,4 @@
-//! The bytes of a frame: a fixed header, an [encoded](protocol::encoding) head, and a body of raw bytes.
+//! The bytes of a frame: a fixed header, an [encoded](crate::head) head, and a body of raw bytes.
 //!
 //! ```text
 //! id: u32 | kind: u16 | purpose: u8 | head length: u32 | body length: u32 | head | body
@@ -9,11 +9,11 @@
 use std::io::{self, IoSlice};
 
 use bytes::{Buf, BufMut, Bytes};
-use protocol::{Purpose, RpcError, encoding};
+use protocol::{Purpose, RpcError};
 use serde::Serialize;
 use tokio::io::{AsyncRead, AsyncReadExt, AsyncWrite, AsyncWriteExt};
 
-use crate::{meter::Meter, tls};
+use crate::{head, meter::Meter, tls};
 
 /// The longest head that a call or a reply may have.
 pub const MAX_HEAD: usize = 16 << 20;
@@ -138,7 +138,7 @@ pub struct Outgoing {
 
 impl Outgoing {
     pub fn new(head: &impl Serialize, body: Vec<Bytes>) -> Result<Outgoing, RpcError> {
-        let head = encoding::encode(head);
+        let head = head::encode(head);
         let body_len = body.iter().map(Bytes::len).sum();
         check_lengths(head.len(), body_len).map_err(RpcError::Invalid)?;
         Ok(Outgoing { head, body, body_len })
@@ -223,7 +223,7 @@ mod tests {
 
             let (header, payload, left) = parse(&bytes).unwrap();
             prop_assert_eq!((header.label, left), (label, 0));
-            prop_assert_eq!(encoding::decode::<String>(&payload.head).unwrap(), head);
+            prop_assert_eq!(head::decode::<String>(&payload.head).unwrap(), head);
             prop_assert_eq!(payload.body, body.concat());
             prop_assert!(parse(&bytes[..cut.index(bytes.len())]).is_err());
         }

@@ -3,11 +3,12 @@
 use std::{pin::pin, sync::Arc, time::Duration};
 
 use bytes::Bytes;
-use protocol::{Call, Party, Purpose, RpcError, Serial, encoding};
+use protocol::{Call, Party, Purpose, RpcError, Serial};
 use tokio::time::{error::Elapsed, timeout};
 
 use crate::{
     frame::Outgoing,
+    head,
     link::{Expected, Link, Place},
 };
 
@@ -80,7 +81,7 @@ impl Peer {
         let frame = Outgoing::new(call, body)?;
         let answer = self.link.send(C::KIND, C::PURPOSE, self.expected, frame, place).await;
         let (answer, party) = answer.map_err(Error::Unreachable)?;
-        let reply: Result<C::Reply, RpcError> = encoding::decode(&answer.head)
+        let reply: Result<C::Reply, RpcError> = head::decode(&answer.head)
             .map_err(|error| RpcError::Invalid(format!("the reply can't be read: {error}")))?;
         Ok((reply?, answer.body, party))
     }
@@ -90,7 +91,7 @@ impl Peer {
     pub async fn knock(&self, kind: u16) -> Result<(), Error> {
         let sent = self.link.send(kind, Purpose::Control, self.expected, Outgoing::default(), None);
         let (answer, _) = sent.await.map_err(Error::Unreachable)?;
-        Ok(encoding::decode(&answer.head).unwrap_or(Ok::<(), RpcError>(()))?)
+        Ok(head::decode(&answer.head).unwrap_or(Ok::<(), RpcError>(()))?)
     }
 
     /// A timeout for a call to this peer. The time that frames spend moving over a slow line is not

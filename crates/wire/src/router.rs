@@ -12,11 +12,12 @@ use std::{
 
 use bytes::Bytes;
 use futures::{FutureExt, TryFutureExt, future::BoxFuture};
-use protocol::{Call, ClusterId, Party, RpcError, encoding};
+use protocol::{Call, ClusterId, Party, RpcError};
 
 use crate::{
     ForNodes,
     frame::{Incoming, Outgoing},
+    head,
 };
 
 type Handler =
@@ -189,7 +190,7 @@ impl<S: Send + Sync + 'static> Routes<S> {
     {
         let state = self.state.clone();
         let erased: Handler = Box::new(move |Incoming { head, body }, caller| {
-            let handling = encoding::decode(&head)
+            let handling = head::decode(&head)
                 .map(|call| handler(state.clone(), call, body, caller))
                 .map_err(|error| RpcError::Invalid(format!("not a {}: {error}", type_name::<C>())));
             Box::pin(async {
