@@ -210,7 +210,7 @@ impl DiskHealth {
                 }
                 state.note_read(worked);
             }
-            sleep((every / 8).mul_f64(rand::random_range(0.5..1.0))).await;
+            host::sleep_roughly(every / 10).await;
         }
     }
 

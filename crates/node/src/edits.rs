@@ -17,7 +17,10 @@ use protocol::{
 };
 use tokio::time::{Instant, sleep, timeout};
 
-use crate::{Node, serve::unblock};
+use crate::{
+    Node,
+    serve::{unblock, unblock_brief},
+};
 
 /// Between changes, the holders fetch about once in this time between them.
 const FETCH_EVERY: Duration = Duration::from_millis(100);
@@ -231,7 +234,8 @@ impl Node {
         page: Option<RowPage>,
     ) -> Result<(), RpcError> {
         let (store, bytes) = (self.store.clone(), page.as_ref().map_or(0, bytes_of));
-        let stored = unblock(move || store.record_mark_and_edits(seen, seal, page)).await?;
+        let record = move || store.record_mark_and_edits(seen, seal, page);
+        let stored = unblock_brief(&self.mark_writes, record).await?;
         self.disk.note_record(&stored);
         stored.map_err(RpcError::unavailable)?;
         self.state.lock().edits_bytes += bytes;

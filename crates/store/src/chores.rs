@@ -26,6 +26,14 @@ impl Writer {
         }
     }
 
+    /// Otherwise [`do_chores`](Self::do_chores) only looks whether a compaction is due.
+    pub fn has_long_chores(&self) -> bool {
+        self.checkpoints.has_work()
+            || self.rewrite.is_some()
+            || !(self.audit.is_done() && self.salvage.is_done() && self.reclaimer.is_done())
+            || !self.shared.flaws.is_empty()
+    }
+
     pub fn do_chores(&mut self) {
         // Removals wait for the reclaimer, so it works through the pause between two turns.
         loop {

@@ -1,4 +1,4 @@
-//! The one thread that changes the disk and the index. Every change takes effect by a record in the
+//! The one writer that changes the disk and the index. Every change takes effect by a record in the
 //! log. Between commits it does its [chores](crate::chores).
 
 use std::{
@@ -9,6 +9,7 @@ use std::{
 
 use bytes::Bytes;
 use protocol::{Axis, Purpose, Root};
+use tokio::time::Instant;
 
 use crate::{
     BLOCK, DiskKind, Error, Limits, Shared, Sliver,
@@ -20,7 +21,7 @@ use crate::{
     doubts::Backoff,
     key::{Entry, Item, Key, Partition},
     log::Log,
-    queue::{Put, Remove, Reply},
+    queue::{Chores, Put, Remove, Reply, Turn},
     read::{Lookup, Reader},
     reclaim::Reclaimer,
     record::{Change, Doubts, Record, Removal},
@@ -49,13 +50,24 @@ pub struct Writer {
 }
 
 impl Writer {
-    pub fn run(mut self) {
-        while self.take_turn() {}
-    }
-
     /// Waits until there is something to do. False once the store is closed.
     pub fn take_turn(&mut self) -> bool {
-        let Some(turn) = self.shared.queue.next_turn(self.chores()) else { return false };
+        self.shared.queue.next_turn(self.chores()).map(|turn| self.do_turn(turn)).is_some()
+    }
+
+    /// Commits the uploads that wait, in place of the writer's thread. False if that is needed anyway.
+    pub fn commit_inline(&mut self) -> bool {
+        let Some(uploads) = self.shared.queue.take_uploads() else { return false };
+        let began = Instant::now();
+        self.put(uploads);
+        if !self.has_long_chores() {
+            self.do_chores();
+        }
+        self.shared.queue.note_inline_turn(began.elapsed());
+        self.chores() == Chores::None
+    }
+
+    pub fn do_turn(&mut self, turn: Turn) {
         turn.errands.into_iter().for_each(|errand| errand(self));
         self.put(turn.uploads);
         let (bulk, small) = turn.repairs.into_iter().partition(|put| put.is_bulk);
@@ -72,7 +84,6 @@ impl Writer {
             answer(turn.speed_tests, &self.test_speed().map_err(Error::from));
         }
         self.do_chores();
-        true
     }
 
     fn test_speed(&mut self) -> io::Result<()> {

@@ -40,6 +40,7 @@ pub struct Router {
     pub(crate) background: Option<host::Runtime>,
     pub(crate) relayed: &'static [u16],
     pub(crate) brief: &'static [u16],
+    pub(crate) cached: &'static [u16],
     pub(crate) for_nodes: ForNodes,
 }
 
@@ -73,6 +74,12 @@ impl Router {
     /// file system there, even for what is cached, since a slow one would stop the connection's beats.
     pub fn brief(self, kinds: &'static [u16]) -> Router {
         Router { brief: kinds, ..self }
+    }
+
+    /// The kinds that are often answered from the page cache. One counts as [brief](Router::brief)
+    /// where a task of its own would hold up as much: on a single thread, with no other call to answer.
+    pub fn cached(self, kinds: &'static [u16]) -> Router {
+        Router { cached: kinds, ..self }
     }
 
     /// Without this, every call takes the join secret.
@@ -212,6 +219,7 @@ impl<S: Send + Sync + 'static> Routes<S> {
             background: None,
             relayed: &[],
             brief: &[],
+            cached: &[],
             for_nodes: ForNodes::default(),
         }
     }

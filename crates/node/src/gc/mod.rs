@@ -15,7 +15,7 @@ mod tests;
 use std::{collections::BTreeSet, sync::Arc, time::Duration};
 
 use futures::future::join_all;
-use host::sleep_roughly;
+use host::{Inline, sleep_roughly};
 use parking_lot::Mutex;
 use protocol::{
     Axis, Extent, HighWaterMark, Seal, Slice, Space, StripeSet, to_coordinator::Joined,
@@ -31,7 +31,10 @@ use self::{
     saved::{Era, SavedBatch},
 };
 use crate::{
-    background::Threads, follow::high_water_mark, local_state::LocalState, serve::unblock,
+    background::Threads,
+    follow::high_water_mark,
+    local_state::LocalState,
+    serve::{unblock, unblock_brief},
 };
 
 const IDLE_PAUSE: Duration = Duration::from_secs(1);
@@ -70,6 +73,7 @@ pub struct GarbageCollector {
     overhead: Mutex<u64>,
     /// `None` if the file system doesn't say.
     usage: Mutex<Option<Usage>>,
+    measuring: Inline,
 }
 
 #[derive(Clone, Copy)]
@@ -129,6 +133,7 @@ impl GarbageCollector {
             weights,
             overhead,
             usage,
+            measuring: Inline::default(),
         }
     }
 
@@ -142,9 +147,10 @@ impl GarbageCollector {
             }
         };
         let overhead = async {
+            let listing = Inline::default();
             loop {
                 let (began, store) = (Instant::now(), self.store.clone());
-                if let Ok(Ok(bytes)) = unblock(move || store.overhead()).await {
+                if let Ok(Ok(bytes)) = unblock_brief(&listing, move || store.overhead()).await {
                     *self.overhead.lock() = bytes;
                 }
                 sleep_roughly(
@@ -158,7 +164,7 @@ impl GarbageCollector {
 
     async fn measure(&self) {
         let store = self.store.clone();
-        let usage = unblock(move || Usage::of(&store)).await.ok().flatten();
+        let usage = unblock_brief(&self.measuring, move || Usage::of(&store)).await.ok().flatten();
         *self.usage.lock() = usage;
     }
 
@@ -193,7 +199,10 @@ impl GarbageCollector {
             }
             let Some((slivers, seen)) = self.next_step(state, joined, &mut queue, &mut log.deleted)
             else {
-                sleep(IDLE_PAUSE).await;
+                sleep_roughly(IDLE_PAUSE).await;
+                if scan_due < Instant::now() + IDLE_PAUSE / 2 {
+                    scan_due = Instant::now();
+                }
                 continue;
             };
             let outcome = self.remove(slivers, seen).await;

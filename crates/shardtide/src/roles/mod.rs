@@ -122,7 +122,7 @@ impl Node {
         };
         let mut runtime = service.runtime();
         runtime.max_blocking_threads(service.threads() + SPARE_DISK_THREADS);
-        runtime.build()?.block_on(async {
+        host::run_with_standby(&runtime.build()?, async move {
             let (secrets, network) = service.network(listen, secret::read_any)?;
             crate::privacy::hide(&config.data_dir);
             let node = node::Node::open(config, &secrets, network)?;
@@ -133,7 +133,7 @@ impl Node {
                 announce_ready();
             });
             node.run(listener, stop).await
-        })
+        })?
     }
 }
 

@@ -171,6 +171,23 @@ impl Cluster {
         self.run(&format!("local {args} --dir cluster"))
     }
 
+    /// A local node's threads go by the cores that it is started on.
+    pub fn restart_with_one_thread(&self, names: &[String]) {
+        let status = fs::read_to_string("/proc/self/status").unwrap();
+        let cores = status.lines().find_map(|it| it.strip_prefix("Cpus_allowed_list:\t")).unwrap();
+        let taskset = |args: &[&str]| {
+            Ran::of(Command::new("taskset").args(args).current_dir(self.root.path())).ok();
+        };
+        let (first, program) =
+            (cores.split([',', '-']).next().unwrap(), env!("CARGO_BIN_EXE_shardtide"));
+        self.terminate(names);
+        for name in names {
+            taskset(&["-c", first, program, "local", "start", name, "--dir", "cluster"]);
+            self.driver.adopt_started().unwrap();
+            taskset(&["-pc", cores, &self.process(name).pid.to_string()]);
+        }
+    }
+
     fn explain(&self) {
         eprintln!("{}", self.run("status").stdout);
         for log in files(&self.path("cluster/logs")) {
