@@ -69,3 +69,62 @@ and by far for the put. Twenty nodes flat out, timed in turn on the same busy ma
 - A record layer of our own, on keys from rustls, would save two copies each way. It wasn't tried: that is cryptography to maintain, key updates included.
 - **The gateway's end is unchanged,** apart from 5. At 1,000 nodes it had spent 24 µs on each call of a 404 and 38 on each of a 1 MB put, which is
   1.5 and 2.3 times the floor. Its largest entries are the kernel's waking of the node and its own workers' parking, and spawning a task for each call is not among the first 25.
+
+## A second round: no hand-over, and cold branches
+
+### Where the time was
+
+At 45ad0bed, by `perf` on 500 and 1,000 nodes, in µs for each node of a 16 MB request, net of idle:
+
+| | all | the kernel's switching and waking | the rest of the kernel | allocator | postbag | rustls, without the cipher |
+| --- | --- | --- | --- | --- | --- | --- |
+| a node, put | 332 | 69 | 47 | 34 | 14 | 10 |
+| a node, get | 136 | 20 | 23 | 13 | 7 | 8 |
+| the gateway, put | 137 | 35 | 25 | 8 | 2 | 3 |
+| the gateway, get | 68 | 14 | 18 | 6 | 1 | 2 |
+
+Two thirds of a node's time was in its own code, and functions of a few instructions each took a microsecond. So the cost is that of running any code for the first time
+since the last waking. The machine has no hardware counters, so what is cold had to be found by experiment.
+
+### The changes
+
+6. **Calls and replies are [postcard](../crates/wire/src/head.rs).** [postbag](encoding.md) was chosen so that versions could run together, and they no longer may. Stored records keep it.
+   With this came one system call less for a long frame that follows another.
+7. **A node with one thread [commits inline](../crates/host/src/inline.rs),** so a `Put` or a `StoreMark` is one waking, where it was three. The thread lets go of its runtime, sets a timer, writes and syncs.
+   If the timer goes off, after 5 ms, a standby thread runs the tasks until the disk answers. Work that keeps taking over 0.5 ms goes back to other threads, and is tried inline once in 1,025 times.
+   The log is committed inline only on flash, for at most 256 KB, and while the writer's thread sleeps, so that no put passes a removal.
+   **It gains nothing on hard disks, or with several threads,** where tokio has no way to let go of a worker without waking another.
+8. **On one thread, a lone read begins in its connection's task.** A task of its own would hold up just as much there.
+   Testing this showed that one-thread nodes already failed `a_slow_copy_of_a_part_keeps_its_client_waiting`. Now one slow read of the cache [sends the next ones](../crates/node/src/cached_reads.rs) to other threads.
+9. **The gateway spawns no task for a fetch, and one for 64 puts.**
+10. **The collector and the spot checks wake on the shared tick.**
+
+Six clusters of 300 nodes and 300 shards ran side by side, and took requests in turn. Each node had one thread, and got as many bytes as one of 1,000 does of 1 MB or 16 MB.
+The machine had a load of about 200, so idle could not be subtracted well. A node's first figure is its CPU µs *while a request ran*: the lower tercile of the nodes that woke, and the median of 32 puts or 128 gets.
+The second, in brackets, is the mean net of idle, which includes later work such as following the live set, and moves by a quarter from run to run. Builds are of the dev profile, except b7cba580's.
+
+| | node: put of 1 MB | put of 16 MB | get of 16 MB | idle, a second | gateway, for each node: the same three |
+| --- | --- | --- | --- | --- | --- |
+| b7cba580, release | 537 (566) | 642 (575) | 179 (157) | 2,466 | 133; 185; 77 |
+| 45ad0bed | 359 (493) | 443 (581) | 182 (191) | 1,643 | 96; 152; 76 |
+| with 6 | 331 (502) | 409 (695) | 166 (175) | 1,475 | 92; 142; 75 |
+| and 7 | 270 (338) | 341 (433) | 167 (156) | 1,543 | 88; 139; 73 |
+| and 8 to 10, on 9d2fc0e7 | 256 (377) | 324 (538) | 145 (152) | 1,217 | 87; 131; 69 |
+| 6 and 7, at a fixed address | 196 (279) | 288 (361) | 108 (141) | 1,226 | 90; 137; 71 |
+
+So by itself 6 takes 8% off a node's call, 7 takes 17% off a put, 8 takes 13% off a get, and 9 up to 6% off the gateway. 10 was not timed apart from 9d2fc0e7's smaller heartbeats.
+On 35 nodes, 6 gained nothing for a put and 14% for a get, and 7 again 18%. On 60, all of them together gained 49% for a put and 20% for a get.
+**A node still pays three to four times the floor.**
+
+### What was tried, and left out
+
+- **A fixed address is the largest gain that was found, and it is off.** [Linking with `-no-pie`](patches/fixed-address.patch) took 35% off a node's get in both runs, and 16 to 34% off a put.
+  Turning randomisation off with `setarch -R` gained 11 to 30%. We take it that the processor's branch history goes by virtual address, so that a machine's nodes can share it only if their code lies at the same one.
+  It gives up the randomisation of the program's own code, in gateways too, and storage machines have processor time to spare. Use it where hundreds of nodes share a machine.
+  Forking a machine's nodes from one process should gain as much and keep the address secret. That was not built.
+- **A wrong guess: that the TLB was the cost.** Huge pages for the text gained 7 to 12% in one run and nothing in another. For the heap they lost 8 to 56% on puts, and took 22 MB a node.
+  [Putting the hot functions together](patches/code-order.patch) brought nine tenths of the samples from among some 900 pages into 120, and gained about 10%, which is within the noise.
+  It adds 17 s to a link, and its list goes stale.
+- **[glibc for small allocations](patches/small-allocations.patch),** which reuses the block that was freed last: 410 µs a put against 394, and 135 a get against 137.
+- **Fewer calls for a read.** A whole stripe lies on all the holders of its plain rows, however small it is, and each is called once. Only another layout would change that.
+  A cache of stripes in the gateway would serve `cost`'s repeated reads, and make no call cheaper.

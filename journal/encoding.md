@@ -27,6 +27,7 @@ nodes and 64 volumes. The times are the best of 15 runs on a busy machine, to en
 ## The choice
 
 postbag's `Slim`, behind the three functions of [`encoding.rs`](../crates/protocol/src/encoding.rs). CONTRIBUTING.md has the rules.
+Calls and replies have since [gone back to postcard](cost-of-a-call.md#a-second-round-no-hand-over-and-cold-branches).
 
 What it costs:
 
