@@ -240,3 +240,19 @@ tests:
           - exp_labels: { severity: critical }
             exp_annotations:
               summary: The ledger has lost certified stripes. Stop the coordinators, and see docs/ledger.md.
+
+  - name: one server's backups stop, and another's go on
+    interval: 1m
+    input_series:
+      - { series: 'shardtide_ledger_backup_timestamp_seconds{instance="db1"}', values: '0x200' }
+      - { series: 'shardtide_ledger_backup_timestamp_seconds{instance="db2"}', values: '0x60 3600x60 7200x80' }
+      - { series: 'shardtide_ledger_backup_interval_seconds{instance="db1"}', values: '3600x200' }
+      - { series: 'shardtide_ledger_backup_interval_seconds{instance="db2"}', values: '3600x200' }
+    alert_rule_test:
+      - { eval_time: 170m, alertname: ShardtideBackupOld }
+      - eval_time: 190m
+        alertname: ShardtideBackupOld
+        exp_alerts:
+          - exp_labels: { severity: warning, instance: db1 }
+            exp_annotations:
+              summary: db1 has missed two backups of the ledger. Its log says why.

@@ -134,6 +134,13 @@ groups:
         annotations:
           summary: No coordinator reaches the ledger, so nothing can be saved. See docs/ledger.md.
 
+      - alert: ShardtideBackupOld
+        expr: time() - shardtide_ledger_backup_timestamp_seconds > 2 * shardtide_ledger_backup_interval_seconds
+        for: 1h
+        labels: { severity: warning }
+        annotations:
+          summary: "{{ $labels.instance }} has missed two backups of the ledger. Its log says why."
+
       - alert: ShardtideLedgerRestored
         expr: max by (cluster) (shardtide_ledger_restored) == 1
         labels: { severity: critical }

@@ -431,7 +431,7 @@ IDs in one row are the same bug. Those like `store-2` come from the reviews of t
 | [access-8](access-8.md) | fixed | An admin's dropping of other people's holds was not logged | `each_command_is_recorded_with_who_gave_it` | none |
 | [access-7](access-7.md), [s3-11](s3-11.md) | fixed | Completions that read their parts back got other clients refused | `a_completion_that_waits_to_read_its_parts_back_counts_as_one_client` | none |
 | [names-2](names-2.md) | fixed | A gateway on a slow link refused a lone upload, and blamed sound nodes | `time_on_a_slow_line_is_not_counted_against_a_peer` | nodes that trickle are waited for longer |
-| [upgrading-6](upgrading-6.md) | fixed | A ledger server whose line was taken out confirmed commits for the next in line | `the_chain_of_ledgers_outlasts_a_new_disk_a_stale_pid_and_a_wrong_clock` | the servers have new names |
+| [upgrading-6](upgrading-6.md) | fixed | A ledger server whose line was taken out confirmed commits for the next in line | `a_lost_primary_is_succeeded_and_an_empty_machine_takes_its_place` | the servers have new names |
 | [upgrading-10](upgrading-10.md) | fixed | Putting a new pack in place forgot which disk `DATA` is on | `the_fleets_script_waits_for_a_disk_that_it_has_had` | one more file |
 | [keys-10](keys-10.md) | fixed | A Go client often lost the reason for a refused upload | `whoever_asks_to_continue_is_told_to_or_is_told_that_the_connection_ends` | none |
 | [cli-15](cli-15.md) | fixed | The answer to a head that couldn't be parsed had no request ID and no body | `only_the_answer_to_a_head_that_cannot_be_parsed_is_rewritten` | none |
@@ -489,12 +489,12 @@ IDs in one row are the same bug. Those like `store-2` come from the reviews of t
 | [fleet-5](fleet-5.md) | fixed | A node stored another cluster's slivers as its own | `a_cluster_with_the_same_secret_has_neither_its_slivers_nor_its_certificates_taken` | a field in `Put` |
 | [racks-4](racks-4.md) | fixed | With one join secret for two clusters, `health` and `fsck` counted the slivers of a machine that had moved | `a_cluster_with_the_same_secret_has_neither_its_slivers_nor_its_certificates_taken` | 24 bytes in a handshake |
 | [access-9](access-9.md), words-8 | fixed | `verify` passed another cluster's certificate | `a_cluster_with_the_same_secret_has_neither_its_slivers_nor_its_certificates_taken` | none |
-| [fleet-6](fleet-6.md), admin-3 | fixed | `scripts/fleet`'s third ledger fell behind for good | `the_chain_of_ledgers_outlasts_a_new_disk_a_stale_pid_and_a_wrong_clock` | room for a second copy |
+| [fleet-6](fleet-6.md), admin-3 | fixed | `scripts/fleet`'s third ledger fell behind for good | `a_standby_that_can_no_longer_catch_up_is_copied_anew` | room for a second copy |
 | [fleet-7](fleet-7.md) | fixed | `scripts/fleet up DIR DIR` emptied the configuration, and so dropped TLS | `it_neither_empties_its_own_files_nor_ignores_a_setting` | none |
 | [admin-4](admin-4.md) | fixed | `scripts/fleet` overrode `domain` in `node.toml` | `it_neither_empties_its_own_files_nor_ignores_a_setting` | such keys are refused |
 | [admin-2](admin-2.md) | fixed | An interrupted local command left processes that nobody knew of | `a_local_command_that_is_killed_leaves_no_process_that_the_directory_lacks` | none |
-| [admin-5](admin-5.md) | fixed | After a power cut `scripts/fleet`'s ledger took another process for its server | `the_chain_of_ledgers_outlasts_a_new_disk_a_stale_pid_and_a_wrong_clock` | none |
-| [admin-6](admin-6.md) | fixed | A ledger machine whose clock was ahead kept certificates that nobody took | `the_chain_of_ledgers_outlasts_a_new_disk_a_stale_pid_and_a_wrong_clock` | none |
+| [admin-5](admin-5.md) | fixed | After a power cut `scripts/fleet`'s ledger took another process for its server | `a_lost_primary_is_succeeded_and_an_empty_machine_takes_its_place` | none |
+| [admin-6](admin-6.md) | fixed | A ledger machine whose clock was ahead kept certificates that nobody took | `a_lost_primary_is_succeeded_and_an_empty_machine_takes_its_place` | none |
 | | | **Fixed: the command line and S3** | | |
 | [s3-1](s3-1.md), life-8 | fixed | A completion that failed after 2 s was a 200, which SDKs took for saved | `a_completion_that_waits_in_vain_for_the_ledger_gets_a_real_503` | a late error is a broken connection |
 | [clients-3](clients-3.md) | fixed | Behind nginx, a gateway that died in a long completion gave a clean 200 | `a_completion_that_fails_after_its_early_200_ends_short_of_its_length` | none |

@@ -8,6 +8,6 @@
 
 **Fix.** `up` removes the file, unless that process is at work in the ledger's directory.
 
-**Test.** `the_chain_of_ledgers_outlasts_a_new_disk_a_stale_pid_and_a_wrong_clock`.
+**Test.** `a_lost_primary_is_succeeded_and_an_empty_machine_takes_its_place`.
 
 **Cost.** None.

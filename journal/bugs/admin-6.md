@@ -8,6 +8,6 @@
 
 **Fix.** They are valid from 1970, and those loops say why they wait.
 
-**Test.** `the_chain_of_ledgers_outlasts_a_new_disk_a_stale_pid_and_a_wrong_clock`.
+**Test.** `a_lost_primary_is_succeeded_and_an_empty_machine_takes_its_place`.
 
 **Cost.** Each machine makes its certificates anew once, with the same authority's key.

@@ -8,7 +8,7 @@
 
 **Fix.** `up` watches its standby's log for that error, and copies it anew. The old copy goes only once the new one is whole. A slot would have filled the second's disk, or died with it.
 
-**Test.** `the_chain_of_ledgers_outlasts_a_new_disk_a_stale_pid_and_a_wrong_clock`.
+**Test.** `a_standby_that_can_no_longer_catch_up_is_copied_anew`.
 
 **Cost.** Room for a second copy, for a while.
 

@@ -8,6 +8,6 @@
 
 **Fix.** Each is named by its host.
 
-**Test.** `the_chain_of_ledgers_outlasts_a_new_disk_a_stale_pid_and_a_wrong_clock`. `scripts/repros upgrading-6` runs the script that first showed it.
+**Test.** The chain is gone, and its script with it: Patroni names the synchronous standby by its host, and promotes only that one. `a_lost_primary_is_succeeded_and_an_empty_machine_takes_its_place`.
 
 **Cost.** Nothing commits until the primary and its standby both run the new script.

@@ -113,7 +113,7 @@ fn named_file() -> Result<Option<String>> {
     Ok(path)
 }
 
-fn read(path: &Path) -> Result<Table> {
+pub fn read(path: &Path) -> Result<Table> {
     let text = fs::read_to_string(path).context("can't read it")?;
     // The parser's own report quotes the line, which may hold a password.
     text.parse().map_err(|error: toml::de::Error| {

@@ -21,6 +21,7 @@ mod fsck;
 mod holds;
 mod ledger;
 mod local;
+mod machine;
 mod memory;
 mod nodes;
 mod output;
@@ -82,6 +83,9 @@ enum Command {
     /// Run a whole cluster on this machine
     #[command(subcommand)]
     Local(local::Command),
+    /// Set up a fleet from a list of hosts, and run this machine's part of it
+    #[command(subcommand, name = "fleet")]
+    Machine(machine::Command),
     /// Put a cluster of its own through changes and faults under load, and check every promise
     Drill(drill::Args),
     /// Measure a cluster under the load of many editors
@@ -111,6 +115,7 @@ fn main() {
             block_on(command.run())
         }
         Command::Local(command) => block_on(command.run()),
+        Command::Machine(command) => block_on(command.run()),
         Command::Drill(args) => drill::run(args),
         Command::Bench(args) => drill::bench::run(args),
         Command::Role(command) => {

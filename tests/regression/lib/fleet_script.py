@@ -24,6 +24,13 @@ def family(pid):
     return found
 
 
+def working_directory(pid):
+    try:
+        return os.readlink(f"/proc/{pid}/cwd")
+    except OSError:
+        return None
+
+
 class Hosts(Fleet):
     def __init__(self, lines, coordinator="shards = 100\ntolerate = 10\n", node="", gateway=""):
         """`lines` maps each host to its roles. With no `ledger` among them, the ledger is SQLite."""
@@ -68,6 +75,9 @@ class Hosts(Fleet):
         """As a power cut. PostgreSQL gets its own signal for a crash, so that it frees its shared memory."""
         machines = [self.machines.pop(it) for it in list(hosts)]
         pids = [pid for it in machines for pid in family(it.pid)]
+        # Patroni's PostgreSQL is nobody's child, so it has become this script's.
+        folders = [f"{self.data(it)}/patroni/postgres" for it in hosts]
+        pids += [pid for pid in family(os.getpid()) if working_directory(pid) in folders]
         for pid in pids:
             try:
                 os.kill(pid, signal.SIGQUIT if Path(f"/proc/{pid}/comm").read_text() == "postgres\n" else signal.SIGKILL)

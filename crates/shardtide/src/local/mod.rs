@@ -2,7 +2,7 @@
 
 mod cluster_dir;
 mod launch;
-mod mounts;
+pub mod mounts;
 mod pid;
 mod ports;
 mod recovery;

@@ -50,7 +50,7 @@ pub fn check_and_note(dir: &Path, directories: &[&str]) -> Result<()> {
     Ok(())
 }
 
-fn mount_points() -> Result<BTreeSet<PathBuf>> {
+pub fn mount_points() -> Result<BTreeSet<PathBuf>> {
     let list = fs::read("/proc/self/mounts").context("can't tell which disks are mounted")?;
     let unescape = |point: &str| {
         let escapes = [("\\040", " "), ("\\011", "\t"), ("\\012", "\n"), ("\\134", "\\")];

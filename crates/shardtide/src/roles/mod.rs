@@ -3,7 +3,7 @@
 mod log;
 mod mount;
 pub mod secret;
-mod service;
+pub mod service;
 
 use std::{
     net::{IpAddr, SocketAddr},
@@ -298,7 +298,7 @@ fn name_or_default(name: Option<String>, listen: SocketAddr) -> Result<String> {
 }
 
 /// All that a node on this machine may have for a host, the likeliest first.
-fn hosts(listen: SocketAddr) -> Result<Vec<String>> {
+pub fn hosts(listen: SocketAddr) -> Result<Vec<String>> {
     let name = nix::unistd::gethostname()?.to_string_lossy().into_owned();
     // A service may be denied the list.
     let interfaces = nix::ifaddrs::getifaddrs().into_iter().flatten();

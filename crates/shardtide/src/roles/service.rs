@@ -85,13 +85,7 @@ impl Service {
         if let Some(address) = self.metrics {
             let mut registry = Registry::with_prefix("shardtide");
             register(&mut registry);
-            let routes = Router::new().route("/metrics", get(metrics)).with_state(registry.into());
-            let (server, port) = (gateway::Server::new(None, MOST_HEAD)?, bind(address).await?);
-            // It goes on while the role stops.
-            let never = CancellationToken::new();
-            tokio::spawn(
-                async move { server.serve([(port, routes, gateway::unparsed)], never).await },
-            );
+            serve_metrics(address, registry).await?;
         }
         let stop = CancellationToken::new();
         let (interruption, stopper) = (process::interruption()?, stop.clone());
@@ -107,6 +101,23 @@ impl Service {
 
 pub async fn bind(address: SocketAddr) -> Result<TcpListener> {
     TcpListener::bind(address).await.with_context(|| format!("can't listen on {address}"))
+}
+
+pub async fn serve_metrics(address: SocketAddr, registry: Registry) -> Result<()> {
+    let routes = Router::new().route("/metrics", get(metrics)).with_state(registry.into());
+    serve_http(address, None, routes).await
+}
+
+/// Serves in the background, and goes on while the role stops.
+pub async fn serve_http(
+    address: SocketAddr,
+    tls: Option<&gateway::Tls>,
+    routes: Router,
+) -> Result<()> {
+    let (server, port) = (gateway::Server::new(tls, MOST_HEAD)?, bind(address).await?);
+    let never = CancellationToken::new();
+    tokio::spawn(async move { server.serve([(port, routes, gateway::unparsed)], never).await });
+    Ok(())
 }
 
 async fn metrics(State(registry): State<Arc<Registry>>) -> impl IntoResponse {

@@ -14,15 +14,17 @@ use nix::{
 
 use protocol::report::Status;
 
-use crate::harness::{Cluster, Ran, eventually, files, psql};
+use crate::harness::{Cluster, Ran, eventually, files};
 
 /// Killing the script would leave its processes behind.
 pub struct Machine(pub Child);
 
 impl Drop for Machine {
     fn drop(&mut self) {
-        kill(Pid::from_raw(self.0.id() as i32), Signal::SIGTERM).ok();
-        self.0.wait().ok();
+        if let Ok(None) = self.0.try_wait() {
+            kill(Pid::from_raw(self.0.id() as i32), Signal::SIGTERM).ok();
+            self.0.wait().ok();
+        }
     }
 }
 
@@ -130,50 +132,4 @@ fn it_neither_empties_its_own_files_nor_ignores_a_setting() {
         refuses("up machines/s1 data s1", why);
         refuses("pack machines/s1 others", why);
     }
-}
-
-#[test]
-fn the_chain_of_ledgers_outlasts_a_new_disk_a_stale_pid_and_a_wrong_clock() {
-    let cluster = Cluster::unstarted();
-    fs::set_permissions(cluster.path(""), fs::Permissions::from_mode(0o755)).unwrap();
-    let net = format!("127.252.{}", rand::random::<u8>());
-    fs::create_dir(cluster.path("fleet")).unwrap();
-    let hosts = String::from_iter([1, 2, 3].map(|it| format!("{net}.{it} ledger\n")));
-    fs::write(cluster.path("fleet/hosts"), hosts).unwrap();
-    cluster.run("secret fleet/ledger-password").ok();
-    let read = |name| fs::read_to_string(cluster.path(name)).unwrap();
-    let up = |number| {
-        let mut up = script(&cluster, &format!("up fleet data-{number} {net}.{number}"));
-        Machine(up.stderr(Stdio::null()).spawn().unwrap())
-    };
-    let sql = |number, sql: &str| {
-        let password = read("fleet/ledger-password");
-        psql(&format!("postgres://shardtide:{}@{net}.{number}/postgres", password.trim()), sql)
-    };
-    let reaches_the_third = |table: &str| {
-        eventually(&format!("the third has {table}"), || {
-            sql(1, &format!("SET synchronous_commit = off; CREATE TABLE {table} ()"));
-            sql(3, &format!("SELECT count(*) FROM {table}")) == "0"
-        })
-    };
-    let (_first, second, third) = (up(1), up(2), up(3));
-    reaches_the_third("at_first");
-    // No server that has had the second's place in another list can stand in for it.
-    let confirms = "SELECT application_name FROM pg_stat_replication WHERE sync_state = 'sync'";
-    eventually("the second confirms by its own name", || sql(1, confirms) == format!("{net}.2"));
-    let mut dates = Command::new("openssl");
-    dates.args(["x509", "-noout", "-startdate", "-in"]).arg(cluster.path("data-3/tls/server.pem"));
-    assert!(Ran::of(&mut dates).ok().contains("1970"));
-
-    drop(third);
-    let stale = cluster.path("data-3/ledger/postmaster.pid");
-    fs::write(&stale, read("data-1/ledger/postmaster.pid").lines().next().unwrap()).unwrap();
-    fs::set_permissions(stale, fs::Permissions::from_mode(0o644)).unwrap();
-    let _third = up(3);
-    reaches_the_third("after_a_power_cut");
-
-    drop(second);
-    fs::remove_dir_all(cluster.path("data-2")).unwrap();
-    let _second = up(2);
-    reaches_the_third("after_a_new_disk");
 }

@@ -218,6 +218,8 @@ fn the_alerts_fire_when_they_should_and_on_metrics_that_exist() {
     let pages = ["coordinator", "gateway", "node-1"].map(|who| cluster.metrics(who)).concat();
     let rules = fs::read_to_string(Path::new(DEPLOY).join("alerts.yml")).unwrap();
     let words = rules.split(|c: char| !c.is_ascii_alphanumeric() && c != '_');
+    // Only `fleet up` serves these, and `fleet_ledger` looks for them there.
+    let words = words.filter(|word| !word.starts_with("shardtide_ledger_backup_"));
     for metric in words.filter(|word| word.starts_with("shardtide_")) {
         // One that has a series for each sick node has none now, and only its type is given.
         let forms = match metric {

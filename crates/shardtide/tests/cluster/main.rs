@@ -19,6 +19,7 @@ mod extents;
 mod failover;
 mod failures;
 mod files;
+mod fleet_ledger;
 mod fleet_script;
 mod floods;
 mod fsck;

@@ -1,0 +1,197 @@
+//! Each server backs its own copy of the ledger up on a schedule, so no machine's loss stops that.
+//!
+//! A backup is the folder `TIME-SYSTEM`, and gets that name only once it has been verified. `SYSTEM`
+//! is PostgreSQL's identifier, by which the backups of a ledger that has come up empty displace
+//! none of the real one's.
+
+use std::{
+    fs::{self, File},
+    num::NonZero,
+    path::{Path, PathBuf},
+    time::{Duration, SystemTime, UNIX_EPOCH},
+};
+
+use anyhow::{Context, Result, ensure};
+use bytesize::ByteSize;
+use prometheus_client::{
+    metrics::gauge::{ConstGauge, Gauge},
+    registry::Registry,
+};
+use serde::{Deserialize, Deserializer, de::Error};
+use tokio::{process::Command, time::sleep};
+
+use super::{Access, access::postgres_programs};
+use crate::machine::{
+    hosts::Role,
+    settings,
+    supervisor::{output, retry},
+    up::Machine,
+};
+
+/// A try that fails may have copied the whole ledger first.
+const RETRY_AFTER: Duration = Duration::from_secs(600);
+
+#[derive(Deserialize)]
+#[serde(default, deny_unknown_fields, rename_all = "kebab-case")]
+pub struct BackupSettings {
+    #[serde(deserialize_with = "interval")]
+    backup_every: Duration,
+    backups_kept: NonZero<usize>,
+    backup_dir: PathBuf,
+}
+
+impl Default for BackupSettings {
+    fn default() -> Self {
+        BackupSettings {
+            backup_every: Duration::from_hours(24),
+            backups_kept: NonZero::new(3).expect("it is not 0"),
+            backup_dir: "backups".into(),
+        }
+    }
+}
+
+/// The nodes keep 30 days of edits, and the alert must come well before a backup is that old.
+fn interval<'de, D: Deserializer<'de>>(from: D) -> Result<Duration, D::Error> {
+    let every = humantime::parse_duration(&String::deserialize(from)?).map_err(Error::custom)?;
+    let allowed = Duration::from_secs(1)..=Duration::from_hours(7 * 24);
+    allowed.contains(&every).then_some(every).ok_or(Error::custom("it must be from 1s to 7d"))
+}
+
+#[derive(Debug, PartialEq, Eq, PartialOrd, Ord)]
+struct Backup {
+    began: SystemTime,
+    system: String,
+}
+
+impl Backup {
+    fn parse(name: &str) -> Option<Backup> {
+        let (time, system) = name.rsplit_once('-')?;
+        Some(Backup { began: humantime::parse_rfc3339(time).ok()?, system: system.into() })
+    }
+
+    fn name(&self) -> String {
+        format!("{}-{}", humantime::format_rfc3339_seconds(self.began), self.system)
+    }
+}
+
+pub struct Backups<'a> {
+    machine: &'a Machine,
+    access: &'a Access,
+    settings: BackupSettings,
+    folder: PathBuf,
+    newest: Gauge,
+}
+
+impl<'a> Backups<'a> {
+    pub fn open(machine: &'a Machine, access: &'a Access) -> Result<Backups<'a>> {
+        let settings = settings::of_backups(&machine.config)?;
+        let folder = machine.data.join(&settings.backup_dir).join(&machine.host.name);
+        let backups = Backups { machine, access, settings, folder, newest: Gauge::default() };
+        backups.publish(backups.list().last());
+        Ok(backups)
+    }
+
+    pub fn register(&self, registry: &mut Registry) {
+        let help = "When this server's newest verified backup began, or 0";
+        registry.register("ledger_backup_timestamp_seconds", help, self.newest.clone());
+        let every = ConstGauge::new(self.settings.backup_every.as_secs_f64());
+        registry.register("ledger_backup_interval_seconds", "How often one is due", every);
+    }
+
+    pub async fn run(&self) {
+        loop {
+            let pause = self.take_if_due().await.unwrap_or_else(|why| {
+                eprintln!("backup: {why:#}");
+                self.settings.backup_every
+            });
+            sleep(pause.min(RETRY_AFTER)).await;
+        }
+    }
+
+    /// Oldest first. One that is dated in the future says nothing of how old it is.
+    fn list(&self) -> Vec<Backup> {
+        let entries = fs::read_dir(&self.folder).into_iter().flatten().flatten();
+        let backups = entries.filter_map(|it| Backup::parse(it.file_name().to_str()?));
+        let mut backups = Vec::from_iter(backups.filter(|it| it.began <= SystemTime::now()));
+        backups.sort();
+        backups
+    }
+
+    fn publish(&self, newest: Option<&Backup>) {
+        let since = newest.and_then(|it| it.began.duration_since(UNIX_EPOCH).ok());
+        self.newest.set(since.unwrap_or_default().as_secs() as i64);
+    }
+
+    /// Gives the time until the next is due.
+    async fn take_if_due(&self) -> Result<Duration> {
+        let (system, size) = retry("backup", async || self.source().await).await;
+        let mut earlier = self.list();
+        earlier.retain(|it| it.system == system);
+        self.publish(earlier.last());
+        let age = earlier.last().and_then(|it| it.began.elapsed().ok());
+        if let Some(left) = age.and_then(|age| self.settings.backup_every.checked_sub(age)) {
+            return Ok(left);
+        }
+        let (backup, draft) =
+            (Backup { began: SystemTime::now(), system }, self.folder.join("draft"));
+        tokio::fs::remove_dir_all(&draft).await.ok();
+        if let Err(why) = self.copy_and_verify(&draft, size).await {
+            tokio::fs::remove_dir_all(&draft).await.ok();
+            return Err(why);
+        }
+        let path = self.folder.join(backup.name());
+        fs::rename(&draft, &path)?;
+        File::open(&self.folder)?.sync_all()?;
+        self.publish(Some(&backup));
+        eprintln!("backup: {} is verified", path.display());
+        for old in earlier.iter().rev().skip(self.settings.backups_kept.get() - 1) {
+            // A backup that is half deleted must not pass for one.
+            fs::rename(self.folder.join(old.name()), &draft)?;
+            tokio::fs::remove_dir_all(&draft).await?;
+        }
+        Ok(Duration::ZERO)
+    }
+
+    /// The server's identifier and size. A standby that isn't streaming would give a backup that
+    /// is older than its date.
+    async fn source(&self) -> Result<(String, u64)> {
+        let query = "SELECT system_identifier, (SELECT sum(pg_database_size(oid)) FROM pg_database)
+                     FROM pg_control_system() WHERE NOT pg_is_in_recovery()
+                        OR EXISTS (SELECT FROM pg_stat_wal_receiver WHERE status = 'streaming')";
+        let row = output(self.client("psql")?.args(["-XAtc", query])).await;
+        let row = row.ok().context("waiting for this machine's PostgreSQL")?;
+        let (system, size) = row.split_once('|').context("waiting for this standby to stream")?;
+        Ok((system.into(), size.parse()?))
+    }
+
+    async fn copy_and_verify(&self, draft: &Path, size: u64) -> Result<()> {
+        let parent = self.machine.data.join(&self.settings.backup_dir);
+        for folder in [&parent, &self.folder].into_iter().filter(|it| !it.exists()) {
+            self.access.make_folder(folder)?;
+        }
+        // All the servers' disks would fill on the same day, and stop the ledger.
+        let disk = rustix::fs::statvfs(&self.folder)?;
+        let (free, needed) = (ByteSize(disk.f_bavail * disk.f_frsize), ByteSize(2 * size));
+        ensure!(free >= needed, "{} has {free} free, and needs {needed}", self.folder.display());
+        let mut copy = self.client("pg_basebackup")?;
+        // With a slot it would confirm commits as a standby does, while there is none.
+        output(copy.args(["--checkpoint=fast", "--no-slot", "--pgdata"]).arg(draft)).await?;
+        // So that a standby's backup is restored as a primary.
+        fs::remove_file(draft.join("standby.signal")).ok();
+        output(self.client("pg_verifybackup")?.arg(draft)).await.map(drop)
+    }
+
+    fn client(&self, program: &str) -> Result<Command> {
+        let mut client = self.access.command(postgres_programs(&self.machine.data)?.join(program));
+        client.env("PGSSLROOTCERT", &self.access.authority).envs([
+            ("PGHOST", &self.machine.host.name[..]),
+            ("PGPORT", &Role::Ledger.port().to_string()),
+            ("PGUSER", "shardtide"),
+            ("PGPASSWORD", &self.access.password),
+            ("PGDATABASE", "postgres"),
+            ("PGSSLMODE", "verify-full"),
+            ("PGCONNECT_TIMEOUT", "10"),
+        ]);
+        Ok(client)
+    }
+}
