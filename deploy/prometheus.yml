@@ -1,6 +1,13 @@
 rule_files: [alerts.yml]
 scrape_configs:
   - job_name: shardtide
-    static_configs:
-      - targets: ["c1:7510", "c2:7510", "g1:7500", "g2:7500", "s1:7520", "s1:7521"]
-        labels: { cluster: archive }
+    scrape_interval: 30s
+    http_sd_configs:
+      # A gateway, or their load balancer. While it is away, Prometheus keeps its last list.
+      - url: https://g1:7400/v1/targets
+        refresh_interval: 30s
+        # shardtide token create prometheus --role read >shardtide-token
+        authorization: { credentials_file: shardtide-token }
+        # tls_config: { ca_file: gateway-authority.pem }
+    relabel_configs:
+      - { target_label: cluster, replacement: archive }

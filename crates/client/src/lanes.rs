@@ -15,7 +15,7 @@ use protocol::{
     edits::{FindEdit, GetUnsaved},
     events::ListEvents,
     fixity::{GetFixity, ListFixity},
-    processes::Announce,
+    processes::{Announce, GetTargets},
     to_coordinator::{
         Attest, Certify, GetCertificate, GetStatus, PlanEpoch, PreviewEpoch, Renew, RevokeToken,
     },
@@ -61,7 +61,7 @@ impl Lane {
             | Attest::KIND => Lane::Saving,
             NewKey::KIND => Lane::Keys,
             Idempotent::<DeleteObjects>::KIND | Idempotent::<Undelete>::KIND => Lane::Deletions,
-            GetStatus::KIND => Lane::Status,
+            GetStatus::KIND | GetTargets::KIND => Lane::Status,
             ListBlobs::KIND
             | ListBuckets::KIND
             | ListObjects::KIND
@@ -93,6 +93,10 @@ impl Lanes {
             ours: OnceLock::new(),
             places: Lane::PLACES.map(Pool::new),
         }
+    }
+
+    pub fn coordinators(&self) -> &AnyOf {
+        &self.coordinators
     }
 
     /// From now on no other cluster's coordinator answers.

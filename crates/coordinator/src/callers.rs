@@ -47,6 +47,7 @@ impl Coordinator {
                 CopyEdits::KIND,
                 TakeRepairTurn::KIND,
                 EndRepairTurn::KIND,
+                protocol::processes::Register::KIND,
             ],
             any: &[Join::KIND, Heartbeat::KIND],
             is_working: Arc::new(move |serial| this.derived().is_working(serial)),

@@ -43,6 +43,7 @@ impl Coordinator {
         self.name_losses(&liveness, &mut status).await;
         status.public_keys.sort_by_key(|key| *key == self.notary.public_key());
         status.processes = self.processes.report();
+        self.processes.directory.add_versions(&mut status);
         let others = processes::hosts(&status.processes).chain(self.ledger.hosts());
         status.unplug = machines_with_retired(&status.nodes, others);
         let fleet = self.ledger.cache().view().fleet.clone();
@@ -116,6 +117,7 @@ pub fn nodes(summary: &LedgerSummary, liveness: &Liveness) -> Vec<NodeStatus> {
         domain: member.profile.domain.clone(),
         address: member.profile.address.clone(),
         unready_slices: share.unready,
+        version: None,
         leaving: member.leaving,
         fault: member.fault(),
         fault_seconds: lasted(member).map(|time| time.as_secs()),

@@ -8,6 +8,7 @@ use axum::{
 };
 use protocol::{
     AccessKey, ContentId, Grant, Right, TokenHash, new_token,
+    processes::{GetTargets, TargetGroup},
     report::{Advanced, BlobHealth, Created, Forecast, NewToken, Retired, Revoked, Status},
     to_coordinator::{
         Advance, GetStatus, GrantToken, Maintain, OnBehalf, PlanEpoch, PreviewEpoch, Retire,
@@ -37,6 +38,12 @@ pub async fn status(observer: Observer) -> Answer<Status> {
         true => Status { lost_blobs: vec![], warnings: vec![], secret_warnings: vec![], ..status },
         false => status,
     }))
+}
+
+/// List where every process serves its metrics, for Prometheus's HTTP service discovery
+#[utoipa::path(get, path = "/v1/targets", responses((status = 200, body = Vec<TargetGroup>)))]
+pub async fn targets(observer: Observer) -> Answer<Vec<TargetGroup>> {
+    Ok(Json(observer.unscoped()?.client.call(&GetTargets {}).await?))
 }
 
 /// See what the next change would do

@@ -24,6 +24,7 @@ pub async fn run(client: &Client, name: &str, hosts: &[String], stop: Cancellati
             hosts: hosts.into(),
             can_read,
             shedding,
+            address: None,
         }
     };
     let beat = async {

@@ -92,6 +92,10 @@ impl Gateway {
         }))
     }
 
+    pub fn coordinators(&self) -> &wire::AnyOf {
+        self.client.coordinators()
+    }
+
     /// Serves until told to stop, and then lets the requests in progress finish.
     pub async fn run(
         self: Arc<Self>,
@@ -133,6 +137,7 @@ impl Gateway {
             .routes(routes!(resumable::save_part))
             .routes(routes!(resumable::parts, resumable::finish, resumable::abort))
             .routes(routes!(admin::status))
+            .routes(routes!(admin::targets))
             .routes(routes!(admin::plan))
             .routes(routes!(admin::advance))
             .routes(routes!(admin::retire))

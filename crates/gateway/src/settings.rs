@@ -18,7 +18,7 @@ use crate::{
 
 /// See each setting's value, as it would be typed
 #[utoipa::path(
-    get, path = "/v1/settings", responses((status = 200, body = BTreeMap<String, String>)),
+    get, path = "/v1/settings", operation_id = "settings", responses((status = 200, body = BTreeMap<String, String>)),
 )]
 pub async fn list(observer: Observer) -> Answer<BTreeMap<&'static str, String>> {
     let gateway = observer.any_scope();

@@ -1,6 +1,8 @@
 //! Whether the processes that are not storage nodes are running. This is for operators, and no
 //! decision depends on it.
 
+use std::{collections::BTreeMap, time::Duration};
+
 use serde::{Deserialize, Serialize};
 use utoipa::ToSchema;
 
@@ -8,6 +10,56 @@ use crate::{Bottleneck, Cause, call::calls};
 
 calls! {
     30: Announce => (), Control;
+    290: Register => Registered, Control;
+    291: GetTargets => Vec<TargetGroup>, Control;
+}
+
+/// What every process tells every coordinator, now and then.
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub struct Register {
+    pub service: Service,
+    pub name: String,
+    pub version: String,
+    /// Where it serves its metrics, as `HOST:PORT`.
+    pub metrics: Option<String>,
+    /// From a coordinator: where the ledger's machines serve theirs.
+    pub ledger_metrics: Vec<String>,
+}
+
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub struct Registered {
+    /// Of the coordinator that answers.
+    pub address: Option<String>,
+    /// The addresses of all that have run in the last day, those that still do first.
+    pub coordinators: Vec<String>,
+    pub again_after: Duration,
+}
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
+pub enum Service {
+    Node,
+    Gateway,
+    Coordinator,
+}
+
+impl Service {
+    pub fn label(self) -> &'static str {
+        match self {
+            Self::Node => "node",
+            Self::Gateway => "gateway",
+            Self::Coordinator => "coordinator",
+        }
+    }
+}
+
+#[derive(Debug, Serialize, Deserialize)]
+pub struct GetTargets {}
+
+/// In the form of Prometheus's HTTP service discovery.
+#[derive(Clone, Debug, Serialize, Deserialize, ToSchema)]
+pub struct TargetGroup {
+    pub targets: Vec<String>,
+    pub labels: BTreeMap<String, String>,
 }
 
 /// A gateway's heartbeat.
@@ -28,6 +80,9 @@ pub struct Announce {
     /// It is refusing transfers, for want of this.
     #[serde(default)]
     pub shedding: Option<Bottleneck>,
+    /// Where other processes reach a coordinator.
+    #[serde(default)]
+    pub address: Option<String>,
 }
 
 #[derive(Clone, Debug, PartialEq, Serialize, Deserialize, ToSchema)]
@@ -48,6 +103,12 @@ pub struct ProcessStatus {
     /// It is a gateway that is refusing transfers, since this is overloaded.
     #[serde(default)]
     pub shedding: Option<Bottleneck>,
+    /// Where other processes reach a coordinator.
+    #[serde(default)]
+    pub address: Option<String>,
+    /// Its program's release and commit, once it has said.
+    #[serde(default)]
+    pub version: Option<String>,
 }
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize, ToSchema)]

@@ -149,6 +149,9 @@ pub struct NodeStatus {
     pub dead_seconds: Option<u64>,
     /// How much longer it may be away without being replaced.
     pub maintenance_seconds: Option<u64>,
+    /// Its program's release and commit, once it has said.
+    #[serde(default)]
+    pub version: Option<String>,
 }
 
 impl NodeStatus {

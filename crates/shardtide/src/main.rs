@@ -44,9 +44,11 @@ use clap::{CommandFactory, Parser};
 
 use crate::process::block_on;
 
+const VERSION: &str = concat!(env!("CARGO_PKG_VERSION"), " (", env!("COMMIT"), ")");
+
 /// A blob store that stays readable and writable while its machines change.
 #[derive(Parser)]
-#[command(name = "shardtide", version, after_help = failure::EXIT_CODES)]
+#[command(name = "shardtide", version = VERSION, after_help = failure::EXIT_CODES)]
 enum Command {
     /// Show a cluster on this machine replace its nodes under load, and survive a crash
     Demo {

@@ -132,8 +132,10 @@ pub fn in_order(mut nodes: Vec<&NodeStatus>) -> Vec<&NodeStatus> {
 }
 
 pub fn list(nodes: &[&NodeStatus]) -> String {
-    let head =
-        ["NODE", "STATE", "SHARDS", "STORED", "CAPACITY", "FULL", "DOMAIN", "ADDRESS", "NOTE"];
+    let head = [
+        "NODE", "STATE", "SHARDS", "STORED", "CAPACITY", "FULL", "DOMAIN", "ADDRESS", "VERSION",
+        "NOTE",
+    ];
     let rows = nodes.iter().map(|node| {
         [
             node.name.clone(),
@@ -144,6 +146,7 @@ pub fn list(nodes: &[&NodeStatus]) -> String {
             node.fill.map_or("-".into(), percent),
             node.domain.clone(),
             node.address.clone(),
+            node.version.clone().unwrap_or("-".into()),
             note(node),
         ]
     });

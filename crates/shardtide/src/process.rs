@@ -1,8 +1,10 @@
 //! What this process needs from the operating system.
 
 use std::{
+    env,
     io::{self, Write},
     num::NonZero,
+    path::PathBuf,
     thread,
 };
 
@@ -19,6 +21,14 @@ pub fn raise_file_limit() {
 
 pub fn cores() -> usize {
     thread::available_parallelism().map_or(1, NonZero::get)
+}
+
+/// Where this user's programs keep what they remember.
+pub fn state_home() -> PathBuf {
+    env::var_os("XDG_STATE_HOME").map(PathBuf::from).unwrap_or_else(|| {
+        let home = env::home_dir().filter(|_| !rustix::process::geteuid().is_root());
+        home.map_or("/var/lib".into(), |home| home.join(".local/state"))
+    })
 }
 
 /// Runs a command that mostly waits.

@@ -3,9 +3,14 @@
 //! A gateway calls one coordinator, so they pool what they have heard in a document of the ledger.
 //! That changes every few seconds, and so is no part of the fleet's state, which gateways follow.
 
+mod directory;
 mod table;
 
-use std::{collections::BTreeMap, sync::Arc, time::Duration};
+use std::{
+    collections::BTreeMap,
+    sync::{Arc, OnceLock},
+    time::Duration,
+};
 
 use futures::FutureExt;
 use ledger::Prefetch;
@@ -40,6 +45,9 @@ pub struct Processes {
     report: Mutex<Vec<ProcessStatus>>,
     /// Held for each write, so that reports are adopted in order.
     writing: tokio::sync::Mutex<()>,
+    /// This coordinator's own.
+    address: OnceLock<String>,
+    pub directory: directory::Directory,
 }
 
 impl Processes {
@@ -87,7 +95,14 @@ impl Coordinator {
     }
 
     /// Keeps the table current, with this coordinator in it under a name, until it has stopped.
-    pub async fn track_processes(&self, name: String, hosts: Vec<String>, stop: CancellationToken) {
+    pub async fn track_processes(
+        &self,
+        name: String,
+        address: String,
+        hosts: Vec<String>,
+        stop: CancellationToken,
+    ) {
+        self.processes.address.get_or_init(|| address.clone());
         let run = rand::random();
         let news = |stopping| {
             let mut heard = std::mem::take(&mut *self.processes.heard.lock());
@@ -99,6 +114,7 @@ impl Coordinator {
                 hosts: hosts.clone(),
                 can_read: false,
                 shedding: None,
+                address: Some(address.clone()),
             };
             heard.extend(just_heard(ProcessRole::Coordinator, announce));
             heard

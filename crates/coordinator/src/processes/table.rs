@@ -48,6 +48,7 @@ fn standby(name: &str) -> Announce {
         hosts: vec![],
         can_read: false,
         shedding: None,
+        address: None,
     }
 }
 
@@ -114,7 +115,18 @@ impl ProcessTable {
             let (hosts, can_read) =
                 (last.hosts.clone(), last.can_read && state == ProcessState::Running);
             let shedding = last.shedding.filter(|_| state == ProcessState::Running);
-            ProcessStatus { role, name, state, unready, silent_seconds, hosts, can_read, shedding }
+            ProcessStatus {
+                role,
+                name,
+                state,
+                unready,
+                silent_seconds,
+                hosts,
+                can_read,
+                shedding,
+                address: last.address.clone(),
+                version: None,
+            }
         };
         self.0.iter().map(status).collect()
     }
@@ -143,6 +155,7 @@ mod tests {
             hosts: vec![],
             can_read: false,
             shedding: None,
+            address: None,
         };
         table.hear(ProcessRole::Gateway, announce, Duration::from_secs(at));
     }

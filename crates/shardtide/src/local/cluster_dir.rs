@@ -337,6 +337,7 @@ impl ClusterDir {
             }
             Role::Gateway => {
                 set("coordinators", &self.coordinators().join(","));
+                set("coordinators-file", &self.data_dir(index).join("coordinators").display());
                 // It doesn't have the machine to itself.
                 set("memory", &crate::memory::gateways_share()?.min(4_000_000_000));
                 set("s3-domain", &self.shape().s3_domains.s3_domain.join(","));

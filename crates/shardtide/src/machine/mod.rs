@@ -2,7 +2,7 @@
 
 mod certificates;
 mod disks;
-mod files;
+pub mod files;
 mod hosts;
 mod ledger;
 mod pack;

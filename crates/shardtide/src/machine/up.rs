@@ -61,7 +61,7 @@ impl Up {
         });
         // CONFIG may be read-only, or be replaced by a new pack.
         let name = format!("mounts-{}", host.name);
-        let notes = [config.join(&name), state_home().join("shardtide-fleet").join(&name)];
+        let notes = [config.join(&name), process::state_home().join("shardtide-fleet").join(&name)];
         let mounted = retry("fleet", async || disks::require(&data, &notes));
         let Some(()) = stop.run_until_cancelled(mounted).await else { return Ok(()) };
         disks::note(&data, &notes)?;
@@ -80,13 +80,6 @@ fn find(hosts: &Hosts, given: Option<String>, config: &Path) -> Result<Host> {
     let is_this = |host: &&Host| names.iter().any(|it| it.eq_ignore_ascii_case(&host.name));
     let missing = || format!("this machine ({}) isn't in {}/hosts", names[0], config.display());
     hosts.0.iter().find(is_this).cloned().with_context(missing)
-}
-
-fn state_home() -> PathBuf {
-    env::var_os("XDG_STATE_HOME").map(PathBuf::from).unwrap_or_else(|| {
-        let home = env::home_dir().filter(|_| !rustix::process::geteuid().is_root());
-        home.map_or("/var/lib".into(), |home| home.join(".local/state"))
-    })
 }
 
 impl Machine {
@@ -174,13 +167,18 @@ impl Machine {
                 }
             }
         })?;
-        command.arg("--require-tls");
+        command.arg("--require-tls").arg("--coordinators-file").arg(self.data.join("coordinators"));
         Ok(command)
     }
 
     fn coordinator(&self, ledger: Option<&ledger::Access>) -> Result<Command> {
         self.command(Role::Coordinator, Role::Coordinator.port(), "secret", |table| {
             table.extend(ledger.map(|it| ("ledger".into(), it.url(&self.hosts).into())));
+            let address = format!("{}:{}", self.host.name, Role::Coordinator.port());
+            table.insert("advertise".into(), address.into());
+            let metrics = |host| format!("{host}:{}", metrics_port(Role::Ledger.port()));
+            let metrics = Vec::from_iter(self.hosts.with(Role::Ledger).map(metrics));
+            table.insert("ledger-metrics".into(), metrics.into());
         })
     }
 

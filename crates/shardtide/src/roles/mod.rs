@@ -1,5 +1,6 @@
 //! The commands that run a cluster's processes, on any machine.
 
+mod discovery;
 mod log;
 mod mount;
 pub mod secret;
@@ -12,11 +13,17 @@ use std::{
 
 use anyhow::Result;
 use bytesize::ByteSize;
-use protocol::fleet::Schedule;
+use protocol::{
+    fleet::Schedule,
+    processes::{Register, Service as Role},
+};
 use serde::{Deserialize, Serialize};
 
-use self::service::{Service, announce_ready, bind};
-use crate::{failure::usage, memory, parameters::ClusterParameters};
+use self::{
+    discovery::{Discovery, registration},
+    service::{Service, announce_ready, bind},
+};
+use crate::{failure::usage, memory, parameters::ClusterParameters, process};
 
 /// Beyond one for each worker: a node's disk work must go on while a scan or a sync is slow.
 const SPARE_DISK_THREADS: usize = 3;
@@ -102,13 +109,15 @@ impl Node {
             service,
             ..
         } = self;
-        let host = nix::unistd::gethostname()?.to_string_lossy().into_owned();
-        let address = advertise.unwrap_or_else(|| match listen.ip().is_unspecified() {
-            true => format!("{host}:{}", listen.port()),
-            false => listen.to_string(),
-        });
+        let host = host_name()?;
+        let address = advertise.unwrap_or_else(|| reachable(listen, &host));
+        let name = name.unwrap_or(host.clone());
+        let about =
+            registration(Role::Node, &name, host_in(&address).unwrap_or(&host), service.metrics);
+        let discovery = Discovery::load(coordinators, Some(data_dir.join("coordinators")));
+        let coordinators = discovery.addresses();
         let config = node::Config {
-            name: name.unwrap_or(host.clone()),
+            name,
             data_dir,
             address,
             domain: domain.unwrap_or(host),
@@ -125,8 +134,9 @@ impl Node {
         host::run_with_standby(&runtime.build()?, async move {
             let (secrets, network) = service.network(listen, secret::read_any)?;
             crate::privacy::hide(&config.data_dir);
-            let node = node::Node::open(config, &secrets, network)?;
+            let node = node::Node::open(config, &secrets, network.clone())?;
             let (listener, stop) = service.listen(listen, |to| node.register(to)).await?;
+            tokio::spawn(discovery.run(network, node.coordinators().clone(), about));
             let joining = node.clone();
             tokio::spawn(async move {
                 joining.wait_until_joined().await;
@@ -147,6 +157,12 @@ pub struct Coordinator {
     name: Option<String>,
     #[arg(long, default_value = "0.0.0.0:7410", value_name = "IP:PORT")]
     listen: SocketAddr,
+    /// Where others reach it [default: --listen, with the host's name for 0.0.0.0]
+    #[arg(long, value_name = "HOST:PORT")]
+    advertise: Option<String>,
+    /// Where the ledger's machines serve metrics, for /v1/targets
+    #[arg(long, value_name = "HOST:PORT", value_delimiter = ',')]
+    ledger_metrics: Vec<String>,
     #[command(flatten)]
     service: Service,
     #[command(flatten, next_help_heading = "If the ledger is new")]
@@ -158,14 +174,24 @@ pub struct Coordinator {
 
 impl Coordinator {
     fn run(self) -> Result<()> {
-        let Coordinator { ledger, name, listen, service, parameters, auto_epoch } = self;
+        let Coordinator {
+            ledger,
+            name,
+            listen,
+            advertise,
+            ledger_metrics,
+            service,
+            parameters,
+            auto_epoch,
+        } = self;
         let (code, settings) = parameters.check(auto_epoch)?;
         service.runtime().build()?.block_on(async {
             let (secrets, network) = service.network(listen, secret::read)?;
             crate::privacy::hide_ledger(&ledger);
             ::ledger::start_writers_with(&["ledger", "writer"]);
             let config = coordinator::Config { ledger, code, settings };
-            let coordinator = coordinator::Coordinator::open(config, &secrets, network).await?;
+            let coordinator =
+                coordinator::Coordinator::open(config, &secrets, network.clone()).await?;
             if std::env::var_os("SHARDTIDE_UNSAFE_LEDGER").is_some_and(|it| it == "1") {
                 coordinator.allow_unsafe_ledger();
             }
@@ -179,11 +205,15 @@ impl Coordinator {
             tracing::info!(shards, tolerate, grid_column, "the ledger's code is {}", scheme.name());
             let (listener, stop) = service.listen(listen, |to| coordinator.register(to)).await?;
             announce_ready();
-            let track = coordinator.track_processes(
-                name_or_default(name, listen)?,
-                hosts(listen)?,
-                stop.clone(),
-            );
+            let (name, host) = (name_or_default(name, listen)?, host_name()?);
+            let address = advertise.unwrap_or(reachable(listener.local_addr()?, &host));
+            let host = host_in(&address).unwrap_or(&host);
+            let about = registration(Role::Coordinator, &name, host, service.metrics);
+            let own = vec![reachable(listener.local_addr()?, "localhost")];
+            let (peers, about) =
+                (wire::AnyOf::new(&network, &own), Register { ledger_metrics, ..about });
+            tokio::spawn(Discovery::load(own, None).run(network, peers, about));
+            let track = coordinator.track_processes(name, address, hosts(listen)?, stop.clone());
             let (outcome, ()) = tokio::join!(coordinator.clone().run(listener, stop), track);
             coordinator.close().await;
             outcome
@@ -195,6 +225,10 @@ impl Coordinator {
 pub struct Gateway {
     #[arg(long, required = true, value_name = "HOST:PORT", value_delimiter = ',')]
     coordinators: Vec<String>,
+    /// Where it remembers the other coordinators that it learns of [default: in
+    /// $XDG_STATE_HOME/shardtide, ~/.local/state/shardtide, or for root /var/lib/shardtide]
+    #[arg(long, value_name = "FILE")]
+    coordinators_file: Option<PathBuf>,
     /// What `status` calls it [default: the host's name and the port]
     #[arg(long)]
     name: Option<String>,
@@ -241,6 +275,7 @@ impl Gateway {
     fn run(self) -> Result<()> {
         let Gateway {
             coordinators,
+            coordinators_file,
             name,
             listen,
             s3_listen,
@@ -270,8 +305,14 @@ impl Gateway {
         let (threads, memory) = memory::afford_threads(service.threads(), memory);
         let service = service.with_threads(threads);
         erasure::WorkerPool::limit(threads);
+        let (name, host) = (name_or_default(name, listen)?, host_name()?);
+        let about =
+            registration(Role::Gateway, &name, host_in(&name).unwrap_or(&host), service.metrics);
+        let usual = process::state_home().join(format!("shardtide/coordinators-of-{listen}"));
+        let discovery = Discovery::load(coordinators, coordinators_file.or(Some(usual)));
+        let coordinators = discovery.addresses();
         let config = gateway::Config {
-            name: name_or_default(name, listen)?,
+            name,
             hosts: hosts(listen)?,
             coordinators,
             memory,
@@ -282,12 +323,30 @@ impl Gateway {
         // They only compute, and each keeps its own encoders and its own heap.
         runtime.max_blocking_threads(service.threads() + 1).build()?.block_on(async {
             let (secrets, network) = service.network(listen, secret::read)?;
-            let gateway = gateway::Gateway::open(config, secrets, network)?;
+            let gateway = gateway::Gateway::open(config, secrets, network.clone())?;
             let (listener, stop) = service.listen(listen, |to| gateway.register(to)).await?;
             let s3_listener = bind(s3_listen).await?;
+            tokio::spawn(discovery.run(network, gateway.coordinators().clone(), about));
             announce_ready();
             gateway.run(listener, s3_listener, stop).await
         })
+    }
+}
+
+fn host_name() -> Result<String> {
+    Ok(nix::unistd::gethostname()?.to_string_lossy().into_owned())
+}
+
+/// If the text is `HOST:PORT`.
+fn host_in(address: &str) -> Option<&str> {
+    address.rsplit_once(':').filter(|(_, port)| port.parse::<u16>().is_ok()).map(|(host, _)| host)
+}
+
+/// The address, with `host` for 0.0.0.0.
+fn reachable(listen: SocketAddr, host: &str) -> String {
+    match listen.ip().is_unspecified() {
+        true => format!("{host}:{}", listen.port()),
+        false => listen.to_string(),
     }
 }
 
@@ -299,7 +358,7 @@ fn name_or_default(name: Option<String>, listen: SocketAddr) -> Result<String> {
 
 /// All that a node on this machine may have for a host, the likeliest first.
 pub fn hosts(listen: SocketAddr) -> Result<Vec<String>> {
-    let name = nix::unistd::gethostname()?.to_string_lossy().into_owned();
+    let name = host_name()?;
     // A service may be denied the list.
     let interfaces = nix::ifaddrs::getifaddrs().into_iter().flatten();
     let addresses = interfaces.filter_map(|interface| {

@@ -31,7 +31,7 @@ pub struct Service {
     secret_file: PathBuf,
     /// Serve /metrics here, to anyone
     #[arg(long, value_name = "IP:PORT")]
-    metrics: Option<SocketAddr>,
+    pub metrics: Option<SocketAddr>,
     /// Log one JSON object a line
     #[arg(long)]
     log_json: bool,
@@ -94,7 +94,7 @@ impl Service {
             tracing::info!("stopping");
             stopper.cancel();
         });
-        tracing::info!(%address, version = env!("CARGO_PKG_VERSION"), "listening");
+        tracing::info!(%address, version = crate::VERSION, "listening");
         Ok((listener, stop))
     }
 }

@@ -208,7 +208,7 @@ fn the_example_configurations_run_log_json_and_stop_cleanly() {
 
 #[test]
 fn the_alerts_fire_when_they_should_and_on_metrics_that_exist() {
-    for args in ["test rules alerts.test.yml", "check config prometheus.yml"] {
+    for args in ["test rules alerts.test.yml", "check config --syntax-only prometheus.yml"] {
         Ran::of(Command::new("promtool").args(args.split(' ')).current_dir(DEPLOY)).ok();
     }
     let cluster = Cluster::up(TIGHT);

@@ -13,6 +13,7 @@ mod congestion;
 mod console;
 mod delayed_deletion;
 mod deletion;
+mod discovery;
 mod events;
 mod expect;
 mod extents;

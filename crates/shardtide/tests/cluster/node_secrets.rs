@@ -139,6 +139,7 @@ fn a_nodes_files_open_only_a_nodes_calls_and_a_retired_ones_only_its_farewell() 
         CopyEdits::KIND,
         TakeRepairTurn::KIND,
         EndRepairTurn::KIND,
+        protocol::processes::Register::KIND,
     ]);
     assert_eq!(open_kinds(&runtime, &working, &cluster.coordinator()), &farewell | &healing);
     assert_eq!(open_kinds(&runtime, &retired, &cluster.coordinator()), farewell);

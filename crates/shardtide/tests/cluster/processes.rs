@@ -84,6 +84,7 @@ fn a_first_start_waits_until_status_has_the_gateways_as_ready() {
             hosts: vec![],
             can_read: false,
             shedding: None,
+            address: None,
         };
         runtime.block_on(coordinator.call(&word)).unwrap();
     };
@@ -180,8 +181,16 @@ fn no_blob_is_called_lost_while_a_gateway_reaches_its_dead_nodes() {
     let _entered = runtime.enter();
     let coordinator = Network::new(&cluster.secret().parse().unwrap()).peer(&cluster.coordinator());
     let (name, unready, hosts) = ("another".into(), Some(Cause::Nodes), vec![]);
-    let word =
-        Announce { name, run: 1, stopping: false, unready, hosts, can_read: true, shedding: None };
+    let word = Announce {
+        name,
+        run: 1,
+        stopping: false,
+        unready,
+        hosts,
+        can_read: true,
+        shedding: None,
+        address: None,
+    };
     eventually("the gateway is believed", || {
         runtime.block_on(coordinator.call(&word)).unwrap();
         cluster.status().lost_blobs.is_empty()

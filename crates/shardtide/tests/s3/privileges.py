@@ -39,6 +39,7 @@ ROUTES = [
     ("GET /v1/settings", ALL, ANY),
     ("GET /v1/retention", ALL, ANY),
     ("GET /v1/epoch/plan", ALL, NONE),
+    ("GET /v1/targets", ALL, NONE),
     ("GET /v1/events", ALL, ANY),
     ("GET /v1/events?bucket={bucket}", ALL, BUCKET),
     ("GET /v1/events?bucket={bucket}&prefix=day/", ALL, KEY),
