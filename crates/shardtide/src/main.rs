@@ -96,6 +96,9 @@ enum Command {
     Role(roles::Command),
     /// Print completions for a shell, as in `source <(shardtide completions bash)`
     Completions { shell: clap_complete::Shell },
+    /// Write a manual page for each command
+    #[command(hide = true)]
+    Manual { folder: std::path::PathBuf },
 }
 
 fn main() {
@@ -123,6 +126,10 @@ fn main() {
         Command::Role(command) => {
             privacy::hide_new_files();
             command.run()
+        }
+        Command::Manual { folder } => {
+            std::fs::create_dir_all(&folder)?;
+            Ok(clap_mangen::generate_to(Command::command(), folder)?)
         }
         Command::Completions { shell } => {
             let mut script = vec![];

@@ -46,6 +46,7 @@ mod openapi;
 mod operating;
 mod other_clusters;
 mod overload;
+mod package;
 mod privileges;
 mod processes;
 mod proxies;

@@ -3,7 +3,7 @@
 use reqwest::Method;
 use serde_json::Value;
 
-use crate::harness::{Blob, Cluster};
+use crate::harness::{Blob, Cluster, SMALL, shell};
 
 #[test]
 fn the_api_describes_itself() {
@@ -31,4 +31,28 @@ fn the_api_describes_itself() {
     let saved = serde_json::to_value(cluster.put(&Blob::random(1))).unwrap();
     let described = api["components"]["schemas"]["Certificate"]["properties"].as_object().unwrap();
     assert!(described.keys().eq(saved["certificate"].as_object().unwrap().keys()));
+}
+
+#[test]
+fn it_passes_a_validator_and_a_client_that_is_generated_from_it_uploads_and_reads() {
+    let cluster = Cluster::up(SMALL);
+    let text = cluster.anonymous(Method::GET, "/openapi.json").send().unwrap().text().unwrap();
+    std::fs::write(cluster.path("api.json"), text).unwrap();
+    let (gateway, token) = (&cluster.listing().gateways[0], cluster.listing().token);
+    let script = format!(
+        r#"openapi-spec-validator api.json
+openapi-python-client generate --path api.json --meta none --output-path generated
+[ "$(ls generated/api/default/[a-z]*.py | wc -l)" = "$(grep -o operationId api.json | wc -l)" ]
+python3 - <<END
+import io, os
+from generated import AuthenticatedClient, types
+from generated.api.default import get, put, status
+client, data = AuthenticatedClient("{gateway}", token="{token}"), os.urandom(100_000)
+saved = put.sync(client=client, body=types.File(io.BytesIO(data)))
+assert saved.size == len(data), saved
+assert get.sync(saved.id, client=client).payload.read() == data
+assert len(status.sync(client=client).nodes) == 4
+END"#
+    );
+    shell(&cluster, &script);
 }
