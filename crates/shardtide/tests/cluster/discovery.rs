@@ -22,7 +22,7 @@ fn a_coordinator_that_came_later_is_enough_even_after_a_restart() {
     let _later = Running::of(&mut later);
     let callers = [nodes(0..4), vec!["gateway-0".into()]].concat();
     for name in &callers {
-        cluster.assert_logged(name, &["the coordinators are", "127.0.0.9:7410"]);
+        eventually("it has learned", || cluster.log(name).contains(", 127.0.0.9:7410"));
     }
     let saves = || cluster.try_put(&Blob::random(1000)).is_ok_and(|it| it.status().is_success());
     cluster.kill(&["coordinator-0".into()]);
@@ -42,7 +42,7 @@ fn every_process_shows_its_version_and_commit() {
     let version = printed.trim().strip_prefix("shardtide ").unwrap();
     assert!(version.starts_with(concat!(env!("CARGO_PKG_VERSION"), " (")), "{version}");
     eventually("all have said theirs", || {
-        cluster.operate("nodes").ok().matches(version).count() == 4
+        cluster.run("nodes").ok().matches(version).count() == 4
             && cluster.status().processes.iter().flat_map(|it| &it.version).eq([version; 2])
     });
 }
@@ -57,7 +57,7 @@ fn prometheus_finds_every_process_and_answers_each_query_of_the_dashboard() {
     let settings = read("prometheus.yml").unwrap().replace("https://g1:7400", &listing.gateways[0]);
     fs::write(cluster.path("prometheus.yml"), settings.replace("30s", "1s")).unwrap();
     fs::write(cluster.path("alerts.yml"), read("alerts.yml").unwrap()).unwrap();
-    let token = cluster.operate("token create prometheus --role read").ok();
+    let token = cluster.run("token create prometheus --role read").ok();
     fs::write(cluster.path("shardtide-token"), token).unwrap();
     let mut prometheus = Command::new("prometheus");
     prometheus.args(["--config.file=prometheus.yml", "--storage.tsdb.path=tsdb"]);

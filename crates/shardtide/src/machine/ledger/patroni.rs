@@ -40,7 +40,9 @@ impl<'a> Patroni<'a> {
             if line.contains("from WAL stream") && line.contains("has already been removed") {
                 notify.notify_waiters();
             }
+            // These come every second: from Patroni's loop, and from the coordinators' checks.
             !line.contains("INFO: no action.")
+                && !line.contains("could not receive data from client")
         };
         let chores = async { tokio::join!(self.require_standby(), self.copy_anew_when(&stranded)) };
         tokio::join!(

@@ -1,0 +1,54 @@
+# A fleet that runs unattended
+
+**The problem.** In a fleet that `scripts/fleet` had started, the primary's death stopped uploads until somebody promoted a standby: 113 s in one trial.
+Nothing restarted a process, took a backup, told nodes of a new coordinator, or told Prometheus of a new node.
+
+## The ledger
+
+| option | verdict |
+| --- | --- |
+| promote automatically along the old chain | not built: that is consensus written in shell |
+| an embedded Raft | not built: the marks and the rebuild would all stay, since consensus assumes that disks never go back |
+| Patroni, with etcd's static bootstrap | not built: a wiped member would return under its old identity, and two wiped ones would found a second, empty ledger |
+| **Patroni, where one server founds etcd and the others join** | chosen: the first start, a replacement, a restore and the move from the chain are one path |
+
+Nothing is founded until every server has said what is on its disk. Until etcd names a primary, only the server with a primary's data starts Patroni.
+
+`scripts/failover-trial` ran twice, on 32 cores at a load average of 200 to 600, with 400 uploads and 800 reads a minute, of 100 KB to 1 MB. No upload failed after its retries.
+
+| lost | longest stall, first run | second run |
+| --- | --- | --- |
+| the primary | 31.9 s | 27.9 s |
+| the synchronous standby | 5.9 s | 5.4 s |
+| the other standby | 0.2 s | 0.7 s |
+| a gateway | 18.9 s | 21.0 s |
+| each of 11 storage machines | 0.2 s | NODES s |
+
+Between the runs `wal_retrieve_retry_interval` went from 5 s to 500 ms. In the first, the new primary had waited 4.8 s for its standby. The floor is the `ttl` of 20 s.
+
+**A lost gateway misses the aim of 15 s.** The stall is of requests that were sent on connections which were open to it. The load's client waits 30 s for an answer,
+and here the machine came back first. No server can shorten that: it takes a balancer, or a client that probes, as `shardtide put` does.
+
+### What went wrong
+
+- **A backup confirmed commits.** With no standby, strict mode waits for `*`, and the primary's own `pg_basebackup` became its synchronous standby. Without a slot it reports no flush, so it can't.
+- **`verify-full` blinded Patroni.** It calls its own server `localhost`, so it couldn't read its timeline, which it needs to decide on a rewind. Its connections use `verify-ca`.
+- **Patroni deletes the data directory to copy it anew,** so that had to move into a folder that it owns.
+- **Patroni's PostgreSQL is nobody's child.** A test's power cut missed it, and wiped the disk under a running primary.
+- The last server to stop has no quorum, and its Patroni takes up to 40 s to give up.
+
+## Learning the coordinators, versions and metrics addresses
+
+| option | verdict |
+| --- | --- |
+| in each node's profile, and the list in heartbeats | not built: it adds to every view and every heartbeat, for facts that no decision needs |
+| a long poll | not built: a held call costs a beat each second |
+| **each process registers with every coordinator, which keeps that in memory** | chosen: about 50 calls a second at any size, and nothing stored. The caller also sees which coordinators answer it, and under what names |
+
+The cost: with 2,000 nodes a new coordinator is known after 40 s, and a node that was dead when a coordinator started has no version there.
+
+**Rolling upgrades are not built.** Two releases whose wire versions differ still need a full stop.
+
+## The package
+
+One unit runs `fleet up`, which supervises the machine's processes. A unit for each disk would need generated drop-ins for its ports, and a second supervisor where there is no systemd.
