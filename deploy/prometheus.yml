@@ -7,7 +7,7 @@ scrape_configs:
       - url: https://g1:7400/v1/targets
         refresh_interval: 30s
         # shardtide token create prometheus --role read >shardtide-token
-        authorization: { credentials_file: shardtide-token }
+        authorization: { type: Bearer, credentials_file: shardtide-token }
         # tls_config: { ca_file: gateway-authority.pem }
     relabel_configs:
       - { target_label: cluster, replacement: archive }

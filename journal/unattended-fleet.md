@@ -22,7 +22,7 @@ Nothing is founded until every server has said what is on its disk. Until etcd n
 | the synchronous standby | 5.9 s | 5.4 s |
 | the other standby | 0.2 s | 0.7 s |
 | a gateway | 18.9 s | 21.0 s |
-| each of 11 storage machines | 0.2 s | NODES s |
+| each of 11 storage machines | 0.2 s | 2.2 s |
 
 Between the runs `wal_retrieve_retry_interval` went from 5 s to 500 ms. In the first, the new primary had waited 4.8 s for its standby. The floor is the `ttl` of 20 s.
 
@@ -35,6 +35,7 @@ and here the machine came back first. No server can shorten that: it takes a bal
 - **`verify-full` blinded Patroni.** It calls its own server `localhost`, so it couldn't read its timeline, which it needs to decide on a rewind. Its connections use `verify-ca`.
 - **Patroni deletes the data directory to copy it anew,** so that had to move into a folder that it owns.
 - **Patroni's PostgreSQL is nobody's child.** A test's power cut missed it, and wiped the disk under a running primary.
+- **Names failed where addresses worked.** With pyOpenSSL installed, Patroni needs `python3-idna` to check a name in a certificate, and without it claims to have no etcd configured.
 - The last server to stop has no quorum, and its Patroni takes up to 40 s to give up.
 
 ## Learning the coordinators, versions and metrics addresses

@@ -120,6 +120,7 @@ pub fn postgres_programs(data: &Path) -> Result<PathBuf> {
     let made_by = made_by.and_then(|it| it.trim().parse::<u32>().ok());
     let version = versions.filter(|&it| made_by.is_none_or(|wanted| it == wanted)).max();
     let package = made_by.map_or("postgresql".into(), |it| format!("postgresql-{it}"));
-    let missing = || format!("install {package}, patroni, python3-etcd and etcd-server");
+    let missing =
+        || format!("install {package}, patroni, python3-etcd, python3-idna and etcd-server");
     Ok(all.join(format!("{}/bin", version.with_context(missing)?)))
 }
