@@ -43,7 +43,7 @@ pub async fn status(observer: Observer) -> Answer<Status> {
 /// List where every process serves its metrics, for Prometheus's HTTP service discovery
 #[utoipa::path(get, path = "/v1/targets", responses((status = 200, body = Vec<TargetGroup>)))]
 pub async fn targets(observer: Observer) -> Answer<Vec<TargetGroup>> {
-    Ok(Json(observer.unscoped()?.client.call(&GetTargets {}).await?))
+    Ok(Json(observer.unscoped()?.client.call_with_retries(&GetTargets {}).await?))
 }
 
 /// See what the next change would do
