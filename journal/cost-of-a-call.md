@@ -116,6 +116,10 @@ So by itself 6 takes 8% off a node's call, 7 takes 17% off a put, 8 takes 13% of
 On 35 nodes, 6 gained nothing for a put and 14% for a get, and 7 again 18%. On 60, all of them together gained 49% for a put and 20% for a get.
 **A node still pays three to four times the floor.**
 
+`cost` ran once each on 1,000 nodes, with three windows, at a load of 180: b7cba580's release build, and a dev build of these changes on d3aa3836, which also has fewer rounds.
+CPU ms went from 731 to 401 for a put of 1 MB, from 762 to 453 for one of 16 MB, and from 248 to 168 for a get of 16 MB. The two puts took 49 and 77 ms, where they had taken 67 and 102.
+**Each of those misses [its bar](fixed-cost-figures.md#the-bars).** Nothing was timed on an idle machine.
+
 ### What was tried, and left out
 
 - **A fixed address is the largest gain that was found, and it is off.** [Linking with `-no-pie`](patches/fixed-address.patch) took 35% off a node's get in both runs, and 16 to 34% off a put.
