@@ -22,12 +22,24 @@ use super::{cluster_dir::ClusterDir, pid::Pid};
 /// Of the processes that didn't start, how many are named.
 const NAMED: usize = 10;
 
+/// These begin together, while the next are being spawned. Thousands at once would starve the
+/// coordinators that they call.
+const BATCH: usize = 128;
+
 /// Runs its arguments once it has read a line. So if this process ends before it has saved their
 /// pids, however it ends, nothing is left running that no later command would know of.
 const ONCE_TOLD: &str = r#"read -r _ && exec "$@" </dev/null"#;
 
 /// Starts those of these processes that aren't running. They outlive this process.
 pub async fn launch(cluster_dir: &mut ClusterDir, indices: &[usize]) -> Result<Starting> {
+    let mut starting = vec![];
+    for batch in indices.chunks(BATCH) {
+        starting.extend(launch_batch(cluster_dir, batch).await?.0);
+    }
+    Ok(Starting(starting))
+}
+
+async fn launch_batch(cluster_dir: &mut ClusterDir, indices: &[usize]) -> Result<Starting> {
     let mut children = vec![];
     let spawned = async {
         for &index in indices {
