@@ -140,18 +140,25 @@ fn takes_lock(sql: &SqlStr) -> bool {
     sql.as_str().starts_with("BEGIN")
 }
 
+/// The timeout is restored in the same message, since a busy machine would keep the lock held for as
+/// long as it takes to wake two threads.
 async fn take_lock(db: &mut AnyConnection, begin: SqlStr) -> Result<Vec<Reply>, Error> {
-    db.execute(set_busy_timeout(Duration::ZERO)).await?;
-    let began = Instant::now();
-    let replies = loop {
-        let replies: Vec<_> = db.fetch_many(begin.clone()).collect().await;
-        if !must_wait(&replies, began) {
-            break replies;
+    let [never_wait, wait] = [Duration::ZERO, BUSY_TIMEOUT].map(|it| set_busy_timeout(it).0);
+    let (message, began) = (format!("{never_wait}; {}; {wait}", begin.as_str()), Instant::now());
+    loop {
+        // Each of the two pragmas gives a row, and then its end.
+        let mut replies: Vec<_> = db.fetch_many(AssertSqlSafe(&*message)).collect().await;
+        match replies.pop_if(|it| it.is_err()) {
+            None => return Ok(replies.drain(2..replies.len() - 2).collect()),
+            Some(busy) if must_wait(std::slice::from_ref(&busy), began) => {
+                sleep(TRY_LOCK_EVERY).await
+            }
+            Some(failure) => {
+                db.execute(AssertSqlSafe(wait)).await?;
+                return Ok(vec![failure]);
+            }
         }
-        sleep(TRY_LOCK_EVERY).await;
-    };
-    db.execute(set_busy_timeout(BUSY_TIMEOUT)).await?;
-    Ok(replies)
+    }
 }
 
 fn must_wait(replies: &[Reply], began: Instant) -> bool {
