@@ -8,10 +8,10 @@ use std::{
 
 use parking_lot::Mutex;
 use protocol::{
-    NodeId, Party, Revocations, SealKeys, Serial, Volume,
+    CommitNumber, Memo, NodeId, Party, Revocations, SealKeys, Serial, Volume,
     delta::{DeltaLog, Diff, Digest},
-    fleet::{Assignment, Fleet, NodeAssignments, Roll},
-    to_coordinator::{Roster, View, ViewDigests, ViewUpdate},
+    fleet::{Assignment, Fleet, NodeAssignments, Profile, Roll},
+    to_coordinator::{NodeView, Roster, View, ViewDigests, ViewUpdate, Watched},
 };
 
 #[derive(Default)]
@@ -22,8 +22,7 @@ pub struct Derived {
     latest: Arc<Latest>,
     roll: OnceLock<RollIndex>,
     fleet_log: OnceLock<Arc<DeltaLog<Fleet>>>,
-    assignments: OnceLock<Vec<NodeAssignments>>,
-    watched: OnceLock<Vec<Vec<NodeId>>>,
+    nodes: OnceLock<Vec<OfNode>>,
     /// By volume.
     rosters: Vec<OnceLock<Roster>>,
     /// Views share it for as long as their tokens are the same.
@@ -41,6 +40,13 @@ struct Latest {
 struct OfAccess {
     digest: OnceLock<Digest>,
     revocations: OnceLock<Revocations>,
+}
+
+pub struct OfNode {
+    pub assignments: NodeAssignments,
+    watched: Vec<NodeId>,
+    /// Of its [`NodeView`].
+    digest: OnceLock<Digest>,
 }
 
 struct RollIndex {
@@ -100,8 +106,7 @@ impl Derived {
             latest: earlier.map(|it| it.latest.clone()).unwrap_or_default(),
             roll: OnceLock::new(),
             fleet_log: OnceLock::new(),
-            assignments: OnceLock::new(),
-            watched: OnceLock::new(),
+            nodes: OnceLock::new(),
             rosters: view.fleet.volumes().map(|_| OnceLock::new()).collect(),
             of_access: earlier
                 .filter(has_same_tokens)
@@ -136,12 +141,37 @@ impl Derived {
         caller.may_be_called(&self.view.fleet.member(node).profile.name).then_some(node)
     }
 
-    pub fn assignments_of(&self, node: NodeId) -> &NodeAssignments {
-        &self.assignments.get_or_init(|| self.view.fleet.node_assignments())[node.index()]
+    pub fn has_node_index(&self) -> bool {
+        self.nodes.get().is_some()
     }
 
-    pub fn watched_by(&self, node: NodeId) -> &[NodeId] {
-        &self.watched.get_or_init(|| self.view.fleet.watched())[node.index()]
+    /// By [`NodeId`].
+    pub fn node_index(&self) -> &[OfNode] {
+        self.nodes.get_or_init(|| {
+            let both =
+                self.view.fleet.node_assignments().into_iter().zip(self.view.fleet.watched());
+            both.map(|(assignments, watched)| OfNode {
+                assignments,
+                watched,
+                digest: OnceLock::new(),
+            })
+            .collect()
+        })
+    }
+
+    /// With its digest, unless that is the one known.
+    pub fn node_view(&self, node: NodeId, known: Digest) -> Option<(Digest, NodeView)> {
+        let OfNode { assignments, watched, digest } = &self.node_index()[node.index()];
+        if digest.get() == Some(&known) {
+            return None;
+        }
+        let watched = watched.iter().map(|&node| {
+            let Profile { name, address, .. } = &self.view.fleet.member(node).profile;
+            Watched { node, name: name.clone(), address: address.clone() }
+        });
+        let memo = Memo::new(&self.view.fleet, CommitNumber(0), node, assignments);
+        let view = NodeView { memo, watched: watched.collect() };
+        Some((*digest.get_or_init(|| Digest::of(&view)), view)).filter(|it| it.0 != known)
     }
 
     pub fn roster(&self, volume: Volume) -> Option<&Roster> {

@@ -120,7 +120,27 @@ pub async fn read_version(txn: &mut Txn) -> ledger::Result<u64> {
     Ok(txn.document(VERSION).await?.unwrap_or_default())
 }
 
+/// The liveness record, for a transaction that should spend little time on reading it.
+pub struct Preread(Option<Liveness>);
+
+impl Preread {
+    pub fn prefetches(&self) -> Vec<Prefetch> {
+        vec![if self.0.is_some() { prefetch_version() } else { prefetch() }]
+    }
+
+    pub async fn current(self, txn: &mut Txn) -> ledger::Result<Liveness> {
+        match self.0 {
+            Some(liveness) if liveness.version == read_version(txn).await? => Ok(liveness),
+            _ => read(txn).await,
+        }
+    }
+}
+
 impl Coordinator {
+    pub(crate) async fn preread_liveness(&self) -> Preread {
+        Preread(if self.has_large_fleet() { self.read_liveness().await.ok() } else { None })
+    }
+
     /// Takes no lock, and so proves nothing.
     pub(crate) async fn read_liveness(&self) -> Result<Liveness, RpcError> {
         let body = self.ledger.reader().encoded_document(DOCUMENT).await?;

@@ -5,12 +5,11 @@ use std::sync::Arc;
 use futures::FutureExt;
 use ledger::LedgerCache;
 use protocol::{
-    CommitNumber, HighWaterMark, Incarnation, LiveSetPage, Memo, NodeId, Party, RpcError, Stripe,
+    CommitNumber, HighWaterMark, Incarnation, LiveSetPage, NodeId, Party, RpcError, Stripe,
     StripeSet, Volume, check_stripe_count,
-    fleet::{Fault, Fleet, Profile},
+    fleet::{Fault, Fleet},
     to_coordinator::{
         Describe, GetNewStripes, GetRoster, Heartbeat, HeartbeatResponse, Join, Joined, Roster,
-        Watched,
     },
 };
 use tokio::time::{Instant, sleep_until, timeout};
@@ -260,6 +259,7 @@ impl Coordinator {
         };
         let Some(checked) = checked else { return refuse(call, slow()) };
         checked?;
+        self.index_nodes().await;
         let (rollback_check, vouched) = {
             let reconciler = self.reconciler.lock();
             (reconciler.rollback_check, reconciler.liveness.vouched)
@@ -290,6 +290,17 @@ impl Coordinator {
         if is_lagging { Err(slow()) } else { Ok(response) }
     }
 
+    /// Each heartbeat that came while a new view was being indexed would otherwise block a thread.
+    async fn index_nodes(&self) {
+        let derived = self.derived();
+        if !derived.has_node_index() {
+            let _turn = self.indexing.lock().await;
+            if !derived.has_node_index() {
+                self.walk_fleet(move || _ = derived.node_index()).await.ok();
+            }
+        }
+    }
+
     fn heartbeat_response(
         &self,
         cache: &LedgerCache,
@@ -299,11 +310,8 @@ impl Coordinator {
     ) -> HeartbeatResponse {
         let view = cache.view();
         let derived = self.derived.of(view);
-        let (assignments, roll) = (derived.assignments_of(call.node).clone(), derived.roll());
-        let watched = Vec::from_iter(derived.watched_by(call.node).iter().map(|&node| {
-            let Profile { name, address, .. } = &view.fleet.member(node).profile;
-            Watched { node, name: name.clone(), address: address.clone() }
-        }));
+        let assignments = derived.node_index()[call.node.index()].assignments.clone();
+        let roll = derived.roll();
         let revocations = derived.revocations(&self.seal_keys).unless_known(call.revocations);
         let start_over = cache.commits().has_forgotten(call.commit_number);
         let (live_sets, has_more) = match start_over {
@@ -317,7 +325,6 @@ impl Coordinator {
             live_sets,
             ask_again: ask_again || call.sent_after < view.fleet.word_counts_from(cache.now()),
             page_size: view.fleet.settings.page_size,
-            memo: Memo::new(&view.fleet, cache.commit_number(), call.node, &assignments),
             spared: view.fleet.spared.clone(),
             previous_holders_runs: view.fleet.runs_of_previous_holders(&assignments.held),
             assignments,
@@ -328,7 +335,7 @@ impl Coordinator {
             dead_after: view.fleet.settings.dead_after,
             now: cache.now(),
             returns: view.fleet.returns,
-            watched,
+            view: derived.node_view(call.node, call.view),
             revocations,
             vouched,
             start_over,

@@ -21,7 +21,6 @@ use crate::{
     Coordinator,
     catalog::Reply,
     idempotency::{Guard, answer, check_token},
-    liveness,
     planning::{Snapshot, switch},
 };
 
@@ -80,14 +79,16 @@ impl Coordinator {
                 false => self.find_the_gone(&mut snapshot).await,
             }
             let plan = snapshot.plan().await?.map_err(RpcError::invalid)?;
-            let advanced = self.ledger.transact(vec![liveness::prefetch()], move |txn| {
+            let liveness = self.preread_liveness().await;
+            let advanced = self.ledger.transact(liveness.prefetches(), move |txn| {
                 Box::pin(async move {
                     // The wait above, and the plan, may have outlasted the token.
                     check_token(txn, by.token).map_err(RpcError::invalid)?;
                     match already_advanced(txn.fleet(), call, checked == Some(txn.instance()))? {
                         None => {
                             check_bound(&plan.forecast, call)?;
-                            let epoch = switch(txn, &plan, &snapshot.fleet).await?;
+                            let evidence = liveness.current(txn).await?.evidence;
+                            let epoch = switch(txn, &plan, &snapshot.fleet, &evidence);
                             if epoch.is_some() {
                                 txn.act_for(by);
                                 txn.record_command(call.command());

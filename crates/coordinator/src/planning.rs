@@ -11,7 +11,7 @@ use ledger::{LedgerCache, Txn};
 use protocol::{
     Epoch, RpcError,
     fixity::Stamp,
-    fleet::{Fleet, Plan, Usage},
+    fleet::{Evidence, Fleet, Plan, Usage},
     planner::Unplannable,
     report::Forecast,
 };
@@ -19,7 +19,7 @@ use tokio::time::{sleep, timeout};
 
 use crate::{
     Coordinator, harms,
-    liveness::{self, Liveness},
+    liveness::Liveness,
     space::usage,
     told::{self, DiskRates},
 };
@@ -75,12 +75,11 @@ impl Snapshot {
 }
 
 /// Begins a change, unless the plan was made from a fleet that differs from this one in a way that
-/// matters. The transaction should prefetch the liveness record.
-pub async fn switch(txn: &mut Txn, plan: &Plan, from: &Fleet) -> ledger::Result<Option<Epoch>> {
+/// matters.
+pub fn switch(txn: &mut Txn, plan: &Plan, from: &Fleet, evidence: &Evidence) -> Option<Epoch> {
     if !txn.fleet().may_use_plan_of(from) {
-        return Ok(None);
+        return None;
     }
-    let evidence = liveness::read(txn).await?.evidence;
     let (now, commit_number) = (txn.now(), txn.changes());
     let fleet = txn.fleet_mut();
     fleet.retain_mark_replicas(commit_number, now);
@@ -89,7 +88,7 @@ pub async fn switch(txn: &mut Txn, plan: &Plan, from: &Fleet) -> ledger::Result<
     fleet.choose_mark_replicas();
     fleet.changes.last_mut().expect("one has begun").commit_number = Some(commit_number);
     fleet.read_back.began = Stamp { commit_number, date: host::now().into() };
-    Ok(Some(fleet.epoch))
+    Some(fleet.epoch)
 }
 
 impl Coordinator {
@@ -157,13 +156,14 @@ impl Coordinator {
         let Some(plan) = plan.filter(|plan| fleet.is_worth_starting(trigger, plan, now)) else {
             return Ok(Some(false));
         };
-        let began = self.prove(vec![liveness::prefetch()], move |txn| {
+        let liveness = self.preread_liveness().await;
+        let began = self.prove(liveness.prefetches(), move |txn| {
             async move {
-                let evidence = liveness::read(txn).await?.evidence;
+                let evidence = liveness.current(txn).await?.evidence;
                 if txn.fleet().trigger(&evidence, txn.now()) != Some(trigger) {
                     return Ok(None);
                 }
-                switch(txn, &plan, &fleet).await
+                Ok(switch(txn, &plan, &fleet, &evidence))
             }
             .boxed()
         });

@@ -3,7 +3,7 @@
 
 use std::{collections::BTreeMap, sync::Arc, time::Duration};
 
-use ledger::{Commits, Instance, Prefetch, Txn};
+use ledger::{Commits, FleetWrite, Instance, Prefetch, Txn};
 use protocol::{
     CommitNumber, NodeId, PublicKey,
     fleet::{Fleet, Reports},
@@ -14,8 +14,8 @@ use crate::{
     rollback_check::RollbackCheck,
 };
 
-/// A draft may release old copies on what nodes have just said (rule 4), so it must not outlast a
-/// freeze. A coordinator may hold the lock for longer than this.
+/// A draft that changes the fleet may release old copies on what nodes have just said (rule 4), so it
+/// must not outlast a freeze. A coordinator may hold the lock for longer than this.
 const DRAFT_LASTS: Duration = Duration::from_secs(1);
 
 /// What this coordinator brings to a pass.
@@ -49,7 +49,7 @@ pub struct Basis {
 pub struct Draft {
     basis: Basis,
     /// If it has changed.
-    fleet: Option<Arc<Fleet>>,
+    fleet: Option<FleetWrite>,
     liveness: Option<(liveness::Writes, Outcome)>,
 }
 
@@ -111,7 +111,8 @@ impl ReconcilePass {
             fleet.release_despite_losses(&readiness, now, word);
             fleet.expire_maintenance(now);
         }
-        Draft { fleet: (fleet != *basis.fleet).then(|| Arc::new(fleet)), basis, liveness }
+        let changed = Some(Arc::new(fleet)).filter(|it| *it != basis.fleet);
+        Draft { fleet: changed.map(|it| FleetWrite::new(basis.fleet.clone(), it)), basis, liveness }
     }
 }
 
@@ -123,8 +124,10 @@ impl Draft {
     /// Whether all that it was worked out from is still so.
     pub async fn is_current(&self, txn: &mut Txn) -> ledger::Result<bool> {
         let Basis { fleet, instance, clocks, liveness_version, .. } = &self.basis;
-        Ok(clocks.own.elapsed() < DRAFT_LASTS
-            && (clocks.ledger..clocks.ledger + DRAFT_LASTS).contains(&txn.now())
+        let is_fresh =
+            clocks.own.elapsed() < DRAFT_LASTS && txn.now() < clocks.ledger + DRAFT_LASTS;
+        Ok((is_fresh || self.fleet.is_none())
+            && txn.now() >= clocks.ledger
             && txn.instance() == *instance
             && (self.liveness.is_none()
                 || Some(liveness::read_version(txn).await?) == *liveness_version)
@@ -133,7 +136,7 @@ impl Draft {
 
     pub async fn commit(self, txn: &mut Txn) -> ledger::Result<Option<Outcome>> {
         if let Some(fleet) = self.fleet {
-            *txn.shared_fleet() = fleet;
+            txn.replace_fleet(fleet);
         }
         let Some((writes, outcome)) = self.liveness else { return Ok(None) };
         writes.apply(txn).await?;

@@ -35,7 +35,8 @@ impl Coordinator {
             tokio::time::timeout(WATCH_FOR, news).await.ok();
             self.with_cache(newer)?
         };
-        Ok(newer.map(|it| it.view_update(call.base.unwrap_or_default())))
+        let Some(newer) = newer else { return Ok(None) };
+        self.walk_fleet(move || Some(newer.view_update(call.base.unwrap_or_default()))).await
     }
 
     pub(crate) async fn renew(self: Arc<Self>, mut call: Renew) -> Result<Renewed, RpcError> {

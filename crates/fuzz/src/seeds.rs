@@ -162,6 +162,7 @@ fn to_coordinator(cluster: ClusterId) -> Vec<Vec<u8>> {
     let slice = stripe().id.slice(Shard(0));
     let heartbeat = Heartbeat {
         roll: Default::default(),
+        view: Default::default(),
         number: 1,
         cluster,
         node: NodeId(4),

@@ -31,6 +31,21 @@ struct Step {
     changes_access: bool,
 }
 
+/// A change to the fleet, ready to be written. Encoding one takes long, and needs no lock.
+pub struct FleetWrite {
+    old: Arc<Fleet>,
+    new: Arc<Fleet>,
+    pub(crate) whole: Vec<u8>,
+    pub(crate) delta: Bytes,
+}
+
+impl FleetWrite {
+    pub fn new(old: Arc<Fleet>, new: Arc<Fleet>) -> FleetWrite {
+        let (whole, delta) = (encode(&new), encode(&new.delta_from(&old)).into());
+        FleetWrite { old, new, whole, delta }
+    }
+}
+
 impl ViewLog {
     /// The fleet as of that commit, and the tokens if they are still the old ones.
     fn replay(&self, old: &View, to: CommitNumber) -> Option<(Arc<Fleet>, Option<Arc<Access>>)> {
@@ -76,11 +91,21 @@ impl Txn {
         Ok(View { commit_number, fleet, access })
     }
 
-    /// `fleet` is the new one, if this transaction has changed it.
+    pub fn replace_fleet(&mut self, write: FleetWrite) {
+        self.view.fleet = write.new.clone();
+        self.fleet_write = Some(write);
+    }
+
+    /// Other decisions of this transaction may have changed the fleet too.
+    pub(crate) fn take_fleet_write(&mut self, old: &Arc<Fleet>, new: &Arc<Fleet>) -> FleetWrite {
+        let ready = self.fleet_write.take().filter(|it| (&it.old, &it.new) == (old, new));
+        ready.unwrap_or_else(|| FleetWrite::new(old.clone(), new.clone()))
+    }
+
     pub(crate) async fn log_view(
         &mut self,
         old: &View,
-        fleet: Option<&Fleet>,
+        fleet: Option<Bytes>,
         changes_access: bool,
     ) -> Result<()> {
         let (from, to, at) = (old.commit_number, self.changes(), self.now());
@@ -91,7 +116,6 @@ impl Txn {
         {
             log.steps.pop_front();
         }
-        let fleet = fleet.map(|new| encode(&new.delta_from(&old.fleet)).into());
         log.steps.push_back(Step { from, to, at, fleet, changes_access });
         self.set_document(DOCUMENT, &log).await
     }

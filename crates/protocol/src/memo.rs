@@ -9,7 +9,7 @@ use crate::{
     fleet::{Contents, Ended, Fleet, NodeAssignments},
 };
 
-#[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
+#[derive(Clone, Debug, Default, PartialEq, Eq, Hash, Serialize, Deserialize)]
 pub struct Memo {
     pub epoch: Epoch,
     /// Of the snapshot in which the node first saw the rest as it is.

@@ -110,6 +110,8 @@ pub struct Heartbeat {
     pub revocations: u64,
     /// Of the [`Roll`] that it has.
     pub roll: Digest,
+    /// Of the [`NodeView`] that it has.
+    pub view: Digest,
     /// Counts its process's heartbeats from 1, since they may overtake each other. 0 is in no order.
     #[serde(default)]
     pub number: u64,
@@ -133,6 +135,7 @@ impl Heartbeat {
             condemned_by: CommitNumber(0),
             revocations: 0,
             roll: Digest::default(),
+            view: Digest::default(),
             number: 0,
         }
     }
@@ -232,7 +235,6 @@ pub struct HeartbeatResponse {
     pub now: Duration,
     /// [`Fleet::returns`](crate::fleet::Fleet::returns).
     pub returns: u32,
-    pub memo: Memo,
     /// The newest commit that enough nodes have vouched for.
     pub vouched: CommitNumber,
     /// The node's last response is too old for the ledger to tell that it was of this history. So
@@ -241,8 +243,8 @@ pub struct HeartbeatResponse {
     /// When the running change is due, in the ledger's time.
     #[serde(default)]
     pub due: Option<Duration>,
-    /// The peers that it is to [watch](crate::fleet::Fleet::watched).
-    pub watched: Vec<Watched>,
+    /// With its digest. Left out if the node has it.
+    pub view: Option<(Digest, NodeView)>,
     /// Unless the node has them.
     pub revocations: Option<Revocations>,
     /// [`History::rebuilt`](crate::History::rebuilt).
@@ -261,7 +263,16 @@ pub struct HeartbeatResponse {
     pub spared: Spared,
 }
 
-#[derive(Clone, Debug, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
+/// The part of a heartbeat's response that names other nodes. It is long, and seldom changes.
+#[derive(Clone, Debug, Default, Hash, Serialize, Deserialize)]
+pub struct NodeView {
+    /// The node gives it each response's commit number.
+    pub memo: Memo,
+    /// The peers that it is to [watch](crate::fleet::Fleet::watched).
+    pub watched: Vec<Watched>,
+}
+
+#[derive(Clone, Debug, PartialEq, Eq, PartialOrd, Ord, Hash, Serialize, Deserialize)]
 pub struct Watched {
     pub node: NodeId,
     pub name: String,

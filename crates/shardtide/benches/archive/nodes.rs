@@ -186,7 +186,10 @@ impl StandIns {
             call.roll = response.roll.as_ref().map_or(call.roll, |(digest, _)| *digest);
             (call.marks, call.number) = (Marks::default(), call.number + 1);
             call.marks.insert(response.commit_number, response.seal);
-            call.condition.peers = response.watched.iter().map(|it| (it.node, true)).collect();
+            if let Some((digest, view)) = &response.view {
+                call.view = *digest;
+                call.condition.peers = view.watched.iter().map(|it| (it.node, true)).collect();
+            }
             for page in &response.live_sets {
                 let bytes: usize = page.updates.iter().map(|update| update.live.len()).sum();
                 self.live_set_bytes.fetch_add(bytes as u64, Relaxed);
