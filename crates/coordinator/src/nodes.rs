@@ -195,9 +195,11 @@ impl Coordinator {
             if let Some((node, member)) = admitted.filter(|it| it.1.process == Some(call.process)) {
                 return Ok(Ok((node, member.incarnation)));
             }
+            let found = admitted.map(|(node, _)| node);
             let (now, commit_number) = (txn.now(), txn.changes());
-            txn.fleet_mut().make_room(&call.profile, now, commit_number);
-            let next = txn.fleet().next_incarnation(&call.profile.name);
+            let found =
+                found.or_else(|| txn.fleet_mut().make_room(&call.profile, now, commit_number));
+            let next = found.map_or(Incarnation(0), |it| txn.fleet().member(it).incarnation.next());
             if call.incarnation != next {
                 return Ok(Err(next));
             }
@@ -209,7 +211,7 @@ impl Coordinator {
             if caller.serial().is_none() {
                 txn.fleet_mut().end_predecessors_secret(&call.profile.name, call.disk);
             }
-            let (node, incarnation) = txn.fleet_mut().join(call.profile);
+            let (node, incarnation) = txn.fleet_mut().join_as(found, call.profile);
             let member = &mut txn.fleet_mut().members[node.index()];
             (member.process, member.disk) = (Some(call.process), call.disk);
             member.failed_in.take_if(|_| is_first);

@@ -28,7 +28,7 @@ use crate::{
     space,
 };
 
-/// Also the longest that a coordinator takes to learn of what another has decided.
+/// Each pass also learns of what other coordinators have decided.
 const RECONCILE_EVERY: Duration = Duration::from_millis(200);
 
 /// How long the ledger may keep a coordinator waiting before that refuses heartbeats.
@@ -157,7 +157,19 @@ impl Coordinator {
             let is_outage = self.liveness().evidence.is_outage();
             let summary = self.ledger.cache().summary();
             events.catch_up(&summary, is_outage);
-            sleep(RECONCILE_EVERY).await;
+            sleep(if failing { RECONCILE_EVERY } else { self.pause_between_passes() }).await;
+        }
+    }
+
+    /// In a large fleet a pass may take two transactions. So while nothing is waiting for one, there
+    /// are only two in a heartbeat.
+    fn pause_between_passes(&self) -> Duration {
+        let (fleet, rollback_check) = (self.fleet(), self.reconciler.lock().rollback_check);
+        let is_awaited =
+            fleet.change().is_some() || rollback_check.is_in_question(&self.ledger.cache());
+        match self.has_large_fleet() && !is_awaited {
+            true => RECONCILE_EVERY.max(fleet.settings.heartbeat() / 2),
+            false => RECONCILE_EVERY,
         }
     }
 

@@ -11,20 +11,21 @@ use tokio::time::Instant;
 const FOR_EACH_NODE: Duration = Duration::from_micros(250);
 const LONGEST: Duration = Duration::from_secs(1);
 
-/// Each coordinator's begins when it starts, so that theirs seldom coincide.
 pub struct RewriteSchedule {
     began: Instant,
+    phase: Duration,
 }
 
 impl RewriteSchedule {
+    /// Each coordinator's has a phase of its own, so that theirs seldom coincide.
     pub fn new(began: Instant) -> RewriteSchedule {
-        RewriteSchedule { began }
+        RewriteSchedule { began, phase: LONGEST.mul_f64(rand::random()) }
     }
 
     /// The first moment after `now` for a fleet of so many nodes.
     pub fn next(&self, nodes: usize, now: Instant) -> Instant {
         let period = (FOR_EACH_NODE * nodes.max(1) as u32).min(LONGEST);
-        let spent = (now - self.began).as_nanos() % period.as_nanos();
+        let spent = (now - self.began + self.phase).as_nanos() % period.as_nanos();
         now + (period - Duration::from_nanos(spent as u64))
     }
 }
@@ -36,7 +37,7 @@ mod tests {
     #[test]
     fn all_that_come_within_a_period_wait_for_its_end() {
         let (began, ms) = (Instant::now(), Duration::from_millis);
-        let schedule = RewriteSchedule::new(began);
+        let schedule = RewriteSchedule { began, phase: Duration::ZERO };
         for (nodes, now, next) in [
             (4000, 7001, 8000),
             (4000, 7999, 8000),

@@ -5,8 +5,8 @@
 
 use std::time::Duration;
 
-use super::{Fleet, Member, Profile};
-use crate::{CommitNumber, report::NodeState};
+use super::{Assignment, Fleet, Member, Profile};
+use crate::{CommitNumber, NodeId};
 
 /// Until a retired node has been silent for this long, an operator can see it, and take it back.
 const REMEMBERED_FOR: Duration = Duration::from_secs(30 * 24 * 3600);
@@ -14,28 +14,34 @@ const REMEMBERED_FOR: Duration = Duration::from_secs(30 * 24 * 3600);
 impl Fleet {
     /// Gives a node that is new the place of one that may be forgotten, if there is any. The node has
     /// yet to join. Nobody may have seen `commit_number` before, and all who join from now on must.
-    pub fn make_room(&mut self, profile: &Profile, now: Duration, commit_number: CommitNumber) {
+    pub fn make_room(
+        &mut self,
+        profile: &Profile,
+        now: Duration,
+        commit_number: CommitNumber,
+    ) -> Option<NodeId> {
         let long_dead = |m: &Member| {
             m.is_dead() && m.diagnosis.is_some_and(|it| now >= it.since + REMEMBERED_FOR)
         };
-        if !self.members.iter().any(long_dead) || self.find(&profile.name).is_some() {
-            return;
+        let has_no_slice =
+            |node| self.committee.iter().flatten().flat_map(Assignment::nodes).all(|it| it != node);
+        let (node, _) =
+            self.nodes().find(|&(node, m)| m.leaving && long_dead(m) && has_no_slice(node))?;
+        if self.find(&profile.name).is_some() {
+            return None;
         }
-        let mut members = self.shares().into_iter().zip(&mut self.members);
-        let gone = members.find(|(share, m)| long_dead(m) && m.state(*share) == NodeState::Retired);
-        if let Some((_, member)) = gone {
-            member.serial.take().into_iter().for_each(|it| self.ended.insert(it));
-            let profile = profile.clone();
-            *member = Member {
-                profile,
-                since: commit_number,
-                leaving: false,
-                maintenance_until: None,
-                lost_a_disk_in: None,
-                ..*member
-            };
-            self.forgot = commit_number;
-        }
+        let member = &mut self.members[node.index()];
+        member.serial.take().into_iter().for_each(|it| self.ended.insert(it));
+        *member = Member {
+            profile: profile.clone(),
+            since: commit_number,
+            leaving: false,
+            maintenance_until: None,
+            lost_a_disk_in: None,
+            ..*member
+        };
+        self.forgot = commit_number;
+        Some(node)
     }
 
     /// Whether a data directory that last saw this commit number may be a forgotten node's. If

@@ -434,10 +434,15 @@ impl Fleet {
 
     /// Takes in a node that has started, for the first time or again.
     pub fn join(&mut self, profile: Profile) -> (NodeId, Incarnation) {
+        self.join_as(self.find(&profile.name), profile)
+    }
+
+    /// The same, for a caller that has looked its name up.
+    pub fn join_as(&mut self, found: Option<NodeId>, profile: Profile) -> (NodeId, Incarnation) {
         // A rebuild can't refuse a node, and takes its word or a backup's.
         let (address, domain) = (Profile::tame(&profile.address), Profile::tame(&profile.domain));
         let profile = Profile { address, domain, ..profile };
-        let node = self.find(&profile.name).unwrap_or(NodeId(self.members.len() as u32));
+        let node = found.unwrap_or(NodeId(self.members.len() as u32));
         let earlier = self.members.get(node.index());
         let incarnation = earlier.map_or(Incarnation(0), |member| member.incarnation.next());
         let leaving = earlier.is_some_and(|member| member.leaving);
