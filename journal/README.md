@@ -53,6 +53,7 @@ The open ones are in the README's [known issues](../README.md#known-issues). [pa
 - [ledger](ledger.md): one lock, group commit, and failover.
 - [ledger-distance](ledger-distance.md): two round trips for a group of decisions, and noticing a new primary.
 - [ledger-rows](ledger-rows.md): a row for each extent, and what a stripe costs under the lock.
+- [control-plane](control-plane.md): deltas of the roll and the fleet, and reconciling 10,000 nodes without the lock.
 - [live-sets](live-sets.md): getting 100 MB of live sets to each of 4,000 nodes, and what else fails only at 40 PB.
 - [ledger-rebuild](ledger-rebuild.md): noticing a restored ledger, and rebuilding a lost one.
 - [rebuild-gives-up-nothing](rebuild-gives-up-nothing.md): checking a rebuild's result, and giving up without destroying.
