@@ -7,25 +7,29 @@ use crate::{NodeId, report::NodeState};
 /// Enough that a node is seldom judged by its own subnet alone, or by nodes that can't call out.
 const WATCHERS: usize = 7;
 
+/// By multiples of the golden ratio, so that nodes which joined together lie far apart.
+fn place_on_ring(node: NodeId) -> u32 {
+    node.0.wrapping_mul(0x9e37_79b9)
+}
+
 impl Fleet {
     /// By [`NodeId`], the peers that each node is to probe. Every node that is alive and not retired
-    /// is watched by holders from all over the fleet.
+    /// is watched by holders from all over the fleet: those that follow it on a hash ring. So a node
+    /// that comes or goes changes only its neighbours' probes, each of which takes a handshake.
     pub fn watched(&self) -> Vec<Vec<NodeId>> {
         let shares = self.shares();
         let living = self.nodes().filter(|(node, member)| {
             !matches!(member.state(shares[node.index()]), NodeState::Dead | NodeState::Retired)
         });
         let living = Vec::from_iter(living.map(|(node, _)| node));
-        let holders = Vec::from_iter(living.iter().filter(|node| shares[node.index()].held > 0));
+        let holds = |node: &NodeId| shares[node.index()].held > 0;
+        let mut ring = Vec::from_iter(living.iter().copied().filter(holds));
+        ring.sort_unstable_by_key(|&holder| place_on_ring(holder));
         let mut watched = vec![vec![]; self.members.len()];
         for &node in &living {
-            let after = holders.partition_point(|&&holder| holder <= node);
-            let others = holders.len() - usize::from(shares[node.index()].held > 0);
-            let count = WATCHERS.min(others);
-            for nth in 0..count {
-                let watcher = holders[(after + nth * others / count) % holders.len()];
-                watched[watcher.index()].push(node);
-            }
+            let next = ring.partition_point(|&it| place_on_ring(it) <= place_on_ring(node));
+            let others = ring[next..].iter().chain(&ring[..next]).filter(|&&it| it != node);
+            others.take(WATCHERS).for_each(|watcher| watched[watcher.index()].push(node));
         }
         watched
     }
@@ -84,5 +88,29 @@ impl Votes {
         let Votes { watchers, all, credible } = self;
         let is_cut_off = all.failures_outnumber(2) || credible.failures_outnumber(1);
         (is_cut_off || 2 * (all.passed + all.failed) >= watchers).then_some(is_cut_off)
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use std::collections::BTreeSet;
+
+    use super::*;
+    use crate::fleet::tests::{NOW, add, formed};
+
+    #[test]
+    fn a_new_holder_changes_only_its_neighbours_probes() {
+        let probes = |fleet: &Fleet| {
+            let of = |(watcher, all): (usize, Vec<_>)| all.into_iter().map(move |it| (watcher, it));
+            BTreeSet::from_iter(fleet.watched().into_iter().enumerate().flat_map(of))
+        };
+        let mut fleet = formed();
+        (10..50).for_each(|it| _ = add(&mut fleet, &format!("n{it}")));
+        fleet.switch(&fleet.plan(&[], NOW).unwrap(), NOW);
+        add(&mut fleet, "n50");
+        let before = probes(&fleet);
+        assert_eq!(before.len(), 51 * WATCHERS);
+        fleet.committee[0][0].holder = NodeId(50);
+        assert_eq!(probes(&fleet).difference(&before).count(), WATCHERS);
     }
 }
