@@ -35,7 +35,6 @@ fn take<'a>(from: &mut &'a mut [u8], at_most: usize) -> &'a mut [u8] {
 /// If the lengths differ.
 pub fn add(sum: &mut [u8], term: &[u8]) {
     assert_eq!(sum.len(), term.len());
-    let ((blocks, rest), (term_blocks, term_rest)) = (sum.as_chunks_mut(), term.as_chunks());
-    kernel::best().add(blocks, term_blocks);
-    rest.iter_mut().zip(term_rest).for_each(|(sum, term)| *sum ^= term);
+    // Not by a kernel, whose tables can take 8 MB and 15 ms to make. Most nodes never multiply.
+    sum.iter_mut().zip(term).for_each(|(sum, term)| *sum ^= term);
 }
