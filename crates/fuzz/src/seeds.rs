@@ -238,7 +238,7 @@ fn to_coordinator(cluster: ClusterId) -> Vec<Vec<u8>> {
                 mark: high_water_mark,
                 one_history: marks(),
                 edits: page.map(Into::into),
-                successors: Some(Default::default()),
+                successors: Some(protocol::EncodedSuccessors::new(&Default::default())),
                 seal: None,
             },
         ),

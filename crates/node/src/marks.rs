@@ -22,7 +22,10 @@ impl Node {
         self.store.merge_marks(&call.one_history);
         self.store_mark_and_edits(call.mark, call.seal, call.edits.map(Arc::unwrap_or_clone))
             .await?;
-        if let Some(successors) = call.successors {
+        if let Some(successors) = call.successors
+            && successors.epoch > self.store.epoch_of_successors()
+        {
+            let successors = successors.decode().map_err(RpcError::invalid)?;
             let store = self.store.clone();
             let record = unblock(move || store.record_successors(&successors));
             record.await?.map_err(RpcError::unavailable)?;

@@ -2,10 +2,11 @@
 
 use std::collections::BTreeMap;
 
+use bytes::Bytes;
 use serde::{Deserialize, Serialize};
 
 use crate::{
-    CommitNumber, DiskId, Epoch, NodeId, PublicKey, Shard, Slice,
+    CommitNumber, DiskId, Epoch, NodeId, PublicKey, Shard, Slice, encoding,
     fleet::{Contents, Ended, Fleet, NodeAssignments},
 };
 
@@ -159,6 +160,24 @@ impl LastRebuild {
     /// The IDs are random, so this tells one set of them from another.
     pub fn sum(disks: impl Iterator<Item = Option<DiskId>>) -> Option<u64> {
         disks.map(|disk| Some(u64::from(disk?.0) + 1)).sum()
+    }
+}
+
+/// [`Successors`] on their way to the mark replicas. Uploads wait for that round, in which thousands of
+/// slices would otherwise be encoded for each replica, and decoded for each gateway.
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub struct EncodedSuccessors {
+    pub epoch: Epoch,
+    bytes: Bytes,
+}
+
+impl EncodedSuccessors {
+    pub fn new(successors: &Successors) -> EncodedSuccessors {
+        EncodedSuccessors { epoch: successors.epoch, bytes: encoding::encode(successors).into() }
+    }
+
+    pub fn decode(&self) -> Result<Successors, encoding::Undecodable> {
+        encoding::decode(&self.bytes)
     }
 }
 

@@ -9,9 +9,9 @@ use bytes::Bytes;
 use serde::{Deserialize, Serialize};
 
 use crate::{
-    Ack, Axis, ClusterId, Code, CommitNumber, DiskId, Epoch, Extent, HighWaterMark, Marks, Memo,
-    NodeId, Revocations, RpcError, Runs, Seal, Shard, Slice, Stripe, StripeId, StripeNumber,
-    StripeSet, Successors, Volume,
+    Ack, Axis, ClusterId, Code, CommitNumber, DiskId, EncodedSuccessors, Epoch, Extent,
+    HighWaterMark, Marks, Memo, NodeId, Revocations, RpcError, Runs, Seal, Shard, Slice, Stripe,
+    StripeId, StripeNumber, StripeSet, Successors, Volume,
     call::calls,
     edits::RowPage,
     fixity::Date,
@@ -64,7 +64,7 @@ pub struct StoreMark {
     pub edits: Option<Arc<RowPage>>,
     /// Only in a gateway's first round of an epoch.
     #[serde(default)]
-    pub successors: Option<Arc<Successors>>,
+    pub successors: Option<EncodedSuccessors>,
     #[serde(default)]
     pub seal: Option<Seal>,
 }

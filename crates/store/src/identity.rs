@@ -445,6 +445,10 @@ impl Identity {
         self.successors.lock().clone()
     }
 
+    pub fn epoch_of_successors(&self) -> Epoch {
+        self.successors.lock().epoch
+    }
+
     pub fn record_successors(&self, successors: &Successors) -> Result<(), Error> {
         let (mut register, old) = (self.register.lock(), self.successors());
         let volumes = old.volumes.max(successors.volumes);
