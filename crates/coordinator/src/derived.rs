@@ -2,7 +2,7 @@
 //! view, when it is first wanted, and not once for each call.
 
 use std::{
-    collections::{BTreeMap, HashSet},
+    collections::{BTreeMap, BTreeSet, HashSet},
     sync::{Arc, OnceLock},
 };
 
@@ -77,11 +77,12 @@ fn extend<T: Diff>(latest: &Mutex<Option<Arc<DeltaLog<T>>>>, value: Arc<T>) -> A
 
 fn roster(fleet: &Fleet, volume: Volume) -> Roster {
     let assignments = fleet.assignments(volume).to_vec();
-    let nodes = || assignments.iter().flat_map(Assignment::nodes);
+    let nodes = BTreeSet::from_iter(assignments.iter().flat_map(Assignment::nodes));
+    let nodes = || nodes.iter().copied();
     let living = nodes().filter(|&node| !fleet.member(node).is_dead());
     Roster {
         epoch: fleet.epoch,
-        addresses: living.map(|it| (it, fleet.member(it).profile.address.clone())).collect(),
+        addresses: living.map(|it| (it, &fleet.member(it).profile.address)).collect(),
         readable: nodes().filter(|&node| fleet.member(node).is_readable()).collect(),
         troubled: nodes()
             .filter(|&node| fleet.member(node).failed_in == Some(fleet.epoch))

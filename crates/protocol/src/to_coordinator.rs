@@ -13,6 +13,7 @@ use std::{
 use serde::{Deserialize, Serialize};
 use utoipa::ToSchema;
 
+pub use crate::roster::{Addresses, Roster};
 pub use crate::view::{View, ViewDigests, ViewUpdate, Watch};
 use crate::{
     Ack, Blob, Call, Certificate, ClusterId, Code, CommitNumber, ContentId, Cursor, DiskId, Epoch,
@@ -22,7 +23,7 @@ use crate::{
     call::calls,
     delta::{Digest, Update},
     edits::RowId,
-    fleet::{Assignment, Condition, NodeAssignments, Profile, Readiness, Roll, RollDelta, Word},
+    fleet::{Condition, NodeAssignments, Profile, Readiness, Roll, RollDelta, Word},
     report::{Forecast, Status},
 };
 
@@ -281,23 +282,6 @@ pub struct Watched {
 
 #[derive(Debug, Serialize, Deserialize)]
 pub struct GetRoster(pub Volume);
-
-/// Who has each shard of a volume, and the addresses of those that are alive.
-#[derive(Clone, Debug, Serialize, Deserialize)]
-pub struct Roster {
-    pub epoch: Epoch,
-    pub assignments: Vec<Assignment>,
-    /// How many of them have a holder that is alive and can write, and so will be healed.
-    pub healable: usize,
-    pub addresses: BTreeMap<NodeId, String>,
-    /// The nodes that ought to answer: those that are not known to be unreadable.
-    pub readable: BTreeSet<NodeId>,
-    /// [`Fleet::returns`].
-    pub returns: u32,
-    /// The nodes that have failed during this epoch's change, even if they are well again.
-    #[serde(default)]
-    pub troubled: BTreeSet<NodeId>,
-}
 
 /// Those of these stripes that are live, in order.
 #[derive(Debug, Serialize, Deserialize)]

@@ -1,9 +1,6 @@
 //! The availability map: which peers have which of the stripes that a pass is repairing.
 
-use std::{
-    collections::{BTreeMap, BTreeSet},
-    time::Duration,
-};
+use std::{collections::BTreeSet, time::Duration};
 
 use futures::{StreamExt, stream::FuturesUnordered};
 use parking_lot::Mutex;
@@ -14,9 +11,8 @@ use protocol::{
     to_node::{Holding, InventoryQuery},
 };
 use tokio::time::{Instant, sleep, timeout};
-use wire::Peer;
 
-use super::missing::MissingSet;
+use super::{contact::Contact, missing::MissingSet};
 use crate::{
     Node,
     help::IDLE_AFTER,
@@ -58,7 +54,7 @@ pub struct AvailabilityMap {
 
 /// Shards of one peer that lack the same stripes.
 pub struct Source {
-    pub peer: Peer,
+    pub contact: Contact,
     pub holding: Holding,
     pub node: NodeId,
     pub role: Role,
@@ -185,7 +181,7 @@ impl AvailabilityMap {
     }
 
     pub fn everyone(&self) -> BTreeSet<NodeId> {
-        self.roster.addresses.keys().copied().collect()
+        self.roster.addresses.nodes().collect()
     }
 
     /// Asks those of these nodes that haven't answered yet. One that gives no answer has nothing.
@@ -199,14 +195,14 @@ impl AvailabilityMap {
         self.asked.extend(&nodes);
         let (mut answers, mut awaited) = (FuturesUnordered::new(), BTreeSet::new());
         for node in &nodes - &self.answered {
-            let Some(address) = self.roster.addresses.get(&node) else { continue };
+            let Some(address) = self.roster.addresses.get(node) else { continue };
             awaited
                 .extend((!self.is_hurried || self.roster.readable.contains(&node)).then_some(node));
             let peer = me.peer(node, address);
             let query = InventoryQuery { node, volume: self.volume, stripes: self.stripes.clone() };
             answers.push(async move {
                 let answer = me.healing.inventory_queries.ask(node, &peer, schedule, query).await;
-                (node, answer.map(|(holdings, _)| holdings), peer)
+                (node, answer.map(|(holdings, _)| holdings))
             });
         }
         let mut last = began;
@@ -225,7 +221,7 @@ impl AvailabilityMap {
             {
                 break;
             }
-            let Ok(Some((node, answer, peer))) = timeout(LOOK_EVERY, answers.next()).await else {
+            let Ok(Some((node, answer))) = timeout(LOOK_EVERY, answers.next()).await else {
                 continue;
             };
             awaited.remove(&node);
@@ -235,7 +231,7 @@ impl AvailabilityMap {
             for holding in holdings {
                 match holding.is_salvaging {
                     true => _ = self.salvaging.insert(node),
-                    false => self.add_source(node, &peer, holding),
+                    false => self.add_source(node, holding),
                 }
             }
         }
@@ -252,31 +248,37 @@ impl AvailabilityMap {
         silent: &BTreeSet<NodeId>,
     ) {
         let is_settled = |shard, Assignment { holder, contents, .. }: &Assignment| {
-            let address = self.roster.addresses.get(holder);
             matches!(contents, Contents::Complete | Contents::Unconfirmed)
                 && !suspect.contains(shard)
                 && self.roster.readable.contains(holder)
-                && address.is_some_and(|address| !me.network.peer(address).is_down())
+                && self.is_up(me, *holder)
         };
-        let (mut unsettled, mut presumed) = (BTreeSet::new(), BTreeMap::<_, Vec<_>>::new());
+        let (mut unsettled, mut presumed) = (BTreeSet::new(), vec![]);
         for (shard, assignment) in (0..).map(Shard).zip(&self.roster.assignments) {
             match is_settled(shard, assignment) {
-                true => presumed.entry(assignment.holder).or_default().push(shard),
+                true => presumed.push((assignment.holder, shard)),
                 false => unsettled.extend(assignment.nodes()),
             }
         }
         self.asked.extend(silent);
-        self.query_inventory(me, &unsettled - &self.asked, HelperSchedule::AT_ONCE).await;
-        presumed.retain(|node, _| !self.asked.contains(node));
-        for (node, shards) in presumed {
-            let peer = me.peer(node, self.address(node));
-            self.add_source(node, &peer, Holding { shards, ..Holding::default() });
+        let unasked = &unsettled - &self.asked;
+        // The passes of all volumes and all rebuilders ask the same nodes. A decoder has callers waiting.
+        let schedule = match self.only_in {
+            Some(_) => HelperSchedule::new(unasked.len(), me.receiving.rate()),
+            None => HelperSchedule::AT_ONCE,
+        };
+        self.query_inventory(me, unasked, schedule).await;
+        presumed.retain(|(node, _)| !self.asked.contains(node));
+        presumed.sort_unstable();
+        for of_node in presumed.chunk_by(|a, b| a.0 == b.0) {
+            let shards = of_node.iter().map(|it| it.1).collect();
+            self.add_source(of_node[0].0, Holding { shards, ..Holding::default() });
         }
         self.sort_sources();
     }
 
     /// A node answers for all that is on its disk, and that includes slices that it was released from.
-    fn add_source(&mut self, node: NodeId, peer: &Peer, holding: Holding) {
+    fn add_source(&mut self, node: NodeId, holding: Holding) {
         let Roster { epoch, assignments, addresses, .. } = &self.roster;
         if holding.shards.iter().any(|shard| shard.index() >= assignments.len()) {
             return;
@@ -284,9 +286,8 @@ impl AvailabilityMap {
         let is_its = |shard: &&Shard| assignments[shard.index()].nodes().any(|it| it == node);
         let (its, released): (Vec<Shard>, Vec<Shard>) = holding.shards.iter().partition(is_its);
         let assignments = Vec::from_iter(its.iter().map(|shard| &assignments[shard.index()]));
-        let is_handed_over = |it: &&Assignment| {
-            it.holder != node && !it.is_ready() && addresses.contains_key(&it.holder)
-        };
+        let is_handed_over =
+            |it: &&Assignment| it.holder != node && !it.is_ready() && addresses.contains(it.holder);
         let role = if assignments.iter().all(is_handed_over) {
             Role::Leaving
         } else if assignments.iter().any(|it| it.holder == node && it.since < *epoch) {
@@ -295,10 +296,14 @@ impl AvailabilityMap {
             Role::Moved
         };
         for (shards, role, is_released) in [(its, role, false), (released, Role::Leaving, true)] {
-            let (peer, peer_health, told) = (peer.clone(), PeerHealth::Sound.into(), None.into());
+            if shards.is_empty() {
+                continue;
+            }
+            let contact = Contact::new(&self.roster, node);
+            let (peer_health, told) = (PeerHealth::Sound.into(), None.into());
             let holding = Holding { shards, ..holding.clone() };
-            let source = Source { peer, holding, node, role, is_released, peer_health, told };
-            self.sources.extend((!source.holding.shards.is_empty()).then_some(source));
+            let source = Source { contact, holding, node, role, is_released, peer_health, told };
+            self.sources.push(source);
         }
     }
 
@@ -308,8 +313,11 @@ impl AvailabilityMap {
 
     /// The nodes that can be reached now, whatever became of earlier calls.
     pub fn reachable(&self, me: &Node) -> BTreeSet<NodeId> {
-        let addresses = self.roster.addresses.iter();
-        addresses.filter(|(_, at)| !me.network.peer(at).is_down()).map(|(&node, _)| node).collect()
+        self.roster.addresses.nodes().filter(|&node| self.is_up(me, node)).collect()
+    }
+
+    fn is_up(&self, me: &Node, node: NodeId) -> bool {
+        !Contact::new(&self.roster, node).is_down(me)
     }
 
     pub fn has_answered(&self, node: NodeId) -> bool {
@@ -318,9 +326,7 @@ impl AvailabilityMap {
 
     /// Whether a node is alive, and has not been found silent.
     pub fn may_answer(&self, me: &Node, node: NodeId) -> bool {
-        let is_up = |address: &String| !me.network.peer(address).is_down();
-        (self.has_answered(node) || !self.asked.contains(&node))
-            && self.roster.addresses.get(&node).is_some_and(is_up)
+        (self.has_answered(node) || !self.asked.contains(&node)) && self.is_up(me, node)
     }
 
     pub fn answered(&self) -> &BTreeSet<NodeId> {
@@ -330,7 +336,7 @@ impl AvailabilityMap {
     /// The nodes that the roster calls alive, and that gave no answer.
     pub fn silent(&self) -> BTreeSet<NodeId> {
         let silent = self.asked.difference(&self.answered).copied();
-        silent.filter(|node| self.roster.addresses.contains_key(node)).collect()
+        silent.filter(|node| self.roster.addresses.contains(*node)).collect()
     }
 
     /// How many shards can give no help, once everyone has been asked: those that have failed, and
@@ -375,7 +381,7 @@ impl AvailabilityMap {
     /// # Panics
     /// Unless the node is a source or a stand-in, or has answered.
     pub fn address(&self, node: NodeId) -> &str {
-        &self.roster.addresses[&node]
+        self.roster.addresses.get(node).expect("it is alive")
     }
 
     /// Whether a shard's holder has answered, and lacks this stripe.
@@ -401,7 +407,7 @@ impl AvailabilityMap {
         let mut passed = self.silent();
         nodes.chain(assignments.map(|it| it.holder)).filter(move |node| {
             self.roster.readable.contains(node)
-                && self.roster.addresses.contains_key(node)
+                && self.roster.addresses.contains(*node)
                 && passed.insert(*node)
         })
     }
@@ -410,8 +416,7 @@ impl AvailabilityMap {
     pub fn stand_in(&self, shard: Shard) -> Option<NodeId> {
         let node = *self.roster.assignments[shard.index()].previous_holders.last()?;
         let is_silent = self.asked.contains(&node) && !self.has_answered(node);
-        let is_there =
-            self.roster.readable.contains(&node) && self.roster.addresses.contains_key(&node);
+        let is_there = self.roster.readable.contains(&node) && self.roster.addresses.contains(node);
         (is_there && !is_silent).then_some(node)
     }
 
@@ -440,14 +445,14 @@ impl AvailabilityMap {
 
     /// Takes back the silent sources that can be reached again within `time_limit`, and gives up
     /// the rest.
-    pub async fn recall(&self, time_limit: Duration) {
+    pub async fn recall(&self, me: &Node, time_limit: Duration) {
         let until = Instant::now() + time_limit;
         loop {
             let mut waiting = false;
             for source in &self.sources {
                 let mut peer_health = source.peer_health.lock();
                 match *peer_health {
-                    PeerHealth::Silent if !source.peer.is_down() => {
+                    PeerHealth::Silent if !source.contact.is_down(me) => {
                         *peer_health = PeerHealth::Sound
                     }
                     PeerHealth::Slow => *peer_health = PeerHealth::Sound,
@@ -465,7 +470,7 @@ impl AvailabilityMap {
 
     /// Takes out of `missing` all that some peer has, and says which peer. A shard's own previous
     /// holders come first, since any node can claim to have it.
-    pub fn take_copies(&self, missing: &mut MissingSet) -> Vec<(Peer, MissingSet)> {
+    pub fn take_copies(&self, missing: &mut MissingSet) -> Vec<(Contact, MissingSet)> {
         self.take_copies_but(&BTreeSet::new(), missing)
     }
 
@@ -473,11 +478,13 @@ impl AvailabilityMap {
         &self,
         left_out: &BTreeSet<NodeId>,
         missing: &mut MissingSet,
-    ) -> Vec<(Peer, MissingSet)> {
+    ) -> Vec<(Contact, MissingSet)> {
         let (mut copies, sources) = (vec![], self.sources.iter());
-        let sources = sources.filter(|it| !left_out.contains(&it.node));
+        let wanted = ShardSet::from_iter(missing.shards());
+        let is_of_use = |it: &&Source| it.holding.shards.iter().any(|&it| wanted.contains(it));
+        let sources = sources.filter(is_of_use).filter(|it| !left_out.contains(&it.node));
         for is_its_own in [true, false] {
-            for Source { peer, holding, node, .. } in sources.clone() {
+            for Source { contact, holding, node, .. } in sources.clone() {
                 let held = |shard: Shard| &self.roster.assignments[shard.index()].previous_holders;
                 let mut has = MissingSet::default();
                 for &shard in
@@ -491,7 +498,7 @@ impl AvailabilityMap {
                         );
                     }
                 }
-                copies.extend((!has.is_empty()).then(|| (peer.clone(), has)));
+                copies.extend((!has.is_empty()).then(|| (contact.clone(), has)));
             }
         }
         copies
@@ -516,7 +523,7 @@ impl AvailabilityMap {
     }
 
     pub fn peers(&self) -> usize {
-        self.roster.addresses.len()
+        self.roster.addresses.nodes().len()
     }
 
     pub fn healable_shards(&self) -> usize {
@@ -600,8 +607,6 @@ impl AvailabilityMap {
 
 #[cfg(test)]
 mod tests {
-    use protocol::Secret;
-    use wire::Network;
 
     use super::*;
 
@@ -624,14 +629,13 @@ mod tests {
             epoch: EPOCH,
             assignments: nodes().map(assignment).collect(),
             healable: 0,
-            addresses: [].into(),
+            addresses: Default::default(),
             readable: nodes().collect(),
             returns: 0,
             troubled: [].into(),
         };
         let mut availability =
             AvailabilityMap::new(Volume(0), [1, 2].map(StripeNumber).into(), roster);
-        let network = Network::new(&Secret([1; 32]).into());
         for (node, lacks) in nodes().zip([&[1, 2][..], &[2], &[], &[]]) {
             let holding = Holding {
                 shards: vec![Shard(node.0 as u16)],
@@ -639,10 +643,9 @@ mod tests {
                 lacks_secondary: lacks.iter().copied().map(StripeNumber).collect(),
                 ..Holding::default()
             };
-            let (peer, peer_health, told) =
-                (network.peer("nowhere"), PeerHealth::Sound.into(), None.into());
+            let (peer_health, told) = (PeerHealth::Sound.into(), None.into());
             availability.sources.push(Source {
-                peer,
+                contact: Contact::new(&availability.roster, node),
                 holding,
                 node,
                 role: Role::Staying,
@@ -688,7 +691,7 @@ mod tests {
         let waits = async |is_readable| {
             let mut availability = availability().for_pass(Epoch(0), true);
             availability.roster.readable.retain(|_| is_readable);
-            availability.roster.addresses.insert(NodeId(1), "127.0.0.1:1".into());
+            availability.roster.addresses.insert(NodeId(1), "127.0.0.1:1");
             let query =
                 availability.query_inventory(&node, [NodeId(1)].into(), HelperSchedule::AT_ONCE);
             timeout(2 * QUERY_LULL, query).await.ok().map(|()| availability.queried_in())
@@ -711,7 +714,7 @@ mod tests {
                 .for_each(|it| it.contents = Contents::Complete);
             availability.answered = [0, 2, 3].map(NodeId).into();
             let address = silent.local_addr().unwrap().to_string();
-            availability.roster.addresses.insert(NodeId(1), address);
+            availability.roster.addresses.insert(NodeId(1), &address);
             availability.do_without(spare);
             availability.query_inventory(&node, [NodeId(1)].into(), HelperSchedule::AT_ONCE).await;
             availability.queried_in()
@@ -736,9 +739,9 @@ mod tests {
     #[tokio::test]
     async fn a_shard_is_asked_of_its_holder_and_not_of_a_node_that_has_yet_to_delete_it() {
         let mut availability = availability();
-        let peer = availability.sources.remove(0).peer;
+        availability.sources.remove(0);
         let all = Holding { shards: (0..4).map(Shard).collect(), ..Holding::default() };
-        availability.add_source(NodeId(0), &peer, all);
+        availability.add_source(NodeId(0), all);
         availability.sort_sources();
         let asked = |left_out: &[u32]| {
             let left_out = left_out.iter().copied().map(NodeId).collect();

@@ -15,9 +15,8 @@ use protocol::{
     to_node::DescribeHeld,
 };
 use tokio::time::{Instant, sleep, timeout};
-use wire::Peer;
 
-use super::{PAUSES, pass::Pass};
+use super::{PAUSES, contact::Contact, pass::Pass};
 
 /// Stripes described at a time.
 pub const PAGE: usize = 2048;
@@ -33,7 +32,7 @@ pub const ASK_LEDGER_AFTER: Duration = Duration::from_secs(1);
 pub struct Describer {
     pub node: NodeId,
     pub shard: Shard,
-    pub peer: Peer,
+    pub contact: Contact,
 }
 
 /// Who can describe stripes to a node that lacks these shards of them: the holders that stay, or if
@@ -50,7 +49,7 @@ pub fn describers(roster: &Roster, lacking: impl Iterator<Item = Shard>) -> Vec<
         Vec::from_iter(nodes.filter(|(node, _)| {
             !own.contains(node)
                 && roster.readable.contains(node)
-                && roster.addresses.contains_key(node)
+                && roster.addresses.contains(*node)
         }))
     };
     let staying = those(|it| {
@@ -90,13 +89,14 @@ impl Pass<'_> {
 
     /// All new holders ask the same node about the same extents, so its disk seeks once for them.
     async fn ask_peer(&self, stripes: StripeSet) -> Option<Vec<Stripe>> {
-        let Describer { node, shard, peer } = {
+        let Describer { node, shard, contact } = {
             let all = self.describers.lock();
             let place = stripes.min()?.extent().0 / EXTENTS_A_CALL as u64;
             let place = place.wrapping_add(self.volume.0.into()).wrapping_mul(0x9e37_79b9);
             let (before, after) = all.split_at(place.checked_rem(all.len() as u64)? as usize);
-            after.iter().chain(before).find(|it| !it.peer.is_down())?.clone()
+            after.iter().chain(before).find(|it| !it.contact.is_down(self.node))?.clone()
         };
+        let peer = contact.peer(self.node);
         let call = DescribeHeld { node, slice: Slice { volume: self.volume, shard }, stripes };
         let found =
             in_time(&self.describers, |it| it.node == node, peer.call(&call)).await?.ok()?;

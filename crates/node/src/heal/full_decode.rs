@@ -17,6 +17,7 @@ use wire::Peer;
 
 use super::{
     availability::{AvailabilityMap, Role, Source},
+    contact::Contact,
     pass::Pass,
 };
 use crate::Node;
@@ -24,7 +25,7 @@ use crate::Node;
 type Primaries = BTreeMap<Shard, Bytes>;
 
 /// Whom to ask, and for which shards.
-type Requests = BTreeMap<NodeId, (Peer, Vec<Shard>)>;
+type Requests = BTreeMap<NodeId, (Contact, Vec<Shard>)>;
 
 impl Pass<'_> {
     pub(super) async fn full_decode(
@@ -87,9 +88,9 @@ impl Node {
         let wrong = BTreeSet::from_iter(right.iter().filter(|it| !is_right(it)).map(|it| it.shard));
         let mut sources = offers(code, availability, stripe, &Primaries::new(), &BTreeSet::new());
         sources.retain(|(shard, _)| wrong.contains(shard));
-        let calls = by_node(&sources).into_values().map(async |(peer, shards)| {
+        let calls = by_node(&sources).into_values().map(async |(contact, shards)| {
             let call = Recheck { stripe, shards, were_read_directly: true };
-            timeout(Fetch::WITHIN, peer.call(&call)).await.ok();
+            timeout(Fetch::WITHIN, contact.peer(self).call(&call)).await.ok();
         });
         join_all(calls).await;
         Ok(())
@@ -140,7 +141,8 @@ impl Node {
         requests: Requests,
         primaries: &mut Primaries,
     ) -> Vec<NodeId> {
-        let fetches = requests.into_iter().map(async |(node, (peer, shards))| {
+        let fetches = requests.into_iter().map(async |(node, (contact, shards))| {
+            let peer = contact.peer(self);
             let asked = shards.len();
             let fetch = Fetch { portion: Portion::Primary, wanted: vec![(stripe, shards)] };
             (node, asked, self.fetch_to_rebuild(node, &peer, fetch).await.unwrap_or_default())
@@ -227,7 +229,11 @@ fn offers<'a>(
 fn by_node(offers: &[(Shard, &Source)]) -> Requests {
     let mut chosen = Requests::new();
     for (shard, source) in offers {
-        chosen.entry(source.node).or_insert_with(|| (source.peer.clone(), vec![])).1.push(*shard);
+        chosen
+            .entry(source.node)
+            .or_insert_with(|| (source.contact.clone(), vec![]))
+            .1
+            .push(*shard);
     }
     chosen
 }

@@ -19,11 +19,11 @@ use protocol::{
 };
 use store::Sliver;
 use tokio::time::{Instant, timeout_at};
-use wire::Peer;
 
 use super::{
     PAUSES,
     availability::AvailabilityMap,
+    contact::Contact,
     describe::{Describer, describers},
     log::Repair,
     missing::MissingSet,
@@ -153,11 +153,8 @@ impl<'a> Pass<'a> {
     /// Returns whether it presumed what some nodes have.
     async fn fetch(&self, mut missing: MissingSet) -> Result<bool, RpcError> {
         let roster = self.node.coordinators.call(&GetRoster(self.volume)).await?;
-        let describer = |(node, shard)| Describer {
-            node,
-            shard,
-            peer: self.node.peer(node, &roster.addresses[&node]),
-        };
+        let describer =
+            |(node, shard)| Describer { node, shard, contact: Contact::new(&roster, node) };
         *self.describers.lock() =
             describers(&roster, missing.shards()).into_iter().map(describer).collect();
         self.is_troubled.store(roster.troubled.contains(&self.me), Relaxed);
@@ -212,9 +209,9 @@ impl<'a> Pass<'a> {
 
     /// Copying still gets its try, in case it is rebuilding that can't be done. If that brings
     /// nothing, they are `missing` again.
-    async fn try_copies(&self, copies: Vec<(Peer, MissingSet)>, missing: &mut MissingSet) {
-        for (peer, has) in copies {
-            self.copy(peer, &has).await;
+    async fn try_copies(&self, copies: Vec<(Contact, MissingSet)>, missing: &mut MissingSet) {
+        for (from, has) in copies {
+            self.copy(from.peer(self.node), &has).await;
             if !self.progressed.load(Relaxed) {
                 missing.merge(has);
                 self.upset.store(false, Relaxed);
@@ -344,8 +341,8 @@ impl<'a> Pass<'a> {
         }
     }
 
-    async fn copy_all(&self, copies: Vec<(Peer, MissingSet)>) {
-        join_all(copies.iter().map(|(peer, has)| self.copy(peer.clone(), has))).await;
+    async fn copy_all(&self, copies: Vec<(Contact, MissingSet)>) {
+        join_all(copies.iter().map(|(from, has)| self.copy(from.peer(self.node), has))).await;
     }
 
     pub fn actions(&self, availability: &AvailabilityMap) -> Actions {
@@ -397,7 +394,7 @@ impl<'a> Pass<'a> {
         self.node.note_finding(self.repair.epoch, self.volume, finding);
     }
 
-    fn is_void(&self) -> bool {
+    pub fn is_void(&self) -> bool {
         self.upset.load(Relaxed) || self.node.state.lock().assignments.epoch != self.repair.epoch
     }
 

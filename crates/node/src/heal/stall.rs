@@ -10,6 +10,7 @@ use protocol::{Many, Volume, to_coordinator::GetRoster, to_node::InventoryQuery}
 use rand::seq::IteratorRandom;
 use tokio::time::sleep;
 
+use super::contact::Contact;
 use crate::Node;
 
 const CHECK_EVERY: Duration = Duration::from_secs(5);
@@ -57,12 +58,12 @@ impl Node {
 
     async fn can_call_peers(&self) -> bool {
         let Ok(roster) = self.coordinators.call(&GetRoster(Volume(0))).await else { return false };
-        let others = roster.addresses.iter().filter(|&(node, address)| {
-            roster.readable.contains(node) && *address != self.profile.address
-        });
+        let is_other =
+            |&node: &_| roster.addresses.get(node).is_some_and(|it| it != self.profile.address);
+        let others = roster.readable.iter().copied().filter(is_other);
         let tried = others.sample(&mut rand::rng(), PEERS_TRIED);
-        let calls = tried.iter().map(async |(node, address)| {
-            self.peer(**node, address).call(&Many(Vec::<InventoryQuery>::new())).await
+        let calls = tried.iter().map(async |&node| {
+            Contact::new(&roster, node).peer(self).call(&Many(Vec::<InventoryQuery>::new())).await
         });
         2 * join_all(calls).await.iter().flatten().count() >= tried.len()
     }

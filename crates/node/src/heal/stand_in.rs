@@ -68,7 +68,7 @@ pub fn first_roster(code: Code, address: &str) -> Roster {
         epoch: Epoch(1),
         assignments: nodes().map(assignment).collect(),
         healable: code.shards(),
-        addresses: nodes().map(|node| (node, address.into())).collect(),
+        addresses: nodes().map(|node| (node, address)).collect(),
         readable: nodes().collect(),
         returns: 0,
         troubled: [].into(),

@@ -186,7 +186,7 @@ mod tests {
         let roster = move |is_back: Arc<AtomicBool>, _: GetRoster| {
             let mut roster = stand_in::first_roster(code, &address);
             roster.assignments[0].previous_holders.push(LEAVER);
-            roster.addresses.insert(LEAVER, address.clone());
+            roster.addresses.insert(LEAVER, &address);
             roster.readable.extend(is_back.load(SeqCst).then_some(LEAVER));
             roster.returns = roster.readable.contains(&LEAVER).into();
             ready(Ok(roster))

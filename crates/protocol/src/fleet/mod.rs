@@ -14,7 +14,7 @@ mod maintenance;
 mod margin;
 mod mark_replicas;
 mod pace;
-mod packed;
+pub(crate) mod packed;
 mod read_back;
 mod roll;
 mod schedule;

@@ -34,6 +34,20 @@ pub fn deserialize<'de, D: Deserializer<'de>>(from: D) -> Result<Vec<Vec<Assignm
     committee.ok_or_else(|| D::Error::custom("not the encoding of a committee"))
 }
 
+/// The same for one volume.
+pub mod volume {
+    use super::*;
+
+    pub fn serialize<S: Serializer>(volume: &[Assignment], to: S) -> Result<S::Ok, S::Error> {
+        pack(volume).serialize(to)
+    }
+
+    pub fn deserialize<'de, D: Deserializer<'de>>(from: D) -> Result<Vec<Assignment>, D::Error> {
+        let volume = unpack(&PackedVolume::deserialize(from)?);
+        volume.ok_or_else(|| D::Error::custom("not the encoding of a volume"))
+    }
+}
+
 fn pack(volume: &[Assignment]) -> PackedVolume {
     let (mut assignments, mut due, mut overdue) =
         (vec![], ShardSet::default(), ShardSet::default());

@@ -124,7 +124,7 @@ impl Node {
         if answer.is_none() {
             // Only if it has moved. One that can't be called asks hundreds of decoders a second.
             let mut rosters = self.healing.survivor.rosters.lock().await;
-            let known = rosters.get(&id.volume).and_then(|(_, it)| it.addresses.get(&caller));
+            let known = rosters.get(&id.volume).and_then(|(_, it)| it.addresses.get(caller));
             if known != Some(&address) {
                 rosters.remove(&id.volume);
             }
@@ -217,8 +217,7 @@ impl Node {
         let until = Instant::now() + CATCH_UP.1;
         let mut rosters = self.healing.survivor.rosters.lock().await;
         rosters.retain(|_, (fetched, _)| fetched.elapsed() < ROSTER_FOR);
-        let serves =
-            |roster: &Roster| roster.epoch >= epoch && roster.addresses.contains_key(&caller);
+        let serves = |roster: &Roster| roster.epoch >= epoch && roster.addresses.contains(caller);
         if !rosters.get(&volume).is_some_and(|(_, roster)| serves(roster)) {
             let mut roster = self.coordinators.call(&GetRoster(volume)).await?;
             while roster.epoch < epoch && Instant::now() < until {

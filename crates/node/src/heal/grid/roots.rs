@@ -116,10 +116,12 @@ impl Node {
         let stripes = self.store.lacking(Slice { volume, shard }, AXIS, &live);
         let (before, after) = describers.split_at(group as usize % describers.len().max(1));
         let roots = &self.healing.inbox.roots;
-        if let Some(it) = after.iter().chain(before).find(|it| !it.peer.is_down()) {
+        if let Some(it) = after.iter().chain(before).find(|it| !it.contact.is_down(self)) {
             let slice = Slice { volume, shard: it.shard };
             let call = DescribeHeld { node: it.node, slice, stripes: stripes.clone() };
-            if let Ok(Ok(mut found)) = timeout(ASK_LEDGER_AFTER, it.peer.call(&call)).await {
+            if let Ok(Ok(mut found)) =
+                timeout(ASK_LEDGER_AFTER, it.contact.peer(self).call(&call)).await
+            {
                 found.retain(|it| it.id.volume == volume && stripes.contains(it.id.number));
                 roots.note(Some(it.node), &found);
                 return Ok(());

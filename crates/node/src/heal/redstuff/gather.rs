@@ -140,8 +140,11 @@ impl Batch<'_> {
                 point: self.point,
                 is_troubled: self.pass.is_troubled(),
             };
-            let answer = node.healing.symbols.ask(source.node, &source.peer, schedule, call);
-            answers.push(async move { (place, jobs, carriers, answer.await) });
+            answers.push(async move {
+                let peer = source.contact.peer(node);
+                let answer = node.healing.symbols.ask(source.node, &peer, schedule, call).await;
+                (place, jobs, carriers, answer)
+            });
         }
         while !awaited.is_empty() {
             let Ok(Some((place, jobs, carriers, answer))) =

@@ -157,7 +157,7 @@ impl Pass<'_> {
             if self.actions(availability).decode_unverified {
                 batch.ask_for_lost_checksums().await;
             }
-            availability.recall(self.node.network.timeout_allowance()).await;
+            availability.recall(self.node, self.node.network.timeout_allowance()).await;
         }
 
         let jobs = batch.jobs;
@@ -328,8 +328,9 @@ mod tests {
             each(calls, move |call| give(asked.fetch_add(1, Relaxed), call))
         };
         let (volume, mut roster) = (stripe.id.volume, stand_in::first_roster(code, ""));
-        for address in roster.addresses.values_mut() {
-            *address = stand_in::serve(Router::new(asked.clone()).exchange(symbols).build()).await;
+        for helper in Vec::from_iter(roster.addresses.nodes()) {
+            let router = Router::new(asked.clone()).exchange(symbols).build();
+            roster.addresses.insert(helper, &stand_in::serve(router).await);
         }
         let node = stand_in::node(code, "127.0.0.1:1".into());
         node.receiving.set_rate(1 << 30);

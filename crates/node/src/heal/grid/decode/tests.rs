@@ -72,7 +72,7 @@ async fn decoder(may_store: usize) -> (Arc<Node>, Arc<Others>, Decode) {
         let (holder, it) =
             (NodeId(NEW + u32::from(shard)), &mut second.assignments[usize::from(shard)]);
         (it.holder, it.since, it.contents) = (holder, Epoch(2), Contents::Lacking);
-        second.addresses.insert(holder, address.clone());
+        second.addresses.insert(holder, &address);
         second.readable.insert(holder);
     }
     let call = Decode {
@@ -153,7 +153,7 @@ async fn a_holder_that_has_moved_is_served_at_its_next_call() {
     {
         let mut rosters = others.rosters.lock();
         rosters[0] = rosters[1].clone();
-        rosters[0].addresses.insert(call.caller, "127.0.0.1:1".into());
+        rosters[0].addresses.insert(call.caller, "127.0.0.1:1");
     }
     node.clone().decode(call.clone(), Party::Cluster).await.expect_err("it has the old address");
     // A call for a stripe that is still in hand shares that outcome.
@@ -171,7 +171,7 @@ async fn a_survivor_that_fails_to_decode_checksums_asks_for_the_roster_again() {
     {
         let mut rosters = others.rosters.lock();
         rosters[0] = Roster { readable: [].into(), ..rosters[1].clone() };
-        rosters[0].addresses.values_mut().for_each(|it| *it = "127.0.0.1:1".into());
+        rosters[0].addresses = rosters[1].addresses.nodes().map(|it| (it, "127.0.0.1:1")).collect();
     }
     let call = DecodeChecksums { epoch, stripe, caller, shards: wanted, lost, silent };
     let ask = || node.clone().decode_checksums(call.clone(), Bytes::new(), Party::Cluster);
@@ -186,7 +186,7 @@ async fn one_that_cannot_be_called_at_its_own_address_costs_the_coordinators_not
     {
         let mut rosters = others.rosters.lock();
         rosters[0] = rosters[1].clone();
-        rosters[0].addresses.insert(call.caller, call.address.clone());
+        rosters[0].addresses.insert(call.caller, &call.address);
     }
     node.clone().decode(call, Party::Cluster).await.expect_err("nobody listens there");
     assert_eq!(node.healing.survivor.rosters.lock().await.len(), 1, "the roster was dropped");
