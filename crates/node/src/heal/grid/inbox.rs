@@ -129,7 +129,8 @@ impl Node {
             slivers.retain(|it| awaited.contains(&it.shard));
         }
         self.state.lock().arriving.push(stripe.id);
-        self.pay_to_store(&slivers).await;
+        // Charged on arrival, since another holder may have asked for them.
+        self.receiving.take(slivers.iter().map(|sliver| sliver.bytes.len()).sum()).await;
         let durable = self.write(slivers, Purpose::Rebuild).await;
         self.state.lock().arrived(stripe.id);
         durable.map(|_| (Delivered {}, vec![]))
@@ -203,11 +204,5 @@ impl Node {
         // The answers may be queued behind deliveries that wait like this one.
         let answers = timeout(CATCH_UP, join_all(leavers.into_iter().map(ask))).await;
         answers.ok().is_none_or(|answers| answers.contains(&true))
-    }
-
-    /// On the grid a sliver is charged to the repair rate once it has arrived, since its holder may
-    /// not be the one that asked for it.
-    pub(super) async fn pay_to_store(&self, slivers: &[Sliver]) {
-        self.receiving.take(slivers.iter().map(|sliver| sliver.bytes.len()).sum()).await;
     }
 }

@@ -2,7 +2,7 @@
 //!
 //! A holder [plans](plan) each stripe, extent by extent. It asks a survivor for a [sum] if that will
 //! do. If not, the stripe's own survivor [decodes](decode) it, and sends every holder's [inbox] its
-//! slivers. A request waits for room in the [window], and its result for the repair rate.
+//! slivers. A request waits for room in the [window], and then for the repair rate.
 
 mod decode;
 mod inbox;
@@ -15,7 +15,7 @@ mod window;
 
 use std::{collections::BTreeMap, sync::Arc, time::Duration};
 
-use futures::{StreamExt, future::join_all, stream};
+use futures::{FutureExt, StreamExt, future::join_all, stream};
 use protocol::{
     Axis, Code, NodeId, Purpose, RpcError, Scheme, Shard, ShardSet, Stripe, StripeNumber,
     StripeSet,
@@ -23,6 +23,7 @@ use protocol::{
     to_survivor::{AddUp, Decode, Recipe},
 };
 use store::Sliver;
+use tokio::sync::Mutex;
 
 pub use self::{decode::Survivor, inbox::Inbox};
 use self::{
@@ -173,14 +174,27 @@ impl Rebuild<'_> {
         pass.note(outcome);
     }
 
-    /// Stores the sums that it gets, even if some fail.
+    /// Stores the sums that it gets, even if some fail. Each call waits for the repair rate before it
+    /// is made, since it sets several nodes to work, often on new connections.
     async fn add_up(&self, calls: Vec<(NodeId, Vec<Recipe>)>) -> Result<(), RpcError> {
-        let asked =
-            Vec::from_iter(calls.iter().map(|(survivor, recipes)| (*survivor, recipes.len())));
-        let answers =
-            calls.into_iter().map(|(survivor, recipes)| self.ask_for_sums(survivor, recipes));
+        let Pass { node, code, volume, .. } = *self.pass;
+        // The last call to be paid for ends the turn.
+        let turn =
+            Arc::new(Mutex::new(node.healing.scheduler.line.turn((volume, AXIS), None, 1).await));
+        let calls = Vec::from_iter(calls.into_iter().zip(std::iter::repeat(turn)));
+        let answers = calls.into_iter().map(async |((survivor, recipes), turn)| {
+            let paying = turn.lock().await;
+            if self.pass.is_void() {
+                return None;
+            }
+            node.receiving.take(requests::bytes(code, requests::targets(&recipes))).await;
+            drop(paying);
+            drop(turn);
+            Some((survivor, recipes.len(), self.ask_for_sums(survivor, recipes).await))
+        });
+        let answers = join_all(answers).boxed();
         let (mut slivers, mut outcome) = (vec![], Ok(()));
-        for ((survivor, asked), sums) in asked.into_iter().zip(join_all(answers).await) {
+        for (survivor, asked, sums) in answers.await.into_iter().flatten() {
             if sums.as_ref().map_or(0, Vec::len) < asked {
                 self.pass.shun(survivor);
                 let missing = RpcError::unavailable("a survivor could not make a sum");
@@ -188,7 +202,6 @@ impl Rebuild<'_> {
             }
             slivers.extend(sums.unwrap_or_default());
         }
-        self.pass.node.pay_to_store(&slivers).await;
         self.pass.write(slivers, Purpose::Rebuild).await.and(outcome)
     }
 

@@ -33,8 +33,12 @@ impl Request {
     }
 
     pub fn bytes(&self, code: Code) -> usize {
-        self.slivers().iter().map(|(stripe, shards)| stripe.bytes_on(code, AXIS, shards)).sum()
+        bytes(code, self.slivers().into_iter())
     }
+}
+
+pub fn bytes(code: Code, slivers: impl Iterator<Item = (Stripe, Vec<Shard>)>) -> usize {
+    slivers.map(|(stripe, shards)| stripe.bytes_on(code, AXIS, &shards)).sum()
 }
 
 pub fn targets(recipes: &[Recipe]) -> impl Iterator<Item = (Stripe, Vec<Shard>)> {
