@@ -121,6 +121,7 @@ impl Node {
         let mut copy = None;
         self.switched.notified().await;
         loop {
+            self.stagger.wait().await;
             let wait = match self.catch_up(&mut copy).await {
                 Ok(()) => pause,
                 Err(_) => RETRY_PAUSE.max(pause / 50),

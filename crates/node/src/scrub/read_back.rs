@@ -117,6 +117,7 @@ impl Node {
         // Paid after each read, since only the disk knows the slivers' sizes.
         let (mut debt, mut switches) = (0, 0);
         loop {
+            self.stagger.wait().await;
             let speeds = self.speeds();
             let (is_done, is_urgent) = {
                 let unread = &self.state.lock().unread;

@@ -28,6 +28,7 @@ impl Node {
                 self.scrubber.to_verify.notified().await;
                 continue;
             };
+            self.stagger.wait().await;
             let reading = self.scrubber.note_reading_back();
             let verify = move || {
                 let mut sound = Axis::BOTH.map(|_| vec![]);
