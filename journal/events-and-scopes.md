@@ -31,8 +31,19 @@ The access log has a thread and a bounded queue, since an append can wait for th
 | A listing above a token's prefix? | 403. A filtered one would have a sync delete what it doesn't show |
 | A blob outside the scope? | 403, whether or not it exists. 404 is only for a blob that was never certified |
 
-Left open: a scoped token that uploads bytes which the cluster had always gets 201, but the certificate is that of the older copy. Replacing the stripes would hide that, and would let any token displace a good copy.
-A scope also shows the events of an earlier bucket of the same name.
+Left open: a scoped token [can tell](bugs/scopes-1.md) that the cluster had the bytes which it uploads.
+
+## An independent check
+
+It found no way for a token to read or change content beyond its role and scope. It found these, which are fixed.
+
+| what | fix, and what lost |
+| --- | --- |
+| An operator could give `epoch advance --trust-ledger`, which overrules the guard against a restored ledger | It takes an admin |
+| A scope showed the events of an earlier bucket of its name, and the holds of an earlier token of its own | An event has its bucket's date, and a scoped grant the cursor at which it was made. To show only the present bucket would have a follower miss the last deletions of one that it had followed. To compare dates would rest on two clocks |
+| A page of hidden versions could end with a key of an earlier bucket in `next` | A scoped token's page goes on to a version of its own, so that request takes as long as the earlier bucket's versions take to list |
+| For a scoped token `status` was silent about losses, and the console could call the data safe | `status` has a warning with no names, and the console gives no verdict |
+| Anybody could put a terminal's control character, U+009B, into the access log by a path | Paths are logged with all but ASCII escaped |
 
 ## Figures
 

@@ -5,7 +5,7 @@ use std::{sync::Arc, time::Duration};
 use futures::FutureExt;
 use ledger::Txn;
 use protocol::{
-    Epoch, Extent, RpcError, StripeSet,
+    Epoch, EventCursor, Extent, RpcError, StripeSet,
     catalog::{ChangeRetention, Edit, Idempotent, Requester},
     events::Audited,
     fleet::{Evidence, Fleet, Setting},
@@ -281,7 +281,10 @@ async fn change(txn: &mut Txn, setting: Setting, is_by_token: bool) -> ledger::R
 }
 
 async fn grant(txn: &mut Txn, command: GrantToken) -> ledger::Result<()> {
-    let GrantToken { token, grant, take_over_holds, now } = command;
+    let GrantToken { token, mut grant, take_over_holds, now } = command;
+    if grant.is_scoped() {
+        grant.made_after = Some(EventCursor::end_of(txn.saved_and_newest_edit().await?.1));
+    }
     // The view changes now in any case, and without this it could only grow.
     txn.access_mut().forget_expired(now.min(host::now().into()));
     let name = &grant.name;

@@ -2,12 +2,13 @@
 
 import { bar, count, few, key, make, number, percent, row, show, size, time } from "./page.js";
 
-export function showAnswers(status) {
+export function showAnswers(status, { scopes }) {
   const { epoch, blobs, bytes, shards, tolerate } = status;
   const code = `${number(shards)} shards, f = ${tolerate}, ${status.code}`;
   show("summary", `Epoch ${epoch} · ${count(blobs, "blob")}, ${size(bytes)} · ${code}`);
   show("warnings", [...status.warnings, ...status.secret_warnings].map((warning) => make("p.banner.warn", warning)));
-  show("safety", make("h2", "Is the data safe?"), safety(status));
+  const untold = make("p.quiet", "A token with a scope is shown no lost blobs. Look a blob up to see its health.");
+  show("safety", make("h2", "Is the data safe?"), scopes.length ? untold : safety(status));
   show("change", make("h2", "When will this change finish?"), change(status));
   show("unplug", make("h2", "Which machines can be unplugged?"), unplug(status));
   show("space", make("h2", "How full is the fleet?"), space(status));

@@ -34,6 +34,7 @@ function describe(certificate, { shards, needed, stripes }, references) {
       `and can be read from ${number(readable)}; it takes ${number(needed)}.`),
     make("p.quiet", referrers.length
       ? `Referenced by ${few(referrers, 5)}${isCut ? ", at least" : ""}.`
+      : isCut ? "It has too many names to show."
       : `Nothing refers to it: it will be deleted in ${time(references.grace_left_seconds)}.`),
     make("details", make("summary", "Certificate"), make("pre", JSON.stringify(certificate, null, 2))),
   ];

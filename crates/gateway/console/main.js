@@ -17,7 +17,7 @@ async function refresh() {
   const [status, traffic, grant] = await Promise.all(["status", "traffic", "whoami"].map(get));
   document.body.classList.toggle("is-admin", ["admin", "operator"].includes(grant.role));
   show("sign-out", `Sign out ${grant.name}`);
-  showAnswers(status);
+  showAnswers(status, grant);
   showSick(status);
   showMap(status);
   showProcesses(status);

@@ -2,6 +2,7 @@
 //! delays no request.
 
 use std::{
+    borrow::Cow,
     io::{self, Write},
     net::IpAddr,
     pin::Pin,
@@ -18,6 +19,7 @@ use axum::{
     response::Response,
 };
 use hyper::body::{Frame, SizeHint};
+use percent_encoding::{CONTROLS, utf8_percent_encode};
 use prometheus_client::metrics::counter::Counter;
 use protocol::fixity::Date;
 use serde::Serialize;
@@ -68,7 +70,7 @@ impl AccessLog {
             began: Instant::now(),
             method: request.method().clone(),
             host: host.map(|host| cut(host, LOGGED_HOST)),
-            path: cut(request.uri().path(), LOGGED_PATH),
+            path: cut(&escaped(request.uri().path()), LOGGED_PATH),
             received: request.body().size_hint().exact(),
             status: None,
             sent: 0,
@@ -81,6 +83,11 @@ impl AccessLog {
         drop(self.queue.try_send(Message::Flush(done)));
         timeout(Duration::from_secs(1), written).await.ok();
     }
+}
+
+/// A path may have control characters beyond ASCII, which JSON leaves as they are and terminals obey.
+fn escaped(path: &str) -> Cow<'_, str> {
+    utf8_percent_encode(path, CONTROLS).into()
 }
 
 fn write(messages: Receiver<Message>, dropped: Counter) {

@@ -4,7 +4,7 @@ use std::time::Duration;
 
 use axum::{
     extract::{Path, Query},
-    http::HeaderMap,
+    http::{HeaderMap, StatusCode},
 };
 use protocol::{
     AccessKey, ContentId, Grant, Right, TokenHash, new_token,
@@ -23,6 +23,7 @@ use crate::{
     Answer,
     auth::{Admin, Inspector, Observer, Operator, token_in},
     json::Json,
+    problem::Problem,
 };
 
 /// How long a command that has taken effect waits to hear what the change will be like.
@@ -33,11 +34,13 @@ const PREVIEW_WITHIN: Duration = Duration::from_secs(3);
 pub async fn status(observer: Observer) -> Answer<Status> {
     let gateway = observer.any_scope();
     let status = gateway.client.call(&GetStatus).await?;
-    Ok(Json(match observer.grant.is_scoped() {
-        // Warnings name objects.
-        true => Status { lost_blobs: vec![], warnings: vec![], secret_warnings: vec![], ..status },
-        false => status,
-    }))
+    if !observer.grant.is_scoped() {
+        return Ok(Json(status));
+    }
+    // Warnings name objects.
+    let loss = "Some blobs are lost. `shardtide fixity` shows whether any is within your scope.";
+    let warnings = Vec::from_iter((!status.lost_blobs.is_empty()).then(|| loss.into()));
+    Ok(Json(Status { lost_blobs: vec![], warnings, secret_warnings: vec![], ..status }))
 }
 
 /// List where every process serves its metrics, for Prometheus's HTTP service discovery
@@ -60,6 +63,10 @@ pub async fn plan(observer: Observer) -> Answer<Forecast> {
 #[utoipa::path(post, path = "/v1/epoch/advance", responses((status = 200, body = Advanced)))]
 pub async fn advance(operator: Operator, Json(mut call): Json<Advance>) -> Answer<Advanced> {
     let gateway = operator.unscoped()?;
+    // A restored ledger that is trusted has newer blobs deleted, and revoked tokens work again.
+    if call.trust_ledger && !operator.grant.may(Right::Administer) {
+        return Err(Problem::new(StatusCode::FORBIDDEN, "--trust-ledger takes an admin's token"));
+    }
     if call.from.is_none() {
         // The call may go to a second coordinator after the first has carried it out.
         call.from = Some(gateway.client.call(&GetStatus).await?.epoch);

@@ -1,16 +1,17 @@
 //! Searching and following the record of who did what.
 
-use std::time::Duration;
+use std::{collections::BTreeMap, time::Duration};
 
 use axum::{extract::Query, http::StatusCode};
 use protocol::{
     EventCursor, Grant, Right,
+    catalog::{Bucket, ListBuckets},
     events::{Event, EventKind, EventPage, FoundEvents, ListEvents, ListedEvent},
 };
 use serde::Deserialize;
 use utoipa::IntoParams;
 
-use crate::{Answer, auth::Observer, json::Json, problem::Problem};
+use crate::{Answer, Gateway, auth::Observer, json::Json, problem::Problem};
 
 #[derive(Deserialize, IntoParams)]
 #[into_params(parameter_in = Query)]
@@ -49,12 +50,29 @@ pub async fn events(
     let FoundEvents { events, next, has_more, .. } = gateway.client.events(&list).await?;
     let listed =
         |(cursor, event)| Some(ListedEvent { cursor, event: shown_to(&observer.grant, event)? });
-    Ok(Json(EventPage {
-        events: events.into_iter().filter_map(listed).collect(),
-        next,
-        has_more,
-        now,
-    }))
+    let mut events = events.into_iter().filter_map(listed).collect();
+    drop_namesakes(gateway, &observer.grant, &mut events).await?;
+    Ok(Json(EventPage { events, next, has_more, now }))
+}
+
+/// Before a scoped token was made, its name and those of its buckets may have been another project's.
+/// Of that time it sees only the buckets that there are now. Of its own time it misses nothing.
+async fn drop_namesakes(
+    gateway: &Gateway,
+    grant: &Grant,
+    events: &mut Vec<ListedEvent>,
+) -> client::Result<()> {
+    let is_of_its_time = |it: &ListedEvent| grant.made_after.is_some_and(|last| it.cursor > last);
+    if !grant.is_scoped() || events.iter().all(is_of_its_time) {
+        return Ok(());
+    }
+    let buckets: Vec<Bucket> = gateway.client.ask(&ListBuckets).await?;
+    let created =
+        BTreeMap::from_iter(buckets.into_iter().map(|it| (Some(it.name), Some(it.created.into()))));
+    events.retain(|it| {
+        is_of_its_time(it) || created.get(&it.event.bucket) == Some(&it.event.bucket_created)
+    });
+    Ok(())
 }
 
 fn shown_to(grant: &Grant, event: Event) -> Option<Event> {

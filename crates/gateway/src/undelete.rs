@@ -5,7 +5,7 @@ use axum::{
     http::StatusCode,
 };
 use protocol::{
-    Role, VersionId,
+    Grant, Role, VersionId,
     catalog::{
         CatalogError, DeleteObjects, HiddenPage, ListHidden, Restoration, Restored, Undelete,
     },
@@ -13,7 +13,7 @@ use protocol::{
 use serde::Deserialize;
 use utoipa::IntoParams;
 
-use crate::{Answer, auth::Writer, json::Json, problem::Problem};
+use crate::{Answer, Gateway, auth::Writer, json::Json, problem::Problem};
 
 #[derive(Deserialize, IntoParams)]
 #[into_params(parameter_in = Query)]
@@ -44,15 +44,36 @@ pub async fn hidden(
     if after_key.is_some() != after_version.is_some() {
         return Err(Problem::new(StatusCode::BAD_REQUEST, "after_key goes with after_version"));
     }
-    let after = after_key.zip(after_version);
-    let mut page: HiddenPage = gateway.client.ask(&ListHidden { bucket, prefix, after }).await?;
-    if writer.grant.role != Role::Admin {
-        page.has_more_for_admins = page.versions.iter().any(|it| it.is_of_earlier_bucket);
-        page.versions.retain(|it| !it.is_of_earlier_bucket);
-    }
+    let list = ListHidden { bucket, prefix, after: after_key.zip(after_version) };
+    let mut page = page_for(gateway, &writer.grant, list).await?;
     let lost = gateway.client.lost_blobs(page.versions.iter().map(|it| it.id).collect()).await?;
     page.versions.iter_mut().for_each(|it| it.lost = lost.contains(&it.id));
     Ok(Json(page))
+}
+
+/// Only an admin sees the versions of an earlier bucket. A scoped token doesn't get their keys in `next`
+/// either, so its page goes on until it has a version of its own.
+async fn page_for(
+    gateway: &Gateway,
+    grant: &Grant,
+    mut list: ListHidden,
+) -> client::Result<HiddenPage> {
+    let mut has_more_for_admins = false;
+    loop {
+        let mut page: HiddenPage = gateway.client.ask(&list).await?;
+        if grant.role != Role::Admin {
+            has_more_for_admins |= page.versions.iter().any(|it| it.is_of_earlier_bucket);
+            page.versions.retain(|it| !it.is_of_earlier_bucket);
+        }
+        if grant.is_scoped() && page.next.is_some() {
+            let Some(last) = page.versions.last() else {
+                list.after = page.next;
+                continue;
+            };
+            page.next = Some((last.key.clone(), last.version));
+        }
+        return Ok(HiddenPage { has_more_for_admins, ..page });
+    }
 }
 
 /// Bring back up to 100 hidden versions

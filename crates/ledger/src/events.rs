@@ -55,6 +55,7 @@ impl Txn {
             command: None,
             request: self.request.map(|it| it.id),
             address: self.request.and_then(|it| it.address),
+            bucket_created: None,
         }
     }
 
@@ -69,9 +70,12 @@ impl Txn {
         }
     }
 
-    /// For an outcome that is about to be applied.
+    /// For an outcome that is about to be applied, unless by a replay.
     pub(crate) async fn event_of(&mut self, outcome: &Outcome) -> Result<Option<Event>> {
-        Ok(match outcome {
+        if self.outcomes.is_none() {
+            return Ok(None);
+        }
+        let event = match outcome {
             Outcome::BucketMade { bucket } => {
                 let bucket = Some(bucket.name.clone());
                 Some(Event { bucket, ..self.event(EventKind::CreateBucket) })
@@ -104,7 +108,15 @@ impl Txn {
             | Outcome::Revoked { .. }
             | Outcome::Retention { .. }
             | Outcome::Setting { .. } => None,
-        })
+        };
+        let Some(mut event) = event else { return Ok(None) };
+        let bucket = match (outcome, &event.bucket) {
+            (Outcome::BucketMade { bucket }, _) => Some(bucket.clone()),
+            (_, Some(name)) => self.bucket(name).await?,
+            (_, None) => None,
+        };
+        event.bucket_created = bucket.map(|it| it.created.into());
+        Ok(Some(event))
     }
 
     /// For a [command](protocol::events::Audited) that has just been carried out.

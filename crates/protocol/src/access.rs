@@ -14,7 +14,7 @@ const MOST_BYTES: usize = 8_000_000;
 const EACH: usize = 40;
 
 /// What an expiry or any scope adds to that.
-const LIMITED: usize = 16;
+const LIMITED: usize = 40;
 
 pub fn new_token() -> String {
     hex::encode(rand::random::<[u8; 32]>())

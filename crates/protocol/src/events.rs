@@ -47,6 +47,9 @@ pub struct Event {
     /// Where the request came from. Only an admin is shown it.
     #[schema(value_type = Option<String>)]
     pub address: Option<IpAddr>,
+    /// Tells the bucket from others that have had its name.
+    #[serde(default)]
+    pub bucket_created: Option<Date>,
 }
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize, ToSchema)]
@@ -152,7 +155,7 @@ audited! {
     no command: CommitBlob, DropHolds, CreateBucket, DeleteBucket, DeleteObjects, Undelete,
         BeginMultipart, AddPart, AbortMultipart;
     GrantToken: Grant, |it| {
-        let Grant { name, role, scopes, expires } = &it.grant;
+        let Grant { name, role, scopes, expires, made_after: _ } = &it.grant;
         let scopes = String::from_iter(scopes.iter().map(|it| option("--scope", Some(it))));
         let holds = flag("--take-over-holds", it.take_over_holds);
         format!("token create {name} --role {role}{scopes}{}{holds}", option("--expires", *expires))

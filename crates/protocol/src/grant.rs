@@ -5,7 +5,7 @@ use std::{fmt, str::FromStr};
 use serde::{Deserialize, Deserializer, Serialize, Serializer};
 use utoipa::ToSchema;
 
-use crate::{RpcError, fixity::Date};
+use crate::{EventCursor, RpcError, fixity::Date};
 
 /// Each request compares its name with them all.
 const MOST_SCOPES: usize = 100;
@@ -109,12 +109,15 @@ pub struct Grant {
     pub scopes: Vec<Scope>,
     #[serde(default)]
     pub expires: Option<Date>,
+    /// The last event before a scoped token was made. The ledger fills it in.
+    #[serde(skip)]
+    pub made_after: Option<EventCursor>,
 }
 
 impl Grant {
     /// With no scope and no expiry.
     pub fn new(name: impl Into<String>, role: Role) -> Grant {
-        Grant { name: name.into(), role, scopes: vec![], expires: None }
+        Grant { name: name.into(), role, scopes: vec![], expires: None, made_after: None }
     }
 
     pub fn may(&self, right: Right) -> bool {
@@ -187,7 +190,13 @@ enum Terms {
     Read,
     Write,
     Admin,
-    Limited { role: Role, scopes: Vec<Scope>, expires: Option<Date> },
+    Limited {
+        role: Role,
+        scopes: Vec<Scope>,
+        expires: Option<Date>,
+        #[serde(default)]
+        made_after: Option<EventCursor>,
+    },
 }
 
 impl Serialize for Grant {
@@ -195,12 +204,12 @@ impl Serialize for Grant {
         if to.is_human_readable() {
             return Grant::serialize(self, to);
         }
-        let Grant { name, role, scopes, expires } = self.clone();
+        let Grant { name, role, scopes, expires, made_after } = self.clone();
         let terms = match (role, &scopes[..], expires) {
             (Role::Read, [], None) => Terms::Read,
             (Role::Write, [], None) => Terms::Write,
             (Role::Admin, [], None) => Terms::Admin,
-            _ => Terms::Limited { role, scopes, expires },
+            _ => Terms::Limited { role, scopes, expires, made_after },
         };
         StoredGrant { name, terms }.serialize(to)
     }
@@ -216,7 +225,9 @@ impl<'de> Deserialize<'de> for Grant {
             Terms::Read => Grant::new(name, Role::Read),
             Terms::Write => Grant::new(name, Role::Write),
             Terms::Admin => Grant::new(name, Role::Admin),
-            Terms::Limited { role, scopes, expires } => Grant { name, role, scopes, expires },
+            Terms::Limited { role, scopes, expires, made_after } => {
+                Grant { name, role, scopes, expires, made_after }
+            }
         })
     }
 }
@@ -270,7 +281,8 @@ mod tests {
             assert_eq!((encode(&grant), decode(&stored).ok()), (stored, Some(grant)));
         }
         let expiring = Grant { expires: Some(Date(7)), ..scoped(&[]) };
-        for grant in [scoped(&["reels"]), expiring, Grant::new("ada", Role::Add)] {
+        let limited = Grant { made_after: Some(EventCursor([7; 20])), ..scoped(&["reels"]) };
+        for grant in [limited, expiring, Grant::new("ada", Role::Add)] {
             assert!(decode::<Earlier>(&encode(&grant)).is_err());
             assert_eq!(decode(&encode(&grant)).ok(), Some(grant));
         }

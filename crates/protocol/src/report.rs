@@ -300,7 +300,7 @@ impl NewToken {
     pub fn grant(self, now: Date) -> Grant {
         let NewToken { name, role, scopes, expires_in_seconds } = self;
         let after = |seconds: u64| Date(now.0.saturating_add(seconds.saturating_mul(1000)));
-        Grant { name, role, scopes, expires: expires_in_seconds.map(after) }
+        Grant { scopes, expires: expires_in_seconds.map(after), ..Grant::new(name, role) }
     }
 }
 

@@ -1,6 +1,6 @@
 //! The web console, in a real browser that can reach nothing but the gateway.
 
-use crate::harness::{Blob, Browser, Cluster, nodes, pause};
+use crate::harness::{Blob, Browser, Cluster, SMALL, nodes, pause};
 
 #[test]
 fn an_admin_takes_a_change_through_a_crash() {
@@ -63,6 +63,31 @@ fn an_admin_takes_a_change_through_a_crash() {
     assert_eq!(browser.text("#retire").unwrap(), "");
     cluster.kill(&["coordinator-0".into()]);
     browser.sees("#outage", "out of date");
+}
+
+#[test]
+fn each_role_and_scope_is_shown_what_it_may_see_and_do() {
+    let (cluster, blob) = (Cluster::up(SMALL), Blob::random(1000));
+    cluster.put(&blob);
+    let browser = Browser::open(&cluster.listing().gateways[0]);
+    for (name, flags, safety, health) in [
+        ("ingest", "--role add", "Yes", "Referenced by local"),
+        ("editor", "--scope reels", "is shown no lost blobs", "outside the scope"),
+        ("night", "--role operator", "Yes", "Referenced by local"),
+    ] {
+        browser.enter("#token", cluster.run(&format!("token create {name} {flags}")).ok().trim());
+        browser.sees("#sign-out", name);
+        browser.sees("#safety", safety);
+        browser.enter("#blob-id", &blob.id);
+        browser.sees("#blob", health);
+        if name == "night" {
+            browser.enter("#rate-mb", "0.1");
+            browser.sees("#outcome", "100 kB/s");
+        } else {
+            assert_eq!(browser.text("#retire").unwrap(), "");
+        }
+        browser.click("#sign-out");
+    }
 }
 
 #[test]

@@ -110,6 +110,14 @@ fn each_command_is_recorded_with_who_gave_it() {
     cluster.run(&format!("token revoke nobody --token {token}")).fails(1, "no token");
     let recorded = events(&cluster, "--by ada").into_iter().map(|it| it.event.command.unwrap());
     assert_eq!(Vec::from_iter(recorded), commands);
+    cluster.run(&format!("repair-rate 1000000 --token {token}")).ok();
+    let last = events(&cluster, "--by ada").pop().unwrap().event.command.unwrap();
+    assert!(last.starts_with("settings repair-rate 1"), "{last}");
+    for text in
+        [cluster.operate("events").ok(), cluster.log("coordinator-0"), cluster.log("gateway-0")]
+    {
+        assert!(!text.contains(token.trim()));
+    }
 }
 
 fn a_search_goes_through_many_pages(ledger: Ledger) {

@@ -41,6 +41,14 @@ fn a_handoff_logs_what_each_successor_lacked_and_what_it_copied_or_rebuilt() {
 }
 
 #[test]
+fn a_path_brings_no_control_character_into_the_access_log() {
+    let cluster = Cluster::up(SMALL);
+    shell(&cluster, r#"curl -s --request-target $'/a\xc2\x9b2J' "$AWS_ENDPOINT_URL""#);
+    eventually("it is logged", || cluster.log("gateway-0").contains(r#"2J","#));
+    assert!(cluster.log("gateway-0").contains(r#""path":"/a%C2%9B2J""#));
+}
+
+#[test]
 fn a_gateway_logs_one_line_for_each_request_however_fast_they_come() {
     let (cluster, blob) = (Cluster::up(SMALL), Blob::random(1000));
     cluster.put(&blob);

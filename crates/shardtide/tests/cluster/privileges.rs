@@ -4,7 +4,7 @@ use ledger::testing::Scratch;
 use reqwest::Method;
 
 use crate::{
-    harness::{Blob, Cluster, Ledger, SMALL, Servers, eventually, shell},
+    harness::{Blob, Cluster, Ledger, SMALL, Servers, eventually, nodes, shell},
     undelete::boto3,
 };
 
@@ -62,4 +62,38 @@ fn a_tokens_limits_outlast_a_failover() {
         dead = Some(primary.kill());
         eventually("another server takes over", || servers.has_replaced(&primary));
     });
+}
+
+#[test]
+fn a_scoped_token_is_told_that_blobs_are_lost_but_not_which() {
+    let (cluster, blob) = (Cluster::up(SMALL), Blob::random(100_000));
+    let token = cluster.run("token create ada --scope reels").ok();
+    cluster.put(&blob);
+    cluster.wipe(&nodes(0..3));
+    cluster.start(&nodes(0..3));
+    eventually("it is named", || !cluster.status().lost_blobs.is_empty());
+    let status = cluster.anonymous(Method::GET, "/v1/status").bearer_auth(token.trim());
+    let status = status.send().unwrap().text().unwrap();
+    assert!(status.contains("Some blobs are lost") && !status.contains(&blob.id), "{status}");
+}
+
+mod known_bugs {
+    use protocol::report::Saved;
+    use testkit::known_bug::expect_failure;
+
+    use super::*;
+
+    #[test]
+    fn a_certificate_does_not_tell_a_scoped_token_that_the_cluster_had_its_bytes() {
+        let (cluster, known) = (Cluster::up(SMALL), Blob::random(10));
+        cluster.put(&known);
+        cluster.run("epoch advance --wait").ok();
+        let token = cluster.run("token create ada --scope reels").ok();
+        let [of_new, of_known] = [Blob::random(10), known].map(|blob| {
+            let put = cluster.anonymous(Method::PUT, "/v1/blobs").bearer_auth(token.trim());
+            let saved: Saved = put.body(blob.bytes()).send().unwrap().json().unwrap();
+            saved.certificate.stripes[0].epoch
+        });
+        expect_failure("scopes-1", "is older", || assert_eq!(of_known, of_new, "it is older"));
+    }
 }

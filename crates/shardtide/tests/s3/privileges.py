@@ -70,6 +70,7 @@ ROUTES = [
     ("POST /v1/buckets/{bucket}/undelete", WRITERS, KEY, [{"key": "day/master", "version": "0" * 32}]),
     ("POST /v1/buckets/{bucket}/undelete", WRITERS, SOME, []),
     ("POST /v1/epoch/advance", OPERATORS, NONE, {"from": 0}),
+    ("POST /v1/epoch/advance", ADMINS, NONE, {"from": 0, "trust_ledger": True}),
     ("POST /v1/nodes/retire", OPERATORS, NONE, {"names": ["node-1"], "undo": True}),
     ("POST /v1/nodes/maintenance", OPERATORS, NONE, {"names": ["node-1"], "seconds": 0}),
     ("PUT /v1/repair-rate", OPERATORS, NONE, {"bytes_per_second": None}),
@@ -129,7 +130,8 @@ def unique():
 def api(token, request, body=None):
     connection = http.client.HTTPConnection(urlsplit(CLUSTER["gateways"][0]).netloc)
     data = body if body is None or isinstance(body, bytes) else json.dumps(body)
-    connection.request(*request.split(), data, {"authorization": f"Bearer {token}", "content-type": "application/json"})
+    bearer = {} if token is None else {"authorization": f"Bearer {token}"}
+    connection.request(*request.split(), data, bearer | {"content-type": "application/json"})
     answer = connection.getresponse()
     outcome = answer.status, answer.read()
     connection.close()
@@ -189,7 +191,7 @@ class Privileges(unittest.TestCase):
 
     def test_no_route_is_open_to_a_wrong_token(self):
         holder = Holder("admin")
-        for holder.token in ["", "x"]:
+        for holder.token in [None, "", "x"]:
             self.assertEqual({status for *_, status in self.try_routes(holder)}, {401})
 
     def try_routes(self, holder):
@@ -268,6 +270,53 @@ class Privileges(unittest.TestCase):
         self.assertEqual([status_of(it.s3.create_bucket, Bucket=bucket) for it in (part, whole, part)], [403, 200, 409])
         whole.s3.delete_bucket(Bucket=bucket)
         self.assertEqual([it.api(f"POST /v1/buckets/{bucket}/undelete", [])[0] for it in (part, whole)], [403, 200])
+
+    def test_a_scope_shows_no_event_of_an_earlier_bucket_or_token_of_the_same_name(self):
+        early, gone = Holder("read", self.bucket), Holder("write")
+        for request in [f"PUT /v1/blobs/{self.id}/hold", f"DELETE /v1/blobs/{self.id}"]:
+            self.assertEqual(gone.api(request)[0], 200)
+        shardtide("token", "revoke", gone.name)
+        ADMIN.delete_object(**self.at)
+        ADMIN.delete_bucket(Bucket=self.bucket)
+        heir = Holder("write", self.bucket, name=gone.name)
+        self.assertEqual(heir.run("events"), "")
+        heir.s3.create_bucket(Bucket=self.bucket)
+        heir.s3.put_object(Bucket=self.bucket, Key="new")
+        # One that is brought back is the same bucket.
+        heir.s3.delete_object(Bucket=self.bucket, Key="new")
+        heir.s3.delete_bucket(Bucket=self.bucket)
+        heir.run("undelete", f"s3://{self.bucket}", "--yes")
+        whole = early.run("events").splitlines()
+        self.assertEqual(len(whole), 8, "it misses nothing of its own time")
+        for holder in [heir, Holder("read", self.bucket)]:
+            self.assertEqual(holder.run("events").splitlines(), whole[2:])
+
+    def test_no_page_of_hidden_versions_ends_with_a_key_of_an_earlier_bucket(self):
+        def hide(word):
+            # Their keys fill more than a page.
+            keys = [{"Key": f"{word}/{n:01000}"} for n in range(140)]
+            for key in keys:
+                ADMIN.copy_object(Bucket=bucket, **key, CopySource=self.at)
+            ADMIN.delete_objects(Bucket=bucket, Delete={"Objects": keys})
+
+        bucket = unique()
+        ADMIN.create_bucket(Bucket=bucket)
+        hide("earlier")
+        ADMIN.delete_bucket(Bucket=bucket)
+        ADMIN.create_bucket(Bucket=bucket)
+        hide("own")
+        ada = Holder("write", bucket)
+        self.assertEqual(json.loads(ada.api(f"GET /v1/buckets/{bucket}/hidden")[1])["next"][0][:4], "own/")
+        self.assertIn("back 140 objects", ada.run("undelete", f"s3://{bucket}", "--yes"))
+
+    def test_an_adder_completes_no_upload_over_an_object_that_has_come_since(self):
+        s3, at = Holder("add").s3, {"Bucket": self.bucket, "Key": "new"}
+        upload = at | {"UploadId": s3.create_multipart_upload(**at)["UploadId"]}
+        parts = [{"PartNumber": 1, "ETag": s3.upload_part(**upload, PartNumber=1, Body=b"draft")["ETag"]}]
+        ADMIN.copy_object(**at, CopySource=self.at)
+        for condition in [{}, {"IfMatch": "*"}]:
+            status = status_of(s3.complete_multipart_upload, **upload, MultipartUpload={"Parts": parts}, **condition)
+            self.assertEqual((status, ADMIN.get_object(**at)["Body"].read()), (403, self.master))
 
     def test_an_adder_uploads_in_every_way_and_may_repeat_itself(self):
         ada, data = Holder("add", f"{self.bucket}/own/"), os.urandom(70 * MIB)

@@ -1,0 +1,15 @@
+# scopes-1: a scoped token can tell that the cluster had the bytes which it uploads (open)
+
+**How it shows.** Its upload gets 201 either way, but the certificate has the epoch and the stripes of the older copy. The blob's `fixity` has that copy's dates, and `rm` shows no grace, since somebody else still refers to it.
+So a token that may upload can confirm a guess of a file's whole content. It learns no name or holder, and no byte that it didn't have. Each guess leaves an event.
+
+**Cause.** One content ID is one blob, with one set of stripes, whoever uploads it.
+
+| fix | why not |
+| --- | --- |
+| sign the upload's own stripes | they are dropped, so the certificate would be false. The dates and the grace would still tell |
+| replace the older stripes | any token could displace a copy that has been checked with one that only a quorum has. The grace would still tell |
+| give a scoped token no stripes | a certificate without them can't be verified |
+| a blob for each scope | it would be sound, but the ledger, the nodes' manifests and a rebuild all know a blob by its content ID alone |
+
+**Test.** `a_certificate_does_not_tell_a_scoped_token_that_the_cluster_had_its_bytes`, which is expected to fail.
