@@ -52,7 +52,13 @@ async fn launch_batch(cluster_dir: &mut ClusterDir, indices: &[usize]) -> Result
     };
     let spawned = spawned.await;
     // Even after a failure, or `local down` would miss what did start.
-    cluster_dir.save()?;
+    if let Err(error) = cluster_dir.save() {
+        // Waiting closes their input, so they end untold, and before this command does.
+        for (.., child) in &mut children {
+            child.wait().await.ok();
+        }
+        return Err(error);
+    }
     for (.., child) in &mut children {
         // One that has been killed is reported with the others.
         child.stdin.take().expect("it is piped").write_all(b"\n").await.ok();
