@@ -51,7 +51,7 @@ CI has it at a fifth of the size, which takes 27 s of a core and not 64, and has
 
 ## Small blobs in one extent: built, and not merged
 
-Each blob begins an extent, and each extent costs every holder of a hard disk a seek in a change. [The patch](patches/small-blobs.patch), which applies to 8e81cd4a, gives a blob that is one stripe of under 1 MB the next place in its gateway's shared extent.
+Each blob begins an extent, and each extent costs every holder of a hard disk a seek in a change. [The patch](patches/small-blobs.patch), which was tested on 8e81cd4a and rebased to 34c4b416 without a build, gives a blob that is one stripe of under 1 MB the next place in its gateway's shared extent.
 That ends after 256 places, or `longest_pause` after it was opened: counted from the last blob, a trickle would hold garbage back for hours. The store no longer takes such a stripe for the end of its extent.
 
 Its test passed: 4,000 blobs of 1 KB lay in at most 40 extents, deleting every other one freed just half of the slivers, and a rebuilt ledger had the other 2,000. So did 50 cluster tests of deletion, extents, lost bytes and lost ledgers, on SQLite.

@@ -52,4 +52,31 @@ The copy is no longer what a change waits for: the disks that stay are 80 to 90%
 - **An upload can wait behind that step,** which is 75 ms, and not one short request. To cut it up, the writer would have to commit in the middle of an append.
 - **Small files are in fragments** of 1 to 2 MB, since each grows by a sixteenth, so a request of 2 MB often seeks twice. From 128 MB on the steps are 8 MB. Larger steps would reserve more space, and were not tried.
 - **Sums** are asked for an extent at a time, as before. A survivor gives only some of its extents, so a longer call would save it no seek.
-- **A storm was not run** with the new bound, and no real disk was tried.
+- **No real disk was tried.**
+
+## With turns, and two patches
+
+**One run of each,** with the dev profile, on a crowded machine (a load of 30 to 260 on 32 cores). No run broke a promise. The unpatched program is 91ac8f01 and the patched ones are on 34c4b416,
+so they also have the cheaper calls that lie between. Trust the counts more than the latencies. Eight turns were run with `--scale-model`.
+*Storm* is 20 hard disks, whose leavers with f shards crash. *Slow flash* is 20 disks of 25 MB/s. Their unpatched runs were side by side.
+
+| | turns | patches | change; bound, s | fills at, MB/s | calm: busy; seeks a second | upload p50, calm; changing | p99 |
+| --- | --- | --- | --- | --- | --- | --- | --- |
+| big slices | 8 | none | **33.9; 26.0** | 49 | 32%; 32.9 | | |
+| big slices | 8 | both | 21.1; 26.6 | 66 | 28%; 26.2 | | |
+| many disks | 8 | both | 15.1; 46.2 | 49 | 23%; 20.4 | 121; 180 | 611; 715 |
+| storm | 1 | none | 24.2; 47.5 | 32 | 30%; 26.2 | 210; 239 | 591; 698 |
+| storm | 1 | fewer seeks | 21.7; 49.0 | 35 | 26%; 22.3 | 106; 209 | 420; 606 |
+| slow flash | 1 | none | 56.4; 79.2 | 15 | 41% | 103; 179 | 276; 433 |
+
+**With eight turns a sound leaver is gone round.** A successor tries a rebuild at half of the bound. That is now 0.81 T, when a copy at the bound's own pace has not ended.
+In the first row the leaver gave about 80 MB/s for 13 s, and then stood idle. The last 464 MB were rebuilt, for 3.8 GB of reads, and the change was late, which only the workload's grace allowed.
+The speeds are compared when a pass ends, which can take 30 s. So a change of days should lose far less by it.
+
+[`copy-on-schedule.patch`](patches/copy-on-schedule.patch), for 34c4b416, gives copying half of the remaining time again if the share of slivers left is under the share of time left. A rebuild then still has
+at least as long for each byte as before. Nothing was rebuilt, and the disks that stay were 38% busy in place of 69%. Only its unit test has run: run the simulator's seeds and the `gone_round` tests before merging it.
+
+[`fewer-seeks.patch`](patches/fewer-seeks.patch) saves a calm disk 15% of its seeks. It speeds calm uploads up more than those in a change, so their ratio gets worse.
+As measured it also wrote registers in whole blocks, for about a seek a second. That part was dropped: `load` rounds the room up, so by reading, mending a copy could need another block on a full disk.
+
+**The newcomer's writer is now the limit:** its disk is 82% busy at 66 MB/s, with 61 seeks and 53 flushes a second, while the leaver's is 56% busy. The first item of the list above is next.
