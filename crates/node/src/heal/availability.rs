@@ -530,16 +530,17 @@ impl AvailabilityMap {
         self.roster.healable
     }
 
-    /// The missing stripes that more than `survivable` shards have lost, and of which there is
-    /// nothing left to copy. A node that ought to have answered, and hasn't, may have anything.
-    pub fn lost(&self, mut missing: MissingSet, survivable: usize) -> Lost {
+    /// Those of nodes that ought to have answered, and haven't. They may have anything.
+    pub fn unknown_shards(&self) -> ShardSet {
         let is_unknown = |node| self.roster.readable.contains(&node) && !self.has_answered(node);
-        let unknown = self
-            .roster
-            .assignments
-            .iter()
-            .filter(|assignment| assignment.nodes().any(is_unknown))
-            .count();
+        let shards = (0..).map(Shard).zip(&self.roster.assignments);
+        shards.filter(|(_, it)| it.nodes().any(is_unknown)).map(|(shard, _)| shard).collect()
+    }
+
+    /// The missing stripes that more than `survivable` shards are known to have lost, and of which
+    /// there is nothing left to copy.
+    pub fn lost(&self, mut missing: MissingSet, survivable: usize) -> Lost {
+        let unknown = self.unknown_shards().len();
         let asked = self
             .previous_holders_of(missing.shards())
             .filter(|it| self.has_answered(*it) && !self.salvaging.contains(it))

@@ -301,7 +301,7 @@ impl<'a> Pass<'a> {
             self.note_cut_off();
         }
         let mut lost = availability.lost(all, 2 * f);
-        lost.stripes -= &self.with_sums_left(availability, &lost.stripes).await;
+        lost.stripes -= &self.saved_by_sums(availability, &lost.stripes).await;
         self.found(Finding::Lost(lost));
     }
 
