@@ -1,7 +1,7 @@
 //! Saving a blob's last stripe, whose holders' answers also tell what its commit needs to know.
 //!
-//! That stripe leaves once the whole request has come, so its answers are as recent as those of any
-//! audit or hearing need be. If they are not enough, the commit makes its own.
+//! That stripe leaves once the whole request has come, so its answers can stand for an audit and a
+//! hearing. If they are too few or too old, the commit makes its own.
 
 use std::{collections::BTreeSet, pin::pin};
 
@@ -14,7 +14,7 @@ use protocol::{
 };
 use tokio::time::Instant;
 
-use crate::{Client, PAUSE, Result, deliver::Delivery, testimony::Heard};
+use crate::{Client, PAUSE, Result, SILENT_AFTER, deliver::Delivery, testimony::Heard};
 
 /// What the nodes have said while the last stripe was saved.
 #[derive(Default)]
@@ -49,13 +49,16 @@ impl Client {
         if wants_marks || !query.earlier.is_empty() {
             last.ask(query);
         }
+        let sent = Instant::now();
         let (mut quorum, heard) = if wants_marks {
             self.reach_quorum_and_hear(last, &view).await?
         } else {
             let hear = async { Ok(if hears { self.hear_for_edit().await } else { None }) };
             futures::try_join!(last.reach_quorum(), hear)?
         };
-        let is_readable = quorum.epoch == view.fleet.epoch
+        // A quorum may take many seconds, and its first answers are then that old.
+        let is_readable = sent.elapsed() < SILENT_AFTER
+            && quorum.epoch == view.fleet.epoch
             && shards_with_earlier(&view.fleet, &quorum) >= view.fleet.code.quorum().to_read();
         quorum.acks.iter_mut().for_each(|ack| ack.report = None);
         Ok((quorum, Reports { heard, found_earlier: is_readable.then(Instant::now) }))

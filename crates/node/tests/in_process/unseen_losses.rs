@@ -5,13 +5,13 @@ use std::{
     time::{Duration, SystemTime},
 };
 
-use client::Client;
+use client::{Client, Staged, Upload};
 use futures::{
     TryStreamExt,
     future::{join_all, try_join_all},
 };
 use protocol::{
-    Axis, Code, Grant, MultipartId, Role, Stripe, TokenHash,
+    Axis, Code, Grant, MultipartId, Role, Slice, Stripe, StripeSet, TokenHash,
     catalog::{BeginMultipart, Duplicate, Multipart},
     fleet::{Contents, Diagnosis, Fault},
     to_coordinator::{GrantToken, Lookup, View, Watch},
@@ -20,7 +20,9 @@ use protocol::{
 use rustix::io::Errno;
 use store::{Limits, Store};
 use tokio::{
+    runtime::Handle,
     select,
+    task::block_in_place,
     time::{sleep, timeout},
 };
 use tokio_util::sync::CancellationToken;
@@ -67,21 +69,8 @@ async fn lose_the_beginning(after_last_stripe: bool) {
     let (dir, stop) = (tempfile::tempdir().unwrap(), CancellationToken::new());
     let _running = stop.clone().drop_guard();
     let (stores, client) = with_stores(&dir, &stop).await;
-    let mut upload = client.upload().await.unwrap();
-    let capacity = Stripe::capacity(Code::red_stuff(4, 1).unwrap());
-    upload.write(vec![7; capacity + 1000].into()).await.unwrap();
-    let has_it = |store: &Store| {
-        let is_whole = |&slice| Axis::BOTH.iter().all(|&axis| !store.held(slice, axis).is_empty());
-        store.slices().first().is_some_and(is_whole)
-    };
-    await_status(&client, |_| stores.iter().all(has_it)).await;
-    let first = |store: &Store| (store.slices()[0], store.held(store.slices()[0], Axis::Primary));
-    let firsts = Vec::from_iter(stores.iter().map(first));
-
-    let lose = async {
-        let losses = stores.iter().zip(firsts).map(|(store, (slice, it))| store.remove(slice, it));
-        try_join_all(losses).await.unwrap();
-    };
+    let (upload, firsts) = save_the_beginning(&client, &stores).await;
+    let lose = lose(&stores, &firsts);
     let staged = if after_last_stripe {
         // By then nothing is on its way that could bring the first stripe back.
         let staged = upload.stage(None).await.unwrap();
@@ -91,6 +80,52 @@ async fn lose_the_beginning(after_last_stripe: bool) {
         lose.await;
         upload.stage(None).await.unwrap()
     };
+    assert_readable_or_refused(&client, staged).await;
+}
+
+/// Half the holders say that they have it, and lose it while the others' disks hang.
+#[tokio::test(flavor = "multi_thread", worker_threads = 2)]
+async fn answers_that_have_waited_for_a_late_quorum_say_nothing_of_an_uploads_beginning() {
+    let fleet = InMemory::form(settings(Duration::from_secs(3600)), Limits::FLASH).await;
+    let stores = Vec::from_iter(fleet.nodes.iter().map(|node| node.store.clone()));
+    let (upload, firsts) = save_the_beginning(&fleet.client, &stores).await;
+    lose(&stores[2..], &firsts[2..]).await;
+    let staged = block_in_place(|| {
+        let _hanging = [2, 3].map(|nth| fleet.nodes[nth].disk.state());
+        let staged = tokio::spawn(upload.stage(None));
+        Handle::current().block_on(async {
+            sleep(Duration::from_millis(1500)).await;
+            lose(&stores[..2], &firsts[..2]).await;
+        });
+        staged
+    });
+    assert_readable_or_refused(&fleet.client, staged.await.unwrap().unwrap()).await;
+}
+
+/// Also gives what each store has of that first stripe.
+async fn save_the_beginning(
+    client: &Arc<Client>,
+    stores: &[Store],
+) -> (Upload, Vec<(Slice, StripeSet)>) {
+    let mut upload = client.upload().await.unwrap();
+    let capacity = Stripe::capacity(Code::red_stuff(4, 1).unwrap());
+    upload.write(vec![7; capacity + 1000].into()).await.unwrap();
+    let has_it = |store: &Store| {
+        let is_whole = |&slice| Axis::BOTH.iter().all(|&axis| !store.held(slice, axis).is_empty());
+        store.slices().first().is_some_and(is_whole)
+    };
+    await_status(client, |_| stores.iter().all(has_it)).await;
+    let first = |store: &Store| (store.slices()[0], store.held(store.slices()[0], Axis::Primary));
+    (upload, stores.iter().map(first).collect())
+}
+
+async fn lose(stores: &[Store], held: &[(Slice, StripeSet)]) {
+    let losses =
+        stores.iter().zip(held).map(|(store, (slice, it))| store.remove(*slice, it.clone()));
+    try_join_all(losses).await.unwrap();
+}
+
+async fn assert_readable_or_refused(client: &Arc<Client>, staged: Staged) {
     let saved = staged.hold("editor".into()).await;
     let health = match saved {
         Ok((certificate, _)) => Some(client.health(certificate.id).await.unwrap()),
