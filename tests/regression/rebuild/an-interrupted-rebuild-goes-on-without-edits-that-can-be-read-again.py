@@ -16,12 +16,13 @@ def case(folder):
     assert fleet.s3("PUT", "/reels")[0] == 200 and fleet.s3("PUT", "/reels/0", b"a rough cut")[0] == 200
     time.sleep(1)
     backup = fleet.backup()
-    objects = {f"/reels/{it}": os.urandom(1000) for it in range(16)}
+    # The newest edits stay in the `marks` file. A node that can't read those counts as missing, which is another refusal.
+    objects = {f"/reels/{it}": os.urandom(1000) for it in range(100)}
     assert all(fleet.s3("PUT", key, data)[0] == 200 for key, data in objects.items())
     fleet.stop_all()
     fleet.restore(backup)
     disk = FaultyDisk(fleet, folder + "/data")
-    disk.set("lie", "garbage 0 49152 */@(edits-0|marks)")
+    disk.set("lie", "garbage 0 1048576 */edits-1")
     fleet.start_nodes(fleet.nodes)
     if "--abandon-edits" not in fleet.rebuild(fleet.nodes).stderr:
         raise SetUp("the first run didn't ask for --abandon-edits")
