@@ -99,6 +99,16 @@ Fresh seeds are too few to show a gain. Before, none failed of 200 of `lost-ledg
 | go by `roots_checked` | a node also sets that by itself, and withdraws it |
 | put a new volume's holders in every memo | volumes can double at a switch, and a memo is in every heartbeat's response |
 
+An independent check found three ways in which that evidence let a rebuild go on without over f shards.
+
+| what passed | why | now | test |
+| --- | --- | --- | --- |
+| disks that had missed changes since a *rehearsed* rebuild. Seen on real processes | its stamp counted once commit numbers had passed its own. That takes the real ledger two million commits, and it then lasted for a hundred epochs | some node must have heard of its epoch too | `a_rehearsed_rebuild_speaks_for_no_disk_that_has_missed_a_change_since` |
+| disks that the rebuilt ledger had found to be old | the sum of the disks overruled a memo that named nobody | such a memo stands | `nor_does_a_rebuild_for_disks_that_its_ledger_has_found_to_be_old` |
+| a new volume, when only volume 0 had been given up | the count of volumes was believed without the mark replicas | only if volume 0 lacks at most f | `a_new_volume_does_not_pass_for_unused_without_the_mark_replicas` |
+
+A rehearsal's stamp can still count during one change, the 101st after it, whose epoch has the same number.
+
 **Still open.** The count of volumes is believed only for the latest switch. After a superseding one, the mark replicas that knew better may have handed everything over, and not be listed.
 So a volume with only a failed upload is still refused if its change was superseded, nothing has been confirmed since, and holders of over f shards heard of neither switch: `nor_does_it_once_its_change_has_been_superseded` is expected to fail.
 A memo that said how many volumes have live stripes would close that. What [recovery-2g](recovery-2g.md) leaves is open too, so `short-lists` stays out of CI.

@@ -160,8 +160,7 @@ fn absent(nodes: &Nodes, remains: &Remains, presumed: &Presumed) -> BTreeMap<Vol
         }
     }
     // The backup may name it too, unless it has missed a finish, or is an earlier run's own work.
-    let latest = memos.iter().map(|it| it.epoch).fold(nodes.high_water_mark.epoch, Ord::max);
-    let latest = latest.max(*switched);
+    let latest = nodes.latest_epoch();
     if let Some(backup) =
         remains.fleet.as_ref().filter(|it| (finished..=latest).contains(&it.epoch))
     {
@@ -218,11 +217,14 @@ fn absent(nodes: &Nodes, remains: &Remains, presumed: &Presumed) -> BTreeMap<Vol
     );
     let has_everybody =
         rebuild.is_some_and(|it| latest <= it.epoch && it.disks.is_some() && it.disks == scanned);
-    let unused = first_unused_volume(nodes, remains, latest);
+    // Its memos name nobody for a slice whose disk it has since found to be old.
+    let since_rebuild =
+        memos.iter().filter(|memo| rebuild.is_some_and(|it| memo.epoch >= it.epoch));
+    let lost = BTreeSet::from_iter(since_rebuild.filter_map(|it| it.slices.get(&vec![])).flatten());
+    let first_unused = first_unused_volume(nodes, remains, latest);
     // For a slice on which no memo speaks.
     let is_there = |slice: Slice| {
-        has_everybody
-            || unused.is_some_and(|first| slice.volume.index() >= first)
+        has_everybody && !lost.contains(&slice)
             || sole.contains(&slice)
             || presumed.contains(&slice)
             || has_a_copy(slice)
@@ -230,18 +232,21 @@ fn absent(nodes: &Nodes, remains: &Remains, presumed: &Presumed) -> BTreeMap<Vol
     let mut absent = BTreeMap::<_, Absent>::new();
     // It has the record of edits, even if it has no stripe.
     let is_first_unused = volumes.insert(Volume(0));
+    let tolerance = nodes.high_water_mark.code.tolerance();
     for volume in volumes {
+        let has_mark_replicas = absent.get(&Volume(0)).is_none_or(|it| it.shards <= tolerance);
+        let is_unused = has_mark_replicas && first_unused.is_some_and(|it| volume.index() >= it);
         for shard in (0..nodes.high_water_mark.code.shards() as u16).map(Shard) {
             let slice = Slice { volume, shard };
             let away = away.remove(&slice);
-            if away.as_ref().map_or_else(|| !is_there(slice), |away| !away.is_empty()) {
+            if away.as_ref().map_or_else(|| !is_unused && !is_there(slice), |away| !away.is_empty())
+            {
                 let absent = absent.entry(volume).or_default();
                 absent.shards += 1;
                 absent.nodes.extend(away.into_iter().flatten());
             }
         }
     }
-    let tolerance = nodes.high_water_mark.code.tolerance();
     // Without stripes nothing shows that holders which have no memo yet are there.
     let is_known = custodians.keys().next().is_some_and(|it| it.volume == Volume(0));
     let lacks_rows = is_known && absent.get(&Volume(0)).is_some_and(|it| it.shards > 2 * tolerance);

@@ -354,13 +354,21 @@ impl Nodes {
         self.all.iter().map(|node| node.memo.finished).max().unwrap_or_default()
     }
 
+    /// The last switch that any of them has heard of.
+    pub fn latest_epoch(&self) -> Epoch {
+        let memos = self.all.iter().map(|it| it.memo.epoch);
+        memos.fold(self.high_water_mark.epoch, Ord::max).max(self.successors.epoch)
+    }
+
     /// The last rebuild, if some of them have followed its ledger, and know of no change that it has
     /// finished. Nothing that it scanned has been released since.
     pub fn fresh_rebuild(&self) -> Option<LastRebuild> {
         let memos = self.all.iter().map(|it| it.memo.commit_number);
         let followed = memos.fold(self.high_water_mark.commit_number, Ord::max);
         let rebuilds = self.all.iter().filter_map(|it| it.last_rebuild);
-        let last = rebuilds.filter(|it| it.commit_number <= followed).max();
+        // After a rehearsal, the real ledger's commit numbers soon catch up. Its epochs don't.
+        let epoch = self.latest_epoch();
+        let last = rebuilds.filter(|it| it.commit_number <= followed && it.epoch <= epoch).max();
         last.filter(|it| self.finished() < it.epoch)
     }
 

@@ -184,6 +184,29 @@ async fn a_rebuild_speaks_for_no_earlier_copy_of_a_disk_nor_once_its_change_has_
     }
 }
 
+/// The real ledger went on. Two million commits later its numbers have passed the unused one's.
+#[tokio::test(flavor = "multi_thread")]
+async fn a_rehearsed_rebuild_speaks_for_no_disk_that_has_missed_a_change_since() {
+    let (archive, _) = backed_up().await;
+    let commit_number = CommitNumber(archive.stores[0].last_rebuild().unwrap().commit_number.0 + 1);
+    for store in &archive.stores[2..] {
+        let (epoch, finished) = (Epoch(3), Epoch(3));
+        store.record_memo(Memo { epoch, finished, commit_number, ..store.memo() }).unwrap();
+    }
+    let why = rebuild_without_backup(&archive.addresses).await.unwrap_err();
+    assert!(why.contains("lack 2 of the 4 shards"), "{why}");
+}
+
+/// The copies were made after the rebuild, and lack what has been uploaded since.
+#[tokio::test(flavor = "multi_thread")]
+async fn nor_does_a_rebuild_for_disks_that_its_ledger_has_found_to_be_old() {
+    let (archive, _) = backed_up().await;
+    archive.stores.iter().for_each(follow_the_rebuild);
+    (0..2).for_each(|nth| archive.remember(nth, &[]));
+    let why = rebuild_without_backup(&archive.addresses).await.unwrap_err();
+    assert!(why.contains("lack 2 of the 4 shards"), "{why}");
+}
+
 async fn half_without_memos(epoch: Epoch) -> Archive {
     let archive = Archive::start().await;
     archive.add(0..1, content).await;
@@ -251,6 +274,20 @@ async fn nor_does_it_once_its_change_has_been_superseded() {
     archive.stores[0].record_high_water_mark(mark).unwrap();
     let outcome = rebuild_without_backup(&archive.addresses).await;
     expect_failure("recovery-2d", "lack 3 of the 4 shards of volume 16", || outcome.unwrap());
+}
+
+/// Three shards of the first volume have moved to nodes that aren't listed.
+#[tokio::test(flavor = "multi_thread")]
+async fn a_new_volume_does_not_pass_for_unused_without_the_mark_replicas() {
+    let archive = before_a_switch().await;
+    archive.put(made_up(StripeId { volume: NEW, ..stripe_id(0, 0) }, 0, 0..1)).await;
+    let mut memo = Memo { epoch: Epoch(2), volumes: 17, ..archive.stores[0].memo() };
+    let moved = (1..4).map(|it| Slice { volume: Volume(0), shard: Shard(it) });
+    memo.slices.insert(vec!["newcomer".into()], moved.collect());
+    archive.stores[0].record_memo(memo).unwrap();
+    let consent = Consent { volumes: [Volume(0)].into(), ..fragments() };
+    let why = rebuild_with(&Scratch::sqlite(), &archive.addresses, consent).await.unwrap_err();
+    assert!(why.contains("of the 4 shards of volume 16"), "{why}");
 }
 
 /// Its ledger may be lost too, when only some of the nodes have heard from it.
