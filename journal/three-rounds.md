@@ -23,7 +23,7 @@ Each change removes calls of its own kind, so those counts give its gain by itse
 | An edit begins with the gateway's last stamp. It was dated by the last one that the nodes had [checked](order-of-edits.md) anyway | a round for each edit | if that stamp is half a second old, or the edit needs a check |
 | `CommitBlob` and `FindEdit` answer with the [unsaved rows](../crates/ledger/src/tail.rs) | a round and a transaction for each round of marks | beyond 32 rows or 16 KB, or after 4 s |
 | `StartPut` gives S3's stamp, and finds its bucket | a call and a transaction for each S3 put | if there is no such bucket |
-| The [last stripe's](../crates/client/src/last_stripe.rs) answers say who has the earlier ones | 967 calls, in seven of eight blobs of 64 MB | if it has overtaken them, or the commit is 100 ms late, and for stripes in other volumes |
+| The [last stripe's](../crates/client/src/last_stripe.rs) answers say who has the earlier ones | 967 calls, in seven of eight blobs of 64 MB | if it has overtaken them, or has taken a second, or the commit is 100 ms late, and for stripes in other volumes |
 | They also carry the nodes' marks | 401 calls for each S3 put. At 2,000 nodes about half of the set holds none of the stripe, and is asked meanwhile | if those are too few. A whole committee is heard as before |
 | A hearing asks as many as a round of marks does | 74 calls for each 404, S3 read and delete | after 15 ms of silence |
 
@@ -34,6 +34,9 @@ With 64 clients on 2,000 nodes, four gateways and three coordinators, no `GetUns
 
 A round of marks counts as the hearing of every blob whose commit was sent before it began. It used to count only for those whose answer had come by then.
 Without the wait for `GetUnsaved`, all but the first of one transaction's uploads would have missed it.
+
+An independent test found two weakenings. One was [mark-1](bugs/mark-1.md). And the last stripe's answers were dated by its quorum, which may come 20 s after the first of them, so a beginning that was lost in between was certified
+(`answers_that_have_waited_for_a_late_quorum_say_nothing_of_an_uploads_beginning`). Hence the limit of a second, under which a fleet that slow makes its audits as before.
 
 ## A round that waits for others gained nothing
 

@@ -161,6 +161,7 @@ IDs in one row are the same bug. Those like `store-2` come from the reviews of t
 | [manual-1](manual-1.md) | fixed | Trying a backup beside the cluster condemned the live ledger | `a_backup_that_is_tried_beside_the_cluster_does_not_condemn_its_ledger` | none |
 | [manual-2](manual-2.md) | fixed | With no backup, a rebuild replayed old edits whose undoing had expired | `with_no_backup_no_row_is_replayed_whose_undoing_may_have_expired` | none |
 | [manual-6](manual-6.md) | fixed | An interrupted rebuild went on without edits that could be read again | `a_run_that_was_killed_goes_on_with_the_edits_that_can_be_read_again_and_every_token` | it collects them again |
+| [mark-1](mark-1.md) | fixed | A gateway that had been paused through a rebuild stopped the new ledger | `scripts/repros mark-1` | – |
 | [manual-7](manual-7.md) | fixed | A rebuild that started over had dropped the backup's tokens | the same | none |
 | [third-1](third-1.md) | fixed | A later rebuild ended the week that an earlier one had promised | `what_one_rebuild_may_have_missed_is_spared_however_far_off_and_by_the_next_too` | the week begins anew |
 | [third-3](third-3.md) | fixed | A rebuild that saw nothing spared too little, and leased the same numbers again | `what_one_rebuild_may_have_missed_is_spared_however_far_off_and_by_the_next_too` | it skips 1.6 million blocks |

@@ -17,6 +17,10 @@ impl Node {
     /// For a gateway, whose editor is waiting.
     pub(crate) async fn store_mark(self: Arc<Self>, call: StoreMark) -> Result<Marks, RpcError> {
         self.check_addressee(call.mark.cluster, &call.node)?;
+        // From a gateway that has slept through the rebuild. Once stored, it would stop the new ledger.
+        if Some(call.mark.commit_number) < self.state.lock().rebuilt {
+            return Err(RpcError::unavailable("the ledger has been rebuilt since that commit"));
+        }
         let turn = timeout(STORE_MARK_TIMEOUT, self.storing_mark.lock()).await;
         let _turn = turn.map_err(|_| RpcError::unavailable(StoreMark::BUSY))?;
         self.store.merge_marks(&call.one_history);
