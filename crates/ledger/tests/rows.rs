@@ -127,9 +127,9 @@ async fn a_blob_of_900_mb_takes_at_most_4_kb() {
     let mut bytes = async || -> i64 {
         // These three are rewritten as a blob arrives, and their dead rows are used again.
         db.execute("VACUUM FULL stripes, leases, head");
-        // Those list only the latest commits and edits, so they don't grow with the archive.
+        // Those list only the latest commits, edits and events, so they don't grow with the archive.
         let select = "SELECT sum(pg_total_relation_size(relid))::bigint FROM pg_stat_user_tables
-                      WHERE relname NOT IN ('commits', 'edits')";
+                      WHERE relname NOT IN ('commits', 'edits', 'events')";
         query_scalar(select).fetch_one(&mut sql).await.unwrap()
     };
     let before = bytes().await;
@@ -142,6 +142,9 @@ async fn a_blob_of_900_mb_takes_at_most_4_kb() {
     let edits = query_scalar::<_, i64>("SELECT pg_total_relation_size('edits')");
     let each = edits.fetch_one(&mut sql).await.unwrap() / i64::from(BLOBS);
     assert!(each <= 500, "{each} bytes for a month");
+    let events = query_scalar::<_, i64>("SELECT pg_total_relation_size('events')");
+    let each = events.fetch_one(&mut sql).await.unwrap() / i64::from(BLOBS);
+    assert!(each <= 500, "{each} bytes for 400 days");
 }
 
 async fn a_dead_gateways_uploads_are_dropped_a_page_at_a_time(db: &Scratch) {
