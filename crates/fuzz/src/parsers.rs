@@ -1,10 +1,13 @@
 //! Reading the same bytes as everything that comes off a socket or out of a file.
 
+use std::any::type_name;
+
 use protocol::{
     Access, Call, Certificate, CertifiedStripe, ContentId, Grant, Manifest, RpcError, Secrets,
     StripeId, StripeNumber, StripeSet, encoding, fleet::Fleet, to_coordinator,
 };
 use serde::{Serialize, de::DeserializeOwned};
+use wire::head;
 
 use crate::each_call;
 
@@ -12,8 +15,8 @@ use crate::each_call;
 pub fn parse(bytes: &[u8]) {
     macro_rules! both_ways {
         ($($role:ident: $($call:ty),*;)*) => {$($(
-            binary::<$call>(bytes);
-            binary::<Result<<$call as Call>::Reply, RpcError>>(bytes);
+            message::<$call>(bytes);
+            message::<Result<<$call as Call>::Reply, RpcError>>(bytes);
         )*)*};
     }
     each_call!(both_ways);
@@ -44,6 +47,20 @@ pub fn parse(bytes: &[u8]) {
             Ok(secrets) => assert!(text.to_lowercase().contains(&secrets.current().reveal())),
             Err(why) => assert!(text.len() < 64 || !why.to_string().contains(text)),
         }
+    }
+}
+
+/// Parts of messages are stored too, so each is read in both encodings.
+fn message<T: Serialize + DeserializeOwned>(bytes: &[u8]) {
+    binary::<T>(bytes);
+    match head::decode::<T>(bytes) {
+        Ok(message) => {
+            let written = head::encode(&message);
+            assert_eq!(head::encode(&head::decode::<T>(&written).unwrap()), written);
+        }
+        // As when a part of it is flattened or untagged.
+        Err(postcard::Error::WontImplement) => panic!("{} can't be sent", type_name::<T>()),
+        Err(_) => {}
     }
 }
 

@@ -1,6 +1,7 @@
 //! A coordinator and four nodes in this process, and a member that may send them anything.
 
 use std::{
+    any::type_name,
     hash::{DefaultHasher, Hash, Hasher},
     panic,
     sync::{
@@ -14,7 +15,6 @@ use erasure::WorkerPool;
 use protocol::{
     Call, Code, RpcError, Secrets,
     catalog::{self, Edit},
-    encoding,
     fleet::Settings,
     to_coordinator::{Advance, Attest, CheckMarks, GetStatus, Heartbeat, Join, Renew, Vouched},
     to_node::{Put, StoreMark},
@@ -27,7 +27,7 @@ use tokio::{
     time::timeout,
 };
 use tokio_util::sync::CancellationToken;
-use wire::{Network, Peer};
+use wire::{Network, Peer, head};
 
 use crate::{each_call, seeds};
 
@@ -94,7 +94,7 @@ impl Rig {
             let lists = is_sane.then(|| Vec::from_iter(code.axes().iter().flat_map(of)))?;
             Some(stripe.layout(code).encode(&stripe.root.0, payload, &lists, WorkerPool::ALONE))
         };
-        let put = (C::KIND == Put::KIND).then(|| encoding::decode(&encoding::encode(call)).ok());
+        let put = (C::KIND == Put::KIND).then(|| head::decode(&head::encode(call)).ok());
         put.flatten().and_then(slivers).map_or_else(|| zeros.clone(), |made| made.concat())
     }
 
@@ -118,12 +118,17 @@ impl Rig {
     }
 
     fn offer_as<C: Call>(&self, to: &Peer, head: &[u8]) -> Option<Vec<u8>> {
-        let call: C = encoding::decode(head).ok()?;
+        let call: C = head::decode(head).ok()?;
         let body = vec![self.body(&call).into()];
         let exchange = async { timeout(ANSWER_WITHIN, to.exchange(&call, body)).await };
         let answer = self.runtime.block_on(exchange);
         assert_eq!(PANICS.load(Relaxed), self.panics_before, "a server has panicked");
-        Some(encoding::encode(&answer.ok()?.map(|(reply, _)| reply).map_err(RpcError::from)))
+        let reply = answer.ok()?.map(|(reply, _)| reply).map_err(RpcError::from);
+        if let Err(RpcError::Invalid(why)) = &reply {
+            let unread = [&format!("not a {}", type_name::<C>()), "the reply can't be read"];
+            assert!(!unread.iter().any(|it| why.starts_with(it)), "{}: {why}", type_name::<C>());
+        }
+        Some(head::encode(&reply))
     }
 
     /// Panics unless the ledger still commits, the node still answers, and nothing has panicked.
@@ -138,19 +143,17 @@ impl Rig {
 fn claims_a_later_commit(kind: u16, head: &[u8]) -> bool {
     let commit_number = match kind {
         Join::KIND => {
-            encoding::decode(head).ok().and_then(|j: Join| Some(j.high_water_mark?.commit_number))
+            head::decode(head).ok().and_then(|j: Join| Some(j.high_water_mark?.commit_number))
         }
-        Heartbeat::KIND => {
-            encoding::decode(head).ok().and_then(|it: Heartbeat| it.all_seen().max())
-        }
-        StoreMark::KIND => encoding::decode(head).ok().map(|it: StoreMark| it.mark.commit_number),
-        Attest::KIND => encoding::decode(head)
+        Heartbeat::KIND => head::decode(head).ok().and_then(|it: Heartbeat| it.all_seen().max()),
+        StoreMark::KIND => head::decode(head).ok().map(|it: StoreMark| it.mark.commit_number),
+        Attest::KIND => head::decode(head)
             .ok()
             .and_then(|it: Attest| it.marks.iter().chain([it.commit_number]).max()),
         CheckMarks::KIND => {
-            encoding::decode(head).ok().and_then(|it: CheckMarks| it.testimony.marks.iter().max())
+            head::decode(head).ok().and_then(|it: CheckMarks| it.testimony.marks.iter().max())
         }
-        Vouched::<catalog::GetObject>::KIND => encoding::decode(head)
+        Vouched::<catalog::GetObject>::KIND => head::decode(head)
             .ok()
             .and_then(|it: Vouched<catalog::GetObject>| it.testimony.marks.iter().max()),
         _ => None,
@@ -162,9 +165,9 @@ fn claims_a_later_commit(kind: u16, head: &[u8]) -> bool {
 /// may call out to wherever a mutation points.
 fn names_a_real_address(kind: u16, head: &[u8]) -> bool {
     let is_real = |address: &String| address.contains(':');
-    kind == Join::KIND && encoding::decode(head).is_ok_and(|it: Join| is_real(&it.profile.address))
+    kind == Join::KIND && head::decode(head).is_ok_and(|it: Join| is_real(&it.profile.address))
         || kind == AddUp::KIND
-            && encoding::decode(head).is_ok_and(|it: AddUp| it.addresses.values().any(is_real))
+            && head::decode(head).is_ok_and(|it: AddUp| it.addresses.values().any(is_real))
 }
 
 /// A mutated edit that kept its seed's idempotency key would be taken for a retry, and never

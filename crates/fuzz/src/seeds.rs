@@ -60,7 +60,7 @@ pub fn certificate() -> Certificate {
 }
 
 fn spell<C: Call>(role: u8, call: C) -> Vec<u8> {
-    [vec![role], C::KIND.to_le_bytes().into(), encoding::encode(&call)].concat()
+    [vec![role], C::KIND.to_le_bytes().into(), wire::head::encode(&call)].concat()
 }
 
 fn to_node() -> Vec<Vec<u8>> {
@@ -453,6 +453,19 @@ fn to_catalog() -> Vec<Vec<u8>> {
     ]
 }
 
+/// Some calls are stored too, in whole or in part.
+fn as_stored(call: &[u8]) -> Option<Vec<u8>> {
+    macro_rules! recode {
+        ($($role:ident: $($call:ty),*;)*) => {$($(
+            if call[0] == stringify!($role).as_bytes()[0] && call[1..3] == <$call>::KIND.to_le_bytes() {
+                return Some(encoding::encode(&wire::head::decode::<$call>(&call[3..]).unwrap()));
+            }
+        )*)*};
+    }
+    crate::each_call!(recode);
+    None
+}
+
 impl Rig {
     /// One call of each kind, for [`Rig::offer`]. In this order they save a blob.
     pub fn calls(&self) -> Vec<Vec<u8>> {
@@ -473,6 +486,7 @@ impl Rig {
             serde_json::to_vec(&certificate()).unwrap(),
             format!("{0}\n{0}\n", SECRET.reveal()).into(),
         ];
-        self.calls().into_iter().flat_map(exchange).chain(files).collect()
+        let stored = Vec::from_iter(self.calls().iter().filter_map(|call| as_stored(call)));
+        self.calls().into_iter().flat_map(exchange).chain(files).chain(stored).collect()
     }
 }

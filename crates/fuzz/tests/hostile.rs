@@ -21,7 +21,7 @@ type Edit = (Index, Vec<u8>, usize);
 
 fn mutations() -> impl Strategy<Value = (Index, Vec<Edit>)> {
     let number = prop_oneof![any::<u64>(), (0..64u32).prop_map(|bits| u64::MAX >> bits), 0..5u64];
-    let varint = number.prop_map(|number| encoding::encode(&number));
+    let varint = number.prop_map(|number| wire::head::encode(&number));
     let insert = prop_oneof![3 => varint, 1 => vec(any::<u8>(), 0..4)];
     let delete = prop_oneof![3 => Just(1), 1 => 0..7usize];
     (any::<Index>(), vec((any::<Index>(), insert, delete), 0..3))

@@ -1,5 +1,4 @@
-//! How messages and stored records become bytes, so that records which an earlier version
-//! stored can gain fields.
+//! How stored records become bytes, so that those which an earlier version stored can gain fields.
 //!
 //! The format is [postbag]'s `Slim`: a struct is its number of fields, its length, and the fields
 //! in order. So a reader skips fields at the end that it doesn't know, and gives those that it
