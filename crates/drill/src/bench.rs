@@ -68,7 +68,10 @@ pub async fn run(args: Args) -> Result<()> {
     };
     let recorder = args.history.as_deref().map(Recorder::to_file).transpose()?;
     let recorder = Arc::new(recorder.unwrap_or_default());
-    let users = Arc::new(Clients::new(&args.access, args.clients.get(), recorder.clone())?);
+    // As soon as the command line gives a gateway up.
+    let lost_after = Duration::from_secs(10);
+    let users =
+        Arc::new(Clients::new(&args.access, args.clients.get(), lost_after, recorder.clone())?);
     let operator = Arc::new(Operator::new(std::env::current_exe()?, args.access));
     let clients = users.connect().await;
     ensure!(clients > 0, "no gateway answers");

@@ -150,8 +150,14 @@ pub fn part(blob: &Blob, number: u32) -> Request {
 }
 
 impl Clients {
-    /// For any cluster, without S3. Each gateway is known by its URL.
-    pub fn new(access: &Access, connections: usize, recorder: Arc<Recorder>) -> Result<Clients> {
+    /// For any cluster, without S3. Each gateway is known by its URL. A connection is given up once
+    /// its other end has acknowledged nothing for `lost_after`.
+    pub fn new(
+        access: &Access,
+        connections: usize,
+        lost_after: Duration,
+        recorder: Arc<Recorder>,
+    ) -> Result<Clients> {
         let authorities = match &access.ca_file {
             Some(path) => Some(Certificate::from_pem_bundle(&std::fs::read(path)?)?),
             None if access.gateways.iter().any(|url| url.starts_with("https:")) => None,
@@ -163,7 +169,12 @@ impl Clients {
             if let Some(authorities) = &authorities {
                 client = client.tls_certs_only(authorities.clone());
             }
-            client.connect_timeout(Duration::from_secs(2)).build()
+            client
+                .connect_timeout(Duration::from_secs(2))
+                .tcp_keepalive(lost_after / 2)
+                .tcp_keepalive_interval(lost_after / 10)
+                .tcp_user_timeout(lost_after)
+                .build()
         };
         let gateway = |url: &String| {
             let url = url.trim_end_matches('/').to_owned();
@@ -187,7 +198,8 @@ impl Clients {
 
     /// For a local cluster.
     pub fn of(listing: &Listing, connections: usize, recorder: Arc<Recorder>) -> Result<Clients> {
-        let mut clients = Clients::new(&listing.access(), connections, recorder)?;
+        let lost_after = Duration::from_secs(30);
+        let mut clients = Clients::new(&listing.access(), connections, lost_after, recorder)?;
         let doors = listing.names(Role::Gateway).into_iter().zip(listing.s3.endpoints.clone());
         for (gateway, door) in clients.gateways.iter_mut().zip(doors) {
             (gateway.name, gateway.s3_url) = door;
