@@ -208,8 +208,13 @@ fn the_example_configurations_run_log_json_and_stop_cleanly() {
 
 #[test]
 fn the_alerts_fire_when_they_should_and_on_metrics_that_exist() {
-    for args in ["test rules alerts.test.yml", "check config --syntax-only prometheus.yml"] {
-        Ran::of(Command::new("promtool").args(args.split(' ')).current_dir(DEPLOY)).ok();
+    let installed = tempfile::tempdir().unwrap();
+    for file in ["alerts.yml", "alerts.test.yml", "prometheus.yml"] {
+        fs::copy(Path::new(DEPLOY).join(file), installed.path().join(file)).unwrap();
+    }
+    fs::write(installed.path().join("shardtide-token"), "any").unwrap();
+    for args in ["test rules alerts.test.yml", "check config prometheus.yml"] {
+        Ran::of(Command::new("promtool").args(args.split(' ')).current_dir(&installed)).ok();
     }
     let cluster = Cluster::up(TIGHT);
     cluster.fill();
