@@ -48,6 +48,10 @@ and here the machine came back first. No server can shorten that: it takes a bal
 
 The cost: with 2,000 nodes a new coordinator is known after 40 s, and a node that was dead when a coordinator started has no version there.
 
+**At first the list crossed from one copy of the ledger to the other,** since a copy names the original's coordinators. A gateway that was pointed at the copy
+turned to them once its own had stopped. So a process now takes a new address only if that coordinator has written to the ledger since the one that answers began.
+It keeps one that it already has for as long as that is listed, or a coordinator's restart would make the fleet forget those that are down.
+
 **Rolling upgrades are not built.** Two releases whose wire versions differ still need a full stop.
 
 ## The package

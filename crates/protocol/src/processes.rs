@@ -32,6 +32,9 @@ pub struct Registered {
     pub address: Option<String>,
     /// The addresses of all that have run in the last day, those that still do first.
     pub coordinators: Vec<String>,
+    /// Those that have written to this ledger since the one that answers began. The ledger may be a
+    /// copy or a backup, and the others still be running on the original.
+    pub confirmed: Vec<String>,
     pub again_after: Duration,
 }
 

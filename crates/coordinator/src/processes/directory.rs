@@ -4,7 +4,7 @@
 
 use std::{
     collections::{BTreeMap, BTreeSet},
-    sync::Arc,
+    sync::{Arc, OnceLock},
     time::Duration,
 };
 
@@ -34,16 +34,26 @@ pub struct Directory {
     began: Instant,
     pruned: Mutex<Instant>,
     entries: Mutex<BTreeMap<(Service, String), (Instant, Register)>>,
+    /// What the ledger said of the coordinators when this one first read it.
+    inherited: OnceLock<BTreeSet<(String, Duration)>>,
+    /// See [`Registered::confirmed`].
+    confirmed: Mutex<BTreeSet<String>>,
 }
 
 impl Default for Directory {
     fn default() -> Directory {
         let began = Instant::now();
-        Directory { began, pruned: began.into(), entries: Mutex::default() }
+        let (entries, inherited, confirmed) = Default::default();
+        Directory { began, pruned: began.into(), entries, inherited, confirmed }
     }
 }
 
 impl Directory {
+    pub fn confirm(&self, last_heard: BTreeSet<(String, Duration)>) {
+        let inherited = self.inherited.get_or_init(|| last_heard.clone());
+        *self.confirmed.lock() = last_heard.difference(inherited).map(|it| it.0.clone()).collect();
+    }
+
     pub fn add_versions(&self, status: &mut Status) {
         let entries = self.entries.lock();
         let version =
@@ -115,9 +125,12 @@ impl Coordinator {
         let mut processes = self.processes.report();
         processes.sort_by_key(|it| (it.state != ProcessState::Running, it.silent_seconds));
         let addresses = processes.into_iter().filter_map(|it| it.address);
+        let coordinators = Vec::from_iter(addresses.take(MOST_COORDINATORS));
+        let confirmed = self.processes.directory.confirmed.lock();
         Ok(Registered {
             address: self.processes.address.get().cloned(),
-            coordinators: addresses.take(MOST_COORDINATORS).collect(),
+            confirmed: coordinators.iter().filter(|it| confirmed.contains(*it)).cloned().collect(),
+            coordinators,
             again_after: self.registration_period(),
         })
     }

@@ -159,11 +159,16 @@ impl Coordinator {
                 txn.set_document(DOCUMENT, &table).await?;
                 // Twice a node's timeout, since a gateway's announcements are sent and recorded
                 // half as often.
-                Ok(table.report(now, 2 * txn.fleet().dead_after(now)))
+                Ok((
+                    table.report(now, 2 * txn.fleet().dead_after(now)),
+                    table.addresses().collect(),
+                ))
             }
             .boxed()
         });
-        self.processes.adopt(report.await?);
+        let (report, addresses) = report.await?;
+        self.processes.directory.confirm(addresses);
+        self.processes.adopt(report);
         Ok(())
     }
 }

@@ -102,6 +102,11 @@ impl ProcessTable {
         }
     }
 
+    /// The coordinators' addresses, and when each was last heard.
+    pub fn addresses(&self) -> impl Iterator<Item = (String, Duration)> {
+        self.0.values().filter_map(|(at, it)| Some((it.address.clone()?, *at)))
+    }
+
     pub fn report(&self, now: Duration, dead_after: Duration) -> Vec<ProcessStatus> {
         let status = |(&(role, _), (at, last)): (&(_, String), &(Duration, Announce))| {
             let silence = now.saturating_sub(*at);

@@ -107,6 +107,8 @@ impl Known {
             listed.retain(|it| Some(it) != answer.address.as_ref());
         }
         listed.retain(|it| !self.given.contains(it));
+        let is_confirmed = |it: &String| answers.iter().any(|(_, by)| by.confirmed.contains(it));
+        listed.retain(|it| self.learned.contains(it) || is_confirmed(it));
         self.learned = listed;
     }
 }

@@ -36,6 +36,34 @@ fn a_coordinator_that_came_later_is_enough_even_after_a_restart() {
 }
 
 #[test]
+fn a_gateway_on_a_copy_of_the_ledger_does_not_learn_the_originals_coordinators() {
+    if !isolated() {
+        return;
+    }
+    let cluster = Cluster::up(SMALL);
+    let original = wait_for("the ledger has its coordinator's address", || {
+        cluster.status().processes.into_iter().find_map(|it| it.address)
+    });
+    let copy =
+        "import sqlite3 as s; s.connect('cluster/ledger/ledger.db').backup(s.connect('copy.db'))";
+    Ran::of(Command::new("python3").args(["-c", copy]).current_dir(cluster.path(""))).ok();
+    let start = |args: &str| {
+        Running::of(&mut cluster.command(&format!("{args} --secret-file cluster/secret")))
+    };
+    let _running = [
+        "coordinator --ledger sqlite://copy.db --listen 127.0.0.8:7410 --name a",
+        "coordinator --ledger sqlite://copy.db --listen 127.0.0.9:7410 --name b",
+        "gateway --coordinators 127.0.0.8:7410 --coordinators-file known \
+         --listen 127.0.0.8:7400 --s3-listen 127.0.0.8:7401",
+    ]
+    .map(start);
+    let known = wait_for("it learns of the copy's other coordinator", || {
+        fs::read_to_string(cluster.path("known")).ok().filter(|it| it.contains("127.0.0.9:7410"))
+    });
+    assert!(!known.contains(&original), "{known}");
+}
+
+#[test]
 fn every_process_shows_its_version_and_commit() {
     let cluster = Cluster::up(SMALL);
     let printed = cluster.run("--version").ok();
