@@ -28,6 +28,8 @@ Between the runs `wal_retrieve_retry_interval` went from 5 s to 500 ms. In the f
 
 **A lost gateway misses the aim of 15 s.** The stall is of requests that were sent on connections which were open to it. The load's client waits 30 s for an answer,
 and here the machine came back first. No server can shorten that: it takes a balancer, or a client that probes, as `shardtide put` does.
+`bench` has since been given TCP's keepalive and a user timeout of 10 s. With a gateway's packets dropped, its longest stall went from 30.3 s to 10.8 s, in one run each.
+`put` took 10.2 and 10.4 s. It keeps its longer user timeout, which would also end an upload that a busy gateway is slow to read.
 
 ### What went wrong
 
