@@ -40,7 +40,8 @@ use crate::{
 /// A pass starts nothing new after this long, since what it knows of its peers is getting old.
 const PASS_FOR: Duration = Duration::from_secs(30);
 
-/// Once repair has got nowhere for this long, it waits even for nodes that are known to have failed.
+/// Once repair has got nowhere for this long, and one more pass has failed, it waits even for nodes
+/// that are known to have failed. The time alone shows no need of them: one call's timeout is as long.
 const HURRY_FOR: Duration = Duration::from_secs(3);
 
 pub struct Pass<'a> {
@@ -52,6 +53,8 @@ pub struct Pass<'a> {
     /// How long earlier passes have made no progress on this volume, beyond what congestion
     /// explains.
     stalled: Duration,
+    /// What that was when the previous pass began.
+    stalled_before: Duration,
     is_for_missed: bool,
     /// It is part of a change's [scan](crate::line).
     is_in_scan: AtomicBool,
@@ -95,6 +98,7 @@ impl<'a> Pass<'a> {
             repair,
             volume: repair.volume,
             stalled,
+            stalled_before: stalled,
             is_for_missed,
             is_in_scan,
             is_troubled: AtomicBool::new(false),
@@ -110,6 +114,10 @@ impl<'a> Pass<'a> {
             goes_round: AtomicBool::new(false),
             unanswering: Mutex::default(),
         }
+    }
+
+    pub fn following(self, stalled_before: Duration) -> Self {
+        Pass { stalled_before, ..self }
     }
 
     pub fn copying_until(self, copy_until: Option<Instant>) -> Self {
@@ -159,7 +167,7 @@ impl<'a> Pass<'a> {
             describers(&roster, missing.shards()).into_iter().map(describer).collect();
         self.is_troubled.store(roster.troubled.contains(&self.me), Relaxed);
         let mut availability = AvailabilityMap::new(self.volume, missing.stripes(), roster)
-            .for_pass(self.repair.epoch, self.stalled < HURRY_FOR);
+            .for_pass(self.repair.epoch, self.stalled.min(self.stalled_before) < HURRY_FOR);
         let is_handoff = self.is_handoff(&availability, &missing);
         self.is_in_scan.store(is_handoff && self.code.scheme() == Scheme::RedStuff, Relaxed);
 
@@ -244,7 +252,13 @@ impl<'a> Pass<'a> {
             Instant::now() + PASS_FOR.max(QUERIES_A_PASS * availability.queried_in());
         // No stripe counts as lost while anybody offers a copy, so no offer may be passed over.
         if self.actions(&availability).doubt_copies {
-            self.try_copies(availability.take_copies_but(&tried, &mut missing), &mut missing).await;
+            let mut rest = missing.clone();
+            let late = availability.take_copies_but(&tried, &mut rest);
+            // If going round brings nothing, copying gets its turn again.
+            if !late.is_empty() && !self.would_go_round(&availability, &missing) {
+                missing = rest;
+                self.try_copies(late, &mut missing).await;
+            }
         }
         let excused = (asks_everyone && self.node.disk.condition().full)
             .then(|| availability.excused(self.code, self.repair.epoch));
@@ -551,6 +565,61 @@ mod tests {
 
     #[tokio::test]
     async fn a_repair_that_has_long_stalled_tries_a_released_copy_that_turns_up() {
+        assert!(tries_a_late_offer(None).await);
+    }
+
+    /// Whoever answers only the second query comes and goes, and each try at it costs a timeout.
+    #[tokio::test]
+    async fn an_overdue_handoff_goes_round_a_late_offer() {
+        assert!(!tries_a_late_offer(Some(Instant::now())).await);
+        assert!(tries_a_late_offer(Some(Instant::now() + Duration::from_secs(3600))).await);
+    }
+
+    #[tokio::test(start_paused = true)]
+    async fn one_timeout_does_not_make_the_next_pass_wait_for_a_node_that_has_failed() {
+        // Blocking work holds the clock still, so real sockets get ample time between its steps.
+        let limit = async {
+            for _ in 0..200 {
+                let rest = || std::thread::park_timeout(Duration::from_millis(50));
+                host::spawn_blocking(rest).await.unwrap();
+                tokio::time::advance(Duration::from_millis(10)).await;
+            }
+        };
+        let (code, leaver) = (Code::red_stuff(4, 1).unwrap(), NodeId(3));
+        let (tell, mut asked) = tokio::sync::mpsc::unbounded_channel();
+        let inventory = move |_, calls: Many<InventoryQuery>, _: Bytes| {
+            calls.0.iter().for_each(|call| _ = tell.send(call.node));
+            each(calls, |_| std::future::pending())
+        };
+        let address = stand_in::serve(Router::new(Arc::new(())).exchange(inventory).build()).await;
+        let coordinator = Router::new(Arc::new(())).call(move |_, _: GetRoster| {
+            let mut roster = stand_in::first_roster(code, &address);
+            roster.assignments[0].previous_holders.push(leaver);
+            roster.readable.remove(&leaver);
+            ready(Ok(roster))
+        });
+        let node = stand_in::node(code, stand_in::serve(coordinator.build()).await);
+        node.receiving.set_rate(1 << 30);
+        node.state.lock().assignments.epoch = Epoch(1);
+
+        let mut missing = MissingSet::default();
+        missing.add(Axis::Primary, Shard(0), StripeSet::from([StripeNumber(0)]));
+        let repair = RepairLog::default().begin(Volume(0), Epoch(1), &missing);
+        let pass = Pass::new(&node, node.joined().unwrap(), &repair, 2 * HURRY_FOR, false)
+            .following(Duration::ZERO);
+        let turns_to_others = async {
+            assert_eq!(asked.recv().await, Some(leaver));
+            while asked.recv().await == Some(leaver) {}
+        };
+        tokio::select! {
+            _ = pass.run(missing) => panic!("nobody has answered"),
+            _ = limit => panic!("after 2 s it still waits for the leaver"),
+            () = turns_to_others => {}
+        }
+    }
+
+    /// With a time for copying, the repair is a handoff.
+    async fn tries_a_late_offer(copy_until: Option<Instant>) -> bool {
         let code = Code::red_stuff(4, 1).unwrap();
         let (stripe, _) = stand_in::stripe(code);
         let inventory = |_, calls: Many<InventoryQuery>, _: Bytes| {
@@ -567,7 +636,13 @@ mod tests {
         let peers = Router::new(was_asked.clone()).exchange(inventory).exchange(handoff);
         let address = stand_in::serve(peers.build()).await;
         let coordinator = Router::new(Arc::new(()))
-            .call(move |_, _: GetRoster| ready(Ok(stand_in::first_roster(code, &address))))
+            .call(move |_, _: GetRoster| {
+                let mut roster = stand_in::first_roster(code, &address);
+                if copy_until.is_some() {
+                    roster.assignments[0].contents = protocol::fleet::Contents::Arriving;
+                }
+                ready(Ok(roster))
+            })
             .call(move |_, _: Describe| ready(Ok(vec![stripe])));
         let node = stand_in::node(code, stand_in::serve(coordinator.build()).await);
         node.receiving.set_rate(1 << 30);
@@ -579,8 +654,8 @@ mod tests {
         // On a busy machine a pass may not wait for every answer.
         for _ in 0..3 {
             let pass = Pass::new(&node, node.joined().unwrap(), &repair, 2 * COPY_TIMEOUT, false);
-            pass.run(missing.clone()).await;
+            pass.copying_until(copy_until).run(missing.clone()).await;
         }
-        assert!(was_asked.load(Relaxed));
+        was_asked.load(Relaxed)
     }
 }
