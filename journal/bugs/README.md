@@ -19,6 +19,7 @@ IDs in one row are the same bug. Those like `store-2` come from the reviews of t
 | [fourth-1b](fourth-1b.md) | open | MinIO's first try can undo an edit that its own token signed in the same second | `a_late_try_follows_no_edit_that_its_token_signed_in_the_same_second` | a fix caused order-2 |
 | [tools-11](tools-11.md) | open | The retry of a client that sends no ID takes effect again, if its first try's answer was lost | `a_retry_with_no_id_does_not_take_effect_again` | no fix is possible |
 | [net-5b](net-5b.md) | open | A link that drops large packets still makes a very short change late | `a_link_that_drops_large_packets_makes_no_short_change_late` | a fix saved 2 s of 3.5 |
+| [blank-1b](blank-1.md) | open | A node that has healed of a zeroed log counts as missing in a rebuild, for `--delete-after` | `a_store_that_has_healed_of_a_zeroed_log_counts_in_a_rebuild` | a fix would weaken a guard |
 | [zeroes-2](zeroes-2.md) | open | On the grid a half cut off successor can still make a short change late | `silent_survivors_count_together_whichever_pass_has_met_them` | [half-cut-off](half-cut-off.md) made it rarer |
 | [A3](A3.md) | open | Far beyond f, a backup from before a switch is believed | `nodes_that_missed_a_switch_do_not_vouch_for_a_backup_that_lacks_uploads` | a fix stopped uploads, and was undone |
 | [F1c](F1c.md) | open | A node that is asked for help can answer with a forgery | `a_leaver_cannot_hand_over_a_forgery` | outside the promises; a fix needs a new format or protocol |
@@ -135,6 +136,8 @@ IDs in one row are the same bug. Those like `store-2` come from the reviews of t
 | [clients-9](clients-9.md) | fixed | A refused `DeleteBucket` had aborted uploads | `a_buckets_uploads_are_abandoned_a_page_at_a_time` | none |
 | [slivers-1](slivers-1.md) | fixed | Zeros left in the page cache had sound slivers forgotten | `zeros_that_stay_in_the_cache_have_nothing_doubted_and_nothing_set_aside` | a field in the log and the index |
 | [remnant-1](remnant-1.md) | fixed | A punched-out entry kept a few blocks of a flash node's log set aside | `an_unreadable_entry_keeps_the_log_set_aside_but_a_punched_one_does_not` | none |
+| [blank-1](blank-1.md) | fixed | Zeros in a hard disk's log kept its node out of a rebuild, long after they had expired | `zeros_that_were_freed_do_not_come_back_with_a_restart` | a hole in one segment |
+| [detour-5](detour-5.md) | fixed | A previous holder that came and went made a change late | `one_timeout_does_not_make_the_next_pass_wait_for_a_node_that_has_failed` | one more hurried pass |
 | [disks-3](disks-3.md) | fixed | A start punched out records for such zeros | `nor_if_they_meet_a_start_or_outlast_one` | torn writes keep their space for `--delete-after` |
 | [slivers-2](slivers-2.md) | fixed | The file system's own errors passed for missing files | `a_disk_that_gives_zeros_for_its_identity_does_not_answer` | none |
 | [sweep-4](sweep-4.md) | fixed | A full hard disk deleted sound slice files that a start had set aside | `a_file_does_not_expire_while_its_record_is_waiting_for_room` | none |

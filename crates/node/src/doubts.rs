@@ -20,9 +20,9 @@ impl Node {
         let has_ended = Arc::new(AtomicBool::new(false));
         scopeguard::defer! { has_ended.store(true, Relaxed) }
         loop {
-            if self.store.should_look_again() {
-                let free_after =
-                    Some(self.state.lock()).filter(|it| it.may_delete()).map(|it| it.delete_after);
+            let free_after =
+                Some(self.state.lock()).filter(|it| it.may_delete()).map(|it| it.delete_after);
+            if self.store.should_look_again(free_after) {
                 let (store, has_ended) = (self.store.clone(), has_ended.clone());
                 let look = move || store.look_again(free_after, &|| has_ended.load(Relaxed));
                 if unblock(look).await == Ok(true) {

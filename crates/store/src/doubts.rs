@@ -39,11 +39,13 @@ pub struct Backoff {
     next: Option<Instant>,
     /// The last search got only zeros, errors or a file of nonsense, which a torn write hardly ever leaves.
     pub is_blank: bool,
+    /// It has been searched once more in order to be freed.
+    pub had_last_chance: bool,
 }
 
 impl Backoff {
     pub fn new() -> Backoff {
-        Backoff { since: Instant::now(), next: None, is_blank: false }
+        Backoff { since: Instant::now(), next: None, is_blank: false, had_last_chance: false }
     }
 
     pub fn is_new(&self) -> bool {
@@ -52,6 +54,13 @@ impl Backoff {
 
     pub fn is_due(&self) -> bool {
         self.next <= Some(Instant::now())
+    }
+
+    /// What is blank keeps its node from counting in a rebuild of the ledger, and can't be freed once
+    /// the ledger is lost. So its last chance waits for no pause.
+    pub fn is_search_due(&self, free_after: Option<Duration>) -> bool {
+        let has_expired = free_after.is_some_and(|wait| self.since.elapsed() >= wait);
+        self.is_due() || self.is_blank && has_expired && !self.had_last_chance
     }
 
     /// After a round that `began` then.
@@ -75,13 +84,13 @@ pub fn due<K: Copy>(backoffs: &BTreeMap<K, Backoff>) -> Vec<K> {
 
 impl Store {
     /// Whether [`Store::look_again`] has anything to do.
-    pub fn should_look_again(&self) -> bool {
+    pub fn should_look_again(&self, free_after: Option<Duration>) -> bool {
         let Shared { doubted, aside, unparsed, unpunched, identity, .. } = &*self.0.shared;
         !due(&doubted.lock()).is_empty()
             || !due(&identity.aside.lock()).is_empty()
             || self.with_unread_marks(|it| it.is_due()) == Some(true)
             || !due(&unpunched.lock()).is_empty()
-            || !due(aside.lock().backoffs()).is_empty()
+            || aside.lock().backoffs().values().any(|it| it.is_search_due(free_after))
             || !due(&unparsed.lock()).is_empty()
     }
 

@@ -19,7 +19,7 @@ use crate::{
     audit::Depth,
     blank,
     data_dir::Name,
-    doubts::{Backoff, due},
+    doubts::Backoff,
     frame,
     key::{Entry, Key, Partition},
     read::Reader,
@@ -35,7 +35,10 @@ const READ_AT_ONCE: u64 = 2 << 20;
 
 /// Searches what is due, and frees what has been given its last chance.
 pub fn run(shared: &Arc<Shared>, free_after: Option<Duration>, goes_on: &dyn Fn() -> bool) {
-    let (remnants, began) = (due(shared.aside.lock().backoffs()), Instant::now());
+    let due =
+        |(&remnant, it): (&Remnant, &Backoff)| it.is_search_due(free_after).then_some(remnant);
+    let remnants = Vec::from_iter(shared.aside.lock().backoffs().iter().filter_map(due));
+    let began = Instant::now();
     let mut expired = Vec::new();
     replaced::measure(shared);
     // A range's newest file first, and files before the log that their entries may point to.
@@ -56,7 +59,10 @@ pub fn run(shared: &Arc<Shared>, free_after: Option<Duration>, goes_on: &dyn Fn(
             }
         }
         let is_blank = was_blank || probe(shared, remnant).0 || is_senseless(shared, remnant);
-        shared.aside.lock().backoffs().entry(remnant).and_modify(|it| it.is_blank = is_blank);
+        shared.aside.lock().backoffs().entry(remnant).and_modify(|it| {
+            it.is_blank = is_blank;
+            it.had_last_chance |= is_last_chance;
+        });
     }
     if !expired.is_empty()
         && let Err(error) = free(shared, expired, goes_on)
@@ -341,6 +347,18 @@ fn free(shared: &Shared, mut expired: Vec<Remnant>, goes_on: &dyn Fn() -> bool) 
         .partition(|it| matches!(it, Remnant::Blocks { segment, .. } if segment.is_kept));
     shared.queue.ask(|writer| {
         for remnant in others {
+            // Or each start that replays this segment would set these blocks aside anew.
+            let is_blank = matches!(remnant, Remnant::Blocks { .. })
+                && writer
+                    .shared
+                    .aside
+                    .lock()
+                    .backoffs()
+                    .get(&remnant)
+                    .is_some_and(|it| it.is_blank);
+            if is_blank && writer.punch(remnant, &[]).is_ok() {
+                continue;
+            }
             let record =
                 if let Remnant::Slivers { record, .. } = remnant { Some(record) } else { None };
             writer.release(remnant, Vec::new(), Vec::from_iter(record));

@@ -1,7 +1,7 @@
 //! What a store still knows of its damage when it starts.
 
 use super::*;
-use crate::aside::Remnant;
+use crate::{aside::Remnant, data_dir::Name};
 
 /// A previous holder counts against f by this alone: it compares no kept slice with the live set.
 #[test]
@@ -184,6 +184,54 @@ fn a_stop_while_the_disk_is_timed_or_checked_leaves_no_store_salvaging() {
         assert!(kind == Hdd || disk.state().blocks_used() <= before + 1, "after {steps} steps");
         assert_eq!(assert_truthful(&store, &all), all.len());
     }
+}
+
+/// A store that has found the end of its log zeroed, and has been given all its slivers again.
+fn healed_of_a_zeroed_log() -> (MemoryDisk, Stepped) {
+    let (all, disk) = (Vec::from_iter((0..4).map(|it| long_sliver(0, it))), disk_of(Hdd, 0));
+    make_lazy(&disk);
+    let store = Stepped::open(&disk);
+    store.put_now(&all[..1], Purpose::Upload);
+    let end = store.1.lock().log.end();
+    store.put_now(&all[1..], Purpose::Upload);
+    let disk = disk.copy();
+    disk.state().zero(&Name::Segment(end.segment).to_string(), end.offset()..u64::MAX);
+    let store = Stepped::open(&disk);
+    store.put_now(&all, Purpose::Rebuild);
+    store.look_again_now(None);
+    assert_eq!(assert_truthful(&store, &all), all.len());
+    (disk, store)
+}
+
+/// Its node may delete again, and may lose the ledger before the pause between searches is over.
+#[test]
+fn zeros_that_have_expired_are_freed_without_a_pause() {
+    let (_, store) = healed_of_a_zeroed_log();
+    store.look_again_now(Some(Duration::from_secs(3600)));
+    assert!(store.is_salvaging());
+    assert!(store.should_look_again(Some(Duration::ZERO)));
+    store.look_again(Some(Duration::ZERO), &|| false);
+    store.finish_chores();
+    assert!(!store.is_salvaging());
+}
+
+#[test]
+fn zeros_that_were_freed_do_not_come_back_with_a_restart() {
+    let (disk, store) = healed_of_a_zeroed_log();
+    store.look_again_now(Some(Duration::ZERO));
+    let restarted = Stepped::open(&disk.copy());
+    restarted.look_again_now(None);
+    assert!(!restarted.is_salvaging());
+    let all = Vec::from_iter((0..4).map(|it| long_sliver(0, it)));
+    assert_eq!(assert_truthful(&restarted, &all), all.len());
+}
+
+#[test]
+fn a_store_that_has_healed_of_a_zeroed_log_counts_in_a_rebuild() {
+    let is_salvaging = healed_of_a_zeroed_log().1.is_salvaging();
+    testkit::known_bug::expect_failure("blank-1b", "it counts for nothing", || {
+        assert!(!is_salvaging, "it counts for nothing");
+    });
 }
 
 /// Those of dark frames are zeros, which is what a disk gives whose reads lie.
