@@ -18,12 +18,16 @@ IDs in one row are the same bug. Those like `store-2` come from the reviews of t
 | [editor-10](editor-10.md) | open | An old `rclone crypt` takes a lost object for an empty folder | `a_lost_object_passes_for_no_empty_folder_under_another_name` | a fix would stop uploads to new folders |
 | [fourth-1b](fourth-1b.md) | open | MinIO's first try can undo an edit that its own token signed in the same second | `a_late_try_follows_no_edit_that_its_token_signed_in_the_same_second` | a fix caused order-2 |
 | [tools-11](tools-11.md) | open | The retry of a client that sends no ID takes effect again, if its first try's answer was lost | `a_retry_with_no_id_does_not_take_effect_again` | no fix is possible |
+| [turns-2](turns-2.md) | open | A bound that rot has raised prolongs the wait for failed holders | `rot_on_another_node_does_not_prolong_the_wait_for_a_failed_holder` | – |
 | [net-5b](net-5b.md) | open | A link that drops large packets still makes a very short change late | `a_link_that_drops_large_packets_makes_no_short_change_late` | a fix saved 2 s of 3.5 |
+| [mark-1b](mark-1.md) | open | A node takes a mark from before a rebuild until its first heartbeat is answered | `a_mark_from_before_a_rebuild_is_refused_before_the_first_heartbeat_too` | – |
 | [blank-1b](blank-1.md) | open | A node that has healed of a zeroed log counts as missing in a rebuild, for `--delete-after` | `a_store_that_has_healed_of_a_zeroed_log_counts_in_a_rebuild` | a fix would weaken a guard |
 | [zeroes-2](zeroes-2.md) | open | On the grid a half cut off successor can still make a short change late | `silent_survivors_count_together_whichever_pass_has_met_them` | [half-cut-off](half-cut-off.md) made it rarer |
 | [A3](A3.md) | open | Far beyond f, a backup from before a switch is believed | `nodes_that_missed_a_switch_do_not_vouch_for_a_backup_that_lacks_uploads` | a fix stopped uploads, and was undone |
 | [F1c](F1c.md) | open | A node that is asked for help can answer with a forgery | `a_leaver_cannot_hand_over_a_forgery` | outside the promises; a fix needs a new format or protocol |
+| [recovery-2i](recovery-2i.md) | open | A rehearsed rebuild speaks for old disks in the 101st change after it | `a_rehearsed_rebuild_speaks_for_no_old_disk_once_the_real_ledger_has_its_epoch` | – |
 | [scopes-1](scopes-1.md) | open | A scoped token can tell that the cluster had the bytes which it uploads | `a_certificate_does_not_tell_a_scoped_token_that_the_cluster_had_its_bytes` | a fix needs a blob for each scope |
+| [turns-1](turns-1.md) | open | Rot that only a leaver meets names no lease | `rot_that_only_a_leaver_meets_is_followed_up` | a fix makes turns-2 more common |
 | [store-11](store-11.md) | open | A partly zeroed file is claimed until it is read | `slivers_at_the_zeroed_end_of_a_segment_are_not_claimed` | no fix is possible |
 | [A6](A6.md) | partly fixed | `fsck` passes a sliver that a faulty gateway got wrong before its checksum | `a_clean_fsck_leaves_no_parity_that_was_wrong_before_its_checksum_was_made` | a holder that is reported decodes the stripe |
 | [change-5b](change-5b.md) | open on shared cores | Many small blobs outlast the bound | `small_blobs_on_a_crowded_machine_are_rebuilt_within_the_bound` | the bound gains 3 ms a blob |

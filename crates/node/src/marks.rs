@@ -72,3 +72,37 @@ impl Node {
         }
     }
 }
+
+#[cfg(test)]
+mod known_bugs {
+    use protocol::{Code, CommitNumber, Epoch, LastRebuild};
+    use testkit::known_bug::expect_failure;
+
+    use super::*;
+    use crate::heal::stand_in;
+
+    #[tokio::test]
+    async fn a_mark_from_before_a_rebuild_is_refused_before_the_first_heartbeat_too() {
+        let (code, rebuilt) = (Code::red_stuff(4, 1).unwrap(), CommitNumber(2_000_000));
+        let store_old_mark = async |has_had_heartbeat: bool| {
+            let node = stand_in::node(code, "127.0.0.1:1".into());
+            let rebuild = LastRebuild { commit_number: rebuilt, epoch: Epoch(102), disks: None };
+            node.store.record_rebuild(rebuild).unwrap();
+            node.state.lock().commit_number = rebuilt;
+            node.state.lock().rebuilt = has_had_heartbeat.then_some(rebuilt);
+            let (cluster, commit_number) = (node.joined().unwrap().cluster, CommitNumber(9));
+            let call = StoreMark {
+                node: node.profile.name.clone(),
+                mark: HighWaterMark { cluster, code, epoch: Epoch(1), commit_number },
+                one_history: Marks::default(),
+                edits: None,
+                successors: None,
+                seal: None,
+            };
+            node.store_mark(call).await
+        };
+        assert!(store_old_mark(true).await.unwrap_err().to_string().contains("rebuilt since"));
+        let outcome = store_old_mark(false).await;
+        expect_failure("mark-1b", "it was stored", || _ = outcome.expect_err("it was stored"));
+    }
+}

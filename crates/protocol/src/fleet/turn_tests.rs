@@ -1,5 +1,7 @@
 //! Reading back in turns. The fleet is that of [`super::tests`], as a scale model.
 
+use testkit::known_bug::expect_failure;
+
 use super::{
     tests::{NOW, add, formed, kill},
     word::tests::in_touch,
@@ -210,6 +212,38 @@ fn f_rotten_disks_that_return_just_before_the_bound_get_the_time_that_the_plan_s
     assert!((due(&fleet) - NOW).as_secs_f64() <= forecast.bound_with_rot_seconds);
     fleet.settle(3 * due(&fleet), in_touch);
     assert!(fleet.change().is_some(), "it finished with suspect leases unread");
+}
+
+#[test]
+fn rot_that_only_a_leaver_meets_is_followed_up() {
+    let mut fleet = in_turns();
+    let slice = held(&fleet, 0)[0];
+    fleet.members[0].leaving = true;
+    switch(&mut fleet);
+    assert!(fleet.node_assignments()[0].kept.contains(&slice));
+    let found = having_found(&fleet, slice, [5]);
+    report_at(&mut fleet, [0], &found, NOW);
+    assert!(!fleet.read_back.is_damaged(slice), "it is held against the successor");
+    let is_suspect = scope(&fleet, 9).is_suspect(slice.volume, 5);
+    expect_failure("turns-1", "not suspect", || assert!(is_suspect, "the lease is not suspect"));
+}
+
+#[test]
+fn rot_on_another_node_does_not_prolong_the_wait_for_a_failed_holder() {
+    let awaited_at_first_bound = |rotten_lease: Option<u32>| {
+        let mut fleet = in_turns();
+        switch(&mut fleet);
+        let bound = fleet.change().unwrap().due;
+        fleet.note_failure(NodeId(9));
+        let found = having_found(&fleet, held(&fleet, 0)[0], rotten_lease);
+        report_at(&mut fleet, [0], &found, NOW);
+        read(&mut fleet, 0..9);
+        assert_eq!(fleet.blocker(NOW), Some(Blocker::Healing(vec![NodeId(9)])));
+        fleet.blocker(bound)
+    };
+    assert_eq!(awaited_at_first_bound(None), None);
+    let with_rot = awaited_at_first_bound(Some(5));
+    expect_failure("turns-2", "Healing", || assert_eq!(with_rot, None));
 }
 
 #[test]

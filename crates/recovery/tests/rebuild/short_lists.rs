@@ -197,6 +197,28 @@ async fn a_rehearsed_rebuild_speaks_for_no_disk_that_has_missed_a_change_since()
     assert!(why.contains("lack 2 of the 4 shards"), "{why}");
 }
 
+/// The real ledger has switched to the epoch that the unused one began with.
+#[tokio::test(flavor = "multi_thread")]
+async fn a_rehearsed_rebuild_speaks_for_no_old_disk_once_the_real_ledger_has_its_epoch() {
+    let (archive, _) = backed_up().await;
+    let LastRebuild { commit_number, epoch, .. } = archive.stores[0].last_rebuild().unwrap();
+    let rebuild_in = async |epoch: Epoch| {
+        let finished = Epoch(epoch.0 - 1);
+        let commit_number = CommitNumber(commit_number.0 + u64::from(epoch.0));
+        for store in &archive.stores[2..] {
+            store.record_memo(Memo { epoch, finished, commit_number, ..store.memo() }).unwrap();
+        }
+        rebuild_without_backup(&archive.addresses).await
+    };
+    let why = rebuild_in(Epoch(epoch.0 - 1)).await.unwrap_err();
+    assert!(why.contains("lack 2 of the 4 shards"), "{why}");
+    let outcome = rebuild_in(epoch).await;
+    expect_failure("recovery-2i", "it went on", || {
+        let why = outcome.expect_err("it went on");
+        assert!(why.contains("lack 2 of the 4 shards"), "{why}");
+    });
+}
+
 /// The copies were made after the rebuild, and lack what has been uploaded since.
 #[tokio::test(flavor = "multi_thread")]
 async fn nor_does_a_rebuild_for_disks_that_its_ledger_has_found_to_be_old() {
