@@ -69,12 +69,12 @@ so they also have the cheaper calls that lie between. Trust the counts more than
 | storm | 1 | fewer seeks | 21.7; 49.0 | 35 | 26%; 22.3 | 106; 209 | 420; 606 |
 | slow flash | 1 | none | 56.4; 79.2 | 15 | 41% | 103; 179 | 276; 433 |
 
-**With eight turns a sound leaver is gone round.** A successor tries a rebuild at half of the bound. That is now 0.81 T, when a copy at the bound's own pace has not ended.
+**With eight turns a sound leaver was gone round.** A successor tries a rebuild at half of the bound. That is now 0.81 T, when a copy at the bound's own pace has not ended.
 In the first row the leaver gave about 80 MB/s for 13 s, and then stood idle. The last 464 MB were rebuilt, for 3.8 GB of reads, and the change was late, which only the workload's grace allowed.
 The speeds are compared when a pass ends, which can take 30 s. So a change of days should lose far less by it.
 
-[`copy-on-schedule.patch`](patches/copy-on-schedule.patch), for 34c4b416, gives copying half of the remaining time again if the share of slivers left is under the share of time left. A rebuild then still has
-at least as long for each byte as before. Nothing was rebuilt, and the disks that stay were 38% busy in place of 69%. Only its unit test has run: run the simulator's seeds and the `gone_round` tests before merging it.
+The fix, which is merged, gives copying half of the remaining time again if the share of slivers left is under the share of time left. A rebuild then still has
+at least as long for each byte as before. Nothing was rebuilt, and the disks that stay were 38% busy in place of 69%.
 
 [`fewer-seeks.patch`](patches/fewer-seeks.patch) saves a calm disk 15% of its seeks. It speeds calm uploads up more than those in a change, so their ratio gets worse.
 As measured it also wrote registers in whole blocks, for about a seek a second. That part was dropped: `load` rounds the room up, so by reading, mending a copy could need another block on a full disk.

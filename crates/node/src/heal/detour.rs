@@ -1,8 +1,8 @@
 //! Going round a previous holder that delivers, but too slowly.
 //!
-//! A sound one has handed everything over when half of a change's time is up, and the other half is
-//! enough for a rebuild. But the trouble may be this node's, or the whole network's, and a rebuild
-//! would only add to it. So it is tried, and goes on for as long as it is the faster.
+//! Copying gets half of the time that a change has left, and half of the rest if it is then on schedule.
+//! If it is behind, the trouble may be this node's, or the whole network's, and a rebuild would only
+//! add to it. So that is tried, and goes on for as long as it is the faster.
 
 use std::time::Duration;
 
@@ -31,6 +31,8 @@ pub struct Detour {
     /// When the running change is due, on the ledger's clock and on this node's.
     due: Option<(Duration, Instant)>,
     from: Option<Instant>,
+    /// The first count of missing slivers in this turn of copying.
+    first_count: Option<(u64, Instant)>,
     /// Since a rebuild was last tried.
     copied: Haul,
     rebuilt: Haul,
@@ -43,6 +45,27 @@ impl Detour {
             self.due = due;
             self.put_off(now);
         }
+        self.from
+    }
+
+    /// Takes in how many slivers the volume lacks. Copying that is on schedule gets another turn,
+    /// since a rebuild reads many times as much.
+    pub fn note_missing(&mut self, slivers: u64, now: Instant) {
+        let (Some((_, due)), Some(from)) = (self.due, self.from) else { return };
+        let (at_first, began) = *self.first_count.get_or_insert((slivers, now));
+        let time_left = due.saturating_duration_since(now);
+        // Any later, the least turn would leave a rebuild under half of the time.
+        if now >= from
+            && self.rebuilt.took.is_zero()
+            && time_left >= 2 * LEAST_TURN
+            && (slivers as f64) < at_first as f64 * time_left.div_duration_f64(due - began)
+        {
+            self.put_off(now);
+            self.first_count = Some((slivers, now));
+        }
+    }
+
+    pub fn copy_until(&self) -> Option<Instant> {
         self.from
     }
 
@@ -84,5 +107,27 @@ mod tests {
         assert_eq!(detour.begins(due(300), at(220)), Some(at(200)));
         detour.note(true, haul(0, 20), at(240));
         assert_eq!(detour.begins(due(300), at(240)), Some(at(270)));
+    }
+
+    #[test]
+    fn copying_gets_another_turn_only_if_it_is_on_schedule() {
+        let start = Instant::now();
+        let at = |seconds| start + Duration::from_secs(seconds);
+        // Seconds and missing slivers, of 1,000 that are due at 100; when copying gives way.
+        for (counts, until) in [
+            (&[(30, 100)][..], 50),
+            (&[(50, 510)], 50),
+            (&[(50, 490)], 75),
+            (&[(60, 490)], 50),
+            (&[(50, 400), (76, 300)], 75),
+            (&[(50, 400), (76, 100)], 88),
+            (&[(91, 1)], 50),
+        ] {
+            let mut detour = Detour::default();
+            detour.begins(Some((Duration::from_secs(100), at(100))), start);
+            detour.note_missing(1000, start);
+            counts.iter().for_each(|&(second, slivers)| detour.note_missing(slivers, at(second)));
+            assert_eq!(detour.copy_until(), Some(at(until)), "{counts:?}");
+        }
     }
 }
