@@ -98,7 +98,10 @@ fn prometheus_finds_every_process_and_answers_each_query_of_the_dashboard() {
     };
     eventually("it scrapes them all", || query("up == 1").len() == 6);
 
-    cluster.read_back(&cluster.fill());
+    // With four shards, one sliver of a large blob takes minutes at a held change's rate.
+    let blobs = Vec::from_iter((0..100).map(|_| Blob::random(200_000)));
+    blobs.iter().for_each(|blob| drop(cluster.put(blob)));
+    cluster.read_back(&blobs);
     cluster.replace(&nodes(0..1));
     cluster.begin_held_change();
     eventually("it finds the new node", || query("up == 1").len() == 7);
