@@ -95,6 +95,7 @@ The open ones are in the README's [known issues](../README.md#known-issues). [pa
 - [independent-check](independent-check.md): the promises, checked by a program that was written without reading the code.
 - [promise-checks](promise-checks.md): each run of that kind of check since 6b9345b, with its commit, seed and result.
 - [cost-of-the-fixes](cost-of-the-fixes.md): what the fixes since 6b9345b cost, as measured.
+- [fleet-figures](fleet-figures.md): the latest timing of requests and changes on 1,000 and 2,000 nodes, and why time slices for repair stay out.
 - [fixed-cost-figures](fixed-cost-figures.md): what the cuts to a request's fixed cost gained on 1,000 and 2,000 nodes, and the bars that they miss.
 - [test-kit](test-kit.md): one driver and one judge in place of three and two, and where each old check went.
 - [promises](promises.md): where the documents contradicted each other or had grown weaker, and what became of each.

@@ -1,7 +1,7 @@
 # Why editors felt a change on 2,000 nodes
 
 On fleet-2000 the uploads' p99 in a change with crashes was [11 to 30 times](fixed-cost-figures.md) the calm one, where the bar is 1.3.
-**It is now about 2 to 4, so the bar is still missed. On cores that are already full, the change still outlasts its bound.**
+**It is now [3 to 5](fleet-figures.md), so the bar is still missed. On cores that are already full, the change still outlasts its bound.**
 
 ## Method
 
@@ -64,7 +64,7 @@ On the shared machine such page faults were 13 of the 25 CPU s that its threads 
 
 - **Smaller reads of the log,** against those faults. They took more requests than the store's test allows.
 - **`SCHED_IDLE`, or longer time slices, for repair.** Each gave 1.4 in its one run, which is within what one run can differ by. The first starves repair on a full machine.
-  The second (`sched_setattr`, from Linux 6.12) keeps repair's weight and needs no privilege, so it is the next to try. [The patch](patches/repair-scheduling.patch) has both.
+  The second (`sched_setattr`, from Linux 6.12) keeps repair's weight and needs no privilege, but [three more runs](fleet-figures.md#changes) showed no gain. [The patch](patches/repair-scheduling.patch) has both.
 - **Giving repair the editors' priority while it is starved:** [the patch](patches/repair-priority.patch). On busy-change repair then had about two of the four cores within four seconds of the crashes,
   where it had had under one for 14. But the calm already fills those cores on this machine, and with or without the patch the change was unfinished after 70 s, and uploads gave up.
   An earlier run without it took 41 s, of a bound of 28. Editors' admission has to give way too.
