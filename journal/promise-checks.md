@@ -19,6 +19,16 @@ clients send and get while it deals faults, and judges that record. Every run bu
 | 579af4f4 | 808 | all 89 | 224,718 | 744 | 310 | all 79 held |
 | 579af4f4 | 909 | all 89 | 226,839 | 774 | 313 | all 79 held |
 | 20c134fc | 4104 | all 89 | 225,849 | 775 | 314 | all 79 held. The check waits for `/readyz`, so it doesn't meet what is left of [fourth-7](bugs/fourth-7.md) |
+| 1134e219, the dev profile | 5105 | all 89 | 261,982 | 792 | 314 | 76 held. **3 broken:** S6, M3 and C13, the last because the check mistook the code |
+| the same, with `--code redstuff` | 5105 | the 25 that are named for Red Stuff | 75,443 | 149 | 96 | C13 held. **1 broken:** S6 |
+
+**On 1134e219** no blob was lost, and no wrong byte was sent. The load was 39 to 93.
+
+- **S6, that an upload whose parts are saved can be finished,** broke 1,059 times in 48 scenarios. Each was a completion that raced another write of its key, and got the 400 of [tools-1](bugs/tools-1.md).
+  That is meant, and the changelog has it, but it is a weaker promise. b7cba580 held it in the four scenarios that were run to compare.
+- **M3, about a full fleet,** broke in `full-fleet-grid`. It is new since b7cba580: [fill-3](bugs/fill-3.md).
+- **C13, about a rebuild's traffic.** The check gives no `--code` when it means Red Stuff, and the default is now the grid. That took 6.6 and 8.0 times, within its own limit of 12.
+  A copy of the check that names the code measured 1.01 and 1.03, of 1.25. It adds `"code": self.shape.code or "redstuff"` to the settings in `Cluster.create`.
 
 The runs of 639b8fd and 8ba77a6 cover later fixes to reading back and to the rebuild. They leave out the scenarios in which C3 was known to break.
 

@@ -34,6 +34,7 @@ IDs in one row are the same bug. Those like `store-2` come from the reviews of t
 | [C5](C5.md), part of E5 | open | Many rebuilders swamp one machine | `successors_on_a_crowded_machine_are_ready_within_the_bound` | a fix didn't help |
 | [simulator-6c](simulator-6c.md) | open | With the archive profile at a few KB/s, new holders receive 1.3 times what they store | `with_the_archive_profile_new_holders_receive_little_more_than_they_store_at_a_low_rate` | the cause is not known |
 | [E8](E8.md) | open | On many small nodes repair's traffic passes 1.25 times | `a_rebuild_from_many_small_helpers_takes_little_more_traffic_than_its_size` | a fix was not enough |
+| [fill-3](fill-3.md) | open | On very small hard disks `fill` jumps, and uploads are refused again after deletions | none yet | – |
 | [D10](D10.md) | open | A full node whose reserve another program has drained can't delete | `a_full_disk_whose_reserve_has_been_drained_can_still_be_emptied` | a fix failed the store's soak test; freeing a few blocks ends it |
 | [recovery-2d](recovery-2d.md) | open in part | A rebuild within f can be refused after a superseded change. Fixed for a finish, a rebuild and a new volume | `nor_does_it_once_its_change_has_been_superseded` | three fields in a node's identity |
 | | | **Fixed: lost or denied data** | | |
