@@ -112,3 +112,8 @@ A rehearsal's stamp can still count during one change, the 101st after it, whose
 **Still open.** The count of volumes is believed only for the latest switch. After a superseding one, the mark replicas that knew better may have handed everything over, and not be listed.
 So a volume with only a failed upload is still refused if its change was superseded, nothing has been confirmed since, and holders of over f shards heard of neither switch: `nor_does_it_once_its_change_has_been_superseded` is expected to fail.
 A memo that said how many volumes have live stripes would close that. What [recovery-2g](recovery-2g.md) leaves is open too, so `short-lists` stays out of CI.
+
+## A cluster's first second
+
+With faster uploads, `small_stripes_do_not_wait_for_each_other_and_stay_small_when_the_ledger_is_rebuilt` lost its ledger under a second after the founding, and was refused in 13 of 48 runs.
+Only some nodes have their first memos by then. `local up` now waits up to 2 s for them. A fleet that is founded another way still has that second, and the rebuild's rule is unchanged.

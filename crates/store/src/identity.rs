@@ -27,6 +27,7 @@ use crate::{
     data_dir::{DataDir, Name},
     doubts::{Backoff, due},
     error::is_full,
+    frame,
     marks::{self, LatestMarks},
     register::{self, Register},
     reserve::Reserve,
@@ -114,6 +115,17 @@ pub struct Identity {
     pub roots_doubted: AtomicU64,
     /// When each file that is set aside is read again.
     pub aside: Mutex<BTreeMap<Name, Backoff>>,
+}
+
+/// Whether this data directory has a memo. It only reads, so its node may be running.
+pub fn has_memo(data_dir: &std::path::Path) -> bool {
+    let memo = |copy: u8| {
+        let bytes = std::fs::read(data_dir.join(Name::Identity(copy).to_string())).ok()?;
+        let (_generation, value) = frame::decode(0, &bytes)?.split_first_chunk::<8>()?;
+        Some(Saved::decode(value).ok()?.memo)
+    };
+    // One copy is synced before the other is written.
+    (0..2).all(|copy| memo(copy).is_some_and(|memo| memo.epoch > Epoch(0)))
 }
 
 impl Identity {

@@ -264,7 +264,7 @@ impl ClusterDir {
         self.dir.join(format!("logs/{}.log", self.process(index).name))
     }
 
-    fn data_dir(&self, index: usize) -> PathBuf {
+    pub fn data_dir(&self, index: usize) -> PathBuf {
         self.dir.join("data").join(&self.process(index).name)
     }
 

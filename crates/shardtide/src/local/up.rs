@@ -142,6 +142,7 @@ pub async fn bring_up(cluster_dir: &mut ClusterDir, new: bool) -> Result<Status>
         await_ready(&api).await.with_context(|| format!("{gateway} isn't ready"))?;
     }
     if founding {
+        await_memos(cluster_dir).await;
         let api = cluster_dir.api(&cluster_dir.gateways())?;
         // A gateway's last word may be from before there was a committee.
         let began = Instant::now();
@@ -161,6 +162,16 @@ pub async fn bring_up(cluster_dir: &mut ClusterDir, new: bool) -> Result<Status>
             return Ok(status);
         }
         tokio::time::sleep(Duration::from_millis(100)).await;
+    }
+}
+
+/// A ledger that is lost before the nodes have their first memos can't be rebuilt unasked.
+async fn await_memos(cluster_dir: &ClusterDir) {
+    let began = Instant::now();
+    for node in cluster_dir.all(Role::Node) {
+        while !store::has_memo(&cluster_dir.data_dir(node)) && began.elapsed() < FIRST_REPORTS {
+            tokio::time::sleep(Duration::from_millis(20)).await;
+        }
     }
 }
 
