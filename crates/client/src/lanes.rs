@@ -10,7 +10,7 @@ use protocol::{
     Call, ClusterId,
     catalog::{
         AddPart, CommitBlob, DeleteObjects, GetMultipart, Idempotent, ListBlobs, ListBuckets,
-        ListHidden, ListMultiparts, ListObjects, NewKey, Undelete,
+        ListHidden, ListMultiparts, ListObjects, ListVersions, NewKey, Undelete,
     },
     edits::{FindEdit, GetUnsaved},
     events::ListEvents,
@@ -66,6 +66,7 @@ impl Lane {
             | ListBuckets::KIND
             | ListObjects::KIND
             | ListHidden::KIND
+            | ListVersions::KIND
             | ListEvents::KIND
             | ListMultiparts::KIND
             | GetCertificate::KIND

@@ -46,6 +46,9 @@ pub fn routes(routes: Routes<Coordinator>) -> Routes<Coordinator> {
     .call(Coordinator::edit::<DropHolds>)
     .call(Coordinator::edit::<CreateBucket>)
     .call(Coordinator::delete_bucket)
+    .call(Coordinator::edit::<CreateLockedBucket>)
+    .call(Coordinator::edit::<ConfigureBucket>)
+    .call(Coordinator::edit::<ChangeVersion>)
     .call(Coordinator::delete_objects)
     .call(Coordinator::undelete)
     .call(Coordinator::edit::<BeginMultipart>)
@@ -64,6 +67,17 @@ pub fn routes(routes: Routes<Coordinator>) -> Routes<Coordinator> {
             object(txn, name).boxed()
         })
     })
+    .call(|me, GetVersion(name, version)| {
+        me.consult(Prefetch::to_find(&name, version), move |txn| {
+            async move { txn.find_version(&name, version).await }.boxed()
+        })
+    })
+    .call(|me, GetBucketSettings(bucket)| {
+        me.consult(Prefetch::bucket_settings(&bucket), |txn| {
+            async move { txn.bucket_settings(&bucket).await }.boxed()
+        })
+    })
+    .call(Coordinator::list_versions)
     .call(Coordinator::get_multipart)
     .call(Coordinator::peek_multipart)
     .call(Coordinator::list_blobs)
@@ -197,7 +211,7 @@ impl Coordinator {
     async fn delete_objects(
         self: Arc<Self>,
         call: Idempotent<DeleteObjects>,
-    ) -> Reply<Vec<Answer<()>>> {
+    ) -> Reply<Vec<Answer<Deletion>>> {
         let _turn = if call.1.keys.len() > 1 { Some(self.batches.turn().await?) } else { None };
         self.clone().edit(call).await
     }
@@ -268,6 +282,13 @@ impl Coordinator {
     pub(crate) async fn list_objects(self: Arc<Self>, list: ListObjects) -> Reply<Page<Object>> {
         Ok(match self.commit_number_with_bucket(&list.0).await? {
             Ok(now) => Ok(self.ledger.reader().objects(now, list).await?),
+            Err(catalog_error) => Err(catalog_error),
+        })
+    }
+
+    async fn list_versions(self: Arc<Self>, list: ListVersions) -> Reply<Page<ListedVersion>> {
+        Ok(match self.commit_number_with_bucket(&list.0).await? {
+            Ok(now) => Ok(self.ledger.reader().versions(now, list).await?),
             Err(catalog_error) => Err(catalog_error),
         })
     }

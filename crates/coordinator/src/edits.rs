@@ -67,21 +67,23 @@ impl Decide for CommitBlob {
         }
         if let Reference::Name(naming) = &self.reference {
             let (name, deleted) = (&naming.name, Prefetch::note(Note::of_deleted(&naming.name)));
-            prefetches.extend([Prefetch::bucket(&name.bucket), Prefetch::object(name), deleted]);
+            prefetches.extend(Prefetch::to_find(name, None).into_iter().chain([deleted]));
         }
         prefetches
     }
 
     async fn decide(self, txn: &mut Txn) -> Result<CommittedBlob> {
-        let CommitBlob { id, source, reference } = self;
+        let CommitBlob { id, source, mut reference } = self;
         let mut kept = None;
-        match &reference {
+        match &mut reference {
             // The hold is added last, when it is too late to refuse its name.
             Reference::Hold(holder) => _ = Text::new(holder)?,
             Reference::Name(naming) => {
                 txn.require_bucket(&naming.name.bucket).await?;
                 naming.expect.check(found(txn, &naming.name, &naming.expect).await?.as_ref())?;
                 kept = object_to_keep(txn, naming, id).await?;
+                naming.attributes.lock =
+                    txn.lock_for(&naming.name.bucket, naming.attributes.lock).await?;
                 if let Some(upload) = source.as_ref().and_then(|it| it.multipart) {
                     check_not_superseded(txn, upload, &naming.name, id).await?;
                 }
@@ -104,16 +106,12 @@ impl Decide for CommitBlob {
             }
             Reference::Name(_) if kept.is_some() => kept,
             Reference::Name(naming) => {
-                let last = txn.last_object(&naming.name).await?;
                 // The same bytes are no older for being copied onto themselves, or sent again.
                 let same = txn.object(&naming.name).await?.filter(|(it, _)| it.blob == id);
                 let began_in =
                     naming.object.began_in.max(same.map(|(it, _)| it.began_in).unwrap_or_default());
-                let object = Object { blob: id, began_in, ..naming.object }.after(
-                    last.as_ref(),
-                    host::now(),
-                    txn.actor_name(),
-                );
+                let object = Object { blob: id, began_in, ..naming.object };
+                let object = txn.next_version(&naming.name, object).await?;
                 let found = found(txn, &naming.name, &naming.expect).await?;
                 txn.put_object(&naming.name, &object, &naming.attributes).await?;
                 record_premise(txn, &naming.expect, found);
@@ -140,9 +138,16 @@ async fn object_to_keep(txn: &mut Txn, new: &Naming, blob: ContentId) -> Result<
         return Ok(None);
     }
     match txn.object(&new.name).await? {
-        None => Ok(None),
+        None if txn.versioning(&new.name.bucket).await?.is_enabled() => Ok(None),
+        // It would replace the null version, which may lie under a delete marker.
+        None => match txn.version(&new.name, Some(VersionName::Null)).await? {
+            Some((Version::Object(_), _)) => Err(CatalogError::MayNotOverwrite.into()),
+            _ => Ok(None),
+        },
         Some((old, attributes))
-            if (old.blob, &old.etag, &attributes) == (blob, &new.object.etag, &new.attributes) =>
+            if (old.blob, &old.etag) == (blob, &new.object.etag)
+                && attributes.is_same_but_for_lock(&new.attributes)
+                && attributes.lock.satisfies(&new.attributes.lock) =>
         {
             Ok(Some(old))
         }
@@ -273,6 +278,32 @@ impl Decide for CreateBucket {
     }
 }
 
+impl Decide for CreateLockedBucket {
+    async fn decide(self, txn: &mut Txn) -> Result<()> {
+        txn.create_bucket(&self.0).await?;
+        for versioning in [Versioning::Enabled, Versioning::Locking(None)] {
+            txn.configure_bucket(&self.0.name, BucketSetting::Versioning(versioning)).await?;
+        }
+        Ok(())
+    }
+}
+
+impl Decide for ConfigureBucket {
+    async fn decide(self, txn: &mut Txn) -> Result<()> {
+        txn.configure_bucket(&self.bucket, self.setting).await
+    }
+}
+
+impl Decide for ChangeVersion {
+    fn prefetches(&self) -> Vec<Prefetch> {
+        Prefetch::to_find(&self.name, self.version)
+    }
+
+    async fn decide(self, txn: &mut Txn) -> Result<Option<VersionName>> {
+        txn.change_version(self).await
+    }
+}
+
 impl Decide for DeleteBucket {
     async fn decide(self, txn: &mut Txn) -> Result<()> {
         txn.delete_bucket(&self.0).await
@@ -282,28 +313,36 @@ impl Decide for DeleteBucket {
 impl Decide for DeleteObjects {
     fn prefetches(&self) -> Vec<Prefetch> {
         let keys = self.keys.iter().take(DeleteObjects::MOST_KEYS);
-        let names = keys.map(|(key, _)| Name { bucket: self.bucket.clone(), key: key.clone() });
-        names.map(|name| Prefetch::object(&name)).chain([Prefetch::bucket(&self.bucket)]).collect()
+        let of_key = |it: &KeyToDelete| {
+            let name = Name { bucket: self.bucket.clone(), key: it.key.clone() };
+            Prefetch::to_find(&name, it.version).into_iter().chain([Prefetch::kept(&name, None)])
+        };
+        keys.flat_map(of_key).collect()
     }
 
-    async fn decide(self, txn: &mut Txn) -> Result<Vec<Answer<()>>> {
+    async fn decide(self, txn: &mut Txn) -> Result<Vec<Answer<Deletion>>> {
         if self.keys.len() > DeleteObjects::MOST_KEYS {
             return Err(RpcError::invalid("those are too many keys for one transaction").into());
         }
         txn.require_bucket(&self.bucket).await?;
         let mut answers = vec![];
-        for (key, expect) in self.keys {
+        for KeyToDelete { key, version, expect } in self.keys {
             let name = Name { bucket: self.bucket.clone(), key };
-            let found = found(txn, &name, &expect).await?;
-            let answer = expect.check(found.as_ref());
-            if answer.is_ok() {
-                txn.delete_object(&name).await?;
-                record_premise(txn, &expect, found);
-            }
-            answers.push(answer);
+            answers.push(answer(match version {
+                Some(it) => txn.delete_version(&name, it, &expect, self.bypass_governance).await,
+                None => delete_key(txn, &name, &expect).await,
+            })?);
         }
         Ok(answers)
     }
+}
+
+async fn delete_key(txn: &mut Txn, name: &Name, expect: &Expect) -> Result<Deletion> {
+    let found = found(txn, name, expect).await?;
+    expect.check(found.as_ref())?;
+    let deletion = txn.delete_object(name).await?;
+    record_premise(txn, expect, found);
+    Ok(deletion)
 }
 
 impl Decide for Undelete {
@@ -311,7 +350,9 @@ impl Decide for Undelete {
         let of_key = |it: &Restoration| {
             let name = Name { bucket: self.bucket.clone(), key: it.key.clone() };
             let deleted = Prefetch::note(Note::of_deleted(&name));
-            [Prefetch::version(&name, it.version), Prefetch::object(&name), deleted]
+            Prefetch::to_find(&name, None)
+                .into_iter()
+                .chain([Prefetch::version(&name, it.version), deleted])
         };
         let bucket = [Prefetch::bucket(&self.bucket), Prefetch::deleted_bucket(&self.bucket)];
         let keys = self.versions.iter().take(DeleteObjects::MOST_KEYS).flat_map(of_key);
@@ -333,12 +374,14 @@ impl Decide for Undelete {
 
 impl Decide for BeginMultipart {
     fn prefetches(&self) -> Vec<Prefetch> {
-        self.0.name.iter().map(|name| Prefetch::bucket(&name.bucket)).collect()
+        let of = |it: &Name| [Prefetch::bucket(&it.bucket), Prefetch::versioning(&it.bucket)];
+        self.0.name.iter().flat_map(of).collect()
     }
 
     async fn decide(self, txn: &mut Txn) -> Result<()> {
         if let Some(name) = &self.0.name {
             txn.require_bucket(&name.bucket).await?;
+            txn.lock_for(&name.bucket, self.0.attributes.lock).await?;
         }
         let began_in = txn.changes();
         txn.begin_multipart(&Multipart { began_in, by: txn.actor_name(), ..self.0 });

@@ -95,6 +95,7 @@ pub mod tests {
             auto_epoch: None,
             page_size: Default::default(),
             least_grace: Duration::ZERO,
+            longest_lock: Settings::LONGEST_LOCK,
             read_back_turns: Default::default(),
             scale_model: false,
         };

@@ -162,6 +162,7 @@ mod tests {
             auto_epoch,
             page_size,
             least_grace: Duration::ZERO,
+            longest_lock: Settings::LONGEST_LOCK,
             read_back_turns: Default::default(),
             scale_model: false,
         };

@@ -30,6 +30,8 @@ macro_rules! each_call {
                 GetObject, ListObjects, ListMultiparts, GetMultipart, PeekMultipart, NewKey, CheckDurable, GetStamp, StartPut, GetCompleted;
             coordinator: Idempotent<StartFsck>, Idempotent<CancelFsck>, GetFsck, ListFscks, ListFindings, SyncScrubs,
                 Idempotent<Undelete>, ListHidden, ListEvents, FindInScope, GetFixity, ListFixity, Vouched<GetObject>;
+            coordinator: Idempotent<CreateLockedBucket>, Idempotent<ConfigureBucket>, Idempotent<ChangeVersion>,
+                GetVersion, GetBucketSettings, ListVersions;
         }
     }};
 }

@@ -213,6 +213,7 @@ async fn found(dir: &TempDir, code: Code) -> (Peer, Peer) {
             auto_epoch: None,
             page_size: Default::default(),
             least_grace: Duration::ZERO,
+            longest_lock: Settings::LONGEST_LOCK,
             read_back_turns: Default::default(),
             scale_model: false,
         },

@@ -362,7 +362,7 @@ fn to_catalog() -> Vec<Vec<u8>> {
     let (id, modified) = (MultipartId([4; 16]), SystemTime::UNIX_EPOCH);
     let (bucket, key) = (|| "b".to_owned(), || "a/b/c".to_owned());
     let name = || Name { bucket: bucket(), key: key() };
-    let attributes = || Attributes { headers: [(key(), key())].into(), metadata: [].into() };
+    let attributes = || Attributes { headers: [(key(), key())].into(), ..Attributes::default() };
     let algorithm = Algorithm::Crc32;
     let checksum = || Some(Checksum { algorithm, digest: vec![0; 4], parts: Some(1) });
     let object = Object {
@@ -421,7 +421,7 @@ fn to_catalog() -> Vec<Vec<u8>> {
     let (day, version) = (Some(24 * 3600), protocol::VersionId([1; 16]));
     vec![
         edit(DropHolds(BLOB, Some("x".into()))),
-        edit(DeleteObjects { bucket: bucket(), keys: vec![(key(), Expect::Etag(key()))] }),
+        edit(DeleteObjects::of(bucket(), vec![(key(), Expect::Etag(key()))])),
         edit(Undelete {
             bucket: bucket(),
             versions: vec![Restoration { key: key(), version, replaces: Some(version) }],
@@ -430,6 +430,15 @@ fn to_catalog() -> Vec<Vec<u8>> {
             b'c',
             ListHidden { bucket: bucket(), prefix: "a/".into(), after: Some((key(), version)) },
         ),
+        edit(CreateLockedBucket(Bucket { name: "locked".into(), created: modified })),
+        edit(ConfigureBucket {
+            bucket: "locked".into(),
+            setting: BucketSetting::Lifecycle(vec![Rule::default()]),
+        }),
+        edit(ChangeVersion { name: name(), version: None, change: VersionChange::LegalHold(true) }),
+        spell(b'c', GetVersion(name(), Some(VersionName::Id(version)))),
+        spell(b'c', GetBucketSettings(bucket())),
+        spell(b'c', ListVersions(walk(), Some(VersionName::Null))),
         edit(AbortMultipart(id)),
         edit(DeleteBucket(bucket())),
         edit(ChangeRetention { grace_seconds: day, abandon_seconds: day }),

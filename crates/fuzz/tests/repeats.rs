@@ -38,7 +38,7 @@ fn a_late_copy_of_an_edit_gets_the_first_answer_and_undoes_nothing() {
         let keys = vec![(name.key.clone(), Expect::Anything)];
         let edit = Idempotent(
             IdempotencyKey(u128::to_le_bytes(idempotency_key)),
-            DeleteObjects { bucket: name.bucket.clone(), keys },
+            DeleteObjects::of(name.bucket.clone(), keys),
             None,
         );
         rig.call(&rig.coordinator, &edit).unwrap().unwrap();

@@ -79,8 +79,10 @@ fn shown_to(grant: &Grant, event: Event) -> Option<Event> {
     use EventKind::*;
     let [bucket, key] = [&event.bucket, &event.key].map(|it| it.as_deref().unwrap_or_default());
     let (right, is_covered) = match event.what {
-        Put | Delete | Undelete => (Right::Read, grant.covers(bucket, key)),
-        CreateBucket | DeleteBucket => (Right::Read, grant.sees(bucket)),
+        Put | Delete | Undelete | DeleteVersion | Tag | Lock => {
+            (Right::Read, grant.covers(bucket, key))
+        }
+        CreateBucket | DeleteBucket | ConfigureBucket => (Right::Read, grant.sees(bucket)),
         Hold | DropHold => {
             (Right::Read, !grant.is_scoped() || event.by.as_ref() == Some(&grant.name))
         }

@@ -35,3 +35,6 @@ ALTER TABLE versions SET (vacuum_truncate = false, autovacuum_vacuum_scale_facto
 
 -- So does this, and each vacuum reads its large indexes whole.
 ALTER TABLE events SET (vacuum_truncate = false, autovacuum_vacuum_scale_factor = 0, autovacuum_vacuum_threshold = 500000);
+
+-- As for `objects`.
+ALTER TABLE kept_versions SET (autovacuum_vacuum_scale_factor = 0.02);

@@ -6,13 +6,13 @@
 
 use protocol::{
     ContentId,
-    catalog::{Attributes, Name, Note, Object, Removal},
+    catalog::{Attributes, Name, Note, Object, Version},
     edits::Outcome,
 };
 
 use crate::{
     Prefetch, Result, Text, Txn, encode,
-    objects::REMEMBERED_FOR,
+    objects::{REMEMBERED_FOR, has_versions},
     sql::sql,
     walk::{beyond, path},
 };
@@ -21,32 +21,49 @@ impl Txn {
     pub(crate) async fn apply(&mut self, outcome: Outcome) -> Result<()> {
         let event = self.event_of(&outcome).await?;
         match &outcome {
-            Outcome::BucketMade { bucket } => self.db.write(sql!(
-                "INSERT INTO buckets VALUES ($1, $2) ON CONFLICT (name) DO UPDATE SET body = $2",
-                bucket.name.as_bytes(),
-                encode(bucket),
-            )),
+            Outcome::BucketMade { bucket } => {
+                self.db.write(sql!(
+                    "INSERT INTO buckets VALUES ($1, $2) ON CONFLICT (name) DO UPDATE SET body = $2",
+                    bucket.name.as_bytes(),
+                    encode(bucket),
+                ));
+                self.drop_settings_of_earlier_buckets(bucket);
+            }
+            Outcome::BucketConfigured { bucket, setting } => {
+                self.store_bucket_setting(bucket, setting)
+            }
             Outcome::BucketDeleted { name, removal } => {
                 // In a replay, a name from later or from another history keeps its bucket.
                 self.db.write(sql!(
-                    "DELETE FROM buckets WHERE name = $1 AND (SELECT 1 FROM objects
-                     WHERE path >= $2 AND path < $3 ORDER BY path LIMIT 1) IS NULL",
-                    name.as_bytes(),
+                    concat!("DELETE FROM buckets WHERE name = $3 AND NOT ", has_versions!()),
                     path(name, ""),
                     beyond(&path(name, "")),
+                    name.as_bytes(),
                 ));
                 removal.iter().for_each(|removal| self.hide_bucket(name, removal));
             }
-            Outcome::Named { name, object, attributes, premise: _, removal } => {
-                // A replay may find this very version there.
-                let last = self.object(name).await?.map(|(last, _)| last.version());
-                let removal = removal.as_ref().filter(|_| last != Some(object.version()));
-                self.remove_object(name, removal).await?;
-                self.insert_object(name, object, attributes);
+            Outcome::Named { name, object, attributes, premise: _, removal }
+            | Outcome::Locked { name, object, attributes, was: _, removal } => {
+                let new = (Version::Object(object.clone()), attributes.clone());
+                self.store_version(name, &new, removal.as_ref()).await?;
             }
-            Outcome::Unnamed { name, premise: _, removal } => {
-                if let Some(object) = self.remove_object(name, removal.as_ref()).await? {
-                    self.note_for(REMEMBERED_FOR, Note::of_deleted(name), &object);
+            Outcome::Unnamed { name, premise: _, removal, marker } => {
+                self.remember_date(name).await?;
+                match marker.map(|marker| (Version::Marker(marker), Attributes::default())) {
+                    Some(marker) => self.store_version(name, &marker, removal.as_ref()).await?,
+                    None => self.drop_null_version(name, None, removal.as_ref()).await?,
+                }
+            }
+            Outcome::VersionRemoved { name, version, lock: _, removal } => {
+                if let Some(old) = self.version_by_id(name, *version).await? {
+                    self.remember_date(name).await?;
+                    self.drop_version(name, &old, removal.as_ref()).await?;
+                }
+            }
+            Outcome::Tagged { name, version, tags } => {
+                if let Some((version, old)) = self.version_by_id(name, *version).await? {
+                    let new = (version, Attributes { tags: tags.clone(), ..old });
+                    self.store_version(name, &new, None).await?;
                 }
             }
             Outcome::Held { blob, holder, was_held: _ } => {
@@ -77,7 +94,7 @@ impl Txn {
         Ok(())
     }
 
-    fn insert_object(&mut self, name: &Name, object: &Object, attributes: &Attributes) {
+    pub(crate) fn insert_object(&mut self, name: &Name, object: &Object, attributes: &Attributes) {
         let insert = sql!(
             "INSERT INTO objects VALUES ($1, $2, $3, $4)",
             path(&name.bucket, &name.key),
@@ -90,21 +107,15 @@ impl Txn {
         self.reprieve(object.blob);
     }
 
-    async fn remove_object(
-        &mut self,
-        name: &Name,
-        removal: Option<&Removal>,
-    ) -> Result<Option<Object>> {
-        let Some(value) = self.object(name).await? else { return Ok(None) };
-        removal.into_iter().for_each(|removal| self.hide(name, &value, removal));
-        let (object, _) = value;
+    pub(crate) async fn remove_object(&mut self, name: &Name) -> Result<()> {
+        let Some((object, _)) = self.object(name).await? else { return Ok(()) };
         let delete = sql!("DELETE FROM objects WHERE path = $1", path(&name.bucket, &name.key));
         self.db.write_keys(delete).amend(&Prefetch::object(name), Vec::clear);
         self.reconsider(object.blob);
         if let Some(upload) = object.multipart {
             self.note_for(REMEMBERED_FOR, Note::of_completed(upload, name), &object);
         }
-        Ok(Some(object))
+        Ok(())
     }
 
     async fn remove_holds(&mut self, id: ContentId, holder: Option<&str>) -> Result<()> {

@@ -5,7 +5,7 @@ use std::time::{Duration, UNIX_EPOCH};
 use futures::FutureExt;
 use protocol::{
     CommitNumber, EventCursor,
-    catalog::{Name, Object, PAGE, Reason},
+    catalog::{Name, Object, PAGE, Reason, Version},
     edits::{Outcome, Row, RowId},
     events::{Event, EventKind, FoundEvents, KEPT_FOR, ListEvents},
 };
@@ -70,6 +70,18 @@ impl Txn {
         }
     }
 
+    fn event_of_version(&self, what: EventKind, name: &Name, version: &Version) -> Event {
+        match version {
+            Version::Object(object) => self.event_of_object(what, name, object),
+            Version::Marker(marker) => Event {
+                bucket: Some(name.bucket.clone()),
+                key: Some(name.key.clone()),
+                version: Some(marker.id),
+                ..self.event(what)
+            },
+        }
+    }
+
     /// For an outcome that is about to be applied, unless by a replay.
     pub(crate) async fn event_of(&mut self, outcome: &Outcome) -> Result<Option<Event>> {
         if self.outcomes.is_none() {
@@ -89,9 +101,26 @@ impl Txn {
                 let replaced = self.object(name).await?.map(|(last, _)| last.blob);
                 Some(Event { replaced, ..self.event_of_object(what, name, object) })
             }
-            Outcome::Unnamed { name, .. } => {
-                let last = self.object(name).await?;
-                last.map(|(last, _)| self.event_of_object(EventKind::Delete, name, &last))
+            Outcome::Unnamed { name, marker, .. } => match self.object(name).await? {
+                Some((last, _)) => Some(self.event_of_object(EventKind::Delete, name, &last)),
+                None => marker
+                    .map(|it| self.event_of_version(EventKind::Delete, name, &Version::Marker(it))),
+            },
+            Outcome::VersionRemoved { name, version, .. } => {
+                let found = self.version_by_id(name, *version).await?;
+                found.map(|(it, _)| self.event_of_version(EventKind::DeleteVersion, name, &it))
+            }
+            Outcome::Tagged { name, version, .. } => {
+                let found = self.version_by_id(name, *version).await?;
+                found.map(|(it, _)| self.event_of_version(EventKind::Tag, name, &it))
+            }
+            Outcome::Locked { name, object, attributes, .. } => {
+                let command = Some(attributes.lock.to_string());
+                Some(Event { command, ..self.event_of_object(EventKind::Lock, name, object) })
+            }
+            Outcome::BucketConfigured { bucket, setting } => {
+                let (bucket, command) = (Some(bucket.name.clone()), Some(setting.to_string()));
+                Some(Event { bucket, command, ..self.event(EventKind::ConfigureBucket) })
             }
             Outcome::Held { blob, .. } => {
                 Some(Event { id: Some(*blob), ..self.event(EventKind::Hold) })

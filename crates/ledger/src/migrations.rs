@@ -22,6 +22,7 @@ const MIGRATIONS: &[&str] = &[
     include_str!("../migrations/12_claims.sql"),
     include_str!("../migrations/13_versions.sql"),
     include_str!("../migrations/14_events.sql"),
+    include_str!("../migrations/15_versioning.sql"),
 ];
 
 const VERSION: i64 = MIGRATIONS.len() as i64;

@@ -154,7 +154,7 @@ impl Txn {
         self.end_multiparts(due).await
     }
 
-    async fn end_multiparts(&mut self, multiparts: Vec<MultipartId>) -> Result<()> {
+    pub(crate) async fn end_multiparts(&mut self, multiparts: Vec<MultipartId>) -> Result<()> {
         for &id in &multiparts {
             self.changes();
             let delete = sql!("DELETE FROM parts WHERE multipart = $1", id.0);

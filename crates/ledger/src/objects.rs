@@ -4,8 +4,11 @@ use std::time::Duration;
 
 use futures::FutureExt;
 use protocol::{
-    MultipartId, RpcError,
-    catalog::{Attributes, Bucket, CatalogError, Name, Note, Object, Reason},
+    MultipartId, Right, RpcError, VersionId,
+    catalog::{
+        Attributes, Bucket, CatalogError, DeleteMarker, Deletion, Name, Note, Object, Reason,
+        Removal, Versioning,
+    },
     edits::Outcome,
 };
 use sqlx::{AssertSqlSafe, raw_sql};
@@ -40,8 +43,19 @@ impl Prefetch {
     }
 }
 
+/// Whether any object, version or delete marker has a path from `$1` up to `$2`.
+macro_rules! has_versions {
+    () => {
+        "(coalesce(
+            (SELECT 1 FROM objects WHERE path >= $1 AND path < $2 ORDER BY path LIMIT 1),
+            (SELECT 1 FROM kept_versions WHERE path >= $1 AND path < $2 ORDER BY path LIMIT 1),
+            0) = 1)"
+    };
+}
+pub(crate) use has_versions;
+
 fn first_object_in(bucket: &str) -> Sql {
-    let select = "SELECT 1 FROM objects WHERE path >= $1 AND path < $2 ORDER BY path LIMIT 1";
+    let select = concat!("SELECT 1 WHERE ", has_versions!());
     sql!(select, path(bucket, ""), beyond(&path(bucket, "")))
 }
 
@@ -96,6 +110,11 @@ impl Txn {
         if self.db.first::<()>(first_object_in(name)).await?.is_some() {
             return Err(CatalogError::BucketNotEmpty.into());
         }
+        // Or a writer could turn versioning and Object Lock off, by making the bucket again.
+        let is_admin = self.actor_is(|it| it.may(Right::Administer));
+        if !is_admin && self.versioning(name).await? != Versioning::Off {
+            return Err(CatalogError::BucketIsVersioned.into());
+        }
         let removal = self.removal(name, Reason::Deleted).await?;
         self.apply(Outcome::BucketDeleted { name: name.into(), removal }).await?;
         self.abandon_multiparts_in(name).await.map(drop)
@@ -121,6 +140,29 @@ impl Txn {
         }
     }
 
+    /// Gives an object that is about to be put its date, its writer and its version.
+    pub async fn next_version(&mut self, name: &Name, object: Object) -> Result<Object> {
+        let (last, newest) = (self.last_object(name).await?, self.newest_id(name).await?);
+        let is_versioned = self.versioning(&name.bucket).await?.is_enabled();
+        let object = object.after(last.as_ref(), host::now(), self.actor_name());
+        Ok(object.into_version_after(newest, is_versioned))
+    }
+
+    async fn newest_id(&mut self, name: &Name) -> Result<Option<VersionId>> {
+        Ok(self.version(name, None).await?.map(|(version, _)| version.id()))
+    }
+
+    /// For an edit that gives a key a new version.
+    pub(crate) async fn covering(
+        &mut self,
+        name: &Name,
+        reason: Reason,
+    ) -> Result<Option<Removal>> {
+        let has_versions = self.versioning(&name.bucket).await? != Versioning::Off;
+        let covered = self.object(name).await?.filter(|_| has_versions).map(|it| it.0.version());
+        Ok(self.removal(&name.bucket, reason).await?.map(|it| Removal { covered, ..it }))
+    }
+
     /// Gives a name to a blob that exists, and hides the value that the name had.
     pub async fn put_object(
         &mut self,
@@ -130,14 +172,19 @@ impl Txn {
     ) -> Result<()> {
         let is_repeat = self.object(name).await?.is_some_and(|it| is_same(&it, object, attributes));
         let reason = if is_repeat { Reason::Rewritten } else { Reason::Overwritten };
-        let removal = self.removal(&name.bucket, reason).await?;
+        let removal = self.covering(name, reason).await?;
         let (name, object, attributes) = (name.clone(), object.clone().into(), attributes.clone());
         self.apply(Outcome::Named { name, object, attributes, premise: None, removal }).await
     }
 
     /// It is recorded also if there is no such name, which another history may have.
-    pub async fn delete_object(&mut self, name: &Name) -> Result<()> {
-        let removal = self.removal(&name.bucket, Reason::Deleted).await?;
-        self.apply(Outcome::Unnamed { name: name.clone(), premise: None, removal }).await
+    pub async fn delete_object(&mut self, name: &Name) -> Result<Deletion> {
+        let (versioning, newest) =
+            (self.versioning(&name.bucket).await?, self.newest_id(name).await?);
+        let marker = (versioning != Versioning::Off)
+            .then(|| DeleteMarker::after(newest, host::now(), !versioning.is_enabled()));
+        let removal = self.covering(name, Reason::Deleted).await?;
+        self.apply(Outcome::Unnamed { name: name.clone(), premise: None, removal, marker }).await?;
+        Ok(Deletion { marker: marker.map(|marker| marker.name()) })
     }
 }

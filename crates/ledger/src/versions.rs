@@ -7,7 +7,8 @@ use protocol::{
     CommitNumber, Role, VersionId,
     catalog::{
         Action, Attributes, Bucket, CatalogError, CurrentVersion, HiddenPage, HiddenVersion,
-        ListHidden, Name, Object, PAGE, Reason, Removal, Restoration, Undelete,
+        ListHidden, Name, Object, ObjectLock, PAGE, Reason, Removal, Restoration, Undelete,
+        Version,
     },
     edits::{Outcome, Premise},
 };
@@ -21,6 +22,7 @@ use crate::{
     dialect::Dialect,
     encode,
     holds::DELETED,
+    kept_versions::StoredVersion,
     retention::Keeping,
     sql::sql,
     walk::{beyond, path},
@@ -62,14 +64,18 @@ impl Txn {
     ) -> Result<Option<Removal>> {
         let bucket = self.bucket(bucket).await?.map_or(UNIX_EPOCH, |it| it.created);
         let action = Action { at: host::now().into(), by: self.actor_name() };
-        Ok(Some(Removal { action, reason, bucket }))
+        Ok(Some(Removal { action, reason, bucket, covered: None }))
     }
 
-    pub(crate) fn hide(&mut self, name: &Name, value: &(Object, Attributes), removal: &Removal) {
-        let (object, attributes) = value;
+    /// A delete marker has nothing to bring back.
+    pub(crate) fn hide(&mut self, name: &Name, value: &StoredVersion, removal: Option<&Removal>) {
+        let ((Version::Object(object), attributes), Some(removal)) = (value, removal) else {
+            return;
+        };
         let upsert = sql!(
             "INSERT INTO versions VALUES ($1, $2, $3, $4, $5, $6)
-             ON CONFLICT (id) DO UPDATE SET removal = excluded.removal, hidden_ms = excluded.hidden_ms",
+             ON CONFLICT (id) DO UPDATE
+             SET attributes = excluded.attributes, removal = excluded.removal, hidden_ms = excluded.hidden_ms",
             row_id(&name.bucket, &name.key, object.version()),
             object.blob.0,
             encode(object),
@@ -148,11 +154,13 @@ impl Txn {
         let is_other = last.as_ref().is_some_and(|last| last.blob != object.blob);
         let modified = if is_other { now } else { object.modified };
         let object = Object { modified, multipart: None, ..object };
-        let object = Box::new(object.after(last.as_ref(), now, self.actor_name()));
+        let object = Box::new(self.next_version(&name, object).await?);
+        let lock = self.lock_for(&name.bucket, ObjectLock::default()).await?;
+        let attributes = Attributes { lock, ..attributes };
         self.recommit_blob(object.blob);
         let blob = current.map(|(current, _)| current.blob);
         let premise = Some(Premise { commit_number: self.changes(), blob });
-        let removal = self.removal(&name.bucket, Reason::Displaced).await?;
+        let removal = self.covering(&name, Reason::Displaced).await?;
         self.apply(Outcome::Named { name, object, attributes, premise, removal }).await
     }
 
@@ -163,6 +171,9 @@ impl Txn {
         for delete in [
             "DELETE FROM versions WHERE id IN (SELECT id FROM versions
              WHERE hidden_ms >= $1 AND hidden_ms < $2 ORDER BY hidden_ms LIMIT $3)",
+            "DELETE FROM bucket_settings WHERE bucket IN (SELECT name FROM deleted_buckets
+             WHERE hidden_ms >= $1 AND hidden_ms < $2 ORDER BY hidden_ms LIMIT $3)
+             AND NOT EXISTS (SELECT 1 FROM buckets WHERE name = bucket)",
             "DELETE FROM deleted_buckets WHERE name IN (SELECT name FROM deleted_buckets
              WHERE hidden_ms >= $1 AND hidden_ms < $2 ORDER BY hidden_ms LIMIT $3)",
         ] {
@@ -178,7 +189,8 @@ pub(crate) fn is_same(
     object: &Object,
     attributes: &Attributes,
 ) -> bool {
-    (one.0.blob, &one.0.etag, &one.1) == (object.blob, &object.etag, attributes)
+    (one.0.blob, &one.0.etag) == (object.blob, &object.etag)
+        && one.1.is_same_but_for_lock(attributes)
 }
 
 /// What has begun its grace lately.

@@ -107,7 +107,7 @@ async fn take(txn: &mut Txn, Step { kind, a, b, serial }: Step) -> Result<String
             };
             txn.put_object(&name(b), &object, &Attributes::default()).await?
         }
-        9 => txn.delete_object(&name(b)).await?,
+        9 => _ = txn.delete_object(&name(b)).await?,
         10 if txn.answer_to::<u32>(idempotency_key).await?.is_none() => {
             txn.note_answer(idempotency_key, &serial)
         }
@@ -169,6 +169,7 @@ async fn answers(
         auto_epoch: None,
         page_size: Default::default(),
         least_grace: Duration::ZERO,
+        longest_lock: Settings::LONGEST_LOCK,
         read_back_turns: Default::default(),
         scale_model: false,
     };

@@ -32,6 +32,7 @@ async fn try_open(url: &str) -> Result<Ledger, Error> {
         auto_epoch: None,
         page_size: Default::default(),
         least_grace: Duration::ZERO,
+        longest_lock: Settings::LONGEST_LOCK,
         read_back_turns: Default::default(),
         scale_model: false,
     };

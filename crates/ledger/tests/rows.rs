@@ -34,6 +34,7 @@ fn fleet() -> Fleet {
         auto_epoch: None,
         page_size: Default::default(),
         least_grace: Duration::ZERO,
+        longest_lock: Settings::LONGEST_LOCK,
         read_back_turns: Default::default(),
         scale_model: false,
     };

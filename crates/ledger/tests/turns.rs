@@ -20,6 +20,7 @@ async fn a_coordinator_that_is_never_idle_does_not_keep_another_from_the_lock() 
         auto_epoch: None,
         page_size: Default::default(),
         least_grace: Duration::ZERO,
+        longest_lock: Settings::LONGEST_LOCK,
         read_back_turns: Default::default(),
         scale_model: false,
     };

@@ -15,9 +15,12 @@ use serde::{Deserialize, Serialize};
 
 use crate::{
     ClusterId, CommitNumber, ContentId, DiskId, Grant, IdempotencyKey, Moment, Notary, PublicKey,
-    Serial, TokenHash,
+    Serial, TokenHash, VersionId,
     call::calls,
-    catalog::{Attributes, Bucket, Name, Object, Removal, Retention},
+    catalog::{
+        Attributes, Bucket, BucketSetting, DeleteMarker, Name, Object, ObjectLock, Removal,
+        Retention, Tags,
+    },
     events::Event,
     fixity::Date,
     fleet::Setting,
@@ -176,6 +179,9 @@ pub enum Outcome {
         premise: Option<Premise>,
         #[serde(default)]
         removal: Option<Removal>,
+        /// Without one, the key's null version goes.
+        #[serde(default)]
+        marker: Option<DeleteMarker>,
     },
     Held {
         blob: ContentId,
@@ -203,9 +209,53 @@ pub enum Outcome {
     Setting {
         setting: Setting,
     },
+    BucketConfigured {
+        bucket: Bucket,
+        setting: BucketSetting,
+    },
+    VersionRemoved {
+        name: Name,
+        version: VersionId,
+        /// As the ledger knew it. Another history may have had a stronger one.
+        lock: ObjectLock,
+        removal: Option<Removal>,
+    },
+    Tagged {
+        name: Name,
+        version: VersionId,
+        tags: Tags,
+    },
+    /// It has the whole version, and so brings back one that another history has removed.
+    Locked {
+        name: Name,
+        object: Box<Object>,
+        attributes: Attributes,
+        was: ObjectLock,
+        removal: Option<Removal>,
+    },
 }
 
 impl Outcome {
+    /// The key whose versions it changes.
+    pub fn name(&self) -> Option<&Name> {
+        match self {
+            Outcome::Named { name, .. }
+            | Outcome::Unnamed { name, .. }
+            | Outcome::VersionRemoved { name, .. }
+            | Outcome::Tagged { name, .. }
+            | Outcome::Locked { name, .. } => Some(name),
+            Outcome::BucketMade { .. }
+            | Outcome::BucketConfigured { .. }
+            | Outcome::BucketDeleted { .. }
+            | Outcome::Held { .. }
+            | Outcome::Dropped { .. }
+            | Outcome::Granted { .. }
+            | Outcome::Revoked { .. }
+            | Outcome::Retention { .. }
+            | Outcome::Setting { .. } => None,
+        }
+    }
+
     /// With the name that it is about.
     pub fn premise(&self) -> Option<(&Name, Premise)> {
         match self {
@@ -219,14 +269,18 @@ impl Outcome {
             | Outcome::Granted { .. }
             | Outcome::Revoked { .. }
             | Outcome::Retention { .. }
-            | Outcome::Setting { .. } => None,
+            | Outcome::Setting { .. }
+            | Outcome::BucketConfigured { .. }
+            | Outcome::VersionRemoved { .. }
+            | Outcome::Tagged { .. }
+            | Outcome::Locked { .. } => None,
         }
     }
 
     /// The blob that it gives a hold or a name.
     pub fn claims(&self) -> Option<ContentId> {
         match self {
-            Outcome::Named { object, .. } => Some(object.blob),
+            Outcome::Named { object, .. } | Outcome::Locked { object, .. } => Some(object.blob),
             Outcome::Held { blob, .. } => Some(*blob),
             Outcome::BucketMade { .. }
             | Outcome::BucketDeleted { .. }
@@ -235,7 +289,10 @@ impl Outcome {
             | Outcome::Granted { .. }
             | Outcome::Revoked { .. }
             | Outcome::Retention { .. }
-            | Outcome::Setting { .. } => None,
+            | Outcome::Setting { .. }
+            | Outcome::BucketConfigured { .. }
+            | Outcome::VersionRemoved { .. }
+            | Outcome::Tagged { .. } => None,
         }
     }
 }

@@ -28,7 +28,7 @@ pub const KEPT_FOR: Duration = Duration::from_secs(400 * 24 * 3600);
 #[derive(Clone, Debug, Serialize, Deserialize, ToSchema)]
 pub struct Event {
     pub at: Date,
-    /// A token's name. Null for the join secret.
+    /// A token's name. Null for the join secret, and for a lifecycle rule.
     pub by: Option<String>,
     pub what: EventKind,
     pub bucket: Option<String>,
@@ -68,6 +68,14 @@ pub enum EventKind {
     Revoke,
     /// Any other command of an operator.
     Command,
+    /// A version or a delete marker has been removed, by its ID or by a lifecycle rule.
+    DeleteVersion,
+    /// A version's tags have changed.
+    Tag,
+    /// A version's retention or legal hold has changed.
+    Lock,
+    /// A bucket's versioning, Object Lock, tags or lifecycle rules have changed.
+    ConfigureBucket,
 }
 
 /// The request that has asked for an edit.
@@ -153,7 +161,7 @@ macro_rules! audited {
 
 audited! {
     no command: CommitBlob, DropHolds, CreateBucket, DeleteBucket, DeleteObjects, Undelete,
-        BeginMultipart, AddPart, AbortMultipart;
+        BeginMultipart, AddPart, AbortMultipart, CreateLockedBucket, ConfigureBucket, ChangeVersion;
     GrantToken: Grant, |it| {
         let Grant { name, role, scopes, expires, made_after: _ } = &it.grant;
         let scopes = String::from_iter(scopes.iter().map(|it| option("--scope", Some(it))));

@@ -46,11 +46,17 @@ impl From<SystemTime> for Date {
     }
 }
 
+/// No later date can be written.
+impl From<Date> for SystemTime {
+    fn from(Date(ms): Date) -> SystemTime {
+        const END_OF_9999: u64 = 253_402_300_799_999;
+        UNIX_EPOCH + Duration::from_millis(ms.min(END_OF_9999))
+    }
+}
+
 impl fmt::Display for Date {
     fn fmt(&self, f: &mut fmt::Formatter) -> fmt::Result {
-        const END_OF_9999: u64 = 253_402_300_799_999;
-        let time = UNIX_EPOCH + Duration::from_millis(self.0.min(END_OF_9999));
-        humantime::format_rfc3339_millis(time).fmt(f)
+        humantime::format_rfc3339_millis((*self).into()).fmt(f)
     }
 }
 

@@ -113,7 +113,9 @@ fn require_supported(operation: &Operation, headers: &HeaderMap, uri: &Uri) -> R
         if word.starts_with("x-amz-meta-") && has_empty_encoded_word(&value) {
             fail!(InvalidArgument, "{word} is not encoded as RFC 2047 says");
         }
-        if let Some((_, only)) = ONLY.iter().find(|(setting, _)| *setting == in_any_place(&word))
+        let spellings = [in_any_place(&word), word.to_ascii_lowercase()];
+        if let Some((_, only)) =
+            ONLY.iter().find(|(setting, _)| spellings.iter().any(|it| it == setting))
             && !only.iter().any(|allowed| allowed.as_bytes() == value)
         {
             fail!(NotImplemented, "{word} can only be {:?}", only[0]);

@@ -1,6 +1,8 @@
 //! Buckets.
 
-use protocol::catalog::{self, CatalogError, CreateBucket, DeleteBucket, GetBucket, ListBuckets};
+use protocol::catalog::{
+    self, CatalogError, CreateBucket, CreateLockedBucket, DeleteBucket, GetBucket, ListBuckets,
+};
 use s3s::{S3Request, S3Response, dto::*};
 
 use crate::{
@@ -32,7 +34,10 @@ impl Archive {
         }
         let location = Some(format!("/{}", input.bucket));
         let bucket = catalog::Bucket { name: input.bucket, created: host::now() };
-        self.client.edit(CreateBucket(bucket)).await?;
+        match input.object_lock_enabled_for_bucket {
+            Some(true) => self.client.edit(CreateLockedBucket(bucket)).await?,
+            _ => _ = self.client.edit(CreateBucket(bucket)).await?,
+        }
         Ok(S3Response::new(CreateBucketOutput { location }))
     }
 
@@ -58,15 +63,6 @@ impl Archive {
         &self,
         request: S3Request<GetBucketLocationInput>,
     ) -> Reply<GetBucketLocationOutput> {
-        self.client.ask(&GetBucket(request.input.bucket)).await?;
-        Ok(S3Response::new(Default::default()))
-    }
-
-    /// It has never been turned on.
-    pub async fn get_bucket_versioning(
-        &self,
-        request: S3Request<GetBucketVersioningInput>,
-    ) -> Reply<GetBucketVersioningOutput> {
         self.client.ask(&GetBucket(request.input.bucket)).await?;
         Ok(S3Response::new(Default::default()))
     }

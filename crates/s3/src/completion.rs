@@ -49,6 +49,7 @@ impl Archive {
                 bucket: Some(bucket),
                 key: crate::xml::repeated(key),
                 e_tag: etag(&object.etag),
+                version_id: crate::versioning::written(&object),
                 checksum_type: object.checksum.as_ref().map(|c| checksum::kind(c.parts.is_some())),
                 ..Default::default()
             };
@@ -130,8 +131,7 @@ impl Archive {
             expect,
             copy_of: None,
         };
-        staged.commit_blob(Reference::Name(naming.into())).await?;
-        Ok(object)
+        Ok(staged.commit_blob(Reference::Name(naming.into())).await?.object.unwrap_or(object))
     }
 
     /// A value that began later refuses the upload unless it has the same bytes, which only their

@@ -1,15 +1,23 @@
 //! The four lists of a bucket, which are one walk in different words.
 
+use std::{collections::BTreeSet, time::SystemTime};
+
 use axum::http::Extensions;
 use percent_encoding::{AsciiSet, NON_ALPHANUMERIC, utf8_percent_encode};
-use protocol::catalog::{self, GetObject, ListMultiparts, ListObjects, PAGE, Page, Walk};
+use protocol::{
+    ContentId,
+    catalog::{
+        self, GetObject, ListMultiparts, ListObjects, ListVersions, ListedVersion, PAGE, Page,
+        Version, Walk,
+    },
+};
 use s3s::{S3Request, S3Response, dto::*, s3_error};
 
 use crate::{
     Archive, checksum,
     read::to_the_second,
     terms::{self, Reply, Result, etag, fail, owner},
-    xml,
+    versioning, xml,
 };
 
 const ESCAPED: &AsciiSet = &NON_ALPHANUMERIC.remove(b'/').remove(b'-').remove(b'_').remove(b'.');
@@ -117,19 +125,57 @@ fn object(key: Option<String>, Listed { object, is_lost }: Listed, owner: Option
     }
 }
 
+fn object_version(
+    object: Object,
+    version_id: Option<String>,
+    is_latest: Option<bool>,
+) -> ObjectVersion {
+    ObjectVersion {
+        key: object.key,
+        size: object.size,
+        e_tag: object.e_tag,
+        last_modified: object.last_modified,
+        checksum_algorithm: object.checksum_algorithm,
+        checksum_type: object.checksum_type,
+        version_id,
+        is_latest,
+        storage_class: object.storage_class.map(|it| it.as_str().to_owned().into()),
+        owner: object.owner,
+        restore_status: None,
+    }
+}
+
 impl Archive {
     /// A page with a lost object is refused, since any answer would mislead a tool that syncs by it. It
     /// would skip the object if that were listed, delete its own copy if it were left out, and overwrite
     /// that if it were shown as different. So only a rescue, which has no copy yet, gets the last.
     async fn objects(&self, listing: &Listing, request: &Extensions) -> Result<Page<Listed>> {
         let page = listing.fit(self.client.ask(&ListObjects(listing.walk.clone())).await?);
+        let lost =
+            self.lost_in(listing, &page, |object| Some((object.blob, true)), request).await?;
+        let listed =
+            |object: catalog::Object| Listed { is_lost: lost.contains(&object.blob), object };
+        let entries = page.entries.into_iter().map(|(key, it)| (key, it.map(listed))).collect();
+        Ok(Page { entries, truncated: page.truncated })
+    }
+
+    /// Fails if a current version is lost, unless the request is a rescue. `blob_of` also says whether one is current.
+    async fn lost_in<T>(
+        &self,
+        listing: &Listing,
+        page: &Page<T>,
+        blob_of: fn(&T) -> Option<(ContentId, bool)>,
+        request: &Extensions,
+    ) -> Result<BTreeSet<ContentId>> {
         if page.entries.is_empty() || request.get::<Rescue>().is_none() {
             self.check_is_no_lost_object(&listing.walk).await?;
         }
-        let blobs = || page.entries.iter().filter_map(|(key, it)| Some((key, it.as_ref()?.blob)));
-        let lost = self.client.lost_blobs(blobs().map(|(_, blob)| blob).collect()).await?;
+        let blobs =
+            || page.entries.iter().filter_map(|(key, it)| Some((key, blob_of(it.as_ref()?)?)));
+        let lost = self.client.lost_blobs(blobs().map(|(_, (blob, _))| blob).collect()).await?;
         if request.get::<Rescue>().is_none()
-            && let Some((key, _)) = blobs().find(|(_, blob)| lost.contains(blob))
+            && let Some((key, _)) =
+                blobs().find(|(_, (blob, is_current))| *is_current && lost.contains(blob))
         {
             let why = format!(
                 "too few nodes have the bytes of {key:?}; unless they come back, upload it again; \
@@ -137,10 +183,7 @@ impl Archive {
             );
             return Err(client::Error::unavailable(protocol::Cause::Nodes, why).into());
         }
-        let listed =
-            |object: catalog::Object| Listed { is_lost: lost.contains(&object.blob), object };
-        let entries = page.entries.into_iter().map(|(key, it)| (key, it.map(listed))).collect();
-        Ok(Page { entries, truncated: page.truncated })
+        Ok(lost)
     }
 
     /// rclone takes an object whose `HEAD` fails for a folder, and would mirror that as an empty one.
@@ -209,41 +252,47 @@ impl Archive {
         }))
     }
 
-    /// In a bucket without versions, each object is its own version `null`.
     pub async fn list_object_versions(
         &self,
         S3Request { input, extensions, .. }: S3Request<ListObjectVersionsInput>,
     ) -> Reply<ListObjectVersionsOutput> {
-        if !["", "null"].contains(&input.version_id_marker.as_deref().unwrap_or("")) {
-            fail!(InvalidArgument, "the only version is null");
-        }
         let listing = listing!(input, after: input.key_marker, limit: input.max_keys);
-        let page = self.objects(&listing, &extensions).await?;
-        let shown = listing.show(page, |key, found| {
-            let Object {
-                key,
-                size,
-                e_tag,
-                last_modified,
-                checksum_algorithm,
-                checksum_type,
-                storage_class,
-                ..
-            } = object(key, found, None);
-            ObjectVersion {
-                key,
-                size,
-                e_tag,
-                last_modified,
-                checksum_algorithm,
-                checksum_type,
-                version_id: Some("null".into()),
-                is_latest: Some(true),
-                storage_class: storage_class.map(|it| it.as_str().to_owned().into()),
-                owner: owner(),
-                restore_status: None,
+        let after =
+            versioning::parse(input.version_id_marker.as_deref().filter(|id| !id.is_empty()))?;
+        if after.is_some() && listing.walk.after.is_empty() {
+            fail!(InvalidArgument, "version-id-marker goes with key-marker");
+        }
+        let page = listing.fit(self.client.ask(&ListVersions(listing.walk.clone(), after)).await?);
+        let blob_of = |it: &ListedVersion| Some((it.version.object()?.blob, it.is_latest));
+        let lost = self.lost_in(&listing, &page, blob_of, &extensions).await?;
+        let last_version =
+            page.entries.last().and_then(|(_, it)| Some(it.as_ref()?.version.name()));
+        let (shown, mut versions, mut markers) =
+            (listing.show(page, |key, it| (key, it)), vec![], vec![]);
+        for (key, ListedVersion { version, is_latest }) in shown.entries.into_iter().flatten() {
+            let (version_id, is_latest) = (Some(version.name().to_string()), Some(is_latest));
+            match version {
+                Version::Object(found) => {
+                    let listed = Listed { is_lost: lost.contains(&found.blob), object: *found };
+                    versions.push(object_version(
+                        object(key, listed, owner()),
+                        version_id,
+                        is_latest,
+                    ));
+                }
+                Version::Marker(marker) => {
+                    let (last_modified, owner) =
+                        (Some(to_the_second(SystemTime::from(marker.at)).into()), owner());
+                    markers.push(DeleteMarkerEntry {
+                        key,
+                        version_id,
+                        is_latest,
+                        last_modified,
+                        owner,
+                    });
+                }
             }
-        });
+        }
         Ok(S3Response::new(ListObjectVersionsOutput {
             name: Some(input.bucket),
             prefix: listing.prefix(),
@@ -254,8 +303,9 @@ impl Archive {
             encoding_type: input.encoding_type,
             is_truncated: Some(shown.last.is_some()),
             next_key_marker: listing.maybe(shown.last.as_ref()),
-            next_version_id_marker: shown.last.map(|_| "null".into()),
-            versions: shown.entries,
+            next_version_id_marker: versioning::show(shown.last.and(last_version)),
+            versions: Some(versions),
+            delete_markers: Some(markers),
             common_prefixes: shown.folders,
             ..Default::default()
         }))

@@ -5,7 +5,7 @@ use std::time::UNIX_EPOCH;
 use futures::{StreamExt, TryStreamExt};
 use protocol::{
     MultipartId,
-    catalog::{Algorithm, BeginMultipart, CatalogError, GetMultipart, Multipart, Name},
+    catalog::{Algorithm, BeginMultipart, CatalogError, GetMultipart, GetVersion, Multipart, Name},
 };
 use s3s::{S3Request, S3Response, dto::*};
 
@@ -16,6 +16,7 @@ use crate::{
     incoming::{Incoming, Verified},
     listing,
     terms::{self, Reply, Result, etag, fail, owner},
+    versioning,
 };
 
 /// An upload, as a request names it.
@@ -46,7 +47,7 @@ impl Archive {
     ) -> Reply<CreateMultipartUploadOutput> {
         let name = terms::name(&input.bucket, &input.key)?;
         self.precheck_overwrite(&name, &terms::expect(&headers, &self.grant)?, None).await?;
-        let attributes = terms::attributes(&headers, input.metadata)?;
+        let attributes = self.attributes(&name, &headers, input.metadata).await?;
         let algorithm = input.checksum_algorithm.map(|name| checksum::named(name.as_str()));
         let algorithm = algorithm.transpose()?;
         let is_crc = algorithm.and_then(checksum::crc_of).is_some();
@@ -111,7 +112,8 @@ impl Archive {
         early: Early,
     ) -> Reply<UploadPartCopyOutput> {
         let target = Target::new(&input.bucket, &input.key, &input.upload_id)?;
-        let (name, source, _) = self.source(&headers).await?;
+        let (GetVersion(name, _), found) = self.source(&headers).await?;
+        let (copy_source_version_id, source) = (versioning::show(found.shown_name()), found.object);
         let range = match input.copy_source_range.as_deref().map(Range::parse) {
             None => 0..source.size,
             Some(Ok(Range::Int { first, last: Some(last) })) if last < source.size => {
@@ -130,7 +132,11 @@ impl Archive {
         };
         checksum::fill(fields!(result &mut), part.checksum.as_ref());
         let copy_part_result = Some(result);
-        Ok(S3Response::new(UploadPartCopyOutput { copy_part_result, ..Default::default() }))
+        Ok(S3Response::new(UploadPartCopyOutput {
+            copy_part_result,
+            copy_source_version_id,
+            ..Default::default()
+        }))
     }
 
     async fn save_part(

@@ -10,7 +10,7 @@ use axum::http::HeaderMap;
 use client::Client;
 use protocol::{
     Grant,
-    Right::{self, Add, Read, Write},
+    Right::{self, Add, Administer, Read, Write},
 };
 use s3s::{S3Request, S3Response, S3Result, dto::*, s3_error};
 
@@ -27,8 +27,8 @@ const ANY: &str = "x-amz-date x-amz-content-sha256 \
     ?X-Amz-Algorithm ?X-Amz-Credential ?X-Amz-Date ?X-Amz-Expires ?X-Amz-SignedHeaders \
     ?X-Amz-Signature ?X-Amz-Content-Sha256 ?AWSAccessKeyId ?Expires ?Signature";
 
-/// What changes nothing here, so any write may say it, in a header or in its URL. Those in [`ONLY`]
-/// are held to their values.
+/// What changes nothing here, or only in the operations that it is for. So any write may say it, in a
+/// header or in its URL. Those in [`ONLY`] are held to their values.
 const INERT: &str = "?x-id x-amz-user-agent x-amz-api-version x-amz-te x-amz-cf-id x-amz-cf-pop \
     x-amz-security-token x-amz-request-payer x-amz-checksum-mode x-amz-mfa \
     x-amz-bypass-governance-retention x-amz-tagging-directive x-amz-object-annotation-directive \
@@ -39,7 +39,8 @@ const INERT: &str = "?x-id x-amz-user-agent x-amz-api-version x-amz-te x-amz-cf-
 /// Clients repeat these in every step of an upload or a copy. As in S3, each counts only in the
 /// step that it is for.
 const UPLOAD: &str = "x-amz-meta- x-amz-metadata-directive x-amz-checksum-algorithm \
-    x-amz-checksum-type x-amz-sdk-checksum-algorithm";
+    x-amz-checksum-type x-amz-sdk-checksum-algorithm x-amz-object-lock-mode \
+    x-amz-object-lock-retain-until-date";
 
 /// S3's subresources, conditions and encryption, and where each kind of listing begins. A read that
 /// ignored one would answer another question.
@@ -67,20 +68,19 @@ const READ: &str = "if-match if-none-match if-modified-since if-unmodified-since
 const WALK: &str = "?prefix ?delimiter ?encoding-type";
 
 /// Settings of which there is only one kind here, and the words that ask for that.
-pub const ONLY: [(&str, &[&str]); 13] = [
+pub const ONLY: [(&str, &[&str]); 11] = [
     ("x-amz-acl", &["private", "bucket-owner-full-control", "bucket-owner-read", ""]),
     ("x-amz-storage-class", &["STANDARD", ""]),
-    ("x-amz-tagging", &[""]),
     ("x-amz-object-ownership", &["BucketOwnerEnforced"]),
     ("x-amz-bucket-namespace", &["global"]),
-    ("x-amz-bucket-object-lock-enabled", &["false", "False"]),
-    ("x-amz-object-lock-legal-hold", &["OFF"]),
     ("x-amz-object-lock-event-hold", &["OFF"]),
     ("x-amz-server-side-encryption-bucket-key-enabled", &["false", "False"]),
     ("x-amz-expected-bucket-owner", &[OWNER]),
     ("x-amz-source-expected-bucket-owner", &[OWNER]),
+    // Only their headers are obeyed.
+    ("?x-amz-tagging", &[""]),
+    ("?x-amz-object-lock-legal-hold", &["OFF"]),
     ("?bucket-region", &[REGION]),
-    ("?versionId", &["null"]),
 ];
 
 /// A parameter's name is given with a `?` before it.
@@ -135,7 +135,7 @@ macro_rules! is_covered {
 
 /// A source that is malformed is the operation's to refuse.
 fn covers_source(grant: &Grant, headers: &HeaderMap) -> bool {
-    source_name(headers).ok().is_none_or(|name| grant.covers(&name.bucket, &name.key))
+    source_name(headers).ok().is_none_or(|it| grant.covers(&it.0.bucket, &it.0.key))
 }
 
 macro_rules! operations {
@@ -177,6 +177,29 @@ operations! {
         Read some_of_bucket, ["?location"];
     GetBucketVersioning get_bucket_versioning(GetBucketVersioningInput) -> GetBucketVersioningOutput,
         Read some_of_bucket, ["?versioning"];
+    PutBucketVersioning put_bucket_versioning(PutBucketVersioningInput) -> PutBucketVersioningOutput,
+        Administer bucket, [CHECKSUMS, "?versioning"];
+    GetObjectLockConfiguration get_object_lock_configuration(GetObjectLockConfigurationInput)
+        -> GetObjectLockConfigurationOutput,
+        Read some_of_bucket, ["?object-lock"];
+    PutObjectLockConfiguration put_object_lock_configuration(PutObjectLockConfigurationInput)
+        -> PutObjectLockConfigurationOutput,
+        Administer bucket, [CHECKSUMS, "?object-lock x-amz-bucket-object-lock-token"];
+    GetBucketLifecycleConfiguration get_bucket_lifecycle_configuration(GetBucketLifecycleConfigurationInput)
+        -> GetBucketLifecycleConfigurationOutput,
+        Read bucket, ["?lifecycle"];
+    PutBucketLifecycleConfiguration put_bucket_lifecycle_configuration(PutBucketLifecycleConfigurationInput)
+        -> PutBucketLifecycleConfigurationOutput,
+        Administer bucket, [CHECKSUMS, "?lifecycle x-amz-transition-default-minimum-object-size"];
+    DeleteBucketLifecycle delete_bucket_lifecycle(DeleteBucketLifecycleInput)
+        -> DeleteBucketLifecycleOutput,
+        Administer bucket, ["?lifecycle"];
+    GetBucketTagging get_bucket_tagging(GetBucketTaggingInput) -> GetBucketTaggingOutput,
+        Read bucket, ["?tagging"];
+    PutBucketTagging put_bucket_tagging(PutBucketTaggingInput) -> PutBucketTaggingOutput,
+        Write bucket, [CHECKSUMS, "?tagging"];
+    DeleteBucketTagging delete_bucket_tagging(DeleteBucketTaggingInput) -> DeleteBucketTaggingOutput,
+        Write bucket, ["?tagging"];
 
     PutObject put_object(PutObjectInput) -> PutObjectOutput,
         Add key, [UPLOAD, EXPECT, CHECKSUMS, CHUNKS];
@@ -192,6 +215,18 @@ operations! {
         Read key, [READ];
     GetObjectTagging get_object_tagging(GetObjectTaggingInput) -> GetObjectTaggingOutput,
         Read key, ["?tagging ?versionId"];
+    PutObjectTagging put_object_tagging(PutObjectTaggingInput) -> PutObjectTaggingOutput,
+        Write key, [CHECKSUMS, "?tagging ?versionId"];
+    DeleteObjectTagging delete_object_tagging(DeleteObjectTaggingInput) -> DeleteObjectTaggingOutput,
+        Write key, ["?tagging ?versionId"];
+    GetObjectRetention get_object_retention(GetObjectRetentionInput) -> GetObjectRetentionOutput,
+        Read key, ["?retention ?versionId"];
+    PutObjectRetention put_object_retention(PutObjectRetentionInput) -> PutObjectRetentionOutput,
+        Write key, [CHECKSUMS, "?retention ?versionId"];
+    GetObjectLegalHold get_object_legal_hold(GetObjectLegalHoldInput) -> GetObjectLegalHoldOutput,
+        Read key, ["?legal-hold ?versionId"];
+    PutObjectLegalHold put_object_legal_hold(PutObjectLegalHoldInput) -> PutObjectLegalHoldOutput,
+        Write key, [CHECKSUMS, "?legal-hold ?versionId"];
 
     ListObjects list_objects(ListObjectsInput) -> ListObjectsOutput,
         Read prefix, [WALK, "?marker ?max-keys"];

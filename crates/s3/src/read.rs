@@ -8,13 +8,14 @@ use std::{
 use axum::http::{HeaderMap, HeaderValue};
 use bytes::Bytes;
 use futures::{StreamExt, TryStreamExt, stream::BoxStream};
-use protocol::catalog::{Attributes, GetObject, Name, Object};
-use s3s::{S3Error, S3Request, S3Response, dto::*, s3_error};
+use protocol::catalog::{CatalogError, FoundVersion, GetVersion, Object};
+use s3s::{S3Error, S3Request, dto::*, s3_error};
 
 use crate::{
-    Archive, checksum, dates,
+    Archive, checksum, dates, object_lock,
     range::{self, Wanted},
     terms::{self, Reply, Result, STORED, Tag, about, fail, header, parameters, set},
+    versioning::{self, VERSION_ID, version_of},
 };
 
 /// A stored page runs no scripts and sends no forms in a browser. A video's tab has to keep its
@@ -31,9 +32,9 @@ struct Found {
 
 impl Archive {
     pub async fn get_object(&self, request: S3Request<GetObjectInput>) -> Reply<GetObjectOutput> {
-        let name = terms::name(&request.input.bucket, &request.input.key)?;
+        let version = version_of!(request.input);
         self.client.screen(client::Transfer::Read)?;
-        let Found { object, metadata, range, headers } = self.find(name, &request).await?;
+        let Found { object, metadata, range, headers } = self.find(version, &request).await?;
         let blob = self.client.find(object.blob).await?;
         let is_open_ended = header(&request.headers, "range").is_some_and(|it| it.ends_with('-'));
         let body: BoxStream<Result<Bytes>> = match is_open_ended {
@@ -52,29 +53,21 @@ impl Archive {
         &self,
         request: S3Request<HeadObjectInput>,
     ) -> Reply<HeadObjectOutput> {
-        let name = terms::name(&request.input.bucket, &request.input.key)?;
-        let Found { object, metadata, headers, .. } = self.find(name, &request).await?;
+        let version = version_of!(request.input);
+        let Found { object, metadata, headers, .. } = self.find(version, &request).await?;
         self.client.check_not_lost(object.blob).await?;
         let mut response = about(object.blob, HeadObjectOutput { metadata, ..Default::default() });
         response.headers.extend(headers);
         Ok(response)
     }
 
-    /// No object has tags, but the AWS CLI asks for them before it copies one.
-    pub async fn get_object_tagging(
-        &self,
-        S3Request { input, .. }: S3Request<GetObjectTaggingInput>,
-    ) -> Reply<GetObjectTaggingOutput> {
-        self.client.ask(&GetObject(terms::name(&input.bucket, &input.key)?)).await?;
-        Ok(S3Response::new(Default::default()))
-    }
-
     async fn find<T: Sync>(
         &self,
-        name: Name,
+        version: GetVersion,
         S3Request { headers: asked, uri, .. }: &S3Request<T>,
     ) -> Result<Found> {
-        let (object, attributes) = self.client.ask(&GetObject(name)).await?;
+        let found = self.version(version).await?;
+        let (version, FoundVersion { object, attributes, .. }) = (found.shown_name(), found);
         let (etag, modified) = (format!("\"{}\"", object.etag), http_date(object.modified));
         // That is how AWS's CRT client asks for an object once it knows that it is empty.
         if parameters(uri).any(|(name, it)| name == "partNumber" && (it != "1" || object.size > 0))
@@ -84,6 +77,7 @@ impl Archive {
         let mut headers = HeaderMap::new();
         set(&mut headers, "etag", &etag);
         set(&mut headers, "last-modified", &modified);
+        version.into_iter().for_each(|it| set(&mut headers, VERSION_ID, &it.to_string()));
         if !is_wanted(&object, asked, "")? {
             // That tells whoever has a copy that the archive has the same.
             self.client.check_not_lost(object.blob).await?;
@@ -138,6 +132,10 @@ impl Archive {
                 set(&mut headers, name, &value);
             }
         }
+        object_lock::show(&mut headers, attributes.lock);
+        if !attributes.tags.is_empty() {
+            set(&mut headers, "x-amz-tagging-count", &attributes.tags.len().to_string());
+        }
         set(&mut headers, "content-security-policy", SANDBOX);
         set(&mut headers, "x-content-type-options", "nosniff");
         let metadata = Some(attributes.metadata.into_iter().collect());
@@ -145,8 +143,8 @@ impl Archive {
     }
 
     /// What a copy is to be made of, if it meets the request's conditions.
-    pub async fn source(&self, headers: &HeaderMap) -> Result<(Name, Object, Attributes)> {
-        let name = source_name(headers)?;
+    pub async fn source(&self, headers: &HeaderMap) -> Result<(GetVersion, FoundVersion)> {
+        let source = source_name(headers)?;
         // A read ignores such a condition, but a copy would then overwrite what it was meant to spare.
         for name in ["x-amz-copy-source-if-modified-since", "x-amz-copy-source-if-unmodified-since"]
         {
@@ -155,25 +153,28 @@ impl Archive {
                 fail!(InvalidArgument, "{name} is not a date");
             }
         }
-        let (object, attributes) = self.client.ask_with_retries(&GetObject(name.clone())).await?;
-        if !is_wanted(&object, headers, "x-amz-copy-source-")? {
-            self.client.check_not_lost(object.blob).await?;
+        let found = match self.client.ask_with_retries(&source).await {
+            Err(client::Error::Denied(CatalogError::DeleteMarker(_))) if source.1.is_some() => {
+                fail!(InvalidRequest, "a delete marker can't be copied")
+            }
+            found => found?,
+        };
+        if !is_wanted(&found.object, headers, "x-amz-copy-source-")? {
+            self.client.check_not_lost(found.object.blob).await?;
             fail!(PreconditionFailed, "the source has not changed");
         }
-        Ok((name, object, attributes))
+        Ok((source, found))
     }
 }
 
-pub fn source_name(headers: &HeaderMap) -> Result<Name> {
+pub fn source_name(headers: &HeaderMap) -> Result<GetVersion> {
     // S3 reads a plus as a space, and `s3s` doesn't.
     let source = header(headers, "x-amz-copy-source").unwrap_or_default().replace('+', "%20");
     match &CopySource::parse(&source) {
-        Ok(CopySource::Bucket { bucket, key, version_id })
-            if version_id.as_deref().is_none_or(|version| version == "null") =>
-        {
-            terms::name(bucket, key)
+        Ok(CopySource::Bucket { bucket, key, version_id }) => {
+            Ok(GetVersion(terms::name(bucket, key)?, versioning::parse(version_id.as_deref())?))
         }
-        _ => fail!(NotImplemented, "the source must be a bucket and a key, with no version"),
+        _ => fail!(NotImplemented, "the source must be a bucket and a key"),
     }
 }
 
@@ -200,7 +201,7 @@ pub fn to_the_second(time: SystemTime) -> SystemTime {
     UNIX_EPOCH + Duration::from_secs(time.duration_since(UNIX_EPOCH).unwrap_or_default().as_secs())
 }
 
-fn http_date(time: SystemTime) -> String {
+pub fn http_date(time: SystemTime) -> String {
     let mut date = vec![];
     Timestamp::from(time).format(TimestampFormat::HttpDate, &mut date).ok();
     String::from_utf8_lossy(&date).into()

@@ -88,7 +88,11 @@ pub fn code_of(catalog_error: CatalogError) -> S3ErrorCode {
         | CatalogError::Overtaken
         | CatalogError::Expired => S3ErrorCode::ServiceUnavailable,
         CatalogError::NoSuchBucket => S3ErrorCode::NoSuchBucket,
-        CatalogError::NoSuchKey => S3ErrorCode::NoSuchKey,
+        CatalogError::NoSuchKey | CatalogError::DeleteMarker(_) => S3ErrorCode::NoSuchKey,
+        CatalogError::NoSuchVersion => S3ErrorCode::NoSuchVersion,
+        CatalogError::Locked | CatalogError::BucketIsVersioned => S3ErrorCode::AccessDenied,
+        CatalogError::NoObjectLock => S3ErrorCode::InvalidRequest,
+        CatalogError::LockNeedsVersioning => S3ErrorCode::InvalidBucketState,
         CatalogError::NoSuchUpload => S3ErrorCode::NoSuchUpload,
         CatalogError::NoSuchPart => S3ErrorCode::InvalidPart,
         CatalogError::BucketExists => S3ErrorCode::BucketAlreadyOwnedByYou,
@@ -159,6 +163,7 @@ pub const STORED: [&str; 6] = [
     "expires",
 ];
 
+/// Without tags or a lock.
 pub fn attributes(headers: &HeaderMap, metadata: Option<Metadata>) -> Result<Attributes> {
     let stored = STORED.into_iter().filter_map(|name| {
         let mut value = header(headers, name)?.to_owned();
@@ -178,7 +183,11 @@ pub fn attributes(headers: &HeaderMap, metadata: Option<Metadata>) -> Result<Att
         let decoded = decoded.filter(|it| !it.is_ascii() && sent.split(' ').all(is_ours));
         Some((field.to_owned(), decoded.map_or(sent, String::as_str).to_owned()))
     });
-    let attributes = Attributes { headers: stored.collect(), metadata: metadata.collect() };
+    let attributes = Attributes {
+        headers: stored.collect(),
+        metadata: metadata.collect(),
+        ..Attributes::default()
+    };
     let len = |(name, value): (&String, &String)| name.len() + value.len();
     if attributes.metadata.iter().map(len).sum::<usize>() > 2 << 10
         || attributes.headers.iter().map(len).sum::<usize>() > 6 << 10

@@ -4,8 +4,9 @@ use std::time::UNIX_EPOCH;
 
 use axum::http::HeaderMap;
 use protocol::catalog::{
-    self, Answer, Attributes, CatalogError, CommitBlob, DeleteObjects, Duplicate, Expect,
-    GetBucket, GetObject, Name, Naming, PAGE, Reference,
+    self, Answer, Attributes, CatalogError, CommitBlob, DeleteObjects, Deletion, Duplicate, Expect,
+    FoundVersion, GetBucket, GetObject, GetVersion, KeyToDelete, Name, Naming, PAGE, Reference,
+    Versioning,
 };
 use protocol::{CommitNumber, ContentId};
 use s3s::{S3Request, S3Response, dto::*};
@@ -15,8 +16,9 @@ use crate::{
     checksum::{self, fields},
     incoming::{Incoming, Verified},
     read::source_name,
+    tagging,
     terms::{self, Reply, Result, Tag, about, code_of, etag, fail},
-    xml,
+    versioning, xml,
 };
 
 impl Archive {
@@ -24,7 +26,7 @@ impl Archive {
         let S3Request { input, headers, trailing_headers, .. } = request;
         let (name, expect) =
             (terms::name(&input.bucket, &input.key)?, terms::expect(&headers, &self.grant)?);
-        let attributes = terms::attributes(&headers, input.metadata)?;
+        let attributes = self.attributes(&name, &headers, input.metadata).await?;
         let mut incoming = Incoming::sent(input.body, &headers, trailing_headers)?;
         let start = async { Ok(self.client.start_of_put(&name.bucket).await?) };
         let condition = async {
@@ -57,8 +59,20 @@ impl Archive {
         let mut response = about(object.blob, output);
         checksum::show(&mut response.headers, object.checksum.as_ref());
         let naming = Naming { name, object, attributes, expect, copy_of: None };
-        staged.commit_blob(Reference::Name(naming.into())).await?;
+        let committed = staged.commit_blob(Reference::Name(naming.into())).await?;
+        response.output.version_id = committed.object.as_ref().and_then(versioning::written);
         Ok(response)
+    }
+
+    /// Those of an object whose bytes are sent.
+    pub async fn attributes(
+        &self,
+        name: &Name,
+        headers: &HeaderMap,
+        metadata: Option<Metadata>,
+    ) -> Result<Attributes> {
+        let (plain, tags) = (terms::attributes(headers, metadata)?, tagging::asked(headers)?);
+        Ok(Attributes { tags, lock: self.lock_asked(&name.bucket, headers).await?, ..plain })
     }
 
     /// Refuses a write that would be refused at its end, before the work is done.
@@ -123,12 +137,12 @@ impl Archive {
         loop {
             let source = match self.source(&headers).await {
                 Err(refusal) if refusal.is_final() => {
-                    let earlier = self.earlier_copy(&input, source_name(&headers)?).await?;
+                    let earlier = self.earlier_copy(&input, source_name(&headers)?.0).await?;
                     return earlier.as_ref().map(copied).ok_or(refusal);
                 }
                 source => source?,
             };
-            let version = (source.1.blob, source.1.modified);
+            let version = (source.1.object.blob, source.1.object.modified);
             if let Some((_, why)) = failed.filter(|(tried, _)| *tried == version) {
                 return Err(terms::Error::from(why));
             }
@@ -144,18 +158,29 @@ impl Archive {
         &self,
         input: &CopyObjectInput,
         headers: &HeaderMap,
-        (from, source, attributes): (Name, catalog::Object, Attributes),
+        (GetVersion(from, version), found): (GetVersion, FoundVersion),
     ) -> Result<client::Result<S3Response<CopyObjectOutput>>> {
         let (name, mut expect) =
             (terms::name(&input.bucket, &input.key)?, terms::expect(headers, &self.grant)?);
+        let source_version = versioning::show(found.shown_name());
+        let FoundVersion { object: source, attributes, versioning } = found;
+        // To copy a version onto its key is how S3 restores it.
+        let onto_itself = from == name && (version.is_none() || versioning == Versioning::Off);
+        let tags = match input.tagging_directive.as_ref().map(TaggingDirective::as_str) {
+            Some(TaggingDirective::REPLACE) => tagging::asked(headers)?,
+            None | Some(TaggingDirective::COPY) => attributes.tags.clone(),
+            Some(other) => fail!(InvalidArgument, "{other} is no tagging directive"),
+        };
         let attributes = match input.metadata_directive.as_ref().map(MetadataDirective::as_str) {
             Some(MetadataDirective::REPLACE) => terms::attributes(headers, input.metadata.clone())?,
-            None | Some(MetadataDirective::COPY) if from != name => attributes,
+            None | Some(MetadataDirective::COPY) if !onto_itself => attributes,
             None | Some(MetadataDirective::COPY) => {
                 fail!(InvalidRequest, "a copy of an object onto itself must replace its metadata")
             }
             Some(other) => fail!(InvalidArgument, "{other} is no metadata directive"),
         };
+        let lock = self.lock_asked(&name.bucket, headers).await?;
+        let attributes = Attributes { tags, lock, ..attributes };
         if let Some(asked) = &input.checksum_algorithm
             && Some(checksum::named(asked.as_str())?)
                 != source.checksum.as_ref().map(|c| c.algorithm)
@@ -173,7 +198,6 @@ impl Archive {
         }
 
         // Or it would bring back the old bytes, if a put or a delete has come in between.
-        let onto_itself = from == name;
         if onto_itself {
             expect.check(Some(&source))?;
             expect = Expect::Etag(source.etag.clone());
@@ -193,7 +217,9 @@ impl Archive {
             Err(gone @ client::Error::Denied(CatalogError::Deleted)) => return Ok(Err(gone)),
             kept => kept?.object.unwrap_or(object),
         };
-        Ok(Ok(copied(&object)))
+        let mut answer = copied(&object);
+        answer.output.copy_source_version_id = source_version;
+        Ok(Ok(answer))
     }
 
     /// A try's source may be refused though an earlier try has copied it, or may yet. Only the
@@ -235,9 +261,17 @@ impl Archive {
         S3Request { input, headers, .. }: S3Request<DeleteObjectInput>,
     ) -> Reply<DeleteObjectOutput> {
         let Name { bucket, key } = terms::name(&input.bucket, &input.key)?;
-        let keys = vec![(key, terms::expect(&headers, &self.grant)?)];
-        self.client.edit(DeleteObjects { bucket, keys }).await?.remove(0)?;
-        Ok(S3Response::new(Default::default()))
+        let version = versioning::parse(input.version_id.as_deref())?;
+        let keys =
+            vec![KeyToDelete { key, version, expect: terms::expect(&headers, &self.grant)? }];
+        let bypass_governance = input.bypass_governance_retention == Some(true);
+        let delete = DeleteObjects { bucket, keys, bypass_governance };
+        let Deletion { marker } = self.client.edit(delete).await?.remove(0)?;
+        Ok(S3Response::new(DeleteObjectOutput {
+            delete_marker: marker.map(|_| true),
+            version_id: versioning::show(version.or(marker)),
+            ..Default::default()
+        }))
     }
 
     pub async fn delete_objects(
@@ -253,19 +287,28 @@ impl Archive {
         let keys = objects.iter().map(|object| doomed(&input.bucket, object));
         let mut keys = keys.collect::<Result<Vec<_>>>()?;
         let is_covered = |key: &str| self.grant.covers(&input.bucket, key);
-        keys.retain(|(key, _)| is_covered(key));
-        let delete = |keys| self.client.edit(DeleteObjects { bucket: input.bucket.clone(), keys });
+        keys.retain(|it| is_covered(&it.key));
+        let bypass_governance = input.bypass_governance_retention == Some(true);
+        let delete = |keys| {
+            self.client.edit(DeleteObjects {
+                bucket: input.bucket.clone(),
+                keys,
+                bypass_governance,
+            })
+        };
         let mut answers = in_batches(&keys, delete).await?.into_iter();
 
         let (mut deleted, mut errors) = (vec![], vec![]);
         for ObjectIdentifier { key, version_id, .. } in objects {
             let answer = if is_covered(&key) { answers.next() } else { None };
             match answer.unwrap_or(Err(CatalogError::Forbidden)) {
-                Ok(()) if quiet == Some(true) => {}
-                Ok(()) => {
-                    let key = xml::repeated(key);
-                    deleted.push(DeletedObject { key, version_id, ..Default::default() });
-                }
+                Ok(_) if quiet == Some(true) => {}
+                Ok(Deletion { marker }) => deleted.push(DeletedObject {
+                    key: xml::repeated(key),
+                    version_id,
+                    delete_marker: marker.map(|_| true),
+                    delete_marker_version_id: versioning::show(marker),
+                }),
                 Err(why) => {
                     let (code, shown) = (code_of(why).as_str().into(), xml::repeated(key.clone()));
                     let message = match shown {
@@ -289,15 +332,16 @@ fn copied(object: &catalog::Object) -> S3Response<CopyObjectOutput> {
         ..Default::default()
     };
     checksum::fill(fields!(result &mut), object.checksum.as_ref());
-    about(object.blob, CopyObjectOutput { copy_object_result: Some(result), ..Default::default() })
+    let (copy_object_result, version_id) = (Some(result), versioning::written(object));
+    about(object.blob, CopyObjectOutput { copy_object_result, version_id, ..Default::default() })
 }
 
 /// A request that is refused has changed nothing. So once some keys have gone, a refusal, as of a
 /// token that was revoked meanwhile, is the answer only for those that it spared.
-async fn in_batches<K: Clone, F: Future<Output = client::Result<Vec<Answer<()>>>>>(
+async fn in_batches<K: Clone, T: Clone, F: Future<Output = client::Result<Vec<Answer<T>>>>>(
     keys: &[K],
     delete: impl Fn(Vec<K>) -> F,
-) -> client::Result<Vec<Answer<()>>> {
+) -> client::Result<Vec<Answer<T>>> {
     let mut answers = vec![];
     for batch in keys.chunks(DeleteObjects::MOST_KEYS) {
         match delete(batch.into()).await {
@@ -311,11 +355,10 @@ async fn in_batches<K: Clone, F: Future<Output = client::Result<Vec<Answer<()>>>
     Ok(answers)
 }
 
-fn doomed(bucket: &str, object: &ObjectIdentifier) -> Result<(String, Expect)> {
+fn doomed(bucket: &str, object: &ObjectIdentifier) -> Result<KeyToDelete> {
     let ObjectIdentifier { key, e_tag, last_modified_time, size, version_id } = object;
-    let has_version = version_id.as_ref().is_some_and(|version| version != "null");
-    if last_modified_time.is_some() || size.is_some() || has_version {
-        fail!(NotImplemented, "an object is deleted by its key, and on no condition but its ETag");
+    if last_modified_time.is_some() || size.is_some() {
+        fail!(NotImplemented, "an object is deleted on no condition but its ETag");
     }
     let expect = match e_tag {
         None => Expect::Anything,
@@ -323,7 +366,9 @@ fn doomed(bucket: &str, object: &ObjectIdentifier) -> Result<(String, Expect)> {
         Some(ETag::Strong(etag)) => Tag::Strong(etag).expected(),
         Some(ETag::Weak(etag)) => Tag::Weak(etag).expected(),
     };
-    Ok((terms::name(bucket, key)?.key, expect))
+    // Some clients send an empty element for no version.
+    let version = versioning::parse(version_id.as_deref().filter(|id| !id.is_empty()))?;
+    Ok(KeyToDelete { key: terms::name(bucket, key)?.key, version, expect })
 }
 
 #[cfg(test)]

@@ -46,6 +46,7 @@ pub async fn run(code: Option<CodeName>) -> Result<()> {
         dead_after: Duration::from_secs(3),
         delete_after: None,
         least_grace: None,
+        longest_lock: None,
         read_back_turns: None,
         scale_model: false,
     };

@@ -93,11 +93,16 @@ fn describe(event: &Event) -> String {
     let bucket = format!("s3://{}", text(&event.bucket));
     let object =
         format!("{bucket}/{} ({})", text(&event.key), output::size(event.size.unwrap_or(0)));
+    let version = text(&event.version.map(|id| id.to_string()));
     let what = match event.what {
         EventKind::Put if event.replaced.is_some() => format!("overwrite {object}"),
         EventKind::Put => format!("put {object}"),
         EventKind::Delete => format!("delete {object}"),
         EventKind::Undelete => format!("undelete {object}"),
+        EventKind::DeleteVersion => format!("delete version {version} of {object}"),
+        EventKind::Tag => format!("tag {object}"),
+        EventKind::Lock => format!("lock {object}: {}", text(&event.command)),
+        EventKind::ConfigureBucket => format!("configure {bucket}: {}", text(&event.command)),
         EventKind::CreateBucket => format!("create bucket {bucket}"),
         EventKind::DeleteBucket => format!("delete bucket {bucket}"),
         EventKind::Hold => format!("hold {}", text(&event.id.map(|id| id.to_string()))),
@@ -105,7 +110,12 @@ fn describe(event: &Event) -> String {
             text(&event.command)
         }
     };
-    let by = event.by.as_deref().unwrap_or("the join secret");
+    let is_expiry = event.what == EventKind::DeleteVersion && event.request.is_none();
+    let by = event.by.as_deref().unwrap_or(if is_expiry {
+        "a lifecycle rule"
+    } else {
+        "the join secret"
+    });
     let from = event.address.map(|address| format!(" from {address}")).unwrap_or_default();
     printable(format!("{}  {by}{from}: {what}", event.at))
 }

@@ -206,6 +206,10 @@ pub struct SettingsArgs {
     #[arg(long, value_name = "TIME", value_parser = humantime::parse_duration)]
     #[serde(default)]
     pub least_grace: Option<Duration>,
+    /// The longest that an object can be locked for compliance, which nobody can undo [default: 100years]
+    #[arg(long, value_name = "TIME", value_parser = humantime::parse_duration)]
+    #[serde(default)]
+    pub longest_lock: Option<Duration>,
     /// Each change reads back 1/K of the slivers, and follows up any rot. With 1 it finds all rot. With
     /// more, it misses rot in over f slivers of a stripe with a chance of (1 - 1/K)^(f+1): 4e-5 for
     /// K = 8 and f = 75. Over 1e-4 is refused [default: 1, or the profile's]
@@ -229,6 +233,7 @@ impl SettingsArgs {
             dead_after,
             delete_after,
             least_grace,
+            longest_lock,
             read_back_turns,
             scale_model,
         } = self;
@@ -241,6 +246,7 @@ impl SettingsArgs {
             auto_epoch,
             page_size: Default::default(),
             least_grace,
+            longest_lock: longest_lock.unwrap_or(Settings::LONGEST_LOCK),
             read_back_turns: read_back_turns.unwrap_or_default(),
             scale_model,
         };

@@ -99,7 +99,7 @@ async fn an_edit_passes_hundreds_of_batch_deletions(db: &Scratch) {
     });
     let batch = async || {
         let keys = (0..DeleteObjects::MOST_KEYS).map(|key| (key.to_string(), Expect::Anything));
-        desk.ask(&Idempotent::new(DeleteObjects { bucket: "b".into(), keys: keys.collect() })).await
+        desk.ask(&Idempotent::new(DeleteObjects::of("b".into(), keys.collect()))).await
     };
     let create = async {
         sleep(Duration::from_millis(500)).await;

@@ -117,6 +117,7 @@ impl Desk {
             auto_epoch: None,
             page_size: Default::default(),
             least_grace: Duration::ZERO,
+            longest_lock: Settings::LONGEST_LOCK,
             read_back_turns: Default::default(),
             scale_model: false,
         };

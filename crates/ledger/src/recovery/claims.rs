@@ -3,9 +3,11 @@
 //! A rebuild must know that before it replaces anything, and so before the [replay](super::replay).
 //! So it goes through the record twice, and the first time only notes what the rows would do.
 
+use std::collections::BTreeSet;
+
 use protocol::{
     ContentId,
-    catalog::Name,
+    catalog::{Name, Object, Version, VersionName},
     edits::{Outcome, RowId},
 };
 use serde::Serialize;
@@ -13,16 +15,17 @@ use sqlx::{query_as, query_scalar};
 
 use super::Remains;
 use crate::{
-    Result, Text,
+    Prefetch, Result, Text,
     blobs::no_stripes,
     decode,
     holds::DELETED,
-    sql::sql,
-    statement_batch::parse,
+    kept_versions::{beyond_versions, version_path},
+    sql::{Sql, sql},
+    statement_batch::{StatementBatch, parse},
     walk::{beyond, path},
 };
 
-pub const TABLES: &[&str] = &["found_blobs", "found_holds", "found_names"];
+pub const TABLES: &[&str] = &["found_blobs", "found_holds", "found_names", "found_versions"];
 
 /// Of a blob's holds, and of its names.
 const SHOWN: i64 = 100;
@@ -38,6 +41,48 @@ pub struct Claim {
     pub names: Vec<String>,
 }
 
+/// The first row that is about a key has `found_versions` stand for it, in the backup's place.
+async fn copy_from_backup(db: &mut StatementBatch, name: &Name) -> Result<()> {
+    let key = path(&name.bucket, &name.key);
+    let current = db.read(Prefetch::object(name)).await?.first();
+    if let Some(object) = current.map(|(body, _)| decode::<Object>(body)).transpose()? {
+        db.write(sql!(
+            "INSERT INTO found_versions SELECT $1, $2, $3, $4
+             WHERE NOT EXISTS (SELECT 1 FROM found_names WHERE path = $2)",
+            version_path(name, object.version()),
+            &key[..],
+            i64::from(object.version_name() == VersionName::Null),
+            object.blob.0,
+        ));
+    }
+    db.write(sql!(
+        "INSERT INTO found_versions SELECT path, name, is_null, blob FROM kept_versions
+         WHERE path > $1 AND path < $2 AND NOT EXISTS (SELECT 1 FROM found_names WHERE path = $1)",
+        &key[..],
+        beyond_versions(name),
+    ));
+    db.write(sql!("INSERT INTO found_names VALUES ($1, NULL) ON CONFLICT DO NOTHING", key));
+    db.send_if_long().await
+}
+
+fn note_version(db: &mut StatementBatch, name: &Name, version: &Version) {
+    if version.is_null() {
+        db.write(drop_null_version(name));
+    }
+    db.write(sql!(
+        "INSERT INTO found_versions VALUES ($1, $2, $3, $4) ON CONFLICT DO NOTHING",
+        version_path(name, version.id()),
+        path(&name.bucket, &name.key),
+        i64::from(version.is_null()),
+        version.object().map(|object| object.blob.0),
+    ));
+}
+
+fn drop_null_version(name: &Name) -> Sql {
+    let delete = "DELETE FROM found_versions WHERE name = $1 AND is_null = 1";
+    sql!(delete, path(&name.bucket, &name.key))
+}
+
 impl Remains {
     /// These must come in the order of the record. Only those that were never confirmed are to have a
     /// premise, and only void holds a `was_held`. `progress` gets the edits whose premise is false.
@@ -47,18 +92,20 @@ impl Remains {
         is_one_history: bool,
         progress: impl FnOnce(Vec<(RowId, Name)>) -> P,
     ) -> Result<P> {
-        const VALUE: &str = "SELECT blob FROM found_names WHERE path = $1
-            UNION ALL SELECT blob FROM objects WHERE path = $1
-                AND NOT EXISTS (SELECT 1 FROM found_names WHERE path = $1)";
+        const VALUE: &str =
+            "SELECT blob FROM found_versions WHERE path > $1 AND path < $2 ORDER BY path LIMIT 1";
         const BLOB: &str = "INSERT INTO found_blobs VALUES ($1) ON CONFLICT DO NOTHING";
-        const NAME: &str = "INSERT INTO found_names VALUES ($1, $2)
-                            ON CONFLICT (path) DO UPDATE SET blob = excluded.blob";
         const HOLD: &str = "INSERT INTO found_holds VALUES ($1, $2, $3)
                             ON CONFLICT (blob, holder) DO UPDATE SET stands = excluded.stands";
         let (mut db, mut refuted) = (self.begin_collecting().await?, vec![]);
+        let names = BTreeSet::from_iter(outcomes.iter().filter_map(|(_, it)| it.name()));
+        db.declare(names.iter().map(|name| Prefetch::object(name)));
+        for name in names {
+            copy_from_backup(&mut db, name).await?;
+        }
         for (row, outcome) in outcomes {
             if let Some((name, premise)) = outcome.premise() {
-                let value = sql!(VALUE, path(&name.bucket, &name.key));
+                let value = sql!(VALUE, path(&name.bucket, &name.key), beyond_versions(name));
                 let value = db.first::<(Option<Vec<u8>>,)>(value).await?.and_then(|it| it.0);
                 if value != premise.blob.map(|it| it.0.into()) {
                     refuted.push((row, name.clone()));
@@ -67,11 +114,16 @@ impl Remains {
             }
             outcome.claims().into_iter().for_each(|blob| _ = db.write_row(sql!(BLOB, blob.0)));
             match outcome {
-                Outcome::Named { name, object, .. } => {
-                    db.write(sql!(NAME, path(&name.bucket, &name.key), object.blob.0));
+                Outcome::Named { name, object, .. } | Outcome::Locked { name, object, .. } => {
+                    note_version(&mut db, &name, &Version::Object(object));
                 }
-                Outcome::Unnamed { name, .. } => {
-                    db.write(sql!(NAME, path(&name.bucket, &name.key), None::<i64>));
+                Outcome::Unnamed { name, marker: Some(marker), .. } => {
+                    note_version(&mut db, &name, &Version::Marker(marker));
+                }
+                Outcome::Unnamed { name, marker: None, .. } => db.write(drop_null_version(&name)),
+                Outcome::VersionRemoved { name, version, .. } => {
+                    let delete = "DELETE FROM found_versions WHERE path = $1";
+                    db.write(sql!(delete, version_path(&name, version)));
                 }
                 Outcome::Held { blob, holder, was_held: Some(was_held) } => {
                     let insert =
@@ -105,7 +157,9 @@ impl Remains {
                 Outcome::BucketDeleted { name, .. } if is_one_history => {
                     let (first, end) = (path(&name, ""), beyond(&path(&name, "")));
                     for statement in [
-                        "UPDATE found_names SET blob = NULL WHERE path >= $1 AND path < $2",
+                        "DELETE FROM found_versions WHERE path >= $1 AND path < $2",
+                        "INSERT INTO found_names (path) SELECT name FROM kept_versions
+                         WHERE path >= $1 AND path < $2 ON CONFLICT DO NOTHING",
                         "INSERT INTO found_names SELECT path, NULL FROM objects
                          WHERE path >= $1 AND path < $2 ON CONFLICT DO NOTHING",
                     ] {
@@ -147,7 +201,9 @@ impl Remains {
             UNION SELECT holder FROM holds WHERE blob = $1 AND NOT EXISTS
                 (SELECT 1 FROM found_holds WHERE blob = $1 AND found_holds.holder = holds.holder)
             LIMIT $2";
-        const NAMES: &str = "SELECT path FROM found_names WHERE blob = $1
+        const NAMES: &str = "SELECT name FROM found_versions WHERE blob = $1
+            UNION ALL SELECT name FROM kept_versions WHERE blob = $1 AND NOT EXISTS
+                (SELECT 1 FROM found_names WHERE found_names.path = kept_versions.name)
             UNION ALL SELECT path FROM objects WHERE blob = $1 AND NOT EXISTS
                 (SELECT 1 FROM found_names WHERE found_names.path = objects.path)
             LIMIT $2";

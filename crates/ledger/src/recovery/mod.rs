@@ -7,6 +7,7 @@
 
 mod claims;
 mod found;
+mod locks;
 mod replace;
 mod replay;
 

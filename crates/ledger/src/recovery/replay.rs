@@ -7,7 +7,7 @@ use std::{collections::BTreeMap, time::Duration};
 
 use protocol::{
     CommitNumber, ContentId,
-    catalog::Bucket,
+    catalog::{Bucket, VersionName, Versioning},
     edits::{Outcome, Row, RowId},
 };
 use serde::Serialize;
@@ -115,12 +115,10 @@ impl Remains {
         let mut txn = self.begin().await?;
         let (after, end) = (after.unwrap_or(start), rows.last().map(|row| row.id));
         let outcomes = rows.iter().flat_map(|row| &row.outcomes);
-        txn.db.declare(outcomes.filter_map(|outcome| match outcome {
-            Outcome::Named { name, .. } | Outcome::Unnamed { name, .. } => {
-                Some(Prefetch::object(name))
-            }
-            _ => None,
-        }));
+        for name in outcomes.filter_map(Outcome::name) {
+            txn.db.declare(Prefetch::to_find(name, None));
+            txn.db.declare([Prefetch::kept(name, Some(VersionName::Null))]);
+        }
         for row in rows {
             txn.insert_events(&row);
             let Row { outcomes, tokens, .. } = row;
@@ -184,6 +182,13 @@ impl Txn {
     /// Applies an outcome, once it has made up for what the backup or the nodes lack.
     async fn replay(&mut self, outcome: Outcome, how: Replay) -> Result<()> {
         let Replay { cleared, is_one_history } = how;
+        let outcome =
+            if is_one_history { Some(outcome) } else { self.spare_locks(outcome).await? };
+        let Some(mut outcome) = outcome else { return Ok(()) };
+        if let Outcome::Named { attributes, .. } | Outcome::Locked { attributes, .. } = &mut outcome
+        {
+            self.redate(&mut attributes.lock);
+        }
         match &outcome {
             // It was empty. Rebuilds used to drop the names of missing blobs, which no row records.
             Outcome::BucketDeleted { name, .. } if is_one_history => self.db.write(sql!(
@@ -193,16 +198,30 @@ impl Txn {
                 beyond(&path(name, "")),
                 cleared.0 as i64,
             )),
-            Outcome::Named { name, object, removal, .. } => {
-                // Its creation may be beyond the record's reach.
-                if !self.has_bucket(&name.bucket).await? {
-                    let created = removal.as_ref().map_or(object.modified, |it| it.bucket);
-                    let bucket = Bucket { name: name.bucket.clone(), created };
-                    self.apply(Outcome::BucketMade { bucket }).await?;
-                }
+            Outcome::Named { name, object, attributes, removal, .. }
+            | Outcome::Locked { name, object, attributes, removal, .. } => {
+                let created = removal.as_ref().map_or(object.modified, |it| it.bucket);
+                let versioning = match object.version_name() {
+                    _ if attributes.lock.is_set() => Versioning::Locking(None),
+                    VersionName::Id(_) => Versioning::Enabled,
+                    VersionName::Null => Versioning::Off,
+                };
+                self.expect_bucket(Bucket { name: name.bucket.clone(), created }, versioning)
+                    .await?;
                 self.expect_blob(object.blob, object.size);
                 // The backup may have it as hidden by a later row, or an earlier row has just hidden it.
-                self.unhide(name, object.version());
+                if matches!(outcome, Outcome::Named { .. }) {
+                    self.unhide(name, object.version());
+                }
+            }
+            Outcome::Unnamed { name, marker: Some(marker), removal: Some(removal), .. } => {
+                let bucket = Bucket { name: name.bucket.clone(), created: removal.bucket };
+                let versioning =
+                    if marker.is_null { Versioning::Suspended } else { Versioning::Enabled };
+                self.expect_bucket(bucket, versioning).await?;
+            }
+            Outcome::BucketConfigured { bucket, .. } => {
+                self.expect_bucket(bucket.clone(), Versioning::Off).await?
             }
             Outcome::Held { blob, .. } => self.expect_blob(*blob, 0),
             // This rebuild's own hold stays. That of an earlier one goes, or the blob would be missed.

@@ -42,7 +42,7 @@ fn bucket() -> Bucket {
 
 fn delete(keys: &[String]) -> DeleteObjects {
     let keys = keys.iter().map(|key| (key.clone(), Expect::Anything)).collect();
-    DeleteObjects { bucket: bucket().name, keys }
+    DeleteObjects::of(bucket().name, keys)
 }
 
 /// All that a gateway has done if it is killed between the commit and the mark.

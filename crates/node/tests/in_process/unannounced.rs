@@ -47,6 +47,7 @@ impl Coordinator {
             auto_epoch: None,
             page_size: Default::default(),
             least_grace: Duration::ZERO,
+            longest_lock: Settings::LONGEST_LOCK,
             read_back_turns: Default::default(),
             scale_model: false,
         };
@@ -232,7 +233,7 @@ async fn a_condition_is_attested_on_the_nodes_before_its_edit_is_confirmed() {
         client.commit_blob(CommitBlob { id: blob, source: None, reference }).await.unwrap();
         assert_attested(client, &db, None).await;
         let keys = vec![(name.key.clone(), Expect::Something)];
-        let delete = protocol::catalog::DeleteObjects { bucket: name.bucket.clone(), keys };
+        let delete = protocol::catalog::DeleteObjects::of(name.bucket.clone(), keys);
         client.edit(delete).await.unwrap();
         assert_attested(client, &db, Some(blob)).await;
     };

@@ -7,7 +7,7 @@ use utoipa::ToSchema;
 
 use super::{
     About, EditClass, EditClass::*, Permitted, QuestionClass, Refusals, Requester, records::*,
-    versions::*,
+    versioning::*, versions::*,
 };
 use crate::{
     Call, Certificate, CommitNumber, ContentId, History, IdempotencyKey, Moment, MultipartId,
@@ -67,6 +67,18 @@ pub enum CatalogError {
     Forbidden,
     #[error("the key has an object, and a token with the role add can't overwrite it")]
     MayNotOverwrite,
+    #[error("the key has no such version")]
+    NoSuchVersion,
+    #[error("that version of the key is a delete marker")]
+    DeleteMarker(DeleteMarker),
+    #[error("the version is protected by Object Lock")]
+    Locked,
+    #[error("the bucket does not have Object Lock")]
+    NoObjectLock,
+    #[error("a bucket with Object Lock must have versioning enabled")]
+    LockNeedsVersioning,
+    #[error("only an admin can delete a bucket that has versioning")]
+    BucketIsVersioned,
 }
 
 impl CatalogError {
@@ -75,10 +87,11 @@ impl CatalogError {
     pub fn is_absence(self) -> bool {
         use CatalogError::*;
         match self {
-            NoSuchBlob | Deleted | NoSuchBucket | NoSuchKey | NoSuchUpload | Unexpected => true,
+            NoSuchBlob | Deleted | NoSuchBucket | NoSuchKey | NoSuchUpload | Unexpected
+            | NoSuchVersion | DeleteMarker(_) | NoObjectLock => true,
             NoSuchPart | BucketExists | BucketNotEmpty | TooManyBuckets | Retry(_) | Doubt
             | NoSuchJob | Expired | Revoked | Overtaken | Superseded | Forbidden
-            | MayNotOverwrite => false,
+            | MayNotOverwrite | Locked | LockNeedsVersioning | BucketIsVersioned => false,
         }
     }
 }
@@ -187,7 +200,6 @@ edits! {
     62: ChangeRetention => Retention, |_| Sets;
     63: CreateBucket => Moment, |_| Adds;
     64: DeleteBucket => (), |_| Denies;
-    65: DeleteObjects => Vec<Answer<()>>, |it| EditClass::of_names(it.keys.iter().map(|key| &key.1));
     66: BeginMultipart => (), |_| Unrecorded;
     67: AddPart => (), |_| Unrecorded;
     68: AbortMultipart => (), |_| Unrecorded;
@@ -195,7 +207,7 @@ edits! {
     71: Maintain => (), |_| Unrecorded;
     // The others must work in an outage. This one guards against a ledger that has gone back.
     72: ChangeSetting => (), |it| match it.setting {
-        Setting::DeleteAfter(_) | Setting::LeastGrace(_) => Sets,
+        Setting::DeleteAfter(_) | Setting::LeastGrace(_) | Setting::LongestLock(_) => Sets,
         _ => Unrecorded,
     };
     73: GrantToken => (), |_| Sets;
@@ -203,6 +215,11 @@ edits! {
     78: StartFsck => u32, |_| Unrecorded;
     79: CancelFsck => (), |_| Unrecorded;
     90: Undelete => Vec<Answer<()>>, |_| Conditional;
+    330: DeleteObjects => Vec<Answer<Deletion>>,
+        |it| EditClass::of_names(it.keys.iter().map(|key| &key.expect));
+    331: CreateLockedBucket => (), |_| Sets;
+    332: ConfigureBucket => (), |_| Sets;
+    333: ChangeVersion => Option<VersionName>, |_| Destroys;
 }
 
 calls! {
@@ -221,6 +238,9 @@ calls! {
     91: ListHidden => Answer<HiddenPage>, Control;
     98: GetCompleted => Option<Object>, Control;
     261: FindInScope => Answer<()>, Control;
+    334: GetVersion => Answer<FoundVersion>, Control;
+    335: GetBucketSettings => Answer<BucketSettings>, Control;
+    336: ListVersions => Answer<Page<ListedVersion>>, Control;
 }
 
 /// A call that reads the catalog for an editor. It can also be sent as a
@@ -239,9 +259,9 @@ macro_rules! questions {
 
 questions! {
     ById: GetReferences, GetMultipart, PeekMultipart, GetFixity, FindInScope;
-    ByName: GetBucket, GetObject;
+    ByName: GetBucket, GetObject, GetVersion;
     Listing: ListBlobs, ListBuckets, ListObjects, ListMultiparts, ListFixity, ListHidden,
-        ListEvents;
+        ListEvents, ListVersions, GetBucketSettings;
 }
 
 /// Puts a hold or a name on a blob, recording the blob too if it is new. Every way in which a blob
@@ -366,10 +386,26 @@ pub struct DeleteBucket(pub String);
 #[derive(Clone, Debug, Serialize, Deserialize)]
 pub struct DeleteObjects {
     pub bucket: String,
-    pub keys: Vec<(String, Expect)>,
+    pub keys: Vec<KeyToDelete>,
+    /// It counts only from an admin.
+    pub bypass_governance: bool,
+}
+
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub struct KeyToDelete {
+    pub key: String,
+    /// With none, a bucket that has versioning gets a delete marker.
+    pub version: Option<VersionName>,
+    pub expect: Expect,
 }
 
 impl DeleteObjects {
+    /// Names no version.
+    pub fn of(bucket: String, keys: Vec<(String, Expect)>) -> DeleteObjects {
+        let keys = keys.into_iter().map(|(key, expect)| KeyToDelete { key, version: None, expect });
+        DeleteObjects { bucket, keys: keys.collect(), bypass_governance: false }
+    }
+
     /// They take one transaction, for whose lock uploads wait.
     pub const MOST_KEYS: usize = 100;
 }

@@ -3,7 +3,7 @@
 //! Every edit and every question names its class, and none has a default. The client takes its
 //! precautions by the class alone.
 
-use super::{Answer, BlobReferences, CatalogError, CommittedBlob, Expect, Retention};
+use super::{Answer, BlobReferences, CatalogError, CommittedBlob, Expect, Retention, VersionName};
 use crate::Moment;
 
 /// All but the first go into the [record of edits](crate::edits), and are answered once nodes have
@@ -54,7 +54,7 @@ pub trait Refusals {
     fn refusals(&self) -> Vec<CatalogError>;
 }
 
-impl Refusals for Vec<Answer<()>> {
+impl<T: Copy> Refusals for Vec<Answer<T>> {
     fn refusals(&self) -> Vec<CatalogError> {
         self.iter().filter_map(|answer| answer.err()).collect()
     }
@@ -70,4 +70,4 @@ macro_rules! all_or_nothing {
     )*};
 }
 
-all_or_nothing!((), u32, Moment, Retention, BlobReferences, CommittedBlob);
+all_or_nothing!((), u32, Moment, Retention, BlobReferences, CommittedBlob, Option<VersionName>);

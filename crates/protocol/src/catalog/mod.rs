@@ -2,16 +2,22 @@
 
 mod calls;
 mod class;
+mod lifecycle;
+mod lock;
 mod order;
 mod permission;
 mod records;
 mod undelete;
+mod versioning;
 mod versions;
 
 pub use calls::*;
 pub use class::*;
+pub use lifecycle::*;
+pub use lock::*;
 pub use order::*;
 pub use permission::Permitted;
 pub use records::*;
 pub use undelete::*;
+pub use versioning::*;
 pub use versions::*;

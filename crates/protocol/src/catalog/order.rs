@@ -186,6 +186,11 @@ impl Note {
         Note::of("name", &[bucket.as_bytes(), key.as_bytes()])
     }
 
+    /// Something that any of a key's versions has, such as its tags.
+    fn of_part(part: &str, bucket: &str, key: &str) -> Note {
+        Note::of(part, &[bucket.as_bytes(), key.as_bytes()])
+    }
+
     /// With no holder, of any.
     fn of_hold(kind: &str, blob: ContentId, holder: Option<&str>) -> Note {
         Note::of(kind, &Vec::from_iter([&blob.0[..]].into_iter().chain(holder.map(str::as_bytes))))
@@ -273,7 +278,23 @@ fn hash_of(first: &[&[u8]], checksum: Option<&Checksum>, attributes: &Attributes
     let rest = pairs.flat_map(|(name, value)| [name.as_bytes(), value.as_bytes()]);
     let headers = attributes.headers.len().to_be_bytes();
     let second = [checksum.map_or(&[][..], |it| &it.digest), &headers];
-    Note::of("value", &Vec::from_iter(first.iter().copied().chain(second).chain(rest))).0
+    let value = Note::of("value", &Vec::from_iter(first.iter().copied().chain(second).chain(rest)));
+    // Notes are stored, so a value with neither has the hash that it always had.
+    match attributes.tags.is_empty() && !attributes.lock.is_set() {
+        true => value.0,
+        false => hash_with(&value.0, &attributes.tags, attributes.lock),
+    }
+}
+
+fn hash_with(first: &[u8], tags: &Tags, lock: ObjectLock) -> [u8; 32] {
+    let lock = lock.to_string();
+    let rest =
+        tags.iter().flat_map(|(name, value)| [name, value]).chain([&lock]).map(String::as_bytes);
+    Note::of("tags and lock", &Vec::from_iter([first].into_iter().chain(rest))).0
+}
+
+fn spelled(version: Option<VersionName>) -> String {
+    version.map(|version| version.to_string()).unwrap_or_default()
 }
 
 impl About for CommitBlob {
@@ -329,10 +350,76 @@ impl About for DropHolds {
 }
 
 impl About for DeleteObjects {
+    /// No later edit brings a version's ID back, so to delete one undoes nothing.
     fn subjects(&self) -> Subjects {
         // A longer list is refused.
         let keys = self.keys.iter().take(DeleteObjects::MOST_KEYS);
-        Subjects::all(keys.map(|(key, _)| Note::of_name(&self.bucket, key)))
+        let note = |it: &KeyToDelete| Note::of_name(&self.bucket, &it.key);
+        let by_name = keys.clone().filter(|it| !matches!(it.version, Some(VersionName::Id(_))));
+        // But a bypass would pass a lock that was set since.
+        let bypassing = keys.clone().filter(|it| self.bypass_governance && it.version.is_some());
+        let locks = bypassing.map(|it| Note::of_part("retention", &self.bucket, &it.key));
+        Subjects {
+            edited: keys.map(note).collect(),
+            undone: by_name.map(note).chain(locks).collect(),
+        }
+    }
+
+    fn content(&self) -> Option<Vec<u8>> {
+        Some(String::from_iter(self.keys.iter().map(|it| spelled(it.version) + ",")).into())
+    }
+
+    fn value(&self) -> Option<[u8; 32]> {
+        match self.keys.iter().all(|it| it.version.is_none()) {
+            true => ALWAYS_THE_SAME,
+            false => Some(Note::of("versions", &[&self.content()?]).0),
+        }
+    }
+}
+
+impl About for ChangeVersion {
+    /// Unless it has a version's ID, it might reach an object that was put since.
+    fn subjects(&self) -> Subjects {
+        let Name { bucket, key } = &self.name;
+        let part = match self.change {
+            VersionChange::Tags(_) => "tags",
+            VersionChange::Retention { .. } => "retention",
+            VersionChange::LegalHold(_) => "legal hold",
+        };
+        let mut subjects = Subjects::all([Note::of_part(part, bucket, key)]);
+        if !matches!(self.version, Some(VersionName::Id(_))) {
+            subjects.undone.push(Note::of_name(bucket, key));
+        }
+        subjects
+    }
+
+    fn content(&self) -> Option<Vec<u8>> {
+        self.value().map(Vec::from)
+    }
+
+    fn value(&self) -> Option<[u8; 32]> {
+        let (mut tags, mut lock) = (&Tags::new(), ObjectLock::default());
+        match &self.change {
+            VersionChange::Tags(new) => tags = new,
+            VersionChange::Retention { retention, .. } => lock.retention = *retention,
+            VersionChange::LegalHold(is_on) => lock.legal_hold = Some(*is_on),
+        }
+        Some(hash_with(spelled(self.version).as_bytes(), tags, lock))
+    }
+}
+
+impl About for ConfigureBucket {
+    /// It might reach a bucket that was made since.
+    fn subjects(&self) -> Subjects {
+        let mut subjects = Subjects::named(self.setting.name(), &[&self.bucket]);
+        subjects.undone.extend(Subjects::named("bucket", &[&self.bucket]).undone);
+        subjects
+    }
+}
+
+impl About for CreateLockedBucket {
+    fn subjects(&self) -> Subjects {
+        Subjects::named("bucket", &[&self.0.name])
     }
 
     fn content(&self) -> Option<Vec<u8>> {

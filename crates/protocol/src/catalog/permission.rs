@@ -33,7 +33,12 @@ permissions! {
     DropHolds: |it, grant| unless_admin(it.1.as_ref() != Some(&grant.name), Write), true;
     CreateBucket: |it, grant| Add, grant.covers(&it.0.name, "");
     DeleteBucket: |it, grant| Write, grant.covers(&it.0, "");
-    DeleteObjects: |it, grant| Write, it.keys.iter().all(|(key, _)| grant.covers(&it.bucket, key));
+    DeleteObjects: |it, grant| Write, it.keys.iter().all(|one| grant.covers(&it.bucket, &one.key));
+    CreateLockedBucket: |_, _| Administer, true;
+    ConfigureBucket: |it, grant| unless_admin(!matches!(it.setting, BucketSetting::Tags(_)), Write),
+        grant.covers(&it.bucket, "");
+    ChangeVersion: |it, grant| unless_admin(matches!(it.change, VersionChange::LegalHold(false)), Write),
+        covers(grant, Some(&it.name));
     Undelete: |it, grant| Write,
         grant.sees(&it.bucket) && it.versions.iter().all(|one| grant.covers(&it.bucket, &one.key));
     BeginMultipart: |it, grant| Add, covers(grant, it.0.name.as_ref());

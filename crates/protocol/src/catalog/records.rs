@@ -8,6 +8,7 @@ use std::{
 use serde::{Deserialize, Serialize};
 use utoipa::ToSchema;
 
+use super::{ObjectLock, Tags};
 use crate::{CertifiedStripe, CommitNumber, ContentId, MultipartId, Subtrees, VersionId};
 
 #[derive(Clone, Debug, Serialize, Deserialize)]
@@ -55,6 +56,9 @@ pub struct Named {
     /// The name of the token that wrote it.
     #[serde(default)]
     pub by: Option<String>,
+    /// Its bucket had versioning enabled, so it is not its key's null version.
+    #[serde(default)]
+    pub is_versioned: bool,
 }
 
 fn second_of(time: SystemTime) -> u64 {
@@ -68,7 +72,8 @@ impl Object {
         let modified = last.map_or(self.modified, |last| last.modified.max(self.modified));
         let shares_date = last.is_some_and(|last| second_of(last.modified) == second_of(modified));
         let version = Some(VersionId::after(last.map(Object::version), now));
-        Object { modified, named: Some(Named { at: now, shares_date, version, by }), ..self }
+        let named = Named { at: now, shares_date, version, by, is_versioned: false };
+        Object { modified, named: Some(named), ..self }
     }
 
     /// If it does, its date doesn't tell it from an earlier value.
@@ -94,6 +99,18 @@ pub struct Attributes {
     /// Such as `content-type`.
     pub headers: BTreeMap<String, String>,
     pub metadata: BTreeMap<String, String>,
+    #[serde(default)]
+    pub tags: Tags,
+    #[serde(default)]
+    pub lock: ObjectLock,
+}
+
+impl Attributes {
+    /// A lock belongs to one version, and is no part of its value.
+    pub fn is_same_but_for_lock(&self, other: &Attributes) -> bool {
+        (&self.headers, &self.metadata, &self.tags)
+            == (&other.headers, &other.metadata, &other.tags)
+    }
 }
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]

@@ -38,7 +38,7 @@ impl Object {
         })
     }
 
-    fn written_at(&self) -> SystemTime {
+    pub(super) fn written_at(&self) -> SystemTime {
         self.named.as_ref().map_or(self.modified, |named| named.at)
     }
 
@@ -65,6 +65,9 @@ pub struct Removal {
     pub reason: Reason,
     /// When the bucket was made, which tells it from any other that has had its name.
     pub bucket: SystemTime,
+    /// With versioning: the version that was current, and that stays under the new one.
+    #[serde(default)]
+    pub covered: Option<VersionId>,
 }
 
 /// Why a version is hidden.

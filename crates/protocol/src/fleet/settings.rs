@@ -44,9 +44,19 @@ pub struct Settings {
     /// changes this.
     #[serde(default)]
     pub scale_model: bool,
+    /// Nothing undoes a lock for compliance, so none is taken for longer than this.
+    #[serde(default = "longest_lock")]
+    pub longest_lock: Duration,
+}
+
+fn longest_lock() -> Duration {
+    Settings::LONGEST_LOCK
 }
 
 impl Settings {
+    /// A hundred years, which is S3's limit for a bucket's default.
+    pub const LONGEST_LOCK: Duration = Duration::from_secs(100 * 31_557_600);
+
     /// Often enough that a few lost heartbeats don't make a node dead.
     pub fn heartbeat(&self) -> Duration {
         (self.dead_after / 8).clamp(SHORTEST_HEARTBEAT, Duration::from_secs(1))
@@ -61,6 +71,7 @@ impl Settings {
             Setting::RepairRate(self.repair_rate),
             Setting::LeastGrace(self.least_grace),
             Setting::ReadBackTurns(self.read_back_turns),
+            Setting::LongestLock(self.longest_lock),
         ]
     }
 
@@ -98,6 +109,7 @@ impl Settings {
             Setting::AutoEpoch(every) => self.auto_epoch = every,
             Setting::LeastGrace(time) => self.least_grace = time,
             Setting::ReadBackTurns(turns) => self.read_back_turns = turns,
+            Setting::LongestLock(time) => self.longest_lock = time,
         }
         self
     }
@@ -112,6 +124,7 @@ pub enum Setting {
     AutoEpoch(Option<Duration>),
     LeastGrace(Duration),
     ReadBackTurns(Turns),
+    LongestLock(Duration),
 }
 
 impl Setting {
@@ -124,6 +137,7 @@ impl Setting {
             Setting::AutoEpoch(_) => "auto-epoch",
             Setting::LeastGrace(_) => "least-grace",
             Setting::ReadBackTurns(_) => "read-back-turns",
+            Setting::LongestLock(_) => "longest-lock",
         }
     }
 
@@ -131,9 +145,10 @@ impl Setting {
     pub fn value(self) -> String {
         let text = match self {
             Setting::RepairRate(rate) => RepairRate(rate).to_string(),
-            Setting::DeadAfter(time) | Setting::DeleteAfter(time) | Setting::LeastGrace(time) => {
-                format_duration(time).to_string()
-            }
+            Setting::DeadAfter(time)
+            | Setting::DeleteAfter(time)
+            | Setting::LeastGrace(time)
+            | Setting::LongestLock(time) => format_duration(time).to_string(),
             Setting::AutoEpoch(every) => Schedule(every).to_string(),
             Setting::ReadBackTurns(turns) => turns.to_string(),
         };
@@ -153,6 +168,7 @@ impl Setting {
             Setting::DeadAfter(_) => Setting::DeadAfter(time()?),
             Setting::DeleteAfter(_) => Setting::DeleteAfter(time()?),
             Setting::LeastGrace(_) => Setting::LeastGrace(time()?),
+            Setting::LongestLock(_) => Setting::LongestLock(time()?),
             Setting::ReadBackTurns(_) => {
                 Setting::ReadBackTurns(text.parse().map_err(|why| bad(&why))?)
             }
@@ -172,7 +188,11 @@ impl Setting {
             AutoEpoch(Some(Duration::ZERO)) => {
                 "with an auto-epoch of 0 changes would never stop; `never` turns them off".into()
             }
-            DeadAfter(time) | DeleteAfter(time) | LeastGrace(time) | AutoEpoch(Some(time))
+            DeadAfter(time)
+            | DeleteAfter(time)
+            | LeastGrace(time)
+            | LongestLock(time)
+            | AutoEpoch(Some(time))
                 if time > LONGEST_TIME =>
             {
                 format!("{} can be {} at most", self.name(), format_duration(LONGEST_TIME))

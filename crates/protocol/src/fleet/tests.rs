@@ -28,6 +28,7 @@ pub fn formed() -> Fleet {
         auto_epoch: Some(Duration::from_secs(1000)),
         page_size: Default::default(),
         least_grace: Duration::ZERO,
+        longest_lock: Settings::LONGEST_LOCK,
         read_back_turns: Default::default(),
         scale_model: false,
     };

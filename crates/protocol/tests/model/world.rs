@@ -115,6 +115,7 @@ impl World {
             auto_epoch: None,
             page_size: Default::default(),
             least_grace: Duration::ZERO,
+            longest_lock: Settings::LONGEST_LOCK,
             read_back_turns: Default::default(),
             scale_model: false,
         };

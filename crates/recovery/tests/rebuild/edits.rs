@@ -1,6 +1,7 @@
 //! What a rebuild makes of the record of edits. The tests play the gateway, which takes the
 //! ledger's rows to the nodes.
 
+mod locks;
 mod random;
 
 use std::time::SystemTime;
@@ -8,9 +9,13 @@ use std::time::SystemTime;
 use ledger::{Text, Txn};
 use protocol::{
     ContentId, Grant, Notary, Role, Secret, Secrets, TokenHash,
-    catalog::{Attributes, Bucket, Expect, Name, Object},
+    catalog::{
+        Attributes, Bucket, BucketSetting, ChangeVersion, Expect, ListVersions, LockMode,
+        LockRetention, Name, Object, Rule, Version, VersionChange, VersionName, Versioning, Walk,
+    },
     edits::{Row, RowId, RowPage},
     encoding,
+    fixity::Date,
 };
 
 use super::*;
@@ -61,6 +66,14 @@ enum Edit {
     Create(&'static str, &'static str),
     Revoke(&'static str),
     Grace(u64),
+    Turn(Versioning),
+    Rules(u32),
+    /// These four do nothing if there is no such version.
+    RemoveNewest(&'static str),
+    RemoveNull(&'static str),
+    Tag(&'static str, u64),
+    /// Until that [`day`].
+    Retain(&'static str, LockMode, u64),
 }
 use Edit::*;
 
@@ -86,8 +99,7 @@ async fn apply(txn: &mut Txn, edit: Edit) -> ledger::Result<()> {
                 named: None,
                 began_in: Default::default(),
             };
-            let last = txn.last_object(&name(key)).await?;
-            let object = object.after(last.as_ref(), SystemTime::now(), None);
+            let object = txn.next_version(&name(key), object).await?;
             let metadata = [("padding".into(), "x".repeat(padding))].into();
             let attributes = Attributes { metadata, ..Attributes::default() };
             txn.put_object(&name(key), &object, &attributes).await?;
@@ -101,7 +113,7 @@ async fn apply(txn: &mut Txn, edit: Edit) -> ledger::Result<()> {
             txn.add_hold(blob_id(blob), Text::new(holder)?).await?;
             txn.record_as_unchecked(blob_id(blob), was_held);
         }
-        Delete(key) => txn.delete_object(&name(key)).await?,
+        Delete(key) => _ = txn.delete_object(&name(key)).await?,
         MakeBucket(at) => {
             let created = SystemTime::UNIX_EPOCH + Duration::from_secs(at);
             txn.create_bucket(&Bucket { name: "reels".into(), created }).await?
@@ -115,11 +127,64 @@ async fn apply(txn: &mut Txn, edit: Edit) -> ledger::Result<()> {
             txn.access_mut().grant(TokenHash::of(token), grant)?
         }
         Revoke(name) => txn.access_mut().revoke(name)?,
+        Turn(to) => txn.configure_bucket("reels", BucketSetting::Versioning(to)).await?,
+        Rules(days) => {
+            let rule = Rule { noncurrent_days: Some(days), ..Rule::default() };
+            txn.configure_bucket("reels", BucketSetting::Lifecycle(vec![rule])).await?
+        }
+        RemoveNewest(key) | RemoveNull(key) => {
+            let wanted = matches!(edit, RemoveNull(_)).then_some(VersionName::Null);
+            if let Some((version, _)) = txn.version(&name(key), wanted).await? {
+                txn.delete_version(&name(key), version.name(), &Expect::Anything, true).await?;
+            }
+        }
+        Tag(key, value) => {
+            change(txn, key, VersionChange::Tags([("cut".into(), value.to_string())].into()))
+                .await?
+        }
+        Retain(key, mode, until) => {
+            let retention = Some(LockRetention::new(mode, day(until)));
+            change(txn, key, VersionChange::Retention { retention, bypass_governance: true })
+                .await?
+        }
         Grace(grace_seconds) => {
             txn.set_retention(Retention { grace_seconds, ..Retention::default() }).await?
         }
     }
     Ok(())
+}
+
+async fn change(txn: &mut Txn, key: &str, change: VersionChange) -> ledger::Result<()> {
+    if txn.object(&name(key)).await?.is_some() {
+        txn.change_version(ChangeVersion { name: name(key), version: None, change }).await?;
+    }
+    Ok(())
+}
+
+/// Counted from a day in 2079.
+fn day(nth: u64) -> Date {
+    Date((40_000 + nth) * 86_400_000)
+}
+
+/// All the bucket's, as they are listed.
+async fn versions(rig: &Rig<'_>) -> Vec<(String, Version, Attributes)> {
+    let ledger = open(rig.db).await;
+    let list = ListVersions(Walk { bucket: "reels".into(), limit: 1000, ..Walk::default() }, None);
+    let since = ledger.cache().commit_number();
+    let page = ledger.reader().versions(since, list).await.unwrap();
+    ledger.close().await;
+    rig.ask(|txn| {
+        Box::pin(async move {
+            let mut all = vec![];
+            for (key, listed) in page.entries {
+                let found = txn.version(&name(&key), listed.map(|it| it.version.name())).await?;
+                let (version, attributes) = found.expect("a version that is listed can be read");
+                all.push((key, version, Attributes { metadata: [].into(), ..attributes }));
+            }
+            Ok(all)
+        })
+    })
+    .await
 }
 
 struct Rig<'a> {

@@ -366,7 +366,7 @@ impl Gateway {
             return self.edit(DropHolds(blob.id, Some(HOLDER.into()))).await.map(drop);
         };
         let keys = vec![(key, Expect::Anything)];
-        self.edit(DeleteObjects { bucket: BUCKET.into(), keys }).await.map(drop)
+        self.edit(DeleteObjects::of(BUCKET.into(), keys)).await.map(drop)
     }
 
     fn claim(&self) -> UploadId {

@@ -130,7 +130,7 @@ async fn record(txn: &mut Txn, blobs: Vec<(Upload, Blob)>) -> ledger::Result<()>
 async fn let_go(txn: &mut Txn, uploads: Vec<Upload>) -> ledger::Result<()> {
     for upload in uploads {
         match upload.name() {
-            Some(name) => txn.delete_object(&name).await?,
+            Some(name) => _ = txn.delete_object(&name).await?,
             None => txn.drop_holds(upload.id, None).await?,
         }
     }

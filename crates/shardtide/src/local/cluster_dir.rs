@@ -333,6 +333,7 @@ impl ClusterDir {
                 set("auto-epoch", auto_epoch);
                 let settings = parameters.settings(*auto_epoch)?;
                 set("read-back-turns", &settings.read_back_turns);
+                set("longest-lock", &humantime::format_duration(settings.longest_lock));
                 set("scale-model", &settings.scale_model);
             }
             Role::Gateway => {

@@ -128,7 +128,7 @@ fn an_answer_that_changed_nothing_covers_the_edits_that_were_never_answered() {
 
     cluster.kill(&nodes(0..4));
     let keys = vec![("master".into(), Expect::Anything)];
-    cluster.only_commit(DeleteObjects { bucket: "reels".into(), keys });
+    cluster.only_commit(DeleteObjects::of("reels".into(), keys));
     assert_eq!(s3_once(&cluster, "-X DELETE", "reels/master").0, 503);
     assert_eq!(s3_once(&cluster, "-X PUT", "takes").0, 503);
     let revocation = cluster.request(Method::DELETE, "/v1/tokens/leaked").send().unwrap();

@@ -61,5 +61,6 @@ mod stored;
 mod surroundings;
 mod trouble;
 mod undelete;
+mod versioning;
 mod watch;
 mod wrong_slivers;

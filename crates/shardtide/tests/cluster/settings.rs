@@ -26,6 +26,7 @@ fn settings_are_shown_and_changed_and_bad_ones_are_refused() {
         "dead-after",
         "delete-after",
         "least-grace",
+        "longest-lock",
         "read-back-turns",
         "repair-rate"
     ]));

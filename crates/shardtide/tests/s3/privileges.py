@@ -93,7 +93,16 @@ OPERATIONS = [
     ("HeadBucket", READERS, SOME, "Bucket"),
     ("GetBucketLocation", READERS, SOME, "Bucket"),
     ("GetBucketVersioning", READERS, SOME, "Bucket"),
+    ("GetObjectLockConfiguration", READERS, SOME, "Bucket"),
+    ("PutObjectLockConfiguration", ADMINS, NONE, "Bucket ObjectLockConfiguration"),
+    ("PutBucketLifecycleConfiguration", ADMINS, NONE, "Bucket LifecycleConfiguration"),
+    ("GetBucketLifecycleConfiguration", READERS, BUCKET, "Bucket"),
+    ("DeleteBucketLifecycle", ADMINS, NONE, "Bucket"),
+    ("PutBucketTagging", WRITERS, BUCKET, "Bucket Tagging"),
+    ("GetBucketTagging", READERS, BUCKET, "Bucket"),
+    ("DeleteBucketTagging", WRITERS, BUCKET, "Bucket"),
     ("CreateBucket", ADDERS, SOME, "Bucket"),
+    ("CreateBucket", ADMINS, NONE, "Bucket ObjectLockEnabledForBucket"),
     ("DeleteBucket", WRITERS, BUCKET, "Bucket"),
     *(
         (listing, READERS, scopes, given)
@@ -104,6 +113,14 @@ OPERATIONS = [
     ("GetObject", READERS, KEY, "Bucket Key ResponseContentType"),  # It takes the detour.
     ("HeadObject", READERS, KEY, "Bucket Key"),
     ("GetObjectTagging", READERS, KEY, "Bucket Key"),
+    ("PutObjectTagging", WRITERS, KEY, "Bucket Key Tagging"),
+    ("DeleteObjectTagging", WRITERS, KEY, "Bucket Key"),
+    ("GetObject", READERS, KEY, "Bucket Key VersionId"),
+    ("GetObjectRetention", READERS, KEY, "Bucket Key"),
+    ("PutObjectRetention", WRITERS, KEY, "Bucket Key Retention"),
+    ("GetObjectLegalHold", READERS, KEY, "Bucket Key"),
+    ("PutObjectLegalHold", WRITERS, KEY, "Bucket Key NewLegalHold"),
+    ("PutObjectLegalHold", ADMINS, NONE, "Bucket Key LegalHold"),
     ("PutObject", ADDERS, KEY, "Bucket NewKey"),
     ("CopyObject", ADDERS, KEY, "Bucket NewKey CopySource"),
     ("CreateMultipartUpload", ADDERS, KEY, "Bucket NewKey"),
@@ -120,6 +137,8 @@ OPERATIONS = [
     ("PutObject", WRITERS, KEY, "Bucket Key"),
     ("DeleteObjects", WRITERS, KEY, "Bucket Delete"),
     ("DeleteObject", WRITERS, KEY, "Bucket Key"),
+    ("DeleteObject", WRITERS, KEY, "Bucket Key VersionId"),
+    ("PutBucketVersioning", ADMINS, NONE, "Bucket VersioningConfiguration"),
 ]
 
 
@@ -214,6 +233,15 @@ class Privileges(unittest.TestCase):
             "Metadata": {"cut": "draft"},
             "Body": bytes(len(self.master)),
             "IfMatch": "*",
+            "VersionId": "null",
+            "VersioningConfiguration": {"Status": "Enabled"},
+            "ObjectLockEnabledForBucket": True,
+            "ObjectLockConfiguration": {"ObjectLockEnabled": "Enabled"},
+            "LifecycleConfiguration": {"Rules": [{"Status": "Enabled", "Expiration": {"ExpiredObjectDeleteMarker": True}}]},
+            "Tagging": {"TagSet": [{"Key": "cut", "Value": "final"}]},
+            "Retention": {"Mode": "GOVERNANCE", "RetainUntilDate": "2090-01-01"},
+            "NewLegalHold": {"Status": "ON"},
+            "LegalHold": {"Status": "OFF"},
             "Delete": {"Objects": [{"Key": "day/master"}]},
         }
         link = holder.s3.generate_presigned_url

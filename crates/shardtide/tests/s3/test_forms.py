@@ -50,7 +50,7 @@ class Forms(Case):
         for method, target, headers in [
             ("HEAD", "/a?acl=", {}),
             ("GET", "/a?annotation=", {}),
-            ("GET", "/a?versionId=7", {}),
+            ("GET", "?versionId=7", {}),
             ("GET", "?metadataConfiguration=", {}),
             ("GET", "/a?X-Amz-Server-Side-Encryption-Customer-Algorithm=AES256", {}),
             ("GET", "/a", {"x-amz-server-side-encryption-customer-algorithm": "AES256"}),

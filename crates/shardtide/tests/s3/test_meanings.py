@@ -107,7 +107,7 @@ class Meanings(Case):
         path, odd = f"/{self.bucket}/a", {"expires": "0"}
         self.assertEqual(Signed("PUT", path, sha256(b"take"), odd).send(b"fake")[0], 400)
         self.assertEqual(Signed("PUT", path, sha256(b"take"), odd).send(b"take", {"expires": "1"})[0], 403)
-        self.assertEqual(Signed("PUT", path, sha256(b""), odd | {"x-amz-tagging": "a=b"}).send()[0], 501)
+        self.assertEqual(Signed("PUT", path, sha256(b""), odd | {"x-amz-acl": "public-read"}).send()[0], 501)
         self.assertEqual(Signed("PUT", f"{path}?response-content-type=x", sha256(b"")).send()[0], 501)
         self.assertEqual(send("PUT", S3["endpoints"][0] + path, b"take", odd)[0], 403)
         chunked = odd | {"x-amz-trailer": "x-amz-checksum-crc32", "x-amz-decoded-content-length": "4"}

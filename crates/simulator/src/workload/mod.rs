@@ -5,6 +5,7 @@ mod blob;
 mod calls;
 mod names;
 mod retries;
+mod versions;
 
 use std::{cell::RefCell, rc::Rc};
 
@@ -14,7 +15,7 @@ use tokio::time::sleep;
 use tokio_util::task::TaskTracker;
 
 pub use self::blob::Blob;
-use self::{admin::Admin, names::Names};
+use self::{admin::Admin, names::Names, versions::Versions};
 use crate::{
     cluster::{Cluster, eventually},
     scenario::one_of,
@@ -41,6 +42,7 @@ pub struct Workload {
     editors: TaskTracker,
     names: Names,
     admin: Admin,
+    versions: Versions,
     /// Apart from the others, so that they take none of the blobs' turns.
     catalog_editors: TaskTracker,
 }
@@ -55,6 +57,7 @@ impl Workload {
             editors,
             names,
             admin,
+            versions: Versions::begin(cluster).await,
             catalog_editors,
         });
         for _ in 0..MASTERS {
@@ -90,13 +93,19 @@ impl Workload {
             busy.map_or(Ok(()), |id| Err(format!("a gateway is still saving {id}")))
         })
         .await;
+        self.versions.check().await;
         self.names.finish().await;
+        self.versions.finish().await;
         self.admin.check().await;
         self.blobs.take()
     }
 
     async fn edit_catalog(self: Rc<Self>) {
-        if random_bool(0.75) { self.names.edit().await } else { self.admin.edit().await }
+        if random_bool(0.75) {
+            self.names.edit().await
+        } else {
+            futures::join!(self.admin.edit(), self.versions.edit());
+        }
     }
 
     async fn edit(self: Rc<Self>) {

@@ -26,7 +26,7 @@ use crate::{
     world::now,
 };
 
-const BUCKET: &str = "reels";
+pub const BUCKET: &str = "reels";
 
 /// The judge's search grows quickly with the requests for one name that had no clear answer.
 const EDITS_OF_A_NAME: usize = 6;
@@ -194,7 +194,7 @@ async fn carry_out(client: Arc<Client>, contents: Contents, request: Request) ->
         }
         Request::DeleteName { name } => {
             let keys = vec![(name, Expect::Anything)];
-            client.edit(DeleteObjects { bucket: BUCKET.into(), keys }).await?.remove(0)?;
+            client.edit(DeleteObjects::of(BUCKET.into(), keys)).await?.remove(0)?;
             done(Body::Nothing)
         }
         Request::ReadName { name } => loop {

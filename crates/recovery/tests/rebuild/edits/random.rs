@@ -7,7 +7,10 @@ use rand::{RngExt, SeedableRng, rngs::StdRng};
 
 use super::*;
 
-ledger::on_both_databases!(a_rebuild_gives_the_same_catalog_after_any_edits_and_from_any_backup);
+ledger::on_both_databases!(
+    a_rebuild_gives_the_same_catalog_after_any_edits_and_from_any_backup,
+    so_it_does_with_versions_locks_and_tags
+);
 
 const KEYS: [&str; 3] = ["a", "b", "c"];
 const EDITORS: [&str; 2] = ["ada", "bo"];
@@ -19,9 +22,41 @@ struct Editors {
     has_bucket: bool,
     keys: BTreeSet<&'static str>,
     tokens: BTreeSet<&'static str>,
+    versioning: Versioning,
 }
 
 impl Editors {
+    /// Several, if it takes them to empty the bucket.
+    fn draw_with_versions(&mut self) -> Vec<Edit> {
+        use Versioning::*;
+        let (random, number) = (&mut self.random, 1..1000);
+        let (key, number) = (KEYS[random.random_range(..2usize)], random.random_range(number));
+        vec![match random.random_range(0..32) {
+            0..=2 => {
+                let wanted = [Enabled, Enabled, Suspended, Locking(None)][number as usize % 4];
+                self.versioning = self
+                    .versioning
+                    .change_to(wanted)
+                    .or(self.versioning.change_to(Enabled))
+                    .unwrap();
+                Turn(self.versioning)
+            }
+            3 => {
+                self.versioning = Off;
+                let removals = [RemoveNewest(KEYS[0]), RemoveNewest(KEYS[1])].repeat(30);
+                return [removals, vec![DeleteBucket, MakeBucket(random.random_range(1..1 << 30))]]
+                    .concat();
+            }
+            4 => Rules(number as u32),
+            5..=8 => RemoveNewest(key),
+            9 | 10 => RemoveNull(key),
+            11..=14 => Delete(key),
+            15..=17 => Tag(key, number),
+            18..=22 if self.versioning.has_lock() => Retain(key, LockMode::Governance, number),
+            _ => Put(key, number % 3),
+        }]
+    }
+
     fn draw(&mut self) -> Edit {
         let random = &mut self.random;
         let (key, editor) =
@@ -61,6 +96,7 @@ async fn catalog(txn: &mut Txn) -> ledger::Result<BTreeMap<String, String>> {
     let mut all = BTreeMap::new();
     let mut note = |what: &str, value: String| all.insert(what.into(), value);
     note("buckets", format!("{:?}", txn.buckets().await?));
+    note("settings", format!("{:?}", txn.bucket_settings("reels").await.ok()));
     note("tokens", format!("{:?}", txn.access()));
     note("retention", format!("{:?}", txn.retention().await?));
     for key in KEYS {
@@ -86,10 +122,38 @@ async fn hidden(db: &Scratch) -> String {
 }
 
 async fn a_rebuild_gives_the_same_catalog_after_any_edits_and_from_any_backup(db: &Scratch) {
-    let rig = Rig::start(db).await;
+    rebuild_after(db, 12, |editors| vec![editors.draw()]).await;
+}
+
+async fn so_it_does_with_versions_locks_and_tags(db: &Scratch) {
+    let seen = rebuild_after(db, 20, Editors::draw_with_versions).await;
+    for kind in [
+        "is_versioned: true",
+        "is_versioned: false",
+        "is_null: true",
+        "is_null: false",
+        "Governance",
+        "cut",
+    ] {
+        assert!(seen.contains(kind), "no rebuild had a version with {kind}");
+    }
+}
+
+/// Gives all the versions that were rebuilt.
+async fn rebuild_after(db: &Scratch, rounds: usize, draw: fn(&mut Editors) -> Vec<Edit>) -> String {
+    let (rig, mut seen) = (Rig::start(db).await, String::new());
     let (random, keys, tokens) = (StdRng::seed_from_u64(1), BTreeSet::new(), BTreeSet::new());
-    let mut editors = Editors { random, has_bucket: true, keys, tokens };
-    for round in 0..12 {
+    let mut editors =
+        Editors { random, has_bucket: true, keys, tokens, versioning: Versioning::Off };
+    let state = async || {
+        let mut versions = versions(&rig).await;
+        // The ledger's clock is the one thing that a rebuild sets back.
+        for retention in versions.iter_mut().flat_map(|it| &mut it.2.lock.retention) {
+            retention.set_at.ledger = Duration::ZERO;
+        }
+        (rig.ask(|txn| catalog(txn).boxed()).await, hidden(db).await, format!("{versions:#?}"))
+    };
+    for round in 0..rounds {
         // The replay begins after the last row that was vouched for, so it repeats those up to the backup.
         let backed_up = editors.random.random_range(..TRANSACTIONS);
         let (vouched, mut made) = (editors.random.random_range(..=backed_up), vec![]);
@@ -101,21 +165,23 @@ async fn a_rebuild_gives_the_same_catalog_after_any_edits_and_from_any_backup(db
                 db.back_up();
             }
             let count = editors.random.random_range(1..6);
-            let edits = Vec::from_iter((0..count).map(|_| editors.draw()));
+            let edits = Vec::from_iter((0..count).flat_map(|_| draw(&mut editors)));
             rig.edit(&edits).await;
             made.push(edits);
         }
-        let before = (rig.ask(|txn| catalog(txn).boxed()).await, hidden(db).await);
+        let before = state().await;
         if round % 4 == 3 {
             db.lose()
         } else {
             db.restore()
         }
         rig.rebuild(Consent::default()).await.unwrap();
-        let after = (rig.ask(|txn| catalog(txn).boxed()).await, hidden(db).await);
+        let after = state().await;
         assert_eq!(after, before, "round {round}, at {vouched} and {backed_up} of {made:?}");
+        seen += &after.2;
     }
     let hidden = hidden(db).await;
     let kinds = ["Deleted", "Overwritten", "Rewritten", "is_of_earlier_bucket: true"];
     assert!(kinds.iter().all(|it| hidden.contains(it)), "{hidden}");
+    seen
 }

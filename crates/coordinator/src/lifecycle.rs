@@ -1,0 +1,74 @@
+//! Going through the buckets that have lifecycle rules. Every coordinator does, since a removal that is
+//! repeated does nothing.
+
+use std::time::Duration;
+
+use futures::FutureExt;
+use ledger::{Due, Lifecycle, Prefetch, Result, STRIPES_AT_ONCE, first_with};
+use tokio::time::{Instant, sleep};
+
+use crate::{Coordinator, idempotency::answer};
+
+/// Rules count in days, so passes take a small share of the time, within these bounds.
+const REST_FACTOR: u32 = 50;
+const SHORTEST_REST: Duration = Duration::from_secs(10);
+const LONGEST_REST: Duration = Duration::from_secs(6 * 3600);
+
+/// A removal may take a round trip of its own, and uploads wait for the lock.
+const VERSIONS_AT_ONCE: usize = 32;
+
+impl Coordinator {
+    pub(crate) async fn lifecycle_loop(&self) {
+        let mut took = Duration::ZERO;
+        loop {
+            sleep((REST_FACTOR * took).clamp(SHORTEST_REST, LONGEST_REST)).await;
+            let (began, mut bucket) = (Instant::now(), String::new());
+            // The reconcile loop logs what is wrong with the ledger.
+            while let Ok(now) = self.with_cache(|cache| cache.now())
+                && let Ok(Some(next)) = self.ledger.reader().lifecycle_after(&bucket, now).await
+            {
+                if let Err(why) = answer(self.apply_rules(&next).await) {
+                    tracing::warn!(bucket = next.bucket, "lifecycle rules must wait: {why}");
+                }
+                bucket = next.bucket;
+            }
+            took = began.elapsed();
+        }
+    }
+
+    async fn apply_rules(&self, lifecycle: &Lifecycle) -> Result<()> {
+        let (reader, prefetches) =
+            (self.ledger.reader(), || Prefetch::bucket_settings(&lifecycle.bucket));
+        let mut from = Some(vec![]);
+        while let Some(after) = from {
+            let Due { found, next } = reader.due_versions(lifecycle, after).await?;
+            for batch in found.chunks(VERSIONS_AT_ONCE) {
+                let (bucket, batch) = (lifecycle.bucket.clone(), batch.to_vec());
+                gently(self.prove(prefetches(), |txn| txn.expire_versions(bucket, batch).boxed()))
+                    .await?;
+            }
+            from = next;
+        }
+        from = Some(vec![]);
+        while let Some(after) = from {
+            let Due { mut found, next } = reader.due_uploads(lifecycle, after).await?;
+            while !found.is_empty() {
+                let batch = first_with(STRIPES_AT_ONCE, found.iter().copied());
+                found.drain(..batch.len());
+                let bucket = lifecycle.bucket.clone();
+                gently(self.prove(prefetches(), |txn| txn.expire_uploads(bucket, batch).boxed()))
+                    .await?;
+            }
+            from = next;
+        }
+        Ok(())
+    }
+}
+
+/// Leaves uploads the lock for most of the time.
+async fn gently(transaction: impl Future<Output = Result<()>>) -> Result<()> {
+    let began = Instant::now();
+    transaction.await?;
+    sleep(2 * began.elapsed()).await;
+    Ok(())
+}

@@ -1,0 +1,96 @@
+//! A bucket's versioning, Object Lock, tags and lifecycle rules.
+
+use std::time::UNIX_EPOCH;
+
+use protocol::{
+    RpcError,
+    catalog::{Bucket, BucketSetting, BucketSettings, CatalogError, Rule, Versioning},
+    edits::Outcome,
+};
+use serde::de::DeserializeOwned;
+
+use crate::{Prefetch, Result, Txn, encode, sql::sql};
+
+impl Prefetch {
+    pub fn versioning(bucket: &str) -> Prefetch {
+        Prefetch::bucket_setting(bucket, BucketSetting::VERSIONING)
+    }
+
+    /// What [`Txn::bucket_settings`] reads.
+    pub fn bucket_settings(bucket: &str) -> Vec<Prefetch> {
+        let all = [BucketSetting::VERSIONING, BucketSetting::TAGS, BucketSetting::LIFECYCLE];
+        let all = all.map(|setting| Prefetch::bucket_setting(bucket, setting));
+        all.into_iter().chain([Prefetch::bucket(bucket)]).collect()
+    }
+
+    fn bucket_setting(bucket: &str, setting: &'static str) -> Prefetch {
+        let select = "SELECT body, 0 FROM bucket_settings WHERE bucket = $1 AND setting = $2";
+        Prefetch::keyed("bucket_settings", sql!(select, bucket.as_bytes(), setting))
+    }
+}
+
+fn created_ns(bucket: &Bucket) -> i64 {
+    bucket.created.duration_since(UNIX_EPOCH).unwrap_or_default().as_nanos() as i64
+}
+
+impl Txn {
+    async fn bucket_setting<T: DeserializeOwned + Default>(
+        &mut self,
+        bucket: &str,
+        setting: &'static str,
+    ) -> Result<T> {
+        Ok(self.value(Prefetch::bucket_setting(bucket, setting)).await?.unwrap_or_default())
+    }
+
+    pub async fn versioning(&mut self, bucket: &str) -> Result<Versioning> {
+        self.bucket_setting(bucket, BucketSetting::VERSIONING).await
+    }
+
+    pub async fn bucket_settings(&mut self, bucket: &str) -> Result<BucketSettings> {
+        self.require_bucket(bucket).await?;
+        Ok(BucketSettings {
+            versioning: self.versioning(bucket).await?,
+            tags: self.bucket_setting(bucket, BucketSetting::TAGS).await?,
+            lifecycle: self.bucket_setting(bucket, BucketSetting::LIFECYCLE).await?,
+        })
+    }
+
+    pub async fn configure_bucket(&mut self, name: &str, mut setting: BucketSetting) -> Result<()> {
+        let bucket = self.bucket(name).await?.ok_or(CatalogError::NoSuchBucket)?;
+        match &mut setting {
+            BucketSetting::Versioning(wanted) => {
+                if let Versioning::Locking(Some(default)) = wanted {
+                    self.begin_retention(default.starting(self.clocks()))?;
+                }
+                *wanted = self.versioning(name).await?.change_to(*wanted)?;
+            }
+            BucketSetting::Lifecycle(rules) if rules.len() > Rule::MOST => {
+                let why = format!("a bucket has at most {} lifecycle rules", Rule::MOST);
+                return Err(RpcError::Invalid(why).into());
+            }
+            BucketSetting::Lifecycle(_) | BucketSetting::Tags(_) => {}
+        }
+        self.apply(Outcome::BucketConfigured { bucket, setting }).await
+    }
+
+    pub(crate) fn store_bucket_setting(&mut self, bucket: &Bucket, setting: &BucketSetting) {
+        let body = match setting {
+            BucketSetting::Versioning(versioning) => encode(versioning),
+            BucketSetting::Tags(tags) => encode(tags),
+            BucketSetting::Lifecycle(rules) => encode(rules),
+        };
+        self.db.write(sql!(
+            "INSERT INTO bucket_settings VALUES ($1, $2, $3, $4) ON CONFLICT (bucket, setting)
+             DO UPDATE SET created_ns = excluded.created_ns, body = excluded.body",
+            bucket.name.as_bytes(),
+            setting.name(),
+            created_ns(bucket),
+            body,
+        ));
+    }
+
+    pub(crate) fn drop_settings_of_earlier_buckets(&mut self, bucket: &Bucket) {
+        let delete = "DELETE FROM bucket_settings WHERE bucket = $1 AND created_ns <> $2";
+        self.db.write(sql!(delete, bucket.name.as_bytes(), created_ns(bucket)));
+    }
+}

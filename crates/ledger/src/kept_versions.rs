@@ -1,0 +1,245 @@
+//! A key's set of versions. The newest is in `objects`, unless it is a delete marker. All others are
+//! in `kept_versions`, so that no listing of objects steps over them.
+//!
+//! Versions are added and removed by their IDs, in any order, so a replay can be repeated.
+
+use std::time::Duration;
+
+use protocol::{
+    VersionId,
+    catalog::{
+        Attributes, CatalogError, FoundVersion, Name, Note, Removal, Version, VersionName,
+        Versioning,
+    },
+};
+
+use crate::{
+    Prefetch, Result, Txn, encode, objects::REMEMBERED_FOR, sql::Sql, sql::sql, walk::path,
+};
+
+/// A delete marker's attributes are empty.
+pub type StoredVersion = (Version, Attributes);
+
+/// What follows the key in a version's path.
+pub(crate) const SUFFIX: usize = 1 + size_of::<VersionId>();
+
+/// No key has a NUL, so these sort by key, and then the newest first.
+pub(crate) fn version_path(name: &Name, id: VersionId) -> Vec<u8> {
+    [&path(&name.bucket, &name.key)[..], &[0], &id.0.map(|byte| !byte)].concat()
+}
+
+/// Sorts after all of a key's versions, and before any later key's.
+pub(crate) fn beyond_versions(name: &Name) -> Vec<u8> {
+    [&path(&name.bucket, &name.key)[..], &[1]].concat()
+}
+
+macro_rules! select_kept {
+    ($condition:literal, $($value:expr),*) => {{
+        let select = concat!(
+            "SELECT CAST(body || attributes AS BYTEA), 0 FROM kept_versions WHERE ",
+            $condition
+        );
+        Prefetch::keyed("kept_versions", sql!(select, $($value),*))
+    }};
+}
+
+impl Prefetch {
+    /// With no version, the newest.
+    pub fn kept(name: &Name, version: Option<VersionName>) -> Prefetch {
+        let key = path(&name.bucket, &name.key);
+        match version {
+            None => select_kept!(
+                "path > $1 AND path < $2 ORDER BY path LIMIT 1",
+                key,
+                beyond_versions(name)
+            ),
+            Some(VersionName::Null) => select_kept!("name = $1 AND is_null = 1", key),
+            Some(VersionName::Id(id)) => select_kept!("path = $1", version_path(name, id)),
+        }
+    }
+
+    /// What [`Txn::find_version`] reads.
+    pub fn to_find(name: &Name, version: Option<VersionName>) -> Vec<Prefetch> {
+        vec![
+            Prefetch::bucket(&name.bucket),
+            Prefetch::versioning(&name.bucket),
+            Prefetch::object(name),
+            Prefetch::kept(name, version),
+        ]
+    }
+}
+
+impl Txn {
+    /// With none named, the newest. An ID finds the null version too, which clients know by no ID.
+    pub async fn version(
+        &mut self,
+        name: &Name,
+        wanted: Option<VersionName>,
+    ) -> Result<Option<StoredVersion>> {
+        if let Some((object, attributes)) = self.object(name).await?
+            && wanted.is_none_or(|it| {
+                it == object.version_name() || it == VersionName::Id(object.version())
+            })
+        {
+            return Ok(Some((object.into(), attributes)));
+        }
+        self.kept(name, wanted).await
+    }
+
+    pub(crate) async fn version_by_id(
+        &mut self,
+        name: &Name,
+        id: VersionId,
+    ) -> Result<Option<StoredVersion>> {
+        self.version(name, Some(VersionName::Id(id))).await
+    }
+
+    async fn kept(
+        &mut self,
+        name: &Name,
+        wanted: Option<VersionName>,
+    ) -> Result<Option<StoredVersion>> {
+        // A replay may meet versions from after versioning was turned on.
+        let is_live = self.outcomes.is_some();
+        if is_live && self.versioning(&name.bucket).await? == Versioning::Off {
+            return Ok(None);
+        }
+        self.value(Prefetch::kept(name, wanted)).await
+    }
+
+    /// For a client, who is told why if it is no object.
+    pub async fn find_version(
+        &mut self,
+        name: &Name,
+        wanted: Option<VersionName>,
+    ) -> Result<FoundVersion> {
+        let versioning = self.versioning(&name.bucket).await?;
+        let why = match self.version(name, wanted).await? {
+            Some((Version::Object(object), attributes)) => {
+                return Ok(FoundVersion { object: *object, attributes, versioning });
+            }
+            Some((Version::Marker(marker), _)) => CatalogError::DeleteMarker(marker),
+            None if wanted.is_some() => CatalogError::NoSuchVersion,
+            None => CatalogError::NoSuchKey,
+        };
+        self.require_bucket(&name.bucket).await?;
+        Err(why.into())
+    }
+
+    /// Adds a version, or replaces the one with its ID. A null version also replaces any other.
+    pub(crate) async fn store_version(
+        &mut self,
+        name: &Name,
+        new: &StoredVersion,
+        removal: Option<&Removal>,
+    ) -> Result<()> {
+        let id = new.0.id();
+        // It stays a version. It is hidden too, so that `undelete` is the same in every bucket.
+        if let Some(covered) = removal.and_then(|it| it.covered)
+            && let Some(covered) = self.version_by_id(name, covered).await?
+        {
+            self.hide(name, &covered, removal);
+        }
+        if new.0.is_null() {
+            self.drop_null_version(name, Some(id), removal).await?;
+        }
+        match self.version(name, None).await? {
+            Some((newest, _)) if newest.id() > id => {
+                self.keep(name, new);
+                return Ok(());
+            }
+            Some(newest @ (Version::Object(_), _)) => {
+                if newest.0.id() < id {
+                    self.keep(name, &newest);
+                }
+                self.remove_object(name).await?;
+            }
+            Some((Version::Marker(marker), _)) if marker.id < id => {
+                let touch = "UPDATE kept_versions SET since_ms = $2 WHERE path = $1";
+                let now = self.ms_ago(Duration::ZERO);
+                _ = self.db.write_keys(sql!(touch, version_path(name, marker.id), now));
+            }
+            Some((Version::Marker(_), _)) | None => {}
+        }
+        match new {
+            (Version::Object(object), attributes) => self.insert_object(name, object, attributes),
+            (Version::Marker(_), _) => self.keep(name, new),
+        }
+        Ok(())
+    }
+
+    pub(crate) async fn drop_null_version(
+        &mut self,
+        name: &Name,
+        unless: Option<VersionId>,
+        removal: Option<&Removal>,
+    ) -> Result<()> {
+        match self.version(name, Some(VersionName::Null)).await? {
+            Some(null) if Some(null.0.id()) != unless => {
+                self.drop_version(name, &null, removal).await
+            }
+            _ => Ok(()),
+        }
+    }
+
+    /// Hides a version that the key has. The next becomes current, if this one was.
+    pub(crate) async fn drop_version(
+        &mut self,
+        name: &Name,
+        old: &StoredVersion,
+        removal: Option<&Removal>,
+    ) -> Result<()> {
+        self.hide(name, old, removal);
+        let current = self.object(name).await?.map(|(object, _)| object.version());
+        if current == Some(old.0.id()) {
+            self.remove_object(name).await?;
+        } else {
+            self.unkeep(name, old.0.id());
+            old.0.object().into_iter().for_each(|object| self.reconsider(object.blob));
+        }
+        if current.is_none_or(|current| current == old.0.id())
+            && let Some((Version::Object(next), attributes)) = self.kept(name, None).await?
+        {
+            self.unkeep(name, next.version());
+            self.insert_object(name, &next, &attributes);
+        }
+        Ok(())
+    }
+
+    /// For a key that may be about to lose its value, so that its next has no earlier date.
+    pub(crate) async fn remember_date(&mut self, name: &Name) -> Result<()> {
+        if let Some((object, _)) = self.object(name).await? {
+            self.note_for(REMEMBERED_FOR, Note::of_deleted(name), &object);
+        }
+        Ok(())
+    }
+
+    fn keep(&mut self, name: &Name, (version, attributes): &StoredVersion) {
+        let blob = version.object().map(|object| object.blob);
+        let upsert = sql!(
+            "INSERT INTO kept_versions VALUES ($1, $2, $3, $4, $5, $6, $7) ON CONFLICT (path) DO UPDATE
+             SET is_null = excluded.is_null, body = excluded.body, attributes = excluded.attributes",
+            version_path(name, version.id()),
+            path(&name.bucket, &name.key),
+            i64::from(version.is_null()),
+            blob.map(|blob| blob.0),
+            encode(version),
+            encode(attributes),
+            self.ms_ago(Duration::ZERO),
+        );
+        self.write_kept(name, version.id(), upsert);
+        blob.into_iter().for_each(|blob| self.reprieve(blob));
+    }
+
+    fn unkeep(&mut self, name: &Name, id: VersionId) {
+        let delete = sql!("DELETE FROM kept_versions WHERE path = $1", version_path(name, id));
+        self.write_kept(name, id, delete);
+    }
+
+    fn write_kept(&mut self, name: &Name, id: VersionId, statement: Sql) {
+        let mut known = self.db.write_keys(statement);
+        for version in [None, Some(VersionName::Null), Some(VersionName::Id(id))] {
+            known.forget(&Prefetch::kept(name, version));
+        }
+    }
+}

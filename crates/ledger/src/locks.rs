@@ -1,0 +1,109 @@
+//! The edits of one version, and the locks that refuse them. Locks are checked only here, before an
+//! outcome is applied, since a replay must refuse nothing.
+
+use protocol::{
+    Right, RpcError,
+    catalog::{
+        Attributes, CatalogError, ChangeVersion, Clocks, Deletion, Expect, FoundVersion, LockMode,
+        LockRetention, Name, ObjectLock, Reason, Version, VersionChange, VersionName, Versioning,
+    },
+    edits::Outcome,
+    fleet::Setting,
+};
+
+use crate::{Result, Txn};
+
+impl Txn {
+    pub(crate) fn clocks(&self) -> Clocks {
+        Clocks { date: host::now().into(), ledger: self.now() }
+    }
+
+    fn may_bypass(&self, is_asked: bool) -> bool {
+        is_asked && self.actor_is(|it| it.may(Right::Administer))
+    }
+
+    /// Dates a retention, unless it is longer than the cluster allows.
+    pub(crate) fn begin_retention(&self, asked: LockRetention) -> Result<LockRetention> {
+        let retention = LockRetention { set_at: self.clocks(), ..asked };
+        let longest = self.fleet().settings.longest_lock;
+        if retention.mode == LockMode::Compliance && retention.length() > longest {
+            let setting = Setting::LongestLock(longest);
+            let why = format!("the cluster has {setting}, so no lock for compliance can be longer");
+            return Err(RpcError::Invalid(why).into());
+        }
+        Ok(retention)
+    }
+
+    /// The lock of a new version, whose writer has asked for this one.
+    pub async fn lock_for(&mut self, bucket: &str, asked: ObjectLock) -> Result<ObjectLock> {
+        let retention = match (self.versioning(bucket).await?, asked.retention) {
+            (Versioning::Locking(_), Some(own)) => Some(self.begin_retention(own)?),
+            (Versioning::Locking(default), None) => default.map(|it| it.starting(self.clocks())),
+            _ if asked.is_set() => return Err(CatalogError::NoObjectLock.into()),
+            _ => return Ok(ObjectLock::default()),
+        };
+        Ok(ObjectLock { retention, ..asked })
+    }
+
+    /// Gives the version's name, if its bucket shows those.
+    pub async fn change_version(&mut self, edit: ChangeVersion) -> Result<Option<VersionName>> {
+        let ChangeVersion { name, version, change } = edit;
+        self.require_bucket(&name.bucket).await?;
+        let has_lock = self.versioning(&name.bucket).await?.has_lock();
+        if !has_lock && !matches!(change, VersionChange::Tags(_)) {
+            return Err(CatalogError::NoObjectLock.into());
+        }
+        let found = self.find_version(&name, version).await?;
+        let (shown, FoundVersion { object, attributes, .. }) = (found.shown_name(), found);
+        let was = attributes.lock;
+        let lock = match change {
+            VersionChange::Tags(tags) => {
+                self.apply(Outcome::Tagged { name, version: object.version(), tags }).await?;
+                return Ok(shown);
+            }
+            VersionChange::LegalHold(is_on) => ObjectLock { legal_hold: Some(is_on), ..was },
+            VersionChange::Retention { retention, bypass_governance } => {
+                if !was.allows(retention, self.clocks(), self.may_bypass(bypass_governance)) {
+                    return Err(CatalogError::Locked.into());
+                }
+                let mut retention = retention.map(|it| self.begin_retention(it)).transpose()?;
+                // Or a coordinator whose clock is fast would shorten it by lengthening it.
+                if let Some((new, old)) = retention.as_mut().zip(was.retention)
+                    && new.until >= old.until
+                    && new.set_at.ledger + new.length() < old.set_at.ledger + old.length()
+                {
+                    new.set_at = old.set_at;
+                }
+                ObjectLock { retention, ..was }
+            }
+        };
+        let (object, attributes) = (object.into(), Attributes { lock, ..attributes });
+        let removal = self.removal(&name.bucket, Reason::Displaced).await?;
+        self.apply(Outcome::Locked { name, object, attributes, was, removal }).await?;
+        Ok(shown)
+    }
+
+    /// An ID is recorded also if there is no such version, which another history may have.
+    pub async fn delete_version(
+        &mut self,
+        name: &Name,
+        wanted: VersionName,
+        expect: &Expect,
+        bypass_governance: bool,
+    ) -> Result<Deletion> {
+        let (found, attributes) = self.version(name, Some(wanted)).await?.unzip();
+        expect.check(found.as_ref().and_then(Version::object))?;
+        let lock = attributes.unwrap_or_default().lock;
+        if lock.forbids_removal(self.clocks(), self.may_bypass(bypass_governance)) {
+            return Err(CatalogError::Locked.into());
+        }
+        let version = match (&found, wanted) {
+            (Some(found), _) => found.id(),
+            (None, VersionName::Id(id)) => id,
+            (None, VersionName::Null) => return Ok(Deletion::default()),
+        };
+        let removal = self.removal(&name.bucket, Reason::Deleted).await?;
+        self.apply(Outcome::VersionRemoved { name: name.clone(), version, lock, removal }).await?;
+        Ok(Deletion { marker: found.filter(|it| it.object().is_none()).map(|it| it.name()) })
+    }
+}

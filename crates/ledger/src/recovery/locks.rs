@@ -1,0 +1,99 @@
+//! What a replay does so that versioning and locks outlast a gap in the record, and a second history.
+
+use protocol::{
+    VersionId,
+    catalog::{Bucket, BucketSetting, Name, ObjectLock, Version, VersionName, Versioning},
+    edits::Outcome,
+};
+
+use crate::{Result, Txn};
+
+impl Txn {
+    /// The rows that made a version's bucket, and set that up, may be beyond the record's reach.
+    pub(super) async fn expect_bucket(&mut self, bucket: Bucket, least: Versioning) -> Result<()> {
+        if !self.has_bucket(&bucket.name).await? {
+            self.apply(Outcome::BucketMade { bucket: bucket.clone() }).await?;
+        }
+        let has = self.versioning(&bucket.name).await?;
+        if has == Versioning::Off && least != has || least.has_lock() && !has.has_lock() {
+            self.store_bucket_setting(&bucket, &BucketSetting::Versioning(least));
+        }
+        Ok(())
+    }
+
+    /// A rebuild sets the ledger's clock back, with no backup to zero. A lock mustn't wait for it.
+    pub(super) fn redate(&self, lock: &mut ObjectLock) {
+        if let Some(retention) = &mut lock.retention {
+            retention.set_at.ledger = retention.set_at.ledger.min(self.now());
+        }
+    }
+
+    /// For an outcome that a ledger may have decided without knowing of a lock. Gives what is left of it.
+    pub(super) async fn spare_locks(&mut self, mut outcome: Outcome) -> Result<Option<Outcome>> {
+        let now = self.clocks();
+        match &mut outcome {
+            Outcome::VersionRemoved { name, version, lock: seen, .. } => {
+                let lock = self.lock_of(name, *version).await?;
+                if lock != *seen && lock.forbids_removal(now, false) {
+                    return Ok(None);
+                }
+            }
+            Outcome::Locked { name, object, attributes, was, .. } => {
+                let lock = self.lock_of(name, object.version()).await?;
+                if lock != *was {
+                    attributes.lock = attributes.lock.merge(lock, now.date);
+                }
+                self.spare_null_version(name, object.version_name()).await?;
+            }
+            Outcome::Named { name, object, attributes, .. } => {
+                if self.versioning(&name.bucket).await?.has_lock() {
+                    let lock = self.lock_of(name, object.version()).await?;
+                    attributes.lock = attributes.lock.merge(lock, now.date);
+                }
+                self.spare_null_version(name, object.version_name()).await?;
+            }
+            Outcome::Unnamed { name, marker, .. } => {
+                let replaced = marker.map_or(VersionName::Null, |marker| marker.name());
+                self.spare_null_version(name, replaced).await?;
+            }
+            Outcome::BucketMade { bucket } => {
+                // Its deletion didn't empty it, or both histories have made it.
+                if self.has_bucket(&bucket.name).await? {
+                    let versioning = self.versioning(&bucket.name).await?;
+                    self.store_bucket_setting(bucket, &BucketSetting::Versioning(versioning));
+                }
+            }
+            Outcome::BucketConfigured { bucket, setting: BucketSetting::Versioning(new) } => {
+                if self.versioning(&bucket.name).await?.has_lock() && !new.has_lock() {
+                    return Ok(None);
+                }
+            }
+            Outcome::BucketConfigured { .. }
+            | Outcome::BucketDeleted { .. }
+            | Outcome::Tagged { .. }
+            | Outcome::Held { .. }
+            | Outcome::Dropped { .. }
+            | Outcome::Granted { .. }
+            | Outcome::Revoked { .. }
+            | Outcome::Retention { .. }
+            | Outcome::Setting { .. } => {}
+        }
+        Ok(Some(outcome))
+    }
+
+    async fn lock_of(&mut self, name: &Name, id: VersionId) -> Result<ObjectLock> {
+        Ok(self.version_by_id(name, id).await?.map(|(_, it)| it.lock).unwrap_or_default())
+    }
+
+    /// A null version that is locked, and about to be replaced, goes by its ID from now on.
+    async fn spare_null_version(&mut self, name: &Name, replaced: VersionName) -> Result<()> {
+        if replaced == VersionName::Null
+            && let Some((Version::Object(object), attributes)) =
+                self.version(name, Some(replaced)).await?
+            && attributes.lock.forbids_removal(self.clocks(), false)
+        {
+            self.store_version(name, &(object.with_own_id().into(), attributes), None).await?;
+        }
+        Ok(())
+    }
+}

@@ -1,0 +1,175 @@
+//! S3's Object Lock: what keeps a version from being removed, and who may change that.
+
+use std::{fmt, time::Duration};
+
+use serde::{Deserialize, Serialize};
+
+use crate::fixity::Date;
+
+pub const DAY: Duration = Duration::from_secs(24 * 3600);
+
+/// One moment by two clocks. A coordinator's may be fast, and the ledger's stands still in outages.
+#[derive(Clone, Copy, Debug, Default, Serialize, Deserialize)]
+pub struct Clocks {
+    pub date: Date,
+    pub ledger: Duration,
+}
+
+/// The stricter is the greater.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
+pub enum LockMode {
+    /// An admin can bypass it.
+    Governance,
+    Compliance,
+}
+
+impl fmt::Display for LockMode {
+    fn fmt(&self, f: &mut fmt::Formatter) -> fmt::Result {
+        f.write_str(&format!("{self:?}").to_uppercase())
+    }
+}
+
+#[derive(Clone, Copy, Debug, Serialize, Deserialize)]
+pub struct LockRetention {
+    pub mode: LockMode,
+    pub until: Date,
+    /// The ledger fills it in.
+    pub set_at: Clocks,
+}
+
+/// A rebuild may change `set_at`, and the retention is still the same.
+impl PartialEq for LockRetention {
+    fn eq(&self, other: &LockRetention) -> bool {
+        (self.mode, self.until) == (other.mode, other.until)
+    }
+}
+
+impl LockRetention {
+    pub fn new(mode: LockMode, until: Date) -> LockRetention {
+        LockRetention { mode, until, set_at: Clocks::default() }
+    }
+
+    pub fn length(&self) -> Duration {
+        Duration::from_millis(self.until.0.saturating_sub(self.set_at.date.0))
+    }
+
+    /// It ends only when both clocks say so.
+    fn binds(&self, now: Clocks, bypass_governance: bool) -> bool {
+        let is_over = now.date >= self.until
+            && now.ledger.saturating_sub(self.set_at.ledger) >= self.length();
+        !is_over && (self.mode == LockMode::Compliance || !bypass_governance)
+    }
+}
+
+#[derive(Clone, Copy, Debug, Default, PartialEq, Serialize, Deserialize)]
+pub struct ObjectLock {
+    pub retention: Option<LockRetention>,
+    /// `None` if it has never been set.
+    pub legal_hold: Option<bool>,
+}
+
+impl ObjectLock {
+    /// Whether only a bucket with Object Lock can have it.
+    pub fn is_set(&self) -> bool {
+        self.retention.is_some() || self.legal_hold == Some(true)
+    }
+
+    pub fn forbids_removal(&self, now: Clocks, bypass_governance: bool) -> bool {
+        self.legal_hold == Some(true)
+            || self.retention.is_some_and(|it| it.binds(now, bypass_governance))
+    }
+
+    /// A retention that binds can only be lengthened.
+    pub fn allows(&self, new: Option<LockRetention>, now: Clocks, bypass_governance: bool) -> bool {
+        let old = self.retention.filter(|it| it.binds(now, bypass_governance));
+        old.is_none_or(|old| new.is_some_and(|new| new.mode == old.mode && new.until >= old.until))
+    }
+
+    /// Whether it has all that a put asks for.
+    pub fn satisfies(&self, asked: &ObjectLock) -> bool {
+        asked.retention.is_none_or(|it| Some(it) == self.retention)
+            && (asked.legal_hold != Some(true) || self.legal_hold == Some(true))
+    }
+
+    /// For a version that two histories have locked differently. It keeps the promises of both.
+    pub fn merge(self, other: ObjectLock, today: Date) -> ObjectLock {
+        let both = || self.retention.into_iter().chain(other.retention);
+        let strictest = both().filter(|it| it.until > today).map(|it| it.mode).max();
+        let longest = both().max_by_key(|it| it.until);
+        ObjectLock {
+            retention: longest.map(|it| LockRetention { mode: strictest.unwrap_or(it.mode), ..it }),
+            legal_hold: self.legal_hold.max(other.legal_hold),
+        }
+    }
+}
+
+impl fmt::Display for ObjectLock {
+    fn fmt(&self, f: &mut fmt::Formatter) -> fmt::Result {
+        match self.retention {
+            Some(LockRetention { mode, until, .. }) => write!(f, "{mode} until {until}")?,
+            None => write!(f, "no retention")?,
+        }
+        write!(f, ", legal hold {}", if self.legal_hold == Some(true) { "on" } else { "off" })
+    }
+}
+
+/// What a bucket gives each new version that asks for no retention of its own.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct DefaultRetention {
+    pub mode: LockMode,
+    pub period: LockPeriod,
+}
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub enum LockPeriod {
+    Days(u32),
+    Years(u32),
+}
+
+impl LockPeriod {
+    /// As in S3.
+    pub const LONGEST: LockPeriod = LockPeriod::Years(100);
+
+    pub fn days(self) -> u32 {
+        match self {
+            LockPeriod::Days(days) => days,
+            LockPeriod::Years(years) => years.saturating_mul(365),
+        }
+    }
+}
+
+impl DefaultRetention {
+    pub fn starting(self, now: Clocks) -> LockRetention {
+        let until = Date(now.date.0.saturating_add((DAY * self.period.days()).as_millis() as u64));
+        LockRetention { mode: self.mode, until, set_at: now }
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::{LockMode::*, *};
+
+    fn at(date: u64, ledger: u64) -> Clocks {
+        Clocks { date: Date(date), ledger: Duration::from_millis(ledger) }
+    }
+
+    fn lock(mode: LockMode, until: u64) -> ObjectLock {
+        let retention = LockRetention { mode, until: Date(until), set_at: at(1000, 50) };
+        ObjectLock { retention: Some(retention), legal_hold: None }
+    }
+
+    #[test]
+    fn a_lock_ends_only_when_both_clocks_say_so() {
+        let moments = [at(1100, 150), at(1099, 9999), at(9999, 149), at(9999, 0)];
+        let binds = moments.map(|now| lock(Compliance, 1100).forbids_removal(now, true));
+        assert_eq!(binds, [false, true, true, true]);
+    }
+
+    #[test]
+    fn a_merge_is_no_weaker_than_either_lock() {
+        let (strict, long) = (lock(Compliance, 2000), lock(Governance, 3000));
+        assert_eq!(strict.merge(long, Date(1500)), lock(Compliance, 3000));
+        assert_eq!(long.merge(strict, Date(2500)), long);
+        assert_eq!(ObjectLock::default().merge(strict, Date(1500)), strict);
+    }
+}

@@ -1,0 +1,186 @@
+//! A bucket's lifecycle rules.
+
+use std::collections::BTreeSet;
+
+use protocol::catalog::{BucketSetting, Rule};
+use s3s::{S3Request, S3Response, dto::*};
+
+use crate::{
+    Archive,
+    incoming::Incoming,
+    tagging,
+    terms::{Reply, Result, fail},
+    xml,
+};
+
+impl Archive {
+    pub async fn get_bucket_lifecycle_configuration(
+        &self,
+        request: S3Request<GetBucketLifecycleConfigurationInput>,
+    ) -> Reply<GetBucketLifecycleConfigurationOutput> {
+        let rules = self.settings(request.input.bucket).await?.lifecycle;
+        if rules.is_empty() {
+            fail!(NoSuchLifecycleConfiguration, "the bucket has no lifecycle rules");
+        }
+        let rules = Some(rules.into_iter().map(show).collect());
+        Ok(S3Response::new(GetBucketLifecycleConfigurationOutput { rules, ..Default::default() }))
+    }
+
+    pub async fn put_bucket_lifecycle_configuration(
+        &self,
+        request: S3Request<PutBucketLifecycleConfigurationInput>,
+    ) -> Reply<PutBucketLifecycleConfigurationOutput> {
+        let S3Request { input, headers, extensions, .. } = request;
+        Incoming::verify_xml(&extensions, headers).await?;
+        let given = input.lifecycle_configuration.into_iter().flat_map(|it| it.rules);
+        let rules = given.map(parse).collect::<Result<Vec<_>>>()?;
+        if rules.is_empty() {
+            fail!(MalformedXML, "the request has no rule");
+        }
+        if BTreeSet::from_iter(rules.iter().map(|rule| &rule.id)).len() < rules.len() {
+            fail!(InvalidArgument, "two rules have the same ID");
+        }
+        self.configure(input.bucket, BucketSetting::Lifecycle(rules)).await
+    }
+
+    pub async fn delete_bucket_lifecycle(
+        &self,
+        request: S3Request<DeleteBucketLifecycleInput>,
+    ) -> Reply<DeleteBucketLifecycleOutput> {
+        self.configure(request.input.bucket, BucketSetting::Lifecycle(vec![])).await
+    }
+}
+
+fn parse(given: LifecycleRule) -> Result<Rule> {
+    let LifecycleExpiration { date, days, expired_object_delete_marker } =
+        given.expiration.unwrap_or_default();
+    let moves = given.transitions.is_some() || given.noncurrent_version_transitions.is_some();
+    if date.is_some() || days.is_some() || moves {
+        fail!(NotImplemented, "no rule can expire a current object, or change a storage class");
+    }
+    let is_enabled = match given.status.as_str() {
+        ExpirationStatus::ENABLED => true,
+        ExpirationStatus::DISABLED => false,
+        _ => fail!(MalformedXML, "a rule's status is Enabled or Disabled"),
+    };
+    let filter = match (given.prefix, given.filter) {
+        (Some(_), Some(_)) => fail!(MalformedXML, "a rule has a prefix or a filter, but not both"),
+        (None, filter) => parse_filter(filter.unwrap_or_default())?,
+        (prefix, None) => Rule { prefix, has_bare_prefix: true, ..Rule::default() },
+    };
+    let (versions, uploads) =
+        (given.noncurrent_version_expiration, given.abort_incomplete_multipart_upload);
+    let newer = versions.as_ref().and_then(|it| it.newer_noncurrent_versions);
+    let id = given.id.filter(|id| !id.is_empty());
+    let rule = Rule {
+        id: id.unwrap_or_else(|| hex::encode(rand::random::<[u8; 16]>())),
+        is_enabled,
+        noncurrent_days: versions.map(|it| positive(it.noncurrent_days)).transpose()?,
+        newer_versions: newer.map(|count| positive(Some(count))).transpose()?,
+        removes_lone_markers: expired_object_delete_marker,
+        upload_days: uploads.map(|it| positive(it.days_after_initiation)).transpose()?,
+        ..filter
+    };
+    check(&rule).map(|()| rule)
+}
+
+fn positive(count: Option<i32>) -> Result<u32> {
+    match count {
+        Some(count @ 1..) => Ok(count as u32),
+        _ => fail!(InvalidArgument, "an action needs its days, and each number must be at least 1"),
+    }
+}
+
+/// Gives a rule with no action.
+fn parse_filter(filter: LifecycleRuleFilter) -> Result<Rule> {
+    let LifecycleRuleFilter { and, object_size_greater_than, object_size_less_than, prefix, tag } =
+        filter;
+    let sizes = object_size_greater_than.iter().chain(&object_size_less_than).count();
+    if sizes + and.iter().len() + prefix.iter().len() + tag.iter().len() > 1 {
+        fail!(MalformedXML, "a filter with several conditions has them in an And");
+    }
+    let tags = tag.map(|tag| vec![tag]);
+    let one =
+        LifecycleRuleAndOperator { object_size_greater_than, object_size_less_than, prefix, tags };
+    let all = and.unwrap_or(one);
+    let (least, most) = (all.object_size_greater_than, all.object_size_less_than);
+    if least.is_some_and(|it| it < 0) || most.is_some_and(|it| it <= least.unwrap_or(0)) {
+        fail!(InvalidArgument, "no size is within the filter's bounds");
+    }
+    Ok(Rule {
+        prefix: all.prefix,
+        tags: tagging::parse(all.tags.unwrap_or_default(), tagging::MOST_OF_OBJECT)?,
+        larger_than: least.map(|size| size as u64),
+        smaller_than: most.map(|size| size as u64),
+        ..Rule::default()
+    })
+}
+
+fn check(rule: &Rule) -> Result<()> {
+    let prefix = rule.prefix.as_deref().unwrap_or_default();
+    let is_text = rule.id.chars().chain(prefix.chars()).all(xml::is_legal);
+    if rule.id.chars().count() > 255 || prefix.len() > 1024 || !is_text {
+        fail!(
+            InvalidArgument,
+            "a rule's ID is text of up to 255 characters, and its prefix of 1,024 bytes"
+        );
+    }
+    if rule.newer_versions > Some(Rule::MOST_NEWER_VERSIONS) {
+        fail!(InvalidArgument, "a rule spares {} versions at most", Rule::MOST_NEWER_VERSIONS);
+    }
+    let is_about_others = rule.upload_days.is_some() || rule.removes_lone_markers == Some(true);
+    if !is_about_others && rule.noncurrent_days.is_none() && rule.removes_lone_markers.is_none() {
+        fail!(InvalidRequest, "a rule needs an action");
+    }
+    let has_size = rule.larger_than.or(rule.smaller_than).is_some();
+    if is_about_others && (has_size || !rule.tags.is_empty()) {
+        fail!(InvalidRequest, "uploads and delete markers can't be filtered by tags or by size");
+    }
+    Ok(())
+}
+
+fn show(rule: Rule) -> LifecycleRule {
+    let status =
+        if rule.is_enabled { ExpirationStatus::ENABLED } else { ExpirationStatus::DISABLED };
+    LifecycleRule {
+        filter: (!rule.has_bare_prefix).then(|| show_filter(&rule)),
+        prefix: rule.prefix.filter(|_| rule.has_bare_prefix),
+        id: Some(rule.id),
+        status: ExpirationStatus::from_static(status),
+        noncurrent_version_expiration: rule.noncurrent_days.map(|days| {
+            NoncurrentVersionExpiration {
+                noncurrent_days: Some(days as i32),
+                newer_noncurrent_versions: rule.newer_versions.map(|count| count as i32),
+            }
+        }),
+        expiration: rule.removes_lone_markers.map(|it| LifecycleExpiration {
+            expired_object_delete_marker: Some(it),
+            ..Default::default()
+        }),
+        abort_incomplete_multipart_upload: rule.upload_days.map(|days| {
+            AbortIncompleteMultipartUpload { days_after_initiation: Some(days as i32) }
+        }),
+        transitions: None,
+        noncurrent_version_transitions: None,
+    }
+}
+
+fn show_filter(rule: &Rule) -> LifecycleRuleFilter {
+    let (prefix, mut tags) = (rule.prefix.clone(), tagging::show(rule.tags.clone()));
+    let sizes @ [object_size_greater_than, object_size_less_than] =
+        [rule.larger_than, rule.smaller_than].map(|size| size.map(|size| size as i64));
+    if prefix.iter().len() + tags.len() + sizes.iter().flatten().count() <= 1 {
+        let (and, tag) = (None, tags.pop());
+        return LifecycleRuleFilter {
+            and,
+            object_size_greater_than,
+            object_size_less_than,
+            prefix,
+            tag,
+        };
+    }
+    let tags = Some(tags);
+    let and =
+        LifecycleRuleAndOperator { object_size_greater_than, object_size_less_than, prefix, tags };
+    LifecycleRuleFilter { and: Some(and), ..Default::default() }
+}

@@ -1,0 +1,38 @@
+# Versioning and Object Lock
+
+**The problem.** [Undo](undo.md) lasts a week. An archive also wants old cuts kept until it says otherwise, and masters that not even an admin's stolen token can remove.
+The options below were weighed by reading, and only the chosen ones were built.
+
+## Where versions live
+
+| option | why, or why not |
+| --- | --- |
+| in the table of hidden versions, as that had planned | a list of versions would step over all that were removed in the last week, and a blob's references would need a filter that can be forgotten |
+| every version in one table, and `objects` as its index | a second row for every upload, and a migration of every object |
+| **the current object in `objects`, and the rest in `kept_versions`** | chosen. A bucket without versioning writes what it did before. A list of versions walks both tables in one statement |
+
+## The replay
+
+It runs again over rows that the backup has. A stack of versions ("push", "pop") can't be replayed so. A key therefore has a *set* of versions, ordered by ID, and each outcome adds, changes or removes one by its ID.
+The old outcomes are then just about the null version, so there is one mechanism for all buckets.
+
+- **A version that is covered is hidden too.** Otherwise `undelete` and the alert would see nothing after `aws s3 rm --recursive` in a bucket with versioning. The outcome names the covered version, since a replay may find another on top.
+- **A change of lock has the whole version, and the lock that it replaced.** A removal has the lock that it saw. If a replay of two histories finds another lock than that, the stronger stays.
+  To check every removal against the lock instead would bring back what an admin had rightly bypassed. A change of tags has only the ID, so it revives nothing.
+- A locked null version that another history overwrites goes by its own ID from then on.
+- The first pass, which finds the blobs that must be recovered, copies a key's versions from the backup when a row first names it. It doesn't weigh locks. So a version that only the merge of two histories saves is reported as lost, if it is, after the rebuild's consent and not before.
+
+## Clocks
+
+A retention has its date, and the ledger's time at which it was set. With no backup the ledger's clock begins at zero, which would lengthen a lock by the cluster's age, so a replay moves that time back to the present.
+Lifecycle rules go by the ledger's clock alone, and take only the time of day from the wall. An upload has no beginning on that clock, so its days count from its last part, which is never sooner than in S3.
+
+## Roles
+
+A writer could turn Object Lock off by deleting an empty bucket and making it again, or defeat a legal hold by lifting it. Both take an admin. A bucket's settings come back with it after an `undelete`.
+
+## Left open
+
+- A locked blob that is lost can't be written off. A blob also counts as lost while its nodes are only off, so such a command would let an admin destroy a locked master. It needs a better proof of loss first.
+- A late try with no call ID that writes the value which its key has is still carried out. With versioning that adds a second version or marker of the same value, as in S3.
+- Rules are applied by a walk through all of a bucket's noncurrent versions, by every coordinator, whatever their prefixes.
