@@ -24,8 +24,9 @@ impl Archive {
         if location_constraint.is_some_and(|region| !["", REGION].contains(&region.as_str())) {
             fail!(InvalidLocationConstraint, "the only region is {REGION}");
         }
+        let has_lock = input.object_lock_enabled_for_bucket == Some(true);
         // Tools make a bucket before they upload, just in case, and go on if it exists.
-        if !self.grant.covers(&input.bucket, "") {
+        if !has_lock && !self.grant.covers(&input.bucket, "") {
             return match self.client.ask(&GetBucket(input.bucket)).await {
                 Ok(()) => Err(CatalogError::BucketExists.into()),
                 Err(client::Error::Denied(_)) => Err(CatalogError::Forbidden.into()),
@@ -34,9 +35,9 @@ impl Archive {
         }
         let location = Some(format!("/{}", input.bucket));
         let bucket = catalog::Bucket { name: input.bucket, created: host::now() };
-        match input.object_lock_enabled_for_bucket {
-            Some(true) => self.client.edit(CreateLockedBucket(bucket)).await?,
-            _ => _ = self.client.edit(CreateBucket(bucket)).await?,
+        match has_lock {
+            true => self.client.edit(CreateLockedBucket(bucket)).await?,
+            false => _ = self.client.edit(CreateBucket(bucket)).await?,
         }
         Ok(S3Response::new(CreateBucketOutput { location }))
     }

@@ -44,7 +44,7 @@ pub enum Command {
         #[arg(long)]
         detach: bool,
         #[command(flatten, next_help_heading = "If the cluster is new")]
-        shape: Shape,
+        shape: Box<Shape>,
     },
     /// Start empty nodes and print their names. They get shards at the next epoch
     Add {
