@@ -24,7 +24,8 @@ The old outcomes are then just about the null version, so there is one mechanism
 
 ## Clocks
 
-A retention has its date, and the ledger's time at which it was set. With no backup the ledger's clock begins at zero, which would lengthen a lock by the cluster's age, so a replay moves that time back to the present.
+A retention has its date, its length, and the ledger's time at which it was set. The first draft took the length by the coordinator's clock, so one that was fast made it zero, and then ended the lock alone. It now goes by the gateway's middle one of three clocks.
+With no backup the ledger's clock begins at zero, which would lengthen a lock by the cluster's age, so a replay moves that time back to the present.
 Lifecycle rules go by the ledger's clock alone, and take only the time of day from the wall. An upload has no beginning on that clock, so its days count from its last part, which is never sooner than in S3.
 
 ## Roles

@@ -23,8 +23,8 @@ impl Txn {
     }
 
     /// Dates a retention, unless it is longer than the cluster allows.
-    pub(crate) fn begin_retention(&self, asked: LockRetention) -> Result<LockRetention> {
-        let retention = LockRetention { set_at: self.clocks(), ..asked };
+    pub(crate) fn begin_retention(&self, mut retention: LockRetention) -> Result<LockRetention> {
+        retention.set_at.ledger = self.now();
         let longest = self.fleet().settings.longest_lock;
         if retention.mode == LockMode::Compliance && retention.length() > longest {
             let setting = Setting::LongestLock(longest);
@@ -67,7 +67,7 @@ impl Txn {
                     return Err(CatalogError::Locked.into());
                 }
                 let mut retention = retention.map(|it| self.begin_retention(it)).transpose()?;
-                // Or a coordinator whose clock is fast would shorten it by lengthening it.
+                // A later date must not end it sooner by the ledger's clock.
                 if let Some((new, old)) = retention.as_mut().zip(was.retention)
                     && new.until >= old.until
                     && new.set_at.ledger + new.length() < old.set_at.ledger + old.length()

@@ -99,7 +99,7 @@ impl Archive {
         let named = request.input.multipart_upload.iter().flat_map(|it| it.parts.iter().flatten());
         let named = BTreeSet::from_iter(named.filter_map(|part| part.part_number));
         let is_named = |number| named.contains(&(number as i32));
-        let (upload, saved, _permit) = self.client.chosen_parts(target.id, is_named).await?;
+        let (mut upload, saved, _permit) = self.client.chosen_parts(target.id, is_named).await?;
         target.check(&upload)?;
         let listed = listed(request)?;
         let parts = choose(&saved, listed)?;
@@ -124,6 +124,10 @@ impl Archive {
             named: None,
             began_in: if has_copy { CommitNumber(0) } else { upload.began_in },
         };
+        // Its length counts from now.
+        if let Some(retention) = &mut upload.attributes.lock.retention {
+            retention.set_at.date = self.client.date().into();
+        }
         let naming = Naming {
             name,
             object: object.clone(),

@@ -59,14 +59,14 @@ fn default_retention(rule: ObjectLockRule) -> Result<catalog::DefaultRetention> 
 
 impl Archive {
     fn retention(&self, mode: LockMode, until: Timestamp) -> Result<LockRetention> {
-        let until = SystemTime::from(OffsetDateTime::from(until));
-        if until <= self.client.date() {
+        let (until, today) = (SystemTime::from(OffsetDateTime::from(until)), self.client.date());
+        if until <= today {
             fail!(
                 InvalidArgument,
                 "the date until which a version is retained must be in the future"
             );
         }
-        Ok(LockRetention::new(mode, until.into()))
+        Ok(LockRetention::new(mode, until.into(), today.into()))
     }
 
     /// What a write asks for, which is refused before any bytes are sent if its bucket has no locks.

@@ -33,7 +33,7 @@ impl fmt::Display for LockMode {
 pub struct LockRetention {
     pub mode: LockMode,
     pub until: Date,
-    /// The ledger fills it in.
+    /// The gateway gives the date, which no one wrong clock can move. The ledger adds its own time.
     pub set_at: Clocks,
 }
 
@@ -45,8 +45,8 @@ impl PartialEq for LockRetention {
 }
 
 impl LockRetention {
-    pub fn new(mode: LockMode, until: Date) -> LockRetention {
-        LockRetention { mode, until, set_at: Clocks::default() }
+    pub fn new(mode: LockMode, until: Date, today: Date) -> LockRetention {
+        LockRetention { mode, until, set_at: Clocks { date: today, ledger: Duration::ZERO } }
     }
 
     pub fn length(&self) -> Duration {

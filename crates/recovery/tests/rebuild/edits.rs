@@ -143,7 +143,7 @@ async fn apply(txn: &mut Txn, edit: Edit) -> ledger::Result<()> {
                 .await?
         }
         Retain(key, mode, until) => {
-            let retention = Some(LockRetention::new(mode, day(until)));
+            let retention = Some(LockRetention::new(mode, day(until), SystemTime::now().into()));
             change(txn, key, VersionChange::Retention { retention, bypass_governance: true })
                 .await?
         }

@@ -12,7 +12,7 @@ use super::names;
 use crate::{
     cluster::{Cluster, eventually},
     report::fail,
-    world::now,
+    world::{date, now},
 };
 
 const BUCKET: &str = "vault";
@@ -69,14 +69,14 @@ impl Versions {
 
     async fn put(&self, name: Name) {
         let retention =
-            LockRetention::new(LockMode::Compliance, (host::now() + RETAINED_FOR).into());
+            LockRetention::new(LockMode::Compliance, (date() + RETAINED_FOR).into(), date().into());
         let (retention, legal_hold, locked_until) = match random_range(0..3) {
             0 => (Some(retention), None, now() + RETAINED_FOR.as_secs_f64() / 2.0),
             1 => (None, Some(true), f64::INFINITY),
             _ => (None, None, 0.0),
         };
         let (bytes, lock): ([u8; 32], _) = (random(), ObjectLock { retention, legal_hold });
-        let (blob, modified) = (ContentId(blake3::hash(&bytes).into()), host::now());
+        let (blob, modified) = (ContentId(blake3::hash(&bytes).into()), date());
         self.sent.borrow_mut().insert(blob);
         let (etag, checksum, multipart, named, began_in) = Default::default();
         let naming = Naming {

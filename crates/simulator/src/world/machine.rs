@@ -25,6 +25,11 @@ use super::{World, trace};
 /// The wall clock at the start, in 2027.
 const START: Duration = Duration::from_secs(1_800_000_000);
 
+/// What a clock that is right shows.
+pub fn date() -> SystemTime {
+    SystemTime::UNIX_EPOCH + START + super::elapsed()
+}
+
 pub struct Machine {
     pub name: String,
     pub disk: MemoryDisk,

@@ -19,7 +19,7 @@ use testkit::history::Moment;
 use tokio::{runtime::Builder, task::LocalSet, time::Instant};
 
 pub use self::{
-    machine::{Machine, Process},
+    machine::{Machine, Process, date},
     network::{Cut, Network, Route},
 };
 
