@@ -4,7 +4,7 @@ import random
 import unittest
 import uuid
 from concurrent.futures import ThreadPoolExecutor
-from datetime import datetime, timedelta, timezone
+from datetime import UTC, datetime, timedelta
 from time import sleep
 
 from botocore.exceptions import ClientError
@@ -13,7 +13,7 @@ from rig import Case, Signed, content_id, sha256, shardtide
 
 
 def after(**time):
-    return datetime.now(timezone.utc).replace(microsecond=0) + timedelta(**time)
+    return datetime.now(UTC).replace(microsecond=0) + timedelta(**time)
 
 
 def tags(**pairs):
