@@ -32,6 +32,21 @@ Lifecycle rules go by the ledger's clock alone, and take only the time of day fr
 
 A writer could turn Object Lock off by deleting an empty bucket and making it again, or defeat a legal hold by lifting it. Both take an admin. A bucket's settings come back with it after an `undelete`.
 
+## Checks and figures
+
+With the replay of tags taken out, the property test failed, and with the merging of locks, so did the test of two histories.
+The simulator's first failure, at seed 3, was its own: the workload dated a lock by the real clock, which is not the simulated one.
+
+`scripts/measure-undelete DIR --versioning`, in the dev profile, with SQLite and 4 nodes on a disk in memory. Its 4 cores also ran builds and tests, so these are upper bounds.
+
+| | |
+| --- | --- |
+| listing 100 keys among 100,000 noncurrent versions and as many markers, median of 200 | 17.9 ms |
+| the same with none, taken alternately | 18.0 ms |
+| undelete of 10,000 objects, 18 times in two runs | 6.0 to 22.1 s |
+
+A put reads two more rows than it did, with the others. Upload p99, peak throughput and the time of a rebuild were not compared.
+
 ## Left open
 
 - A locked blob that is lost can't be written off. A blob also counts as lost while its nodes are only off, so such a command would let an admin destroy a locked master. It needs a better proof of loss first.
