@@ -73,8 +73,3 @@ The longer ones were not traced, and probably shared their transaction with othe
 
 - A page's cursor may name one key of an earlier bucket to a writer. That matters once tokens have scopes.
 - Only the grace bounds the table, so a writer can grow it as fast as it can edit.
-
-## Versioning and Object Lock
-
-[`versioning.patch`](patches/versioning.patch), for 1662d6e5, builds S3's versioning, Object Lock, tags and lifecycle rules on these versions, with its own journal page.
-It is not merged: it changes what is stored, and has had neither a full run of the tests nor an independent test.
