@@ -86,6 +86,7 @@ The open ones are in the README's [known issues](../README.md#known-issues). [pa
 - [allocator](allocator.md): one allocator for a busy gateway and for thousands of small nodes.
 - [visibility](visibility.md): a bounded log, request IDs, readiness without traffic, and dead gateways.
 - [console](console.md): the console, and looking after a fleet.
+- [editors-page](editors-page.md): the editors' page, and resuming with nothing kept in the browser.
 
 **Checking it**
 

@@ -1,40 +1,60 @@
-//! The web console's files, which are part of the program. They hold nothing about the cluster:
-//! the page asks for a token, and gets all that it shows from the API.
+//! The files of the console and of the editors' page, which are part of the program. They hold nothing
+//! about the cluster: each page asks for a token, and gets all that it shows from the API.
 
-use axum::{Router, http::header, response::Redirect, routing::get};
+use axum::{
+    Router,
+    extract::Request,
+    http::{HeaderValue, header},
+    middleware,
+    response::Redirect,
+    routing::get,
+};
 
-const HTML: &str = "text/html; charset=utf-8";
-const SCRIPT: &str = "text/javascript; charset=utf-8";
+macro_rules! files {
+    ($($folder:literal: $($name:literal),*;)*) => {
+        &[$($((concat!("/", $folder, "/", $name), include_str!(concat!("../", $folder, "/", $name))),)*)*]
+    };
+}
 
-const FILES: &[(&str, &str, &str)] = &[
-    ("", HTML, include_str!("../console/index.html")),
-    ("style.css", "text/css", include_str!("../console/style.css")),
-    ("icon.svg", "image/svg+xml", include_str!("../console/icon.svg")),
-    ("main.js", SCRIPT, include_str!("../console/main.js")),
-    ("api.js", SCRIPT, include_str!("../console/api.js")),
-    ("page.js", SCRIPT, include_str!("../console/page.js")),
-    ("processes.js", SCRIPT, include_str!("../console/processes.js")),
-    ("answers.js", SCRIPT, include_str!("../console/answers.js")),
-    ("health.js", SCRIPT, include_str!("../console/health.js")),
-    ("map.js", SCRIPT, include_str!("../console/map.js")),
-    ("charts.js", SCRIPT, include_str!("../console/charts.js")),
-    ("blob.js", SCRIPT, include_str!("../console/blob.js")),
-    ("actions.js", SCRIPT, include_str!("../console/actions.js")),
-];
+const FILES: &[(&str, &str)] = files! {
+    "console": "index.html", "style.css", "icon.svg", "main.js", "api.js", "page.js", "processes.js",
+        "answers.js", "health.js", "map.js", "charts.js", "blob.js", "actions.js";
+    "files": "index.html", "style.css", "main.js", "details.js", "dropped.js", "listing.js", "place.js",
+        "queue.js", "s3.js", "sign.js", "unfinished.js", "upload.js", "versions.js", "widgets.js";
+};
 
-/// The page holds an admin's token, so the browser may load nothing else into it, nor frame it.
+/// A page may hold an admin's token, so the browser may load nothing else into it, nor frame it.
 const POLICY: &str = "default-src 'self'; frame-ancestors 'none'; form-action 'none'";
 
 pub fn routes<S: Clone + Send + Sync + 'static>() -> Router<S> {
-    let enter = get(async || Redirect::temporary("/console/"));
-    let mut routes = Router::new().route("/", enter.clone()).route("/console", enter);
-    for &(name, kind, text) in FILES {
+    let mut routes = Router::new();
+    for (from, to) in [("/", "/console/"), ("/console", "/console/"), ("/files", "/files/")] {
+        routes = routes.route(from, get(async move || Redirect::temporary(to)));
+    }
+    for &(path, text) in FILES {
+        let kind = match path.rsplit('.').next() {
+            Some("html") => "text/html; charset=utf-8",
+            Some("css") => "text/css",
+            Some("svg") => "image/svg+xml",
+            _ => "text/javascript; charset=utf-8",
+        };
         let headers = [
             (header::CONTENT_TYPE, kind),
             (header::CONTENT_SECURITY_POLICY, POLICY),
             (header::CACHE_CONTROL, "no-cache"),
         ];
-        routes = routes.route(&format!("/console/{name}"), get(async move || (headers, text)));
+        let path = path.trim_end_matches("index.html");
+        routes = routes.route(path, get(async move || (headers, text)));
     }
     routes
+}
+
+/// S3 for the editors' page's own origin. Its requests are signed for the host `gateway`,
+/// which names no bucket, so the page needs no setting for ports, domains or CORS.
+pub fn s3_for_pages(s3: Router) -> Router {
+    let with_fixed_host = async |mut request: Request| {
+        request.headers_mut().insert(header::HOST, HeaderValue::from_static("gateway"));
+        request
+    };
+    s3.layer(middleware::map_request(with_fixed_host))
 }

@@ -111,10 +111,10 @@ impl Gateway {
             .layer(middleware::from_fn_with_state(self.clone(), revocation::guard_s3))
             .layer(middleware::from_fn_with_state(self.clone(), metrics::observe_s3))
             .layer(middleware::from_fn_with_state(self.clone(), requests::identify_s3));
-        let serve = self.server.serve(
-            [(listener, self.routes(), unparsed), (s3_listener, s3, s3::unparsed)],
-            stop.clone(),
-        );
+        let routes = self.routes().nest_service("/s3", console::s3_for_pages(s3.clone()));
+        let serve = self
+            .server
+            .serve([(listener, routes, unparsed), (s3_listener, s3, s3::unparsed)], stop.clone());
         tokio::join!(serve, heartbeat::run(&self.client, &self.name, &self.hosts, stop));
         self.access_log.flush().await;
         Ok(())

@@ -14,6 +14,7 @@ mod console;
 mod delayed_deletion;
 mod deletion;
 mod discovery;
+mod editors_page;
 mod events;
 mod expect;
 mod extents;

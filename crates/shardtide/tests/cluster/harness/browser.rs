@@ -94,6 +94,41 @@ impl Browser {
         self.post("/execute/sync", json!({"script": script, "args": []})).unwrap();
     }
 
+    /// The value of an expression in the page.
+    pub fn eval(&self, expression: &str) -> Value {
+        let script = format!("return {expression}");
+        self.post("/execute/sync", json!({"script": script, "args": []})).unwrap()
+    }
+
+    /// Sends a command of Chrome's DevTools protocol.
+    pub fn devtools(&self, command: &str, params: Value) {
+        self.post("/goog/cdp/execute", json!({"cmd": command, "params": params})).unwrap();
+    }
+
+    /// Drags a file or a folder from the desktop onto the page.
+    pub fn drop_in(&self, path: &Path) {
+        for step in ["dragEnter", "dragOver", "drop"] {
+            let data = json!({"items": [], "files": [path], "dragOperationsMask": 1});
+            let event = json!({"type": step, "x": 700, "y": 30, "data": data});
+            self.devtools("Input.dispatchDragEvent", event);
+        }
+    }
+
+    /// Chooses a file or a folder in an input's dialog.
+    #[track_caller]
+    pub fn choose(&self, selector: &str, path: &Path) {
+        self.act(selector, "value", json!({"text": path}));
+    }
+
+    /// Says yes to the page's question.
+    pub fn confirm(&self) {
+        wait_for("the page asks", || self.post("/alert/accept", json!({})).ok());
+    }
+
+    pub fn reload(&self) {
+        self.post("/refresh", json!({})).unwrap();
+    }
+
     /// What the page has logged since the last call: exceptions, and whatever failed to load.
     pub fn complaints(&self) -> Vec<Value> {
         serde_json::from_value(self.post("/se/log", json!({"type": "browser"})).unwrap()).unwrap()

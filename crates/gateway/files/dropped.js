@@ -1,0 +1,30 @@
+// The files in what has been dropped on the page, with their paths.
+
+/**
+ * @param {FileSystemEntry} entry
+ * @returns {Promise<{file: File, path: string}[]>}
+ */
+async function filesOf(entry) {
+  if (entry.isFile) {
+    const file = await new Promise((got, failed) => /** @type {FileSystemFileEntry} */ (entry).file(got, failed));
+    return [{ file, path: entry.fullPath.slice(1) }];
+  }
+  const reader = /** @type {FileSystemDirectoryEntry} */ (entry).createReader();
+  const found = [];
+  // A reader gives about a hundred at a time.
+  for (;;) {
+    /** @type {FileSystemEntry[]} */
+    const entries = await new Promise((got, failed) => reader.readEntries(got, failed));
+    if (!entries.length) return found.flat(2);
+    found.push(await Promise.all(entries.map(filesOf)));
+  }
+}
+
+/** @param {DataTransfer} transfer */
+export async function dropped(transfer) {
+  const each = Array.from(transfer.items).filter((item) => item.kind === "file").map((item) => {
+    const [entry, file] = [item.webkitGetAsEntry(), item.getAsFile()];
+    return entry?.isDirectory ? filesOf(entry) : [{ file, path: file.name }];
+  });
+  return (await Promise.all(each)).flat();
+}

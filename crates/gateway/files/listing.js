@@ -1,0 +1,99 @@
+// The buckets, a folder, or its deleted files. Rows are fetched as they are asked for, so a folder's size doesn't matter.
+
+import { $, make, number, row, size } from "../console/page.js";
+import { openDetails } from "./details.js";
+import { folderOf, hrefOf } from "./place.js";
+import { all, decoded, pages, s3, text } from "./s3.js";
+import { deleted, undelete } from "./versions.js";
+import { anchor, announceChange, attempt, button, date, take } from "./widgets.js";
+
+/** @typedef {import("./place.js").Place} Place */
+
+const PAGE = 200;
+
+/** @type {AsyncGenerator<HTMLElement>} The rows that are being shown. An answer for any others is late. */
+let current;
+
+/** @param {string[]} scopes With any, a token can list only those. */
+async function* bucketRows(scopes) {
+  const buckets = all((await s3("GET", {})).xml, "Bucket").map((it) => text(it, "Name"));
+  for (const bucket of buckets) {
+    const narrow = scopes.includes(bucket) ? [] : scopes.filter((it) => it.startsWith(`${bucket}/`));
+    for (const scope of narrow.length ? narrow : [bucket]) {
+      yield row("td", [anchor(scope, hrefOf({ bucket, prefix: scope.slice(bucket.length + 1) }), "a.name")]);
+    }
+  }
+}
+
+/** @param {Place} place */
+async function* fileRows({ bucket, prefix }) {
+  const query = { "list-type": "2", prefix, delimiter: "/", "encoding-type": "url", "max-keys": String(PAGE) };
+  const skip = folderOf(prefix).length;
+  for await (const xml of pages({ bucket, query }, { "continuation-token": "NextContinuationToken" })) {
+    for (const folder of all(xml, "CommonPrefixes").map((it) => decoded(it, "Prefix"))) {
+      yield row("td", [anchor(folder.slice(skip), hrefOf({ bucket, prefix: folder }), "a.name"), "", ""]);
+    }
+    for (const it of all(xml, "Contents")) {
+      const [key, bytes] = [decoded(it, "Key"), Number(text(it, "Size"))];
+      // Some tools mark a folder with an empty object.
+      if (key.length === skip && !bytes) continue;
+      yield row("td", [button(key.slice(skip) || key, "name", () => openDetails({ bucket, key })), size(bytes), date(text(it, "LastModified"))]);
+    }
+  }
+}
+
+/** @param {Place} place */
+async function* deletedRows({ bucket, prefix }) {
+  /** @type {import("./versions.js").Hidden[]} */
+  const shown = [];
+  /** @param {typeof shown} versions */
+  const restore = (versions) => undelete(bucket, versions).finally(announceChange);
+  $("restore-all").onclick = () => attempt(() => restore([...shown]));
+  for await (const it of deleted(bucket, prefix)) {
+    if (!it.lost) shown.push(it);
+    yield row("td", [
+      make("span.name", it.key.slice(folderOf(prefix).length)),
+      size(it.size),
+      `deleted ${date(it.hidden.at)}${it.hidden.by ? ` by ${it.hidden.by}` : ""}`,
+      it.lost ? make("span.bad", "lost") : button("Bring back", "restore", () => restore([it])),
+    ]);
+  }
+}
+
+/** @param {Place} place */
+function showPath(place) {
+  const links = [anchor("Buckets", "#")];
+  const folders = place.prefix.split("/").slice(0, -1);
+  for (const [depth, name] of place.bucket ? [place.bucket, ...folders].entries() : []) {
+    const prefix = folders.slice(0, depth).map((it) => `${it}/`).join("");
+    links.push(anchor(name || " ", hrefOf({ ...place, prefix }), "a.name"));
+  }
+  $("path").replaceChildren(...links);
+}
+
+/**
+ * @param {Place} place
+ * @param {string[]} scopes
+ */
+export async function showListing(place, scopes) {
+  const rows = (current = !place.bucket ? bucketRows(scopes) : place.isDeleted ? deletedRows(place) : fileRows(place));
+  const none = !place.bucket ? "No buckets." : place.isDeleted ? "No deleted files." : "No files here.";
+  const table = $("entries");
+  const showMore = async () => {
+    $("more").hidden = $("restore-all").hidden = true;
+    $("shown").textContent = "Loading…";
+    const page = await take(rows, PAGE).catch((error) => {
+      if (rows === current) $("shown").replaceChildren(make("span.bad", `This could not be listed: ${error.message}`));
+    });
+    if (!page || rows !== current) return;
+    table.append(...page);
+    const [shown, hasMore] = [table.childElementCount, page.length === PAGE];
+    $("more").hidden = !hasMore;
+    $("restore-all").hidden = !(place.isDeleted && shown);
+    $("shown").textContent = !shown ? none : hasMore ? `The first ${number(shown)}` : `${number(shown)} in all`;
+  };
+  $("more").onclick = showMore;
+  showPath(place);
+  table.replaceChildren();
+  await showMore();
+}

@@ -1,0 +1,114 @@
+// The editors' page: signing in, and its controls.
+
+import { get, token } from "../console/api.js";
+import { $, show } from "../console/page.js";
+import { dropped } from "./dropped.js";
+import { showListing } from "./listing.js";
+import { folderOf, here, hrefOf, nameOf } from "./place.js";
+import { enqueue, isUploading } from "./queue.js";
+import { s3, useKey } from "./s3.js";
+import { hideUnfinished, showUnfinished } from "./unfinished.js";
+import { attempt, input } from "./widgets.js";
+
+const flags = document.body.classList;
+
+/** @param {import("./place.js").Place} place */
+const go = (place) => void (location.hash = hrefOf(place));
+
+/** @type {(id: string, action: () => unknown) => void} */
+const onSubmit = (id, action) => $(id).addEventListener("submit", (event) => {
+  event.preventDefault();
+  attempt(action);
+});
+
+/** @param {string[]} scopes */
+function refresh(scopes) {
+  const place = here();
+  flags.toggle("has-bucket", Boolean(place.bucket));
+  $("deleted").ariaPressed = String(place.isDeleted);
+  showListing(place, scopes);
+  hideUnfinished();
+  // The listing says why, if this fails.
+  if (place.bucket && flags.contains("may-add") && !isUploading()) showUnfinished(place).catch(() => {});
+}
+
+async function enter() {
+  if (!isSecureContext) throw new Error("This page needs HTTPS. Ask for the gateway's https:// address.");
+  const [grant, key] = await Promise.all(["whoami", "access-key"].map(get));
+  if (grant.role === "operator") throw new Error("An operator's token reads no files. It works in the console.");
+  useKey(key);
+  flags.toggle("may-add", grant.role !== "read");
+  flags.toggle("may-write", ["write", "admin"].includes(grant.role));
+  show("sign-out", `Sign out ${grant.name}`);
+  document.querySelector("main").hidden = $("sign-out").hidden = false;
+  const arrive = () => {
+    show("problem");
+    input("search").value = nameOf(here().prefix);
+    refresh(grant.scopes);
+  };
+  addEventListener("hashchange", arrive);
+  addEventListener("files-changed", () => refresh(grant.scopes));
+  arrive();
+}
+
+function signIn() {
+  $("sign-in").hidden = true;
+  enter().catch((error) => {
+    if (error.status === 401) token.forget();
+    show("refusal", error.message);
+    $("sign-in").hidden = false;
+  });
+}
+
+/** @param {Promise<{file: File, path: string}[]> | {file: File, path: string}[]} files */
+async function addHere(files) {
+  const { bucket, prefix } = here();
+  if (!bucket) throw new Error("Open a bucket first.");
+  if (!flags.contains("may-add")) throw new Error("Your token can only read.");
+  enqueue((await files).map(({ file, path }) => ({ file, bucket, key: folderOf(prefix) + path })));
+  hideUnfinished();
+}
+
+for (const id of ["files", "folder"]) {
+  $(`add-${id}`).onclick = () => input(id).click();
+  input(id).onchange = () => {
+    attempt(() => addHere(Array.from(input(id).files, (file) => ({ file, path: file.webkitRelativePath || file.name }))));
+    input(id).value = "";
+  };
+}
+addEventListener("dragover", (event) => {
+  event.preventDefault();
+  flags.add("dragging");
+});
+addEventListener("dragleave", () => flags.remove("dragging"));
+addEventListener("drop", (event) => {
+  event.preventDefault();
+  flags.remove("dragging");
+  attempt(() => addHere(dropped(event.dataTransfer)));
+});
+
+$("deleted").onclick = () => go({ ...here(), isDeleted: !here().isDeleted });
+$("new-folder").onclick = () => {
+  const name = prompt("The new folder's name. It is kept once it has a file.")?.replace(/^\/+|\/+$/g, "");
+  if (name) go({ bucket: here().bucket, prefix: `${folderOf(here().prefix)}${name}/` });
+};
+$("sign-out").onclick = () => {
+  token.forget();
+  location.reload();
+};
+onSubmit("find", () => go({ ...here(), prefix: folderOf(here().prefix) + input("search").value }));
+onSubmit("new-bucket", async () => {
+  const bucket = input("bucket-name").value.trim();
+  // With a slash it would name an object, and overwrite that.
+  if (!/^[a-z0-9.-]{3,63}$/.test(bucket)) throw new Error("A bucket's name has 3 to 63 small letters, digits, dots or hyphens.");
+  await s3("PUT", { bucket });
+  go({ bucket, prefix: "" });
+});
+onSubmit("sign-in", () => {
+  token.set(input("token").value.trim());
+  input("token").value = "";
+  signIn();
+});
+
+if (token.get() || !isSecureContext) signIn();
+else $("sign-in").hidden = false;

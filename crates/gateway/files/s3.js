@@ -1,0 +1,152 @@
+// Requests to S3, their retries, and their answers.
+
+import { Signer } from "./sign.js";
+
+/**
+ * @typedef {import("./sign.js").Target} Target
+ * @typedef {{header: (name: string) => string | null, xml: Document | null}} Answer
+ * @typedef {object} Options
+ * @property {Record<string, string>} [headers]
+ * @property {Blob | string} [body]
+ * @property {AbortSignal} [signal]
+ * @property {(bytes: number) => void} [onSent]
+ * @property {(why: Error | null) => void} [onWait] Is told why it waits. With this, it never gives up.
+ */
+
+/** A request that moves no byte for this long has met a frozen gateway. */
+const SILENCE_MS = 60_000;
+const LONGEST_PAUSE_MS = 8000;
+const TRIES = 4;
+
+/** @type {import("./sign.js").AccessKey} */
+let accessKey;
+/** How far the gateway's clock is ahead of this computer's. */
+let skewMs = 0;
+
+/** @param {import("./sign.js").AccessKey} key */
+export const useKey = (key) => void (accessKey = key);
+
+const signer = () => new Signer(accessKey, new Date(Date.now() + skewMs));
+
+/** @type {(target: Target, seconds: number) => Promise<string>} */
+export const link = (target, seconds) => signer().link(target, seconds);
+
+/** @type {(parent: Document | Element | null, tag: string) => Element[]} */
+export const all = (parent, tag) => Array.from(parent?.getElementsByTagName(tag) ?? []);
+
+/** @type {(parent: Document | Element | null, tag: string) => string} */
+export const text = (parent, tag) => all(parent, tag)[0]?.textContent ?? "";
+
+/** @type {(parent: Document | Element | null, tag: string) => string} */
+export const decoded = (parent, tag) => decodeURIComponent(text(parent, tag));
+
+export class Failure extends Error {
+  /**
+   * @param {string} message
+   * @param {{status?: number, isTransient?: boolean, retryMs?: number}} [facts]
+   */
+  constructor(message, { status = 0, isTransient = true, retryMs = 0 } = {}) {
+    super(message);
+    this.status = status;
+    this.isTransient = isTransient;
+    this.retryMs = retryMs;
+  }
+}
+
+/**
+ * @param {XMLHttpRequest} request One that has ended.
+ * @returns {Answer}
+ */
+function answerOf(request) {
+  const { status, responseText } = request;
+  /** @param {string} name */
+  const header = (name) => request.getResponseHeader(name);
+  // A proxy's or a login portal's answer says nothing about the file.
+  if (!header("x-amz-request-id")) throw new Failure(`no gateway has answered${status ? ` (${status})` : ""}`);
+  const drift = Date.parse(header("date") ?? "") - Date.now() - skewMs;
+  const wasSkewed = Math.abs(drift) > SILENCE_MS;
+  if (wasSkewed) skewMs += drift;
+  const xml = responseText ? new DOMParser().parseFromString(responseText.trim(), "text/xml") : null;
+  if (status < 300) return { header, xml };
+  const isTransient = status >= 500 || wasSkewed || ["RequestTimeout", "IncompleteBody"].includes(text(xml, "Code"));
+  const message = text(xml, "Message") || text(xml, "Code") || `${status} ${request.statusText}`;
+  throw new Failure(message, { status, isTransient, retryMs: 1000 * Number(header("retry-after")) || 0 });
+}
+
+/**
+ * One try. `fetch` can't tell how much of a body has left.
+ * @param {string} method
+ * @param {Target} target
+ * @param {Options} options
+ */
+async function send(method, target, { headers = {}, body, signal, onSent }) {
+  const signed = await signer().request(method, target, headers);
+  signal?.throwIfAborted();
+  const request = new XMLHttpRequest();
+  request.open(method, signed.url);
+  for (const [name, value] of Object.entries(signed.headers)) request.setRequestHeader(name, value);
+  if (method === "GET" || method === "HEAD") request.setRequestHeader("cache-control", "no-cache");
+  const abort = () => request.abort();
+  let timer = setTimeout(abort, SILENCE_MS);
+  const extend = () => {
+    clearTimeout(timer);
+    timer = setTimeout(abort, SILENCE_MS);
+  };
+  request.onprogress = extend;
+  request.upload.onprogress = ({ loaded }) => {
+    extend();
+    onSent?.(loaded);
+  };
+  signal?.addEventListener("abort", abort);
+  await new Promise((ended) => {
+    request.onloadend = ended;
+    request.send(body);
+  });
+  clearTimeout(timer);
+  signal?.removeEventListener("abort", abort);
+  signal?.throwIfAborted();
+  return answerOf(request);
+}
+
+/**
+ * The tries share an ID, so that they take effect once.
+ * @param {string} method
+ * @param {Target} target
+ * @param {Options} [options]
+ * @returns {Promise<Answer>}
+ */
+export async function s3(method, target, options = {}) {
+  const id = crypto.randomUUID();
+  for (let attempt = 1; ; attempt++) {
+    const headers = { ...options.headers, "amz-sdk-invocation-id": id, "amz-sdk-request": `attempt=${attempt}` };
+    try {
+      const answer = await send(method, target, { ...options, headers });
+      options.onWait?.(null);
+      return answer;
+    } catch (error) {
+      if (!(error instanceof Failure && error.isTransient && (options.onWait || attempt < TRIES))) throw error;
+      // A file that has changed or gone fails like the network. Reading it tells them apart.
+      if (options.body instanceof Blob) await options.body.slice(0, 1).arrayBuffer();
+      options.onSent?.(0);
+      options.onWait?.(error);
+      const pause = Math.max(error.retryMs, Math.min(250 * 2 ** attempt, LONGEST_PAUSE_MS) * Math.random());
+      await new Promise((resume) => setTimeout(resume, pause));
+    }
+  }
+}
+
+/**
+ * The pages of any listing.
+ * @param {Target} target
+ * @param {Record<string, string>} markers For each parameter of the next page, the tag that gives it.
+ * @param {Options} [options]
+ */
+export async function* pages(target, markers, options) {
+  const query = { ...target.query };
+  for (;;) {
+    const { xml } = await s3("GET", { ...target, query }, options);
+    yield xml;
+    if (text(xml, "IsTruncated") !== "true") return;
+    for (const [name, tag] of Object.entries(markers)) query[name] = (name === "key-marker" ? decoded : text)(xml, tag);
+  }
+}

@@ -1,0 +1,96 @@
+// What keys have held before: hidden versions, those of S3's versioning, and bringing either back.
+
+import { call, get } from "../console/api.js";
+import { all, decoded, pages, s3, text } from "./s3.js";
+import { encode, pathOf } from "./sign.js";
+
+/**
+ * @typedef {{at: string, by: string | null}} Action
+ * @typedef {object} Hidden
+ * @property {string} key
+ * @property {string} version
+ * @property {number} size
+ * @property {Action} written
+ * @property {Action} hidden
+ * @property {boolean} lost
+ * @property {{version: string} | null} current
+ *
+ * @typedef {{size: number, written: Action, versionId?: string, restore?: () => Promise<unknown>}} Earlier
+ */
+
+const MOST_IN_A_REQUEST = 100;
+
+/**
+ * By key, and the oldest first.
+ * @param {string} bucket
+ * @param {string} prefix
+ * @returns {AsyncGenerator<Hidden>}
+ */
+async function* hidden(bucket, prefix) {
+  const query = new URLSearchParams({ prefix });
+  for (;;) {
+    const page = await get(`buckets/${encode(bucket)}/hidden?${query}`);
+    yield* page.versions;
+    if (!page.next) return;
+    query.set("after_key", page.next[0]);
+    query.set("after_version", page.next[1]);
+  }
+}
+
+/**
+ * The last version of each key that has none now.
+ * @param {string} bucket
+ * @param {string} prefix
+ */
+export async function* deleted(bucket, prefix) {
+  /** @type {Hidden | undefined} */
+  let last;
+  for await (const version of hidden(bucket, prefix)) {
+    if (last && !last.current && last.key !== version.key) yield last;
+    last = version;
+  }
+  if (last && !last.current) yield last;
+}
+
+/**
+ * A key that has changed since it was listed is left alone.
+ * @param {string} bucket
+ * @param {Hidden[]} versions
+ */
+export async function undelete(bucket, versions) {
+  const missed = [];
+  for (let from = 0; from < versions.length; from += MOST_IN_A_REQUEST) {
+    const some = versions.slice(from, from + MOST_IN_A_REQUEST);
+    const asked = some.map(({ key, version, current }) => ({ key, version, replaces: current?.version }));
+    const outcomes = await call("POST", `buckets/${encode(bucket)}/undelete`, asked);
+    missed.push(...some.filter((_, nth) => outcomes[nth] !== "restored").map((it) => it.key));
+  }
+  if (missed.length) throw new Error(`These have changed meanwhile, or are no longer kept: ${missed.join(", ")}`);
+}
+
+/**
+ * A key's earlier versions, the newest first. Only those with a `versionId` can be read as they are.
+ * @param {{bucket: string, key: string}} name
+ * @param {string} etag Of the current version.
+ * @param {boolean} mayWrite
+ */
+export async function earlier({ bucket, key }, etag, mayWrite) {
+  /** @type {Map<string, Earlier>} */
+  const found = new Map();
+  const query = { versions: "", prefix: key, "encoding-type": "url", "max-keys": "100" };
+  for await (const xml of pages({ bucket, query }, { "key-marker": "NextKeyMarker", "version-id-marker": "NextVersionIdMarker" })) {
+    for (const it of all(xml, "Version").filter((it) => decoded(it, "Key") === key && text(it, "IsLatest") !== "true")) {
+      const versionId = text(it, "VersionId");
+      const headers = { "x-amz-copy-source": `${pathOf({ bucket, key })}?versionId=${versionId}`, "if-match": etag };
+      const restore = () => s3("PUT", { bucket, key }, { headers });
+      found.set(versionId, { size: Number(text(it, "Size")), written: { at: text(it, "LastModified"), by: null }, versionId, restore });
+    }
+    if (decoded(xml, "NextKeyMarker") !== key) break;
+  }
+  for await (const it of mayWrite ? hidden(bucket, key) : []) {
+    if (it.key !== key) break;
+    const restore = it.lost ? undefined : () => undelete(bucket, [it]);
+    found.set(it.version, { ...found.get(it.version), size: it.size, written: it.written, restore });
+  }
+  return [...found.values()].sort((a, b) => +new Date(b.written.at) - +new Date(a.written.at));
+}

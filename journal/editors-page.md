@@ -1,0 +1,29 @@
+# The editors' page
+
+Editors had only the operator's console, which shows no names. The page is plain JavaScript in the gateway, like [the console](console.md), and shares its token.
+
+## Which API it speaks
+
+| option | why not |
+| --- | --- |
+| S3 on its own port | Another origin. The page would have to be told that port's public address, and every bucket would need a CORS rule. |
+| Routes of its own for listings, parts, versions and links | A second copy of logic that S3 has, and that has had most of the bugs about late requests. |
+| **S3's router again, under `/s3/`** | Chosen. It is eight lines of Rust, and roles, scopes, revocation and admission are S3's. |
+
+A host with a dot may name a bucket, so `/s3/` replaces `Host` with a constant, and the page signs for that. A link then works on any gateway.
+Signing and checksums use the browser's own cryptography, which it offers only over HTTPS or on a loopback address.
+
+Stored objects now come from the origin that holds the token. They already had a sandbox with no scripts, and a test opens a stored page that tries to read the token.
+A browser resolves `..` in a path, even if it is escaped, so such a key has its slashes escaped instead.
+
+## Resuming
+
+The usual way keeps the upload's ID in the browser, under the file's name, size and date. A master that is exported again can have all three, and would be joined to its old parts.
+So the page keeps nothing. It asks for the key's unfinished uploads, and continues one only if every saved part has the SHA-256 of the same part of this file.
+That reads the sent part of the file once more, and works from another computer too. A browser can't reopen a file after a reload, so the editor adds it again.
+
+Every write has `If-None-Match: *`, or `If-Match` of the object that the editor chose to replace. The `HEAD` before it saves sending a terabyte only to be refused.
+
+## Large folders
+
+A listing fetches 200 rows at a time. The uploads' panel draws the four active files and the first 20 failures, whatever is waiting.
