@@ -47,6 +47,20 @@ The simulator's first failure, at seed 3, was its own: the workload dated a lock
 
 A put reads two more rows than it did, with the others. Upload p99, peak throughput and the time of a rebuild were not compared.
 
+## An independent review
+
+It was read for ways to lose a locked or current version, and each lead was tried.
+
+| found | fix |
+| --- | --- |
+| After `--abandon-edits` the backup's lifecycle rules ran on, though the gap may have had a legal hold, or the rule's withdrawal | a rebuild that lacks edits disables the rules, as it drops tokens |
+| With two histories, a lock on a null version hid the put that had replaced it in the other | the locked one goes by its own ID |
+| A bucket's *default* retention was still dated by one coordinator. One that was 3,000 days fast locked a version for 3,002 days, for compliance | each edit carries the cluster's date |
+| `<Filter>drafts/</Filter>` was taken for the whole bucket | it is refused |
+| A completion that took over 2 s had no version ID | with versioning it waits 20 s more. To draw the ID beforehand would put the version under any put that came meanwhile |
+
+Nothing came of these: a null version as a page's marker, scopes on each operation, a key that contains `?versionId=`, dates beyond the year 9999 or in another zone, 1.3 MB of rules, and forty versions of one key edited at once.
+
 ## Left open
 
 - A locked blob that is lost can't be written off. A blob also counts as lost while its nodes are only off, so such a command would let an admin destroy a locked master. It needs a better proof of loss first.

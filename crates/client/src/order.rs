@@ -245,6 +245,7 @@ impl Beginnings {
                 Some(Signed { taken: origin.began.elapsed(), ..origin.signed? })
             }),
             worked_for: clock.has_run_for(self.arrival).unwrap_or_default(),
+            date: None,
         }
     }
 }
@@ -406,7 +407,8 @@ impl Client {
         } else {
             ask().await?
         };
-        Ok(requested(heard.stamp.key, edit, beginnings.order(&self.clock, heard)))
+        let order = Order { date: Some(self.date()), ..beginnings.order(&self.clock, heard) };
+        Ok(requested(heard.stamp.key, edit, order))
     }
 
     /// Has `send` carry out an operator's command, who is told at once if the ledger is away. It begins

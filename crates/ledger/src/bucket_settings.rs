@@ -34,7 +34,7 @@ fn created_ns(bucket: &Bucket) -> i64 {
 }
 
 impl Txn {
-    async fn bucket_setting<T: DeserializeOwned + Default>(
+    pub(crate) async fn bucket_setting<T: DeserializeOwned + Default>(
         &mut self,
         bucket: &str,
         setting: &'static str,

@@ -15,7 +15,7 @@ use crate::{Result, Txn};
 
 impl Txn {
     pub(crate) fn clocks(&self) -> Clocks {
-        Clocks { date: host::now().into(), ledger: self.now() }
+        Clocks { date: self.request_date.unwrap_or_else(host::now).into(), ledger: self.now() }
     }
 
     fn may_bypass(&self, is_asked: bool) -> bool {

@@ -737,12 +737,13 @@ impl Rebuild {
 
     async fn replay(&mut self, after: Option<RowId>) -> Result<Progress> {
         let Progress { cleared, is_one_history, .. } = self.progress;
-        let how = Replay { cleared, is_one_history };
+        let how =
+            Replay { cleared, is_one_history, lacks_edits: self.progress.lacks_edits.is_some() };
         let rows = claims::rows_after(&mut self.remains, &self.progress, after, &self.consent.tell)
             .await?;
         let same = rows.last().map(|last| Stage::Replaying(Some(last.id)));
         let progress = self.progress.advanced(rows.len(), same, Stage::Pruning(None));
-        self.remains.replay(how, after, rows, &progress).await?;
+        self.remains.replay(how, after, rows, &progress, &self.consent.tell).await?;
         Ok(progress)
     }
 

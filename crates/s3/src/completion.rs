@@ -7,8 +7,8 @@ use base64::{Engine, prelude::BASE64_STANDARD};
 use md5::{Digest, Md5};
 use protocol::CommitNumber;
 use protocol::catalog::{
-    CatalogError, Checksum, GetCompleted, GetObject, Multipart, Name, Naming, Object, Part,
-    Reference,
+    CatalogError, Checksum, GetBucketSettings, GetCompleted, GetObject, Multipart, Name, Naming,
+    Object, Part, Reference,
 };
 use s3s::{
     S3Request,
@@ -30,8 +30,8 @@ type Request = S3Request<CompleteMultipartUploadInput>;
 /// Of every part but the last, as in S3.
 const LEAST_PART: u64 = 5 << 20;
 
-/// How long a completion that is likely to be refused keeps its status open. Clients wait for 30 s.
-const REFUSAL_WORTH: Duration = Duration::from_secs(20);
+/// How long a completion may keep its status and headers open. Clients wait for 30 s.
+const LONGEST_SILENCE: Duration = Duration::from_secs(20);
 
 impl Archive {
     pub async fn complete_multipart_upload(
@@ -110,7 +110,7 @@ impl Archive {
         self.precheck(&name, &expect).await?;
 
         let md5s: Vec<_> = parts.iter().filter_map(|part| part.md5).collect();
-        let delay = self.await_likely_refusal(&name, &upload);
+        let delay = self.delay_early_answer(&name, &upload);
         let id = early.if_slower_than(delay, self.client.identify(&parts)).await?;
         let staged = self.client.assemble(target.id, &parts, id).await?;
         let has_copy = parts.iter().any(|part| part.is_copy);
@@ -138,16 +138,19 @@ impl Archive {
         Ok(staged.commit_blob(Reference::Name(naming.into())).await?.object.unwrap_or(object))
     }
 
-    /// A value that began later refuses the upload unless it has the same bytes, which only their
-    /// hash tells. An answer that has begun can't give that refusal.
-    async fn await_likely_refusal(&self, name: &Name, upload: &Multipart) {
+    /// An answer that has begun can give neither a version's ID nor a refusal. A value that began later
+    /// refuses the upload unless it has the same bytes, which only their hash tells.
+    async fn delay_early_answer(&self, name: &Name, upload: &Multipart) {
         let wait = async {
             let found = self.client.call(&GetObject(name.clone())).await;
-            if matches!(found, Ok(Ok((it, _))) if it.began_in > upload.began_in) {
+            let settings = self.client.call(&GetBucketSettings(name.bucket.clone())).await;
+            if matches!(found, Ok(Ok((it, _))) if it.began_in > upload.began_in)
+                || matches!(settings, Ok(Ok(it)) if it.versioning.is_enabled())
+            {
                 std::future::pending().await
             }
         };
-        tokio::time::timeout(REFUSAL_WORTH, wait).await.ok();
+        tokio::time::timeout(LONGEST_SILENCE, wait).await.ok();
     }
 }
 

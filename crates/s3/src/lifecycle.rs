@@ -7,6 +7,7 @@ use s3s::{S3Request, S3Response, dto::*};
 
 use crate::{
     Archive,
+    body::HeldBody,
     incoming::Incoming,
     tagging,
     terms::{Reply, Result, fail},
@@ -32,6 +33,9 @@ impl Archive {
     ) -> Reply<PutBucketLifecycleConfigurationOutput> {
         let S3Request { input, headers, extensions, .. } = request;
         Incoming::verify_xml(&extensions, headers).await?;
+        if extensions.get().map(HeldBody::xml).is_some_and(|xml| has_stray_text(&xml)) {
+            fail!(MalformedXML, "a rule has text outside its fields; a prefix goes in <Prefix>");
+        }
         let given = input.lifecycle_configuration.into_iter().flat_map(|it| it.rules);
         let rules = given.map(parse).collect::<Result<Vec<_>>>()?;
         if rules.is_empty() {
@@ -49,6 +53,17 @@ impl Archive {
     ) -> Reply<DeleteBucketLifecycleOutput> {
         self.configure(request.input.bucket, BucketSetting::Lifecycle(vec![])).await
     }
+}
+
+/// `s3s` would take `<Filter>drafts/</Filter>` for an empty filter, which covers the whole bucket.
+fn has_stray_text(xml: &[u8]) -> bool {
+    let xml = String::from_utf8_lossy(xml);
+    xml.split('<').filter_map(|piece| piece.split_once('>')).any(|(tag, text)| {
+        let is_between_fields = ["Rule", "Filter", "And"].contains(&tag.trim())
+            || tag.starts_with('/')
+            || tag.ends_with('/');
+        is_between_fields && !text.trim().is_empty()
+    })
 }
 
 fn parse(given: LifecycleRule) -> Result<Rule> {

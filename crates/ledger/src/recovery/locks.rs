@@ -2,11 +2,11 @@
 
 use protocol::{
     VersionId,
-    catalog::{Bucket, BucketSetting, Name, ObjectLock, Version, VersionName, Versioning},
+    catalog::{Bucket, BucketSetting, Name, ObjectLock, Rule, Version, VersionName, Versioning},
     edits::Outcome,
 };
 
-use crate::{Result, Txn};
+use crate::{Result, Txn, encode, sql::sql};
 
 impl Txn {
     /// The rows that made a version's bucket, and set that up, may be beyond the record's reach.
@@ -28,6 +28,25 @@ impl Txn {
         }
     }
 
+    /// For a record with a gap. The missing edits may have withdrawn a rule, or locked what it would remove.
+    pub(super) async fn disable_lifecycle_rules(&mut self, tell: impl Fn(String)) -> Result<()> {
+        let select = "SELECT bucket FROM bucket_settings WHERE setting = $1";
+        let buckets: Vec<(Vec<u8>,)> =
+            self.db.query(sql!(select, BucketSetting::LIFECYCLE)).await?;
+        for (bucket,) in buckets {
+            let name = String::from_utf8_lossy(&bucket);
+            let mut rules: Vec<Rule> = self.bucket_setting(&name, BucketSetting::LIFECYCLE).await?;
+            if rules.iter().any(|rule| rule.is_enabled) {
+                tell(format!("Disabling the lifecycle rules of {name}, since edits are missing"));
+                rules.iter_mut().for_each(|rule| rule.is_enabled = false);
+                let update =
+                    "UPDATE bucket_settings SET body = $3 WHERE bucket = $1 AND setting = $2";
+                self.db.write(sql!(update, &bucket[..], BucketSetting::LIFECYCLE, encode(&rules)));
+            }
+        }
+        Ok(())
+    }
+
     /// For an outcome that a ledger may have decided without knowing of a lock. Gives what is left of it.
     pub(super) async fn spare_locks(&mut self, mut outcome: Outcome) -> Result<Option<Outcome>> {
         let now = self.clocks();
@@ -43,7 +62,12 @@ impl Txn {
                 if lock != *was {
                     attributes.lock = attributes.lock.merge(lock, now.date);
                 }
-                self.spare_null_version(name, object.version_name()).await?;
+                // Another history has replaced this null version, and a lock must not undo that write.
+                let null = self.version(name, Some(VersionName::Null)).await?;
+                let is_replaced = null.is_some_and(|(it, _)| it.id() != object.version());
+                if is_replaced && object.version_name() == VersionName::Null {
+                    **object = object.clone().with_own_id();
+                }
             }
             Outcome::Named { name, object, attributes, .. } => {
                 if self.versioning(&name.bucket).await?.has_lock() {

@@ -27,6 +27,7 @@ pub struct Replay {
     /// The ledger's commit number just before it was cleared.
     pub cleared: CommitNumber,
     pub is_one_history: bool,
+    pub lacks_edits: bool,
 }
 
 impl Remains {
@@ -110,6 +111,7 @@ impl Remains {
         after: Option<RowId>,
         rows: Vec<Row>,
         progress: &impl Serialize,
+        tell: impl Fn(String),
     ) -> Result<()> {
         let start = self.edits_vouched().await?;
         let mut txn = self.begin().await?;
@@ -133,6 +135,9 @@ impl Remains {
             return self.commit(txn, progress).await;
         }
         txn.drop_void_holds(how).await?;
+        if how.lacks_edits {
+            txn.disable_lifecycle_rules(tell).await?;
+        }
         self.commit(txn, progress).await
     }
 }
@@ -181,7 +186,7 @@ impl Txn {
 
     /// Applies an outcome, once it has made up for what the backup or the nodes lack.
     async fn replay(&mut self, outcome: Outcome, how: Replay) -> Result<()> {
-        let Replay { cleared, is_one_history } = how;
+        let Replay { cleared, is_one_history, .. } = how;
         let outcome =
             if is_one_history { Some(outcome) } else { self.spare_locks(outcome).await? };
         let Some(mut outcome) = outcome else { return Ok(()) };

@@ -95,6 +95,8 @@ pub struct Order {
     pub signed: Option<Signed>,
     /// How long its gateway has had it, or zero if that has stood still meanwhile.
     pub worked_for: Duration,
+    /// By the middle one of the cluster's clocks, since the coordinator's own may be wrong.
+    pub date: Option<SystemTime>,
 }
 
 /// When an S3 client signed its request, by its own clock.
@@ -127,6 +129,7 @@ impl Order {
             attempt: None,
             signed: None,
             worked_for: Duration::ZERO,
+            date: None,
         }
     }
 }

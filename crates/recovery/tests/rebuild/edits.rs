@@ -129,7 +129,7 @@ async fn apply(txn: &mut Txn, edit: Edit) -> ledger::Result<()> {
         Revoke(name) => txn.access_mut().revoke(name)?,
         Turn(to) => txn.configure_bucket("reels", BucketSetting::Versioning(to)).await?,
         Rules(days) => {
-            let rule = Rule { noncurrent_days: Some(days), ..Rule::default() };
+            let rule = Rule { is_enabled: true, noncurrent_days: Some(days), ..Rule::default() };
             txn.configure_bucket("reels", BucketSetting::Lifecycle(vec![rule])).await?
         }
         RemoveNewest(key) | RemoveNull(key) => {

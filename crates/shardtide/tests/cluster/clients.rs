@@ -289,11 +289,20 @@ fn a_completion_that_fails_after_its_early_200_ends_short_of_its_length() {
 
 #[test]
 fn a_completion_that_reads_its_parts_back_is_told_that_it_is_superseded() {
+    complete_slowly("Superseded");
+}
+
+#[test]
+fn a_completion_that_reads_its_parts_back_names_its_version() {
+    complete_slowly("Versioned");
+}
+
+fn complete_slowly(case: &str) {
     let cluster = Cluster::up(&format!("{SMALL} --dead-after 1h"));
     let slow_down = |name: &String| Tracer::attach(&cluster.process(name), READS, "delay_enter=3s");
     let _slow = Vec::from_iter(nodes(0..4).iter().map(|name| slow_down(name).unwrap()));
     let tests = concat!(env!("CARGO_MANIFEST_DIR"), "/tests/s3");
-    shell(&cluster, &format!("python3 -B '{tests}/late_completion.py' Superseded"));
+    shell(&cluster, &format!("python3 -B '{tests}/late_completion.py' {case}"));
 }
 
 #[test]

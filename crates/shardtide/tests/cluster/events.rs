@@ -216,3 +216,33 @@ fn events_and_their_cursors_outlast_a_rebuild() {
         assert_eq!(cluster.operate("events").ok(), before + &after);
     }
 }
+
+#[test]
+fn events_expire_after_400_days_by_both_clocks() {
+    for db in [Scratch::sqlite(), Scratch::postgres()] {
+        let cluster = Cluster::up(&format!("{SMALL} --ledger {}", db.url()));
+        let put = |key| boto3(&cluster, &format!("s3.put_object(Bucket='reels', Key='{key}')"));
+        let age_by_the_ledger = |days: i64| {
+            db.execute(&format!("UPDATE events SET at_ms = at_ms - {}", days * 86_400_000));
+        };
+        // Those that are due together go in one transaction.
+        let left_without = |gone| {
+            let left = || outline(&cluster, "s3://reels");
+            eventually("an event expires", || !left().contains(gone));
+            left()
+        };
+        boto3(&cluster, "s3.create_bucket(Bucket='reels')");
+        age_by_the_ledger(2);
+        put("a");
+        age_by_the_ledger(-2);
+        cluster.shift_clock("coordinator-0", "+2d");
+        put("b");
+        db.execute(&format!("UPDATE head SET clock_ms = clock_ms + {}", 401 * 86_400_000_i64));
+        // By the wall they are 401, 401 and 399 days old, and by the ledger 401, 399 and 401.
+        cluster.shift_clock("coordinator-0", "+401d");
+        put("c");
+        assert_eq!(left_without("CreateBucket"), "Put:a Put:b Put:c");
+        age_by_the_ledger(2);
+        assert_eq!(left_without("Put:a"), "Put:b Put:c");
+    }
+}

@@ -156,12 +156,7 @@ fn put_and_get_move_on_to_a_gateway_that_works() {
 fn coordinators_whose_clocks_disagree_do_not_hurry_the_ledger() {
     let cluster = Cluster::up("--coordinators 2");
     cluster.fill();
-    cluster.kill(&["coordinator-1".into()]);
-    let mut start = cluster.command("local start --dir cluster coordinator-1");
-    start.env("LD_PRELOAD", "/usr/$LIB/faketime/libfaketimeMT.so.1").env("FAKETIME", "+3h");
-    assert!(start.env("FAKETIME_DONT_FAKE_MONOTONIC", "1").status().unwrap().success());
-    let maps = fs::read_to_string(format!("/proc/{}/maps", cluster.process("coordinator-1").pid));
-    assert!(maps.unwrap().contains("libfaketime"), "install faketime");
+    cluster.shift_clock("coordinator-1", "+3h");
 
     cluster.replace(&nodes(0..1));
     let began = Instant::now();

@@ -75,6 +75,22 @@ fn a_lock_outlasts_a_failover() {
 }
 
 #[test]
+fn a_coordinator_with_a_fast_clock_neither_ends_nor_lengthens_a_lock() {
+    let cluster = Cluster::up(SMALL);
+    cluster.shift_clock("coordinator-0", "+3000d");
+    let lock = "from datetime import UTC, datetime, timedelta
+s3.create_bucket(Bucket='vault', ObjectLockEnabledForBucket=True)
+default = {'ObjectLockEnabled': 'Enabled', 'Rule': {'DefaultRetention': {'Mode': 'COMPLIANCE', 'Days': 2}}}
+s3.put_object_lock_configuration(Bucket='vault', ObjectLockConfiguration=default)
+now, at = datetime.now(UTC), {'Bucket': 'vault', 'Key': 'a'}
+for own in {'ObjectLockMode': 'COMPLIANCE', 'ObjectLockRetainUntilDate': now + timedelta(1)}, {}:
+    version = {'Key': 'a', 'VersionId': s3.put_object(**at, **own)['VersionId']}
+    [error] = s3.delete_objects(Bucket='vault', Delete={'Objects': [version]})['Errors']
+    print(error['Code'], round((s3.head_object(**at)['ObjectLockRetainUntilDate'] - now) / timedelta(1)))";
+    assert_eq!(boto3(&cluster, lock), "AccessDenied 1\nAccessDenied 2\n");
+}
+
+#[test]
 fn rules_remove_what_is_due_and_nothing_else_and_can_be_undone() {
     let fill = "s3.create_bucket(Bucket='reels', ObjectLockEnabledForBucket=True)
 put = lambda key, body, **more: s3.put_object(Bucket='reels', Key=key, Body=body, **more)

@@ -79,6 +79,14 @@ class Superseded(unittest.TestCase):
         self.assertEqual(refusal.exception.response["Error"]["Code"], "InvalidRequest")
 
 
+class Versioned(unittest.TestCase):
+    def test(self):
+        s3.put_bucket_versioning(Bucket="reels", VersioningConfiguration={"Status": "Enabled"})
+        upload, parts = begin("cut", 5 * MIB + 1, 1000)
+        answer = s3.complete_multipart_upload(**upload, MultipartUpload={"Parts": parts})
+        self.assertEqual(answer.get("VersionId"), s3.head_object(Bucket="reels", Key="cut")["VersionId"])
+
+
 class SlowCopy(unittest.TestCase):
     def test(self):
         source = {"Bucket": "reels", "Key": "source"}

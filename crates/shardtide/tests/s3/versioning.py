@@ -290,6 +290,13 @@ class Rules(Case):
     def set(self, *rules):
         self.s3.put_bucket_lifecycle_configuration(Bucket=self.bucket, LifecycleConfiguration={"Rules": rules})
 
+    def test_a_prefix_outside_its_element_is_not_taken_for_the_whole_bucket(self):
+        action = "<NoncurrentVersionExpiration><NoncurrentDays>1</NoncurrentDays></NoncurrentVersionExpiration>"
+        for prefix, status in ("drafts/", 400), ("<Prefix/>drafts/", 400), ("\n <Prefix>drafts/</Prefix>\n", 200):
+            rule = f"<Rule><Status>Enabled</Status><Filter>{prefix}</Filter>{action}</Rule>"
+            xml = f"<LifecycleConfiguration>{rule}</LifecycleConfiguration>".encode()
+            self.assertEqual(Signed("PUT", f"/{self.bucket}?lifecycle=", sha256(xml)).send(xml)[0], status)
+
     def test_they_come_back_as_they_were_given_and_wrong_ones_change_nothing(self):
         old = {"Status": "Enabled", "NoncurrentVersionExpiration": {"NoncurrentDays": 30, "NewerNoncurrentVersions": 2}}
         uploads = {"AbortIncompleteMultipartUpload": {"DaysAfterInitiation": 2}}

@@ -8,6 +8,8 @@ ledger::on_both_databases!(
     a_history_that_knew_of_no_lock_removes_and_shortens_none,
     a_lock_brings_back_a_version_that_another_history_has_removed,
     a_noncurrent_version_claims_its_blob_until_it_is_removed,
+    a_lock_on_a_null_version_undoes_no_put_of_another_history,
+    no_lifecycle_rule_runs_after_a_gap_that_may_have_had_a_lock,
 );
 
 const LOCKING: [Edit; 2] = [Turn(Versioning::Enabled), Turn(Versioning::Locking(None))];
@@ -71,4 +73,33 @@ async fn a_noncurrent_version_claims_its_blob_until_it_is_removed(db: &Scratch) 
     db.restore();
     let refusal = rig.rebuild(Consent::default()).await.unwrap_err();
     assert!(refusal.starts_with("3 blobs that have a hold or a name"), "{refusal}");
+}
+
+async fn a_lock_on_a_null_version_undoes_no_put_of_another_history(db: &Scratch) {
+    let rig = Rig::start(db).await;
+    rig.edit(&[Put("a", 0)]).await;
+    rig.back_up().await;
+    rig.edit(&[Put("a", 1)]).await;
+    db.restore();
+    rig.edit(&[LOCKING[0], LOCKING[1], Retain("a", LockMode::Compliance, 9)]).await;
+    rig.rebuild(Consent::default()).await.unwrap();
+    let expected = [("a".into(), blob_id(1), None), ("a".into(), blob_id(0), Some(day(9)))];
+    assert_eq!(locks(&rig).await, expected);
+}
+
+async fn no_lifecycle_rule_runs_after_a_gap_that_may_have_had_a_lock(db: &Scratch) {
+    let rig = Rig::start(db).await;
+    let is_enabled =
+        async || rig.ask(|txn| txn.bucket_settings("reels").boxed()).await.lifecycle[0].is_enabled;
+    rig.edit(&[LOCKING[0], LOCKING[1], Rules(1), Put("a", 0)]).await;
+    rig.rebuild(Consent::default()).await.unwrap();
+    assert!(is_enabled().await);
+
+    rig.edit(&[Put("b", 1)]).await;
+    rig.back_up().await;
+    rig.pages_of(&[Retain("a", LockMode::Compliance, 9)], SECRET).await;
+    rig.edit(&[Put("a", 1)]).await;
+    db.restore();
+    let told = rig.rebuild(Consent { edits: true, ..Consent::default() }).await.unwrap();
+    assert!(!is_enabled().await, "{told}");
 }

@@ -67,6 +67,16 @@ impl Cluster {
         self.driver.freeze(self.alive(names)).unwrap();
     }
 
+    /// Starts a process again, with its wall clock off by so much, such as `+3h`.
+    pub fn shift_clock(&self, name: &str, by: &str) {
+        self.kill(&[name.into()]);
+        let mut start = self.command(&format!("local start --dir cluster {name}"));
+        start.env("LD_PRELOAD", "/usr/$LIB/faketime/libfaketimeMT.so.1").env("FAKETIME", by);
+        assert!(start.env("FAKETIME_DONT_FAKE_MONOTONIC", "1").status().unwrap().success());
+        let maps = fs::read_to_string(format!("/proc/{}/maps", self.process(name).pid));
+        assert!(maps.unwrap().contains("libfaketime"), "install faketime");
+    }
+
     pub fn thaw(&self, names: &[String]) {
         self.driver.thaw(self.alive(names)).unwrap();
     }
