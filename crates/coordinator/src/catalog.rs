@@ -38,7 +38,7 @@ impl Batches {
 }
 
 pub fn routes(routes: Routes<Coordinator>) -> Routes<Coordinator> {
-    let routes = routes.call(Coordinator::start_put);
+    let routes = routes.call(Coordinator::start_put).call(Coordinator::cors_rules);
     let routes = Vouchable(
         routes.call(Coordinator::new_key).call(Coordinator::stamp).call(Coordinator::completed),
     )
@@ -233,6 +233,10 @@ impl Coordinator {
     async fn bucket(self: Arc<Self>, name: String) -> Reply<()> {
         let prefetches = vec![Prefetch::bucket(&name)];
         self.consult(prefetches, |txn| async move { txn.require_bucket(&name).await }.boxed()).await
+    }
+
+    async fn cors_rules(self: Arc<Self>, call: GetCorsRules) -> Result<Vec<CorsRule>, RpcError> {
+        Ok(self.ledger.reader().cors_rules(call.bucket).await?)
     }
 
     async fn start_put(self: Arc<Self>, call: StartPut) -> Result<(Stamp, bool), RpcError> {

@@ -31,7 +31,7 @@ macro_rules! each_call {
             coordinator: Idempotent<StartFsck>, Idempotent<CancelFsck>, GetFsck, ListFscks, ListFindings, SyncScrubs,
                 Idempotent<Undelete>, ListHidden, ListEvents, FindInScope, GetFixity, ListFixity, Vouched<GetObject>;
             coordinator: Idempotent<CreateLockedBucket>, Idempotent<ConfigureBucket>, Idempotent<ChangeVersion>,
-                GetVersion, GetBucketSettings, ListVersions;
+                GetVersion, GetBucketSettings, GetCorsRules, ListVersions;
         }
     }};
 }

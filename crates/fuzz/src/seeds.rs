@@ -438,6 +438,7 @@ fn to_catalog() -> Vec<Vec<u8>> {
         edit(ChangeVersion { name: name(), version: None, change: VersionChange::LegalHold(true) }),
         spell(b'c', GetVersion(name(), Some(VersionName::Id(version)))),
         spell(b'c', GetBucketSettings(bucket())),
+        spell(b'c', GetCorsRules { bucket: bucket() }),
         spell(b'c', ListVersions(walk(), Some(VersionName::Null))),
         edit(AbortMultipart(id)),
         edit(DeleteBucket(bucket())),

@@ -3,6 +3,7 @@
 //! The ledger refuses their edits by itself. This stops their bytes, and tells them why.
 
 use std::{
+    future::poll_fn,
     pin::Pin,
     sync::Arc,
     task::{Context, Poll},
@@ -41,12 +42,10 @@ async fn serve(
     let context = RequestContext::current().expect("every request has one");
     let until_revoked = |body| {
         let (client, context) = (client.clone(), context.clone());
-        // No body is read before the request has shown its token.
+        // A form shows its token only in its body. Whoever reads on after that polls this again.
         let revoked = async move {
-            match context.token() {
-                Some(token) => client.revocation_of(token).await,
-                None => std::future::pending().await,
-            }
+            let token = poll_fn(|_| context.token().map_or(Poll::Pending, Poll::Ready)).await;
+            client.revocation_of(token).await
         };
         Body::new(UntilRevoked { body, revoked: Some(revoked.boxed()) })
     };

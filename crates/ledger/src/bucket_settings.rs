@@ -1,15 +1,17 @@
-//! A bucket's versioning, Object Lock, tags and lifecycle rules.
+//! A bucket's versioning, Object Lock, tags, lifecycle rules and CORS rules.
 
 use std::time::UNIX_EPOCH;
 
+use futures::FutureExt;
 use protocol::{
     RpcError,
-    catalog::{Bucket, BucketSetting, BucketSettings, CatalogError, Rule, Versioning},
+    catalog::{Bucket, BucketSetting, BucketSettings, CatalogError, CorsRule, Rule, Versioning},
     edits::Outcome,
 };
 use serde::de::DeserializeOwned;
+use sqlx::query_scalar;
 
-use crate::{Prefetch, Result, Txn, encode, sql::sql};
+use crate::{Prefetch, Reader, Result, Txn, decode, encode, sql::sql};
 
 impl Prefetch {
     pub fn versioning(bucket: &str) -> Prefetch {
@@ -18,7 +20,12 @@ impl Prefetch {
 
     /// What [`Txn::bucket_settings`] reads.
     pub fn bucket_settings(bucket: &str) -> Vec<Prefetch> {
-        let all = [BucketSetting::VERSIONING, BucketSetting::TAGS, BucketSetting::LIFECYCLE];
+        let all = [
+            BucketSetting::VERSIONING,
+            BucketSetting::TAGS,
+            BucketSetting::LIFECYCLE,
+            BucketSetting::CORS,
+        ];
         let all = all.map(|setting| Prefetch::bucket_setting(bucket, setting));
         all.into_iter().chain([Prefetch::bucket(bucket)]).collect()
     }
@@ -31,6 +38,19 @@ impl Prefetch {
 
 fn created_ns(bucket: &Bucket) -> i64 {
     bucket.created.duration_since(UNIX_EPOCH).unwrap_or_default().as_nanos() as i64
+}
+
+impl Reader {
+    pub async fn cors_rules(&self, bucket: String) -> Result<Vec<CorsRule>> {
+        let select = query_scalar(
+            "SELECT body FROM bucket_settings WHERE bucket = $1 AND setting = $2
+             AND EXISTS (SELECT 1 FROM buckets WHERE name = $1)",
+        );
+        let select = select.bind(bucket.into_bytes()).bind(BucketSetting::CORS);
+        let body: Option<Vec<u8>> =
+            self.read(|db| async { Ok(select.fetch_optional(db).await?) }.boxed()).await?;
+        body.map_or(Ok(vec![]), |body| decode(&body))
+    }
 }
 
 impl Txn {
@@ -52,6 +72,7 @@ impl Txn {
             versioning: self.versioning(bucket).await?,
             tags: self.bucket_setting(bucket, BucketSetting::TAGS).await?,
             lifecycle: self.bucket_setting(bucket, BucketSetting::LIFECYCLE).await?,
+            cors: self.bucket_setting(bucket, BucketSetting::CORS).await?,
         })
     }
 
@@ -68,7 +89,7 @@ impl Txn {
                 let why = format!("a bucket has at most {} lifecycle rules", Rule::MOST);
                 return Err(RpcError::Invalid(why).into());
             }
-            BucketSetting::Lifecycle(_) | BucketSetting::Tags(_) => {}
+            BucketSetting::Lifecycle(_) | BucketSetting::Tags(_) | BucketSetting::Cors(_) => {}
         }
         self.apply(Outcome::BucketConfigured { bucket, setting }).await
     }
@@ -78,6 +99,7 @@ impl Txn {
             BucketSetting::Versioning(versioning) => encode(versioning),
             BucketSetting::Tags(tags) => encode(tags),
             BucketSetting::Lifecycle(rules) => encode(rules),
+            BucketSetting::Cors(rules) => encode(rules),
         };
         self.db.write(sql!(
             "INSERT INTO bucket_settings VALUES ($1, $2, $3, $4) ON CONFLICT (bucket, setting)

@@ -43,7 +43,7 @@ pub fn named(name: &str) -> Result<Algorithm> {
     }
 }
 
-fn header_of(algorithm: Algorithm) -> String {
+pub fn header_of(algorithm: Algorithm) -> String {
     format!("x-amz-checksum-{algorithm:?}").to_lowercase()
 }
 

@@ -8,7 +8,7 @@ use md5::{Digest, Md5};
 use protocol::CommitNumber;
 use protocol::catalog::{
     CatalogError, Checksum, GetBucketSettings, GetCompleted, GetObject, Multipart, Name, Naming,
-    Object, Part, Reference,
+    Object, Part, PartLayout, Reference,
 };
 use s3s::{
     S3Request,
@@ -128,6 +128,10 @@ impl Archive {
         if let Some(retention) = &mut upload.attributes.lock.retention {
             retention.set_at.date = self.client.date().into();
         }
+        let sizes = Vec::from_iter(parts.iter().map(|part| part.size));
+        let digests = parts.iter().map(|part| Some(&part.checksum.as_ref()?.digest[..]));
+        upload.attributes.parts =
+            PartLayout::new(&sizes, object.checksum.as_ref().and_then(|_| digests.collect()));
         let naming = Naming {
             name,
             object: object.clone(),

@@ -1,13 +1,17 @@
 //! Sound requests that `s3s` would refuse: it takes only a date for `Expires`, only ASCII in the
 //! other stored headers and in their `response-` overrides, no reference to an emoji in XML, and
-//! only the commonest form of a range or a condition.
+//! only the commonest form of a range or a condition. And it overlooks the headers that a link has in
+//! its query.
 //!
 //! All of those are signed, so they can't be mended beforehand. Such a request passes `s3s` twice:
 //! as it came, for its signature, and then mended and unsigned, to be parsed and carried out.
 
 use axum::{
     body::{Body, to_bytes},
-    http::{Extensions, HeaderMap, Method, Request, Uri, header::AUTHORIZATION},
+    http::{
+        Extensions, HeaderMap, Method, Request, Response, Uri, header::AUTHORIZATION,
+        request::Parts,
+    },
 };
 use futures::stream;
 use s3s::{
@@ -19,7 +23,8 @@ use s3s::{
 };
 
 use crate::{
-    head::set_query,
+    head::drop_parameters,
+    links::{headers_in_query, move_headers_from_query},
     terms::{STORED, parameters},
     xml::is_legal,
 };
@@ -43,6 +48,7 @@ const SELECTORS: [(&str, Parses); 9] = [
 ];
 
 /// Has the service for the second pass.
+#[derive(Clone)]
 pub struct Detour(pub S3Service);
 
 /// What the first pass has verified. It travels in the extensions, where no client can put it.
@@ -76,15 +82,35 @@ impl S3Route for Detour {
         };
         deletes_a_batch(method, uri)
             || headers.contains_key("expires")
+            || headers_in_query(uri).next().is_some()
             || parameters(uri).any(|(name, _)| is_override(&name))
             || STORED.into_iter().any(|name| is_odd((name, |_| true)))
             || SELECTORS.into_iter().any(is_odd)
     }
 
     async fn call(&self, signed: S3Request<s3s::Body>) -> S3Result<S3Response<s3s::Body>> {
-        let S3Request { input, method, uri, mut headers, mut extensions, .. } = signed;
+        let S3Request { input, method, mut uri, mut headers, extensions, .. } = signed;
         let signer = signed.credentials.ok_or(s3_error!(AccessDenied, "sign the request"))?;
-        let (access_key, trailers) = (signer.access_key, signed.trailing_headers);
+        move_headers_from_query(&mut uri, &mut headers)?;
+        let (mut head, ()) = Request::new(()).into_parts();
+        (head.method, head.uri, head.headers, head.extensions) = (method, uri, headers, extensions);
+        let answer = self.second_pass(head, input, signer.access_key, signed.trailing_headers);
+        let (head, output) = answer.await?.into_parts();
+        let (status, headers, extensions) = (Some(head.status), head.headers, head.extensions);
+        Ok(S3Response { output, status, headers, extensions })
+    }
+}
+
+impl Detour {
+    /// Carries out a request that this key is known to have signed.
+    pub async fn second_pass(
+        &self,
+        mut head: Parts,
+        input: s3s::Body,
+        access_key: String,
+        trailers: Option<TrailingHeaders>,
+    ) -> S3Result<Response<s3s::Body>> {
+        let Parts { method, uri, headers, extensions, .. } = &mut head;
         extensions.insert(Verified {
             access_key,
             uri: uri.clone(),
@@ -98,20 +124,15 @@ impl S3Route for Detour {
             .for_each(|name| _ = headers.remove(name));
 
         // It can be read only once the second pass has released it.
-        let body = match deletes_a_batch(&method, &uri) {
+        let body = match deletes_a_batch(method, uri) {
             true => s3s::Body::http_body_unsync(Body::from_stream(stream::once(async {
                 to_bytes(Body::new(input), usize::MAX).await.map(|xml| spell_out(&xml))
             }))),
             false => input,
         };
-        let (mut head, ()) = Request::new(()).into_parts();
-        (head.method, head.uri, head.headers, head.extensions) =
-            (method, mended(uri), headers, extensions);
+        head.uri = mended(head.uri);
         let answer = self.0.call(Request::from_parts(head, body)).await;
-        let failed = |_| s3_error!(ServiceUnavailable, "the answer could not be put into XML");
-        let (head, output) = answer.map_err(failed)?.into_parts();
-        let (status, headers, extensions) = (Some(head.status), head.headers, head.extensions);
-        Ok(S3Response { output, status, headers, extensions })
+        answer.map_err(|_| s3_error!(ServiceUnavailable, "the answer could not be put into XML"))
     }
 }
 
@@ -124,14 +145,7 @@ fn is_override(parameter: &str) -> bool {
 }
 
 fn mended(mut uri: Uri) -> Uri {
-    let is_hidden = |pair: &str| {
-        let mut parsed = form_urlencoded::parse(pair.as_bytes());
-        parsed
-            .any(|(name, _)| name == "Signature" || name == "X-Amz-Signature" || is_override(&name))
-    };
-    let rest = uri.query().unwrap_or_default().split('&').filter(|pair| !is_hidden(pair));
-    let query = Vec::from_iter(rest).join("&");
-    set_query(&mut uri, &query);
+    drop_parameters(&mut uri, |it| it == "Signature" || it == "X-Amz-Signature" || is_override(it));
     uri
 }
 

@@ -17,7 +17,10 @@ use crate::{
     Domains,
     access::Keys,
     body::HeldBody,
-    charge_answer, chunks, early, head, no_body,
+    charge_answer, chunks,
+    cors::{Cors, CrossOrigin},
+    detour::Detour,
+    early, form, head, no_body, parts,
     restate::restate,
     signing,
     terms::{CONTENT_ID, Error, header, parameters, set},
@@ -27,12 +30,30 @@ use crate::{
 #[derive(Clone)]
 pub struct Front {
     pub service: S3Service,
+    pub detour: Detour,
+    pub cors: Cors,
     pub domains: Domains,
     pub client: Arc<Client>,
     pub keys: Keys,
 }
 
 pub async fn serve(State(front): State<Front>, request: Request) -> Response {
+    let (cors, asked) = (front.cors.clone(), CrossOrigin::of(&request, &front.domains));
+    let mut response = if request.method() == Method::OPTIONS {
+        let allowed = cors.preflight(asked).await;
+        finish(allowed.map(IntoResponse::into_response).map_err(S3Error::from), false).await
+    } else {
+        let mut response = answer(front, request).await;
+        // Afterwards, since an upload may have waited out an outage of the ledger.
+        response.headers_mut().extend(cors.permission(asked).await.unwrap_or_default());
+        response
+    };
+    // Or a browser would give a script the answer that it has cached for a video's tag, and refuse it.
+    set(response.headers_mut(), "vary", "Origin");
+    response
+}
+
+async fn answer(front: Front, request: Request) -> Response {
     let is_read = matches!(*request.method(), Method::GET | Method::HEAD);
     let client = front.client.clone();
     let as_signed = with_slash(&front.domains, &request);
@@ -82,7 +103,7 @@ async fn finish(outcome: Result<Response, S3Error>, is_read: bool) -> Response {
     }
     // A cache may keep a 404 or a listing unless it is told not to.
     set(response.headers_mut(), "cache-control", "no-store");
-    escape(complete_error(response).await).await
+    escape(complete_error(parts::unquote_etag(response).await).await).await
 }
 
 /// The answer that S3 gives for one of our errors.
@@ -125,18 +146,14 @@ async fn complete_error(response: Response) -> Response {
     Response::from_parts(head, xml.into())
 }
 
-async fn forward(
-    Front { service, domains, client, keys }: Front,
-    request: Request,
-) -> Result<Response, S3Error> {
+async fn forward(front: Front, request: Request) -> Result<Response, S3Error> {
     let (mut head, mut body) = request.into_parts();
-    domains.check(&head.uri, &head.headers)?;
+    front.domains.check(&head.uri, &head.headers)?;
     head::normalise(&mut head)?;
-    // `s3s` would gather a form's whole file in memory, even an anonymous one's.
-    let kind = header(&head.headers, name::CONTENT_TYPE).unwrap_or_default().to_lowercase();
-    if head.method == Method::POST && kind.contains("multipart/form-data") {
-        return Err(s3_error!(NotImplemented, "uploading with a form is not supported"));
+    if form::is_in(&head) {
+        return Ok(Box::pin(form::upload(&front, head, body)).await?);
     }
+    let Front { service, client, keys, .. } = front;
     let version_4 = signing::check(&mut head)?;
     signing::check_link(&head.uri, client.date())?;
     if let Some(fields) = version_4 {

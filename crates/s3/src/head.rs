@@ -62,25 +62,32 @@ fn show_payload_hash(Parts { uri, headers, .. }: &mut Parts, is_version_2: bool)
 /// boto3 copies the headers that a version 2 URL signs into its query, where nothing signs them. As
 /// headers they are checked, and obeyed, whether or not the sender repeats them.
 fn move_parameters_to_headers(Parts { uri, headers, .. }: &mut Parts) -> Result<()> {
-    let mut rest = vec![];
-    for pair in uri.query().unwrap_or_default().split('&') {
-        let (name, value) = form_urlencoded::parse(pair.as_bytes()).next().unwrap_or_default();
-        if !name.starts_with("x-amz-") && !["content-md5", "content-type"].contains(&&*name) {
-            rest.push(pair);
-            continue;
-        }
-        let (Ok(header), Ok(value)) =
-            (HeaderName::try_from(&*name), HeaderValue::from_bytes(value.trim_ascii().as_bytes()))
-        else {
-            fail!(InvalidArgument, "the parameter {name:?} can't stand for a header");
-        };
-        if *headers.entry(header).or_insert(value.clone()) != value {
-            fail!(SignatureDoesNotMatch, "the header {name} is not as the URL has it");
-        }
+    let is_header =
+        |name: &str| name.starts_with("x-amz-") || ["content-md5", "content-type"].contains(&name);
+    for (name, value) in parameters(uri).filter(|(name, _)| is_header(name)) {
+        add_from_url(headers, &name, &value)?;
     }
-    let query = rest.join("&");
-    set_query(uri, &query);
+    drop_parameters(uri, is_header);
     Ok(())
+}
+
+/// For a parameter that stands for a header, which the sender may repeat.
+pub fn add_from_url(headers: &mut HeaderMap, name: &str, value: &str) -> Result<()> {
+    let (Ok(header), Ok(value)) =
+        (HeaderName::try_from(name), HeaderValue::from_bytes(value.trim_ascii().as_bytes()))
+    else {
+        fail!(InvalidArgument, "the parameter {name:?} can't stand for a header");
+    };
+    if *headers.entry(header).or_insert(value.clone()) != value {
+        fail!(SignatureDoesNotMatch, "the header {name} is not as the URL has it");
+    }
+    Ok(())
+}
+
+pub fn drop_parameters(uri: &mut Uri, is_dropped: impl Fn(&str) -> bool) {
+    let stays = |pair: &&str| form_urlencoded::parse(pair.as_bytes()).all(|it| !is_dropped(&it.0));
+    let query = Vec::from_iter(uri.query().unwrap_or_default().split('&').filter(stays)).join("&");
+    set_query(uri, &query);
 }
 
 /// The query must be escaped already.

@@ -54,6 +54,15 @@ impl Domains {
         }
     }
 
+    /// For a request that `s3s` doesn't route.
+    pub(crate) fn bucket_of(&self, uri: &Uri, headers: &HeaderMap) -> Option<String> {
+        let bucket = match self.style_of_request(uri, headers).ok()? {
+            Style::Path => uri.path().split('/').nth(1)?.into(),
+            Style::VirtualHosted { bucket } => bucket,
+        };
+        s3s::path::check_bucket_name(&bucket).then_some(bucket)
+    }
+
     /// Refuses a request whose bucket is in doubt. `s3s` looks only at the first `Host` header.
     pub(crate) fn check(&self, uri: &Uri, headers: &HeaderMap) -> S3Result<()> {
         self.style_of_request(uri, headers).map(drop)

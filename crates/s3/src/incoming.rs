@@ -33,6 +33,7 @@ const LAG: usize = 16;
 pub struct Incoming {
     pub size: u64,
     left: u64,
+    may_be_shorter: bool,
     body: BoxStream<'static, Result<Bytes>>,
     claims: Claims,
     trailers: Option<TrailingHeaders>,
@@ -92,7 +93,20 @@ impl Incoming {
             fail!(EntityTooLarge, "one request takes at most 5 GiB; upload it in parts");
         }
         let (claims, digester) = (Claims::default(), Digester::new(None));
-        Ok(Incoming { size, left: size, body, claims, trailers: None, digester })
+        Ok(Incoming {
+            size,
+            left: size,
+            may_be_shorter: false,
+            body,
+            claims,
+            trailers: None,
+            digester,
+        })
+    }
+
+    /// For a body whose own framing shows where it ends, so that its `size` is only a bound.
+    pub fn allow_shorter(&mut self) {
+        self.may_be_shorter = true;
     }
 
     /// Has the checksum worked out that a multipart upload needs of all its parts.
@@ -115,7 +129,7 @@ impl Incoming {
 
     /// For after [`Incoming::next`] has given `None`.
     pub async fn verify(self) -> Result<Verified> {
-        if self.left > 0 {
+        if self.left > 0 && !self.may_be_shorter {
             fail!(IncompleteBody, "the body is shorter than its request says");
         }
         drop(self.digester.pieces);

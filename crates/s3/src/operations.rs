@@ -77,7 +77,7 @@ pub const ONLY: [(&str, &[&str]); 11] = [
     ("x-amz-server-side-encryption-bucket-key-enabled", &["false", "False"]),
     ("x-amz-expected-bucket-owner", &[OWNER]),
     ("x-amz-source-expected-bucket-owner", &[OWNER]),
-    // Only their headers are obeyed.
+    // Outside a link, only their headers are obeyed.
     ("?x-amz-tagging", &[""]),
     ("?x-amz-object-lock-legal-hold", &["OFF"]),
     ("?bucket-region", &[REGION]),
@@ -95,6 +95,10 @@ impl Operation {
     pub fn ignores(&self, word: &str) -> bool {
         self.right == Read && !has(NEVER_IGNORED, &in_any_place(word))
     }
+}
+
+pub fn signs_a_request(name: &str) -> bool {
+    ANY.split(' ').any(|it| it.trim_start_matches('?').eq_ignore_ascii_case(name))
 }
 
 fn has(list: &str, word: &str) -> bool {
@@ -200,6 +204,47 @@ operations! {
         Write bucket, [CHECKSUMS, "?tagging"];
     DeleteBucketTagging delete_bucket_tagging(DeleteBucketTaggingInput) -> DeleteBucketTaggingOutput,
         Write bucket, ["?tagging"];
+    GetBucketCors get_bucket_cors(GetBucketCorsInput) -> GetBucketCorsOutput,
+        Read some_of_bucket, ["?cors"];
+    PutBucketCors put_bucket_cors(PutBucketCorsInput) -> PutBucketCorsOutput,
+        Write bucket, [CHECKSUMS, "?cors"];
+    DeleteBucketCors delete_bucket_cors(DeleteBucketCorsInput) -> DeleteBucketCorsOutput,
+        Write bucket, ["?cors"];
+
+    PutBucketAcl put_bucket_acl(PutBucketAclInput) -> PutBucketAclOutput,
+        Write bucket, [CHECKSUMS, "?acl"];
+    GetBucketAcl get_bucket_acl(GetBucketAclInput) -> GetBucketAclOutput,
+        Read some_of_bucket, ["?acl"];
+    GetBucketPolicy get_bucket_policy(GetBucketPolicyInput) -> GetBucketPolicyOutput,
+        Read some_of_bucket, ["?policy"];
+    GetBucketPolicyStatus get_bucket_policy_status(GetBucketPolicyStatusInput) -> GetBucketPolicyStatusOutput,
+        Read some_of_bucket, ["?policyStatus"];
+    DeleteBucketPolicy delete_bucket_policy(DeleteBucketPolicyInput) -> DeleteBucketPolicyOutput,
+        Write bucket, ["?policy"];
+    GetBucketEncryption get_bucket_encryption(GetBucketEncryptionInput) -> GetBucketEncryptionOutput,
+        Read some_of_bucket, ["?encryption"];
+    DeleteBucketEncryption delete_bucket_encryption(DeleteBucketEncryptionInput)
+        -> DeleteBucketEncryptionOutput,
+        Write bucket, ["?encryption"];
+    GetBucketWebsite get_bucket_website(GetBucketWebsiteInput) -> GetBucketWebsiteOutput,
+        Read some_of_bucket, ["?website"];
+    GetBucketReplication get_bucket_replication(GetBucketReplicationInput) -> GetBucketReplicationOutput,
+        Read some_of_bucket, ["?replication"];
+    GetBucketLogging get_bucket_logging(GetBucketLoggingInput) -> GetBucketLoggingOutput,
+        Read some_of_bucket, ["?logging"];
+    GetBucketNotificationConfiguration get_bucket_notification_configuration(GetBucketNotificationConfigurationInput)
+        -> GetBucketNotificationConfigurationOutput,
+        Read some_of_bucket, ["?notification"];
+    GetBucketAccelerateConfiguration get_bucket_accelerate_configuration(GetBucketAccelerateConfigurationInput)
+        -> GetBucketAccelerateConfigurationOutput,
+        Read some_of_bucket, ["?accelerate"];
+    GetBucketRequestPayment get_bucket_request_payment(GetBucketRequestPaymentInput)
+        -> GetBucketRequestPaymentOutput,
+        Read some_of_bucket, ["?requestPayment"];
+    GetObjectAcl get_object_acl(GetObjectAclInput) -> GetObjectAclOutput,
+        Read key, ["?acl ?versionId"];
+    PutObjectAcl put_object_acl(PutObjectAclInput) -> PutObjectAclOutput,
+        Add key, [CHECKSUMS, "?acl ?versionId"];
 
     PutObject put_object(PutObjectInput) -> PutObjectOutput,
         Add key, [UPLOAD, EXPECT, CHECKSUMS, CHUNKS];
@@ -213,6 +258,8 @@ operations! {
         Read key, [READ];
     HeadObject head_object(HeadObjectInput) -> HeadObjectOutput,
         Read key, [READ];
+    GetObjectAttributes get_object_attributes(GetObjectAttributesInput) -> GetObjectAttributesOutput,
+        Read key, ["?attributes ?versionId"];
     GetObjectTagging get_object_tagging(GetObjectTaggingInput) -> GetObjectTaggingOutput,
         Read key, ["?tagging ?versionId"];
     PutObjectTagging put_object_tagging(PutObjectTaggingInput) -> PutObjectTaggingOutput,

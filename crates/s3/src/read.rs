@@ -12,7 +12,7 @@ use protocol::catalog::{CatalogError, FoundVersion, GetVersion, Object};
 use s3s::{S3Error, S3Request, dto::*, s3_error};
 
 use crate::{
-    Archive, checksum, dates, object_lock,
+    Archive, checksum, dates, object_lock, parts,
     range::{self, Wanted},
     terms::{self, Reply, Result, STORED, Tag, about, fail, header, parameters, set},
     versioning::{self, VERSION_ID, version_of},
@@ -69,11 +69,7 @@ impl Archive {
         let found = self.version(version).await?;
         let (version, FoundVersion { object, attributes, .. }) = (found.shown_name(), found);
         let (etag, modified) = (format!("\"{}\"", object.etag), http_date(object.modified));
-        // That is how AWS's CRT client asks for an object once it knows that it is empty.
-        if parameters(uri).any(|(name, it)| name == "partNumber" && (it != "1" || object.size > 0))
-        {
-            fail!(NotImplemented, "?partNumber is not supported here");
-        }
+        let part_number = parts::number_asked(uri, asked)?;
         let mut headers = HeaderMap::new();
         set(&mut headers, "etag", &etag);
         set(&mut headers, "last-modified", &modified);
@@ -96,8 +92,13 @@ impl Archive {
                 || dates::parse(known) == Some(to_the_second(object.modified))
                     && !object.shares_date()
         };
-        let range = header(asked, "range").filter(|_| header(asked, "if-range").is_none_or(same));
-        let range = match range.map_or(Wanted::Whole, |range| range::parse(range, size)) {
+        let (range, checksum) = match part_number {
+            Some(number) => parts::select(&object, &attributes.parts, number, &mut headers)?,
+            None => (0..size, object.checksum.clone()),
+        };
+        let in_header =
+            header(asked, "range").filter(|_| header(asked, "if-range").is_none_or(same));
+        let range = match in_header.map_or(Wanted::Whole, |range| range::parse(range, size)) {
             Wanted::Unsatisfiable => {
                 let mut refusal =
                     s3_error!(InvalidRange, "the range lies outside the object's {size} bytes");
@@ -115,9 +116,9 @@ impl Archive {
                 if header(asked, "x-amz-checksum-mode") == Some("ENABLED")
                     || parameters(uri).any(|(name, _)| name == "x-amz-checksum-mode")
                 {
-                    checksum::show(&mut headers, object.checksum.as_ref());
+                    checksum::show(&mut headers, checksum.as_ref());
                 }
-                0..size
+                range
             }
         };
         set(&mut headers, "accept-ranges", "bytes");

@@ -114,16 +114,14 @@ pub async fn restate(head: &mut Parts, fields: &Fields, keys: &Keys) -> Result<(
 
 impl Terms<'_> {
     fn sign(&self, head: &Parts, secret: &str) -> Hmac<Sha256> {
-        let hmac = |key: &[u8], text: &str| {
-            Hmac::<Sha256>::new_from_slice(key).expect("any length will do").chain_update(text)
-        };
         let day = self.date.get(..8).unwrap_or_default();
         let scope = [day, self.region, self.service, "aws4_request"];
-        let key = scope.iter().fold(format!("AWS4{secret}").into_bytes(), |key, part| {
-            hmac(&key, part).finalize().into_bytes().to_vec()
-        });
         let request = hex::encode(Sha256::digest(self.canonical_request(head)));
-        hmac(&key, &["AWS4-HMAC-SHA256", self.date, &scope.join("/"), &request].join("\n"))
+        sign(
+            secret,
+            &scope,
+            &["AWS4-HMAC-SHA256", self.date, &scope.join("/"), &request].join("\n"),
+        )
     }
 
     fn canonical_request(&self, Parts { method, uri, headers, .. }: &Parts) -> String {
@@ -145,7 +143,18 @@ impl Terms<'_> {
     }
 }
 
-fn escape(text: &str) -> String {
+/// A version 4 signature of any text.
+pub fn sign(secret: &str, scope: &[&str], text: &str) -> Hmac<Sha256> {
+    let hmac = |key: &[u8], text: &str| {
+        Hmac::<Sha256>::new_from_slice(key).expect("any length will do").chain_update(text)
+    };
+    let key = scope.iter().fold(format!("AWS4{secret}").into_bytes(), |key, part| {
+        hmac(&key, part).finalize().into_bytes().to_vec()
+    });
+    hmac(&key, text)
+}
+
+pub fn escape(text: &str) -> String {
     percent_encode(text.as_bytes(), IN_QUERY).to_string()
 }
 

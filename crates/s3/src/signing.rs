@@ -20,7 +20,7 @@ const WEEK: u64 = 7 * 24 * 3600;
 const SKEW: u64 = 15 * 60;
 
 /// CloudFront adds these to a request that has been signed already. They mean nothing to us.
-const FROM_PROXIES: [&str; 2] = ["x-amz-cf-id", "x-amz-cf-pop"];
+pub const FROM_PROXIES: [&str; 2] = ["x-amz-cf-id", "x-amz-cf-pop"];
 
 /// Of a version 4 signature, in a header or a URL.
 pub struct Fields {

@@ -14,6 +14,7 @@ use s3s::{S3Request, S3Response, dto::*};
 use crate::{
     Archive,
     checksum::{self, fields},
+    form,
     incoming::{Incoming, Verified},
     read::source_name,
     tagging,
@@ -23,7 +24,8 @@ use crate::{
 
 impl Archive {
     pub async fn put_object(&self, request: S3Request<PutObjectInput>) -> Reply<PutObjectOutput> {
-        let S3Request { input, headers, trailing_headers, .. } = request;
+        let S3Request { input, headers, trailing_headers, extensions, .. } = request;
+        let is_form = extensions.get::<form::FormFile>().is_some();
         let (name, expect) =
             (terms::name(&input.bucket, &input.key)?, terms::expect(&headers, &self.grant)?);
         let attributes = self.attributes(&name, &headers, input.metadata).await?;
@@ -37,7 +39,10 @@ impl Archive {
         };
         self.client.screen(client::Transfer::Upload)?;
         let (start, ()) = futures::try_join!(start, condition)?;
-        self.precheck_overwrite(&name, &expect, Some(incoming.size)).await?;
+        match is_form {
+            true => incoming.allow_shorter(),
+            false => self.precheck_overwrite(&name, &expect, Some(incoming.size)).await?,
+        }
 
         let mut upload = self.client.upload().await?;
         while let Some(bytes) = upload.wait_for(incoming.next()).await?? {
@@ -172,7 +177,10 @@ impl Archive {
             Some(other) => fail!(InvalidArgument, "{other} is no tagging directive"),
         };
         let attributes = match input.metadata_directive.as_ref().map(MetadataDirective::as_str) {
-            Some(MetadataDirective::REPLACE) => terms::attributes(headers, input.metadata.clone())?,
+            Some(MetadataDirective::REPLACE) => Attributes {
+                parts: attributes.parts,
+                ..terms::attributes(headers, input.metadata.clone())?
+            },
             None | Some(MetadataDirective::COPY) if !onto_itself => attributes,
             None | Some(MetadataDirective::COPY) => {
                 fail!(InvalidRequest, "a copy of an object onto itself must replace its metadata")

@@ -2,9 +2,11 @@
 
 mod calls;
 mod class;
+mod cors;
 mod lifecycle;
 mod lock;
 mod order;
+mod parts;
 mod permission;
 mod records;
 mod undelete;
@@ -13,9 +15,11 @@ mod versions;
 
 pub use calls::*;
 pub use class::*;
+pub use cors::*;
 pub use lifecycle::*;
 pub use lock::*;
 pub use order::*;
+pub use parts::*;
 pub use permission::Permitted;
 pub use records::*;
 pub use undelete::*;

@@ -35,7 +35,7 @@ permissions! {
     DeleteBucket: |it, grant| Write, grant.covers(&it.0, "");
     DeleteObjects: |it, grant| Write, it.keys.iter().all(|one| grant.covers(&it.bucket, &one.key));
     CreateLockedBucket: |_, _| Administer, true;
-    ConfigureBucket: |it, grant| unless_admin(!matches!(it.setting, BucketSetting::Tags(_)), Write),
+    ConfigureBucket: |it, grant| unless_admin(!matches!(it.setting, BucketSetting::Tags(_) | BucketSetting::Cors(_)), Write),
         grant.covers(&it.bucket, "");
     ChangeVersion: |it, grant| unless_admin(matches!(it.change, VersionChange::LegalHold(false)), Write),
         covers(grant, Some(&it.name));

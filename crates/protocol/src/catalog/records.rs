@@ -8,7 +8,7 @@ use std::{
 use serde::{Deserialize, Serialize};
 use utoipa::ToSchema;
 
-use super::{ObjectLock, Tags};
+use super::{ObjectLock, PartLayout, Tags};
 use crate::{CertifiedStripe, CommitNumber, ContentId, MultipartId, Subtrees, VersionId};
 
 #[derive(Clone, Debug, Serialize, Deserialize)]
@@ -103,6 +103,8 @@ pub struct Attributes {
     pub tags: Tags,
     #[serde(default)]
     pub lock: ObjectLock,
+    #[serde(default)]
+    pub parts: PartLayout,
 }
 
 impl Attributes {

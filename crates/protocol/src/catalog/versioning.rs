@@ -8,8 +8,8 @@ use std::{collections::BTreeMap, fmt, str::FromStr, time::SystemTime};
 use serde::{Deserialize, Serialize};
 
 use super::{
-    Answer, Attributes, Bucket, CatalogError, DefaultRetention, LockRetention, Name, Named, Object,
-    Rule, Walk,
+    Answer, Attributes, Bucket, CatalogError, CorsRule, DefaultRetention, LockRetention, Name,
+    Named, Object, Rule, Walk,
 };
 use crate::{VersionId, fixity::Date};
 
@@ -163,18 +163,21 @@ pub enum BucketSetting {
     Versioning(Versioning),
     Tags(Tags),
     Lifecycle(Vec<Rule>),
+    Cors(Vec<CorsRule>),
 }
 
 impl BucketSetting {
     pub const VERSIONING: &str = "versioning";
     pub const TAGS: &str = "tags";
     pub const LIFECYCLE: &str = "lifecycle";
+    pub const CORS: &str = "cors";
 
     pub fn name(&self) -> &'static str {
         match self {
             BucketSetting::Versioning(_) => Self::VERSIONING,
             BucketSetting::Tags(_) => Self::TAGS,
             BucketSetting::Lifecycle(_) => Self::LIFECYCLE,
+            BucketSetting::Cors(_) => Self::CORS,
         }
     }
 }
@@ -193,6 +196,7 @@ impl fmt::Display for BucketSetting {
             },
             BucketSetting::Tags(tags) => write!(f, "tags: {}", tags.len()),
             BucketSetting::Lifecycle(rules) => write!(f, "lifecycle rules: {}", rules.len()),
+            BucketSetting::Cors(rules) => write!(f, "CORS rules: {}", rules.len()),
         }
     }
 }
@@ -202,6 +206,7 @@ pub struct BucketSettings {
     pub versioning: Versioning,
     pub tags: Tags,
     pub lifecycle: Vec<Rule>,
+    pub cors: Vec<CorsRule>,
 }
 
 #[derive(Clone, Debug, Serialize, Deserialize)]

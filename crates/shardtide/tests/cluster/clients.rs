@@ -11,7 +11,7 @@ use crate::harness::{Blob, Cluster, Ledger, SMALL, isolated, nodes, shell};
 on_both_ledgers!(boto3_is_answered_as_s3_would);
 
 /// Runs `work` while the change is held open, and gives the cluster once that has finished.
-fn during_a_change(ledger: Ledger, work: impl FnOnce(&Cluster)) -> Cluster {
+pub fn during_a_change(ledger: Ledger, work: impl FnOnce(&Cluster)) -> Cluster {
     let flags = "--gateways 2 --coordinators 2 --s3-domain s3.reel.test,localhost";
     let cluster = Cluster::up_on(ledger, flags);
     cluster.fill();
@@ -188,6 +188,7 @@ fn s3cmd_keeps_a_tree() {
         export LC_ALL=C.UTF-8
         s3cmd mb s3://reels
         s3cmd ls | grep s3://reels
+        s3cmd info s3://reels | grep FULL_CONTROL
         copy() { s3cmd put --recursive $1/ s3://reels/$2/; }
         rename() { s3cmd mv --recursive s3://reels/$1/ s3://reels/$2/; }
         synchronise() { s3cmd sync --delete-removed $1/ s3://reels/$2/; }

@@ -56,6 +56,7 @@ mod refusals;
 mod repair_traffic;
 mod resuming;
 mod safe_defaults;
+mod sdks;
 mod security;
 mod settings;
 mod stored;

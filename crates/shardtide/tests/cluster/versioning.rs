@@ -64,6 +64,27 @@ fn a_lock_outlasts_a_rebuild_an_admin_and_a_grace_of_nothing() {
 }
 
 #[test]
+fn cors_rules_and_the_parts_of_an_object_outlast_a_rebuild() {
+    let save = "import io
+rules = {'CORSRules': [{'AllowedMethods': ['PUT'], 'AllowedOrigins': ['*']}]}
+s3.put_bucket_cors(Bucket='reels', CORSConfiguration=rules)
+s3.upload_fileobj(io.BytesIO(bytes(9 << 20)), 'reels', 'a')";
+    let read = "print(s3.get_bucket_cors(Bucket='reels')['CORSRules'][0]['AllowedMethods'])
+print(s3.head_object(Bucket='reels', Key='a', PartNumber=2)['ContentLength'])";
+    for lose in [Scratch::restore, Scratch::lose] {
+        let db = Scratch::sqlite();
+        let cluster = Cluster::up(&format!("{SMALL} --ledger {}", db.url()));
+        boto3(&cluster, "s3.create_bucket(Bucket='reels')");
+        db.back_up();
+        boto3(&cluster, save);
+        cluster.kill(&cluster.names());
+        lose(&db);
+        cluster.run("ledger rebuild --dir cluster").ok();
+        assert_eq!(boto3(&cluster, read), "['PUT']\n1048576\n");
+    }
+}
+
+#[test]
 fn a_lock_outlasts_a_failover() {
     let servers = Servers::start();
     let cluster = Cluster::up(&format!("{SMALL} --ledger {}", servers.url));

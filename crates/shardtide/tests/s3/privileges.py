@@ -13,6 +13,7 @@ from urllib.parse import urlsplit
 from botocore import xform_name
 from botocore.exceptions import ClientError
 from rig import CLUSTER, MIB, b3sum, client, send, shardtide
+from test_posts import post
 
 ADMIN = client()
 
@@ -101,6 +102,12 @@ OPERATIONS = [
     ("PutBucketTagging", WRITERS, BUCKET, "Bucket Tagging"),
     ("GetBucketTagging", READERS, BUCKET, "Bucket"),
     ("DeleteBucketTagging", WRITERS, BUCKET, "Bucket"),
+    ("PutBucketCors", WRITERS, BUCKET, "Bucket CORSConfiguration"),
+    ("PutBucketAcl", WRITERS, BUCKET, "Bucket ACL"),
+    *((f"DeleteBucket{it}", WRITERS, BUCKET, "Bucket") for it in ["Cors", "Policy", "Encryption"]),
+    *((f"GetBucket{it}", READERS, SOME, "Bucket") for it in ["Cors", "Acl", "Policy", "PolicyStatus", "Encryption"]),
+    *((f"GetBucket{it}", READERS, SOME, "Bucket") for it in ["Website", "Replication", "Logging", "RequestPayment"]),
+    *((f"GetBucket{it}Configuration", READERS, SOME, "Bucket") for it in ["Notification", "Accelerate"]),
     ("CreateBucket", ADDERS, SOME, "Bucket"),
     ("CreateBucket", ADMINS, NONE, "Bucket ObjectLockEnabledForBucket"),
     ("DeleteBucket", WRITERS, BUCKET, "Bucket"),
@@ -112,6 +119,9 @@ OPERATIONS = [
     ("GetObject", READERS, KEY, "Bucket Key"),
     ("GetObject", READERS, KEY, "Bucket Key ResponseContentType"),  # It takes the detour.
     ("HeadObject", READERS, KEY, "Bucket Key"),
+    ("GetObjectAttributes", READERS, KEY, "Bucket Key ObjectAttributes"),
+    ("GetObjectAcl", READERS, KEY, "Bucket Key"),
+    ("PutObjectAcl", ADDERS, KEY, "Bucket Key ACL"),
     ("GetObjectTagging", READERS, KEY, "Bucket Key"),
     ("PutObjectTagging", WRITERS, KEY, "Bucket Key Tagging"),
     ("DeleteObjectTagging", WRITERS, KEY, "Bucket Key"),
@@ -233,6 +243,9 @@ class Privileges(unittest.TestCase):
             "Metadata": {"cut": "draft"},
             "Body": bytes(len(self.master)),
             "IfMatch": "*",
+            "ACL": "private",
+            "ObjectAttributes": ["ETag"],
+            "CORSConfiguration": {"CORSRules": [{"AllowedOrigins": ["*"], "AllowedMethods": ["GET"]}]},
             "VersionId": "null",
             "VersioningConfiguration": {"Status": "Enabled"},
             "ObjectLockEnabledForBucket": True,
@@ -247,6 +260,9 @@ class Privileges(unittest.TestCase):
         link = holder.s3.generate_presigned_url
         yield "a link to read", READERS, KEY, send("GET", link("get_object", self.at))[0]
         yield "a link to add", ADDERS, KEY, send("PUT", link("put_object", self.at | {"Key": "day/new"}))[0]
+        form = holder.s3.generate_presigned_post
+        yield "a form to add", ADDERS, KEY, post(form(self.bucket, "day/${filename}"), b"take").status
+        yield "a form to overwrite", WRITERS, KEY, post(form(self.bucket, "day/${filename}"), b"fake").status
         for name, roles, scopes, given in OPERATIONS:
             values["NewKey"] = f"day/{unique()}"
             parameters = {word.removeprefix("New"): values[word] for word in given.split()}

@@ -139,14 +139,14 @@ class Refusals(Case):
             {"IfNoneMatch": '"etag"'},
         ):
             self.refused("NotImplemented", self.put, "a", self.data, **more)
-        self.refused("NotImplemented", self.read, "secret", PartNumber=1)
+        self.refused("InvalidPartNumber", self.read, "secret", PartNumber=2)
         self.refused("InvalidRequest", self.put, "a", self.data, ObjectLockLegalHoldStatus="ON")
         self.refused("InvalidArgument", self.s3.delete_object, **self.at("secret"), VersionId="7")
-        self.refused("NotImplemented", self.s3.get_bucket_policy, Bucket=self.bucket)
+        self.refused("NotImplemented", self.s3.put_bucket_policy, Bucket=self.bucket, Policy="{}")
         versions = {"VersioningConfiguration": {"Status": "Enabled", "MFADelete": "Enabled"}}
         self.refused("NotImplemented", self.s3.put_bucket_versioning, Bucket=self.bucket, **versions)
         form = {"content-type": "multipart/form-data; boundary=x"}
-        self.assertEqual(send("POST", f"{S3['endpoints'][0]}/{self.bucket}", self.data, form), (501, "NotImplemented"))
+        self.assertEqual(send("POST", f"{S3['endpoints'][0]}/{self.bucket}", self.data, form), (400, "MalformedPOSTRequest"))
         self.stored_nothing()
 
     def test_a_second_completion_is_confirmed_only_if_it_asks_for_what_was_made(self):

@@ -1,0 +1,157 @@
+//! The fields that come before a form's file, and the headers that they stand for.
+
+use std::{collections::BTreeMap, time::Duration};
+
+use axum::{
+    body::Body,
+    http::{HeaderMap, HeaderName, HeaderValue, header::CONTENT_TYPE},
+};
+use bytes::Bytes;
+use futures::{FutureExt, StreamExt, TryStreamExt, channel::oneshot, stream};
+use s3s::{
+    S3Error,
+    dto::Tagging,
+    s3_error,
+    xml::{Deserialize, Deserializer},
+};
+use tokio::time::timeout;
+
+use crate::{
+    tagging,
+    terms::{Result, STORED, fail, header},
+};
+
+/// Of all that comes before the file. S3 allows 20 KB. The rest is for the file's own headers.
+const MOST_BYTES: usize = 24 << 10;
+
+/// For that much to arrive.
+const TIMEOUT: Duration = Duration::from_secs(30);
+
+const SIGNATURE: [&str; 4] =
+    ["x-amz-algorithm", "x-amz-credential", "x-amz-date", "x-amz-signature"];
+
+/// As headers, they would make the put a copy, or change how its body is read.
+const REFUSED: [&str; 4] =
+    ["x-amz-copy-source", "x-amz-content-sha256", "x-amz-decoded-content-length", "x-amz-trailer"];
+
+/// Their names are in lower case.
+pub struct Fields(BTreeMap<String, String>);
+
+pub fn malformed(why: multer::Error) -> S3Error {
+    s3_error!(MalformedPOSTRequest, "the form is cut short, or is not well-formed: {why}")
+}
+
+impl Fields {
+    /// Also gives the file, of which little has been read. As in S3, whatever follows that is ignored.
+    pub async fn read(headers: &HeaderMap, body: Body) -> Result<(Fields, multer::Field<'static>)> {
+        let kind = header(headers, CONTENT_TYPE).unwrap_or_default();
+        let boundary = multer::parse_boundary(kind).map_err(malformed)?;
+        let (mut body, mut start, mut surplus) =
+            (body.into_data_stream().fuse(), vec![], Bytes::new());
+        let gather = async {
+            while start.len() < MOST_BYTES
+                && let Some(piece) = body.try_next().await?
+            {
+                surplus = piece;
+                start.extend(surplus.split_to(surplus.len().min(MOST_BYTES - start.len())));
+            }
+            Ok::<_, axum::Error>(())
+        };
+        match timeout(TIMEOUT, gather).await {
+            Ok(Ok(())) => {}
+            Ok(Err(_)) => fail!(IncompleteBody, "the form is cut short"),
+            Err(_) => fail!(RequestTimeout, "the form took too long to arrive"),
+        }
+
+        // The parser buffers all that it can get, so it gets the rest only once it has found the file,
+        // and then a piece at a time.
+        let (release, released) = oneshot::channel::<()>();
+        let rest = stream::iter([Ok(surplus)]).chain(body).then(async |piece| {
+            tokio::task::yield_now().await;
+            piece
+        });
+        let pieces =
+            stream::iter([Ok(start.into())]).chain(released.map(|_| rest).flatten_stream());
+        let Some(parsed) = Fields::parse(multer::Multipart::new(pieces, boundary)).now_or_never()
+        else {
+            fail!(MalformedPOSTRequest, "the form has no file within its first 20 KB");
+        };
+        drop(release);
+        parsed
+    }
+
+    async fn parse(
+        mut form: multer::Multipart<'static>,
+    ) -> Result<(Fields, multer::Field<'static>)> {
+        let mut fields = BTreeMap::new();
+        while let Some(field) = form.next_field().await.map_err(malformed)? {
+            let name = field.name().unwrap_or_default().to_ascii_lowercase();
+            if name == "file" {
+                return Ok((Fields(fields), field));
+            }
+            let value = String::from_utf8(field.bytes().await.map_err(malformed)?.into());
+            if !value.is_ok_and(|value| fields.insert(name.clone(), value).is_none()) {
+                fail!(InvalidArgument, "the field {name:?} is repeated, or is not UTF-8");
+            }
+        }
+        fail!(InvalidArgument, "the form has no file")
+    }
+
+    pub fn get(&self, name: &str) -> Option<&str> {
+        self.0.get(name).map(String::as_str)
+    }
+
+    pub fn require(&self, name: &str) -> Result<&str> {
+        Ok(self.get(name).ok_or_else(|| {
+            s3_error!(InvalidArgument, "the form needs the field {name} before its file")
+        })?)
+    }
+
+    pub fn names(&self) -> impl Iterator<Item = &str> {
+        self.0.keys().map(String::as_str)
+    }
+
+    /// Once in each field, so that they stay small. Some browsers send the file's folder too.
+    pub fn expand(&mut self, path: &str) -> Result<()> {
+        let name = path.rsplit(['/', '\\']).next().unwrap_or_default();
+        if name.len() > 1024 {
+            fail!(InvalidArgument, "a file's name has at most 1,024 bytes");
+        }
+        self.0.values_mut().for_each(|value| *value = value.replacen("${filename}", name, 1));
+        Ok(())
+    }
+
+    /// The put refuses those that it doesn't support.
+    pub fn to_headers(&self) -> Result<HeaderMap> {
+        let mut headers = HeaderMap::new();
+        for (field, value) in &self.0 {
+            let (name, value) = match field.as_str() {
+                "acl" => ("x-amz-acl", value.clone()),
+                "tagging" => ("x-amz-tagging", tags_as_in_header(value)?),
+                name if SIGNATURE.contains(&name) => continue,
+                name if REFUSED.contains(&name) => {
+                    fail!(NotImplemented, "a form can't have {name}")
+                }
+                name if name.starts_with("x-amz-") || name.starts_with("if-") => {
+                    (name, value.clone())
+                }
+                name if STORED.contains(&name) || name == "content-md5" => (name, value.clone()),
+                _ => continue,
+            };
+            match (HeaderName::try_from(name), HeaderValue::from_bytes(value.as_bytes())) {
+                (Ok(name), Ok(value)) => _ = headers.insert(name, value),
+                _ => fail!(InvalidArgument, "the field {field:?} can't stand for a header"),
+            }
+        }
+        Ok(headers)
+    }
+}
+
+fn tags_as_in_header(xml: &str) -> Result<String> {
+    let Ok(Tagging { tag_set }) = Tagging::deserialize(&mut Deserializer::new(xml.as_bytes()))
+    else {
+        fail!(MalformedXML, "the field tagging is not a Tagging document");
+    };
+    let tags = tagging::parse(tag_set, tagging::MOST_OF_OBJECT)?;
+    Ok(form_urlencoded::Serializer::new(String::new()).extend_pairs(tags).finish())
+}

@@ -1,0 +1,88 @@
+//! A form's policy, which is all that is signed of it, and says what its fields may be.
+
+use std::{ops::RangeInclusive, time::SystemTime};
+
+use base64::{Engine, prelude::BASE64_STANDARD};
+use hmac::{Hmac, KeyInit, Mac};
+use protocol::catalog::Multipart;
+use s3s::{
+    auth::S3Auth,
+    post_policy::{PostPolicy, PostPolicyCondition as Condition},
+    s3_error,
+};
+use sha1::Sha1;
+use time::OffsetDateTime;
+
+use super::fields::Fields;
+use crate::{
+    access::Keys,
+    restate,
+    terms::{Result, fail},
+};
+
+/// The fields that need no condition.
+const EXEMPT: [&str; 4] = ["policy", "signature", "awsaccesskeyid", "x-amz-signature"];
+
+/// Gives the access key that has signed the policy.
+pub async fn verify_signature(fields: &Fields, keys: &Keys) -> Result<String> {
+    let policy = fields.get("policy").ok_or(s3_error!(AccessDenied, "sign the form"))?;
+    let (key, verdict) = match fields.get("awsaccesskeyid") {
+        // Version 2, which boto3 makes by default.
+        Some(key) => {
+            let sent = BASE64_STANDARD.decode(fields.require("signature")?).unwrap_or_default();
+            let secret = keys.get_secret_key(key).await?;
+            let hmac = Hmac::<Sha1>::new_from_slice(secret.expose().as_bytes());
+            (key, hmac.expect("any length will do").chain_update(policy).verify_slice(&sent))
+        }
+        None => {
+            let sent = hex::decode(fields.require("x-amz-signature")?).unwrap_or_default();
+            let credential = Vec::from_iter(fields.require("x-amz-credential")?.split('/'));
+            let ("AWS4-HMAC-SHA256", &[key, _, _, "s3", "aws4_request"]) =
+                (fields.require("x-amz-algorithm")?, &credential[..])
+            else {
+                fail!(InvalidArgument, "sign the form with AWS4-HMAC-SHA256, for the service s3");
+            };
+            let secret = keys.get_secret_key(key).await?;
+            (key, restate::sign(secret.expose(), &credential[1..], policy).verify_slice(&sent))
+        }
+    };
+    verdict.map_err(|_| s3_error!(SignatureDoesNotMatch, "the policy is not what was signed"))?;
+    Ok(key.into())
+}
+
+/// Gives the sizes that the file may have.
+pub fn check(fields: &Fields, bucket: &str, now: SystemTime) -> Result<RangeInclusive<u64>> {
+    let policy = PostPolicy::from_base64(fields.require("policy")?);
+    let policy = policy.map_err(|why| s3_error!(InvalidPolicyDocument, "{why}"))?;
+    if OffsetDateTime::from(policy.expiration) <= now {
+        fail!(AccessDenied, "the form's policy has expired");
+    }
+    if fields.get("bucket").is_some_and(|named| named != bucket) {
+        fail!(AccessDenied, "the form is for another bucket");
+    }
+    let value_of = |field| if field == "bucket" { bucket } else { fields.get(field).unwrap_or("") };
+    let (mut least, mut most, mut covered) = (0, Multipart::MOST_PART_BYTES, Vec::from(EXEMPT));
+    for condition in &policy.conditions {
+        let (field, is_met) = match condition {
+            Condition::ContentLengthRange { min, max } => {
+                (least, most) = (least.max(*min), most.min(*max));
+                continue;
+            }
+            Condition::Eq { field, value } => (field, value_of(field) == value),
+            // Of a list of types, a browser goes by the last.
+            Condition::StartsWith { field, prefix } if field == "content-type" => {
+                (field, value_of(field).split(',').all(|it| it.trim_start().starts_with(prefix)))
+            }
+            Condition::StartsWith { field, prefix } => (field, value_of(field).starts_with(prefix)),
+        };
+        if !is_met {
+            fail!(AccessDenied, "the field {field:?} is not as the form's policy says");
+        }
+        covered.push(field);
+    }
+    let is_extra = |name: &&str| !covered.contains(name) && !name.starts_with("x-ignore-");
+    if let Some(extra) = fields.names().chain(["bucket"]).find(is_extra) {
+        fail!(AccessDenied, "the form's policy has no condition for the field {extra:?}");
+    }
+    Ok(least..=most)
+}

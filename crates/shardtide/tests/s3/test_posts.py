@@ -1,0 +1,89 @@
+"""Uploads by HTML form."""
+
+import base64
+import json
+import os
+from xml.etree import ElementTree
+
+from rig import MIB, S3, Case, client, crc32
+from test_meanings import ask
+
+END = b"\r\n--edge--\r\n"
+
+
+def post(form, data, more=None, name="take.mov", end=END, headers=None):
+    """A field whose value is None is left out."""
+    head = '--edge\r\nContent-Disposition: form-data; name="{}"{}\r\n\r\n'
+    fields = form["fields"] | (more or {})
+    start = "".join(f"{head.format(field, '')}{it}\r\n" for field, it in fields.items() if it is not None)
+    start += head.format("file", f'; filename="{name}"')
+    kind = {"content-type": "multipart/form-data; boundary=edge"}
+    return ask("POST", form["url"], start.encode() + data + end, kind | (headers or {}))
+
+
+class Posts(Case):
+    def form(self, key="a", fields=None, conditions=(), s3=None, **more):
+        conditions = [*conditions, *({name: it} for name, it in (fields or {}).items())]
+        return (s3 or self.s3).generate_presigned_post(self.bucket, key, fields, conditions, **more)
+
+    def fails(self, status, code, answer):
+        self.assertEqual((answer.status, ElementTree.fromstring(answer.body).findtext("Code")), (status, code))
+        self.assertEqual(self.keys(), [])
+
+    def test_a_file_of_any_size_arrives_with_all_that_its_fields_say(self):
+        tagging = "<Tagging><TagSet><Tag><Key>cut</Key><Value>a&amp;b</Value></Tag></TagSet></Tagging>"
+        for s3 in self.s3, client(signature_version="s3v4"):
+            for data in b"", b"\r\n--edg\r\n", os.urandom(24_000), os.urandom(9 * MIB):
+                fields = {"Content-Type": "video/mp4", "x-amz-meta-reel": "7", "acl": "private", "tagging": tagging}
+                form = self.form("day/${filename}", fields | {"x-amz-checksum-crc32": crc32(data)}, s3=s3)
+                answer = post(form, data, {"x-ignore-me": "1"}, name="folder/ü +%2F?.mov")
+                self.assertEqual((answer.status, answer.body), (204, b""))
+                got = self.other.get_object(**self.at("day/ü +%2F?.mov"))
+                self.assertEqual((got["Body"].read(), got["ETag"]), (data, answer.getheader("etag")))
+                self.assertEqual((got["ContentType"], got["Metadata"], got["TagCount"]), ("video/mp4", {"reel": "7"}, 1))
+
+    def test_a_field_may_have_any_letters(self):
+        saved_as = 'attachment; filename="Zoë.mov"'
+        self.assertEqual(post(self.form("a", {"Content-Disposition": saved_as}), b"take").status, 204)
+        got = self.other.head_object(**self.at("a"))["ContentDisposition"]
+        self.assertEqual(got.encode("latin-1").decode(), saved_as)
+
+    def test_the_form_chooses_its_answer(self):
+        for asked, status in ("200", 200), ("404", 204), ("201", 201):
+            answer = post(self.form("a&b", {"success_action_status": asked}), b"take")
+            self.assertEqual(answer.status, status)
+        self.assertEqual(ElementTree.fromstring(answer.body).findtext("Key"), "a&b")
+        answer = post(self.form("a&b", {"success_action_redirect": "http://page.test/done?job=1"}), b"take")
+        etag = answer.getheader("etag").replace('"', "%22")
+        location = f"http://page.test/done?job=1&bucket={self.bucket}&key=a%26b&etag={etag}"
+        self.assertEqual((answer.status, answer.getheader("location")), (303, location))
+
+    def test_a_form_does_only_what_its_policy_allows(self):
+        for s3 in self.s3, client(signature_version="s3v4"):
+            form = self.form("day/${filename}", conditions=[["starts-with", "$Content-Type", "video/"]], s3=s3)
+            form["fields"]["Content-Type"] = "video/mp4"
+            types = [{"Content-Type": it} for it in (None, "text/html", "video/mp4,text/html")]
+            for more in {"key": "night/a"}, {"x-amz-meta-a": "b"}, {"bucket": "other"}, {"policy": None}, *types:
+                self.fails(403, "AccessDenied", post(form, b"take", more))
+            self.fails(403, "AccessDenied", post(form | {"url": form["url"] + "-2"}, b"take"))
+            self.fails(400, "InvalidArgument", post(form, b"take", {"Key": "night/a"}))
+            self.fails(400, "InvalidArgument", post(form, b"take", {"key": None}))
+            self.fails(400, "InvalidRequest", post(form | {"url": form["url"] + "?tagging"}, b"take"))
+            self.fails(400, "InvalidRequest", post(form, b"take", headers={"x-amz-date": "20900101T000000Z"}))
+            policy = json.loads(base64.b64decode(form["fields"]["policy"])) | {"expiration": "2090-01-01T00:00:00Z"}
+            changed = {"policy": base64.b64encode(json.dumps(policy).encode()).decode()}
+            self.fails(403, "SignatureDoesNotMatch", post(form, b"take", changed))
+            self.fails(403, "AccessDenied", post(self.form(s3=s3, ExpiresIn=-5), b"take"))
+        self.fails(403, "InvalidAccessKeyId", post(self.form(s3=client(key=S3 | {"access_key": "0" * 24})), b""))
+        for fields in {"acl": "public-read"}, {"x-amz-server-side-encryption": "AES256"}, {"x-amz-copy-source": "b/k"}:
+            self.fails(501, "NotImplemented", post(self.form(fields=fields), b"take"))
+
+    def test_a_file_that_is_cut_short_or_not_as_promised_is_not_stored(self):
+        form = self.form(conditions=[["content-length-range", 4, 30_000]])
+        self.fails(400, "EntityTooSmall", post(form, bytes(3)))
+        self.fails(400, "EntityTooLarge", post(form, bytes(30_001)))
+        for size in 100, 29_000:
+            for end in b"", END[:6]:
+                self.fails(400, "MalformedPOSTRequest", post(form, bytes(size), end=end))
+        self.fails(400, "BadDigest", post(self.form(fields={"x-amz-checksum-crc32": crc32(b"take")}), b"fake"))
+        self.assertEqual([post(form, bytes(size)).status for size in (4, 30_000)], [204, 204])
