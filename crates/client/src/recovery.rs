@@ -37,7 +37,7 @@ impl Client {
         }
         let lists = Vec::from_iter(shards.values().map(|it| slivers_of(code, &stripe, it)));
         let encode = move || {
-            let sealed = Sealed::from_body(body.concat(), stripe.data_len);
+            let sealed = Sealed::from_body(body, stripe.data_len);
             let (payload, pool) = (sealed.payload(), WorkerPool::hurrying(stripe.body_len()));
             stripe.layout(code).encode(&stripe.root.0, payload, &lists, pool)
         };

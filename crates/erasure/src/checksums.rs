@@ -12,7 +12,7 @@
 
 use crc_fast::crc32_iscsi as crc;
 
-use crate::{Axis, Code, Error, Layout, SliverIndex, encode::Place};
+use crate::{Axis, Code, Error, Layout, SliverIndex, encode::Sliver};
 
 /// A stripe's root.
 pub type Key = [u8; 32];
@@ -30,14 +30,14 @@ impl Code {
         axis as usize * self.height() + index.position() / self.width()
     }
 
-    /// Writes the checksums of a column, whose bodies are finished.
-    pub(crate) fn seal(self, key: &Key, column: &mut [Place]) {
+    /// Ends the slivers of a column, whose bodies are finished.
+    pub(crate) fn add_checksums(self, key: &Key, column: &mut [Sliver]) {
         let mut table = vec![[0; LEN]; self.axes().len() * self.height()];
-        for Place { axis, index, body, .. } in &*column {
-            table[self.entry_of(*axis, *index)] = checksum(key, *axis, *index, body);
+        for Sliver { axis, index, bytes } in &*column {
+            table[self.entry_of(*axis, *index)] = checksum(key, *axis, *index, bytes);
         }
         table.push(crc(table.as_flattened()).to_le_bytes());
-        column.iter_mut().for_each(|place| place.checksums.copy_from_slice(table.as_flattened()));
+        column.iter_mut().for_each(|sliver| sliver.bytes.extend_from_slice(table.as_flattened()));
     }
 }
 

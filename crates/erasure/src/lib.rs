@@ -18,6 +18,7 @@ mod checksums;
 mod code;
 mod encode;
 mod layout;
+mod payload;
 mod plan;
 mod quorum;
 mod reconstruction;
@@ -29,12 +30,14 @@ use serde::{Deserialize, Serialize};
 pub use arrangement::Arrangement;
 pub use checksums::Key;
 pub use code::{Code, Scheme, Unworkable};
+pub use encode::Slivers;
 pub use grid::Sum;
 pub use layout::Layout;
+pub use payload::Payload;
 pub use plan::Plan;
 pub use quorum::Quorum;
 pub use reconstruction::Reconstruction;
-pub use worker_pool::{JOB_BYTES, Job, WorkerPool};
+pub use worker_pool::{JOB_BYTES, WorkerPool};
 
 /// Why slivers or symbols could not be used.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, thiserror::Error)]

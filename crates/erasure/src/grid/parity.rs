@@ -1,49 +1,73 @@
-//! Filling the holes in the bodies.
-
-use std::ops::Range;
+//! From primaries to slivers: opening the holes, and filling them.
 
 use super::Grid;
-use crate::{Layout, encode::Place, rs};
+use crate::{Axis, Key, Layout, SliverIndex, encode::Sliver, rs};
 
 impl Grid {
-    /// `columns` are those that share their rows. The column's hole is in the same place throughout a
-    /// row, and still holds zeros, so it does no harm.
-    pub(crate) fn add_row_parity(self, layout: Layout, columns: &mut [Vec<Place>]) {
-        for band in 0..self.column() {
-            let mut row = Vec::from_iter(columns.iter_mut().map(|column| &mut column[band]));
-            row.iter_mut().for_each(|place| open_holes(layout, place));
-            if self.row() > 1 {
-                fill(row, |place| self.row_hole(place.index, layout.row_len()));
+    /// The finished slivers of the columns that share their rows with the `first`.
+    pub(crate) fn slivers_of_columns(
+        self,
+        layout: Layout,
+        key: &Key,
+        primaries: &[&[u8]],
+        first: usize,
+    ) -> Vec<Sliver> {
+        let column_of = |at| layout.code().column_of(SliverIndex::at(at));
+        let sums = Vec::from_iter(column_of(first).map(|it| self.row_sum(layout, primaries, it)));
+        let mut slivers = Vec::with_capacity(self.row() * self.column());
+        for at in first..first + self.row() {
+            let start = slivers.len();
+            for (index, row_sum) in column_of(at).zip(&sums) {
+                let mut sliver = layout.empty_sliver(Axis::Primary, index);
+                for (offset, part) in parts_of(layout, primaries, index) {
+                    sliver.bytes.resize(offset, 0);
+                    sliver.bytes.extend_from_slice(part);
+                }
+                sliver.bytes.resize(self.body_len(layout.row_len()), 0);
+                let hole = self.row_hole(index, layout.row_len());
+                sliver.bytes[hole.clone()].copy_from_slice(&row_sum[hole]);
+                slivers.push(sliver);
+            }
+            self.fill_column_holes(layout, &mut slivers[start..]);
+            layout.code().add_checksums(key, &mut slivers[start..]);
+        }
+        slivers
+    }
+
+    /// The XOR of the bodies in the row that begins with `first`, with zeros in their holes. The
+    /// column's hole is in the same place throughout a row, so it has zeros there too.
+    fn row_sum(self, layout: Layout, primaries: &[&[u8]], first: SliverIndex) -> Vec<u8> {
+        if self.row() == 1 {
+            return vec![];
+        }
+        let mut sum = vec![0; self.body_len(layout.row_len())];
+        for index in (first.position()..).take(self.row()).map(SliverIndex::at) {
+            for (offset, part) in parts_of(layout, primaries, index) {
+                rs::add(&mut sum[offset..][..part.len()], part);
             }
         }
+        sum
     }
 
     /// Every column is treated alike and linearly, so the rows still XOR to zero afterwards.
-    pub(crate) fn add_column_parity(self, layout: Layout, column: &mut [Place]) {
-        fill(column.iter_mut().collect(), |place| self.column_hole(place.index, layout.row_len()));
+    fn fill_column_holes(self, layout: Layout, column: &mut [Sliver]) {
+        for band in 0..column.len() {
+            let hole = self.column_hole(column[band].index, layout.row_len());
+            for other in (0..column.len()).filter(|&other| other != band) {
+                let [sum, term] = column.get_disjoint_mut([band, other]).expect("they differ");
+                rs::add(&mut sum.bytes[hole.clone()], &term.bytes[hole.clone()]);
+            }
+        }
     }
 }
 
-/// A parity primary is made in one piece at the start of its body, and has to be spread out.
-fn open_holes(layout: Layout, Place { index, body, .. }: &mut Place) {
-    if index.position() < layout.code().quorum().to_read() {
-        return;
-    }
-    let (mut left, mut end) = (layout.primary_len(*index), body.len());
-    for span in layout.primary_spans(*index).into_iter().rev() {
-        left -= span.len();
-        body.copy_within(left..left + span.len(), span.start);
-        body[span.end..end].fill(0);
-        end = span.start;
-    }
-}
-
-/// Makes a group XOR to zero. Its members' holes hold zeros, and between them cover a body.
-fn fill(group: Vec<&mut Place>, hole: impl Fn(&Place) -> Range<usize>) {
-    let mut sum = group[0].body.to_vec();
-    group[1..].iter().for_each(|member| rs::add(&mut sum, member.body));
-    for member in group {
-        let hole = hole(member);
-        member.body[hole.clone()].copy_from_slice(&sum[hole]);
-    }
+/// A primary as the holes cut it, and where each part lies in the body.
+fn parts_of<'a>(
+    layout: Layout,
+    primaries: &[&'a [u8]],
+    index: SliverIndex,
+) -> impl Iterator<Item = (usize, &'a [u8])> {
+    let mut rest = primaries[index.position()];
+    let spans = (!rest.is_empty()).then(|| layout.primary_spans(index)).into_iter().flatten();
+    spans.map(move |span| (span.start, rest.split_off(..span.len()).expect("they add up")))
 }

@@ -1,30 +1,26 @@
 //! From a payload to its parity primaries, and from enough primaries back to the payload.
 
-use super::{BLOCK, Erasures, Line, Places, Tile, strips};
-use crate::{Error, JOB_BYTES, Job, Layout, SliverIndex};
+use super::{BLOCK, Erasures, Line, Tile, strips};
+use crate::{Error, JOB_BYTES, Layout, SliverIndex, WorkerPool};
 
 impl Layout {
     fn line(self) -> Line {
         Line::new(self.code.quorum().to_read(), self.code.shards())
     }
 
-    /// Makes the parity primaries. A job takes many columns at once: they already lie side by side.
-    pub(crate) fn parity_primaries<'a>(
-        self,
-        payload: &'a [u8],
-        parity: Places<'a>,
-    ) -> impl Iterator<Item = Job<'a>> {
+    /// The parity primaries, end to end. A job takes many columns at once: they already lie side by side.
+    pub(crate) fn parity_primaries(self, rows: &[&[u8]], pool: WorkerPool) -> Vec<u8> {
         let (line, used) = (self.line(), self.primaries_needed());
+        let mut parity = vec![0; line.parity * self.parity_len()];
+        let places = parity.chunks_mut(self.parity_len().max(1)).collect();
         let step = JOB_BYTES.div_ceil(used.max(1)).next_multiple_of(BLOCK);
-        strips(parity, step).map(move |(bytes, mut parity)| -> Job {
-            let strip = move |row| payload[self.row(row)].get(bytes.start..).unwrap_or_default();
-            let load = move |tile: &mut Tile| {
-                tile.positions.clone().for_each(|row| tile.load(row, strip(row)))
-            };
-            Box::new(move || {
-                line.extend(used, bytes.len(), load, |tile| tile.store_all(&mut parity))
-            })
-        })
+        pool.map(strips(places, step), |(bytes, mut places)| {
+            let strip = |row: usize| rows[row].get(bytes.start..).unwrap_or_default();
+            let load =
+                |tile: &mut Tile| tile.positions.clone().for_each(|row| tile.load(row, strip(row)));
+            line.extend(used, bytes.len(), load, |tile| tile.store_all(&mut places));
+        });
+        parity
     }
 
     /// The payload, from any [`primaries_needed`](Self::primaries_needed) non-empty primaries.

@@ -392,7 +392,7 @@ fn one_working_nodes_secret_loses_no_blob_in_a_change() {
         fs::read_to_string(cluster.path(&format!("cluster/config/{}.secret", newcomers[0])));
     let network = Network::new(&stolen.unwrap().parse::<Secrets>().unwrap());
     let other = Sealed::new(vec![7; 1000], None);
-    let as_long = vec![7; right.tree_range().end];
+    let as_long = [vec![7; right.tree_range().end].into()];
     for (stripe, payload) in [(other.named(right.id), other.payload()), (right, &as_long)] {
         let shards = Vec::from_iter((0..12).map(Shard));
         let lists = Vec::from_iter(
