@@ -13,16 +13,16 @@ use protocol::{Purpose, RpcError};
 use serde::Serialize;
 use tokio::io::{AsyncRead, AsyncReadExt, AsyncWrite, AsyncWriteExt};
 
-use crate::{head, meter::Meter, tls};
+use crate::{
+    head,
+    meter::Meter,
+    records::{BATCH, sealed_len},
+};
 
 /// The longest head that a call or a reply may have.
 pub const MAX_HEAD: usize = 16 << 20;
 /// The longest body that a call or a reply may have.
 pub const MAX_BODY: usize = 128 << 20;
-
-/// How much is encrypted for one system call: few enough bytes to stay in the cache, and whole
-/// records, so that a frame's size on the wire follows from its length.
-const BATCH: usize = 8 * tls::RECORD;
 
 /// What a reply has in common with its call.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
@@ -88,7 +88,7 @@ impl Header {
     ) -> io::Result<Incoming> {
         let head = read_bytes(from, self.head_len).await?;
         let body = read_bytes(from, self.body_len).await?;
-        meter.received.add(self.label.purpose, tls::sealed_len(Self::LEN + self.payload_len()));
+        meter.received.add(self.label.purpose, sealed_len(Self::LEN + self.payload_len()));
         Ok(Incoming { head, body })
     }
 
@@ -178,7 +178,7 @@ async fn write_batch(
     to: &mut (impl AsyncWrite + Unpin),
     meter: &Meter,
 ) -> io::Result<()> {
-    meter.sent.add(label.purpose, tls::sealed_len(batch.iter().map(|slice| slice.len()).sum()));
+    meter.sent.add(label.purpose, sealed_len(batch.iter().map(|slice| slice.len()).sum()));
     let mut left = &mut batch[..];
     while !left.is_empty() {
         match to.write_vectored(left).await? {
@@ -219,7 +219,7 @@ mod tests {
             let (mut bytes, meter) = (Vec::new(), Meter::default());
             let frame = Outgoing::new(&head, body.clone()).unwrap();
             block_on(frame.write(label, &mut bytes, &meter)).unwrap();
-            prop_assert_eq!(meter.sent.get(label.purpose), tls::sealed_len(bytes.len()));
+            prop_assert_eq!(meter.sent.get(label.purpose), sealed_len(bytes.len()));
 
             let (header, payload, left) = parse(&bytes).unwrap();
             prop_assert_eq!((header.label, left), (label, 0));
