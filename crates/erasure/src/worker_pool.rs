@@ -4,25 +4,25 @@ use std::sync::{Arc, LazyLock, Mutex, OnceLock};
 
 use rayon_core::{ThreadPool, ThreadPoolBuilder};
 
-/// More only wait for memory.
+/// For one stripe, with its caller's. More only wait for memory.
 const THREADS: usize = 8;
 
 /// Started on first use, if the system has threads to give. They are kept, since starting or ending
 /// one locks the process's memory map, and so waits for every other thread's page faults.
-static POOL: LazyLock<Option<ThreadPool>> = LazyLock::new(|| {
-    let threads = POOL_SIZE.get().copied().unwrap_or_default();
-    ThreadPoolBuilder::new().num_threads(threads).thread_name(|_| "pool".into()).build().ok()
+static HELPERS: LazyLock<Option<ThreadPool>> = LazyLock::new(|| {
+    let helpers = THREADS.min(*CORES.get_or_init(|| THREADS)) - 1;
+    let builder = ThreadPoolBuilder::new().num_threads(helpers).thread_name(|_| "pool".into());
+    (helpers > 0).then(|| builder.build().ok())?
 });
 
-/// Without it, the pool has a thread for each core.
-static POOL_SIZE: OnceLock<usize> = OnceLock::new();
+static CORES: OnceLock<usize> = OnceLock::new();
+
+/// There is a clone for each thread that is at work on a large stripe.
+static BUSY: LazyLock<Arc<()>> = LazyLock::new(Arc::default);
 
 /// How much of a payload one job should take on. That is about a millisecond's work, and far
 /// more than it costs to wake a thread.
 pub const JOB_BYTES: usize = 2 << 20;
-
-/// Each caller that wants help holds a clone.
-static CALLERS: LazyLock<Arc<()>> = LazyLock::new(Arc::default);
 
 /// The threads that work on a stripe, counting the caller's.
 #[derive(Clone, Copy)]
@@ -31,9 +31,9 @@ pub struct WorkerPool(usize);
 impl WorkerPool {
     pub const ALONE: WorkerPool = WorkerPool(1);
 
-    /// Sets how many threads the process keeps for all its stripes, if it has not yet used any.
+    /// Says how many threads the process may keep busy, if it has not yet used any.
     pub fn limit(threads: usize) {
-        POOL_SIZE.get_or_init(|| threads);
+        CORES.get_or_init(|| threads.max(1));
     }
 
     /// For a payload that somebody is waiting for.
@@ -43,18 +43,20 @@ impl WorkerPool {
 
     /// Does the work for each job, and gives the results in the jobs' order.
     ///
-    /// Callers share the [`THREADS`]. With many stripes at hand the cores are busy anyway, and
-    /// waking helpers would only add to their work.
+    /// A caller gets helpers only while few threads are at work. With many stripes at hand the cores
+    /// are busy anyway, and a helper spins for a while after each use.
     pub fn map<J: Send, T: Send>(
         self,
         jobs: impl IntoIterator<Item = J>,
         work: impl Fn(J) -> T + Sync,
     ) -> Vec<T> {
-        let Some(pool) = (self.0 > 1).then(|| POOL.as_ref()).flatten() else {
+        let Some(pool) = (self.0 > 1).then(|| HELPERS.as_ref()).flatten() else {
             return jobs.into_iter().map(work).collect();
         };
-        let (jobs, caller) = (Vec::from_iter(jobs), CALLERS.clone());
-        let threads = self.0.min(jobs.len()).min(THREADS.div_ceil(Arc::strong_count(&caller) - 1));
+        let jobs = Vec::from_iter(jobs);
+        let (all, busy) = (pool.current_num_threads() + 1, Arc::strong_count(&BUSY) - 1);
+        let threads = self.0.min(jobs.len()).min(all.saturating_sub(busy)).max(1);
+        let _busy = vec![BUSY.clone(); threads];
         let mut results = Vec::from_iter(jobs.iter().map(|_| None));
         let queue = Mutex::new(jobs.into_iter().zip(&mut results));
         let next = || queue.lock().ok()?.next();
