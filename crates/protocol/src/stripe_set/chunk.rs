@@ -35,7 +35,7 @@ struct Table {
     last: Arc<[u8; EXTENTS]>,
 }
 
-#[derive(Clone, Copy)]
+#[derive(Clone, Copy, PartialEq)]
 struct Run {
     offset: u16,
     first: u8,
@@ -212,12 +212,21 @@ impl Chunk {
         before(offset)..before(offset + 1)
     }
 
-    /// Extents that the tables show to be the same in both. Operations need not visit these.
+    /// Extents that the tables, or the lists, show to be the same in both. Operations need not visit these.
     fn alike(&self, other: &Chunk) -> Offsets {
-        match (&self.table, &other.table) {
+        let mut alike = match (&self.table, &other.table) {
             (Some(ours), Some(theirs)) => ours.alike(theirs) & theirs.present,
             _ => Offsets::default(),
+        };
+        let [ours, theirs] = [self, other].map(|it| it.list.chunk_by(|a, b| a.offset == b.offset));
+        let mut theirs = theirs.peekable();
+        for runs in ours {
+            while theirs.next_if(|it| it[0].offset < runs[0].offset).is_some() {}
+            if theirs.peek() == Some(&runs) {
+                alike.insert(runs[0].offset.into());
+            }
         }
+        alike
     }
 
     fn only(&self, offsets: Offsets) -> Chunk {
