@@ -27,3 +27,15 @@ Every write has `If-None-Match: *`, or `If-Match` of the object that the editor 
 ## Large folders
 
 A listing fetches 200 rows at a time. The uploads' panel draws the four active files and the first 20 failures, whatever is waiting.
+One run each, in headless Chromium, on four nodes and a machine with a load of over 200:
+
+| | |
+| --- | --- |
+| the first rows of a folder of 74,041 files | 161 ms |
+| dropping a folder of 100,000 files, until the first is sent | 40 to 48 s |
+| the page's longest freeze meanwhile, opening all at once | 31 to 40 s |
+| opening 50 at a time, as it does | 128 ms |
+| the same folder through **Add a folder** | frozen for 51 s |
+
+My first guess was that adding up their sizes froze it, and spreading that out changed nothing. The time is Chromium's own, for making each `File`.
+Its folder dialog makes them all at once, so a large folder is better dropped.

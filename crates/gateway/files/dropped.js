@@ -1,5 +1,8 @@
 // The files in what has been dropped on the page, with their paths.
 
+/** Chromium freezes the page until it has opened every file that it has been asked for. */
+const AT_ONCE = 50;
+
 /**
  * @param {FileSystemEntry} entry
  * @returns {Promise<{file: File, path: string}[]>}
@@ -11,12 +14,13 @@ async function filesOf(entry) {
   }
   const reader = /** @type {FileSystemDirectoryEntry} */ (entry).createReader();
   const found = [];
-  // A reader gives about a hundred at a time.
   for (;;) {
     /** @type {FileSystemEntry[]} */
     const entries = await new Promise((got, failed) => reader.readEntries(got, failed));
     if (!entries.length) return found.flat(2);
-    found.push(await Promise.all(entries.map(filesOf)));
+    for (let from = 0; from < entries.length; from += AT_ONCE) {
+      found.push(await Promise.all(entries.slice(from, from + AT_ONCE).map(filesOf)));
+    }
   }
 }
 

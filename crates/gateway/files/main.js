@@ -65,7 +65,9 @@ async function addHere(files) {
   const { bucket, prefix } = here();
   if (!bucket) throw new Error("Open a bucket first.");
   if (!flags.contains("may-add")) throw new Error("Your token can only read.");
-  enqueue((await files).map(({ file, path }) => ({ file, bucket, key: folderOf(prefix) + path })));
+  $("opening").hidden = false;
+  const found = await Promise.resolve(files).finally(() => ($("opening").hidden = true));
+  enqueue(found.map(({ file, path }) => ({ file, bucket, key: folderOf(prefix) + path })));
   hideUnfinished();
 }
 
