@@ -27,7 +27,7 @@ use tokio_util::task::AbortOnDropHandle;
 use crate::writer::Writer;
 
 /// How long a writer waits for SQLite's lock.
-const BUSY_TIMEOUT: Duration = Duration::from_secs(4);
+pub const BUSY_TIMEOUT: Duration = Duration::from_secs(4);
 
 /// SQLite's lock has no queue. By itself a waiter would soon try only ten times a second, and so miss
 /// every moment for which a busy coordinator lets go.

@@ -8,10 +8,7 @@ use std::{convert::Infallible, fs, io, time::Duration};
 use rustix::process::{
     Flock, FlockType, Pid, PidfdFlags, Signal, fcntl_getlk, pidfd_open, pidfd_send_signal,
 };
-use sqlx::query_scalar;
 use tokio::time::sleep;
-
-use crate::{Result, connection::SqlConnection};
 
 /// Where the lock for writing is, in the `-shm` file of SQLite's format.
 const WRITE_LOCK: u64 = 120;
@@ -28,12 +25,11 @@ pub struct LockWatch {
 }
 
 impl LockWatch {
-    pub async fn new(db: &mut SqlConnection) -> Result<LockWatch> {
-        let path = query_scalar("SELECT file || '-shm' FROM pragma_database_list");
-        Ok(LockWatch { path: path.fetch_one(db).await?, shm: None })
+    pub fn new(database: &str) -> LockWatch {
+        LockWatch { path: format!("{database}-shm"), shm: None }
     }
 
-    /// To be run while a statement may be waiting for the lock.
+    /// To be run on the process's first thread, whose wakings show the others that it isn't frozen.
     pub async fn end_frozen_holders(&mut self) -> Infallible {
         loop {
             sleep(LOOK_EVERY).await;

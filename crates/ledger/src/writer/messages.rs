@@ -1,13 +1,19 @@
 //! What a coordinator and its writer say to each other. They are always the same program.
 
-use std::{io, sync::Arc};
+use std::{
+    io::{self, BufRead, Read, Write},
+    os::unix::net,
+    sync::Arc,
+    time::Duration,
+};
 
 use bytes::Bytes;
 use protocol::encoding;
+use rusqlite::types::{FromSql, FromSqlError, FromSqlResult, ToSql, ToSqlOutput, ValueRef};
 use serde::{Deserialize, Serialize, de::DeserializeOwned};
 use sqlx::{
-    Any, AssertSqlSafe, Error, Execute, SqlSafeStr, SqlStr,
-    any::{AnyArguments, AnyRow, AnyTypeInfo, AnyTypeInfoKind, AnyValue},
+    Any, Error, Execute,
+    any::{AnyRow, AnyTypeInfo, AnyTypeInfoKind, AnyValue},
 };
 use sqlx_core::any::{AnyColumn, AnyValueKind};
 use tokio::{
@@ -17,8 +23,8 @@ use tokio::{
 
 #[derive(Serialize, Deserialize)]
 pub struct Statement {
-    sql: String,
-    arguments: Option<Vec<Value>>,
+    pub sql: String,
+    pub arguments: Vec<Value>,
 }
 
 #[derive(Serialize, Deserialize)]
@@ -40,18 +46,9 @@ pub enum Value {
 
 impl Statement {
     pub fn of<'q>(mut query: impl Execute<'q, Any>) -> Result<Statement, Error> {
-        let arguments = query.take_arguments().map_err(Error::Encode)?;
-        let arguments = arguments.map(|it| it.values.0.into_iter().map(Value::of).collect());
-        Ok(Statement { sql: query.sql().as_str().into(), arguments: arguments.transpose()? })
-    }
-
-    pub fn into_query(self) -> (SqlStr, Option<AnyArguments>) {
-        let arguments = self.arguments.map(|values| {
-            let mut arguments = AnyArguments::default();
-            arguments.values.0.extend(values.into_iter().map(Value::into_kind));
-            arguments
-        });
-        (AssertSqlSafe(self.sql).into_sql_str(), arguments)
+        let arguments = query.take_arguments().map_err(Error::Encode)?.unwrap_or_default();
+        let arguments = arguments.values.0.into_iter().map(Value::of).collect::<Result<_, _>>()?;
+        Ok(Statement { sql: query.sql().as_str().into(), arguments })
     }
 }
 
@@ -78,8 +75,27 @@ impl Value {
     }
 }
 
-pub fn values(row: AnyRow) -> Result<Vec<Value>, Error> {
-    row.values.into_iter().map(|value| Value::of(value.kind)).collect()
+impl ToSql for Value {
+    fn to_sql(&self) -> rusqlite::Result<ToSqlOutput<'_>> {
+        Ok(ToSqlOutput::Borrowed(match self {
+            Value::Null => ValueRef::Null,
+            Value::Number(number) => ValueRef::Integer(*number),
+            Value::Text(text) => ValueRef::Text(text.as_bytes()),
+            Value::Bytes(bytes) => ValueRef::Blob(bytes),
+        }))
+    }
+}
+
+impl FromSql for Value {
+    fn column_result(value: ValueRef) -> FromSqlResult<Value> {
+        Ok(match value {
+            ValueRef::Null => Value::Null,
+            ValueRef::Integer(number) => Value::Number(number),
+            ValueRef::Text(_) => Value::Text(value.as_str()?.into()),
+            ValueRef::Blob(bytes) => Value::Bytes(Bytes::copy_from_slice(bytes)),
+            ValueRef::Real(_) => return Err(FromSqlError::InvalidType),
+        })
+    }
 }
 
 /// Its columns have no names, since the ledger reads them by position.
@@ -98,7 +114,7 @@ pub fn row(values: Vec<Value>) -> AnyRow {
 pub struct Channel(BufStream<UnixStream>);
 
 impl Channel {
-    pub fn new(socket: std::os::unix::net::UnixStream) -> io::Result<Channel> {
+    pub fn new(socket: net::UnixStream) -> io::Result<Channel> {
         socket.set_nonblocking(true)?;
         Ok(Channel(BufStream::new(UnixStream::from_std(socket)?)))
     }
@@ -121,6 +137,51 @@ impl Channel {
         }
         let mut bytes = vec![0; self.0.read_u64_le().await? as usize];
         self.0.read_exact(&mut bytes).await?;
+        encoding::decode(&bytes).map_err(io::Error::other)
+    }
+}
+
+/// The other end of a [`Channel`].
+pub struct BlockingChannel {
+    input: io::BufReader<net::UnixStream>,
+    output: io::BufWriter<net::UnixStream>,
+}
+
+impl BlockingChannel {
+    /// Any call fails with `WouldBlock` once it has got nowhere for `time_limit`.
+    pub fn new(socket: net::UnixStream, time_limit: Duration) -> io::Result<BlockingChannel> {
+        socket.set_read_timeout(Some(time_limit))?;
+        socket.set_write_timeout(Some(time_limit))?;
+        let output = io::BufWriter::with_capacity(1 << 16, socket.try_clone()?);
+        Ok(BlockingChannel { input: io::BufReader::new(socket), output })
+    }
+
+    pub fn queue(&mut self, message: &impl Serialize) -> io::Result<()> {
+        let bytes = encoding::encode(message);
+        self.output.write_all(&(bytes.len() as u64).to_le_bytes())?;
+        self.output.write_all(&bytes)
+    }
+
+    pub fn send(&mut self, message: &impl Serialize) -> io::Result<()> {
+        self.queue(message)?;
+        self.output.flush()
+    }
+
+    /// Waits until a message begins, or the other end closes.
+    pub fn wait(&mut self) -> io::Result<()> {
+        loop {
+            match self.input.fill_buf() {
+                Err(signal) if signal.kind() == io::ErrorKind::Interrupted => {}
+                filled => return filled.map(drop),
+            }
+        }
+    }
+
+    pub fn receive<T: DeserializeOwned>(&mut self) -> io::Result<T> {
+        let mut len = [0; 8];
+        self.input.read_exact(&mut len)?;
+        let mut bytes = vec![0; u64::from_le_bytes(len) as usize];
+        self.input.read_exact(&mut bytes)?;
         encoding::decode(&bytes).map_err(io::Error::other)
     }
 }

@@ -4,7 +4,7 @@
 //! never holds it. Its writer does, and ends the transaction if the coordinator falls silent. A
 //! writer has no state and no callers, so one that is frozen itself can be [ended](holder) too.
 //!
-//! This is the coordinator's end. It sends the ledger's URL, and then one statement at a time.
+//! This is the coordinator's end. It sends the ledger's path, and then one statement at a time.
 
 mod holder;
 mod messages;
@@ -47,7 +47,7 @@ pub struct Writer {
 }
 
 impl Writer {
-    pub async fn start(url: &str) -> Result<Option<Writer>, Error> {
+    pub async fn start(path: &str) -> Result<Option<Writer>, Error> {
         let Some(arguments) = ARGUMENTS.get() else { return Ok(None) };
         let (ours, theirs) = std::os::unix::net::UnixStream::pair()?;
         // This very program, even if an upgrade has replaced its file. It has a process group of its
@@ -57,7 +57,7 @@ impl Writer {
         command.stdin(OwnedFd::from(theirs)).stdout(Stdio::null());
         let process = Command::from(command).spawn()?;
         let mut writer = Writer { process, channel: Channel::new(ours)?, is_busy: true };
-        writer.channel.send(&url).await?;
+        writer.channel.send(&path).await?;
         writer.next_reply().await?;
         Ok(Some(writer))
     }

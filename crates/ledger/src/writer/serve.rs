@@ -1,69 +1,126 @@
 //! The writer's own end.
+//!
+//! One thread reads a statement, runs it and answers. On a busy machine each change of threads waits for
+//! a processor, and all coordinators wait with it. So this does without sqlx, whose driver has a thread
+//! of its own.
 
-use std::{io, os::fd::AsFd, pin::pin};
+use std::{
+    cell::Cell,
+    io::{self, ErrorKind::WouldBlock},
+    os::fd::AsFd,
+    thread,
+    time::Duration,
+};
 
-use futures::StreamExt;
+use rusqlite::{Batch, Connection, fallible_iterator::FallibleIterator, params_from_iter};
 use rustix::process::{Signal, set_parent_process_death_signal};
-use sqlx::{Either, Error, Executor};
-use tokio::time::timeout;
+use tokio::time::Instant;
 
 use super::{
     holder::LockWatch,
-    messages::{self, Answer, Channel, Statement},
+    messages::{Answer, BlockingChannel, Statement, Value},
 };
 use crate::{
-    Result,
-    connection::{IDLE_LIMIT, SqlConnection},
-    database::Database,
+    connection::{BUSY_TIMEOUT, IDLE_LIMIT, TRY_LOCK_EVERY},
+    dialect::SQLITE,
 };
 
 /// Serves the coordinator whose socket is the standard input, until that hangs up. If the coordinator
 /// dies this process is killed, so it never touches files that have been replaced since.
-pub async fn serve_as_writer() -> Result<()> {
-    let started = async {
-        set_parent_process_death_signal(Some(Signal::KILL))?;
-        let mut channel = Channel::new(io::stdin().as_fd().try_clone_to_owned()?.into())?;
-        io::Result::Ok((channel.receive::<String>().await?, channel))
-    };
-    let (url, mut channel) = started.await.map_err(Error::Io)?;
-    let db = Database::new(&url)?.connect().await;
-    let opened = db.as_ref().map(drop).map_err(ToString::to_string);
-    channel.send(&Answer::End(opened)).await.map_err(Error::Io)?;
+pub async fn serve_as_writer() -> io::Result<()> {
+    set_parent_process_death_signal(Some(Signal::KILL))?;
+    let socket = io::stdin().as_fd().try_clone_to_owned()?;
+    let mut channel = BlockingChannel::new(socket.into(), IDLE_LIMIT)?;
+    let Some(path) = next_message::<String>(&mut channel, true) else { return Ok(()) };
+    let db = open(&path);
+    channel.send(&Answer::End(db.as_ref().map(drop).map_err(ToString::to_string)))?;
     // The coordinator has been told why, and logs it.
-    let Ok(mut db) = db else { return Ok(()) };
-    let mut watch = LockWatch::new(&mut db).await?;
-    while let Some(statement) = next_statement(&mut db, &mut channel).await {
-        tokio::select! {
-            answered = run(&mut db, statement, &mut channel) => answered?,
-            never = watch.end_frozen_holders() => match never {},
+    let Ok(db) = db else { return Ok(()) };
+    let mut watch = LockWatch::new(db.path().unwrap_or(&path));
+    let serve = move || {
+        // Closing it rolls back what is open, which must not wait for the channel's last flush.
+        let db = db;
+        while let Some(statement) = next_message(&mut channel, db.is_autocommit()) {
+            let end = match run(&db, statement, &mut channel) {
+                Ok(()) => Ok(()),
+                Err(Failure::Database(why)) => Err(without_sql(why)),
+                Err(Failure::Channel(why)) => return Err(why),
+            };
+            channel.send(&Answer::End(end))?;
+        }
+        Ok(())
+    };
+    tokio::select! {
+        served = host::spawn_blocking(serve) => served?,
+        never = watch.end_frozen_holders() => match never {},
+    }
+}
+
+fn open(path: &str) -> rusqlite::Result<Connection> {
+    let mut db = Connection::open(path)?;
+    db.busy_handler(Some(wait_for_lock))?;
+    db.execute_batch(SQLITE.setup)?;
+    Ok(db)
+}
+
+/// Says whether to try again. Most transactions are over in a millisecond, so the first pauses are short.
+fn wait_for_lock(tries: i32) -> bool {
+    const SHORTEST: Duration = Duration::from_micros(100);
+    thread_local!(static BEGAN: Cell<Instant> = Cell::new(Instant::now()));
+    if tries == 0 {
+        BEGAN.set(Instant::now());
+    }
+    let waited = BEGAN.get().elapsed();
+    #[allow(clippy::disallowed_methods, reason = "a simulation has no such process")]
+    thread::sleep((waited / 8).clamp(SHORTEST, TRY_LOCK_EVERY));
+    waited < BUSY_TIMEOUT
+}
+
+/// `None` if the coordinator has gone, or has fallen silent when it may not.
+fn next_message<T: serde::de::DeserializeOwned>(
+    channel: &mut BlockingChannel,
+    may_be_silent: bool,
+) -> Option<T> {
+    loop {
+        match channel.wait() {
+            Ok(()) => return channel.receive().ok(),
+            Err(silence) if silence.kind() == WouldBlock && may_be_silent => {}
+            Err(_) => return None,
         }
     }
-    db.close().await;
-    Ok(())
 }
 
-/// `None` if the coordinator has gone, or has fallen silent in a transaction.
-async fn next_statement(db: &mut SqlConnection, channel: &mut Channel) -> Option<Statement> {
-    let mut next = pin!(channel.receive());
-    match timeout(IDLE_LIMIT, &mut next).await {
-        Ok(statement) => statement.ok(),
-        // This fails if no transaction is open.
-        Err(_) if db.execute("ROLLBACK").await.is_ok() => None,
-        Err(_) => next.await.ok(),
+#[derive(Debug, thiserror::Error)]
+enum Failure {
+    #[error(transparent)]
+    Database(#[from] rusqlite::Error),
+    /// A coordinator that is frozen reads nothing.
+    #[error(transparent)]
+    Channel(#[from] io::Error),
+}
+
+/// Statements carry their values, which must not reach a log.
+fn without_sql(error: rusqlite::Error) -> String {
+    match error {
+        rusqlite::Error::SqlInputError { msg, .. } => msg,
+        other => other.to_string(),
     }
 }
 
-async fn run(db: &mut SqlConnection, statement: Statement, channel: &mut Channel) -> Result<()> {
-    let mut replies = db.fetch_many(statement.into_query());
-    let end = loop {
-        let answer = match replies.next().await {
-            Some(Ok(Either::Right(row))) => Answer::Row(messages::values(row)?),
-            Some(Ok(Either::Left(_))) => Answer::Done,
-            Some(Err(error)) => break Err(error.to_string()),
-            None => break Ok(()),
-        };
-        // A coordinator that is frozen reads nothing.
-        timeout(IDLE_LIMIT, channel.queue(&answer)).await?.map_err(Error::Io)?;
-    };
-    Ok(timeout(IDLE_LIMIT, channel.send(&Answer::End(end))).await?.map_err(Error::Io)?)
+fn run(
+    db: &Connection,
+    Statement { sql, arguments }: Statement,
+    channel: &mut BlockingChannel,
+) -> Result<(), Failure> {
+    let mut statements = Batch::new(db, &sql);
+    while let Some(mut statement) = statements.next()? {
+        let columns = statement.column_count();
+        let mut rows = statement.query(params_from_iter(&arguments))?;
+        while let Some(row) = rows.next()? {
+            let values = (0..columns).map(|column| row.get::<_, Value>(column));
+            channel.queue(&Answer::Row(values.collect::<Result<_, _>>()?))?;
+        }
+        channel.queue(&Answer::Done)?;
+    }
+    Ok(())
 }
