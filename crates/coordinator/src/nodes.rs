@@ -292,13 +292,17 @@ impl Coordinator {
         if is_lagging { Err(slow()) } else { Ok(response) }
     }
 
-    /// Each heartbeat that came while a new view was being indexed would otherwise block a thread.
+    /// Each heartbeat that came while a new view was being indexed would otherwise block a thread, and
+    /// keep commits from the cache. The view may change again meanwhile.
     async fn index_nodes(&self) {
-        let derived = self.derived();
-        if !derived.has_node_index() {
+        for _ in 0..3 {
+            if self.derived().has_node_index() {
+                return;
+            }
             let _turn = self.indexing.lock().await;
+            let derived = self.derived();
             if !derived.has_node_index() {
-                self.walk_fleet(move || _ = derived.node_index()).await.ok();
+                self.walk_fleet(move || _ = (derived.roll(), derived.node_index())).await.ok();
             }
         }
     }

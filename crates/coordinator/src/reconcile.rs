@@ -4,7 +4,6 @@
 use std::{
     collections::{BTreeMap, BTreeSet},
     mem,
-    ops::ControlFlow::{Break, Continue},
     sync::Arc,
     time::Duration,
 };
@@ -23,6 +22,7 @@ use crate::{
     blackouts::Blackouts,
     events::EventLog,
     liveness::{self, Clocks, Liveness, Sightings},
+    pass_lease::PassLease,
     reconcile_pass::{Basis, Draft, Outcome, ReconcilePass},
     rollback_check::RollbackCheck,
     space,
@@ -116,7 +116,7 @@ impl Reconciler {
         is_awaited: bool,
     ) {
         if is_awaited && matches!(seen, Observation::ProbePassed(_)) {
-            self.liveness_due = Instant::now();
+            self.liveness_due = self.liveness_due.min(self.reports_due);
         }
         self.seen.note(node, run, seen);
     }
@@ -141,6 +141,15 @@ impl Reconciler {
         pass.words_from = self.blackouts.clock_has_run_since(clocks.ledger);
         clocks
     }
+}
+
+/// What one transaction has made of a pass.
+enum Attempt {
+    Committed(Option<Outcome>),
+    /// It is to be worked out from this.
+    Begun(ReconcilePass, Basis),
+    /// Another coordinator is working one out.
+    Queued(ReconcilePass, PassLease),
 }
 
 impl Coordinator {
@@ -226,45 +235,69 @@ impl Coordinator {
     /// In a large fleet a pass is worked out between two transactions, without the lock, and the
     /// second commits it unless another has got in first. One that has lost that race for a whole
     /// heartbeat is worked out under the lock, so that the nodes which it has heard aren't called dead.
+    ///
+    /// A pass that is sure to write something takes the [lease](PassLease), for which it waits for a
+    /// heartbeat at most. Most others come to nothing, and so need no second transaction.
     async fn commit_pass(
         self: &Arc<Self>,
         mut pass: ReconcilePass,
     ) -> ledger::Result<Option<Outcome>> {
-        let patience = Instant::now() + self.fleet().settings.heartbeat();
-        let (mut draft, mut in_place) = (None::<Draft>, !self.has_large_fleet());
+        let (heartbeat, is_large) = (self.fleet().settings.heartbeat(), self.has_large_fleet());
+        let (holder, queue_until) = (is_large.then(rand::random), Instant::now() + heartbeat);
+        let (mut draft, mut in_place, mut patience) = (None::<Draft>, !is_large, queue_until);
+        let (mut will_write, mut has_lease) = (pass.updates_liveness, false);
         loop {
-            let (this, prefetches) = (self.clone(), pass.prefetches(in_place && draft.is_none()));
+            let (this, mut prefetches) =
+                (self.clone(), pass.prefetches(in_place && draft.is_none()));
+            prefetches.extend(is_large.then(PassLease::prefetch));
             let attempt = self.ledger.transact(prefetches, move |txn| {
                 Box::pin(async move {
                     this.reconciler.lock().check_cluster(txn)?;
+                    if let Some(holder) = holder {
+                        match PassLease::of_another(txn, holder).await? {
+                            Some(other) if will_write && Instant::now() < queue_until => {
+                                return Ok(Attempt::Queued(pass, other));
+                            }
+                            None if has_lease => PassLease::release(txn),
+                            _ => {}
+                        }
+                    }
                     if let Some(draft) = draft
                         && draft.is_current(txn).await?
                     {
-                        return draft.commit(txn).await.map(Break);
+                        return draft.commit(txn).await.map(Attempt::Committed);
                     }
                     let clocks = this.reconciler.lock().hand_over(&mut pass, txn);
                     let basis = pass.begin(txn, clocks).await?;
                     if !in_place {
-                        return Ok(Continue((pass, basis)));
+                        holder.filter(|_| will_write).inspect(|&it| PassLease::take(txn, it));
+                        return Ok(Attempt::Begun(pass, basis));
                     }
                     let stored =
                         OptionFuture::from(pass.updates_liveness.then(|| liveness::read(txn)));
-                    pass.decide(basis, stored.await.transpose()?).commit(txn).await.map(Break)
+                    let draft = pass.decide(basis, stored.await.transpose()?);
+                    draft.commit(txn).await.map(Attempt::Committed)
                 })
             });
             let basis;
             (pass, basis) = match attempt.await? {
-                Break(outcome) => return Ok(outcome),
-                Continue(begun) => begun,
+                Attempt::Committed(outcome) => return Ok(outcome),
+                Attempt::Begun(pass, basis) => (pass, basis),
+                Attempt::Queued(queued, other) => {
+                    timeout_at(queue_until, other.ended(self.ledger.reader())).await.ok();
+                    (pass, draft, patience) = (queued, None, Instant::now() + heartbeat);
+                    continue;
+                }
             };
-            if pass.is_idle(&basis) {
+            has_lease = will_write;
+            if pass.is_idle(&basis) && !has_lease {
                 return Ok(None);
             }
             draft = self.draft(pass.clone(), basis, patience).await;
-            if draft.as_ref().is_some_and(Draft::is_empty) {
+            if draft.as_ref().is_some_and(Draft::is_empty) && !has_lease {
                 return Ok(None);
             }
-            in_place = draft.is_none() || Instant::now() >= patience;
+            (will_write, in_place) = (true, draft.is_none() || Instant::now() >= patience);
         }
     }
 
