@@ -185,13 +185,20 @@ impl Coordinator {
             auto_epoch,
         } = self;
         let (code, settings) = parameters.check(auto_epoch)?;
+        // Transactions run where the ledger was opened. With a thread to itself, one that has the lock
+        // never waits behind heartbeats.
+        let mut transactions = tokio::runtime::Builder::new_multi_thread();
+        let transactions =
+            transactions.worker_threads(1).thread_name("ledger").enable_all().build()?;
         service.runtime().build()?.block_on(async {
             let (secrets, network) = service.network(listen, secret::read)?;
             crate::privacy::hide_ledger(&ledger);
             ::ledger::start_writers_with(&["ledger", "writer"]);
             let config = coordinator::Config { ledger, code, settings };
-            let coordinator =
-                coordinator::Coordinator::open(config, &secrets, network.clone()).await?;
+            let its_network = network.clone();
+            let open =
+                async move { coordinator::Coordinator::open(config, &secrets, its_network).await };
+            let coordinator = transactions.spawn(open).await??;
             if std::env::var_os("SHARDTIDE_UNSAFE_LEDGER").is_some_and(|it| it == "1") {
                 coordinator.allow_unsafe_ledger();
             }
