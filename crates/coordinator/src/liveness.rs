@@ -143,7 +143,17 @@ impl Coordinator {
 
     /// Takes no lock, and so proves nothing.
     pub(crate) async fn read_liveness(&self) -> Result<Liveness, RpcError> {
-        let body = self.ledger.reader().encoded_document(DOCUMENT).await?;
+        self.decode_liveness(self.read_encoded_liveness().await?).await
+    }
+
+    pub(crate) async fn read_encoded_liveness(&self) -> ledger::Result<Option<Vec<u8>>> {
+        self.ledger.reader().encoded_document(DOCUMENT).await
+    }
+
+    pub(crate) async fn decode_liveness(
+        &self,
+        body: Option<Vec<u8>>,
+    ) -> Result<Liveness, RpcError> {
         let decode = move || body.map_or(Ok(Liveness::default()), |it| encoding::decode(&it));
         self.walk_fleet(decode).await?.map_err(RpcError::unavailable)
     }

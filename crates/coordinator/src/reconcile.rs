@@ -216,18 +216,14 @@ impl Coordinator {
             }
         };
         if let Some(Outcome { liveness, rollback_check }) = self.commit_pass(pass).await? {
-            let (this, summary, updated) =
-                (self.clone(), self.ledger.cache().summary(), liveness.clone());
-            let fill = self.walk_fleet(move || {
-                this.progress(&summary, &updated);
-                space::fill(&summary, &updated)
-            });
-            let fill = fill.await?;
+            let (summary, updated) = (self.ledger.cache().summary(), liveness.clone());
+            let fill = self.walk_fleet(move || space::fill(&summary, &updated)).await?;
             let mut reconciler = self.reconciler.lock();
             (reconciler.fill, reconciler.liveness_updated) = (fill, Instant::now());
             (reconciler.liveness, reconciler.rollback_check) = (liveness, rollback_check);
             drop(reconciler);
             self.probe_suspects();
+            self.liveness_updates.notify_one();
         }
         Ok(())
     }
@@ -308,7 +304,10 @@ impl Coordinator {
             Some(version) if version == pass.liveness.version && version != 0 => {
                 Some(pass.liveness.clone())
             }
-            Some(_) => Some(Arc::new(timeout_at(until, self.read_liveness()).await.ok()?.ok()?)),
+            Some(_) => {
+                let body = timeout_at(until, self.read_encoded_liveness()).await.ok()?.ok()?;
+                Some(Arc::new(self.decode_liveness(body).await.ok()?))
+            }
         };
         self.walk_fleet(move || pass.decide(basis, stored.map(Arc::unwrap_or_clone))).await.ok()
     }

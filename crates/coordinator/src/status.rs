@@ -61,8 +61,17 @@ impl Coordinator {
         Ok(status)
     }
 
-    /// Also samples the change's rate, so the reconcile loop calls it whether or not anybody is
-    /// looking.
+    /// Follows the change's rate whether or not anybody is looking. After a crash that can take as long
+    /// as a plan, and a reconcile loop that waited for it would have heartbeats refused.
+    pub(crate) async fn sample_progress_loop(self: &Arc<Self>) {
+        loop {
+            self.liveness_updates.notified().await;
+            let (this, summary) = (self.clone(), self.ledger.cache().summary());
+            self.walk_fleet(move || this.progress(&summary, &this.liveness())).await.ok();
+        }
+    }
+
+    /// Also samples the change's rate.
     pub(crate) fn progress(
         &self,
         summary: &LedgerSummary,
