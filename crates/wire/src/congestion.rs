@@ -9,7 +9,10 @@
 use std::time::Duration;
 
 use parking_lot::Mutex;
-use tokio::time::{Instant, sleep_until};
+use tokio::{
+    sync::Notify,
+    time::{Instant, sleep_until},
+};
 
 use crate::socket::BEAT;
 
@@ -37,6 +40,8 @@ pub struct CongestionControl {
     state: Mutex<State>,
     /// When the last turn was. Those who wait for the lock get it in order.
     last_turn: tokio::sync::Mutex<Instant>,
+    /// Told of each peer that falls silent.
+    pub silences: Notify,
 }
 
 struct State {
@@ -57,7 +62,8 @@ struct Round {
 impl CongestionControl {
     pub fn new() -> CongestionControl {
         let state = State { rate: FIRST_RATE, waiting: 0, round: None, worst: None };
-        CongestionControl { state: Mutex::new(state), last_turn: Instant::now().into() }
+        let (last_turn, silences) = (Instant::now().into(), Notify::new());
+        CongestionControl { state: Mutex::new(state), last_turn, silences }
     }
 
     pub async fn turn(&self) {
@@ -110,8 +116,13 @@ impl CongestionControl {
         MAX_TIMEOUT.min(TIMEOUT_IN_LAGS * self.state.lock().lag())
     }
 
+    /// The same with the wait for a turn.
+    pub fn allowance(&self) -> Duration {
+        self.backlog() + self.call_timeout()
+    }
+
     /// How long it would take to get a turn.
-    pub fn backlog(&self) -> Duration {
+    fn backlog(&self) -> Duration {
         let state = self.state.lock();
         Duration::from_secs_f64(f64::from(state.waiting) / state.rate)
     }

@@ -147,6 +147,18 @@ async fn in_the_background_a_peer_whose_every_handshake_outlasts_the_timeout_is_
 }
 
 #[tokio::test]
+async fn a_process_keeps_few_idle_background_connections() {
+    let (server, caller) = (Server::start().await, member());
+    for _ in 0..400 {
+        assert_eq!(caller.background().peer(&server.address).call(&Echo(1)).await, Ok(1));
+    }
+    assert_eq!(caller.connections(), 400);
+    tokio::time::pause();
+    sleep(Duration::from_secs(25)).await;
+    assert_eq!(caller.connections(), 256);
+}
+
+#[tokio::test]
 async fn slow_beats_keep_a_background_call_alive_and_their_end_fails_it() {
     let server = Server::start().await;
     let relay = Relay::to(&server).await;
