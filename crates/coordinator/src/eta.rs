@@ -3,13 +3,19 @@
 //! A change ends when its busiest node is done, and that is often not one of those that fetch. An
 //! old holder may feed many, and after a crash the volume's other nodes read for the rebuild. So
 //! the work is charged to whoever pays for it, and then corrected by the observed rate.
+//!
+//! Where processors or a network are the limit, the busiest node may stand still while the others
+//! go first. So the time is at least what all the new holders together need, at their own pace.
 
-use std::{collections::BTreeMap, time::Duration};
+use std::{
+    collections::{BTreeMap, BTreeSet},
+    time::Duration,
+};
 
 use ledger::LedgerSummary;
 use protocol::{
     Code, Epoch, NodeId, RebuildCost, Scheme, Shard, ShardSet, Slice, Volume,
-    fleet::{Assignment, Fleet, Reading},
+    fleet::{Assignment, Fleet, Pace, Reading},
     to_coordinator::Vitals,
 };
 
@@ -30,7 +36,10 @@ pub struct EtaEstimator {
     /// newer stripes don't move, and may be of quite another size.
     sliver_bytes: f64,
     slivers_per_slice: f64,
-    observed_rate: ObservedRate,
+    new_holders: f64,
+    stagger: Duration,
+    of_the_busiest: ObservedRate,
+    of_all: ObservedRate,
     helpers_reads: HelpersReads,
 }
 
@@ -56,10 +65,18 @@ impl EtaEstimator {
         vitals: impl Fn(NodeId) -> Option<&'a Vitals>,
     ) -> Left {
         let fleet = &cache.view().fleet;
+        let (began, due) = fleet.change().map(|it| (it.began, it.due)).unwrap_or_default();
         if self.epoch != fleet.epoch {
             let slivers = fleet.code.axes().len() as f64 * cache.live_stripes().max(1) as f64;
             let stored = cache.volume_bytes().iter().sum::<u64>() as f64;
+            let holders = fleet.committee.iter().take(1).flatten().map(|it| it.holder);
+            let moved = fleet.committee.iter().flatten().filter(|it| it.since == fleet.epoch);
             *self = EtaEstimator {
+                new_holders: BTreeSet::from_iter(moved.map(|it| it.holder)).len().max(1) as f64,
+                stagger: Pace::stagger(
+                    BTreeSet::from_iter(holders).len(),
+                    due.saturating_sub(began),
+                ),
                 epoch: fleet.epoch,
                 sliver_bytes: stored / slivers / fleet.code.shards() as f64,
                 slivers_per_slice: slivers / fleet.committee.len() as f64,
@@ -67,12 +84,27 @@ impl EtaEstimator {
             };
         }
         let load = Load::of(fleet, self.slivers_per_slice, &mut self.helpers_reads, vitals);
-        let seconds = load.busiest * self.sliver_bytes / fleet.repair_rate() as f64;
+        let (now, heartbeat) = (cache.now(), fleet.settings.heartbeat());
+        let per_sliver = self.sliver_bytes / fleet.repair_rate() as f64;
+        let last_begins_in = (began + heartbeat + self.stagger).saturating_sub(now).as_secs_f64();
+        let busiest = load.busiest * per_sliver;
+        let to_read_back = last_begins_in + load.most_unread * per_sliver;
+        let mean = (load.to_copy + load.to_rebuild) / self.new_holders * per_sliver;
+        // The pace of a staggered start says nothing of the rest.
+        let seconds = match last_begins_in > 0.0 {
+            true => busiest.max(to_read_back),
+            false => self
+                .of_the_busiest
+                .correct(fleet, busiest, now)
+                .max(self.of_all.correct(fleet, mean, now)),
+        };
+        // A change ends only when its holders have been heard once more.
+        let to_finish = heartbeat.as_secs_f64();
         Left {
             to_copy: (load.to_copy * self.sliver_bytes) as u64,
             to_rebuild: (load.to_rebuild * self.sliver_bytes) as u64,
-            seconds_at_full_rate: seconds,
-            seconds: self.observed_rate.correct(fleet, seconds, cache.now()),
+            seconds_at_full_rate: busiest.max(to_read_back) + to_finish,
+            seconds: seconds + to_finish,
         }
     }
 }
@@ -84,6 +116,8 @@ struct Load {
     to_rebuild: f64,
     /// The most that any node has to read, or to receive.
     busiest: f64,
+    /// The most that any has to read back.
+    most_unread: f64,
 }
 
 impl Load {
@@ -111,7 +145,7 @@ impl Load {
 
         let mut load = Load::default();
         let mut reads = vec![0.0; fleet.members.len()];
-        let mut receives = reads.clone();
+        let (mut receives, mut unread) = (reads.clone(), reads.clone());
         for (volume, assignments) in fleet.volumes().zip(&fleet.committee) {
             // Rebuilders share the helpers' reads, so the one furthest behind decides them.
             let (mut scan, mut lost) = (0.0_f64, ShardSet::default());
@@ -146,15 +180,17 @@ impl Load {
         }
         for (node, _) in fleet.nodes().filter(|(node, _)| alive(node)) {
             let current = vitals(node).filter(|it| it.epoch == fleet.epoch);
-            reads[node.index()] += current.map_or(0.0, |it| it.unread as f64);
+            unread[node.index()] += current.map_or(0.0, |it| it.unread as f64);
         }
         for Assignment { holder, since, reading, .. } in fleet.committee.iter().flatten() {
             let has_heard = vitals(*holder).is_some_and(|it| it.epoch == fleet.epoch);
             if *reading != Reading::Done && *since < fleet.epoch && alive(holder) && !has_heard {
-                reads[holder.index()] += whole_slice;
+                unread[holder.index()] += whole_slice;
             }
         }
-        load.busiest = reads.into_iter().chain(receives).fold(0.0, f64::max);
+        load.most_unread = unread.iter().copied().fold(0.0, f64::max);
+        let reads = reads.into_iter().zip(unread).map(|(helping, unread)| helping + unread);
+        load.busiest = reads.chain(receives).fold(0.0, f64::max);
         load
     }
 }
@@ -175,7 +211,8 @@ struct ObservedRate {
 
 impl ObservedRate {
     /// The estimate starts as if the nodes had run at the full repair rate for this long. That
-    /// outweighs the second by which their reports lag.
+    /// outweighs the second by which their reports lag. But it is only a small part of the work, or at
+    /// a rate that nothing can reach it would outweigh all that is seen.
     const BENEFIT_OF_DOUBT: f64 = 2.0;
 
     /// Until this share of the work has been observed, nodes are assumed to run at the full rate.
@@ -183,6 +220,9 @@ impl ObservedRate {
 
     /// Converts the seconds left at the full repair rate to those at the observed rate.
     fn correct(&mut self, fleet: &Fleet, seconds: f64, now: Duration) -> f64 {
+        if seconds == 0.0 {
+            return 0.0;
+        }
         let previous_holders =
             fleet.committee.iter().flatten().flat_map(|assignment| &assignment.previous_holders);
         let dead = previous_holders
@@ -204,7 +244,8 @@ impl ObservedRate {
             (self.first, self.under_way) = (self.last, true);
         }
         let (took, done) = (self.last.0 - self.first.0, self.first.1 - seconds);
-        let slowness = (took + Self::BENEFIT_OF_DOUBT) / (done + Self::BENEFIT_OF_DOUBT);
+        let doubt = Self::BENEFIT_OF_DOUBT.min(self.first.1 * Self::EVIDENCE).max(f64::EPSILON);
+        let slowness = (took + doubt) / (done + doubt);
         let (when, left) = match evident(self.first) {
             true => (self.last.0, seconds * slowness),
             false => self.first,
@@ -274,7 +315,8 @@ mod tests {
             }
         });
         let vitals_of = |node: NodeId| vitals.get(node.index().checked_sub(10)?);
-        let load = |to_copy, to_rebuild, busiest| Load { to_copy, to_rebuild, busiest };
+        let load =
+            |to_copy, to_rebuild, busiest| Load { to_copy, to_rebuild, busiest, most_unread: 0.0 };
         assert_eq!(
             Load::of(&fleet, 50.0, &mut Default::default(), |_| None),
             load(200.0, 0.0, 200.0)
@@ -295,6 +337,15 @@ mod tests {
             Load::of(&fleet, 50.0, &mut Default::default(), vitals_of),
             load(0.0, 80.0, 60.0)
         );
+    }
+
+    #[test]
+    fn a_second_of_work_that_takes_forty_is_within_a_quarter_at_a_third() {
+        let (fleet, mut observed_rate) = (changing(), ObservedRate::default());
+        let look =
+            |now| observed_rate.correct(&fleet, 1.0 - now as f64 / 40.0, Duration::from_secs(now));
+        let left = Vec::from_iter((0..=13).map(look))[13];
+        assert!((left / 27.0 - 1.0).abs() < 0.25, "{left}");
     }
 
     #[test]

@@ -6,13 +6,8 @@
 use std::time::Duration;
 
 use parking_lot::Mutex;
+use protocol::fleet::Pace;
 use tokio::time::{Instant, sleep_until};
-
-/// A node's first reads take about this much processor time, so together they take a core or two.
-const PER_HOLDER: Duration = Duration::from_millis(8);
-
-/// The wait takes at most one part in so many of the time that the change has left.
-const PARTS_OF_TIME_LEFT: u32 = 8;
 
 #[derive(Default)]
 pub struct Stagger(Mutex<Option<Spread>>);
@@ -28,7 +23,7 @@ struct Spread {
 impl Stagger {
     /// On hearing of a switch, where a volume has so many holders.
     pub fn begin(&self, holders: usize, time_left: Duration) {
-        let over = (PER_HOLDER * holders as u32).min(time_left / PARTS_OF_TIME_LEFT);
+        let over = Pace::stagger(holders, time_left);
         *self.0.lock() = Some(Spread { from: Instant::now(), over, place: rand::random() });
     }
 
@@ -37,9 +32,14 @@ impl Stagger {
         self.wait_for(|spread| spread.place).await;
     }
 
+    /// Whether that wait is over.
+    pub fn is_over(&self) -> bool {
+        self.0.lock().is_none_or(|it| it.from.elapsed() >= it.over.mul_f64(it.place))
+    }
+
     /// Before it heals the nth of its volumes. The earlier ones keep the repair rate busy meanwhile.
     pub async fn wait_for_volume(&self, nth: usize, volumes: usize) {
-        self.wait_for(|_| nth as f64 / (2 * volumes) as f64).await;
+        self.wait_for(|_| nth as f64 / volumes as f64).await;
     }
 
     async fn wait_for(&self, place: impl FnOnce(Spread) -> f64) {

@@ -31,6 +31,9 @@ const HURRIED_LULL: Duration = Duration::from_millis(500);
 /// change's bound has room for few.
 const SPARE_LULL: Duration = Duration::from_secs(1);
 
+/// Nodes that are moving are called seldom, so a query needs a dial, which costs about so many calls.
+const CALLS_A_DIAL: usize = 4;
+
 /// How often a wait checks whether it still has reason to go on.
 const LOOK_EVERY: Duration = Duration::from_millis(250);
 
@@ -264,7 +267,7 @@ impl AvailabilityMap {
         let unasked = &unsettled - &self.asked;
         // The passes of all volumes and all rebuilders ask the same nodes. A decoder has callers waiting.
         let schedule = match self.only_in {
-            Some(_) => HelperSchedule::new(unasked.len(), me.receiving.rate()),
+            Some(_) => HelperSchedule::new(CALLS_A_DIAL * unasked.len(), me.receiving.rate()),
             None => HelperSchedule::AT_ONCE,
         };
         self.query_inventory(me, unasked, schedule).await;

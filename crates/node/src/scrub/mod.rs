@@ -39,6 +39,7 @@ pub(crate) use self::read_back::tests::on_a_hard_disk;
 pub use self::{damage::UnreportedDamage, runner::run, unread::Unread};
 use crate::{
     Node,
+    background::Threads,
     serve::verified,
     watchdog::{Watchdog, hung},
 };
@@ -73,6 +74,8 @@ pub struct Scrubber {
     /// When the last pass began in which the disk refused a read.
     refused: Mutex<CommitNumber>,
     reads: Watchdog,
+    /// Not repair's, of which reading back would hold one for days on end.
+    threads: Arc<Threads>,
     /// As it was at the start.
     opened: Directory,
 }
@@ -101,6 +104,7 @@ impl Scrubber {
             schedule: Mutex::default(),
             refused: Mutex::default(),
             reads: Watchdog::for_scrubs(),
+            threads: Threads::new(),
         }
     }
 

@@ -8,8 +8,9 @@
 
 use std::time::Duration;
 
+use futures::{FutureExt, future::BoxFuture};
 use protocol::{
-    Axis, Code, Purpose, Shard, StripeId, StripeSet,
+    Axis, Code, Purpose, RpcError, Shard, StripeId, StripeSet,
     to_node::{Fetch, Fetched},
 };
 use store::DiskKind;
@@ -149,6 +150,18 @@ impl Node {
         }
     }
 
+    /// It yields the processor to editors, unless that could make the change late.
+    pub(super) fn run_read_back<T: Send + 'static>(
+        &self,
+        read: impl FnOnce() -> T + Send + 'static,
+    ) -> BoxFuture<'static, Result<T, RpcError>> {
+        let speeds = self.speeds();
+        match self.state.lock().unread.is_behind(speeds, Instant::now()) {
+            true => unblock(read).boxed(),
+            false => self.scrubber.threads.clone().run(read).map(Ok).boxed(),
+        }
+    }
+
     /// Reads the first of its stripes, and gives the bytes.
     async fn read_page(&self, page: &Page) -> usize {
         let volume = page.slices[0].volume;
@@ -168,9 +181,7 @@ impl Node {
                 [] => store.verify_lists(slices, stripes),
                 _ => store.verify_slivers(slices, &axes, stripes, bytes),
             };
-            // For days on end it would hold one of the few threads that repair has. It computes
-            // next to nothing, and the disk's scheduler puts it behind editors all the same.
-            let read = unblock(self.next_read(&page.slices, &wanted, verify)?);
+            let read = self.run_read_back(self.next_read(&page.slices, &wanted, verify)?);
             let _reading = self.scrubber.note_reading_back();
             self.scrubber.reads.watch(read).await?
         };
@@ -202,7 +213,6 @@ pub(crate) mod tests {
     use std::sync::{Arc, mpsc};
 
     use erasure::WorkerPool;
-    use futures::FutureExt;
     use protocol::{
         ClusterId, Code, CommitNumber, Extent, Incarnation, Many, NodeId, Purpose, Sealed, Secret,
         Shard, Slice, StripeId, Volume,

@@ -7,7 +7,7 @@ use protocol::Axis;
 use store::Sliver;
 use tokio::time::sleep;
 
-use crate::{Node, serve::unblock};
+use crate::Node;
 
 /// For the store to write afresh what was flawed, growing from the first to the second.
 const PAUSES: (Duration, Duration) = (Duration::from_millis(200), Duration::from_secs(5));
@@ -40,7 +40,7 @@ impl Node {
                 (store.verify_log_and_index_noting(note), sound)
             };
             let turn = self.scrubber.log_first.lock().await;
-            let (is_sound, slivers) = unblock(verify).await.unwrap_or_default();
+            let (is_sound, slivers) = self.run_read_back(verify).await.unwrap_or_default();
             for (axis, slivers) in Axis::BOTH.into_iter().zip(slivers) {
                 self.note_read_back(switches, axis, &slivers);
             }

@@ -29,6 +29,12 @@ const SEEKS_PER_EXTENT: f64 = 0.53;
 const EDITS_RATE: f64 = 5e6;
 const LEDGERS_EDITS_RATE: f64 = 50e6;
 
+/// A node's first reads take about this much processor time, so together they take a core or two.
+const STAGGER_PER_HOLDER: Duration = Duration::from_millis(8);
+
+/// The wait for them takes at most one part in so many of the bound.
+const STAGGER_PARTS: u32 = 8;
+
 /// A week's change at a byte a second, so that a pause by a low rate can be undone.
 const LONGEST_BOUND_SECONDS: f64 = 1e14;
 
@@ -58,6 +64,11 @@ pub struct Pace {
 }
 
 impl Pace {
+    /// Over how long after a switch the nodes begin to read back, if a volume has so many holders.
+    pub fn stagger(holders: usize, bound: Duration) -> Duration {
+        (STAGGER_PER_HOLDER * holders as u32).min(bound / STAGGER_PARTS)
+    }
+
     /// `fixed` is the operator's rate, if there is one.
     pub(super) fn repair_rate(self, fixed: Option<u64>) -> u64 {
         fixed.unwrap_or(self.needed.max(LEAST_DERIVED_RATE))
