@@ -19,10 +19,8 @@ IDs in one row are the same bug. Those like `store-2` come from the reviews of t
 | [fourth-1b](fourth-1b.md) | open | MinIO's first try can undo an edit that its own token signed in the same second | `a_late_try_follows_no_edit_that_its_token_signed_in_the_same_second` | a fix caused order-2 |
 | [tools-11](tools-11.md) | open | The retry of a client that sends no ID takes effect again, if its first try's answer was lost | `a_retry_with_no_id_does_not_take_effect_again` | no fix is possible |
 | [turns-2](turns-2.md) | open | A bound that rot has raised prolongs the wait for failed holders | `rot_on_another_node_does_not_prolong_the_wait_for_a_failed_holder` | – |
-| [net-5b](net-5b.md) | open | A link that drops large packets still makes a very short change late | `a_link_that_drops_large_packets_makes_no_short_change_late` | a fix saved 2 s of 3.5 |
 | [mark-1b](mark-1.md) | open | A node takes a mark from before a rebuild until its first heartbeat is answered | `a_mark_from_before_a_rebuild_is_refused_before_the_first_heartbeat_too` | – |
 | [blank-1b](blank-1.md) | open | A node that has healed of a zeroed log counts as missing in a rebuild, for `--delete-after` | `a_store_that_has_healed_of_a_zeroed_log_counts_in_a_rebuild` | a fix would weaken a guard |
-| [zeroes-2](zeroes-2.md) | open | On the grid a half cut off successor can still make a short change late | `silent_survivors_count_together_whichever_pass_has_met_them` | [half-cut-off](half-cut-off.md) made it rarer |
 | [A3](A3.md) | open | Far beyond f, a backup from before a switch is believed | `nodes_that_missed_a_switch_do_not_vouch_for_a_backup_that_lacks_uploads` | a fix stopped uploads, and was undone |
 | [F1c](F1c.md) | open | A node that is asked for help can answer with a forgery | `a_leaver_cannot_hand_over_a_forgery` | outside the promises; a fix needs a new format or protocol |
 | [recovery-2i](recovery-2i.md) | open | A rehearsed rebuild speaks for old disks in the 101st change after it | `a_rehearsed_rebuild_speaks_for_no_old_disk_once_the_real_ledger_has_its_epoch` | – |
@@ -30,9 +28,7 @@ IDs in one row are the same bug. Those like `store-2` come from the reviews of t
 | [turns-1](turns-1.md) | open | Rot that only a leaver meets names no lease | `rot_that_only_a_leaver_meets_is_followed_up` | a fix makes turns-2 more common |
 | [store-11](store-11.md) | open | A partly zeroed file is claimed until it is read | `slivers_at_the_zeroed_end_of_a_segment_are_not_claimed` | no fix is possible |
 | [A6](A6.md) | partly fixed | `fsck` passes a sliver that a faulty gateway got wrong before its checksum | `a_clean_fsck_leaves_no_parity_that_was_wrong_before_its_checksum_was_made` | a holder that is reported decodes the stripe |
-| [change-5b](change-5b.md) | open on shared cores | Many small blobs outlast the bound | `small_blobs_on_a_crowded_machine_are_rebuilt_within_the_bound` | the bound gains 3 ms a blob |
 | [C5](C5.md), part of E5 | open | Many rebuilders swamp one machine | `successors_on_a_crowded_machine_are_ready_within_the_bound` | a fix didn't help |
-| [simulator-6c](simulator-6c.md) | open | With the archive profile at a few KB/s, new holders receive 1.3 times what they store | `with_the_archive_profile_new_holders_receive_little_more_than_they_store_at_a_low_rate` | the cause is not known |
 | [E8](E8.md) | open | On many small nodes repair's traffic passes 1.25 times | `a_rebuild_from_many_small_helpers_takes_little_more_traffic_than_its_size` | a fix was not enough |
 | [fill-3](fill-3.md) | open | On very small hard disks `fill` jumps, and uploads are refused again after deletions | none yet | – |
 | [D10](D10.md) | open | A full node whose reserve another program has drained can't delete | `a_full_disk_whose_reserve_has_been_drained_can_still_be_emptied` | a fix failed the store's soak test; freeing a few blocks ends it |
@@ -403,8 +399,12 @@ IDs in one row are the same bug. Those like `store-2` come from the reviews of t
 | [local-up](local-up.md) | fixed | A new cluster warned of a gateway that was ready | `status_warns_of_a_fleet_that_cannot_be_planned_for` | up to two heartbeats at a first start |
 | [D11](D11.md) | fixed | `put` never got past parts with dead holders | `put_sends_again_a_part_whose_holders_are_dead_and_replaced` | it may send parts again |
 | | | **Fixed: late changes** | | |
+| [net-5b](net-5b.md) | fixed | A link that dropped large packets made a very short change late | `a_link_that_drops_large_packets_makes_no_short_change_late` | 32 probes after a silence |
+| [zeroes-2](zeroes-2.md) | fixed | On the grid a half cut off successor made a short change late | `every_silent_node_is_found_at_once_and_a_sound_volume_is_only_sampled` | as net-5b |
+| [change-5b](change-5b.md) | fixed | Many small blobs outlasted the bound | `small_blobs_on_a_crowded_machine_are_rebuilt_within_the_bound` | the bound gains 3 ms a blob |
+| [simulator-6c](simulator-6c.md) | fixed | With the archive profile at a few KB/s, new holders received 1.3 times what they stored | `with_the_archive_profile_new_holders_receive_little_more_than_they_store_at_a_low_rate` | a rebuild may begin a batch's time later |
 | [handoff-2b](handoff-2b.md) | fixed | A leaver that barely ran still made a short change late | `a_leaver_that_barely_runs_is_gone_round` | a few batches may be fetched twice |
-| [half-cut-off](half-cut-off.md) | fixed, but for zeroes-2 | On the grid a successor that could reach half of its peers made a change late | `a_successor_that_gets_some_sums_has_failed_once_over_f_shards_are_out_of_its_reach` | none within f |
+| [half-cut-off](half-cut-off.md) | fixed | On the grid a successor that could reach half of its peers made a change late | `a_successor_that_gets_some_sums_has_failed_once_over_f_shards_are_out_of_its_reach` | none within f |
 | [replanned](replanned.md) | fixed | An advance could have another bound than the plan told, and didn't say so | `a_change_with_a_longer_bound_than_was_agreed_to_does_not_begin` | two fields |
 | [stand-in](stand-in.md) | fixed | A rebuild waited without limit for a slow helper that stood in for another | `a_stand_in_that_is_slow_is_gone_round_too` | as sweep-2 |
 | [plan-2](plan-2.md) | fixed | A dead successor kept another from going round a leaver that trickled | `a_dead_successors_shards_keep_no_other_from_going_round_its_leaver` | none |

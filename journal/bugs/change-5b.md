@@ -1,7 +1,5 @@
 # change-5b: the bound had no time for each blob
 
-**Partly fixed.** It is open where nodes share their cores.
-
 **How it showed.** On the grid, on four busy cores, rebuilding 4,000 small blobs took about 30 s, of a bound of 15 s.
 
 **Cause.** The bound counted only bytes. Calls for sums are made for an extent at a time, and each blob begins an extent, however small it is. [change-5](change-5.md) has what was tried.
@@ -18,8 +16,10 @@ Time for each *stripe* would be slack, since a long blob's stripes share their c
 **What it takes** is a core for each node. That second run had ten nodes on about two, and gave up at 50 s, twice the bound that it then had.
 
 **An independent check** ran the first case twice, with ten nodes on five cores of a busy machine, and a bound of 29 s. Once the change took 26.9 s, and 102 s of processor. Once, beside a build, it gave up on seven holders at 58 s, after 144.
-So the 3 ms is real work (2.5 and 3.6 ms) with no margin, and nothing measures the processors. `small_blobs_on_a_crowded_machine_are_rebuilt_within_the_bound` shows what is left, and is expected to fail. A fix to try is still to join the calls of several blobs.
+So the 3 ms is real work (2.5 and 3.6 ms) with no margin, and nothing measures the processors. `small_blobs_on_a_crowded_machine_are_rebuilt_within_the_bound` showed what was left.
 Under Red Stuff, and in a change that rebuilds nothing, the time is allowed without having been measured.
 
 It also found that the fix could lift the limit on repair. The derived rate had to fit what the blobs left of the epoch, which with 150 million on a node is next to nothing: 17 GB/s, for 134 MB/s.
 Now blobs take half of that time at most, and the plan says when they are why a change may not fit: `blobs_that_fill_the_epoch_do_not_lift_the_limit_on_repair`.
+
+**The second fix** joins the calls for one survivor, up to 64 sums, so that its fetches are joined too. That test now passes. The bound keeps its 3 ms.

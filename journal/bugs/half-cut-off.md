@@ -13,4 +13,4 @@ the survivors', and all of those again. Unanswered calls for sums counted only w
 
 **Cost.** Beyond f, sound successors may be given up on at the bound and not at twice that. A change still finishes only with at most f shards unready.
 
-**What remains.** If no one pass meets enough silent nodes, the change is [late as before](zeroes-2.md).
+**What remained.** If no one pass met enough silent nodes, the change was [late as before](zeroes-2.md).

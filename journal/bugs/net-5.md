@@ -12,4 +12,4 @@
 
 **Cost.** None.
 
-**What remains** is [net-5b](net-5b.md).
+**What remained** was [net-5b](net-5b.md).

@@ -1,4 +1,4 @@
-# net-5b: a link that drops large packets still makes a very short change late (open)
+# net-5b: a link that dropped large packets still made a very short change late
 
 **Found by** the simulator, with a harsher form of [net-5](net-5.md)'s test.
 
@@ -8,6 +8,7 @@
 
 **Cause.** The node knows that the fault is its own only once two tries at copying and one at rebuilding have each timed out.
 
-**Why it is open.** [handoff-2b](handoff-2b.md)'s fix saved 2 s of the 3.5. The rest would take shorter timeouts, which congestion needs, or a probe with large packets. No bound of over 15 s is affected.
+**Fix.** [handoff-2b](handoff-2b.md)'s had saved 2 s of the 3.5. Now the first timeout has the node [probe its peers](zeroes-2.md) with 10 KB each way, so it knows after two timeouts.
+The change finishes in 10.6 to 10.7 s, in four seeds.
 
-**Test.** `a_link_that_drops_large_packets_makes_no_short_change_late`, which is expected to fail.
+**Test.** `a_link_that_drops_large_packets_makes_no_short_change_late`.

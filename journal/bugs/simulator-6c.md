@@ -1,7 +1,5 @@
 # simulator-6c: with the archive profile at a few KB/s, new holders receive 1.3 times what they store
 
-It is open.
-
 **How it shows.** `scripts/simulate 1 --storm all-leave-slowly --shards 1000 --tolerate 75 --grid-column 10` gave 1.31, where 1.15 is promised. The whole fleet is replaced at about 3 KB/s, and five leavers crash.
 The change finished within its bound, in 515 s of 617. The five rebuilders were shown as making no progress for a minute.
 
@@ -12,9 +10,9 @@ The change finished within its bound, in 515 s of 617. The five rebuilders were 
 | n = 200, f = 15, columns of 10 | 1.09 |
 | n = 1,000, f = 100, columns of 5 | 1.04 |
 
-**The cause is not known.** The excess is about 13 MB, on 42 MB stored. There are two guesses, and each new holder's `whole_stripe_decodes` would tell them apart.
+**Cause.** The excess was about 13 MB, on 42 MB stored, and no request had failed. As in [simulator-6b](simulator-6b.md), rebuilders that wait for others' copies kept asking what they have.
+Their pauses could grow to a batch's time, which is 43 s here, but began at 0.2 s.
 
-- As in [simulator-6b](simulator-6b.md), rebuilders that wait for others' copies keep asking what they have, and here they wait for three minutes.
-- `full_decode` is allowed after a stall of 30 s, which doesn't count the time of a copy's batch as `ask_leavers` does. So any failed request is followed by a decode on the holder. A dozen would explain it.
+**Fix.** Such a pause is as long as a batch takes from the first, or as long as the bytes that are waited for if those are fewer. So a rebuild may begin that much later.
 
-**Test.** `with_the_archive_profile_new_holders_receive_little_more_than_they_store_at_a_low_rate` runs that command, and is expected to fail. It takes 74 s of a core.
+**Test.** `with_the_archive_profile_new_holders_receive_little_more_than_they_store_at_a_low_rate` runs that command. It takes 74 s of a core.

@@ -130,6 +130,7 @@ fn to_node() -> Vec<Vec<u8>> {
         spell(b'n', GetRevocations { known: 1 }),
         spell(b'n', IsGarbage { stripe: stripe().id, node: NodeId(0) }),
         spell(b'n', Probe("node-0".into())),
+        spell(b'n', Echo {}),
         spell(b'n', GetFitness { cluster: protocol::ClusterId([0; 16]), node: "node-0".into() }),
         spell(b'n', ListLost { node: NodeId(0) }),
         spell(b'n', HasJoined("node-0".into())),

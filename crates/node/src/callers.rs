@@ -8,7 +8,9 @@ use protocol::{
     Call, Many, NodeId, Serial,
     delta::{BadDelta, Diff, Digest, Update},
     fleet::{Ended, Roll, RollDelta},
-    to_node::{DescribeHeld, FetchForDecode, Handoff, InventoryQuery, Probe, Recheck, Symbols},
+    to_node::{
+        DescribeHeld, Echo, FetchForDecode, Handoff, InventoryQuery, Probe, Recheck, Symbols,
+    },
     to_survivor::{AddUp, Decode, DecodeChecksums, Deliver},
 };
 use tokio::time::{Instant, sleep};
@@ -27,6 +29,7 @@ const FOR_PEERS: &[u16] = &[
     DescribeHeld::KIND,
     Recheck::KIND,
     Probe::KIND,
+    Echo::KIND,
 ];
 
 /// A node that hears from no coordinator hears of no retirement. So after dead-after, but within

@@ -30,6 +30,7 @@ calls! {
     9: StoreMark => Marks, Control;
     10: DegradedRead => Vec<Shard>, Download;
     11: Probe => (), Control;
+    385: Echo => (), Control;
     12: HasJoined => bool, Control;
     13: Recheck => (), Download;
     14: FetchAhead => Fetched, Download;
@@ -388,6 +389,15 @@ pub struct SliceCheck {
 /// Is answered at once by the node of this name, and refused by any other.
 #[derive(Debug, Serialize, Deserialize)]
 pub struct Probe(pub String);
+
+/// Is answered at once with its own body, which shows that large packets pass both ways.
+#[derive(Debug, Serialize, Deserialize)]
+pub struct Echo {}
+
+impl Echo {
+    /// The most that comes back. It is more than a jumbo frame.
+    pub const BYTES: usize = 10_000;
+}
 
 /// Asks for one stripe of each of the first extents in which the node has found any to be lost.
 #[derive(Debug, Serialize, Deserialize)]

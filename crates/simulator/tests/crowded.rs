@@ -28,6 +28,11 @@ fn a_flood_leaves_a_change_with_crashes_within_its_bound() {
     simulate(&["flood-in-a-change"]);
 }
 
+#[test]
+fn small_blobs_on_a_crowded_machine_are_rebuilt_within_the_bound() {
+    simulate(&["small-blobs"]);
+}
+
 mod known_bugs {
     use testkit::known_bug::expect_failure;
 
@@ -41,10 +46,5 @@ mod known_bugs {
     #[test]
     fn a_rebuild_from_many_small_helpers_takes_little_more_traffic_than_its_size() {
         expect_failure("E8", "bytes received", || simulate(&["small-nodes", "--red-stuff"]));
-    }
-
-    #[test]
-    fn small_blobs_on_a_crowded_machine_are_rebuilt_within_the_bound() {
-        expect_failure("change-5b", "not ready at the bound", || simulate(&["small-blobs"]));
     }
 }

@@ -85,15 +85,9 @@ fn healing_two_epochs_of_rot_at_once_makes_no_change_late() {
     (1..=32).for_each(|seed| simulate(seed, "rots-overlap", &[]));
 }
 
-mod known_bugs {
-    use testkit::known_bug::expect_failure;
-
-    #[test]
-    fn a_link_that_drops_large_packets_makes_no_short_change_late() {
-        expect_failure("net-5b", "seconds until", || {
-            (1..=4).for_each(|seed| {
-                super::simulate(seed, "drops-large-packets-early", &["--red-stuff"])
-            });
-        });
+#[test]
+fn a_link_that_drops_large_packets_makes_no_short_change_late() {
+    for code in [&["--red-stuff"][..], &[]] {
+        (1..=4).for_each(|seed| simulate(seed, "drops-large-packets-early", code));
     }
 }

@@ -5,7 +5,7 @@ use std::{
     collections::BTreeSet,
     sync::{
         Arc,
-        atomic::{AtomicBool, Ordering::Relaxed},
+        atomic::{AtomicBool, AtomicUsize, Ordering::Relaxed},
     },
     time::Duration,
 };
@@ -13,7 +13,7 @@ use std::{
 use futures::future::join_all;
 use parking_lot::Mutex;
 use protocol::{
-    Axis, Code, Epoch, NodeId, Purpose, RpcError, Scheme, StripeNumber, Volume,
+    Axis, Code, Epoch, NodeId, Purpose, RpcError, Scheme, Shard, ShardSet, StripeNumber, Volume,
     to_coordinator::{GetRoster, Joined},
     to_node::ScanPoint,
 };
@@ -21,7 +21,6 @@ use store::Sliver;
 use tokio::time::{Instant, timeout_at};
 
 use super::{
-    PAUSES,
     availability::AvailabilityMap,
     contact::Contact,
     describe::{Describer, describers},
@@ -67,10 +66,12 @@ pub struct Pass<'a> {
     misled: AtomicBool,
     /// Survivors that have failed to give a sum.
     shunned: Mutex<BTreeSet<NodeId>>,
+    /// The shards of those sums' terms.
+    suspects: Mutex<ShardSet>,
     progressed: AtomicBool,
     pub(super) describers: Mutex<Vec<Describer>>,
-    /// It has left stripes until the leavers' successors have copied them.
-    awaits_copies: AtomicBool,
+    /// The bytes that it has left until the leavers' successors have copied their stripes.
+    awaits_copies: AtomicUsize,
     /// When slow sources have had their time: see [`Detour`](super::detour::Detour).
     copy_until: Option<Instant>,
     /// It has found something to copy from them, and will end at that time.
@@ -106,6 +107,7 @@ impl<'a> Pass<'a> {
             upset,
             misled,
             shunned,
+            suspects: Mutex::default(),
             progressed,
             describers: Mutex::default(),
             awaits_copies,
@@ -134,28 +136,29 @@ impl<'a> Pass<'a> {
     }
 
     /// Returns whether it wrote anything. If what it presumed of its peers proves wrong, it begins
-    /// again at once and asks them all, so that this window of stripes gets both tries.
+    /// again at once and asks any suspects, and then all, so that this window of stripes gets every try.
     pub async fn run(&self, missing: MissingSet) -> bool {
-        let presumed = self.fetch(missing.clone()).await;
-        if presumed == Ok(true) && self.misled.load(Relaxed) {
+        let mut presumed = self.fetch(missing.clone()).await;
+        let mut has_suspects = !self.suspects.lock().is_empty();
+        while presumed == Ok(true) && self.misled.load(Relaxed) {
             self.upset.store(false, Relaxed);
-            let left = self.node.review(self.volume, &missing).left;
-            self.note(self.fetch(left).await.map(drop));
+            self.misled.store(!std::mem::take(&mut has_suspects), Relaxed);
+            presumed = self.fetch(self.node.review(self.volume, &missing).left).await;
         }
         self.note(presumed.map(drop));
         self.progressed.load(Relaxed)
     }
 
-    pub fn note_awaits_copies(&self) {
-        self.awaits_copies.store(true, Relaxed);
+    pub fn note_awaits_copies(&self, bytes: usize) {
+        self.awaits_copies.fetch_add(bytes, Relaxed);
     }
 
-    /// The longest pause after this pass. If it only waits for others' copies, to ask them much more
+    /// The shortest pause after this pass. If it only waits for others' copies, to ask them more
     /// often than they finish a batch would be most of the traffic at a low rate.
-    pub fn longest_pause(&self) -> Duration {
-        let only_waits = self.awaits_copies.load(Relaxed) && !self.upset.load(Relaxed);
-        let bytes = if only_waits { self.copy_batch_bytes() } else { 0 };
-        PAUSES.1.max(Duration::from_secs_f64(bytes as f64 / self.node.receiving.rate() as f64))
+    pub fn shortest_pause(&self) -> Duration {
+        let awaited = if self.upset.load(Relaxed) { 0 } else { self.awaits_copies.load(Relaxed) };
+        let bytes = awaited.min(self.copy_batch_bytes());
+        Duration::from_secs_f64(bytes as f64 / self.node.receiving.rate() as f64)
     }
 
     /// Returns whether it presumed what some nodes have.
@@ -245,7 +248,7 @@ impl<'a> Pass<'a> {
         if asks_everyone {
             self.ask_everyone(&mut availability, all).await;
         } else {
-            let suspect = missing.shards().collect();
+            let suspect = missing.shards().chain(self.suspects.lock().iter()).collect();
             availability.query_unsettled(self.node, &suspect, &BTreeSet::new()).await;
         }
         *self.ends.lock() =
@@ -340,12 +343,8 @@ impl<'a> Pass<'a> {
         }
     }
 
-    /// Over f shards are out of its reach. So if the fleet is within f, the fault is this node's.
     fn note_cut_off(&self) {
-        let mut state = self.node.state.lock();
-        if state.assignments.epoch == self.repair.epoch {
-            state.failed_in = Some(self.repair.epoch);
-        }
+        self.node.note_cut_off(self.repair.epoch);
     }
 
     async fn rebuild(&self, availability: &Arc<AvailabilityMap>, missing: &MissingSet) {
@@ -390,6 +389,10 @@ impl<'a> Pass<'a> {
 
     pub fn shun(&self, survivor: NodeId) {
         self.shunned.lock().insert(survivor);
+    }
+
+    pub fn suspect(&self, shards: impl IntoIterator<Item = Shard>) {
+        self.suspects.lock().extend(shards);
     }
 
     pub fn shunned(&self) -> BTreeSet<NodeId> {
@@ -514,7 +517,7 @@ mod tests {
 
     use bytes::Bytes;
     use protocol::{
-        Many, Shard, StripeSet,
+        Many, StripeSet,
         to_coordinator::Describe,
         to_node::{Handoff, Holding, InventoryQuery},
     };
@@ -542,25 +545,6 @@ mod tests {
             pass.note_unanswered_sum(&availability, NodeId(survivor));
         }
         assert_eq!(node.state.lock().failed_in, Some(Epoch(1)));
-    }
-
-    /// Until it knows, a change waits for it past the bound.
-    #[tokio::test]
-    async fn silent_survivors_count_together_whichever_pass_has_met_them() {
-        let code = Code::grid(50, 10, 5).unwrap();
-        let node = stand_in::node(code, String::new());
-        node.state.lock().assignments.epoch = Epoch(1);
-        for (volume, survivors) in [(Volume(0), 1..=10), (Volume(1), 11..=20)] {
-            let roster = stand_in::first_roster(code, "");
-            let availability = AvailabilityMap::new(volume, StripeSet::new(), roster);
-            let repair = RepairLog::default().begin(volume, Epoch(1), &MissingSet::default());
-            let pass = Pass::new(&node, node.joined().unwrap(), &repair, Duration::ZERO, false);
-            survivors.for_each(|it| pass.note_unanswered_sum(&availability, NodeId(it)));
-        }
-        let failed_in = node.state.lock().failed_in;
-        testkit::known_bug::expect_failure("zeroes-2", "2f shards are silent", || {
-            assert_eq!(failed_in, Some(Epoch(1)), "2f shards are silent");
-        });
     }
 
     #[tokio::test]

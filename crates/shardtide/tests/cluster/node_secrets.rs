@@ -144,7 +144,8 @@ fn a_nodes_files_open_only_a_nodes_calls_and_a_retired_ones_only_its_farewell() 
     assert_eq!(open_kinds(&runtime, &working, &cluster.coordinator()), &farewell | &healing);
     assert_eq!(open_kinds(&runtime, &retired, &cluster.coordinator()), farewell);
     let reads = [Handoff::KIND, FetchForDecode::KIND, Many::<Symbols>::KIND, AddUp::KIND];
-    let others = [Many::<InventoryQuery>::KIND, Decode::KIND, Deliver::KIND, Probe::KIND];
+    let others =
+        [Many::<InventoryQuery>::KIND, Decode::KIND, Deliver::KIND, Probe::KIND, Echo::KIND];
     let checks = [DescribeHeld::KIND, Recheck::KIND, DecodeChecksums::KIND];
     let repair = BTreeSet::from_iter(reads.into_iter().chain(others).chain(checks));
     assert_eq!(open_kinds(&runtime, &working, &victim), repair);

@@ -31,7 +31,7 @@ pub enum Crowd {
     FloodInAChange,
     /// C5: the successors share a machine, and their leavers crash
     Rebuilders,
-    /// change-5b: a few nodes share a machine, and rebuild one's slivers of many small blobs
+    /// A few nodes share a machine, and rebuild one's slivers of many small blobs
     SmallBlobs,
     /// E8: each of many helpers has little to give. That takes no crowd
     SmallNodes,

@@ -39,7 +39,7 @@ pub enum FailedHolder {
     PartlyCutOff,
     /// Its link to the other nodes drops large packets
     DropsLargePackets,
-    /// The same in a change with a very short bound. That shows net-5b, which is still open
+    /// The same in a change with a very short bound
     DropsLargePacketsEarly,
     /// Its predecessor freezes for a moment, again and again
     LeaverStutters,

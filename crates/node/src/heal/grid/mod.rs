@@ -4,6 +4,7 @@
 //! do. If not, the stripe's own survivor [decodes](decode) it, and sends every holder's [inbox] its
 //! slivers. A request waits for room in the [window], and then for the repair rate.
 
+mod adders;
 mod decode;
 mod inbox;
 mod plan;
@@ -13,7 +14,11 @@ mod sum;
 mod sums_left;
 mod window;
 
-use std::{collections::BTreeMap, sync::Arc, time::Duration};
+use std::{
+    collections::{BTreeMap, BTreeSet},
+    sync::Arc,
+    time::Duration,
+};
 
 use futures::{FutureExt, StreamExt, future::join_all, stream};
 use protocol::{
@@ -23,16 +28,17 @@ use protocol::{
     to_survivor::{AddUp, Decode, Recipe},
 };
 use store::Sliver;
-use tokio::sync::Mutex;
+use tokio::{sync::Mutex, time::timeout};
 
-pub use self::{decode::Survivor, inbox::Inbox};
 use self::{
+    adders::Demand,
     plan::{Action, DecoderPool, Giver, State},
     requests::Request,
     window::Window,
 };
+pub use self::{decode::Survivor, inbox::Inbox};
 use super::{
-    availability::{AvailabilityMap, Source},
+    availability::{AvailabilityMap, Role, Source},
     missing::MissingSet,
     pass::Pass,
     strategy,
@@ -43,6 +49,9 @@ const AXIS: Axis = Axis::Primary;
 
 /// Requests in flight for a volume, however small they are. A window at full size has about 170.
 const MOST_REQUESTS: usize = 256;
+
+/// Fewer nodes than this soon have connections to each other, and it costs little to ask them all.
+const MANY_NODES: usize = 256;
 
 /// If this many decoders fail in turn, the fault is not theirs.
 pub const DECODERS_TRIED: usize = 3;
@@ -56,6 +65,8 @@ struct Rebuild<'a> {
     share: f64,
     window: Window,
     decoders: &'a DecoderPool,
+    /// The one of the volume's [adders] that this node asks.
+    adder: Option<NodeId>,
 }
 
 impl Pass<'_> {
@@ -73,7 +84,8 @@ impl Pass<'_> {
                 / held.len().max(1) as f64
         };
         let (window, decoders) = (Window::new(share), &outlook.decoders);
-        let rebuild = Rebuild { pass: self, availability, missing, share, window, decoders };
+        let adder = self.adder(availability, missing);
+        let rebuild = Rebuild { pass: self, availability, missing, share, window, decoders, adder };
         let (f, all) = (self.code.tolerance(), missing.stripes());
         let tiers = availability.losses(AXIS).tiers(all.clone());
         let urgent = tiers.range(f + 1..=2 * f).fold(StripeSet::new(), |all, it| all | it.1);
@@ -91,6 +103,24 @@ impl Pass<'_> {
         });
         let run = async |(_slot, request)| rebuild.run(request).await;
         admitted.for_each_concurrent(MOST_REQUESTS, run).await;
+    }
+
+    /// It goes by the losses of the first stripe that is missing.
+    fn adder(&self, availability: &AvailabilityMap, missing: &MissingSet) -> Option<NodeId> {
+        let stripes = missing.stripes();
+        let State { givers, wanted } = state_of(availability, stripes.min()?);
+        let demand = Demand {
+            shards: self.code.shards(),
+            column: self.code.scheme().column()?.into(),
+            holders: availability.holders(),
+            lost_shards: wanted.len(),
+            rebuilders: BTreeSet::from_iter(wanted.iter().map(|it| availability.holder(it))).len(),
+            extents: stripes.extents().count(),
+            repair_rate: self.node.receiving.rate(),
+        };
+        let staying = givers.iter().flatten().filter(|it| it.role == Role::Staying);
+        let adders = demand.adders(staying.map(|it| it.node));
+        Some(adders[self.me.index().checked_rem(adders.len())?])
     }
 }
 
@@ -148,7 +178,7 @@ impl Rebuild<'_> {
                     wanted: mine.clone(),
                     lost: state.lost(),
                 }),
-                Action::Wait => pass.note_awaits_copies(),
+                Action::Wait => pass.note_awaits_copies(stripe.bytes_on(code, AXIS, mine)),
                 Action::TooFew => pass.note_misled(),
             }
         }
@@ -181,16 +211,19 @@ impl Rebuild<'_> {
         // The last call to be paid for ends the turn.
         let turn =
             Arc::new(Mutex::new(node.healing.scheduler.line.turn((volume, AXIS), None, 1).await));
-        let calls = Vec::from_iter(calls.into_iter().zip(std::iter::repeat(turn)));
-        let answers = calls.into_iter().map(async |((survivor, recipes), turn)| {
+        let bytes = |(_, recipes): &(_, Vec<_>)| requests::bytes(code, requests::targets(recipes));
+        let is_for_adder = |call: &_| self.adder.is_some() && bytes(call) < adders::SMALL_BYTES;
+        let groups = requests::group(calls, |call| (!is_for_adder(call)).then_some(call.0));
+        let groups = Vec::from_iter(groups.into_iter().zip(std::iter::repeat(turn)));
+        let answers = groups.into_iter().map(async |(calls, turn)| {
             let paying = turn.lock().await;
             if self.pass.is_void() {
-                return None;
+                return vec![];
             }
-            node.receiving.take(requests::bytes(code, requests::targets(&recipes))).await;
+            node.receiving.take(calls.iter().map(bytes).sum()).await;
             drop(paying);
             drop(turn);
-            Some((survivor, recipes.len(), self.ask_for_sums(survivor, recipes).await))
+            self.ask_adder_first(self.adder.filter(|_| is_for_adder(&calls[0])), calls).await
         });
         let answers = join_all(answers).boxed();
         let (mut slivers, mut outcome) = (vec![], Ok(()));
@@ -203,6 +236,43 @@ impl Rebuild<'_> {
             slivers.extend(sums.unwrap_or_default());
         }
         self.pass.write(slivers, Purpose::Rebuild).await.and(outcome)
+    }
+
+    /// Gives who was asked, for how many sums, and what came. What the adder doesn't give is asked of the
+    /// survivors. Its failure is not the pass's, or one node's fault would have every holder ask the
+    /// whole fleet what it has. Nor may so few nodes' processors make a change late.
+    async fn ask_adder_first(
+        &self,
+        adder: Option<NodeId>,
+        mut calls: Vec<(NodeId, Vec<Recipe>)>,
+    ) -> Vec<(NodeId, usize, Result<Vec<Sliver>, RpcError>)> {
+        let (pass, mut answers) = (self.pass, vec![]);
+        if let Some(adder) = adder.filter(|it| !pass.shunned().contains(it) && !pass.is_overdue()) {
+            let recipes = Vec::from_iter(calls.iter().flat_map(|it| it.1.iter().cloned()));
+            let limit = adders::ANSWERS_WITHIN + pass.node.network.timeout_allowance();
+            let answer = timeout(limit, self.ask_for_sums(adder, recipes)).await;
+            let sums = answer.ok().and_then(Result::ok).unwrap_or_default();
+            let given = BTreeSet::from_iter(sums.iter().map(|it| (it.stripe.id, it.shard)));
+            calls.retain_mut(|(_, recipes)| {
+                recipes.retain(|it| !given.contains(&(it.stripe.id, it.target)));
+                !recipes.is_empty()
+            });
+            if sums.is_empty() {
+                pass.shun(adder);
+            }
+            answers.push((adder, sums.len(), Ok(sums)));
+        }
+        let ask = async |(survivor, recipes): (_, Vec<_>)| {
+            let terms = Vec::from_iter(recipes.iter().flat_map(Recipe::inputs).map(|it| it.0));
+            let (asked, sums) = (recipes.len(), self.ask_for_sums(survivor, recipes).await);
+            if sums.as_ref().map_or(0, Vec::len) < asked && self.availability.peers() >= MANY_NODES
+            {
+                pass.suspect(terms);
+            }
+            (survivor, asked, sums)
+        };
+        answers.extend(join_all(requests::join(calls).into_iter().map(ask)).await);
+        answers
     }
 
     /// Gives only what is verified.

@@ -11,6 +11,7 @@ use std::{
 use erasure::{Plan, SliverIndex, Sum};
 use protocol::{Axis, Code, NodeId, Shard, ShardSet, Stripe, to_survivor::Recipe};
 
+use super::adders;
 use crate::heal::availability::Role;
 
 /// Leavers help with a stripe whose sums have at most one term for this many shards. So they read
@@ -97,9 +98,9 @@ impl DecoderPool {
         DecoderPool { share }
     }
 
-    /// The same nodes serve every volume. Multiples of the golden ratio spread them evenly.
+    /// The same nodes serve every volume.
     pub fn contains(&self, node: NodeId) -> bool {
-        f64::from(node.0.wrapping_mul(0x9e37_79b9)) <= self.share * f64::from(u32::MAX)
+        f64::from(adders::rank(node)) <= self.share * f64::from(u32::MAX)
     }
 }
 

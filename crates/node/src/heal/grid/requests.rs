@@ -10,6 +10,9 @@ use crate::heal::pass::batches;
 /// A survivor's terms count for this much less than a sum does, when a call is cut.
 const TERMS_A_SUM: usize = 8;
 
+/// Calls are joined up to this many sums. Each may cost a helper a seek.
+const SUMS_A_CALL: usize = 64;
+
 #[derive(Debug, PartialEq)]
 pub enum Request {
     /// Calls whose results are stored together. A hard disk seeks three times for each write.
@@ -80,6 +83,35 @@ pub fn merge(
         bytes = 0;
         (!merged.is_empty()).then(|| Request::AddUp(mem::take(&mut merged)))
     })
+}
+
+/// Joins the calls of one request that are for the same survivor, since a small blob's sum costs less
+/// than a call does.
+pub fn join(calls: Vec<(NodeId, Vec<Recipe>)>) -> Vec<(NodeId, Vec<Recipe>)> {
+    let by_survivor = group(calls, |it| it.0).into_iter();
+    by_survivor.map(|it| (it[0].0, it.into_iter().flat_map(|it| it.1).collect())).collect()
+}
+
+/// Puts together the calls that have the same key and can be made as one, in the order of their first.
+pub fn group<K: Ord>(
+    calls: Vec<(NodeId, Vec<Recipe>)>,
+    key: impl Fn(&(NodeId, Vec<Recipe>)) -> K,
+) -> Vec<Vec<(NodeId, Vec<Recipe>)>> {
+    let (mut groups, mut last) = (Vec::<Vec<_>>::new(), BTreeMap::<K, (usize, usize)>::new());
+    for call in calls {
+        let (key, more) = (key(&call), call.1.len());
+        match last.get_mut(&key).filter(|(_, sums)| sums + more <= SUMS_A_CALL) {
+            Some((at, sums)) => {
+                *sums += more;
+                groups[*at].push(call);
+            }
+            None => {
+                last.insert(key, (groups.len(), more));
+                groups.push(vec![call]);
+            }
+        }
+    }
+    groups
 }
 
 #[cfg(test)]

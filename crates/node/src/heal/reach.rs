@@ -1,0 +1,136 @@
+//! Finding out early whether a successor can call enough of its peers.
+//!
+//! A change stops waiting at its bound for one that can't, so it has to know by then. Repair asks few
+//! nodes at a time, and each silence takes a timeout. So at the first silence the node probes a
+//! volume's other nodes, all at once, and with packets of full size.
+
+use std::{collections::BTreeSet, sync::Arc, time::Duration};
+
+use bytes::Bytes;
+use futures::{FutureExt, StreamExt, stream::FuturesUnordered};
+use protocol::{
+    Epoch, NodeId, StripeSet, Volume,
+    to_coordinator::{GetRoster, Joined, Roster},
+    to_node::Echo,
+};
+use rand::seq::SliceRandom;
+use tokio::time::{Instant, sleep, timeout_at};
+
+use super::{availability::AvailabilityMap, contact::Contact};
+use crate::{Node, answer::Answer};
+
+/// Of a larger volume's holders it first probes this many.
+const SAMPLE: usize = 32;
+
+/// It goes on to all the others if several of those have not answered by then.
+const SAMPLE_FOR: Duration = Duration::from_secs(1);
+
+/// Between one check and the next.
+const PAUSE: Duration = Duration::from_secs(10);
+
+impl Node {
+    /// Runs while the volume is being healed. Only one of a node's volumes hears of each silence.
+    pub(super) async fn check_reach(self: Arc<Self>, joined: Joined, epoch: Epoch, volume: Volume) {
+        loop {
+            let _turn = self.healing.checking_reach.lock().await;
+            self.network.next_silence().await;
+            let is_awaited = {
+                let state = self.state.lock();
+                state.due().is_some() && state.failed_in != Some(epoch)
+            };
+            if is_awaited && let Ok(roster) = self.coordinators.call(&GetRoster(volume)).await {
+                let silent = self.silent_nodes(joined.node, &roster).await;
+                let availability = AvailabilityMap::new(volume, StripeSet::new(), roster);
+                if !silent.is_empty()
+                    && availability.shards_out_of_reach_without(&silent) > joined.code.tolerance()
+                {
+                    self.note_cut_off(epoch);
+                }
+                // The probes' own silences are no news.
+                self.network.next_silence().now_or_never();
+                sleep(PAUSE).await;
+            }
+        }
+    }
+
+    pub(crate) async fn echo(self: Arc<Self>, _: Echo, mut body: Bytes) -> Answer<()> {
+        body.truncate(Echo::BYTES);
+        Ok(((), vec![body]))
+    }
+
+    /// Over f shards are out of its reach. So if the fleet is within f, the fault is this node's.
+    pub(super) fn note_cut_off(&self, epoch: Epoch) {
+        let mut state = self.state.lock();
+        if state.assignments.epoch == epoch {
+            state.failed_in = Some(epoch);
+        }
+    }
+
+    /// Those that ought to answer, were probed, and did not.
+    async fn silent_nodes(&self, me: NodeId, roster: &Roster) -> BTreeSet<NodeId> {
+        let probe = async |node| {
+            let peer = Contact::new(roster, node).peer(self);
+            let padding = vec![Bytes::from_static(&[0; Echo::BYTES])];
+            let answer = peer.exchange(&Echo {}, padding).await;
+            (node, !matches!(answer, Err(wire::Error::Unreachable(_))))
+        };
+        let holders = BTreeSet::from_iter(roster.assignments.iter().map(|it| it.holder));
+        let is_asked = |node: &NodeId| *node != me && roster.readable.contains(node);
+        let mut nodes = Vec::from_iter(roster.addresses.nodes().filter(is_asked));
+        nodes.shuffle(&mut rand::rng());
+        // Leavers are expected to crash, so their silence is no sign of this node's fault.
+        nodes.sort_by_key(|node| !holders.contains(node));
+        let (sample, rest) = nodes.split_at(SAMPLE.min(nodes.len()));
+
+        let mut silent = BTreeSet::from_iter(sample.iter().copied());
+        let mut probes = FuturesUnordered::from_iter(sample.iter().copied().map(&probe));
+        let until = Instant::now() + SAMPLE_FOR + self.network.timeout_allowance();
+        while let Ok(Some((node, has_answered))) = timeout_at(until, probes.next()).await {
+            if has_answered {
+                silent.remove(&node);
+            }
+        }
+        if silent.len() > 1 {
+            silent.extend(rest);
+            probes.extend(rest.iter().copied().map(&probe));
+        }
+        while let Some((node, has_answered)) = probes.next().await {
+            if has_answered {
+                silent.remove(&node);
+            }
+        }
+        silent
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use protocol::Code;
+    use tokio::net::TcpListener;
+    use wire::Router;
+
+    use super::*;
+    use crate::heal::stand_in;
+
+    #[tokio::test]
+    async fn every_silent_node_is_found_at_once_and_a_sound_volume_is_only_sampled() {
+        let code = Code::grid(50, 10, 5).unwrap();
+        let (tell, echoes) = std::sync::mpsc::channel();
+        let sound = Router::new(Arc::new(())).call(move |_, _: Echo| {
+            tell.send(()).unwrap();
+            async { Ok(()) }
+        });
+        let mut roster = stand_in::first_roster(code, &stand_in::serve(sound.build()).await);
+        let node = stand_in::node(code, String::new());
+        Contact::new(&roster, NodeId(1)).peer(&node).call(&Echo {}).await.unwrap();
+        assert_eq!(node.silent_nodes(stand_in::ME, &roster).await, [].into());
+        assert_eq!(echoes.try_iter().count(), 1 + SAMPLE);
+
+        let frozen = TcpListener::bind("127.0.0.1:0").await.unwrap();
+        let silent = BTreeSet::from_iter((1..=20).map(NodeId));
+        for &it in &silent {
+            roster.addresses.insert(it, &frozen.local_addr().unwrap().to_string());
+        }
+        assert_eq!(node.silent_nodes(stand_in::ME, &roster).await, silent);
+    }
+}
