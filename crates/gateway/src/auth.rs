@@ -76,6 +76,11 @@ impl<R> Bearer<R> {
         self.open_if(self.grant.covers(bucket, prefix))
     }
 
+    /// For one that any token may make which covers a part of the bucket.
+    pub fn for_bucket(&self, bucket: &str) -> Opened<'_> {
+        self.open_if(self.grant.sees(bucket))
+    }
+
     /// A scoped token must hold the blob, or cover a name of it. It doesn't learn whether any other exists.
     pub async fn for_blob(&self, id: ContentId) -> Opened<'_> {
         if !self.grant.is_scoped() {

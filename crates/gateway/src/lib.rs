@@ -4,6 +4,7 @@ mod access_log;
 mod admin;
 mod auth;
 mod blobs;
+mod buckets;
 mod conditions;
 mod console;
 mod events;
@@ -15,6 +16,8 @@ mod holds;
 mod json;
 mod linger;
 mod metrics;
+mod object_uploads;
+mod objects;
 mod openapi;
 mod origin;
 mod probes;
@@ -131,6 +134,13 @@ impl Gateway {
             .routes(routes!(holds::references))
             .routes(routes!(holds::hold))
             .routes(routes!(holds::retention, holds::change_retention))
+            .routes(routes!(buckets::list_buckets))
+            .routes(routes!(buckets::get_bucket, buckets::make_bucket))
+            .routes(routes!(buckets::list_objects))
+            .routes(routes!(buckets::list_keys))
+            .routes(routes!(objects::list_versions))
+            .routes(routes!(objects::get_object, objects::tag_object, objects::delete_object))
+            .routes(routes!(object_uploads::put_object, object_uploads::name_blob))
             .routes(routes!(undelete::hidden))
             .routes(routes!(undelete::undelete))
             .routes(routes!(events::events))

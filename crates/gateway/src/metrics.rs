@@ -87,7 +87,7 @@ fn report_admission(client: &Client, sink: &mut Sink) {
 pub async fn observe(State(gateway): Via, request: Request, next: Next) -> Response {
     let path: Vec<_> = request.uri().path().split('/').skip(2).collect();
     let (kind, transfer) = match (request.method(), &path[..]) {
-        (&Method::PUT, ["blobs"] | ["blobs", _] | ["uploads", ..]) => {
+        (&Method::PUT, ["blobs"] | ["blobs", _] | ["uploads", ..] | ["buckets", _, "object"]) => {
             ("upload", Some(Transfer::Upload))
         }
         (&Method::GET, ["blobs", _]) => ("read", Some(Transfer::Read)),

@@ -57,13 +57,18 @@ impl From<client::Error> for Problem {
             }
             client::Error::Invalid(_) | client::Error::WrongId { .. } => StatusCode::BAD_REQUEST,
             client::Error::Denied(CatalogError::Revoked) => StatusCode::UNAUTHORIZED,
-            client::Error::Denied(CatalogError::Forbidden) => StatusCode::FORBIDDEN,
+            client::Error::Denied(
+                CatalogError::Forbidden | CatalogError::MayNotOverwrite | CatalogError::Locked,
+            ) => StatusCode::FORBIDDEN,
             client::Error::Denied(CatalogError::Overtaken) => StatusCode::SERVICE_UNAVAILABLE,
             client::Error::Denied(CatalogError::Deleted) => StatusCode::GONE,
             client::Error::Denied(
                 CatalogError::NoSuchBlob
                 | CatalogError::NoSuchUpload
                 | CatalogError::NoSuchBucket
+                | CatalogError::NoSuchKey
+                | CatalogError::NoSuchVersion
+                | CatalogError::DeleteMarker(_)
                 | CatalogError::NoSuchJob,
             ) => StatusCode::NOT_FOUND,
             client::Error::Denied(_) => StatusCode::CONFLICT,

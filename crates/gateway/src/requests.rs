@@ -16,7 +16,8 @@ pub async fn identify(State(gateway): Via, request: Request, next: Next) -> Resp
     let path: Vec<_> = request.uri().path().split('/').skip(2).collect();
     let is_upload = matches!(
         (request.method(), &path[..]),
-        (&Method::PUT, ["blobs"] | ["blobs", _]) | (&Method::PUT | &Method::POST, ["uploads", ..])
+        (&Method::PUT, ["blobs"] | ["blobs", _])
+            | (&Method::PUT | &Method::POST, ["uploads", ..] | ["buckets", _, "object"])
     );
     serve(&gateway, is_upload, &["x-request-id"], request, next).await
 }

@@ -10,9 +10,9 @@ use axum::{
     http::StatusCode,
     response::{IntoResponse, Response},
 };
-use client::Client;
+use client::{Client, Staged};
 use protocol::{
-    Cause, Certificate, ContentId, MultipartId, Stripe,
+    Cause, ContentId, MultipartId, Stripe,
     catalog::{BeginMultipart, CatalogError, CheckDurable, Multipart, Part, SavedPart},
     report::Saved,
 };
@@ -26,7 +26,7 @@ use crate::{
     problem::Problem,
 };
 
-fn upload_of(adder: &Adder, blob: ContentId) -> MultipartId {
+pub fn upload_of(adder: &Adder, blob: ContentId) -> MultipartId {
     let mut id = MultipartId([0; 16]);
     blake3::Hasher::new_keyed(&blob.0)
         .update(adder.grant.name.as_bytes())
@@ -120,7 +120,11 @@ pub async fn finish(
     Json(finish): Json<Finish>,
 ) -> Result<Response, Problem> {
     let gateway = adder.any_scope();
-    let (certificate, created) = match make_blob(&gateway.client, &adder, id, finish).await {
+    let make_blob = async {
+        let staged = assemble(&gateway.client, &adder, id, finish.parts).await?;
+        staged.hold(adder.grant.name.clone()).await
+    };
+    let (certificate, created) = match make_blob.await {
         // An earlier try may have made it.
         Err(over @ client::Error::Denied(CatalogError::NoSuchUpload)) => {
             let held = gateway
@@ -128,10 +132,7 @@ pub async fn finish(
                 .certificate_if_held(id, adder.grant.name.clone())
                 .await?
                 .ok_or(over)?;
-            // A ledger that may lose a hold makes it all the same, and only withholds the answer.
-            if let Some(why) = gateway.client.call_with_retries(&CheckDurable {}).await? {
-                return Err(client::Error::unavailable(protocol::Cause::Other, why).into());
-            }
+            check_durable(&gateway.client).await?;
             (held, false)
         }
         made => made?,
@@ -139,15 +140,21 @@ pub async fn finish(
     Ok(blobs::saved(gateway, &adder.grant, certificate, created))
 }
 
-async fn make_blob(
+/// A ledger that may lose a hold or a name makes it all the same, and only withholds the answer.
+pub async fn check_durable(client: &Client) -> client::Result<()> {
+    let why = client.call_with_retries(&CheckDurable {}).await?;
+    why.map_or(Ok(()), |why| Err(client::Error::unavailable(Cause::Other, why)))
+}
+
+pub async fn assemble(
     client: &Arc<Client>,
     adder: &Adder,
     id: ContentId,
-    finish: Finish,
-) -> client::Result<(Certificate, bool)> {
+    count: u32,
+) -> client::Result<Staged> {
     let upload = upload_of(adder, id);
-    let (_, parts, _permit) = client.chosen_parts(upload, |it| it <= finish.parts).await?;
-    if parts.len() != finish.parts as usize {
+    let (_, parts, _permit) = client.chosen_parts(upload, |it| it <= count).await?;
+    if parts.len() != count as usize {
         return Err(CatalogError::NoSuchPart.into());
     }
     let actual = client.identify(&parts).await?;
@@ -156,8 +163,7 @@ async fn make_blob(
         client.abort_multipart(upload).await?;
         return Err(client::Error::WrongId { expected: id, actual });
     }
-    let staged = client.assemble(upload, &parts, id).await?;
-    staged.hold(adder.grant.name.clone()).await
+    client.assemble(upload, &parts, id).await
 }
 
 /// Drop the parts that this token has saved of a blob

@@ -188,13 +188,17 @@ pub fn attributes(headers: &HeaderMap, metadata: Option<Metadata>) -> Result<Att
         metadata: metadata.collect(),
         ..Attributes::default()
     };
+    check_size(&attributes).map(|()| attributes)
+}
+
+pub fn check_size(attributes: &Attributes) -> Result<()> {
     let len = |(name, value): (&String, &String)| name.len() + value.len();
     if attributes.metadata.iter().map(len).sum::<usize>() > 2 << 10
         || attributes.headers.iter().map(len).sum::<usize>() > 6 << 10
     {
         fail!(MetadataTooLarge, "an object has at most 2 KiB of metadata, and 6 KiB of headers");
     }
-    Ok(attributes)
+    Ok(())
 }
 
 /// The members of a condition's list, as they are written. A comma in quotes is part of its tag. A

@@ -1,5 +1,6 @@
 """Every route and every S3 operation, with every role and scope. $OPERATIONS names the latter."""
 
+import base64
 import http.client
 import json
 import os
@@ -31,6 +32,8 @@ BUCKET = NONE | {"{}"}
 KEY = BUCKET | {"{}/day/"}
 SOME = KEY | {"{}/day-2/"}
 ANY = SOME | {"{}-2", "{:.8}"}
+
+EMPTY = {"key": "day/empty", "id": b3sum(b"")}
 
 ROUTES = [
     ("GET /v1/status", ALL, ANY),
@@ -64,6 +67,20 @@ ROUTES = [
     ("GET /v1/uploads/{id}", ADDERS, ANY),
     ("POST /v1/uploads/{id}", ADDERS, ANY),
     ("DELETE /v1/uploads/{id}", ADDERS, ANY),
+    ("GET /v1/buckets", READERS, ANY),
+    ("GET /v1/buckets/{bucket}", READERS, SOME),
+    ("PUT /v1/buckets/{bucket}", ADDERS, SOME, {}),
+    *(
+        (f"GET /v1/buckets/{{bucket}}/{listing}{query}", READERS, scopes)
+        for listing in ["objects", "keys"]
+        for scopes, query in [(BUCKET, ""), (KEY, "?prefix=day/")]
+    ),
+    ("GET /v1/buckets/{bucket}/versions?key=day/master", READERS, KEY),
+    ("GET /v1/buckets/{bucket}/object?key=day/master", READERS, KEY),
+    ("PUT /v1/buckets/{bucket}/object", ADDERS, KEY),
+    ("POST /v1/buckets/{bucket}/object", ADDERS, KEY, {"object": EMPTY}),
+    ("PATCH /v1/buckets/{bucket}/object?key=day/empty", WRITERS, KEY, {"tags": {}}),
+    ("DELETE /v1/buckets/{bucket}/object?key=day/empty", WRITERS, KEY),
     ("GET /v1/buckets/{bucket}/fixity", READERS, BUCKET),
     ("GET /v1/buckets/{bucket}/fixity?prefix=day/", READERS, KEY),
     ("GET /v1/buckets/{bucket}/hidden", WRITERS, BUCKET),
@@ -160,7 +177,8 @@ def api(token, request, body=None):
     connection = http.client.HTTPConnection(urlsplit(CLUSTER["gateways"][0]).netloc)
     data = body if body is None or isinstance(body, bytes) else json.dumps(body)
     bearer = {} if token is None else {"authorization": f"Bearer {token}"}
-    connection.request(*request.split(), data, bearer | {"content-type": "application/json"})
+    headers = {"content-type": "application/json", "shardtide-object": base64.b64encode(json.dumps(EMPTY).encode())}
+    connection.request(*request.split(), data, bearer | headers)
     answer = connection.getresponse()
     outcome = answer.status, answer.read()
     connection.close()

@@ -1,0 +1,213 @@
+//! Making one of S3's objects: from bytes that are sent, from a [resumable] upload, or from a blob
+//! that the cluster has. Each is checked against the content ID that the client gives.
+
+use std::sync::Arc;
+
+use axum::{
+    extract::Path,
+    http::{HeaderMap, StatusCode},
+};
+use base64::{Engine, prelude::BASE64_STANDARD};
+use client::{Client, Error::Denied, RequestStart, Transfer};
+use futures::TryStreamExt;
+use md5::{Digest, Md5};
+use protocol::{
+    CommitNumber, Right,
+    catalog::{
+        Attributes, CatalogError, CommitBlob, CommittedBlob, Duplicate, Expect, GetObject, Name,
+        Naming, Object, Reference,
+    },
+    objects::{NameBlob, NewObject, ObjectSummary},
+};
+use s3::validation;
+
+use crate::{
+    Answer,
+    auth::Adder,
+    blobs::{Bytes, Incoming},
+    json::Json,
+    problem::Problem,
+    resumable,
+};
+
+/// A request for an object, which has been checked and dated.
+struct ObjectWrite {
+    name: Name,
+    new: NewObject,
+    attributes: Attributes,
+    expect: Expect,
+    start: RequestStart,
+}
+
+impl ObjectWrite {
+    async fn begin(adder: &Adder, bucket: &str, new: NewObject) -> Result<ObjectWrite, Problem> {
+        let client = &adder.for_keys(bucket, &new.key)?.client;
+        let (name, attributes) =
+            (validation::name(bucket, &new.key)?, new.attributes.clone().into());
+        validation::attributes(&attributes)?;
+        new.etag.as_deref().map(validation::etag).transpose()?;
+        let expect = if adder.grant.may(Right::Write) { Expect::Anything } else { Expect::NoOther };
+        Ok(ObjectWrite { name, new, attributes, expect, start: client.start_of_put(bucket).await? })
+    }
+
+    /// With no MD5, its ETag has the form that S3's clients know not to be one.
+    fn object(&self, size: u64, md5: Option<Md5>) -> client::Result<Object> {
+        let md5 = md5.map(|it| hex::encode(it.finalize()));
+        let etag = match (self.new.etag.clone(), md5) {
+            (Some(given), Some(md5)) if !given.contains('-') && given != md5 => {
+                return Err(client::Error::Invalid("that ETag is not the bytes' MD5".into()));
+            }
+            (Some(etag), _) | (None, Some(etag)) => etag,
+            (None, None) => format!("{}-1", hex::encode(&self.new.id.0[..16])),
+        };
+        Ok(Object {
+            blob: self.new.id,
+            size,
+            etag,
+            checksum: None,
+            modified: self.modified(),
+            multipart: None,
+            named: None,
+            began_in: self.start.began_in,
+        })
+    }
+
+    fn modified(&self) -> std::time::SystemTime {
+        let [.., now] = self.start.dates;
+        self.new.modified.map_or(now, |given| now.min(given.into()))
+    }
+
+    fn reference(&self, object: Object) -> Reference {
+        let (name, attributes, expect) =
+            (self.name.clone(), self.attributes.clone(), self.expect.clone());
+        Reference::Name(Naming { name, object, attributes, expect, copy_of: None }.into())
+    }
+
+    async fn current(&self, client: &Client) -> client::Result<Option<(Object, Attributes)>> {
+        match client.ask_with_retries(&GetObject(self.name.clone())).await {
+            Err(Denied(CatalogError::NoSuchKey)) => Ok(None),
+            found => Ok(Some(found?).filter(|(object, _)| object.blob == self.new.id)),
+        }
+    }
+
+    fn answer(self, object: Object) -> Answer<ObjectSummary> {
+        Ok(Json(ObjectSummary::new(self.name.key, object, false)))
+    }
+}
+
+fn object_in(committed: CommittedBlob) -> Object {
+    committed.object.expect("it was given a name")
+}
+
+/// Save a blob as an object
+///
+/// The answer comes only once the blob is certified. It is 400 if the bytes don't hash to the ID.
+#[utoipa::path(
+    put, path = "/v1/buckets/{bucket}/object",
+    params(
+        ("bucket" = String, Path),
+        ("Shardtide-Object" = String, Header, description = "A `NewObject`, as JSON in Base64"),
+    ),
+    request_body(content = Bytes, content_type = "application/octet-stream"),
+    responses((status = 200, body = ObjectSummary)),
+)]
+pub async fn put_object(
+    adder: Adder,
+    Path(bucket): Path<String>,
+    headers: HeaderMap,
+    mut incoming: Incoming,
+) -> Answer<ObjectSummary> {
+    let gateway = adder.for_bucket(&bucket)?;
+    let json = headers.get(NewObject::HEADER).and_then(|it| BASE64_STANDARD.decode(it).ok());
+    let new = serde_json::from_slice(&json.unwrap_or_default()).map_err(|why| {
+        let why = format!("Shardtide-Object must describe the object, as JSON in Base64: {why}");
+        Problem::new(StatusCode::BAD_REQUEST, why)
+    })?;
+    gateway.client.screen(Transfer::Upload)?;
+    let write = ObjectWrite::begin(&adder, &bucket, new).await?;
+    let (mut upload, mut md5) = (gateway.client.upload().await?, Md5::new());
+    while let Some(bytes) = upload.wait_for(incoming.next()).await?? {
+        md5.update(&bytes);
+        upload.write(bytes).await?;
+    }
+    let staged = upload.stage_for_name().await?;
+    if staged.id != write.new.id {
+        return Err(client::Error::WrongId { expected: write.new.id, actual: staged.id }.into());
+    }
+    let reference = write.reference(write.object(staged.size, Some(md5))?);
+    let object = object_in(staged.commit_blob(reference).await?);
+    gateway.meters.uploaded.inc_by(object.size);
+    write.answer(object)
+}
+
+/// Make an object of an upload's parts, or of a blob that the cluster has
+///
+/// If a part is missing or has been lost, the answer is 409.
+#[utoipa::path(
+    post, path = "/v1/buckets/{bucket}/object", params(("bucket" = String, Path)),
+    responses((status = 200, body = ObjectSummary)),
+)]
+pub async fn name_blob(
+    adder: Adder,
+    Path(bucket): Path<String>,
+    Json(NameBlob { object, parts }): Json<NameBlob>,
+) -> Answer<ObjectSummary> {
+    let mut write = ObjectWrite::begin(&adder, &bucket, object).await?;
+    // The bytes may be of any age.
+    write.start.began_in = CommitNumber(0);
+    let object = match parts {
+        Some(parts) => name_parts(&adder, &write, parts).await?,
+        None => name_existing(&adder.for_blob(write.new.id).await?.client, &mut write).await?,
+    };
+    write.answer(object)
+}
+
+async fn name_parts(adder: &Adder, write: &ObjectWrite, parts: u32) -> client::Result<Object> {
+    let (gateway, id) = (adder.any_scope(), write.new.id);
+    let client = &gateway.client;
+    let commit = async {
+        let staged = resumable::assemble(client, adder, id, parts).await?;
+        let reference = write.reference(write.object(staged.size, None)?);
+        staged.commit_blob(reference).await.map(object_in)
+    };
+    match commit.await {
+        // An earlier try may have made it.
+        Err(over @ Denied(CatalogError::NoSuchUpload)) => {
+            let current = write.current(client).await?;
+            let made = current.filter(|(_, it)| it.is_same_but_for_lock(&write.attributes));
+            let (object, _) = made.ok_or(over)?;
+            client.confirm_again(id).await?;
+            resumable::check_durable(client).await.map(|()| object)
+        }
+        // Or every later upload of this file would resume it, and be refused too.
+        Err(older @ Denied(CatalogError::Superseded)) => {
+            client.abort_multipart(resumable::upload_of(adder, id)).await.and(Err(older))
+        }
+        made => made.inspect(|object| _ = gateway.meters.uploaded.inc_by(object.size)),
+    }
+}
+
+async fn name_existing(client: &Arc<Client>, write: &mut ObjectWrite) -> client::Result<Object> {
+    let id = write.new.id;
+    let blob = client.find_with_retries(id).await?;
+    if let Duplicate::Lost(_) = client.examine(id).await? {
+        let why = "too few nodes have the blob's bytes; upload it again";
+        return Err(client::Error::unavailable(protocol::Cause::Nodes, why));
+    }
+    let is_as_asked = |it: &Object| write.new.etag.as_ref().is_none_or(|etag| *etag == it.etag);
+    let object = match write.current(client).await?.filter(|it| is_as_asked(&it.0)) {
+        // Only its attributes change, so it keeps its ETag, its checksum and its parts.
+        Some((same, attributes)) => {
+            write.attributes.parts = attributes.parts;
+            Object { modified: write.modified(), multipart: None, ..same }
+        }
+        None if blob.size > NewObject::MOST_FOR_MD5 => write.object(blob.size, None)?,
+        None => {
+            let bytes = client.open(blob.clone(), 0..blob.size).await?;
+            let add = |md5: Md5, piece| std::future::ready(Ok(md5.chain_update(piece)));
+            write.object(blob.size, Some(bytes.try_fold(Md5::new(), add).await?))?
+        }
+    };
+    let commit = CommitBlob { id, source: None, reference: write.reference(object) };
+    client.commit_blob(commit).await.map(object_in)
+}

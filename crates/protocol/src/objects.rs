@@ -1,0 +1,154 @@
+//! Buckets and objects as the HTTP API shows them. They are S3's, with their content IDs.
+
+use std::collections::BTreeMap;
+
+use serde::{Deserialize, Serialize};
+use utoipa::ToSchema;
+
+use crate::{
+    ContentId, VersionId,
+    catalog::{Attributes, Object},
+    fixity::Date,
+};
+
+#[derive(Debug, Serialize, Deserialize, ToSchema)]
+pub struct BucketSummary {
+    pub name: String,
+    pub created: Date,
+}
+
+#[derive(Debug, Serialize, Deserialize, ToSchema)]
+pub struct BucketDetails {
+    pub versioning: VersioningStatus,
+    /// Changes if the bucket is made anew or the ledger is rebuilt. Objects may then have gone with no event.
+    pub generation: String,
+}
+
+#[derive(Clone, Copy, Debug, PartialEq, Serialize, Deserialize, ToSchema)]
+#[serde(rename_all = "snake_case")]
+pub enum VersioningStatus {
+    Off,
+    Suspended,
+    Enabled,
+}
+
+#[derive(Debug, Serialize, Deserialize, ToSchema)]
+#[serde(deny_unknown_fields)]
+pub struct NewBucket {
+    /// That takes an admin, unless it is enabled already.
+    #[serde(default)]
+    pub enable_versioning: bool,
+}
+
+#[derive(Clone, Debug, Serialize, Deserialize, ToSchema)]
+pub struct ObjectSummary {
+    pub key: String,
+    pub id: ContentId,
+    pub size: u64,
+    pub modified: Date,
+    pub etag: String,
+    pub version: VersionId,
+    /// Too few nodes are known to have its bytes.
+    pub lost: bool,
+}
+
+impl ObjectSummary {
+    pub fn new(key: String, object: Object, lost: bool) -> ObjectSummary {
+        let (version, Object { blob: id, size, etag, modified, .. }) = (object.version(), object);
+        ObjectSummary { key, id, size, modified: modified.into(), etag, version, lost }
+    }
+}
+
+#[derive(Clone, Debug, Default, PartialEq, Serialize, Deserialize, ToSchema)]
+#[serde(default, deny_unknown_fields)]
+pub struct ObjectAttributes {
+    /// Such as `content-type`.
+    pub headers: BTreeMap<String, String>,
+    /// What follows `x-amz-meta-` in S3.
+    pub metadata: BTreeMap<String, String>,
+    pub tags: BTreeMap<String, String>,
+}
+
+impl From<Attributes> for ObjectAttributes {
+    fn from(Attributes { headers, metadata, tags, .. }: Attributes) -> ObjectAttributes {
+        ObjectAttributes { headers, metadata, tags }
+    }
+}
+
+impl From<ObjectAttributes> for Attributes {
+    fn from(ObjectAttributes { headers, metadata, tags }: ObjectAttributes) -> Attributes {
+        Attributes { headers, metadata, tags, ..Attributes::default() }
+    }
+}
+
+#[derive(Clone, Debug, Serialize, Deserialize, ToSchema)]
+pub struct ObjectDetails {
+    #[serde(flatten)]
+    pub summary: ObjectSummary,
+    pub attributes: ObjectAttributes,
+}
+
+#[derive(Clone, Debug, Serialize, Deserialize, ToSchema)]
+#[serde(deny_unknown_fields)]
+pub struct NewObject {
+    pub key: String,
+    pub id: ContentId,
+    #[serde(default)]
+    pub attributes: ObjectAttributes,
+    /// For a copy from elsewhere: the original's ETag,
+    pub etag: Option<String>,
+    /// and its date. That counts as no later than now, and no earlier than the key's last.
+    pub modified: Option<Date>,
+}
+
+impl NewObject {
+    /// The header in which one is sent beside its bytes, as JSON in Base64.
+    pub const HEADER: &str = "shardtide-object";
+    /// The ETag of an object up to this size is its MD5. For a larger one that would halve the speed.
+    pub const MOST_FOR_MD5: u64 = 24_000_000;
+}
+
+#[derive(Debug, Serialize, Deserialize, ToSchema)]
+#[serde(deny_unknown_fields)]
+pub struct NameBlob {
+    pub object: NewObject,
+    /// The blob is so many parts of this token's upload. With none, the cluster must have it.
+    pub parts: Option<u32>,
+}
+
+#[derive(Debug, Serialize, Deserialize, ToSchema)]
+#[serde(deny_unknown_fields)]
+pub struct NewTags {
+    pub tags: BTreeMap<String, String>,
+}
+
+#[derive(Debug, Serialize, Deserialize, ToSchema)]
+pub struct ObjectPage {
+    pub objects: Vec<ObjectSummary>,
+    pub folders: Vec<String>,
+    /// The `after` of the next page, if there is one.
+    pub next: Option<String>,
+}
+
+#[derive(Debug, Serialize, Deserialize, ToSchema)]
+pub struct KeyPage {
+    pub keys: Vec<String>,
+    /// The `after` of the next page, if there is one.
+    pub next: Option<String>,
+}
+
+#[derive(Clone, Debug, Serialize, Deserialize, ToSchema)]
+pub struct KeyVersion {
+    pub version: VersionId,
+    /// It was written while versioning was not enabled.
+    pub is_null: bool,
+    /// Null for a delete marker.
+    pub object: Option<ObjectDetails>,
+}
+
+#[derive(Debug, Default, Serialize, Deserialize, ToSchema)]
+pub struct VersionPage {
+    pub versions: Vec<KeyVersion>,
+    /// The `after` of the next page, if there is one.
+    pub next: Option<VersionId>,
+}
