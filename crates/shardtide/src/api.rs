@@ -1,6 +1,6 @@
 //! Calling the gateways' HTTP API: choosing one, noticing that it has gone, and trying again.
 
-use std::{fs, path::PathBuf, sync::Arc, time::Duration};
+use std::{cell::Cell, fs, path::PathBuf, sync::Arc, time::Duration};
 
 use anyhow::{Context, Result, anyhow};
 use futures::{FutureExt, future::select_ok};
@@ -8,11 +8,11 @@ use parking_lot::Mutex;
 use protocol::{Cause, catalog::Since, report::Status};
 use reqwest::{
     Certificate, Client, Method, RequestBuilder, Response, StatusCode, Url,
-    header::{AUTHORIZATION, CACHE_CONTROL, CONTENT_TYPE},
+    header::{CACHE_CONTROL, CONTENT_TYPE},
     redirect::Policy,
 };
 use serde::{Deserialize, Serialize, de::DeserializeOwned};
-use tokio::time::{sleep, timeout};
+use tokio::time::{Instant, sleep, timeout};
 
 use crate::{
     failure::{Failure, later, may_pass, usage},
@@ -26,24 +26,29 @@ use crate::{
 pub struct Connection {
     /// A gateway's URL, or several with commas
     #[arg(long, env = "SHARDTIDE_ENDPOINT", value_name = "URL", value_delimiter = ',')]
-    endpoint: Vec<Url>,
+    pub endpoint: Vec<Url>,
     /// Other users can see flags, so prefer the variable, or --config
     #[arg(long, env = "SHARDTIDE_TOKEN", hide_env_values = true)]
-    token: Option<String>,
+    pub token: Option<String>,
     /// The authority that signed the gateways' HTTPS certificates, if it isn't a public one
     #[arg(long, env = "SHARDTIDE_CA_FILE", value_name = "FILE.pem")]
-    ca_file: Option<PathBuf>,
+    pub ca_file: Option<PathBuf>,
 }
 
 impl Connection {
     pub fn open(self) -> Result<Api> {
+        self.open_from("SHARDTIDE_ENDPOINT or --endpoint", "SHARDTIDE_TOKEN or --token")
+    }
+
+    /// Takes the names of the settings, for its errors.
+    pub fn open_from(self, endpoint_name: &str, token_name: &str) -> Result<Api> {
         let web = |url: &Url| matches!(url.scheme(), "http" | "https");
         if self.endpoint.is_empty() || !self.endpoint.iter().all(web) {
-            return Err(usage("set SHARDTIDE_ENDPOINT or --endpoint, such as http://HOST:7400"));
+            return Err(usage(format!("set {endpoint_name}, such as http://HOST:7400")));
         }
         // `SHARDTIDE_TOKEN=$(a command that failed)` leaves it empty.
         let token = self.token.filter(|token| !token.is_empty());
-        let token = token.ok_or_else(|| usage("set SHARDTIDE_TOKEN or --token"))?;
+        let token = token.ok_or_else(|| usage(format!("set {token_name}")))?;
         let authorities = self.ca_file.map(|path| {
             let pem = fs::read(&path).with_context(|| format!("can't read {}", path.display()))?;
             anyhow::Ok(Certificate::from_pem_bundle(&pem)?)
@@ -74,6 +79,7 @@ impl Api {
             base: url.as_str().trim_end_matches('/').into(),
             token: token.into(),
             progress: Progress::default(),
+            last_stamp: Arc::default(),
         };
         Ok(Api {
             gateways: urls.iter().map(gateway).collect(),
@@ -184,7 +190,7 @@ impl Api {
         &self,
         request: impl Fn(&Gateway) -> RequestBuilder,
     ) -> Result<T> {
-        self.attempt(async |to| json(send(request(to)).await?).await).await
+        self.attempt(async |to| json(to.send(request(to)).await?).await).await
     }
 
     pub async fn get<T: DeserializeOwned>(&self, path: &str) -> Result<T> {
@@ -217,11 +223,49 @@ pub struct Gateway {
     token: String,
     /// Of the one piece of work that this was handed to.
     pub progress: Progress,
+    last_stamp: Arc<tokio::sync::Mutex<LastStamp>>,
+}
+
+#[derive(Default)]
+struct LastStamp {
+    asked: Option<Instant>,
+    answer: Option<Since>,
 }
 
 impl Gateway {
     pub fn request(&self, method: Method, path: &str) -> RequestBuilder {
         self.http.request(method, format!("{}{path}", self.base)).bearer_auth(&self.token)
+    }
+
+    /// Sends a request. Any answer but success is an error, with the gateway's own words.
+    ///
+    /// An edit gets the ledger's time, so that it undoes no later one if it is given up and arrives all
+    /// the same. The next try may be another process's. A part needs none, since its bytes never differ.
+    pub async fn send(&self, request: RequestBuilder) -> Result<Response> {
+        let (http, request) = request.build_split();
+        let request = request?;
+        let is_edit = !request.method().is_safe() && !is_part(request.url());
+        let mut request = RequestBuilder::from_parts(http, request);
+        if is_edit {
+            request = request.header(Since::HEADER, self.stamp().await?.since.to_string());
+        }
+        success(exchange(request).await?).await
+    }
+
+    /// Each takes a transaction of the ledger, so all who were waiting when one is asked for share it.
+    async fn stamp(&self) -> Result<Since> {
+        let ask = async {
+            json(success(exchange(self.request(Method::GET, "/v1/since")).await?).await?).await
+        };
+        let (wanted, mut last) = (Instant::now(), self.last_stamp.lock().await);
+        if last.asked > Some(wanted) {
+            let shared = last.answer;
+            drop(last);
+            return if let Some(since) = shared { Ok(since) } else { ask.await };
+        }
+        let (asked, answer) = (Instant::now(), ask.await);
+        *last = LastStamp { asked: Some(asked), answer: answer.as_ref().ok().copied() };
+        answer
     }
 
     async fn probe(&self) -> Result<&Gateway> {
@@ -230,12 +274,35 @@ impl Gateway {
     }
 
     async fn reaches_the_ledger(&self) -> Result<&Gateway> {
-        send(self.request(Method::GET, "/v1/retention")).await.map(|_| self)
+        self.send(self.request(Method::GET, "/v1/retention")).await.map(|_| self)
     }
 
     async fn silence(&self) -> anyhow::Error {
         let silence = self.progress.watch(|| self.probe()).await;
         silence.unwrap_or_else(|| later(format!("a request to {} has stalled", self.base)))
+    }
+}
+
+fn is_part(url: &Url) -> bool {
+    url.path().contains("/v1/uploads/") && url.path().contains("/parts/")
+}
+
+/// Numbers the tries of one edit as AWS's SDKs do, so that together they take effect once. Otherwise a
+/// lost answer would leave a second version of an object.
+pub struct Tries {
+    id: u128,
+    made: Cell<u32>,
+}
+
+impl Tries {
+    pub fn new() -> Tries {
+        Tries { id: rand::random(), made: Cell::new(0) }
+    }
+
+    pub fn next(&self, request: RequestBuilder) -> RequestBuilder {
+        self.made.update(|made| made + 1);
+        let request = request.header("amz-sdk-invocation-id", format!("{:x}", self.id));
+        request.header("amz-sdk-request", format!("attempt={}", self.made.get()))
     }
 }
 
@@ -245,27 +312,6 @@ pub struct Problem {
     pub detail: String,
     pub cause: Option<Cause>,
     request_id: Option<String>,
-}
-
-/// Sends a request. Any answer but success is an error, with the gateway's own words.
-pub async fn send(request: RequestBuilder) -> Result<Response> {
-    success(exchange(dated(request).await?).await?).await
-}
-
-/// Gives an edit the ledger's time, so that it undoes no later one if it is given up and arrives all
-/// the same. The next try may be another process's. A part needs none, since its bytes never differ.
-async fn dated(request: RequestBuilder) -> Result<RequestBuilder> {
-    let (http, request) = request.build_split();
-    let request = request?;
-    let is_edit = !request.method().is_safe() && !request.url().path().contains("/parts/");
-    let base = request.url().as_str().rsplit_once("/v1/").filter(|_| is_edit);
-    let ask = base.zip(request.headers().get(AUTHORIZATION)).map(|((base, _), token)| {
-        http.get(format!("{base}/v1/since")).header(AUTHORIZATION, token)
-    });
-    let request = RequestBuilder::from_parts(http, request);
-    let Some(ask) = ask else { return Ok(request) };
-    let Since { since } = json(success(exchange(ask).await?).await?).await?;
-    Ok(request.header(Since::HEADER, since.to_string()))
 }
 
 /// Gives a gateway's answer to this very request, and nothing that a proxy or a cache says instead.

@@ -16,7 +16,7 @@ use crate::{
     failure::{is_gone, is_not_found},
     output::{self, Output},
     process::interruptible,
-    transfer,
+    transfer::{self, Destination, Download, Fetched, Meter, Put, Receipt},
 };
 
 #[derive(clap::Subcommand)]
@@ -29,14 +29,22 @@ pub enum Command {
         /// Take folders, following links, and print each file's path beside its ID, as `b3sum` does
         #[arg(short, long)]
         recursive: bool,
+        /// Save them under their names, with their dates. A folder's files keep their paths below it.
+        /// Without the last slash, this is the key of a single file. The bucket is made if need be
+        #[arg(long, value_name = "s3://BUCKET/PREFIX/")]
+        to: Option<String>,
         #[command(flatten)]
         transfer: Transfer,
     },
-    /// Fetch a blob into a file, which appears whole and verified or not at all. It resumes too
+    /// Fetch a blob or an object into a file, which appears whole and verified or not at all. It resumes too
     Get {
-        id: ContentId,
+        #[arg(value_name = "ID|s3://BUCKET/KEY", value_parser = Wanted::parse)]
+        wanted: Wanted,
+        /// Fetch all below a prefix into a folder, but for the files that have the right bytes already
+        #[arg(short, long)]
+        recursive: bool,
         /// `-` is standard output
-        #[arg(short = 'o', long = "output", value_name = "FILE")]
+        #[arg(short = 'o', long = "output", value_name = "FILE|DIR")]
         file: PathBuf,
         #[command(flatten)]
         transfer: Transfer,
@@ -53,6 +61,22 @@ pub enum Command {
         #[command(flatten)]
         cluster: Connection,
     },
+}
+
+#[derive(Clone)]
+pub enum Wanted {
+    Blob(ContentId),
+    Url(String),
+}
+
+impl Wanted {
+    fn parse(text: &str) -> Result<Wanted> {
+        Ok(if text.starts_with("s3://") {
+            Wanted::Url(text.into())
+        } else {
+            Wanted::Blob(text.parse()?)
+        })
+    }
 }
 
 #[derive(clap::Args)]
@@ -75,18 +99,37 @@ impl Transfer {
 impl Command {
     pub async fn run(self) -> Result<()> {
         match self {
-            Command::Put { files, recursive, transfer } => {
+            Command::Put { files, recursive, to, transfer } => {
                 let (api, output) = transfer.open()?;
-                let show = |path: &Path, saved: &Saved| match recursive {
-                    true => show_with_path(output, path, saved),
-                    false => output.deliver(saved, saved.id),
+                let destination =
+                    to.map(|url| Destination::new(&url, &files, recursive)).transpose()?;
+                let show = |path: &Path, receipt: Receipt| match recursive || receipt.key.is_some()
+                {
+                    true => show_with_path(output, path, &receipt),
+                    false => output.deliver(&receipt, receipt.id),
                 };
-                transfer::put(&api, &files, recursive, show).await
+                let wants_certificates = output.is_json();
+                Put { arguments: &files, recursive, destination, wants_certificates }
+                    .run(&api, show)
+                    .await
             }
-            Command::Get { id, file, transfer } => {
+            Command::Get { wanted: Wanted::Url(url), recursive, file, transfer } => {
+                let (api, output) = transfer.open()?;
+                let (show, is_printed) =
+                    (|it: &Fetched| show_fetched(output, it), transfer::is_standard_output(&file));
+                if recursive {
+                    return interruptible(transfer::get_folder(&api, &url, &file, show)).await;
+                }
+                let fetched = interruptible(transfer::get_object(&api, &url, &file)).await?;
+                if is_printed { Ok(()) } else { show(&fetched) }
+            }
+            Command::Get { wanted: Wanted::Blob(id), file, transfer, .. } => {
                 let (api, output) = transfer.open()?;
                 let is_printed = transfer::is_standard_output(&file);
-                let size = interruptible(transfer::download_into(&api, id, &file)).await?;
+                let meter = Meter::new(&output::transfer_bar("get", 0), 0);
+                let (size, _) =
+                    interruptible(Download { api: &api, id, date: None, meter }.save_as(&file))
+                        .await?;
                 // A report would pass for the end of the blob.
                 if is_printed {
                     return Ok(());
@@ -168,20 +211,28 @@ async fn verify_online(api: &Api, certificate: &Certificate) -> Result<Shown> {
 
 /// The list may be the only record of which blob is which file, so every path has to come out of it
 /// exactly. A line is escaped as by `b3sum`, and a byte that is not UTF-8 becomes `\xNN`.
-fn show_with_path(output: Output, path: &Path, saved: &Saved) -> Result<()> {
-    let Saved { id, size, certificate } = saved;
+fn show_with_path(output: Output, path: &Path, receipt: &Receipt) -> Result<()> {
+    let (id, mut answer) = (receipt.id, json!(receipt));
     let mut escaped = String::new();
     for chunk in path.as_os_str().as_bytes().utf8_chunks() {
         escaped += &chunk.valid().replace('\\', r"\\").replace('\n', r"\n").replace('\r', r"\r");
         escaped.extend(chunk.invalid().iter().map(|byte| format!(r"\x{byte:02x}")));
     }
-    let mut answer =
-        json!({"path": path.to_string_lossy(), "id": id, "size": size, "certificate": certificate});
+    answer["path"] = path.to_string_lossy().into();
     if path.to_str().is_none() {
         answer["path_bytes"] = path.as_os_str().as_bytes().into();
     }
     let line = format!("{}{id}  {escaped}", if escaped.contains('\\') { "\\" } else { "" });
     output.deliver(&answer, if io::stdout().is_terminal() { output::printable(line) } else { line })
+}
+
+fn show_fetched(output: Output, Fetched { object, path, was_received }: &Fetched) -> Result<()> {
+    let (path, size) = (path.to_string_lossy(), output::size(object.size));
+    let answer = json!({
+        "key": object.key, "path": path, "id": object.id, "size": object.size, "skipped": !was_received
+    });
+    let note = if *was_received { "" } else { "already there, " };
+    output.show(&answer, output::printable(format!("{path}: {size}, {note}verified")))
 }
 
 fn read_certificate(path: &Path) -> Result<Certificate> {

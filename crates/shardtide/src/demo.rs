@@ -1,14 +1,9 @@
 //! `demo`: the whole idea in a minute, on a real cluster that is thrown away afterwards.
 
-use std::{
-    io::{self, Read},
-    path::Path,
-    time::Duration,
-};
+use std::{io::Read, path::Path, time::Duration};
 
 use anyhow::{Result, ensure};
 use futures::{StreamExt, TryStreamExt, stream};
-use indicatif::ProgressBar;
 use protocol::{
     ContentId,
     fleet::RepairRate,
@@ -27,7 +22,7 @@ use crate::{
     output::{size, table},
     parameters::{CodeName, SettingsArgs},
     process::interruptible,
-    transfer,
+    transfer::{self, Content, Meter, Remainder, SendWindow, Upload},
 };
 
 /// With the repair rate, these make a handoff of about ten seconds: long enough to watch.
@@ -119,7 +114,7 @@ async fn show(dir: &Path, api: &Api) -> Result<()> {
     local::crash(dir, LEAVING[1])?;
     let mut bytes = 0;
     for edit in calm.iter().chain(&busy) {
-        bytes += transfer::download(api, edit.id, io::sink(), &ProgressBar::hidden()).await?;
+        bytes += read(api, edit.id).await?;
     }
     println!(
         "   {} blobs, {}: every one matches its content ID.",
@@ -150,10 +145,23 @@ async fn edit(api: &Api) -> Result<Edit> {
         transfer::copy_and_hash((&mut noise).take(rand::random_range(BLOB_SIZES)), &mut file)?;
 
     let began = Instant::now();
-    transfer::upload(api, file, id, size, &ProgressBar::hidden()).await?;
+    let (window, content) = (&SendWindow::default(), Content::File(file.into()));
+    Upload { api, window, meter: Meter::hidden(), content, id, size, object: None }.save().await?;
     let upload = began.elapsed();
-    transfer::download(api, id, io::sink(), &ProgressBar::hidden()).await?;
+    read(api, id).await?;
     Ok(Edit { id, upload, read: began.elapsed() - upload })
+}
+
+/// Returns the blob's size.
+async fn read(api: &Api, id: ContentId) -> Result<u64> {
+    let mut hasher = blake3::Hasher::new();
+    let take = async |chunk: bytes::Bytes| {
+        hasher.update(&chunk);
+        Ok(())
+    };
+    Remainder { id, from: 0, to: None, meter: &Meter::hidden() }.receive(api, take).await?;
+    ensure!(hasher.finalize() == id.0, "{id} came back with other bytes");
+    Ok(hasher.count())
 }
 
 fn summary(phase: &str, edits: &[Edit]) -> [String; 7] {

@@ -13,6 +13,7 @@ use serde::Serialize;
 use crate::{
     api::{Api, Connection},
     failure::{Failures, later},
+    listing,
     output::{self, Output, printable},
 };
 
@@ -21,8 +22,14 @@ const AT_ONCE: usize = 16;
 
 #[derive(clap::Subcommand)]
 pub enum Command {
-    /// List the blobs that you hold
+    /// List the blobs that you hold, or the objects in a bucket
     Ls {
+        /// The keys that begin with this prefix. `s3://` alone lists the buckets
+        #[arg(value_name = "s3://BUCKET/PREFIX", conflicts_with_all = ["holder", "all"])]
+        url: Option<String>,
+        /// List what is in the folders too
+        #[arg(short, long)]
+        recursive: bool,
         #[command(flatten)]
         whose: Whose,
         #[command(flatten)]
@@ -80,7 +87,12 @@ pub struct Whose {
 impl Command {
     pub async fn run(self) -> Result<()> {
         match self {
-            Command::Ls { whose, output, cluster } => list(&cluster.open()?, &whose, output).await,
+            Command::Ls { url: Some(url), recursive, output, cluster, .. } => {
+                listing::list(&cluster.open()?, &url, recursive, output).await
+            }
+            Command::Ls { whose, output, cluster, .. } => {
+                list(&cluster.open()?, &whose, output).await
+            }
             Command::Stat(blobs) => blobs.stat().await,
             Command::Rm { whose, blobs } => blobs.each(Method::DELETE, "", Some(whose)).await,
             Command::Restore(blobs) => blobs.each(Method::PUT, "/hold", None).await,

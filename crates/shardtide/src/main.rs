@@ -10,6 +10,7 @@ macro_rules! eprintln {
 
 mod api;
 mod blobs;
+mod bucket;
 mod config;
 mod coordinators;
 mod demo;
@@ -20,9 +21,11 @@ mod fleet;
 mod fsck;
 mod holds;
 mod ledger;
+mod listing;
 mod local;
 mod machine;
 mod memory;
+mod mirror;
 mod nodes;
 mod output;
 mod parameters;
@@ -42,7 +45,7 @@ use std::io::Write;
 
 use clap::{CommandFactory, Parser};
 
-use crate::process::block_on;
+use crate::process::{block_on, block_on_transfer};
 
 const VERSION: &str = concat!(env!("CARGO_PKG_VERSION"), " (", env!("COMMIT"), ")");
 
@@ -67,6 +70,10 @@ enum Command {
     Undelete(undelete::Command),
     /// Show who wrote, deleted, granted or ordered what, the oldest first
     Events(events::Command),
+    /// Keep the same bucket of another cluster in step, with its metadata, tags and versions
+    ///
+    /// Without --follow it compares every key, copies what differs, and ends.
+    Mirror(mirror::Command),
     #[command(flatten)]
     Fleet(fleet::Command),
     /// Show the cluster's settings, or change one while it runs
@@ -106,10 +113,11 @@ fn main() {
     process::raise_file_limit();
     let outcome = config::parse().and_then(|command| match command {
         Command::Demo { code } => block_on(demo::run(code)),
-        Command::Blobs(command) => block_on(command.run()),
+        Command::Blobs(command) => block_on_transfer(command.run()),
         Command::Holds(command) => block_on(command.run()),
         Command::Undelete(command) => block_on(command.run()),
         Command::Events(command) => block_on(command.run()),
+        Command::Mirror(command) => block_on_transfer(command.run()),
         Command::Fleet(command) => block_on(command.run()),
         Command::Settings(command) => block_on(command.run()),
         Command::Fsck(command) => block_on(command.run()),

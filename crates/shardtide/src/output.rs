@@ -112,6 +112,12 @@ pub fn bar(label: impl ToString, after: &str) -> ProgressBar {
         .with_finish(ProgressFinish::AndClear)
 }
 
+pub fn transfer_bar(label: &str, bytes: u64) -> ProgressBar {
+    let bar = bar(label, "{decimal_bytes_per_sec}, {eta} left");
+    bar.set_length(bytes);
+    bar
+}
+
 /// A line of progress. It too shows only on a terminal.
 pub fn line() -> ProgressBar {
     let style = ProgressStyle::with_template("{wide_msg}").expect("a valid template");

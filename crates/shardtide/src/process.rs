@@ -33,8 +33,17 @@ pub fn state_home() -> PathBuf {
 
 /// Runs a command that mostly waits.
 pub fn block_on(command: impl Future<Output = Result<()>>) -> Result<()> {
+    run_with_threads(2, command)
+}
+
+/// Runs one that moves bytes. A thread reads and sends one or two gigabytes a second.
+pub fn block_on_transfer(command: impl Future<Output = Result<()>>) -> Result<()> {
+    run_with_threads(cores().clamp(2, 8), command)
+}
+
+fn run_with_threads(threads: usize, command: impl Future<Output = Result<()>>) -> Result<()> {
     let runtime =
-        tokio::runtime::Builder::new_multi_thread().worker_threads(2).enable_all().build()?;
+        tokio::runtime::Builder::new_multi_thread().worker_threads(threads).enable_all().build()?;
     let outcome = runtime.block_on(command);
     runtime.shutdown_background();
     outcome

@@ -16,8 +16,8 @@ for card in cards:
     os.makedirs(card)
 subprocess.run(["mount", "-t", "tmpfs", "card", cards[1]], check=True)
 open(cards[1] + "/take.mov", "wb").write(b"the only copy")
-for n in range(100):
-    open(f"{cards[0]}/{n}.mov", "wb").write(os.urandom(200_000))
+for n in range(2000):  # Their IDs fill the pipe, so put cannot end before they are read.
+    open(f"{cards[0]}/{n}.mov", "wb").write(os.urandom(10_000))
 env = dict(os.environ, SHARDTIDE_ENDPOINT=cluster.gateways[0], SHARDTIDE_TOKEN=cluster.token)
 put = subprocess.Popen([PROGRAM, "put", "-r", *([cluster.work + "/shoot"] if CONTROL else cards)], env=env, stdout=subprocess.PIPE, stderr=subprocess.PIPE, text=True)
 put.stdout.readline()

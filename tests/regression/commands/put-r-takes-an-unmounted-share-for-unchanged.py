@@ -17,8 +17,8 @@ share, notes, server, second = [f"{cluster.work}/{it}" for it in ("share", "note
 subprocess.run(["mount", "--bind", server, share], check=True)
 atexit.register(subprocess.run, ["umount", share], capture_output=True)
 open(server + "/ep1.mov", "wb").write(b"the first half"), open(second + "/ep1.mov", "wb").write(b"another take")
-for n in range(100):
-    open(f"{notes}/{n}", "wb").write(os.urandom(200_000))
+for n in range(2000):  # Their IDs fill the pipe, so put cannot end before they are read.
+    open(f"{notes}/{n}", "wb").write(os.urandom(10_000))
 env = dict(os.environ, SHARDTIDE_ENDPOINT=cluster.gateways[0], SHARDTIDE_TOKEN=cluster.token)
 put = subprocess.Popen([PROGRAM, "put", "-r", *[share, notes][::-1 if is_swap else 1]], env=env, stdout=subprocess.PIPE, stderr=subprocess.PIPE, text=True)
 put.stdout.readline(), put.stdout.readline()

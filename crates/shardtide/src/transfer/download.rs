@@ -1,15 +1,14 @@
-//! Receiving a blob, and going on from where it broke off.
+//! Receiving a blob's bytes, and going on from where they broke off.
 
-use std::io::Write;
-
-use anyhow::{Context, Result, ensure};
-use indicatif::ProgressBar;
+use anyhow::{Result, ensure};
+use bytes::Bytes;
 use protocol::ContentId;
 use reqwest::{
     Method, StatusCode,
     header::{ETAG, HeaderValue, RANGE},
 };
 
+use super::Meter;
 use crate::{
     api::{Api, Gateway, cut_off, exchange, success},
     failure::{later, may_pass},
@@ -26,71 +25,70 @@ impl Spoiled {
     }
 }
 
-/// Writes a blob out and returns its size. Only success says that what was written is the blob.
-pub async fn download(api: &Api, id: ContentId, to: impl Write, bar: &ProgressBar) -> Result<u64> {
-    download_rest(api, id, blake3::Hasher::new(), to, bar).await
+/// What is still to be received of a blob. Whoever has the whole must check its content ID.
+pub struct Remainder<'a> {
+    pub id: ContentId,
+    pub from: u64,
+    /// `None` for the blob's end.
+    pub to: Option<u64>,
+    pub meter: &'a Meter,
 }
 
-/// The same, for a blob of which some has been `received` before.
-pub async fn download_rest(
-    api: &Api,
-    id: ContentId,
-    received: blake3::Hasher,
-    to: impl Write,
-    bar: &ProgressBar,
-) -> Result<u64> {
-    let mut download = Download { id, to, received, bar };
-    loop {
-        let before = download.received.count();
-        match api.attempt(async |gateway| download.resume(gateway).await).await {
-            // The retry deadline starts again whenever bytes have arrived.
-            Err(error) if may_pass(&error) && download.received.count() > before => {}
-            outcome => break outcome?,
+impl Remainder<'_> {
+    pub async fn receive(
+        mut self,
+        api: &Api,
+        mut take: impl AsyncFnMut(Bytes) -> Result<()>,
+    ) -> Result<()> {
+        loop {
+            let before = self.from;
+            match api.attempt(async |gateway| self.resume(gateway, &mut take).await).await {
+                // The retry deadline starts again whenever bytes have arrived.
+                Err(error) if may_pass(&error) && self.from > before => {}
+                outcome => return outcome,
+            }
         }
     }
-    let got = ContentId(download.received.finalize().into());
-    ensure!(got == id, Spoiled(format!("the bytes that arrived hash to {got}")));
-    Ok(download.received.count())
-}
 
-struct Download<'a, W> {
-    id: ContentId,
-    to: W,
-    received: blake3::Hasher,
-    bar: &'a ProgressBar,
-}
-
-impl<W: Write> Download<'_, W> {
-    async fn resume(&mut self, gateway: &Gateway) -> Result<()> {
-        let from = self.received.count();
-        // An answer in chunks may be cut after its last byte, and then there is no range to ask for.
-        if from > 0 && ContentId(self.received.finalize().into()) == self.id {
+    async fn resume(
+        &mut self,
+        gateway: &Gateway,
+        take: &mut impl AsyncFnMut(Bytes) -> Result<()>,
+    ) -> Result<()> {
+        let Remainder { id, from, to, meter } = *self;
+        if Some(from) == to {
             return Ok(());
         }
-        let mut request = gateway.request(Method::GET, &format!("/v1/blobs/{}", self.id));
-        if from > 0 {
-            request = request.header(RANGE, format!("bytes={from}-"));
+        let mut request = gateway.request(Method::GET, &format!("/v1/blobs/{id}"));
+        let is_range = from > 0 || to.is_some();
+        if is_range {
+            let last = to.map(|to| (to - 1).to_string()).unwrap_or_default();
+            request = request.header(RANGE, format!("bytes={from}-{last}"));
         }
         let response = exchange(request).await?;
-        let (status, spoiled) = (response.status(), |why: &str| Spoiled(why.into()));
-        ensure!(status != StatusCode::RANGE_NOT_SATISFIABLE, spoiled("the blob is shorter"));
+        let status = response.status();
+        // The last answer, or the last run, was cut after the blob's last byte.
+        if status == StatusCode::RANGE_NOT_SATISFIABLE && to.is_none() {
+            return Ok(());
+        }
         let mut response = success(response).await?;
         // A page from a proxy must not spoil what has come so far.
-        let is_blob =
-            |tag: &HeaderValue| tag.to_str().is_ok_and(|it| it.contains(&self.id.to_string()));
+        let is_blob = |tag: &HeaderValue| tag.to_str().is_ok_and(|it| it.contains(&id.to_string()));
         ensure!(
             response.headers().get(ETAG).is_some_and(is_blob),
             later("the answer is not the blob")
         );
         ensure!(
-            from == 0 || status == StatusCode::PARTIAL_CONTENT,
-            spoiled("the gateway ignored a request for a range")
+            !is_range || status == StatusCode::PARTIAL_CONTENT,
+            Spoiled("the gateway ignored a request for a range".into())
         );
-        self.bar.set_length(from + response.content_length().unwrap_or(0));
+        meter.grow_to(response.content_length().unwrap_or(0));
         while let Some(chunk) = response.chunk().await.map_err(cut_off)? {
-            self.to.write_all(&chunk).context("can't write it")?;
+            let len = chunk.len() as u64;
+            take(chunk).await?;
+            self.from += len;
             gateway.progress.note();
-            self.bar.set_position(self.received.update(&chunk).count());
+            meter.add(len);
         }
         Ok(())
     }

@@ -1,86 +1,133 @@
-//! `get`, in all its forms. The bytes are hashed as they arrive, and again from the disk that they
-//! were written to. A file appears whole, verified and synced, or not at all.
+//! Fetching a blob into a file or a stream. The bytes are hashed from the disk that they were written
+//! to. A file appears whole, verified and synced, or not at all.
 
 use std::{
     fs::{self, File},
-    io::{self, Read, Seek},
+    io::{self, Seek},
     iter, mem,
-    os::{fd::AsFd, unix::fs::FileTypeExt},
+    os::{
+        fd::AsFd,
+        unix::{
+            ffi::OsStrExt,
+            fs::{FileExt, FileTypeExt},
+        },
+    },
     path::{Path, PathBuf},
+    time::SystemTime,
 };
 
 use anyhow::{Context, Result, ensure};
-use indicatif::ProgressBar;
+use bytes::Bytes;
 use nix::fcntl::{PosixFadviseAdvice::POSIX_FADV_DONTNEED, posix_fadvise};
 use protocol::ContentId;
+use tokio::sync::mpsc;
 
 use super::{
-    bar, blocking, copy_and_hash,
-    download::{Spoiled, download_rest},
+    Meter, blocking, copy_and_hash,
+    download::{Remainder, Spoiled},
+    hash::hash_file,
     partial::{Partial, is_at},
+    source::Snapshot,
 };
-use crate::{api::Api, failure::is_not_found};
+use crate::{api::Api, failure::is_not_found, output::printable};
 
 /// The kernel follows no more.
 const MOST_LINKS: usize = 40;
 
-/// Returns the blob's size.
-pub async fn download_into(api: &Api, id: ContentId, path: &Path) -> Result<u64> {
-    let (unwritable, bar) = (|| format!("can't write {}", path.display()), &bar(path));
-    let owned = path.to_owned();
-    if let Some(stream) = blocking(move || open_stream(&owned)).await.with_context(unwritable)? {
-        let whole = tempfile::tempfile().context("can't make a temporary file")?;
-        let size = fill(api, id, &whole, bar).await?;
-        blocking(move || pour(id, whole, stream)).await.with_context(unwritable)?;
-        return Ok(size);
+/// Chunks that have arrived, of some hundred kilobytes each, and wait to be written.
+const UNWRITTEN: usize = 8;
+
+pub struct Download<'a> {
+    pub api: &'a Api,
+    pub id: ContentId,
+    /// Of an object. Its file gets it.
+    pub date: Option<SystemTime>,
+    pub meter: Meter,
+}
+
+impl Download<'_> {
+    /// Returns the blob's size, and how its file is, unless that is a stream.
+    pub async fn save_as(&self, path: &Path) -> Result<(u64, Option<Snapshot>)> {
+        let unwritable = || format!("can't write {}", printable(path.display()));
+        let (id, owned) = (self.id, path.to_owned());
+        if let Some(stream) =
+            blocking(move || open_stream(&owned)).await.with_context(unwritable)?
+        {
+            let whole = tempfile::tempfile().context("can't make a temporary file")?;
+            let size = self.fill(&whole).await?;
+            blocking(move || pour(id, whole, stream)).await.with_context(unwritable)?;
+            return Ok((size, None));
+        }
+        // The rename is to replace what a link leads to, and never the link.
+        let output =
+            if path.is_symlink() { path.canonicalize() } else { std::path::absolute(path) };
+        let output = output.with_context(unwritable)?;
+        // Objects with the same bytes, such as black frames, would otherwise wait for each other.
+        let name = output.file_name().unwrap_or_default().as_bytes();
+        let label = self.date.map_or(id, |_| ContentId(blake3::keyed_hash(&id.0, name).into()));
+        let mut may_start_afresh = true;
+        loop {
+            let partial = Partial::beside(&output, label).await.with_context(unwritable)?;
+            let is_empty = |it: &Partial| it.file.metadata().is_ok_and(|found| found.len() == 0);
+            let is_resumed = !is_empty(&partial);
+            let error = match self.fill(&partial.file).await {
+                Ok(size) => {
+                    let file = partial.file.try_clone()?;
+                    let publish = move || partial.publish().and_then(|()| Snapshot::of(&file, id));
+                    return Ok((size, Some(blocking(publish).await.with_context(unwritable)?)));
+                }
+                Err(error) => error,
+            };
+            if is_empty(&partial) || error.is::<Spoiled>() || is_not_found(&error) {
+                partial.remove();
+            }
+            // What was there may have been spoiled, as by a power cut.
+            if !(is_resumed && error.is::<Spoiled>() && mem::take(&mut may_start_afresh)) {
+                return Err(error);
+            }
+        }
     }
-    // The rename is to replace what a link leads to, and never the link.
-    let output = if path.is_symlink() { path.canonicalize() } else { std::path::absolute(path) };
-    let output = output.with_context(unwritable)?;
-    let mut may_start_afresh = true;
-    loop {
-        let partial = Partial::beside(&output, id).await.with_context(unwritable)?;
-        let is_empty = |it: &Partial| it.file.metadata().is_ok_and(|found| found.len() == 0);
-        let is_resumed = !is_empty(&partial);
-        let error = match fill(api, id, &partial.file, bar).await {
-            Ok(size) => return partial.publish().map(|()| size).with_context(unwritable),
-            Err(error) => error,
-        };
-        if is_empty(&partial) || error.is::<Spoiled>() || is_not_found(&error) {
-            partial.remove();
-        }
-        // What was there may have been spoiled, as by a power cut.
-        if !(is_resumed && error.is::<Spoiled>() && mem::take(&mut may_start_afresh)) {
-            return Err(error);
-        }
+
+    /// Adds what the file lacks of the blob, and makes sure that its disk has all of it.
+    async fn fill(&self, file: &File) -> Result<u64> {
+        let Download { api, id, date, ref meter } = *self;
+        let (own, from) = (file.try_clone()?, file.metadata()?.len());
+        let (sender, chunks) = mpsc::channel(UNWRITTEN);
+        let rest = Remainder { id, from, to: None, meter };
+        let receive = rest.receive(api, async move |chunk| Ok(sender.send(chunk).await?));
+        let (written, received) = tokio::join!(blocking(move || write(own, from, chunks)), receive);
+        let own = written.context("can't write it")?;
+        received?;
+        Ok(blocking(move || check_on_disk(id, own, date).map_err(Spoiled::by)).await?)
     }
 }
 
-/// Adds what the file lacks of the blob, and makes sure that its disk has all of it.
-async fn fill(api: &Api, id: ContentId, file: &File, bar: &ProgressBar) -> Result<u64> {
-    let own = file.try_clone()?;
-    let received = blocking(move || hash_beginning(own).map_err(Spoiled::by)).await?;
-    let size = download_rest(api, id, received, file, bar).await?;
-    let own = file.try_clone()?;
-    blocking(move || check_on_disk(id, own).map_err(Spoiled::by)).await?;
-    Ok(size)
-}
-
-/// Leaves the file's position after it. Without the last byte there is always a range to ask for.
-fn hash_beginning(file: File) -> Result<blake3::Hasher> {
-    let len = file.metadata()?.len().saturating_sub(1);
-    Ok(blake3::Hasher::new().update_reader(file.take(len))?.clone())
+fn write(file: File, mut at: u64, mut chunks: mpsc::Receiver<Bytes>) -> io::Result<File> {
+    while let Some(chunk) = chunks.blocking_recv() {
+        file.write_all_at(&chunk, at)?;
+        at += chunk.len() as u64;
+    }
+    Ok(file)
 }
 
 /// Linux reports a failed write once, perhaps to another process, and goes on serving its bytes
-/// from the cache. So they are read around that.
-fn check_on_disk(id: ContentId, mut file: File) -> Result<()> {
+/// from the cache. So they are read around that. Returns their number.
+fn check_on_disk(id: ContentId, file: File, date: Option<SystemTime>) -> Result<u64> {
+    date.map_or(Ok(()), |date| set_date(&file, date))?;
     file.sync_all().context("can't sync it")?;
     posix_fadvise(&file, 0, 0, POSIX_FADV_DONTNEED)?;
-    file.rewind()?;
-    let (found, _) = copy_and_hash(file, io::sink()).context("can't read it back")?;
-    ensure!(found == id, "the disk gives other bytes than were written to it");
-    Ok(())
+    let size = file.metadata()?.len();
+    let found = hash_file(&file, 0, size).context("can't read it back")?;
+    ensure!(found == id, "it was damaged on its way or on the disk, and hashes to {found}");
+    Ok(size)
+}
+
+pub fn set_date(file: &File, date: SystemTime) -> Result<()> {
+    match file.set_modified(date) {
+        // On a card or a share all files may be somebody else's, who alone can date them.
+        Err(error) if error.kind() == io::ErrorKind::PermissionDenied => Ok(()),
+        outcome => outcome.context("can't set its date"),
+    }
 }
 
 fn pour(id: ContentId, mut whole: File, stream: File) -> Result<()> {
@@ -105,6 +152,11 @@ pub fn leads_to_standard_output(path: &Path) -> bool {
 
 fn standard_output() -> io::Result<File> {
     io::stdout().as_fd().try_clone_to_owned().map(File::from)
+}
+
+/// Whether a blob would be added to what the path leads to, and not take its place.
+pub fn is_stream(path: &Path) -> bool {
+    is_standard_output(path) || descriptor_named(path).is_some()
 }
 
 /// Opens what has to be written to, since a rename would replace it: a device, a pipe, or a file

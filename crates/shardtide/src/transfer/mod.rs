@@ -1,54 +1,34 @@
-//! Moving a blob to or from the cluster, and checking its content ID at this end.
+//! Moving blobs to or from the cluster, and checking their content IDs at this end.
 
+mod batch;
+mod destination;
 mod download;
+mod get_objects;
+mod hash;
+mod inputs;
 mod into_file;
+mod meter;
+mod mtime;
 mod partial;
 mod parts;
 mod put;
 mod source;
+mod spool;
 mod upload;
-
-use std::{
-    io::{self, BufRead, BufReader, Read, Write},
-    path::Path,
-};
-
-use indicatif::ProgressBar;
-use protocol::ContentId;
+mod window;
 
 pub use self::{
-    download::download,
-    into_file::{download_into, is_standard_output},
-    put::put,
-    upload::upload,
+    batch::{Batch, Job},
+    destination::Destination,
+    download::Remainder,
+    get_objects::{Fetched, get_folder, get_object},
+    hash::copy_and_hash,
+    into_file::{Download, is_standard_output},
+    meter::Meter,
+    put::{Put, Receipt},
+    upload::{Content, Upload},
+    window::SendWindow,
 };
-use crate::output::{self, printable};
-
-/// Of a file that is being sent, this much goes at a time. It is little enough to show progress on
-/// a very slow line.
-const CHUNK: u64 = 128 << 10;
-
-fn bar(path: &Path) -> ProgressBar {
-    let name = printable(path.file_name().unwrap_or_default().display());
-    output::bar(name, "{decimal_bytes_per_sec}, {eta} left")
-}
-
-/// Gives the ID and the size of what has passed.
-pub fn copy_and_hash(from: impl Read, mut to: impl Write) -> io::Result<(ContentId, u64)> {
-    let (mut from, mut hasher) = (BufReader::with_capacity(1 << 20, from), blake3::Hasher::new());
-    loop {
-        let len = match from.fill_buf() {
-            Ok([]) => return Ok((ContentId(hasher.finalize().into()), hasher.count())),
-            Ok(bytes) => {
-                hasher.update(bytes);
-                to.write_all(bytes).map(|()| bytes.len())?
-            }
-            Err(error) if error.kind() == io::ErrorKind::Interrupted => 0,
-            Err(error) => return Err(error),
-        };
-        from.consume(len);
-    }
-}
 
 /// So that a signal can end the command meanwhile.
 async fn blocking<T: Send + 'static>(work: impl FnOnce() -> T + Send + 'static) -> T {

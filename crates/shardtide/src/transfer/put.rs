@@ -1,127 +1,175 @@
 //! `put`, in all its forms. An editor may delete its inputs once it has succeeded, so nothing is
 //! passed over in silence, and each gets a last look after all have been saved.
 
-use std::{
-    collections::{BTreeMap, BTreeSet},
-    path::{Path, PathBuf},
-};
+use std::path::{Path, PathBuf};
 
-use anyhow::{Context, Result, anyhow, ensure};
-use protocol::report::Saved;
-use walkdir::{DirEntry, WalkDir};
+use anyhow::{Context, Result, anyhow};
+use futures::{StreamExt, stream};
+use itertools::{EitherOrBoth, Itertools};
+use protocol::{Certificate, ContentId};
 
 use super::{
-    bar,
-    into_file::leads_to_standard_output,
-    source::{Input, Snapshot, Source},
-    upload::upload,
+    Batch, Content, Destination, Job, Meter, SendWindow, Upload, blocking,
+    destination::OpenDestination,
+    inputs::{Inputs, Listed, is_report},
+    source::{Input, READ_AT_ONCE, Snapshot, Source},
+    spool::Spool,
+    upload::Uploaded,
 };
 use crate::{
     api::Api,
-    failure::{Failures, later, may_pass},
-    output::printable,
+    failure::{Failures, usage},
+    output::{self, printable},
 };
 
-/// Once so many files in a row have been put off, the rest of their folder is not tried.
-const OUTAGE: usize = 3;
+/// A small file's time goes in waiting for disks and for the ledger, whose commits it shares with others.
+const FILES_AT_ONCE: u64 = 256;
 
-/// Saves what the arguments name, and `show`s each file that has been saved. Succeeds only if all
-/// that they name at the end has been.
-pub async fn put(
-    api: &Api,
-    arguments: &[PathBuf],
-    recursive: bool,
-    show: impl Fn(&Path, &Saved) -> Result<()>,
-) -> Result<()> {
-    let mut failures = Failures::default();
-    // With `None` for one whose failure has been reported.
-    let mut tried: BTreeMap<Input, Option<Snapshot>> = BTreeMap::new();
-    // What can't be listed holds up no other file, and is named once.
-    let mut unlisted = BTreeSet::new();
-    let mut list = |argument: &Path, failures: &mut Failures| {
-        let is_news =
-            |it: &Result<_>| it.as_ref().err().is_none_or(|why| unlisted.insert(why.to_string()));
-        Vec::from_iter(
-            inputs(argument, recursive)
-                .into_iter()
-                .filter(is_news)
-                .filter_map(|it| failures.note(it)),
-        )
-    };
-    let mut put_off = 0;
-    // All at once, or a folder that is unmounted before its turn would pass for an empty one.
-    let stamped = |input: Input| (input.stamp().filter(|_| !is_report(&input)), input);
-    let listed = |it: &PathBuf| Vec::from_iter(list(it, &mut failures).into_iter().map(stamped));
-    for inputs in Vec::from_iter(arguments.iter().map(listed)) {
-        for (nth, (stamp, input)) in inputs.into_iter().enumerate() {
-            let outcome = match put_off {
-                0 => save(api, &input, &show).await,
-                OUTAGE.. if nth > 0 => Err(later("not tried, since the files before it failed")),
-                // The time for retries has been spent.
-                _ => save(&api.retrying_for(Default::default()), &input, &show).await,
+pub struct Put<'a> {
+    pub arguments: &'a [PathBuf],
+    pub recursive: bool,
+    pub destination: Option<Destination>,
+    /// That of an object takes another request.
+    pub wants_certificates: bool,
+}
+
+/// Of a file that has been saved.
+#[derive(serde::Serialize)]
+pub struct Receipt {
+    pub id: ContentId,
+    pub size: u64,
+    pub certificate: Option<Certificate>,
+    /// The cluster had its bytes already.
+    pub skipped: bool,
+    #[serde(skip_serializing_if = "Option::is_none")]
+    pub key: Option<String>,
+}
+
+type SavedFiles = Spool<(Input, Snapshot)>;
+
+impl Put<'_> {
+    /// Saves what the arguments name, and `show`s each file that has been saved. Succeeds only if all
+    /// that they name at the end has been.
+    pub async fn run(&self, api: &Api, show: impl Fn(&Path, Receipt) -> Result<()>) -> Result<()> {
+        let (api, mut failures) = (&api.sticky(), Failures::default());
+        let mut inputs = Inputs::new(self.arguments, self.recursive, self.destination.is_some());
+        // All at once, or a folder that is unmounted before its turn would pass for an empty one.
+        let mut listed = inputs.list(&mut failures)?;
+        let bar = output::transfer_bar("put", survey(&mut listed)?);
+        let destination = match &self.destination {
+            Some(destination) => Some(destination.open(api).await?),
+            None => None,
+        };
+
+        let (window, mut saved) = (SendWindow::default(), SavedFiles::new());
+        let save = async |api: &Api, file: &Listed| {
+            let meter = Meter::new(&bar, file.size().unwrap_or(0));
+            self.save(api, &window, meter, destination.as_ref(), file).await
+        };
+        let report = |Listed { input, stamp, .. }, outcome: Result<(Snapshot, Receipt)>| {
+            let checked = || {
+                let (snapshot, receipt) = outcome?;
+                show(input.path(), receipt)?;
+                snapshot.check_is_as_listed(stamp).map(|()| snapshot)
             };
-            put_off = if outcome.as_ref().is_err_and(may_pass) { put_off + 1 } else { 0 };
-            let outcome = outcome.and_then(|it| it.check_is_as_listed(stamp).map(|()| it));
-            let saved = failures.note(outcome.with_context(|| name(&input)));
-            tried.insert(input, saved);
+            let snapshot = bar.suspend(|| failures.note(checked().with_context(|| name(&input))));
+            snapshot.map_or(Ok(()), |snapshot| saved.push(&(input, snapshot)))
+        };
+        Batch::new(api, FILES_AT_ONCE).run(stream::iter(listed.read()?), save, report).await?;
+        drop(bar);
+
+        // Not every write changes a file's dates, so each is read again. That takes long, so the dates
+        // come last.
+        let mut saved = read_again(saved, &mut failures).await?;
+        let mut now = inputs.list(&mut failures)?;
+        name_new_files(&mut listed, &mut now, &mut failures)?;
+        for file in saved.read()? {
+            let (input, snapshot) = file?;
+            failures.note(snapshot.check_stamp(&input).with_context(|| name(&input)));
+        }
+        failures.into_result()
+    }
+
+    async fn save(
+        &self,
+        api: &Api,
+        window: &SendWindow,
+        meter: Meter,
+        destination: Option<&OpenDestination<'_>>,
+        Listed { place, input, .. }: &Listed,
+    ) -> Result<(Snapshot, Receipt)> {
+        let key = self.destination.as_ref().map(|it| it.key(&place.names)).transpose()?;
+        let Source { file, snapshot, modified } = Source::open(input).await?;
+        let (Snapshot { id, size, .. }, content) = (snapshot, Content::File(file.into()));
+        meter.grow_to(size);
+        let upload = Upload { api, window, meter, content, id, size, object: None };
+        let uploaded = match destination.zip(key.as_deref()) {
+            Some((destination, key)) => destination.save(upload, key, modified).await,
+            None => upload.save().await,
+        };
+        // A change would also be why the upload has failed.
+        let input = input.clone();
+        blocking(move || snapshot.check_stamp(&input)).await?;
+        let Uploaded { mut certificate, was_sent } = uploaded?;
+        if certificate.is_none() && self.wants_certificates {
+            certificate = Some(api.get(&format!("/v1/blobs/{id}/certificate")).await?);
+        }
+        Ok((snapshot, Receipt { id, size, certificate, skipped: !was_sent, key }))
+    }
+}
+
+/// Gives the files' bytes. Fails if one would overwrite another, as those of two cameras' cards may.
+fn survey(listed: &mut Spool<Listed>) -> Result<u64> {
+    let (mut bytes, mut last) = (0, None::<Listed>);
+    for file in listed.read()? {
+        let file = file?;
+        if let Some(last) = last.filter(|last| last.place == file.place) {
+            let [one, other] = [&last.input, &file.input].map(name);
+            return Err(usage(format!(
+                "{one} and {other} would get the same key, so nothing was saved; give each its own --to"
+            )));
+        }
+        bytes += file.size().unwrap_or(0);
+        last = Some(file);
+    }
+    Ok(bytes)
+}
+
+/// Gives those that still have the bytes that were saved.
+async fn read_again(mut saved: SavedFiles, failures: &mut Failures) -> Result<SavedFiles> {
+    let check = |file: Result<(Input, Snapshot)>| {
+        blocking(|| file.map(|file| (file.1.check_bytes(&file.0), file)))
+    };
+    let files = saved.read()?.filter_ok(|(input, _)| !is_report(input));
+    let (mut checks, mut same) =
+        (stream::iter(files).map(check).buffered(READ_AT_ONCE), Spool::new());
+    while let Some((check, file)) = checks.next().await.transpose()? {
+        if failures.note(check.with_context(|| name(&file.0))).is_some() {
+            same.push(&file)?;
         }
     }
-
-    // Not every write changes a file's dates, so each is read again. That takes long, so the dates
-    // come last.
-    for (input, saved) in tried.iter_mut().filter(|(input, _)| !is_report(input)) {
-        let check = saved.map_or(Ok(()), |saved| saved.check_bytes(input));
-        *saved = failures.note(check.with_context(|| name(input))).and(*saved);
-    }
-    let now = Vec::from_iter(arguments.iter().flat_map(|argument| list(argument, &mut failures)));
-    for input in now.iter().filter(|input| !is_report(input) && !tried.contains_key(input)) {
-        let new = anyhow!("it appeared meanwhile, and has not been saved");
-        failures.note::<()>(Err(new.context(name(input))));
-    }
-    for (input, saved) in tried.iter().filter(|(input, _)| !is_report(input)) {
-        let check = saved.map_or(Ok(()), |saved| saved.check_stamp(input));
-        failures.note(check.with_context(|| name(input)));
-    }
-    failures.into_result()
+    Ok(same)
 }
 
-async fn save(
-    api: &Api,
-    input: &Input,
-    show: impl Fn(&Path, &Saved) -> Result<()>,
-) -> Result<Snapshot> {
-    let bar = bar(input.path());
-    let Source { file, snapshot } = Source::open(input, &bar)?;
-    let saved = upload(api, file, snapshot.id, snapshot.size, &bar).await;
-    drop(bar);
-    // A change would also be why the upload has failed.
-    snapshot.check_stamp(input)?;
-    show(input.path(), &saved?)?;
-    Ok(snapshot)
-}
-
-/// As in `put -r . > sums`.
-fn is_report(input: &Input) -> bool {
-    matches!(input, Input::Path(it) if leads_to_standard_output(it))
+fn name_new_files(
+    before: &mut Spool<Listed>,
+    now: &mut Spool<Listed>,
+    failures: &mut Failures,
+) -> Result<()> {
+    let [before, now] =
+        [before.read()?, now.read()?].map(|it| it.map_ok(|it| (it.place, it.input)));
+    for pair in before.merge_join_by(now, |a, b| a.as_ref().ok().cmp(&b.as_ref().ok())) {
+        if let EitherOrBoth::Right(Ok((_, input))) = &pair
+            && !is_report(input)
+        {
+            let new = anyhow!("it appeared meanwhile, and has not been saved");
+            failures.note::<()>(Err(new.context(name(input))));
+        }
+        pair.into_left()?;
+    }
+    Ok(())
 }
 
 fn name(input: &Input) -> String {
     printable(input.path().display())
-}
-
-/// With `recursive`, the files in a folder and below it, in order, through links too. Whatever
-/// can't be looked at, or is neither a file nor a folder, is an error.
-fn inputs(argument: &Path, recursive: bool) -> Vec<Result<Input>> {
-    if !recursive {
-        return vec![Input::named(argument)];
-    }
-    let file = |entry: walkdir::Result<DirEntry>| {
-        // Its own words already include those of its cause.
-        let entry = entry.map_err(|error| anyhow!(printable(error)))?;
-        let (kind, path) = (entry.file_type(), entry.path().display());
-        ensure!(kind.is_file() || kind.is_dir(), "{} is not a file", printable(path));
-        Ok(kind.is_file().then(|| Input::Path(entry.into_path())))
-    };
-    let entries = WalkDir::new(argument).follow_links(true).sort_by_file_name();
-    entries.into_iter().filter_map(|entry| file(entry).transpose()).collect()
 }

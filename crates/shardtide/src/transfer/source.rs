@@ -1,35 +1,41 @@
 //! What `put` reads, and whether that is still all there is once it has been saved.
 
 use std::{
+    ffi::OsString,
     fs::{self, File, Metadata},
-    io::{self, Read, Seek, SeekFrom},
+    io::{self, Seek, SeekFrom},
     os::{
         fd::AsFd,
-        unix::fs::{FileTypeExt, MetadataExt, OpenOptionsExt},
+        unix::fs::{FileExt, FileTypeExt, MetadataExt, OpenOptionsExt},
     },
-    path::{Path, PathBuf},
+    path::Path,
+    time::SystemTime,
 };
 
 use anyhow::{Context, Result, ensure};
-use indicatif::ProgressBar;
 use nix::libc::O_NONBLOCK;
 use protocol::ContentId;
 use rustix::{
     fs::{AtFlags, StatxFlags, fstatfs, major, minor, statx},
     io::Errno,
 };
+use serde::{Deserialize, Serialize};
+use tokio::sync::Semaphore;
 
-use super::copy_and_hash;
+use super::{blocking, copy_and_hash, hash::hash_file};
+
+/// Enough files for flash and for a share, and few enough for a hard disk.
+pub const READ_AT_ONCE: usize = 8;
 
 const CHANGED: &str = "it changed while it was being saved; put it again once it is complete";
 
 /// FAT, exFAT, FUSE, CIFS and SMB may give a file a new number whenever it has left the cache.
 const RENUMBERING: [u32; 5] = [0x4d44, 0x2011_bab0, 0x6573_5546, 0xff53_4d42, 0xfe53_4d42];
 
-#[derive(PartialEq, Eq, PartialOrd, Ord)]
+#[derive(Clone, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
 pub enum Input {
     Standard,
-    Path(PathBuf),
+    Path(OsString),
 }
 
 impl Input {
@@ -47,7 +53,7 @@ impl Input {
     pub fn path(&self) -> &Path {
         match self {
             Input::Standard => Path::new("-"),
-            Input::Path(path) => path,
+            Input::Path(path) => Path::new(path),
         }
     }
 
@@ -55,7 +61,7 @@ impl Input {
     pub fn stamp(&self) -> Option<Stamp> {
         // Even to open a pipe would disturb its writer.
         let Input::Path(path) = self else { return None };
-        let kind = path.metadata().ok()?.file_type();
+        let kind = fs::metadata(path).ok()?.file_type();
         let (file, found) =
             (kind.is_file() || kind.is_block_device()).then(|| self.open(O_NONBLOCK))?.ok()?;
         Stamp::of(&file, &found)
@@ -81,16 +87,21 @@ impl Input {
 
 /// Differs once a file has grown or been replaced, and after most other writes, even by a tool that
 /// sets its date back.
-#[derive(Clone, Copy, PartialEq)]
+#[derive(Clone, Copy, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
 pub struct Stamp {
     /// Not its device's number, which a share gets anew each time that it is mounted.
     inode: Option<u64>,
     size: u64,
     modified: (i64, i64),
     changed: (i64, i64),
+    is_device: bool,
 }
 
 impl Stamp {
+    pub fn file_size(self) -> Option<u64> {
+        (!self.is_device).then_some(self.size)
+    }
+
     fn of(file: &File, found: &Metadata) -> Option<Stamp> {
         if found.file_type().is_block_device() {
             return Some(Stamp::of_device(found.rdev()));
@@ -105,7 +116,13 @@ impl Stamp {
             fs::read_to_string(path).ok()?.trim().parse().ok()
         };
         let inode = read("diskseq").or_else(|| read("../diskseq"));
-        Stamp { inode, size: read("size").unwrap_or(0), modified: (0, 0), changed: (0, 0) }
+        Stamp {
+            inode,
+            size: read("size").unwrap_or(0),
+            modified: (0, 0),
+            changed: (0, 0),
+            is_device: true,
+        }
     }
 
     fn on(file_system: u32, found: &Metadata) -> Option<Stamp> {
@@ -114,12 +131,13 @@ impl Stamp {
             size: found.len(),
             modified: (found.mtime(), found.mtime_nsec()),
             changed: (found.ctime(), found.ctime_nsec()),
+            is_device: false,
         })
     }
 }
 
 /// How an input was when it was first read.
-#[derive(Clone, Copy)]
+#[derive(Clone, Copy, Serialize, Deserialize)]
 pub struct Snapshot {
     pub id: ContentId,
     pub size: u64,
@@ -130,6 +148,20 @@ pub struct Snapshot {
 }
 
 impl Snapshot {
+    /// Of a file that is known to have these bytes.
+    pub fn of(file: &File, id: ContentId) -> io::Result<Snapshot> {
+        let found = file.metadata()?;
+        Ok(Snapshot { id, size: found.len(), stamp: Stamp::of(file, &found), start: Some(0) })
+    }
+
+    /// Whether a whole file still has the same bytes, whatever has become of its dates.
+    pub fn is_still_at(&self, input: &Input) -> bool {
+        input.open(O_NONBLOCK).is_ok_and(|(file, found)| {
+            self.stamp == Stamp::of(&file, &found)
+                || hash_file(&file, 0, found.len()).is_ok_and(|id| id == self.id)
+        })
+    }
+
     pub fn check_stamp(&self, input: &Input) -> Result<()> {
         self.stamp.map_or(Ok(()), |_| self.open_again(input).map(drop))
     }
@@ -151,10 +183,14 @@ impl Snapshot {
     /// Fails for one that has gone, as with its card or share: it may have grown before that.
     pub fn check_bytes(&self, input: &Input) -> Result<()> {
         let Some(start) = self.start else { return Ok(()) };
-        let mut file = self.open_again(input)?;
-        file.seek(SeekFrom::Start(start))?;
-        let (id, _) = copy_and_hash(file, io::sink()).context("can't read it again")?;
-        ensure!(id == self.id, CHANGED);
+        let file = self.open_again(input)?;
+        let read = || {
+            io::Result::Ok((
+                hash_file(&file, start, self.size)?,
+                file.read_at(&mut [0], start + self.size)?,
+            ))
+        };
+        ensure!(read().context("can't read it again")? == (self.id, 0), CHANGED);
         Ok(())
     }
 }
@@ -164,10 +200,18 @@ pub struct Source {
     /// against the snapshot's ID, which is that of the bytes as they came in.
     pub file: File,
     pub snapshot: Snapshot,
+    /// Only a file has a date.
+    pub modified: Option<SystemTime>,
 }
 
 impl Source {
-    pub fn open(input: &Input, bar: &ProgressBar) -> Result<Source> {
+    pub async fn open(input: &Input) -> Result<Source> {
+        static READERS: Semaphore = Semaphore::const_new(READ_AT_ONCE);
+        let (_turn, input) = (READERS.acquire().await?, input.clone());
+        blocking(move || Source::read(&input)).await
+    }
+
+    fn read(input: &Input) -> Result<Source> {
         let (mut file, found) = input.open(0)?;
         ensure!(!found.is_dir(), "it is a folder; `put -r` saves the files in it");
         let can_be_read_again = found.is_file() || found.file_type().is_block_device();
@@ -178,11 +222,11 @@ impl Source {
             end = Some(file.seek(SeekFrom::End(0))?);
             file.seek(SeekFrom::Start(start))?;
         }
-        bar.set_length(found.len());
         // A size of 0 may only mean that the file system doesn't know it, as in /proc.
         let (id, size) = if start == Some(0) && found.is_file() && found.len() > 0 {
-            let bytes = bar.wrap_read(&file).take(found.len());
-            copy_and_hash(bytes, io::sink()).context("can't read it")?
+            // The shell shares the position of standard input.
+            file.seek(SeekFrom::End(0))?;
+            (hash_file(&file, 0, found.len()).context("can't read it")?, found.len())
         } else {
             let copy = tempfile::tempfile().context("can't make a temporary file")?;
             let hashed = copy_and_hash(file, &copy);
@@ -192,7 +236,8 @@ impl Source {
         // A card that is pulled has no bytes from then on, so a read of it just ends.
         let is_whole = |end| end > 0 && start.map(|start| start + size) == Some(end);
         ensure!(end.is_none_or(is_whole), "the device is empty, or has ended early");
-        Ok(Source { file, snapshot: Snapshot { id, size, stamp, start } })
+        let modified = found.modified().ok().filter(|_| found.is_file());
+        Ok(Source { file, snapshot: Snapshot { id, size, stamp, start }, modified })
     }
 }
 

@@ -1,67 +1,231 @@
-//! Sending a file: in one request if it is small, and otherwise in [`parts`].
+//! Saving a blob: in one request if it is small, and otherwise in [`parts`]. If the cluster has it,
+//! nothing is sent.
 
-use std::{fs::File, io, os::unix::fs::FileExt, time::Duration};
+use std::{
+    fs::File,
+    io,
+    ops::Range,
+    os::unix::fs::FileExt,
+    sync::{Arc, OnceLock},
+    time::Duration,
+};
 
-use anyhow::{Context, Result, ensure};
+use anyhow::{Context, Result, bail, ensure};
+use base64::{Engine, prelude::BASE64_STANDARD};
 use bytes::Bytes;
 use futures::{StreamExt, stream};
-use indicatif::ProgressBar;
-use protocol::{ContentId, report::Saved};
-use reqwest::{Body, Method, header::CONTENT_LENGTH};
+use protocol::{
+    Certificate, ContentId,
+    catalog::BlobReferences,
+    objects::{NewObject, ObjectSummary},
+    report::{BlobHealth, Saved},
+};
+use reqwest::{Body, Method, RequestBuilder, header::CONTENT_LENGTH};
+use serde::de::DeserializeOwned;
+use serde_json::json;
 
-use super::{CHUNK, parts};
-use crate::{api::Api, progress::Progress};
+use super::{Meter, SendWindow, download::Remainder, parts};
+use crate::{
+    api::{Api, Gateway, Tries, cut_off},
+    bucket::Bucket,
+    failure::{is_forbidden, is_not_found},
+};
 
 /// About a stripe. An interruption would lose as much of a part.
-const MOST_IN_ONE_REQUEST: u64 = 24_000_000;
+const MOST_IN_ONE_REQUEST: u64 = NewObject::MOST_FOR_MD5;
 
 /// Asking whether the cluster has so little would take as long as sending it.
 const TINY: u64 = 64 << 10;
 
-/// Saves the first `size` bytes of the file, if they hash to the ID.
-pub async fn upload(
-    api: &Api,
-    file: File,
-    id: ContentId,
-    size: u64,
-    bar: &ProgressBar,
-) -> Result<Saved> {
-    bar.set_length(size);
-    if size > MOST_IN_ONE_REQUEST {
-        return parts::upload(api, file, id, size, bar).await;
-    }
-    // An earlier run may have saved it. If that can't be told, sending it is no loss.
-    if size > TINY
-        && let Ok(Some(saved)) = parts::hold(&api.retrying_for(Duration::ZERO), id).await
-    {
-        return Ok(saved);
-    }
-    let mut bytes = vec![0; size as usize];
-    file.read_exact_at(&mut bytes, 0).context("can't read it")?;
-    ensure!(ContentId(blake3::hash(&bytes).into()) == id, "it gave other bytes when read again");
-    let bytes = Bytes::from(bytes);
-    let saved: Saved = api
-        .ask(|gateway| {
-            let request = gateway.request(Method::PUT, "/v1/blobs").header(CONTENT_LENGTH, size);
-            request.body(body(bytes.clone(), bar.clone(), gateway.progress.clone()))
-        })
-        .await?;
-    let certificate = &saved.certificate;
-    ensure!(
-        (saved.id, certificate.id, certificate.size) == (id, id, size),
-        "the cluster saved {}, but the bytes that were sent hash to {id}",
-        certificate.id
-    );
-    Ok(saved)
+/// Of a file that is being sent, this much goes at a time. It is little enough to show progress on
+/// a very slow line.
+const CHUNK: u64 = 128 << 10;
+
+/// Proxies commonly take no longer header.
+const MOST_IN_A_HEADER: usize = 8000;
+
+pub enum Content<'a> {
+    /// Its first bytes.
+    File(Arc<File>),
+    /// Another cluster has the blob.
+    Remote(&'a Api),
 }
 
-/// Moves the bar as it is sent.
-fn body(bytes: Bytes, bar: ProgressBar, progress: Progress) -> Body {
-    bar.reset();
-    Body::wrap_stream(stream::iter((0..bytes.len()).step_by(CHUNK as usize)).map(move |at| {
-        let end = bytes.len().min(at + CHUNK as usize);
-        bar.set_position(end as u64);
-        progress.note_sent((end - at) as u64);
-        io::Result::Ok(bytes.slice(at..end))
-    }))
+/// Nothing is saved unless the content hashes to the ID.
+pub struct Upload<'a> {
+    pub api: &'a Api,
+    pub window: &'a SendWindow,
+    pub meter: Meter,
+    pub content: Content<'a>,
+    pub id: ContentId,
+    pub size: u64,
+    /// With none, the blob gets this token's hold.
+    pub object: Option<(&'a Bucket, NewObject)>,
+}
+
+pub struct Uploaded {
+    /// The answer about an object has none.
+    pub certificate: Option<Certificate>,
+    pub was_sent: bool,
+}
+
+impl Upload<'_> {
+    pub async fn save(&self) -> Result<Uploaded> {
+        let known = match self.size {
+            ..=TINY => None,
+            // If that can't be told, sending it is no loss.
+            size if size <= MOST_IN_ONE_REQUEST => {
+                safe_copy(&self.api.retrying_for(Duration::ZERO), self.id).await.unwrap_or(None)
+            }
+            _ => safe_copy(self.api, self.id).await?,
+        };
+        self.save_given(known).await
+    }
+
+    /// Takes the answer of [`safe_copy`].
+    pub async fn save_given(&self, known: Option<Certificate>) -> Result<Uploaded> {
+        if let Some(uploaded) = self.refer_to(known).await? {
+            return Ok(uploaded);
+        }
+        let Some((bucket, object)) = &self.object else {
+            if self.size > MOST_IN_ONE_REQUEST {
+                return parts::upload(self).await;
+            }
+            let path = format!("/v1/blobs/{}", self.id);
+            return self.held(self.send_whole(|to| to.request(Method::PUT, &path)).await?);
+        };
+        let (header, tries) = (BASE64_STANDARD.encode(serde_json::to_vec(object)?), Tries::new());
+        if self.size > MOST_IN_ONE_REQUEST || self.size > 0 && header.len() > MOST_IN_A_HEADER {
+            return parts::upload(self).await;
+        }
+        let request = |to: &Gateway| {
+            tries
+                .next(bucket.request(to, Method::PUT, "/object").header(NewObject::HEADER, &header))
+        };
+        self.named(self.send_whole(request).await?)
+    }
+
+    /// Gives the hold or the name to the cluster's own copy, if it still has one.
+    pub(super) async fn refer_to(&self, known: Option<Certificate>) -> Result<Option<Uploaded>> {
+        let hold = format!("/v1/blobs/{}/hold", self.id);
+        let outcome = match &self.object {
+            _ if known.is_none() => return Ok(None),
+            None => self.api.tell::<BlobReferences>(Method::PUT, &hold, &()).await.map(drop),
+            Some((bucket, object)) => bucket.name_blob(self.api, object, None).await.map(drop),
+        };
+        Ok(unless_absent(outcome)?.map(|()| Uploaded { certificate: known, was_sent: false }))
+    }
+
+    /// Makes the blob of so many parts.
+    pub(super) async fn finish(&self, parts: u32) -> Result<Uploaded> {
+        let path = format!("/v1/uploads/{}", self.id);
+        match &self.object {
+            None => self.held(self.api.post(&path, &json!({"parts": parts})).await?),
+            Some((bucket, it)) => self.named(bucket.name_blob(self.api, it, Some(parts)).await?),
+        }
+    }
+
+    fn held(&self, Saved { certificate, .. }: Saved) -> Result<Uploaded> {
+        self.check(certificate.id, certificate.size)?;
+        Ok(Uploaded { certificate: Some(certificate), was_sent: true })
+    }
+
+    fn named(&self, object: ObjectSummary) -> Result<Uploaded> {
+        self.check(object.id, object.size).map(|()| Uploaded { certificate: None, was_sent: true })
+    }
+
+    fn check(&self, saved: ContentId, size: u64) -> Result<()> {
+        ensure!(
+            (saved, size) == (self.id, self.size),
+            "the cluster saved {saved}, not {}",
+            self.id
+        );
+        Ok(())
+    }
+
+    async fn send_whole<T: DeserializeOwned>(
+        &self,
+        request: impl Fn(&Gateway) -> RequestBuilder,
+    ) -> Result<T> {
+        let answer = self.send(0..self.size, request).await?;
+        serde_json::from_slice(&answer).context("the gateway's answer makes no sense")
+    }
+
+    /// Gives the body of the answer.
+    pub(super) async fn send(
+        &self,
+        range: Range<u64>,
+        request: impl Fn(&Gateway) -> RequestBuilder,
+    ) -> Result<Bytes> {
+        let len = range.end - range.start;
+        let send_once = async |to: &Gateway, read: Reader| {
+            let (meter, progress) = (self.meter.clone(), to.progress.clone());
+            let unreadable = Arc::new(OnceLock::new());
+            let failed = unreadable.clone();
+            let chunks = stream::iter((0..len).step_by(CHUNK as usize)).map(move |at| {
+                let size = CHUNK.min(len - at);
+                progress.note_sent(size);
+                meter.add(size);
+                read(at, size as usize).inspect_err(|why| _ = failed.set(why.to_string()))
+            });
+            let request = request(to).header(CONTENT_LENGTH, len);
+            let answer = to.send(request.body(Body::wrap_stream(chunks))).await;
+            // That also breaks the connection, but no retry will help.
+            if let Some(why) = unreadable.get() {
+                bail!("can't read it: {why}");
+            }
+            answer?.bytes().await.map_err(cut_off)
+        };
+        let send = async {
+            let read = self.reader(range).await?;
+            self.api.attempt(async |to| send_once(to, read.clone()).await).await
+        };
+        self.window.send(len, send).await
+    }
+
+    async fn reader(&self, Range { start, end }: Range<u64>) -> Result<Reader> {
+        match &self.content {
+            Content::File(file) => {
+                let file = file.clone();
+                Ok(Arc::new(move |at, len| {
+                    let mut chunk = vec![0; len];
+                    file.read_exact_at(&mut chunk, start + at).map(|()| chunk.into())
+                }))
+            }
+            Content::Remote(api) => {
+                let mut bytes = Vec::with_capacity((end - start) as usize);
+                let range =
+                    Remainder { id: self.id, from: start, to: Some(end), meter: &Meter::hidden() };
+                let take = async |chunk: Bytes| {
+                    bytes.extend_from_slice(&chunk);
+                    Ok(())
+                };
+                range.receive(api, take).await.context("can't read the original")?;
+                ensure!(bytes.len() as u64 == end - start, "the original has another size");
+                let bytes = Bytes::from(bytes);
+                Ok(Arc::new(move |at, len| Ok(bytes.slice(at as usize..at as usize + len))))
+            }
+        }
+    }
+}
+
+/// Gives so many bytes from an offset in a request's body.
+type Reader = Arc<dyn Fn(u64, usize) -> io::Result<Bytes> + Send + Sync>;
+
+/// The blob's certificate, if the cluster already has it and has no need of a fresh copy.
+pub async fn safe_copy(api: &Api, id: ContentId) -> Result<Option<Certificate>> {
+    let [health, certificate] = ["health", "certificate"].map(|it| format!("/v1/blobs/{id}/{it}"));
+    if !unless_absent(api.get::<BlobHealth>(&health).await)?.is_some_and(|it| it.is_safe()) {
+        return Ok(None);
+    }
+    let certificate = unless_absent(api.get::<Certificate>(&certificate).await)?;
+    Ok(certificate.filter(|it| it.stripes.iter().all(|stripe| stripe.has_quorum(it.code))))
+}
+
+/// A scoped token is not told whether the cluster has a blob.
+fn unless_absent<T>(outcome: Result<T>) -> Result<Option<T>> {
+    match outcome {
+        Err(error) if is_not_found(&error) || is_forbidden(&error) => Ok(None),
+        outcome => outcome.map(Some),
+    }
 }

@@ -88,11 +88,19 @@ impl Cluster {
     }
 
     pub fn up_on(ledger: Ledger, flags: &str) -> Cluster {
-        let turn = Turn::wait();
+        Cluster::start_in(Some(Turn::wait()), ledger, flags)
+    }
+
+    /// They share a turn, or tests that each had one would wait for each other.
+    pub fn two(first: &str, second: &str) -> (Cluster, Cluster) {
+        (Cluster::up(first), Cluster::start_in(None, Ledger::Sqlite, second))
+    }
+
+    fn start_in(turn: Option<Turn>, ledger: Ledger, flags: &str) -> Cluster {
         let postgres = matches!(ledger, Ledger::Postgres).then(Postgres::start);
         let ledger = postgres.as_ref().map_or(String::new(), |p| format!("--ledger {}", p.url()));
         let mut cluster = Cluster::unstarted();
-        (cluster._postgres, cluster._turn) = (postgres, Some(turn));
+        (cluster._postgres, cluster._turn) = (postgres, turn);
         let dead_after = format!("--dead-after {}s", DEAD_AFTER.as_secs());
         let dead_after = if flags.contains("--dead-after") { "" } else { &dead_after };
         let delay = delay::flag_beside(flags);

@@ -1,0 +1,150 @@
+//! The HTTP API's calls about one bucket.
+
+use std::collections::BTreeMap;
+
+use anyhow::Result;
+use futures::{Stream, stream};
+use protocol::{
+    VersionId,
+    objects::{
+        BucketDetails, KeyPage, KeyVersion, NameBlob, NewBucket, NewObject, NewTags, ObjectDetails,
+        ObjectPage, ObjectSummary, VersionPage,
+    },
+};
+use reqwest::{Method, RequestBuilder};
+
+use crate::{
+    api::{Api, Gateway, Tries},
+    failure::{is_not_found, usage},
+    fsck::bucket_and_prefix,
+    output::printable,
+};
+
+pub struct Bucket {
+    pub name: String,
+}
+
+/// The prefix of the keys in a folder, which may be written without its last slash.
+pub fn as_folder(prefix: &str) -> String {
+    if prefix.is_empty() || prefix.ends_with('/') { prefix.into() } else { format!("{prefix}/") }
+}
+
+impl Bucket {
+    /// Also gives what follows the bucket in an `s3://` URL.
+    pub fn parse(url: &str) -> Result<(Bucket, &str)> {
+        let (name, rest) = bucket_and_prefix(url)?;
+        s3::validation::bucket(name).map_err(usage)?;
+        Ok((Bucket { name: name.into() }, rest))
+    }
+
+    /// For a terminal.
+    pub fn url(&self, key: &str) -> String {
+        printable(format!("s3://{}/{key}", self.name))
+    }
+
+    pub fn request(&self, to: &Gateway, method: Method, what: &str) -> RequestBuilder {
+        to.request(method, &format!("/v1/buckets/{}{what}", self.name))
+    }
+
+    pub async fn details(&self, api: &Api) -> Result<BucketDetails> {
+        api.ask(|to| self.request(to, Method::GET, "")).await
+    }
+
+    /// Unless it exists.
+    pub async fn make(&self, api: &Api, enable_versioning: bool) -> Result<BucketDetails> {
+        api.ask(|to| self.request(to, Method::PUT, "").json(&NewBucket { enable_versioning })).await
+    }
+
+    pub async fn page(
+        &self,
+        api: &Api,
+        prefix: &str,
+        delimiter: &str,
+        after: Option<&str>,
+    ) -> Result<ObjectPage> {
+        let query = [("prefix", Some(prefix)), ("delimiter", Some(delimiter)), ("after", after)];
+        api.ask(|to| self.request(to, Method::GET, "/objects").query(&query)).await
+    }
+
+    pub fn pages(
+        &self,
+        api: &Api,
+        prefix: &str,
+        delimiter: &str,
+    ) -> impl Stream<Item = Result<ObjectPage>> {
+        stream::try_unfold(Some(String::new()), move |after| async move {
+            let Some(after) = after else { return Ok(None) };
+            let page = self.page(api, prefix, delimiter, Some(&after)).await?;
+            let next = page.next.clone();
+            Ok(Some((page, next)))
+        })
+    }
+
+    pub async fn keys(&self, api: &Api, prefix: &str, after: &str) -> Result<KeyPage> {
+        let query = [("prefix", prefix), ("after", after)];
+        api.ask(|to| self.request(to, Method::GET, "/keys").query(&query)).await
+    }
+
+    pub async fn object(&self, api: &Api, key: &str) -> Result<Option<ObjectDetails>> {
+        match api.ask(|to| self.about(to, Method::GET, key, None)).await {
+            Err(error) if is_not_found(&error) => Ok(None),
+            found => found.map(Some),
+        }
+    }
+
+    /// The oldest first.
+    pub async fn versions(&self, api: &Api, key: &str) -> Result<Vec<KeyVersion>> {
+        let (mut versions, mut after) = (vec![], None);
+        loop {
+            let request = |to: &Gateway| {
+                let request = self.request(to, Method::GET, "/versions");
+                request.query(&[("key", key)]).query(&[("after", after)])
+            };
+            let page: VersionPage = api.ask(request).await?;
+            versions.extend(page.versions);
+            after = page.next;
+            if after.is_none() {
+                versions.reverse();
+                return Ok(versions);
+            }
+        }
+    }
+
+    pub async fn name_blob(
+        &self,
+        api: &Api,
+        object: &NewObject,
+        parts: Option<u32>,
+    ) -> Result<ObjectSummary> {
+        let (body, tries) = (NameBlob { object: object.clone(), parts }, Tries::new());
+        api.ask(|to| tries.next(self.request(to, Method::POST, "/object").json(&body))).await
+    }
+
+    pub async fn tag(
+        &self,
+        api: &Api,
+        key: &str,
+        version: VersionId,
+        tags: &BTreeMap<String, String>,
+    ) -> Result<()> {
+        let body = NewTags { tags: tags.clone() };
+        let request = |to: &Gateway| self.about(to, Method::PATCH, key, Some(version)).json(&body);
+        api.attempt(async |to| to.send(request(to)).await.map(drop)).await
+    }
+
+    pub async fn delete(&self, api: &Api, key: &str, version: Option<VersionId>) -> Result<()> {
+        let tries = Tries::new();
+        let request = |to: &Gateway| tries.next(self.about(to, Method::DELETE, key, version));
+        api.attempt(async |to| to.send(request(to)).await.map(drop)).await
+    }
+
+    fn about(
+        &self,
+        to: &Gateway,
+        method: Method,
+        key: &str,
+        version: Option<VersionId>,
+    ) -> RequestBuilder {
+        self.request(to, method, "/object").query(&[("key", key)]).query(&[("version", version)])
+    }
+}

@@ -1,0 +1,45 @@
+//! A mirror's metrics.
+
+use std::{
+    net::SocketAddr,
+    sync::{Arc, atomic::AtomicU64},
+    time::{Duration, SystemTime},
+};
+
+use anyhow::Result;
+use parking_lot::Mutex;
+use prometheus_client::{
+    metrics::{counter::Counter, gauge::Gauge},
+    registry::Registry,
+};
+
+use crate::roles::service::serve_metrics;
+
+#[derive(Default)]
+pub struct Meters {
+    pub in_step_at: Arc<Mutex<Option<SystemTime>>>,
+    pub failed_keys: Gauge,
+    pub changes: Counter,
+    pub sent_bytes: Counter,
+}
+
+impl Meters {
+    pub async fn serve(&self, address: SocketAddr) -> Result<()> {
+        let (mut registry, lag) =
+            (Registry::with_prefix("shardtide_mirror"), Gauge::<f64, AtomicU64>::default());
+        let help = "The copy has all that the original had this long ago";
+        registry.register("lag_seconds", help, lag.clone());
+        registry.register("failed_keys", "Keys that wait for a retry", self.failed_keys.clone());
+        registry.register("changes", "Versions copied, tagged or deleted", self.changes.clone());
+        registry.register("sent_bytes", "Of blobs that the copy lacked", self.sent_bytes.clone());
+        let in_step_at = self.in_step_at.clone();
+        tokio::spawn(async move {
+            loop {
+                let age = in_step_at.lock().map(|it| it.elapsed().unwrap_or_default());
+                lag.set(age.map_or(f64::INFINITY, |it| it.as_secs_f64()));
+                tokio::time::sleep(Duration::from_millis(250)).await;
+            }
+        });
+        serve_metrics(address, registry).await
+    }
+}

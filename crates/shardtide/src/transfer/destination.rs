@@ -1,0 +1,105 @@
+//! `put --to`: the keys that files get, and what is left to do for one that is there already.
+
+use std::{
+    ffi::{OsStr, OsString},
+    path::PathBuf,
+    time::SystemTime,
+};
+
+use anyhow::{Context, Result, bail, ensure};
+use protocol::{
+    Grant, Right,
+    catalog::CatalogError,
+    objects::{NewObject, ObjectAttributes},
+};
+
+use super::{
+    Upload, mtime,
+    upload::{Uploaded, safe_copy},
+};
+use crate::{
+    api::Api,
+    bucket::{Bucket, as_folder},
+    failure::usage,
+};
+
+pub struct Destination {
+    bucket: Bucket,
+    /// Unless it is a folder's, it is the key of the only file.
+    prefix: String,
+}
+
+pub struct OpenDestination<'a> {
+    bucket: &'a Bucket,
+    /// Then no key need be looked up.
+    was_empty: bool,
+    may_overwrite: bool,
+}
+
+impl Destination {
+    pub fn new(url: &str, arguments: &[PathBuf], recursive: bool) -> Result<Destination> {
+        let (bucket, prefix) = Bucket::parse(url)?;
+        let prefix =
+            if recursive || arguments.len() > 1 { as_folder(prefix) } else { prefix.into() };
+        let is_nameless = !recursive && arguments.iter().any(|it| it.as_os_str() == "-");
+        ensure!(
+            !is_nameless || prefix != as_folder(&prefix),
+            usage("standard input has no name, so put it alone, with --to s3://BUCKET/KEY")
+        );
+        Ok(Destination { bucket, prefix })
+    }
+
+    pub fn key(&self, names: &[OsString]) -> Result<String> {
+        let mut key = self.prefix.clone();
+        if key == as_folder(&key) {
+            let path = names.join(OsStr::new("/"));
+            key += path.to_str().context("its name is not UTF-8, as a key must be; rename it")?;
+        }
+        Ok(s3::validation::name(&self.bucket.name, &key)?.key)
+    }
+
+    /// Makes the bucket if need be.
+    pub async fn open(&self, api: &Api) -> Result<OpenDestination<'_>> {
+        let Destination { bucket, prefix } = self;
+        bucket.make(api, false).await?;
+        let (page, grant) =
+            tokio::try_join!(bucket.page(api, prefix, "/", None), api.get::<Grant>("/v1/whoami"))?;
+        let was_empty = page.objects.is_empty() && page.folders.is_empty();
+        Ok(OpenDestination { bucket, was_empty, may_overwrite: grant.may(Right::Write) })
+    }
+}
+
+impl OpenDestination<'_> {
+    pub async fn save(
+        &self,
+        upload: Upload<'_>,
+        key: &str,
+        modified: Option<SystemTime>,
+    ) -> Result<Uploaded> {
+        let Upload { api, id, .. } = upload;
+        let named = |mut attributes| {
+            modified.into_iter().for_each(|date| mtime::set(&mut attributes, date));
+            let object = NewObject { key: key.into(), id, attributes, etag: None, modified: None };
+            Upload { object: Some((self.bucket, object)), ..upload }
+        };
+        let found = if self.was_empty { None } else { self.bucket.object(api, key).await? };
+        let same = match found {
+            Some(found) if found.summary.id == id => found,
+            Some(_) if !self.may_overwrite => bail!(CatalogError::MayNotOverwrite),
+            _ => return named(attributes_for(key)).save().await,
+        };
+        let is_dated = modified.is_none() || mtime::get(&same.attributes) == modified;
+        match safe_copy(api, id).await? {
+            certificate @ Some(_) if is_dated || !self.may_overwrite => {
+                Ok(Uploaded { certificate, was_sent: false })
+            }
+            known => named(same.attributes).save_given(known).await,
+        }
+    }
+}
+
+fn attributes_for(key: &str) -> ObjectAttributes {
+    let kind = mime_guess::from_path(key).first_raw();
+    let headers = kind.map(|kind| ("content-type".into(), kind.into())).into_iter().collect();
+    ObjectAttributes { headers, ..ObjectAttributes::default() }
+}
