@@ -10,6 +10,7 @@ So a token that may upload can confirm a guess of a file's whole content. It lea
 | sign the upload's own stripes | they are dropped, so the certificate would be false. The dates and the grace would still tell |
 | replace the older stripes | any token could displace a copy that has been checked with one that only a quorum has. The grace would still tell |
 | give a scoped token no stripes | a certificate without them can't be verified |
+| keep a second set of stripes for the upload | it would be sound if dates and the grace were kept for each set too, which is the next row |
 | a blob for each scope | it would be sound, but the ledger, the nodes' manifests and a rebuild all know a blob by its content ID alone |
 
 **Test.** `a_certificate_does_not_tell_a_scoped_token_that_the_cluster_had_its_bytes`, which is expected to fail.

@@ -42,18 +42,19 @@ const UPLOAD: &str = "x-amz-meta- x-amz-metadata-directive x-amz-checksum-algori
     x-amz-checksum-type x-amz-sdk-checksum-algorithm x-amz-object-lock-mode \
     x-amz-object-lock-retain-until-date";
 
-/// S3's subresources, conditions and encryption, and where each kind of listing begins. A read that
-/// ignored one would answer another question.
+/// Conditions and encryption, and where each kind of listing begins. A read that ignored one of these,
+/// or a subresource, would answer another question.
 const NEVER_IGNORED: &str = "if- x-amz-if- x-amz-server-side-encryption \
-    x-amz-server-side-encryption- ?abac ?accelerate ?acl ?analytics \
+    x-amz-server-side-encryption- ?continuation-token ?key-marker ?marker ?part-number-marker \
+    ?start-after ?upload-id-marker ?version-id-marker";
+
+const SUBRESOURCES: &str = "?abac ?accelerate ?acl ?analytics \
     ?annotation ?attributes ?cors ?default-storage-class ?delete ?encryption ?intelligent-tiering \
     ?inventory ?legal-hold ?lifecycle ?location ?logging ?metadataAnnotationTable \
     ?metadataConfiguration ?metadataInventoryTable ?metadataJournalTable ?metadataTable ?metrics \
     ?notification ?object-lock ?ownershipControls ?partNumber ?policy ?policyStatus \
     ?publicAccessBlock ?renameObject ?replication ?requestPayment ?restore ?retention ?select \
-    ?session ?tagging ?torrent ?uploadId ?uploads ?versionId ?versioning ?versions ?website \
-    ?continuation-token ?key-marker ?marker ?part-number-marker ?start-after ?upload-id-marker \
-    ?version-id-marker";
+    ?session ?tagging ?torrent ?uploadId ?uploads ?versionId ?versioning ?versions ?website";
 
 const CHECKSUMS: &str = "x-amz-checksum-crc32 x-amz-checksum-crc32c x-amz-checksum-crc64nvme \
     x-amz-checksum-sha1 x-amz-checksum-sha256 x-amz-sdk-checksum-algorithm";
@@ -93,8 +94,12 @@ impl Operation {
 
     /// For a word that it doesn't know.
     pub fn ignores(&self, word: &str) -> bool {
-        self.right == Read && !has(NEVER_IGNORED, &in_any_place(word))
+        self.right == Read && !has(NEVER_IGNORED, &in_any_place(word)) && !has(SUBRESOURCES, word)
     }
+}
+
+pub fn is_subresource(parameter: &str) -> bool {
+    has(SUBRESOURCES, &format!("?{parameter}"))
 }
 
 pub fn signs_a_request(name: &str) -> bool {

@@ -10,6 +10,7 @@ use axum::http::{Uri, header::AUTHORIZATION, request::Parts};
 
 use crate::{
     dates,
+    operations::is_subresource,
     terms::{Result, fail, header, parameters},
 };
 
@@ -21,6 +22,11 @@ const SKEW: u64 = 15 * 60;
 
 /// CloudFront adds these to a request that has been signed already. They mean nothing to us.
 pub const FROM_PROXIES: [&str; 2] = ["x-amz-cf-id", "x-amz-cf-pop"];
+
+/// The subresources that a version 2 signature covers. Whoever has a link could add any other.
+const SIGNED_IN_VERSION_2: &str = "accelerate acl cors delete lifecycle location logging notification \
+    object-lock partNumber policy replication requestPayment tagging uploadId uploads versionId \
+    versioning versions website";
 
 /// Of a version 4 signature, in a header or a URL.
 pub struct Fields {
@@ -50,6 +56,11 @@ pub fn check(Parts { headers, uri, .. }: &mut Parts) -> Result<Option<Fields>> {
         (None, false, Some(_)) => {
             let now = host::now().duration_since(UNIX_EPOCH).unwrap_or_default().as_secs();
             check_expiry(parameter("Expires").as_deref(), now + WEEK + SKEW)?;
+            for (name, _) in parameters(uri).filter(|(name, _)| is_subresource(name)) {
+                if !SIGNED_IN_VERSION_2.split(' ').any(|signed| signed == name) {
+                    fail!(AccessDenied, "a version 2 URL can't sign ?{name}; use version 4");
+                }
+            }
             FROM_PROXIES.into_iter().for_each(|name| _ = headers.remove(name));
             return Ok(None);
         }

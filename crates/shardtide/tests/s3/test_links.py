@@ -43,6 +43,15 @@ class Links(Case):
             self.assertEqual(send("PUT", f"{self.link()}&{more}"), FORGED)
         self.assertEqual(self.keys(), ["secret"])
 
+    def test_no_subresource_can_be_added_to_a_default_link(self):
+        self.put("a", b"master")
+        for name in "legal-hold", "retention", "tagging", "acl", "versionId=null", "uploadId=1", "partNumber=1":
+            self.assertEqual(send("PUT", f"{self.link()}&{name}")[0], 403, name)
+        link = self.s3.generate_presigned_url("create_bucket", {"Bucket": self.bucket})
+        for name in "object-lock", "versioning", "lifecycle", "cors", "encryption", "versions", "website":
+            self.assertEqual(send("PUT", f"{link.replace('?', '/?')}&{name}")[0], 403, name)
+        self.assertEqual(send("PUT", link.replace("?", "/?")), (409, "BucketAlreadyOwnedByYou"))
+
     def test_a_default_link_cannot_ask_for_what_is_not_supported(self):
         for signed in {"ACL": "public-read"}, {"ServerSideEncryption": "AES256"}:
             self.assertEqual(send("PUT", self.link(**signed), BODY), (501, "NotImplemented"))
