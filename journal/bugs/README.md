@@ -19,11 +19,9 @@ IDs in one row are the same bug. Those like `store-2` come from the reviews of t
 | [fourth-1b](fourth-1b.md) | open | MinIO's first try can undo an edit that its own token signed in the same second | `a_late_try_follows_no_edit_that_its_token_signed_in_the_same_second` | a fix caused order-2 |
 | [tools-11](tools-11.md) | open | The retry of a client that sends no ID takes effect again, if its first try's answer was lost | `a_retry_with_no_id_does_not_take_effect_again` | no fix is possible |
 | [turns-2](turns-2.md) | open | A bound that rot has raised prolongs the wait for failed holders | `rot_on_another_node_does_not_prolong_the_wait_for_a_failed_holder` | – |
-| [mark-1b](mark-1.md) | open | A node takes a mark from before a rebuild until its first heartbeat is answered | `a_mark_from_before_a_rebuild_is_refused_before_the_first_heartbeat_too` | – |
 | [blank-1b](blank-1.md) | open | A node that has healed of a zeroed log counts as missing in a rebuild, for `--delete-after` | `a_store_that_has_healed_of_a_zeroed_log_counts_in_a_rebuild` | a fix would weaken a guard |
 | [A3](A3.md) | open | Far beyond f, a backup from before a switch is believed | `nodes_that_missed_a_switch_do_not_vouch_for_a_backup_that_lacks_uploads` | a fix stopped uploads, and was undone |
 | [F1c](F1c.md) | open | A node that is asked for help can answer with a forgery | `a_leaver_cannot_hand_over_a_forgery` | outside the promises; a fix needs a new format or protocol |
-| [recovery-2i](recovery-2i.md) | open | A rehearsed rebuild speaks for old disks in the 101st change after it | `a_rehearsed_rebuild_speaks_for_no_old_disk_once_the_real_ledger_has_its_epoch` | – |
 | [scopes-1](scopes-1.md) | open | A scoped token can tell that the cluster had the bytes which it uploads | `a_certificate_does_not_tell_a_scoped_token_that_the_cluster_had_its_bytes` | a fix needs a blob for each scope |
 | [turns-1](turns-1.md) | open | Rot that only a leaver meets names no lease | `rot_that_only_a_leaver_meets_is_followed_up` | a fix makes turns-2 more common |
 | [store-11](store-11.md) | open | A partly zeroed file is claimed until it is read | `slivers_at_the_zeroed_end_of_a_segment_are_not_claimed` | no fix is possible |
@@ -34,6 +32,8 @@ IDs in one row are the same bug. Those like `store-2` come from the reviews of t
 | [D10](D10.md) | open | A full node whose reserve another program has drained can't delete | `a_full_disk_whose_reserve_has_been_drained_can_still_be_emptied` | a fix failed the store's soak test; freeing a few blocks ends it |
 | [recovery-2d](recovery-2d.md) | open in part | A rebuild within f can be refused after a superseded change. Fixed for a finish, a rebuild and a new volume | `nor_does_it_once_its_change_has_been_superseded` | three fields in a node's identity |
 | | | **Fixed: lost or denied data** | | |
+| [recovery-2i](recovery-2i.md) | fixed | A rehearsed rebuild spoke for old disks in the 101st change after it | `a_rehearsed_rebuild_speaks_for_no_old_disk_once_the_real_ledger_has_its_epoch` | – |
+| [mark-1b](mark-1.md) | fixed | A node took a mark from before a rebuild until its first heartbeat was answered | `a_mark_from_before_a_rebuild_is_refused_before_the_first_heartbeat_too` | – |
 | [s3-clients](s3-clients.md) | fixed | Sound S3 requests were refused, so s3fs's `cp -p` emptied a master and `mc mirror -a` copied nothing | `s3fs_keeps_a_tree` | – |
 | [manual-5](manual-5.md) | fixed | A rebuild gave a blob a rotten copy, and let the sound one expire | `of_two_copies_a_blob_gets_one_that_can_be_read` | a rebuild reads duplicated content |
 | [seventh-1](seventh-1.md) | fixed | A rebuild said that a node stays, and retired it | `also_once_the_ledger_has_that_guess_and_whatever_the_list` | one more field of progress |

@@ -10,5 +10,5 @@
 
 **Test.** Its script in tests/regression.
 
-**Left (mark-1b).** A node takes such a mark until it has had a heartbeat's response from the rebuilt ledger. So gateways are still to be stopped before a rebuild.
-`a_mark_from_before_a_rebuild_is_refused_before_the_first_heartbeat_too` is expected to fail. It shows that the node stores the mark. That the ledger then stops is by reading.
+**mark-1b.** A node still took such a mark between its join and its first heartbeat's response. The answer to the join now names the last rebuild, and a node that hasn't joined takes no mark:
+`a_mark_from_before_a_rebuild_is_refused_before_the_first_heartbeat_too`.

@@ -107,7 +107,7 @@ An independent check found three ways in which that evidence let a rebuild go on
 | disks that the rebuilt ledger had found to be old | the sum of the disks overruled a memo that named nobody | such a memo stands | `nor_does_a_rebuild_for_disks_that_its_ledger_has_found_to_be_old` |
 | a new volume, when only volume 0 had been given up | the count of volumes was believed without the mark replicas | only if volume 0 lacks at most f | `a_new_volume_does_not_pass_for_unused_without_the_mark_replicas` |
 
-A rehearsal's stamp can still count during one change, the 101st after it, whose epoch has the same number: [recovery-2i](recovery-2i.md).
+A rehearsal's stamp could still count during one change, the 101st after it, whose epoch has the same number: [recovery-2i](recovery-2i.md).
 
 **Still open.** The count of volumes is believed only for the latest switch. After a superseding one, the mark replicas that knew better may have handed everything over, and not be listed.
 So a volume with only a failed upload is still refused if its change was superseded, nothing has been confirmed since, and holders of over f shards heard of neither switch: `nor_does_it_once_its_change_has_been_superseded` is expected to fail.

@@ -97,7 +97,8 @@ impl Coordinator {
 fn harmless(fleet: &Fleet, call: Heartbeat) -> Heartbeat {
     let Heartbeat { cluster, node, commit_number, high_water, sent_after, condemned_by, .. } = call;
     let (incarnation, code) = (fleet.member(node).incarnation, fleet.code);
-    let joined = Joined { node, incarnation, cluster, code, commit_number, seal: None };
+    let joined =
+        Joined { node, incarnation, cluster, code, commit_number, seal: None, rebuilt: None };
     let Vitals { stored_bytes, space, file_system, is_weighing, .. } = call.vitals;
     let vitals = Vitals { stored_bytes, space, file_system, is_weighing, ..Vitals::default() };
     // It may call no peer, so it can't tell whether its repairs would stall.
@@ -122,7 +123,8 @@ mod tests {
         let (fleet, node) = (fleet(10, 10), NodeId(0));
         let (incarnation, commit_number) = (fleet.member(node).incarnation, CommitNumber(1));
         let Fleet { cluster, code, .. } = fleet;
-        let joined = Joined { node, incarnation, cluster, code, commit_number, seal: None };
+        let joined =
+            Joined { node, incarnation, cluster, code, commit_number, seal: None, rebuilt: None };
         let mut call = Heartbeat::first(joined);
         (call.condition.stalled, call.condition.disk.full) = (true, true);
         let believed = harmless(&fleet, call).condition;

@@ -354,7 +354,15 @@ mod tests {
             let (node, incarnation) =
                 txn.fleet_mut().join(Profile { name, address, domain, capacity: 1 });
             let commit_number = CommitNumber(0);
-            let joined = Joined { node, incarnation, cluster, code, commit_number, seal: None };
+            let joined = Joined {
+                node,
+                incarnation,
+                cluster,
+                code,
+                commit_number,
+                seal: None,
+                rebuilt: None,
+            };
             let heartbeat = |number| Heartbeat {
                 number,
                 vitals: Vitals { lost: lost.to_vec(), ..Vitals::default() },

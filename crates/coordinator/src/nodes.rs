@@ -104,6 +104,7 @@ impl Coordinator {
                 code: fleet.code,
                 commit_number,
                 seal: Some(self.seal_keys.seal(fleet.cluster, commit_number)),
+                rebuilt: fleet.history.rebuilt(),
             })
         })
     }

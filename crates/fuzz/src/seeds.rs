@@ -229,6 +229,7 @@ fn to_coordinator(cluster: ClusterId) -> Vec<Vec<u8>> {
                     commit_number: CommitNumber(1),
                     epoch: high_water_mark.epoch,
                     disks: Some(1),
+                    id: None,
                 },
             },
         ),

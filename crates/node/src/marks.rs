@@ -74,9 +74,14 @@ impl Node {
 }
 
 #[cfg(test)]
-mod known_bugs {
-    use protocol::{Code, CommitNumber, Epoch, LastRebuild};
-    use testkit::known_bug::expect_failure;
+mod tests {
+    use std::future::ready;
+
+    use protocol::{
+        Code, CommitNumber, Epoch,
+        to_coordinator::{Join, Joined},
+    };
+    use wire::Router;
 
     use super::*;
     use crate::heal::stand_in;
@@ -84,25 +89,22 @@ mod known_bugs {
     #[tokio::test]
     async fn a_mark_from_before_a_rebuild_is_refused_before_the_first_heartbeat_too() {
         let (code, rebuilt) = (Code::red_stuff(4, 1).unwrap(), CommitNumber(2_000_000));
-        let store_old_mark = async |has_had_heartbeat: bool| {
-            let node = stand_in::node(code, "127.0.0.1:1".into());
-            let rebuild = LastRebuild { commit_number: rebuilt, epoch: Epoch(102), disks: None };
-            node.store.record_rebuild(rebuild).unwrap();
-            node.state.lock().commit_number = rebuilt;
-            node.state.lock().rebuilt = has_had_heartbeat.then_some(rebuilt);
-            let (cluster, commit_number) = (node.joined().unwrap().cluster, CommitNumber(9));
-            let call = StoreMark {
+        let first = stand_in::node(code, String::new()).joined().unwrap();
+        let joined = Joined { commit_number: rebuilt, rebuilt: Some(rebuilt), ..first };
+        let coordinator = Router::new(Arc::new(())).call(move |_, _: Join| ready(Ok(Ok(joined))));
+        let node = stand_in::newcomer(stand_in::serve(coordinator.build()).await);
+        node.join().await.unwrap();
+        let store = |commit_number| {
+            node.clone().store_mark(StoreMark {
                 node: node.profile.name.clone(),
-                mark: HighWaterMark { cluster, code, epoch: Epoch(1), commit_number },
+                mark: crate::follow::high_water_mark(joined, Epoch(1), commit_number),
                 one_history: Marks::default(),
                 edits: None,
                 successors: None,
                 seal: None,
-            };
-            node.store_mark(call).await
+            })
         };
-        assert!(store_old_mark(true).await.unwrap_err().to_string().contains("rebuilt since"));
-        let outcome = store_old_mark(false).await;
-        expect_failure("mark-1b", "it was stored", || _ = outcome.expect_err("it was stored"));
+        assert!(store(CommitNumber(9)).await.unwrap_err().to_string().contains("rebuilt since"));
+        store(rebuilt).await.unwrap();
     }
 }

@@ -35,7 +35,7 @@ pub struct BadDelta;
 
 /// Names a value by its contents, and by default none. If two versions of the program disagree on a
 /// digest, the value is sent whole.
-#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Hash, Serialize, Deserialize)]
 pub struct Digest(u64);
 
 impl Digest {

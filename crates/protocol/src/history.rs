@@ -8,7 +8,7 @@ use std::{
 
 use serde::{Deserialize, Serialize};
 
-use crate::{ClusterId, Code, CommitNumber, DiskId, Epoch, NodeId, Seal};
+use crate::{ClusterId, Code, CommitNumber, DiskId, Epoch, NodeId, Seal, delta::Digest};
 
 /// Nodes forget an old commit number as soon as they see a newer one, so only recent gaps matter.
 const GAPS_REMEMBERED: usize = 1024;
@@ -111,6 +111,20 @@ pub struct History {
     /// The record of edits has the [tokens](crate::edits::Row::tokens), if that rebuild dropped any.
     #[serde(default)]
     pub has_noted_tokens: bool,
+    #[serde(default)]
+    pub rebuild_id: Option<RebuildId>,
+}
+
+/// Tells one rebuild from another, and so its ledger from one that has reached the same epochs and
+/// commit numbers without it. It is computed once, and only compared from then on.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Hash, Serialize, Deserialize)]
+pub struct RebuildId(Digest);
+
+impl RebuildId {
+    /// Two rebuilds have the same only if they have found the same disks with the same marks.
+    pub fn new(recovered: &History, epoch: Epoch) -> RebuildId {
+        RebuildId(Digest::of(&(recovered, epoch)))
+    }
 }
 
 /// A data directory, as a rebuild found it.
@@ -128,6 +142,7 @@ impl History {
             first_uncounted: NodeId(scanned.len() as u32),
             has_noted_disks: true,
             has_noted_tokens: true,
+            rebuild_id: None,
             highest_scanned: scanned.iter().map(|it| it.mark).max(),
             scanned,
         }

@@ -6,7 +6,7 @@ use bytes::Bytes;
 use serde::{Deserialize, Serialize};
 
 use crate::{
-    CommitNumber, DiskId, Epoch, NodeId, PublicKey, Shard, Slice, encoding,
+    CommitNumber, DiskId, Epoch, NodeId, PublicKey, RebuildId, Shard, Slice, encoding,
     fleet::{Contents, Ended, Fleet, NodeAssignments},
 };
 
@@ -36,6 +36,9 @@ pub struct Memo {
     /// The node was to leave, and had handed everything over.
     #[serde(default)]
     pub has_retired: bool,
+    /// The rebuild that made the ledger, if any did.
+    #[serde(default)]
+    pub rebuild_id: Option<RebuildId>,
 }
 
 impl Memo {
@@ -60,7 +63,19 @@ impl Memo {
         let finished = finished.map_or(Epoch(0), |it| it.epoch);
         let (keys, ended) = (fleet.keys.clone(), Ended::default());
         let (epoch, volumes) = (fleet.epoch, fleet.committee.len());
-        Memo { epoch, commit_number, keys, slices, finished, ended, disks, volumes, has_retired }
+        let rebuild_id = fleet.history.rebuild_id;
+        Memo {
+            epoch,
+            commit_number,
+            keys,
+            slices,
+            finished,
+            ended,
+            disks,
+            volumes,
+            has_retired,
+            rebuild_id,
+        }
     }
 
     /// Whether the ledger has been rebuilt since. Its memo is then the better one, though no node has
@@ -74,8 +89,8 @@ impl Memo {
     pub fn supersedes(&self, old: &Memo) -> bool {
         let has_news = (&self.keys, &self.slices, self.finished, &self.ended)
             != (&old.keys, &old.slices, old.finished, &old.ended)
-            || (&self.disks, self.volumes, self.has_retired)
-                != (&old.disks, old.volumes, old.has_retired);
+            || (&self.disks, self.volumes, self.has_retired, self.rebuild_id)
+                != (&old.disks, old.volumes, old.has_retired, old.rebuild_id);
         let is_newer = self.commit_number >= old.commit_number;
         self.epoch > old.epoch || self.epoch == old.epoch && is_newer && has_news
     }
@@ -146,7 +161,7 @@ impl Successors {
 
 /// What a rebuild leaves on each disk that it has scanned. It speaks for the node until that has a
 /// memo from the rebuilt ledger. An earlier copy of the disk lacks it, and so does an empty one.
-#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub struct LastRebuild {
     /// With which the rebuilt ledger's history begins.
     pub commit_number: CommitNumber,
@@ -154,6 +169,8 @@ pub struct LastRebuild {
     pub epoch: Epoch,
     /// The [sum](LastRebuild::sum) of its members' disks, unless it lacked more than f shards.
     pub disks: Option<u64>,
+    #[serde(default)]
+    pub id: Option<RebuildId>,
 }
 
 impl LastRebuild {

@@ -82,6 +82,8 @@ pub struct Joined {
     pub commit_number: CommitNumber,
     #[serde(default)]
     pub seal: Option<Seal>,
+    /// [`History::rebuilt`](crate::History::rebuilt).
+    pub rebuilt: Option<CommitNumber>,
 }
 
 /// A node's whole state, over and over, so that a lost call loses nothing. The answer is `None`

@@ -8,8 +8,8 @@ use std::{
 use anyhow::{Result, bail};
 use ledger::Remains;
 use protocol::{
-    CommitNumber, Epoch, History, NodeId, Notary, PublicKey, Scanned, Secrets, Serial, Shard,
-    Slice, Volume,
+    CommitNumber, Epoch, History, NodeId, Notary, PublicKey, RebuildId, Scanned, Secrets, Serial,
+    Shard, Slice, Volume,
     fleet::{Assignment, Contents, Fleet, Profile, Reading, Setting, Settings, Usage},
 };
 
@@ -51,6 +51,10 @@ impl NewFleet {
     /// That of the change with which it begins.
     pub fn first_epoch(&self) -> Epoch {
         self.found.epoch.next()
+    }
+
+    pub fn rebuild_id(&self) -> Option<RebuildId> {
+        self.found.history.rebuild_id
     }
 
     /// The names of the retired nodes that have anything of these volumes.
@@ -194,6 +198,7 @@ pub fn recover(
     let scanned = |it: &Node| Scanned { disk: it.disk, mark: it.high_water_mark.commit_number };
     fleet.history =
         History::recovered(commit_number, nodes.members().iter().map(scanned).collect());
+    fleet.history.rebuild_id = Some(RebuildId::new(&fleet.history, fleet.epoch));
     // Those that are unplugged or wiped too, or they could come back as new nodes.
     let leavers = backup.iter().flat_map(|old| old.members.iter().zip(old.shares()));
     for (old, share) in leavers.filter(|(old, _)| progress.is_leaving(old)) {

@@ -778,6 +778,7 @@ impl Rebuild {
             commit_number: self.fleet.commit_number,
             epoch: self.fleet.first_epoch(),
             disks: disks.filter(|_| !self.progress.is_beyond_f),
+            id: self.fleet.rebuild_id(),
         };
         mend::note_roots_checked(&self.nodes, rebuild).await?;
         let block = self.unused_block();

@@ -360,16 +360,12 @@ impl Nodes {
         memos.fold(self.high_water_mark.epoch, Ord::max).max(self.successors.epoch)
     }
 
-    /// The last rebuild, if some of them have followed its ledger, and know of no change that it has
-    /// finished. Nothing that it scanned has been released since.
+    /// The rebuild whose ledger they have last followed, if they know of no change that it has finished.
+    /// Nothing that it scanned has been released since. Any other may have been only a rehearsal.
     pub fn fresh_rebuild(&self) -> Option<LastRebuild> {
-        let memos = self.all.iter().map(|it| it.memo.commit_number);
-        let followed = memos.fold(self.high_water_mark.commit_number, Ord::max);
-        let rebuilds = self.all.iter().filter_map(|it| it.last_rebuild);
-        // After a rehearsal, the real ledger's commit numbers soon catch up. Its epochs don't.
-        let epoch = self.latest_epoch();
-        let last = rebuilds.filter(|it| it.commit_number <= followed && it.epoch <= epoch).max();
-        last.filter(|it| self.finished() < it.epoch)
+        let followed = self.memos().last()?.rebuild_id?;
+        let mut rebuilds = self.all.iter().filter_map(|it| it.last_rebuild);
+        rebuilds.find(|it| it.id == Some(followed)).filter(|it| self.finished() < it.epoch)
     }
 
     /// The memos of those that are informed, the newest last.

@@ -29,8 +29,8 @@ pub async fn serve(stand_in: Router) -> String {
     address
 }
 
-/// It has joined, and runs none of its loops.
-pub fn node(code: Code, coordinator: String) -> Arc<Node> {
+/// It has yet to join, and runs none of its loops.
+pub fn newcomer(coordinator: String) -> Arc<Node> {
     let secrets = SECRET.into();
     let config = Config {
         name: "node".into(),
@@ -41,7 +41,12 @@ pub fn node(code: Code, coordinator: String) -> Arc<Node> {
         disk_kind: None,
         coordinators: vec![coordinator],
     };
-    let node = Node::open_on(MemoryDisk::new(0), config, &secrets, Network::new(&secrets)).unwrap();
+    Node::open_on(MemoryDisk::new(0), config, &secrets, Network::new(&secrets)).unwrap()
+}
+
+/// It has joined, and runs none of its loops.
+pub fn node(code: Code, coordinator: String) -> Arc<Node> {
+    let node = newcomer(coordinator);
     let joined = Joined {
         node: ME,
         incarnation: Incarnation(0),
@@ -49,6 +54,7 @@ pub fn node(code: Code, coordinator: String) -> Arc<Node> {
         code,
         commit_number: CommitNumber(1),
         seal: None,
+        rebuilt: None,
     };
     node.joined.set(joined).unwrap();
     node

@@ -250,6 +250,7 @@ pub(crate) mod tests {
         let node = Node::open_on(disk.clone(), config, &secrets, Network::new(&secrets)).unwrap();
         let joined = Joined {
             seal: None,
+            rebuilt: None,
             node: NodeId(0),
             incarnation: Incarnation(0),
             cluster: ClusterId([1; 16]),

@@ -2,8 +2,8 @@
 
 use ledger::testing::Scratch;
 use protocol::{
-    Axis, CommitNumber, DiskId, Epoch, HighWaterMark, LastRebuild, Memo, PublicKey, Sealed, Shard,
-    Slice, StripeId, Successors, Volume, fleet::Profile,
+    Axis, CommitNumber, DiskId, Epoch, HighWaterMark, LastRebuild, Memo, NodeId, PublicKey, Sealed,
+    Shard, Slice, StripeId, Successors, Volume, fleet::Profile,
 };
 use recovery::{Consent, Status};
 use store::Store;
@@ -111,13 +111,15 @@ async fn rebuild_without_backup(addresses: &[String]) -> Result<(), String> {
 
 /// The node gets its first memo from the rebuilt ledger.
 fn follow_the_rebuild(store: &Store) {
-    let LastRebuild { commit_number, epoch, .. } = store.last_rebuild().unwrap();
-    store.record_memo(Memo { epoch, commit_number, finished: Epoch(0), ..store.memo() }).unwrap();
+    let LastRebuild { commit_number, epoch, id: rebuild_id, .. } = store.last_rebuild().unwrap();
+    let memo = Memo { epoch, commit_number, finished: Epoch(0), rebuild_id, ..store.memo() };
+    store.record_memo(memo).unwrap();
 }
 
 /// As on a copy of the disk from before the last rebuild.
 fn forget_the_rebuild(store: &Store) {
-    let earlier = LastRebuild { commit_number: CommitNumber(1), epoch: Epoch(1), disks: None };
+    let earlier =
+        LastRebuild { commit_number: CommitNumber(1), epoch: Epoch(1), disks: None, id: None };
     store.record_rebuild(earlier).unwrap();
 }
 
@@ -125,8 +127,10 @@ fn forget_the_rebuild(store: &Store) {
 async fn rebuilt_before_the_first_memos() -> Archive {
     let (archive, db) = (half_without_memos(Epoch(1)).await, Scratch::sqlite());
     rebuild_with(&db, &archive.addresses, fragments()).await.unwrap();
-    let epoch = open(&db).await.cache().view().fleet.epoch;
-    assert_eq!(archive.stores[0].last_rebuild().unwrap().epoch, epoch);
+    let fleet = open(&db).await.cache().view().fleet.clone();
+    let memo = Memo::new(&fleet, CommitNumber(0), NodeId(0), &Default::default());
+    let LastRebuild { epoch, id, .. } = archive.stores[0].last_rebuild().unwrap();
+    assert_eq!((epoch, id), (memo.epoch, memo.rebuild_id));
     archive.stores[2..].iter().for_each(follow_the_rebuild);
     archive
 }
@@ -210,13 +214,29 @@ async fn a_rehearsed_rebuild_speaks_for_no_old_disk_once_the_real_ledger_has_its
         }
         rebuild_without_backup(&archive.addresses).await
     };
-    let why = rebuild_in(Epoch(epoch.0 - 1)).await.unwrap_err();
-    assert!(why.contains("lack 2 of the 4 shards"), "{why}");
-    let outcome = rebuild_in(epoch).await;
-    expect_failure("recovery-2i", "it went on", || {
-        let why = outcome.expect_err("it went on");
+    for epoch in [Epoch(epoch.0 - 1), epoch] {
+        let why = rebuild_in(epoch).await.unwrap_err();
         assert!(why.contains("lack 2 of the 4 shards"), "{why}");
-    });
+    }
+}
+
+/// The real one left a node out. A rehearsal with it began with the same epoch and commit number.
+#[tokio::test(flavor = "multi_thread")]
+async fn nor_for_a_real_rebuild_that_has_scanned_other_disks() {
+    let mut archive = half_without_memos(Epoch(1)).await;
+    archive.add_node("spare", store::memory::MemoryDisk::new(0), 1 << 40).await;
+    archive.set_commit_number(2);
+    rebuild_without_backup(&archive.addresses[..4]).await.unwrap();
+    let real = archive.stores[0].last_rebuild().unwrap();
+    rebuild_without_backup(&archive.addresses).await.unwrap();
+    let LastRebuild { commit_number, epoch, .. } = archive.stores[0].last_rebuild().unwrap();
+    assert_eq!((commit_number, epoch), (real.commit_number, real.epoch));
+    for store in &archive.stores[2..4] {
+        let memo = Memo { epoch, commit_number, rebuild_id: real.id, ..store.memo() };
+        store.record_memo(memo).unwrap();
+    }
+    let why = rebuild_without_backup(&archive.addresses).await.unwrap_err();
+    assert!(why.contains("lack 2 of the 4 shards"), "{why}");
 }
 
 /// The copies were made after the rebuild, and lack what has been uploaded since.
