@@ -159,6 +159,7 @@ impl Coordinator {
         let _turn = self.joins.acquire().await;
         sleep_until(self.rewrites.next(fleet.members.len(), Instant::now())).await;
         let admit = self.ledger.decide(move |txn| {
+            txn.fleet().version.check_known_to(call.newest_version).map_err(RpcError::invalid)?;
             check_if_markless(txn.fleet(), &call)?;
             if call.earlier_mark.is_some_and(|it| txn.lacks(it.commit_number)) {
                 return Err(unsealed());
@@ -215,6 +216,7 @@ impl Coordinator {
             let (node, incarnation) = txn.fleet_mut().join_as(found, call.profile);
             let member = &mut txn.fleet_mut().members[node.index()];
             (member.process, member.disk) = (Some(call.process), call.disk);
+            member.newest_version = call.newest_version;
             member.failed_in.take_if(|_| is_first);
             txn.fleet_mut().note_secret(node, caller.serial());
             let on_disk = call.high_water_mark.map(|seen| seen.commit_number);

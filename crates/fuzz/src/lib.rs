@@ -23,7 +23,7 @@ macro_rules! each_call {
             coordinator: Join, Heartbeat, GetRoster, TakeRepairTurn, EndRepairTurn, Describe, GetNewStripes, Watch, Renew, Certify, Lookup,
                 GetCertificate, Attest, CheckMarks, FindEdit, GetUnsaved, CopyEdits, GetStatus, protocol::processes::Register, protocol::processes::GetTargets, PlanEpoch, PreviewEpoch, Advance, GetLive, Announce;
             coordinator: Idempotent<Retire>, Idempotent<Maintain>, Idempotent<ChangeSetting>, Idempotent<GrantToken>,
-                Idempotent<RevokeToken>, OnBehalf<Advance>;
+                Idempotent<RevokeToken>, OnBehalf<Advance>, protocol::upgrade::GetUpgrade, Idempotent<protocol::upgrade::FinishUpgrade>;
             coordinator: Idempotent<CommitBlob>, Idempotent<DropHolds>, Idempotent<ChangeRetention>, Idempotent<CreateBucket>,
                 Idempotent<DeleteBucket>, Idempotent<DeleteObjects>, Idempotent<BeginMultipart>, Idempotent<AddPart>,
                 Idempotent<AbortMultipart>, GetReferences, ListBlobs, GetRetention, ListBuckets, GetBucket,

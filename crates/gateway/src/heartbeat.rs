@@ -25,6 +25,7 @@ pub async fn run(client: &Client, name: &str, hosts: &[String], stop: Cancellati
             can_read,
             shedding,
             address: None,
+            newest_version: protocol::ClusterVersion::newest(),
         }
     };
     let beat = async {

@@ -29,6 +29,7 @@ mod server;
 mod settings;
 mod traffic;
 mod undelete;
+mod upgrade;
 
 use std::sync::Arc;
 
@@ -156,6 +157,8 @@ impl Gateway {
             .routes(routes!(admin::whoami))
             .routes(routes!(origin::since))
             .routes(routes!(traffic::traffic))
+            .routes(routes!(upgrade::upgrade))
+            .routes(routes!(upgrade::finish_upgrade))
             .routes(routes!(settings::list))
             .routes(routes!(settings::change))
             .routes(routes!(settings::set_repair_rate))

@@ -67,6 +67,7 @@ pub(crate) fn row_after(previous: RowId) -> Row {
         leavers,
         tokens,
         begins_anew: false,
+        version: Default::default(),
         retired_in: None,
         events: vec![],
     }
@@ -182,7 +183,8 @@ impl Txn {
         }
         let mut previous = self.newest_edit().await?.unwrap_or_default();
         while outcomes.len() + events.len() > 0 {
-            let (mut row, mut bytes) = (row_after(previous), 0);
+            let mut row = Row { version: self.fleet().version, ..row_after(previous) };
+            let mut bytes = 0;
             while bytes < ROW_BYTES && outcomes.len() + events.len() > 0 {
                 row.outcomes.extend(outcomes.next().inspect(|it| bytes += encode(it).len()));
                 while let Some((_, event)) = events.next_if(|it| it.0 <= all - outcomes.len()) {

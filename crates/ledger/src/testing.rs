@@ -271,3 +271,17 @@ fn locate(program: &str) -> PathBuf {
     let found = versions.map(|version| version.path().join("bin").join(program));
     found.filter(|path| path.exists()).max().unwrap_or_else(|| Path::new(program).into())
 }
+
+/// As a later program does when its upgrade is finished.
+pub async fn raise_to_the_next_version(ledger: &crate::Ledger) {
+    let raise = ledger.decide(|txn| {
+        let version = protocol::ClusterVersion(txn.fleet().version.0 + 1);
+        txn.fleet_mut().version = version;
+        txn.record_command(protocol::events::Audited::command(&protocol::upgrade::FinishUpgrade {
+            version,
+        }));
+        Ok(())
+    });
+    raise.await.unwrap();
+    ledger.close().await;
+}

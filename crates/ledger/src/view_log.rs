@@ -4,10 +4,12 @@
 use std::{collections::VecDeque, sync::Arc, time::Duration};
 
 use bytes::Bytes;
-use protocol::{Access, CommitNumber, delta::Diff, fleet::Fleet, to_coordinator::View};
+use protocol::{
+    Access, ClusterVersion, CommitNumber, delta::Diff, fleet::Fleet, to_coordinator::View,
+};
 use serde::{Deserialize, Serialize};
 
-use crate::{Error, Prefetch, Result, Txn, decode, encode};
+use crate::{Error, Prefetch, Result, Txn, decode, encode, migrations::VERSION_DOCUMENT};
 
 const DOCUMENT: &str = "view_log";
 
@@ -80,10 +82,15 @@ impl Txn {
         let (fleet, access) = match self.view_log().await?.replay(&old, commit_number) {
             Some(replayed) => replayed,
             None => {
-                self.db.declare(["fleet", "access"].map(Prefetch::document));
+                self.db.declare([VERSION_DOCUMENT, "fleet", "access"].map(Prefetch::document));
+                self.document(VERSION_DOCUMENT)
+                    .await?
+                    .map_or(Ok(()), ClusterVersion::check_known)?;
                 (self.document("fleet").await?.unwrap_or(old.fleet), None)
             }
         };
+        // The fleet and the tokens are written whole, so this program would erase what it doesn't know.
+        fleet.version.check_known()?;
         let access = match access {
             Some(unchanged) => unchanged,
             None => self.document("access").await?.unwrap_or_default(),

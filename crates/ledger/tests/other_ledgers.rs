@@ -18,7 +18,7 @@ on_both_databases!(
     another_clusters_ledger_is_neither_read_nor_changed,
     a_cluster_with_no_committee_is_dropped_for_the_ledger_that_comes_back,
     a_ledger_is_not_migrated_under_an_earlier_program,
-    a_ledger_that_a_later_program_has_migrated_is_not_used,
+    a_ledger_that_a_later_program_has_migrated_is_used_until_its_version_is_raised,
     founding_drops_no_table,
 );
 
@@ -130,10 +130,18 @@ async fn a_ledger_is_not_migrated_under_an_earlier_program(db: &Scratch) {
     assert!(raw_sql(ITS_LOCK).execute(&mut connect(&url).await).await.is_err());
 }
 
-async fn a_ledger_that_a_later_program_has_migrated_is_not_used(db: &Scratch) {
+async fn a_ledger_that_a_later_program_has_migrated_is_used_until_its_version_is_raised(
+    db: &Scratch,
+) {
     let ledger = found(&db.url()).await;
     db.execute("INSERT INTO migrations SELECT max(version) + 1 FROM migrations");
-    assert!(matches!(commit(&ledger).await, Err(Error::Unusable(_))));
+    add_blob(&ledger).await.unwrap();
+    let later = open(&db.url()).await;
+    assert!(later.reader().blob(BLOB).await.unwrap().is_some());
+    testing::raise_to_the_next_version(&later).await;
+    for _ in 0..2 {
+        assert!(matches!(commit(&ledger).await, Err(Error::Unusable(_))));
+    }
     assert!(matches!(ledger.reader().blob(BLOB).await, Err(Error::Unusable(_))));
 }
 

@@ -86,10 +86,11 @@ async fn the_format_of_0_1_is_refused(db: &Scratch) {
 }
 
 async fn a_newer_format_is_refused(db: &Scratch) {
-    drop(open(db).await);
-    db.execute("INSERT INTO migrations SELECT max(version) + 1 FROM migrations");
-    let error = try_open(&db.url()).await.err().unwrap();
-    assert!(matches!(&error, Error::Unusable(why) if why.contains("upgrade")), "{error}");
+    ledger::testing::raise_to_the_next_version(&open(db).await).await;
+    let errors = [try_open(&db.url()).await.err(), Remains::open(&db.url()).await.err()];
+    for error in errors.map(Option::unwrap) {
+        assert!(matches!(&error, Error::Unusable(why) if why.contains("upgrade")), "{error}");
+    }
 }
 
 /// `pg_restore --clean` drops only what the dump has.

@@ -119,6 +119,9 @@ pub struct Row {
     /// Who has asked for its outcomes, and for any commands.
     #[serde(default)]
     pub events: Vec<Event>,
+    /// The cluster's, if it has outcomes or events. The memos hear of an upgrade only a heartbeat later.
+    #[serde(default)]
+    pub version: crate::ClusterVersion,
 }
 
 impl Row {

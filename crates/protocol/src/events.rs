@@ -16,6 +16,7 @@ use crate::{
     fixity::Date,
     fsck::{CancelFsck, FsckScope, StartFsck},
     to_coordinator::{Advance, ChangeSetting, GrantToken, Maintain, Retire, RevokeToken},
+    upgrade::FinishUpgrade,
 };
 
 calls! {
@@ -183,6 +184,7 @@ audited! {
         seconds => format!("maintenance --for {seconds}s {}", it.names.join(" ")),
     };
     ChangeSetting: Command, |it| format!("settings {}", it.setting);
+    FinishUpgrade: Command, |it| format!("upgrade --finish, to version {}", it.version);
     ChangeRetention: Command, |it| {
         let time = |name, seconds: Option<u64>| option(name, seconds.map(|it| format!("{it}s")));
         let abandon = time("--abandon-after", it.abandon_seconds);

@@ -6,7 +6,8 @@ use bytes::Bytes;
 use serde::{Deserialize, Serialize};
 
 use crate::{
-    CommitNumber, DiskId, Epoch, NodeId, PublicKey, RebuildId, Shard, Slice, encoding,
+    ClusterVersion, CommitNumber, DiskId, Epoch, NodeId, PublicKey, RebuildId, Shard, Slice,
+    encoding,
     fleet::{Contents, Ended, Fleet, NodeAssignments},
 };
 
@@ -39,6 +40,9 @@ pub struct Memo {
     /// The rebuild that made the ledger, if any did.
     #[serde(default)]
     pub rebuild_id: Option<RebuildId>,
+    /// The cluster's. No program that doesn't know it opens the data directory.
+    #[serde(default)]
+    pub version: ClusterVersion,
 }
 
 impl Memo {
@@ -75,6 +79,7 @@ impl Memo {
             volumes,
             has_retired,
             rebuild_id,
+            version: fleet.version,
         }
     }
 
@@ -90,7 +95,8 @@ impl Memo {
         let has_news = (&self.keys, &self.slices, self.finished, &self.ended)
             != (&old.keys, &old.slices, old.finished, &old.ended)
             || (&self.disks, self.volumes, self.has_retired, self.rebuild_id)
-                != (&old.disks, old.volumes, old.has_retired, old.rebuild_id);
+                != (&old.disks, old.volumes, old.has_retired, old.rebuild_id)
+            || self.version != old.version;
         let is_newer = self.commit_number >= old.commit_number;
         self.epoch > old.epoch || self.epoch == old.epoch && is_newer && has_news
     }

@@ -6,7 +6,7 @@ use std::{collections::BTreeMap, time::Duration};
 use serde::{Deserialize, Serialize};
 use utoipa::ToSchema;
 
-use crate::{Bottleneck, Cause, call::calls};
+use crate::{Bottleneck, Cause, ClusterVersion, call::calls};
 
 calls! {
     30: Announce => (), Control;
@@ -38,7 +38,8 @@ pub struct Registered {
     pub again_after: Duration,
 }
 
-#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize, ToSchema)]
+#[serde(rename_all = "lowercase")]
 pub enum Service {
     Node,
     Gateway,
@@ -86,6 +87,9 @@ pub struct Announce {
     /// Where other processes reach a coordinator.
     #[serde(default)]
     pub address: Option<String>,
+    /// The newest that its program knows.
+    #[serde(default)]
+    pub newest_version: ClusterVersion,
 }
 
 #[derive(Clone, Debug, PartialEq, Serialize, Deserialize, ToSchema)]
@@ -112,6 +116,9 @@ pub struct ProcessStatus {
     /// Its program's release and commit, once it has said.
     #[serde(default)]
     pub version: Option<String>,
+    /// The newest version of the cluster that its program knows.
+    #[serde(default)]
+    pub newest_version: ClusterVersion,
 }
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize, ToSchema)]
@@ -125,6 +132,14 @@ pub enum ProcessRole {
 
 impl ProcessRole {
     pub const ALL: [ProcessRole; 3] = [Self::Gateway, Self::Coordinator, Self::Standby];
+
+    pub fn service(self) -> Option<Service> {
+        match self {
+            Self::Gateway => Some(Service::Gateway),
+            Self::Coordinator => Some(Service::Coordinator),
+            Self::Standby => None,
+        }
+    }
 
     pub fn label(self) -> &'static str {
         match self {

@@ -16,10 +16,10 @@ use utoipa::ToSchema;
 pub use crate::roster::{Addresses, Roster};
 pub use crate::view::{View, ViewDigests, ViewUpdate, Watch};
 use crate::{
-    Ack, Blob, Call, Certificate, ClusterId, Code, CommitNumber, ContentId, Cursor, DiskId, Epoch,
-    Extent, Grant, HighWaterMark, Incarnation, Lease, LiveSetPage, Marks, Memo, Moment, NodeId,
-    PageSize, Purpose, Revocations, Seal, Session, Slice, Space, Spared, Stripe, StripeId,
-    StripeSet, TokenHash, UploadId, Volume,
+    Ack, Blob, Call, Certificate, ClusterId, ClusterVersion, Code, CommitNumber, ContentId, Cursor,
+    DiskId, Epoch, Extent, Grant, HighWaterMark, Incarnation, Lease, LiveSetPage, Marks, Memo,
+    Moment, NodeId, PageSize, Purpose, Revocations, Seal, Session, Slice, Space, Spared, Stripe,
+    StripeId, StripeSet, TokenHash, UploadId, Volume,
     call::calls,
     delta::{Digest, Update},
     edits::RowId,
@@ -71,6 +71,8 @@ pub struct Join {
     pub earlier_mark: Option<HighWaterMark>,
     #[serde(default)]
     pub disk: Option<DiskId>,
+    /// The newest that its program knows.
+    pub newest_version: ClusterVersion,
 }
 
 #[derive(Clone, Copy, Debug, Serialize, Deserialize)]

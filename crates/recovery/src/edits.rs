@@ -9,7 +9,7 @@ use anyhow::{Result, bail};
 use futures::future::try_join_all;
 use ledger::Remains;
 use protocol::{
-    ClusterId, CommitNumber, DiskId, PublicKey, Serial, TokenHash,
+    ClusterId, ClusterVersion, CommitNumber, DiskId, PublicKey, Serial, TokenHash,
     edits::{ListEdits, Outcome, PROMISED_FOR, Place, Row, RowId, RowPage},
     encoding,
     fleet::Setting,
@@ -44,6 +44,8 @@ pub struct Record {
     retired_in: BTreeMap<RowId, CommitNumber>,
     /// By its name, each setting's last value, and the row that has it.
     settings: BTreeMap<&'static str, (RowId, Setting)>,
+    /// The highest in any row.
+    version: ClusterVersion,
     /// By the commit number at which the ledger had last been rebuilt.
     histories: BTreeMap<CommitNumber, Pages>,
     /// An earlier rebuild has dropped the tokens that are older.
@@ -122,6 +124,7 @@ impl Record {
             leavers: BTreeMap::new(),
             retired_in: BTreeMap::new(),
             settings: BTreeMap::new(),
+            version: ClusterVersion::default(),
             histories: BTreeMap::new(),
             tokens_from: None,
             tokens_listed: None,
@@ -158,6 +161,8 @@ impl Record {
             }
             after = last.id;
         }
+        // Rows that can't be read have been passed over.
+        record.version.check_known()?;
         if let Some(first) = record.end_of_expired() {
             record.rows = record.rows.split_off(&first);
             record.retirements.retain(|_, (row, _)| *row >= first);
@@ -216,6 +221,7 @@ impl Record {
 
     fn note(&mut self, row: &Row) {
         self.rows.insert(row.id, row.previous);
+        self.version = self.version.max(row.version);
         self.tokens_from = self.tokens_from.max(row.tokens_from);
         self.tokens_listed = self.tokens_listed.max(row.tokens.as_ref().map(|_| row.id));
         for outcome in &row.outcomes {
@@ -355,6 +361,7 @@ impl Record {
             serials: self.undone(&self.retirements, gap),
             disks: self.undone(&self.leavers, gap),
         };
+        progress.version = self.version;
         progress.settings = self.settings.values().map(|&(_, setting)| setting).collect();
         if gaps.is_empty() {
             if !progress.has_a_record {

@@ -142,6 +142,9 @@ pub struct Progress {
     pub settings: Vec<Setting>,
     #[serde(default)]
     pub undone: Undone,
+    /// The cluster's, by the record of edits.
+    #[serde(default)]
+    pub version: protocol::ClusterVersion,
 }
 
 /// The retirements that the record of edits has as undone, each with the commit of that.
@@ -232,6 +235,7 @@ impl Progress {
             had_replaced: false,
             guesses_in_ledger: BTreeSet::new(),
             settings: vec![],
+            version: Default::default(),
             abandoned: Abandoned::default(),
             has_rivals: false,
             has_edits: false,
@@ -322,6 +326,7 @@ impl Progress {
             had_replaced: self.had_replaced || self.stage.replaces(),
             guesses_in_ledger: self.guesses_in_ledger,
             settings: self.settings,
+            version: self.version,
             sources: self.sources,
             lacks_edits: self.lacks_edits,
             has_a_record: self.has_a_record,

@@ -39,6 +39,7 @@ mod status;
 mod tokens;
 mod transfer;
 mod undelete;
+mod upgrade;
 mod watch;
 
 use std::io::Write;
@@ -78,6 +79,8 @@ enum Command {
     Fleet(fleet::Command),
     /// Show the cluster's settings, or change one while it runs
     Settings(settings::Command),
+    /// Show which versions run, or finish a rolling upgrade
+    Upgrade(upgrade::Command),
     #[command(flatten)]
     Fsck(fsck::Command),
     /// Hand the shards to the next committee
@@ -111,6 +114,9 @@ enum Command {
 fn main() {
     memory::refuse_huge_pages();
     process::raise_file_limit();
+    if std::env::var_os("SHARDTIDE_TEST_AS_NEXT_VERSION").is_some_and(|it| it == "1") {
+        protocol::upgrade::pose_as_next_version();
+    }
     let outcome = config::parse().and_then(|command| match command {
         Command::Demo { code } => block_on(demo::run(code)),
         Command::Blobs(command) => block_on_transfer(command.run()),
@@ -120,6 +126,7 @@ fn main() {
         Command::Mirror(command) => block_on_transfer(command.run()),
         Command::Fleet(command) => block_on(command.run()),
         Command::Settings(command) => block_on(command.run()),
+        Command::Upgrade(command) => block_on(command.run()),
         Command::Fsck(command) => block_on(command.run()),
         Command::Epoch(command) => block_on(command.run()),
         Command::Token(command) => block_on(command.run()),

@@ -18,6 +18,8 @@ pub enum Error {
     FromFirstRelease,
     #[error("the data directory has format version {0}, which this program doesn't know")]
     UnknownVersion(u32),
+    #[error(transparent)]
+    Upgraded(#[from] protocol::upgrade::Mismatch),
     #[error(
         "the data directory has lost its identity, or the disk's reads are at fault; if they aren't, \
          empty it, and the node will heal"

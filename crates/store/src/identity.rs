@@ -166,6 +166,7 @@ impl Identity {
         if saved.node != expected {
             return Err(Error::OtherNode(saved.node));
         }
+        saved.memo.version.check_known()?;
         let Saved {
             node,
             salt,
@@ -438,6 +439,10 @@ impl Identity {
 
     pub fn memo(&self) -> Memo {
         self.memo.lock().clone()
+    }
+
+    pub fn cluster_version(&self) -> protocol::ClusterVersion {
+        self.memo.lock().version
     }
 
     pub fn record_memo(&self, memo: Memo) -> Result<(), Error> {

@@ -138,7 +138,16 @@ pub struct Outgoing {
 
 impl Outgoing {
     pub fn new(head: &impl Serialize, body: Vec<Bytes>) -> Result<Outgoing, RpcError> {
-        let head = head::encode(head);
+        Outgoing::encoded(head::encode(head), body)
+    }
+
+    /// The same call for a program of another version. If it can't be that, it is empty, and is refused.
+    pub fn extensible(&self, recode: head::MakeExtensible) -> Outgoing {
+        let with_body = |head| Outgoing::encoded(head, self.body.clone()).ok();
+        recode(&self.head).and_then(with_body).unwrap_or_default()
+    }
+
+    pub fn encoded(head: Vec<u8>, body: Vec<Bytes>) -> Result<Outgoing, RpcError> {
         let body_len = body.iter().map(Bytes::len).sum();
         check_lengths(head.len(), body_len).map_err(RpcError::Invalid)?;
         Ok(Outgoing { head, body, body_len })

@@ -78,10 +78,11 @@ impl Peer {
         body: Vec<Bytes>,
         place: Place,
     ) -> Result<(C::Reply, Bytes, Arc<Party>), Error> {
-        let frame = Outgoing::new(call, body)?;
-        let answer = self.link.send(C::KIND, C::PURPOSE, self.expected, frame, place).await;
-        let (answer, party) = answer.map_err(Error::Unreachable)?;
-        let reply: Result<C::Reply, RpcError> = head::decode(&answer.head)
+        let (frame, recode) = (Outgoing::new(call, body)?, head::make_extensible::<C>);
+        let answer = self.link.send(C::KIND, C::PURPOSE, self.expected, frame, recode, place).await;
+        let (answer, party, encoding) = answer.map_err(Error::Unreachable)?;
+        let reply: Result<C::Reply, RpcError> = encoding
+            .decode(&answer.head)
             .map_err(|error| RpcError::Invalid(format!("the reply can't be read: {error}")))?;
         Ok((reply?, answer.body, party))
     }
@@ -89,9 +90,10 @@ impl Peer {
     /// Sends a call of this kind that has no fields, and gives the refusal if there is one. With this
     /// a test can try every kind.
     pub async fn knock(&self, kind: u16) -> Result<(), Error> {
-        let sent = self.link.send(kind, Purpose::Control, self.expected, Outgoing::default(), None);
-        let (answer, _) = sent.await.map_err(Error::Unreachable)?;
-        Ok(head::decode(&answer.head).unwrap_or(Ok::<(), RpcError>(()))?)
+        let (frame, recode) = (Outgoing::default(), head::make_extensible::<()>);
+        let sent = self.link.send(kind, Purpose::Control, self.expected, frame, recode, None);
+        let (answer, _, encoding) = sent.await.map_err(Error::Unreachable)?;
+        Ok(encoding.decode(&answer.head).unwrap_or(Ok::<(), RpcError>(()))?)
     }
 
     /// A timeout for a call to this peer. The time that frames spend moving over a slow line is not

@@ -12,16 +12,19 @@ use std::{
 
 use bytes::Bytes;
 use futures::{FutureExt, TryFutureExt, future::BoxFuture};
-use protocol::{Call, ClusterId, Party, RpcError};
+use protocol::{Call, ClusterId, Party, RpcError, upgrade::VersionRange};
 
 use crate::{
     ForNodes,
     frame::{Incoming, Outgoing},
-    head,
+    head::Encoding,
 };
 
-type Handler =
-    Box<dyn Fn(Incoming, &Party) -> BoxFuture<'static, Result<Outgoing, RpcError>> + Send + Sync>;
+type Handler = Box<
+    dyn Fn(Incoming, &Party, Encoding) -> BoxFuture<'static, Result<Outgoing, RpcError>>
+        + Send
+        + Sync,
+>;
 
 struct Route {
     name: String,
@@ -37,6 +40,7 @@ pub struct Router {
     handlers: Arc<BTreeMap<u16, Route>>,
     guard: Option<Guard>,
     pub(crate) cluster: Option<Arc<dyn Fn() -> Option<ClusterId> + Send + Sync>>,
+    pub(crate) versions: Option<Arc<dyn Fn() -> VersionRange + Send + Sync>>,
     pub(crate) background: Option<host::Runtime>,
     pub(crate) relayed: &'static [u16],
     pub(crate) brief: &'static [u16],
@@ -96,6 +100,15 @@ impl Router {
         Router { cluster: Some(Arc::new(cluster)), ..self }
     }
 
+    /// Answers only programs that work with one of the versions that the cluster may have. It closes
+    /// the connection of any other, which is told why when it dials again.
+    pub fn at_versions(
+        self,
+        versions: impl Fn() -> VersionRange + Send + Sync + 'static,
+    ) -> Router {
+        Router { versions: Some(Arc::new(versions)), ..self }
+    }
+
     /// Has this judge the body of every call, before its handler does.
     pub fn guarded(
         self,
@@ -114,6 +127,7 @@ impl Router {
         kind: u16,
         call: Result<Incoming, RpcError>,
         caller: &Party,
+        encoding: Encoding,
     ) -> Outgoing {
         let handle = async {
             let call = call?;
@@ -122,13 +136,15 @@ impl Router {
                 || RpcError::Invalid(format!("this process serves no call of kind {kind}"));
             let route = self.handlers.get(&kind).ok_or_else(unknown)?;
             route.served.fetch_add(1, Relaxed);
-            (route.handler)(call, caller).await
+            (route.handler)(call, caller, encoding).await
         };
         let panicked = |_| Err(RpcError::Unavailable("the call's handler panicked".into()));
         let outcome = AssertUnwindSafe(handle).catch_unwind().await.unwrap_or_else(panicked);
         // An RPC error is encoded the same way whatever the reply's type. One that is too long to
         // send is replaced by the error that says so.
-        let refuse = |rpc_error| Outgoing::new(&Err::<(), RpcError>(rpc_error), Vec::new());
+        let refuse = |rpc_error| {
+            Outgoing::encoded(encoding.encode(&Err::<(), RpcError>(rpc_error)), Vec::new())
+        };
         outcome.or_else(refuse).or_else(refuse).expect("a short RPC error fits in a frame")
     }
 }
@@ -196,13 +212,14 @@ impl<S: Send + Sync + 'static> Routes<S> {
         F: Future<Output = Result<(C::Reply, Vec<Bytes>), RpcError>> + Send + 'static,
     {
         let state = self.state.clone();
-        let erased: Handler = Box::new(move |Incoming { head, body }, caller| {
-            let handling = head::decode(&head)
+        let erased: Handler = Box::new(move |Incoming { head, body }, caller, encoding| {
+            let handling = encoding
+                .decode(&head)
                 .map(|call| handler(state.clone(), call, body, caller))
                 .map_err(|error| RpcError::Invalid(format!("not a {}: {error}", type_name::<C>())));
-            Box::pin(async {
+            Box::pin(async move {
                 let (reply, body) = handling?.await?;
-                Outgoing::new(&Ok::<_, RpcError>(reply), body)
+                Outgoing::encoded(encoding.encode(&Ok::<_, RpcError>(reply)), body)
             })
         });
         let route = Route { name: short_name::<C>(), served: Arc::default(), handler: erased };
@@ -216,6 +233,7 @@ impl<S: Send + Sync + 'static> Routes<S> {
             handlers: Arc::new(self.handlers),
             guard: None,
             cluster: None,
+            versions: None,
             background: None,
             relayed: &[],
             brief: &[],

@@ -111,6 +111,7 @@ impl Bench {
                 seal: None,
                 earlier_mark: None,
                 disk: None,
+                newest_version: protocol::ClusterVersion::newest(),
             };
             let joined = loop {
                 match self.peer.call(&join).await? {

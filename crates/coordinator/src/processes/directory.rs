@@ -11,9 +11,7 @@ use std::{
 use parking_lot::Mutex;
 use protocol::{
     NodeIdentity, Party, RpcError,
-    processes::{
-        GetTargets, ProcessRole, ProcessState, Register, Registered, Service, TargetGroup,
-    },
+    processes::{GetTargets, ProcessState, Register, Registered, Service, TargetGroup},
     report::{NodeState, Status},
 };
 use tokio::time::Instant;
@@ -54,24 +52,18 @@ impl Directory {
         *self.confirmed.lock() = last_heard.difference(inherited).map(|it| it.0.clone()).collect();
     }
 
+    /// A process's release and commit.
+    pub fn release(&self, service: Service, name: &str) -> Option<String> {
+        Some(self.entries.lock().get(&(service, name.into()))?.1.version.clone())
+    }
+
     pub fn add_versions(&self, status: &mut Status) {
-        let entries = self.entries.lock();
-        let version =
-            |service, name: &str| Some(entries.get(&(service, name.into()))?.1.version.clone());
         for node in &mut status.nodes {
-            node.version = version(Service::Node, &node.name);
+            node.version = self.release(Service::Node, &node.name);
         }
         for process in &mut status.processes {
-            process.version = service_of(process.role).and_then(|it| version(it, &process.name));
+            process.version = process.role.service().and_then(|it| self.release(it, &process.name));
         }
-    }
-}
-
-fn service_of(role: ProcessRole) -> Option<Service> {
-    match role {
-        ProcessRole::Gateway => Some(Service::Gateway),
-        ProcessRole::Coordinator => Some(Service::Coordinator),
-        ProcessRole::Standby => None,
     }
 }
 
@@ -101,7 +93,7 @@ impl Coordinator {
             (member.state(share) != NodeState::Retired).then(|| (key, !member.is_dead()))
         });
         let others = self.processes.report().into_iter().filter_map(|it| {
-            let key = (service_of(it.role)?, it.name);
+            let key = (it.role.service()?, it.name);
             (it.state != ProcessState::Stopped).then_some((key, it.state == ProcessState::Running))
         });
         nodes.chain(others).collect()

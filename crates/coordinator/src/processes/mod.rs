@@ -5,6 +5,7 @@
 
 mod directory;
 mod table;
+mod upgrade;
 
 use std::{
     collections::BTreeMap,
@@ -77,6 +78,11 @@ fn just_heard(role: ProcessRole, mut announce: Announce) -> Heard {
     [((role, announce.name.clone()), (Instant::now(), announce))].into()
 }
 
+fn report_of(table: &ProcessTable, txn: &ledger::Txn) -> Vec<ProcessStatus> {
+    // Twice a node's timeout, since a gateway's announcements are sent and recorded half as often.
+    table.report(txn.now(), 2 * txn.fleet().dead_after(txn.now()))
+}
+
 impl Coordinator {
     pub(crate) async fn announce(self: Arc<Self>, announce: Announce) -> Result<(), RpcError> {
         // Without the ledger it can't record the announcement, and the gateway should try another.
@@ -115,6 +121,7 @@ impl Coordinator {
                 can_read: false,
                 shedding: None,
                 address: Some(address.clone()),
+                newest_version: protocol::ClusterVersion::newest(),
             };
             heard.extend(just_heard(ProcessRole::Coordinator, announce));
             heard
@@ -157,12 +164,7 @@ impl Coordinator {
                 table.hear_standbys(standbys, now);
                 table.prune(now);
                 txn.set_document(DOCUMENT, &table).await?;
-                // Twice a node's timeout, since a gateway's announcements are sent and recorded
-                // half as often.
-                Ok((
-                    table.report(now, 2 * txn.fleet().dead_after(now)),
-                    table.addresses().collect(),
-                ))
+                Ok((report_of(&table, txn), table.addresses().collect()))
             }
             .boxed()
         });

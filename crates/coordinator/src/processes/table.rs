@@ -49,6 +49,7 @@ fn standby(name: &str) -> Announce {
         can_read: false,
         shedding: None,
         address: None,
+        newest_version: Default::default(),
     }
 }
 
@@ -131,6 +132,7 @@ impl ProcessTable {
                 shedding,
                 address: last.address.clone(),
                 version: None,
+                newest_version: last.newest_version,
             }
         };
         self.0.iter().map(status).collect()
@@ -161,6 +163,7 @@ mod tests {
             can_read: false,
             shedding: None,
             address: None,
+            newest_version: protocol::ClusterVersion::newest(),
         };
         table.hear(ProcessRole::Gateway, announce, Duration::from_secs(at));
     }

@@ -64,6 +64,7 @@ impl OwnSecret {
             seal: mark.and_then(|it| it.1),
             earlier_mark: None,
             disk: None,
+            newest_version: protocol::ClusterVersion::newest(),
         };
         loop {
             match desk.peer_for(&self.secrets).call(&join).await? {

@@ -317,6 +317,7 @@ async fn a_join_whose_answer_was_lost_is_not_taken_for_a_restart(db: &Scratch) {
         seal: None,
         earlier_mark: None,
         disk: None,
+        newest_version: protocol::ClusterVersion::newest(),
     };
     a.ask(&join).await.unwrap();
     let joined = loop {

@@ -214,6 +214,7 @@ impl Desk {
             seal: None,
             earlier_mark,
             disk: None,
+            newest_version: protocol::ClusterVersion::newest(),
         };
         loop {
             match self.call(&join).await? {

@@ -220,6 +220,7 @@ edits! {
     331: CreateLockedBucket => (), |_| Sets;
     332: ConfigureBucket => (), |_| Sets;
     333: ChangeVersion => Option<VersionName>, |_| Destroys;
+    451: crate::upgrade::FinishUpgrade => (), |_| Sets;
 }
 
 calls! {

@@ -15,6 +15,7 @@ use crate::{
     events::RequestSource,
     fsck::{CancelFsck, StartFsck},
     to_coordinator::{ChangeSetting, GrantToken, Maintain, Retire, RevokeToken},
+    upgrade::FinishUpgrade,
 };
 
 /// Asks for a [`Stamp`].
@@ -522,6 +523,12 @@ impl About for ChangeRetention {
 impl About for ChangeSetting {
     fn subjects(&self) -> Subjects {
         Subjects::named("setting", &[self.setting.name()])
+    }
+}
+
+impl About for FinishUpgrade {
+    fn subjects(&self) -> Subjects {
+        Subjects::named("upgrade", &[&self.version.to_string()])
     }
 }
 

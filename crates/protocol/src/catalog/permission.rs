@@ -6,6 +6,7 @@ use crate::{
     Right::{self, *},
     fsck::{CancelFsck, StartFsck},
     to_coordinator::{ChangeSetting, GrantToken, Maintain, Retire, RevokeToken},
+    upgrade::FinishUpgrade,
 };
 
 pub trait Permitted {
@@ -50,6 +51,7 @@ permissions! {
     CancelFsck: |_, _| Operate, true;
     ChangeSetting: |it, _| unless_admin(it.class() == EditClass::Sets, Operate), true;
     ChangeRetention: |_, _| Administer, true;
+    FinishUpgrade: |_, _| Administer, true;
     GrantToken: |_, _| Administer, true;
     RevokeToken: |_, _| Administer, true;
 }

@@ -49,8 +49,8 @@ pub use turns::{Turn, Turns};
 pub use word::Word;
 
 use crate::{
-    Ack, ClusterId, Code, CommitNumber, DiskId, Epoch, History, Incarnation, NodeId, NodeIdentity,
-    PublicKey, RpcError, Serial, Shard, ShardSet, Slice, Spared, Volume,
+    Ack, ClusterId, ClusterVersion, Code, CommitNumber, DiskId, Epoch, History, Incarnation,
+    NodeId, NodeIdentity, PublicKey, RpcError, Serial, Shard, ShardSet, Slice, Spared, Volume,
 };
 
 #[derive(Clone, Debug, PartialEq, Eq, Hash, Serialize, Deserialize)]
@@ -119,6 +119,9 @@ pub struct Fleet {
     pub mark_shards: Option<usize>,
     #[serde(default)]
     pub read_back: ReadBack,
+    /// Nothing that is [newer](crate::upgrade) may be written. It never falls.
+    #[serde(default)]
+    pub version: ClusterVersion,
 }
 
 /// What a node says of itself.
@@ -183,6 +186,9 @@ pub struct Member {
     /// The data directory that this incarnation has.
     #[serde(default)]
     pub disk: Option<DiskId>,
+    /// The newest that this incarnation's program knows.
+    #[serde(default)]
+    pub newest_version: ClusterVersion,
 }
 
 /// Who has one slice.
@@ -359,6 +365,7 @@ impl Fleet {
             dead_after_change: DeadAfterChange::default(),
             mark_shards: None,
             read_back: ReadBack::default(),
+            version: ClusterVersion::newest(),
         }
     }
 
@@ -467,6 +474,7 @@ impl Fleet {
             serial: earlier.and_then(|member| member.serial),
             uses_own_secret: false,
             disk: None,
+            newest_version: ClusterVersion::default(),
         };
         let Some(earlier) = self.members.get_mut(node.index()) else {
             self.members.push(member);

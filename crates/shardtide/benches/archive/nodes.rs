@@ -142,6 +142,7 @@ impl StandIns {
             seal: None,
             earlier_mark: None,
             disk: Some(DiskId(rand::random())),
+            newest_version: protocol::ClusterVersion::newest(),
         };
         loop {
             let ledger = AnyOf::new(&Network::new(&secrets), &self.coordinators);

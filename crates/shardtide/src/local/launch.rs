@@ -10,7 +10,7 @@ use std::{
 };
 
 use anyhow::{Context, Result, bail};
-use protocol::fleet::OTHER_FOUNDED_CLUSTER;
+use protocol::{fleet::OTHER_FOUNDED_CLUSTER, upgrade::Mismatch};
 use tokio::{
     io::{AsyncReadExt, AsyncWriteExt},
     process::{Child, Command},
@@ -122,7 +122,8 @@ async fn spawn(cluster_dir: &mut ClusterDir, index: usize) -> Result<Child> {
     Ok(child)
 }
 
-/// Waits for a node to log that the ledger is another cluster's. It then waits for its own, for ever.
+/// Waits for a node to log that the ledger is another cluster's, or of another version. It then waits for
+/// its own, for ever.
 async fn turned_away(log: &Path, from: u64) -> String {
     loop {
         sleep(Duration::from_millis(200)).await;
@@ -131,8 +132,8 @@ async fn turned_away(log: &Path, from: u64) -> String {
             |mut file: File| file.seek(SeekFrom::Start(from)).and(file.read_to_end(&mut news));
         File::open(log).and_then(read).ok();
         let news = String::from_utf8_lossy(&news);
-        if let Some(why) = news.lines().find_map(|it| Some(&it[it.find(OTHER_FOUNDED_CLUSTER)?..]))
-        {
+        let start = |line: &str| line.find(OTHER_FOUNDED_CLUSTER).or(line.find(Mismatch::REFUSED));
+        if let Some(why) = news.lines().find_map(|it| Some(&it[start(it)?..])) {
             return why.into();
         }
     }

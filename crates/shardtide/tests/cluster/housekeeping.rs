@@ -199,11 +199,6 @@ fn the_example_configurations_run_log_json_and_stop_cleanly() {
         let events: Vec<serde_json::Value> = events.collect();
         assert!(events.iter().any(|event| event["message"] == "stopping"), "{log}");
     }
-
-    let upgrade = "INSERT INTO migrations VALUES (999)";
-    Ran::of(Command::new("sqlite3").arg(machine.path("ledger.db")).arg(upgrade)).ok();
-    let older = machine.run("coordinator --secret-file secret --ledger sqlite://ledger.db");
-    older.fails(1, "this program knows only up to");
 }
 
 #[test]

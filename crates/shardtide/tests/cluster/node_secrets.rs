@@ -439,6 +439,7 @@ fn a_retired_nodes_flood_stops_no_upload() {
         seal: None,
         earlier_mark: None,
         disk: None,
+        newest_version: protocol::ClusterVersion::newest(),
     });
     let joins = Arc::new(AtomicUsize::new(0));
     for victim in victims.flat_map(|it| vec![it; 16]) {

@@ -85,6 +85,7 @@ fn a_first_start_waits_until_status_has_the_gateways_as_ready() {
             can_read: false,
             shedding: None,
             address: None,
+            newest_version: protocol::ClusterVersion::newest(),
         };
         runtime.block_on(coordinator.call(&word)).unwrap();
     };
@@ -190,6 +191,7 @@ fn no_blob_is_called_lost_while_a_gateway_reaches_its_dead_nodes() {
         can_read: true,
         shedding: None,
         address: None,
+        newest_version: protocol::ClusterVersion::newest(),
     };
     eventually("the gateway is believed", || {
         runtime.block_on(coordinator.call(&word)).unwrap();

@@ -65,6 +65,7 @@ fn an_outsider_cannot_join_read_acknowledge_or_certify() {
             seal: None,
             earlier_mark: None,
             disk: None,
+            newest_version: protocol::ClusterVersion::newest(),
         };
         turned_away(outsider.peer(&coordinator).call(&join).await.err());
 

@@ -44,6 +44,8 @@ ROUTES = [
     ("GET /v1/retention", ALL, ANY),
     ("GET /v1/epoch/plan", ALL, NONE),
     ("GET /v1/targets", ALL, NONE),
+    ("GET /v1/upgrade", ALL, NONE),
+    ("POST /v1/upgrade/finish", ADMINS, NONE, {"version": 0}),
     ("GET /v1/events", ALL, ANY),
     ("GET /v1/events?bucket={bucket}", ALL, BUCKET),
     ("GET /v1/events?bucket={bucket}&prefix=day/", ALL, KEY),

@@ -5,3 +5,4 @@ mod faults;
 mod members;
 mod permissions;
 mod rig;
+mod versions;

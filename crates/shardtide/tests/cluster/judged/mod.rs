@@ -9,6 +9,7 @@ mod losses;
 mod races;
 mod restores;
 mod unattended;
+mod upgrades;
 
 use std::time::Duration;
 

@@ -1,0 +1,165 @@
+//! Rolling upgrades.
+//!
+//! The next release is the program in `SHARDTIDE_TEST_NEXT_PROGRAM`, which `scripts/rolling-trial`
+//! builds. Without that it is this program, posing as the next version. That has another version, a
+//! migration more, and the other encoding towards its older peers, but its structs are the same.
+
+use std::{env, process::Command, slice::from_ref, thread::sleep, time::Duration};
+
+use ledger::testing::Postgres;
+use protocol::{ClusterVersion, report::NodeState, upgrade::Upgrade};
+use testkit::fault::Role;
+
+use super::eventually;
+use crate::harness::{Cluster, Judged, Ledger, Ran};
+
+on_both_ledgers!(a_fleet_is_rolled_forwards_and_back_in_mid_change_too_and_no_request_fails);
+
+const REFUSAL: &str = "the program knows only up to";
+
+#[derive(Clone, Copy, PartialEq)]
+enum Release {
+    This,
+    Next,
+}
+
+impl Release {
+    fn version(self) -> ClusterVersion {
+        ClusterVersion(ClusterVersion::newest().0 + u16::from(self == Release::Next))
+    }
+
+    fn run(self, cluster: &Cluster, args: &str) -> Ran {
+        let mut command = match env::var_os("SHARDTIDE_TEST_NEXT_PROGRAM") {
+            _ if self == Release::This => return cluster.run(args),
+            Some(program) => Command::new(program),
+            None => {
+                let mut posing = cluster.command("");
+                posing.env("SHARDTIDE_TEST_AS_NEXT_VERSION", "1");
+                posing
+            }
+        };
+        let ran = Ran::of(command.args(args.split(' ')).current_dir(cluster.path("")));
+        cluster.driver.adopt_started().unwrap();
+        ran
+    }
+
+    fn start(self, cluster: &Cluster, name: &str) {
+        self.run(cluster, &format!("local start {name} --dir cluster")).ok();
+        eventually("it has reported its version", || {
+            let mut all = survey(cluster).processes.into_iter();
+            all.any(|it| it.name == name && it.running && it.version == self.version())
+        });
+    }
+}
+
+fn survey(cluster: &Cluster) -> Upgrade {
+    cluster.operate("upgrade").json()
+}
+
+/// The processes that have the other release, the coordinators first and the gateways last.
+fn due_for(cluster: &Cluster, release: Release) -> Vec<String> {
+    let (upgrade, listing) = (survey(cluster), cluster.listing());
+    let is_due = |name: &String| {
+        upgrade.processes.iter().any(|it| it.name == *name && it.version != release.version())
+    };
+    let roles = [Role::Coordinator, Role::Node, Role::Gateway];
+    roles.into_iter().flat_map(|it| listing.names(it)).filter(is_due).collect()
+}
+
+/// One at a time, as docs/upgrading.md says.
+fn roll(cluster: &Judged, release: Release, names: impl IntoIterator<Item = String>) {
+    for name in names {
+        let gateway = cluster.listing().names(Role::Gateway).iter().position(|it| *it == name);
+        if let Some(gateway) = gateway {
+            cluster.run.clients.set_drained(gateway, true);
+            sleep(Duration::from_secs(1));
+        }
+        let margin = cluster.status().margin_shards;
+        cluster.terminate(from_ref(&name));
+        release.start(cluster, &name);
+        eventually("the margin is back", || cluster.status().margin_shards >= margin);
+        if let Some(gateway) = gateway {
+            cluster.use_gateway(gateway);
+            cluster.run.clients.set_drained(gateway, false);
+        }
+    }
+}
+
+fn a_fleet_is_rolled_forwards_and_back_in_mid_change_too_and_no_request_fails(ledger: Ledger) {
+    let db = matches!(ledger, Ledger::Postgres).then(Postgres::start);
+    let cluster =
+        Judged::up(&db.as_ref().map_or(String::new(), |db| format!("--ledger {}", db.url())));
+    let roll_all = |release| roll(&cluster, release, due_for(&cluster, release));
+    cluster.gently(|| {
+        for release in [Release::Next, Release::This] {
+            cluster.replace(&cluster.victims::<1>());
+            cluster.during_a_change_held_up(|| {
+                roll_all(release);
+                assert!(cluster.status().changing);
+            });
+            assert!(due_for(&cluster, release).is_empty());
+            assert_eq!(survey(&cluster).version, Release::This.version());
+        }
+
+        // A whole change, with a rebuild, in a fleet that has both.
+        roll(&cluster, Release::Next, due_for(&cluster, Release::Next).into_iter().step_by(2));
+        let leavers = cluster.victims::<2>();
+        cluster.replace(&leavers);
+        cluster.kill(&leavers[..1]);
+        cluster.during_a_change(|| ());
+        cluster.operate("upgrade --finish").fails(1, "don't know version");
+
+        roll_all(Release::Next);
+        let finished: Upgrade = cluster.operate("upgrade --finish").json();
+        assert_eq!(finished.version, Release::Next.version());
+        cluster.masters();
+    });
+    cluster.judge();
+}
+
+#[test]
+fn after_the_finish_every_older_process_is_refused_and_a_rebuild_keeps_the_version() {
+    let cluster = Judged::up("--nodes 6 --shards 10 --tolerate 2");
+    cluster.masters();
+    let (late, frozen) = (["node-0".to_owned()], ["coordinator-1".to_owned()]);
+    eventually("all are listed", || survey(&cluster).processes.len() == cluster.names().len());
+    let mut others = due_for(&cluster, Release::Next);
+    others.retain(|it| !late.contains(it) && !frozen.contains(it));
+    roll(&cluster, Release::Next, others);
+    cluster.kill(&late);
+    cluster.freeze(&frozen);
+    eventually("both are dead", || {
+        survey(&cluster).processes.iter().filter(|it| !it.running).count() == 2
+    });
+    cluster.operate("upgrade --finish").fails(1, "yet: node-0.");
+    cluster.change();
+    eventually("it is released", || survey(&cluster).blockers(Release::Next.version()).is_empty());
+    cluster.operate("upgrade --finish").ok();
+    assert!(cluster.run("events").ok().contains("upgrade --finish"));
+
+    cluster.thaw(&frozen);
+    eventually("it says why it does nothing", || cluster.log(&frozen[0]).contains(REFUSAL));
+    cluster.terminate(&frozen);
+    cluster.local("start coordinator-1").fails(1, REFUSAL);
+    // It has never heard of the finish.
+    cluster.local("start node-0").fails(1, REFUSAL);
+    assert_eq!(cluster.node("node-0").state, NodeState::Dead);
+    cluster.terminate(&["node-1".into(), "gateway-2".into()]);
+    cluster.local("start node-1").fails(1, "ended at once");
+    cluster.assert_logged("node-1", &["can't use", REFUSAL]);
+    cluster.local("start gateway-2");
+    eventually("it says why it isn't ready", || cluster.log("gateway-2").contains(REFUSAL));
+
+    cluster.terminate(&late);
+    for name in ["node-0", "node-1"] {
+        Release::Next.start(&cluster, name);
+    }
+    cluster.restarting_everything(|| {
+        std::fs::remove_dir_all(cluster.path("cluster/ledger")).unwrap();
+        Release::This.run(&cluster, "ledger rebuild --dir cluster").fails(1, REFUSAL);
+        cluster.local("down").ok();
+        Release::Next.run(&cluster, "ledger rebuild --dir cluster").ok();
+    });
+    assert_eq!(survey(&cluster).version, Release::Next.version());
+    cluster.judge();
+}
