@@ -8,6 +8,17 @@ macro_rules! eprintln {
     }};
 }
 
+/// So does this, when `head` has seen enough. The command still has its work to finish.
+macro_rules! println {
+    ($($words:tt)*) => {{
+        use std::io::{ErrorKind::BrokenPipe, Write as _};
+        match writeln!(std::io::stdout(), $($words)*) {
+            Err(why) if why.kind() != BrokenPipe => eprintln!("can't write the output: {why}"),
+            _ => {}
+        }
+    }};
+}
+
 mod api;
 mod blobs;
 mod bucket;

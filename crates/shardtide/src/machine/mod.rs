@@ -10,7 +10,7 @@ mod settings;
 mod supervisor;
 mod up;
 
-use std::{path::PathBuf, time::UNIX_EPOCH};
+use std::{io::Write, path::PathBuf, time::UNIX_EPOCH};
 
 use anyhow::{Result, ensure};
 use tokio::process;
@@ -65,6 +65,6 @@ async fn print_env(config: PathBuf) -> Result<()> {
         let path = config.join(pack::GATEWAY_AUTHORITY).display().to_string();
         line += &format!(" SHARDTIDE_CA_FILE='{}'", path.replace('\'', r"'\''"));
     }
-    println!("{line} SHARDTIDE_TOKEN={token}");
+    writeln!(std::io::stdout(), "{line} SHARDTIDE_TOKEN={token}")?;
     Ok(())
 }

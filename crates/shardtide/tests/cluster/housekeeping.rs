@@ -230,3 +230,12 @@ fn the_alerts_fire_when_they_should_and_on_metrics_that_exist() {
         assert!(served, "nothing serves {metric}");
     }
 }
+
+#[test]
+fn a_local_cluster_comes_up_though_nobody_reads_the_output() {
+    let (machine, (reader, writer)) = (Cluster::unstarted(), std::io::pipe().unwrap());
+    drop(reader);
+    let mut up = machine.command(&format!("local up --detach --dir cluster {TIGHT}"));
+    Ran::of(up.stdout(writer)).ok();
+    assert_eq!(machine.status().epoch.0, 1);
+}
