@@ -106,6 +106,7 @@ The open ones are in the README's [known issues](../README.md#known-issues). [pa
 - [new-operator](new-operator.md): the documents, followed from a fresh clone, and what got in the way.
 - [fuzzing](fuzzing.md): hostile input, late calls and hung disks.
 - [local-clusters](local-clusters.md): many clusters, and large ones, on one machine.
+- [rolling-upgrades](rolling-upgrades.md): two versions in one cluster, how that is tested, and the pins.
 - [unattended-fleet](unattended-fleet.md): a ledger that fails over, discovery, and the package.
 - [real-machines](real-machines.md): what broke under power cuts, silent peers and a real network.
 

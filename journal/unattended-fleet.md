@@ -54,7 +54,7 @@ The cost: with 2,000 nodes a new coordinator is known after 40 s, and a node tha
 turned to them once its own had stopped. So a process now takes a new address only if that coordinator has written to the ledger since the one that answers began.
 It keeps one that it already has for as long as that is listed, or a coordinator's restart would make the fleet forget those that are down.
 
-**Rolling upgrades are not built.** Two releases whose wire versions differ still need a full stop.
+[Rolling upgrades](rolling-upgrades.md) came later.
 
 ## The package
 

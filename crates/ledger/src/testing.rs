@@ -283,5 +283,4 @@ pub async fn raise_to_the_next_version(ledger: &crate::Ledger) {
         Ok(())
     });
     raise.await.unwrap();
-    ledger.close().await;
 }

@@ -71,7 +71,10 @@ async fn the_secret_of_a_node_that_was_left_out_can_join_until_it_is_retired_or_
 
 /// As a gateway does before it answers. Only one node still has the rows.
 pub async fn save(db: &Scratch, archive: &Archive) {
-    let ledger = open(db).await;
+    save_and_close(open(db).await, archive).await;
+}
+
+pub async fn save_and_close(ledger: ledger::Ledger, archive: &Archive) {
     let (after, rows, _) =
         ledger.transact(vec![], |txn| txn.unsaved_edits().boxed()).await.unwrap();
     let (notary, cluster) = (Notary::new(&SECRET), ledger.cache().view().fleet.cluster);

@@ -25,7 +25,8 @@ async fn nor_one_whose_upgrade_is_only_in_the_record_of_edits() {
     let (archive, db) = (Archive::start().await, Scratch::sqlite());
     archive.add(0..1, content).await;
     rebuild_with(&db, &archive.addresses, Consent::default()).await.unwrap();
-    raise_to_the_next_version(&open(&db).await).await;
-    secrets::save(&db, &archive).await;
+    let ledger = open(&db).await;
+    raise_to_the_next_version(&ledger).await;
+    secrets::save_and_close(ledger, &archive).await;
     assert_refused(&archive).await;
 }

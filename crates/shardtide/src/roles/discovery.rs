@@ -4,7 +4,10 @@ use std::{collections::BTreeSet, fs, net::SocketAddr, path::PathBuf, time::Durat
 
 use anyhow::Result;
 use futures::future::join_all;
-use protocol::processes::{Register, Registered, Service};
+use protocol::{
+    processes::{Register, Registered, Service},
+    upgrade::Mismatch,
+};
 use serde::{Deserialize, Serialize};
 use tokio::time::{sleep, timeout};
 use wire::{AnyOf, Network};
@@ -58,7 +61,13 @@ impl Discovery {
         loop {
             let ask = async |address: String| {
                 let peer = network.peer(&address).expecting(None);
-                Some((address, timeout(ANSWER_WITHIN, peer.call(&call)).await.ok()?.ok()?))
+                let answer = timeout(ANSWER_WITHIN, peer.call(&call)).await.ok()?;
+                if let Err(why) = &answer
+                    && why.to_string().contains(Mismatch::REFUSED)
+                {
+                    tracing::error!("{why}");
+                }
+                Some((address, answer.ok()?))
             };
             let answers = join_all(self.addresses().into_iter().map(ask)).await;
             let answers = Vec::from_iter(answers.into_iter().flatten());

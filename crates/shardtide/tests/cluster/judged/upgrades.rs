@@ -66,22 +66,40 @@ fn due_for(cluster: &Cluster, release: Release) -> Vec<String> {
     roles.into_iter().flat_map(|it| listing.names(it)).filter(is_due).collect()
 }
 
+fn restart(cluster: &Judged, release: Release, name: &String) {
+    let gateway = cluster.listing().names(Role::Gateway).iter().position(|it| it == name);
+    if let Some(gateway) = gateway {
+        cluster.run.clients.set_drained(gateway, true);
+        sleep(Duration::from_secs(1));
+    }
+    cluster.terminate(from_ref(name));
+    release.start(cluster, name);
+    if let Some(gateway) = gateway {
+        cluster.use_gateway(gateway);
+        cluster.run.clients.set_drained(gateway, false);
+    }
+}
+
 /// One at a time, as docs/upgrading.md says.
 fn roll(cluster: &Judged, release: Release, names: impl IntoIterator<Item = String>) {
     for name in names {
-        let gateway = cluster.listing().names(Role::Gateway).iter().position(|it| *it == name);
-        if let Some(gateway) = gateway {
-            cluster.run.clients.set_drained(gateway, true);
-            sleep(Duration::from_secs(1));
-        }
-        let margin = cluster.status().margin_shards;
-        cluster.terminate(from_ref(&name));
-        release.start(cluster, &name);
-        eventually("the margin is back", || cluster.status().margin_shards >= margin);
-        if let Some(gateway) = gateway {
-            cluster.use_gateway(gateway);
-            cluster.run.clients.set_drained(gateway, false);
-        }
+        restart(cluster, release, &name);
+        cluster.await_full_margin();
+    }
+}
+
+/// Restarts every process in the middle of a change. Nodes can't catch up while that is held up, so
+/// each change takes only two, which hold f shards.
+fn roll_during_changes(cluster: &Judged, release: Release) {
+    cluster.replace(&cluster.victims::<1>());
+    while let due @ [_, ..] = &due_for(cluster, release)[..] {
+        let (nodes, others): (Vec<_>, Vec<_>) = due.iter().partition(|it| it.starts_with("node-"));
+        cluster.during_a_change_held_up(|| {
+            let batch = others.iter().take(1).chain(nodes.iter().rev().take(2));
+            batch.for_each(|name| restart(cluster, release, name));
+            assert!(cluster.status().changing);
+        });
+        cluster.await_full_margin();
     }
 }
 
@@ -89,15 +107,9 @@ fn a_fleet_is_rolled_forwards_and_back_in_mid_change_too_and_no_request_fails(le
     let db = matches!(ledger, Ledger::Postgres).then(Postgres::start);
     let cluster =
         Judged::up(&db.as_ref().map_or(String::new(), |db| format!("--ledger {}", db.url())));
-    let roll_all = |release| roll(&cluster, release, due_for(&cluster, release));
     cluster.gently(|| {
         for release in [Release::Next, Release::This] {
-            cluster.replace(&cluster.victims::<1>());
-            cluster.during_a_change_held_up(|| {
-                roll_all(release);
-                assert!(cluster.status().changing);
-            });
-            assert!(due_for(&cluster, release).is_empty());
+            roll_during_changes(&cluster, release);
             assert_eq!(survey(&cluster).version, Release::This.version());
         }
 
@@ -109,7 +121,7 @@ fn a_fleet_is_rolled_forwards_and_back_in_mid_change_too_and_no_request_fails(le
         cluster.during_a_change(|| ());
         cluster.operate("upgrade --finish").fails(1, "don't know version");
 
-        roll_all(Release::Next);
+        roll(&cluster, Release::Next, due_for(&cluster, Release::Next));
         let finished: Upgrade = cluster.operate("upgrade --finish").json();
         assert_eq!(finished.version, Release::Next.version());
         cluster.masters();
