@@ -228,3 +228,65 @@ fn backups_are_taken_and_pruned_and_one_restores_the_ledger() {
     assert_eq!(fleet.primary(), 2);
     fleet.assert_has(&token);
 }
+
+#[test]
+fn an_emptied_standby_is_copied_anew_and_the_ledger_outlives_two_lost_servers() {
+    let fleet = Fleet::pack("");
+    let mut machines = [0, 1, 2].map(|it| fleet.up(it));
+    assert_eq!(fleet.primary(), 0);
+    let token = fleet.commit();
+    machines[2] = None;
+    fleet.assert_has(&token);
+    fs::remove_dir_all(fleet.data(2)).unwrap();
+    machines[2] = fleet.up(2);
+    assert_eq!(fleet.primary(), 0);
+
+    // Only that copy is left. The steps are those of docs/fleet.md.
+    let [first, second, last] = machines;
+    drop((first, second));
+    last.unwrap().stop();
+    (0..2).for_each(|it| fs::remove_dir_all(fleet.data(it)).unwrap());
+    fs::remove_dir_all(fleet.data(2).join("patroni/etcd")).unwrap();
+    fs::remove_file(fleet.data(2).join("patroni/postgres/standby.signal")).unwrap();
+    let _machines = [0, 1, 2].map(|it| fleet.up(it));
+    assert_eq!(fleet.primary(), 2);
+    fleet.assert_has(&token);
+}
+
+#[test]
+fn a_server_that_has_been_replaced_by_another_name_boots_again_and_takes_nobodys_place() {
+    let fleet = Fleet::pack("");
+    let mut machines = [0, 1, 2].map(|it| fleet.up(it));
+    assert_eq!(fleet.primary(), 0);
+    let (token, path) = (fleet.commit(), |it| fleet.cluster.path(it));
+    machines[2] = None;
+    let hosts = fs::read_to_string(path("fleet/hosts")).unwrap();
+    fs::write(path("fleet/hosts"), hosts.replace(&fleet.host(2), &fleet.host(3))).unwrap();
+    let its_folder = path("machines").join(fleet.host(2));
+    fs::rename(&its_folder, path("old")).unwrap();
+    fleet.cluster.run("fleet pack fleet machines").ok();
+    fs::rename(path("old"), its_folder).unwrap();
+    let _successor = fleet.up(3);
+    assert_eq!(fleet.primary(), 0);
+
+    let tls = fleet.data(0).join("tls").display().to_string();
+    let list = format!(
+        "https://{}:7412/v3/cluster/member/list -d {{}} --cert {tls}/server.pem --key {tls}/server.key",
+        fleet.host(0)
+    );
+    let standbys = "SELECT string_agg(application_name, ' ' ORDER BY application_name)
+                    FROM pg_stat_replication WHERE application_name ~ '^127'";
+    // With its disk, and then empty.
+    for refusal in ["etcd has ended", "isn't listed here"] {
+        let mut up = script(&fleet.cluster, &format!("up machines/{0} data-2 {0}", fleet.host(2)));
+        let machine = Machine(up.stderr(fs::File::create(path("log")).unwrap()).spawn().unwrap());
+        let removed = Server { machine, pid_file: fleet.pid_file(2) };
+        eventually(refusal, || fs::read_to_string(path("log")).unwrap().contains(refusal));
+        fleet.assert_has(&token);
+        let members = curl(&list).ok();
+        assert!(members.contains(&fleet.host(3)) && !members.contains(&fleet.host(2)), "{members}");
+        assert_eq!(psql(&fleet.url(0), standbys), [1, 3].map(|it| fleet.host(it)).join(" "));
+        drop(removed);
+        fs::remove_dir_all(fleet.data(2)).unwrap();
+    }
+}
