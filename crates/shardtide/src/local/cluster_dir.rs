@@ -36,6 +36,9 @@ use crate::{api::Api, process::cores, roles::secret};
 
 const STATE: &str = "local.json";
 
+/// With so many, no node's code or data is still in a cache when it next wakes.
+const CROWDED_NODES_PER_CORE: usize = 30;
+
 /// All that is made here but the logs, which may explain why the rest had to go.
 const CONTENTS: [&str; 7] = [STATE, "cluster.json", "secret", "token", "ledger", "config", "data"];
 
@@ -357,6 +360,7 @@ impl ClusterDir {
                 set("disk-kind", &disk_kind.get_name());
                 // Threads count against the machine's limit on pids, often 32,768.
                 set("threads", &(4 * cores() / self.shape().nodes).clamp(1, cores()));
+                set("batch-calls", &(self.shape().nodes.get() >= CROWDED_NODES_PER_CORE * cores()));
             }
         }
         fs::create_dir_all(self.data_dir(index))?;

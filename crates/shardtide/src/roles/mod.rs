@@ -11,7 +11,7 @@ use std::{
     path::PathBuf,
 };
 
-use anyhow::Result;
+use anyhow::{Context, Result};
 use bytesize::ByteSize;
 use protocol::{
     fleet::Schedule,
@@ -88,6 +88,11 @@ pub struct Node {
     /// Whether its disk seeks
     #[arg(long, value_enum, default_value_t, value_name = "KIND")]
     disk_kind: DiskKind,
+    /// With --threads 1, let calls gather for up to 0.2 s while the processors are full
+    // It saves processor time where dozens of nodes share each core, and `local` turns it on there.
+    // Where other programs fill the processors it would only add delay (`journal/full-processors.md`).
+    #[arg(long)]
+    batch_calls: bool,
     #[command(flatten)]
     service: Service,
 }
@@ -106,6 +111,7 @@ impl Node {
             domain,
             capacity,
             disk_kind,
+            batch_calls,
             service,
             ..
         } = self;
@@ -131,6 +137,9 @@ impl Node {
         };
         let mut runtime = service.runtime();
         runtime.max_blocking_threads(service.threads() + SPARE_DISK_THREADS);
+        if batch_calls {
+            host::moderate_this_thread().context("--batch-calls needs the scheduler's counters")?;
+        }
         host::run_with_standby(&runtime.build()?, async move {
             let (secrets, network) = service.network(listen, secret::read_any)?;
             crate::privacy::hide(&config.data_dir);

@@ -56,10 +56,10 @@ impl Service {
             1 => runtime::Builder::new_current_thread(),
             _ => runtime::Builder::new_multi_thread(),
         };
-        runtime
-            .worker_threads(self.threads())
-            .enable_all()
-            .on_thread_park(memory::tidy_now_and_then);
+        runtime.worker_threads(self.threads()).enable_all().on_thread_park(|| {
+            memory::tidy_now_and_then();
+            host::pause_before_parking();
+        });
         runtime
     }
 
