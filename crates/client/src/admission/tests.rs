@@ -211,3 +211,41 @@ async fn a_ledger_that_is_away_keeps_no_stripe_from_the_nodes() {
     let second = account.slot(None, 1).map(|_| began.elapsed());
     assert_eq!(tokio::join!(first.await_ledger(sleep(15 * SECOND)), second).1, 2 * TARGET);
 }
+
+/// Repair is starved whenever editors have taken more than so many stripes in the last second.
+async fn guard_repair(cluster: &Cluster, gateway: &Admission, most: u32, seconds: u32) {
+    for _ in 0..seconds {
+        let before = cluster.count("editors", Outcome::Done);
+        gateway.pace_during(sleep(SECOND)).await;
+        match cluster.count("editors", Outcome::Done) - before > most {
+            true => gateway.slow_down(),
+            false => gateway.speed_up(),
+        }
+    }
+}
+
+#[tokio::test(start_paused = true)]
+async fn editors_give_way_to_repair_as_far_as_it_needs_but_keep_a_quarter() {
+    for (offered, room, expected) in [(16.0, 10, 7..=11), (100.0, 10, 7..=11), (100.0, 0, 4..=7)] {
+        let (cluster, gateway) = (Cluster::new(), Admission::default());
+        let account = account(&gateway, Transfer::Upload, "a");
+        let done = || cluster.count("editors", Outcome::Done);
+        let change = async {
+            sleep(10 * SECOND).await;
+            guard_repair(&cluster, &gateway, room, 10).await;
+            let before = done();
+            guard_repair(&cluster, &gateway, room, 20).await;
+            let (during, why) = (done() - before, gateway.pressure(Transfer::Upload).shedding);
+            gateway.stop_pacing();
+            sleep(10 * SECOND).await;
+            (during / 20, why, (done() - before - during) / 10)
+        };
+        let ((), (during, why, after)) =
+            tokio::join!(cluster.offer("editors", &account, offered), change);
+        assert!(expected.contains(&during), "{offered} offered, room for {room}: {during}");
+        assert!(after >= 16, "{after}");
+        assert_eq!(why, Some(Bottleneck::NodeProcessors));
+        assert_eq!(cluster.count("editors", Outcome::HungUp), 0);
+        assert_is_empty(&gateway);
+    }
+}
