@@ -32,7 +32,8 @@ use tokio::{
 /// the timer reprograms no hardware.
 const TAKE_OVER_AFTER: Duration = Duration::from_millis(5);
 
-/// Beside work that takes this long, two wakings are not worth holding up the tasks for.
+/// Beside work that takes this long, two wakings are not worth holding up the tasks for, unless
+/// wakings are being [rationed](crate::moderation).
 const SLOW: Duration = Duration::from_micros(500);
 
 /// Work that is always slow is still tried inline once in this many times.
@@ -64,7 +65,8 @@ impl Backoff {
     }
 
     fn note(&mut self, took: Duration) {
-        (self.to_skip, self.penalty) = match took < SLOW {
+        let slow = if crate::moderation::is_on() { TAKE_OVER_AFTER } else { SLOW };
+        (self.to_skip, self.penalty) = match took < slow {
             true => (0, 0),
             false => (self.penalty, (4 * self.penalty).clamp(1, MOST_SKIPPED)),
         };
@@ -72,6 +74,12 @@ impl Backoff {
 }
 
 impl Inline {
+    /// Whether this thread has been given work of this kind that it has yet to begin.
+    pub fn is_queued(&self) -> bool {
+        let is_ours = |(kind, _): &(Inline, Job)| Arc::ptr_eq(&kind.0, &self.0);
+        STANDBY.with_borrow(|it| it.iter().any(|it| it.state.lock().jobs.iter().any(is_ours)))
+    }
+
     /// Has the work done once the tasks that are ready have run, or gives it back for another thread.
     pub fn try_spawn<W: FnOnce() + Send + 'static>(&self, work: W) -> Result<(), W> {
         STANDBY.with_borrow(|standby| {
@@ -79,11 +87,14 @@ impl Inline {
                 return Err(work);
             };
             let backoff = self.0.clone();
-            standby.push(Box::new(move || {
-                let began = Instant::now();
-                work();
-                backoff.lock().note(began.elapsed());
-            }));
+            standby.push(
+                self.clone(),
+                Box::new(move || {
+                    let began = Instant::now();
+                    work();
+                    backoff.lock().note(began.elapsed());
+                }),
+            );
             Ok(())
         })
     }
@@ -108,7 +119,7 @@ struct Standby {
 
 #[derive(Default)]
 struct State {
-    jobs: VecDeque<Job>,
+    jobs: VecDeque<(Inline, Job)>,
     is_in_job: bool,
     has_ended: bool,
     /// Each thread's, while it is running the tasks.
@@ -143,9 +154,9 @@ pub fn run_with_standby<T: Send + 'static>(
 }
 
 impl Standby {
-    fn push(&self, job: Job) {
+    fn push(&self, kind: Inline, job: Job) {
         let mut state = self.state.lock();
-        state.jobs.push_back(job);
+        state.jobs.push_back((kind, job));
         state.main.take().into_iter().for_each(Waker::wake);
     }
 
@@ -165,7 +176,7 @@ impl Standby {
             // This waits for the standby to let go, if that has the runtime.
             let next = runtime.block_on(poll_fn(|cx| {
                 let mut state = self.state.lock();
-                if let Some(job) = state.jobs.pop_front() {
+                if let Some((_, job)) = state.jobs.pop_front() {
                     state.is_in_job = true;
                     return Poll::Ready(Either::Left(job));
                 }
@@ -196,7 +207,7 @@ impl Standby {
                     return Poll::Ready(());
                 }
                 // They may be for a file that still answers.
-                state.jobs.drain(..).for_each(|job| drop(runtime.spawn_blocking(job)));
+                state.jobs.drain(..).for_each(|(_, job)| drop(runtime.spawn_blocking(job)));
                 state.standby = Some(cx.waker().clone());
                 Poll::Pending
             }));

@@ -58,6 +58,10 @@ pub fn pause_before_parking() {
     MODERATOR.with_borrow_mut(|it| it.iter_mut().for_each(|it| thread::sleep(it.pause())));
 }
 
+pub fn is_on() -> bool {
+    MODERATOR.with_borrow(|it| it.as_ref().is_some_and(|it| it.limit.is_on()))
+}
+
 impl Moderator {
     fn pause(&mut self) -> Duration {
         let now = Instant::now();

@@ -51,8 +51,11 @@ impl Store {
     /// Sees to it that the puts in the queue are committed.
     pub(crate) fn start_commit(&self) {
         let (queue, store) = (&self.0.shared.queue, self.clone());
-        let thread = self.0.writer.as_ref().filter(|_| queue.has_lone_upload());
-        if thread.is_none_or(|it| it.commits.try_spawn(move || store.commit_inline()).is_err()) {
+        let commits_inline = |WriterThread { commits, .. }: &WriterThread| {
+            queue.has_small_uploads()
+                && (commits.is_queued() || commits.try_spawn(move || store.commit_inline()).is_ok())
+        };
+        if !self.0.writer.as_ref().is_some_and(commits_inline) {
             queue.wake();
         }
     }

@@ -26,7 +26,7 @@ fn no_upload_passes_a_removal_that_the_writers_thread_has_taken() {
     queue.remove(slice(1), &[numbered(1)].into());
     assert_eq!(queue.next_turn(Chores::None).unwrap().removals.len(), 1);
     queue.put(slivers(&keys(&[1])), Purpose::Upload);
-    assert!(!queue.has_lone_upload() && queue.take_uploads().is_none());
+    assert!(!queue.has_small_uploads() && queue.take_uploads().is_none());
 }
 
 #[test]
@@ -63,6 +63,23 @@ fn a_commit_that_hangs_is_not_confirmed_and_stops_no_task() {
         }
         release.send(()).unwrap();
         store.check_writes().await.unwrap();
+        assert!(keys.iter().all(|&key| holds(&store, key)));
+    });
+}
+
+#[test]
+fn uploads_that_come_together_share_one_commit_and_leave_the_writer_asleep() {
+    run(async {
+        let disk = disk_of(DiskKind::Flash, 0);
+        let (store, keys) = (open(&disk).unwrap(), keys(&[1, 2, 3]));
+        until_the_writer_sleeps(&store).await;
+        let put = |&key| store.put(vec![sliver(key)], Purpose::Upload);
+        let mut puts = futures::future::try_join_all(keys.iter().map(put));
+        assert!(futures::poll!(&mut puts).is_pending());
+        // Too short a wait could only let it pass.
+        std::thread::sleep(Duration::from_millis(200));
+        assert!(!keys.iter().any(|&key| holds(&store, key)), "the writer has been woken");
+        puts.await.unwrap();
         assert!(keys.iter().all(|&key| holds(&store, key)));
     });
 }
