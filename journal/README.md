@@ -85,6 +85,7 @@ The open ones are in the README's [known issues](../README.md#known-issues). [pa
 - [read-path](read-path.md): lost rows, one fast stream, and what a read costs.
 - [overload](overload.md): bounded memory and useful throughput under too much load.
 - [admission](admission.md): admitting by delay, so that a flood slows a cluster and never stops it.
+- [full-processors](full-processors.md): calls that share a waking, and editors who give way to a change.
 - [allocator](allocator.md): one allocator for a busy gateway and for thousands of small nodes.
 - [visibility](visibility.md): a bounded log, request IDs, readiness without traffic, and dead gateways.
 - [console](console.md): the console, and looking after a fleet.

@@ -1,0 +1,80 @@
+# Editors and a change on full processors
+
+**The problem.** With no core idle, the fourth and fifth promises were broken. Single runs of 2e73d6c0, on an idle machine of 32 cores:
+
+| | |
+| --- | --- |
+| fleet-rush | Three violations: 941 operations gave up, a stall of 17 s, and a change of 70.9 s against a bound of 43.5. Calm uploads' p50 / p99 was 4.9 / 59 s, where the bar is under 1 s. |
+| busy-change | 53.8 s, of a bound of 27.3 |
+| fleet-storm | 27.3 s of 42, with uploads' p99 4.7 times the calm one |
+| overload | Clean, but its flood was only 2.3 times the capacity by then, so it doesn't count. |
+
+Unless it says otherwise, each figure below is one run of `--profile quick` on such a machine, on the grid and tmpfs. Clusters of four cores ran side by side, on cores of their own.
+*Shared* figures are of the dev profile, on a machine that was busy with builds.
+
+## fleet-rush's budget
+
+A second of it has 67 uploads of 5.4 MB, 80 whole reads and 67 ranges. That is about 170,000 calls, or 85 for each node.
+
+| cores | uploads | whole reads | ranges | idle | the load | all |
+| --- | --- | --- | --- | --- | --- | --- |
+| at a lone request's cost | 26 | 12 | 2 | 2 | 1 | 43 |
+| at [the floor](cost-of-a-call.md#the-floor) for calls that each wake a node | 7 | 4.5 | 0.7 | 2 | 1 | 15, and 3 for coding and hashing |
+
+The change adds some 190 CPU s. So a third has to go before the calm fits, and more for the change.
+
+**A read can't ask fewer nodes.** The grid's parity would let 768 whole slivers stand for 850 primaries, at 18% more bytes. A range needs its block of 64 KB and the tree, and asks for nothing else.
+Lookups are cached for a second, and hearings and rounds of marks were shared already. A cache of stripes was not built: here a blob is read twice, through four gateways.
+Nor can frames be shared, since each connection carries a call in 100 ms. **What calls can share is a node's waking,** which is most of their cost.
+
+## Sharing a waking
+
+We had expected that to happen by itself on a full machine. It doesn't: the scheduler runs a node that has slept at once, ahead of the gateways, so the queue forms in the gateways
+and every call has its own waking. That is why fleet-peak's uploads cost as much as lone ones.
+
+One shared run of an earlier build, at fleet-rush's load, with the nodes' threads changed as it went:
+
+| nodes' threads | as they were | `SCHED_BATCH` | and nice 9 | and nice 19 |
+| --- | --- | --- | --- | --- |
+| uploads a second, beside 110 to 180 reads | 7–16 | 12–23 | 16–27 | 42–57 |
+| nodes' time slices a second | 100,000 | 110,000 | 85,000 | 30,000 |
+
+**Nice 19 was not kept.** On four cores such nodes missed their heartbeats a thousand times in one run, and any other program starves them.
+Instead a node [sleeps on](../crates/host/src/moderation.rs) for a moment. It is `--batch-calls`, which `local` sets from 30 nodes a core. A real storage machine has a few nodes to a core, and no need of it.
+
+The first version slept for up to 0.1 s while its own thread waited for a processor for over some part of the time. fleet-rush's calm:
+
+| | uploads' p50 / p99, ms | cores: nodes + gateways |
+| --- | --- | --- |
+| from 4% of waiting | 1,644 / 4,409 | 16.8 + 11.1 |
+| and 6 threads a gateway, and inline commits of up to 5 ms | 2,176 / 6,048 | 17.0 + 9.9 |
+| those, with `SCHED_BATCH` for all and Reno | 396 / 1,296 | 17.6 + 10.3 |
+| those of the second row, from 1.5% of waiting | 453 / 949 | 17.1 + 10.1 |
+
+All four kept up with the load. By itself it took `overload`'s capacity from 120 to 148 MB/s.
+But one request to 400 nodes on four cores has them all wait too, so the calm's ranges there went from 9 to 74 ms. Now it goes by the processors' idle time, and four wakings can be saved up.
+
+Three smaller things, found by profiles and not timed apart:
+
+- **A second put woke the writer's thread,** so a node lost its inline commits just when calls came together.
+- **Sets of under 256 extents were compared an extent at a time,** with a search and a splice for each. Every open lease is such a set, and that was a tenth of the nodes' time in `overload` (shared).
+- **A read set a timer for each of its 850 answers.**
+
+And in a flood, 55% of a gateway's time was the kernel's, where it is 33% otherwise (shared). Draining a refused upload at once had its client send megabytes before it saw the 503. The gateway now waits 0.1 s first.
+
+## Repair's share
+
+Repair's threads have a tenth of an editor's weight. In busy-change they got 0.7 of the four cores (shared).
+
+| weighed | why not |
+| --- | --- |
+| [The editors' priority while it is starved](patches/repair-priority.patch) | It takes a privilege, and the editors' backlog then gave up. |
+| A lower limit on stripes under way | One stripe wakes every node, and so fills four cores. |
+| Gateways that all pause for a part of each second | In a flood the nodes have 1.5 s of work queued, so nothing would come free. |
+| Giving way whenever repair waits | After 30 crashes repair fills the processors by itself, and holding editors back gains it nothing. |
+
+**Chosen:** in a change each gateway [asks](../crates/client/src/repair_share.rs) two dozen nodes for the scheduler's own counters. Repair is starved if it waits for a processor for 15% of the time,
+and has under two thirds of what the nodes use. After three such samples in a row the gateway [paces](../crates/client/src/admission/pace.rs) its transfers, down to a quarter of their rate at most.
+
+In busy-change that took repair from 1.0 cores to 1.5, **and the change was still unfinished after 45 s.** With no editors at all it then took over 35 s and 60 CPU s (shared), much of it for handshakes.
+No share makes a bound true that the whole machine can't keep, so repair had to get cheaper too. In fleet-rush the change took 24 s of 48, but uploads' median in it was 12 s.
