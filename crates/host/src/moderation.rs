@@ -28,19 +28,21 @@ const FULL: f64 = 0.06;
 const ROOMY: f64 = 0.15;
 const LIGHTLY_USED: f64 = 0.4;
 
-/// It is adjusted after so many wakings, once there are enough of the kernel's ticks to go by.
-const WAKINGS: u32 = 12;
+/// It is adjusted after so many intervals, once there are enough of the kernel's ticks to go by.
+const INTERVALS: u32 = 6;
 const SHORTEST_PERIOD: Duration = Duration::from_millis(250);
 
-/// A thread that takes longer over those has nothing to gain, and doesn't look at the processors.
-const LONGEST_PERIOD: Duration = Duration::from_millis(750);
+/// With fewer calls a second, hardly any would share a waking.
+const LEAST_RATE: f64 = 20.0;
 
 thread_local! {
     static MODERATOR: RefCell<Option<Moderator>> = const { RefCell::new(None) };
 }
 
 struct Moderator {
-    wakings: u32,
+    /// Other wakings are not limited, or timers would use up a lone request's.
+    has_had_call: bool,
+    calls: u32,
     since: Instant,
     ticks: Option<ProcessorTicks>,
     limit: WakingLimit,
@@ -49,7 +51,8 @@ struct Moderator {
 /// From now on, [`pause_before_parking`] has an effect on this thread.
 pub fn moderate_this_thread() -> io::Result<()> {
     let (ticks, since) = (Some(ProcessorTicks::read()?), Instant::now());
-    MODERATOR.set(Some(Moderator { wakings: 0, since, ticks, limit: WakingLimit::new(since) }));
+    let limit = WakingLimit::new(since);
+    MODERATOR.set(Some(Moderator { has_had_call: false, calls: 0, since, ticks, limit }));
     Ok(())
 }
 
@@ -58,25 +61,33 @@ pub fn pause_before_parking() {
     MODERATOR.with_borrow_mut(|it| it.iter_mut().for_each(|it| thread::sleep(it.pause())));
 }
 
+/// For a server to call with each call that it takes.
+pub fn note_call() {
+    MODERATOR.with_borrow_mut(|it| {
+        it.iter_mut().for_each(|it| (it.has_had_call, it.calls) = (true, it.calls + 1))
+    });
+}
+
 pub fn is_on() -> bool {
     MODERATOR.with_borrow(|it| it.as_ref().is_some_and(|it| it.limit.is_on()))
 }
 
 impl Moderator {
     fn pause(&mut self) -> Duration {
+        if !std::mem::take(&mut self.has_had_call) {
+            return Duration::ZERO;
+        }
         let now = Instant::now();
-        self.wakings += 1;
-        if self.wakings >= WAKINGS && now >= self.since + SHORTEST_PERIOD {
+        if now >= self.since + SHORTEST_PERIOD.max(INTERVALS * self.limit.interval) {
             let was_on = self.limit.is_on();
-            let is_busy = was_on || now < self.since + LONGEST_PERIOD;
+            let is_busy = f64::from(self.calls) >= LEAST_RATE * (now - self.since).as_secs_f64();
             let ticks = is_busy.then(ProcessorTicks::read).and_then(Result::ok);
-            if let Some((ticks, earlier)) = ticks.zip(self.ticks) {
-                self.limit.adjust(ticks.idle_part_since(earlier));
-            }
+            let idle_part = ticks.zip(self.ticks).map(|(it, earlier)| it.idle_part_since(earlier));
+            self.limit.adjust(idle_part.unwrap_or(1.0));
             if self.limit.is_on() != was_on {
                 set_batch_policy(!was_on);
             }
-            (self.wakings, self.since, self.ticks) = (0, now, ticks);
+            (self.calls, self.since, self.ticks) = (0, now, ticks);
         }
         self.limit.pause(now)
     }

@@ -136,6 +136,7 @@ impl Router {
                 || RpcError::Invalid(format!("this process serves no call of kind {kind}"));
             let route = self.handlers.get(&kind).ok_or_else(unknown)?;
             route.served.fetch_add(1, Relaxed);
+            host::note_call();
             (route.handler)(call, caller, encoding).await
         };
         let panicked = |_| Err(RpcError::Unavailable("the call's handler panicked".into()));
