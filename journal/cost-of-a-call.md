@@ -66,7 +66,7 @@ and by far for the put. Twenty nodes flat out, timed in turn on the same busy ma
 - An executable at a fixed address would let a machine's nodes share their tables of pointers. It gives up address randomisation, and
   `crc-fast` doesn't build so, since it is also a shared library.
 - Having the writer answer saves a waking, but in the floor's runs it won once and lost once, and TLS's state would have to cross threads.
-- A record layer of our own, on keys from rustls, would save two copies each way. It wasn't tried: that is cryptography to maintain, key updates included.
+- A record layer of our own, on keys from rustls, would save two copies each way. It wasn't tried: that is cryptography to maintain, key updates included. It was [built later](bytes.md).
 - **The gateway's end is unchanged,** apart from 5. At 1,000 nodes it had spent 24 µs on each call of a 404 and 38 on each of a 1 MB put, which is
   1.5 and 2.3 times the floor. Its largest entries are the kernel's waking of the node and its own workers' parking, and spawning a task for each call is not among the first 25.
 
