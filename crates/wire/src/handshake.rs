@@ -19,6 +19,7 @@ use crate::{
 /// The SubjectPublicKeyInfo of the key with which the other end has signed the handshake.
 type PeerKey = Vec<u8>;
 
+/// Its last flight waits for a flush, to leave in one packet with what is written next.
 pub async fn connect(
     config: Arc<ClientConfig>,
     mut socket: Socket,
@@ -67,7 +68,7 @@ async fn shake(
                 let len = poll_fn(|cx| poll_record(socket, cx)).await?;
                 received.extend_from_slice(&socket.received.split_to(len));
             }
-            Next::Done => return poll_fn(|cx| socket.poll_send(cx)).await,
+            Next::Done => return Ok(()),
         }
     }
 }

@@ -19,7 +19,11 @@ async fn pair(is_ours_the_client: bool) -> (TlsStream, Theirs) {
     let Tls { client, server, .. } = Tls::new(&protocol::Secret([1; 32]).into());
     let (mut ours, theirs) = if is_ours_the_client {
         let theirs = tokio_rustls::TlsAcceptor::from(server).accept(theirs);
-        let (ours, theirs) = tokio::try_join!(handshake::connect(client, ours), theirs).unwrap();
+        let ours = async {
+            let mut connected = handshake::connect(client, ours).await?;
+            connected.0.flush().await.map(|()| connected)
+        };
+        let (ours, theirs) = tokio::try_join!(ours, theirs).unwrap();
         (ours.0, theirs.into())
     } else {
         let name = "shardtide".try_into().unwrap();
