@@ -10,9 +10,10 @@ The change finished within its bound, in 515 s of 617. The five rebuilders were 
 | n = 200, f = 15, columns of 10 | 1.09 |
 | n = 1,000, f = 100, columns of 5 | 1.04 |
 
-**Cause.** The excess was about 13 MB, on 42 MB stored, and no request had failed. As in [simulator-6b](simulator-6b.md), rebuilders that wait for others' copies kept asking what they have.
-Their pauses could grow to a batch's time, which is 43 s here, but began at 0.2 s.
+**Cause.** At half of the bound, copying [gives way](handoff-2b.md), and drops the calls that are under way. At this rate a batch takes 43 s at each end, and a holder's last two were a third of its bytes. It fetched those twice.
 
-**Fix.** Such a pause is as long as a batch takes from the first, or as long as the bytes that are waited for if those are fewer. So a rebuild may begin that much later.
+**Fix.** Such a call has the time that a sound source needs for four batches: a quarter of a second at 2 MB/s or more. The storm then gives 1.05.
+
+**A wrong guess** was that waiting rebuilders ask too often, as in [simulator-6b](simulator-6b.md). With a whole batch's time for their first pause it was 1.28, and that was not kept.
 
 **Test.** `with_the_archive_profile_new_holders_receive_little_more_than_they_store_at_a_low_rate` runs that command. It takes 74 s of a core.

@@ -688,7 +688,8 @@ mod tests {
     async fn congestion_lengthens_no_wait_for_a_node_that_is_known_to_have_failed() {
         let (node, _) = crate::scrub::on_a_hard_disk(0).await;
         for nth in 0..8000 {
-            let peer = node.network.peer(&format!("127.9.{}.{}:1", nth / 256, nth % 256));
+            // Nothing answers these, not even with a refusal.
+            let peer = node.network.peer(&format!("no-port-{nth}"));
             host::spawn(async move { peer.call(&protocol::to_coordinator::GetStatus).await });
         }
         sleep(LOOK_EVERY).await;

@@ -75,8 +75,9 @@ impl Pass<'_> {
         let (scheduler, rate) = (&self.node.healing.scheduler, &self.node.receiving);
         let reservation = scheduler.reserve_copy(fetch.bytes(self.code), rate).await;
         drop(turn);
-        let call = Handoff(fetch);
-        let Some(answer) = self.until_it_yields(peer.exchange(&call, vec![])).await else {
+        // The source may have other successors' batches to read first.
+        let (queued, call) = (PIPELINE * self.batch_bytes(), Handoff(fetch));
+        let Some(answer) = self.until_it_yields(queued, peer.exchange(&call, vec![])).await else {
             return Ok(());
         };
         let (fetched, body) = answer?;

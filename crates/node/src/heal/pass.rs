@@ -5,7 +5,7 @@ use std::{
     collections::BTreeSet,
     sync::{
         Arc,
-        atomic::{AtomicBool, AtomicUsize, Ordering::Relaxed},
+        atomic::{AtomicBool, Ordering::Relaxed},
     },
     time::Duration,
 };
@@ -21,6 +21,7 @@ use store::Sliver;
 use tokio::time::{Instant, timeout_at};
 
 use super::{
+    PAUSES,
     availability::AvailabilityMap,
     contact::Contact,
     describe::{Describer, describers},
@@ -70,8 +71,8 @@ pub struct Pass<'a> {
     suspects: Mutex<ShardSet>,
     progressed: AtomicBool,
     pub(super) describers: Mutex<Vec<Describer>>,
-    /// The bytes that it has left until the leavers' successors have copied their stripes.
-    awaits_copies: AtomicUsize,
+    /// It has left stripes until the leavers' successors have copied them.
+    awaits_copies: AtomicBool,
     /// When slow sources have had their time: see [`Detour`](super::detour::Detour).
     copy_until: Option<Instant>,
     /// It has found something to copy from them, and will end at that time.
@@ -149,16 +150,16 @@ impl<'a> Pass<'a> {
         self.progressed.load(Relaxed)
     }
 
-    pub fn note_awaits_copies(&self, bytes: usize) {
-        self.awaits_copies.fetch_add(bytes, Relaxed);
+    pub fn note_awaits_copies(&self) {
+        self.awaits_copies.store(true, Relaxed);
     }
 
-    /// The shortest pause after this pass. If it only waits for others' copies, to ask them more
+    /// The longest pause after this pass. If it only waits for others' copies, to ask them much more
     /// often than they finish a batch would be most of the traffic at a low rate.
-    pub fn shortest_pause(&self) -> Duration {
-        let awaited = if self.upset.load(Relaxed) { 0 } else { self.awaits_copies.load(Relaxed) };
-        let bytes = awaited.min(self.copy_batch_bytes());
-        Duration::from_secs_f64(bytes as f64 / self.node.receiving.rate() as f64)
+    pub fn longest_pause(&self) -> Duration {
+        let only_waits = self.awaits_copies.load(Relaxed) && !self.upset.load(Relaxed);
+        let bytes = if only_waits { self.copy_batch_bytes() } else { 0 };
+        PAUSES.1.max(Duration::from_secs_f64(bytes as f64 / self.node.receiving.rate() as f64))
     }
 
     /// Returns whether it presumed what some nodes have.
@@ -425,10 +426,16 @@ impl<'a> Pass<'a> {
     }
 
     /// Gives `None` at that time, since a source that trickles can take as long again over one call.
-    pub async fn until_it_yields<T>(&self, call: impl Future<Output = T>) -> Option<T> {
+    /// But a call has the time that a sound source needs for these bytes, which at a low rate is long.
+    pub async fn until_it_yields<T>(
+        &self,
+        bytes: usize,
+        call: impl Future<Output = T>,
+    ) -> Option<T> {
+        let needed = Duration::from_secs_f64(bytes as f64 / self.node.receiving.rate() as f64);
         match self.copy_until.filter(|_| self.yields.load(Relaxed)) {
             Some(_) if self.is_overdue() => None,
-            Some(until) => timeout_at(until, call).await.ok(),
+            Some(until) => timeout_at(until.max(Instant::now() + needed), call).await.ok(),
             None => Some(call.await),
         }
     }

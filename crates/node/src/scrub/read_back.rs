@@ -155,8 +155,8 @@ impl Node {
         &self,
         read: impl FnOnce() -> T + Send + 'static,
     ) -> BoxFuture<'static, Result<T, RpcError>> {
-        let speeds = self.speeds();
-        match self.state.lock().unread.is_behind(speeds, Instant::now()) {
+        let (speeds, now, unread) = (self.speeds(), Instant::now(), &self.state.lock().unread);
+        match unread.is_behind(speeds, now) || unread.is_urgent(0, speeds, now) {
             true => unblock(read).boxed(),
             false => self.scrubber.threads.clone().run(read).map(Ok).boxed(),
         }

@@ -178,7 +178,7 @@ impl Rebuild<'_> {
                     wanted: mine.clone(),
                     lost: state.lost(),
                 }),
-                Action::Wait => pass.note_awaits_copies(stripe.bytes_on(code, AXIS, mine)),
+                Action::Wait => pass.note_awaits_copies(),
                 Action::TooFew => pass.note_misled(),
             }
         }
@@ -397,3 +397,6 @@ pub fn check_shards(code: Code, shards: &[Shard]) -> Result<(), RpcError> {
         false => Err(RpcError::invalid("there is no such shard")),
     }
 }
+
+#[cfg(test)]
+mod tests;
