@@ -38,6 +38,26 @@ A server refuses by the caller's program, and not by what the caller believes of
 CI has no time for a second build. There the program poses as the next version, by `SHARDTIDE_TEST_AS_NEXT_VERSION`. That tries the handshake, postbag for every call that is made, a migration under load, the finish and the refusals, but its structs are the same.
 `wire`'s tests have two that differ. [`scripts/rolling-trial`](../scripts/rolling-trial) runs the same cluster tests with a true second build, which it makes by adding a field to every struct, and letting the compiler say where that is missing. A patch would have rotted with each change.
 
-The first run showed that an old gateway, refused, logged nothing. It also showed a mistake in the test, which waited for the margin after each restart: a successor that restarts counts against it until it has healed.
+The first run showed that an old gateway, refused, logged nothing. The test first restarted all 16 processes in one change that was held to 10 KB/s, and waited after each for the margin, and then for the node's slices.
+Three of four runs timed out there, with a restarted node that had yet to heal at that rate. Now each change takes two nodes and ends with the full margin.
+
+| the next release | SQLite | PostgreSQL | the refusals, and a rebuild |
+| --- | --- | --- | --- |
+| posed | passed | passed | passed |
+| built, with a new field in 206 structs and a new table | passed | passed | passed |
+
+That is one run of each, at a load average of 100 to 600. The judge allowed no request to be refused or cut, even once. A roll goes forwards and back during changes, half way forwards, through a change with a dead leaver, and on to the finish.
+The made-up release leaves its fields at their defaults, and doesn't grow the structs of the HTTP API, or those that the other crates define.
+
+## Pins
+
+| option | verdict |
+| --- | --- |
+| a value of each type, written by hand | not built: there are over 200 structs, and a new variant would be in no value |
+| `serde-reflection` | not tried: it knows a type by its bare name, and so takes only one `Result` or `Update` |
+| **a deserializer that makes values up, and notes what it is asked for** | chosen. It reaches every field and variant, and its lines show in a diff what has moved |
+
+Bytes alone would say only that something has changed. With the layout, a line that has gone is a break, and so are pinned bytes that can no longer be read, which is how a missing default shows.
+Formats that serde sees only as bytes, such as slivers, frames and sets of stripes, are left to their own tests and to the [stored clusters](upgrade.md).
 
 **Not covered.** Nothing checks that a release keeps the rule, and uses nothing new too early. Restarting a `ledger` machine's unit restarts its PostgreSQL too, which stalls uploads as any switchover does.

@@ -31,6 +31,8 @@ and here the machine came back first. No server can shorten that: it takes a bal
 `bench` has since been given TCP's keepalive and a user timeout of 10 s. With a gateway's packets dropped, its longest stall went from 30.3 s to 10.8 s, in one run each.
 `put` took 10.2 and 10.4 s. It keeps its longer user timeout, which would also end an upload that a busy gateway is slow to read.
 
+An emptied standby, the manual's steps for two lost servers, and a replaced server that boots again were tested later, and needed no fix. With its disk, such a server's etcd ends, and its log doesn't say that it has been removed.
+
 ### What went wrong
 
 - **A backup confirmed commits.** With no standby, strict mode waits for `*`, and the primary's own `pg_basebackup` became its synchronous standby. Without a slot it reports no flush, so it can't.

@@ -83,7 +83,7 @@ pub struct Guard {
 
 /// A subject's note. Each edit leaves another pair of numbers, which begin as the time of day.
 #[derive(Default, Serialize, serde::Deserialize)]
-struct Edited {
+pub(crate) struct Edited {
     seconds: u64,
     serial: u32,
     #[serde(default)]

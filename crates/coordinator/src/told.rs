@@ -22,7 +22,7 @@ pub struct DiskRates {
 }
 
 #[derive(Serialize, Deserialize)]
-struct Told {
+pub(crate) struct Told {
     epoch: Epoch,
     at: Duration,
     disk_rates: Vec<Option<u64>>,

@@ -53,7 +53,7 @@ impl StripeRow {
 
 /// The names of a blob's stripes, in order, at two bytes each.
 #[derive(Serialize, Deserialize)]
-struct Order {
+pub(crate) struct Order {
     extents: Vec<(Volume, Extent)>,
     /// An index into `extents`, and a place.
     stripes: Vec<(usize, u8)>,

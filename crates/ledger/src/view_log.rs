@@ -19,7 +19,7 @@ const MOST_STEPS: usize = 16;
 
 /// Oldest first. Each step begins where the one before it ends.
 #[derive(Default, Serialize, Deserialize)]
-struct ViewLog {
+pub(crate) struct ViewLog {
     steps: VecDeque<Step>,
 }
 

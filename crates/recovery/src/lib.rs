@@ -19,6 +19,8 @@ mod edits;
 mod fleet;
 mod mend;
 mod nodes;
+#[cfg(test)]
+mod pinned;
 mod progress;
 mod retired;
 mod roots;

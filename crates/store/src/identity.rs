@@ -51,7 +51,7 @@ const FIRST_ASIDE: u8 = 2;
 type SealedMark = (HighWaterMark, Option<Seal>);
 
 #[derive(Default, Serialize, Deserialize)]
-struct Saved {
+pub(crate) struct Saved {
     node: String,
     salt: u64,
     high_water_mark: Option<HighWaterMark>,

@@ -23,7 +23,7 @@ const FILES_PER_FRAME: usize = 512;
 const MAX_FRAME_BYTES: usize = FILES_PER_FRAME * (300 << 10);
 const READ_AT_ONCE: u64 = 16 << 20;
 
-type Frame = Vec<(Partition, Option<SliceFile>)>;
+pub(crate) type Frame = Vec<(Partition, Option<SliceFile>)>;
 
 #[derive(Clone, Copy, Default, PartialEq, Serialize, Deserialize)]
 pub struct IndexFile {

@@ -4,7 +4,7 @@
 //! That changes every few seconds, and so is no part of the fleet's state, which gateways follow.
 
 mod directory;
-mod table;
+pub(crate) mod table;
 mod upgrade;
 
 use std::{

@@ -6,7 +6,7 @@
 //! takes the mark away. So no coordinator ever serves a ledger that is half rebuilt.
 
 mod claims;
-mod found;
+pub(crate) mod found;
 mod locks;
 mod replace;
 mod replay;

@@ -7,7 +7,7 @@
 //! begins both waits again, but for the delay of the [oldest slivers](saved).
 
 mod queue;
-mod saved;
+pub(crate) mod saved;
 mod set_aside;
 #[cfg(test)]
 mod tests;

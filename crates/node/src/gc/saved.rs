@@ -18,7 +18,7 @@ const SAVES: u32 = 64;
 const LEAST_BETWEEN_SAVES: Duration = Duration::from_secs(10);
 
 #[derive(Serialize, Deserialize)]
-struct Saved {
+pub(crate) struct Saved {
     slivers: Slivers,
     waited: Duration,
     era: Era,

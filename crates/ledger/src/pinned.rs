@@ -1,0 +1,28 @@
+//! Every record that this crate stores.
+
+use protocol::{
+    Access, CertifiedStripe, ClusterVersion,
+    catalog::*,
+    edits::Row,
+    events::Event,
+    fixity::ScrubRecord,
+    fleet::{Fleet, FleetDelta},
+    fsck::Finding,
+};
+
+use crate::{
+    fscks::FsckRow,
+    packed::{Order, StripeRow},
+    recovery::found::{Flawed, FoundManifest},
+    retention::Keeping,
+    view_log::ViewLog,
+};
+
+#[test]
+fn stored_records_are_as_pinned() {
+    pins::check! { "stored":
+        Fleet, Access, ClusterVersion, ViewLog, FleetDelta, Keeping, Row, Event, StripeRow, Order,
+        Bucket, BucketSetting, Object, Version, Attributes, Removal, Multipart, Part,
+        FsckRow, Finding, ScrubRecord, CertifiedStripe, Flawed, FoundManifest,
+    }
+}
