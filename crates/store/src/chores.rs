@@ -61,7 +61,7 @@ impl Writer {
             self.is_resting = true;
         }
         let outcome = if self.checkpoints.has_work() {
-            self.checkpoint().map_err(Error::from)
+            self.checkpoint().and_then(|()| self.compact_if_pressing()).map_err(Error::from)
         } else if self.is_resting {
             Ok(())
         } else if !self.salvage.is_done() {
@@ -75,6 +75,7 @@ impl Writer {
             did_any.map(drop).map_err(Error::from)
         };
         self.shared.is_salvaging.store(!self.salvage.is_done(), SeqCst);
+        self.shared.rewritten_bytes.store(self.rewrite.as_ref().map_or(0, |it| it.new.len), SeqCst);
         if matches!(outcome, Err(Error::Full)) && !self.shared.has_refused.swap(true, SeqCst) {
             self.is_resting = false;
         }
@@ -152,6 +153,15 @@ impl Writer {
         self.write(&puts, false, Purpose::Control)?;
         self.shared.identity.doubt_roots();
         self.shared.counters.recovered.add(puts.iter().map(|it| it.len() as u64).sum());
+        Ok(())
+    }
+
+    /// A small hard disk under load always has a checkpoint to make.
+    fn compact_if_pressing(&mut self) -> io::Result<()> {
+        let may_compact = !self.is_resting && self.audit.is_done() && self.salvage.is_done();
+        if may_compact && Space::of(&self.shared)?.is_pressing(&self.shared.limits) {
+            self.compact().inspect_err(|_| self.is_resting = true)?;
+        }
         Ok(())
     }
 

@@ -12,7 +12,7 @@ use protocol::{Purpose, StripeSet};
 use tokio::time::Instant;
 
 use crate::{
-    BLOCK, Limits, Shared,
+    Amount, BLOCK, Limits, Shared,
     append::append,
     doubts::{Backoff, due},
     key::Partition,
@@ -21,11 +21,12 @@ use crate::{
     slice_file::{Piece, SliceFile},
 };
 
-#[derive(Clone, Copy, Debug)]
+#[derive(Clone, Copy, Debug, Default)]
 pub struct Space {
     pub stored: u64,
     pub garbage: u64,
     pub available: u64,
+    pub removed: Amount,
     /// A write has found no room. A quota or a thin volume doesn't show in what is available.
     pub is_refused: bool,
 }
@@ -45,6 +46,7 @@ impl Space {
             stored: index.stored_bytes(),
             garbage: index.garbage_bytes(),
             available,
+            removed: index.removed(),
             is_refused,
         })
     }
@@ -59,6 +61,11 @@ impl Space {
             || self.garbage > self.stored / limits.garbage_share + limits.slack_bytes
     }
 
+    /// Whether there may soon be no room for a rewrite. Holes don't free the padding between appends.
+    pub fn is_pressing(self, limits: &Limits) -> bool {
+        self.needs_remedy(limits) && self.garbage > self.available
+    }
+
     /// For a file of this length.
     pub fn remedy(self, len: u64, limits: &Limits) -> Remedy {
         let after = Space { available: self.available.saturating_sub(len), ..self };
@@ -71,13 +78,21 @@ pub fn worst_file(shared: &Shared) -> Option<Arc<SliceFile>> {
     let index = shared.index.read();
     let share =
         |file: &&Arc<SliceFile>| (u128::from(file.dead) << 20) / u128::from(file.len.max(1));
+    index.files().filter(has_garbage(shared)).max_by_key(share).cloned()
+}
+
+pub fn freeable_bytes(shared: &Shared) -> u64 {
+    let index = shared.index.read();
+    index.files().filter(has_garbage(shared)).map(|it| it.garbage()).fold(0, u64::saturating_add)
+}
+
+fn has_garbage(shared: &Shared) -> impl Fn(&&Arc<SliceFile>) -> bool {
     let (aside, unpunched) = (shared.aside.lock(), shared.unpunched.lock());
-    let has_garbage = |file: &&Arc<SliceFile>| {
+    move |file| {
         file.garbage() >= BLOCK
             && !aside.has(file.name())
             && (!unpunched.contains_key(&file.partition) || file.is_covered_by(&[]))
-    };
-    index.files().filter(has_garbage).max_by_key(share).cloned()
+    }
 }
 
 /// Punches out all that no stored sliver needs, and gives the file as it then is.
@@ -232,7 +247,7 @@ mod tests {
             (1, 100, 50, None),
             (1, 99, 0, Some(Punch)),
         ] {
-            let space = Space { stored: 3200, garbage, available, is_refused: false };
+            let space = Space { stored: 3200, garbage, available, ..Space::default() };
             let remedy = space.needs_remedy(&limits).then(|| space.remedy(len, &limits));
             assert_eq!(remedy, expected, "{space:?}");
         }

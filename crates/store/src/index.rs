@@ -12,6 +12,7 @@ use protocol::{Axis, Extent, Slice, StripeNumber, StripeSet};
 use rand::seq::IteratorRandom;
 
 use crate::{
+    Amount,
     data_dir::Name,
     key::{Item, Key, Partition},
     record::{Position, Removal},
@@ -89,6 +90,7 @@ pub struct Index {
     unflushed: BTreeSet<Partition>,
     stored_bytes: u64,
     garbage_bytes: u64,
+    removed: Amount,
     /// The slice files that it has had, and no longer has.
     dropped: BTreeSet<Name>,
 }
@@ -100,6 +102,16 @@ impl Index {
 
     pub fn garbage_bytes(&self) -> u64 {
         self.garbage_bytes
+    }
+
+    pub fn removed(&self) -> Amount {
+        self.removed
+    }
+
+    /// As an [`Amount`] counts them.
+    pub fn stripes(&self) -> u64 {
+        let primaries = self.partitions.iter().filter(|(it, _)| it.axis == Axis::Primary);
+        primaries.map(|(_, it)| it.held.len() + it.doubted.len()).sum()
     }
 
     pub fn holds(&self, key: Key) -> bool {
@@ -255,6 +267,7 @@ impl Index {
     }
 
     pub fn remove(&mut self, removal: &Removal) {
+        let before = self.stored_bytes;
         self.change(removal.partition, |contents| {
             contents.drop_from_memtable(&removal.numbers);
             if let Some(file) = contents.file.as_mut().map(Arc::make_mut) {
@@ -264,6 +277,9 @@ impl Index {
             }
             contents.recount();
         });
+        let stripes = removal.numbers.len() * u64::from(removal.partition.axis == Axis::Primary);
+        let bytes = before.saturating_sub(self.stored_bytes);
+        self.removed = self.removed + Amount { bytes, stripes };
     }
 
     fn range(

@@ -20,7 +20,7 @@ use parking_lot::Mutex;
 use protocol::{
     Axis, Extent, HighWaterMark, Seal, Slice, Space, StripeSet, to_coordinator::Joined,
 };
-use store::{Store, Weights};
+use store::{Amount, Overhead, Store, Usage, Weights};
 use tokio::{
     task::yield_now,
     time::{Instant, sleep},
@@ -64,35 +64,13 @@ pub struct GarbageCollector {
     threads: Arc<Threads>,
     capacity: u64,
     pub file_system: Option<u64>,
-    /// As of the last scan.
-    condemned_bytes: Mutex<Option<u64>>,
-    /// Of the stripes, as of the same scan. Each has about as much of the overhead, whatever its size.
-    condemned_share: Mutex<f64>,
+    /// What [`Store::removed`] will be, once all that the last scan found condemned has gone.
+    condemned_until: Mutex<Option<Amount>>,
     weights: Mutex<Weights>,
-    /// See [`Store::overhead`].
-    overhead: Mutex<u64>,
+    overhead: Mutex<Overhead>,
     /// `None` if the file system doesn't say.
     usage: Mutex<Option<Usage>>,
     measuring: Inline,
-}
-
-#[derive(Clone, Copy)]
-struct Usage {
-    stored: u64,
-    set_aside: u64,
-    available: u64,
-}
-
-impl Usage {
-    /// Blocks, for as long as the disk hangs.
-    fn of(store: &Store) -> Option<Usage> {
-        let available = store.available().ok()?.saturating_sub(UNUSABLE_BYTES);
-        Some(Usage {
-            stored: store.stats().stored_bytes,
-            set_aside: store.set_aside_bytes(),
-            available,
-        })
-    }
 }
 
 /// A node's capacity is in slivers' bytes, and its file system has to hold the overhead too. So much
@@ -120,16 +98,15 @@ struct Deleted {
 
 impl GarbageCollector {
     pub fn new(store: Store, threads: Arc<Threads>, capacity: u64) -> GarbageCollector {
-        let usage = Mutex::new(Usage::of(&store));
-        let (condemned_bytes, condemned_share, weights, overhead) = Default::default();
+        let usage = Mutex::new(store.usage().ok());
+        let (condemned_until, weights, overhead) = Default::default();
         let file_system = store.file_system();
         GarbageCollector {
             store,
             threads,
             capacity,
             file_system,
-            condemned_bytes,
-            condemned_share,
+            condemned_until,
             weights,
             overhead,
             usage,
@@ -149,10 +126,8 @@ impl GarbageCollector {
         let overhead = async {
             let listing = Inline::default();
             loop {
-                let (began, store) = (Instant::now(), self.store.clone());
-                if let Ok(Ok(bytes)) = unblock_brief(&listing, move || store.overhead()).await {
-                    *self.overhead.lock() = bytes;
-                }
+                let began = Instant::now();
+                self.measure_overhead(&listing).await;
                 sleep_roughly(
                     (began.elapsed() * OVERHEAD_SHARE).clamp(IDLE_PAUSE, 60 * IDLE_PAUSE),
                 )
@@ -164,27 +139,45 @@ impl GarbageCollector {
 
     async fn measure(&self) {
         let store = self.store.clone();
-        let usage = unblock_brief(&self.measuring, move || Usage::of(&store)).await.ok().flatten();
+        let usage = unblock_brief(&self.measuring, move || store.usage().ok()).await.ok().flatten();
         *self.usage.lock() = usage;
+    }
+
+    /// With the usage, which must not be the older of the two.
+    async fn measure_overhead(&self, listing: &Inline) {
+        let store = self.store.clone();
+        let both = unblock_brief(listing, move || (store.overhead(), store.usage().ok())).await;
+        if let Ok((Ok(overhead), usage)) = both {
+            (*self.usage.lock(), *self.overhead.lock()) = (usage, overhead);
+        }
     }
 
     /// As last measured, since a heartbeat must not wait for the disk.
     pub fn space(&self) -> Option<Space> {
-        let Usage { stored, set_aside, available } = (*self.usage.lock())?;
-        let condemned = self.condemned_bytes.lock().unwrap_or(0).min(stored) + set_aside;
-        let stored = stored + set_aside;
+        let (usage, overhead) = ((*self.usage.lock())?, *self.overhead.lock());
+        // Each was measured at another time, so the older two are brought up to date with removals.
+        let condemned =
+            self.condemned_until.lock().unwrap_or_default().saturating_sub(usage.removed);
+        let (share, overhead) = (overhead.share(condemned), overhead.at(usage));
+        let condemned_share = share.min(overhead) as f64 / overhead.max(1) as f64;
+
+        let unwanted = usage.set_aside + usage.freeing;
+        let stored = usage.stored + unwanted;
+        let available = usage.available.saturating_sub(UNUSABLE_BYTES);
         let free = available.min(self.capacity.saturating_sub(stored));
-        let overhead = counted_overhead(*self.overhead.lock(), stored, free, available);
+        let overhead = counted_overhead(overhead, stored, free, available);
         Some(Space {
             stored: stored + overhead,
-            condemned: condemned + (overhead as f64 * *self.condemned_share.lock()) as u64,
+            condemned: condemned.bytes.min(usage.stored)
+                + unwanted
+                + (overhead as f64 * condemned_share) as u64,
             free,
         })
     }
 
     /// Until its first scan.
     pub fn is_weighing(&self) -> bool {
-        self.condemned_bytes.lock().is_none()
+        self.condemned_until.lock().is_none()
     }
 
     pub async fn run(&self, state: &Mutex<LocalState>, joined: Joined) {
@@ -235,8 +228,6 @@ impl GarbageCollector {
                 condemned.insert(slice, numbers);
             }
         }
-        let count: u64 = condemned.values().map(StripeSet::len).sum();
-        *self.condemned_share.lock() = count as f64 / stripes.max(1) as f64;
         self.weigh(condemned.clone()).await;
 
         let (scan, era) = {
@@ -269,12 +260,13 @@ impl GarbageCollector {
     async fn weigh(&self, condemned: Slivers) {
         let (store, mut weights) = (self.store.clone(), std::mem::take(&mut *self.weights.lock()));
         if condemned.is_empty() {
-            *self.condemned_bytes.lock() = Some(0);
+            *self.condemned_until.lock() = Some(Amount::default());
             return;
         }
+        let (removed, stripes) = (store.removed(), condemned.values().map(StripeSet::len).sum());
         let weigh = move || (store.weigh(&condemned, &mut weights), weights);
         if let Ok((bytes, weights)) = unblock(weigh).await {
-            *self.condemned_bytes.lock() = Some(bytes);
+            *self.condemned_until.lock() = Some(removed + Amount { bytes, stripes });
             *self.weights.lock() = weights;
         }
     }

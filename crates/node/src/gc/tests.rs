@@ -211,3 +211,66 @@ async fn so_is_a_hard_disk_that_is_little_larger_than_its_log() {
     let fill = gc.space().unwrap().fill();
     assert!(fill < 0.2, "its log keeps it {fill} full once it has been emptied");
 }
+
+/// So many blobs, each of three stripes in one slice, on a disk of 16 MB.
+async fn small_disk(limits: Limits, blobs: u64, len: usize) -> (Store, MemoryDisk) {
+    let disk = MemoryDisk::new(0);
+    disk.state().room = 4000;
+    disk.state().limits = Limits { commit_interval: Duration::ZERO, ..limits };
+    let (store, Slice { volume, shard }) = (Store::open(disk.clone(), "node").unwrap(), SLICES[0]);
+    for nth in 0..3 * blobs {
+        let id = StripeId { volume, number: Extent(nth / 3).stripe((nth % 3) as u8) };
+        let stripe = Stripe { id, root: Root([1; 32]), data_len: 1, manifest_len: 0 };
+        let sliver = Sliver { stripe, shard, axis: Axis::Primary, bytes: vec![7; len].into() };
+        store.put(vec![sliver], Purpose::Upload).await.unwrap();
+    }
+    (store, disk)
+}
+
+#[tokio::test]
+async fn deleting_what_is_condemned_leaves_the_fill_as_it_was_whichever_is_measured_first() {
+    let orders = [[0, 1, 2], [0, 2, 1], [1, 0, 2]];
+    // Compaction would go on beside the measurements.
+    let hard_disk = Limits { garbage_share: 1, slack_bytes: 4 << 20, ..Limits::HDD };
+    for (limits, blobs, len) in [(hard_disk, 300, 8000), (Limits::FLASH, 1000, 500)] {
+        for order in orders {
+            let (store, _) = small_disk(limits, blobs, len).await;
+            let (gc, state) =
+                (GarbageCollector::new(store.clone(), Threads::new(), 1 << 30), Mutex::default());
+            respond_with_live(&mut state.lock(), blobs as u32);
+            let measure = async |what| match what {
+                0 => gc.measure().await,
+                1 => gc.measure_overhead(&Inline::default()).await,
+                _ => {
+                    _ = gc.scan(&state, &mut Queue::default(), &mut None, &mut Log::default()).await
+                }
+            };
+            measure(1).await;
+            measure(2).await;
+            let before = gc.space().unwrap().fill();
+            let condemned = (0..blobs).flat_map(|it| [1, 2].map(|place| Extent(it).stripe(place)));
+            store.remove(SLICES[0], condemned.collect()).await.unwrap();
+            for what in order {
+                measure(what).await;
+                let (fill, kind) = (gc.space().unwrap().fill(), limits.kind);
+                assert!((fill - before).abs() < 0.02, "{before}, then {fill}: {kind:?} {order:?}");
+            }
+        }
+    }
+}
+
+#[tokio::test]
+async fn garbage_that_a_full_disk_has_yet_to_free_does_not_count_as_stored() {
+    let limits = Limits { garbage_share: 1, ..Limits::HDD };
+    let (store, disk) = small_disk(limits, 500, 8000).await;
+    let some = (0..200).flat_map(|it| [0, 1, 2].map(|place| Extent(it).stripe(place)));
+    store.remove(SLICES[0], some.collect()).await.unwrap();
+    // It can free nothing, and another program takes the rest.
+    disk.state().fails_writes = true;
+    let used = disk.state().blocks_used();
+    disk.state().room = used;
+    let gc = GarbageCollector::new(store, Threads::new(), 1 << 30);
+    gc.measure_overhead(&Inline::default()).await;
+    let space = gc.space().unwrap();
+    assert!(space.is_low() && (0.55..0.7).contains(&space.fill()), "{space:?}");
+}

@@ -236,3 +236,22 @@ fn a_hard_disk_that_cannot_flush_stops_gathering() {
     put(taken).unwrap();
     read_all(&store, &whole(0..=taken));
 }
+
+#[test]
+fn checkpoints_do_not_keep_a_small_disk_from_compacting_while_it_has_the_room() {
+    let disk = MemoryDisk::new(0);
+    disk.state().room = 2000;
+    disk.state().limits =
+        Limits { commit_interval: Duration::ZERO, tail_records: 1, ..Limits::HDD };
+    let store = Stepped::open(&disk);
+    // The slivers are two thirds of the disk, and with the padding of their appends all of it.
+    for extent in 0..260 {
+        let of_shard = |shard| {
+            let Sliver { stripe, shard, axis, .. } = long_sliver(shard, extent);
+            let stripe = Stripe { manifest_len: 100, ..stripe };
+            Sliver { stripe, shard, axis, bytes: vec![7; 2500].into() }
+        };
+        store.put_now(&Vec::from_iter((0..8).map(of_shard)), Purpose::Upload);
+        assert!(disk.state().blocks_used() < 1900, "it is full after {extent} extents");
+    }
+}
