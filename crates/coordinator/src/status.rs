@@ -86,8 +86,8 @@ impl Coordinator {
         let total_bytes = change.move_bytes + change.rebuild_bytes;
         let blocker = fleet.blocker(now);
         // Failed or slow holders that are within f are waited for only until a deadline.
-        let ends =
-            [change.due, fleet.gives_up_at()?].into_iter().find(|&at| fleet.blocker(at).is_none());
+        let deadlines = [fleet.due_for_failed_holders()?, fleet.gives_up_at()?];
+        let ends = deadlines.into_iter().find(|&at| fleet.blocker(at).is_none());
         let limit = ends.map_or(f64::INFINITY, |at| at.saturating_sub(now).as_secs_f64());
         Some(Progress {
             elapsed_seconds: now.saturating_sub(change.began).as_secs_f64(),

@@ -16,10 +16,11 @@ pub struct UnreportedDamage {
 }
 
 impl UnreportedDamage {
-    /// With the lease, if a checksum has failed.
+    /// With the lease, if a checksum has failed. Of a slice that it is handing over, only that counts.
     pub fn note(&mut self, assignments: &NodeAssignments, slice: Slice, block: Option<u32>) {
-        let is_held = assignments.held.binary_search(&slice).is_ok();
-        let Some(scope) = assignments.scope.as_ref().filter(|_| is_held) else { return };
+        let is_of_use = assignments.held.binary_search(&slice).is_ok()
+            || block.is_some() && assignments.kept.binary_search(&slice).is_ok();
+        let Some(scope) = assignments.scope.as_ref().filter(|_| is_of_use) else { return };
         let (blocks, named) =
             (self.slices.entry(slice).or_default(), self.named.entry(slice).or_default());
         if let Some(block) = block.filter(|&it| !scope.is_suspect(slice.volume, it))
@@ -38,8 +39,10 @@ impl UnreportedDamage {
         let Some(scope) = &assignments.scope else { return self.slices.clear() };
         self.slices.retain(|slice, blocks| {
             blocks.retain(|&block| !scope.is_suspect(slice.volume, block));
-            assignments.held.binary_search(slice).is_ok()
-                && !(blocks.is_empty() && scope.whole.contains(slice))
+            match assignments.held.binary_search(slice) {
+                Ok(_) => !(blocks.is_empty() && scope.whole.contains(slice)),
+                Err(_) => !blocks.is_empty() && assignments.kept.binary_search(slice).is_ok(),
+            }
         });
     }
 
@@ -86,6 +89,20 @@ pub(super) mod tests {
         }
         scope.whole.insert(slice);
         damage.acknowledge(&holding(Some(scope)));
+        assert_eq!(damage.report(), []);
+    }
+
+    #[test]
+    fn a_previous_holder_names_its_rotten_leases_until_the_ledger_has_them() {
+        let (mut damage, mut scope, slice) =
+            (UnreportedDamage::default(), eight_turns(), SLICES[0]);
+        let keeping = |scope| NodeAssignments { kept: vec![slice], scope, ..Default::default() };
+        damage.note(&holding(Some(scope.clone())), slice, Some(1));
+        damage.note(&keeping(Some(scope.clone())), slice, Some(2));
+        damage.acknowledge(&keeping(Some(scope.clone())));
+        assert_eq!(damage.report(), [SliceDamage { slice, blocks: [1, 2].into() }]);
+        scope.suspects = [(slice.volume, [1, 2].into())].into();
+        damage.acknowledge(&keeping(Some(scope)));
         assert_eq!(damage.report(), []);
     }
 }

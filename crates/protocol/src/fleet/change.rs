@@ -421,7 +421,7 @@ impl Fleet {
         let before_deadline = now < self.gives_up_at()?;
         // A holder that has failed during the change has lost time, though it may be well again. It
         // may not take the change past its bound. One that has not is only slow.
-        let is_due = now + TIME_TO_FINISH >= self.change()?.due;
+        let is_due = now + TIME_TO_FINISH >= self.due_for_failed_holders()?;
         let is_awaited =
             |node: &NodeId| !is_due || self.member(*node).failed_in != Some(self.epoch);
         let mut healing = vec![];

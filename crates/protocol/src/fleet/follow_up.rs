@@ -24,6 +24,11 @@ pub struct FollowUp {
     /// The most that the bound can still grow by: the time to read these, and `spare_time`.
     spare_bytes: u64,
     spare_time: Duration,
+    /// What it has grown by so far.
+    #[serde(default)]
+    added_bytes: u64,
+    #[serde(default)]
+    added_time: Duration,
 }
 
 impl FollowUp {
@@ -55,6 +60,7 @@ impl Fleet {
             suspects: self.volumes().map(|it| self.read_back.suspects_in(it)).collect(),
             spare_bytes: beyond_turn(fullest),
             spare_time: LATE_ROUNDS * ROUND,
+            ..FollowUp::default()
         };
         let known = self.most_on_a_node(planned, |slice, holder| {
             let Some(now) = self.assignments(slice.volume).get(slice.shard.index()) else {
@@ -96,8 +102,18 @@ impl Fleet {
             let time = (now + ROUND).saturating_sub(change.due).min(plan.spare_time);
             (plan.spare_bytes, plan.spare_time) =
                 (plan.spare_bytes - bytes, plan.spare_time - time);
+            (plan.added_bytes, plan.added_time) =
+                (plan.added_bytes + bytes, plan.added_time + time);
             change.due += time + change.pace.add_work(bytes, self.settings.repair_rate);
         }
+    }
+
+    /// When the running change stops waiting for holders that have failed in it: at the bound that it
+    /// would have had without rot, since the time for suspect leases is for the sound ones.
+    pub fn due_for_failed_holders(&self) -> Option<Duration> {
+        let (change, plan) = (self.change()?, &self.read_back.follow_up);
+        let for_bytes = change.pace.time_for(plan.added_bytes, self.settings.repair_rate);
+        Some(change.due.saturating_sub(plan.added_time + for_bytes))
     }
 
     /// The most that so many leases can have in one slice.

@@ -81,6 +81,10 @@ impl Pace {
     /// Gives the time that these bytes take.
     pub(super) fn add_work(&mut self, bytes: u64, fixed: Option<u64>) -> Duration {
         self.work = self.work.map(|work| work.saturating_add(bytes));
+        self.time_for(bytes, fixed)
+    }
+
+    pub(super) fn time_for(self, bytes: u64, fixed: Option<u64>) -> Duration {
         Duration::from_secs_f64((bytes as f64 / self.speed(fixed)).min(LONGEST_BOUND_SECONDS))
     }
 }

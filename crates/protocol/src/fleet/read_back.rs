@@ -164,27 +164,30 @@ impl Fleet {
         })
     }
 
-    /// What is found between changes is for the next one to follow up.
+    /// What is found between changes is for the next one to follow up. A previous holder's rot makes
+    /// its lease suspect, and says nothing of its successor's disk.
     pub(super) fn note_damage(
         &mut self,
         node: NodeId,
         SliceDamage { slice, blocks }: &SliceDamage,
     ) {
         let Slice { volume, shard } = *slice;
-        let holder = self.assignments(volume).get(shard.index()).map(|it| it.holder);
-        if holder != Some(node) || !self.takes_turns() {
+        let Some(assignment) = self.assignments(volume).get(shard.index()) else { return };
+        if !assignment.nodes().any(|it| it == node) || !self.takes_turns() {
             return;
         }
-        let (was_damaged, before) =
-            (self.read_back.is_damaged(*slice), self.read_back.suspects_in(volume));
-        self.read_back.damaged.entry(volume).or_default().insert(shard);
+        let is_newly_damaged = assignment.holder == node && !self.read_back.is_damaged(*slice);
+        if is_newly_damaged {
+            self.read_back.damaged.entry(volume).or_default().insert(shard);
+        }
+        let before = self.read_back.suspects_in(volume);
         for &block in blocks.iter().take(SliceDamage::MOST_LEASES) {
             let suspects = self.read_back.suspects.entry(volume).or_default();
             suspects.extend((!is_all(suspects)).then_some(block));
         }
         let has_more_suspects = self.read_back.suspects_in(volume) > before;
         let reads_a_part = self.change().is_some() && self.read_back.turns() > Turns::ONE;
-        if !reads_a_part || was_damaged && !has_more_suspects {
+        if !reads_a_part || !is_newly_damaged && !has_more_suspects {
             return;
         }
         self.read_back.revise();

@@ -1,7 +1,5 @@
 //! Reading back in turns. The fleet is that of [`super::tests`], as a scale model.
 
-use testkit::known_bug::expect_failure;
-
 use super::{
     tests::{NOW, add, formed, kill},
     word::tests::in_touch,
@@ -221,11 +219,14 @@ fn rot_that_only_a_leaver_meets_is_followed_up() {
     fleet.members[0].leaving = true;
     switch(&mut fleet);
     assert!(fleet.node_assignments()[0].kept.contains(&slice));
-    let found = having_found(&fleet, slice, [5]);
+    let (earlier, found) = (all_read(&fleet), having_found(&fleet, slice, [5]));
     report_at(&mut fleet, [0], &found, NOW);
     assert!(!fleet.read_back.is_damaged(slice), "it is held against the successor");
-    let is_suspect = scope(&fleet, 9).is_suspect(slice.volume, 5);
-    expect_failure("turns-1", "not suspect", || assert!(is_suspect, "the lease is not suspect"));
+    assert!(scope(&fleet, 9).is_suspect(slice.volume, 5), "the lease is not suspect");
+    report_at(&mut fleet, 1..10, &earlier, NOW);
+    assert!(fleet.change().is_some(), "it finished with the lease unread");
+    read(&mut fleet, 1..10);
+    assert_eq!(fleet.change(), None);
 }
 
 #[test]
@@ -237,13 +238,15 @@ fn rot_on_another_node_does_not_prolong_the_wait_for_a_failed_holder() {
         fleet.note_failure(NodeId(9));
         let found = having_found(&fleet, held(&fleet, 0)[0], rotten_lease);
         report_at(&mut fleet, [0], &found, NOW);
+        assert!(fleet.blocker(bound).is_some(), "sound holders are given up on too");
         read(&mut fleet, 0..9);
-        assert_eq!(fleet.blocker(NOW), Some(Blocker::Healing(vec![NodeId(9)])));
+        for now in [NOW, bound - Duration::from_secs(2)] {
+            assert_eq!(fleet.blocker(now), Some(Blocker::Healing(vec![NodeId(9)])));
+        }
         fleet.blocker(bound)
     };
     assert_eq!(awaited_at_first_bound(None), None);
-    let with_rot = awaited_at_first_bound(Some(5));
-    expect_failure("turns-2", "Healing", || assert_eq!(with_rot, None));
+    assert_eq!(awaited_at_first_bound(Some(5)), None);
 }
 
 #[test]

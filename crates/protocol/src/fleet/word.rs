@@ -41,8 +41,9 @@ impl Fleet {
 
     /// A change that gives up on some holders at a deadline has no time left to ask the others.
     fn is_at_a_deadline(&self, now: Duration) -> bool {
+        let due = self.change().map(|change| change.due);
         let deadlines =
-            self.change().map(|change| change.due).into_iter().chain(self.gives_up_at());
+            [self.due_for_failed_holders(), due, self.gives_up_at()].into_iter().flatten();
         deadlines.map(|deadline| deadline.abs_diff(now)).any(|gap| gap <= TIME_TO_FINISH)
     }
 
