@@ -362,7 +362,7 @@ impl Checkpoints {
         (tail.records / limits.tail_records)
             .max(tail.slivers / limits.tail_slivers)
             .max(tail.removals / limits.tail_removals)
-            .max((tail.bytes / limits.segment_bytes) as usize)
+            .max((tail.bytes / limits.segment_bytes / u64::from(limits.tail_segments)) as usize)
             .max((tail.kept_bytes / self.most_kept_bytes) as usize)
     }
 }

@@ -13,7 +13,7 @@ pub enum DiskKind {
 #[derive(Clone, Copy, Debug)]
 pub struct Limits {
     pub kind: DiskKind,
-    /// The least time from one of the writer's turns to the next.
+    /// The least time from one of the writer's turns to the next, [on average](crate::pace).
     pub commit_interval: Duration,
     /// A segment is closed once it passes this.
     pub segment_bytes: u64,
@@ -39,7 +39,8 @@ pub struct Limits {
     pub garbage_share: u64,
     /// Too little space to be worth any rewriting, and too little to have free.
     pub slack_bytes: u64,
-    /// A checkpoint is due when the log's tail has this many records, slivers or removals.
+    /// A checkpoint is due when the log's tail has this many segments, records, slivers or removals.
+    pub tail_segments: u32,
     pub tail_records: usize,
     pub tail_slivers: usize,
     pub tail_removals: usize,
@@ -78,12 +79,14 @@ impl Limits {
         bulk_bytes: 256 << 10,
         // The log advances about 22 MB between two stripes of an upload, at any load.
         idle_segments: 4,
-        // A restart reads these, in 5 s.
-        most_segments: 30,
+        // A restart reads these and the tail, in 5 s.
+        most_segments: 28,
         gathered_bytes: 600 << 20,
         recent_pieces: 32,
         garbage_share: 9,
         slack_bytes: 256 << 10,
+        // A checkpoint takes a seek for each file that it adds to, and five more.
+        tail_segments: 3,
         // A restart reads a block for each.
         tail_records: 4096,
         tail_slivers: 16_384,
@@ -101,7 +104,8 @@ impl Limits {
     /// A hard disk's log doesn't shrink when blobs are deleted, and counts in `fill`. So it gets at
     /// most about an eighth of the file system, which changes nothing from 9 GB on.
     pub(crate) fn within(self, capacity: u64) -> Limits {
-        let most = (capacity / 8 / u64::from(self.most_segments + 2)).max(64 << 10);
+        let most =
+            (capacity / 8 / u64::from(self.most_segments + self.tail_segments + 1)).max(64 << 10);
         match self.kind {
             DiskKind::Hdd => Limits { segment_bytes: self.segment_bytes.min(most), ..self },
             DiskKind::Flash => self,
@@ -120,6 +124,7 @@ impl Limits {
             gathered_bytes: 100 << 10,
             recent_pieces: 2,
             slack_bytes: 8 << 10,
+            tail_segments: 1,
             tail_records: 16,
             tail_slivers: 40,
             tail_removals: 3,

@@ -16,10 +16,6 @@ use crate::{
     speed::SpeedTest,
 };
 
-/// Writing over an old segment changes nothing that the file system must sync, and so saves a
-/// seek in each commit. Checkpoints free about one for each that is begun.
-const SPARE_SEGMENTS: usize = 2;
-
 /// Uploads wait behind a speed test, so it goes no further on a disk that takes this long for a block.
 const SLOWEST_TESTED: Duration = Duration::from_millis(500);
 
@@ -171,7 +167,10 @@ impl Log {
             let is_set_aside = self.shared.aside.lock().has(name);
             if is_set_aside { self.shared.discard(name) } else { self.spare.push_back(segment) }
         }
-        let wanted = if self.end.segment.is_kept { 0 } else { SPARE_SEGMENTS };
+        // Writing over an old segment changes nothing that the file system must sync, and so saves a
+        // seek in each commit. These last until the next checkpoint.
+        let until_next = self.shared.limits.tail_segments as usize + 1;
+        let wanted = if self.end.segment.is_kept { 0 } else { until_next };
         for segment in self.spare.drain(..self.spare.len().saturating_sub(wanted)) {
             self.shared.data_dir.discard(Name::Segment(segment));
         }

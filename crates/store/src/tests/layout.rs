@@ -80,7 +80,9 @@ fn interleaved_uploads_are_written_an_extent_to_a_piece_and_read_back_in_one_go(
 
 #[test]
 fn an_extent_that_ends_a_blob_leaves_memory_at_the_next_checkpoint() {
-    let store = Stepped::open(&roomy(Hdd));
+    let disk = roomy(Hdd);
+    disk.state().limits.tail_segments = 1;
+    let store = Stepped::open(&disk);
     let mut slivers = Vec::from_iter(whole(0..4).into_iter().map(plain));
     slivers[15].stripe.manifest_len = 1;
     store.wait(store.put(slivers, Purpose::Upload)).unwrap();

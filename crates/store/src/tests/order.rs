@@ -115,9 +115,13 @@ async fn on_a_hard_disk_only_a_full_step_of_repairs_cuts_the_pause_short() {
         queue.put(vec![Sliver { bytes: vec![0; len].into(), ..sliver(keys(&[0])[0]) }], purpose);
         queue.paused_until().map(|until| until - tokio::time::Instant::now())
     };
-    assert_eq!(put(1, Purpose::Upload), None);
-    queue.next_turn(Chores::None).unwrap();
+    assert_eq!(put(1, Purpose::Copy), None);
     let Limits { commit_interval, step_bytes, .. } = Limits::HDD;
+    // Until uploads may no longer be early.
+    for _ in 0..3 {
+        put(step_bytes, Purpose::Copy);
+        queue.next_turn(Chores::None).unwrap();
+    }
     assert_eq!(put(step_bytes, Purpose::Upload), Some(commit_interval));
     assert_eq!(put(step_bytes - 1, Purpose::Copy), Some(commit_interval));
     assert_eq!(put(1, Purpose::Copy), None);
