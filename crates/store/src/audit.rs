@@ -313,6 +313,7 @@ impl Writer {
         }
         let mut append = |partitions: &[Partition]| {
             self.append(partitions.iter().map(|&it| (it, Vec::new())).collect(), Purpose::Control)
+                .and_then(|appended| self.commit_appended(appended, &[], Purpose::Control))
         };
         // Readers wait meanwhile, so the files share their syncs, unless one holds up the others.
         let are_mended = flawed.len() > 1 && append(&flawed).is_ok();

@@ -21,7 +21,7 @@ pub struct Pace {
     next_turn: Option<Instant>,
     /// The same, had no turn been early.
     next_on_average: Option<Instant>,
-    /// When the first and the last upload since then arrived.
+    /// When the first and the last of the waiting uploads arrived.
     burst: Option<(Instant, Instant)>,
 }
 
@@ -38,7 +38,17 @@ impl Pace {
         let latest = now + MOST_AHEAD * self.interval;
         let on_average = self.next_on_average.map_or(now, |it| it.clamp(now, latest));
         self.next_on_average = Some(on_average + self.interval);
-        (self.next_turn, self.burst) = (Some(now + self.interval), None);
+        self.next_turn = Some(now + self.interval);
+    }
+
+    /// No upload waits any more.
+    pub fn end_burst(&mut self) {
+        self.burst = None;
+    }
+
+    /// Whether the burst could wait for a step of repair, and still be committed within the interval.
+    pub fn has_just_begun(&self, now: Instant) -> bool {
+        self.burst.is_some_and(|(first, _)| now < first + self.interval / 3)
     }
 
     pub fn due(&self) -> Option<Instant> {
@@ -67,6 +77,7 @@ mod tests {
             let now = start + Duration::from_millis(arrival);
             if let Some(due) = pace.due().filter(|&due| is_waiting && due <= now) {
                 pace.note_turn(due);
+                pace.end_burst();
                 turns.push((due - start).as_millis() as u64);
             }
             pace.note_upload(now);

@@ -2,31 +2,29 @@
 //! log. Between commits it does its [chores](crate::chores).
 
 use std::{
-    collections::{BTreeMap, HashMap},
+    collections::BTreeMap,
     io,
     sync::{Arc, atomic::Ordering::SeqCst},
 };
 
 use bytes::Bytes;
-use protocol::{Axis, Purpose, Root};
+use protocol::{Axis, Purpose};
 use tokio::time::Instant;
 
 use crate::{
     BLOCK, DiskKind, Error, Limits, Shared, Sliver,
-    append::append,
+    append::{Appended, append},
     audit::{self, Audit, Depth},
     checkpoint::Checkpoints,
     compact::{self, Rewrite, Space},
     data_dir::Name,
     doubts::Backoff,
-    key::{Entry, Item, Key, Partition},
+    key::{Item, Key, Partition},
     log::Log,
-    queue::{Chores, Put, Remove, Reply, Turn},
-    read::{Lookup, Reader},
+    queue::{Chores, Remove, Reply, Turn},
     reclaim::Reclaimer,
     record::{Change, Doubts, Record, Removal},
     removal::{Unwanted, locate},
-    replaced::OldCopies,
     reserve::Reserve,
     salvage::{Lost, Salvage},
     slice_file::SliceFile,
@@ -194,7 +192,7 @@ impl Writer {
         Ok(())
     }
 
-    fn discard_dropped_files(&self) {
+    pub fn discard_dropped_files(&self) {
         let dropped = self.shared.index.write().take_dropped();
         dropped.into_iter().for_each(|name| self.shared.discard(name));
     }
@@ -205,8 +203,17 @@ impl Writer {
         items: BTreeMap<Partition, Vec<Item>>,
         purpose: Purpose,
     ) -> io::Result<()> {
-        for &partition in items.keys() {
-            // An append would give a file that was cut short its length back, and hide the loss.
+        self.doubt_short_files(items.keys().copied())?;
+        let appended = self.append(items, purpose)?;
+        self.commit_appended(appended, &[], purpose)
+    }
+
+    /// An append would give a file that was cut short its length back, and hide the loss.
+    pub fn doubt_short_files(
+        &mut self,
+        partitions: impl Iterator<Item = Partition>,
+    ) -> io::Result<()> {
+        for partition in partitions {
             let file = self.shared.index.read().file(partition);
             if let Some(file) = file
                 && self.shared.data_dir.size(file.name())? < file.len
@@ -215,15 +222,15 @@ impl Writer {
                 self.settle(findings.suspects);
             }
         }
-        self.append(items, purpose)
+        Ok(())
     }
 
-    /// The same for files whose losses, if they have any, are known.
+    /// Writes to files whose losses, if they have any, are known.
     pub fn append(
         &mut self,
         items: BTreeMap<Partition, Vec<Item>>,
         purpose: Purpose,
-    ) -> io::Result<()> {
+    ) -> io::Result<Appended> {
         let mut with_file = |(partition, items): (_, Vec<Item>)| {
             let file = self.shared.index.read().file(partition).map(Arc::unwrap_or_clone);
             let mut file =
@@ -241,8 +248,18 @@ impl Writer {
             (file, items)
         };
         let batches = Vec::from_iter(items.into_iter().map(&mut with_file));
-        let appended = append(&self.shared, &batches, purpose)?;
-        let changes = appended.files().map(|file| (Change::File(file), &[][..])).collect();
+        append(&self.shared, &batches, purpose)
+    }
+
+    /// With a record for each of these puts.
+    pub fn commit_appended(
+        &mut self,
+        appended: Appended,
+        puts: &[Vec<Sliver>],
+        purpose: Purpose,
+    ) -> io::Result<()> {
+        let files = appended.files().map(|file| (Change::File(file), &[][..]));
+        let changes = files.chain(puts.iter().map(|it| (Change::put(it), &it[..]))).collect();
         self.commit(changes, purpose).inspect_err(|_| {
             if !self.log.is_ragged() {
                 appended.undo(&self.shared);
@@ -253,122 +270,6 @@ impl Writer {
     pub fn next_generation(&mut self) -> u32 {
         self.generation = self.generation.wrapping_add(1);
         self.generation
-    }
-
-    /// Either all of them are bulk, or none.
-    fn put(&mut self, puts: Vec<Put>) {
-        let Some(&Put { is_bulk, purpose, .. }) = puts.first() else { return };
-        if let Err(error) = self.shared.check_place() {
-            return answer(puts.into_iter().map(|put| put.reply), &Err(error));
-        }
-        let mut staged = HashMap::new();
-        let (mut accepted, mut sizes, mut replies) = (Vec::new(), Vec::new(), Vec::new());
-        for Put { slivers, purpose, reply, .. } in puts {
-            match self.check_held(&slivers).and_then(|()| self.keep_new(slivers, &mut staged)) {
-                Ok(slivers) => {
-                    sizes.push((purpose, slivers.iter().map(|it| it.bytes.len() as u64).sum()));
-                    accepted.extend(Some(slivers).filter(|slivers| !slivers.is_empty()));
-                    replies.push(reply);
-                }
-                Err(error) => answer([reply], &Err(error)),
-            }
-        }
-        let written = self.write(&accepted, is_bulk, purpose).map_err(Error::from);
-        for (purpose, bytes) in sizes.into_iter().filter(|_| written.is_ok()) {
-            self.shared.counters.written(purpose).add(bytes);
-        }
-        if !accepted.is_empty() {
-            self.shared.has_refused.store(matches!(written, Err(Error::Full)), SeqCst);
-        }
-        // A full disk may have garbage to give up.
-        self.is_resting = false;
-        answer(replies, &written);
-    }
-
-    /// Doubts our copies of these unless they are sound, since a put will skip those that we hold.
-    fn check_held(&mut self, slivers: &[Sliver]) -> Result<(), Error> {
-        let mut reader = Reader::new(&self.shared, Purpose::Control).around_cache();
-        let is_offered = |entry: &Entry| slivers.iter().any(|it| it.stripe == entry.stripe);
-        reader.read_if(slivers.iter().map(Key::of), is_offered);
-        let Reader { suspects, error, .. } = reader;
-        self.settle(suspects);
-        error.map_or(Ok(()), |error| Err(error.into()))
-    }
-
-    /// Drops the slivers that are held, or `staged` for this commit, and stages the rest.
-    pub fn keep_new(
-        &self,
-        mut slivers: Vec<Sliver>,
-        staged: &mut HashMap<Key, Root>,
-    ) -> Result<Vec<Sliver>, Error> {
-        let mut reader = Reader::new(&self.shared, Purpose::Control);
-        let mut ours = HashMap::with_capacity(slivers.len());
-        let mut is_new = Vec::with_capacity(slivers.len());
-        for sliver @ Sliver { stripe, axis, .. } in &slivers {
-            let mut root_of = |key: Key| -> io::Result<Option<Root>> {
-                if let Some(&root) = ours.get(&key).or_else(|| staged.get(&key)) {
-                    return Ok(Some(root));
-                }
-                Ok(match reader.look_up(key)? {
-                    Lookup::Found(found) => Some(found.entry.stripe.root),
-                    Lookup::Absent | Lookup::Lost(_) => None,
-                })
-            };
-            let key = Key::of(sliver);
-            let (same, partner) = (root_of(key)?, root_of(Key { axis: axis.other(), ..key })?);
-            if same.iter().chain(&partner).any(|&root| root != stripe.root) {
-                return Err(Error::OtherRoot(stripe.id));
-            }
-            let is_first = !ours.contains_key(&key) && !staged.contains_key(&key);
-            is_new.push(same.is_none() || is_first && self.shared.index.read().doubts(key));
-            ours.insert(key, stripe.root);
-        }
-        staged.extend(ours);
-        let mut is_new = is_new.into_iter();
-        slivers.retain(|_| is_new.next() == Some(true));
-        Ok(slivers)
-    }
-
-    pub fn write(
-        &mut self,
-        puts: &[Vec<Sliver>],
-        is_bulk: bool,
-        purpose: Purpose,
-    ) -> io::Result<()> {
-        if puts.is_empty() {
-            return self.commit(Vec::new(), purpose);
-        }
-        self.reserve.fill(&self.shared.data_dir, self.shared.stored_bytes())?;
-        self.catch_up()?;
-        let mut replaced = Unwanted::new();
-        for key in puts.iter().flatten().map(Key::of) {
-            if self.shared.index.read().doubts(key) {
-                replaced.entry(key.partition()).or_default().insert(key.number);
-            }
-        }
-        let (_, mut records, _) = locate(&self.shared, &replaced)?;
-        // One that has made no sense is examined anyway, as soon as it makes any.
-        records.retain(|it| it.segment.is_kept && !self.shared.unparsed.lock().contains_key(it));
-        if !is_bulk || !records.is_empty() {
-            let mut changes = Vec::from_iter(puts.iter().map(|it| (Change::put(it), &it[..])));
-            // The doubted copies give their space back.
-            changes.extend(
-                (!records.is_empty()).then(|| (Change::forget(vec![], records, false), &[][..])),
-            );
-            let old_copies = OldCopies::of(&self.shared, &replaced)?;
-            self.commit(changes, purpose)?;
-            old_copies.punch(&self.shared);
-            replaced.keys().for_each(|&it| self.shared.index.write().drop_file_if_empty(it));
-            self.discard_dropped_files();
-            return Ok(());
-        }
-        let mut items = BTreeMap::<_, Vec<_>>::new();
-        for sliver in puts.iter().flatten() {
-            let item = Item { entry: Entry::of(sliver), bytes: Some(sliver.bytes.clone()) };
-            items.entry(Key::of(sliver).partition()).or_default().push(item);
-        }
-        items.values_mut().for_each(|items| items.sort_by_key(Item::number));
-        self.write_files(items, purpose)
     }
 
     fn remove(&mut self, removals: Vec<Remove>) {
