@@ -16,10 +16,12 @@ use crate::{
     identity::Owner,
     index_file::IndexFile,
     key::Partition,
+    queue::Reply,
     record::{Change, Position, Record},
     register::Register,
     salvage::Lost,
     segments::Lengths,
+    writer::answer,
 };
 
 #[derive(Clone, Default, Serialize, Deserialize)]
@@ -90,6 +92,9 @@ pub struct Checkpoints {
     /// The records since the last checkpoint, but for those of puts.
     unsaved_records: Vec<Position>,
     afresh: Afresh,
+    /// Who wait for the next checkpoint to flush every extent, and for the one under way to have tried.
+    next_flushes_all: Vec<Reply>,
+    flushes_all: Vec<Reply>,
     /// After a failure, wait for a commit to show that the disk works.
     paused: bool,
     /// The newest checkpoint, for as long as it has no mark.
@@ -131,6 +136,8 @@ impl Checkpoints {
             removal_records,
             unsaved_records: Vec::new(),
             afresh: Afresh::Unwanted,
+            next_flushes_all: Vec::new(),
+            flushes_all: Vec::new(),
             paused,
             amended: None,
             unowned: newest.clone().filter(Checkpoint::has_no_mark),
@@ -205,6 +212,12 @@ impl Checkpoints {
         (self.afresh, self.paused) = (Afresh::Wanted, false);
     }
 
+    /// The reply is dropped if that fails.
+    pub fn flush_all(&mut self, reply: Reply) {
+        self.next_flushes_all.push(reply);
+        self.paused = false;
+    }
+
     /// The index that a restart would load, and the records that it would need beside those of the
     /// memtables. `None` until a fresh start has ended, which each call has tried again.
     pub fn needs(&mut self) -> Option<(IndexFile, BTreeSet<Position>)> {
@@ -234,7 +247,9 @@ impl Checkpoints {
     }
 
     pub fn has_work(&self) -> bool {
-        let is_wanted = self.afresh == Afresh::Wanted || self.lateness() >= 1;
+        let is_wanted = self.afresh == Afresh::Wanted
+            || !self.next_flushes_all.is_empty()
+            || self.lateness() >= 1;
         !self.paused && (self.underway.is_some() || is_wanted)
     }
 
@@ -253,10 +268,12 @@ impl Checkpoints {
             }
             self.afresh = Afresh::Underway;
         }
-        let Checkpoints { shared, underway, tail, .. } = self;
+        let Checkpoints { shared, underway, tail, next_flushes_all, flushes_all, .. } = self;
         let begin = || {
+            flushes_all.append(next_flushes_all);
+            let is_all_due = is_afresh || !flushes_all.is_empty();
             let index = shared.index.read();
-            let flush = Flush::plan(&index, end.segment.number, is_afresh, &shared.limits);
+            let flush = Flush::plan(&index, end.segment.number, is_all_due, &shared.limits);
             (flush, mem::take(tail))
         };
         &mut underway.get_or_insert_with(begin).0
@@ -267,6 +284,7 @@ impl Checkpoints {
         self.paused = true;
         self.tail = self.whole_tail();
         self.underway = None;
+        (self.next_flushes_all, self.flushes_all) = Default::default();
         if self.afresh == Afresh::Underway {
             self.afresh = Afresh::Wanted;
         }
@@ -319,6 +337,7 @@ impl Checkpoints {
         }
         (self.index, self.saved_index, self.underway) = (index, index, None);
         self.unsaved_records.clear();
+        answer(self.flushes_all.drain(..), &Ok(()));
         if self.afresh == Afresh::Underway {
             self.afresh = Afresh::Unwanted;
         }

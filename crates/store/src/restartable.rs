@@ -27,6 +27,14 @@ const READ_AT_ONCE: u64 = 16 << 20;
 const NEAR: u64 = 32 << 10;
 
 impl Store {
+    /// Moves the slivers that a hard disk has gathered in memory to their files, where they would soon
+    /// go anyway. The log so far then needs no check. If this fails, the check reads it as usual.
+    pub async fn flush_gathered(&self) {
+        if self.index().unflushed().any(|(_, item)| item.bytes.is_some()) {
+            _ = self.0.shared.queue.flush_all().await;
+        }
+    }
+
     /// Whether a restart would find the checkpoint, the index and every record that it must replay.
     /// If not, a checkpoint begins that needs none of them, and a later call will say so. Blocks.
     pub fn verify_log_and_index(&self) -> bool {

@@ -223,7 +223,7 @@ pub(crate) mod tests {
     use wire::Network;
 
     use super::*;
-    use crate::Config;
+    use crate::{Config, scrub::damage::tests::eight_turns};
 
     fn slice(volume: u16, shard: u16) -> Slice {
         Slice { volume: Volume(volume), shard: Shard(shard) }
@@ -312,6 +312,33 @@ pub(crate) mod tests {
             read_all_back(&node).await;
             let held = Axis::BOTH.map(|axis| node.store.held(slice(0, 0), axis).len());
             assert_eq!(held[0] + held[1], all - u64::from(is_rotten));
+        }
+    }
+
+    #[tokio::test]
+    async fn a_turn_replaces_the_log_unread_or_reads_it_if_the_disk_takes_no_writes() {
+        for fails_writes in [false, true] {
+            let (node, disk) = on_a_disk(Limits::HDD, Purpose::Upload, 4).await;
+            let (stored, before) = (node.store.stats().stored_bytes, disk.state().direct_bytes);
+            disk.state().fails_writes = fails_writes;
+            {
+                let state = &mut node.state.lock();
+                state.assignments.unread = vec![slice(0, 0)];
+                state.unread.set_scope(Some(&eight_turns()), Instant::now());
+            }
+            tokio::select! { () = node.verify_for_a_restart() => {}, () = node.news.notified() => {} }
+            let read = (disk.state().direct_bytes - before) as u64;
+            assert!(node.state.lock().unread.is_restartable);
+            assert!(if fails_writes { read >= stored } else { read < stored / 50 }, "{read}");
+            if !fails_writes {
+                let files = disk.state().extents();
+                for (log, bytes) in files.into_iter().filter(|it| it.0.starts_with("wal")) {
+                    bytes.step_by(1000).for_each(|at| disk.state().rot(&log, at, 1));
+                }
+                let restarted = store::Store::open(disk.copy(), "node").unwrap();
+                let all = restarted.held(slice(0, 0), Axis::Primary);
+                assert_eq!(restarted.verify(slice(0, 0), &all, usize::MAX).bytes as u64, stored);
+            }
         }
     }
 

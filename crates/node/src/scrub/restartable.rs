@@ -40,6 +40,10 @@ impl Node {
                 (store.verify_log_and_index_noting(note), sound)
             };
             let turn = self.scrubber.log_first.lock().await;
+            // With one turn all that is in the log has to be read anyway.
+            if self.state.lock().unread.reads_a_turn() {
+                self.store.flush_gathered().await;
+            }
             let (is_sound, slivers) = self.run_read_back(verify).await.unwrap_or_default();
             for (axis, slivers) in Axis::BOTH.into_iter().zip(slivers) {
                 self.note_read_back(switches, axis, &slivers);
