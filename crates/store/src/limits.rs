@@ -28,6 +28,8 @@ pub struct Limits {
     pub step_files: usize,
     /// A repair with this much for each of its partitions skips the log.
     pub bulk_bytes: usize,
+    /// A commit that lengthens the log takes a second seek. So such a repair's writes this much ahead.
+    pub written_ahead_bytes: usize,
     /// An extent is flushed when the log has gone this many segments past its last sliver, or
     /// this many past its first, or when it is the oldest and this much is gathered.
     pub idle_segments: u32,
@@ -58,6 +60,7 @@ impl Limits {
         step_partitions: 512,
         step_files: 1,
         bulk_bytes: usize::MAX,
+        written_ahead_bytes: 0,
         // The slice files hold only entries, so rewriting them is cheap.
         garbage_share: 64,
         // About 2 MB of entries in memory.
@@ -77,6 +80,8 @@ impl Limits {
         step_partitions: 4,
         step_files: 8,
         bulk_bytes: 256 << 10,
+        // It takes about as long as one seek.
+        written_ahead_bytes: 2 << 20,
         // The log advances about 22 MB between two stripes of an upload, at any load.
         idle_segments: 4,
         // A restart reads these and the tail, in 5 s.
@@ -119,6 +124,7 @@ impl Limits {
             commit_interval: Duration::ZERO,
             segment_bytes: 64 << 10,
             bulk_bytes: if kind == DiskKind::Hdd { 3000 } else { usize::MAX },
+            written_ahead_bytes: Limits::of(kind).written_ahead_bytes.min(16 << 10),
             idle_segments: 1,
             most_segments: 3,
             gathered_bytes: 100 << 10,

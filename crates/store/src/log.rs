@@ -9,7 +9,7 @@ use protocol::Purpose;
 use tokio::time::Instant;
 
 use crate::{
-    Advice, BLOCK, Cache, DiskKind, File, Shared, Sliver,
+    Advice, BLOCK, Cache, DiskKind, File, Limits, Shared, Sliver,
     data_dir::Name,
     frame,
     record::{Change, Header, Position, Record, Segment, fillers},
@@ -241,7 +241,8 @@ impl Log {
         let range = self.end.offset()..position.offset();
         // The rest of a spare segment is stale.
         let is_spare = !position.segment.is_kept && file.size()? > range.end;
-        let filler = fillers(self.shared.salt, position, is_spare.into());
+        let blocks = if is_spare { 1 } else { self.blocks_ahead(&drafts[0].0) };
+        let filler = fillers(self.shared.salt, position, blocks);
         parts.push(&filler);
         self.shared.data_dir.gate.write(purpose, (range.end - range.start) as usize, || {
             file.write(range.start, &parts)?;
@@ -258,6 +259,20 @@ impl Log {
             self.close_segment();
         }
         Ok(drafts.into_iter().map(|(record, ..)| record).collect())
+    }
+
+    /// For a commit that begins with this record, and goes beyond the end of its file.
+    fn blocks_ahead(&self, first: &Record) -> usize {
+        let Header { change, has_footer, .. } = &first.header;
+        let is_large_repair = matches!(change, Change::File(_)) && *has_footer;
+        let Limits { written_ahead_bytes, step_bytes, segment_bytes, .. } = self.shared.limits;
+        let has_room =
+            || self.shared.data_dir.disk.available().is_ok_and(|it| it > 16 * step_bytes as u64);
+        let left = segment_bytes.saturating_sub(self.end.offset());
+        match is_large_repair && has_room() {
+            true => written_ahead_bytes.min(left as usize) / BLOCK as usize,
+            false => 0,
+        }
     }
 
     /// Drops the oldest commits from the page cache, to make room for this one.

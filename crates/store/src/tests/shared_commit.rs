@@ -80,6 +80,23 @@ fn whatever_was_confirmed_outlasts_a_failure_or_a_power_cut_at_any_step() {
     assert!((20..220).contains(&confirmed), "{confirmed} of 240 were confirmed");
 }
 
+#[test]
+fn few_of_a_new_disks_repairs_lengthen_its_log() {
+    let disk = MemoryDisk::new(0);
+    disk.state().limits = Limits { commit_interval: Duration::ZERO, bulk_bytes: 1, ..Limits::HDD };
+    let (store, all) = (Stepped::open(&disk), Vec::from_iter((0..50).map(|it| long_sliver(0, it))));
+    let mut lengths = Vec::from_iter(all.chunks(1).map(|sliver| {
+        store.put_now(sliver, Purpose::Copy);
+        disk.state().sizes().into_iter().find(|it| it.0.starts_with("wal")).unwrap()
+    }));
+    lengths.dedup();
+    assert_eq!(lengths.len(), 1);
+    drop(store);
+    let store = Stepped::open(&disk);
+    store.look_again_now(None);
+    assert!(assert_truthful(&store, &all) == 50 && !store.is_salvaging());
+}
+
 #[tokio::test(start_paused = true)]
 async fn only_an_upload_that_has_just_come_waits_for_the_append() {
     for (waited_ms, goes_first) in [(5, 0), (40, 1)] {
