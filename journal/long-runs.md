@@ -76,7 +76,7 @@ The speeds are compared when a pass ends, which can take 30 s. So a change of da
 The fix, which is merged, gives copying half of the remaining time again if the share of slivers left is under the share of time left. A rebuild then still has
 at least as long for each byte as before. Nothing was rebuilt, and the disks that stay were 38% busy in place of 69%.
 
-[`fewer-seeks.patch`](patches/fewer-seeks.patch) saves a calm disk 15% of its seeks. It speeds calm uploads up more than those in a change, so their ratio gets worse.
+The other patch, *fewer seeks*, commits a burst when it has ended, and makes a third as many checkpoints. It saves a calm disk 15% of its seeks. It speeds calm uploads up more than those in a change, so their ratio gets worse.
 As measured it also wrote registers in whole blocks, for about a seek a second. That part was dropped: `load` rounds the room up, so by reading, mending a copy could need another block on a full disk.
 
 **The newcomer's writer is now the limit:** its disk is 82% busy at 66 MB/s, with 61 seeks and 53 flushes a second, while the leaver's is 56% busy. The first item of the list above is next.

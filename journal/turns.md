@@ -34,8 +34,7 @@ Both were shown on real processes, once each.
   `status` named no blob. With that node pinned by `maintenance`, a change with a bound of 20 s still ran after 54. Leaving full holders out would have named blobs as lost that making room brings back.
   So the node now works out whether the sums lead to a decode. If they do, it still waits for them, on a full disk too.
 - **Rot on a leaver names no lease,** though a leaver is read whole, and its copy is then deleted. One found 17 rotten slivers, and the others read only their turn. The stated chance counts only on turns, so it stands.
-  With [a patch](patches/leavers-rot.patch) they read the lease. It is left out, since seed 8 of `--case in-turns` then fails. A leaver's rot raises a bound of 12.5 s by 8 s, and the change waits all of that for a holder whose disk takes no writes.
-  A stayer's rot could do the same without the patch. Failed holders should be given up on at the first bound, and the judge doesn't yet allow for a bound that rot has raised. Both are open: [turns-1](bugs/turns-1.md), [turns-2](bugs/turns-2.md).
+  The first fix had a change wait longer for a failed holder. Both are fixed now: [turns-1](bugs/turns-1.md), [turns-2](bugs/turns-2.md).
 
 Left as it is: a missing or short file is reported one heartbeat later than a failed checksum. If it is healed within that time and the change finishes, the next one reads the slice whole.
 A stripe that 3f shards lack is named as lost untried, until its sums have been made. Of 200 random such losses, sums saved none with the default shape or the profile's, but 188 with f = 75 and columns of 5.

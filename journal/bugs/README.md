@@ -18,17 +18,14 @@ IDs in one row are the same bug. Those like `store-2` come from the reviews of t
 | [editor-10](editor-10.md) | open | An old `rclone crypt` takes a lost object for an empty folder | `a_lost_object_passes_for_no_empty_folder_under_another_name` | a fix would stop uploads to new folders |
 | [fourth-1b](fourth-1b.md) | open | MinIO's first try can undo an edit that its own token signed in the same second | `a_late_try_follows_no_edit_that_its_token_signed_in_the_same_second` | a fix caused order-2 |
 | [tools-11](tools-11.md) | open | The retry of a client that sends no ID takes effect again, if its first try's answer was lost | `a_retry_with_no_id_does_not_take_effect_again` | no fix is possible |
-| [turns-2](turns-2.md) | open | A bound that rot has raised prolongs the wait for failed holders | `rot_on_another_node_does_not_prolong_the_wait_for_a_failed_holder` | – |
 | [blank-1b](blank-1.md) | open | A node that has healed of a zeroed log counts as missing in a rebuild, for `--delete-after` | `a_store_that_has_healed_of_a_zeroed_log_counts_in_a_rebuild` | a fix would weaken a guard |
 | [A3](A3.md) | open | Far beyond f, a backup from before a switch is believed | `nodes_that_missed_a_switch_do_not_vouch_for_a_backup_that_lacks_uploads` | a fix stopped uploads, and was undone |
 | [F1c](F1c.md) | open | A node that is asked for help can answer with a forgery | `a_leaver_cannot_hand_over_a_forgery` | outside the promises; a fix needs a new format or protocol |
 | [scopes-1](scopes-1.md) | open | A scoped token can tell that the cluster had the bytes which it uploads | `a_certificate_does_not_tell_a_scoped_token_that_the_cluster_had_its_bytes` | a fix needs a blob for each scope |
-| [turns-1](turns-1.md) | open | Rot that only a leaver meets names no lease | `rot_that_only_a_leaver_meets_is_followed_up` | a fix makes turns-2 more common |
 | [store-11](store-11.md) | open | A partly zeroed file is claimed until it is read | `slivers_at_the_zeroed_end_of_a_segment_are_not_claimed` | no fix is possible |
 | [A6](A6.md) | partly fixed | `fsck` passes a sliver that a faulty gateway got wrong before its checksum | `a_clean_fsck_leaves_no_parity_that_was_wrong_before_its_checksum_was_made` | a holder that is reported decodes the stripe |
 | [C5](C5.md), part of E5 | open | Many rebuilders swamp one machine | `successors_on_a_crowded_machine_are_ready_within_the_bound` | a fix didn't help |
 | [E8](E8.md) | open | On many small nodes repair's traffic passes 1.25 times | `a_rebuild_from_many_small_helpers_takes_little_more_traffic_than_its_size` | a fix was not enough |
-| [fill-3](fill-3.md) | open | On very small hard disks `fill` jumps, and uploads are refused again after deletions | none yet | – |
 | [D10](D10.md) | open | A full node whose reserve another program has drained can't delete | `a_full_disk_whose_reserve_has_been_drained_can_still_be_emptied` | a fix failed the store's soak test; freeing a few blocks ends it |
 | [recovery-2d](recovery-2d.md) | open in part | A rebuild within f can be refused after a superseded change. Fixed for a finish, a rebuild and a new volume | `nor_does_it_once_its_change_has_been_superseded` | three fields in a node's identity |
 | | | **Fixed: lost or denied data** | | |
@@ -156,6 +153,8 @@ IDs in one row are the same bug. Those like `store-2` come from the reviews of t
 | [aside-2](aside-2.md) | fixed | A hard disk whose slice files had rotted beside a sound index filled up, and never healed | `also_if_its_index_is_sound` | it heals a volume at a time |
 | [aside-3](aside-3.md) | fixed | Flash whose log was garbage kept that space, and never healed if it was three quarters full | `flash_whose_log_is_garbage_takes_replacements_without_room_for_both` | a read for each such record |
 | [fill-1](fill-1.md) | fixed | Flash that was 72% full of small blobs showed 23% | `a_disk_of_small_slivers_is_as_full_as_its_file_system_says` | a `stat` of each file |
+| [fill-3](fill-3.md) | fixed | On very small hard disks `fill` jumped, and uploads were refused again after deletions | `garbage_that_a_full_disk_has_yet_to_free_does_not_count_as_stored` | – |
+| [turns-1](turns-1.md) | fixed | Rot that only a leaver met named no lease | `rot_that_only_a_leaver_meets_is_followed_up` | it raises the bound, as a holder's does |
 | [fill-2](fill-2.md) | fixed | A hard disk that was little larger than its log was fuller than it showed | `so_is_a_hard_disk_that_is_little_larger_than_its_log` | smaller segments on a hard disk of under 9 GB |
 | [last-1](last-1.md) | fixed | A node wrote over the edits that it couldn't read | `no_page_is_written_over_because_it_could_not_be_read` | a sync for each 64 KB of edits |
 | [doubt-1](doubt-1.md) | fixed | A rebuild took what the nodes couldn't read for absent | `a_store_that_cannot_read_what_it_has_set_aside_is_still_salvaging` | a zeroed log counts against f in a rebuild |
@@ -401,6 +400,7 @@ IDs in one row are the same bug. Those like `store-2` come from the reviews of t
 | | | **Fixed: late changes** | | |
 | [net-5b](net-5b.md) | fixed | A link that dropped large packets made a very short change late | `a_link_that_drops_large_packets_makes_no_short_change_late` | 32 probes after a silence |
 | [zeroes-2](zeroes-2.md) | fixed | On the grid a half cut off successor made a short change late | `every_silent_node_is_found_at_once_and_a_sound_volume_is_only_sampled` | as net-5b |
+| [turns-2](turns-2.md) | fixed | A bound that rot had raised prolonged the wait for failed holders | `rot_on_another_node_does_not_prolong_the_wait_for_a_failed_holder` | – |
 | [change-5b](change-5b.md) | fixed | Many small blobs outlasted the bound | `small_blobs_on_a_crowded_machine_are_rebuilt_within_the_bound` | the bound gains 3 ms a blob |
 | [simulator-6c](simulator-6c.md) | fixed | With the archive profile at a few KB/s, new holders received 1.3 times what they stored | `with_the_archive_profile_new_holders_receive_little_more_than_they_store_at_a_low_rate` | a rebuild may begin a batch's time later |
 | [handoff-2b](handoff-2b.md) | fixed | A leaver that barely ran still made a short change late | `a_leaver_that_barely_runs_is_gone_round` | a few batches may be fetched twice |

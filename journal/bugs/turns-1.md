@@ -1,12 +1,12 @@
-# turns-1: rot that only a leaver meets names no lease (open)
+# turns-1: rot that only a leaver met named no lease
 
 **Found by** an independent review of [reading back in turns](../turns.md#what-a-review-found).
 
 **Seen,** once on real processes. A leaver found 17 rotten slivers while it handed over. The other holders read only their turn, and the leaver's copy was then deleted.
-So rot in their slivers of that lease waits for its turn. The stated chance counts only on turns, and stands.
+So rot in their slivers of that lease waited for its turn.
 
-**Cause.** A node reports damage only in slices that it holds, and the ledger takes it only from a slice's holder.
+**Cause.** A node reported damage only in slices that it held, and the ledger took it only from a slice's holder.
 
-**Why it is open.** [A patch](../patches/leavers-rot.patch) mends both. With it a leaver's rot raises the bound too, and seed 8 of `--case in-turns` fails by [turns-2](turns-2.md). Fix that first.
+**Fix.** A previous holder names its rotten leases too. They become suspect, and its successor's slice doesn't count as damaged. That raises the bound, so it needed the fix of [turns-2](turns-2.md).
 
-**Test.** `rot_that_only_a_leaver_meets_is_followed_up` is expected to fail. It shows the ledger's half. The patch has a test of the node's.
+**Tests.** `rot_that_only_a_leaver_meets_is_followed_up`, `a_previous_holder_names_its_rotten_leases_until_the_ledger_has_them`.
