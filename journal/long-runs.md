@@ -48,7 +48,6 @@ The copy is no longer what a change waits for: the disks that stay are 80 to 90%
 
 ## What is left
 
-- **A step of the newcomer's writer** is 8.7 MB in 100 ms, with six seeks: the data, the record that names it, and the uploads' commit, each followed by the file system's log. A log that need not grow would save two. The record could also share the uploads' commit.
 - **An upload can wait behind that step,** which is 75 ms, and not one short request. To cut it up, the writer would have to commit in the middle of an append.
 - **Small files are in fragments** of 1 to 2 MB, since each grows by a sixteenth, so a request of 2 MB often seeks twice. From 128 MB on the steps are 8 MB. Larger steps would reserve more space, and were not tried.
 - **Sums** are asked for an extent at a time, as before. A survivor gives only some of its extents, so a longer call would save it no seek.
@@ -79,4 +78,34 @@ at least as long for each byte as before. Nothing was rebuilt, and the disks tha
 The other patch, *fewer seeks*, commits a burst when it has ended, and makes a third as many checkpoints. It saves a calm disk 15% of its seeks. It speeds calm uploads up more than those in a change, so their ratio gets worse.
 As measured it also wrote registers in whole blocks, for about a seek a second. That part was dropped: `load` rounds the room up, so by reading, mending a copy could need another block on a full disk.
 
-**The newcomer's writer is now the limit:** its disk is 82% busy at 66 MB/s, with 61 seeks and 53 flushes a second, while the leaver's is 56% busy. The first item of the list above is next.
+## The newcomer's writer
+
+It was then the limit. A step was 8.7 MB in 100 ms, with six seeks: the data, the record that names it, and the uploads' commit, each followed by the file system's log.
+
+1. **Uploads share the step's commit.** Those that come during the append join its record, and so do those that came in the 33 ms before it. One with an older copy to check doesn't, nor any in a turn that removes something.
+2. **The log is written 2 MB ahead** by such a commit, so that the next ones don't lengthen it. That matters only until the disk has spare segments, a few minutes after a start. A scale model's whole change lies within those.
+
+**One run of each,** on an idle machine of 32 cores, with eight turns. 2e73d6c0 was a release build, alone. The rest had *fewer seeks*, the quick profile, and three runs side by side. No run broke a promise.
+
+| big slices | fills at, MB/s | newcomer's seeks; flushes a second |
+| --- | --- | --- |
+| 2e73d6c0 | 67 | ; 53 |
+| with neither | 64 | 64; 53 |
+| the shared commit | 74 | 59; 47 |
+| **and the log written ahead** | **78** | 53; 41 |
+| and the disk started on an append's first 2 MB, while the rest is copied | 77 | 54; 41 |
+
+| many disks; p50 / p99 in ms | calm: upload | whole read | busy | changing: upload | fills at |
+| --- | --- | --- | --- | --- | --- |
+| 2e73d6c0 | 157 / 383 | / 475 | 27% | 1.20 / 1.09 times calm | 55.5 |
+| all but committing a burst at its end | 168 / 327 | 48 / 358 | 26% | 186 / 549 | 54 |
+| with that, and steps of 14 MB, but the log read and not [flushed](turns.md#the-log) | 106 / 353 | 49 / 357 | 25% | 148 / 521 | 55 |
+
+In the first three runs the host withheld a fifth of the processors. Big slices filled at 62, and at 64 with steps of 14 MB. Many disks, with just the code that was kept, filled at 38, with uploads of 160 / 3,460 and 954 / 4,298.
+So that code has no clean run of many disks. A p99 in the change is the worst of about 90 uploads.
+
+Committing a burst at its end is kept: the median upload is faster both in the calm and in the change, **though their ratio is 1.4, and the aim was 1.3.** The early start gained nothing, and longer steps would keep uploads waiting for longer.
+On a crowded machine the slow flash had a ratio of 1.57 with 2e73d6c0, where the aim is 1.5.
+
+**90 MB/s is missed.** In a log of requests on a crowded machine, the newcomer wrote 77 to 106 MB/s in the middle 13 s of 19, and 90 on average. The first three seconds have new files and speed tests. The last four have each slice's short remainder, and the finish.
+A step still has three seeks, and by then the leaver is 65 to 89% busy too, since its small files lie in fragments of 2 to 4 MB.

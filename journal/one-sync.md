@@ -61,7 +61,7 @@ Estimated from the system calls of one node, a second:
 | reading a register's block, to write a part of it | about 1 | None |
 | the scrub, and the rest | about 8 | Not taken apart |
 
-[`fewer-seeks.patch`](patches/fewer-seeks.patch), for 34c4b416, goes after two of these. It commits a burst when it has ended, at no more than today's ten commits a second on average. It makes a checkpoint each
+[A later change](long-runs.md#the-newcomers-writer) goes after two of these. It commits a burst when it has ended, at no more than today's ten commits a second on average. It makes a checkpoint each
 three segments, which keeps about 64 MB more in memory and 128 MB more of log. A disk is then [26% busy](long-runs.md#with-turns-and-two-patches).
 It adapts two of the store's tests, and is only a patch because no other crate's were run. With it, docs/guarantees.md's "100 MB to 1 GB" of log and store.md need new figures.
 

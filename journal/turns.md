@@ -48,8 +48,14 @@ Twenty real nodes with the profile, in memory, and eight changes that move nothi
 | `--disk-kind flash`, 1.4 GB | **10.5 to 13.4%** | 100.0% | 13.2 to 16.5% | 100% |
 | `--disk-kind hdd`, 7.4 GB | **37 to 39%** | 306% | 38 to 41% | 100% |
 
-The aim was 15%. **A small hard disk misses it,** because every change still passes over the log that a restart would replay. By the difference that was 110 MB of a node's 370. The log is about 1 GB at most,
-so by arithmetic a disk is under 15% from 35 GB on. To read only the records' headers would take a seek for each, and was not tried.
+### The log
+
+The aim was 15%. A small hard disk missed it, because every change passed over the log that a restart would replay. By the difference that was 110 MB of a node's 370.
+
+- **Reading only the records' headers, or only the slivers in their turn,** saves bytes and no time: they lie all over the log.
+- **Flushing it** leaves nothing there that matters. Memory has those slivers, and would soon have written them anyway. They then take their turns in their files. Chosen.
+
+It cuts each open extent in two, once in a change. If the flush fails, the log is read as before. With one turn nothing has changed, since every sliver must be read anyway, nor on flash, whose slivers stay in the log.
 
 ## In the simulator
 
@@ -66,4 +72,4 @@ The last case first failed because the ending waits for the routine scrub, which
 
 ## Not done
 
-No change was timed on emulated or real hard disks. The model check still has one turn.
+No change was timed on real hard disks; [emulated ones were](long-runs.md). The model check still has one turn.
