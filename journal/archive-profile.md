@@ -22,6 +22,9 @@ Six blobs of 900 MB through `put`, on 20 nodes in memory, by `du` of the nodes' 
 With `--disk-kind hdd` it was **1.718**: 1.9 GB more on the 20 disks, while `status` counted the same 7.4 GB. That was not traced, but a hard disk keeps its log to write over, and the log is
 about 1 GB at most, whatever the disk holds. A seventh blob, on a new cluster of that kind, came back whole. A blob of 1 KB added 544 bytes to each shard's slivers.
 
+A later run with `hdd` had 1.365 in slivers, **1.413 in slice files,** and 160 MB of log on each disk. A file takes its space in steps of about a tenth of its size, up to 8 MB, and these had about 7 MB.
+By arithmetic that is 0.6% of the archive's files of 700 MB.
+
 ## The storms
 
 No storm had run with this shape, since they fixed f at n/10 and the column at 5. They now take `--shards`, `--tolerate` and `--grid-column`. As many nodes fail as before, and the fleet is resized so that those
