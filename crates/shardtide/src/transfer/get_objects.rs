@@ -12,7 +12,7 @@ use futures::{StreamExt, TryStreamExt, stream};
 use protocol::objects::{ObjectDetails, ObjectPage, ObjectSummary};
 
 use super::{
-    Batch, Download, Job, Meter, blocking,
+    Batch, Download, Job, Meter, blocking, case_clashes,
     into_file::{is_stream, set_date},
     is_standard_output, mtime,
     source::{Input, Snapshot, Source},
@@ -122,6 +122,8 @@ pub async fn get_folder(
             failures.note(None::<()>.context(why).context(printable(file.path().display())));
         }
     }
+    let paths = written.read()?.map(|file| Ok(file?.0.path().into()));
+    case_clashes::report(paths, &mut failures)?;
     failures.into_result()
 }
 

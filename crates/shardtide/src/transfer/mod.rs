@@ -1,6 +1,7 @@
 //! Moving blobs to or from the cluster, and checking their content IDs at this end.
 
 mod batch;
+mod case_clashes;
 mod destination;
 mod download;
 mod get_objects;
