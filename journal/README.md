@@ -76,6 +76,8 @@ The open ones are in the README's [known issues](../README.md#known-issues). [pa
 
 - [s3](s3.md): objects as names for blobs, and parts as owners of stripes.
 - [sdks](sdks.md): reading by the part, headers in links, CORS and forms.
+- [folders](folders.md): names for the command line, and sending many files at once.
+- [mirror](mirror.md): a second site that follows events, and deletes only on their evidence.
 - [s3-hosts](s3-hosts.md): buckets by host name, and why an unknown host is refused.
 - [extents](extents.md): keeping an upload's stripes together, sets of them at a byte an extent, and slow editors.
 - [stripe-size](stripe-size.md): 6, 12, 24 or 48 MB.

@@ -1,0 +1,26 @@
+# Folders, with names, at speed
+
+**The problem.** `put -r` forgot names, and sent one file at a time: 30 s for 1,000 frames and 57 s for 3,000 sidecars, where s5cmd took 6.4 and 7.9 (b7cba580, Red Stuff).
+[benchmarks.md](../docs/benchmarks.md#the-command-line) has the figures now.
+
+**Names go through the HTTP API.** To speak S3, the commands would need a second address, a signer, and a `HEAD` for each content ID, and HTTP libraries resolve a key's `..`. Its uploads in parts can't be found again by their content, either.
+So the gateway has the same objects in JSON. One of over 24 MB gets no MD5, which takes 2 s of a core for each GB, and has an ETag in the form of an upload in parts.
+
+| change | what it gains by itself |
+| --- | --- |
+| 256 files at once, reported in order | most of the gain. It was not timed alone |
+| edits share `GET /v1/since`, if they were waiting when it was asked | 55 requests for 2,000 sidecars, where there were 2,000. Each is a transaction of its own, and on a busy machine 148 of the 185 requests in flight were those. A stamp from *before* an edit began would refuse the second of two edits of one key |
+| one gateway for a whole command | no probe before each request |
+| a window of bytes, from 8 to 384 MB, that shrinks when a request takes over 4 s | it replaces the count of parts. With a fixed count, a slow line would have confirmed nothing when it is interrupted |
+| up to 16 threads hash a file | by arithmetic, about 1 s of each of `put`'s two passes over 4 GB |
+| `get` writes on another thread, and hashes only from the disk | one pass fewer. Not timed alone |
+| the list of files is sorted and kept in temporary files | 25, 27 and 29 MB for 3,000, 30,000 and 300,000 files, with no gateway to answer |
+
+**What is missed.** A folder with `--to` takes 10 to 20% longer than s5cmd, and frames without it 7% longer. Both tools wait for the cluster, whose nodes spend 15 to 25 ms on a sidecar where `put` spends 0.6.
+The gap has not been traced. `put` also lists first, asks whether the cluster has each frame, opens its window gradually, and reads every file again at the end.
+
+One `get` reaches a quarter of the peak, where the bar is half. It is one stream, which `curl` takes 3.1 to 3.5 s to throw away. `dd` takes 1.8 s to write so much to tmpfs, and the bar is 1.9 s, so no change to the network alone would meet it.
+s5cmd's five ranges take 2.7 s. Ranges are the next step, and were not built. They must still be written in order, since a partial file's length is how `get` resumes, so an interruption would lose those that were ahead.
+
+**A wrong guess.** A last look at each file was to notice two keys that a card takes for one name. On exFAT through FUSE it once passed, presumably on cached bytes. Now the folder's listing decides.
+That driver also crashed when both files were renamed at once; `get` then fails.
