@@ -30,10 +30,10 @@ const LIGHTLY_USED: f64 = 0.4;
 
 /// It is adjusted after so many intervals, once there are enough of the kernel's ticks to go by.
 const INTERVALS: u32 = 6;
-const SHORTEST_PERIOD: Duration = Duration::from_millis(250);
+const SHORTEST_PERIOD: Duration = Duration::from_millis(400);
 
-/// With fewer calls a second, hardly any would share a waking.
-const LEAST_RATE: f64 = 20.0;
+/// With fewer calls a second, few would share a waking, and it is not they that fill the processors.
+const LEAST_RATE: f64 = 30.0;
 
 thread_local! {
     static MODERATOR: RefCell<Option<Moderator>> = const { RefCell::new(None) };
