@@ -54,13 +54,19 @@ CI has it at a fifth of the size, which takes 27 s of a core and not 64, and has
 
 ## Small blobs in one extent: built, and not merged
 
-Each blob begins an extent, and each extent costs every holder of a hard disk a seek in a change. [The patch](patches/small-blobs.patch), which was tested on 8e81cd4a and rebased to 34c4b416 without a build, gives a blob that is one stripe of under 1 MB the next place in its gateway's shared extent.
-That ends after 256 places, or `longest_pause` after it was opened: counted from the last blob, a trickle would hold garbage back for hours. The store no longer takes such a stripe for the end of its extent.
+Each blob began an extent, and each extent costs every holder of a hard disk a seek in a change. With [the patch](patches/small-blobs.patch), for c1f532be, a blob that is one stripe of under 1 MB takes the next place in its gateway's shared extent.
+It is still its own stripe, with its own certificate and deletion. The store gathers such stripes until their extent is full or idle.
 
-Its test passed: 4,000 blobs of 1 KB lay in at most 40 extents, deleting every other one freed just half of the slivers, and a rebuilt ledger had the other 2,000. So did 50 cluster tests of deletion, extents, lost bytes and lost ledgers, on SQLite.
+In its test 4,000 blobs of 1 KB lie in at most 40 extents, deleting every other one frees just half of the slivers, and a rebuilt ledger has the other 2,000.
 
-Before it is merged:
+The first version ended the extent after 256 places or ten minutes. Three things were wrong with it:
 
-- Run the rest of the tests, and the simulator's seeds. Most use small blobs, which now share a volume and an arrangement, and whose garbage goes later. The patch's unit test of the extent's age has not been run.
-- Measure the seeks saved, and test the store's gathering. The bound still counts each blob, so the patch shortens no bound by itself.
-- Weigh one cost. While a blob's extent is open, nodes that have restarted can't show that it exists if the ledger is away. For a small blob that would last up to ten minutes.
+- **An open extent holds garbage back,** so a full fleet would have refused uploads for ten minutes after deletions. It now ends after 20 s. With a sidecar for each master, the archive's eight gateways still put 17 in each.
+- **All its data goes to one file on each node.** On four nodes, 128 blobs of 300 KB were all that a disk had, and it had no room to heal that file. It now also ends at 32 KB for each shard, which is 33 MB at n = 1,000.
+- **`status` named one lost blob of each extent.** Nodes now list the other lost stripes after those.
+
+The seeks saved were not measured. The bound still has its 3 ms for each blob, which for the archive's sidecars stays under the time for its masters' seeks.
+
+With the first of those fixes, 150 cluster tests, 67 of the node's, the first hundred seeds and the tests of turns passed. So did change-5b's, before its own fix. Four tests failed by the other two faults:
+`near_the_mark_no_healthy_node_may_leave_and_past_it_begun_uploads_go_on`, `unfinished_uploads_hide_no_lost_blob` and two in `bad_files`. **Their fixes have not been run,** nor have the other 300 cluster tests, most of which use small blobs.
+`uploading_flat_out_adds_nothing_to_what_a_change_moves` also failed once on a crowded machine, with 1.12 times the plan, and that was not traced. Run all the tests before merging.
