@@ -25,4 +25,4 @@ were already 20 s of work. It was not kept.
 
 **Tests.** `missed_writes_on_a_crowded_machine_get_no_node_called_dead` and `a_flood_costs_little_throughput_no_read_and_nothing_afterwards`.
 
-**Still open.** Repair has no sure share of a saturated processor, so a change there may outlast its bound, with or without a flood.
+**Still open.** Editors [give way](../full-processors.md) to repair, but too little: with a hundred nodes to a saturated core, a change may outlast its bound, with or without a flood.
