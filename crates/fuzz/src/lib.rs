@@ -4,6 +4,8 @@
 //! Frames, the store's files and the `Range` header have property tests in their own crates.
 
 mod parsers;
+#[cfg(test)]
+mod pinned;
 mod rig;
 mod seeds;
 
