@@ -48,7 +48,7 @@ The open ones are in the README's [known issues](../README.md#known-issues). [pa
 - [joining](joining.md): two processes with one name, and a disk that isn't mounted.
 - [long-runs](long-runs.md): copying and reading back on hard disks with few seeks, and a bound that counts the rest.
 - [repair-rate](repair-rate.md): a rate that nobody has to work out, and a scheduler that puts editors first.
-- [sums-at-scale](sums-at-scale.md): a large fleet's repair with a third of the dials, and whole machines.
+- [sums-at-scale](sums-at-scale.md): a large fleet's repair with fewer dials, and whole machines.
 - [time-left](time-left.md): estimating when a change will end.
 
 **The ledger**

@@ -71,6 +71,7 @@ On the shared machine such page faults were 13 of the 25 CPU s that its threads 
 
 ## What is left
 
+The nodes' part of this has [since been cut](sums-at-scale.md).
 Beside the calm's work, a change takes about 50 CPU s on survivors' repair threads, 25 on newcomers' and 20 on coordinators.
 Thirty crashes cost 35,000 dials, since each extent's sums have other terms, and connections are half of the survivors' work. The worst seconds are the two after the crashes.
 A link closes after a minute unused, but nothing bounds their number: the median node had 45, and the busiest 1,159 (shared).

@@ -42,6 +42,23 @@ The estimate also stops at the bound, if the slow holders are within f, since th
 | 100 | 8 / 8 | | 40.2 s | 27.1 | 29.6 | **+9%** | +1% |
 | 100 | 8 / 8 | 2 crash at 3 s | 49.0 s | 32.8 | 26.1 | **−20%** | +9% |
 
+## On a large fleet, and where the rate is no limit
+
+Once [the start was staggered](change-at-scale.md), 2,000 nodes gave −57% at a third: the busiest node had not begun, and the clock ran on. Three things changed.
+
+- The estimate adds what is left of the stagger, and a heartbeat for the finish.
+- The benefit of the doubt was 2 s at the full rate. That outweighs a second's work which takes 40, and is why such a change kept saying "about 1 s". It is now at most 5% of the work.
+- On full processors the busiest node stood still for 90 s while the others worked. So the new holders' mean is watched too, and the longer time counts.
+
+| at a third | error |
+| --- | --- |
+| seven of the simulator's storms on the grid, of 20 to 400 nodes | −3 to +24% |
+| 2,000 real nodes with 30 crashes, in 16 s | +21%, and −3% by the rule that now holds during the stagger |
+| the same on a far busier machine, in 21 s | **−40%** |
+| a machine of 80 replaced on four cores, in 20, 24 and 32 s | **−33, −38 and −55%** |
+
+In the misses a third came soon after the stagger, when little of the pace had been seen, and about when `--dead-after` revealed the crashes.
+
 ## Limits
 
 - It can't foresee a crash, and takes `--dead-after` and a few batches to learn of one. At a sixth of those runs it was −31 to +2%.

@@ -1,5 +1,7 @@
 # change-5b: the bound had no time for each blob
 
+**Partly fixed.** It is open where nodes share their cores and blobs have to be decoded.
+
 **How it showed.** On the grid, on four busy cores, rebuilding 4,000 small blobs took about 30 s, of a bound of 15 s.
 
 **Cause.** The bound counted only bytes. Calls for sums are made for an extent at a time, and each blob begins an extent, however small it is. [change-5](change-5.md) has what was tried.
@@ -23,3 +25,7 @@ It also found that the fix could lift the limit on repair. The derived rate had 
 Now blobs take half of that time at most, and the plan says when they are why a change may not fit: `blobs_that_fill_the_epoch_do_not_lift_the_limit_on_repair`.
 
 **The second fix** joins the calls for one survivor, up to 64 sums, so that its fetches are joined too. That test now passes. The bound keeps its 3 ms.
+
+**What is left** is decodes. With 1,000 shards on eleven nodes, one node is 9% of them, and many blobs are decoded, each with calls of its own. 600 such blobs took 19 CPU s before that fix and 21 after,
+and on a very busy machine both changes gave up, at twice their bound.
+[A simulated case](../patches/small-blobs-decoded.patch), for ad8f0a76, takes minutes, and has not been seen to its end.
