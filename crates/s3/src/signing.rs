@@ -23,10 +23,11 @@ const SKEW: u64 = 15 * 60;
 /// CloudFront adds these to a request that has been signed already. They mean nothing to us.
 pub const FROM_PROXIES: [&str; 2] = ["x-amz-cf-id", "x-amz-cf-pop"];
 
-/// The subresources that a version 2 signature covers. Whoever has a link could add any other.
+/// The parameters that a version 2 signature covers. Whoever has a link could add any other.
 const SIGNED_IN_VERSION_2: &str = "accelerate acl cors delete lifecycle location logging notification \
     object-lock partNumber policy replication requestPayment tagging uploadId uploads versionId \
-    versioning versions website";
+    versioning versions website response-cache-control response-content-disposition \
+    response-content-encoding response-content-language response-content-type response-expires";
 
 /// Of a version 4 signature, in a header or a URL.
 pub struct Fields {
@@ -56,11 +57,7 @@ pub fn check(Parts { headers, uri, .. }: &mut Parts) -> Result<Option<Fields>> {
         (None, false, Some(_)) => {
             let now = host::now().duration_since(UNIX_EPOCH).unwrap_or_default().as_secs();
             check_expiry(parameter("Expires").as_deref(), now + WEEK + SKEW)?;
-            for (name, _) in parameters(uri).filter(|(name, _)| is_subresource(name)) {
-                if !SIGNED_IN_VERSION_2.split(' ').any(|signed| signed == name) {
-                    fail!(AccessDenied, "a version 2 URL can't sign ?{name}; use version 4");
-                }
-            }
+            check_query_of_version_2(uri)?;
             FROM_PROXIES.into_iter().for_each(|name| _ = headers.remove(name));
             return Ok(None);
         }
@@ -89,6 +86,21 @@ pub fn check(Parts { headers, uri, .. }: &mut Parts) -> Result<Option<Fields>> {
         fail!(InvalidArgument, "signed headers are listed in lower case");
     }
     Ok(Some(fields))
+}
+
+fn check_query_of_version_2(uri: &Uri) -> Result<()> {
+    let is_signed = |name: &str| SIGNED_IN_VERSION_2.split(' ').any(|it| it == name);
+    for (name, value) in parameters(uri) {
+        if is_subresource(&name) && !is_signed(&name) {
+            fail!(AccessDenied, "a version 2 URL can't sign ?{name}; use version 4");
+        }
+        // Values are signed unescaped, so `a=1%26versionId=2` has the signature of `a=1&versionId=2`.
+        let mut swallowed = value.split('&').skip(1).filter_map(|it| it.split('=').next());
+        if is_signed(&name) && swallowed.any(is_signed) {
+            fail!(AccessDenied, "a version 2 URL can't sign that value of ?{name}; use version 4");
+        }
+    }
+    Ok(())
 }
 
 /// `s3s` judges a link by this machine's clock, which may be slow.
