@@ -33,8 +33,9 @@ fn parse_hold(status: &str) -> Option<bool> {
     [true, false].into_iter().find(|&it| hold_status(it) == status)
 }
 
-pub fn show(headers: &mut HeaderMap, lock: ObjectLock) {
-    if let Some(LockRetention { mode, until, .. }) = lock.retention {
+pub fn show(headers: &mut HeaderMap, lock: ObjectLock, today: SystemTime) {
+    if let Some(retention) = lock.retention {
+        let LockRetention { mode, until, .. } = retention.in_force(today.into());
         set(headers, MODE, &mode.to_string());
         set(headers, UNTIL, &until.to_string());
     }
@@ -139,6 +140,7 @@ impl Archive {
         let Some(found) = self.lock_of(version_of!(input)).await?.retention else {
             fail!(NoSuchObjectLockConfiguration, "the version has no retention");
         };
+        let found = found.in_force(self.client.date().into());
         let retention = Some(ObjectLockRetention {
             mode: Some(found.mode.to_string().into()),
             retain_until_date: Some(SystemTime::from(found.until).into()),

@@ -133,7 +133,7 @@ impl Archive {
                 set(&mut headers, name, &value);
             }
         }
-        object_lock::show(&mut headers, attributes.lock);
+        object_lock::show(&mut headers, attributes.lock, self.client.date());
         if !attributes.tags.is_empty() {
             set(&mut headers, "x-amz-tagging-count", &attributes.tags.len().to_string());
         }

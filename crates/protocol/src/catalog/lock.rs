@@ -35,18 +35,35 @@ pub struct LockRetention {
     pub until: Date,
     /// The gateway gives the date, which no one wrong clock can move. The ledger adds its own time.
     pub set_at: Clocks,
+    /// After a [merge](ObjectLock::merge), one for governance may be for compliance at first.
+    #[serde(default)]
+    compliance_until: Option<Date>,
 }
 
 /// A rebuild may change `set_at`, and the retention is still the same.
 impl PartialEq for LockRetention {
     fn eq(&self, other: &LockRetention) -> bool {
-        (self.mode, self.until) == (other.mode, other.until)
+        (self.mode, self.until, self.compliance_until)
+            == (other.mode, other.until, other.compliance_until)
     }
 }
 
 impl LockRetention {
     pub fn new(mode: LockMode, until: Date, today: Date) -> LockRetention {
-        LockRetention { mode, until, set_at: Clocks { date: today, ledger: Duration::ZERO } }
+        let set_at = Clocks { date: today, ledger: Duration::ZERO };
+        LockRetention { mode, until, set_at, compliance_until: None }
+    }
+
+    /// As retentions of one mode each.
+    fn parts(self) -> impl Iterator<Item = LockRetention> {
+        let whole = LockRetention { compliance_until: None, ..self };
+        let strict = |until| LockRetention { mode: LockMode::Compliance, until, ..whole };
+        self.compliance_until.map(strict).into_iter().chain([whole])
+    }
+
+    /// What S3 shows, which has room for one mode and one date.
+    pub fn in_force(self, today: Date) -> LockRetention {
+        self.parts().find(|it| it.until > today).unwrap_or(self)
     }
 
     pub fn length(&self) -> Duration {
@@ -74,15 +91,19 @@ impl ObjectLock {
         self.retention.is_some() || self.legal_hold == Some(true)
     }
 
+    fn retentions(&self) -> impl Iterator<Item = LockRetention> {
+        self.retention.into_iter().flat_map(LockRetention::parts)
+    }
+
     pub fn forbids_removal(&self, now: Clocks, bypass_governance: bool) -> bool {
         self.legal_hold == Some(true)
-            || self.retention.is_some_and(|it| it.binds(now, bypass_governance))
+            || self.retentions().any(|it| it.binds(now, bypass_governance))
     }
 
     /// A retention that binds can only be lengthened.
     pub fn allows(&self, new: Option<LockRetention>, now: Clocks, bypass_governance: bool) -> bool {
-        let old = self.retention.filter(|it| it.binds(now, bypass_governance));
-        old.is_none_or(|old| new.is_some_and(|new| new.mode == old.mode && new.until >= old.until))
+        let mut old = self.retentions().filter(|it| it.binds(now, bypass_governance));
+        old.all(|old| new.is_some_and(|new| new.mode == old.mode && new.until >= old.until))
     }
 
     /// Whether it has all that a put asks for.
@@ -91,13 +112,18 @@ impl ObjectLock {
             && (asked.legal_hold != Some(true) || self.legal_hold == Some(true))
     }
 
-    /// For a version that two histories have locked differently. It keeps the promises of both.
+    /// For a version that two histories have locked differently. It keeps the promises of both, and
+    /// lengthens no lock for compliance, since nobody could undo that.
     pub fn merge(self, other: ObjectLock, today: Date) -> ObjectLock {
-        let both = || self.retention.into_iter().chain(other.retention);
-        let strictest = both().filter(|it| it.until > today).map(|it| it.mode).max();
-        let longest = both().max_by_key(|it| it.until);
+        let both = || self.retentions().chain(other.retentions());
+        let strict = both().filter(|it| it.mode == LockMode::Compliance && it.until > today);
+        let strict_until = strict.map(|it| it.until).max();
+        let with_strict = |longest: LockRetention| LockRetention {
+            compliance_until: strict_until.filter(|&it| it < longest.until),
+            ..longest
+        };
         ObjectLock {
-            retention: longest.map(|it| LockRetention { mode: strictest.unwrap_or(it.mode), ..it }),
+            retention: both().max_by_key(|it| (it.until, it.mode)).map(with_strict),
             legal_hold: self.legal_hold.max(other.legal_hold),
         }
     }
@@ -141,7 +167,7 @@ impl LockPeriod {
 impl DefaultRetention {
     pub fn starting(self, now: Clocks) -> LockRetention {
         let until = Date(now.date.0.saturating_add((DAY * self.period.days()).as_millis() as u64));
-        LockRetention { mode: self.mode, until, set_at: now }
+        LockRetention { mode: self.mode, until, set_at: now, compliance_until: None }
     }
 }
 
@@ -154,7 +180,12 @@ mod tests {
     }
 
     fn lock(mode: LockMode, until: u64) -> ObjectLock {
-        let retention = LockRetention { mode, until: Date(until), set_at: at(1000, 50) };
+        let retention = LockRetention {
+            mode,
+            until: Date(until),
+            set_at: at(1000, 50),
+            compliance_until: None,
+        };
         ObjectLock { retention: Some(retention), legal_hold: None }
     }
 
@@ -166,9 +197,28 @@ mod tests {
     }
 
     #[test]
-    fn a_merge_is_no_weaker_than_either_lock() {
+    fn a_merge_forbids_what_either_lock_does_and_no_more() {
         let (strict, long) = (lock(Compliance, 2000), lock(Governance, 3000));
-        assert_eq!(strict.merge(long, Date(1500)), lock(Compliance, 3000));
+        let all =
+            [strict, long, lock(Compliance, 3000), lock(Governance, 2000), lock(Compliance, 1200)];
+        let all = Vec::from_iter(all.into_iter().chain([strict.merge(long, Date(1500))]));
+        for (one, other) in all.iter().flat_map(|one| all.iter().map(move |other| (one, other))) {
+            for (date, bypass) in
+                [1600, 2500, 3500].into_iter().flat_map(|it| [(it, true), (it, false)])
+            {
+                let forbids = |it: &ObjectLock| it.forbids_removal(at(date, date), bypass);
+                let merged = one.merge(*other, Date(1500));
+                assert_eq!(forbids(&merged), forbids(one) || forbids(other), "{merged:?} {date}");
+            }
+        }
+        let merged = strict.merge(long, Date(1500));
+        let shown = [1500, 2500].map(|today| merged.retention.map(|it| it.in_force(Date(today))));
+        assert_eq!(shown, [strict.retention, long.retention]);
+        let allows = |new: ObjectLock, bypass| merged.allows(new.retention, at(1500, 550), bypass);
+        assert_eq!(
+            [allows(strict, true), allows(strict, false), allows(long, true)],
+            [true, false, false]
+        );
         assert_eq!(long.merge(strict, Date(2500)), long);
         assert_eq!(ObjectLock::default().merge(strict, Date(1500)), strict);
     }
