@@ -101,6 +101,7 @@ pub async fn observe_s3(State(gateway): Via, request: Request, next: Next) -> Re
     let transfer = match *request.method() {
         Method::PUT if has_key => Some(Transfer::Upload),
         Method::GET if has_key => Some(Transfer::Read),
+        _ if s3::is_form(request.method(), request.headers()) => Some(Transfer::Upload),
         _ => None,
     };
     time(&gateway, "s3", transfer, request, next).await

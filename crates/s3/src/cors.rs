@@ -9,6 +9,7 @@ use axum::{
 use client::Client;
 use protocol::catalog::{BucketSetting, CorsRule, GetCorsRules};
 use s3s::{S3Request, S3Response, dto::*, s3_error};
+use telemetry::RequestContext;
 use tokio::{sync::Semaphore, time::timeout};
 
 use crate::{
@@ -26,7 +27,8 @@ const METHODS: [&str; 5] = ["GET", "HEAD", "PUT", "POST", "DELETE"];
 /// No request can have more, and each is matched against every rule.
 const MOST_HEADERS: usize = 200;
 
-/// They take no token, so this is all the load that an outsider can put on the ledger.
+/// For requests with no token, so this is all the load that an outsider can put on the ledger. Signed
+/// requests have as many turns of their own, and don't wait behind a flood.
 const LOOKUPS_AT_ONCE: usize = 4;
 
 /// With the wait for a turn.
@@ -43,7 +45,9 @@ pub struct CrossOrigin {
 impl CrossOrigin {
     pub fn of(request: &Request, domains: &Domains) -> Option<CrossOrigin> {
         let given = |name| header(request.headers(), name);
-        let origin = given("origin")?.into();
+        // A browser names the origin in every write, also in those of the editors' page, which need no rule.
+        let origin =
+            given("origin").filter(|_| given("sec-fetch-site") != Some("same-origin"))?.into();
         let (method, names) = match request.method() {
             &Method::OPTIONS => {
                 (given("access-control-request-method")?, given("access-control-request-headers"))
@@ -63,12 +67,14 @@ impl CrossOrigin {
 #[derive(Clone)]
 pub struct Cors {
     client: Arc<Client>,
-    lookups: Arc<Semaphore>,
+    anonymous_lookups: Arc<Semaphore>,
+    signed_lookups: Arc<Semaphore>,
 }
 
 impl Cors {
     pub fn new(client: Arc<Client>) -> Cors {
-        Cors { client, lookups: Semaphore::new(LOOKUPS_AT_ONCE).into() }
+        let turns = || Semaphore::new(LOOKUPS_AT_ONCE).into();
+        Cors { client, anonymous_lookups: turns(), signed_lookups: turns() }
     }
 
     /// The answer's headers, which are none unless a rule allows the request.
@@ -115,7 +121,9 @@ impl Cors {
     }
 
     async fn rules(&self, bucket: String) -> client::Result<Vec<CorsRule>> {
-        let (turn, client) = (self.lookups.clone().acquire_owned().await, self.client.clone());
+        let is_signed = RequestContext::current().is_some_and(|it| it.token().is_some());
+        let lookups = if is_signed { &self.signed_lookups } else { &self.anonymous_lookups };
+        let (turn, client) = (lookups.clone().acquire_owned().await, self.client.clone());
         // The turn lasts as long as the coordinator works, even if the browser has gone.
         let lookup = host::spawn(async move {
             let _turn = turn;

@@ -150,7 +150,7 @@ async fn forward(front: Front, request: Request) -> Result<Response, S3Error> {
     let (mut head, mut body) = request.into_parts();
     front.domains.check(&head.uri, &head.headers)?;
     head::normalise(&mut head)?;
-    if form::is_in(&head) {
+    if form::is_form(&head.method, &head.headers) {
         return Ok(Box::pin(form::upload(&front, head, body)).await?);
     }
     let Front { service, client, keys, .. } = front;

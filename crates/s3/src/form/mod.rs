@@ -8,7 +8,7 @@ use std::{ops::RangeInclusive, sync::Arc};
 
 use axum::{
     body::Body,
-    http::{Method, StatusCode, Uri, header::CONTENT_TYPE, request::Parts},
+    http::{HeaderMap, Method, StatusCode, Uri, header::CONTENT_TYPE, request::Parts},
     response::{IntoResponse, Response},
 };
 use futures::{TryStreamExt, stream};
@@ -29,9 +29,9 @@ use crate::{
 #[derive(Clone)]
 pub struct FormFile;
 
-pub fn is_in(head: &Parts) -> bool {
-    let kind = header(&head.headers, CONTENT_TYPE).unwrap_or_default();
-    head.method == Method::POST && kind.to_lowercase().contains("multipart/form-data")
+pub fn is_form(method: &Method, headers: &HeaderMap) -> bool {
+    let kind = header(headers, CONTENT_TYPE).unwrap_or_default();
+    method == Method::POST && kind.to_lowercase().contains("multipart/form-data")
 }
 
 pub async fn upload(front: &Front, mut head: Parts, body: Body) -> Result<Response> {

@@ -6,7 +6,7 @@ use std::fs;
 use drill::faults::disk::{READS, Tracer};
 use protocol::report::NodeState;
 
-use crate::harness::{Blob, Cluster, Ledger, SMALL, isolated, nodes, shell};
+use crate::harness::{Blob, Cluster, Ledger, SMALL, eventually, isolated, nodes, shell};
 
 on_both_ledgers!(boto3_is_answered_as_s3_would);
 
@@ -42,6 +42,29 @@ fn s3_uploads_wait_for_a_coordinator_that_is_away() {
     let pid = cluster.process("coordinator-0").pid;
     shell(&cluster, &format!("python3 -B '{tests}/outage.py' {pid}"));
     cluster.driver.adopt_started().unwrap();
+}
+
+#[test]
+fn a_pages_signed_request_waits_behind_no_flood_of_preflights() {
+    let cluster = Cluster::up(SMALL);
+    let tests = concat!(env!("CARGO_MANIFEST_DIR"), "/tests/s3");
+    let pid = cluster.process("coordinator-0").pid;
+    shell(&cluster, &format!("python3 -B '{tests}/preflight_flood.py' {pid}"));
+}
+
+#[test]
+fn an_upload_by_form_counts_in_the_consoles_charts() {
+    let cluster = Cluster::up(SMALL);
+    let tests = concat!(env!("CARGO_MANIFEST_DIR"), "/tests/s3");
+    let post = "from test_posts import client, post
+client().create_bucket(Bucket='reels')
+assert post(client().generate_presigned_post('reels', 'a'), b'take').status == 204";
+    shell(&cluster, &format!("PYTHONPATH='{tests}' python3 -B -c \"{post}\""));
+    eventually("it is counted", || {
+        let request = cluster.anonymous(reqwest::Method::GET, "/v1/traffic");
+        let charts = request.bearer_auth(cluster.listing().token).send().unwrap();
+        charts.text().unwrap().contains(r#""served":1"#)
+    });
 }
 
 #[test]

@@ -56,6 +56,8 @@ class Cors(Case):
         self.set(EDITORS)
         self.put("a", b"master")
         link = self.s3.generate_presigned_url("get_object", self.at("a"))
+        own = ask("GET", link, headers={"origin": PAGE, "sec-fetch-site": "same-origin"})
+        self.assertEqual(permission(own), (200, {}))
         for url, status in (link, 200), (link.split("?")[0], 403):
             for headers, allowed in ({"origin": PAGE}, PAGE), ({"origin": "https://other.test"}, None), ({}, None):
                 answer = ask("GET", url, headers=headers)
