@@ -4,7 +4,10 @@ use std::collections::BTreeMap;
 
 use anyhow::{Context, Result, ensure};
 use futures::{StreamExt, stream};
-use protocol::objects::{NewObject, ObjectDetails, ObjectSummary};
+use protocol::{
+    catalog::CatalogError,
+    objects::{NewObject, ObjectDetails, ObjectSummary},
+};
 use serde_json::json;
 
 use super::{
@@ -14,7 +17,7 @@ use super::{
 use crate::{
     api::Api,
     bucket::Bucket,
-    failure::{Failures, later},
+    failure::{Failures, is_forbidden, later},
     output::{self, Output},
     transfer::{Batch, Content, Job, Meter, SendWindow, Upload},
 };
@@ -64,6 +67,24 @@ impl Copier<'_> {
 
     /// Says whether the copy has every version. One that is lost is no sign of an outage, and so no error.
     async fn one(&self, to: &Api, (key, deletions): &Key, keeps_versions: bool) -> Result<bool> {
+        let mut deletions = deletions.clone();
+        loop {
+            let locked = deletions.locked.len();
+            let is_whole = self.follow_plan(to, key, &mut deletions, keeps_versions).await?;
+            // Otherwise a version that has had to stay may hide the current one.
+            if deletions.locked.len() == locked {
+                return Ok(is_whole);
+            }
+        }
+    }
+
+    async fn follow_plan(
+        &self,
+        to: &Api,
+        key: &str,
+        deletions: &mut Deletions,
+        keeps_versions: bool,
+    ) -> Result<bool> {
         let bucket = self.bucket;
         let (original, copy) =
             tokio::try_join!(bucket.versions(self.from, key), bucket.versions(to, key))?;
@@ -74,9 +95,15 @@ impl Copier<'_> {
                 Step::Copy(object) => ("copy", self.copy(to, object.clone()).await),
                 Step::Tag(version, tags) => ("tag", bucket.tag(to, key, version, tags).await),
                 Step::Delete => ("delete", bucket.delete(to, key, None).await),
-                Step::DeleteVersion(it) => {
-                    ("delete_version", bucket.delete(to, key, Some(it)).await)
-                }
+                Step::DeleteVersion(it) => match bucket.delete(to, key, Some(it)).await {
+                    // As a failure it would be tried for years, and enough of those stop the mirror.
+                    Err(error) if is_locked(&error) => {
+                        eprintln!("{}: the copy keeps a version that is locked", bucket.url(key));
+                        deletions.locked.insert(it);
+                        continue;
+                    }
+                    outcome => ("delete_version", outcome),
+                },
             };
             outcome?;
             self.meters.changes.inc();
@@ -106,4 +133,9 @@ impl Copier<'_> {
         }
         Ok(())
     }
+}
+
+/// A token that lacks the role gets the same status.
+fn is_locked(error: &anyhow::Error) -> bool {
+    is_forbidden(error) && error.to_string().contains(&CatalogError::Locked.to_string())
 }

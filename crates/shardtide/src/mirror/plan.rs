@@ -21,6 +21,9 @@ pub struct Deletions {
     displaced: BTreeSet<ContentId>,
     /// A version with these bytes has been removed. `None` stands for a delete marker.
     removed: BTreeSet<Option<ContentId>>,
+    /// The copy has refused to remove these versions.
+    #[serde(skip)]
+    pub locked: BTreeSet<VersionId>,
 }
 
 impl Deletions {
@@ -71,7 +74,9 @@ pub fn plan<'a>(
     }
     let (doomed, kept): (Vec<_>, Vec<_>) = copy.iter().partition(|it| {
         !matched.contains(&it.version)
-            && deletions.is_some_and(|all| all.removed.contains(&id_of(it)))
+            && deletions.is_some_and(|all| {
+                all.removed.contains(&id_of(it)) && !all.locked.contains(&it.version)
+            })
     });
     let current = kept.last();
     let is_covered = current.is_some_and(|it| !matched.contains(&it.version));
@@ -137,6 +142,7 @@ mod tests {
         let deletions = events.map(|(displaced, removed)| Deletions {
             displaced: displaced.bytes().chain(removed.bytes()).filter_map(id).collect(),
             removed: removed.bytes().map(id).collect(),
+            locked: BTreeSet::new(),
         });
         let mut letters = copy.as_bytes().to_vec();
         for step in plan(&versions(original), &versions(copy), deletions.as_ref()) {

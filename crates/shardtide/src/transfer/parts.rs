@@ -47,7 +47,9 @@ async fn resume(upload: &Upload<'_>) -> Result<Uploaded> {
     let path = format!("/v1/uploads/{}", upload.id);
     let (saved, fills_a_stripe) =
         upload.api.attempt(async |to| saved_parts(to, &path).await).await?;
-    let len = part_len(upload.size, fills_a_stripe);
+    // An empty blob has one empty part.
+    let end = upload.size.max(1);
+    let len = part_len(end, fills_a_stripe);
     let send = async |(number, start): (u32, u64)| {
         let (size, path) = (len.min(upload.size - start), format!("{path}/parts/{number}"));
         match saved.contains(&SavedPart { number, size }) {
@@ -58,9 +60,9 @@ async fn resume(upload: &Upload<'_>) -> Result<Uploaded> {
         }
         anyhow::Ok(())
     };
-    let parts = stream::iter((1..).zip((0..upload.size).step_by(len as usize)));
+    let parts = stream::iter((1..).zip((0..end).step_by(len as usize)));
     parts.map(&send).buffer_unordered(MOST_AT_ONCE).try_collect::<()>().await?;
-    upload.finish(upload.size.div_ceil(len) as u32).await
+    upload.finish(end.div_ceil(len) as u32).await
 }
 
 /// With the size of part that fills a stripe.

@@ -95,7 +95,7 @@ impl Upload<'_> {
             return self.held(self.send_whole(|to| to.request(Method::PUT, &path)).await?);
         };
         let (header, tries) = (BASE64_STANDARD.encode(serde_json::to_vec(object)?), Tries::new());
-        if self.size > MOST_IN_ONE_REQUEST || self.size > 0 && header.len() > MOST_IN_A_HEADER {
+        if self.size > MOST_IN_ONE_REQUEST || header.len() > MOST_IN_A_HEADER {
             return parts::upload(self).await;
         }
         let request = |to: &Gateway| {

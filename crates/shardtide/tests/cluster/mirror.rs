@@ -78,6 +78,42 @@ for key in '../odd key', 'cut/below', 'gone':
 }
 
 #[test]
+fn a_version_that_the_copy_has_locked_stays_and_holds_nothing_up() {
+    let (from, to) = Cluster::two(SMALL, SMALL);
+    let lock = "s3.create_bucket(Bucket='reels', ObjectLockEnabledForBucket=True)
+rule = {'DefaultRetention': {'Mode': 'COMPLIANCE', 'Years': 7}}
+s3.put_object_lock_configuration(Bucket='reels', ObjectLockConfiguration={'ObjectLockEnabled': 'Enabled', 'Rule': rule})";
+    boto3(&to, lock);
+    let fill = "s3.create_bucket(Bucket='reels')
+s3.put_bucket_versioning(Bucket='reels', VersioningConfiguration={'Status': 'Enabled'})
+for key, body in ('cut', 'good'), ('cut', 'bad'), ('gone', 'old'):
+    s3.put_object(Bucket='reels', Key=key, Body=body)";
+    boto3(&from, fill);
+    let run = || Ran::of(&mut mirror(&from, &to, "--delete")).ok();
+    run();
+    let remove = "for key in 'cut', 'gone':
+    s3.delete_object(Bucket='reels', Key=key, VersionId=s3.head_object(Bucket='reels', Key=key)['VersionId'])";
+    boto3(&from, remove);
+    run();
+    assert_eq!(objects(&to), objects(&from));
+    let kept = contents(&to);
+    assert!(kept.contains("b'bad'") && kept.contains("b'old'"), "{kept}");
+    assert!(run().contains("Changes: 0."));
+}
+
+#[test]
+fn it_copies_an_empty_object_whose_attributes_fit_in_no_header() {
+    let (from, to) = Cluster::two(SMALL, SMALL);
+    let fill = "s3.create_bucket(Bucket='reels')
+s3.put_object(Bucket='reels', Key='slate', CacheControl=chr(34) * 5000, Metadata={'note': chr(34) * 2000})
+tags = [{'Key': str(n) + chr(0x8a9e) * 127, 'Value': chr(0x8a9e) * 256} for n in range(10)]
+s3.put_object_tagging(Bucket='reels', Key='slate', Tagging={'TagSet': tags})";
+    boto3(&from, fill);
+    Ran::of(&mut mirror(&from, &to, "")).ok();
+    assert_eq!(contents(&to), contents(&from));
+}
+
+#[test]
 fn it_goes_on_after_it_or_either_cluster_is_killed_and_says_how_far_behind_it_is() {
     let (from, to) = Cluster::two(SMALL, &format!("{SMALL} --stripe-size 2MB"));
     fs::write(from.path("master"), Blob::random(60_000_000).bytes()).unwrap();
