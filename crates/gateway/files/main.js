@@ -67,6 +67,7 @@ async function addHere(files) {
   if (!flags.contains("may-add")) throw new Error("Your token can only read.");
   $("opening").hidden = false;
   const found = await Promise.resolve(files).finally(() => ($("opening").hidden = true));
+  if (found.some(({ path }) => path.includes("/"))) $("no-links").hidden = false;
   enqueue(found.map(({ file, path }) => ({ file, bucket, key: folderOf(prefix) + path })));
   hideUnfinished();
 }

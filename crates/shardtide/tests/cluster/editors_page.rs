@@ -274,3 +274,34 @@ fn a_new_buckets_name_cannot_name_an_object() {
     browser.sees("#problem", "A bucket's name");
     assert_eq!(boto3(&cluster, "print(s3.list_objects_v2(Bucket='reels')['KeyCount'])"), "0\n");
 }
+
+#[test]
+fn a_dropped_folder_that_cannot_be_read_whole_is_refused_by_name() {
+    let cluster = Cluster::up(SMALL);
+    boto3(&cluster, "s3.create_bucket(Bucket='reels')");
+    shell(&cluster, r"mkdir -p day/sound; touch day/cut.edl day/sound/$'caf\xe9'");
+    let browser = page(&cluster, "editor");
+    browser.drop_in(&cluster.path("day"));
+    browser.sees("#problem", "Nothing was added, since the browser can't open day/sound");
+}
+
+mod known_bugs {
+    use testkit::known_bug::expect_failure;
+
+    use super::*;
+
+    #[test]
+    fn a_dropped_folders_symbolic_link_is_saved_or_counted_as_not_saved() {
+        let cluster = Cluster::up(SMALL);
+        boto3(&cluster, "s3.create_bucket(Bucket='reels')");
+        shell(&cluster, "mkdir day; touch day/cut.edl master.mxf; ln -s ../master.mxf day");
+        let browser = page(&cluster, "editor");
+        browser.drop_in(&cluster.path("day"));
+        browser.sees("#stop", "Close");
+        browser.sees("#no-links", "symbolic links");
+        let progress = browser.text("#progress").unwrap();
+        expect_failure("folder-1", "1 of 1 file saved", || {
+            assert!(progress.contains("of 2 files"), "{progress}");
+        });
+    }
+}
