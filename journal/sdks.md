@@ -40,6 +40,9 @@ A preflight has no token, and needs the bucket's rules.
 | a cache | a new rule would work only later, and made-up buckets would miss it anyway |
 | **a read with no transaction, four at a time for each gateway** | chosen. An outsider can delay other pages, but can't load the ledger. A stale rule grants nothing |
 
+At first signed requests shared those turns, and one waited for all of 900 preflights that had queued up. They now have four of their own, and the editors' page reads no rules.
+A flood can still delay other preflights. One process with 2,000 connections did not: they took 1 to 16 ms.
+
 ## Forms
 
 `s3s` gathers the file in memory. `multer` streams it, but buffers all that it can get while it looks for a field. So it is given the first 24 KiB, and the rest only once it has found the file.

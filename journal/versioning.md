@@ -54,6 +54,8 @@ It was read for ways to lose a locked or current version, and each lead was trie
 | found | fix |
 | --- | --- |
 | **Whoever had a link for a put, as boto3 makes by default, could add `&legal-hold` or `&retention`,** which version 2 doesn't sign. With an admin's link that lifted a hold, and locked the version until 2120 | a version 2 link may have only the subresources that it signs |
+| **A version 2 link to one version, with a `response-` header, gave the current version too.** Values are signed unescaped, so `%26versionId%3D…` at the end of the header's value keeps the signature | a signed value may not contain `&` and a signed parameter's name |
+| A merge of a short lock for compliance and a long one for governance gave a long one for compliance | the retention keeps both dates. To keep only the first lock would have broken the second's promise |
 | After `--abandon-edits` the backup's lifecycle rules ran on, though the gap may have had a legal hold, or the rule's withdrawal | a rebuild that lacks edits disables the rules, as it drops tokens |
 | With two histories, a lock on a null version hid the put that had replaced it in the other | the locked one goes by its own ID |
 | A bucket's *default* retention was still dated by one coordinator. One that was 3,000 days fast locked a version for 3,002 days, for compliance | each edit carries the cluster's date |

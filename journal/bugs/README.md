@@ -21,6 +21,7 @@ IDs in one row are the same bug. Those like `store-2` come from the reviews of t
 | [blank-1b](blank-1.md) | open | A node that has healed of a zeroed log counts as missing in a rebuild, for `--delete-after` | `a_store_that_has_healed_of_a_zeroed_log_counts_in_a_rebuild` | a fix would weaken a guard |
 | [A3](A3.md) | open | Far beyond f, a backup from before a switch is believed | `nodes_that_missed_a_switch_do_not_vouch_for_a_backup_that_lacks_uploads` | a fix stopped uploads, and was undone |
 | [F1c](F1c.md) | open | A node that is asked for help can answer with a forgery | `a_leaver_cannot_hand_over_a_forgery` | outside the promises; a fix needs a new format or protocol |
+| [folder-1](folder-1.md) | open | The editors' page leaves out a folder's symbolic links | `a_dropped_folders_symbolic_link_is_saved_or_counted_as_not_saved` | the browser hides them |
 | [scopes-1](scopes-1.md) | open | A scoped token can tell that the cluster had the bytes which it uploads | `a_certificate_does_not_tell_a_scoped_token_that_the_cluster_had_its_bytes` | a fix needs a blob for each scope |
 | [store-11](store-11.md) | open | A partly zeroed file is claimed until it is read | `slivers_at_the_zeroed_end_of_a_segment_are_not_claimed` | no fix is possible |
 | [A6](A6.md) | partly fixed | `fsck` passes a sliver that a faulty gateway got wrong before its checksum | `a_clean_fsck_leaves_no_parity_that_was_wrong_before_its_checksum_was_made` | a holder that is reported decodes the stripe |
