@@ -54,12 +54,13 @@ class Links(Case):
 
     def test_a_default_link_to_one_version_gives_no_other(self):
         self.s3.put_bucket_versioning(Bucket=self.bucket, VersioningConfiguration={"Status": "Enabled"})
-        shared = {"VersionId": self.put("a", b"trailer")["VersionId"], "ResponseContentType": "video/mp4"}
+        shared = {"ResponseContentDisposition": 'attachment; filename="Q&A=1.mp4"', "ResponseContentType": "video/mp4"}
+        shared["VersionId"] = self.put("a", b"trailer")["VersionId"]
         self.put("a", b"master")
-        saved_as = {"ResponseContentDisposition": 'attachment; filename="Q&A=1.mp4"'}
-        link = self.s3.generate_presigned_url("get_object", self.at("a") | shared | saved_as)
+        link = self.s3.generate_presigned_url("get_object", self.at("a") | shared)
         self.assertEqual(send("GET", link), (200, None))
         for name in "versionId", "response-content-type":
+            self.assertIn(f"&{name}=", link)
             self.assertEqual(send("GET", link.replace(f"&{name}=", f"%26{name}%3D")), (403, "AccessDenied"))
 
     def test_a_default_link_cannot_ask_for_what_is_not_supported(self):
