@@ -87,6 +87,7 @@ The open ones are in the README's [known issues](../README.md#known-issues). [pa
 - [upload-path](upload-path.md): where the time of an upload goes, and what shortened it.
 - [read-path](read-path.md): lost rows, one fast stream, and what a read costs.
 - [bytes](bytes.md): fewer copies, TLS records outside rustls, and why that gained so little.
+- [overlap](overlap.md): the timeline of one upload, saving beside MD5, and a review of those records.
 - [overload](overload.md): bounded memory and useful throughput under too much load.
 - [admission](admission.md): admitting by delay, so that a flood slows a cluster and never stops it.
 - [full-processors](full-processors.md): calls that share a waking, and editors who give way to a change.
