@@ -5,7 +5,7 @@ A page tells of the code as it was then. [ARCHITECTURE.md](../ARCHITECTURE.md) t
 *The brief* is the archive's requirements, which the README's [promises](../README.md#what-it-promises) restate. *The referee* is the independent load checker of the [benchmarks](../docs/benchmarks.md).
 
 [bugs](bugs/README.md) has the table of every bug that was known at 6b9345b or found since, fixed or open. Most have a page: how it showed, its cause, its fix, its test and the cost.
-The open ones are in the README's [known issues](../README.md#known-issues). [patches](patches) has the changes that fixes made necessary to the independent checks.
+The open ones are in the [known issues](../docs/known-issues.md). [patches](patches) has the changes that fixes made necessary to the independent checks.
 
 **Coding and storing**
 
@@ -107,6 +107,9 @@ The open ones are in the README's [known issues](../README.md#known-issues). [pa
 - [cost-of-the-fixes](cost-of-the-fixes.md): what the fixes since 6b9345b cost, as measured.
 - [fleet-figures](fleet-figures.md): the latest timing of requests and changes on 1,000 and 2,000 nodes, and why time slices for repair stay out.
 - [fixed-cost-figures](fixed-cost-figures.md): what the cuts to a request's fixed cost gained on 1,000 and 2,000 nodes, and the bars that they miss.
+- [benchmarks-0.1](benchmarks-0.1.md): every run of release 0.1, beside Ceph and the first working version.
+- [benchmarks-earlier](benchmarks-earlier.md): every timed run before those.
+- [benchmarks-machines](benchmarks-machines.md): every run on separate machines, up to 250.
 - [test-kit](test-kit.md): one driver and one judge in place of three and two, and where each old check went.
 - [promises](promises.md): where the documents contradicted each other or had grown weaker, and what became of each.
 - [new-operator](new-operator.md): the documents, followed from a fresh clone, and what got in the way.

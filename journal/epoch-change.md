@@ -60,4 +60,4 @@ that are alive but not ready stop being waited for, within f. Their predecessors
 ## Measured
 
 On handoff-20, the first complete build (2914fde) finished in 14.2 s with a crash, where T was 13 s
-and the bound 51 s. No upload was retried. [docs/benchmarks.md](../docs/benchmarks.md) has the rest.
+and the bound 51 s. No upload was retried. [benchmarks-0.1.md](benchmarks-0.1.md) has the rest.

@@ -44,7 +44,7 @@ the time. Putting rounds and renewals first, before uploads spoil their reads, g
 run, at a load average of 1,250.
 
 **What is left.** Deleting a blob takes two trips, and dropping a hold two, each under the lock. A far standby adds its own round trip
-to every commit. [On machines](../docs/benchmarks-machines.md#other-faults-on-25-machines) the median upload at 30 ms fell from about 0.9 s to 0.5.
+to every commit. [On machines](benchmarks-machines.md#other-faults-on-25-machines) the median upload at 30 ms fell from about 0.9 s to 0.5.
 
 ## Noticing a new primary
 

@@ -1,6 +1,6 @@
 # The read path
 
-All figures are from release builds on a shared machine, at the load given. [docs/benchmarks.md](../docs/benchmarks.md) has the
+All figures are from release builds on a shared machine, at the load given. [benchmarks-0.1.md](benchmarks-0.1.md) has the
 careful ones.
 
 ## A lost row

@@ -1,7 +1,7 @@
 # Real machines
 
 One machine can't show a power cut, a silent peer or a real network. The figures are in
-[docs/benchmarks-machines.md](../docs/benchmarks-machines.md); this is what broke, and what we learnt.
+[benchmarks-machines.md](benchmarks-machines.md); this is what broke, and what we learnt.
 
 ## One command for every machine
 
@@ -101,13 +101,13 @@ primary's VM. Uploads were then fine, but reads still waited 6.6 s, with no VM o
 At a switch each of 162 new holders has the ledger describe its stripes in each of its volumes, some 2,600 reads at once. They shared a coordinator's eight connections with
 editors' lookups, first come first served, and the 3 s limit counted the queue. A read that timed out in mid-query closed its connection, so PostgreSQL was also starting new backends.
 
-Healing now queues apart for three of the eight, and that wait isn't in the 3 s (c91b5e0). In [one run](../docs/benchmarks-machines.md#a-stall-after-the-switch-on-2000-nodes) the p99 of ranges in the change was
+Healing now queues apart for three of the eight, and that wait isn't in the 3 s (c91b5e0). In [one run](benchmarks-machines.md#a-stall-after-the-switch-on-2000-nodes) the p99 of ranges in the change was
 134 ms, where four runs before had 1,108 to 9,389, and the change took as long as ever. A pool of its own would have done the same with more connections; we didn't build it. `fsck`'s reads have since joined that queue, and
 `a_lookup_passes_bulk_reads_that_are_stuck` fails if either kind leaves it.
 
 ## 250 machines
 
-[Two runs](../docs/benchmarks-machines.md#2000-nodes-on-machines-of-one-core) put the 2,000 nodes on one-core VMs, 17 and then 9 to a core. The target has two.
+[Two runs](benchmarks-machines.md#2000-nodes-on-machines-of-one-core) put the 2,000 nodes on one-core VMs, 17 and then 9 to a core. The target has two.
 
 - **The change didn't slow uploads** in either, and no upload failed.
 - **Traffic for each byte rebuilt missed its bar:** 1.825 at 17 nodes a core, and 1.293 at 9. Crowding alone doesn't explain it, since VMs of four cores gave 1.15 at 22 nodes a core.

@@ -37,7 +37,7 @@ uploads' total time, over what the calm's line through size and latency gives fo
 | the same with `SCHED_IDLE` | 47 / 131 | 62 / 223 | 1.30 | 24.9 | | 2.87 | 16 |
 
 So the one undisturbed run kept to twice calm, and one run proves little. From then on the host withheld about half of the machine's CPU
-whenever it was busy, and nothing more could be timed. Three later [runs of the whole workload](../docs/benchmarks-earlier.md#fleet-2000-on-tmpfs) did not keep to it: 8.1, 2.5 and 2.1 times calm.
+whenever it was busy, and nothing more could be timed. Three later [runs of the whole workload](benchmarks-earlier.md#fleet-2000-on-tmpfs) did not keep to it: 8.1, 2.5 and 2.1 times calm.
 
 **Not kept.** The longer period cost 5 s and saved no segments. `SCHED_IDLE` for repair's threads helped in both pairs: Linux counts
 their processor as free when an editor's thread wakes. But it starves them on a saturated machine, and only a privileged process can undo it. 1c9f8c1 has

@@ -32,7 +32,7 @@ other tenants. `scripts/watch-disk` (at b2838ed) prints the disk's counters besi
 - **On tmpfs the change can hardly be felt:** 42/143, and then 52/150.
 
 But `calm-400`, the same traffic with no change, did not meet the slow disk in either of its runs (B). Nor did B's storm.
-The release was [timed on a disk that never slowed](../docs/benchmarks.md), and none of its eight storms or twelve handoffs collapsed. That fits, but it is no cure.
+The release was [timed on a disk that never slowed](benchmarks-0.1.md), and none of its eight storms or twelve handoffs collapsed. That fits, but it is no cure.
 
 **A second cause is stolen CPU.** Healing takes about 8 cores. Once (seed 1 on A) the host then withheld 24 to 38% of all
 the processors' time, and reads slowed as much as uploads.

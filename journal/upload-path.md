@@ -2,7 +2,7 @@
 
 **The problem.** On one idle 32-core machine the first measured build was level with Ceph on calm
 uploads (p50 69 ms), and one 4 GB download reached a quarter of the cluster's peak. The figures here
-are from single runs on a shared machine; [docs/benchmarks.md](../docs/benchmarks.md) has the careful ones.
+are from single runs on a shared machine; [benchmarks-0.1.md](benchmarks-0.1.md) has the careful ones.
 
 ## Where the time goes
 

@@ -1,6 +1,6 @@
 # D4: stalls of 7 to 17 s on real machines
 
-**Breaks no promise.** That is a stall of at most 10 s, within f. The 5 s of [the benchmarks](../../docs/benchmarks-machines.md) is a bar of our own.
+**Breaks no promise.** That is a stall of at most 10 s, within f. The 5 s of [the benchmarks](../benchmarks-machines.md) is a bar of our own.
 
 | stall | where | |
 | --- | --- | --- |

@@ -2,7 +2,7 @@
 
 **Open.** A fix was built, and was not enough.
 
-**How it showed.** With 2,000 nodes of about 45 MB each, 9 or 17 to a core, rebuilders [received](../../docs/benchmarks-machines.md#2000-nodes-on-machines-of-one-core) 1.29 and 1.83 bytes for each that they rebuilt.
+**How it showed.** With 2,000 nodes of about 45 MB each, 9 or 17 to a core, rebuilders [received](../benchmarks-machines.md#2000-nodes-on-machines-of-one-core) 1.29 and 1.83 bytes for each that they rebuilt.
 
 **Cause,** by inference. Each of some 1,800 helpers then gives only about 25 KB, and inventory queries and calls that are made again after a timeout don't shrink with that. It is [C5](C5.md) in a milder form, and has the same fix to try.
 

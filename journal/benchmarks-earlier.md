@@ -1,6 +1,6 @@
 # Earlier benchmarks
 
-Every timed run from before [the release's](benchmarks.md), newest first. The systems, the checker and the commands are the same, but each
+Every timed run from before [the release's](benchmarks-0.1.md), newest first. The systems, the checker and the commands are the same, but each
 section had another virtual machine, so only the figures within one compare. The checker found no violation in any of them.
 
 - Below the first section, "this version" is 10ea54e, which ran three times beside the baseline and Ceph, and 61dacaf, three small fixes later, which ran handoff-20
@@ -12,7 +12,7 @@ section had another virtual machine, so only the figures within one compare. The
 Three rounds of `scripts/compare KIT OUT baseline,ceph,1a81059 peak@tmpfs peak ingest handoff-20`, and of `storm-400` without Ceph, with the second round in the opposite
 order. No run of 1a81059 had a violation or a retry. Latencies are in ms, and **no p99 here rests on 1,000 requests**.
 
-**These uploads are slow because of huge pages,** which this machine's host was slow to supply. We [found that later](../journal/huge-pages.md), and the release uses none.
+**These uploads are slow because of huge pages,** which this machine's host was slow to supply. We [found that later](huge-pages.md), and the release uses none.
 
 | work | bar | measured | |
 | --- | --- | --- | --- |
@@ -124,20 +124,20 @@ A ratio to calm also holds if the difference is under 50 ms.
 The profiles are of other runs, on an idle machine, and are in the journal.
 
 - **Uploads during a change.** After 14 to 22 GB the virtual disk falls from over 2,000 MB/s to under 500, for `dd` too (see `disk` below;
-  we now think that it was [the page cache](../journal/page-cache.md#bounding-it)), and
+  we now think that it was [the page cache](page-cache.md#bounding-it)), and
   a run has written that much in mid-change. In the two bad runs of twelve a write took the disk 12 and 13 ms, and in the others 1.0 or less.
   Reads didn't slow. At 450 MB/s the slivers of a 64 MB blob alone take 340 ms, which is over twice the calm's p99. On tmpfs eight runs had
   no collapse: 19/98 (1,649) calm and 20/96 (724) changing (037cc5c). On [machines whose disks were slow throughout](benchmarks-machines.md) the ratio was 0.94.
   But the change adds to the bytes that bring the fall on, and the control, `calm-20`, which has as many bytes and no change, was not run on that machine.
-  Evicting from the page cache, allocating in advance and direct writes gained nothing ([journal](../journal/shared-disk.md)).
+  Evicting from the page cache, allocating in advance and direct writes gained nothing ([journal](shared-disk.md)).
 - **Uploads on tmpfs, and CPU.** 2.4 times an upload's size is encrypted, decrypted, checksummed and written, and copying memory costs far more than
-  the erasure code. Ending a fight over the gateway's memory map raised the peak by 40% on one machine ([journal](../journal/upload-path.md)), but it hardly shows here, on one without AVX-512
+  the erasure code. Ending a fight over the gateway's memory map raised the peak by 40% on one machine ([journal](upload-path.md)), but it hardly shows here, on one without AVX-512
   and GFNI: 1.39 times the baseline, where bb6c06c had 1.42. In the first round, before the host grew busy, the peak was 2.33 times Ceph's. The CPU figure
-  includes an `fsck` at the end, about a tenth of it, which Ceph isn't charged for ([the profile](../journal/upload-path.md#what-the-processor-does-now)).
+  includes an `fsck` at the end, about a tenth of it, which Ceph isn't charged for ([the profile](upload-path.md#what-the-processor-does-now)).
 - **One download.** The serial step is the editor's one TCP connection. Larger buffers bring it to about half the peak, but would let each slow reader
-  hold 9 MB, so we don't use them ([journal](../journal/read-path.md)).
+  hold 9 MB, so we don't use them ([journal](read-path.md)).
 - **fleet-2000.** 2,000 processes share 32 cores, and the slowest uploads come while the helpers of a rebuild wake and scan. A third of that work
-  [is now gone](../journal/rebuild-order.md), but not enough. The first run on a machine is the worst, here as before, and the host withheld 4 to 14% of the CPU.
+  [is now gone](rebuild-order.md), but not enough. The first run on a machine is the worst, here as before, and the host withheld 4 to 14% of the CPU.
   With the same 2,000 nodes [on 34 machines](benchmarks-machines.md) the ratio was 1.10.
 
 ## Every run
@@ -252,7 +252,7 @@ The first ran three times beside the baseline and Ceph. The second ran alone, on
 
 Ceph's rows cover 43 s from the change's start. In the first 14 s, its uploads took 137/5,493 (279).
 The baseline's pooled ratio of 4.9 comes from its second run, in which the disk was slow; in the others it was 1.0.
-A slow disk has done [the same to a later commit](../journal/shared-disk.md).
+A slow disk has done [the same to a later commit](shared-disk.md).
 
 ### Before: storm-400
 
@@ -374,8 +374,8 @@ The checker had to retry 1 to 13 requests in each of the baseline's runs of `pea
 ## Runs of older commits
 
 These were timed in the same way, but with a fresh machine for each commit. The runs that compare
-designs are in the journal: [the stripe size](../journal/stripe-size.md) and
-[hedging](../journal/hedging.md). Lost to mistakes in our harness: one run of Ceph on handoff-20,
+designs are in the journal: [the stripe size](stripe-size.md) and
+[hedging](hedging.md). Lost to mistakes in our harness: one run of Ceph on handoff-20,
 cut off before it reported, the pooled figures for 0df7c0e, and a second round of peak for those designs.
 
 ### Earlier: handoff-20

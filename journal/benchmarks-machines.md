@@ -1,7 +1,7 @@
 # On real machines
 
-Every run on separate machines, the failed ones too. [fleet.md](fleet.md) says how to repeat them, and
-[the journal](../journal/real-machines.md) what broke. The *target* is 2,000 nodes on 1,000 machines of one core, 8% of them replaced at once.
+Every run on separate machines, the failed ones too. [fleet.md](../docs/fleet.md) says how to repeat them, and
+[the journal](real-machines.md) what broke. The *target* is 2,000 nodes on 1,000 machines of one core, 8% of them replaced at once.
 It was [never run](#not-run), and every run here is from before the [latest fixes](../CHANGELOG.md#fixed-since-6b9345b).
 
 The machines are VMs with 4 GB a core and an 8 GB disk, whose syncs take under a millisecond. Their
@@ -47,7 +47,7 @@ replaced another, and its rebuilders choked its network. Every blob was read bac
 
 ## Three later changes
 
-These ran after [the cure for congestion](../journal/congestion.md), and with nodes storing the high-water mark for each blob. The gateways' own VMs
+These ran after [the cure for congestion](congestion.md), and with nodes storing the high-water mark for each blob. The gateways' own VMs
 first filled the fleet, and the cut came 11 to 15 s after the switch. Each had two gateways.
 
 | | bar | 25 VMs in all | 2,000 nodes, small new machines: **one bar missed** | 2,000 nodes, one machine: **failed again** |
@@ -84,7 +84,7 @@ gateways' own VMs. So we can't say how much of its stalls was the storm's.
 
 ## Whole machines replaced on 2,000 nodes
 
-These came after [the shorter calls](../journal/rebuild-order.md) of a rebuild. The first two are the target's change in all but the
+These came after [the shorter calls](rebuild-order.md) of a rebuild. The first two are the target's change in all but the
 number of machines: three that hold 8% of the nodes leave, and the one with 30 is cut, 9 to 12 s after the switch. `dead-after` was 20 s, and
 the ledger's VMs had 2 cores. The third was meant to repeat the small new machines, but we put more nodes on a machine than it has ports for, and
 670 didn't start.
@@ -110,7 +110,7 @@ the ledger's VMs had 2 cores. The third was meant to repeat the small new machin
 | `fsck` | clean | clean | clean | clean |
 
 The 1.163 has the nodes, the bytes on each and the cut that gave 1.325, though not its one-core machines. No bar covers the
-ranges, whose p99 is from [the three or four seconds after the switch](../journal/real-machines.md#2000-nodes-with-whole-machines-replaced).
+ranges, whose p99 is from [the three or four seconds after the switch](real-machines.md#2000-nodes-with-whole-machines-replaced).
 
 On the fleet that the first left, the archive's mix was raised in steps of 10 s, each gateway VM running its share. No request that ended
 had failed. From 2,000 on, steps ran over and so overlapped, and we stopped the slowest gateway's last one unfinished.
@@ -145,7 +145,7 @@ One machine's two nodes left, and it was cut 9 s after the switch. A node stored
 ## A stall after the switch, on 2,000 nodes
 
 The layout of [35 VMs](#whole-machines-replaced-on-2000-nodes) again, with `scripts/fleet-trial change`. 162 nodes leave each time. The second run was on the fleet that
-the first left, with no cut, and with no coordinator on the primary's VM. The third is after [the cure](../journal/real-machines.md#lookups-queued-behind-healing), on new VMs.
+the first left, with no cut, and with no coordinator on the primary's VM. The third is after [the cure](real-machines.md#lookups-queued-behind-healing), on new VMs.
 
 | | bar | first: **failed** | second: **failed** | third |
 | --- | --- | --- | --- | --- |
@@ -236,7 +236,7 @@ certified blob was read back, and `fsck` came clean. Medians are of 5 s windows;
 The last two are over the 5 s that a change is held to. After a total cut most requests were served
 within 12 s; the four that took 15 s or more were waiting for their own TCP to notice that the gateway had gone.
 
-The distance and the silent primary were [worked on](../journal/ledger-distance.md), and tried again at `9dc44d5`, on 25 VMs in all with
+The distance and the silent primary were [worked on](ledger-distance.md), and tried again at `9dc44d5`, on 25 VMs in all with
 two gateways. Calm medians were 130 to 280 ms. Again nothing failed, and `fsck` was clean.
 
 | fault | upload median | longest stall | retries of uploads |
