@@ -1,6 +1,6 @@
 # Editors and a change on full processors
 
-**The problem.** With no core idle, the fourth and fifth promises were broken. **Floods now meet their bars, and fleet-rush has run once with no violation. A change on four full cores is still late.**
+**The problem.** With no core idle, the fourth and fifth promises were broken. **Floods now meet their bars, and no upload of fleet-rush gives up. A change on full cores is still late.**
 Single runs of 2e73d6c0, on an idle machine of 32 cores:
 
 | | |
@@ -76,8 +76,8 @@ Repair's threads have a tenth of an editor's weight. In busy-change they got 0.7
 | Gateways that all pause for a part of each second | In a flood the nodes have 1.5 s of work queued, so nothing would come free. |
 | Giving way whenever repair waits | After 30 crashes repair fills the processors by itself, and holding editors back gains it nothing. |
 
-**Chosen:** in a change each gateway [asks](../crates/client/src/repair_share.rs) two dozen nodes for the scheduler's own counters. Repair is starved if it waits for a processor for 15% of the time,
-and has under two thirds of what the nodes use. After three such samples in a row the gateway [paces](../crates/client/src/admission/pace.rs) its transfers, down to a quarter of their rate at most.
+**Built, and [taken out again](#why-the-pace-was-taken-out):** in a change each gateway asks two dozen nodes for the scheduler's own counters. Repair is starved if it waits for a processor for 15% of the time,
+and has under two thirds of what the nodes use. After three such samples in a row the gateway paces its transfers, down to a quarter of their rate at most.
 
 In busy-change that took repair from 1.0 cores to 1.5, **and the change was still unfinished after 45 s.** With no editors at all it then took over 35 s and 60 CPU s (shared), much of it for handshakes.
 No share makes a bound true that the whole machine can't keep, so repair had to get cheaper too. In fleet-rush the change took 24 s of 48, but uploads' median in it was 12 s.
@@ -105,9 +105,17 @@ Both runs of fleet-rush reached the workload's 26 GB and stopped offering upload
 | p99 afterwards, over the calm's: uploads; ranges | 2 | 1.0; 0.9 | 1.7; 1.97 |
 | failures afterwards; nodes called unwell | 0 | 0 | 0 |
 
+## Why the pace was taken out
+
+The [check of the promises](promise-checks.md) on 5fb92932, on a machine that other programs kept busy, turned the pace on in nearly every change. With only 4 to 14 requests open,
+uploads got 503 and some requests took 10 to 20 s. The door counted a pace as saturation, and a gateway that had been nearly idle was held to two stripes a second.
+So it broke the fourth promise at a light load, and it had not saved the fifth in busy-change. Without it fleet-rush's change is late, as in the table's second row.
+
+[The patch](patches/pace.patch) applies to the commit that adds it. Before it goes in again, a pace alone must refuse nobody, no work may wait over about 2 s for it,
+and it must not come on when editors take too little of the processors to matter.
+
 ## Left
 
-- **In busy-change editors hardly gave way:** they kept 70 MB/s of 79, and repair had 0.9 cores. That was not traced. A few nodes now make most of the sums, so a sample's mean may miss their waiting.
+- **With the pace, in busy-change editors hardly gave way:** they kept 70 MB/s of 79, and repair had 0.9 cores. That was not traced. A few nodes now make most of the sums, so a sample's mean may miss their waiting.
 - fleet-rush's calm still takes 28 to 30 cores, 12 of them the gateways'. In the run with no pace its p99 was set by the first seconds, before calls had begun to gather.
 - An idle node wakes 12 times a second, mostly for timers.
-- A gateway that is idle when the pace begins is sure of only two small stripes a second, for as long as repair is starved.

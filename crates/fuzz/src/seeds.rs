@@ -110,7 +110,6 @@ fn to_node() -> Vec<Vec<u8>> {
         ),
         spell(b'n', fetch()),
         spell(b'n', Withdraw { stripe: stripe().id }),
-        spell(b'n', protocol::repair_share::TimeRepair {}),
         spell(b'n', Recheck { stripe: stripe(), shards: shards(), were_read_directly: false }),
         spell(b'n', DegradedRead { stripe: stripe(), shards: shards(), rows: vec![0, 1] }),
         spell(b'n', Handoff(fetch())),

@@ -1,57 +1,9 @@
 //! What the kernel's scheduler has done with the processors.
 
-use std::{
-    fs::{self, File},
-    io,
-    os::unix::fs::FileExt,
-    time::Duration,
-};
+use std::{fs, io};
 
 use nix::libc;
-use rustix::{
-    thread::sched_getaffinity,
-    time::{ClockId, clock_gettime},
-};
-
-/// How long a thread has run, and how long it has been ready to run with no processor free.
-#[derive(Clone, Copy, Debug, Default)]
-pub struct ThreadTimes {
-    pub ran: Duration,
-    pub waited: Duration,
-}
-
-impl ThreadTimes {
-    pub fn since(self, earlier: ThreadTimes) -> ThreadTimes {
-        ThreadTimes {
-            ran: self.ran.saturating_sub(earlier.ran),
-            waited: self.waited.saturating_sub(earlier.waited),
-        }
-    }
-}
-
-/// One thread's counters, which any thread may read.
-pub struct ThreadClock(File);
-
-impl ThreadClock {
-    pub fn of_this_thread() -> io::Result<ThreadClock> {
-        File::open("/proc/thread-self/schedstat").map(ThreadClock)
-    }
-
-    /// `None` once the thread has ended. A wait counts only when it is over.
-    pub fn read(&self) -> Option<ThreadTimes> {
-        let mut line = [0; 64];
-        let len = self.0.read_at(&mut line, 0).ok()?;
-        let mut fields = str::from_utf8(&line[..len]).ok()?.split(' ');
-        let mut next = || fields.next()?.parse().ok().map(Duration::from_nanos);
-        Some(ThreadTimes { ran: next()?, waited: next()? })
-    }
-}
-
-/// How long all the threads of this process have run. A simulated one has none.
-pub fn processor_time() -> Duration {
-    let real = || clock_gettime(ClockId::ProcessCPUTime).try_into().expect("it is never negative");
-    crate::simulated().map_or_else(real, |_| Duration::ZERO)
-}
+use rustix::thread::sched_getaffinity;
 
 /// How the processors that this thread may run on have spent their time.
 #[derive(Clone, Copy, Debug, Default, PartialEq)]

@@ -5,7 +5,7 @@ use std::panic::{self, AssertUnwindSafe};
 /// Runs `test`, which asserts the right behaviour, and passes only if it fails with a message that
 /// contains `symptom`. So a fix is noticed, and so is a test that has come to fail for another reason.
 ///
-/// `id` is the bug's name in the README's known issues.
+/// `id` is the bug's name in `journal/bugs`.
 #[track_caller]
 pub fn expect_failure(id: &str, symptom: &str, test: impl FnOnce()) {
     let Err(failure) = panic::catch_unwind(AssertUnwindSafe(test)) else {

@@ -4,11 +4,9 @@
 //! follows their delay keeps the queues at the nodes and the ledger short, so the excess waits here,
 //! where it costs nothing and goes when its client does. While that backlog is long, new transfers
 //! wait at the [door](door), or are refused. Those that have been admitted are only ever slowed.
-//! While a change is short of processors, slots are also given out at a [pace](pace).
 
 mod door;
 mod limit;
-mod pace;
 mod queue;
 #[cfg(test)]
 mod tests;
@@ -34,7 +32,6 @@ use tokio::{
 pub use self::door::CROWD;
 use self::{
     limit::TARGET,
-    pace::Pace,
     queue::{Id, Queue, Refusal, Started},
 };
 use crate::{Error, Result};
@@ -44,9 +41,6 @@ pub const FIXED_COST: usize = 8 << 20;
 
 /// How often a transfer at the door has its case looked at, if nothing else happens.
 const RECONSIDER: Duration = Duration::from_millis(100);
-
-/// How often work that waits for the pace is looked at.
-const PACE_TICK: Duration = Duration::from_millis(20);
 
 /// While one kind of transfer floods the cluster, the other may have this part of its limit.
 const SHARE: usize = 2;
@@ -95,42 +89,6 @@ impl Admission {
         let refusal = account.queue().refuse_for(Bottleneck::Ledger);
         RequestContext::current().inspect(|request| request.set_retry_after(refusal.retry_after));
         Error::unavailable(Cause::Overload, "there are too many requests for the ledger")
-    }
-
-    pub fn is_paced(&self) -> bool {
-        self.0.lock().iter().any(|queue| queue.pace.cap().is_some())
-    }
-
-    /// From now on, work that waits is sure to start only [during](Admission::pace_during) something.
-    pub fn slow_down(&self) {
-        self.change_pace(Pace::slow_down);
-    }
-
-    pub fn speed_up(&self) {
-        self.change_pace(Pace::speed_up);
-    }
-
-    pub fn stop_pacing(&self) {
-        self.change_pace(|pace, _| pace.lift());
-    }
-
-    /// Meanwhile starts the work whose time has come.
-    pub async fn pace_during<T>(&self, wait: impl Future<Output = T>) -> T {
-        let mut wait = pin!(wait);
-        while self.is_paced() {
-            match timeout(PACE_TICK, &mut wait).await {
-                Ok(outcome) => return outcome,
-                Err(_) => self.0.lock().iter_mut().for_each(Queue::advance),
-            }
-        }
-        wait.await
-    }
-
-    fn change_pace(&self, change: fn(&mut Pace, Instant)) {
-        for queue in &mut *self.0.lock() {
-            change(&mut queue.pace, Instant::now());
-            queue.advance();
-        }
     }
 
     pub fn pressure(&self, transfer: Transfer) -> Pressure {

@@ -13,7 +13,6 @@ use super::{
     Delays, FIXED_COST, Token,
     door::{Door, Verdict, longest_retry_after},
     limit::{Limit, Round, TARGET},
-    pace::Pace,
 };
 
 /// A transfer whose work is on its way counts as backlog until that has come, or for this long.
@@ -38,7 +37,6 @@ pub struct Refusal {
 #[derive(Default)]
 pub struct Queue {
     pub limit: Limit,
-    pub pace: Pace,
     /// The cost of the work that is under way.
     load: usize,
     tokens: BTreeMap<Token, Share>,
@@ -162,13 +160,10 @@ impl Queue {
 
     /// Only if nothing else is waiting.
     pub fn try_start(&mut self, token: Token, cost: usize) -> Option<Started> {
-        // Work waits only while there is no room, but under a pace the passing of time makes some.
-        let now = Instant::now();
-        if self.pace.cap().is_some() {
-            self.advance();
-        }
-        self.was_limited |= self.load >= self.limit.size;
-        self.has_room(now).then(|| self.start(token, cost))
+        // Work waits only while the limit is reached.
+        let has_room = self.load < self.limit.size;
+        self.was_limited |= !has_room;
+        has_room.then(|| self.start(token, cost))
     }
 
     pub fn wait_for_turn(
@@ -222,7 +217,7 @@ impl Queue {
         self.slowest = Delays::longest(samples.iter().map(|(_, delays)| delays));
         self.round_after = self.last_id;
         self.advance();
-        self.was_limited = self.waiting > 0 && !self.is_held_by_pace();
+        self.was_limited = self.waiting > 0;
     }
 
     /// Why it has lately refused transfers, if it has.
@@ -239,31 +234,15 @@ impl Queue {
         self.load + self.arriving.len() * FIXED_COST
     }
 
-    fn has_room(&self, now: Instant) -> bool {
-        self.load < self.limit.size && self.pace.allows_start(now)
-    }
-
-    /// If so, work that waits is no reason for the limit to grow.
-    fn is_held_by_pace(&self) -> bool {
-        self.pace.cap().is_some() && self.load < self.limit.size
-    }
-
-    /// The work that gets done in about [`TARGET`].
-    fn throughput(&self) -> usize {
-        let paced = self.pace.cap().map(|rate| (rate * TARGET.as_secs_f64()) as usize);
-        self.limit.throughput().min(paced.unwrap_or(usize::MAX))
-    }
-
     fn start(&mut self, token: Token, cost: usize) -> Started {
-        self.pace.note_start(cost, Instant::now());
         self.tokens.entry(token).or_default().load += cost;
         self.load += cost;
         Started { id: self.next_id(), load: self.load_with_arrivals(), at: Instant::now() }
     }
 
     /// Starts what there is room for, of the token that has least under way, and then lets more in.
-    pub fn advance(&mut self) {
-        while self.has_room(Instant::now()) {
+    fn advance(&mut self) {
+        while self.load < self.limit.size {
             let firsts = self.tokens.iter_mut().filter_map(|(&token, share)| {
                 Some(((share.load, *share.turns.first_key_value()?.0), token, share))
             });
@@ -308,7 +287,7 @@ impl Queue {
 
     fn door(&self, token: Token, ahead: usize, waited: Duration) -> Door {
         Door {
-            backlog: self.in_targets(self.backlogs.before(token, self.throughput())),
+            backlog: self.in_targets(self.backlogs.before(token, self.limit.throughput())),
             ahead: self.in_targets(ahead * FIXED_COST),
             waited,
             clients: self.clients(),
@@ -318,21 +297,19 @@ impl Queue {
     }
 
     fn in_targets(&self, cost: usize) -> f64 {
-        cost as f64 / self.throughput() as f64
+        cost as f64 / self.limit.throughput() as f64
     }
 
     /// A lull in a flood must not let all of it in.
     fn is_congested(&self) -> bool {
-        self.limit.is_congested()
-            || self.pace.cap().is_some()
-            || is_recent(self.congested) && !self.refused.is_empty()
+        self.limit.is_congested() || is_recent(self.congested) && !self.refused.is_empty()
     }
 
     /// Says whether the transfer, which is at the door, has had its answer.
     fn judge(&mut self, token: Token, id: Id, ahead: usize) -> bool {
         let waited = self.tokens[&token].door[&id].0.elapsed();
         let verdict = self.door(token, ahead, waited).verdict();
-        self.was_limited |= verdict != Verdict::Admit && !self.is_held_by_pace();
+        self.was_limited |= verdict != Verdict::Admit;
         let answer = match verdict {
             Verdict::Wait => return false,
             Verdict::Admit => Ok(()),
@@ -354,7 +331,6 @@ impl Queue {
 
     fn refuse(&mut self) -> Refusal {
         let bottleneck = match self.slowest {
-            _ if self.pace.cap().is_some() => Bottleneck::NodeProcessors,
             Some(slowest) if is_recent(self.congested) => slowest,
             // Nothing is ending, so what counts is where the work is stuck.
             _ if self.awaiting_ledger > 0 => Bottleneck::Ledger,

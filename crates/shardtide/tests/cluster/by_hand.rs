@@ -1,4 +1,4 @@
-//! A fleet that is started as the README says, a command for each process, and serves HTTPS.
+//! A fleet that is started as `docs/deploying.md` says, a command for each process, and serves HTTPS.
 
 use std::{fs, process::Stdio};
 
