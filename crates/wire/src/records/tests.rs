@@ -2,6 +2,7 @@
 
 use std::sync::Arc;
 
+use futures::FutureExt;
 use tokio::{
     io::{AsyncReadExt, AsyncWriteExt},
     net::TcpListener,
@@ -84,6 +85,26 @@ async fn a_key_is_replaced_at_its_limit_and_when_the_peer_asks() {
         cross(&mut ours, &mut theirs, 9, 9).await;
         assert_eq!(ours.sending.sequence, 1);
     }
+}
+
+#[tokio::test]
+async fn a_peer_that_stalls_within_a_record_holds_no_more_memory_than_that() {
+    let (mut ours, mut theirs) = pair(false).await;
+    cross(&mut theirs, &mut ours, 4 * BATCH, BATCH).await;
+    let Theirs::Client(theirs) = theirs else { unreachable!() };
+    let ((mut socket, mut connection), mut sealed) = (theirs.into_inner(), vec![]);
+    io::Write::write_all(&mut connection.writer(), &[7; 3 * RECORD]).unwrap();
+    connection.write_tls(&mut sealed).unwrap();
+    let (early, late) = sealed.split_at(sealed.len() - RECORD / 2);
+
+    let mut got = vec![0; 3 * RECORD];
+    let (whole, cut) = got.split_at_mut(2 * RECORD);
+    tokio::try_join!(socket.write_all(early), ours.read_exact(whole)).unwrap();
+    assert!(ours.read(cut).now_or_never().is_none());
+    assert!(!ours.socket.received.try_reclaim(RECORD), "it has room to spare");
+
+    tokio::try_join!(socket.write_all(late), ours.read_exact(cut)).unwrap();
+    assert!(got == [7; 3 * RECORD]);
 }
 
 /// Has rustls seal two records of one byte each, and gives what is read of `forge`'s version of them.
