@@ -68,7 +68,7 @@ Only hashing several parts in vector lanes would cut the first.
 Somebody who didn't write them read be71c557, 24c17444, 1363cd0a, 1a9dfc32 and a0d5e4af, and found no wrong bytes, reused nonce, exposed memory or hang.
 
 **One bound was too loose.** A peer that stalled within a record kept the room of a whole read, up to 256 KiB. A gateway has a link for reads to each node, so 2,000 could hold 524 MB outside `--memory`.
-With the patch, a socket that has to wait keeps only the unfinished record, which makes 33 MB. Those totals are arithmetic; the test has one connection.
+Now a socket that has to wait keeps only the unfinished record, which makes 33 MB. Those totals are arithmetic; the test has one connection.
 
 A blocked link for writes holds one batch of one frame. On 2,000 nodes a frame is one shard's slivers, about 40 KB on the grid, so that is 80 MB if all block at once.
 It is outside `--memory` too, as rustls's own buffer was, and we left it.
