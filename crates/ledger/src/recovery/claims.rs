@@ -95,6 +95,12 @@ impl Remains {
         const VALUE: &str =
             "SELECT blob FROM found_versions WHERE path > $1 AND path < $2 ORDER BY path LIMIT 1";
         const BLOB: &str = "INSERT INTO found_blobs VALUES ($1) ON CONFLICT DO NOTHING";
+        // The backup's own rows came before its deletions. After a fork the replay may skip the edit that
+        // let the blob go.
+        const BLOB_UNLESS_DELETED_SINCE: &str = "INSERT INTO found_blobs SELECT $1
+            WHERE NOT EXISTS (SELECT 1 FROM edits WHERE id = $2)
+               OR NOT EXISTS (SELECT 1 FROM deletions WHERE blob = $1 AND since_ms = $3)
+            ON CONFLICT DO NOTHING";
         const HOLD: &str = "INSERT INTO found_holds VALUES ($1, $2, $3)
                             ON CONFLICT (blob, holder) DO UPDATE SET stands = excluded.stands";
         let (mut db, mut refuted) = (self.begin_collecting().await?, vec![]);
@@ -112,7 +118,13 @@ impl Remains {
                     continue;
                 }
             }
-            outcome.claims().into_iter().for_each(|blob| _ = db.write_row(sql!(BLOB, blob.0)));
+            match outcome.claims() {
+                Some(blob) if is_one_history => {
+                    db.write(sql!(BLOB_UNLESS_DELETED_SINCE, blob.0, row.0, DELETED));
+                }
+                Some(blob) => _ = db.write_row(sql!(BLOB, blob.0)),
+                None => {}
+            }
             match outcome {
                 Outcome::Named { name, object, .. } | Outcome::Locked { name, object, .. } => {
                     note_version(&mut db, &name, &Version::Object(object));

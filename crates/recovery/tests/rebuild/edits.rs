@@ -32,6 +32,7 @@ ledger::on_both_databases!(
     a_bucket_that_was_deleted_after_its_names_were_pruned_stays_deleted,
     a_blob_that_was_let_go_since_the_backup_is_not_missed,
     a_blob_that_the_backup_has_as_deleted_comes_back_only_for_a_later_edit,
+    an_edit_that_the_backup_has_is_no_later_one_though_no_node_had_vouched_for_it,
     a_name_from_another_history_keeps_its_bucket,
     the_change_that_a_rebuild_begins_has_time_for_the_record,
     rows_that_a_node_has_made_up_are_never_replayed,
@@ -511,6 +512,27 @@ async fn a_blob_that_the_backup_has_as_deleted_comes_back_only_for_a_later_edit(
     assert!(ledger.reader().blob(blob_id(0)).await.unwrap().is_none());
     assert!(ledger.reader().blob(blob_id(1)).await.unwrap().is_some());
     assert!(told.contains(&blob_id(0).to_string()), "{told}");
+}
+
+/// Nodes that are away keep the ledger's last edits from being vouched for.
+async fn an_edit_that_the_backup_has_is_no_later_one_though_no_node_had_vouched_for_it(
+    db: &Scratch,
+) {
+    let rig = Rig::start(db).await;
+    rig.edit(&[Grace(0)]).await;
+    rig.vouch().await;
+    rig.edit(&[Hold(0, "ada"), Put("a", 1), Hold(2, "ada")]).await;
+    rig.edit(&[Delete("a"), ReleaseAll(0), ReleaseAll(1), ReleaseAll(2)]).await;
+    sleep(Duration::from_millis(20)).await;
+    rig.ask(|txn| txn.delete_blobs([0, 1, 2].map(blob_id).into()).boxed()).await;
+    db.back_up();
+    rig.edit(&[Hold(2, "bo")]).await;
+    db.restore();
+    rig.rebuild(Consent::default()).await.unwrap();
+    rig.assert_names(&[("a", None)]).await;
+    let ledger = open(db).await;
+    assert!(ledger.reader().blob(blob_id(2)).await.unwrap().is_some());
+    assert_eq!((ledger.cache().totals().0, ledger.cache().view().fleet.lost_blobs), (1, 0));
 }
 
 /// The node that alone had its row was left out of the first rebuild, and is back for the second.

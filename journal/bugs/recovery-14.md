@@ -1,0 +1,13 @@
+# recovery-14: a rebuild brought back a blob that the backup has as deleted
+
+**How it showed.** In one history of the simulator a blob was held at 21.6 s, released at 22.3 s and deleted at once. After a rebuild from a backup of 27.7 s it was back, with the hold `(rebuilt)`. Nothing was lost.
+
+**Cause.** Such a blob is left out unless a later edit holds or names it, and every row that is replayed counted as later. But the replay begins after the last row that the nodes had vouched for, and here that was from before the hold.
+
+**Wrong guesses** were that edits were missing, and that the judge was too strict. Copies of the ledger from that run showed one unbroken record, and the blob in `found_blobs`.
+
+**Fix.** In one history, a row that the backup has is no claim on a blob that the backup has deleted. That takes a statement with two lookups for each replayed hold or name, which was not timed.
+
+**What is left.** If the replayed rows fork, the blob still comes back, as in [B4](B4.md). The replay may then skip the edit that let it go, and a name would be left without its blob.
+
+**Test.** `an_edit_that_the_backup_has_is_no_later_one_though_no_node_had_vouched_for_it`.
