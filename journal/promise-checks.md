@@ -21,6 +21,7 @@ clients send and get while it deals faults, and judges that record. Every run bu
 | 20c134fc | 4104 | all 89 | 225,849 | 775 | 314 | all 79 held. The check waits for `/readyz`, so it doesn't meet what is left of [fourth-7](bugs/fourth-7.md) |
 | 1134e219, the dev profile | 5105 | all 89 | 261,982 | 792 | 314 | 76 held. **3 broken:** S6, M3 and C13, the last because the check mistook the code |
 | the same, with `--code redstuff` | 5105 | the 25 that are named for Red Stuff | 75,443 | 149 | 96 | C13 held. **1 broken:** S6 |
+| 5fb92932, the dev profile | 6206 | all 89, one of them cut short | 266,654 | 727 | 287 | 70 held. **[9 broken](#5fb92932):** S6, C1, C2, C3, C4, C6, B10, K3, and C13 as before. A later run also broke B7 |
 
 **On 1134e219** no blob was lost, and no wrong byte was sent. The load was 39 to 93.
 
@@ -45,6 +46,53 @@ of a bound of 16. One whose disk hung held it for 21 s, of 13 or 14, on both cod
 
 **Some passes are owed to the longer bound.** It has grown by the time to read back what is stored. With rot on a node that stays, a change took 30 s of 33, where it had taken 35 of 27.
 So that pass, and C6's on one seed, don't show that change-8 is mended.
+
+## 5fb92932
+
+No blob was lost or denied, and no wrong byte was sent. M3 held again, and the 12 repros of b7cba580's bugs were all gone. A full CI and builds ran beside it, at a load of 130 to 507.
+
+| promise | what happened | why |
+| --- | --- | --- |
+| C1, nothing is refused | 95 requests got 503 within f, in 8 scenarios | [The pace](full-processors.md), which the busy machine turned on in change after change. 90 were told of too many transfers for the nodes' processors. Five puts had been held for 8 to 10 s, and might have undone a later edit |
+| C2, no stall over 10 s | 14 requests took 10 to 20 s, in 5 scenarios | Each began within 6 s after its gateway had begun to pace |
+| C6, a change's bound with a wiped holder | three changes of `chaos-a-third` and `chaos-aged-hdd` were 2 to 9 s late | Time. They were waiting for holders to report ready |
+| C4 and C6, in `chaos-thousand-shards` | a change ended at twice its bound, without a sound successor | Time. That node took 57 s for 4.6 MB, and began again four times, three of them for a sum that a survivor couldn't make |
+| K3, healing, in the same | `fsck` had not ended after 120 s, which ended the scenario | Time. The margin was whole 37 s after the last fault, and rot was still being found and mended. Everything was then read back |
+| C3 and B10, in `storm-redstuff` | 22.3 s, of a bound of 22.2 | Time. Two successors were still working |
+| S6 | 1,135 completions in 47 scenarios | Every one got the 400 of [tools-1](bugs/tools-1.md), which is meant |
+| C13 | 6.9 and 8.8 times, of 1.25 | The check takes the grid for Red Stuff. With the code named it measured 1.01 and 1.04 |
+
+**The pace was a bug, and 1bc9673d has removed it.** The door took a pace for saturation, and any upload that ended in an error after a wait for a client that had given up.
+So one upload under a wrong ID had others refused, where only 8 to 14 requests were open. The program without the pace was not checked here.
+
+**To compare,** 9144305a, which has no pace, ran on the same seed, at a load of about 200 to 400. In four of the scenarios that had broken C1 and C2 it broke neither, and C6 once.
+Then both builds ran two scenarios side by side. Both kept the storm's bound. Both broke C4 and C6 in `chaos-thousand-shards`, so that is older, and likely [change-5b](bugs/change-5b.md).
+There the older also broke C1 and C3 once, and **5fb92932 broke B7,** with a change of 42 s for a bound of 17.5, which was still waiting for sound nodes. None of this was run on an idle machine, so it isn't proved that load is the only cause.
+
+### Versions, locks, upgrades, folders and the mirror
+
+[A new scenario](patches/check-versions.patch) ran on each ledger, on seed 6206. Twelve clients with an admin's token wrote, copied, locked and removed versions of 40 uneven keys. Nodes, gateways and coordinators were killed in six rounds,
+and everything in two. That is beyond f at times, so it judges answers, and not refusals or time. Of 35,517 requests 22,906 met a closed port. At the end the ledger was rebuilt from a backup of the first seconds.
+
+| promise | checks | broken |
+| --- | --- | --- |
+| A version has its own bytes | 3,538 | 0 |
+| A confirmed version is found until it is removed | 2,676 | 0 |
+| A removed one stays away | 1,155 | 0 |
+| A write makes at most one version | 1,072 | 0 |
+| The current version is the newest | 908 | 0 |
+| A listing is whole, and in the order of time | 336 | 0 |
+| A locked or held version can't be removed | 757 | 0 |
+| A lock for compliance can't be shortened | 112 | 0 |
+| A confirmed lock shows | 1,863 | 0 |
+| A rebuild leaves a key's versions as they were | 80 | 0 |
+| `mirror --follow`, killed once, has every version's bytes, in order | 944 | 0 |
+| `put -r --to` and `get -r` keep a folder's bytes and dates | 26 | 0 |
+| `upgrade --finish` is refused until all are new, and then works | 6 | 0 |
+| S6 | 189 | **19,** by tools-1, though with versioning the completion would destroy nothing |
+
+The next release was the same program, posing as it. The cluster ran mixed, was taken back, and was then upgraded. The judge caught all six doctored histories.
+Not checked: lifecycle rules, a lock's end, locks through a failover, lesser roles, `mirror --delete`, and `get -r` on unsafe keys.
 
 ## The referee
 
