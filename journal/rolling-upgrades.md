@@ -49,6 +49,16 @@ Three of four runs timed out there, with a restarted node that had yet to heal a
 That is one run of each, at a load average of 100 to 600. The judge allowed no request to be refused or cut, even once. A roll goes forwards and back during changes, half way forwards, through a change with a dead leaver, and on to the finish.
 The made-up release leaves its fields at their defaults, and doesn't grow the structs of the HTTP API, or those that the other crates define.
 
+## An independent test
+
+| found, with a posed next release | fix | left |
+| --- | --- | --- |
+| `--finish` passed while an old gateway that had just started was ready. Its announcement waited up to 2 s in a coordinator's memory | an older gateway's first is written at once | the half second before it announces itself |
+| a newer coordinator on an empty database made a cluster of its own version, and refused the old nodes in the handshake. So it never learned that the ledger was the wrong one, and nothing guarded the first advance | a cluster with no committee takes calls from older programs | only the newer program rebuilds into that database |
+
+**The roll's timeouts came from its 10 KB/s.** In a change held to that, a restarted node had the margin back after 0.6 s if it had missed nothing, 8.5 s for 42 KB, and 21 s for 167 KB, with either program.
+One that was also a successor took over 50 s for 42 KB. By reading, that is because the rate is spent in the order asked, and one sliver of its handoff took a minute.
+
 ## Pins
 
 | option | verdict |

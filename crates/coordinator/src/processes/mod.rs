@@ -8,7 +8,7 @@ pub(crate) mod table;
 mod upgrade;
 
 use std::{
-    collections::BTreeMap,
+    collections::{BTreeMap, BTreeSet},
     sync::{Arc, OnceLock},
     time::Duration,
 };
@@ -44,6 +44,7 @@ pub struct Processes {
     heard: Mutex<Heard>,
     /// As of then.
     report: Mutex<Vec<ProcessStatus>>,
+    recorded_runs: Mutex<BTreeSet<u64>>,
     /// Held for each write, so that reports are adopted in order.
     writing: tokio::sync::Mutex<()>,
     /// This coordinator's own.
@@ -87,8 +88,10 @@ impl Coordinator {
     pub(crate) async fn announce(self: Arc<Self>, announce: Announce) -> Result<(), RpcError> {
         // Without the ledger it can't record the announcement, and the gateway should try another.
         self.with_cache(|_| ())?;
-        if announce.stopping {
-            // It won't be announced again, so it is written to the ledger now.
+        let is_new_blocker = announce.newest_version < protocol::ClusterVersion::newest()
+            && !self.processes.recorded_runs.lock().contains(&announce.run);
+        // A stop won't be announced again, and an upgrade's finish goes by the ledger alone.
+        if announce.stopping || is_new_blocker {
             return Ok(self
                 .pool(just_heard(ProcessRole::Gateway, announce), Standbys::default())
                 .await?);
@@ -164,11 +167,12 @@ impl Coordinator {
                 table.hear_standbys(standbys, now);
                 table.prune(now);
                 txn.set_document(DOCUMENT, &table).await?;
-                Ok((report_of(&table, txn), table.addresses().collect()))
+                Ok((report_of(&table, txn), table.addresses().collect(), table.runs().collect()))
             }
             .boxed()
         });
-        let (report, addresses) = report.await?;
+        let (report, addresses, runs) = report.await?;
+        *self.processes.recorded_runs.lock() = runs;
         self.processes.directory.confirm(addresses);
         self.processes.adopt(report);
         Ok(())

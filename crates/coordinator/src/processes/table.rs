@@ -108,6 +108,10 @@ impl ProcessTable {
         self.0.values().filter_map(|(at, it)| Some((it.address.clone()?, *at)))
     }
 
+    pub fn runs(&self) -> impl Iterator<Item = u64> {
+        self.0.values().map(|(_, it)| it.run)
+    }
+
     pub fn report(&self, now: Duration, dead_after: Duration) -> Vec<ProcessStatus> {
         let status = |(&(role, _), (at, last)): (&(_, String), &(Duration, Announce))| {
             let silence = now.saturating_sub(*at);

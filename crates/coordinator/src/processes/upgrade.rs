@@ -19,10 +19,15 @@ use crate::{
 };
 
 impl Coordinator {
-    /// A caller has to work with the cluster's version.
+    /// A caller has to work with the cluster's version. But an empty ledger may be in the place of an
+    /// older cluster's, and only that cluster's processes can reveal it.
     pub(crate) fn cluster_versions(&self) -> VersionRange {
-        let version = self.ledger.cache().view().fleet.version.max(ClusterVersion::oldest());
-        VersionRange { oldest: version, newest: version }
+        let fleet = self.fleet();
+        let newest = fleet.version.max(ClusterVersion::oldest());
+        VersionRange {
+            oldest: fleet.founded().map_or(ClusterVersion::oldest(), |_| newest),
+            newest,
+        }
     }
 
     pub(crate) async fn upgrade(self: Arc<Self>, _: GetUpgrade) -> Result<Upgrade, RpcError> {

@@ -7,11 +7,19 @@
 use std::{env, process::Command, slice::from_ref, thread::sleep, time::Duration};
 
 use ledger::testing::Postgres;
-use protocol::{ClusterVersion, report::NodeState, upgrade::Upgrade};
+use protocol::{
+    ClusterVersion,
+    processes::Announce,
+    report::NodeState,
+    to_coordinator::Advance,
+    upgrade::{GetUpgrade, Upgrade},
+};
 use testkit::fault::Role;
+use tokio::runtime::Runtime;
+use wire::Network;
 
 use super::eventually;
-use crate::harness::{Cluster, Judged, Ledger, Ran};
+use crate::harness::{Cluster, Judged, Ledger, Ran, SMALL};
 
 on_both_ledgers!(a_fleet_is_rolled_forwards_and_back_in_mid_change_too_and_no_request_fails);
 
@@ -174,4 +182,51 @@ fn after_the_finish_every_older_process_is_refused_and_a_rebuild_keeps_the_versi
     });
     assert_eq!(survey(&cluster).version, Release::Next.version());
     cluster.judge();
+}
+
+fn call_as_this_release<C: protocol::Call>(
+    cluster: &Cluster,
+    call: &C,
+) -> Result<C::Reply, wire::Error> {
+    Runtime::new().unwrap().block_on(async {
+        let network = Network::new(&cluster.secret().parse().unwrap());
+        network.peer(&cluster.coordinator()).call(call).await
+    })
+}
+
+#[test]
+fn an_older_gateway_holds_the_finish_up_from_its_first_announcement() {
+    let cluster = Cluster::up(&format!("{SMALL} --dead-after 60s"));
+    cluster.terminate(&["coordinator-0".into()]);
+    Release::Next.start(&cluster, "coordinator-0");
+    for run in 0..5 {
+        let announce = Announce {
+            name: format!("late-{run}"),
+            run,
+            stopping: false,
+            unready: None,
+            hosts: vec![],
+            can_read: true,
+            shedding: None,
+            address: None,
+            newest_version: Release::This.version(),
+        };
+        call_as_this_release(&cluster, &announce).unwrap();
+        let upgrade = call_as_this_release(&cluster, &GetUpgrade {}).unwrap();
+        assert!(upgrade.blockers(Release::Next.version()).contains(&announce.name));
+    }
+}
+
+#[test]
+fn older_processes_reveal_that_a_newer_coordinators_ledger_has_come_up_empty() {
+    let cluster = Cluster::up(SMALL);
+    cluster.fill();
+    cluster.terminate(&["coordinator-0".into()]);
+    let ledger = cluster.path("cluster/ledger");
+    std::fs::remove_dir_all(&ledger).and_then(|()| std::fs::create_dir(&ledger)).unwrap();
+    Release::Next.run(&cluster, "local start coordinator-0 --dir cluster").ok();
+    eventually("no second cluster can be founded unasked", || {
+        let advanced = call_as_this_release(&cluster, &Advance::default());
+        advanced.unwrap_err().to_string().contains("this ledger is empty, but")
+    });
 }
