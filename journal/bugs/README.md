@@ -147,6 +147,7 @@ IDs in one row are the same bug. Those like `store-2` come from the reviews of t
 | [ruin-1](ruin-1.md) | fixed | A node hung when an identity file that was set aside could be read again | `identity_files_that_made_no_sense_at_a_start_are_taken_in_once_they_do` | none |
 | [ruin-2](ruin-2.md) | fixed | A segment's number could still come again, and the node then punched holes in sound slivers | `nor_if_the_index_is_lost_only_after_that_number_has_come_again` | a field in the index |
 | [ruin-3](ruin-3.md) | fixed | One node's identity that came back after a rebuild had the new ledger refused | `marks_that_were_set_aside_do_not_come_back_after_a_rebuild` | none |
+| [ruin-3b](ruin-3b.md) | fixed | A copy of a disk from before its identity rotted stopped a rebuilt ledger | `a_copy_from_before_an_identity_rotted_does_not_stop_the_rebuilt_ledger` | none |
 | [ruin-6](ruin-6.md) | fixed | A long lie about the log and the entries destroyed sound slivers on every node | `a_lie_about_the_log_and_the_entries_that_outlasts_the_wait_costs_no_sliver` | ruin-4 is open |
 | [ruin-5](ruin-5.md) | fixed | The acknowledgements of a node that was started while retired never lapsed | `a_node_whose_retirement_is_undone_is_not_disowned_by_a_coordinator_that_is_behind` | none |
 | [filler-1](filler-1.md) | fixed | One stale read at a start destroyed acknowledged slivers | `a_start_that_reads_a_filler_where_a_record_is_by_now_frees_nothing` | a restart sets a stale end aside |

@@ -131,7 +131,7 @@ fn absent(nodes: &Nodes, remains: &Remains, presumed: &Presumed) -> BTreeMap<Vol
     let blank = nodes.blank();
     // A node that had missed a change has what the last rebuild found on it, and needs no more.
     let rebuild = nodes.fresh_rebuild();
-    let was_scanned = |node: &Node| rebuild.is_some() && node.last_rebuild == rebuild;
+    let was_scanned = |node: &Node| node.was_scanned_by(rebuild);
     let is_current = |node: &Node| node.is_informed(finished) || was_scanned(node);
     let is_listed = |name: &String, disk: Option<DiskId>| {
         listed.get(name).into_iter().flatten().any(|node| {

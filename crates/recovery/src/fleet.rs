@@ -171,6 +171,26 @@ pub fn settings(
     settings
 }
 
+/// Each member's disk, and the highest mark that it may show without stopping the new ledger.
+///
+/// One whose identity has rotted has only a checkpoint's mark, with no epoch, which even an earlier copy
+/// of its disk may exceed. If it has counted as missing, and the rebuild still lacks nothing, only
+/// a mark beyond everybody's is news.
+fn scanned(nodes: &Nodes, progress: &Progress) -> Vec<Scanned> {
+    let own = |node: &Node| node.high_water_mark.commit_number;
+    let highest = nodes.members().iter().map(own).max();
+    let (finished, rebuild) = (nodes.finished(), nodes.fresh_rebuild());
+    let scanned = |node: &Node| {
+        let is_lost = node.high_water_mark.epoch == Epoch(0);
+        let is_missing = !node.is_informed(finished) && !node.was_scanned_by(rebuild);
+        let mark = highest
+            .filter(|_| is_lost && is_missing && progress.lacks_nothing())
+            .unwrap_or(own(node));
+        Scanned { disk: node.disk, mark }
+    };
+    nodes.members().iter().map(scanned).collect()
+}
+
 pub fn recover(
     nodes: &Nodes,
     progress: &Progress,
@@ -199,9 +219,7 @@ pub fn recover(
         Epoch(backup.map_or(seen.epoch, |old| old.epoch.max(seen.epoch)).0 + EPOCHS_SKIPPED);
     let commit_number =
         CommitNumber(seen.commit_number.max(remains.commit_number).0 + COMMITS_SKIPPED);
-    let scanned = |it: &Node| Scanned { disk: it.disk, mark: it.high_water_mark.commit_number };
-    fleet.history =
-        History::recovered(commit_number, nodes.members().iter().map(scanned).collect());
+    fleet.history = History::recovered(commit_number, scanned(nodes, progress));
     fleet.history.rebuild_id = Some(RebuildId::new(&fleet.history, fleet.epoch));
     // Those that are unplugged or wiped too, or they could come back as new nodes.
     let leavers = backup.iter().flat_map(|old| old.members.iter().zip(old.shares()));

@@ -74,6 +74,10 @@ impl Node {
         self.memo.epoch >= finished || goes_by_mark && self.high_water_mark.epoch >= finished
     }
 
+    pub fn was_scanned_by(&self, rebuild: Option<LastRebuild>) -> bool {
+        rebuild.is_some() && self.last_rebuild == rebuild
+    }
+
     pub fn mentions(&self, slice: Slice) -> bool {
         self.memo.slices.values().any(|slices| slices.contains(&slice))
     }

@@ -4,7 +4,7 @@ use std::{ops::Range, sync::mpsc, thread, time::Duration};
 
 use ledger::testing::Scratch;
 use protocol::{
-    Axis, HighWaterMark, Manifest, Purpose, Sealed, Shard, Volume,
+    Axis, CommitNumber, Epoch, HighWaterMark, Manifest, Memo, Purpose, Sealed, Shard, Volume,
     to_node::{DropStrays, Identify, Mend, SumRoots},
 };
 use recovery::Consent;
@@ -288,6 +288,41 @@ async fn nodes_whose_identities_have_rotted_are_not_taken_for_empty() {
     let (report, _) = rebuild_with(&db, &archive.addresses, consent).await.unwrap();
     assert_eq!((report.nodes, report.blobs), (4, BLOBS));
     assert_has(&db, BLOBS).await;
+}
+
+/// Every node has seen commit 5 and then 9, but the first has lost both with its identity. Gives whether
+/// a copy of a disk with that mark would stop the rebuilt ledger.
+async fn rebuilt_with_a_rotten_identity(consent: Consent) -> impl Fn(&str, u64) -> bool {
+    let (disks, db) = ([0; 4].map(MemoryDisk::new), Scratch::sqlite());
+    let before = Archive::start_on(|node| disks[node].clone()).await;
+    before.add(0..2, content).await;
+    for store in &before.stores {
+        store.record_memo(Memo { epoch: Epoch(1), finished: Epoch(1), ..store.memo() }).unwrap();
+    }
+    before.set_commit_number(5);
+    before.set_commit_number(9);
+    let disks = disks.each_ref().map(MemoryDisk::copy);
+    for file in ["identity-0", "identity-1"] {
+        disks[0].open(file, false).unwrap().write(0, &[&[1; 4096]]).unwrap();
+    }
+    let archive = Archive::restart_on(|node| disks[node].clone()).await;
+    assert!(archive.stores[0].last_known_mark().unwrap().commit_number < CommitNumber(5));
+    rebuild_with(&db, &archive.addresses, consent).await.unwrap();
+    let fleet = open(&db).await.cache().view().fleet.clone();
+    move |name, mark| fleet.history.has_strayed(fleet.find(name).unwrap(), CommitNumber(mark))
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn a_copy_from_before_an_identity_rotted_does_not_stop_the_rebuilt_ledger() {
+    let stops = rebuilt_with_a_rotten_identity(Consent::default()).await;
+    assert!(!stops("node-0", 5) && !stops("node-0", 9));
+    assert!(stops("node-0", 10) && stops("node-1", 10));
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn but_that_copy_stops_a_ledger_that_may_lack_blobs() {
+    let stops = rebuilt_with_a_rotten_identity(Consent { blobs: true, ..Consent::default() }).await;
+    assert!(stops("node-0", 5));
 }
 
 /// An address can change hands in the middle of a rebuild, and so can a disk.
