@@ -14,6 +14,8 @@ IDs in one row are the same bug. Those like `store-2` come from the reviews of t
 | [late-1](late-1.md) | open | A slow put gets 503 if a like one has only just passed it | `scripts/repros late-1` | a fix would let a first try through |
 | [fourth-3b](fourth-3b.md) | open | After a rebuild fast clocks can have every signed S3 write refused | `scripts/repros fourth-3b` | a fix would lose data with slow ones |
 | [ruin-4](ruin-4.md) | open | Flash that has lost its log and its slice files never heals if it is over half full | `scripts/repros ruin-4` | a fix caused ruin-6, and was undone |
+| | | **Open, with only a seed that shows it** | | |
+| [short-spare](short-spare.md) | open | A rebuild keeps a tiny stripe that no node can repair | `scripts/simulate 27`, on the commit that its page names | not tried |
 | | | **Open, with a test that is expected to fail** | | |
 | [editor-10](editor-10.md) | open | An old `rclone crypt` takes a lost object for an empty folder | `a_lost_object_passes_for_no_empty_folder_under_another_name` | a fix would stop uploads to new folders |
 | [fourth-1b](fourth-1b.md) | open | MinIO's first try can undo an edit that its own token signed in the same second | `a_late_try_follows_no_edit_that_its_token_signed_in_the_same_second` | a fix caused order-2 |
