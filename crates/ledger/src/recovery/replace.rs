@@ -129,11 +129,13 @@ impl Remains {
 
     /// Keeps those of the next stripes that no blob has taken, for as long as any unfinished upload's,
     /// and closes the leases of fragments, which are then only spared. `progress` gets the stripes that
-    /// were looked at, the fragments among them, and how many were kept.
+    /// were looked at, the fragments among them, and how many were kept. One that no blob has taken is a
+    /// fragment too if it is on fewer than `least_shards`.
     pub async fn add_spares<P: Serialize>(
         &mut self,
         after: Option<StripeId>,
         limit: usize,
+        least_shards: usize,
         progress: impl FnOnce(&[StripeId], &[StripeId], u64) -> P,
     ) -> Result<P> {
         let (ids, rows): (Vec<_>, Vec<_>) =
@@ -144,7 +146,13 @@ impl Remains {
         for (&id, row) in ids.iter().zip(rows) {
             match row {
                 None => fragments.push(id),
-                Some(row) if !txn.is_live(id).await? => spares.push(decode(&row)?),
+                Some(row) if !txn.is_live(id).await? => {
+                    let spare: CertifiedStripe = decode(&row)?;
+                    match usize::from(spare.shards) >= least_shards {
+                        true => spares.push(spare),
+                        false => fragments.push(id),
+                    }
+                }
                 Some(_) => {}
             }
         }
