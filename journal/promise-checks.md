@@ -94,6 +94,12 @@ and everything in two. That is beyond f at times, so it judges answers, and not 
 The next release was the same program, posing as it. The cluster ran mixed, was taken back, and was then upgraded. The judge caught all six doctored histories.
 Not checked: lifecycle rules, a lock's end, locks through a failover, lesser roles, `mirror --delete`, and `get -r` on unsafe keys.
 
+## 2b1e6720
+
+The same seed, 6206, ran again once [the pace](full-processors.md#why-the-pace-was-taken-out) was out: 89 scenarios, 271,354 requests, 775 faults and 315 changes. **77 of 79 held.**
+S6 and C13 broke, and the examples in the report are like those above. The machine's load was under 100 this time, so the run doesn't show that the pace alone had broken C1 and C2.
+The scenario of versions, locks and the mirror was not repeated.
+
 ## The referee
 
 One run of each on 792a0ca, with priority over other work on a machine whose load was 200 to 640. The figures are the change and its bound, in seconds. No request failed, and no stall passed 3.6 s.
