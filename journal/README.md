@@ -108,6 +108,9 @@ The open ones are in the [known issues](../docs/known-issues.md). [patches](patc
 - [change-figures](change-figures.md): the latest timing of changes, lone requests, hard disks and the peak beside MinIO, and the bars that they miss.
 - [fleet-figures](fleet-figures.md): an earlier timing of requests and changes on 1,000 and 2,000 nodes, and why time slices for repair stay out.
 - [fixed-cost-figures](fixed-cost-figures.md): what the cuts to a request's fixed cost gained on 1,000 and 2,000 nodes, and the bars that they miss.
+- [benchmarks-ledger](benchmarks-ledger.md): keeping the books of 40 PB, without its bytes.
+- [sizing](sizing.md): the measurements and the arithmetic behind the sizes for 40 PB, and what could make them wrong.
+- [manual](manual.md): shortening the manual, and where its details went.
 - [benchmarks-0.1](benchmarks-0.1.md): every run of release 0.1, beside Ceph and the first working version.
 - [benchmarks-earlier](benchmarks-earlier.md): every timed run before those.
 - [benchmarks-machines](benchmarks-machines.md): every run on separate machines, up to 250.

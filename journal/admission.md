@@ -84,3 +84,32 @@ With ten gateways before a cluster of 20 stripes a second, their first limits al
 - A flood of 200 whole reads a second on those four cores left about 10 MB/s of reads, and half of the usual uploads. Since then a read is refused before its lookup, which has not been measured.
 - There the bottleneck is mostly named as the ledger, since the coordinators share the cores.
 - `shardtide`'s own commands back off at random, and don't read `Retry-After`.
+
+## Metrics and limits in release 0.2
+
+| | |
+| --- | --- |
+| A transfer that has begun | is slowed, and not refused. An upload in parts has begun once one part is saved. |
+| A new one | may wait before its body is read. If 32 clients are waiting or due back at that gateway, or one has lately given up, it gets 503 within half a second, with the cause `overload`. |
+| `Retry-After` | is random, from 1 s up to between 2 and 10, by the size of the crowd. |
+| Another token's flood | takes turns with it. Give each team or tool its own token. |
+| Reads | have a limit of their own, so a flood of uploads only slows them. |
+
+Each gateway limits the stripes that it has under way, so that one takes about 1.5 s from its turn to its answer. It goes by what most
+nodes do, so a few slow ones are no overload. Nor is a slow editor, or a stall of under 15 s unless that fills the gateway's memory.
+The work of an editor who hangs up is dropped, also from the nodes' queues.
+
+Processes that share a saturated machine all wait for its processors, and any of them may be named.
+
+| a gateway's metric, by `transfer` | |
+| --- | --- |
+| `shardtide_shedding`, also by `bottleneck` | 1 if it has refused a transfer in the last 10 s |
+| `shardtide_admission_delay_seconds` | the median time that a stripe has lately taken |
+| `shardtide_admission_limit_bytes` | what may be under way. A stripe counts as its size and 8 MiB |
+
+- Each gateway begins with room for 8 full stripes or 32 small ones. With many gateways before a small cluster, the first seconds of a flood make a long queue.
+- A gateway that shares saturated processors with the nodes does well under its capacity in a flood of reads.
+- A change needs processors too, and [may still outlast its bound](full-processors.md#results) where a hundred nodes share each core and editors fill them.
+
+In a flood of four or five times their capacity, slow disks go on saving 0.90 of it, and four saturated cores 0.84, in one run each.
+[The journal](full-processors.md#results) has the method, and the other figures.

@@ -34,7 +34,7 @@ checks every answer. No run had a violation, a warning or a retry. Blobs are 1 t
 shards, f = 100, TLS between processes and every sync. Ceph has 20 OSDs, 8+3 erasure coding and one S3 gateway, with no TLS or cephx.
 
 **These figures are of one machine.** [Earlier commits](benchmarks-earlier.md) missed the bar for uploads during a change on machines whose
-writes slowed in mid-run. That was [probably the page cache](page-cache.md#bounding-it), which is now bounded, and not the disks. This one's didn't slow. The [ledger](../docs/benchmarks-ledger.md) and
+writes slowed in mid-run. That was [probably the page cache](page-cache.md#bounding-it), which is now bounded, and not the disks. This one's didn't slow. The [ledger](benchmarks-ledger.md) and
 [fleets of machines](benchmarks-machines.md) have benchmarks of their own.
 
 ## A first look at the grid and the new store

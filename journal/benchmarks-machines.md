@@ -1,6 +1,6 @@
 # On real machines
 
-Every run on separate machines, the failed ones too. [fleet.md](../docs/fleet.md) says how to repeat them, and
+Every run on separate machines, the failed ones too. [deploying.md](../docs/deploying.md) says how to repeat them, and
 [the journal](real-machines.md) what broke. The *target* is 2,000 nodes on 1,000 machines of one core, 8% of them replaced at once.
 It was [never run](#not-run), and every run here is from before the [latest fixes](../CHANGELOG.md#fixed-since-6b9345b).
 

@@ -121,3 +121,24 @@ On 20 nodes a time limit of 100 s, which was too short, cut off both programs' 4
 
 `taskset -c 0-11 shardtide local up --detach --nodes 4000 --gateways 4 --coordinators 3` took 28.0 s. The last node's settings were written at 16 s, and the first committee came at 24.
 The first coordinator's log called no node unwell, but it had dropped lines that came too fast.
+
+## Summary of the other figures
+
+A new hard disk fills at 54 MB/s in hard-disks, and at **80** in big-slices, where the bar is 90. Those two ran once, side by side, on emulated disks, with `--set read-back-turns=8 --set scale-model=true`.
+
+Flat out on 20 nodes with one gateway (`peak`), **MinIO is faster.** It ran in turn, three times, with 16 servers and no TLS:
+
+| MB/s: the median, and the range | up | down |
+| --- | --- | --- |
+| Shardtide | 2,170 (2,030 to 2,180) | 4,320 (4,320 to 4,450) |
+| MinIO | 2,630 (2,520 to 2,660) | 5,870 (5,460 to 5,920) |
+
+Flat out with blobs of 1 to 16 MB (fleet-peak), 2,000 nodes take 154 uploads a second, and read 1,700 MB/s, in one run.
+A lone request on 1,000 nodes costs this, by one run of `cost` on 476ad11b:
+
+| | put, 1 MB | put, 16 MB | get, 1 MB | get, 16 MB | a 404 |
+| --- | --- | --- | --- | --- | --- |
+| latency, ms | 28 | 51 | 13 | 24 | 9 |
+| the whole cluster's CPU, ms | 325 | 453 | 121 | 186 | 54 |
+
+    TMPDIR=/dev/shm $KIT/cost target/release/shardtide 1000 --code grid

@@ -125,3 +125,83 @@ requests on all three gateways took 2.5 s before any fault was dealt. In its his
 - **Each check is shown to fail** on a planted history, and on a real cluster behind a sabotaging proxy or a
   lying command line (`crates/shardtide/tests/drills.rs`).
 - `bench` held 3,000 connections in 300 MB, and used 3.5 s of CPU in 25 s at 400 uploads a minute of up to 8 MB.
+
+## The drill in release 0.2
+
+### What a drill does
+
+The seed picks one of six clusters, from 7 shards on 7 nodes to 1,000 on 20, each with two
+coordinators and three gateways, and as a rule every other seed uses the grid. There are three rounds. In each, some nodes join and some retire,
+and faults strike while it is calm, at the switch, during healing and at the release. Some changes
+are reversed half way and superseded. A node is killed and wiped once `status` shows no more need of it.
+
+| fault | how | whom |
+| --- | --- | --- |
+| `kill`, `freeze`, `restart` | SIGKILL, SIGSTOP, SIGTERM | any process |
+| `clock` | restarted under faketime, 3 hours to 11 years off | any process |
+| `partition`, `one-way` | nftables drops packets or calls, from all peers or one role | nodes, coordinators |
+| `uncallable` | nftables drops calls to it, and lets its own through | nodes |
+| `split` | cut off from all nodes, or nearly all, for up to four times dead-after | every coordinator |
+| `bad-link` | cut off from one node | a gateway |
+| `crash-loop` | started every second, and killed once it has come up | nodes |
+| `overstay` | put in maintenance for 2 s, and killed | nodes |
+| `no-writes`, `no-reads` | strace fails each write and sync, or each read | nodes |
+| `wipe`, `rollback` | restarted on an empty data directory, or on a copy taken while it ran | nodes |
+| `rot` | up to 40 bits flip in its files while it runs | nodes |
+| `slow-disk` | strace holds each read, write and sync for 20 to 800 ms | nodes |
+| `full-disk` | its data directory is moved to a tmpfs, which shrinks to what it holds | nodes |
+| `stale` | frozen between its acknowledgements and certifying, until its leases have closed | a gateway |
+
+Faults stay within f, counted strictly: every member of a committee that fails at all, from that
+committee's switch until the next change has finished. In two drills of five some faults last. A node
+that one disables stays so, and nobody retires it: the cluster gets 15 s to notice, and must then replace it
+in the next change. Other lasting faults, such as a slow disk, end after that change.
+
+Each operation starts when it is due, however many are waiting, and is timed from then through all its
+retries. Uploads are new bytes, made from the seed; some are duplicates (of an earlier upload, or sent side by side), slow, cut half way or
+sent under a wrong ID. Reads favour ranges of new blobs, and some ask for blobs that don't exist.
+
+Beside the editors, a catalog workload of ten workers runs with the grace period at zero, each through any gateway. Three race
+over one S3 name at a time, with conditional puts, multipart uploads, copies, deletes, reads and listings. Five
+commit, copy, read and drop the same bytes, by name or by hold, so that uploads race deletion. Two upload in parts, abort,
+revive deleted blobs, download slowly, and send what must be refused.
+
+### What is checked
+
+The judge is [`crates/testkit`](../crates/testkit). The cluster tests and the simulator use it too.
+
+| promise | broken by |
+| --- | --- |
+| `right-bytes` | a wrong byte, even before a cut; a wrong or missing length or range |
+| `no-false-not-found` | 404 to a request sent after the blob's certificate was received; 410 before anybody let go of it |
+| `nothing-invented` | success for a blob that was never sent whole under its own ID, or for a forbidden request |
+| `saved-only-with-a-quorum` | a certificate from fewer than n − f shards; one given with more than f down |
+| `restored-ledger-refuses` | a write that succeeds on a ledger which has gone back |
+| `names-are-linearizable` | answers about a name that fit no one order of its requests |
+| `only-unkept-blobs-go` | the same for a blob, its holds and its names: a 410 while it is kept, or within the grace period |
+| `parts-are-kept`, `commands-take-effect-once` | the same for an upload's parts, and for a setting; an epoch that nobody asked for |
+| `dropped-blobs-go` | a blob that doesn't come to answer 410 once nothing refers to it |
+| `certificates-verify` | one that names another blob, or that `verify` refuses after the last change; `verify` accepting a forgery |
+| `readable-at-end` | a certified blob that isn't read back whole; a run that broke off, or saved nothing |
+| `only-retryable-errors` | any refusal that is neither deserved nor 503 with `Retry-After`; one that isn't `problem+json` |
+| `nothing-refused` | even one 503 or cut answer, in a stretch in which only nodes fail and within f |
+| `bounded-stalls` | an operation that takes more than `--max-stall`, 10 s by default; as long a time in which no put through S3 works |
+| `change-within-bound` | `changing` for longer than `epoch plan` said (for a bench, than `status` said). If the advance would have a longer bound, the drill says so and plans again, three times at most. A slow disk excuses only the time for which repair waited for it, twice over. Its reading back counts too, unless that ended over 3 s earlier |
+| `successors-ready` | a holder with no fault that has `unready_slices` at the finish or the bound; one that has them a bound after its fault |
+| `retired-can-be-wiped` | `retired` while it has shards, or before its change has finished |
+| `margin-is-true` | `margin_shards` or `nodes_can_fail` that ignores a node which has been disabled for 15 s |
+| `healthy-nodes-stay` | a node that loses its shards, though nobody retired it and its faults came to less than half of dead-after |
+| `sick-nodes-go` | a node that holds shards after a switch, though it was disabled 15 s before |
+| `fsck-clean` | an unreadable blob, a missing one, or one still degraded after a minute |
+| `no-process-dies` | a process that ends, and not by the drill's hand; a panic in a log |
+
+A write that got 503 or no answer may take effect once, at any later time, or never. The drill stays within f and never restores a ledger, so
+some of these are put to the test only by [scripted scenarios](../crates/shardtide/tests/cluster/judged).
+
+The clocks of the promises about time stop only while every coordinator has a fault.
+An operation's also stops while it waits on a
+gateway that is down or frozen, and that of S3's puts while any gateway is frozen. No node's fault excuses a client's wait.
+
+`bench` reports p50, p99 and MB/s for each kind of operation, in all and split by whether a change was
+running, and fails on any answer that a cluster must not give. Its token must be allowed to see
+`status`. To load a fleet from several machines, give each its own history and check them together.

@@ -70,3 +70,14 @@ Making a token took 66 ms at first, and 74 ms at last. A scoped read by ID takes
 
 `a_blob_of_900_mb_takes_at_most_4_kb` failed with events in its sum: 4,300 bytes for its blob of 55 stripes. Events expire, as the record of edits does, so the test now bounds them apart, at 500 bytes each.
 The limit on what is kept for good is unchanged, but the total that the test allows has grown by those 500. No smaller event was tried.
+
+## Scopes in release 0.2
+
+An `add` token's put of the very bytes and metadata that a key has succeeds and changes nothing, so it can retry.
+
+**A scope** is a bucket's whole name, or that and a prefix of its keys: `reels/day-1` covers `day-10` too, so end a folder with `/`. The first three roles can have up to 100. With none, a token covers every bucket and every blob. With some:
+
+- Anything outside them gets 403, a copy's source too. A listing, `events`, `fixity` and `undelete` need a prefix within one.
+- It lists only its own buckets. Making, deleting or undeleting one takes the whole bucket as a scope.
+- It can upload by ID, and reaches a blob by ID only if it holds it, or covers one of its names. So it can't `restore` its own `rm`, and those reads need the ledger.
+- Its `status` has no warning but that some blobs are lost, and doesn't name those. If it uploads bytes that the cluster had, it [can tell that](bugs/scopes-1.md).

@@ -1,7 +1,7 @@
 # Folders, with names, at speed
 
 **The problem.** `put -r` forgot names, and sent one file at a time: 30 s for 1,000 frames and 57 s for 3,000 sidecars, where s5cmd took 6.4 and 7.9 (b7cba580, Red Stuff).
-[benchmarks.md](../docs/benchmarks.md#the-command-line) has the figures now.
+[folders.md](#figures-before-release-02) has the figures now.
 
 **Names go through the HTTP API.** To speak S3, the commands would need a second address, a signer, and a `HEAD` for each content ID, and HTTP libraries resolve a key's `..`. Its uploads in parts can't be found again by their content, either.
 So the gateway has the same objects in JSON. One of over 24 MB gets no MD5, which takes 2 s of a core for each GB, and has an ETag in the form of an upload in parts.
@@ -24,3 +24,18 @@ s5cmd's five ranges take 2.7 s. Ranges are the next step, and were not built. Th
 
 **A wrong guess.** A last look at each file was to notice two keys that a card takes for one name. On exFAT through FUSE it once passed, presumably on cached bytes. Now the folder's listing decides.
 That driver also crashed when both files were renamed at once; `get` then fails.
+
+## Figures before release 0.2
+
+In seconds: the median of three runs, and their range. They are of 9489a7ed with `--profile quick`, on 20 nodes and one gateway, with the cluster and the files on tmpfs, on an idle machine of 32 cores.
+
+    shardtide local up --dir $TMPDIR/c --detach; scripts/measure-transfers $TMPDIR/c
+
+| | `put -r` | with `--to` | s5cmd, up | `get -r` | s5cmd, down |
+| --- | --- | --- | --- | --- | --- |
+| 3,000 sidecars of 4 KB | 2.4 (2.3 to 2.6) | **3.0** (2.8 to 3.1) | 2.7 | 1.6 (1.5 to 1.6) | 1.0 (1.0 to 1.1) |
+| 1,000 frames of 2 MB | **2.3** (2.3 to 2.4) | **2.6** | 2.2 (2.0 to 2.6) | 1.3 (1.2 to 1.4) | 1.1 (1.0 to 1.1) |
+| a master of 4 GB | 3.4 (3.1 to 4.2) | 3.4 (3.2 to 4.1) | 6.4 (6.1 to 6.6) | **3.8** (3.7 to 4.1) | 2.7 |
+
+Misses are in bold. The bar for a folder's upload is s5cmd. For the master it is half of `peak` with four gateways, which in the same runs was 1,580 MB/s up and 4,190 down: so 5.1 and 1.9 s.
+`put` took at most 72 MB of memory, and `get` 150.

@@ -61,3 +61,31 @@ had become a read of its own. Now the slices of one volume share a pass there.
 
 The first test demanded that a blob's date stay the same once one node had rotted. It moved by 4 ms, rightly: another node had been the oldest, and had been read again.
 What must hold is that the date stays before the rot.
+
+## Limits in release 0.2
+
+Every node reads back its slices in each change, and otherwise scrubs them all the time, with a twentieth of the repair rate, and a tenth of the disk's time at most. With more than one read-back turn, the scrub runs only once no change has finished for two weeks. It repairs what it finds. `fsck` has that done now:
+
+It is a background job, which goes on if the command, a gateway, a coordinator or a node is stopped. `--detach` doesn't wait, `--jobs` shows each job's
+progress, `--resume 7` waits again, and `--cancel 7` stops it. Running `fsck` again starts another. Eight can run at once, and the last 32 are remembered.
+
+- It reads as fast as the disks go, but takes at most half the time of one that editors are using. Allow two or three days for disks of 16 TB.
+- A bucket or a list of blobs costs a seek for each extent. For more than about a tenth of the archive, checking everything is quicker.
+- In a change, every blob whose new holder is still fetching it counts as degraded. So does every blob on a node that doesn't answer.
+- A job with a node that could not be checked fails, even if that only keeps an old copy. `--nodes` covers what a leaver has yet to hand over.
+- While no node answers the job waits, and says so. Once over f shards fall silent it waits for as long again as it has run, up to an hour.
+- All unreadable blobs are listed, and the first 100,000 degraded ones. The counts, also for each node, are exact. Blobs that are newer than the job are left out.
+
+**Fixity.** `shardtide stat ID` shows when a blob was certified, and since when every sliver of it has been read from a disk and verified. The routine
+scrub advances that date, so it needs no `fsck`. `shardtide fixity s3://BUCKET/PREFIX > fixity.csv` gives both for each object:
+
+```text
+key,id,size,certified,last_checked
+"2026/reel 1.mov",5e2f…,912345678,2026-03-02T09:14:07.211Z,2026-11-20T01:30:55.004Z
+```
+
+A blob that is [known to be lost](../docs/operating.md#a-lost-blob) has `LOST` for its `last_checked`, and `stat` says so too. Keys are given as they are. Import that column as text, or a spreadsheet may take one that begins with `=` for a formula.
+
+Expect `last_checked` to be a little over one round of the scrub old, and empty until a blob has lived through one. With K read-back turns it is the start of the K-th last finished change. While any stripe of a volume is lost, the
+scrub dates none of that volume's blobs; `fsck` of a bucket or of IDs still does. Over HTTP these are `/v1/fsck`, `/v1/blobs/ID/fixity` and `/v1/buckets/BUCKET/fixity`.
+The last takes HTTP/1.1 for over 1,000 objects, also from a proxy, unless it is asked `?paged=true`, as the command does.

@@ -64,3 +64,19 @@ and killed one. It couldn't be replaced, with 18% of every disk free: the mark a
 and those are refused by then. So a plan that replaces a failed node may now go to 97%.
 
 **Left alone:** a full node tries to heal every 2 s, and asks its peers each time. With thousands of disks full to the last byte, that would be a storm of calls.
+
+## The thresholds in release 0.2
+
+**From 80% full, new uploads get 503,** with the cause `full`. Reads, deletes and uploads that have begun go on: one in parts has begun once a part is saved, and goes on until 90%. A delete takes [2f + 1 shards](record-of-edits.md#when-edits-are-refused-in-release-02) with room for its record. The rest of the space is for repair.
+A node's `fill` is what it must keep, over what it stores and could still store, both with the store's headers and padding. What it or a running neighbour on the same file system is waiting to delete counts as free.
+The fleet's is that of its fullest node, leaving out nodes with f shards.
+`status` shows it, and warns from 70%. `shardtide nodes` shows each node's.
+`retire` refuses healthy nodes without which the fleet would pass the mark, so start their successors first. If the next change would leave it past the mark all the same, `epoch plan`, `epoch advance` and `status` say so.
+
+- **Add nodes and advance the epoch.** Uploads go on when the change has finished, so do it in good time. Except to replace failed nodes, which may go to 97%, no plan fills a node beyond 90% of its
+  `--capacity`, and `epoch plan` says how much more that takes. If a change is already stuck on full nodes, advance with `--supersede`.
+- **Deleting** helps after the grace period, which `shardtide retention` can shorten, once you have [lowered `least-grace`](../docs/undelete.md#the-least-grace). The bytes then count as free, though nodes keep them for
+  `--delete-after`: three days by default, about twice that on a node that restarts daily, and nothing while it has under 10% free.
+
+One node whose disk is full still serves reads, and counts against f once it has missed an upload. `status` warns of it. Free some space and it
+recovers by itself; otherwise the next change leaves it only as much as fits. A process whose log is full goes on, and drops the lines.

@@ -104,3 +104,16 @@ A budget for rot. A dead head loses 5% of a disk, the spot check gives a disk th
 | an independent black-box check of 41 promises (eeca871: 32,390 requests, 369 faults, 136 changes) | all held but one, whose check predated the rule for nodes that have lost a disk. A second reviewer replaced it, and that passed |
 
 The probes and the larger liveness record are the likely cost in CPU. It was not profiled.
+
+## The margin in release 0.2
+
+- **Is the data safe?** It is promised while the *margin* is 0 or more. The margin is f, less the shards that have failed in the
+  worst *volume*, which is a set of stripes that are placed alike, and during a change in the worse of the two committees. A successor that has only older stripes to rebuild counts in the old one, and for its first seconds in both. (A *slice* is one shard of one volume, and is what moves.) A
+  stripe that every shard holds survives 2f, so a negative margin is an emergency, but not yet a loss. `status` has a `Lost` line once it is.
+
+Its shards are rebuilt on the others. Every node that shares a volume with it reads all that it holds of that volume, so thirty
+dead nodes cost about as much reading as one. Until a successor joins, the others hold more each, so fewer of them can fail. A fleet starts
+such a change by itself once failed nodes have held over half of f for three times `--dead-after`, even if another is running.
+
+A change replaces a node that has been silent for `--dead-after`, if the others have room and it is not in maintenance or one of [over 2f](../docs/operating.md#a-dead-rack). So if machines reboot without `shardtide maintenance`, [set](../docs/operating.md#settings)
+a `dead-after` that is longer than a reboot. The price is that `status` takes as long to show a death.

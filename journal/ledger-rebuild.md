@@ -201,3 +201,72 @@ The three failover tests went on after 9.2, 10.0 and 11.8 s, which is within wha
 
 [The guarantees](../docs/guarantees.md#the-ledger) list what is left. The upload that is answered across a restore would take a transaction
 for every `Attest`, which is two more trips in every upload.
+
+## Rare cases in release 0.2
+
+A backup that lacks nothing but the last second of parts, or of an operator's commands to the fleet, may pass for the ledger. So may one in an [open bug](bugs/A3.md), far beyond f. Until a node is heard, a token that the backup lacks may get 401 [for a command](../docs/guarantees.md#the-ledger). So rebuild after every restore.
+
+One that goes back without a restore, as with a virtual machine's snapshot, is noticed in the same way. If only some tables go back, `status` may
+warn that **the ledger has gone back**. Then stop the coordinators, since without them no node deletes anything, and rebuild. Nodes keep what the ledger condemns for `--delete-after`, three days by default.
+
+A coordinator makes a cluster in any database that is empty, as one is whose disk has failed to mount. That cluster has no committee, and binds nobody. Requests get 503, nodes with data wait,
+and `status` and the coordinator's log name one of them. **Don't advance the epoch.** Bring the ledger back, and all goes on, or if it is lost, [rebuild](../docs/ledger.md#rebuilding) it.
+
+Once a node or gateway of another cluster has called, the first `epoch advance` is refused. `--new-cluster` overrules that, for when the other was only a trial. Then restart its gateways, and empty its nodes.
+
+It shows its progress, and **if it is interrupted, run it again:** it goes on from where it was, also if you have to leave out a node that has died meanwhile. Then, and after a refusal, it counts
+every stripe's shards again, and reads from the disks only what it had found fault with. If it lacked edits, it collects them again. It starts over if you add a node, or if one has joined a ledger or has finished salvaging since. Once it has begun to replace the ledger's contents, coordinators refuse the ledger until it has finished.
+
+Keep the old ledger's coordinators stopped. If the nodes follow that ledger again after the scan, the rebuild fails, or the rebuilt ledger answers 503 and asks for another.
+
+It replaces nothing, and says why, if:
+
+- **a listed node doesn't answer,** or its disk hangs or fails reads. It names the node. Mend that, or leave it out.
+- **it can't tell which nodes had retired.** That takes two directories of one name, or nodes that last ran 6b9345b and have copies of the same slices. Give `--retired` the names or addresses of those that had, or `none`. If in doubt, name a node: it is still read from.
+  It also asks if it would have to guess that most nodes had, or so many that the others would be full. Then end the list with `none`, which says that no others had, and also ends the guess of a run that was interrupted. If all last ran 6b9345b, a few may still be named as leaving.
+- **a stripe can't be read, though enough nodes list it.** Look at their disks. If it has rotted for good, `--abandon-volumes` with its volume makes it a fragment.
+- **more than f shards of a volume are on no listed node.** One that can't read what it has stored counts as missing. Nodes write down who has their slices, so it notices a list that is out of date, a handoff that lacks
+  one end, and a listed node whose disk isn't mounted. A node that has missed a whole change counts as missing. Find those nodes. Only if they are gone for good, add `--abandon-volumes` with the volumes that it names: **that can lose certified blobs.**
+  That is also the way on if you have made sure that every node is listed, with its disk mounted: the slivers of those that missed a change are still read.
+- **the nodes' record of edits doesn't reach back to the backup,** or has a gap. It gives the times. Restore a newer backup, or add `--abandon-edits`: the edits of those times are then lost, and every
+  older token is dropped, since it may have been revoked, and lifecycle rules are [disabled](../docs/versioning.md#after-a-rebuild). With no backup it goes on, and says what is missing, unless another secret would close the gap. It believes edits signed under the join secrets that the backup has, that
+  the nodes agree on, or that are in `--secret-file`. Without over 2f shards of volume 0 the last edits may be missing with no gap to show it, so it then drops every token.
+- **a blob that still has a hold or a name can't be put together.** It goes by the backup and the edits since, and names each. Find the missing nodes or disks. Only if they are gone for good, add `--abandon-blobs`. A healthy fleet needs that only after `--abandon-edits`: a blob that was deleted in the missing edits can't be told from a lost one. Delete its names afterwards, since they and their listings answer 503.
+- **it finds *fragments*:** stripes with too few slivers to read. With at most f shards missing they are left from failed uploads or half-finished
+  deletions, unless disks have lost data too. Add `--abandon-fragments`.
+
+It names on standard error each node that it skips as empty, and each fragment and blob that it gives up, with its names and holds. Keep that output.
+It also names the blobs that were deleted since the backup.
+
+**Giving up destroys nothing at once.** Such a blob keeps its names and holds, answers 503, and is listed by `status` and `fsck`, until it is uploaded again or deleted. The nodes keep the fragments, and the stripes that no blob needs, for
+`retention --abandon-after`, which the rebuild prints. If a missing disk turns up in that time, start over with it from step 1, with the same backup. Erase no retired node meanwhile.
+If it gave up a blob, lacked over f shards or lacked edits, they keep all that is older than the rebuild for that long, since it may have missed something, and `status` offers no machine for unplugging.
+If an empty mount point or a new disk has joined under that name meanwhile, start a node on each of the two directories, with that name and secret and an address of its own, and list both. Give `--retired` the address of the one that is not to stay. The rebuild copies what it needs from that one, which is then refused like a node that was left out. Keep it until `fsck` has passed.
+
+Nodes that had retired are read from, but count for nothing and get no slice, so they can still be erased. If a stripe can't be repaired without them it says so, and they are `retiring` again. If all last ran 6b9345b, and you gave no `--retired`, erase none until `status` offers it anew.
+
+If a ledger that had gone back gave two stripes one number, and both can be read, one is copied to a new number. If that fails it stops, unless `--abandon-volumes` gives that volume up. If one can't be read, a rebuild that may lack a blob keeps it as a fragment. If the other can't be copied it stops too, and with `--abandon-volumes` for that volume it deletes the unreadable one at once.
+
+A stripe that it keeps and finds on fewer than n − f shards is repaired before the ledger is served, unless its volume was given up. It names any for which that fails.
+
+A disk from before the rebuild may come back later. Its node then compares every root on it with the ledger, and counts against f meanwhile. If it is newer than the copy that was scanned, the ledger answers 503, and asks for another rebuild. If the scanned copy's identity had rotted, and the rebuild lacked nothing, that takes one newer than every scanned disk.
+
+A node that was left out is refused when it tries to join, and keeps its data. So is one that comes back with another data directory than was scanned. Empty its data directory, or start over with it from step 1. If it is gone for good, `shardtide retire` it, which ends its secret.
+Restore the backup again too, or edits that only that node has are not looked for.
+
+| | after recovery |
+| --- | --- |
+| blobs, by content ID; the cluster's ID, n and f | recovered from the nodes |
+| the committee | recovered from the nodes; a new change begins, and the epoch jumps by about 100 |
+| tokens, S3 buckets and names, holds, retention | as in the backup, with every acknowledged edit since. Without a backup, only what the last 30 days' edits made |
+| who is retiring | as in the backup, with the nodes that have been retired since. One that seems to have no shard, and has the join secret or one that is older than the last 256 to have ended, is to leave, and is named, if it last ran an earlier version, if edits are missing, or if the backup has gone on without its directory. Repeat a `retire --undo` of a node that the backup has as retiring, and after giving anything up the `retire` of one that was left out |
+| [settings](../docs/operating.md#settings) | as in the backup, with every change since, and it prints them. The nodes have them even with no backup. If they don't, it says so, and takes its own flags or their defaults |
+| uploads in progress, multipart ones too | **lost**; their stripes expire after `retention --abandon-after`, as do those of a blob that was given up |
+| blobs that were deleted within about `--delete-after`, or stored but never certified | **come back,** unless the backup has them as deleted. Even that may not hold if two copies of the ledger ran at once. With no backup, or a gap in the edits, so do older ones that a listed disk still has, and always those that d0dc5ecb or an earlier version has deleted |
+| deleting | every blob has an extra hold, `(rebuilt)`, so only an admin can delete it, with `shardtide rm --all` |
+| when blobs were certified and checked | certified as in the backup, or else at the recovery; unchecked until the next scrub or `fsck` |
+| certificates | old ones still verify, also if the secret has been changed. New ones count the shards found. A blob that is on fewer than n − f gets 503 for its certificate until it has healed |
+| stripes with the same content | the nodes read every copy, and no blob gets a weaker one than the best. Each gets one of its own, which is copied if need be. If that fails it says so and they share one, which stays when they are deleted, or until another rebuild |
+
+Its memory doesn't depend on the archive's size, but has about 80 bytes for each edit since the backup. It has been [measured](#in-pages) up to ten million stripes, on four nodes, and never at the archive's size.
+**There the whole fleet would be stopped for [one to five days](bugs/B5.md), by arithmetic.** It would [also](record-of-edits.md#cost) receive 0.3 TB of edits for each day of the backup's age.

@@ -58,7 +58,7 @@ And its leases were empty, where a real one has 500 extents to decode.
 - A transaction takes 512 decisions, and a large fleet's joins and reports go in once a second ([`rewrites.rs`](../crates/coordinator/src/rewrites.rs)).
 
 These were measured together, once, on an idle machine. The primary then uses one core of its four, so the limit is the lock.
-[The benchmark](../docs/benchmarks-ledger.md) still misses three bars. What is left under the lock, by a profile on a busy machine:
+[The benchmark](benchmarks-ledger.md) still misses three bars. What is left under the lock, by a profile on a busy machine:
 
 - Each coordinator decodes, updates and rewrites the liveness record of 4,000 nodes every second, which takes 30 ms or more each time.
 - A join or a report rewrites the whole fleet, and the other coordinators read it again.

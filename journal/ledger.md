@@ -74,7 +74,7 @@ that is 0.5 ms away would fall below the bar; [that has been cured since](ledger
 **It was noise.** Now each size has a server of its own, all run at once, and they take turns call by call. With the code unchanged,
 and a load average of 400 to 600, lookups took 0.74, 0.77 and 0.77 ms, and not-found 0.73, 0.74 and 0.77. Those lookups were spread over
 every blob of 39 stripes, where the first run's kept to 100,000. Looking up only 100 of them took 0.54 ms at every size, so cold
-buffers cost 0.2 ms, and no index shows. [The benchmarks](../docs/benchmarks-ledger.md) have the present figures.
+buffers cost 0.2 ms, and no index shows. [The benchmarks](benchmarks-ledger.md) have the present figures.
 All of this is in memory: a lookup that has to go to a disk for each of its 39 stripes has not been measured.
 
 ## Describing stripes to healers
@@ -110,3 +110,50 @@ that is retired, has no slice, and has been silent for 30 days. So the record st
 The newcomer goes on counting the old node's incarnations, so one that was only frozen has its heartbeat refused, and stops. One that
 restarts shows its folder's tick. That is older than the forgetting, so it is refused until it is emptied, even if a new node has
 its name. A dead node that nobody retired is never forgotten, since it is promised that it can come back.
+
+## Running it in release 0.2
+
+**SQLite** (`sqlite://PATH`, with no percent-encoding) is for one machine. Each coordinator starts a second process, `shardtide ledger writer`, which takes the lock for it
+and lets go if the coordinator is silent for 2 s. A writer that is frozen itself is killed by another coordinator's, and replaced. For that the
+coordinators must run as one user and see each other's processes, so containers have to share a PID namespace. No other program is killed:
+an open transaction in `sqlite3` stops all writes.
+
+**PostgreSQL** is for a fleet. [`shardtide fleet`](../docs/ledger.md#ledger-machines) sets it up, with failover and backups; what follows is for a PostgreSQL of your own.
+With indexes, a blob of 900 MB takes 2.9 KB from `put`, and 6.9 KB on average if two thirds come in S3's small parts.
+Deleting a blob frees that for reuse, but for its ID, which is kept for ever. The [record of edits](record-of-edits.md) keeps about 300 bytes of each edit for a month. For an archive, set these, so that the small tables that turn over in
+minutes never wait for the vacuum of a large one:
+
+    autovacuum_naptime = 10s
+    autovacuum_max_workers = 6
+
+Let no transaction stay open for long on the primary, or on a standby with `hot_standby_feedback`. Until it ends no dead row can be
+removed, and every decision has to step over all of them.
+
+The coordinators' user must own the database, or PostgreSQL 15 and later won't let it make tables. Give them all the same, so that each can end the session of one that has stalled. [Physical backups](../docs/ledger.md#backups) need a user that may replicate.
+
+The password goes in the URL in `coordinator.toml`, percent-encoded: `%2F` for `/`, and `%23` for `#`. A coordinator that can't use the ledger keeps trying, and
+logs why. `No such file or directory` there means the file in `sslrootcert`, and `invalid port number` may mean a password that isn't encoded.
+
+The ledger is in the first schema of the user's `search_path` that has one, or is made in the first. No other schema is touched.
+Use a database in UTF-8. In another encoding, tokens' names must be ASCII.
+
+**A password goes to another machine only over verified TLS,** since whoever has it can add an admin's token. Each server needs a certificate for its name
+in the URL, from the authority in `sslrootcert` or from one that the system trusts. A URL with no `sslmode`, or a weaker one, is treated as `verify-full`.
+Only `sslmode=disable` in the URL itself sends the password without that, to anybody on the path who asks. Sockets and loopback addresses need no TLS.
+
+**Replication must be synchronous, and stay so when no standby is up.** Otherwise a failover can lose certificates. With Patroni
+that is `synchronous_mode: true` and `synchronous_mode_strict: true`. `scripts/ha-ledger DIR` runs three such servers on one
+machine and prints their URL. With its `ttl: 4` uploads go on after 9 to 12 s, or longer on a very busy machine. With a longer one, uploads in flight
+can get 503, and have to be sent again. Up to a second or so of that is for the nodes to show that the new primary lacks nothing.
+One that does lack a certificate counts as a restored backup.
+
+It first waits in silence for a checkpoint, which can take minutes. `--checkpoint=fast` hurries that.
+
+`pg_dump` is one long transaction, so use it only while it takes a minute or two. All three work while the cluster runs. `$URL` is the coordinators'
+`--ledger`, and a local cluster's `ledger.db` is in `DIR/ledger`. SQLite won't overwrite an earlier backup. **Give each dump a new name, and keep several:** `pg_dump`
+empties its file before it connects, and succeeds on a database that has come up empty. It takes the first primary in the URL, so leave a deposed one out.
+
+Keep the output of `shardtide nodes` with it, since recovery needs every node's address and can't ask the ledger. That list lacks the nodes that join later, so save it again after each change.
+Keep the join secret too: without it nothing can talk to the nodes. A backup is for the tokens, names and holds. The nodes keep the last 30 days of edits to those, so it must be newer than that, and than an [upgrade from 6b9345b](../CHANGELOG.md#upgrading-from-6b9345b). **Restoring one is
+not enough**, since it lacks the newest blobs. Coordinators, gateways and nodes notice a restored ledger, delete nothing for it, and answer
+503 until it has been rebuilt.

@@ -48,7 +48,7 @@ To limit loading we chose 16 turns for each coordinator, and not a rate: no rate
 ## Measured
 
 Real coordinators on PostgreSQL, and one real node with an empty disk among 3,999 stand-ins. The build had debug assertions, and the machine's
-32 cores had a load of 45 to 100, so the times are upper bounds. [The archive's benchmark](../docs/benchmarks-ledger.md) has the ones to quote.
+32 cores had a load of 45 to 100, so the times are upper bounds. [The archive's benchmark](benchmarks-ledger.md) has the ones to quote.
 
 | live extents | deleted | a coordinator answers after | its memory | the node knows what it lacks after | its memory |
 | --- | --- | --- | --- | --- | --- |

@@ -76,3 +76,17 @@ Choosing each move to even out the two nodes' bytes gives 6 to 10, with 99% at 7
 - The 10% is promised in slices. Where volumes differ as much as above, bytes can be 25% off.
 - Slices are coarse for a small node, so a fleet is refused a little before it is 90% full: the
   uneven one was planned at 86% and refused at 88%.
+
+## Racks in release 0.2
+
+Look at the margin. No rack gets more than f shards of a volume if there are at least n/f racks of like size, and nodes were given
+their `--domain`. If the racks that can take shards are too few or too full for that, the limit is raised no further than it must be, up to 2f.
+If even that won't do, shards go by capacity alone. Too full is when a node would pass 90%, or the limit would make the fleet 73% full (78% for a limit of 2f), and 10 points fuller than it need be.
+`retire`, `epoch plan` and `status` say if the next change would take a rack past f or 2f. If one holds more than f, `status` warns of it: add racks, and advance the epoch.
+
+- **The margin is negative:** while the holders of over f shards are down, uploads get 503, since they need n − f. Reads go on down to n − 2f, of stripes that every shard held. Listings and denials wait until the silent nodes count as dead. Bring nodes back if you can,
+  and otherwise `shardtide epoch advance --supersede`, which lets uploads work again at once. The margin comes back only as the successors heal.
+  Wipe no disk until `fsck` is clean.
+  If over 2f shards fell silent together, the cause may be the network, so the change replaces only nodes whose machines refuse connections. `retire` any others that are gone.
+  With over 2f shards away, a coordinator that has restarted, or whose PostgreSQL has restarted or failed over, can't tell its ledger
+  from a restored backup, and refuses. If you know that it was never restored, add `--trust-ledger`, with an admin's token. A large fleet may need that flag after any loss of over 2f shards, and `status` then says so.

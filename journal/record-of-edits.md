@@ -66,3 +66,8 @@ Deleting, and changing buckets, tokens or retention, now get 503 unless the hold
 - **Two histories are ordered by their coordinators' clocks** in the [few cases](bugs/recovery-8d.md) in which both confirm edits, and keys that both wrote aren't listed.
 - **`status` doesn't show how far back the record reaches.**
 - Blobs come back with the hold `(rebuilt)`, which no replay drops. Unfinished multipart uploads are lost.
+
+## When edits are refused in release 0.2
+
+[ledger.md](../docs/ledger.md) covers its failover, its backups, and rebuilding it from the nodes. **Back it up every week, and never let the last backup get 30 days old:** the nodes keep 30 days of edits to names, holds and tokens.
+Such an edit gets 503 while the holders of fewer than 2f + 1 shards can write (in a large fleet, of [a set of 4f + 1](mark-replicas.md)), and all but a revocation also while over 2f are down. It may have taken effect even so, and a revocation has, but it may not outlive the ledger until it is repeated.

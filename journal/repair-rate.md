@@ -67,3 +67,23 @@ One run each on an idle machine, on the grid, at 773f80b:
 
 The code and the store changed too, and the scheduler was not measured apart from them. Repair's writes don't pass it: they take
 turns with uploads' commits on the writer's thread. The older ways of pacing repair are all still there.
+
+## The rate and a late change in release 0.2
+
+**Its speed** needs no setting. Each change gets the repair rate at which its bound is three quarters of the epoch,
+and at least 50 MB/s for each node. Very many small blobs double that rate at most, and then lengthen the bound.
+If the disks can give less beside the editors, `epoch plan` goes by them, and warns of a change that may not fit.
+
+**To hurry it,** `shardtide repair-rate 200MB`, which is what each node may spend a second, and works at once. Watch the editors'
+latency in the console, and set it back to `auto` afterwards. If `status --json` has a `left_at_full_rate_seconds` far below its
+`left_seconds`, the disks or the network are the limit, and a higher rate won't help.
+
+**If it is late,** which is past its bound, `status` says so and names the nodes that it waits for, and those that they copy from. `shardtide nodes --unready` lists
+all that lack slivers. A sick node is not waited for, and one that has failed since the switch and is well again only until the bound.
+A slow one is waited for until twice the bound or until the next change is due, and then the change
+*gives up* on it, as long as those together stay within f. Such a node keeps its shards and goes on healing. It counts against the
+margin, and its predecessor stays `retiring`, until it is ready. Look at its log and its disk, and retire it if it gets nowhere.
+Beyond f the change says that it can't finish: bring the nodes back, or plan round them with `shardtide epoch advance --supersede`.
+Nothing is released until a change finishes.
+
+**If a node stays `retiring`** after the change, a node that was to take over from it has failed or is unready. It is freed when that one has healed, or been replaced.

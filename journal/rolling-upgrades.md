@@ -71,3 +71,16 @@ Bytes alone would say only that something has changed. With the layout, a line t
 Formats that serde sees only as bytes, such as slivers, frames and sets of stripes, are left to their own tests and to the [stored clusters](upgrade.md).
 
 **Not covered.** Nothing checks that a release keeps the rule, and uses nothing new too early. Restarting a `ledger` machine's unit restarts its PostgreSQL too, which stalls uploads as any switchover does.
+
+## An older program in release 0.2
+
+`--finish` is refused while any process that runs, or any node that holds shards, has last started with an older program. Start a dead node with the new one, or let a change replace it. A gateway counts from about half a second after its start.
+Over HTTP the two commands are `GET /v1/upgrade`, and `POST /v1/upgrade/finish` with `{"version": 12}`.
+
+It changes nothing, and says `the cluster needs version 12, and the program knows only up to 11; upgrade it`. Install the new program, and start it on the same data.
+
+| process | what it does |
+| --- | --- |
+| a coordinator, `ledger rebuild` | ends. A coordinator that was frozen through the finish answers no more calls |
+| a node | ends, or waits to join if it was down through the finish |
+| a gateway | fails `/readyz` |

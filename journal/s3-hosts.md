@@ -17,3 +17,15 @@ An IP address, or a name with no dot, can't hold a bucket, so those need no flag
 
 Letting the longest domain win was the first plan for nested domains. But with `s3.org` and `eu.s3.org`, a request for the bucket `eu` would
 be read as path-style, which is the same fault. So a gateway refuses to start with them.
+
+## The rules in release 0.2
+
+| the request's `Host` | the bucket is |
+| --- | --- |
+| an IP address, a name with no dot, or a domain itself | the first part of the path |
+| `BUCKET.` and a domain | `BUCKET`, which may have dots |
+| any other | unknown, so the answer is 400 `InvalidRequest`, and names the flag |
+
+The default domain is `localhost`. Ports, case and a final dot are ignored. Every name under a domain is taken for a bucket, so keep
+machines' names out of it; one domain may not lie under another. A proxy must pass `Host` on unchanged, since it is signed. Gateways speak
+HTTP/1.1, and refuse a request with no `Host`, with two, or with an absolute target that names another bucket.

@@ -36,3 +36,19 @@ Nodes get it in every heartbeat's answer, and gateways in the view. Three things
 
 At first, raising it applied to present faults too, as in a cluster that was founded with the new value. An independent test killed f nodes and raised it to an hour: `status` then called them all active,
 and `maintenance` let one more go. So a fault that has been found now stands until the node shows that it is well, and only its replacement is put off. Times are limited to 1,000 years, because `2 * dead_after` would otherwise panic in every coordinator, for good.
+
+## Changing each setting in release 0.2
+
+| name | default | what it is | when it changes |
+| --- | --- | --- | --- |
+| `dead-after` | `10s` | the silence after which a node counts as gone; 400 ms at least | A higher one puts off replacing a failed node, which still counts as failed. A lower one waits up to 4 s for the nodes to hear of it. A running change's bound follows it, but keeps what a crash may have cost already. |
+| `delete-after` | `3d` | how long nodes keep what is deleted or handed over, in case the ledger has gone back | It applies to what is already waiting. It gets 503 unless enough nodes show that the ledger has not gone back. |
+| `auto-epoch` | `7d` | how often a change starts by itself; with `never` none does, even for failures | It counts from the start of the last change, so the next may start at once. |
+| `least-grace` | `7d` | the shortest grace period that a token can set | Raising it raises the grace too. [Only the join secret lowers it](../docs/undelete.md#the-least-grace). |
+| `longest-lock` | `100years` | the longest [lock for compliance](../docs/versioning.md#locks) that can be set | Locks that are set stay. |
+| `read-back-turns` | `1` | the changes that it takes to read everything back. More spare the disks, but [may miss rot](../docs/guarantees.md#reading-back-in-turns) | It counts from the next switch. More than f allows is refused, unless the cluster was created with `--scale-model`, which is only for timing. The change after a rebuild of the ledger reads everything. |
+| `repair-rate` | `auto` | what each node may spend a second on handoff and repair | It works at once, and moves a running change's bound. |
+
+A coordinator's flags and file count only when the cluster is founded. Later, one that disagrees gets a warning in its log.
+Settings survive a [rebuild of the ledger](../docs/ledger.md). If too few nodes can store a change, it takes effect all the same, and the command warns.
+Over HTTP they are `GET /v1/settings`, and `PUT /v1/settings/NAME` with `{"value": "5m"}`.

@@ -382,3 +382,87 @@ All 30 built. **27 were found, and three were not.** The machine was busy, so th
 | --- | --- |
 | 10 of `lost-ledgers`, with `unvouched-denial` | a real bug, [recovery-2f](bugs/recovery-2f.md) |
 | 142, with `rule-4-tenure` | a rebuild was refused with every node listed. After superseded changes one wiped node was the holder of one shard and a previous holder of another, which the rebuild counts as two, where f was 1. The simulator had dealt that as within f, and still can |
+
+## The simulator in release 0.2
+
+| | |
+| --- | --- |
+| `scripts/simulate 42` | one seed. The last line is a hash of its trace, which is the same in each run of the same code |
+| `scripts/simulate 42 --log` | with every process's log. `--log info,simulator=debug` adds each event of the history, and `simulator=trace` each sliver that comes to a disk or leaves it |
+| `scripts/simulate 0..5000` | many seeds, one on each core or `--jobs N`. It counts epochs, and lists the seeds that failed |
+| `scripts/simulate 1 --weeks 52` | a year of the archive's changes: 2,000 nodes, 160 replaced each week, 30 of those crashing mid-handoff. It takes about 30 minutes and 7 GB |
+| `scripts/simulate 1 --storm at-once` | one change in which nodes fail, with the bytes and seconds that repair took beside their [limits](../crates/simulator/src/storm.rs). `--help` lists the storms. These and `--weeks` use the grid, unless given `--red-stuff` |
+| `scripts/simulate 1 --storm at-once --shards 1000 --tolerate 75 --grid-column 10` | the same with another shape, here that of `--profile archive`. The fleet is resized, so that the nodes that fail have the same part of f |
+| `scripts/simulate 0..100 --case each-committee` | seeds that are narrowed to one [case](../crates/simulator/src/cases.rs). In this one the old committee and the new each lose f shards at every switch. In `minutes`, one fault in twenty lasts 25 to 200 s. In `real-delay`, nodes keep garbage for three days |
+| `scripts/simulate 0..100 --rot` | ten epochs in each of which f shards rot or crash, with no reads and no `fsck`. Each change must keep its bound, and nothing may be lost |
+| `scripts/simulate 0..100 --turns one-stripe` | the archive's profile, with rot in chosen slivers. `--help` lists the other attacks |
+| `scripts/plant-bugs` | puts [known bugs](../crates/simulator/planted-bugs.toml) into a copy of the code, and reports how many seeds each takes to find. [Three](#on-e345fdc) that seeds miss must each be found by a test |
+| `scripts/simulate 1 --failed-holder returns` | one change with holders that can't be ready in time. It must keep its bound, and give up on nobody else |
+| `scripts/simulate 1 --red-stuff --crowd NAME` | nodes that share a saturated machine. `flood` offers them five times their capacity. Some show known issues, and so fail |
+| `cargo test -p simulator` | the first hundred seeds, a small archive, the storms on both codes, and that a seed repeats |
+
+A change to the code changes what a seed does, so name the commit with the seed.
+
+### What a seed draws
+
+[`scenario.rs`](../crates/simulator/src/scenario.rs) has the ranges.
+
+- **A cluster:** either code, n from 4 to 50, f, the nodes' sizes and failure domains, coordinators, gateways, the repair rate, dead-after, latencies, and pages as small as one lease or one extent.
+- **30 to 60 changes,** by an operator or on schedule. Some are superseded, and some double or halve the fleet. A retired node is unplugged at once. Nodes go into maintenance, and may overstay it.
+- **A workload:** uploads, parts, duplicates, aborts, cut and misnamed uploads, reads, ranges, holds, deletions and revivals. Objects are put, deleted, read, listed and undeleted, versions locked and removed, and buckets and tokens made and removed.
+  A version must be there within its grace, and every acknowledged edit of a bucket or a token must stand at the end.
+- **About half the [kinds of fault](../crates/testkit/src/fault.rs),** which overlap, and are often aimed at a switch, an upload or the middle of a commit.
+  Nobody is told to look for rot. A quarter of the seeds go beyond f, and some of those lose data. A third leave some faults in place for good.
+- **Damage,** to a node that is running or down: flipped bits, a bad sector, zeros, files that are deleted or cut short, and an identity that has rotted. A disk may give only zeros for a while, or be taken for the other kind at a restart.
+- **Floods,** in a quarter of the seeds that keep their ledger: bursts of 100 uploads, whose editors hang up at any stage.
+- **Moves.** A node comes back at a new address or at another's old one, and a newcomer may take its own.
+- **The ledger's loss.** It has outages, and goes back to a backup. Half the time that is unannounced, often under a coordinator that has slept through it all and can't hear the nodes.
+  It is then rebuilt, sometimes with no backup, and half the time after a try without more than f shards.
+  Only `--case short-lists` rebuilds without up to f, since [a few such rebuilds are refused](bugs/recovery-2d.md).
+
+### What it checks
+
+The [judge](../crates/testkit/src/judge) holds the clients' history against each promise, as it does a drill's. The simulator also sees every disk:
+
+1. **The last copy of a certified shard is never deleted,** unless a fault took the copy that it was released for.
+2. **A retired node is not needed:** the same still holds without it.
+3. **`status` claims no more margin than the disks have.** A fault takes time to notice, so a missing shard counts only after the time below,
+   with D for dead-after. The time begins anew when a coordinator or the ledger has a fault and when another fault of the node [hides](../crates/testkit/src/fault.rs) this one.
+   Rot counts once something has read the sliver.
+
+   | a shard whose node | counts after |
+   | --- | --- |
+   | is dead or frozen | D + 2 s |
+   | keeps restarting | D + 3.2 s, and 6.8 s at least |
+   | fails reads or writes | 5 D / 4 + 2 s |
+   | can't be called | 4 D / 3 + 5 s |
+   | is well, but lacks a sliver that nobody else has | 10 s |
+4. **Once faults stop, everything heals and the garbage goes,** within 120 s each. Then every working node has exactly its shards of the blobs that are kept,
+   and each sliver is what its stripe encodes to.
+5. **A node in maintenance keeps its slices, and is given no more,** unless it is leaving.
+6. **Load alone makes no node dead,** nor does a rebuild, in a run that deals no other faults.
+7. **A node that has lost a file can read all that it claims,** from its next start, or after 5 D / 4 + 2 s of running. One that waits to join has not been told D, and has up to 14.5 s. That is asked only of disks that have had no rot.
+8. **A rebuild does without f shards, and refuses to do without more,** leaving every row as it was. A node that it left out is turned away, and keeps its data. Every acknowledged hold stands.
+9. **No process exits once it has started.** A node may fail to start while its disk is full or failing, or if it was retired while a rebuild had left it out, which ends its secret, or if a fault has taken one identity file and both checkpoints, and a crash has torn the other. A coordinator may while the ledger awaits its rebuild.
+
+### What it can't see
+
+[The journal](simulation.md) has the longest runs, the seeds that still fail, and what the checks excuse.
+
+It has no PostgreSQL, HTTP or S3, no threads, and, except with `--crowd`, no cost of computing or limit on bandwidth. Blobs are small, and so are stripes.
+Blocking work waits for the disk and then runs in one piece, so a reader never races the store's writer, and the store never sees one read hang.
+Only the wall clock can be wrong, and nodes don't time their disks.
+
+A disk has one bad sector at most. Its files are never moved, or replaced singly by old copies, and it never loses both its identity files. No two blobs have the same content.
+The ledger goes back whole, and never has two copies that take writes. Every fault is healed before a rebuild, which meets none but its own death, and is told to give a volume up only when it asks for that, over a deleted stripe that can no longer be read.
+
+An ordinary seed keeps the failures of the old and the new committee within f together, and ends nearly every fault within five times dead-after, or never. The cases `each-committee` and `minutes` go further, but `cargo test` doesn't run them.
+No seed has the default dead-after, or a fault of hours that then ends. A single refusal counts only while the cluster is within f, and no coordinator or gateway has had a fault for 2.5 s.
+
+Other tests cover part of that. The [drills](../docs/drills.md) have real processes, HTTP and S3, but stay within f, never restore a ledger and cut no power. The cluster tests go beyond f, restore ledgers and
+run PostgreSQL, but only in scripted scenarios. In this repository's tests only simulated disks lose power.
+
+### Keeping code simulable
+
+Product crates get tasks, threads, sockets and the wall clock from [`host`](../crates/host/src/lib.rs), and [clippy](../clippy.toml) refuses the other ways.
+`rand`, `HashMap` and `select!` need nothing, since the simulator replaces the `getrandom` that seeds them.

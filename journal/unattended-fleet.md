@@ -61,3 +61,47 @@ It keeps one that it already has for as long as that is listed, or a coordinator
 ## The package
 
 One unit runs `fleet up`, which supervises the machine's processes. A unit for each disk would need generated drop-ins for its ports, and a second supervisor where there is no systemd.
+
+## A machine in release 0.2
+
+| command | builds, in `target/packages` |
+| --- | --- |
+| `scripts/package deb` | `shardtide`, with the units, completions and manual pages, and in `/usr/share/shardtide` the examples, alerts and dashboard. `shardtide-ledger` adds what a `ledger` machine needs. Install them with `apt install ./FILE.deb` |
+| `scripts/package image` | a container image with only the program, for `docker load` or `podman load`. It takes `buildah`, and can't be a `ledger` |
+
+Upgrading the package restarts nothing: run `systemctl restart shardtide`, [a machine at a time](../docs/upgrading.md). Removing it leaves the data and the secrets.
+
+### What a machine runs
+
+`shardtide.service` runs `shardtide fleet up CONFIG DATA [HOST]` on `/etc/shardtide/fleet` and `/srv/shardtide`, and takes `HOST` and `--only` from `/etc/default/shardtide`. A new disk needs `chown shardtide:`.
+
+`up` finds its line by the machine's name or one of its addresses, runs its roles, and restarts any that ends.
+It stays in the foreground and logs to standard error. `scripts/fleet` is another name for `shardtide fleet`.
+
+Any other flag goes in `node.toml`, `coordinator.toml` or `gateway.toml`, beside `hosts`. One that `up` sets itself, such as `listen` or `domain`, is refused there.
+
+`ledger` machines need `shardtide-ledger`, which is Debian's `postgresql`, `patroni`, `python3-etcd`, `python3-idna` and `etcd-server`. All must be up for the first start. After that, any two of three will do.
+To use [a PostgreSQL of your own](../docs/ledger.md), list no `ledger`, and put `ledger = "postgres://…"` in `coordinator.toml`.
+
+The primary commits nothing until a standby has it, and Patroni promotes only that standby. All their traffic has TLS, with certificates that each machine derives from
+`ledger-password`, which only they and the coordinators have. On any of them:
+
+| machine lost | uploads stall for |
+| --- | --- |
+| the primary | 28 s, and get 503 meanwhile |
+| the synchronous standby | 5 s |
+| the other standby, or a storage machine | about 2 s at most |
+| a gateway | no time on the others. A request on a connection that was open to it waits for the client's timeout, so use a [load balancer](../docs/deploying.md#load-balancers) |
+
+That is one run of `scripts/failover-trial`, with namespaces for machines, on a busy machine of 32 cores. No upload failed after its retries.
+
+Each server copies its ledger with `pg_basebackup`, which checks every page, and checks the copy and its WAL with `pg_verifybackup`. It begins only with twice the ledger's size free.
+`ShardtideBackupOld` fires when it has missed two. These go in `ledger.toml`, beside `hosts`:
+
+Start it on the same ledger. Nodes and gateways learn its `--advertise` address from the others, within seconds, or a minute with 2,000 nodes.
+They remember it across a restart for as long as their `--coordinators` stays the same: a node in its data directory, and a gateway in `--coordinators-file`.
+They learn none that a backup or a copy of the ledger merely names.
+
+[deploy/prometheus.yml](../deploy/prometheus.yml) loads the [alerts](../docs/operating.md#alerts), and finds every process through `GET /v1/targets`, with a `read` token. Each target has the labels `service` and `process`.
+Retired nodes and stopped processes are left out. Import [deploy/dashboard.json](../deploy/dashboard.json) into Grafana.
+`shardtide --version` shows a program's release and commit, `shardtide nodes` each node's, and `status --json` every process's.

@@ -51,3 +51,32 @@ ordinary user each standby's `application_name` and nothing of its state, so a q
 
 Seen in a log, and not by a test: a gateway "stopped", was "running" and "stopped" again within 90 ms. Two writes had shared a
 transaction, and their results were taken in the other order. They now take turns.
+
+## Readiness, dead processes and logs in release 0.2
+
+| check | answers 200 while | use it for |
+| --- | --- | --- |
+| `/healthz` | the process runs | restarting it, and as the balancer's last resort |
+| `/readyz` | it can certify: a coordinator and the ledger answer, the holders of n − f shards of every volume say that they would take a put, the fleet has room, and it hasn't been paused in the last 3 s | `PUT` and `POST` of blobs, parts and objects |
+| `/readyz/reads` | a coordinator and the ledger answer, it can read n − 2f shards of every volume, and within twice `--dead-after` it has reached enough nodes to list and to deny | everything else: reads, deletes, the console and operators' commands |
+
+They are on the HTTP port, and speak for S3 too. They need no traffic: a gateway renews its session every 2 s, and probes each node
+every 10 s. Both fail if its clock is 10 minutes out, since S3's signatures go by that. An overloaded gateway stays ready, since taking it out would only overload the others. One whose connections are all taken fails both, since it serves no editor's new one.
+
+`status` and the console count them, and warn of any that has been silent for twice `--dead-after`. Start it again. They go by
+`--name`, which is the host's name and the port unless you set it. One that was stopped with SIGTERM is `stopped`, and no cause for
+a warning, if it could still reach a coordinator. After a day of silence either is forgotten, and its alert ends.
+
+A standby is dead if it was streaming and no longer is. With several servers in the coordinators' URL, each is asked, and goes by its name there. After a promotion
+the old primary is dead until it streams. A standby that isn't in the URL isn't shown.
+
+With one server in the URL, the standbys are those that it lists, by their `application_name`, and with `GRANT pg_monitor` by their addresses too. It notices a frozen one
+only after its `wal_sender_timeout`. A standby can't say that it is stopping, so one that you remove is dead until a new one joins or the day is over.
+
+| who | logs |
+| --- | --- |
+| gateway | [each request](../docs/events.md#the-access-log); why, for each 503 and each download that is cut short, with the request's ID; each change in its readiness |
+| coordinator | each change in a node's health, each stage of a change, and each gateway, coordinator or standby that starts, stops or dies. Operators' commands are [events](../docs/events.md) |
+| node | each repair's start and end: the volume, what was missing, the bytes copied and rebuilt, and the time |
+
+A volume's first repair in an epoch is always logged. Of the rest, such as for missed uploads, one a minute is, and the others are added up.

@@ -16,5 +16,5 @@ The store can't tell by itself: a rotten last commit looks like a torn one, a mi
 Now such a survey is repeated once a node is back (`a_previous_holder_that_was_away_during_a_later_survey_is_asked_when_it_is_back`). Also, a release could cancel a restart in the heartbeats' number, which now counts the previous holders too
 (`a_restart_of_one_previous_holder_shows_though_another_is_released`).
 
-A later survey waits while a previous holder is silent but readable. That breaks no promise: it answers or gets a diagnosis in the [usual time](../../docs/guarantees.md#sick-nodes), and then the survey goes on.
+A later survey waits while a previous holder is silent but readable. That breaks no promise: it answers or gets a diagnosis in the [usual time](../../docs/operating.md#a-sick-node), and then the survey goes on.
 If only its successor can't reach it, that one's repair finds no copy, and so it is behind already. A leaver in a crash loop costs one survey at a time in each healing volume, which asks only previous holders and reads no disk.

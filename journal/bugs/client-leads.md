@@ -33,7 +33,7 @@
 | `put -r a b` saves the card that is in b at its turn, if one with the same names has taken the first one's place | fixed, as [cli-18](cli-18.md) |
 | `rm --holder` and `ls --holder` exit with 0 for a name that no token has | left. That name holds nothing afterwards, `rm` shows who does, and a revoked token's holds outlast it |
 | a cache that ignores `no-store` and drops `Shardtide-Echo` can still say "not found" | left. [deploying.md](../../docs/deploying.md) has proxies pass that header on, and an earlier version's gateway sends none |
-| a body that stalls twice, and whose end comes over 60 s after the first stall ended, passes for fresh | left, and not run. That end was held up before the gateway's machine, so [only a header can tell](../../docs/guarantees.md#requests-that-are-held-up), and those are still judged |
+| a body that stalls twice, and whose end comes over 60 s after the first stall ended, passes for fresh | left, and not run. That end was held up before the gateway's machine, so [only a header can tell](../../docs/s3.md#requests-that-are-held-up), and those are still judged |
 | `put` of a mounted device reads both times from the device's cache | left, and not run. No image of a file system that is being written is whole; unmount it first |
 | an answer about the ledger's time that is 2 to 3 s late passes for a pause, and so fails `/readyz` for 3 s | shown since, and fixed: [sixth-6](sixth-6.md) |
 | a spare connection that was open through two pauses has its first edit refused | left. It is [editor-5](editor-5.md)'s cost, and a retry passes |

@@ -14,6 +14,6 @@ An empty socket shows even less, since a proxy may keep a request in its queue, 
 
 **Test.** `a_gateway_that_was_paused_is_ready_only_once_it_takes_new_edits_for_new` and `one_that_was_accepted_before_a_pause_has_not_been_queued_in_it`. `scripts/repros fourth-7` runs the script that first showed it.
 
-**Cost.** A gateway is out of its balancer's pool for 3 s more. An edit that is sent to it all the same still gets 503 then, if it would undo one of the pause, as [guarantees.md](../../docs/guarantees.md#requests-that-are-held-up) says.
+**Cost.** A gateway is out of its balancer's pool for 3 s more. An edit that is sent to it all the same still gets 503 then, if it would undo one of the pause, as [s3.md](../../docs/s3.md#requests-that-are-held-up) says.
 That is the price of the fix of [clients-1](clients-1.md).
 A short loss of packets could pass for a pause too ([sixth-6](sixth-6.md)).

@@ -11,6 +11,6 @@
 **Cost.** One more lookup by key in each release.
 
 **What is left.** A release of a blob that exists [still takes two round trips](../ledger-distance.md). By arithmetic a coordinator makes 1,000 a second at 0.5 ms from the primary, 250 at 2 ms, and 16 at 30 ms, at best. Its other edits queue behind those that it has taken, of which a gateway sends 256 at a time.
-So a burst of releases that is more than ten seconds' worth waits for longer than that, as any load beyond the ledger's capacity does. [The guarantees](../../docs/guarantees.md#overload) put no limit on waiting under overload: the 10 s are for what a change or a fault adds.
+So a burst of releases that is more than ten seconds' worth waits for longer than that, as any load beyond the ledger's capacity does. [The guarantees](../../docs/guarantees.md#running-it) put no limit on waiting under overload: the 10 s are for what a change or a fault adds.
 
 **An independent check,** by reading, found that every write to `deletions` still forgets what was read. It did so by a scan of all that a group knew, and now does by key.

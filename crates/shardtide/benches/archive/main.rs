@@ -1,4 +1,4 @@
-//! The bookkeeping of an archive of 40 PB, without its bytes. docs/benchmarks-ledger.md has results.
+//! The bookkeeping of an archive of 40 PB, without its bytes. journal/benchmarks-ledger.md has results.
 //!
 //! ```text
 //! cargo bench -p shardtide --bench archive [-- rows | starts | load | control] [--help]

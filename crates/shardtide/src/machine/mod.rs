@@ -1,4 +1,4 @@
-//! `shardtide fleet`: from one list of hosts to the processes of each machine. See docs/fleet.md.
+//! `shardtide fleet`: from one list of hosts to the processes of each machine. See docs/deploying.md.
 
 mod certificates;
 mod disks;

@@ -241,7 +241,7 @@ fn an_emptied_standby_is_copied_anew_and_the_ledger_outlives_two_lost_servers() 
     machines[2] = fleet.up(2);
     assert_eq!(fleet.primary(), 0);
 
-    // Only that copy is left. The steps are those of docs/fleet.md.
+    // Only that copy is left. The steps are those of docs/ledger.md.
     let [first, second, last] = machines;
     drop((first, second));
     last.unwrap().stop();

@@ -51,7 +51,7 @@ Three coordinators. The archive's 400 uploads a minute are 719 stripes a second,
 No call failed, and no node went 1.3 s without a heartbeat. The 160 had their live sets in 6.7 s, and the real one knew what it lacked in 7.3 s and 380 MB.
 Meanwhile 475,000 stripes a second were described to them, where a change of 3.7 days needs 612,000; some that they asked about had just been deleted.
 After the restart live sets went out at 2.6 GB/s, at which the last node would have had its own after about two and a half minutes.
-[The journal](../journal/ledger-rows.md#the-lock) says what holds the lock.
+[The journal](ledger-rows.md#the-lock) says what holds the lock.
 
 ### The control plane
 
@@ -69,4 +69,4 @@ Then they certify 100 stripes a second through a change that replaces 800 nodes.
 
 ## Distance and failover
 
-These were last timed for release 0.1. [The journal](../journal/benchmarks-0.1.md#the-ledger) has the commands and the figures.
+These were last timed for release 0.1. [The journal](benchmarks-0.1.md#the-ledger) has the commands and the figures.
