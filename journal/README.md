@@ -122,6 +122,7 @@ The open ones are in the [known issues](../docs/known-issues.md). [patches](patc
 - [rolling-upgrades](rolling-upgrades.md): two versions in one cluster, how that is tested, and the pins.
 - [unattended-fleet](unattended-fleet.md): a ledger that fails over, discovery, and the package.
 - [real-machines](real-machines.md): what broke under power cuts, silent peers and a real network.
+- [separate-machines](separate-machines.md): the questions about 0.2 that one machine can't answer, and the runs that did.
 
 ## Old words
 
