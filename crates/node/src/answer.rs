@@ -1,7 +1,7 @@
 //! The shape of a node's answers, and the bounds that keep a small request from costing much.
 
 use bytes::Bytes;
-use protocol::{Call, Many, RpcError, Shard, ShardSet, encoding};
+use protocol::{Call, Code, Many, RpcError, Shard, ShardSet, encoding};
 
 /// In one [`Many`]. A rebuilder has only a few under way for each of its volumes.
 const MOST_CALLS: usize = 2048;
@@ -39,6 +39,13 @@ pub fn distinct(shards: &[Shard]) -> Result<(), RpcError> {
     match shards.iter().copied().collect::<ShardSet>().len() == shards.len() {
         true => Ok(()),
         false => Err(RpcError::invalid("a shard is named twice")),
+    }
+}
+
+pub fn check_shards(code: Code, shards: &[Shard]) -> Result<(), RpcError> {
+    match shards.iter().all(|shard| shard.index() < code.shards()) {
+        true => distinct(shards),
+        false => Err(RpcError::invalid("there is no such shard")),
     }
 }
 

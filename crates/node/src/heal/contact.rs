@@ -1,7 +1,7 @@
 //! A node of a roster. A pass may list a thousand and call two, so it makes no link until it calls.
 
 use protocol::{
-    NodeId,
+    NodeId, Shard,
     to_coordinator::{Addresses, Roster},
 };
 use wire::Peer;
@@ -27,4 +27,12 @@ impl Contact {
     pub fn is_down(&self, me: &Node) -> bool {
         self.addresses.get(self.node).is_none_or(|address| me.network.is_down(address))
     }
+}
+
+/// Another node, and the shard by which it knows the volume's stripes.
+#[derive(Clone)]
+pub struct Describer {
+    pub node: NodeId,
+    pub shard: Shard,
+    pub contact: Contact,
 }

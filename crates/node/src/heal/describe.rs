@@ -16,7 +16,7 @@ use protocol::{
 };
 use tokio::time::{Instant, sleep, timeout};
 
-use super::{PAUSES, contact::Contact, pass::Pass};
+use super::{contact::Describer, pass::Pass, strategy::PAUSES};
 
 /// Stripes described at a time.
 pub const PAGE: usize = 2048;
@@ -26,14 +26,6 @@ pub const EXTENTS_A_CALL: usize = 32;
 
 /// A describer that is frozen or busy holds a page up for no longer than this, and once in a pass.
 pub const ASK_LEDGER_AFTER: Duration = Duration::from_secs(1);
-
-/// Another node, and the shard by which it knows the volume's stripes.
-#[derive(Clone)]
-pub struct Describer {
-    pub node: NodeId,
-    pub shard: Shard,
-    pub contact: Contact,
-}
 
 /// Who can describe stripes to a node that lacks these shards of them: the holders that stay, or if
 /// none does, the other leavers. Nobody if it has only missed uploads, which are few.

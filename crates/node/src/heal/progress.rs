@@ -7,10 +7,11 @@
 
 use std::time::Duration;
 
-use protocol::Epoch;
+use protocol::{Epoch, Slice, Volume};
 use tokio::time::Instant;
 
 use super::missing::MissingSet;
+use crate::Node;
 
 /// What has become of some slivers that were missing.
 #[derive(Default)]
@@ -55,6 +56,18 @@ impl Progress {
 
     pub fn stalled_for(&self) -> Duration {
         self.made_at.elapsed()
+    }
+}
+
+impl Node {
+    pub(super) fn review(&self, volume: Volume, earlier: &MissingSet) -> Review {
+        let state = self.state.lock();
+        let Some(followed) = state.volumes.get(&volume) else { return Review::default() };
+        let live = &earlier.stripes() & followed.live_set().live();
+        let is_held = |shard| state.assignments.held.contains(&Slice { volume, shard });
+        let wanted = earlier.within(&live, is_held);
+        let missing = MissingSet::of(&self.store, self.axes(), &state.assignments, volume, &live);
+        Review { left: wanted.also_in(&missing), wanted }
     }
 }
 

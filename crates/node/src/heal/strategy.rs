@@ -4,6 +4,9 @@ use std::time::Duration;
 
 use protocol::Scheme;
 
+/// The backoff between passes that make no progress, growing from the first to the second.
+pub const PAUSES: (Duration, Duration) = (Duration::from_millis(200), Duration::from_secs(2));
+
 /// If an inventory query is slow, so is everything else. A pass then lasts as long as this many
 /// queries, or the network would carry nothing but queries.
 pub const QUERIES_A_PASS: u32 = 8;

@@ -23,8 +23,8 @@ use tokio::{
 };
 use wire::{Error, Peer};
 
-use super::{inbox::too_early, state_of};
-use crate::{Node, background, heal::availability::AvailabilityMap};
+use super::{inbox::too_early, plan::state_of};
+use crate::{Node, answer::check_shards, background, heal::availability::AvailabilityMap};
 
 /// What a survivor may have fetched for others. In a storm that is about three stripes, at times
 /// eight. The largest sum is a row of 50 slivers, or a few rows.
@@ -95,7 +95,7 @@ impl Node {
             return Err(RpcError::invalid("the call is in another node's name"));
         }
         let code = self.grid()?;
-        super::check_shards(code, &call.wanted)?;
+        check_shards(code, &call.wanted)?;
         let (id, caller, address) = (call.stripe.id, call.caller, call.address.clone());
         let start = || {
             let (tell, outcome) = watch::channel(None);

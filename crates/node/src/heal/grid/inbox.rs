@@ -19,11 +19,15 @@ use tokio::{
     time::timeout,
 };
 
-use super::{AXIS, decoders_of, plan::DecoderPool, roots::Roots, state_of, window};
+use super::{
+    plan::{AXIS, DecoderPool, decoders_of, state_of},
+    roots::Roots,
+    window,
+};
 use crate::{
     Node,
-    answer::Answer,
-    heal::{availability::AvailabilityMap, describe::Describer, missing::MissingSet, pass::Pass},
+    answer::{Answer, check_shards},
+    heal::{availability::AvailabilityMap, contact::Describer, missing::MissingSet, pass::Pass},
     helper_schedule::HelperSchedule,
     volume::FollowedVolume,
 };
@@ -102,7 +106,7 @@ impl Node {
     ) -> Answer<Delivered> {
         let code = self.grid()?;
         let Deliver { stripe, shards } = call;
-        super::check_shards(code, &shards)?;
+        check_shards(code, &shards)?;
         if body.is_empty() {
             let mut outlooks = self.healing.inbox.outlooks.subscribe();
             let is_open = outlooks.wait_for(|it| self.outlook_for(it, stripe, &shards).is_some());

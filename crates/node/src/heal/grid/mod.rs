@@ -22,8 +22,7 @@ use std::{
 
 use futures::{FutureExt, StreamExt, future::join_all, stream};
 use protocol::{
-    Axis, Code, NodeId, Purpose, RpcError, Scheme, Shard, ShardSet, Stripe, StripeNumber,
-    StripeSet,
+    NodeId, Purpose, RpcError, Shard, ShardSet, Stripe, StripeSet,
     to_node::{Fetch, Portion},
     to_survivor::{AddUp, Decode, Recipe},
 };
@@ -31,30 +30,21 @@ use store::Sliver;
 use tokio::{sync::Mutex, time::timeout};
 
 use self::{
-    adders::Demand,
-    plan::{Action, DecoderPool, Giver, State},
+    adders::{Demand, MANY_NODES},
+    plan::{AXIS, Action, DecoderPool, State, decoders_of, state_of},
     requests::Request,
     window::Window,
 };
-pub use self::{decode::Survivor, inbox::Inbox};
+pub use self::{decode::Survivor, inbox::Inbox, plan::DECODERS_TRIED};
 use super::{
-    availability::{AvailabilityMap, Role, Source},
+    availability::{AvailabilityMap, Role},
     missing::MissingSet,
     pass::Pass,
     strategy,
 };
-use crate::{Node, answer::distinct};
-
-const AXIS: Axis = Axis::Primary;
 
 /// Requests in flight for a volume, however small they are. A window at full size has about 170.
 const MOST_REQUESTS: usize = 256;
-
-/// Fewer nodes than this soon have connections to each other, and it costs little to ask them all.
-const MANY_NODES: usize = 256;
-
-/// If this many decoders fail in turn, the fault is not theirs.
-pub const DECODERS_TRIED: usize = 3;
 
 /// One pass's rebuilding.
 struct Rebuild<'a> {
@@ -351,50 +341,6 @@ impl Rebuild<'_> {
             }
         }
         Ok(())
-    }
-}
-
-/// The nodes that a holder asks in turn to decode a stripe, and so those that may deliver it.
-fn decoders_of(
-    code: Code,
-    stripe: Stripe,
-    availability: &AvailabilityMap,
-    pool: &DecoderPool,
-) -> impl Iterator<Item = NodeId> {
-    let shards = plan::decoders(code, stripe);
-    availability.staying_first(shards, |&node| pool.contains(node)).take(DECODERS_TRIED)
-}
-
-fn state_of(availability: &AvailabilityMap, number: StripeNumber) -> State {
-    let sources = availability.best_sources(number, &Default::default());
-    let giver = |(shard, source): (Shard, Option<&Source>)| {
-        source.map(|it| Giver {
-            node: it.node,
-            role: it.role,
-            stand_in: availability.stand_in(shard),
-        })
-    };
-    let givers = Vec::from_iter((0..).map(Shard).zip(sources).map(giver));
-    let lost = (0..).map(Shard).zip(&givers).filter(|(_, giver)| giver.is_none());
-    let wanted =
-        lost.map(|it| it.0).filter(|&it| availability.has_answered(availability.holder(it)));
-    State { wanted: wanted.collect(), givers }
-}
-
-impl Node {
-    /// The cluster's code, for a call that only the grid has.
-    fn grid(&self) -> Result<Code, RpcError> {
-        let is_grid = |code: &Code| code.scheme() != Scheme::RedStuff;
-        Some(self.joined()?.code)
-            .filter(is_grid)
-            .ok_or_else(|| RpcError::invalid("the code is not the grid"))
-    }
-}
-
-pub fn check_shards(code: Code, shards: &[Shard]) -> Result<(), RpcError> {
-    match shards.iter().all(|shard| shard.index() < code.shards()) {
-        true => distinct(shards),
-        false => Err(RpcError::invalid("there is no such shard")),
     }
 }
 

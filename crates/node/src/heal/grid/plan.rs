@@ -9,10 +9,15 @@ use std::{
 };
 
 use erasure::{Plan, SliverIndex, Sum};
-use protocol::{Axis, Code, NodeId, Shard, ShardSet, Stripe, to_survivor::Recipe};
+use protocol::{Axis, Code, NodeId, Shard, ShardSet, Stripe, StripeNumber, to_survivor::Recipe};
 
 use super::adders;
-use crate::heal::availability::Role;
+use crate::heal::availability::{AvailabilityMap, Role, Source};
+
+pub const AXIS: Axis = Axis::Primary;
+
+/// If this many decoders fail in turn, the fault is not theirs.
+pub const DECODERS_TRIED: usize = 3;
 
 /// Leavers help with a stripe whose sums have at most one term for this many shards. So they read
 /// about a quarter more than they hand over, which the bound allows for.
@@ -174,6 +179,33 @@ impl State {
         };
         (stand_in.unwrap_or(survivor).node, recipe)
     }
+}
+
+/// The nodes that a holder asks in turn to decode a stripe, and so those that may deliver it.
+pub fn decoders_of(
+    code: Code,
+    stripe: Stripe,
+    availability: &AvailabilityMap,
+    pool: &DecoderPool,
+) -> impl Iterator<Item = NodeId> {
+    let shards = decoders(code, stripe);
+    availability.staying_first(shards, |&node| pool.contains(node)).take(DECODERS_TRIED)
+}
+
+pub fn state_of(availability: &AvailabilityMap, number: StripeNumber) -> State {
+    let sources = availability.best_sources(number, &Default::default());
+    let giver = |(shard, source): (Shard, Option<&Source>)| {
+        source.map(|it| Giver {
+            node: it.node,
+            role: it.role,
+            stand_in: availability.stand_in(shard),
+        })
+    };
+    let givers = Vec::from_iter((0..).map(Shard).zip(sources).map(giver));
+    let lost = (0..).map(Shard).zip(&givers).filter(|(_, giver)| giver.is_none());
+    let wanted =
+        lost.map(|it| it.0).filter(|&it| availability.has_answered(availability.holder(it)));
+    State { wanted: wanted.collect(), givers }
 }
 
 #[cfg(test)]

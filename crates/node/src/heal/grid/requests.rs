@@ -4,7 +4,7 @@ use std::{collections::BTreeMap, iter, mem};
 
 use protocol::{Code, NodeId, Shard, ShardSet, Stripe, to_survivor::Recipe};
 
-use super::AXIS;
+use super::plan::AXIS;
 use crate::heal::pass::batches;
 
 /// A survivor's terms count for this much less than a sum does, when a call is cut.

@@ -15,10 +15,13 @@ use protocol::{
 };
 use tokio::time::timeout;
 
-use super::AXIS;
+use super::plan::AXIS;
 use crate::{
     Node,
-    heal::describe::{ASK_LEDGER_AFTER, Describer, EXTENTS_A_CALL, PAGE},
+    heal::{
+        contact::Describer,
+        describe::{ASK_LEDGER_AFTER, EXTENTS_A_CALL, PAGE},
+    },
 };
 
 /// For each volume: the page that a pass is at, the one that deliveries are at, and those before.

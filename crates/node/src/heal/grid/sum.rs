@@ -11,7 +11,10 @@ use protocol::{
     to_survivor::{AddUp, Recipe},
 };
 
-use crate::{Node, answer::Answer};
+use crate::{
+    Node,
+    answer::{Answer, check_shards},
+};
 
 type Inputs = BTreeMap<(StripeId, Shard), Bytes>;
 
@@ -24,7 +27,7 @@ impl Node {
         let mut bytes = 0;
         for recipe in &recipes {
             let shards = shards(recipe);
-            super::check_shards(code, &shards)?;
+            check_shards(code, &shards)?;
             bytes += recipe.stripe.bytes_on(code, Axis::Primary, &shards);
         }
         let _memory = self.healing.survivor.memory(bytes).await?;

@@ -4,7 +4,7 @@ use erasure::SliverIndex;
 use protocol::{Code, Shard, ShardSet, StripeSet};
 use tokio::task::yield_now;
 
-use super::AXIS;
+use super::plan::AXIS;
 use crate::heal::{availability::AvailabilityMap, pass::Pass};
 
 impl Pass<'_> {

@@ -2,7 +2,7 @@ use std::{future::ready, sync::mpsc};
 
 use bytes::Bytes;
 use erasure::WorkerPool;
-use protocol::{Epoch, Sealed, StripeId, Volume, to_node::Fetched};
+use protocol::{Code, Epoch, Sealed, StripeId, StripeNumber, Volume, to_node::Fetched};
 use wire::Router;
 
 use super::*;

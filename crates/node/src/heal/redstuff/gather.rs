@@ -6,7 +6,7 @@ use std::{
 };
 
 use erasure::{
-    SliverIndex,
+    Plan, SliverIndex,
     redstuff::{self, Rebuild},
 };
 use futures::{StreamExt, stream::FuturesUnordered};
@@ -306,6 +306,19 @@ pub fn decode(code: Code, axis: Axis, jobs: Vec<Job>) -> Result<Rebuilt, RpcErro
         rebuilt.wrong.extend((!wrong.is_empty()).then_some((stripe, wrong)));
     }
     Ok(rebuilt)
+}
+
+/// If so, and yet a sliver was not rebuilt, then the symbols were wrong or its checksum is lost.
+pub fn has_helpers(
+    code: Code,
+    availability: &AvailabilityMap,
+    axis: Axis,
+    stripe: &Stripe,
+) -> bool {
+    let sources = availability.having(axis.other(), stripe.id.number, true);
+    let shards = ShardSet::from_iter(sources.flat_map(|(_, it)| &it.holding.shards).copied());
+    let has = |_, index| shards.contains(stripe.shard_of(code, index));
+    matches!(stripe.layout(code).plan(axis, &[], has), Plan::Symbols(_))
 }
 
 #[cfg(test)]

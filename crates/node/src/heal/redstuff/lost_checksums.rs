@@ -19,17 +19,11 @@ use protocol::{
 };
 use tokio::sync::OnceCell;
 
-use super::{
-    gather::{Batch, Job, column},
-    has_helpers,
-};
+use super::gather::{Batch, Job, column, has_helpers};
 use crate::{
     Node,
-    answer::Answer,
-    heal::{
-        availability::AvailabilityMap,
-        grid::{DECODERS_TRIED, check_shards},
-    },
+    answer::{Answer, check_shards},
+    heal::{availability::AvailabilityMap, grid::DECODERS_TRIED},
 };
 
 /// Checksums of so many columns are kept, in about 10 MB. In the archive that is twice a survivor's

@@ -10,11 +10,10 @@ mod lost_checksums;
 
 use std::collections::BTreeMap;
 
-use erasure::Plan;
 use futures::{StreamExt, TryStreamExt, stream};
-use protocol::{Axis, Code, Purpose, RpcError, Runs, Shard, ShardSet, Stripe, StripeSet};
+use protocol::{Axis, Purpose, RpcError, Runs, Shard, ShardSet, Stripe, StripeSet};
 
-use self::gather::{Batch, Job, Rebuilt, decode};
+use self::gather::{Batch, Job, Rebuilt, decode, has_helpers};
 pub use self::lost_checksums::KeptChecksums;
 use super::{
     availability::AvailabilityMap,
@@ -178,14 +177,6 @@ impl Pass<'_> {
     }
 }
 
-/// If so, and yet a sliver was not rebuilt, then the symbols were wrong or its checksum is lost.
-fn has_helpers(code: Code, availability: &AvailabilityMap, axis: Axis, stripe: &Stripe) -> bool {
-    let sources = availability.having(axis.other(), stripe.id.number, true);
-    let shards = ShardSet::from_iter(sources.flat_map(|(_, it)| &it.holding.shards).copied());
-    let has = |_, index| shards.contains(stripe.shard_of(code, index));
-    matches!(stripe.layout(code).plan(axis, &[], has), Plan::Symbols(_))
-}
-
 #[cfg(test)]
 mod tests {
     use std::{
@@ -199,7 +190,7 @@ mod tests {
     use bytes::Bytes;
     use erasure::redstuff::Rebuild;
     use protocol::{
-        Epoch, Many, StripeId, StripeNumber,
+        Code, Epoch, Many, StripeId, StripeNumber,
         to_coordinator::Describe,
         to_node::{Gave, Symbols},
     };
