@@ -5,7 +5,7 @@ And two copies of the ledger could both confirm uploads, since two sets of 2f + 
 
 **Cause.** Only denials, listings and deletions [waited for the nodes](../vouching.md).
 
-**Fix.** A denial's round takes all but f of the living shards, which a read with 2f just down can't have. So there is a [second kind](../../crates/client/src/testimony.rs), which waits a second for those, and then makes do
+**Fix.** A denial's round takes all but f of the living shards, which a read with 2f just down can't have. So there is a [second kind](../../crates/client/src/node_marks.rs), which waits a second for those, and then makes do
 with n − 2f shards. That is what a read needs anyway, and it meets every mark unless disks have been lost too. Within f the two kinds hear the same.
 
 - Every S3 question about a key or a bucket goes with the marks of such a round. The check that precedes a write takes none.

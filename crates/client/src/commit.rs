@@ -23,9 +23,9 @@ use crate::{
     high_water_mark::Commit,
     lanes::Lane,
     last_stripe::Reports,
-    order::Beginnings,
+    node_marks::{CollectedMarks, MarkQuorum, check_is_new},
+    order::ConflictRetries,
     session::Claim,
-    testimony::{Heard, Need, check_is_new},
     with_retries,
 };
 
@@ -55,7 +55,7 @@ impl Client {
         let (answer, may_deny) = match Q::CLASS {
             QuestionClass::ById => (self.call(question).await?, false),
             QuestionClass::ByName => {
-                self.call_after_hearing(Need::Read, Lane::of::<Q>(), question).await?
+                self.call_with_fresh_marks(MarkQuorum::ForRead, Lane::of::<Q>(), question).await?
             }
             QuestionClass::Listing => (self.call_vouched(question).await?, true),
         };
@@ -86,11 +86,11 @@ impl Client {
     /// Carries out any edit, with the precautions that its [class](EditClass) needs. It has an
     /// idempotency key, so that retries of it take effect only once.
     pub async fn edit<E: Edit>(&self, edit: E) -> Result<E::Outcome> {
-        let mut beginnings = Beginnings::new();
+        let mut retries = ConflictRetries::new();
         loop {
-            let edit = self.begin(&mut beginnings, edit.clone()).await?;
+            let edit = self.begin(&mut retries, edit.clone()).await?;
             let outcome = self.decide(&edit, None).await;
-            if !beginnings.go_on(&outcome) {
+            if !retries.should_retry(&outcome) {
                 return self.saved(&edit, outcome).await;
             }
         }
@@ -101,7 +101,7 @@ impl Client {
     async fn decide<E: Edit>(
         &self,
         edit: &Idempotent<E>,
-        heard: Option<Heard>,
+        collected: Option<CollectedMarks>,
     ) -> Result<E::Outcome> {
         let lane = Lane::of::<Idempotent<E>>();
         let (answer, may_deny) = match edit.1.class() {
@@ -113,12 +113,13 @@ impl Client {
                 (self.call_with_retries(edit).await?, false)
             }
             EditClass::Destroys | EditClass::Conditional => {
-                if let Some(heard) = heard
-                    && let Ok(Some(answer)) = self.call_with_marks(heard, lane, edit).await
+                if let Some(collected) = collected
+                    && let Ok(Some(answer)) = self.call_with_marks(collected, lane, edit).await
                 {
                     answer
                 } else {
-                    with_retries(|| self.call_after_hearing(Need::Edit, lane, edit)).await?
+                    with_retries(|| self.call_with_fresh_marks(MarkQuorum::ForEdit, lane, edit))
+                        .await?
                 }
             }
             EditClass::Denies => (self.call_vouched_with_retries(edit).await?, true),
@@ -150,8 +151,7 @@ impl Client {
             // Only their clocks could order the edits of two copies of the ledger.
             Some(FoundEdit { moment, unsaved }) => {
                 let commit = Commit::new(moment.commit_number, asked, unsaved);
-                self.replicate_mark_of_the_only_ledger(commit, class == EditClass::Conditional)
-                    .await?
+                self.confirm_commit_unforked(commit, class == EditClass::Conditional).await?
             }
             None if outcome.is_ok() => {
                 return Err(Error::unavailable(Cause::Coordinator, "the ledger has lost the edit"));
@@ -192,11 +192,11 @@ impl Client {
 
     /// Gives a blob a hold or a name, on which the editor can rely from then on.
     pub async fn commit_blob(&self, commit_blob: CommitBlob) -> Result<CommittedBlob> {
-        let mut beginnings = Beginnings::new();
+        let mut retries = ConflictRetries::new();
         loop {
-            let edit = self.begin(&mut beginnings, commit_blob.clone()).await?;
+            let edit = self.begin(&mut retries, commit_blob.clone()).await?;
             let (asked, outcome) = (Instant::now(), self.decide(&edit, None).await);
-            if !beginnings.go_on(&outcome) {
+            if !retries.should_retry(&outcome) {
                 return self.confirm_blob(&edit, asked, outcome).await;
             }
         }
@@ -218,7 +218,7 @@ impl Client {
         }
         let commit = Commit::new(committed.moment.commit_number, asked, committed.unsaved.take());
         let is_conditional = edit.1.class() == EditClass::Conditional;
-        self.replicate_mark_of_the_only_ledger(commit, is_conditional).await?;
+        self.confirm_commit_unforked(commit, is_conditional).await?;
         Ok(committed)
     }
 
@@ -228,8 +228,7 @@ impl Client {
             return Err(self.why_absent(id).await);
         };
         // The earlier try may have had a condition. A rebuild since has given the blob a later commit.
-        self.replicate_mark_of_the_only_ledger(Commit::numbered(moment.commit_number), true)
-            .await?;
+        self.confirm_commit_unforked(Commit::numbered(moment.commit_number), true).await?;
         self.check_not_lost(id).await?;
         self.check_is_safe(id).await
     }
@@ -284,7 +283,7 @@ pub struct Staged {
 impl Staged {
     pub async fn commit_blob(mut self, reference: Reference) -> Result<CommittedBlob> {
         let Staged { id, multipart, .. } = self;
-        let (mut duplicate, mut beginnings) = (Duplicate::Unexamined, Beginnings::new());
+        let (mut duplicate, mut retries) = (Duplicate::Unexamined, ConflictRetries::new());
         loop {
             let view = self.client.view()?;
             let checked = Some(Checked {
@@ -305,9 +304,9 @@ impl Staged {
             };
             let commit_blob = CommitBlob { id, source: Some(source), reference: reference.clone() };
             let (slot, asked) = (self.last.slot(), Instant::now());
-            let edit = slot.await_ledger(self.client.begin(&mut beginnings, commit_blob)).await?;
-            match slot.await_ledger(self.client.decide(&edit, reports.heard)).await {
-                outcome if beginnings.go_on(&outcome) => {}
+            let edit = slot.await_ledger(self.client.begin(&mut retries, commit_blob)).await?;
+            match slot.await_ledger(self.client.decide(&edit, reports.collected)).await {
+                outcome if retries.should_retry(&outcome) => {}
                 Err(Error::Denied(CatalogError::Retry(retry_reason))) => {
                     self.last.recover_from(retry_reason).await?
                 }

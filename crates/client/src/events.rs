@@ -9,8 +9,7 @@ impl Client {
     pub async fn events(&self, list: &ListEvents) -> Result<FoundEvents> {
         let found: FoundEvents = self.ask(list).await?;
         if let Some(moment) = found.unsaved {
-            self.replicate_mark_of_the_only_ledger(Commit::numbered(moment.commit_number), false)
-                .await?;
+            self.confirm_commit_unforked(Commit::numbered(moment.commit_number), false).await?;
         }
         Ok(found)
     }

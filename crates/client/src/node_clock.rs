@@ -125,14 +125,14 @@ impl NodeClock {
         self.edited.retain(|_, at| at.elapsed() < 2 * CHECK_EVERY);
     }
 
-    pub fn witnesses(&self) -> Vec<NodeId> {
+    pub fn reference_nodes(&self) -> Vec<NodeId> {
         self.offsets.keys().copied().collect()
     }
 }
 
 impl Client {
-    /// Ends once enough of the `witnesses` have answered, or of any nodes if there are none.
-    pub(crate) async fn ask_nodes_for_date(&self, witnesses: Vec<NodeId>) -> Vec<Reading> {
+    /// Ends once enough of the `reference_nodes` have answered, or of any nodes if there are none.
+    pub(crate) async fn ask_nodes_for_date(&self, reference_nodes: Vec<NodeId>) -> Vec<Reading> {
         let Ok(view) = self.view() else { return vec![] };
         let fleet = &view.fleet;
         let ask = |node| {
@@ -144,14 +144,15 @@ impl Client {
                 Some((node, peer.call(&call).await.ok()?.date.0, asked..Instant::now()))
             })
         };
-        let nodes = fleet.hearing().replicas().into_iter();
+        let nodes = fleet.mark_tally().replicas().into_iter();
         let calls = FuturesUnordered::from_iter(nodes.filter_map(ask).take(ASKED));
         let answers = calls.filter_map(std::future::ready).take_until(sleep(STOOD_STILL_AFTER));
         let (mut answers, mut readings, mut heard) = (std::pin::pin!(answers), vec![], 0);
         while heard < ENOUGH
             && let Some(reading) = answers.next().await
         {
-            heard += usize::from(witnesses.is_empty() || witnesses.contains(&reading.0));
+            heard +=
+                usize::from(reference_nodes.is_empty() || reference_nodes.contains(&reading.0));
             readings.push(reading);
         }
         readings

@@ -66,7 +66,7 @@ struct State {
     /// With when that was the ledger's time.
     heard: Option<(IdempotencyKey, Instant)>,
     /// The last that came.
-    stamp: Option<Heard>,
+    stamp: Option<ReceivedStamp>,
     ledger: LedgerClock,
     nodes: NodeClock,
     /// When the process last ran, if anything keeps watch.
@@ -110,7 +110,7 @@ impl State {
 }
 
 #[derive(Clone, Copy)]
-struct Heard {
+struct ReceivedStamp {
     stamp: Stamp,
     steady_since: Duration,
     /// By the [nodes' dates](crate::node_clock).
@@ -125,7 +125,7 @@ impl Clock {
     }
 
     /// Looks for a pause in dates that were asked for after this stamp came.
-    fn check_by_nodes(&self, heard: Heard, readings: &[Reading]) -> Heard {
+    fn check_by_nodes(&self, heard: ReceivedStamp, readings: &[Reading]) -> ReceivedStamp {
         if readings.is_empty() {
             return heard;
         }
@@ -134,20 +134,24 @@ impl Clock {
             state.wake(stopped, Instant::now());
             // It may have missed a stall too.
             state.ledger.forget();
-            return Heard { is_checked: true, steady_since: heard.stamp.key.issued(), ..heard };
+            return ReceivedStamp {
+                is_checked: true,
+                steady_since: heard.stamp.key.issued(),
+                ..heard
+            };
         }
         let steady_since = heard.steady_since.max(state.nodes.compared_since());
-        Heard { is_checked: true, steady_since, ..heard }
+        ReceivedStamp { is_checked: true, steady_since, ..heard }
     }
 
-    fn take_in(&self, stamp: Stamp, call: Range<Instant>) -> Heard {
+    fn take_in(&self, stamp: Stamp, call: Range<Instant>) -> ReceivedStamp {
         let (mut state, now, asked) = (self.now(), Instant::now(), call.start);
         let comparison = state.ledger.compare(&stamp, call);
         if let Some((_, at)) = state.heard.filter(|_| comparison.was_paused) {
             state.wake(at, now);
         }
         state.heard = Some((stamp.key, asked.checked_sub(stamp.age).unwrap_or(asked)));
-        *state.stamp.insert(Heard {
+        *state.stamp.insert(ReceivedStamp {
             stamp,
             steady_since: comparison.steady_since,
             is_checked: false,
@@ -156,11 +160,12 @@ impl Clock {
 
     /// The last stamp, with a key of its own. While nodes answer, an unchecked edit goes by the last
     /// stamp that they have checked, so a newer one would tell the ledger nothing.
-    fn reissue_stamp(&self) -> Option<Heard> {
+    fn reissue_stamp(&self) -> Option<ReceivedStamp> {
         let state = self.now();
         let (heard, (key, at)) = state.stamp.zip(state.heard)?;
         let stamp = Stamp { key: key.reissue(key.issued()), ..heard.stamp };
-        (state.nodes.is_known() && at.elapsed() < 2 * TICK).then_some(Heard { stamp, ..heard })
+        (state.nodes.is_known() && at.elapsed() < 2 * TICK)
+            .then_some(ReceivedStamp { stamp, ..heard })
     }
 
     fn before_pause_in(&self, queued: Range<Instant>) -> Option<Arrival> {
@@ -183,22 +188,22 @@ impl Clock {
     }
 }
 
-/// The times that one edit begins, each with a key of its own.
-pub struct Beginnings {
+/// Retries an edit that lost to a concurrent write. Each attempt has a key of its own.
+pub struct ConflictRetries {
     arrival: Arrival,
     nth: usize,
     is_last: bool,
 }
 
-impl Beginnings {
-    pub fn new() -> Beginnings {
+impl ConflictRetries {
+    pub fn new() -> ConflictRetries {
         let arrival = of_origin(|origin| Some(*origin.arrival.lock()));
         let arrival = arrival.unwrap_or(Arrival { at: Instant::now(), heard: None });
-        Beginnings { arrival, nth: 0, is_last: false }
+        ConflictRetries { arrival, nth: 0, is_last: false }
     }
 
     /// Whether the edit is to begin again after this outcome.
-    pub fn go_on<T>(&mut self, outcome: &Result<T>) -> bool {
+    pub fn should_retry<T>(&mut self, outcome: &Result<T>) -> bool {
         let again = matches!(outcome, Err(Error::Denied(CatalogError::Overtaken))) && !self.is_last;
         self.nth += usize::from(again);
         again
@@ -216,7 +221,11 @@ impl Beginnings {
         is_first || state.nodes.is_known() && (follows_own || is_own_stamp_used && is_old)
     }
 
-    fn order(&mut self, clock: &Clock, Heard { stamp, steady_since, is_checked }: Heard) -> Order {
+    fn order(
+        &mut self,
+        clock: &Clock,
+        ReceivedStamp { stamp, steady_since, is_checked }: ReceivedStamp,
+    ) -> Order {
         let key = stamp.key;
         let heard = *self.arrival.heard.get_or_insert(key);
         let limit = clock.now().nodes.limit(self.arrival.at, is_checked);
@@ -313,7 +322,7 @@ impl Client {
 
     /// For a command that is no edit, and so is not kept in order. Fails if it may have been held up.
     pub async fn check_not_held_up(&self) -> Result<()> {
-        let Heard { stamp, steady_since, .. } = self.stamp(Lane::Keys, false).await?;
+        let ReceivedStamp { stamp, steady_since, .. } = self.stamp(Lane::Keys, false).await?;
         let is_old = |since: IdempotencyKey| {
             since.issued() < steady_since || since.issued() + CLIENT_WAITS_FOR < stamp.key.issued()
         };
@@ -377,37 +386,37 @@ impl Client {
         })
     }
 
-    async fn stamp(&self, lane: Lane, is_exact: bool) -> Result<Heard> {
+    async fn stamp(&self, lane: Lane, is_exact: bool) -> Result<ReceivedStamp> {
         let asked = Instant::now();
         let stamp = self.coordinators.call(lane, &GetStamp { is_exact }).await?;
         Ok(self.take_in(stamp, asked))
     }
 
-    fn take_in(&self, stamp: Stamp, asked: Instant) -> Heard {
+    fn take_in(&self, stamp: Stamp, asked: Instant) -> ReceivedStamp {
         self.skew.note_coordinator(stamp.date);
         self.clock.take_in(stamp, asked..Instant::now())
     }
 
-    async fn check_by_nodes(&self, heard: Heard) -> Heard {
-        let witnesses = self.clock.now().nodes.witnesses();
-        self.clock.check_by_nodes(heard, &Box::pin(self.ask_nodes_for_date(witnesses)).await)
+    async fn check_by_nodes(&self, heard: ReceivedStamp) -> ReceivedStamp {
+        let reference_nodes = self.clock.now().nodes.reference_nodes();
+        self.clock.check_by_nodes(heard, &Box::pin(self.ask_nodes_for_date(reference_nodes)).await)
     }
 
     /// Begins an edit for the current request, and waits for the ledger if that is away.
     pub(crate) async fn begin<E: Edit>(
         &self,
-        beginnings: &mut Beginnings,
+        retries: &mut ConflictRetries,
         edit: E,
     ) -> Result<Idempotent<E>> {
         let ask = || with_retries(|| self.stamp(Lane::Keys, false));
-        let heard = if beginnings.needs_check(&self.clock, &edit) {
+        let heard = if retries.needs_check(&self.clock, &edit) {
             self.check_by_nodes(ask().await?).await
         } else if let Some(heard) = self.clock.reissue_stamp() {
             heard
         } else {
             ask().await?
         };
-        let order = Order { date: Some(self.date()), ..beginnings.order(&self.clock, heard) };
+        let order = Order { date: Some(self.date()), ..retries.order(&self.clock, heard) };
         Ok(requested(heard.stamp.key, edit, order))
     }
 
@@ -421,19 +430,20 @@ impl Client {
         if command.class() == EditClass::Sets {
             self.check_no_edit_is_lost().await?;
         }
-        let mut beginnings = Beginnings::new();
+        let mut retries = ConflictRetries::new();
         loop {
             let mut heard = self.stamp(Lane::Revocations, true).await?;
-            if beginnings.needs_check(&self.clock, &command) {
+            if retries.needs_check(&self.clock, &command) {
                 heard = self.check_by_nodes(heard).await;
                 if !heard.is_checked {
                     // It goes on though no node answers: it may be what brings them back.
-                    heard = Heard { is_checked: true, steady_since: Duration::MAX, ..heard };
+                    heard =
+                        ReceivedStamp { is_checked: true, steady_since: Duration::MAX, ..heard };
                 }
             }
-            let order = beginnings.order(&self.clock, heard);
+            let order = retries.order(&self.clock, heard);
             let outcome = send(requested(heard.stamp.key, command.clone(), order)).await;
-            if !beginnings.go_on(&outcome) {
+            if !retries.should_retry(&outcome) {
                 return outcome;
             }
         }
@@ -459,21 +469,25 @@ mod tests {
     use super::*;
     use crate::{ledger_clock::tests::stamp, node_clock::tests::dates};
 
-    fn at(seconds: u64) -> Heard {
-        Heard { stamp: stamp(seconds * 1000, 0), steady_since: Duration::ZERO, is_checked: false }
+    fn at(seconds: u64) -> ReceivedStamp {
+        ReceivedStamp {
+            stamp: stamp(seconds * 1000, 0),
+            steady_since: Duration::ZERO,
+            is_checked: false,
+        }
     }
 
     impl Clock {
-        fn hear(&self, Heard { stamp, .. }: Heard, age: Duration) {
+        fn hear(&self, ReceivedStamp { stamp, .. }: ReceivedStamp, age: Duration) {
             self.take_in(Stamp { age, ..stamp }, Instant::now()..Instant::now());
         }
     }
 
     /// The time that an edit gives, and whether it may begin again.
     fn order_of(clock: &Clock, arrival: Arrival, now: u64) -> (u64, bool) {
-        let mut beginnings = Beginnings { arrival, nth: 0, is_last: false };
+        let mut retries = ConflictRetries { arrival, nth: 0, is_last: false };
         clock.hear(at(now), Duration::ZERO);
-        (beginnings.order(clock, at(now)).since.issued().as_secs(), !beginnings.is_last)
+        (retries.order(clock, at(now)).since.issued().as_secs(), !retries.is_last)
     }
 
     #[tokio::test(start_paused = true)]
@@ -491,11 +505,12 @@ mod tests {
     async fn an_edit_passes_others_only_after_it_has_been_overtaken_twice_and_gives_up_in_the_end()
     {
         let clock = Clock::default();
-        let mut beginnings = Beginnings { arrival: clock.now().arrival(), nth: 0, is_last: false };
-        let mut leeways = vec![beginnings.order(&clock, at(100)).leeway.as_millis()];
-        assert!(!beginnings.go_on(&Ok(())));
-        while beginnings.go_on::<()>(&Err(CatalogError::Overtaken.into())) {
-            leeways.push(beginnings.order(&clock, at(100)).leeway.as_millis());
+        let mut retries =
+            ConflictRetries { arrival: clock.now().arrival(), nth: 0, is_last: false };
+        let mut leeways = vec![retries.order(&clock, at(100)).leeway.as_millis()];
+        assert!(!retries.should_retry(&Ok(())));
+        while retries.should_retry::<()>(&Err(CatalogError::Overtaken.into())) {
+            leeways.push(retries.order(&clock, at(100)).leeway.as_millis());
         }
         assert_eq!(leeways, [0, 0, 100, 200, 400, 800, 1600, 3200]);
     }
@@ -514,7 +529,7 @@ mod tests {
             assert_eq!(order_of(&clock, arrival, 101), (100, true));
 
             let heard = clock.check_by_nodes(at(101), &nodes.map_or(vec![], |it| dates([it; 3])));
-            let mut again = Beginnings { arrival, nth: 1, is_last: false };
+            let mut again = ConflictRetries { arrival, nth: 1, is_last: false };
             let order = again.order(&clock, heard);
             assert_eq!((order.since.issued().as_secs(), !again.is_last), second);
             assert_eq!(order.leeway, Duration::ZERO);
@@ -524,9 +539,10 @@ mod tests {
     #[tokio::test(start_paused = true)]
     async fn no_leeway_outlasts_the_clients_wait() {
         let clock = Clock::default();
-        let mut beginnings = Beginnings { arrival: clock.now().arrival(), nth: 7, is_last: false };
+        let mut retries =
+            ConflictRetries { arrival: clock.now().arrival(), nth: 7, is_last: false };
         sleep(Duration::from_secs(6)).await;
-        assert_eq!(beginnings.order(&clock, at(100)).leeway, Duration::from_secs(1));
+        assert_eq!(retries.order(&clock, at(100)).leeway, Duration::from_secs(1));
     }
 
     #[tokio::test(start_paused = true)]
@@ -619,11 +635,11 @@ mod tests {
     async fn a_pause_is_not_taken_for_work() {
         for is_paused in [false, true] {
             let (clock, hour) = (Clock::default(), Duration::from_secs(3600));
-            let mut beginnings =
-                Beginnings { arrival: clock.now().arrival(), nth: 0, is_last: false };
+            let mut retries =
+                ConflictRetries { arrival: clock.now().arrival(), nth: 0, is_last: false };
             clock.now().ran = is_paused.then(Instant::now);
             sleep(hour).await;
-            let worked_for = beginnings.order(&clock, at(3600)).worked_for;
+            let worked_for = retries.order(&clock, at(3600)).worked_for;
             assert_eq!(worked_for, if is_paused { Duration::ZERO } else { hour });
         }
     }
@@ -637,7 +653,7 @@ mod tests {
         assert_eq!(order_of(&clock, arrival, 110), (110, true));
     }
 
-    fn hear_ms(clock: &Clock, ledger_ms: u64) -> Heard {
+    fn hear_ms(clock: &Clock, ledger_ms: u64) -> ReceivedStamp {
         clock.take_in(stamp(ledger_ms, 0), Instant::now()..Instant::now())
     }
 
@@ -653,13 +669,14 @@ mod tests {
         let edit = DropHolds(ContentId([7; 32]), None);
         let begin = |clock: &Clock, nth, ledger_ms, nodes| {
             let mut heard = hear_ms(clock, ledger_ms);
-            let mut beginnings = Beginnings { arrival: clock.now().arrival(), nth, is_last: false };
-            if beginnings.needs_check(clock, &edit) {
+            let mut retries =
+                ConflictRetries { arrival: clock.now().arrival(), nth, is_last: false };
+            if retries.needs_check(clock, &edit) {
                 // The check that runs every second may be the first to find the pause.
                 clock.check_by_nodes(heard, &dates([nodes; 3]));
                 heard = clock.check_by_nodes(heard, &dates([nodes; 3]));
             }
-            beginnings.order(clock, heard)
+            retries.order(clock, heard)
         };
         for (nth, paused_for, is_passed) in [(0, 60, false), (1, 60, false), (1, 0, true)] {
             let gateways = [checked_clock(), checked_clock()];
@@ -696,7 +713,8 @@ mod tests {
     async fn a_slow_request_passes_its_clients_last_edit_only_if_every_clock_has_run() {
         for (ledger, nodes, since) in [(110, 510, 101), (101, 510, 100), (110, 570, 100)] {
             let clock = checked_clock();
-            let mut slow = Beginnings { arrival: clock.now().arrival(), nth: 0, is_last: false };
+            let mut slow =
+                ConflictRetries { arrival: clock.now().arrival(), nth: 0, is_last: false };
             sleep(Duration::from_secs(10)).await;
             let heard = clock.check_by_nodes(hear_ms(&clock, ledger * 1000), &dates([nodes; 3]));
             let order = slow.order(&clock, heard);

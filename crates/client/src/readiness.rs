@@ -36,7 +36,7 @@ pub enum Service {
 pub struct Verdicts {
     /// For each service, what the nodes were last found to stand in the way of.
     nodes: Mutex<[Option<Error>; 2]>,
-    /// When the nodes that it reaches became too few for a hearing.
+    /// When the nodes that it reaches became too few for a collection of marks.
     unheard_since: Mutex<Option<Instant>>,
     answers: Arc<Mutex<BTreeMap<NodeId, Answer>>>,
 }
@@ -136,13 +136,13 @@ impl Client {
 
 impl Verdicts {
     fn note(&self, fleet: &Fleet, troubles: &BTreeMap<NodeId, Trouble>, now: Instant) {
-        let (hearing, mut since) = (check_hearing(fleet, troubles), self.unheard_since.lock());
-        *since = hearing.is_err().then(|| since.unwrap_or(now));
+        let (tally, mut since) = (check_mark_quorum(fleet, troubles), self.unheard_since.lock());
+        *since = tally.is_err().then(|| since.unwrap_or(now));
         // Nodes that have crashed soon count as dead, and no other gateway does better meanwhile.
         let has_lasted = since.is_some_and(|it| now >= it + 2 * fleet.settings.dead_after);
         let reads = judge(fleet, troubles, Service::Reads);
-        let reads = if has_lasted { reads.and(hearing.clone()) } else { reads };
-        let uploads = judge(fleet, troubles, Service::Uploads).and(hearing);
+        let reads = if has_lasted { reads.and(tally.clone()) } else { reads };
+        let uploads = judge(fleet, troubles, Service::Uploads).and(tally);
         *self.nodes.lock() = [uploads.err(), reads.err()];
     }
 }
@@ -211,18 +211,18 @@ fn judge(fleet: &Fleet, troubles: &BTreeMap<NodeId, Trouble>, service: Service) 
     Ok(())
 }
 
-/// Every listing, denial and upload needs a [hearing](crate::testimony), for which nodes that the
+/// Every listing, denial and upload needs the nodes' [marks](crate::node_marks), for which nodes that the
 /// coordinators can hear and this client can't are waited for in vain.
-fn check_hearing(fleet: &Fleet, troubles: &BTreeMap<NodeId, Trouble>) -> Result<()> {
-    let (mut hearing, mut absent) = (fleet.hearing(), NodeFailures::default());
-    for node in hearing.replicas() {
+fn check_mark_quorum(fleet: &Fleet, troubles: &BTreeMap<NodeId, Trouble>) -> Result<()> {
+    let (mut tally, mut absent) = (fleet.mark_tally(), NodeFailures::default());
+    for node in tally.replicas() {
         match troubles.get(&node).and_then(|trouble| trouble.absent) {
             Some(why) => absent.note(node, why),
-            None => hearing.hear(node),
+            None => tally.count(node),
         }
     }
     // An operator forms the first committee through a gateway.
-    if hearing.is_enough() || fleet.founded().is_none() {
+    if tally.is_enough() || fleet.founded().is_none() {
         return Ok(());
     }
     Err(absent.into_error(fleet, "too few nodes could vouch for a listing or a denial"))

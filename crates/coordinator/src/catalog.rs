@@ -99,8 +99,8 @@ impl Vouchable {
     where
         F: Future<Output = Result<C::Reply, RpcError>> + Send + 'static,
     {
-        Vouchable(self.0.call(handler).call(move |me, Vouched { testimony, call }| async move {
-            me.vouched(testimony, handler(me.clone(), call)).await
+        Vouchable(self.0.call(handler).call(move |me, Vouched { node_marks, call }| async move {
+            me.vouched(node_marks, handler(me.clone(), call)).await
         }))
     }
 }

@@ -20,7 +20,7 @@ use protocol::{
 };
 
 /// What is left of a change.
-pub struct Left {
+pub struct WorkLeft {
     pub to_copy: u64,
     pub to_rebuild: u64,
     /// The time that the busiest node needs, if it reaches the repair rate.
@@ -63,7 +63,7 @@ impl EtaEstimator {
         &mut self,
         cache: &LedgerSummary,
         vitals: impl Fn(NodeId) -> Option<&'a Vitals>,
-    ) -> Left {
+    ) -> WorkLeft {
         let fleet = &cache.view().fleet;
         let (began, due) = fleet.change().map(|it| (it.began, it.due)).unwrap_or_default();
         if self.epoch != fleet.epoch {
@@ -100,7 +100,7 @@ impl EtaEstimator {
         };
         // A change ends only when its holders have been heard once more.
         let to_finish = heartbeat.as_secs_f64();
-        Left {
+        WorkLeft {
             to_copy: (load.to_copy * self.sliver_bytes) as u64,
             to_rebuild: (load.to_rebuild * self.sliver_bytes) as u64,
             seconds_at_full_rate: busiest.max(to_read_back) + to_finish,

@@ -14,7 +14,7 @@ use ledger::{Instance, LedgerCache, Prefetch, Txn};
 use protocol::{
     CommitNumber, Epoch, Marks, RpcError,
     fleet::Fleet,
-    to_coordinator::{Attest, Attested, CheckMarks, Testimony},
+    to_coordinator::{Attest, Attested, CheckMarks, NodeMarks},
 };
 use tokio::time::{Instant, sleep, timeout};
 
@@ -129,7 +129,7 @@ impl Coordinator {
     /// checks that the ledger has the one before. So the cache needn't be recent.
     pub(crate) async fn vouched<T>(
         &self,
-        Testimony { cluster, epoch, marks }: Testimony,
+        NodeMarks { cluster, epoch, marks }: NodeMarks,
         answer: impl Future<Output = Result<T, RpcError>>,
     ) -> Result<Option<T>, RpcError> {
         if self.ledger.cache().view().fleet.cluster != cluster {
@@ -149,7 +149,7 @@ impl Coordinator {
         if self.ledger.cache().is_restored() {
             return Err(ledger::Error::Restored.into());
         }
-        let with_lock = self.vouched(call.testimony.clone(), ready(Ok(())));
+        let with_lock = self.vouched(call.node_marks.clone(), ready(Ok(())));
         let mut with_lock = pin!(with_lock.map_ok(|answer| answer.is_some()));
         // Reads go on while the ledger takes no writes, as when a frozen coordinator has the lock.
         let failure = match timeout(LOCK_WITHIN, &mut with_lock).await {
@@ -157,7 +157,7 @@ impl Coordinator {
             Ok(answer) => return answer,
             Err(_) => None,
         };
-        match (self.check_without_lock(call.testimony).await, failure) {
+        match (self.check_without_lock(call.node_marks).await, failure) {
             (Some(answer), _) => Ok(answer),
             (None, Some(why)) => Err(why),
             (None, None) => with_lock.await,
@@ -165,20 +165,20 @@ impl Coordinator {
     }
 
     /// It can only show that the ledger has the marks. That it lacks one takes a transaction.
-    async fn check_without_lock(&self, testimony: Testimony) -> Option<bool> {
+    async fn check_without_lock(&self, node_marks: NodeMarks) -> Option<bool> {
         let (known, later) = {
             let cache = self.ledger.cache();
-            if cache.is_restored() || cache.view().fleet.cluster != testimony.cluster {
+            if cache.is_restored() || cache.view().fleet.cluster != node_marks.cluster {
                 return None;
             }
-            (cache.commit_number(), testimony.marks.iter().filter(|&it| cache.lacks(it)).collect())
+            (cache.commit_number(), node_marks.marks.iter().filter(|&it| cache.lacks(it)).collect())
         };
         let (epoch, access) =
             self.ledger.reader().epoch_and_access_if_it_has(known, later).await.ok()??;
         // The gateway has its tokens from this cache, which only a transaction brings up to date.
         let has_missed_a_revocation =
             self.ledger.cache().view().access.after(&access.revocations()).is_some();
-        (!has_missed_a_revocation).then_some(epoch == testimony.epoch)
+        (!has_missed_a_revocation).then_some(epoch == node_marks.epoch)
     }
 
     /// Fails if somebody has seen a commit that the ledger doesn't have. The ledger then refuses

@@ -151,11 +151,11 @@ fn claims_a_later_commit(kind: u16, head: &[u8]) -> bool {
             .ok()
             .and_then(|it: Attest| it.marks.iter().chain([it.commit_number]).max()),
         CheckMarks::KIND => {
-            head::decode(head).ok().and_then(|it: CheckMarks| it.testimony.marks.iter().max())
+            head::decode(head).ok().and_then(|it: CheckMarks| it.node_marks.marks.iter().max())
         }
         Vouched::<catalog::GetObject>::KIND => head::decode(head)
             .ok()
-            .and_then(|it: Vouched<catalog::GetObject>| it.testimony.marks.iter().max()),
+            .and_then(|it: Vouched<catalog::GetObject>| it.node_marks.marks.iter().max()),
         _ => None,
     };
     commit_number.is_some_and(|commit_number| commit_number.0 > 0)

@@ -274,14 +274,14 @@ fn to_coordinator(cluster: ClusterId) -> Vec<Vec<u8>> {
             Attest { commit_number, marks: marks(), saved: Some(row), is_to_be_recorded: false },
         ),
         spell(b'c', FindEdit { key: Idempotent::new(CancelFsck { id: 1 }).0 }),
-        spell(b'c', CheckMarks { testimony: Testimony { cluster, epoch, marks: marks() } }),
+        spell(b'c', CheckMarks { node_marks: NodeMarks { cluster, epoch, marks: marks() } }),
         spell(b'c', GetUnsaved {}),
         spell(b'c', CopyEdits { seen: commit_number, rebuilt: commit_number, after: row }),
         spell(b'n', ListEdits { after: row, from: Place::default() }),
         spell(
             b'c',
             Vouched {
-                testimony: Testimony { cluster, epoch, marks: marks() },
+                node_marks: NodeMarks { cluster, epoch, marks: marks() },
                 call: GetObject(Name { bucket: name(), key: name() }),
             },
         ),

@@ -325,7 +325,7 @@ pub struct Attested {
 
 /// What enough of one epoch's mark replicas have seen of the ledger.
 #[derive(Clone, Debug, Serialize, Deserialize)]
-pub struct Testimony {
+pub struct NodeMarks {
     pub cluster: ClusterId,
     pub epoch: Epoch,
     pub marks: Marks,
@@ -335,7 +335,7 @@ pub struct Testimony {
 /// ledger is in another epoch, so that other nodes must be asked.
 #[derive(Debug, Serialize, Deserialize)]
 pub struct Vouched<C> {
-    pub testimony: Testimony,
+    pub node_marks: NodeMarks,
     pub call: C,
 }
 
@@ -349,7 +349,7 @@ impl<C: Call> Call for Vouched<C> {
 /// The answer is whether those were the right nodes.
 #[derive(Clone, Debug, Serialize, Deserialize)]
 pub struct CheckMarks {
-    pub testimony: Testimony,
+    pub node_marks: NodeMarks,
 }
 
 /// Keeps a gateway's session alive. What it no longer lists is closed or abandoned.

@@ -81,7 +81,7 @@ async fn a_node_that_followed_the_lost_commits_does_not_keep_its_cursors(db: &Sc
 
 fn vouched<C: Call>(node: Joined, epoch: u32, mark: CommitNumber, call: C) -> Vouched<C> {
     let (cluster, epoch, marks) = (node.cluster, Epoch(epoch), Marks::from_iter([mark]));
-    Vouched { testimony: Testimony { cluster, epoch, marks }, call }
+    Vouched { node_marks: NodeMarks { cluster, epoch, marks }, call }
 }
 
 async fn nothing_is_denied_against_the_nodes_testimony(db: &Scratch) {
@@ -176,8 +176,9 @@ async fn the_check_of_a_reads_token_does_not_need_the_lock() {
     let mut locker = hold_lock(&db, 30).await;
     let a = Desk::run(a).await;
     let check = async |epoch, mark| {
-        let testimony = Testimony { cluster, epoch: Epoch(epoch), marks: Marks::from_iter([mark]) };
-        a.call(&CheckMarks { testimony }).await.ok()
+        let node_marks =
+            NodeMarks { cluster, epoch: Epoch(epoch), marks: Marks::from_iter([mark]) };
+        a.call(&CheckMarks { node_marks }).await.ok()
     };
     let answers = tokio::join!(check(2, unknown), check(1, unknown), check(2, unknown.next()));
     locker.kill().unwrap();
@@ -198,8 +199,8 @@ async fn but_it_does_if_the_coordinator_has_missed_a_revocation() {
     b.pause().await;
     let mut locker = hold_lock(&db, 30).await;
     let a = Desk::run(a).await;
-    let testimony = Testimony { cluster: fleet.cluster, epoch: fleet.epoch, marks };
-    let answer = a.call(&CheckMarks { testimony }).await;
+    let node_marks = NodeMarks { cluster: fleet.cluster, epoch: fleet.epoch, marks };
+    let answer = a.call(&CheckMarks { node_marks }).await;
     locker.kill().unwrap();
     locker.wait().unwrap();
     assert_eq!(answer.ok(), None);

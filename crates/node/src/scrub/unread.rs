@@ -30,7 +30,7 @@ const SCAN_ENDS_AFTER: Duration = Duration::from_secs(3);
 pub struct Unread {
     /// A read that began before a switch says nothing of the time after it.
     pub switches: u64,
-    parts: BTreeMap<(Slice, Part), Left>,
+    parts: BTreeMap<(Slice, Part), UnreadPart>,
     scope: Option<ReadScope>,
     /// The slices whose skipped stripes have been compared with that.
     in_scope: BTreeSet<Slice>,
@@ -62,7 +62,7 @@ const PRIMARIES: Part = Part::Slivers(Axis::Primary);
 const SECONDARIES: Part = Part::Slivers(Axis::Secondary);
 
 #[derive(Default)]
-struct Left {
+struct UnreadPart {
     untried: StripeSet,
     /// These are tried again once all else has been, so that they hold up no other slice.
     refused: StripeSet,
@@ -116,12 +116,12 @@ impl Unread {
     }
 
     pub fn is_read(&self, slice: Slice) -> bool {
-        let is_done = |part| self.parts.get(&(slice, part)).is_some_and(Left::is_empty);
+        let is_done = |part| self.parts.get(&(slice, part)).is_some_and(UnreadPart::is_empty);
         [Part::Lists, PRIMARIES, SECONDARIES].into_iter().all(is_done)
     }
 
     pub fn is_all_read(&self) -> bool {
-        self.parts.values().all(Left::is_empty)
+        self.parts.values().all(UnreadPart::is_empty)
     }
 
     /// Whether a running change waits for any of it.
@@ -193,9 +193,12 @@ impl Unread {
                 true => primaries.clone(),
                 false => &primaries | &secondaries,
             };
-            self.parts.insert((slice, Part::Lists), Left { untried: either, ..Left::default() });
+            self.parts.insert(
+                (slice, Part::Lists),
+                UnreadPart { untried: either, ..UnreadPart::default() },
+            );
             for (part, skipped) in [(PRIMARIES, primaries), (SECONDARIES, secondaries)] {
-                self.parts.insert((slice, part), Left { skipped, ..Left::default() });
+                self.parts.insert((slice, part), UnreadPart { skipped, ..UnreadPart::default() });
             }
             self.with_garbage.push(slice);
         }
@@ -276,7 +279,7 @@ impl Unread {
     }
 }
 
-impl Left {
+impl UnreadPart {
     fn widen(&mut self, slice: Slice, scope: Option<&ReadScope>) {
         let (mut covered, mut from) = (self.skipped.clone(), Extent(0));
         while let Some(scope) = scope

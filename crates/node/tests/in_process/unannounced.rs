@@ -266,7 +266,7 @@ async fn nor_is_it_if_the_nodes_are_heard_while_it_is_saved() {
 #[tokio::test(flavor = "multi_thread", worker_threads = 4)]
 async fn nor_if_their_marks_come_with_their_acknowledgements() {
     put_if_absent_on_both_histories(37, async |client, reference| {
-        assert!(client.view().unwrap().fleet.hearing_by_storing().is_some());
+        assert!(client.view().unwrap().fleet.mark_tally_by_storing().is_some());
         upload_as(client, reference).await
     })
     .await;

@@ -37,27 +37,27 @@ pub struct Outgoing {
     /// The replicas that have that commit number on their disks, or a later one.
     informed: BTreeSet<NodeId>,
     /// It or its successor is narrow, so the two may have no node in common though few have left.
-    /// It then stays until all but 2f of its shards know, dead or not, and no hearing does without it.
+    /// It then stays until all but 2f of its shards know, dead or not, and no tally does without it.
     #[serde(default)]
     is_essential: bool,
 }
 
 /// A count of the nodes that have shown their high-water marks, until they are enough to vouch for
 /// the ledger.
-pub struct Hearing {
+pub struct MarkTally {
     /// Replicas that have yet to be heard, and how many more shards of theirs must be.
     quotas: Vec<(ReplicaSet, usize)>,
     /// So many of the first are for all but 2f shards of a set.
     essential: usize,
 }
 
-impl Hearing {
+impl MarkTally {
     /// Those that have yet to be heard.
     pub fn replicas(&self) -> BTreeSet<NodeId> {
         self.quotas.iter().flat_map(|(unheard, _)| unheard.keys().copied()).collect()
     }
 
-    pub fn hear(&mut self, node: NodeId) {
+    pub fn count(&mut self, node: NodeId) {
         for (unheard, short) in &mut self.quotas {
             *short = short.saturating_sub(unheard.remove(&node).unwrap_or(0));
         }
@@ -178,10 +178,10 @@ impl Fleet {
     }
 
     /// One for each of those sets. Any of them will do.
-    pub fn hearings_of_revocations(&self) -> Vec<Hearing> {
+    pub fn revocation_tallies(&self) -> Vec<MarkTally> {
         let needed = self.code.shards() + 1 - self.mark_quorum();
-        let hearing = |replica_set| Hearing { quotas: vec![(replica_set, needed)], essential: 1 };
-        self.revocation_replicas().into_iter().map(hearing).collect()
+        let tally = |replica_set| MarkTally { quotas: vec![(replica_set, needed)], essential: 1 };
+        self.revocation_replicas().into_iter().map(tally).collect()
     }
 
     fn living(&self, replica_set: &ReplicaSet) -> usize {
@@ -278,8 +278,8 @@ impl Fleet {
     /// case. Of the live nodes' shards it takes all but f, which allows for mark replicas that have
     /// lost their disks. So it does of an old committee, or a ledger that had gone back could
     /// escape its witnesses by replacing them.
-    pub fn hearing(&self) -> Hearing {
-        self.hearing_among(self.replica_set(), self.essential_quotas().collect())
+    pub fn mark_tally(&self) -> MarkTally {
+        self.tally_among(self.replica_set(), self.essential_quotas().collect())
     }
 
     fn essential_quotas(&self) -> impl Iterator<Item = (ReplicaSet, usize)> {
@@ -290,35 +290,35 @@ impl Fleet {
     /// The same quota, if the answers to a mark that is being stored can meet it. Each node answers
     /// once it has stored, so of two ledgers that have a node in common the later hears the other.
     /// Among all n shards that would take too many syncs.
-    pub fn hearing_by_storing(&self) -> Option<Hearing> {
+    pub fn mark_tally_by_storing(&self) -> Option<MarkTally> {
         let is_alone = self.outgoing.is_empty() && self.witnesses.is_empty();
-        (self.mark_shards.is_some() && is_alone).then(|| self.hearing())
+        (self.mark_shards.is_some() && is_alone).then(|| self.mark_tally())
     }
 
-    fn hearing_among(&self, set: ReplicaSet, mut quotas: Vec<(ReplicaSet, usize)>) -> Hearing {
+    fn tally_among(&self, set: ReplicaSet, mut quotas: Vec<(ReplicaSet, usize)>) -> MarkTally {
         // With no committee there is nobody to hear, and it is never enough.
         let (unheard, short) = self.all_but_2f(&set, &BTreeSet::new());
         quotas.push((unheard, short.max(1)));
         let essential = quotas.len();
         quotas.push(self.all_but_f_alive(&set, &BTreeSet::new()));
         quotas.extend(self.witness_quotas().map(|(_, quota)| quota));
-        Hearing { quotas, essential }
+        MarkTally { quotas, essential }
     }
 
     /// The newest commit that enough nodes have vouched for, given the newest for each. Or the
     /// same for the times at which they did.
     pub fn vouched<T: Ord>(&self, newest_of: impl Fn(NodeId) -> T) -> Option<T> {
-        let mut hearing = self.hearing_among(self.holders_of_first(self.code.shards()), vec![]);
-        let mut replicas = Vec::from_iter(hearing.replicas());
+        let mut tally = self.tally_among(self.holders_of_first(self.code.shards()), vec![]);
+        let mut replicas = Vec::from_iter(tally.replicas());
         replicas.sort_by_key(|&node| Reverse(newest_of(node)));
         let last_needed = replicas.into_iter().find(|&node| {
-            hearing.hear(node);
-            hearing.is_enough()
+            tally.count(node);
+            tally.is_enough()
         });
         last_needed.map(newest_of)
     }
 
-    /// The quota of a [`Hearing`] that meets every quorum of these replicas.
+    /// The quota of a [`MarkTally`] that meets every quorum of these replicas.
     fn all_but_2f(&self, of: &ReplicaSet, heard: &BTreeSet<NodeId>) -> (ReplicaSet, usize) {
         let mut awaited = of.clone();
         awaited.retain(|node, _| !heard.contains(node));
@@ -326,7 +326,7 @@ impl Fleet {
         (awaited, short)
     }
 
-    /// The quota of a [`Hearing`] that leaves only f of the live replicas' shards unheard.
+    /// The quota of a [`MarkTally`] that leaves only f of the live replicas' shards unheard.
     fn all_but_f_alive(&self, of: &ReplicaSet, heard: &BTreeSet<NodeId>) -> (ReplicaSet, usize) {
         let mut awaited = of.clone();
         awaited.retain(|node, _| !heard.contains(node) && !self.member(*node).is_dead());

@@ -36,7 +36,7 @@ pub use delta::FleetDelta;
 pub use evidence::{Condition, DiskCondition, Evidence, Observation};
 pub use health::{Diagnosis, Fault};
 pub use margin::Share;
-pub use mark_replicas::{Hearing, Outgoing, ReplicaSet};
+pub use mark_replicas::{MarkTally, Outgoing, ReplicaSet};
 pub use pace::Pace;
 pub use read_back::{ReadBack, ReadScope, SliceDamage};
 pub use roll::{Ended, Roll, RollDelta};

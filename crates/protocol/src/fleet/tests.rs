@@ -271,11 +271,11 @@ fn a_predecessor_that_keeps_the_data_counts_in_the_check_of_a_reads_token() {
     kill(&mut fleet, [10]);
     ready(&mut fleet, 1..10);
     assert!(fleet.change().is_none() && state(&fleet, 0) == NodeState::Retiring);
-    let is_enough = |mut hearing: Hearing| {
-        [0, 5, 6, 7, 8, 9].into_iter().for_each(|node| hearing.hear(NodeId(node)));
-        hearing.is_enough()
+    let is_enough = |mut tally: MarkTally| {
+        [0, 5, 6, 7, 8, 9].into_iter().for_each(|node| tally.count(NodeId(node)));
+        tally.is_enough()
     };
-    assert!(fleet.hearings_of_revocations().into_iter().any(is_enough));
+    assert!(fleet.revocation_tallies().into_iter().any(is_enough));
 }
 
 /// They may be gone for good, and are kept in case they come back.
@@ -750,9 +750,9 @@ fn with_marks_chosen(nodes: usize) -> Fleet {
 
 #[test]
 fn in_a_large_fleet_gateways_hear_only_4f_and_one_shards_and_coordinators_all() {
-    assert_eq!(with_marks_chosen(36).hearing().replicas().len(), 36);
+    assert_eq!(with_marks_chosen(36).mark_tally().replicas().len(), 36);
     let fleet = with_marks_chosen(37);
-    let replicas = fleet.hearing().replicas();
+    let replicas = fleet.mark_tally().replicas();
     assert_eq!(replicas.len(), 5);
     assert_eq!(fleet.vouched(|node| replicas.contains(&node)), Some(false));
     assert!(!Fleet { mark_shards: Some(4), ..fleet }.is_well_formed());
@@ -761,7 +761,7 @@ fn in_a_large_fleet_gateways_hear_only_4f_and_one_shards_and_coordinators_all() 
 #[test]
 fn only_an_operator_gives_up_a_narrow_set_that_has_not_heard_of_the_switch() {
     let mut fleet = with_marks_chosen(40);
-    let old = Vec::from_iter(fleet.hearing().replicas().iter().map(|it| it.index()));
+    let old = Vec::from_iter(fleet.mark_tally().replicas().iter().map(|it| it.index()));
     old[..2].iter().for_each(|&it| kill(&mut fleet, it..it + 1));
     replace(&mut fleet, 0..40, 50);
     assert!(!fleet.awaits_dead_mark_replicas());
@@ -769,13 +769,13 @@ fn only_an_operator_gives_up_a_narrow_set_that_has_not_heard_of_the_switch() {
     fleet.settle(LATE, in_touch);
     assert!(fleet.awaits_dead_mark_replicas() && fleet.mark_replicas().len() == 2);
     fleet.trust_ledger();
-    assert!(fleet.hearing_by_storing().is_some());
+    assert!(fleet.mark_tally_by_storing().is_some());
 }
 
 #[test]
 fn a_narrow_set_that_cannot_write_is_awaited_like_a_dead_one() {
     let mut fleet = with_marks_chosen(40);
-    let old = Vec::from_iter(fleet.hearing().replicas().iter().map(|it| it.index()));
+    let old = Vec::from_iter(fleet.mark_tally().replicas().iter().map(|it| it.index()));
     replace(&mut fleet, 0..40, 50);
     for &node in &old[..3] {
         assert!(!fleet.awaits_dead_mark_replicas());
@@ -785,7 +785,7 @@ fn a_narrow_set_that_cannot_write_is_awaited_like_a_dead_one() {
 }
 
 fn is_enough(fleet: &Fleet, heard: impl Fn(NodeId) -> bool) -> bool {
-    let mut hearing = fleet.hearing();
-    hearing.replicas().into_iter().filter(|&node| heard(node)).for_each(|node| hearing.hear(node));
-    hearing.is_enough()
+    let mut tally = fleet.mark_tally();
+    tally.replicas().into_iter().filter(|&node| heard(node)).for_each(|node| tally.count(node));
+    tally.is_enough()
 }

@@ -8,7 +8,7 @@ use std::{collections::BTreeMap, time::Duration};
 
 use protocol::{
     ClusterId, Code, CommitNumber, NodeId,
-    fleet::{Diagnosis, Fault, Fleet, Hearing, Plan, Profile, Settings},
+    fleet::{Diagnosis, Fault, Fleet, MarkTally, Plan, Profile, Settings},
 };
 use stateright::{Checker, Model, Property};
 
@@ -77,7 +77,7 @@ const BEYOND_F: [Faults; 7] = [
 /// A way in which a copy goes around the rules.
 #[derive(Clone, Copy, Debug, PartialEq)]
 enum Lapse {
-    /// Any 2f + 1 answers to a mark count as a hearing.
+    /// Any 2f + 1 answers to a mark count as a collection of marks.
     QuorumHears,
     /// Answers from before a node had the mark count as answers to it.
     HearsBeforeStoring,
@@ -138,10 +138,10 @@ fn founded(is_narrow: bool) -> Fleet {
 
 impl Quorums {
     fn of(fleet: &Fleet, faults: Faults, lapse: Option<Lapse>) -> Quorums {
-        let after = |mut hearing: Hearing, nodes| {
-            let answers = hearing.replicas().into_iter().filter(|&node| has(nodes, node));
-            answers.for_each(|node| hearing.hear(node));
-            hearing
+        let after = |mut tally: MarkTally, nodes| {
+            let answers = tally.replicas().into_iter().filter(|&node| has(nodes, node));
+            answers.for_each(|node| tally.count(node));
+            tally
         };
         let stores = |fleet: &Fleet, nodes| {
             fleet.mark_replicas().iter().all(|set| {
@@ -154,13 +154,13 @@ impl Quorums {
                 fleet.witnesses.clear();
             }
             stores(&fleet, nodes)
-                && fleet.hearing_by_storing().is_some_and(|hearing| {
-                    lapse == Some(Lapse::QuorumHears) || after(hearing, nodes).is_enough()
+                && fleet.mark_tally_by_storing().is_some_and(|tally| {
+                    lapse == Some(Lapse::QuorumHears) || after(tally, nodes).is_enough()
                 })
         };
         let hears = |fleet: &Fleet, nodes| {
-            let hearing = after(fleet.hearing(), nodes);
-            hearing.is_enough() || faults.are_impatient && hearing.meets_every_mark()
+            let tally = after(fleet.mark_tally(), nodes);
+            tally.is_enough() || faults.are_impatient && tally.meets_every_mark()
         };
         let mut quorums = Quorums { stores: vec![], hears_by_storing: vec![], hears: vec![] };
         for marked in 0..=ALL {
@@ -240,7 +240,7 @@ impl Fork {
         quorums.hears_by_storing[stored] || quorums.stores[stored] && quorums.hears[stored][heard]
     }
 
-    /// Whether a hearing that began now could pass.
+    /// Whether a collection of marks that began now could pass.
     fn may_deny(&self, state: &State, copy: usize) -> bool {
         let unaware = ALL & !state.marked[1 - copy];
         self.quorums[copy].hears[usize::from(state.copies[copy].stored)][usize::from(unaware)]

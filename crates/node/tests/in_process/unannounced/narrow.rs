@@ -31,7 +31,7 @@ impl Fleet {
         await_status(&client, |status| !status.changing).await;
         save(&first, 0).await.unwrap();
         let fleet = client.refresh_view().await.unwrap().fleet;
-        let replicas = fleet.hearing_by_storing().expect("the set is narrow").replicas();
+        let replicas = fleet.mark_tally_by_storing().expect("the set is narrow").replicas();
         let replicas =
             Vec::from_iter(replicas.iter().map(|it| (it.index(), stores[it.index()].clone())));
         assert_eq!(replicas.len(), 5);

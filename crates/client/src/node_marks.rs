@@ -1,4 +1,4 @@
-//! Having the nodes vouch for the ledger, before an editor is told that something is absent, or
+//! Collecting the nodes' high-water marks, before an editor is told that something is absent, or
 //! what a name is, or that an upload is saved (rule 6).
 //!
 //! A ledger can go back without any sign, and only the nodes' high-water marks then show what it
@@ -15,7 +15,7 @@ use parking_lot::Mutex;
 use protocol::{
     Call, Cause, Marks, NodeId,
     fleet::Fleet,
-    to_coordinator::{CheckMarks, Testimony, View, Vouched},
+    to_coordinator::{CheckMarks, NodeMarks, View, Vouched},
     to_node::GetMarks,
 };
 use tokio::time::{Instant, sleep, sleep_until, timeout_at};
@@ -46,27 +46,27 @@ const TOKENS_GOOD_FOR: Duration = Duration::from_secs(1);
 
 /// How many nodes a round must hear. Within f all hear the same.
 #[derive(Clone, Copy, PartialEq)]
-pub enum Need {
-    /// All that [`Fleet::hearing`] asks for, since a denial can wait.
-    Denial,
+pub enum MarkQuorum {
+    /// All that [`Fleet::mark_tally`] asks for, since a denial can wait.
+    ForNotFound,
     /// If some of those stay silent, all but 2f shards will do, since reads go on with 2f down.
-    Read,
+    ForRead,
     /// The same, with no pause between rounds. An edit also has nodes store a mark, which costs more
     /// than a round does, and has no pause either.
-    Edit,
-    /// Failing that, those of any volume will do, since they all have each revocation.
-    Token,
+    ForEdit,
+    /// For a token. Failing that, those of any volume will do, since they all have each revocation.
+    OfAnyVolume,
 }
 
 #[derive(Clone)]
-pub struct Heard {
-    pub testimony: Testimony,
-    pub will_do_for_a_denial: bool,
+pub struct CollectedMarks {
+    pub node_marks: NodeMarks,
+    pub allows_not_found: bool,
 }
 
 #[derive(Default)]
-pub struct Hearings {
-    /// By [`Need`], so that no read waits behind a round that is going to fail.
+pub struct MarkRounds {
+    /// By [`MarkQuorum`], so that no read waits behind a round that is going to fail.
     queues: [Queue; 4],
     tokens_checked: LastCheck,
     unknown_tokens_checked: LastCheck,
@@ -95,7 +95,7 @@ struct Queue {
     begun: AtomicU64,
     next_at: Mutex<Option<Instant>>,
     /// Each with its place among those begun.
-    rounds: SingleFlight<(u64, Result<Heard>)>,
+    rounds: SingleFlight<(u64, Result<CollectedMarks>)>,
 }
 
 /// For a ledger with no committee, whose own word is all that there is.
@@ -119,18 +119,18 @@ impl Client {
         lane: Lane,
         call: &C,
     ) -> Result<C::Reply> {
-        Ok(self.call_after_hearing(Need::Denial, lane, call).await?.0)
+        Ok(self.call_with_fresh_marks(MarkQuorum::ForNotFound, lane, call).await?.0)
     }
 
     /// Also says whether the answer may be a denial.
-    pub(crate) async fn call_after_hearing<C: Call + Clone>(
+    pub(crate) async fn call_with_fresh_marks<C: Call + Clone>(
         &self,
-        need: Need,
+        quorum: MarkQuorum,
         lane: Lane,
         call: &C,
     ) -> Result<(C::Reply, bool)> {
         loop {
-            match self.call_with_marks(self.hear(need).await?, lane, call).await? {
+            match self.call_with_marks(self.collect_marks(quorum).await?, lane, call).await? {
                 Some(answer) => return Ok(answer),
                 None => drop(self.refresh_view().await?),
             }
@@ -140,65 +140,65 @@ impl Client {
     /// `None` if they were an earlier committee's.
     pub(crate) async fn call_with_marks<C: Call + Clone>(
         &self,
-        Heard { testimony, will_do_for_a_denial }: Heard,
+        CollectedMarks { node_marks, allows_not_found }: CollectedMarks,
         lane: Lane,
         call: &C,
     ) -> Result<Option<(C::Reply, bool)>> {
         let reply =
-            self.coordinators.call(lane, &Vouched { testimony, call: call.clone() }).await?;
-        Ok(reply.map(|reply| (reply, will_do_for_a_denial)))
+            self.coordinators.call(lane, &Vouched { node_marks, call: call.clone() }).await?;
+        Ok(reply.map(|reply| (reply, allows_not_found)))
     }
 
-    /// The hearing that precedes a put to a name. It may begin once the whole request has come, and
+    /// This precedes a put to a name. It may begin once the whole request has come, and
     /// so run while the last stripe is saved.
-    pub(crate) async fn hear_for_edit(&self) -> Option<Heard> {
-        self.hear(Need::Edit).await.ok()
+    pub(crate) async fn collect_marks_for_edit(&self) -> Option<CollectedMarks> {
+        self.collect_marks(MarkQuorum::ForEdit).await.ok()
     }
 
     /// For a read by ID, whose bytes are right on any ledger. Its token may have been revoked in
     /// what the ledger has lost, so the nodes are heard once a second.
     pub(crate) async fn check_tokens(&self) -> Result<()> {
-        self.hearings.tokens_checked.or(self.check_marks(Need::Token)).await
+        self.mark_rounds.tokens_checked.or(self.check_marks(MarkQuorum::OfAnyVolume)).await
     }
 
     /// Before a token is called wrong, since the ledger may have lost it. Only the mark replicas
     /// can show that. Anybody can ask, so they too are heard only once a second.
     pub(crate) async fn check_unknown_tokens(&self) -> Result<()> {
         let check = async {
-            if !self.check_ledger(Need::Read).await? {
+            if !self.check_ledger(MarkQuorum::ForRead).await? {
                 let why = "the ledger doesn't have this token, and has no committee yet to vouch \
                            for it; if the cluster isn't new, see `shardtide ledger rebuild`";
                 return Err(Error::unavailable(Cause::Coordinator, why));
             }
             Ok(())
         };
-        self.hearings.unknown_tokens_checked.or(check.boxed()).await
+        self.mark_rounds.unknown_tokens_checked.or(check.boxed()).await
     }
 
     /// Before a token is made, or the retention changed. A rebuild would put the new one in the place
     /// of one that the ledger has lost.
     pub async fn check_no_edit_is_lost(&self) -> Result<()> {
-        with_retries(|| self.check_ledger(Need::Read)).await.map(drop)
+        with_retries(|| self.check_ledger(MarkQuorum::ForRead)).await.map(drop)
     }
 
     /// For a denial that can't bring the nodes' marks with it.
     pub async fn check_may_deny(&self) -> Result<()> {
-        self.check_ledger(Need::Denial).await.map(drop)
+        self.check_ledger(MarkQuorum::ForNotFound).await.map(drop)
     }
 
     /// Says whether there was any committee to ask.
-    async fn check_ledger(&self, need: Need) -> Result<bool> {
+    async fn check_ledger(&self, quorum: MarkQuorum) -> Result<bool> {
         let fleet = self.refresh_view().await?.fleet;
         match fleet.founded() {
-            Some(_) => self.check_marks(need).await.map(|()| true),
+            Some(_) => self.check_marks(quorum).await.map(|()| true),
             None => check_is_new(&fleet).map(|()| false),
         }
     }
 
-    async fn check_marks(&self, need: Need) -> Result<()> {
+    async fn check_marks(&self, quorum: MarkQuorum) -> Result<()> {
         loop {
-            let testimony = self.hear(need).await?.testimony;
-            if self.call(&CheckMarks { testimony }).await? {
+            let node_marks = self.collect_marks(quorum).await?.node_marks;
+            if self.call(&CheckMarks { node_marks }).await? {
                 return Ok(());
             }
             self.refresh_view().await?;
@@ -206,8 +206,8 @@ impl Client {
     }
 
     /// From a round that begins after this call.
-    pub(crate) async fn hear(&self, need: Need) -> Result<Heard> {
-        let Queue { begun, next_at, rounds } = &self.hearings.queues[need as usize];
+    pub(crate) async fn collect_marks(&self, quorum: MarkQuorum) -> Result<CollectedMarks> {
+        let Queue { begun, next_at, rounds } = &self.mark_rounds.queues[quorum as usize];
         let too_early = begun.load(SeqCst);
         let round = async {
             let due = *next_at.lock();
@@ -215,49 +215,53 @@ impl Client {
                 sleep_until(due).await;
             }
             let round = begun.fetch_add(1, SeqCst) + 1;
-            if need != Need::Edit {
-                let nodes = self.view().map_or(0, |it| it.fleet.hearing().replicas().len() as u32);
+            if quorum != MarkQuorum::ForEdit {
+                let nodes =
+                    self.view().map_or(0, |it| it.fleet.mark_tally().replicas().len() as u32);
                 *next_at.lock() = Some(Instant::now() + PAUSE.min(nodes * PAUSE_FOR_EACH_NODE));
             }
-            (round, self.hear_current_replicas(need).await)
+            (round, self.collect_in_current_view(quorum).await)
         };
         rounds.get_or_run(|(round, _)| *round > too_early, round).await.1
     }
 
-    async fn hear_current_replicas(&self, need: Need) -> Result<Heard> {
+    async fn collect_in_current_view(&self, quorum: MarkQuorum) -> Result<CollectedMarks> {
         let view = match self.view() {
             Ok(view) => view,
             Err(_) => self.refresh_view().await?,
         };
-        let why = match self.hear_in(&view, need).await {
+        let why = match self.collect_in(&view, quorum).await {
             Err(why) => why,
-            heard => return heard,
+            collected => return collected,
         };
         // Since this view they may have been replaced, or found dead.
         match self.refresh_view().await? {
             newer if newer.commit_number == view.commit_number => Err(why),
-            newer => self.hear_in(&newer, need).await,
+            newer => self.collect_in(&newer, quorum).await,
         }
     }
 
-    async fn hear_in(&self, view: &View, need: Need) -> Result<Heard> {
-        if need != Need::Token {
-            return self.hear_replicas(view, need).await;
+    async fn collect_in(&self, view: &View, quorum: MarkQuorum) -> Result<CollectedMarks> {
+        if quorum != MarkQuorum::OfAnyVolume {
+            return self.collect_from_replicas(view, quorum).await;
         }
-        let replicas = self.hear_replicas(view, Need::Read);
-        Ok(select_ok([replicas.boxed(), self.hear_any_volume(view).boxed()]).await?.0)
+        let replicas = self.collect_from_replicas(view, MarkQuorum::ForRead);
+        Ok(select_ok([replicas.boxed(), self.collect_from_any_volume(view).boxed()]).await?.0)
     }
 
     /// It asks the whole fleet, so it begins only once the mark replicas are overdue.
-    async fn hear_any_volume(&self, View { commit_number, fleet, .. }: &View) -> Result<Heard> {
+    async fn collect_from_any_volume(
+        &self,
+        View { commit_number, fleet, .. }: &View,
+    ) -> Result<CollectedMarks> {
         sleep(SILENT_AFTER + PAUSE).await;
-        let (mut hearings, began) = (fleet.hearings_of_revocations(), Instant::now());
-        let mut awaited = BTreeSet::from_iter(hearings.iter().flat_map(|it| it.replicas()));
+        let (mut tallies, began) = (fleet.revocation_tallies(), Instant::now());
+        let mut awaited = BTreeSet::from_iter(tallies.iter().flat_map(|it| it.replicas()));
         let ask = |&node| async move { (node, self.marks_of(fleet, node, began).await) };
         let mut calls = FuturesUnordered::from_iter(awaited.iter().map(ask));
         let (mut marks, mut failures) =
             (Marks::from_iter([*commit_number]), NodeFailures::default());
-        while !hearings.iter().any(|it| it.is_enough()) {
+        while !tallies.iter().any(|it| it.is_enough()) {
             let Ok(Some((node, answer))) = timeout_at(began + READ_WAITS, calls.next()).await
             else {
                 awaited.into_iter().for_each(|node| failures.note(node, TIMED_OUT));
@@ -267,30 +271,30 @@ impl Client {
             match answer {
                 Ok(theirs) => {
                     marks.extend(theirs.iter());
-                    hearings.iter_mut().for_each(|it| it.hear(node));
+                    tallies.iter_mut().for_each(|it| it.count(node));
                 }
                 Err(why) => failures.note(node, why),
             }
         }
-        let testimony = Testimony { cluster: fleet.cluster, epoch: fleet.epoch, marks };
-        Ok(Heard { testimony, will_do_for_a_denial: false })
+        let node_marks = NodeMarks { cluster: fleet.cluster, epoch: fleet.epoch, marks };
+        Ok(CollectedMarks { node_marks, allows_not_found: false })
     }
 
-    async fn hear_replicas(
+    async fn collect_from_replicas(
         &self,
         View { commit_number, fleet, .. }: &View,
-        need: Need,
-    ) -> Result<Heard> {
-        let (mut hearing, began) = (fleet.hearing(), Instant::now());
-        let mut reserve = self.not_needed_for_hearing(fleet);
-        let mut awaited = &hearing.replicas() - &reserve;
+        quorum: MarkQuorum,
+    ) -> Result<CollectedMarks> {
+        let (mut tally, began) = (fleet.mark_tally(), Instant::now());
+        let mut reserve = self.reserve_replicas(fleet);
+        let mut awaited = &tally.replicas() - &reserve;
         let ask = |node| async move { (node, self.marks_of(fleet, node, began).await) };
         let mut calls = FuturesUnordered::from_iter(awaited.iter().copied().map(ask));
         // With this, the ledger checks that the view's committee is its own.
         let (mut marks, mut failures) =
             (Marks::from_iter([*commit_number]), NodeFailures::default());
-        while !hearing.is_enough() {
-            let will_do = need != Need::Denial && hearing.meets_every_mark();
+        while !tally.is_enough() {
+            let will_do = quorum != MarkQuorum::ForNotFound && tally.meets_every_mark();
             let limit = began + if will_do { SILENT_AFTER } else { GIVE_UP_AFTER };
             let limit = if reserve.is_empty() {
                 limit
@@ -313,19 +317,19 @@ impl Client {
             match answer {
                 Ok(theirs) => {
                     marks.extend(theirs.iter());
-                    hearing.hear(node);
+                    tally.count(node);
                 }
                 Err(why) => failures.note(node, why),
             }
         }
-        let testimony = Testimony { cluster: fleet.cluster, epoch: fleet.epoch, marks };
-        Ok(Heard { testimony, will_do_for_a_denial: hearing.is_enough() })
+        let node_marks = NodeMarks { cluster: fleet.cluster, epoch: fleet.epoch, marks };
+        Ok(CollectedMarks { node_marks, allows_not_found: tally.is_enough() })
     }
 
     /// The mark replicas of a narrow set that are asked only if others are late.
-    fn not_needed_for_hearing(&self, fleet: &Fleet) -> BTreeSet<NodeId> {
-        let Some(hearing) = fleet.hearing_by_storing() else { return BTreeSet::new() };
-        let mut wanted = hearing.shortfall() + spare_shards(fleet);
+    fn reserve_replicas(&self, fleet: &Fleet) -> BTreeSet<NodeId> {
+        let Some(tally) = fleet.mark_tally_by_storing() else { return BTreeSet::new() };
+        let mut wanted = tally.shortfall() + spare_shards(fleet);
         let mut nodes = self.promptest_first(fleet, &fleet.mark_replicas()[0]);
         while wanted > 0
             && let Some((_, shards)) = nodes.pop_front()
