@@ -26,7 +26,7 @@ swamped it: healing took nearly twice the change's bound, and uploads up to 15 s
 
 ## Earlier commits, and Ceph
 
-**Every run here is from before the [latest fixes](../CHANGELOG.md#fixed-since-6b9345b),** which have [a cost](cost-of-the-fixes.md) and lengthen each bound.
+**Every run here is from before the [latest fixes](bugs),** which have [a cost](cost-of-the-fixes.md) and lengthen each bound.
 
 Release 0.1 (c6068ed), Shardtide's first working version (the baseline, 2914fde) and Ceph 16.2.15, timed alternately with
 [`scripts/compare`](#repeating-it) on an idle virtual machine with 32 cores and one disk. An independent load checker makes the traffic and
