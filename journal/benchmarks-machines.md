@@ -2,7 +2,7 @@
 
 Every run on separate machines, the failed ones too. [deploying.md](../docs/deploying.md) says how to repeat them, and
 [the journal](real-machines.md) what broke. The *target* is 2,000 nodes on 1,000 machines of one core, 8% of them replaced at once.
-It was [never run](#not-run), and every run here is from before the [latest fixes](../CHANGELOG.md#fixed-since-6b9345b).
+It was [never run](#not-run), and every run here is from before the [latest fixes](bugs).
 
 The machines are VMs with 4 GB a core and an 8 GB disk, whose syncs take under a millisecond. Their
 network is tunnels that use their own cores, with a round trip of about 2 ms, and their processors differ
