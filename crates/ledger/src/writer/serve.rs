@@ -12,7 +12,7 @@ use std::{
     time::Duration,
 };
 
-use rusqlite::{Batch, Connection, fallible_iterator::FallibleIterator, params_from_iter};
+use rusqlite::{Batch, Connection, fallible_iterator::FallibleIterator};
 use rustix::process::{Signal, set_parent_process_death_signal};
 use tokio::time::Instant;
 
@@ -115,7 +115,8 @@ fn run(
     let mut statements = Batch::new(db, &sql);
     while let Some(mut statement) = statements.next()? {
         let columns = statement.column_count();
-        let mut rows = statement.query(params_from_iter(&arguments))?;
+        bind(&mut statement, &arguments)?;
+        let mut rows = statement.raw_query();
         while let Some(row) = rows.next()? {
             let values = (0..columns).map(|column| row.get::<_, Value>(column));
             channel.queue(&Answer::Row(values.collect::<Result<_, _>>()?))?;
@@ -123,4 +124,38 @@ fn run(
         channel.queue(&Answer::Done)?;
     }
     Ok(())
+}
+
+/// `$2` is the second argument, as in sqlx and PostgreSQL. To SQLite it is a name, which is numbered
+/// where it first appears.
+fn bind(statement: &mut rusqlite::Statement, arguments: &[Value]) -> rusqlite::Result<()> {
+    for index in 1..=statement.parameter_count() {
+        let name = statement.parameter_name(index).unwrap_or("?");
+        let number = name.strip_prefix('$').and_then(|it| it.parse::<usize>().ok());
+        let argument = number.and_then(|it| arguments.get(it.checked_sub(1)?));
+        let argument =
+            argument.ok_or_else(|| rusqlite::Error::InvalidParameterName(name.into()))?;
+        statement.raw_bind_parameter(index, argument)?;
+    }
+    Ok(())
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn a_parameter_gets_the_argument_with_its_number_or_fails() {
+        let db = Connection::open_in_memory().unwrap();
+        let select = |sql| {
+            let mut statement = db.prepare(sql)?;
+            bind(&mut statement, &[1, 2, 3].map(Value::Number))?;
+            statement.raw_query().next()?.unwrap().get::<_, String>(0)
+        };
+        assert_eq!(select("SELECT $3 || $1 || $2 || $3").unwrap(), "3123");
+        assert_eq!(select("SELECT $2 || $3").unwrap(), "23");
+        for sql in ["SELECT $4", "SELECT $0", "SELECT ?"] {
+            assert!(matches!(select(sql), Err(rusqlite::Error::InvalidParameterName(_))), "{sql}");
+        }
+    }
 }
