@@ -724,10 +724,10 @@ impl Rebuild {
     async fn keep_spares(&mut self, after: Option<StripeId>) -> Result<Progress> {
         let (before, limit) = (&self.progress, VOLUMES_AT_ONCE * self.page);
         let extent_of = |id: &StripeId| (id.volume, id.number.extent());
-        // If mending has left a stripe on fewer, the nodes would try to repair it in vain, and stay unready.
-        let to_read = self.nodes.high_water_mark.code.quorum().to_read();
-        let least = if self.may_lack_a_blob() { 0 } else { to_read };
-        let added = self.remains.add_spares(after, limit, least, |ids, fragments, kept| {
+        // One on fewer could not be mended. The nodes might try to repair it in vain, and stay unready.
+        let to_write = self.nodes.high_water_mark.code.quorum().to_write();
+        let least = if self.may_lack_a_blob() { 0 } else { to_write };
+        let added = self.remains.add_spares(after, limit, least, |ids, fragments, kept, weak| {
             for extent in fragments.chunk_by(|a, b| extent_of(a) == extent_of(b)) {
                 let names = Vec::from_iter(extent.iter().map(StripeId::to_string)).join(" ");
                 (self.consent.tell)(format!("Giving up the fragments of stripes {names}"));
@@ -735,7 +735,9 @@ impl Rebuild {
             let same = ids.last().map(|&last| Stage::KeepingSpares(Some(last)));
             let mut progress = before.advanced(ids.len(), same, Stage::Replaying(None));
             fragments.iter().for_each(|&id| progress.spared.add(id));
-            Progress { spare_stripes: before.spare_stripes + kept, ..progress }
+            progress.spare_stripes += kept;
+            progress.fragments += weak;
+            progress
         });
         Ok(added.await?)
     }

@@ -129,28 +129,30 @@ impl Remains {
 
     /// Keeps those of the next stripes that no blob has taken, for as long as any unfinished upload's,
     /// and closes the leases of fragments, which are then only spared. `progress` gets the stripes that
-    /// were looked at, the fragments among them, and how many were kept. One that no blob has taken is a
-    /// fragment too if it is on fewer than `least_shards`.
+    /// were looked at, the fragments among them, how many were kept, and how many have become fragments
+    /// for being on fewer than `least_shards`.
     pub async fn add_spares<P: Serialize>(
         &mut self,
         after: Option<StripeId>,
         limit: usize,
         least_shards: usize,
-        progress: impl FnOnce(&[StripeId], &[StripeId], u64) -> P,
+        progress: impl FnOnce(&[StripeId], &[StripeId], u64, u64) -> P,
     ) -> Result<P> {
         let (ids, rows): (Vec<_>, Vec<_>) =
             self.stripes_after(after, limit).await?.into_iter().unzip();
         let mut txn = self.begin().await?;
         txn.add_closed_leases(ids.iter().map(|&id| Lease::of(id)).collect()).await?;
-        let (mut spares, mut fragments) = (vec![], vec![]);
+        let (mut spares, mut fragments, mut weak) = (vec![], vec![], 0);
         for (&id, row) in ids.iter().zip(rows) {
             match row {
                 None => fragments.push(id),
                 Some(row) if !txn.is_live(id).await? => {
                     let spare: CertifiedStripe = decode(&row)?;
-                    match usize::from(spare.shards) >= least_shards {
-                        true => spares.push(spare),
-                        false => fragments.push(id),
+                    if usize::from(spare.shards) >= least_shards {
+                        spares.push(spare);
+                    } else {
+                        fragments.push(id);
+                        weak += 1;
                     }
                 }
                 Some(_) => {}
@@ -159,7 +161,7 @@ impl Remains {
         for stripes in spares.chunks(SPARES_AN_UPLOAD) {
             txn.add_unfinished_upload(stripes).await?;
         }
-        let progress = progress(&ids, &fragments, spares.len() as u64);
+        let progress = progress(&ids, &fragments, spares.len() as u64, weak);
         self.commit(txn, &progress).await?;
         Ok(progress)
     }

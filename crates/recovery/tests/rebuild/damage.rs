@@ -2,6 +2,7 @@
 
 use std::{ops::Range, sync::mpsc, thread, time::Duration};
 
+use futures::FutureExt;
 use ledger::testing::Scratch;
 use protocol::{
     Axis, CommitNumber, Epoch, HighWaterMark, Manifest, Memo, Purpose, Sealed, Shard, Volume,
@@ -9,6 +10,7 @@ use protocol::{
 };
 use recovery::Consent;
 use store::{Disk, DiskKind, Limits, Sliver, memory::MemoryDisk};
+use testkit::known_bug::expect_failure;
 use tokio::time::{sleep, timeout};
 use wire::Network;
 
@@ -239,6 +241,36 @@ async fn a_stripe_that_can_not_be_mended_is_kept_and_named() {
     let (report, told) = rebuild_with(&db, &archive.addresses, Consent::default()).await.unwrap();
     assert_eq!((report.blobs, report.abandoned.weak_stripes), (1, 1));
     assert!(told.contains(&format!("stripe {weak} on only 2 shards")), "{told}");
+}
+
+/// Rebuilds beside what is left of two uploads, each on n − 2f shards. One's slivers have rotted.
+/// Gives whether the nodes are then to repair that one.
+async fn is_a_rotten_spare_live(consent: Consent) -> bool {
+    let (archive, db) = (Archive::start().await, Scratch::sqlite());
+    let (sound, rotten) = (stripe_id(1, 0), stripe_id(2, 0));
+    archive.add(0..1, distinct).await;
+    let slivers = encoded(&Sealed::new(vec![7; 100_000], None), sound);
+    archive.put(slivers.into_iter().filter(|it| it.shard.0 < 2)).await;
+    archive.put(made_up(rotten, u64::MAX, 0..2)).await;
+    let (report, _) = rebuild_with(&db, &archive.addresses, consent).await.unwrap();
+    let ledger = open(&db).await;
+    let is_live = |id| ledger.transact(vec![], move |txn| txn.is_live(id).boxed());
+    assert!(is_live(sound).await.unwrap());
+    let spared = ledger.cache().view().fleet.spared.among(rotten.volume, &[rotten.number].into());
+    assert!(!spared.is_empty(), "the nodes may delete it");
+    assert_eq!((report.blobs, report.spare_stripes + report.abandoned_fragments), (1, 2));
+    is_live(rotten).await.unwrap()
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn no_node_is_to_repair_a_stripe_that_no_blob_needs_and_that_can_not_be_mended() {
+    assert!(!is_a_rotten_spare_live(Consent::default()).await);
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn nor_is_one_after_a_rebuild_that_may_lack_a_blob() {
+    let is_live = is_a_rotten_spare_live(Consent { blobs: true, ..Consent::default() }).await;
+    expect_failure("short-spare", "is live", || assert!(!is_live, "the stripe is live"));
 }
 
 /// The node goes on answering from memory, and its link goes on beating.

@@ -535,6 +535,27 @@ async fn an_edit_that_the_backup_has_is_no_later_one_though_no_node_had_vouched_
     assert_eq!((ledger.cache().totals().0, ledger.cache().view().fleet.lost_blobs), (1, 0));
 }
 
+/// The ledger has gone back once before the backup, so the record has two histories.
+#[tokio::test(flavor = "multi_thread")]
+async fn a_fork_brings_back_no_blob_that_the_backup_has_as_deleted() {
+    let db = Scratch::sqlite();
+    let rig = Rig::start(&db).await;
+    rig.edit(&[Grace(0)]).await;
+    rig.back_up().await;
+    rig.edit(&[Put("a", 1)]).await;
+    db.restore();
+    rig.edit(&[Hold(0, "ada")]).await;
+    rig.edit(&[ReleaseAll(0)]).await;
+    sleep(Duration::from_millis(20)).await;
+    rig.ask(|txn| txn.delete_blobs(vec![blob_id(0)]).boxed()).await;
+    assert!(rig.ask(|txn| txn.blob(blob_id(0)).boxed()).await.is_none());
+    rig.rebuild(Consent::default()).await.unwrap();
+    let blob = rig.ask(|txn| txn.blob(blob_id(0)).boxed()).await;
+    testkit::known_bug::expect_failure("recovery-14", "is back", || {
+        assert!(blob.is_none(), "the blob is back")
+    });
+}
+
 /// The node that alone had its row was left out of the first rebuild, and is back for the second.
 #[tokio::test(flavor = "multi_thread")]
 async fn an_overwrite_that_was_never_confirmed_deletes_no_name_when_its_blob_has_gone() {
