@@ -143,6 +143,10 @@ fn divide(code: Code, nodes: &[Candidate], domain: Option<usize>, node: usize) -
 /// The [limits for a domain](domain_limits), the best first. A limit fills small domains before the
 /// others. One that would so stop all uploads, in a fleet that has room, comes last. That goes by
 /// shares and not by who holds what, so no change undoes the one before.
+///
+/// A fleet with more than n/f domains has been built to ride out the loss of one, and gives that up
+/// only for data that doesn't fit. With just n/f, a limit of f would let no added node relieve
+/// another domain at all.
 fn limits_in_order(
     code: Code,
     candidates: &[Candidate],
@@ -154,9 +158,12 @@ fn limits_in_order(
         |domain| Some((domain, divide(code, candidates, domain, node)?.fill(code, shard_bytes)));
     let mut all = Vec::from_iter(domain_limits(code, candidates).into_iter().filter_map(with_fill));
     let by_capacity = all.last().map_or(0.0, |&(_, fill)| fill);
+    let f = code.tolerance();
+    let has_a_spare_domain = count_domains(candidates) > code.shards().div_ceil(f);
     all.sort_by_key(|&(domain, fill)| {
-        let crowded = if domain == Some(2 * code.tolerance()) { CROWDED_AT_2F } else { CROWDED };
-        fill > crowded && fill - by_capacity >= WORTHWHILE_RELIEF
+        let crowded = if domain == Some(2 * f) { CROWDED_AT_2F } else { CROWDED };
+        let is_firm = has_a_spare_domain && domain == Some(f);
+        !is_firm && fill > crowded && fill - by_capacity >= WORTHWHILE_RELIEF
     });
     all.into_iter().map(|(domain, _)| domain).collect()
 }
@@ -189,10 +196,13 @@ fn plan_within(
 /// lose nothing. Past that no limit is of use.
 fn domain_limits(code: Code, candidates: &[Candidate]) -> Vec<Option<usize>> {
     let f = code.tolerance();
-    let domains = BTreeSet::from_iter(candidates.iter().map(|node| node.domain)).len();
-    let next = code.shards().div_ceil(domains).clamp(f + 1, 2 * f);
+    let next = code.shards().div_ceil(count_domains(candidates)).clamp(f + 1, 2 * f);
     let limits = BTreeSet::from([f, next, (next + 2 * f) / 2, 2 * f]);
     limits.into_iter().map(Some).chain([None]).collect()
+}
+
+fn count_domains(candidates: &[Candidate]) -> usize {
+    BTreeSet::from_iter(candidates.iter().map(|node| node.domain)).len()
 }
 
 fn volumes_wanted(code: Code, candidates: &[Candidate]) -> usize {

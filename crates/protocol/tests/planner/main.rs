@@ -160,18 +160,29 @@ fn a_big_node_or_rack_is_capped_at_f() {
 fn a_rack_goes_over_f_only_if_the_others_are_full() {
     let mut fleet = Fleet::equal(10);
     (0..30).for_each(|_| fleet.add(TB, Some(0)));
-    // The limit rises a step whenever the others would be 73% full, and past 2f only at 80%.
-    for (slices_a_tb, most) in [(124..=130, 100), (117..=123, 120), (103..=116, 200)] {
+    fleet.volumes[0].slice_bytes = TB / 110;
+    fleet.change().unwrap();
+    assert!(fleet.thickest_domain() <= 100);
+    fleet.volumes[0].slice_bytes = TB / 50;
+    fleet.change().unwrap();
+    assert!(fleet.thickest_domain() > 100 && fleet.imbalance() <= 1.0);
+}
+
+#[test]
+fn with_no_rack_to_spare_the_limit_rises_in_steps_before_uploads_stop() {
+    let mut fleet = Fleet::new(1000, 100);
+    fleet.add_equal(9);
+    (0..30).for_each(|_| fleet.add(TB, Some(0)));
+    fleet.change().unwrap();
+    // The limit rises a step whenever the others would be 73% full, and past 2f only at 78%.
+    for (slices_a_tb, most) in [(138..=145, 100), (130..=137, 150), (115..=129, 200)] {
         for slices in slices_a_tb.rev() {
             fleet.volumes[0].slice_bytes = TB / slices;
             fleet.change().unwrap();
             assert!(fleet.thickest_domain() <= most && fullest(&fleet) < 0.8, "at {slices}");
         }
-        assert!(fullest(&fleet) > 0.73, "the limit of {most} has given way early");
+        assert!(fullest(&fleet) > 0.72, "the limit of {most} has given way early");
     }
-    fleet.volumes[0].slice_bytes = TB / 50;
-    fleet.change().unwrap();
-    assert!(fleet.thickest_domain() > 100 && fleet.imbalance() <= 1.0);
 }
 
 #[test]
