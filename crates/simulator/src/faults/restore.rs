@@ -3,12 +3,16 @@
 
 use std::{rc::Rc, sync::Arc, time::Duration};
 
-use protocol::{StripeId, Volume, fleet::Fleet, to_coordinator::GetStatus};
+use protocol::{
+    StripeId, Volume,
+    fleet::{Assignment, Fleet},
+    to_coordinator::GetStatus,
+};
 use rand::{random, random_bool, random_range};
 use recovery::{Consent, Report, Status};
 use testkit::{
     fault::{Kind, Role},
-    history::{Conditions, Event},
+    history::{Conditions, Event, Moment},
 };
 use tokio::{sync::watch, time::sleep};
 use wire::{AnyOf, Network};
@@ -115,13 +119,32 @@ impl Faults {
         }
         let backup =
             if random_bool(mix.restoring.lacks_backup) { Snapshot::empty() } else { backup };
-        self.recover(&backup, lost_fleet).await;
+        self.recover(&backup, lost_fleet, restored).await;
     }
 
-    async fn recover(self: &Rc<Self>, backup: &Snapshot, lost_fleet: Option<Arc<Fleet>>) {
+    /// Those in which the holders of over f shards have lost data, too lately to heal it. Faults are
+    /// dealt within f, but a switch may then give shards to a newcomer that has been wiped.
+    fn volumes_beyond_f(&self, fleet: &Fleet, restored: Moment) -> Vec<Volume> {
+        let has_lost = |it: &&Assignment| {
+            let holder = self.cluster.server(&fleet.member(it.holder).profile.name);
+            holder.is_some_and(|it| {
+                self.losses.includes(&it) && it.was_impaired_after(restored - RECOVERY)
+            })
+        };
+        let lost_in = |volume| fleet.assignments(volume).iter().filter(has_lost).count();
+        fleet.volumes().filter(|&it| lost_in(it) > self.tolerance()).collect()
+    }
+
+    async fn recover(
+        self: &Rc<Self>,
+        backup: &Snapshot,
+        lost_fleet: Option<Arc<Fleet>>,
+        restored: Moment,
+    ) {
         let cluster = &self.cluster;
         let _no_faults = self.dealing.lock().await;
         tokio::join!(self.passing.heal(), self.lasting.heal());
+        let beyond_f = lost_fleet.as_ref().map_or(vec![], |it| self.volumes_beyond_f(it, restored));
         let fleets = Vec::from_iter(
             lost_fleet.into_iter().flat_map(|it| [Some(it), cluster.fleet()]).flatten(),
         );
@@ -168,6 +191,10 @@ impl Faults {
                     .find(is_named)
                     .map(|it| it.volume),
             );
+            // And if over f shards have really failed. To give up a blob would take another flag.
+            if why.contains("may be missing") {
+                volumes.extend(&beyond_f);
+            }
             Err(why)
         })
         .await;
