@@ -14,8 +14,6 @@ IDs in one row are the same bug. Those like `store-2` come from the reviews of t
 | [late-1](late-1.md) | open | A slow put gets 503 if a like one has only just passed it | `scripts/repros late-1` | a fix would let a first try through |
 | [fourth-3b](fourth-3b.md) | open | After a rebuild fast clocks can have every signed S3 write refused | `scripts/repros fourth-3b` | a fix would lose data with slow ones |
 | [ruin-4](ruin-4.md) | open | Flash that has lost its log and its slice files never heals if it is over half full | `scripts/repros ruin-4` | a fix caused ruin-6, and was undone |
-| | | **Open, with only a seed that shows it** | | |
-| [short-spare](short-spare.md) | open | A rebuild keeps a tiny stripe that no node can repair | `scripts/simulate 27`, on the commit that its page names | not tried |
 | | | **Open, with a test that is expected to fail** | | |
 | [editor-10](editor-10.md) | open | An old `rclone crypt` takes a lost object for an empty folder | `a_lost_object_passes_for_no_empty_folder_under_another_name` | a fix would stop uploads to new folders |
 | [fourth-1b](fourth-1b.md) | open | MinIO's first try can undo an edit that its own token signed in the same second | `a_late_try_follows_no_edit_that_its_token_signed_in_the_same_second` | a fix caused order-2 |
@@ -32,6 +30,8 @@ IDs in one row are the same bug. Those like `store-2` come from the reviews of t
 | [E8](E8.md) | open | On many small nodes repair's traffic passes 1.25 times | `a_rebuild_from_many_small_helpers_takes_little_more_traffic_than_its_size` | a fix was not enough |
 | [D10](D10.md) | open | A full node whose reserve another program has drained can't delete | `a_full_disk_whose_reserve_has_been_drained_can_still_be_emptied` | a fix failed the store's soak test; freeing a few blocks ends it |
 | [recovery-2d](recovery-2d.md) | open in part | A rebuild within f can be refused after a superseded change. Fixed for a finish, a rebuild and a new volume | `nor_does_it_once_its_change_has_been_superseded` | three fields in a node's identity |
+| [short-spare](short-spare.md) | open in part | A rebuild that may lack a blob keeps a stripe that no node can repair | `nor_is_one_after_a_rebuild_that_may_lack_a_blob` | a fix could lose what a later rebuild needs |
+| [recovery-14](recovery-14.md) | open in part | After a fork, a rebuild brings back a blob that the backup has as deleted | `a_fork_brings_back_no_blob_that_the_backup_has_as_deleted` | two lookups for each replayed hold or name |
 | | | **Fixed: lost or denied data** | | |
 | [recovery-2i](recovery-2i.md) | fixed | A rehearsed rebuild spoke for old disks in the 101st change after it | `a_rehearsed_rebuild_speaks_for_no_old_disk_once_the_real_ledger_has_its_epoch` | – |
 | [mark-1b](mark-1.md) | fixed | A node took a mark from before a rebuild until its first heartbeat was answered | `a_mark_from_before_a_rebuild_is_refused_before_the_first_heartbeat_too` | – |
@@ -255,7 +255,6 @@ IDs in one row are the same bug. Those like `store-2` come from the reviews of t
 | [A9](A9.md) | fixed | An upload was certified though its beginning was lost | `an_upload_whose_beginning_is_lost_is_not_certified_though_the_margin_is_whole` | a round for uploads of several stripes |
 | [D9b](D9b.md) | fixed | A node that a rebuild left out could join once its identity had rotted | `a_node_that_a_rebuild_left_out_stays_out_though_it_has_lost_its_mark` | a field in checkpoints and in `Join` |
 | | | **Fixed: wrong answers** | | |
-| [recovery-14](recovery-14.md) | fixed | A rebuild brought back a blob that the backup has as deleted | `an_edit_that_the_backup_has_is_no_later_one_though_no_node_had_vouched_for_it` | two lookups for each replayed hold or name |
 | [words-1b](words-1b.md) | fixed | A disk that failed every read could first pass for one that takes no writes | `a_page_that_fails_because_the_disk_gives_nothing_counts_as_a_failed_read` | a read after a failure |
 | [small-retire](small-retire.md) | fixed | `retire` underestimated a fleet of small blobs | `a_plan_allows_for_the_padding_of_small_blobs` | such a plan errs high |
 | [swapped](swapped.md) | fixed | `fsck` passed a rotten copy that had taken a directory's place during the job | `nothing_has_been_read_of_a_copy_that_takes_a_directorys_place` | a field in each scrub record |

@@ -6,7 +6,7 @@
 
 **Cause.** The planner held each domain to f until a node would pass 90%, but uploads stop at 80%.
 
-**Fix.** The limit of f gives way by the same rule as the others ([last-3](last-3.md)). If the fleet would be too full all the same, the plan says so, and names a domain that needs room.
+**Fix.** With just n/f domains the limit of f gives way by the same rule as the others ([last-3](last-3.md)). If the fleet would be too full all the same, the plan says so, and names a domain that needs room.
 
 **Test.** `nodes_in_half_of_the_racks_get_a_full_fleet_out`.
 

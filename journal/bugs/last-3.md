@@ -12,5 +12,12 @@
 
 **Cost.** Racks whose sizes differ by under a seventh keep their limit until uploads stop.
 
-**What was given up.** A large rack used to be held to f until the others were 90% full, which was after uploads had stopped. It now goes over f when they are 73% full, and its outage then stops uploads until a change.
-`a_rack_goes_over_f_only_if_the_others_are_full` asserted f at 82%. It now goes through every fill, and asserts f up to 73%, each further step no earlier than it is needed, and room for uploads throughout.
+**What was given up, and taken back.** A large rack used to be held to f until the others were 90% full. With this rule it went over f when they were 73% full, and `a_rack_goes_over_f_only_if_the_others_are_full`, which asserted f at 82%, was changed to suit.
+That assertion is back. It can't hold together with room for uploads, which stop at 80%, so one had to be chosen for each kind of fleet:
+
+| racks | the limit of f gives way | what that costs |
+| --- | --- | --- |
+| more than n/f | only if a node would pass 90% | Nodes that are added only to racks at their limit don't let uploads resume. `epoch plan` and `status` name a rack that needs them |
+| just n/f | at 73%, as above | A large rack's outage then stops uploads. Otherwise only nodes in every rack, or in a new one, would help at all ([handoff-6](handoff-6.md)) |
+
+`with_no_rack_to_spare_the_limit_rises_in_steps_before_uploads_stop` goes through every fill for the second kind.

@@ -14,6 +14,8 @@
 
 To refuse every upload that has overlapped another write would fail the later one too, and all that a change of metadata has crossed.
 
+A versioned bucket refuses it too, on purpose. The older bytes would become the current version there, which is all that a sync sees. To store them as an earlier version would need versions that are not in the order of their commits.
+
 **What is left.** A single put that began first still wins if it ends last. Refused, the SDK would send the old bytes again as a new request. So does an upload whose client begins it anew with bytes that it has already read.
 
 **Test.** `OverlappingUploads` in tests/s3/test_order.py, and `scripts/repros tools-1`. The drill's judge allows the refusal only while the name has other bytes, and a put may have begun later.
