@@ -203,7 +203,7 @@ impl Rebuild<'_> {
             Arc::new(Mutex::new(node.healing.scheduler.line.turn((volume, AXIS), None, 1).await));
         let bytes = |(_, recipes): &(_, Vec<_>)| requests::bytes(code, requests::targets(recipes));
         let is_for_adder = |call: &_| self.adder.is_some() && bytes(call) < adders::SMALL_BYTES;
-        let groups = requests::group(calls, |call| (!is_for_adder(call)).then_some(call.0));
+        let groups = requests::group(code, calls, |call| (!is_for_adder(call)).then_some(call.0));
         let groups = Vec::from_iter(groups.into_iter().zip(std::iter::repeat(turn)));
         let answers = groups.into_iter().map(async |(calls, turn)| {
             let paying = turn.lock().await;
@@ -261,7 +261,7 @@ impl Rebuild<'_> {
             }
             (survivor, asked, sums)
         };
-        answers.extend(join_all(requests::join(calls).into_iter().map(ask)).await);
+        answers.extend(join_all(requests::join(pass.code, calls).into_iter().map(ask)).await);
         answers
     }
 

@@ -13,6 +13,10 @@ const TERMS_A_SUM: usize = 8;
 /// Calls are joined up to this many sums. Each may cost a helper a seek.
 const SUMS_A_CALL: usize = 64;
 
+/// A sum counts as one for each so many bytes of its terms, since a survivor refuses a call that needs
+/// more than all its memory.
+const BYTES_A_SUM: usize = 2 << 20;
+
 #[derive(Debug, PartialEq)]
 pub enum Request {
     /// Calls whose results are stored together. A hard disk seeks three times for each write.
@@ -87,19 +91,23 @@ pub fn merge(
 
 /// Joins the calls of one request that are for the same survivor, since a small blob's sum costs less
 /// than a call does.
-pub fn join(calls: Vec<(NodeId, Vec<Recipe>)>) -> Vec<(NodeId, Vec<Recipe>)> {
-    let by_survivor = group(calls, |it| it.0).into_iter();
+pub fn join(code: Code, calls: Vec<(NodeId, Vec<Recipe>)>) -> Vec<(NodeId, Vec<Recipe>)> {
+    let by_survivor = group(code, calls, |it| it.0).into_iter();
     by_survivor.map(|it| (it[0].0, it.into_iter().flat_map(|it| it.1).collect())).collect()
 }
 
 /// Puts together the calls that have the same key and can be made as one, in the order of their first.
 pub fn group<K: Ord>(
+    code: Code,
     calls: Vec<(NodeId, Vec<Recipe>)>,
     key: impl Fn(&(NodeId, Vec<Recipe>)) -> K,
 ) -> Vec<Vec<(NodeId, Vec<Recipe>)>> {
     let (mut groups, mut last) = (Vec::<Vec<_>>::new(), BTreeMap::<K, (usize, usize)>::new());
+    let weight = |it: &Recipe| {
+        1 + it.stripe.bytes_on(code, AXIS, &[it.target]) * it.terms.len() / BYTES_A_SUM
+    };
     for call in calls {
-        let (key, more) = (key(&call), call.1.len());
+        let (key, more) = (key(&call), call.1.iter().map(weight).sum::<usize>());
         match last.get_mut(&key).filter(|(_, sums)| sums + more <= SUMS_A_CALL) {
             Some((at, sums)) => {
                 *sums += more;
@@ -154,5 +162,26 @@ mod tests {
         let merged =
             Vec::from_iter(merge(code, requests.into_iter().flatten(), 3 << 20).map(shape));
         assert_eq!(merged, [vec![], vec![32, 32, 32], vec![21, 11]]);
+    }
+
+    #[test]
+    fn long_sums_are_not_joined_into_more_than_a_survivor_takes() {
+        let (code, term) = (Code::grid(1000, 75, 10).unwrap(), (Shard(1), NodeId(1)));
+        let joined = |terms| {
+            let call = |extent| {
+                let id = StripeId { volume: Volume(0), number: Extent(extent).stripe(0) };
+                let stripe =
+                    Stripe { id, root: Root([0; 32]), data_len: 23_000_000, manifest_len: 0 };
+                let (target, terms) = (Shard(0), vec![term; terms]);
+                (NodeId(1), vec![Recipe { stripe, target, terms, checksums_from: term }])
+            };
+            join(code, (0..64).map(call).collect())
+        };
+        assert_eq!(joined(9).len(), 1);
+        let calls = joined(249);
+        assert_eq!(calls.iter().map(|it| it.1.len()).sum::<usize>(), 64);
+        for (_, recipes) in calls {
+            assert!(bytes(code, targets(&recipes)) * (249 + 2) <= 256 << 20);
+        }
     }
 }
