@@ -7,13 +7,14 @@ use axum::http::{Extensions, HeaderMap, header::CONTENT_LENGTH};
 use base64::{Engine, prelude::BASE64_STANDARD};
 use bytes::Bytes;
 use futures::{
-    Stream, StreamExt,
+    FutureExt, Stream, StreamExt,
+    future::{BoxFuture, Shared},
     stream::{self, BoxStream},
 };
 use md5::{Digest, Md5};
 use protocol::catalog::{Algorithm, Checksum, Multipart};
 use s3s::{S3Error, S3ErrorCode, StdError, TrailingHeaders, dto::StreamingBlob, s3_error};
-use tokio::{sync::mpsc, task::JoinHandle, time::timeout};
+use tokio::{sync::mpsc, time::timeout};
 
 use crate::{
     body::HeldBody,
@@ -38,6 +39,7 @@ pub struct Incoming {
     claims: Claims,
     trailers: Option<TrailingHeaders>,
     digester: Digester,
+    hasher: Option<Hasher>,
 }
 
 /// What a request says that its body hashes to.
@@ -50,12 +52,16 @@ struct Claims {
 
 struct Digester {
     pieces: mpsc::Sender<Bytes>,
-    digests: JoinHandle<(Md5, Option<Hasher>)>,
+    md5: PendingMd5,
 }
+
+/// It is worked out whether or not anybody waits for it.
+type PendingMd5 = Shared<BoxFuture<'static, [u8; 16]>>;
 
 /// The digests of a body that is what its request said.
 pub struct Verified {
-    pub md5: [u8; 16],
+    /// Unless the request claims one, it is only the ETag, and the body can be saved meanwhile.
+    pub md5: PendingMd5,
     pub checksum: Option<Checksum>,
 }
 
@@ -73,8 +79,8 @@ impl Incoming {
         let body = if chunks::are_in(headers) { body.boxed() } else { timed(body) };
         let incoming = Incoming::of(body.map(|next| next.map_err(explain)).boxed(), size)?;
         let claims = Claims::of(headers)?;
-        let digester = Digester::new(claims.checksum.as_ref().map(|(algorithm, _)| *algorithm));
-        Ok(Incoming { claims, trailers, digester, ..incoming })
+        let hasher = claims.checksum.as_ref().map(|(algorithm, _)| Hasher::new(*algorithm));
+        Ok(Incoming { claims, trailers, hasher, ..incoming })
     }
 
     /// Checks a request's XML against what these headers claim of it.
@@ -92,7 +98,7 @@ impl Incoming {
         if size > Multipart::MOST_PART_BYTES {
             fail!(EntityTooLarge, "one request takes at most 5 GiB; upload it in parts");
         }
-        let (claims, digester) = (Claims::default(), Digester::new(None));
+        let (claims, digester) = (Claims::default(), Digester::new());
         Ok(Incoming {
             size,
             left: size,
@@ -101,6 +107,7 @@ impl Incoming {
             claims,
             trailers: None,
             digester,
+            hasher: None,
         })
     }
 
@@ -114,7 +121,7 @@ impl Incoming {
         if self.claims.checksum.as_ref().is_some_and(|(claimed, _)| *claimed != algorithm) {
             fail!(InvalidRequest, "the upload was begun with the checksum {algorithm:?}");
         }
-        self.digester = Digester::new(Some(algorithm));
+        self.hasher = Some(Hasher::new(algorithm));
         Ok(())
     }
 
@@ -124,6 +131,7 @@ impl Incoming {
         let long = || s3_error!(IncompleteBody, "the body is longer than its request says");
         self.left = self.left.checked_sub(bytes.len() as u64).ok_or_else(long)?;
         self.digester.pieces.send(bytes.clone()).await.expect("hashing doesn't panic");
+        self.hasher.iter_mut().for_each(|hasher| hasher.update(&bytes));
         Ok(Some(bytes))
     }
 
@@ -133,9 +141,10 @@ impl Incoming {
             fail!(IncompleteBody, "the body is shorter than its request says");
         }
         drop(self.digester.pieces);
-        let (md5, hasher) = self.digester.digests.await.expect("hashing doesn't panic");
-        let found = Verified { md5: md5.finalize().into(), checksum: hasher.map(Hasher::finish) };
-        if self.claims.md5.is_some_and(|claimed| claimed != found.md5) {
+        let found = Verified { md5: self.digester.md5, checksum: self.hasher.map(Hasher::finish) };
+        if let Some(claimed) = self.claims.md5
+            && claimed != found.md5.clone().await
+        {
             fail!(BadDigest, "the body doesn't match its Content-MD5");
         }
         let trailers = self.trailers.and_then(|trailers| trailers.take()).unwrap_or_default();
@@ -154,23 +163,21 @@ impl Incoming {
 
 impl Digester {
     /// It takes a thread only while it has something to hash.
-    fn new(algorithm: Option<Algorithm>) -> Digester {
+    fn new() -> Digester {
         let (pieces, mut waiting) = mpsc::channel::<Bytes>(LAG);
-        let digests = host::spawn(async move {
-            let (mut md5, mut hasher, mut batch) = (Md5::new(), algorithm.map(Hasher::new), vec![]);
+        let task = host::spawn(async move {
+            let (mut md5, mut batch) = (Md5::new(), vec![]);
             while waiting.recv_many(&mut batch, LAG).await > 0 {
                 let hash = host::spawn_blocking(move || {
-                    for bytes in batch.drain(..) {
-                        md5.update(&bytes);
-                        hasher.iter_mut().for_each(|hasher| hasher.update(&bytes));
-                    }
-                    (md5, hasher, batch)
+                    batch.drain(..).for_each(|bytes| md5.update(&bytes));
+                    (md5, batch)
                 });
-                (md5, hasher, batch) = hash.await.expect("hashing doesn't panic");
+                (md5, batch) = hash.await.expect("hashing doesn't panic");
             }
-            (md5, hasher)
+            <[u8; 16]>::from(md5.finalize())
         });
-        Digester { pieces, digests }
+        let md5 = task.map(|md5| md5.expect("hashing doesn't panic"));
+        Digester { pieces, md5: md5.boxed().shared() }
     }
 }
 

@@ -92,7 +92,7 @@ impl Archive {
         let incoming = Incoming::sent(input.body, &headers, trailing_headers)?;
         let part = self.save_part(target, input.part_number, incoming, None).await?;
         let mut output =
-            UploadPartOutput { e_tag: etag(&hex::encode(part.md5)), ..Default::default() };
+            UploadPartOutput { e_tag: etag(&hex::encode(part.md5.await)), ..Default::default() };
         checksum::fill(fields!(output &mut), part.checksum.as_ref());
         Ok(S3Response::new(output))
     }
@@ -126,7 +126,7 @@ impl Archive {
         let incoming = Incoming::of(self.client.open(blob, range).await?.err_into().boxed(), size)?;
         let part = self.save_part(target, input.part_number, incoming, Some((name, early))).await?;
         let mut result = CopyPartResult {
-            e_tag: etag(&hex::encode(part.md5)),
+            e_tag: etag(&hex::encode(part.md5.await)),
             last_modified: Some(host::now().into()),
             ..Default::default()
         };
@@ -165,7 +165,8 @@ impl Archive {
             None => fill.await?,
         }
         let verified = incoming.verify().await?;
-        part.finish(Some(verified.md5), verified.checksum.clone()).await?;
+        part.start_saving_rest().await?;
+        part.finish(Some(verified.md5.clone().await), verified.checksum.clone()).await?;
         Ok(verified)
     }
 

@@ -53,7 +53,7 @@ impl Archive {
         let object = catalog::Object {
             blob: staged.id,
             size: staged.size,
-            etag: hex::encode(md5),
+            etag: hex::encode(md5.await),
             checksum,
             modified: self.date_from(&start, &headers, staged.size),
             multipart: None,
