@@ -1,7 +1,7 @@
 //! Making one of S3's objects: from bytes that are sent, from a [resumable] upload, or from a blob
 //! that the cluster has. Each is checked against the content ID that the client gives.
 
-use std::sync::Arc;
+use std::{pin::pin, sync::Arc};
 
 use axum::{
     extract::Path,
@@ -10,7 +10,6 @@ use axum::{
 use base64::{Engine, prelude::BASE64_STANDARD};
 use client::{Client, Error::Denied, RequestStart, Transfer};
 use futures::TryStreamExt;
-use md5::{Digest, Md5};
 use protocol::{
     CommitNumber, Right,
     catalog::{
@@ -19,7 +18,7 @@ use protocol::{
     },
     objects::{NameBlob, NewObject, ObjectSummary},
 };
-use s3::validation;
+use s3::{BackgroundMd5, validation};
 
 use crate::{
     Answer,
@@ -51,8 +50,8 @@ impl ObjectWrite {
     }
 
     /// With no MD5, its ETag has the form that S3's clients know not to be one.
-    fn object(&self, size: u64, md5: Option<Md5>) -> client::Result<Object> {
-        let md5 = md5.map(|it| hex::encode(it.finalize()));
+    fn object(&self, size: u64, md5: Option<[u8; 16]>) -> client::Result<Object> {
+        let md5 = md5.map(hex::encode);
         let etag = match (self.new.etag.clone(), md5) {
             (Some(given), Some(md5)) if !given.contains('-') && given != md5 => {
                 return Err(client::Error::Invalid("that ETag is not the bytes' MD5".into()));
@@ -125,16 +124,16 @@ pub async fn put_object(
     })?;
     gateway.client.screen(Transfer::Upload)?;
     let write = ObjectWrite::begin(&adder, &bucket, new).await?;
-    let (mut upload, mut md5) = (gateway.client.upload().await?, Md5::new());
+    let (mut upload, md5) = (gateway.client.upload().await?, BackgroundMd5::start());
     while let Some(bytes) = upload.wait_for(incoming.next()).await?? {
-        md5.update(&bytes);
+        md5.update(bytes.clone()).await;
         upload.write(bytes).await?;
     }
     let staged = upload.stage_for_name().await?;
     if staged.id != write.new.id {
         return Err(client::Error::WrongId { expected: write.new.id, actual: staged.id }.into());
     }
-    let reference = write.reference(write.object(staged.size, Some(md5))?);
+    let reference = write.reference(write.object(staged.size, Some(md5.finish().await))?);
     let object = object_in(staged.commit_blob(reference).await?);
     gateway.meters.uploaded.inc_by(object.size);
     write.answer(object)
@@ -203,9 +202,12 @@ async fn name_existing(client: &Arc<Client>, write: &mut ObjectWrite) -> client:
         }
         None if blob.size > NewObject::MOST_FOR_MD5 => write.object(blob.size, None)?,
         None => {
-            let bytes = client.open(blob.clone(), 0..blob.size).await?;
-            let add = |md5: Md5, piece| std::future::ready(Ok(md5.chain_update(piece)));
-            write.object(blob.size, Some(bytes.try_fold(Md5::new(), add).await?))?
+            let mut pieces = pin!(client.open(blob.clone(), 0..blob.size).await?);
+            let md5 = BackgroundMd5::start();
+            while let Some(bytes) = pieces.try_next().await? {
+                md5.update(bytes).await;
+            }
+            write.object(blob.size, Some(md5.finish().await))?
         }
     };
     let commit = CommitBlob { id, source: None, reference: write.reference(object) };

@@ -7,16 +7,15 @@ use axum::http::{Extensions, HeaderMap, header::CONTENT_LENGTH};
 use base64::{Engine, prelude::BASE64_STANDARD};
 use bytes::Bytes;
 use futures::{
-    FutureExt, Stream, StreamExt,
-    future::{BoxFuture, Shared},
+    Stream, StreamExt,
     stream::{self, BoxStream},
 };
-use md5::{Digest, Md5};
 use protocol::catalog::{Algorithm, Checksum, Multipart};
 use s3s::{S3Error, S3ErrorCode, StdError, TrailingHeaders, dto::StreamingBlob, s3_error};
-use tokio::{sync::mpsc, time::timeout};
+use tokio::time::timeout;
 
 use crate::{
+    background_md5::{BackgroundMd5, PendingMd5},
     body::HeldBody,
     checksum::{self, Hasher},
     chunks,
@@ -27,10 +26,6 @@ use crate::{
 pub const SILENCE: Duration = Duration::from_secs(120);
 pub const SILENT: &str = "the upload stopped sending";
 
-/// MD5 is slower than all else that is done to a body, so it runs on another thread, and may lag
-/// by twice this many pieces. Those are mostly in the upload's memory too.
-const LAG: usize = 16;
-
 pub struct Incoming {
     pub size: u64,
     left: u64,
@@ -38,7 +33,7 @@ pub struct Incoming {
     body: BoxStream<'static, Result<Bytes>>,
     claims: Claims,
     trailers: Option<TrailingHeaders>,
-    digester: Digester,
+    md5: BackgroundMd5,
     hasher: Option<Hasher>,
 }
 
@@ -49,14 +44,6 @@ struct Claims {
     /// With no value if that is to come in a trailer.
     checksum: Option<(Algorithm, Option<String>)>,
 }
-
-struct Digester {
-    pieces: mpsc::Sender<Bytes>,
-    md5: PendingMd5,
-}
-
-/// It is worked out whether or not anybody waits for it.
-type PendingMd5 = Shared<BoxFuture<'static, [u8; 16]>>;
 
 /// The digests of a body that is what its request said.
 pub struct Verified {
@@ -98,7 +85,7 @@ impl Incoming {
         if size > Multipart::MOST_PART_BYTES {
             fail!(EntityTooLarge, "one request takes at most 5 GiB; upload it in parts");
         }
-        let (claims, digester) = (Claims::default(), Digester::new());
+        let (claims, md5) = (Claims::default(), BackgroundMd5::start());
         Ok(Incoming {
             size,
             left: size,
@@ -106,7 +93,7 @@ impl Incoming {
             body,
             claims,
             trailers: None,
-            digester,
+            md5,
             hasher: None,
         })
     }
@@ -130,7 +117,7 @@ impl Incoming {
         let bytes = bytes?;
         let long = || s3_error!(IncompleteBody, "the body is longer than its request says");
         self.left = self.left.checked_sub(bytes.len() as u64).ok_or_else(long)?;
-        self.digester.pieces.send(bytes.clone()).await.expect("hashing doesn't panic");
+        self.md5.update(bytes.clone()).await;
         self.hasher.iter_mut().for_each(|hasher| hasher.update(&bytes));
         Ok(Some(bytes))
     }
@@ -140,8 +127,7 @@ impl Incoming {
         if self.left > 0 && !self.may_be_shorter {
             fail!(IncompleteBody, "the body is shorter than its request says");
         }
-        drop(self.digester.pieces);
-        let found = Verified { md5: self.digester.md5, checksum: self.hasher.map(Hasher::finish) };
+        let found = Verified { md5: self.md5.finish(), checksum: self.hasher.map(Hasher::finish) };
         if let Some(claimed) = self.claims.md5
             && claimed != found.md5.clone().await
         {
@@ -158,26 +144,6 @@ impl Incoming {
             fail!(BadDigest, "the body doesn't match its checksum");
         }
         Ok(found)
-    }
-}
-
-impl Digester {
-    /// It takes a thread only while it has something to hash.
-    fn new() -> Digester {
-        let (pieces, mut waiting) = mpsc::channel::<Bytes>(LAG);
-        let task = host::spawn(async move {
-            let (mut md5, mut batch) = (Md5::new(), vec![]);
-            while waiting.recv_many(&mut batch, LAG).await > 0 {
-                let hash = host::spawn_blocking(move || {
-                    batch.drain(..).for_each(|bytes| md5.update(&bytes));
-                    (md5, batch)
-                });
-                (md5, batch) = hash.await.expect("hashing doesn't panic");
-            }
-            <[u8; 16]>::from(md5.finalize())
-        });
-        let md5 = task.map(|md5| md5.expect("hashing doesn't panic"));
-        Digester { pieces, md5: md5.boxed().shared() }
     }
 }
 
