@@ -23,11 +23,13 @@ impl Client {
         let is_long = range.end - range.start > STEPS[STEPS.len() - 1];
         let steps = STEPS.iter().filter(|_| is_long).map(|step| range.start + step);
         let ends: Vec<_> = steps.chain([range.end]).collect();
-        let first = self.open_current(&mut blob, range.start..ends[0]).await?;
+        let first = range.start..ends[0];
+        let first = self.open_current(&mut blob, first.clone(), first).await?;
         let later: Vec<_> = ends.windows(2).map(|ends| ends[0]..ends[1]).collect();
         let (client, account) = (self.clone(), self.admission.account(Transfer::Read));
-        let steps = stream::iter(later)
-            .flat_map(move |step| client.download_for(account.clone(), None, blob.clone(), step));
+        let steps = stream::iter(later).flat_map(move |step| {
+            client.download_for(account.clone(), None, blob.clone(), step.clone(), step)
+        });
         // Nothing follows an error, which would leave a gap.
         Ok(first.chain(steps).scan(false, |failed, frame| {
             ready((!mem::replace(failed, frame.is_err())).then_some(frame))

@@ -26,6 +26,9 @@ use crate::{
 /// An upload that sends nothing for this long is abandoned.
 const SILENCE: Duration = Duration::from_secs(120);
 
+/// Without this header, hard disks would seek for each range of a blob that is read whole.
+pub const READ_AHEAD: &str = "shardtide-read-ahead";
+
 /// Any bytes.
 #[derive(ToSchema)]
 #[schema(value_type = String, format = Binary)]
@@ -121,7 +124,11 @@ pub fn saved(
 /// `Content-Length`. `HEAD` works too, and gets 503 if the blob is known to be lost.
 #[utoipa::path(
     get, path = "/v1/blobs/{id}",
-    params(("id" = ContentId, Path), ("Range" = Option<String>, Header, description = "One range of bytes")),
+    params(
+        ("id" = ContentId, Path),
+        ("Range" = Option<String>, Header, description = "One range of bytes"),
+        ("Shardtide-Read-Ahead" = Option<bool>, Header, description = "The rest of the blob is being read too, in other ranges"),
+    ),
     responses(
         (status = 200, body = Bytes, content_type = "application/octet-stream"),
         (status = 206, body = Bytes, content_type = "application/octet-stream"),
@@ -166,6 +173,7 @@ pub async fn get(
     let part = (status == StatusCode::PARTIAL_CONTENT).then(|| {
         [(header::CONTENT_RANGE, format!("bytes {}-{}/{size}", range.start, range.end - 1))]
     });
+    let reads_ahead = headers.get(READ_AHEAD).is_some_and(|value| value == "true");
     let headers = [
         (header::CONTENT_LENGTH, (range.end - range.start).to_string()),
         (header::CONTENT_TYPE, "application/octet-stream".into()),
@@ -177,6 +185,9 @@ pub async fn get(
             gateway.meters.downloaded.inc_by(range.end - range.start);
             match asked.is_some_and(|asked| asked.ends_with('-')) {
                 true => Body::from_stream(gateway.client.seek(blob, range).await?),
+                false if reads_ahead => {
+                    Body::from_stream(gateway.client.open_reading_ahead(blob, range).await?)
+                }
                 false => Body::from_stream(gateway.client.open(blob, range).await?),
             }
         }

@@ -34,6 +34,7 @@ mod upgrade;
 use std::sync::Arc;
 
 use axum::{Router, extract::State, middleware, response::Response, routing::get};
+pub use blobs::READ_AHEAD;
 use client::Client;
 pub use freshness::ECHO;
 pub use problem::{NO_SUCH_REQUEST, PROBLEM_JSON, unparsed};
