@@ -7,10 +7,13 @@ use rayon_core::{ThreadPool, ThreadPoolBuilder};
 /// For one stripe, with its caller's. More only wait for memory.
 const THREADS: usize = 8;
 
+/// One fast transfer has up to four stripes at hand. An idle helper searches all the others for work.
+const MOST_THREADS: usize = 4 * THREADS;
+
 /// Started on first use, if the system has threads to give. They are kept, since starting or ending
 /// one locks the process's memory map, and so waits for every other thread's page faults.
 static HELPERS: LazyLock<Option<ThreadPool>> = LazyLock::new(|| {
-    let helpers = THREADS.min(*CORES.get_or_init(|| THREADS)) - 1;
+    let helpers = MOST_THREADS.min(*CORES.get_or_init(|| THREADS)) - 1;
     let builder = ThreadPoolBuilder::new().num_threads(helpers).thread_name(|_| "pool".into());
     (helpers > 0).then(|| builder.build().ok())?
 });
@@ -44,7 +47,8 @@ impl WorkerPool {
     /// Does the work for each job, and gives the results in the jobs' order.
     ///
     /// A caller gets helpers only while few threads are at work. With many stripes at hand the cores
-    /// are busy anyway, and a helper spins for a while after each use.
+    /// are busy anyway, and a helper spins for a while after each use. It looks again before each job,
+    /// or an upload's last stripe would be coded by one thread for having begun beside the others.
     pub fn map<J: Send, T: Send>(
         self,
         jobs: impl IntoIterator<Item = J>,
@@ -54,16 +58,24 @@ impl WorkerPool {
             return jobs.into_iter().map(work).collect();
         };
         let jobs = Vec::from_iter(jobs);
-        let (all, busy) = (pool.current_num_threads() + 1, Arc::strong_count(&BUSY) - 1);
-        let threads = self.0.min(jobs.len()).min(all.saturating_sub(busy)).max(1);
-        let _busy = vec![BUSY.clone(); threads];
+        let (mut wanted, _busy) = (self.0 - 1, BUSY.clone());
         let mut results = Vec::from_iter(jobs.iter().map(|_| None));
         let queue = Mutex::new(jobs.into_iter().zip(&mut results));
         let next = || queue.lock().ok()?.next();
-        let help = || std::iter::from_fn(next).for_each(|(job, result)| *result = Some(work(job)));
+        let left = || queue.lock().map_or(0, |queue| queue.len());
+        let help = |_busy: Arc<()>| {
+            std::iter::from_fn(next).for_each(|(job, result)| *result = Some(work(job)))
+        };
         pool.in_place_scope(|scope| {
-            (1..threads).for_each(|_| scope.spawn(|_| help()));
-            help();
+            while let Some((job, result)) = next() {
+                wanted = wanted.min(left());
+                while wanted > 0 && Arc::strong_count(&BUSY) <= pool.current_num_threads() + 1 {
+                    let busy = BUSY.clone();
+                    scope.spawn(move |_| help(busy));
+                    wanted -= 1;
+                }
+                *result = Some(work(job));
+            }
         });
         results.into_iter().map(|result| result.expect("every job has been done")).collect()
     }
