@@ -62,6 +62,8 @@ It keeps one that it already has for as long as that is listed, or a coordinator
 
 One unit runs `fleet up`, which supervises the machine's processes. A unit for each disk would need generated drop-ins for its ports, and a second supervisor where there is no systemd.
 
+It was later [tried under real systemd](first-use.md), from the manual.
+
 ## A machine in release 0.2
 
 | command | builds, in `target/packages` |
