@@ -88,6 +88,8 @@ The open ones are in the [known issues](../docs/known-issues.md). [patches](patc
 - [read-path](read-path.md): lost rows, one fast stream, and what a read costs.
 - [bytes](bytes.md): fewer copies, TLS records outside rustls, and why that gained so little.
 - [overlap](overlap.md): the timeline of one upload, saving beside MD5, and a review of those records.
+- [pacing](pacing.md): BBR, the stalls in lone reads, and CUBIC within the cluster.
+- [master-speed](master-speed.md): the profile of a put and a get, helpers for every stripe, and ranges at once.
 - [overload](overload.md): bounded memory and useful throughput under too much load.
 - [admission](admission.md): admitting by delay, so that a flood slows a cluster and never stops it.
 - [full-processors](full-processors.md): calls that share a waking, and editors who give way to a change.

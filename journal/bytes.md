@@ -107,7 +107,7 @@ Nor does a gateway remember that a blob has matched its ID once. That would spar
 
 ## The stalls of 30 to 50 ms in lone reads
 
-**Their cause is still unknown.** We guessed at TCP's delayed acknowledgement, which takes 40 ms, or at BBR.
+**We didn't find their cause here, and [later traced them to BBR](pacing.md).** We guessed at TCP's delayed acknowledgement, which takes 40 ms, or at BBR.
 
 - On the idle machine nine in ten of 200 reads were within 7 ms of the median, and the slowest took 84 to 105 ms: in both versions, under BBR and under CUBIC. That one may be the first, which dials the nodes.
 - We captured the packets of 200 reads on the busy machine, and looked for a silence of 28 to 70 ms that an acknowledgement ends, with data straight after it.

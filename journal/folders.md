@@ -20,7 +20,7 @@ So the gateway has the same objects in JSON. One of over 24 MB gets no MD5, whic
 The gap has not been traced. `put` also lists first, asks whether the cluster has each frame, opens its window gradually, and reads every file again at the end.
 
 One `get` reaches a quarter of the peak, where the bar is half. It is one stream, which `curl` takes 3.1 to 3.5 s to throw away. `dd` takes 1.8 s to write so much to tmpfs, and the bar is 1.9 s, so no change to the network alone would meet it.
-s5cmd's five ranges take 2.7 s. Ranges are the next step, and were not built. They must still be written in order, since a partial file's length is how `get` resumes, so an interruption would lose those that were ahead.
+s5cmd's five ranges take 2.7 s. Ranges were [built later](master-speed.md). They must still be written in order, since a partial file's length is how `get` resumes, so an interruption would lose those that were ahead.
 
 **A wrong guess.** A last look at each file was to notice two keys that a card takes for one name. On exFAT through FUSE it once passed, presumably on cached bytes. Now the folder's listing decides.
 That driver also crashed when both files were renamed at once; `get` then fails.
