@@ -10,7 +10,7 @@ use protocol::{
     Call, ClusterId,
     catalog::{
         AddPart, CommitBlob, DeleteObjects, GetMultipart, Idempotent, ListBlobs, ListBuckets,
-        ListHidden, ListMultiparts, ListObjects, ListVersions, NewKey, Undelete,
+        ListHidden, ListMultiparts, ListObjects, ListVersions, Undelete,
     },
     edits::{FindEdit, GetUnsaved},
     events::ListEvents,
@@ -59,7 +59,6 @@ impl Lane {
             | Idempotent::<CommitBlob>::KIND
             | FindEdit::KIND
             | Attest::KIND => Lane::Saving,
-            NewKey::KIND => Lane::Keys,
             Idempotent::<DeleteObjects>::KIND | Idempotent::<Undelete>::KIND => Lane::Deletions,
             GetStatus::KIND | GetTargets::KIND => Lane::Status,
             ListBlobs::KIND

@@ -39,55 +39,53 @@ impl Batches {
 
 pub fn routes(routes: Routes<Coordinator>) -> Routes<Coordinator> {
     let routes = routes.call(Coordinator::start_put).call(Coordinator::cors_rules);
-    let routes = Vouchable(
-        routes.call(Coordinator::new_key).call(Coordinator::stamp).call(Coordinator::completed),
-    )
-    .call(Coordinator::commit_blob)
-    .call(Coordinator::edit::<DropHolds>)
-    .call(Coordinator::edit::<CreateBucket>)
-    .call(Coordinator::delete_bucket)
-    .call(Coordinator::edit::<CreateLockedBucket>)
-    .call(Coordinator::edit::<ConfigureBucket>)
-    .call(Coordinator::edit::<ChangeVersion>)
-    .call(Coordinator::delete_objects)
-    .call(Coordinator::undelete)
-    .call(Coordinator::edit::<BeginMultipart>)
-    .call(Coordinator::add_part)
-    .call(Coordinator::refusal)
-    .call(Coordinator::edit::<AbortMultipart>)
-    .call(|me, GetReferences(id)| {
-        me.consult(vec![Prefetch::blob(id), Prefetch::retention()], move |txn| {
-            txn.references(id).boxed()
+    let routes = Vouchable(routes.call(Coordinator::stamp).call(Coordinator::completed))
+        .call(Coordinator::commit_blob)
+        .call(Coordinator::edit::<DropHolds>)
+        .call(Coordinator::edit::<CreateBucket>)
+        .call(Coordinator::delete_bucket)
+        .call(Coordinator::edit::<CreateLockedBucket>)
+        .call(Coordinator::edit::<ConfigureBucket>)
+        .call(Coordinator::edit::<ChangeVersion>)
+        .call(Coordinator::delete_objects)
+        .call(Coordinator::undelete)
+        .call(Coordinator::edit::<BeginMultipart>)
+        .call(Coordinator::add_part)
+        .call(Coordinator::refusal)
+        .call(Coordinator::edit::<AbortMultipart>)
+        .call(|me, GetReferences(id)| {
+            me.consult(vec![Prefetch::blob(id), Prefetch::retention()], move |txn| {
+                txn.references(id).boxed()
+            })
         })
-    })
-    .call(|me, ListBuckets| me.consult(vec![], |txn| txn.buckets().boxed()))
-    .call(|me, GetBucket(name)| me.bucket(name))
-    .call(|me, GetObject(name)| {
-        me.consult(vec![Prefetch::object(&name), Prefetch::bucket(&name.bucket)], |txn| {
-            object(txn, name).boxed()
+        .call(|me, ListBuckets| me.consult(vec![], |txn| txn.buckets().boxed()))
+        .call(|me, GetBucket(name)| me.bucket(name))
+        .call(|me, GetObject(name)| {
+            me.consult(vec![Prefetch::object(&name), Prefetch::bucket(&name.bucket)], |txn| {
+                object(txn, name).boxed()
+            })
         })
-    })
-    .call(|me, GetVersion(name, version)| {
-        me.consult(Prefetch::to_find(&name, version), move |txn| {
-            async move { txn.find_version(&name, version).await }.boxed()
+        .call(|me, GetVersion(name, version)| {
+            me.consult(Prefetch::to_find(&name, version), move |txn| {
+                async move { txn.find_version(&name, version).await }.boxed()
+            })
         })
-    })
-    .call(|me, GetBucketSettings(bucket)| {
-        me.consult(Prefetch::bucket_settings(&bucket), |txn| {
-            async move { txn.bucket_settings(&bucket).await }.boxed()
+        .call(|me, GetBucketSettings(bucket)| {
+            me.consult(Prefetch::bucket_settings(&bucket), |txn| {
+                async move { txn.bucket_settings(&bucket).await }.boxed()
+            })
         })
-    })
-    .call(Coordinator::list_versions)
-    .call(Coordinator::get_multipart)
-    .call(Coordinator::peek_multipart)
-    .call(Coordinator::list_blobs)
-    .call(Coordinator::find_in_scope)
-    .call(Coordinator::list_objects)
-    .call(Coordinator::list_hidden)
-    .call(Coordinator::list_events)
-    .call(Coordinator::list_multiparts)
-    .call(Coordinator::fixity)
-    .call(Coordinator::list_fixity);
+        .call(Coordinator::list_versions)
+        .call(Coordinator::get_multipart)
+        .call(Coordinator::peek_multipart)
+        .call(Coordinator::list_blobs)
+        .call(Coordinator::find_in_scope)
+        .call(Coordinator::list_objects)
+        .call(Coordinator::list_hidden)
+        .call(Coordinator::list_events)
+        .call(Coordinator::list_multiparts)
+        .call(Coordinator::fixity)
+        .call(Coordinator::list_fixity);
     routes.0.call(|me, GetRetention| me.consult(vec![], |txn| txn.retention().boxed()))
 }
 

@@ -11,8 +11,8 @@ use ledger::{Error, Prefetch, Result, Txn};
 use protocol::{
     Grant, IdempotencyKey, RpcError, TokenHash,
     catalog::{
-        Answer, Attempt, CatalogError, Edit, EditClass, GetStamp, Idempotent, Likeness, NewKey,
-        Note, Order, Requester, Signed, Stamp, Subjects,
+        Answer, Attempt, CatalogError, Edit, EditClass, GetStamp, Idempotent, Likeness, Note,
+        Order, Requester, Signed, Stamp, Subjects,
     },
     events::EventKind,
 };
@@ -28,10 +28,6 @@ use crate::{
 const ISSUES_FOR: Duration = Duration::from_secs(60);
 
 impl Coordinator {
-    pub(crate) async fn new_key(self: Arc<Self>, _: NewKey) -> Result<IdempotencyKey, RpcError> {
-        Ok(self.stamp(GetStamp { is_exact: false }).await?.key)
-    }
-
     pub(crate) async fn stamp(self: Arc<Self>, call: GetStamp) -> Result<Stamp, RpcError> {
         if call.is_exact {
             self.current(|_| ()).await?;

@@ -343,7 +343,6 @@ fn to_coordinator(cluster: ClusterId) -> Vec<Vec<u8>> {
         edit(StartFsck { scope: FsckScope::Blobs(vec![BLOB]) }),
         spell(b'c', GetFsck { id: 1 }),
         spell(b'c', ListFscks {}),
-        spell(b'c', NewKey {}),
         spell(b'c', CheckDurable {}),
         spell(
             b'c',

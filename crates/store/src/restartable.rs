@@ -37,13 +37,10 @@ impl Store {
 
     /// Whether a restart would find the checkpoint, the index and every record that it must replay.
     /// If not, a checkpoint begins that needs none of them, and a later call will say so. Blocks.
-    pub fn verify_log_and_index(&self) -> bool {
-        self.verify_log_and_index_noting(drop)
-    }
-
-    /// The same, and it gives the gathered slivers that it passes over, if they are as they were put. Those
+    ///
+    /// It gives the gathered slivers that it passes over, if they are as they were put. Those
     /// of a slice lie all over a hard disk's log, which would be read again for each slice.
-    pub fn verify_log_and_index_noting(&self, note: impl FnMut(Sliver)) -> bool {
+    pub fn verify_log_and_index(&self, note: impl FnMut(Sliver)) -> bool {
         let shared = &self.0.shared;
         let needs = || shared.queue.ask(|writer| writer.needs());
         let Some(Some((index, records))) = needs() else { return false };

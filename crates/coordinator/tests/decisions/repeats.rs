@@ -236,7 +236,8 @@ async fn a_try_that_is_slow_to_come_follows_no_other_tokens_edit_of_its_date(db:
 
 async fn nor_does_one_that_has_then_waited_for_the_ledger(db: &Scratch) {
     let ([a, _], seconds) = (cluster(db, NEVER).await, std::time::Duration::from_secs);
-    let (date, signature, key) = (host::now(), Some([1; 32]), a.ask(&NewKey {}).await);
+    let (date, signature, key) =
+        (host::now(), Some([1; 32]), a.ask(&GetStamp { is_exact: false }).await.key);
     let old = Signed { date, taken: seconds(0), signature, age: seconds(10), came: Some(date) };
     for (nth, (bytes, signed)) in
         [(1, Some(old)), (2, None), (1, Some(old))].into_iter().enumerate()
@@ -334,7 +335,8 @@ async fn a_copy_that_comes_after_its_key_is_forgotten_is_refused(db: &Scratch) {
     let [a, b] = cluster(db, 10 * NEVER).await;
     let gateway = a.gateway().await;
     a.ask(&gateway.record(0, BLOB, &[0])).await.unwrap();
-    let deletion = Idempotent(a.ask(&NewKey {}).await, DropHolds(BLOB, None), None);
+    let deletion =
+        Idempotent(a.ask(&GetStamp { is_exact: false }).await.key, DropHolds(BLOB, None), None);
     a.ask(&deletion).await.unwrap();
     a.ask(&gateway.record(1, BLOB, &[1])).await.unwrap();
 
@@ -346,14 +348,16 @@ async fn a_copy_that_comes_after_its_key_is_forgotten_is_refused(db: &Scratch) {
         matches!(again, Err(RpcError::Unavailable(why)) if why.contains("late"))
     })
     .await;
-    a.ask(&Idempotent(a.ask(&NewKey {}).await, DropHolds(BLOB, None), None)).await.unwrap();
+    a.ask(&Idempotent(a.ask(&GetStamp { is_exact: false }).await.key, DropHolds(BLOB, None), None))
+        .await
+        .unwrap();
 }
 
 async fn a_completion_may_outlast_the_notes_only_by_work(db: &Scratch) {
     let [a, _] = cluster(db, 10 * NEVER).await;
     let mut completion = a.gateway().await.record(0, BLOB, &[0]).1;
     completion.source.as_mut().unwrap().multipart = Some(protocol::MultipartId([1; 16]));
-    let since = Order::since(a.ask(&NewKey {}).await);
+    let since = Order::since(a.ask(&GetStamp { is_exact: false }).await.key);
     db.execute("UPDATE head SET clock_ms = clock_ms + 3700000");
     for (seconds, is_refused) in [(0, true), (3700, false)] {
         let Stamp { key, .. } = a.ask(&GetStamp { is_exact: true }).await;
@@ -373,7 +377,7 @@ async fn a_copy_that_comes_after_a_rebuild_is_refused(db: &Scratch) {
     let set_rate =
         |key| Idempotent(key, ChangeSetting { setting: Setting::RepairRate(Some(7)) }, None);
     let desk = Desk::open(db, NEVER).await;
-    let command = set_rate(desk.ask(&NewKey {}).await);
+    let command = set_rate(desk.ask(&GetStamp { is_exact: false }).await.key);
     desk.ask(&command).await.unwrap();
     desk.pause().await;
 
@@ -388,7 +392,7 @@ async fn a_copy_that_comes_after_a_rebuild_is_refused(db: &Scratch) {
     let desk = Desk::open(db, NEVER).await;
     let again = desk.call(&command).await;
     assert!(matches!(&again, Err(RpcError::Unavailable(why)) if why.contains("late")), "{again:?}");
-    desk.ask(&set_rate(desk.ask(&NewKey {}).await)).await.unwrap();
+    desk.ask(&set_rate(desk.ask(&GetStamp { is_exact: false }).await.key)).await.unwrap();
 
     // By the machine of its gateway and coordinator this one is new, but not by the nodes.
     let (date, seconds) = (host::now(), std::time::Duration::from_secs);
@@ -416,7 +420,7 @@ mod known_bugs {
         // Its key is the oldest, so that no slowness of this test makes it late.
         let mut keys = vec![];
         for _ in 0..3 {
-            keys.insert(0, a.ask(&NewKey {}).await);
+            keys.insert(0, a.ask(&GetStamp { is_exact: false }).await.key);
         }
         let mut is_made = false;
         for ((bytes, signed), key) in [1, 2, 1].into_iter().zip(signed).zip(keys) {

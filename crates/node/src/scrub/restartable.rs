@@ -37,7 +37,7 @@ impl Node {
                         sound[axis as usize].push((stripe.id, shard));
                     }
                 };
-                (store.verify_log_and_index_noting(note), sound)
+                (store.verify_log_and_index(note), sound)
             };
             let turn = self.scrubber.log_first.lock().await;
             // With one turn all that is in the log has to be read anyway.

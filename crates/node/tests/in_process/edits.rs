@@ -11,7 +11,7 @@ use futures::future::join_all;
 use node::Node;
 use protocol::{
     Cause, Purpose,
-    catalog::{Bucket, CreateBucket, DeleteObjects, Edit, Expect, Idempotent, NewKey},
+    catalog::{Bucket, CreateBucket, DeleteObjects, Edit, Expect, GetStamp, Idempotent},
     edits::{Outcome, Place, Row},
     encoding,
     fleet::Fault,
@@ -47,7 +47,7 @@ fn delete(keys: &[String]) -> DeleteObjects {
 
 /// All that a gateway has done if it is killed between the commit and the mark.
 async fn only_commit(client: &Client, edit: impl Edit) {
-    let key = client.call_with_retries(&NewKey {}).await.unwrap();
+    let key = client.call_with_retries(&GetStamp { is_exact: false }).await.unwrap().key;
     assert!(client.call_with_retries(&Idempotent(key, edit, None)).await.unwrap().is_ok());
 }
 

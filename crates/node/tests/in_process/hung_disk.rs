@@ -14,7 +14,7 @@ use node::Node;
 use protocol::{
     ContentId, Many, NodeId, Shard, StripeId,
     catalog::{
-        Attributes, Bucket, CommitBlob, CreateBucket, Expect, Idempotent, Name, Naming, NewKey,
+        Attributes, Bucket, CommitBlob, CreateBucket, Expect, GetStamp, Idempotent, Name, Naming,
         Object, Reference,
     },
     fleet::Fault,
@@ -227,7 +227,7 @@ async fn an_upload_that_waits_for_a_hung_disk_goes_on_when_that_is_replaced() {
 
 /// The nodes are too few to save the edit.
 async fn retire(client: &Client, name: &str) -> Idempotent<Retire> {
-    let key = client.call(&NewKey {}).await.unwrap();
+    let key = client.call(&GetStamp { is_exact: false }).await.unwrap().key;
     Idempotent(key, Retire { names: vec![name.into()], undo: false }, None)
 }
 

@@ -118,7 +118,7 @@ impl<E: Edit> Idempotent<E> {
         self.2.unwrap_or_default()
     }
 
-    /// For tests: only a ledger in its first hour takes it. Others need a [`NewKey`].
+    /// For tests: only a ledger in its first hour takes it. Others need a stamp's key.
     pub fn new(edit: E) -> Idempotent<E> {
         Idempotent::by(None, edit)
     }
@@ -129,11 +129,6 @@ impl<E: Edit> Idempotent<E> {
         Idempotent(key, edit, Some(Requester { request: None, token, order: None }))
     }
 }
-
-/// Asks for an idempotency key. The ledger forgets keys, so each says when it was issued, by the
-/// ledger's own clock, and after which rebuild. That tells a copy that comes too late from a new edit.
-#[derive(Debug, Serialize, Deserialize)]
-pub struct NewKey {}
 
 /// Asks why no upload may be confirmed on the ledger as it is set up, if that is so.
 #[derive(Debug, Serialize, Deserialize)]
@@ -224,7 +219,6 @@ edits! {
 }
 
 calls! {
-    69: NewKey => IdempotencyKey, Control;
     46: CheckDurable => Option<String>, Control;
     80: GetReferences => Answer<BlobReferences>, Control;
     81: ListBlobs => Answer<Vec<Listed>>, Control;

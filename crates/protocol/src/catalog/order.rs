@@ -43,7 +43,8 @@ crate::call::calls! {
 
 #[derive(Clone, Copy, Debug, Serialize, Deserialize)]
 pub struct Stamp {
-    /// As from [`NewKey`], so it has the ledger's time.
+    /// The ledger forgets keys, so each says when it was issued, by the ledger's own clock, and after
+    /// which rebuild. That tells a copy that comes too late from a new edit.
     pub key: IdempotencyKey,
     /// The coordinator's wall clock.
     pub date: SystemTime,

@@ -8,7 +8,7 @@ use std::{
 use anyhow::Result;
 use futures::FutureExt;
 use protocol::{
-    catalog::{Idempotent, NewKey},
+    catalog::{GetStamp, Idempotent},
     fleet::Setting,
     to_coordinator::{Advance, ChangeSetting, GetStatus, PlanEpoch, Retire},
 };
@@ -42,7 +42,8 @@ pub async fn run(rig: Rig, options: &Options) -> Result<()> {
     until("the first change to finish", has_finished).await?;
     rig.stand_ins.until_loaded().await?;
     let setting = ChangeSetting { setting: Setting::DeadAfter(DEAD_AFTER) };
-    any.call(&Idempotent(any.call(&NewKey {}).await?, setting, None)).await??;
+    any.call(&Idempotent(any.call(&GetStamp { is_exact: false }).await?.key, setting, None))
+        .await??;
     let editors = Editors::start(&rig, &coordinators, &filled).await?;
     let window = Duration::from_secs(options.seconds);
     sleep(DEAD_AFTER / 3).await;
@@ -64,7 +65,7 @@ pub async fn run(rig: Rig, options: &Options) -> Result<()> {
     stage(&editors, &format!("{replaced} nodes join"), join).await?;
     let retire =
         Retire { names: (1..=replaced).map(|nth| name_of(nth * 12)).collect(), undo: false };
-    let retire = Idempotent(any.call(&NewKey {}).await?, retire, None);
+    let retire = Idempotent(any.call(&GetStamp { is_exact: false }).await?.key, retire, None);
     stage(&editors, "as many are retired", async { Ok(any.call(&retire).await??) }).await?;
     let took =
         stage(&editors, "a plan", async { Ok(any.call(&PlanEpoch).await.map(drop)?) }).await?;

@@ -74,7 +74,11 @@ impl<'a> Editors<'a> {
         let no_grace = ChangeRetention { grace_seconds: Some(0), abandon_seconds: None };
         rig.coordinators
             .any
-            .call(&Idempotent(rig.coordinators.any.call(&NewKey {}).await?, no_grace, None))
+            .call(&Idempotent(
+                rig.coordinators.any.call(&GetStamp { is_exact: false }).await?.key,
+                no_grace,
+                None,
+            ))
             .await??;
         let addresses =
             rig.coordinators.addresses[..coordinators.len()].iter().cycle().take(GATEWAYS);
@@ -235,7 +239,11 @@ impl Shared {
             let commit = CommitBlob { id: upload.id, source, reference: reference.clone() };
             match gateway
                 .peer
-                .call(&Idempotent(gateway.peer.call(&NewKey {}).await?, commit, None))
+                .call(&Idempotent(
+                    gateway.peer.call(&GetStamp { is_exact: false }).await?.key,
+                    commit,
+                    None,
+                ))
                 .await?
             {
                 Err(CatalogError::Retry(why)) => gateway.catch_up(why).await?,
@@ -358,7 +366,10 @@ impl Gateway {
     where
         Idempotent<E>: Call<Reply = Answer<E::Outcome>>,
     {
-        Ok(self.peer.call(&Idempotent(self.peer.call(&NewKey {}).await?, edit, None)).await??)
+        Ok(self
+            .peer
+            .call(&Idempotent(self.peer.call(&GetStamp { is_exact: false }).await?.key, edit, None))
+            .await??)
     }
 
     async fn delete(&self, blob: Upload) -> Result<()> {

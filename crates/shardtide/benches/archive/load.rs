@@ -11,7 +11,7 @@ use std::{
 use anyhow::Result;
 use futures::FutureExt;
 use protocol::{
-    catalog::{Idempotent, NewKey},
+    catalog::{GetStamp, Idempotent},
     to_coordinator::{Advance, Retire},
 };
 use tokio::{task::spawn_blocking, time::sleep};
@@ -108,8 +108,12 @@ async fn change(rig: &Rig, options: &Options, filled: Filled, window: Duration) 
     sleep(Duration::from_secs(3)).await;
     rig.coordinators.until_there_are(options.nodes() + replaced).await?;
     let names = (1..=replaced).map(|nth| name_of(nth * 24)).collect();
-    any.call(&Idempotent(any.call(&NewKey {}).await?, Retire { names, undo: false }, None))
-        .await??;
+    any.call(&Idempotent(
+        any.call(&GetStamp { is_exact: false }).await?.key,
+        Retire { names, undo: false },
+        None,
+    ))
+    .await??;
     // The veteran is down, so the first change may not have finished.
     any.call(&Advance { supersede: true, ..Advance::default() }).await?;
 

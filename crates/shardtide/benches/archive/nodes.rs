@@ -176,7 +176,9 @@ impl StandIns {
                 call.commit_number = skipped_to;
                 call.cursors.values_mut().for_each(|cursor| *cursor = Cursor::Whole(skipped_to));
             }
-            let Ok(Some(response)) = ledger.call_with_timeout(&call, 2 * HEARTBEAT).await else {
+            let Ok(Some(response)) =
+                ledger.call_and_tell(&Arc::new(call.clone()), 2 * HEARTBEAT).await
+            else {
                 sleep(HEARTBEAT.mul_f64(rand::random_range(0.25..0.5))).await;
                 continue;
             };

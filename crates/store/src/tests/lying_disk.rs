@@ -49,7 +49,7 @@ fn work(store: &Stepped) {
     }
     let numbers = StripeSet::from_iter(more.into_iter().map(numbered));
     store.wait(join_all(SHARDS.map(|shard| store.remove(slice(shard), numbers.clone()))));
-    store.verify_log_and_index();
+    store.verify_log_and_index(drop);
     store.slices().into_iter().for_each(|slice| _ = store.verify_trailers(slice));
     store.look_again_now(Some(Duration::from_secs(3600)));
 }

@@ -22,7 +22,7 @@ fn used(kind: DiskKind) -> MemoryDisk {
 fn read_back(store: &Stepped) -> bool {
     let verify = || {
         let trailers = store.slices().into_iter().filter(|&it| !store.verify_trailers(it)).count();
-        store.verify_log_and_index() && trailers == 0
+        store.verify_log_and_index(drop) && trailers == 0
     };
     let was_sound = verify();
     store.finish_chores();
@@ -76,7 +76,7 @@ fn a_trailer_takes_no_request_of_its_own_nor_does_each_short_record() {
 
     (1..=200).for_each(|extent| store.put_now(&[long_sliver(0, extent)], Purpose::Upload));
     let before = disk.state().direct_reads;
-    assert!(store.verify_log_and_index());
+    assert!(store.verify_log_and_index(drop));
     let requests = disk.state().direct_reads - before;
     assert!(requests < 40, "it made {requests} requests");
 }

@@ -152,7 +152,7 @@ async fn a_caller_with_a_timeout_leaves_a_server_that_sits_on_its_call() {
     let addresses = [slow.address.clone(), quick.address.clone()];
     while slow.entered() == 0 {
         let either = wire::AnyOf::new(&member(), &addresses);
-        soon(either.call_with_timeout(&Hold(()), Duration::from_secs(1))).await.unwrap();
+        soon(either.call_and_tell(&Arc::new(Hold(())), Duration::from_secs(1))).await.unwrap();
     }
 }
 
@@ -186,7 +186,8 @@ async fn a_late_answer_ends_the_wait_for_the_last_server() {
         until(|| entered().count() > 1).await;
         first.open_gate();
     };
-    let call = either.call_with_timeout(&Hold(()), Duration::from_secs(1));
+    let hold = Arc::new(Hold(()));
+    let call = either.call_and_tell(&hold, Duration::from_secs(1));
     soon(async { tokio::join!(call, recover) }).await.0.unwrap();
 }
 
@@ -222,7 +223,7 @@ async fn a_silent_last_server_is_given_up_on_if_another_has_answered() {
         let network = member();
         let either = wire::AnyOf::new(&network, &addresses);
         let refusal = Fail(Some("lagging".into()));
-        either.call_with_timeout(&refusal, Duration::from_secs(60)).await.unwrap_err();
+        either.call_and_tell(&Arc::new(refusal), Duration::from_secs(60)).await.unwrap_err();
         assert!(!network.peer(&addresses[1]).is_down(), "it waited for the link to fail");
     });
     soon(join_all(tries)).await;
@@ -236,7 +237,9 @@ async fn a_server_that_refuses_late_is_asked_again_while_the_last_is_silent() {
     // From now on it tries the one that has answered first.
     either.call(&Echo(1)).await.unwrap();
     let _frozen = TcpListener::bind(frozen).await.unwrap();
-    soon(either.call_with_timeout(&RefuseOnce(()), Duration::from_millis(500))).await.unwrap();
+    soon(either.call_and_tell(&Arc::new(RefuseOnce(())), Duration::from_millis(500)))
+        .await
+        .unwrap();
 }
 
 #[tokio::test]

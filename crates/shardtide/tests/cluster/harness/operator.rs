@@ -1,7 +1,7 @@
 //! An operator, who changes the fleet and asks how it is, by the command line.
 
 use protocol::{
-    catalog::{Edit, Idempotent, NewKey},
+    catalog::{Edit, GetStamp, Idempotent},
     fleet::Member,
     fsck::{Fsck, FsckJob},
     report::{NodeState, NodeStatus, Status},
@@ -24,7 +24,10 @@ impl Cluster {
         let runtime = Runtime::new().unwrap();
         let _entered = runtime.enter();
         let coordinator = Network::new(&self.secret().parse().unwrap()).peer(&self.coordinator());
-        let key = wait_for("a key", || runtime.block_on(coordinator.call(&NewKey {})).ok());
+        let key = wait_for("a key", || {
+            runtime.block_on(coordinator.call(&GetStamp { is_exact: false })).ok()
+        })
+        .key;
         let edit = Idempotent(key, edit, None);
         wait_for("it is committed", || runtime.block_on(coordinator.call(&edit)).ok()).unwrap();
     }
