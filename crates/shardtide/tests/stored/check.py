@@ -12,6 +12,7 @@ import signal
 import subprocess
 import sys
 from pathlib import Path
+from urllib.parse import quote
 
 from cluster import Cluster, content, fetch, joined
 
@@ -55,7 +56,10 @@ def check_bytes(saved):
 
 def check_names(*fills):
     s3, buckets = cluster.s3(), {name: objects for fill in fills for name, objects in fill["buckets"].items()}
-    assert {it["Name"] for it in s3.list_buckets()["Buckets"]} == set(buckets)
+    versioned = {name: was for fill in fills for name, was in fill.get("versioned", {}).items()}
+    assert {it["Name"] for it in s3.list_buckets()["Buckets"]} == set(buckets) | set(versioned)
+    for bucket, was in versioned.items():
+        assert (now := cluster.versioned_bucket(bucket)) == was, (now, was)
     for bucket, objects in buckets.items():
         assert {it["Key"] for it in s3.list_objects_v2(Bucket=bucket).get("Contents", [])} == set(objects)
         for key, was in objects.items():
@@ -76,6 +80,26 @@ def check_all(saved):
         cluster.ok("GET", "/v1/whoami", token=fill["token"])
         cluster.s3(fill["keys"]).list_buckets()
         assert cluster.http("GET", "/v1/whoami", token=fill["revoked"])[0] == 401
+    # Clusters from before 0.2.0 have none of these.
+    if "events" in saved:
+        assert (now := cluster.events()[: len(saved["events"])]) == saved["events"], (now, saved["events"])
+        assert cluster.grants() == saved["grants"]
+        assert {name: cluster.run("settings", name) for name in saved["settings"]} == saved["settings"]
+        assert "restore" in cluster.run("undelete", "--dry-run", "s3://reels-second/gone")
+        check_refusals("first", saved["backed_up"])
+        check_refusals("second", saved["later"])
+
+
+def check_refusals(tag, fill):
+    def get(token, key):
+        return cluster.http("GET", f"/v1/buckets/reels-{tag}/object?key={quote(key)}", token=fill["limited"][token])[0]
+
+    assert [get("scoped", "a/é ü"), get("scoped", "twice"), get("expired", "twice")] == [200, 403, 401]
+    assert cluster.http("GET", f"/v1/blobs/{fill['blobs'][1]['id']}", token=fill["limited"]["operator"])[0] == 403
+    versions = fill["versioned"][f"vault-{tag}"]["Versions"]
+    locked = [{"Key": it["Key"], "VersionId": it["VersionId"]} for it in versions if "ObjectLockMode" in it["object"]]
+    answer = cluster.s3().delete_objects(Bucket=f"vault-{tag}", Delete={"Objects": locked})
+    assert [it["Code"] for it in answer["Errors"]] == ["AccessDenied"] * 3
 
 
 def finish_uploads(uploads):

@@ -82,6 +82,30 @@ class Cluster:
             config=Config(retries={"total_max_attempts": 1}, proxies={}),
         )
 
+    def events(self):
+        return [json.loads(line) for line in self.run("events", "--json").splitlines()]
+
+    def grants(self):
+        return {it["name"]: it for it in json.loads(self.run("token", "list", "--json"))}
+
+    def versioned_bucket(self, bucket):
+        """All that can be seen of it, as JSON."""
+        s3 = self.s3()
+
+        def ask(operation, **more):
+            answer = getattr(s3, operation)(Bucket=bucket, **more)
+            del answer["ResponseMetadata"]
+            if "Body" in answer:
+                answer["Body"] = answer["Body"].read().hex()
+            return answer
+
+        settings = "bucket_versioning", "object_lock_configuration", "bucket_lifecycle_configuration", "bucket_cors"
+        seen = {it: ask(f"get_{it}") for it in settings} | ask("list_object_versions")
+        for version in seen["Versions"]:
+            for part in "object", "object_tagging":
+                version[part] = ask(f"get_{part}", Key=version["Key"], VersionId=version["VersionId"])
+        return json.loads(json.dumps(seen, default=lambda date: date.timestamp()))
+
     def begin_change(self, leaver):
         self.local("add", 1)
         self.run("retire", leaver)

@@ -1,6 +1,6 @@
 """Has a release of Shardtide fill four small clusters, and packs each into an archive in this folder.
 
-    unshare --net --uts sh -c 'ip link set lo up; hostname example; python3 write.py PROGRAM COMMIT URL'
+    unshare --net --uts sh -c 'ip link set lo up; hostname example; python3 write.py PROGRAM RELEASE URL'
 
 URL is that of an empty PostgreSQL database, for one of the four. Run this once for each release, and never again:
 the archives stand for what users have on their disks. Each has the cluster's directory, a backup of the ledger,
@@ -50,10 +50,50 @@ def fill(cluster, tag, sizes):
         objects[key] = [piece]
     s3.delete_object(Bucket=bucket, Key="gone")
     del objects["gone"]
+    s3.delete_object(Bucket=bucket, Key="empty")
+    cluster.run("undelete", "--yes", f"s3://{bucket}/empty")
     s3.copy_object(Bucket=bucket, Key="copy", CopySource=f"{bucket}/twice")
     objects["copy"] = objects["twice"]
     buckets = {bucket: {key: describe(s3, bucket, key, pieces) for key, pieces in objects.items()}, f"empty-{tag}": {}}
-    return {"token": kept, "keys": keys, "revoked": revoked, "blobs": blobs, "buckets": buckets}
+    return {"token": kept, "keys": keys, "revoked": revoked, "blobs": blobs, "buckets": buckets,
+            "versioned": fill_versions(cluster, tag), "limited": limit_tokens(cluster, tag)}
+
+
+def fill_versions(cluster, tag):
+    """A null version, others with each kind of lock, a delete marker, and every setting of a bucket."""
+    s3, bucket, until = cluster.s3(), {"Bucket": f"vault-{tag}"}, "2120-01-01T00:00:00Z"
+
+    def put(key, label, **more):
+        where = bucket | {"Key": key}
+        return where | {"VersionId": s3.put_object(**where, Body=content(f"{tag} {label}", 40), **more).get("VersionId")}
+
+    s3.create_bucket(**bucket)
+    put("master", "null")
+    s3.put_bucket_versioning(**bucket, VersioningConfiguration={"Status": "Enabled"})
+    s3.delete_object(**put("master", "removed"))
+    s3.put_object_tagging(**put("draft", "tagged"), Tagging={"TagSet": [{"Key": "cut", "Value": "rough"}]})
+    s3.delete_object(**bucket, Key="draft")
+    default = {"DefaultRetention": {"Mode": "GOVERNANCE", "Years": 90}}
+    s3.put_object_lock_configuration(**bucket, ObjectLockConfiguration={"ObjectLockEnabled": "Enabled", "Rule": default})
+    put("master", "compliance", ObjectLockMode="COMPLIANCE", ObjectLockRetainUntilDate=until, Tagging="cut=final")
+    s3.put_object_retention(**put("master", "lengthened"), Retention={"Mode": "GOVERNANCE", "RetainUntilDate": until})
+    s3.put_object_legal_hold(**put("master", "held"), LegalHold={"Status": "ON"})
+    rule = {"ID": "old", "Status": "Enabled", "Filter": {"Prefix": "proxies/"}, "NoncurrentVersionExpiration": {"NoncurrentDays": 30}}
+    cors = {"AllowedOrigins": ["https://example.com"], "AllowedMethods": ["GET"]}
+    s3.create_bucket(Bucket=f"locked-{tag}", ObjectLockEnabledForBucket=True)
+    s3.put_object(Bucket=f"locked-{tag}", Key="only", Body=content(f"{tag} only", 40))
+    names = f"vault-{tag}", f"locked-{tag}"
+    for name in names:
+        s3.put_bucket_lifecycle_configuration(Bucket=name, LifecycleConfiguration={"Rules": [rule]})
+        s3.put_bucket_cors(Bucket=name, CORSConfiguration={"CORSRules": [cors]})
+    return {name: cluster.versioned_bucket(name) for name in names}
+
+
+def limit_tokens(cluster, tag):
+    limits = {"scoped": f"--role add --scope reels-{tag}/a/ --expires 90y", "operator": "--role operator", "expired": "--expires 5s"}
+    tokens = {name: cluster.run("token", "create", f"{name}-{tag}", *flags.split()).strip() for name, flags in limits.items()}
+    wait_until("the expiry", lambda: cluster.http("GET", "/v1/whoami", token=tokens["expired"])[0] == 401)
+    return tokens
 
 
 def describe(s3, bucket, key, pieces):
@@ -120,6 +160,8 @@ def write(cluster, shape, postgres):
         cluster.run("repair-rate", "10KB")
         cluster.begin_change("node-1")
     saved["later"] = fill(cluster, "second", [5000])
+    saved["settings"] = {name: cluster.run("settings", name, value) for name, value in (("least-grace", "2d"), ("longest-lock", "99y"))}
+    saved["events"], saved["grants"] = cluster.events(), cluster.grants()
     status = cluster.status()
     assert status["changing"] == ("changing" in shape)
     saved["status"] = {it: status[it] for it in ("cluster", "code", "grid_column", "shards", "tolerate", "public_keys")}
@@ -131,7 +173,7 @@ def write(cluster, shape, postgres):
             os.kill(process["pid"], signal.SIGKILL)
 
 
-def main(program, commit, url):
+def main(program, release, url):
     for shape in SHAPES:
         postgres = url if "postgres" in shape else None
         with tempfile.TemporaryDirectory(prefix="stored-", dir="/tmp") as top:
@@ -142,7 +184,7 @@ def main(program, commit, url):
                 cluster.local("down")
             if postgres:
                 dump(postgres, Path(top, "ledger.sql"))
-            archive = Path(__file__).resolve().with_name(f"{commit}-{shape}.tar.xz")
+            archive = Path(__file__).resolve().with_name(f"{release}-{shape}.tar.xz")
             left_out = [f"--exclude={it}" for it in ("cluster/logs/*", "cluster/config/*.toml", "cluster/cluster.json")]
             tar = ["tar", "--sparse", "--numeric-owner", "--use-compress-program=xz -9", *left_out]
             subprocess.run([*tar, "-cf", archive, *sorted(os.listdir(top))], cwd=top, check=True)
