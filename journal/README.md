@@ -122,6 +122,7 @@ The open ones are in the [known issues](../docs/known-issues.md). [patches](patc
 - [fuzzing](fuzzing.md): hostile input, late calls and hung disks.
 - [local-clusters](local-clusters.md): many clusters, and large ones, on one machine.
 - [rolling-upgrades](rolling-upgrades.md): two versions in one cluster, how that is tested, and the pins.
+- [tidying-0.2](tidying-0.2.md): the circle of imports in healing, new names, and what was and was not needless.
 - [unattended-fleet](unattended-fleet.md): a ledger that fails over, discovery, and the package.
 - [First use](first-use.md): the manual and the package, tried by a model that had not seen the project.
 - [real-machines](real-machines.md): what broke under power cuts, silent peers and a real network.
