@@ -34,7 +34,9 @@ The judge found no broken promise. Two things are open, and have no test:
 
 - **Reads get 503 in a switchover.** Every 503 came in one of the nine switchovers, each within about 2 s. Uploads wait for the ledger, 5.0 s at most here, but lookups don't. Restarting the primary last would take one switchover for each roll, not three.
 - **`upgrade` listed restarted gateways as not running,** with their former version, at least 3 s after `/readyz` had answered 200. `--finish` was refused while they ran the old program, and accepted in that state.
-  So it would presumably also miss a gateway that had just restarted with the old program, and shut it out. That was not tried, and the cause was not traced.
+  By reading, that is only the table's delay: coordinators write what they have heard every two heartbeats. An older gateway, which a finish would shut out, [is written at once](rolling-upgrades.md#an-independent-test).
+
+The guarantees already gave the first as a limit of any time without the ledger. [upgrading.md](../docs/upgrading.md) now mentions both.
 
 ## The other commands
 
