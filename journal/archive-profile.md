@@ -24,6 +24,7 @@ about 1 GB at most, whatever the disk holds. A seventh blob, on a new cluster of
 
 A later run with `hdd` had 1.365 in slivers, **1.413 in slice files,** and 160 MB of log on each disk. A file takes its space in steps of about a tenth of its size, up to 8 MB, and these had about 7 MB.
 By arithmetic that is 0.6% of the archive's files of 700 MB.
+That misses the aim on small disks, and was left so. Steps a quarter as large would about meet it, but a leaver's files of 100 MB [already lie in too many fragments](long-runs.md#what-a-change-still-costs).
 
 ## The storms
 
@@ -54,7 +55,7 @@ CI has it at a fifth of the size, which takes 27 s of a core and not 64, and has
 
 ## Small blobs in one extent: built, and not merged
 
-Each blob began an extent, and each extent costs every holder of a hard disk a seek in a change. With [the patch](patches/small-blobs.patch), for c1f532be, a blob that is one stripe of under 1 MB takes the next place in its gateway's shared extent.
+Each blob began an extent, and each extent costs every holder of a hard disk a seek in a change. With [the patch](patches/small-blobs.patch), for 703fe7f5, a blob that is one stripe of under 1 MB takes the next place in its gateway's shared extent.
 It is still its own stripe, with its own certificate and deletion. The store gathers such stripes until their extent is full or idle.
 
 In its test 4,000 blobs of 1 KB lie in at most 40 extents, deleting every other one frees just half of the slivers, and a rebuilt ledger has the other 2,000.
@@ -67,6 +68,18 @@ The first version ended the extent after 256 places or ten minutes. Three things
 
 The seeks saved were not measured. The bound still has its 3 ms for each blob, which for the archive's sidecars stays under the time for its masters' seeks.
 
-With the first of those fixes, 150 cluster tests, 67 of the node's, the first hundred seeds and the tests of turns passed. So did change-5b's, before its own fix. Four tests failed by the other two faults:
-`near_the_mark_no_healthy_node_may_leave_and_past_it_begun_uploads_go_on`, `unfinished_uploads_hide_no_lost_blob` and two in `bad_files`. **Their fixes have not been run,** nor have the other 300 cluster tests, most of which use small blobs.
-`uploading_flat_out_adds_nothing_to_what_a_change_moves` also failed once on a crowded machine, with 1.12 times the plan, and that was not traced. Run all the tests before merging.
+With all three fixes, on a2989d83, these passed: the node's 130 tests in one process, the 181 of `ledger rebuild`, and 177 of the 178 cluster tests that were run, of 499. Those include the old clusters, and the four tests that the first version failed.
+The store's 218 passed on 316d4fab. **Two things failed, so it is not in 0.2.0:**
+
+- `uploading_flat_out_adds_nothing_to_what_a_change_moves` moved 1.10 to 1.17 times the plan, where 1.1 is allowed. Side by side on a crowded machine it failed in 5 runs of 12 with the patch, and **in 1 of 12 without** (1.107).
+  That was not traced. The excess was 0.85 to 1.43 MB, and the same to the byte in four failures. So it looks like something that is stored twice or left out of the plan, and not like uploads that were missed.
+- Seed 16, of the first hundred. A node was wiped, the ledger was rebuilt, and the node then got its disk from before the wipe. The coordinator refuses such a disk, as it should, and the simulator's operator never emptied it.
+  By its log that has nothing to do with the patch.
+
+Reading it again found no way to lose a blob, but three costs, which flash would pay too and for no gain:
+
+- The ledger looks stripes up by their extent, so describing one small blob reads up to 256 rows.
+- A rebuild spares garbage by the extent, so one fragment keeps up to 255 neighbours' too.
+- An extent has one arrangement of shards, so blobs that come together are read from the same nodes. Tests with small blobs meet fewer arrangements, too.
+
+It might be better to share extents only in a fleet with hard disks, but gateways aren't told which kind they have.

@@ -109,3 +109,48 @@ On a crowded machine the slow flash had a ratio of 1.57 with 2e73d6c0, where the
 
 **90 MB/s is missed.** In a log of requests on a crowded machine, the newcomer wrote 77 to 106 MB/s in the middle 13 s of 19, and 90 on average. The first three seconds have new files and speed tests. The last four have each slice's short remainder, and the finish.
 A step still has three seeks, and by then the leaver is 65 to 89% busy too, since its small files lie in fragments of 2 to 4 MB.
+
+## What a change still costs
+
+**One run of each** whole workload, on a2989d83 with the dev profile and the grid, on a crowded machine (a load of 30 to 330 on 32 cores). None had a violation or a failed request.
+The calm latencies are inflated by the crowd, so the ratios flatter. Slow flash had one turn, and the others eight.
+
+| | change; bound, s | fills at, MB/s | upload p50, calm; changing, ms | p99 |
+| --- | --- | --- | --- | --- |
+| storm | 17.9; 41 | 43 | 282; 320 | 1,499; 1,009 |
+| slow flash | 54.6; 81 | 15 | 114; 139 | 352; 323 |
+| many disks | 15.7; 63 | 49 | 807; 200 | 3,457; 809 |
+| big slices | 26.7; 58 | 52 | | |
+
+We logged every request of the disks in the last two.
+
+- **Small uploads are slowest during the [flush of the log](turns.md#the-log),** in a change's first three seconds. Every disk that stays is then 80 to 90% busy at once, so the quorum hides none.
+  An upload waits behind one step of 8 MB, and its mark behind the next, which begins as soon as the upload is committed. Those under 10 MB took 180 to 370 ms then, and about 110 in the first second of reading back.
+  That is a fifth of this change, and would be nothing in one of days.
+- **A newcomer's step often spans two files.** A run is 7.4 records and a step is four, so a run's second step takes the first 2 MB of the next run. That costs a seek at once, and another when the rest of that file's allocation is filled.
+- **Repair's turns use up the uploads' average** of one turn in 100 ms. So the newcomer stands idle for up to 100 ms between commits.
+- A leaver's reads come in pieces of 0.2 to 10 MB, as its files were allocated.
+
+[A patch](patches/writer-steps.patch), for a2989d83, has a switch for each of four remedies. It has no tests.
+
+- **a:** a step that is half full begins no other file.
+- **b:** only turns with uploads count against their average.
+- **c:** no step of a flush comes straight after a commit of uploads, unless the last was put off too.
+- **d:** a flush's steps are 4 MB, and two files.
+
+They ran once each, in this order, with the quick profile and the two workloads side by side, shortened. Nothing else ran on the machine, **but its host withheld 22 to 32% of the processors' time,** and that decided the figures.
+
+| stolen | many disks: with | upload p50 / p99, calm | changing | fills at | big slices: with | change; bound, s | fills at |
+| --- | --- | --- | --- | --- | --- | --- | --- |
+| 32% | none | 410 / 2,984 | 338 / 1,795 | 39 | none | 20.9; 33 | 64 |
+| 31% | a, b | 184 / 911 | 559 / 1,960 | 40 | a | 21.2; 37 | 61 |
+| 28% | a, b, c | 146 / 519 | 516 / 1,589 | 39 | a, b | **30.2; 26** | 45 |
+| 22% | all | 109 / 433 | 175 / 491 | 47 | all | 18.2; 27 | 72 |
+
+None had a violation, though the change in bold was late, which the workload's grace allows. That was not traced.
+
+By count, **a** takes the newcomer from 123 seeks for each 100 MB to 107, in one pair of runs on a crowded machine (a load of 140 to 190). Those uploaded at twice the workload's rate before the change, and **both broke its limits:**
+no read succeeded for about 7 s, where 5 are allowed, and with **a** 15 uploads timed out too. `fsck` found every blob whole. That was not traced either.
+
+So no gain in time was shown, and **none of the four is merged.** The figures [on a quiet machine](change-figures.md#hard-disks) stand: 1.75 times calm, and 80 MB/s. Time **a** and **c** there first.
+Neither would shorten the bound, which goes by the speed test.
