@@ -1,5 +1,7 @@
 //! Giving each request an ID, which its answer and its lines in the log carry.
 
+use std::pin::pin;
+
 use axum::{
     body::Body,
     extract::{Request, State},
@@ -8,6 +10,7 @@ use axum::{
     response::Response,
 };
 use http_body_util::BodyExt;
+use scopeguard::ScopeGuard;
 use telemetry::RequestContext;
 
 use crate::{Gateway, Via, origin};
@@ -44,7 +47,7 @@ async fn serve(
     let context = context.with_address(request.extensions().get().copied());
     let entry = gateway.access_log.begin(&context, &request);
     let request = origin::note(&gateway.client, &context, request);
-    let mut response = context.scope(next.run(request)).await;
+    let mut response = run_noting_hang_up(&context, request, |it| next.run(it)).await;
     let id = HeaderValue::from_str(context.id()).expect("hexadecimal digits");
     for &name in id_headers {
         response.headers_mut().insert(name, id.clone());
@@ -59,4 +62,50 @@ async fn serve(
         context.span().in_scope(|| tracing::warn!("cut an answer short: {why}"));
     };
     entry.answer(response.map(|body| Body::new(body.inspect_err(log_cut))))
+}
+
+/// A client that hangs up cuts its body short, or has the server drop its handler.
+async fn run_noting_hang_up<F: Future>(
+    context: &RequestContext,
+    request: Request,
+    handler: impl FnOnce(Request) -> F,
+) -> F::Output {
+    let cut = context.clone();
+    let request = request.map(|body| Body::new(body.inspect_err(move |_| cut.set_hung_up())));
+    let mut answer = pin!(context.scope(handler(request)));
+    // Declared after the handler, so that what that drops finds the note.
+    let unanswered = scopeguard::guard(context, RequestContext::set_hung_up);
+    let answer = answer.as_mut().await;
+    ScopeGuard::into_inner(unanswered);
+    answer
+}
+
+#[cfg(test)]
+mod tests {
+    use std::{cell::Cell, future::pending, io};
+
+    use futures::{FutureExt, stream};
+
+    use super::*;
+
+    #[test]
+    fn a_handler_that_ends_can_tell_whether_its_client_has_hung_up() {
+        let reset = Err::<Vec<u8>, _>(io::Error::from(io::ErrorKind::ConnectionReset));
+        for (body, answers, has_hung_up) in [
+            (Body::from("whole"), true, false),
+            (Body::from("whole"), false, true),
+            (Body::from_stream(stream::iter([reset])), true, true),
+        ] {
+            let (context, seen) = (RequestContext::new("PUT", "/", None), Cell::new(None));
+            let handler = async |request: Request| {
+                scopeguard::defer! { seen.set(Some(context.has_hung_up())) }
+                request.into_body().collect().await.ok();
+                if !answers {
+                    pending().await
+                }
+            };
+            run_noting_hang_up(&context, Request::new(body), handler).now_or_never();
+            assert_eq!((seen.get(), context.has_hung_up()), (Some(has_hung_up), has_hung_up));
+        }
+    }
 }

@@ -72,6 +72,7 @@ pub struct RequestContext {
     operation: Arc<OnceLock<String>>,
     origin: Arc<OnceLock<Origin>>,
     retry_after: Arc<OnceLock<u64>>,
+    hung_up: Arc<OnceLock<()>>,
     fields: usize,
     /// If it is an upload.
     refusals: Option<RefusedUploads>,
@@ -93,6 +94,7 @@ impl RequestContext {
             operation: Arc::default(),
             origin: Arc::default(),
             retry_after: Arc::default(),
+            hung_up: Arc::default(),
             fields: 0,
             refusals,
         }
@@ -169,6 +171,15 @@ impl RequestContext {
 
     pub fn set_retry_after(&self, seconds: u64) {
         self.retry_after.get_or_init(|| seconds);
+    }
+
+    /// Whether its client has gone without waiting for the answer.
+    pub fn has_hung_up(&self) -> bool {
+        self.hung_up.get().is_some()
+    }
+
+    pub fn set_hung_up(&self) {
+        self.hung_up.get_or_init(|| ());
     }
 
     /// Does some work as part of this request.

@@ -123,7 +123,8 @@ impl Account {
     pub async fn admit(&self) -> Result<Admitted> {
         let (answer, mut answered) = oneshot::channel();
         let (came, id) = (Instant::now(), self.queue().next_id());
-        let mut admitted = Admitted { account: self.clone(), id: Some(id), came: Some(came) };
+        let (account, request) = (self.clone(), RequestContext::current());
+        let mut admitted = Admitted { account, request, id: Some(id), came: Some(came) };
         self.queue().knock(self.token, id, answer);
         let answer = loop {
             match timeout(RECONSIDER, &mut answered).await {
@@ -188,9 +189,11 @@ impl Account {
     }
 }
 
-/// A transfer that has been let in. To drop it before it [ends](Admitted::end) is to give up.
+/// A transfer that has been let in. If its client hangs up before it [ends](Admitted::end), after a
+/// long wait at the door, the door becomes less patient. No other failure counts.
 pub struct Admitted {
     account: Account,
+    request: Option<RequestContext>,
     /// Until it has brought work.
     id: Option<Id>,
     /// If it has waited long at the door, or is still waiting.
@@ -210,7 +213,9 @@ impl Admitted {
 
 impl Drop for Admitted {
     fn drop(&mut self) {
-        if self.came.is_some_and(|came| came.elapsed() > TARGET) {
+        if self.came.is_some_and(|came| came.elapsed() > TARGET)
+            && self.request.as_ref().is_some_and(RequestContext::has_hung_up)
+        {
             self.account.queue().note_lost_client();
         }
         self.id.into_iter().for_each(|id| self.account.queue().leave(self.account.token, id));

@@ -63,7 +63,10 @@ impl Cluster {
             admitted.end();
             Ok(())
         };
-        let outcome = transfer.await.err().unwrap_or(Outcome::Done);
+        // Once it is admitted, it fails in no other way.
+        let request = RequestContext::new("PUT", "/", None);
+        request.set_hung_up();
+        let outcome = request.scope(transfer).await.err().unwrap_or(Outcome::Done);
         self.outcomes.borrow_mut().push((who, outcome));
     }
 
@@ -169,6 +172,35 @@ async fn a_few_clients_flat_out_are_never_refused() {
     };
     join_all((1..CROWD).map(client)).await;
     assert_eq!(cluster.count("few", Outcome::Done), 20 * 31);
+}
+
+#[tokio::test(start_paused = true)]
+async fn an_upload_that_fails_after_a_long_wait_has_others_refused_only_if_its_client_hung_up() {
+    for hangs_up in [false, true] {
+        let account = account(&Admission::default(), Transfer::Upload, "a");
+        let client = async |_| {
+            for _ in 0..10 {
+                let Ok(mut admitted) = account.admit().await else { return true };
+                let slot = account.slot(Some(&mut admitted), limit::FIRST).await;
+                slot.time(Bottleneck::Disks, sleep(4 * SECOND)).await;
+                slot.done();
+                admitted.end();
+            }
+            false
+        };
+        let request = RequestContext::new("PUT", "/", None);
+        let failing = request.scope(async {
+            sleep(30 * SECOND).await;
+            let came = Instant::now();
+            let _admitted = account.admit().await.unwrap();
+            assert!(came.elapsed() > TARGET);
+            if hangs_up {
+                request.set_hung_up();
+            }
+        });
+        let (were_refused, ()) = tokio::join!(join_all((0..8).map(client)), failing);
+        assert_eq!(were_refused.contains(&true), hangs_up);
+    }
 }
 
 #[tokio::test(start_paused = true)]
