@@ -65,6 +65,14 @@ impl Detour {
         }
     }
 
+    /// After a pass that could try nothing. Copying doesn't give way before it has had a turn.
+    pub fn note_untried(&mut self, now: Instant) {
+        if self.copied.took.is_zero() && self.rebuilt.took.is_zero() {
+            self.from = self.from.map(|from| from.max(now + LEAST_TURN));
+            self.first_count = None;
+        }
+    }
+
     pub fn copy_until(&self) -> Option<Instant> {
         self.from
     }
@@ -91,6 +99,20 @@ impl Detour {
 #[cfg(test)]
 mod tests {
     use super::*;
+
+    #[test]
+    fn copying_has_a_turn_however_long_the_coordinators_were_away_but_only_one() {
+        let (start, mut detour) = (Instant::now(), Detour::default());
+        let at = |seconds| start + Duration::from_secs(seconds);
+        detour.begins(Some((Duration::from_secs(40), at(40))), start);
+        for (second, until) in [(2, 20), (30, 35)] {
+            detour.note_untried(at(second));
+            assert_eq!(detour.copy_until(), Some(at(until)));
+        }
+        detour.note(false, Haul { bytes: 1, took: LEAST_TURN }, at(35));
+        detour.note_untried(at(36));
+        assert_eq!(detour.copy_until(), Some(at(35)));
+    }
 
     #[test]
     fn copying_gets_half_of_the_time_that_is_left_and_gets_it_again_if_it_was_faster() {

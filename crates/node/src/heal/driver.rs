@@ -54,6 +54,7 @@ impl Pass<'_> {
     /// Returns whether it presumed what some nodes have.
     async fn fetch(&self, mut missing: MissingSet) -> Result<bool, RpcError> {
         let roster = self.node.coordinators.call(&GetRoster(self.volume)).await?;
+        self.has_had_roster.store(true, Relaxed);
         let describer =
             |(node, shard)| Describer { node, shard, contact: Contact::new(&roster, node) };
         *self.describers.lock() =

@@ -62,6 +62,8 @@ pub struct Pass<'a> {
     pub(super) yields: AtomicBool,
     /// That time is past, so it rebuilds what they offer.
     pub(super) goes_round: AtomicBool,
+    /// Without one it has tried nothing, and so says nothing of its peers.
+    pub(super) has_had_roster: AtomicBool,
     /// The nodes that have left a call for symbols or sums unanswered.
     unanswering: Mutex<BTreeSet<NodeId>>,
 }
@@ -98,6 +100,7 @@ impl<'a> Pass<'a> {
             copy_until: None,
             yields: AtomicBool::new(false),
             goes_round: AtomicBool::new(false),
+            has_had_roster: AtomicBool::new(false),
             unanswering: Mutex::default(),
         }
     }
@@ -108,6 +111,10 @@ impl<'a> Pass<'a> {
 
     pub fn copying_until(self, copy_until: Option<Instant>) -> Self {
         Pass { copy_until, ..self }
+    }
+
+    pub fn has_had_roster(&self) -> bool {
+        self.has_had_roster.load(Relaxed)
     }
 
     pub fn goes_round(&self) -> bool {

@@ -26,11 +26,18 @@ pub struct Progress {
     epoch: Epoch,
     oldest: MissingSet,
     made_at: Instant,
+    /// How much of the time since then has gone on passes that could try nothing.
+    untried: Duration,
 }
 
 impl Progress {
     pub fn new() -> Progress {
-        Progress { epoch: Epoch(0), oldest: MissingSet::default(), made_at: Instant::now() }
+        Progress {
+            epoch: Epoch(0),
+            oldest: MissingSet::default(),
+            made_at: Instant::now(),
+            untried: Duration::ZERO,
+        }
     }
 
     /// Takes in what the next pass is for. `review` says what has become of an earlier one's.
@@ -43,6 +50,7 @@ impl Progress {
         let Review { wanted, left } = review(&self.oldest);
         if left != wanted {
             self.made_at = Instant::now();
+            self.untried = Duration::ZERO;
         }
         // A switch brings work that must not pass for stuck because something older is.
         self.oldest = if left.is_empty() || epoch != self.epoch { missing.clone() } else { left };
@@ -52,6 +60,15 @@ impl Progress {
     /// It has waited so long for something else, which is no stall.
     pub fn excuse(&mut self, wait: Duration) {
         self.made_at += wait;
+    }
+
+    pub fn note_untried(&mut self, time: Duration) {
+        self.untried += time;
+    }
+
+    /// The part of the stall in which repair was tried. Only that is a reason for a costlier method.
+    pub fn tried_for(&self) -> Duration {
+        self.stalled_for().saturating_sub(self.untried)
     }
 
     pub fn stalled_for(&self) -> Duration {
@@ -78,6 +95,21 @@ mod tests {
     use protocol::StripeNumber;
 
     use super::*;
+
+    #[tokio::test(start_paused = true)]
+    async fn an_outage_of_the_coordinators_is_no_failure_of_a_method_and_excuses_no_later_one() {
+        let (mut progress, mut missing) = (Progress::new(), MissingSet::default());
+        let [outage, pass] = [40, 3].map(Duration::from_secs);
+        tokio::time::sleep(outage + pass).await;
+        progress.note_untried(outage);
+        assert_eq!((progress.stalled_for(), progress.tried_for()), (outage + pass, pass));
+
+        missing.add(Axis::Primary, Shard(0), [StripeNumber(0)].into());
+        let arrived = Review { wanted: missing.clone(), left: MissingSet::default() };
+        progress.note(Epoch(1), &missing, |_| arrived);
+        tokio::time::sleep(pass).await;
+        assert_eq!(progress.tried_for(), pass);
+    }
 
     #[tokio::test(start_paused = true)]
     async fn mending_newer_slivers_does_not_hide_that_older_ones_are_stuck() {

@@ -14,7 +14,7 @@ use protocol::{
     to_node::Echo,
 };
 use rand::seq::SliceRandom;
-use tokio::time::{Instant, sleep, timeout_at};
+use tokio::time::{sleep, timeout};
 
 use super::{availability::AvailabilityMap, contact::Contact};
 use crate::{Node, answer::Answer};
@@ -24,6 +24,10 @@ const SAMPLE: usize = 32;
 
 /// It goes on to all the others if several of those have not answered by then.
 const SAMPLE_FOR: Duration = Duration::from_secs(1);
+
+/// If the others are more than this, it waits for the sample's own timeouts. Where processors are full, all
+/// answers are late, and a thousand more dials by every successor would make them later still.
+const MANY: usize = 256;
 
 /// Between one check and the next.
 const PAUSE: Duration = Duration::from_secs(10);
@@ -84,12 +88,18 @@ impl Node {
 
         let mut silent = BTreeSet::from_iter(sample.iter().copied());
         let mut probes = FuturesUnordered::from_iter(sample.iter().copied().map(&probe));
-        let until = Instant::now() + SAMPLE_FOR + self.network.timeout_allowance();
-        while let Ok(Some((node, has_answered))) = timeout_at(until, probes.next()).await {
-            if has_answered {
-                silent.remove(&node);
+        let time_limit = match rest.len() > MANY {
+            true => Duration::MAX,
+            false => SAMPLE_FOR + self.network.timeout_allowance(),
+        };
+        let answers = async {
+            while let Some((node, has_answered)) = probes.next().await {
+                if has_answered {
+                    silent.remove(&node);
+                }
             }
-        }
+        };
+        timeout(time_limit, answers).await.ok();
         if silent.len() > 1 {
             silent.extend(rest);
             probes.extend(rest.iter().copied().map(&probe));
@@ -105,12 +115,29 @@ impl Node {
 
 #[cfg(test)]
 mod tests {
+    use std::sync::atomic::{AtomicU32, Ordering::SeqCst};
+
     use protocol::Code;
     use tokio::net::TcpListener;
     use wire::Router;
 
     use super::*;
     use crate::heal::stand_in;
+
+    #[tokio::test]
+    async fn a_large_volume_whose_nodes_are_all_slow_is_only_sampled() {
+        let (code, echoes) = (Code::grid(1000, 100, 5).unwrap(), Arc::new(AtomicU32::new(0)));
+        let slow = Router::new(echoes.clone()).call(async |echoes: Arc<AtomicU32>, _: Echo| {
+            echoes.fetch_add(1, SeqCst);
+            sleep(SAMPLE_FOR * 3 / 2).await;
+            Ok(())
+        });
+        let roster = stand_in::first_roster(code, &stand_in::serve(slow.build()).await);
+        let node = stand_in::node(code, String::new());
+        Contact::new(&roster, NodeId(1)).peer(&node).call(&Echo {}).await.unwrap();
+        assert_eq!(node.silent_nodes(stand_in::ME, &roster).await, [].into());
+        assert_eq!(echoes.load(SeqCst) as usize, 1 + SAMPLE);
+    }
 
     #[tokio::test]
     async fn every_silent_node_is_found_at_once_and_a_sound_volume_is_only_sampled() {
