@@ -2,6 +2,7 @@
 
 On fleet-2000 a change with crashes multiplied uploads' p99 by [4.7](fleet-figures.md), where the bar is 1.3.
 **It is 2.6 with the ledger out of the way, so the bar is still missed.** One run with gateways and coordinators ahead of the nodes gave 1.7, but that is not in the program.
+Later work brought it to [1.8](change-figures.md). The [last section](#when-the-slowest-uploads-fall) has a profile of what remains.
 
 ## Method
 
@@ -79,3 +80,55 @@ That patch was not measured by itself, nor run in the simulator, and so stays ou
 - Whole reads take 2 to 4 times as long at their p90 and p99. Until a crashed leaver's shards are rebuilt, gateways decode every old stripe.
 - Two of the three slowest seconds of the best run had no repair at all: that of the switch, and a late one that is slow in every run of this seed. A run of the same timeline with no change would show how much of the ratio is the seed's.
 - An upload still takes two transactions after its quorum. Together they are 6 ms of 65, so merging them was not tried.
+
+## When the slowest uploads fall
+
+**They fall in seconds 2 to 6 of a change of 16, when it keeps up to 26 of the 32 cores busy. No one stage is to blame. Nothing was changed for it, and the bar is still missed.**
+
+These are release builds of 316d4fab with [each stage logged](patches/upload-stages.patch), on an idle machine of 32 cores and tmpfs, with no time stolen. The calm was 18 s, and runs ended before their final checks.
+No request was retried. Each phase had 110 to 130 uploads, so a p99 is the second slowest, and the ratios are only a guide: they show no gain over the 1.8, or over storm-400's 1.45.
+Every run is here, in its order, with p50 / p99 in ms.
+
+| workload and seed | calm | change | ratio | slowest | ranges' p99 | the phase, s |
+| --- | --- | --- | --- | --- | --- | --- |
+| fleet-2000, 1, with a sleep in place of the change | 45 / 114 | 46 / 119 | 1.04 | 142 | 24 → 21 | 18.9 |
+| fleet-2000, 1 | 43 / 105 | 63 / 195 | 1.9 | 268 | 21 → 40 | 15.5 |
+| the same, with gateways and coordinators at nice −10 | 43 / 105 | 58 / 167 | 1.6 | 191 | 20 → 33 | 16.1 |
+| fleet-2000, 2 | 45 / 124 | 66 / 170 | 1.4 | 208 | 54 → 62 | 15.6 |
+| the same, at nice −10 | 42 / 107 | 57 / 161 | 1.5 | 220 | 41 → 49 | 15.8 |
+| storm-400, 1 | 34 / 97 | 38 / 106 | 1.1 | 125 | 18 → 21 | 16.9 |
+
+The two seeds pool to 195 over 119, or 1.6, and with the priorities to 167 over 107, also 1.6. The first row shows that the ratio is not the seed's.
+
+Seed 1 by the second, with the switch at 0.3 s, the crashes at 2.7 and the first leavers unplugged at 15.2. In the calm an upload takes 32 ms and 1.3 more for each MB.
+The last row has each second's worst upload, as a multiple of that. With no change it was 0.9 to 1.7, and once 2.3.
+
+| second | calm | 0 | 1 | 2 | 3 | 4 | 5 | 6 | 7 | 8 | 9 | 10 to 14 |
+| --- | --- | --- | --- | --- | --- | --- | --- | --- | --- | --- | --- | --- |
+| busy cores | 8 | 16 | 19 | 21 | 21 | 26 | 26 | 17 | 14 | 14 | 14 | 7–10 |
+| repair's, outside the kernel | 0 | 0.4 | 1.5 | 2.0 | 3.8 | 4.6 | 5.2 | 3.6 | 2.5 | 2.0 | 1.5 | 0–0.5 |
+| coordinators' | 0.5 | 1.9 | 2.6 | 2.0 | 2.0 | 2.2 | 1.6 | 1.0 | 1.0 | 1.2 | 1.0 | 0.7–1.1 |
+| the worst upload | | 3.0 | 2.6 | 3.1 | 1.7 | 3.0 | 3.3 | 1.5 | 1.7 | 1.6 | 1.4 | 1.1–2.2 |
+
+In both seeds the six uploads that lost the most time began between 2.1 and 5.4 s. The newcomers start before this phase, and the slowest uploads then took 124 and 167 ms.
+
+| a stage's mean / p99 in ms, seed 1 | calm | change | change, at nice −10 |
+| --- | --- | --- | --- |
+| the editor sends the body | 10 / 53 | 14 / 67 | 17 / 82 |
+| a stripe is encoded, and its calls begun | 10 / 22 | 15 / 64 | 12 / 31 |
+| its quorum | 11 / 21 | 17 / 60 | 14 / 34 |
+| the check of earlier stripes | 0 / 0 | 3 / 20 | 3 / 14 |
+| the commit | 4 / 8 | 8 / 37 | 6 / 23 |
+| the mark, and the last transaction | 9 / 20 | 15 / 63 | 12 / 32 |
+
+Encoding calls nobody, and slows as much as the rest, so the wait is for processors and not for the ledger's lock. The priorities halve the gateway's stages at their p99 in this seed, and cut a quarter in the other.
+But the load's own threads then wait: the body's p99 went from 67 and 76 to 82 and 106.
+
+Two things are left to try:
+
+- **A longer stagger.** It is meant to take 8 s for 1,000 holders, but at most an eighth of the bound, which here is 5 s. So all reading back, and every volume's healing, begins in the first third of the change, and the last third is nearly idle.
+  [The patch](patches/longer-stagger.patch) makes it 10 s. **It was neither timed nor tested,** and so stays out. It may lengthen the change, and takes slack from a bound that [full processors](full-processors.md) already break.
+- **The check of earlier stripes** takes 3 ms at the mean in a change, whatever the priority, and under 0.5 in the calm. It asks the nodes only if the last stripe's answers leave something open. Why that takes longer in a change was not traced.
+
+One more run, of the dev profile under `perf`, was on the shared machine at a load of over 100. Its change took 129 s, and its slowest upload 58 s, with 455 retries. Commits took 2.3 s at the mean, and quorums 0.4.
+So on full processors the ledger is still what uploads wait for.
