@@ -28,4 +28,5 @@ Now blobs take half of that time at most, and the plan says when they are why a 
 
 **What is left** is decodes. With 1,000 shards on eleven nodes, one node is 9% of them, and many blobs are decoded, each with calls of its own. 600 such blobs took 19 CPU s before that fix and 21 after,
 and on a very busy machine both changes gave up, at twice their bound.
-[A simulated case](../patches/small-blobs-decoded.patch), for ad8f0a76, takes minutes, and has not been seen to its end.
+`small_blobs_on_a_crowded_machine_are_decoded_within_the_bound` is expected to fail. With 500 shards and 300 blobs, all ten holders are unready at the bound.
+With 1,000 shards none is for 10 blobs, two are for 200, and ten for 500.

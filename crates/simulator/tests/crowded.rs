@@ -44,6 +44,13 @@ mod known_bugs {
     }
 
     #[test]
+    fn small_blobs_on_a_crowded_machine_are_decoded_within_the_bound() {
+        expect_failure("change-5b", "not ready at the bound", || {
+            simulate(&["small-blobs-decoded"])
+        });
+    }
+
+    #[test]
     fn a_rebuild_from_many_small_helpers_takes_little_more_traffic_than_its_size() {
         expect_failure("E8", "bytes received", || simulate(&["small-nodes", "--red-stuff"]));
     }

@@ -33,6 +33,8 @@ pub enum Crowd {
     Rebuilders,
     /// A few nodes share a machine, and rebuild one's slivers of many small blobs
     SmallBlobs,
+    /// change-5b: the same with so many shards that many of the blobs are decoded
+    SmallBlobsDecoded,
     /// E8: each of many helpers has little to give. That takes no crowd
     SmallNodes,
 }
@@ -41,6 +43,7 @@ impl Crowd {
     pub async fn run(self, scheme: Scheme) -> Option<Failure> {
         let (nodes, shards, blobs, rate) = match self {
             Crowd::SmallBlobs => (11, 100, 400, 50 << 20),
+            Crowd::SmallBlobsDecoded => (11, 500, 300, 50 << 20),
             Crowd::SmallNodes => (100, 100, 1, 1 << 20),
             Crowd::Flood | Crowd::FloodInAChange => (20, 20, 10, 1 << 20),
             _ => (NODES, NODES, 10, 1 << 20),
@@ -78,7 +81,7 @@ impl Crowd {
             Crowd::Flood => flood(&cluster, &[]).await,
             Crowd::FloodInAChange => flood(&cluster, &nodes[..f]).await,
             Crowd::Rebuilders => rebuilders(&cluster, &nodes[..f]).await,
-            Crowd::SmallBlobs => small_blobs(&cluster, &nodes).await,
+            Crowd::SmallBlobs | Crowd::SmallBlobsDecoded => small_blobs(&cluster, &nodes).await,
             Crowd::SmallNodes => small_nodes(&cluster, &nodes[..f]).await,
         }
     }
