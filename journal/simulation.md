@@ -300,6 +300,16 @@ Then 801 more ran on three later builds, as other fixes landed: 234 ordinary see
 | 14001637 | as 14000274 | The same order of events: a release, the backup, a 410, and the rebuild. Neither was replayed with the mended judge |
 | 14001435, 48, 51 and 53 | as 14000370 | They had next to no share of the processors. Each passes when replayed |
 
+## Seeds of a2989d83
+
+21000000 to 21001999 were run. Those that passed had 94,856 epochs and 171,788 faults. **Two failed, and both are false alarms.** None lost a blob or gave a wrong answer.
+That commit is not the release's. Of later ones, 288dcdba passed seeds 0 to 39.
+
+| seed | it said | what it was |
+| --- | --- | --- |
+| 21000820 | a rebuild was refused, for 2 shards of 6 where f was 1 | A newcomer was wiped while it had no shards, which is within f. A switch gave it some 0.9 s later, while another holder had yet to heal of lost files, and the ledger then went back. The operator now adds `--abandon-volumes` for just those volumes in which holders of over f shards have lost data, and had a fault within 2.5 s of the restore or since. On 288dcdba the seed has that wipe at the same moment, and passes |
+| 21001777 | no name was put for 12.8 s | Only one put was tried in that time, once, through a gateway that was cut off. The next was due 7.5 s after that one had failed, and took 0.07 s. The judge counts the time in which nobody tried, and can still raise this |
+
 ## Planted bugs
 
 `scripts/plant-bugs` builds one copy with every bug behind a switch, and tries seeds from 0 until one fails that passes without the bug.
