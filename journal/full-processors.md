@@ -116,7 +116,8 @@ and it must not come on when editors take too little of the processors to matter
 
 ## Where a starved change goes
 
-**None of the remedies below is in the program.** Each figure is one run of the dev profile, on pinned cores of a machine that builds kept at a load of 25 to 900, with a shorter calm and no complete read-back or `fsck`.
+**Two loops that multiplied repair's work are broken, but a starved change is still late.** The priorities and the cached reads are only patches, and the program as it is was not run in these cases.
+Each figure is one run of the dev profile, on pinned cores of a machine that builds kept at a load of 25 to 900, with a shorter calm and no complete read-back or `fsck`.
 Every 4 s a script summed each thread's `schedstat` by role. The crashes came at different points of the copying, so the runs had different amounts to rebuild. Trust the counts, and not the seconds.
 
 ### busy-change: a few threads have all the work
@@ -131,8 +132,10 @@ The first run was of 9144305a, which still had the pace. 375 operations gave up,
 
 1. **The ledger.** From the switch on, transactions failed with broken pipes and "database is locked", which fits a coordinator that is starved for the writer's 2 s. Coordinators with a stale cache then refused heartbeats, for which nodes
    logged 27,000 warnings, and rosters, which ended 2,100 passes.
-2. **Time without a roster counts as a failure of copying.** By the time the ledger was back, copying's turn was over. Successors copied 27 MB and rebuilt 405, though 130 of the 160 leavers were sound.
-3. **The check of a successor's reach.** If two of 32 echoes take over a second, it dials the volume's other thousand nodes. In one run there were 59,000 echoes, and 79,000 dials in the change.
+2. **Time without a roster counted as a failure of copying.** By the time the ledger was back, copying's turn was over. Successors copied 27 MB and rebuilt 405, though 130 of the 160 leavers were sound.
+   Now that time licenses no costlier method, and copying gets its first turn afterwards.
+3. **The check of a successor's reach.** If two of 32 echoes took over a second, it dialled the volume's other thousand nodes. In one run there were 59,000 echoes, and 79,000 dials in the change.
+   Now, with over 256 others, it waits for the sample's own timeouts. A successor that is cut off finds that out about 2 s later.
 
 We had guessed that expired rolls drove it. They ended only 216 passes, nearly all in the first outage.
 
@@ -141,20 +144,20 @@ We had guessed that expired rolls drove it. They ended only 216 passes, nearly a
 | a2989d83 | 33 | 423; 33 | 2,600 | 2,300 | p99 11 s |
 | [coordinators at nice −9](patches/coordinators-first.patch), set from outside | **71, and ready at 93** | 345; 106 | 23,900 | under 30 | p99 14 s |
 | and [repair's priority raised](patches/starved-repair.patch), with [cached reads](patches/cached-repair-reads.patch) | **unfinished at 45** | 300; 42 | 59,000 | 3,150 | **48 gave up at 60 s** |
-| and [loops 2 and 3 broken](patches/repair-amplification.patch) | **unfinished at 65** | 435; 83 | 3,750 | 1,600 | **59 did** |
+| and loops 2 and 3 broken | **unfinished at 65** | 435; 83 | 3,750 | 1,600 | **59 did** |
 
-So the present code doesn't always collapse. The last patch removes the echoes, but no combination kept the bound. With repair's priority raised, gateways had 0.4 to 1.2 cores where they had had about 2,
+So a2989d83 doesn't always collapse. The last step removes the echoes, but no combination kept the bound. With repair's priority raised, gateways had 0.4 to 1.2 cores where they had had about 2,
 and their clients hung up. On 400 nodes that priority gave changes of 12 and 16 s, and 12 at nice −5. But those runs had only 0 to 21 MB to rebuild, and uploads' p99 was 14 to 24 s.
 The cached reads and the remedy for loop 2 were not measured by themselves.
 
 Two comparisons failed. Clusters at nice 19 lost their cores to other programs, which also speaks against [niced nodes](patches/nodes-yield.patch). And five side by side, among builds, collapsed before their change.
 
-Next, land the amplification's patch, which passed the node's tests and 40 seeds. Then time the priorities on an idle machine, with gateways raised too. Raising only decoders and adders was not tried.
+Next, time the priorities on an idle machine, with gateways raised too. Raising only decoders and adders was not tried.
 
 ### The door
 
-Any upload that fails after 1.5 s at the door counts as a client that has hung up. For ten seconds a saturated gateway then refuses even a few clients.
-[The patch](patches/door-hang-ups.patch) has the request record whether its body was cut or its handler dropped, and has tests.
+Any upload that failed after 1.5 s at the door counted as a client that had hung up. For ten seconds a saturated gateway then refused even a few clients.
+Now the request records whether its body was cut or its handler dropped, and only that counts.
 
 With up to 3,154 editors at once on 20 nodes, each taking a minute over 1 to 4 MB, all 4,540 uploads were saved, but **50 tries were refused,** where the bar is none.
 The gateways named the nodes' disks, which were in memory. The machine's load was 500 to 800, so the cluster may not have been below its capacity.
