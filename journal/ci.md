@@ -81,3 +81,14 @@ When a listed path is gone, its file name stays exempt in any folder. So a move 
 | b4dbc1aa, from a fresh clone | about four cores of other work | 16 min 17 s | a stale pattern in `planted-bugs.toml`, and [a real bug](cost-of-a-call.md) |
 
 The record of times is from the second.
+
+## Release 0.2.0
+
+| commit, from a fresh clone | machine | time | failures |
+| --- | --- | --- | --- |
+| a2989d83 | quiet | 23 min, where the aim is 18 | none |
+| 41c75739 | a load of up to 350 | 30 min | none |
+| e3e42944 | a load of up to 320 | 26 min | one of 2,143 |
+
+That one is `uploading_flat_out_adds_nothing_to_what_a_change_moves`: 8,810,331 bytes moved, of 7,956,400 planned, or 1.107 where 1.1 is allowed. a2989d83 gave [the same ratio in one run of twelve](archive-profile.md).
+The two leavers held 4.5 and 4.3 MB at the end, which is what moved. So the plan seems to have left something out, perhaps uploads that were open at the switch. That is a guess. The test is unchanged.
