@@ -107,7 +107,8 @@ The open ones are in the [known issues](../docs/known-issues.md). [patches](patc
 - [independent-check](independent-check.md): the promises, checked by a program that was written without reading the code.
 - [promise-checks](promise-checks.md): each run of that kind of check since 6b9345b, with its commit, seed and result.
 - [cost-of-the-fixes](cost-of-the-fixes.md): what the fixes since 6b9345b cost, as measured.
-- [change-figures](change-figures.md): the latest timing of changes, lone requests, hard disks and the peak beside MinIO, and the bars that they miss.
+- [change-figures](change-figures.md): an earlier timing of changes, lone requests, hard disks and the peak beside MinIO, and the bars that they miss.
+- [release-figures](release-figures.md): the timing of 0.2.0 beside b7cba580, Ceph and MinIO, and the bars that it misses.
 - [fleet-figures](fleet-figures.md): an earlier timing of requests and changes on 1,000 and 2,000 nodes, and why time slices for repair stay out.
 - [fixed-cost-figures](fixed-cost-figures.md): what the cuts to a request's fixed cost gained on 1,000 and 2,000 nodes, and the bars that they miss.
 - [benchmarks-ledger](benchmarks-ledger.md): keeping the books of 40 PB, without its bytes.
