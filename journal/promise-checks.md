@@ -22,6 +22,7 @@ clients send and get while it deals faults, and judges that record. Every run bu
 | 1134e219, the dev profile | 5105 | all 89 | 261,982 | 792 | 314 | 76 held. **3 broken:** S6, M3 and C13, the last because the check mistook the code |
 | the same, with `--code redstuff` | 5105 | the 25 that are named for Red Stuff | 75,443 | 149 | 96 | C13 held. **1 broken:** S6 |
 | 5fb92932, the dev profile | 6206 | all 89, one of them cut short | 266,654 | 727 | 287 | 70 held. **[9 broken](#5fb92932):** S6, C1, C2, C3, C4, C6, B10, K3, and C13 as before. A later run also broke B7 |
+| e3e42944, the dev profile | 7307 | all 89, and 7 more | 320,950 | 821 | 334 | 74 held. **[5 broken](#e3e42944-the-program-of-020):** S6, and B7, C3, C4 and C6 by three late changes |
 
 **On 1134e219** no blob was lost, and no wrong byte was sent. The load was 39 to 93.
 
@@ -99,6 +100,55 @@ Not checked: lifecycle rules, a lock's end, locks through a failover, lesser rol
 The same seed, 6206, ran again once [the pace](full-processors.md#why-the-pace-was-taken-out) was out: 89 scenarios, 271,354 requests, 775 faults and 315 changes. **77 of 79 held.**
 S6 and C13 broke, and the examples in the report are like those above. The machine's load was under 100 this time, so the run doesn't show that the pace alone had broken C1 and C2.
 The scenario of versions, locks and the mirror was not repeated.
+
+## e3e42944, the program of 0.2.0
+
+**No blob was lost or denied, and no wrong byte was sent. 74 of 79 held.** Seed 7307, in the dev profile: 96 scenarios, all played to their end, with 320,950 requests, 821 faults and 334 changes.
+They were the 89, the two of versions, and five again with `--profile archive`: churn, f in every epoch, the whole fleet, a power cut and a lost ledger. Those five kept their own n and f, so they didn't have the profile's f or its eight turns.
+Scenarios that are named for Red Stuff had it, and the rest the grid wherever n suits it. All ran on ten cores, which they shared with the workloads below and a full CI, at a load of mostly 110 to 320.
+
+| promise | scenario | what happened |
+| --- | --- | --- |
+| S6 | 51 of them | 1,437 completions got the 400 of [tools-1](bugs/tools-1.md), which is meant |
+| C3 | `chaos-aged-hdd` | a change had run for 37.2 s, of a bound of 18.9 |
+| C3 | `rotten-stayer-redstuff` | 41.1 s, of 35.3 |
+| B7, C4, C6 | `chaos-thousand-shards` | 38.3 s, of 17.3, and it finished without six sound nodes |
+
+The likely cause of the three late changes is [the crowded machine](bugs/C5.md). That is not proved: they were not repeated on an idle one.
+
+The guarantees now have 25 promises, and [promises.toml](../tests/promises.toml) lists their claims. The newer ones were checked so:
+
+| promise | how | result |
+| --- | --- | --- |
+| 19, locks; versions and the mirror | the scenario of versions, on both ledgers | held but for S6, with 1,208 checks that a locked version stays |
+| 18, rolling upgrades | the same, with the program posing as the next release; two rolling restarts | held |
+| 24, scopes | [a script](patches/check-events.patch) that kills a node, a gateway and a coordinator six times, under four clients | 294 requests outside a scope all got 403 |
+| 24, events | the same | each of 786 confirmed puts had one, and those of 297 keys were their edits, in order |
+| 19, undelete | the same | 61 of 61 keys came back right |
+| 16, overload | only the check's two older scenarios | held. The shares of capacity were not checked |
+| 14, reading back in turns | not checked beyond the five scenarios above | |
+
+### Regression scripts
+
+All 255 ran on 8ff8481d, which lacks the last two fixes, 20 at a time and at a load of up to 210. 234 went as listed. The other 21 ran again on e3e42944:
+
+- 17 had lacked a Python module. With it they passed.
+- aside-3 and doubt-4 had not healed in their 25 s, and now passed. doubt-4's first run shows it healed afterwards; aside-3's had 4 blobs of 100 left.
+- **slots-2 showed in all three runs,** with small reads of up to 5.5 to 7.7 s, where 3 is allowed. So did b7cba580 beside it, with 5.5 s, and it never had that bug. That points to the load.
+- **slivers-6 couldn't be set up in any of three runs,** though b7cba580 passed beside it. An upload failed, or no `fsck` passed within 40 s; the script doesn't say which. This is not traced.
+
+### Workloads
+
+No request failed in any of the first five runs, at a load of 110 to 320. The two with violations were repeated once the CI had ended, on all cores and at a load of 45.
+
+| workload | crowded | repeated |
+| --- | --- | --- |
+| `frozen-node`, `ingest` | no violation | |
+| `false-alarms` | no violation, with a stall of 20 s where 30 is allowed | |
+| `gray-failures` | **two sick nodes were not replaced in time.** Four changes each finished without 11 to 21 of the 50 nodes | no violation |
+| `deleting-in-a-change` | **75 s, of a bound of 64, and space was not freed in time.** Nodes logged a slow ledger | no violation |
+
+**Not run:** `storm-400` on Red Stuff and with the profile, and the 234 scripts on the final program.
 
 ## The referee
 
