@@ -24,7 +24,7 @@ calls! {
 }
 
 /// Rises with each release that changes a message, a stored record or the ledger's tables.
-const NEWEST: u16 = 11;
+const NEWEST: u16 = 12;
 /// An older cluster has to be stopped as a whole, and is then raised to this.
 const OLDEST: u16 = 11;
 
@@ -63,6 +63,9 @@ impl fmt::Display for ClusterVersion {
 }
 
 impl ClusterVersion {
+    /// The first that release 0.2.0 can't join. Below it, use nothing that 0.2.0 doesn't know.
+    pub const V12: ClusterVersion = ClusterVersion(12);
+
     /// The newest that this program knows.
     pub fn newest() -> ClusterVersion {
         ClusterVersion(NEWEST + u16::from(poses_as_next_version()))
