@@ -5,7 +5,11 @@ use std::{cell::Cell, fs, path::PathBuf, sync::Arc, time::Duration};
 use anyhow::{Context, Result, anyhow};
 use futures::{FutureExt, future::select_ok};
 use parking_lot::Mutex;
-use protocol::{Cause, catalog::Since, report::Status};
+use protocol::{
+    Cause,
+    catalog::{CatalogError, Since},
+    report::Status,
+};
 use reqwest::{
     Certificate, Client, Method, RequestBuilder, Response, StatusCode, Url,
     header::{CACHE_CONTROL, CONTENT_TYPE},
@@ -80,6 +84,7 @@ impl Api {
             token: token.into(),
             progress: Progress::default(),
             last_stamp: Arc::default(),
+            as_of: None,
         };
         Ok(Api {
             gateways: urls.iter().map(gateway).collect(),
@@ -98,6 +103,14 @@ impl Api {
     /// extent.
     pub fn sticky(&self) -> Api {
         Api { chosen: Some(Arc::default()), ..self.clone() }
+    }
+
+    /// For edits that rest on what is read from now on. One that would undo any later edit changes
+    /// nothing, and fails as [`Failure::Overtaken`]. So do all after an hour.
+    pub async fn as_of_now(&self) -> Result<Api> {
+        let (as_of, mut api) = (self.attempt(async |to| to.stamp().await).await?, self.clone());
+        api.gateways.iter_mut().for_each(|it| it.as_of = Some(as_of));
+        Ok(api)
     }
 
     /// Sends each request once, to one gateway. A second would give it another idempotency key, so
@@ -224,6 +237,8 @@ pub struct Gateway {
     /// Of the one piece of work that this was handed to.
     pub progress: Progress,
     last_stamp: Arc<tokio::sync::Mutex<LastStamp>>,
+    /// The stamp of all its edits, if they don't each get their own.
+    as_of: Option<Since>,
 }
 
 #[derive(Default)]
@@ -247,9 +262,18 @@ impl Gateway {
         let is_edit = !request.method().is_safe() && !is_part(request.url());
         let mut request = RequestBuilder::from_parts(http, request);
         if is_edit {
-            request = request.header(Since::HEADER, self.stamp().await?.since.to_string());
+            let stamp = if let Some(as_of) = self.as_of { as_of } else { self.stamp().await? };
+            request = request.header(Since::HEADER, stamp.since.to_string());
         }
-        success(exchange(request).await?).await
+        success(exchange(request).await?).await.map_err(|error| {
+            let why = error.to_string();
+            let is_overtaken = why.contains(&CatalogError::Overtaken.to_string());
+            if is_overtaken && self.as_of.is_some() {
+                Failure::Overtaken(why).into()
+            } else {
+                error
+            }
+        })
     }
 
     /// Each takes a transaction of the ledger, so all who were waiting when one is asked for share it.
@@ -353,6 +377,7 @@ pub async fn success(response: Response) -> Result<Response> {
     };
     Err(match status {
         StatusCode::NOT_FOUND if why != gateway::NO_SUCH_REQUEST => Failure::NotFound(why).into(),
+        StatusCode::BAD_REQUEST => Failure::Invalid(why).into(),
         StatusCode::GONE => Failure::Gone(why).into(),
         StatusCode::FORBIDDEN => Failure::Forbidden(why).into(),
         StatusCode::CONFLICT => Failure::Conflict(why).into(),

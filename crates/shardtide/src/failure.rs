@@ -21,6 +21,12 @@ pub enum Failure {
     Conflict(String),
     #[error("{0}")]
     Forbidden(String),
+    /// A gateway has refused the request for what it is.
+    #[error("{0}")]
+    Invalid(String),
+    /// What an edit [rests on](crate::api::Api::as_of_now) may have changed, and has to be read again.
+    #[error("{0}")]
+    Overtaken(String),
     /// With its exit code.
     #[error("some of it failed")]
     Reported(i32),
@@ -70,6 +76,14 @@ pub fn is_forbidden(error: &anyhow::Error) -> bool {
 
 pub fn is_conflict(error: &anyhow::Error) -> bool {
     matches!(error.downcast_ref(), Some(Failure::Conflict(_)))
+}
+
+pub fn is_invalid(error: &anyhow::Error) -> bool {
+    matches!(error.downcast_ref(), Some(Failure::Invalid(_)))
+}
+
+pub fn is_overtaken(error: &anyhow::Error) -> bool {
+    matches!(error.downcast_ref(), Some(Failure::Overtaken(_)))
 }
 
 /// Reports an error on one line, which is how `local` finds it in a child's log.
