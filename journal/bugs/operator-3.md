@@ -8,7 +8,7 @@ Found by an independent test of the operator's tools.
 
 **Cause.** A deleted key's last value is a note, `Note::of_deleted`, in the table `idempotency_keys`. A rebuild empties that (`CLEARED`, crates/ledger/src/recovery/replace.rs), and the replay makes only the notes of later deletions again. `Txn::undelete` (crates/ledger/src/versions.rs) takes a missing note to mean that the key has had no other bytes.
 
-**The same mistake,** by reading: the note lasts 31 days, so with a longer grace period this needs no rebuild.
+**The same mistake.** The note lasts 31 days, so with a longer grace period this needs no rebuild. It showed with a grace of 90 days and the ledger's clock moved on by 40, and not by 20.
 
 **Suggested fix.** With no note, go by the key's newest hidden version.
 
