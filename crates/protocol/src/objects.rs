@@ -6,7 +6,7 @@ use serde::{Deserialize, Serialize};
 use utoipa::ToSchema;
 
 use crate::{
-    ContentId, VersionId,
+    CommitNumber, ContentId, VersionId,
     catalog::{Attributes, Object},
     fixity::Date,
 };
@@ -22,6 +22,15 @@ pub struct BucketDetails {
     pub versioning: VersioningStatus,
     /// Changes if the bucket is made anew or the ledger is rebuilt. Objects may then have gone with no event.
     pub generation: String,
+}
+
+impl BucketDetails {
+    /// The ledger's last rebuild, or zero, and when the bucket was made. A generation ends with those.
+    pub fn rebuild_and_creation(&self) -> Option<(CommitNumber, Date)> {
+        let mut numbers = self.generation.rsplit('-').map(|it| u64::from_str_radix(it, 16).ok());
+        let created = Date(numbers.next()??);
+        Some((CommitNumber(numbers.next()??), created))
+    }
 }
 
 #[derive(Clone, Copy, Debug, PartialEq, Serialize, Deserialize, ToSchema)]

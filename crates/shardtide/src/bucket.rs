@@ -1,11 +1,13 @@
 //! The HTTP API's calls about one bucket.
 
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, BTreeSet};
 
 use anyhow::Result;
 use futures::{Stream, stream};
 use protocol::{
-    VersionId,
+    ContentId, EventCursor, VersionId,
+    catalog::BlobReferences,
+    events::EventPage,
     objects::{
         BucketDetails, KeyPage, KeyVersion, NameBlob, NewBucket, NewObject, NewTags, ObjectDetails,
         ObjectPage, ObjectSummary, VersionPage,
@@ -18,6 +20,7 @@ use crate::{
     failure::{is_not_found, usage},
     fsck::bucket_and_prefix,
     output::printable,
+    transfer::unless_absent,
 };
 
 pub struct Bucket {
@@ -27,6 +30,11 @@ pub struct Bucket {
 /// The prefix of the keys in a folder, which may be written without its last slash.
 pub fn as_folder(prefix: &str) -> String {
     if prefix.is_empty() || prefix.ends_with('/') { prefix.into() } else { format!("{prefix}/") }
+}
+
+/// `None` if the cluster has no such blob, or shows this token none.
+pub async fn references(api: &Api, id: ContentId) -> Result<Option<BlobReferences>> {
+    unless_absent(api.get(&format!("/v1/blobs/{id}/references")).await)
 }
 
 impl Bucket {
@@ -40,6 +48,16 @@ impl Bucket {
     /// For a terminal.
     pub fn url(&self, key: &str) -> String {
         printable(format!("s3://{}/{key}", self.name))
+    }
+
+    /// Those of a blob's names that are in this bucket, and begin so. They may be of noncurrent versions.
+    pub fn keys_among<'a>(
+        &self,
+        references: &'a BlobReferences,
+        prefix: &str,
+    ) -> BTreeSet<&'a str> {
+        let names = references.names.iter().filter_map(|it| it.split_once('/'));
+        names.filter(|it| it.0 == self.name && it.1.starts_with(prefix)).map(|it| it.1).collect()
     }
 
     pub fn request(&self, to: &Gateway, method: Method, what: &str) -> RequestBuilder {
@@ -96,11 +114,7 @@ impl Bucket {
     pub async fn versions(&self, api: &Api, key: &str) -> Result<Vec<KeyVersion>> {
         let (mut versions, mut after) = (vec![], None);
         loop {
-            let request = |to: &Gateway| {
-                let request = self.request(to, Method::GET, "/versions");
-                request.query(&[("key", key)]).query(&[("after", after)])
-            };
-            let page: VersionPage = api.ask(request).await?;
+            let page = self.version_page(api, key, after).await?;
             versions.extend(page.versions);
             after = page.next;
             if after.is_none() {
@@ -108,6 +122,42 @@ impl Bucket {
                 return Ok(versions);
             }
         }
+    }
+
+    /// The newest first.
+    pub async fn version_page(
+        &self,
+        api: &Api,
+        key: &str,
+        after: Option<VersionId>,
+    ) -> Result<VersionPage> {
+        let request = |to: &Gateway| self.request(to, Method::GET, "/versions");
+        api.ask(|to| request(to).query(&[("key", key)]).query(&[("after", after)])).await
+    }
+
+    /// They may be of an earlier bucket with this name too.
+    pub async fn events(
+        &self,
+        api: &Api,
+        prefix: &str,
+        after: Option<EventCursor>,
+        since_seconds: Option<u64>,
+    ) -> Result<EventPage> {
+        let filter = [("bucket", &*self.name), ("prefix", prefix)];
+        api.ask(|to| {
+            let request = to.request(Method::GET, "/v1/events").query(&filter);
+            request.query(&[("after", after)]).query(&[("since_seconds", since_seconds)])
+        })
+        .await
+    }
+
+    /// A page whose `next` is after every event so far, whatever the clocks say.
+    pub async fn end_of_events(&self, api: &Api, prefix: &str) -> Result<EventPage> {
+        let mut page = self.events(api, prefix, None, Some(0)).await?;
+        while page.has_more {
+            page = self.events(api, prefix, Some(page.next), None).await?;
+        }
+        Ok(page)
     }
 
     pub async fn name_blob(

@@ -1,141 +1,104 @@
-//! Comparing keys on the two clusters, and carrying out their [plans](super::plan).
+//! Bringing a round's keys in step, some of which have to wait for others.
 
-use std::collections::BTreeMap;
+use std::{cell::Cell, collections::BTreeMap, mem, pin::pin};
 
-use anyhow::{Context, Result, ensure};
-use futures::{StreamExt, stream};
-use protocol::{
-    catalog::CatalogError,
-    objects::{NewObject, ObjectDetails, ObjectSummary},
-};
-use serde_json::json;
+use anyhow::{Context, Result};
+use futures::{StreamExt, TryStreamExt, stream};
 
 use super::{
-    meters::Meters,
-    plan::{Deletions, Step, lacks_lost_version, plan},
+    history::History,
+    key::{Copier, KeyJob},
+    last_name::{Leaving, history_of_spare},
+    sites::Sites,
 };
-use crate::{
-    api::Api,
-    bucket::Bucket,
-    failure::{Failures, is_forbidden, later},
-    output::{self, Output},
-    transfer::{Batch, Content, Job, Meter, SendWindow, Upload},
-};
+use crate::failure::{Failures, later, may_pass};
 
 /// Each takes several round trips between the sites.
-const KEYS_AT_ONCE: u64 = 64;
+const KEYS_AT_ONCE: usize = 64;
 
-pub struct Copier<'a> {
-    pub from: &'a Api,
-    pub to: &'a Api,
-    pub bucket: &'a Bucket,
-    pub passes_deletions: bool,
-    pub window: SendWindow,
-    pub meters: &'a Meters,
-    pub output: Output,
-}
+/// A swap takes three. More are needed only while files go on being renamed.
+const MOST_PASSES: usize = 6;
 
-type Key = (String, Deletions);
+pub type Keys = BTreeMap<String, History>;
 
-impl Job for Key {
-    fn size(&self) -> Option<u64> {
-        Some(0)
+/// Gives back those that are not in step, and notes why. Fails only if a site is out.
+pub async fn bring_in_step(
+    copier: &Copier<'_>,
+    sites: &Sites<'_>,
+    keys: Keys,
+    failures: &mut Failures,
+) -> Result<Keys> {
+    let mut passes =
+        Passes { copier, sites, failures, waiting: BTreeMap::new(), failed: Keys::new() };
+    passes.run(keys.into_iter().map(|(key, history)| KeyJob::new(key, history)).collect()).await?;
+    for _ in 1..MOST_PASSES {
+        passes.run_awaited().await?;
+        passes.run_waiting().await?;
     }
+    for job in mem::take(&mut passes.waiting).into_values() {
+        let awaited = sites.bucket.url(job.awaited.first().unwrap_or(&job.key));
+        passes.fail(job, later(format!("it waits until {awaited} has been copied")));
+    }
+    Ok(passes.failed)
 }
 
-impl Copier<'_> {
-    /// Gives back those that are not in step, and notes why.
-    pub async fn bring_in_step(
-        &self,
-        keys: BTreeMap<String, Deletions>,
-        copy_keeps_versions: bool,
-        failures: &mut Failures,
-    ) -> Result<BTreeMap<String, Deletions>> {
-        let mut failed = BTreeMap::new();
-        let work = async |to: &Api, key: &Key| self.one(to, key, copy_keeps_versions).await;
-        let report = |key: Key, outcome: Result<bool>| {
-            let lost = || later("a version of it is lost: too few nodes have its bytes");
-            let outcome = outcome.and_then(|is_whole| is_whole.then_some(()).ok_or_else(lost));
-            if failures.note(outcome.with_context(|| self.bucket.url(&key.0))).is_none() {
-                failed.extend([key]);
-            }
-            Ok(())
+struct Passes<'a> {
+    copier: &'a Copier<'a>,
+    sites: &'a Sites<'a>,
+    failures: &'a mut Failures,
+    waiting: BTreeMap<String, KeyJob>,
+    failed: Keys,
+}
+
+impl Passes<'_> {
+    async fn run_awaited(&mut self) -> Result<()> {
+        let mut keys = Vec::from_iter(self.waiting.values().flat_map(|it| it.awaited.clone()));
+        keys.retain(|key| !self.waiting.contains_key(key) && !self.failed.contains_key(key));
+        keys.sort_unstable();
+        keys.dedup();
+        self.run(keys.into_iter().map(|key| KeyJob::new(key, History::default())).collect()).await
+    }
+
+    async fn run_waiting(&mut self) -> Result<()> {
+        let waiting = mem::take(&mut self.waiting);
+        let again = |job: &KeyJob| KeyJob {
+            may_use_spare: job.awaited.iter().any(|key| waiting.contains_key(key)),
+            ..KeyJob::new(job.key.clone(), job.history.clone())
         };
-        Batch::new(self.to, KEYS_AT_ONCE).run(stream::iter(keys).map(Ok), work, report).await?;
-        Ok(failed)
+        self.run(waiting.values().map(again).collect()).await
     }
 
-    /// Says whether the copy has every version. One that is lost is no sign of an outage, and so no error.
-    async fn one(&self, to: &Api, (key, deletions): &Key, keeps_versions: bool) -> Result<bool> {
-        let mut deletions = deletions.clone();
-        loop {
-            let locked = deletions.locked.len();
-            let is_whole = self.follow_plan(to, key, &mut deletions, keeps_versions).await?;
-            // Otherwise a version that has had to stay may hide the current one.
-            if deletions.locked.len() == locked {
-                return Ok(is_whole);
+    async fn run(&mut self, jobs: Vec<KeyJob>) -> Result<()> {
+        let Passes { copier, sites, .. } = *self;
+        let (hurried, leaving) = (&sites.without_retries(), &Leaving::default());
+        // Then the time for retries has been spent.
+        let was_last_put_off = &Cell::new(false);
+        let work = async |mut job: KeyJob| {
+            let sites = if was_last_put_off.get() { hurried } else { sites };
+            let outcome = copier.run(sites, leaving, &mut job).await;
+            was_last_put_off.set(outcome.as_ref().is_err_and(may_pass));
+            if was_last_put_off.get() {
+                hurried.buckets().await?;
             }
-        }
-    }
-
-    async fn follow_plan(
-        &self,
-        to: &Api,
-        key: &str,
-        deletions: &mut Deletions,
-        keeps_versions: bool,
-    ) -> Result<bool> {
-        let bucket = self.bucket;
-        let (original, copy) =
-            tokio::try_join!(bucket.versions(self.from, key), bucket.versions(to, key))?;
-        let has_versions = original.iter().any(|it| !it.is_null);
-        ensure!(keeps_versions || !has_versions, later("versioning has only just been enabled"));
-        for step in plan(&original, &copy, self.passes_deletions.then_some(deletions)) {
-            let (what, outcome) = match step {
-                Step::Copy(object) => ("copy", self.copy(to, object.clone()).await),
-                Step::Tag(version, tags) => ("tag", bucket.tag(to, key, version, tags).await),
-                Step::Delete => ("delete", bucket.delete(to, key, None).await),
-                Step::DeleteVersion(it) => match bucket.delete(to, key, Some(it)).await {
-                    // As a failure it would be tried for years, and enough of those stop the mirror.
-                    Err(error) if is_locked(&error) => {
-                        eprintln!("{}: the copy keeps a version that is locked", bucket.url(key));
-                        deletions.locked.insert(it);
-                        continue;
-                    }
-                    outcome => ("delete_version", outcome),
-                },
-            };
-            outcome?;
-            self.meters.changes.inc();
-            let mut answer = json!({"what": what, "bucket": bucket.name, "key": key});
-            let mut line = format!("{what} {}", bucket.url(key));
-            if let Step::Copy(ObjectDetails { summary, .. }) = step {
-                (answer["id"], answer["size"]) = (json!(summary.id), json!(summary.size));
-                line += &format!(" ({})", output::size(summary.size));
+            anyhow::Ok((job, outcome))
+        };
+        let mut ended = pin!(stream::iter(jobs).map(&work).buffer_unordered(KEYS_AT_ONCE));
+        while let Some((job, outcome)) = ended.try_next().await? {
+            if let Some(key) = &job.spare {
+                let history = history_of_spare(sites.prefix, key).unwrap_or_default();
+                self.waiting.insert(key.clone(), KeyJob::new(key.clone(), history));
             }
-            self.output.show(&answer, line)?;
-        }
-        Ok(!lacks_lost_version(&original, &copy))
-    }
-
-    async fn copy(
-        &self,
-        api: &Api,
-        ObjectDetails { summary, attributes }: ObjectDetails,
-    ) -> Result<()> {
-        let ObjectSummary { key, id, size, modified, etag, .. } = summary;
-        let object = NewObject { key, id, attributes, etag: Some(etag), modified: Some(modified) };
-        let (content, object) = (Content::Remote(self.from), Some((self.bucket, object)));
-        let upload =
-            Upload { api, window: &self.window, meter: Meter::hidden(), content, id, size, object };
-        if upload.save().await?.was_sent {
-            self.meters.sent_bytes.inc_by(size);
+            match outcome {
+                Err(error) => self.fail(job, error),
+                Ok(()) if job.awaited.is_empty() => {}
+                Ok(()) => _ = self.waiting.insert(job.key.clone(), job),
+            }
         }
         Ok(())
     }
-}
 
-/// A token that lacks the role gets the same status.
-fn is_locked(error: &anyhow::Error) -> bool {
-    is_forbidden(error) && error.to_string().contains(&CatalogError::Locked.to_string())
+    fn fail(&mut self, job: KeyJob, error: anyhow::Error) {
+        self.failures.note::<()>(Err(error).context(self.sites.bucket.url(&job.key)));
+        self.failed.insert(job.key, job.history);
+    }
 }

@@ -3,10 +3,11 @@
 use std::{
     net::SocketAddr,
     sync::{Arc, atomic::AtomicU64},
-    time::{Duration, SystemTime},
+    time::Duration,
 };
 
 use anyhow::Result;
+use nix::time::ClockId;
 use parking_lot::Mutex;
 use prometheus_client::{
     metrics::{counter::Counter, gauge::Gauge},
@@ -17,10 +18,17 @@ use crate::roles::service::serve_metrics;
 
 #[derive(Default)]
 pub struct Meters {
-    pub in_step_at: Arc<Mutex<Option<SystemTime>>>,
+    /// The copy has all that the original had at this [`uptime`].
+    pub in_step_at: Arc<Mutex<Option<Duration>>>,
+    pub inexact_keys: Counter,
     pub failed_keys: Gauge,
     pub changes: Counter,
     pub sent_bytes: Counter,
+}
+
+/// Nobody can set this clock, and it runs while the machine is suspended.
+pub fn uptime() -> Duration {
+    ClockId::CLOCK_BOOTTIME.now().expect("Linux has that clock").into()
 }
 
 impl Meters {
@@ -35,7 +43,7 @@ impl Meters {
         let in_step_at = self.in_step_at.clone();
         tokio::spawn(async move {
             loop {
-                let age = in_step_at.lock().map(|it| it.elapsed().unwrap_or_default());
+                let age = in_step_at.lock().map(|it| uptime().saturating_sub(it));
                 lag.set(age.map_or(f64::INFINITY, |it| it.as_secs_f64()));
                 tokio::time::sleep(Duration::from_millis(250)).await;
             }

@@ -9,35 +9,34 @@ use std::collections::BTreeSet;
 use protocol::{
     ContentId, VersionId,
     catalog::Tags,
-    events::{Event, EventKind},
-    objects::{KeyVersion, ObjectDetails},
+    fixity::Date,
+    objects::{KeyVersion, ObjectDetails, ObjectSummary},
 };
-use serde::{Deserialize, Serialize};
 
-/// What events say has left a key of the original.
-#[derive(Clone, Default, Serialize, Deserialize)]
-pub struct Deletions {
-    /// These have ceased to be its current value.
-    displaced: BTreeSet<ContentId>,
-    /// A version with these bytes has been removed. `None` stands for a delete marker.
-    removed: BTreeSet<Option<ContentId>>,
-    /// The copy has refused to remove these versions.
-    #[serde(skip)]
+use super::history::Deletions;
+
+/// What the copy has refused.
+#[derive(Default)]
+pub struct Refusals {
+    /// To remove these versions of its own.
     pub locked: BTreeSet<VersionId>,
+    /// To take the ETags of these versions of the original,
+    pub etags: BTreeSet<VersionId>,
+    /// or to take these at all, since they are lost or invalid.
+    pub skipped: BTreeSet<VersionId>,
 }
 
-impl Deletions {
-    pub fn note(&mut self, event: &Event) {
-        self.displaced.extend(match event.what {
-            EventKind::Delete | EventKind::DeleteVersion => event.id,
-            _ => event.replaced.filter(|_| event.replaced != event.id),
-        });
-        if event.what == EventKind::DeleteVersion {
-            self.removed.insert(event.id);
-        }
-    }
+pub struct Planner<'a> {
+    /// With none, no deletion is passed on.
+    pub deletions: Option<&'a Deletions>,
+    pub refusals: &'a Refusals,
+    /// A version of the copy that is older may be one that the original has forgotten, or never had.
+    pub known_since: Date,
+    /// The copy takes no later date.
+    pub now: Date,
 }
 
+#[derive(Clone, Copy)]
 pub enum Step<'a> {
     Copy(&'a ObjectDetails),
     Tag(VersionId, &'a Tags),
@@ -46,58 +45,111 @@ pub enum Step<'a> {
     DeleteVersion(VersionId),
 }
 
-/// Both lists have the oldest first. With no `deletions`, none is passed on.
-pub fn plan<'a>(
-    original: &'a [KeyVersion],
-    copy: &[KeyVersion],
-    deletions: Option<&Deletions>,
-) -> Vec<Step<'a>> {
-    let is_wanted = |version: &&KeyVersion| match &version.object {
-        None => deletions.is_some(),
-        Some(object) => !object.summary.lost || copy.iter().any(|it| is_copy_of(it, version)),
-    };
-    let wanted = Vec::from_iter(original.iter().filter(is_wanted));
-    // Versions can only be added at the end. So all that follow the first missing one are added.
-    let mut rest = copy.iter();
-    let present = wanted.iter().take_while(|version| rest.any(|it| is_copy_of(it, version)));
-    let (present, mut missing) = wanted.split_at(present.count());
-
-    let (mut steps, mut matched, mut rest) = (vec![], BTreeSet::new(), copy.iter());
-    for &version in present.iter().rev() {
-        let twin = rest.rfind(|it| is_copy_of(it, version)).expect("they are there in this order");
-        matched.insert(twin.version);
-        if let Some((ours, theirs)) = version.object.as_ref().zip(twin.object.as_ref())
-            && ours.attributes.tags != theirs.attributes.tags
-        {
-            steps.push(Step::Tag(twin.version, &ours.attributes.tags));
-        }
-    }
-    let (doomed, kept): (Vec<_>, Vec<_>) = copy.iter().partition(|it| {
-        !matched.contains(&it.version)
-            && deletions.is_some_and(|all| {
-                all.removed.contains(&id_of(it)) && !all.locked.contains(&it.version)
-            })
-    });
-    let current = kept.last();
-    let is_covered = current.is_some_and(|it| !matched.contains(&it.version));
-    if missing.is_empty() && is_covered && original.last().is_some_and(|it| is_wanted(&it)) {
-        missing = &wanted[wanted.len() - 1..];
-    }
-    steps.extend(missing.iter().map(|it| it.object.as_ref().map_or(Step::Delete, Step::Copy)));
-    steps.extend(doomed.iter().map(|it| Step::DeleteVersion(it.version)));
-    let evidence = deletions.zip(current.and_then(|it| id_of(it)));
-    if original.is_empty() && evidence.is_some_and(|(all, id)| all.displaced.contains(&id)) {
-        steps.push(Step::Delete);
-    }
-    steps
+#[derive(Default)]
+pub struct Plan<'a> {
+    /// Removals come last, and the oldest first, so that none uncovers a version that is to go.
+    pub steps: Vec<Step<'a>>,
+    /// A version has another date or ETag in the copy, and that can't be mended.
+    pub is_inexact: bool,
+    /// The copy serves a value that may have been deleted, or only forgotten.
+    pub is_in_doubt: bool,
 }
 
-fn id_of(version: &KeyVersion) -> Option<ContentId> {
-    version.object.as_ref().map(|it| it.summary.id)
+impl Planner<'_> {
+    /// Both lists have the oldest first.
+    pub fn plan<'a>(&self, original: &'a [KeyVersion], copy: &[KeyVersion]) -> Plan<'a> {
+        let is_wanted = |it: &&KeyVersion| match it.object {
+            None => self.deletions.is_some(),
+            Some(_) => !self.refusals.skipped.contains(&it.version),
+        };
+        let wanted = Vec::from_iter(original.iter().filter(is_wanted));
+        let has_current = original.last().is_some_and(|it| is_wanted(&it));
+        let twins = self.twins(&wanted, copy, has_current);
+
+        let mut plan = Plan::default();
+        for (version, &twin) in wanted.iter().zip(&twins) {
+            let twin = &copy[twin];
+            plan.is_inexact |= !is_exact(twin, version);
+            if let Some((ours, theirs)) = version.object.as_ref().zip(twin.object.as_ref())
+                && ours.attributes.tags != theirs.attributes.tags
+            {
+                plan.steps.push(Step::Tag(twin.version, &ours.attributes.tags));
+            }
+        }
+        // Versions can only be added at the end. So all that follow the first missing one are added.
+        let missing = wanted[twins.len()..].iter();
+        plan.steps.extend(missing.map(|it| it.object.as_ref().map_or(Step::Delete, Step::Copy)));
+
+        let unmatched = (0..copy.len()).filter(|at| twins.binary_search(at).is_err());
+        let mut doomed = BTreeSet::from_iter(unmatched.filter(|&at| self.may_remove(&copy[at])));
+        let left_on_top = (0..copy.len()).rfind(|at| !doomed.contains(at));
+        if let Some((deletions, at)) = self.deletions.zip(left_on_top)
+            && let Some(left) = summary(&copy[at]).filter(|_| original.is_empty())
+        {
+            let marker = (at..copy.len()).rfind(|&above| copy[above].object.is_none());
+            let would_come_back = at + 1 < copy.len() && left.modified >= self.known_since;
+            if let Some(marker) = marker {
+                doomed.remove(&marker);
+            } else if would_come_back || deletions.displaced.contains(&left.id) {
+                plan.steps.push(Step::Delete);
+            } else {
+                plan.is_in_doubt = deletions.doubtful.contains(&left.id);
+            }
+        }
+        plan.steps.extend(doomed.iter().map(|&at| Step::DeleteVersion(copy[at].version)));
+        plan
+    }
+
+    /// Where the copy has the first so many of these versions.
+    fn twins(&self, wanted: &[&KeyVersion], copy: &[KeyVersion], has_current: bool) -> Vec<usize> {
+        let mut rest = 0..copy.len();
+        let earliest = |version: &&KeyVersion| rest.find(|&at| has_value_of(&copy[at], version));
+        let earliest = Vec::from_iter(wanted.iter().map_while(earliest));
+        let (mut twins, mut end) = (vec![], copy.len());
+        for (nth, mut start) in earliest.into_iter().enumerate().rev() {
+            let version = wanted[nth];
+            if has_current && nth + 1 == wanted.len() {
+                start = start.max(copy.iter().rposition(|it| !self.may_remove(it)).unwrap_or(0));
+            }
+            let alike = || (start..end).rev().filter(|&at| has_value_of(&copy[at], version));
+            let twin = alike()
+                .find(|&at| is_exact(&copy[at], version))
+                .or_else(|| alike().find(|&at| !self.can_do_better(&copy[at], version)))
+                // It isn't worth adding all the later ones again.
+                .or_else(|| alike().next().filter(|_| !twins.is_empty()));
+            if let Some(twin) = twin {
+                twins.push(twin);
+                end = twin;
+            }
+        }
+        twins.reverse();
+        twins
+    }
+
+    /// Whether a new copy would have a truer ETag or date. A key's dates never go back.
+    fn can_do_better(&self, copy: &KeyVersion, original: &KeyVersion) -> bool {
+        summary(copy).zip(summary(original)).is_some_and(|(copy, original)| {
+            copy.etag != original.etag && !self.refusals.etags.contains(&original.version)
+                || copy.modified < original.modified && original.modified <= self.now
+        })
+    }
+
+    fn may_remove(&self, version: &KeyVersion) -> bool {
+        self.deletions.is_some_and(|it| it.removed.contains(&id_of(version)))
+            && !self.refusals.locked.contains(&version.version)
+    }
+}
+
+pub fn summary(version: &KeyVersion) -> Option<&ObjectSummary> {
+    version.object.as_ref().map(|it| &it.summary)
+}
+
+pub fn id_of(version: &KeyVersion) -> Option<ContentId> {
+    summary(version).map(|it| it.id)
 }
 
 /// But for its tags, which can change. One that is lost has to be sent again.
-fn is_copy_of(copy: &KeyVersion, original: &KeyVersion) -> bool {
+fn has_value_of(copy: &KeyVersion, original: &KeyVersion) -> bool {
     id_of(copy) == id_of(original)
         && copy.object.iter().zip(&original.object).all(|(copy, original)| {
             !copy.summary.lost
@@ -106,99 +158,10 @@ fn is_copy_of(copy: &KeyVersion, original: &KeyVersion) -> bool {
         })
 }
 
-/// Whether the copy lacks a version that can't be read.
-pub fn lacks_lost_version(original: &[KeyVersion], copy: &[KeyVersion]) -> bool {
-    let mut lost = original.iter().filter(|it| it.object.iter().any(|it| it.summary.lost));
-    lost.any(|version| !copy.iter().any(|it| is_copy_of(it, version)))
+fn is_exact(copy: &KeyVersion, original: &KeyVersion) -> bool {
+    let both = summary(copy).zip(summary(original));
+    both.is_none_or(|(one, other)| (&one.etag, one.modified) == (&other.etag, other.modified))
 }
 
 #[cfg(test)]
-mod tests {
-    use itertools::Itertools;
-    use protocol::objects::ObjectSummary;
-
-    use super::*;
-
-    fn id(letter: u8) -> Option<ContentId> {
-        (letter != b'-').then_some(ContentId([letter.to_ascii_lowercase(); 32]))
-    }
-
-    /// A letter is an object, which is lost if that is a capital, and `-` is a delete marker.
-    fn versions(letters: &str) -> Vec<KeyVersion> {
-        let version = |(nth, letter): (u8, u8)| {
-            let (version, lost) = (VersionId([nth; 16]), letter.is_ascii_uppercase());
-            let object = id(letter).map(|id| {
-                let (key, size, modified, etag, attributes) = Default::default();
-                let summary = ObjectSummary { key, id, size, modified, etag, version, lost };
-                ObjectDetails { summary, attributes }
-            });
-            KeyVersion { version, is_null: false, object }
-        };
-        (0..).zip(letters.bytes()).map(version).collect()
-    }
-
-    /// What the copy becomes. The events are of what was displaced, and of what was removed.
-    fn mirror(original: &str, copy: &str, events: Option<(&str, &str)>) -> String {
-        let deletions = events.map(|(displaced, removed)| Deletions {
-            displaced: displaced.bytes().chain(removed.bytes()).filter_map(id).collect(),
-            removed: removed.bytes().map(id).collect(),
-            locked: BTreeSet::new(),
-        });
-        let mut letters = copy.as_bytes().to_vec();
-        for step in plan(&versions(original), &versions(copy), deletions.as_ref()) {
-            match step {
-                Step::Copy(object) => letters.push(object.summary.id.0[0]),
-                Step::Delete => letters.push(b'-'),
-                Step::DeleteVersion(version) => letters[version.0[0] as usize] = b' ',
-                Step::Tag(..) => panic!("none has tags"),
-            }
-        }
-        String::from_utf8(letters).unwrap().replace(' ', "")
-    }
-
-    #[test]
-    fn a_copy_gains_what_it_lacks_and_loses_only_what_events_name() {
-        for (why, original, copy, events, expected) in [
-            ("it goes on", "abab", "ab", None, "abab"),
-            ("a marker is a deletion", "a-b-", "", None, "ab"),
-            ("which can be passed on", "a-b-", "", Some(("", "")), "a-b-"),
-            ("and is then not undone", "a-", "a-", None, "a-"),
-            ("old versions have expired", "cd", "abc", None, "abcd"),
-            ("the newest was removed", "a", "ab", None, "aba"),
-            ("and that is passed on", "a", "ab", Some(("", "b")), "a"),
-            ("so is one of two with the same bytes", "ab", "aba", Some(("", "a")), "ab"),
-            ("and a marker's removal", "a", "a-", Some(("", "-")), "a"),
-            ("a key was deleted", "", "a", Some(("a", "")), "a-"),
-            ("a rebuild has forgotten it", "", "a", Some(("b", "c")), "a"),
-            ("or its old version", "b", "ab", Some(("a", "")), "ab"),
-            ("a lost version holds up no other", "aBc", "", None, "ac"),
-            ("nor does it displace its good copy", "aB", "ab", Some(("b", "b")), "ab"),
-            ("a lost copy is sent again", "a", "A", None, "Aa"),
-        ] {
-            assert_eq!(mirror(original, copy, events), expected, "{why}");
-        }
-    }
-
-    #[test]
-    fn from_any_state_one_pass_is_enough() {
-        let of_length = |len| (0..len).map(|_| "ab-".chars()).multi_cartesian_product();
-        let all = Vec::from_iter((0..=4).flat_map(of_length).map(String::from_iter));
-        for (original, copy) in all.iter().cartesian_product(&all) {
-            for events in [None, Some(("", "")), Some(("b", "a")), Some(("", "ab-"))] {
-                let after = mirror(original, copy, events);
-                assert_eq!(
-                    mirror(original, &after, events.and(Some(("", "")))),
-                    after,
-                    "{original} {copy}"
-                );
-                let (mut rest, is_wanted) =
-                    (after.chars(), |it: &char| events.is_some() || *it != '-');
-                assert!(original.chars().filter(is_wanted).all(|it| rest.contains(&it)));
-                assert!(
-                    original.chars().last().filter(is_wanted).is_none_or(|it| after.ends_with(it))
-                );
-                assert!(events.is_some() || !after.strip_prefix(copy).unwrap().contains('-'));
-            }
-        }
-    }
-}
+mod tests;

@@ -27,7 +27,7 @@ pub use self::{
     into_file::{Download, is_standard_output},
     meter::Meter,
     put::{Put, Receipt},
-    upload::{Content, Upload},
+    upload::{Content, Upload, unless_absent},
     window::SendWindow,
 };
 

@@ -223,7 +223,7 @@ pub async fn safe_copy(api: &Api, id: ContentId) -> Result<Option<Certificate>> 
 }
 
 /// A scoped token is not told whether the cluster has a blob.
-fn unless_absent<T>(outcome: Result<T>) -> Result<Option<T>> {
+pub fn unless_absent<T>(outcome: Result<T>) -> Result<Option<T>> {
     match outcome {
         Err(error) if is_not_found(&error) || is_forbidden(&error) => Ok(None),
         outcome => outcome.map(Some),

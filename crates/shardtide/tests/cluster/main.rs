@@ -42,6 +42,7 @@ mod lost_edits;
 mod lost_ledger;
 mod margin;
 mod mirror;
+mod mirror_safety;
 mod mounts;
 mod names;
 mod node_secrets;

@@ -15,7 +15,7 @@ use crate::{
     undelete::boto3,
 };
 
-fn mirror(from: &Cluster, to: &Cluster, flags: &str) -> Command {
+pub fn mirror(from: &Cluster, to: &Cluster, flags: &str) -> Command {
     let url = format!("--to {}", to.listing().gateways.join(","));
     let url = if flags.contains("--to ") { "" } else { &url };
     let mut command = from.command(&format!("mirror s3://reels {url} {flags}"));
@@ -35,7 +35,7 @@ print([it['Key'] for it in found.get('DeleteMarkers', [])])";
 }
 
 /// The current objects' keys and content IDs.
-fn objects(cluster: &Cluster) -> Vec<(String, ContentId)> {
+pub fn objects(cluster: &Cluster) -> Vec<(String, ContentId)> {
     let listed = cluster.run("ls -r s3://reels --json").stdout;
     let objects = listed.lines().map(|line| serde_json::from_str::<ObjectSummary>(line).unwrap());
     objects.map(|it| (it.key, it.id)).collect()

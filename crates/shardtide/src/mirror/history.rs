@@ -1,0 +1,53 @@
+//! What the original's events say of one key, for as long as that key is not in step.
+
+use std::collections::BTreeSet;
+
+use protocol::{
+    ContentId,
+    events::{Event, EventKind},
+};
+use serde::{Deserialize, Serialize};
+
+#[derive(Clone, Default, Serialize, Deserialize)]
+pub struct History {
+    pub deletions: Deletions,
+    /// Bytes that the key has been given while the mirror ran. If they have left it again, it may
+    /// have been for a key that no event has named yet.
+    pub arrived: BTreeSet<ContentId>,
+    /// The key's value may have gone back to the copy's, while a call to change that is held up.
+    pub needs_fence: bool,
+    /// The same of its tags.
+    pub needs_tag_fence: bool,
+}
+
+/// What has left the key.
+#[derive(Clone, Default, Serialize, Deserialize)]
+pub struct Deletions {
+    /// These have ceased to be its current value.
+    pub displaced: BTreeSet<ContentId>,
+    /// A version with these bytes has been removed. `None` stands for a delete marker.
+    pub removed: BTreeSet<Option<ContentId>>,
+    /// These may have been deleted, or a [rebuild](super::rebuilt) may have forgotten them.
+    pub doubtful: BTreeSet<ContentId>,
+}
+
+impl Deletions {
+    pub fn note(&mut self, event: &Event, has_versions: bool) {
+        self.displaced.extend(displaced_by(event));
+        // Without versioning, that is only another way to delete the key.
+        if event.what == EventKind::DeleteVersion && has_versions {
+            self.removed.insert(event.id);
+        }
+    }
+
+    pub fn note_doubtful(&mut self, event: &Event) {
+        self.doubtful.extend(displaced_by(event));
+    }
+}
+
+fn displaced_by(event: &Event) -> Option<ContentId> {
+    match event.what {
+        EventKind::Delete | EventKind::DeleteVersion => event.id,
+        _ => event.replaced.filter(|_| event.replaced != event.id),
+    }
+}

@@ -1,0 +1,319 @@
+//! Comparing one key on the two clusters, and carrying out its [plan](super::plan).
+//!
+//! The copy's time is taken before either side is read, and the copy refuses a step if the key has been
+//! edited since. So neither another mirror nor a slow line puts an old value over a newer one.
+
+use std::{
+    collections::BTreeSet,
+    mem,
+    time::{Duration, SystemTime},
+};
+
+use anyhow::{Error, Result, anyhow, bail, ensure};
+use protocol::{
+    ContentId, VersionId,
+    catalog::{CatalogError, Tags},
+    fixity::Date,
+    objects::{KeyVersion, NewObject, ObjectDetails, ObjectSummary},
+};
+use serde_json::json;
+use tokio::time::{Instant, sleep};
+
+use super::{
+    history::History,
+    last_name::{Leaving, history_of_spare, is_readable, spare_folder},
+    meters::Meters,
+    plan::{Planner, Refusals, Step, id_of, summary},
+    sites::{Buckets, Sites},
+};
+use crate::{
+    api::Api,
+    failure::{is_forbidden, is_invalid, is_overtaken, later},
+    output::{self, Output},
+    transfer::{Content, Meter, SendWindow, Upload, unless_absent},
+};
+
+/// So many times in a row may somebody else edit the copy's key first.
+const MOST_CONFLICTS: usize = 10;
+
+/// The copy takes no date in its future, so one that is no further off than this is waited for.
+const LONGEST_SKEW: Duration = Duration::from_secs(10);
+
+/// No key has it.
+const NO_VERSION: VersionId = VersionId([0; 16]);
+
+/// What is the same for all the keys of a round.
+pub struct Copier<'a> {
+    pub buckets: &'a Buckets,
+    pub passes_deletions: bool,
+    /// See [`Planner::known_since`].
+    pub known_since: Date,
+    /// The copy's date, and when it was heard.
+    pub copys_clock: (Date, Instant),
+    pub window: &'a SendWindow,
+    pub meters: &'a Meters,
+    pub output: Output,
+}
+
+pub struct KeyJob {
+    pub key: String,
+    pub history: History,
+    /// The keys that it waits for may be waiting for it.
+    pub may_use_spare: bool,
+    /// The spare key that it has made.
+    pub spare: Option<String>,
+    /// It is not in step until one of these is.
+    pub awaited: Vec<String>,
+}
+
+impl KeyJob {
+    pub fn new(key: String, history: History) -> KeyJob {
+        KeyJob { key, history, may_use_spare: false, spare: None, awaited: vec![] }
+    }
+}
+
+impl Copier<'_> {
+    pub async fn run(&self, sites: &Sites<'_>, leaving: &Leaving, job: &mut KeyJob) -> Result<()> {
+        let (refusals, why_skipped, conflicts) = Default::default();
+        KeyRun { copier: self, sites, leaving, job, refusals, why_skipped, conflicts }
+            .finish()
+            .await
+    }
+
+    fn copys_date(&self) -> SystemTime {
+        SystemTime::from(self.copys_clock.0) + self.copys_clock.1.elapsed()
+    }
+}
+
+struct KeyRun<'a> {
+    copier: &'a Copier<'a>,
+    sites: &'a Sites<'a>,
+    leaving: &'a Leaving,
+    job: &'a mut KeyJob,
+    refusals: Refusals,
+    why_skipped: Option<Error>,
+    conflicts: usize,
+}
+
+impl KeyRun<'_> {
+    async fn finish(mut self) -> Result<()> {
+        let (Sites { from, to, bucket, prefix }, key) = (self.sites, self.job.key.clone());
+        let Copier { buckets, known_since, meters, .. } = *self.copier;
+        let deletes = self.copier.passes_deletions || history_of_spare(prefix, &key).is_some();
+        let mut is_carried_out = false;
+        loop {
+            let as_planned = to.as_of_now().await?;
+            let (original, copy) =
+                tokio::try_join!(bucket.versions(from, &key), bucket.versions(to, &key))?;
+            let fits = buckets.copy_keeps_versions() || original.iter().all(|it| it.is_null);
+            ensure!(fits, later("versioning has only just been enabled"));
+            let deletions = deletes.then_some(&self.job.history.deletions);
+            let now = self.copier.copys_date().into();
+            let planner = Planner { deletions, refusals: &self.refusals, known_since, now };
+            let plan = planner.plan(&original, &copy);
+            // Whatever has happened since a whole plan was carried out has an event to come.
+            if !plan.steps.is_empty() && !is_carried_out {
+                is_carried_out = self.carry_out(as_planned, &plan.steps, &copy).await?;
+                ensure!(
+                    self.conflicts < MOST_CONFLICTS,
+                    later("the copy's key keeps being edited")
+                );
+                if !self.job.awaited.is_empty() {
+                    return Ok(());
+                }
+            } else if self.fence().await? {
+                is_carried_out = false;
+            } else {
+                if plan.is_inexact {
+                    meters.inexact_keys.inc();
+                    let why =
+                        "a version has another date or ETag in the copy, which can't be mended";
+                    eprintln!("{}: {why}", bucket.url(&key));
+                }
+                ensure!(
+                    !plan.is_in_doubt,
+                    "only the copy has it, and the original's rebuild may have forgotten it; \
+                     mirror it back, or delete it from the copy"
+                );
+                return self.find_what_has_moved_on(&copy).await;
+            }
+        }
+    }
+
+    async fn find_what_has_moved_on(self, copy: &[KeyVersion]) -> Result<()> {
+        self.why_skipped.map_or(Ok(()), Err)?;
+        let copied = BTreeSet::from_iter(copy.iter().filter_map(id_of));
+        for &id in self.job.history.arrived.difference(&copied) {
+            self.job.awaited.extend(self.leaving.lacking(self.sites, id).await?);
+        }
+        Ok(())
+    }
+
+    /// Makes edits that change nothing, after which the copy refuses any call that is still held up,
+    /// even a dead mirror's. Says whether any was needed.
+    async fn fence(&mut self) -> Result<bool> {
+        let (Sites { to, bucket, .. }, KeyJob { key, history, .. }) = (self.sites, &mut *self.job);
+        if history.needs_fence {
+            unless_absent(bucket.delete(to, key, Some(NO_VERSION)).await)?;
+        }
+        if history.needs_tag_fence {
+            unless_absent(bucket.tag(to, key, NO_VERSION, &Tags::new()).await)?;
+        }
+        Ok(mem::take(&mut history.needs_fence) | mem::take(&mut history.needs_tag_fence))
+    }
+
+    /// Says whether it has taken every step. Otherwise the key has to wait, or needs a new plan.
+    async fn carry_out(
+        &mut self,
+        mut to: Api,
+        steps: &[Step<'_>],
+        copy: &[KeyVersion],
+    ) -> Result<bool> {
+        let (Sites { from, bucket, .. }, buckets) = (self.sites, self.copier.buckets);
+        if steps.iter().any(|it| matches!(it, Step::Delete | Step::DeleteVersion(_))) {
+            let is_same = bucket.details(from).await?.generation == buckets.original.generation;
+            ensure!(is_same, later("the original has just been rebuilt, or made anew"));
+        }
+        let mut known = BTreeSet::from_iter(copy.iter().map(|it| it.version));
+        let taken = Vec::from_iter(steps.iter().map(|&it| self.taken_by(it, copy)));
+        let going = BTreeSet::from_iter(taken.iter().flatten().map(|it| it.version));
+        let staying = copy.iter().filter(|it| !going.contains(&it.version));
+        let mut named = BTreeSet::from_iter(staying.filter_map(id_of));
+        for (nth, (&step, taken)) in steps.iter().zip(taken).enumerate() {
+            // The last step has used the stamp up. To read every version again would take a time that
+            // grows with their square, so within a run of like steps only the newest are.
+            if let Some(last) = steps[..nth].last() {
+                let added = match (last, step) {
+                    (Step::Copy(_) | Step::Delete, Step::Copy(_) | Step::Delete) => 1,
+                    (Step::DeleteVersion(_), Step::DeleteVersion(_)) => 0,
+                    _ => return Ok(false),
+                };
+                to = self.sites.to.as_of_now().await?;
+                let newest = bucket.version_page(&to, &self.job.key, None).await?.versions;
+                if newest.iter().filter(|it| known.insert(it.version)).count() != added {
+                    return Ok(false);
+                }
+            }
+            if let Step::Copy(object) = step {
+                named.insert(object.summary.id);
+            }
+            if let Some(taken) = taken.filter(|it| !it.lost && !named.contains(&it.id))
+                && !self.may_take_name(step, taken.id).await?
+            {
+                return Ok(false);
+            }
+            if let Err(error) = self.take(&to, step).await {
+                return self.note_refusal(step, error).map(|()| false);
+            }
+        }
+        Ok(true)
+    }
+
+    /// The version of the copy that a step removes or replaces.
+    fn taken_by<'a>(&self, step: Step, copy: &'a [KeyVersion]) -> Option<&'a ObjectSummary> {
+        summary(match step {
+            Step::DeleteVersion(id) => {
+                &copy[copy.binary_search_by_key(&id, |it| it.version).ok()?]
+            }
+            Step::Copy(_) | Step::Delete if !self.copier.buckets.copy_keeps_versions() => {
+                copy.iter().find(|it| it.is_null)?
+            }
+            _ => return None,
+        })
+    }
+
+    async fn may_take_name(&mut self, step: Step<'_>, id: ContentId) -> Result<bool> {
+        let Sites { to, bucket, prefix, .. } = self.sites;
+        self.job.awaited = self.leaving.awaited_by(self.sites, &self.job.key, id).await?;
+        // Nobody waits for a deletion.
+        if !self.job.awaited.is_empty() && self.job.may_use_spare && matches!(step, Step::Copy(_)) {
+            let key = self.job.spare.insert(format!("{}{id}", spare_folder(prefix))).clone();
+            let (attributes, etag, modified) = Default::default();
+            bucket.name_blob(to, &NewObject { key, id, attributes, etag, modified }, None).await?;
+            self.job.awaited.clear();
+        }
+        Ok(self.job.awaited.is_empty())
+    }
+
+    async fn take(&mut self, to: &Api, step: Step<'_>) -> Result<()> {
+        let (bucket, key) = (self.sites.bucket, &self.job.key);
+        let (what, outcome) = match step {
+            Step::Copy(object) => ("copy", self.copy(to, object.clone()).await),
+            Step::Tag(version, tags) => ("tag", bucket.tag(to, key, version, tags).await),
+            Step::Delete => ("delete", bucket.delete(to, key, None).await),
+            Step::DeleteVersion(it) => ("delete_version", bucket.delete(to, key, Some(it)).await),
+        };
+        outcome?;
+        match step {
+            Step::Tag(..) => self.job.history.needs_tag_fence = false,
+            _ => self.job.history.needs_fence = false,
+        }
+        self.conflicts = 0;
+        self.copier.meters.changes.inc();
+        let mut answer = json!({"what": what, "bucket": bucket.name, "key": key});
+        let mut line = format!("{what} {}", bucket.url(key));
+        if let Step::Copy(ObjectDetails { summary, .. }) = step {
+            (answer["id"], answer["size"]) = (json!(summary.id), json!(summary.size));
+            line += &format!(" ({})", output::size(summary.size));
+        }
+        self.copier.output.show(&answer, line)
+    }
+
+    /// Gives the error back, unless another plan can do without the step.
+    fn note_refusal(&mut self, step: Step, error: Error) -> Result<()> {
+        let says = |words: &str| error.to_string().contains(words);
+        match step {
+            _ if is_overtaken(&error) => self.conflicts += 1,
+            // As a failure it would be tried for years. A token that lacks the role gets the same status.
+            Step::DeleteVersion(it)
+                if is_forbidden(&error) && says(&CatalogError::Locked.to_string()) =>
+            {
+                let url = self.sites.bucket.url(&self.job.key);
+                eprintln!("{url}: the copy keeps a version that is locked");
+                self.refusals.locked.insert(it);
+            }
+            Step::Copy(ObjectDetails { summary, .. }) => {
+                if is_invalid(&error) && says("ETag") && self.refusals.etags.insert(summary.version)
+                {
+                    return Ok(());
+                }
+                // Bytes that were damaged on their way may come whole next time.
+                ensure!(error.is::<Lost>() || is_invalid(&error) && !says("hash to"), error);
+                self.refusals.skipped.insert(summary.version);
+                self.why_skipped = Some(if error.is::<Lost>() { later(error) } else { error });
+            }
+            _ => bail!(error),
+        }
+        Ok(())
+    }
+
+    async fn copy(
+        &self,
+        api: &Api,
+        ObjectDetails { summary, attributes }: ObjectDetails,
+    ) -> Result<()> {
+        let (Sites { from, bucket, .. }, Copier { window, meters, .. }) = (self.sites, self.copier);
+        let ObjectSummary { key, id, size, modified, etag, version, lost } = summary;
+        let ahead = SystemTime::from(modified).duration_since(self.copier.copys_date());
+        if let Some(ahead) = ahead.ok().filter(|&it| it <= LONGEST_SKEW) {
+            sleep(ahead).await;
+        }
+        let etag = Some(etag).filter(|_| !self.refusals.etags.contains(&version));
+        let object = NewObject { key, id, attributes, etag, modified: Some(modified) };
+        if lost {
+            // The copy may have the bytes under another name.
+            ensure!(is_readable(api, id).await?, anyhow!(Lost));
+            return bucket.name_blob(api, &object, None).await.map(drop);
+        }
+        let (content, object) = (Content::Remote(from), Some((*bucket, object)));
+        let upload = Upload { api, window, meter: Meter::hidden(), content, id, size, object };
+        if upload.save().await?.was_sent {
+            meters.sent_bytes.inc_by(size);
+        }
+        Ok(())
+    }
+}
+
+#[derive(Debug, thiserror::Error)]
+#[error("a version of it is lost: too few nodes have its bytes")]
+struct Lost;

@@ -1,0 +1,70 @@
+//! The two clusters, and the bucket as each has it.
+
+use std::time::Duration;
+
+use anyhow::{Context, Result, ensure};
+use protocol::{
+    events::{EventPage, ListedEvent},
+    fixity::Date,
+    objects::{BucketDetails, VersioningStatus},
+};
+
+use crate::{
+    api::Api,
+    bucket::Bucket,
+    failure::{is_forbidden, usage},
+};
+
+pub struct Sites<'a> {
+    pub from: Api,
+    pub to: Api,
+    pub bucket: &'a Bucket,
+    pub prefix: &'a str,
+}
+
+pub struct Buckets {
+    pub original: BucketDetails,
+    pub copy: BucketDetails,
+    /// When the original was made.
+    pub created: Date,
+    /// Whether the original's ledger has ever been rebuilt.
+    pub is_rebuilt: bool,
+}
+
+impl<'a> Sites<'a> {
+    pub fn without_retries(&self) -> Sites<'a> {
+        let [from, to] = [&self.from, &self.to].map(|it| it.retrying_for(Duration::ZERO));
+        Sites { from, to, ..*self }
+    }
+
+    /// Makes the copy's, if need be.
+    pub async fn buckets(&self) -> Result<Buckets> {
+        let original = self.bucket.details(&self.from).await.context("the original")?;
+        let has_versions = original.versioning != VersioningStatus::Off;
+        let copy = self.bucket.make(&self.to, has_versions).await.map_err(|error| {
+            match has_versions && is_forbidden(&error) {
+                true => error.context("the copy needs versioning, which only an admin can enable"),
+                false => error.context("the copy"),
+            }
+        })?;
+        ensure!(original.generation != copy.generation, usage("--to names the same cluster"));
+        let (last_rebuild, created) =
+            original.rebuild_and_creation().context("the original's generation makes no sense")?;
+        Ok(Buckets { original, copy, created, is_rebuilt: last_rebuild.0 != 0 })
+    }
+}
+
+impl Buckets {
+    pub fn copy_keeps_versions(&self) -> bool {
+        self.copy.versioning == VersioningStatus::Enabled
+    }
+
+    /// Leaves out those of any other bucket that has had the original's name.
+    pub fn events_of_keys<'a>(
+        &self,
+        page: &'a EventPage,
+    ) -> impl Iterator<Item = (&'a String, &'a ListedEvent)> {
+        let own = page.events.iter().filter(|it| it.event.bucket_created == Some(self.created));
+        own.filter_map(|it| Some((it.event.key.as_ref()?, it)))
+    }
+}

@@ -1,0 +1,111 @@
+//! A copy is never the worse for its original, and `mirror` exits with 0 only if it is in step.
+
+use ledger::testing::Scratch;
+
+use crate::{
+    harness::{Cluster, Ran, eventually, nodes, shell},
+    mirror::{mirror, objects},
+    undelete::boto3,
+};
+
+pub const GRID: &str = "--nodes 5 --shards 20 --tolerate 4 --code grid";
+
+fn python(script: &str, class: &str) {
+    let (from, to) = Cluster::two(GRID, GRID);
+    let (folder, second) = (concat!(env!("CARGO_MANIFEST_DIR"), "/tests/s3"), to.path("cluster"));
+    shell(&from, &format!("SECOND_CLUSTER={second:?} python3 -B '{folder}/{script}' {class}"));
+}
+
+fn keys(cluster: &Cluster) -> Vec<String> {
+    objects(cluster).into_iter().map(|(key, _)| key).collect()
+}
+
+#[test]
+fn only_what_has_been_deleted_goes() {
+    python("mirror_cases.py", "Deletions");
+}
+
+#[test]
+fn a_call_that_comes_late_undoes_nothing() {
+    python("mirror_cases.py", "LateCalls");
+}
+
+#[test]
+fn in_step_is_true() {
+    python("mirror_cases.py", "InStep");
+}
+
+macro_rules! random_histories {
+    ($($kind:ident),*) => {
+        mod random_histories {$(
+            #[test]
+            fn $kind() {
+                super::python("mirror_histories.py", concat!("Histories.test_", stringify!($kind)));
+            }
+        )*}
+    };
+}
+
+random_histories!(plain, plain_to_versioned, plain_to_locked, versioned, suspended, locked);
+
+#[test]
+fn a_renamed_file_that_the_original_has_lost_gets_its_new_name_from_the_copy() {
+    let (from, to) = Cluster::two(GRID, GRID);
+    let fill = "for bucket in 'reels', 'other':
+    s3.create_bucket(Bucket=bucket)
+for key in 'inbox', 'leaving':
+    s3.put_object(Bucket='reels', Key=key, Body=key * 100_000)";
+    boto3(&from, fill);
+    Ran::of(&mut mirror(&from, &to, "")).ok();
+    let rename = "for key, bucket in ('inbox', 'reels'), ('leaving', 'other'):
+    s3.copy_object(Bucket=bucket, Key='final', CopySource=f'reels/{key}')
+    s3.delete_object(Bucket='reels', Key=key)";
+    boto3(&from, rename);
+    from.wipe(&nodes(0..3));
+    from.start(&nodes(0..3));
+    eventually("the loss is known", || from.run("ls s3://reels").stdout.contains("LOST"));
+    Ran::of(&mut mirror(&from, &to, "--delete")).fails(75, "lost under another name");
+    assert_eq!(keys(&to), ["final", "leaving"]);
+}
+
+#[test]
+fn after_a_rebuild_a_mistake_that_was_undone_deletes_nothing() {
+    let db = Scratch::sqlite();
+    let (from, to) = Cluster::two(&format!("{GRID} --ledger {}", db.url()), GRID);
+    let run = || Ran::of(&mut mirror(&from, &to, "--delete"));
+    let head = "put = lambda key, body='': s3.put_object(Bucket='reels', Key=key, Body=key + body)
+remove = lambda key, it: s3.delete_object(Bucket='reels', Key=key, VersionId=it['VersionId'])
+current = lambda key: s3.head_object(Bucket='reels', Key=key)";
+    let edit = |code: &str| boto3(&from, &format!("{head}\n{code}"));
+    edit(
+        "s3.create_bucket(Bucket='reels')
+s3.put_bucket_versioning(Bucket='reels', VersioningConfiguration={'Status': 'Enabled'})
+for key in 'deleted', 'doubled', 'overwritten', 'pruned', 'pruned':
+    put(key)",
+    );
+    let last_old = shell(&from, "shardtide events --json | tail -1 | cut -d '\"' -f 4");
+    edit("put('recent'), put('later')");
+    run().ok();
+    edit(
+        "remove('deleted', s3.delete_object(Bucket='reels', Key='deleted'))
+remove('doubled', put('doubled'))
+remove('overwritten', put('overwritten', 'by a draft'))
+remove('pruned', current('pruned'))
+remove('recent', current('recent'))",
+    );
+
+    // With no backup, a rebuild forgets the edits that are over 30 days old.
+    from.kill(&from.names());
+    db.lose();
+    from.run("ledger rebuild --dir cluster").ok();
+    db.execute("DELETE FROM objects WHERE CAST(substr(path, -5) AS TEXT) != 'later'");
+    db.execute(format!("DELETE FROM events WHERE id <= x'{}'", last_old.trim()).leak());
+    run().fails(1, "may have forgotten it");
+    assert_eq!(keys(&to), ["deleted", "doubled", "later", "overwritten", "pruned"]);
+    edit("remove('later', current('later'))");
+    run().fails(1, "may have forgotten it");
+    assert_eq!(keys(&to), ["deleted", "doubled", "overwritten", "pruned"]);
+    Ran::of(&mut mirror(&to, &from, "")).ok();
+    run().ok();
+    assert_eq!(objects(&from), objects(&to));
+}
