@@ -7,7 +7,7 @@ use protocol::{
     Call, Cause, Certificate, ContentId, Epoch, Moment, MultipartId, StripeId,
     catalog::{
         Answer, CatalogError, Checked, CommitBlob, CommittedBlob, Duplicate, Edit, EditClass,
-        Idempotent, ListBlobs, Question, QuestionClass, Reference, Refusals, Source,
+        Idempotent, ListBlobs, Reference, Refusals, Source,
     },
     edits::{FindEdit, FoundEdit},
     fleet::Fleet,
@@ -33,7 +33,7 @@ use crate::{
 const SAVE_COMMAND_WITHIN: Duration = Duration::from_secs(5);
 
 /// A token that the ledger has lost is refused like one that was revoked.
-fn is_absence(refusal: &CatalogError) -> bool {
+pub(crate) fn is_absence(refusal: &CatalogError) -> bool {
     refusal.is_absence() || *refusal == CatalogError::Revoked
 }
 
@@ -49,35 +49,6 @@ fn before(ContentId(mut id): ContentId) -> Option<ContentId> {
 }
 
 impl Client {
-    /// Asks for an editor. An answer that denies anything, or says what a name is, comes from a
-    /// ledger that the nodes have vouched for since this call (rule 6).
-    pub async fn ask<T, Q: Question<Reply = Answer<T>>>(&self, question: &Q) -> Result<T> {
-        let (answer, may_deny) = match Q::CLASS {
-            QuestionClass::ById => (self.call(question).await?, false),
-            QuestionClass::ByName => {
-                self.call_with_fresh_marks(MarkQuorum::ForRead, Lane::of::<Q>(), question).await?
-            }
-            QuestionClass::Listing => (self.call_vouched(question).await?, true),
-        };
-        if may_deny || !answer.as_ref().is_err_and(is_absence) {
-            return Ok(answer?);
-        }
-        self.ask_vouched(question).await
-    }
-
-    /// For an answer that is shown as a list, and so denies all that it leaves out.
-    pub async fn ask_vouched<T>(&self, question: &impl Question<Reply = Answer<T>>) -> Result<T> {
-        Ok(self.call_vouched(question).await??)
-    }
-
-    /// Like [`Client::ask`] for an upload, which waits for the ledger if that is away.
-    pub async fn ask_with_retries<T>(
-        &self,
-        question: &impl Question<Reply = Answer<T>>,
-    ) -> Result<T> {
-        with_retries(|| self.ask(question)).await
-    }
-
     /// Takes the ledger's word alone. For what is no denial to an editor.
     pub async fn relay<T>(&self, call: &impl Call<Reply = Answer<T>>) -> Result<T> {
         Ok(self.call(call).await??)
@@ -151,7 +122,9 @@ impl Client {
             // Only their clocks could order the edits of two copies of the ledger.
             Some(FoundEdit { moment, unsaved }) => {
                 let commit = Commit::new(moment.commit_number, asked, unsaved);
-                self.confirm_commit_unforked(commit, class == EditClass::Conditional).await?
+                let is_attested =
+                    class == EditClass::Conditional || class.is_attested() && outcome.is_ok();
+                self.confirm_commit_unforked(commit, is_attested).await?
             }
             None if outcome.is_ok() => {
                 return Err(Error::unavailable(Cause::Coordinator, "the ledger has lost the edit"));
@@ -163,10 +136,13 @@ impl Client {
 
     /// Waits until a retirement or a setting would outlive the ledger, and says whether it would. If too
     /// few nodes can store it, it stands all the same: such commands are how an operator gets out of that.
-    pub async fn try_to_save<E>(&self, command: &Idempotent<E>) -> bool {
+    pub async fn try_to_save<E: Edit>(&self, command: &Idempotent<E>) -> bool {
         let saving = async {
             match self.call_with_retries(&FindEdit { key: command.0 }).await?.map(|it| it.moment) {
                 Some(Moment { epoch: Epoch(0), .. }) => Ok(()),
+                Some(moment) if command.1.class().is_attested() => {
+                    self.confirm_commit_unforked(Commit::numbered(moment.commit_number), true).await
+                }
                 Some(moment) => self.replicate_mark(moment.commit_number).await,
                 None => Err(Error::unavailable(Cause::Coordinator, "the ledger has lost the edit")),
             }
@@ -210,15 +186,14 @@ impl Client {
         asked: Instant,
         outcome: Result<CommittedBlob>,
     ) -> Result<CommittedBlob> {
-        let mut committed = outcome?;
+        let Ok(mut committed) = outcome else { return self.saved(edit, outcome).await };
         self.found.doubt(edit.1.id);
         if edit.1.source.is_some() && self.found.has(edit.1.id) {
             // The upload may have revived it, or replaced its stripes.
             timeout(SILENT_AFTER, self.look_again(edit.1.id)).await.ok();
         }
         let commit = Commit::new(committed.moment.commit_number, asked, committed.unsaved.take());
-        let is_conditional = edit.1.class() == EditClass::Conditional;
-        self.confirm_commit_unforked(commit, is_conditional).await?;
+        self.confirm_commit_unforked(commit, edit.1.class().is_attested()).await?;
         Ok(committed)
     }
 

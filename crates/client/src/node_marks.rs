@@ -144,8 +144,10 @@ impl Client {
         lane: Lane,
         call: &C,
     ) -> Result<Option<(C::Reply, bool)>> {
-        let reply =
-            self.coordinators.call(lane, &Vouched { node_marks, call: call.clone() }).await?;
+        let reply = self
+            .coordinators
+            .call(lane, &Vouched { node_marks, call: call.clone(), shows: None })
+            .await?;
         Ok(reply.map(|reply| (reply, allows_not_found)))
     }
 

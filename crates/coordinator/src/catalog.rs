@@ -97,9 +97,14 @@ impl Vouchable {
     where
         F: Future<Output = Result<C::Reply, RpcError>> + Send + 'static,
     {
-        Vouchable(self.0.call(handler).call(move |me, Vouched { node_marks, call }| async move {
-            me.vouched(node_marks, handler(me.clone(), call)).await
-        }))
+        let vouched = move |me: Arc<Coordinator>, Vouched { node_marks, call, shows }| async move {
+            let answer = me.vouched(node_marks, handler(me.clone(), call)).await?;
+            let Some(shown) = shows else { return Ok(answer) };
+            let since = me.ledger.cache().commit_number();
+            let is_unsaved = me.ledger.reader().has_unsaved(since, &shown).await?;
+            Ok(answer.filter(|_| !is_unsaved))
+        };
+        Vouchable(self.0.call(handler).call(vouched))
     }
 }
 

@@ -17,26 +17,49 @@ const LONGEST_REST: Duration = Duration::from_secs(6 * 3600);
 /// A removal may take a round trip of its own, and uploads wait for the lock.
 const VERSIONS_AT_ONCE: usize = 32;
 
+/// The nodes take two heartbeats to vouch, so once serves the batches that follow within this time.
+const VOUCHED_FOR: Duration = Duration::from_secs(2);
+
+/// Once through all the buckets.
+#[derive(Default)]
+struct Pass {
+    vouched_at: Option<Instant>,
+    /// For the nodes, which is no work to rest from.
+    waited: Duration,
+}
+
 impl Coordinator {
     pub(crate) async fn lifecycle_loop(&self) {
         let mut took = Duration::ZERO;
         loop {
             sleep((REST_FACTOR * took).clamp(SHORTEST_REST, LONGEST_REST)).await;
-            let (began, mut bucket) = (Instant::now(), String::new());
+            let (began, mut bucket, mut pass) = (Instant::now(), String::new(), Pass::default());
             // The reconcile loop logs what is wrong with the ledger.
             while let Ok(now) = self.with_cache(|cache| cache.now())
                 && let Ok(Some(next)) = self.ledger.reader().lifecycle_after(&bucket, now).await
             {
-                if let Err(why) = answer(self.apply_rules(&next).await) {
+                if let Err(why) = answer(self.apply_rules(&next, &mut pass).await) {
                     tracing::warn!(bucket = next.bucket, "lifecycle rules must wait: {why}");
                 }
                 bucket = next.bucket;
             }
-            took = began.elapsed();
+            took = began.elapsed().saturating_sub(pass.waited);
         }
     }
 
-    async fn apply_rules(&self, lifecycle: &Lifecycle) -> Result<()> {
+    /// A ledger that has gone back may lack a lock, or have a rule that has been withdrawn (rule 6).
+    async fn check_with_nodes(&self, pass: &mut Pass) -> Result<()> {
+        if pass.vouched_at.is_none_or(|it| it.elapsed() > VOUCHED_FOR) {
+            let began = Instant::now();
+            let vouched = self.await_new_vouching().await;
+            pass.waited += began.elapsed();
+            vouched?;
+            pass.vouched_at = Some(Instant::now());
+        }
+        Ok(())
+    }
+
+    async fn apply_rules(&self, lifecycle: &Lifecycle, pass: &mut Pass) -> Result<()> {
         let (reader, prefetches) =
             (self.ledger.reader(), || Prefetch::bucket_settings(&lifecycle.bucket));
         let mut from = Some(vec![]);
@@ -44,6 +67,7 @@ impl Coordinator {
             let Due { found, next } = reader.due_versions(lifecycle, after).await?;
             for batch in found.chunks(VERSIONS_AT_ONCE) {
                 let (bucket, batch) = (lifecycle.bucket.clone(), batch.to_vec());
+                self.check_with_nodes(pass).await?;
                 gently(self.prove(prefetches(), |txn| txn.expire_versions(bucket, batch).boxed()))
                     .await?;
             }
@@ -56,6 +80,7 @@ impl Coordinator {
                 let batch = first_with(STRIPES_AT_ONCE, found.iter().copied());
                 found.drain(..batch.len());
                 let bucket = lifecycle.bucket.clone();
+                self.check_with_nodes(pass).await?;
                 gently(self.prove(prefetches(), |txn| txn.expire_uploads(bucket, batch).boxed()))
                     .await?;
             }

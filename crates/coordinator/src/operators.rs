@@ -6,7 +6,7 @@ use futures::FutureExt;
 use ledger::Txn;
 use protocol::{
     Epoch, EventCursor, Extent, RpcError, StripeSet,
-    catalog::{ChangeRetention, Edit, Idempotent, Requester},
+    catalog::{Edit, Idempotent, Requester},
     events::Audited,
     fleet::{Evidence, Fleet, Setting},
     report::Forecast,
@@ -36,7 +36,7 @@ pub fn routes(routes: Routes<Coordinator>) -> Routes<Coordinator> {
         .call(Coordinator::revoke_token)
         .call(Coordinator::start_fsck)
         .call(Coordinator::cancel_fsck)
-        .call(Coordinator::edit::<ChangeRetention>)
+        .call(Coordinator::change_retention)
 }
 
 impl Coordinator {

@@ -3,13 +3,17 @@
 //!
 //! It has transactions of its own, so that however slow it is, liveness and changes go on.
 
-use std::time::Duration;
+use std::{sync::Arc, time::Duration};
 
 use futures::FutureExt;
 use ledger::{Expired, Prefetch, STRIPES_AT_ONCE};
+use protocol::{
+    ClusterVersion,
+    catalog::{ChangeRetention, Idempotent, Retention},
+};
 use tokio::time::{Instant, sleep};
 
-use crate::Coordinator;
+use crate::{Coordinator, catalog::Reply};
 
 /// Between passes. Five a second delete 640 small blobs or 140 of the archive's, which takes in 7.
 const SHORTEST_PAUSE: Duration = Duration::from_millis(200);
@@ -22,12 +26,34 @@ const LONGEST_PAUSE: Duration = Duration::from_secs(5);
 const SESSION_TIMEOUT_FACTOR: u32 = 6;
 
 impl Coordinator {
+    /// An upgrade gives a cluster a least grace, before any token can shorten the grace through it. It
+    /// waits for the nodes, since a restored backup would put this in the place of a later setting.
+    pub(crate) async fn adopt_least_grace(&self) -> ledger::Result<()> {
+        let (fleet, wanted) = (self.fleet(), *self.least_grace.lock());
+        let lacks_it = fleet.version < ClusterVersion::V12 && fleet.settings.least_grace.is_zero();
+        if let Some(wanted) = wanted.filter(|_| lacks_it && fleet.founded().is_some()) {
+            self.prove(vec![], move |txn| txn.adopt_least_grace(wanted).boxed()).await?;
+            *self.least_grace.lock() = None;
+        }
+        Ok(())
+    }
+
+    pub(crate) async fn change_retention(
+        self: Arc<Self>,
+        call: Idempotent<ChangeRetention>,
+    ) -> Reply<Retention> {
+        self.adopt_least_grace().await?;
+        self.edit(call).await
+    }
+
     pub(crate) async fn retention_loop(&self) {
         let mut stripes = STRIPES_AT_ONCE;
         loop {
             let mut took = Duration::ZERO;
             // The reconcile loop logs what is wrong with the ledger.
-            if let Ok((expired, session_timeout)) = self.expired(stripes).await {
+            if self.adopt_least_grace().await.is_ok()
+                && let Ok((expired, session_timeout)) = self.expired(stripes).await
+            {
                 let began = Instant::now();
                 // It may have been too much for one transaction, and would be so every time.
                 stripes = match self.delete(expired, session_timeout).await {

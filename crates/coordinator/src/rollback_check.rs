@@ -25,6 +25,9 @@ use crate::{Coordinator, liveness::Liveness};
 /// records it.
 const CHECK_WITHIN: Duration = Duration::from_secs(4);
 
+/// A node hears of a commit in one heartbeat, and names it in the next. Then comes a liveness update.
+const VOUCH_WITHIN: Duration = Duration::from_secs(10);
+
 /// Commits that an attestation names. Gateways pass them on, so between two heartbeats a node keeps
 /// only about one mark for each run of so many.
 const LATEST_COMMITS: usize = 32;
@@ -96,6 +99,21 @@ impl Coordinator {
                 Err(undecided) => decide = undecided,
             }
         }
+    }
+
+    /// Returns once the ledger is known to have all that had been confirmed before this call. It is for
+    /// the coordinator's own edits, with which no gateway brings the nodes' marks.
+    pub(crate) async fn await_new_vouching(&self) -> ledger::Result<()> {
+        let began = Instant::now();
+        let commit = self.prove(vec![], |txn| ready(Ok(txn.changes())).boxed()).await?;
+        // The time comes first, since the nodes may have vouched before this process was frozen.
+        while began.elapsed() < VOUCH_WITHIN {
+            if self.liveness().vouched >= commit {
+                return Ok(());
+            }
+            sleep(LOOK_EVERY).await;
+        }
+        Err(RpcError::unavailable("too few nodes have vouched for the ledger").into())
     }
 
     /// An upload's last step. It takes a transaction, since the ledger may have been restored, and

@@ -283,6 +283,7 @@ fn to_coordinator(cluster: ClusterId) -> Vec<Vec<u8>> {
             Vouched {
                 node_marks: NodeMarks { cluster, epoch, marks: marks() },
                 call: GetObject(Name { bucket: name(), key: name() }),
+                shows: Some(protocol::catalog::Shown::Blobs),
             },
         ),
         spell(

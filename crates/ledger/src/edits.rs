@@ -5,10 +5,11 @@ use std::time::Duration;
 use futures::FutureExt;
 use protocol::{
     CommitNumber, ContentId,
-    edits::{Outcome, PROMISED_FOR, Premise, Row, RowId},
+    catalog::Shown,
+    edits::{Made, Outcome, PROMISED_FOR, Premise, Row, RowId},
     fleet::Fleet,
 };
-use sqlx::{AssertSqlSafe, query, query_as, raw_sql};
+use sqlx::{AssertSqlSafe, query, query_as, query_scalar, raw_sql};
 
 use crate::{
     Prefetch, Reader, Result, Txn, decode,
@@ -70,6 +71,8 @@ pub(crate) fn row_after(previous: RowId) -> Row {
         version: Default::default(),
         retired_in: None,
         events: vec![],
+        made: None,
+        follows_a_loss: false,
     }
 }
 
@@ -205,9 +208,11 @@ impl Txn {
         self.insert_row(Row { outcomes, ..row_after(previous) }).await
     }
 
-    pub(crate) async fn insert_row(&mut self, row: Row) -> Result<RowId> {
+    pub(crate) async fn insert_row(&mut self, mut row: Row) -> Result<RowId> {
         const INSERT: &str = "INSERT INTO edits VALUES ($1, $2, $3, $4)";
         let (commit_number, now) = (self.changes().0 as i64, self.ms_ago(Duration::ZERO));
+        let rebuilt = self.fleet().history.last_rebuild();
+        row.made = Some(Made { rebuilt, commit_number: self.changes() });
         self.insert_events(&row);
         self.tail.iter_mut().for_each(|(_, rows)| rows.push((row.id, encode(&row))));
         if has_a_token(&row) {
@@ -277,6 +282,25 @@ pub(crate) fn has_a_token(row: &Row) -> bool {
 }
 
 impl Reader {
+    /// Whether the nodes may lack an edit of this, up to that commit or later. It looks at only so many
+    /// rows, and takes any more for a yes.
+    pub async fn has_unsaved(&self, since: CommitNumber, shown: &Shown) -> Result<bool> {
+        const MOST_ROWS: usize = 256;
+        let select = query_scalar(
+            "SELECT body FROM edits WHERE id > coalesce((SELECT saved FROM edits_head), $1)
+             ORDER BY id LIMIT $2",
+        );
+        let select = select.bind(RowId::default().0.to_vec()).bind(MOST_ROWS as i64);
+        let rows: Vec<Vec<u8>> =
+            self.read_since(since, |db| async { Ok(select.fetch_all(db).await?) }.boxed()).await?;
+        for body in &rows {
+            if decode::<Row>(body)?.outcomes.iter().any(|it| shown.includes(it)) {
+                return Ok(true);
+            }
+        }
+        Ok(rows.len() == MOST_ROWS)
+    }
+
     /// An ID before which every row has expired, that of the newest row, and the rows that follow
     /// this one. They miss nothing up to that commit.
     ///

@@ -1,11 +1,31 @@
 //! Keeping the cluster's settings in the [record of edits](protocol::edits).
 
+use std::time::Duration;
+
 use protocol::{edits::Outcome, fleet::Setting};
 
 use crate::{Result, Txn};
 
+/// A document that says that the least grace is somebody's choice, even if it is zero.
+const LEAST_GRACE_IS_SET: &str = "least_grace_is_set";
+
 impl Txn {
+    /// For a cluster that is being upgraded, and may be from before there was a least grace. It gets this
+    /// one, or its grace if that is shorter, and only once.
+    pub async fn adopt_least_grace(&mut self, wanted: Duration) -> Result<()> {
+        if self.fleet().settings.least_grace.is_zero()
+            && self.document::<bool>(LEAST_GRACE_IS_SET).await?.is_none()
+        {
+            let least = wanted.min(self.retention().await?.grace());
+            self.change_setting(Setting::LeastGrace(least)).await?;
+        }
+        Ok(())
+    }
+
     pub async fn change_setting(&mut self, setting: Setting) -> Result<()> {
+        if let Setting::LeastGrace(_) = setting {
+            self.set_short_document(LEAST_GRACE_IS_SET, &true);
+        }
         self.apply(Outcome::Setting { setting }).await?;
         self.raise_grace_to_least().await
     }

@@ -99,8 +99,8 @@ pub struct Row {
     #[serde(default)]
     pub tokens_from: Option<RowId>,
     /// Of the rows that lead up to this one, those of these commits were stored on the nodes before any
-    /// other copy of the ledger had confirmed an edit. No edit with a [`Premise`] is confirmed until
-    /// the nodes have such a row.
+    /// other copy of the ledger had confirmed an edit. No edit that [needs it](crate::catalog::EditClass::is_attested)
+    /// is confirmed until the nodes have such a row. Before version 12, only one with a [`Premise`] did.
     #[serde(default)]
     pub attests: Option<RangeInclusive<CommitNumber>>,
     #[serde(default)]
@@ -122,6 +122,20 @@ pub struct Row {
     /// The cluster's, if it has outcomes or events. The memos hear of an upgrade only a heartbeat later.
     #[serde(default)]
     pub version: crate::ClusterVersion,
+    /// Earlier versions don't say.
+    #[serde(default)]
+    pub made: Option<Made>,
+    /// A rebuild made it, which went on without some edits, and so disabled every lifecycle rule.
+    #[serde(default)]
+    pub follows_a_loss: bool,
+}
+
+/// Where in a ledger's history a row was made.
+#[derive(Clone, Copy, Debug, Serialize, Deserialize)]
+pub struct Made {
+    /// The commit number of the last rebuild before it.
+    pub rebuilt: CommitNumber,
+    pub commit_number: CommitNumber,
 }
 
 impl Row {
@@ -256,6 +270,17 @@ impl Outcome {
             | Outcome::Revoked { .. }
             | Outcome::Retention { .. }
             | Outcome::Setting { .. } => None,
+        }
+    }
+
+    /// The bucket that it changes, or in which it changes a key.
+    pub fn bucket(&self) -> Option<&String> {
+        match self {
+            Outcome::BucketMade { bucket } | Outcome::BucketConfigured { bucket, .. } => {
+                Some(&bucket.name)
+            }
+            Outcome::BucketDeleted { name, .. } => Some(name),
+            other => other.name().map(|name| &name.bucket),
         }
     }
 

@@ -337,6 +337,9 @@ pub struct NodeMarks {
 pub struct Vouched<C> {
     pub node_marks: NodeMarks,
     pub call: C,
+    /// The reply is `None` too if the nodes may lack an edit of this.
+    #[serde(default)]
+    pub shows: Option<crate::catalog::Shown>,
 }
 
 impl<C: Call> Call for Vouched<C> {

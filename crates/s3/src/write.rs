@@ -98,6 +98,7 @@ impl Archive {
         if check(self.client.call_with_retries(&get).await?).is_err() {
             let found = self.client.call_vouched_with_retries(&get).await?;
             // A tool that doesn't overwrite takes this refusal to mean that its file is saved.
+            self.client.confirm_every_edit().await?;
             if let (Expect::Nothing, Ok((object, _))) = (expect, &found) {
                 self.client.check_not_lost(object.blob).await?;
             }
@@ -126,6 +127,7 @@ impl Archive {
             && is_other(self.client.call_vouched_with_retries(&get).await?)
             && !self.client.may_be_retry()
         {
+            self.client.confirm_every_edit().await?;
             return Err(CatalogError::MayNotOverwrite.into());
         }
         Ok(())

@@ -1,12 +1,13 @@
 //! A way to the coordinators that needs no gateway and no token, only the join secret.
 
-use std::{path::Path, time::Duration};
+use std::{path::Path, sync::Arc, time::Duration};
 
 use anyhow::Result;
 use client::Client;
 use protocol::{
     Call,
     catalog::{Edit, GetStamp, Idempotent, Order, Requester, Stamp},
+    to_coordinator::GrantToken,
 };
 use tokio::time::sleep;
 use wire::{AnyOf, Network};
@@ -15,6 +16,8 @@ use crate::{retry::RetryDeadline, roles::secret};
 
 /// For a coordinator to reach its ledger.
 pub const LEDGER_TIMEOUT: Duration = Duration::from_secs(20);
+
+const UNSAVED: &str = "for now only the ledger has this, so a restore may lose it";
 
 pub struct Coordinators(AnyOf);
 
@@ -47,25 +50,45 @@ impl Coordinators {
     }
 }
 
-/// Gives a command, and has the nodes store it, as a gateway does. If they can't, it stands all the
-/// same, since this is the way in when all else has failed.
+/// It is never run, so it passes for no gateway, and it takes none of that memory.
+fn client(network: Network, addresses: &[String]) -> Arc<Client> {
+    Client::new(network, addresses, 1 << 28)
+}
+
+/// Gives a command as a gateway does, with every check that its class asks for.
 pub async fn command_and_save<E: Edit>(
     secret_file: &Path,
     addresses: &[String],
     command: E,
 ) -> Result<E::Outcome> {
+    let client = client(Network::new(&secret::read(secret_file)?), addresses);
+    let client = &client;
+    let send = |command| async move { Ok((client.relay(&command).await?, command)) };
+    let (outcome, command) = client.command_by(command, send).await?;
+    if !client.try_to_save(&command).await {
+        eprintln!("Warning: {UNSAVED}.");
+    }
+    Ok(outcome)
+}
+
+/// Makes a token, and has the nodes store it. If they can't, it stands all the same, since this is the
+/// way in when all else has failed.
+pub async fn grant_and_try_to_save(
+    secret_file: &Path,
+    addresses: &[String],
+    command: GrantToken,
+) -> Result<()> {
     let network = Network::new(&secret::read(secret_file)?);
     let coordinators = Coordinators(AnyOf::new(&network, addresses));
     let edit = coordinators.begin(command, LEDGER_TIMEOUT).await?;
-    let outcome = coordinators.ask(&edit, LEDGER_TIMEOUT).await??;
-    // It is never run, so it passes for no gateway, and it takes none of that memory.
-    let client = Client::new(network, addresses, 1 << 28);
+    coordinators.ask(&edit, LEDGER_TIMEOUT).await??;
+    let client = client(network, addresses);
     let saved = async {
         client.refresh_view().await?;
         client.saved(&edit, Ok(())).await
     };
     if let Err(why) = saved.await {
-        eprintln!("Warning: for now only the ledger has this, so a restore may lose it: {why}");
+        eprintln!("Warning: {UNSAVED}: {why}");
     }
-    Ok(outcome)
+    Ok(())
 }

@@ -13,7 +13,7 @@ use reqwest::{Method, Url};
 
 use crate::{
     api::Connection,
-    coordinators::command_and_save,
+    coordinators::grant_and_try_to_save,
     output::{Output, printable, table},
 };
 
@@ -107,7 +107,7 @@ impl Command {
                             now,
                         };
                         // A cluster's first token is often asked for while it is starting.
-                        command_and_save(&path, &coordinators, call).await?;
+                        grant_and_try_to_save(&path, &coordinators, call).await?;
                         Created { token, scopes, expires }
                     }
                 };

@@ -43,6 +43,7 @@ impl Coordinator {
         self: Arc<Self>,
         call: Idempotent<FinishUpgrade>,
     ) -> Reply<()> {
+        self.adopt_least_grace().await?;
         let (guard, version) = (Guard::of(&call), call.1.version);
         let finished = self.ledger.transact(guard.prefetches(), move |txn| {
             guard.apply_once(txn, move |txn| raise(txn, version).boxed()).boxed()

@@ -81,7 +81,7 @@ async fn a_node_that_followed_the_lost_commits_does_not_keep_its_cursors(db: &Sc
 
 fn vouched<C: Call>(node: Joined, epoch: u32, mark: CommitNumber, call: C) -> Vouched<C> {
     let (cluster, epoch, marks) = (node.cluster, Epoch(epoch), Marks::from_iter([mark]));
-    Vouched { node_marks: NodeMarks { cluster, epoch, marks }, call }
+    Vouched { node_marks: NodeMarks { cluster, epoch, marks }, call, shows: None }
 }
 
 async fn nothing_is_denied_against_the_nodes_testimony(db: &Scratch) {

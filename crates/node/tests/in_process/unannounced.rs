@@ -1,5 +1,6 @@
 //! A gateway brings the nodes' marks to a ledger that has gone back, and that no node calls.
 
+mod marks;
 mod narrow;
 
 use std::{sync::Arc, time::Duration};
@@ -510,7 +511,6 @@ async fn nor_any_hold() {
     .await;
 }
 
-/// Unlike a deletion, it hears the nodes only after it has stored its mark.
 #[tokio::test(flavor = "multi_thread", worker_threads = 4)]
 async fn nor_any_bucket() {
     beside_another_copy(async |client, other_copy_confirms| {

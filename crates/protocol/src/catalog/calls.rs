@@ -6,8 +6,8 @@ use serde::{Deserialize, Serialize, de::DeserializeOwned};
 use utoipa::ToSchema;
 
 use super::{
-    About, EditClass, EditClass::*, Permitted, QuestionClass, Refusals, Requester, records::*,
-    versioning::*, versions::*,
+    About, EditClass, EditClass::*, Permitted, QuestionClass, Refusals, Requester, Shown,
+    records::*, versioning::*, versions::*,
 };
 use crate::{
     Call, Certificate, CommitNumber, ContentId, History, IdempotencyKey, Moment, MultipartId,
@@ -193,7 +193,7 @@ edits! {
     };
     61: DropHolds => BlobReferences, |_| Destroys;
     62: ChangeRetention => Retention, |_| Sets;
-    63: CreateBucket => Moment, |_| Adds;
+    63: CreateBucket => Moment, |_| Sets;
     64: DeleteBucket => (), |_| Denies;
     66: BeginMultipart => (), |_| Unrecorded;
     67: AddPart => (), |_| Unrecorded;
@@ -242,21 +242,43 @@ calls! {
 /// [`Vouched`](crate::to_coordinator::Vouched), and so can an edit of the catalog.
 pub trait Question: Call + Clone {
     const CLASS: QuestionClass;
+
+    /// `None` if its answer tells of no recorded edit, or says itself which are unsaved.
+    fn shows(&self) -> Option<Shown>;
 }
 
+/// Declares questions, one a line: `Question: class, |question| what it shows;`.
 macro_rules! questions {
-    ($($class:ident: $($question:ty),*;)*) => {$($(
+    ($($question:ty: $class:ident, |$it:pat_param| $shows:expr;)*) => {$(
         impl Question for $question {
             const CLASS: QuestionClass = QuestionClass::$class;
+
+            fn shows(&self) -> Option<Shown> {
+                let $it = self;
+                $shows.into()
+            }
         }
-    )*)*};
+    )*};
 }
 
 questions! {
-    ById: GetReferences, GetMultipart, PeekMultipart, GetFixity, FindInScope;
-    ByName: GetBucket, GetObject, GetVersion;
-    Listing: ListBlobs, ListBuckets, ListObjects, ListMultiparts, ListFixity, ListHidden,
-        ListEvents, ListVersions, GetBucketSettings;
+    GetReferences: ById, |_| Shown::Blobs;
+    GetMultipart: ById, |_| None;
+    PeekMultipart: ById, |_| None;
+    GetFixity: ById, |_| None;
+    FindInScope: ById, |_| None;
+    GetBucket: ByName, |it| Shown::Bucket { name: it.0.clone() };
+    GetObject: ByName, |it| Shown::Key { name: it.0.clone() };
+    GetVersion: ByName, |it| Shown::Key { name: it.0.clone() };
+    GetBucketSettings: Listing, |it| Shown::Bucket { name: it.0.clone() };
+    ListBlobs: Listing, |_| Shown::Blobs;
+    ListBuckets: Listing, |_| Shown::Buckets;
+    ListObjects: Listing, |it| Shown::keys(&it.0);
+    ListVersions: Listing, |it| Shown::keys(&it.0);
+    ListHidden: Listing, |it| Shown::Keys { bucket: it.bucket.clone(), prefix: it.prefix.clone() };
+    ListFixity: Listing, |_| Shown::Blobs;
+    ListMultiparts: Listing, |_| None;
+    ListEvents: Listing, |_| None;
 }
 
 /// Puts a hold or a name on a blob, recording the blob too if it is new. Every way in which a blob

@@ -17,18 +17,28 @@ pub enum EditClass {
     Adds,
     /// It ends a token. Any ledger may decide that, and the nodes of every volume store it.
     Revokes,
-    /// It would take the place of a setting or a token that the ledger has lost, so the ledger is
-    /// checked against the nodes' marks first.
+    /// It would take the place of a bucket, a setting or a token that the ledger has lost, so the
+    /// ledger is checked against the nodes' marks first.
     Sets,
     /// It displaces a name's value or a hold, so the nodes' marks go with it.
     Destroys,
-    /// The same, but only if a name has some value, or none. The record has to attest that too.
+    /// The same, but only if a name has some value, or none.
     Conditional,
     /// That it succeeds denies something, so it needs as many marks as any denial.
     Denies,
 }
 
 impl EditClass {
+    /// Whether its success waits for an [attestation](crate::edits::Row::attests). A hold and a
+    /// revocation need none, since a rebuild lets no unconfirmed edit undo them in any case.
+    pub fn is_attested(self) -> bool {
+        use EditClass::*;
+        match self {
+            Unrecorded | Adds | Revokes => false,
+            Sets | Destroys | Conditional | Denies => true,
+        }
+    }
+
     /// Of an edit that writes or deletes names.
     pub fn of_names<'a>(conditions: impl IntoIterator<Item = &'a Expect>) -> EditClass {
         match conditions.into_iter().all(|it| matches!(it, Expect::Anything)) {

@@ -65,6 +65,7 @@ mod settings;
 mod stored;
 mod surroundings;
 mod trouble;
+mod two_ledgers;
 mod undelete;
 mod versioning;
 mod watch;

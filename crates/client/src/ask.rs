@@ -1,0 +1,87 @@
+//! Reading the catalog for an editor (rule 6).
+//!
+//! An answer comes from a ledger that has every edit that anybody has been told of. And every edit
+//! that it tells of is on the nodes first, even if the gateway that made it has died.
+
+use protocol::{
+    Cause,
+    catalog::{Answer, Question, QuestionClass},
+    edits::{GetUnsaved, Unsaved},
+    to_coordinator::Vouched,
+};
+use tokio::time::Instant;
+
+use crate::{
+    Client, Error, Result,
+    commit::is_absence,
+    high_water_mark::Commit,
+    lanes::Lane,
+    node_marks::{CollectedMarks, MarkQuorum},
+    with_retries,
+};
+
+impl Client {
+    /// An answer that denies anything, or says what a name is, comes from a ledger that the nodes have
+    /// vouched for since this call.
+    pub async fn ask<T, Q: Question<Reply = Answer<T>>>(&self, question: &Q) -> Result<T> {
+        let (answer, may_deny) = match Q::CLASS {
+            QuestionClass::ById => (self.call(question).await?, false),
+            QuestionClass::ByName => self.ask_with_marks(MarkQuorum::ForRead, question).await?,
+            QuestionClass::Listing => return self.ask_vouched(question).await,
+        };
+        if may_deny || !answer.as_ref().is_err_and(is_absence) {
+            return Ok(answer?);
+        }
+        self.ask_vouched(question).await
+    }
+
+    /// For an answer that is shown as a list, and so denies all that it leaves out.
+    pub async fn ask_vouched<T>(&self, question: &impl Question<Reply = Answer<T>>) -> Result<T> {
+        Ok(self.ask_with_marks(MarkQuorum::ForNotFound, question).await?.0?)
+    }
+
+    /// Like [`Client::ask`] for an upload, which waits for the ledger if that is away.
+    pub async fn ask_with_retries<T>(
+        &self,
+        question: &impl Question<Reply = Answer<T>>,
+    ) -> Result<T> {
+        with_retries(|| self.ask(question)).await
+    }
+
+    /// Also says whether the answer may be a denial.
+    async fn ask_with_marks<Q: Question>(
+        &self,
+        quorum: MarkQuorum,
+        question: &Q,
+    ) -> Result<(Q::Reply, bool)> {
+        let (lane, shows) = (Lane::of::<Q>(), question.shows());
+        if shows.is_none() {
+            return self.call_with_fresh_marks(quorum, lane, question).await;
+        }
+        let CollectedMarks { node_marks, allows_not_found } = self.collect_marks(quorum).await?;
+        let call = Vouched { node_marks, call: question.clone(), shows };
+        if let Some(answer) = self.coordinators.call(lane, &call).await? {
+            return Ok((answer, allows_not_found));
+        }
+        // In the other order, a key that is written all the time could never be read.
+        let answer = self.call_with_fresh_marks(quorum, lane, question).await?;
+        match self.confirm_every_edit().await {
+            // Reads go on while too many nodes are down or full for any edit to be confirmed.
+            Ok(()) | Err(Error::Unavailable(Cause::Nodes, _)) => Ok(answer),
+            Err(why) => Err(why),
+        }
+    }
+
+    /// Has the nodes store whatever the ledger has committed so far, for an answer that rests on it.
+    pub async fn confirm_every_edit(&self) -> Result<()> {
+        let asked = Instant::now();
+        // With no retry, since a ledger that comes back may have lost what the answer rests on.
+        match self.coordinators.call(Lane::Other, &GetUnsaved {}).await? {
+            Unsaved { page: None, .. } => Ok(()),
+            unsaved => {
+                let commit = Commit::new(unsaved.moment.commit_number, asked, Some(unsaved));
+                Box::pin(self.confirm_commit_unforked(commit, true)).await
+            }
+        }
+    }
+}
