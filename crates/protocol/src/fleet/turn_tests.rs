@@ -91,6 +91,20 @@ fn the_hash_is_pinned_and_has_the_shard_and_the_lease() {
     );
 }
 
+/// A disk of the archive has 16 slices, each of about 2,000 leases.
+#[test]
+fn a_turn_of_an_archive_is_an_eighth_of_each_disk() {
+    for (cluster, nth) in (0..4).flat_map(|cluster| (0..8).map(move |nth| (cluster, nth))) {
+        let turn = Turn { cluster: ClusterId([cluster; 16]), start: nth << 29, of: Turns(8) };
+        for shard in (0..1000).step_by(250).map(Shard) {
+            let slices = (0..16).map(|volume| Slice { volume: Volume(volume), shard });
+            let leases = |slice| (0..2000).filter(|&block| turn.covers(slice, block)).count();
+            let share = slices.map(leases).sum::<usize>() as f64 / 32_000.0;
+            assert!((0.115..0.135).contains(&share), "{share} of {shard:?} in {turn:?}");
+        }
+    }
+}
+
 #[test]
 fn eight_changes_read_everything_though_one_is_superseded_or_the_setting_changes() {
     for all_turns in [&[8; 8][..], &[8, 4, 8, 3, 6]] {

@@ -2,6 +2,11 @@
 
 use std::{fs, os::unix::fs::FileExt};
 
+use protocol::{
+    Code, Lease, Shard, Slice, Stripe,
+    fleet::{Turn, Turns},
+    report::Status,
+};
 use serde_json::Value;
 
 use crate::harness::{Blob, Cluster, eventually, files, nodes};
@@ -76,11 +81,27 @@ fn holders_read_back_at_the_repair_rate_with_the_margin_whole() {
     assert!(read() - before >= stored / 2, "{} of {stored}", read() - before);
 }
 
+/// The bytes of the slivers that the cluster's ID deals to the nth of eight turns.
+fn dealt_to_turn(nth: u32, stripes: &[Stripe], status: &Status) -> u64 {
+    let code = Code::grid(status.shards, status.tolerate, status.grid_column.unwrap()).unwrap();
+    let turn = Turn { cluster: status.cluster, start: nth << 29, of: Turns(8) };
+    let dealt = |stripe: &Stripe| {
+        let slices = (0..status.shards as u16)
+            .map(|it| Slice { volume: stripe.id.volume, shard: Shard(it) });
+        let slivers = slices.filter(|&it| turn.covers(it, Lease::of(stripe.id).block)).count();
+        (slivers * stripe.layout(code).stored_len() / code.shards()) as u64
+    };
+    stripes.iter().map(dealt).sum()
+}
+
+/// With one lease, a turn's share is an eighth only to within a few points. That the shares even out
+/// is shown by `a_turn_of_an_archive_is_an_eighth_of_each_disk`.
 #[test]
 fn the_archive_reads_an_eighth_in_each_change_and_dates_a_blob_after_eight() {
     let cluster = Cluster::up("--nodes 14 --profile archive --disk-kind flash");
     let blobs = Vec::from_iter((0..4).map(|_| Blob::random(20_000_000)));
-    blobs.iter().for_each(|blob| _ = cluster.put(blob));
+    let certified = blobs.iter().flat_map(|blob| cluster.put(blob).certificate.stripes);
+    let stripes = Vec::from_iter(certified.map(|it| it.stripe));
     let sum =
         |name, label| nodes(0..14).iter().map(|it| cluster.count(it, name, label)).sum::<u64>();
     let is_dated = || {
@@ -94,7 +115,10 @@ fn the_archive_reads_an_eighth_in_each_change_and_dates_a_blob_after_eight() {
         read.push(sum("disk_read_bytes", "scrub"));
     }
     let stored = sum("sliver_written_bytes", "");
-    assert!(read.windows(2).all(|it| it[1] - it[0] <= stored * 15 / 100), "{read:?} of {stored}");
+    for (nth, pair) in (0..).zip(read.windows(2)) {
+        let (read, dealt) = (pair[1] - pair[0], dealt_to_turn(nth, &stripes, &cluster.status()));
+        assert!(read <= dealt + stored / 200, "turn {nth} read {read} for {dealt}, of {stored}");
+    }
     assert!(read[8] - read[0] >= stored && is_dated(), "{read:?} of {stored}");
 }
 
