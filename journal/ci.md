@@ -91,4 +91,4 @@ The record of times is from the second.
 | e3e42944 | a load of up to 320 | 26 min | one of 2,143 |
 
 That one is `uploading_flat_out_adds_nothing_to_what_a_change_moves`: 8,810,331 bytes moved, of 7,956,400 planned, or 1.107 where 1.1 is allowed. a2989d83 gave [the same ratio in one run of twelve](archive-profile.md).
-The two leavers held 4.5 and 4.3 MB at the end, which is what moved. So the plan seems to have left something out, perhaps uploads that were open at the switch. That is a guess. The test is unchanged.
+The two leavers held 4.5 and 4.3 MB at the end, which is what moved. So the plan seems to have left something out, perhaps uploads that were open at the switch. The causes are in [stress-7](bugs/stress-7.md).

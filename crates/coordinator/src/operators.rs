@@ -53,7 +53,10 @@ impl Coordinator {
 
     async fn forecast(&self, mut snapshot: Snapshot) -> Result<Forecast, RpcError> {
         self.find_the_gone(&mut snapshot).await;
-        Ok(snapshot.forecast(snapshot.plan().await?.map_err(RpcError::invalid)?))
+        let (plan, from) = (snapshot.plan().await?.map_err(RpcError::invalid)?, snapshot.clone());
+        let refined =
+            self.ledger.transact(vec![], |txn| async move { from.refine(txn, plan).await }.boxed());
+        Ok(snapshot.forecast(refined.await?))
     }
 
     /// It plans again only if another command or a node has changed the fleet meanwhile.
@@ -88,7 +91,7 @@ impl Coordinator {
                         None => {
                             check_bound(&plan.forecast, call)?;
                             let evidence = liveness.current(txn).await?.evidence;
-                            let epoch = switch(txn, &plan, &snapshot.fleet, &evidence);
+                            let epoch = switch(txn, plan, &snapshot, &evidence).await?;
                             if epoch.is_some() {
                                 txn.act_for(by);
                                 txn.record_command(call.command());

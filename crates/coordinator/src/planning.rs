@@ -32,6 +32,7 @@ const REFUSAL_WITHIN: Duration = Duration::from_secs(1);
 pub struct Snapshot {
     pub fleet: Arc<Fleet>,
     usage: Usage,
+    has_few_stripes: bool,
     pub now: Duration,
 }
 
@@ -39,7 +40,8 @@ impl Snapshot {
     fn of(cache: &LedgerCache, liveness: &Liveness) -> Snapshot {
         let fleet = cache.view().fleet.clone();
         let usage = Usage { extents: cache.volume_extents(), ..usage(&cache.summary(), liveness) };
-        Snapshot { fleet, usage, now: cache.now() }
+        let has_few_stripes = cache.live_stripes() <= Plan::MOST_COUNTED as u64;
+        Snapshot { fleet, usage, has_few_stripes, now: cache.now() }
     }
 
     /// Nodes that have joined since those figures were taken keep their own.
@@ -54,6 +56,17 @@ impl Snapshot {
         let (fleet, usage, now) = (self.fleet.clone(), self.usage.clone(), self.now);
         let planned = host::spawn_blocking(move || fleet.plan_to_fit(&usage, now));
         planned.await.map_err(RpcError::unavailable)
+    }
+
+    /// In a small archive, single stripes matter to a plan's figures, and so do those that have been
+    /// certified since this snapshot. So they are counted, as this transaction has them.
+    pub async fn refine(&self, txn: &mut Txn, mut plan: Plan) -> ledger::Result<Plan> {
+        if self.has_few_stripes
+            && let Some(stripes) = txn.all_stripes(Plan::MOST_COUNTED).await?
+        {
+            plan.count(self.fleet.code, stripes.into_iter().map(|it| it.stripe));
+        }
+        Ok(plan)
     }
 
     /// The plan's, with a warning of all that it would leave wrong.
@@ -76,19 +89,25 @@ impl Snapshot {
 
 /// Begins a change, unless the plan was made from a fleet that differs from this one in a way that
 /// matters.
-pub fn switch(txn: &mut Txn, plan: &Plan, from: &Fleet, evidence: &Evidence) -> Option<Epoch> {
-    if !txn.fleet().may_use_plan_of(from) {
-        return None;
+pub async fn switch(
+    txn: &mut Txn,
+    plan: Plan,
+    from: &Snapshot,
+    evidence: &Evidence,
+) -> ledger::Result<Option<Epoch>> {
+    if !txn.fleet().may_use_plan_of(&from.fleet) {
+        return Ok(None);
     }
+    let plan = from.refine(txn, plan).await?;
     let (now, commit_number) = (txn.now(), txn.changes());
     let fleet = txn.fleet_mut();
     fleet.retain_mark_replicas(commit_number, now);
     fleet.note_behind(|node, slice| evidence.is_behind_with(node, slice));
-    fleet.switch(plan, now);
+    fleet.switch(&plan, now);
     fleet.choose_mark_replicas();
     fleet.changes.last_mut().expect("one has begun").commit_number = Some(commit_number);
     fleet.read_back.began = Stamp { commit_number, date: host::now().into() };
-    Some(fleet.epoch)
+    Ok(Some(fleet.epoch))
 }
 
 impl Coordinator {
@@ -152,7 +171,7 @@ impl Coordinator {
         let Some(trigger) = fleet.trigger(&liveness.evidence, now) else { return Ok(None) };
         let snapshot = self.snapshot().await?;
         let plan = snapshot.plan().await?.ok();
-        let Snapshot { fleet, now, .. } = snapshot;
+        let (fleet, now) = (&snapshot.fleet, snapshot.now);
         let Some(plan) = plan.filter(|plan| fleet.is_worth_starting(trigger, plan, now)) else {
             return Ok(Some(false));
         };
@@ -163,7 +182,7 @@ impl Coordinator {
                 if txn.fleet().trigger(&evidence, txn.now()) != Some(trigger) {
                     return Ok(None);
                 }
-                Ok(switch(txn, &plan, &fleet, &evidence))
+                switch(txn, plan, &snapshot, &evidence).await
             }
             .boxed()
         });

@@ -190,6 +190,13 @@ impl Txn {
         unfold(self.db.read(Prefetch::stripes_of(owner)).await?)
     }
 
+    /// Every live stripe, unless there are more than `most`. It takes a round trip.
+    pub async fn all_stripes(&mut self, most: usize) -> Result<Option<Vec<CertifiedStripe>>> {
+        let select = "SELECT body, 0 FROM extents UNION ALL SELECT body, 0 FROM stripes LIMIT $1";
+        let stripes = unfold(&self.db.query(sql!(select, most as i64 + 1)).await?)?;
+        Ok((stripes.len() <= most).then_some(stripes))
+    }
+
     /// Makes stripes live. Their leases must exist.
     pub async fn add_stripes(&mut self, owner: Owner, stripes: &[CertifiedStripe]) -> Result<()> {
         self.insert_rows(owner, stripes);

@@ -6,10 +6,10 @@ use serde::{Deserialize, Serialize};
 
 use super::{
     Assignment, Contents, Fault, Fleet, Pace, Reading, SliceDamage, Usage, Word,
-    follow_up::FollowUp,
+    follow_up::FollowUp, transfers::Transfers,
 };
 use crate::{
-    CommitNumber, Epoch, Incarnation, NodeId, RebuildCost, Shard, ShardSet, Slice, Volume,
+    CommitNumber, Epoch, Incarnation, NodeId, RebuildCost, Shard, Slice, Volume,
     planner::{self, Candidate, Placement, Unplannable},
     report::Forecast,
 };
@@ -32,6 +32,8 @@ pub struct Plan {
     pub pace: Pace,
     pub forecast: Forecast,
     pub follow_up: FollowUp,
+    /// By volume.
+    pub transfers: Vec<Transfers>,
 }
 
 #[derive(Clone, Debug, PartialEq, Eq, Hash, Serialize, Deserialize)]
@@ -189,13 +191,13 @@ impl Fleet {
         bytes: impl Fn(Volume) -> u64,
         usage: &Usage,
     ) -> Plan {
-        let mut forecast = Forecast::default();
+        let (mut forecast, mut transfers) = (Forecast::default(), vec![]);
         // What each node stores before and after; `None` if it has no slice.
         let mut before = vec![None; self.members.len()];
         let mut after = before.clone();
         let add = |load: &mut Option<u64>, bytes| *load.get_or_insert(0) += bytes;
         for (volume, holders) in (0..).map(Volume).zip(&holders) {
-            let (bytes, mut lost) = (bytes(volume), ShardSet::default());
+            let (bytes, mut shards) = (bytes(volume), Transfers::default());
             holders.iter().for_each(|holder| add(&mut after[holder.index()], bytes));
             for ((shard, assignment), holder) in
                 (0..).map(Shard).zip(self.assignments(volume)).zip(holders)
@@ -215,12 +217,14 @@ impl Fleet {
                     || owing.is_empty() && assignment.nodes().any(|it| is_readable(&it))
                 {
                     forecast.move_bytes += bytes;
+                    shards.copied.insert(shard);
                 } else {
                     forecast.rebuild_bytes += bytes;
-                    lost.insert(shard);
+                    shards.rebuilt.insert(shard);
                 }
             }
-            let cost = RebuildCost::of(self.code, volume, &lost);
+            let cost = RebuildCost::of(self.code, volume, &shards.rebuilt);
+            transfers.push(shards);
             forecast.rebuild_network_bytes += (cost.received * bytes as f64) as u64;
             forecast.rebuild_read_bytes += (cost.read * bytes as f64) as u64;
         }
@@ -254,7 +258,7 @@ impl Fleet {
         };
         (forecast.yearly_read_bytes, forecast.yearly_written_bytes) =
             self.yearly_bytes(&forecast, fullest, after.iter().flatten().sum());
-        Plan { holders, pace, forecast, follow_up }
+        Plan { holders, pace, forecast, follow_up, transfers }
     }
 
     /// To be called before a switch. A node says that it is behind only while it holds the volume,

@@ -21,6 +21,7 @@ mod schedule;
 mod settings;
 mod space;
 mod strangers;
+mod transfers;
 mod turns;
 mod watchers;
 mod wear;

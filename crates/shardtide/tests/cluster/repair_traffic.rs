@@ -6,11 +6,14 @@ use std::{
     time::Instant,
 };
 
-use protocol::report::NodeState;
+use protocol::report::{Forecast, NodeState};
 
 use crate::harness::{Blob, Cluster, DEAD_AFTER, Over, eventually, nodes};
 
-also_on_the_grid!(repair_keeps_to_a_rate_that_is_lowered_and_raised);
+also_on_the_grid!(
+    repair_keeps_to_a_rate_that_is_lowered_and_raised,
+    a_handoff_of_a_few_small_blobs_copies_what_its_plan_said
+);
 
 /// Bytes received and bytes read: by a successor that copies and one that rebuilds, by the
 /// first one's predecessor, and by one of the second one's helpers.
@@ -57,6 +60,23 @@ fn repair_keeps_to_a_rate_that_is_lowered_and_raised() {
     cluster.operate("repair-rate 20KB").ok();
     cluster.let_finish();
     cluster.await_healed(&blobs);
+}
+
+#[test]
+fn a_handoff_of_a_few_small_blobs_copies_what_its_plan_said() {
+    let cluster = Cluster::up("");
+    let blobs = Vec::from_iter((0..4).map(|_| Blob::random(300_000)));
+    blobs.iter().for_each(|blob| _ = cluster.put(blob));
+    cluster.await_healed(&blobs);
+    for first in [0, 2, 4] {
+        let successors = cluster.replace(&nodes(first..first + 2));
+        cluster.await_state(&successors, NodeState::Joining);
+        let plan: Forecast = cluster.operate("epoch plan").json();
+        cluster.change();
+        let copied = successors.iter().map(|it| cluster.count(it, "sliver_written_bytes", "copy"));
+        let at_the_switch = cluster.status().changes.last().unwrap().move_bytes;
+        assert_eq!((copied.sum::<u64>(), at_the_switch), (plan.move_bytes, plan.move_bytes));
+    }
 }
 
 #[test]
