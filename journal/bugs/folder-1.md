@@ -6,7 +6,7 @@
 | --- | --- | --- |
 | a symbolic link | left out | left out |
 | a name that is not UTF-8 | nothing is added, and the page names the folder | left out |
-| a backslash in a name | kept | becomes a slash |
+| a backslash in a name | kept | in a folder's, [becomes a slash](page-3.md) |
 
 **Cause.** Chromium doesn't list them, so a page can't know that they exist. Once a folder has been added, the page says what browsers leave out, and points to `put -r`, which follows links.
 `showDirectoryPicker` was not tried: only Chromium has it.

@@ -3,6 +3,7 @@
 import { call, get } from "./api.js";
 import { choose, chosen } from "./map.js";
 import { $, few, make, number, row, show, size, time } from "./page.js";
+import { onPress } from "./press.js";
 
 /** Runs an action, and shows what it says or why it failed. */
 const reporting = (action) => async (event) => {
@@ -37,6 +38,9 @@ async function setRate() {
   return `Each node repairs at up to ${size(bytes_per_second)}/s.`;
 }
 
+/** A plan's bytes change with every upload, and these don't. */
+const nodesOf = ({ joining, leaving }) => JSON.stringify([joining, leaving]);
+
 async function preview() {
   const { epoch, changing } = await get("status");
   const plan = await get("epoch/plan");
@@ -54,13 +58,16 @@ async function preview() {
   ];
   show("forecast", make("table", facts.map((fact) => row("td", fact))));
   show("start", changing ? "Supersede the running change" : "Start the change");
-  $("start").onclick = reporting(async () => {
+  onPress($("start"), reporting(async () => {
     $("plan").close();
+    if (nodesOf(await get("epoch/plan")) !== nodesOf(plan)) {
+      throw new Error("Nothing was started, since other nodes would now join or leave. Preview the change again.");
+    }
     // Naming the epoch keeps two operators who both click from starting two changes.
     const begun = await call("POST", "epoch/advance", { from: epoch, supersede: changing });
     const bound = begun.bound_seconds ? ` It takes at most ${time(begun.bound_seconds)}.` : "";
     return `The change to epoch ${begun.epoch} has begun.${bound}`;
-  });
+  }));
   $("plan").showModal();
 }
 

@@ -8,21 +8,21 @@ export function showAnswers(status, { scopes }) {
   show("summary", `Epoch ${epoch} · ${count(blobs, "blob")}, ${size(bytes)} · ${code}`);
   show("warnings", [...status.warnings, ...status.secret_warnings].map((warning) => make("p.banner.warn", warning)));
   const untold = make("p.quiet", "A token with a scope is shown no lost blobs. Look a blob up to see its health.");
-  show("safety", make("h2", "Is the data safe?"), scopes.length ? untold : safety(status));
+  show("safety", make("h2", "Is the data safe?"), safety(status, scopes.length > 0), scopes.length > 0 && untold);
   show("change", make("h2", "When will this change finish?"), change(status));
   show("unplug", make("h2", "Which machines can be unplugged?"), unplug(status));
   show("space", make("h2", "How full is the fleet?"), space(status));
   show("epochs", epochs(status));
 }
 
-function safety({ epoch, margin_shards: margin, tolerate, nodes_can_fail: spare, lost_blobs: lost }) {
+function safety({ epoch, margin_shards: margin, tolerate, nodes_can_fail: spare, lost_blobs: lost }, isScoped) {
   if (epoch === 0) return make("p.answer.quiet", "No committee yet");
   const failed = tolerate - margin;
   const [tone, answer] =
     lost.length > 0 ? ["bad", `No: at least ${count(lost.length, "blob")} lost`]
     : margin < 0 ? ["bad", "At risk: beyond f"]
-    : spare === 0 ? ["bad", "Yes, but no node can fail"]
-    : [2 * margin < tolerate ? "warn" : "good", `Yes: ${count(spare, "more node")} can fail`];
+    : spare === 0 ? ["bad", isScoped ? "No node can fail" : "Yes, but no node can fail"]
+    : [2 * margin < tolerate ? "warn" : "good", `${isScoped ? "" : "Yes: "}${count(spare, "more node")} can fail`];
   return [
     make(`p.answer.${tone}`, answer),
     bar(Math.max(tolerate, failed), ["dead", failed], ["accent", Math.max(margin, 0)]),

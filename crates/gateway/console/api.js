@@ -1,7 +1,8 @@
 // The gateway's HTTP API, with this tab's token.
 
 export const token = {
-  get: () => sessionStorage.getItem("token"),
+  // No header could carry a curly quote, or an invisible letter. This way the gateway says that it is wrong.
+  get: () => sessionStorage.getItem("token")?.replace(/[^ -~]/g, "?"),
   set: (value) => sessionStorage.setItem("token", value),
   forget: () => sessionStorage.removeItem("token"),
 };
@@ -26,6 +27,7 @@ export async function call(method, path, body) {
   if (answer === null || response.headers.get("Shardtide-Echo") !== echo) {
     throw new Error(`no gateway has answered, but something else has, with ${response.status}`);
   }
+  if (response.status === 401) dispatchEvent(new CustomEvent("token-refused", { detail: answer.detail }));
   if (!response.ok) throw Object.assign(new Error(answer.detail), { status: response.status });
   return answer;
 }

@@ -6,7 +6,7 @@ import { nameOf } from "./place.js";
 import { link, s3 } from "./s3.js";
 import { encode } from "./sign.js";
 import { earlier } from "./versions.js";
-import { anchor, announceChange, button, date } from "./widgets.js";
+import { anchor, announceChange, attempt, button, date, viewButton } from "./widgets.js";
 
 /** @typedef {{bucket: string, key: string}} Name */
 
@@ -42,7 +42,7 @@ function sharing(target) {
   lifetime.ariaLabel = "How long the link works";
   const field = Object.assign(make("input.link"), { readOnly: true, hidden: true, ariaLabel: "Link" });
   lifetime.onchange = () => (field.hidden = true);
-  const share = button("Make a link", "share", async () => {
+  const share = viewButton("Make a link", "share", async () => {
     Object.assign(field, { value: await downloadLink(target, Number(lifetime.value)), hidden: false }).select();
   });
   const terms = make("span.quiet", "Anybody who has it can download this file, while your token works.");
@@ -80,16 +80,29 @@ async function history(name, etag) {
   return [make("h3", "Earlier versions"), rows.length ? make("table.versions", await Promise.all(rows)) : make("p.quiet.versions", "None.")];
 }
 
+/** @param {import("./sign.js").Target} shown */
+async function download(shown) {
+  const save = anchor("Download", await downloadLink(shown, DAY), "a.download");
+  // Otherwise a refusal would take the page's place.
+  save.onclick = (event) => {
+    event.preventDefault();
+    attempt(() => s3("HEAD", shown).then(() => location.assign(save.href)));
+  };
+  return save;
+}
+
 /** @param {Name} name */
 export async function openDetails(name) {
   // A slow answer fills its own element, which by then another file's may have replaced.
   const body = make("div");
   const problem = Object.assign(make("p.bad.problem"), { role: "alert" });
-  dialog.replaceChildren(make("div.row", make("h2.name", name.key), button("Close", "close", () => dialog.close())), problem, body);
+  dialog.replaceChildren(make("div.row", make("h2.name", name.key), viewButton("Close", "close", () => dialog.close())), problem, body);
   dialog.showModal();
 
   const { header } = await s3("HEAD", name);
   const [etag, target] = [header("etag"), versionOf(name, header("x-amz-version-id"))];
+  // The gateway takes `etag` for `If-Match`.
+  const shown = { ...target, query: { ...target.query, etag } };
   const remove = button("Delete", "writer.delete", async () => {
     if (!confirm(`Delete ${name.key}?`)) return;
     await s3("DELETE", name, { headers: { "if-match": etag } }).finally(announceChange);
@@ -97,8 +110,8 @@ export async function openDetails(name) {
   });
   const facts = make("span.quiet.facts", `${size(Number(header("content-length")))} · uploaded ${date(header("last-modified"))}`);
   body.append(make("div",
-    await preview(target, header("content-type") ?? ""),
-    make("div.row.toolbar", facts, anchor("Download", await downloadLink(target, DAY), "a.download"), remove),
+    await preview(shown, header("content-type") ?? ""),
+    make("div.row.toolbar", facts, await download(shown), remove),
     sharing(target),
   ));
   body.append(...(await certificate(name, header("x-shardtide-content-id"))));

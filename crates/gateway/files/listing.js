@@ -1,11 +1,12 @@
 // The buckets, a folder, or its deleted files. Rows are fetched as they are asked for, so a folder's size doesn't matter.
 
 import { $, make, number, row, size } from "../console/page.js";
+import { onPress } from "../console/press.js";
 import { openDetails } from "./details.js";
 import { folderOf, hrefOf } from "./place.js";
 import { all, decoded, pages, s3, text } from "./s3.js";
 import { deleted, undelete } from "./versions.js";
-import { anchor, announceChange, attempt, button, date, take } from "./widgets.js";
+import { anchor, announceChange, attempt, button, date, take, viewButton } from "./widgets.js";
 
 /** @typedef {import("./place.js").Place} Place */
 
@@ -13,6 +14,9 @@ const PAGE = 200;
 
 /** @type {AsyncGenerator<HTMLElement>} The rows that are being shown. An answer for any others is late. */
 let current;
+
+/** @type {WeakMap<Element, import("./versions.js").Hidden>} What each row of deleted files can bring back. */
+const restorable = new WeakMap();
 
 /** @param {string[]} scopes With any, a token can list only those. */
 async function* bucketRows(scopes) {
@@ -37,26 +41,31 @@ async function* fileRows({ bucket, prefix }) {
       const [key, bytes] = [decoded(it, "Key"), Number(text(it, "Size"))];
       // Some tools mark a folder with an empty object.
       if (key.length === skip && !bytes) continue;
-      yield row("td", [button(key.slice(skip) || key, "name", () => openDetails({ bucket, key })), size(bytes), date(text(it, "LastModified"))]);
+      yield row("td", [viewButton(key.slice(skip) || key, "name", () => openDetails({ bucket, key })), size(bytes), date(text(it, "LastModified"))]);
     }
   }
 }
 
 /** @param {Place} place */
 async function* deletedRows({ bucket, prefix }) {
-  /** @type {import("./versions.js").Hidden[]} */
-  const shown = [];
-  /** @param {typeof shown} versions */
-  const restore = (versions) => undelete(bucket, versions).finally(announceChange);
-  $("restore-all").onclick = () => attempt(() => restore([...shown]));
   for await (const it of deleted(bucket, prefix)) {
-    if (!it.lost) shown.push(it);
-    yield row("td", [
+    // The row stays, so that the others keep their places.
+    const restore = button("Bring back", "restore", async () => {
+      await undelete(bucket, [it]).catch((error) => {
+        announceChange();
+        throw error;
+      });
+      restorable.delete(line);
+      restore.replaceWith(make("span.good", "Brought back"));
+    });
+    const line = row("td", [
       make("span.name", it.key.slice(folderOf(prefix).length)),
       size(it.size),
       `deleted ${date(it.hidden.at)}${it.hidden.by ? ` by ${it.hidden.by}` : ""}`,
-      it.lost ? make("span.bad", "lost") : button("Bring back", "restore", () => restore([it])),
+      it.lost ? make("span.bad", "lost") : restore,
     ]);
+    if (!it.lost) restorable.set(line, it);
+    yield line;
   }
 }
 
@@ -93,6 +102,8 @@ export async function showListing(place, scopes) {
     $("shown").textContent = !shown ? none : hasMore ? `The first ${number(shown)}` : `${number(shown)} in all`;
   };
   $("more").onclick = showMore;
+  const restoreShown = () => undelete(place.bucket, Array.from(table.children).flatMap((line) => restorable.get(line) ?? []));
+  onPress($("restore-all"), () => attempt(() => restoreShown().finally(announceChange)));
   showPath(place);
   table.replaceChildren();
   await showMore();

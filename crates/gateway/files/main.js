@@ -8,12 +8,18 @@ import { folderOf, here, hrefOf, nameOf } from "./place.js";
 import { enqueue, isUploading } from "./queue.js";
 import { s3, useKey } from "./s3.js";
 import { hideUnfinished, showUnfinished } from "./unfinished.js";
-import { attempt, input } from "./widgets.js";
+import { announceChange, attempt, input } from "./widgets.js";
 
 const flags = document.body.classList;
 
-/** @param {import("./place.js").Place} place */
-const go = (place) => void (location.hash = hrefOf(place));
+/** Ends the listeners of one sign-in. */
+let signedIn = new AbortController();
+
+/** @param {import("./place.js").Place} place It is listed again if the user is there already. */
+function go(place) {
+  if (location.hash === hrefOf(place)) announceChange();
+  else location.hash = hrefOf(place);
+}
 
 /** @type {(id: string, action: () => unknown) => void} */
 const onSubmit = (id, action) => $(id).addEventListener("submit", (event) => {
@@ -46,18 +52,24 @@ async function enter() {
     input("search").value = nameOf(here().prefix);
     refresh(grant.scopes);
   };
-  addEventListener("hashchange", arrive);
-  addEventListener("files-changed", () => refresh(grant.scopes));
+  addEventListener("hashchange", arrive, { signal: signedIn.signal });
+  addEventListener("files-changed", () => refresh(grant.scopes), { signal: signedIn.signal });
   arrive();
 }
 
 function signIn() {
   $("sign-in").hidden = true;
-  enter().catch((error) => {
-    if (error.status === 401) token.forget();
-    show("refusal", error.message);
-    $("sign-in").hidden = false;
-  });
+  enter().catch((error) => askForToken(error.message));
+}
+
+/** @param {string} why */
+function askForToken(why) {
+  signedIn.abort();
+  signedIn = new AbortController();
+  document.querySelector("dialog").close();
+  document.querySelector("main").hidden = $("sign-out").hidden = true;
+  show("refusal", why);
+  $("sign-in").hidden = false;
 }
 
 /** @param {Promise<{file: File, path: string}[]> | {file: File, path: string}[]} files */
@@ -72,13 +84,20 @@ async function addHere(files) {
   hideUnfinished();
 }
 
+/** @param {File} file Chromium has turned the backslashes of its path into slashes, but not those of its name. */
+const pathOfChosen = ({ webkitRelativePath: path, name }) => path.slice(0, -name.length) + name;
+
 for (const id of ["files", "folder"]) {
   $(`add-${id}`).onclick = () => input(id).click();
   input(id).onchange = () => {
-    attempt(() => addHere(Array.from(input(id).files, (file) => ({ file, path: file.webkitRelativePath || file.name }))));
+    attempt(() => addHere(Array.from(input(id).files, (file) => ({ file, path: pathOfChosen(file) }))));
     input(id).value = "";
   };
 }
+addEventListener("token-refused", (/** @type {CustomEvent<string>} */ event) => {
+  token.forget();
+  askForToken(event.detail);
+});
 addEventListener("dragover", (event) => {
   event.preventDefault();
   flags.add("dragging");

@@ -1,6 +1,7 @@
 // The files that wait to be uploaded, and their progress. Drawing it costs the same for any number of them.
 
 import { $, bar, count, make, number, percent, row, show, size } from "../console/page.js";
+import { onPress } from "../console/press.js";
 import { Failure } from "./s3.js";
 import { Conflict, PARALLEL, upload } from "./upload.js";
 import { announceChange, button } from "./widgets.js";
@@ -8,15 +9,22 @@ import { announceChange, button } from "./widgets.js";
 /** @typedef {import("./upload.js").Upload & {sent?: number, why?: Error | null}} Job */
 
 const REDRAW_MS = 250;
-const MOST_ROWS = 20;
+const FIRST_ROWS = 20;
+const MORE_ROWS = 200;
+
+/** @param {Job} job */
+const labelOf = (job) => make("span.name", `${job.bucket}/${job.key}`);
 
 class Batch {
   /** @type {Job[]} The next is last. */
   #waiting = [];
   /** @type {Set<Job>} */
   #active = new Set();
-  /** @type {Job[]} */
-  #failed = [];
+  /** @type {Set<Job>} */
+  #failed = new Set();
+  /** @type {Map<Job, HTMLElement>} A row stays when its file is tried again, so that the others keep their places. */
+  #rows = new Map();
+  #mostRows = FIRST_ROWS;
   #stop = new AbortController();
   #total = { files: 0, bytes: 0 };
   #done = { saved: 0, skipped: 0, bytes: 0 };
@@ -30,6 +38,7 @@ class Batch {
   add(jobs) {
     this.#total.files += jobs.length;
     for (const job of jobs) this.#total.bytes += job.file.size;
+    this.#dropSettledRows();
     this.#start(jobs);
   }
 
@@ -37,10 +46,20 @@ class Batch {
     this.#waiting = [];
     this.#stop.abort();
     $("uploads").hidden = true;
+    $("failed").replaceChildren();
   }
 
   replaceAll() {
-    this.#retry(this.#failed.filter((job) => job.why instanceof Conflict));
+    const jobs = [...this.#failed].filter((job) => job.why instanceof Conflict);
+    const unseen = jobs.filter((job) => !this.#rows.has(job)).length;
+    if (unseen && !confirm(`Replace ${count(jobs.length, "file")}? The list doesn't show ${number(unseen)} of them.`)) return;
+    this.#retry(jobs);
+    this.#dropSettledRows();
+  }
+
+  showMore() {
+    this.#mostRows += MORE_ROWS;
+    this.#draw();
   }
 
   /** @param {Job[]} jobs */
@@ -63,8 +82,10 @@ class Batch {
         });
         this.#done[outcome]++;
         this.#done.bytes += job.file.size;
+        this.#settle(job, "Saved");
       } catch (why) {
-        this.#failed.push(Object.assign(job, { why }));
+        this.#failed.add(Object.assign(job, { why }));
+        if (this.#rows.has(job)) this.#showFailure(job);
       }
       this.#active.delete(job);
     }
@@ -77,9 +98,9 @@ class Batch {
 
   /** @param {Job[]} jobs */
   #retry(jobs) {
-    const chosen = new Set(jobs);
-    this.#failed = this.#failed.filter((job) => !chosen.has(job));
     for (const job of jobs) {
+      this.#failed.delete(job);
+      this.#settle(job, "Saving…");
       if (job.why instanceof Conflict) job.replaces = job.why.etag;
       // The server would refuse the same upload again.
       job.isFresh = job.why instanceof Failure;
@@ -87,15 +108,45 @@ class Batch {
     this.#start(jobs);
   }
 
+  /**
+   * @param {Job} job
+   * @param {string} state
+   */
+  #settle(job, state) {
+    this.#rows.get(job)?.replaceChildren(make("td", labelOf(job), make("div.quiet", state)), make("td"));
+  }
+
   /** @param {Job} job */
-  #rowOf(job) {
-    const name = make("span.name", `${job.bucket}/${job.key}`);
-    if (this.#active.has(job)) {
-      const why = job.why && make("div.warn", `Trying again: ${job.why.message}`);
-      return row("td", [[name, why], `${percent(job.sent / (job.file.size || 1))} of ${size(job.file.size)}`]);
-    }
+  #showFailure(job) {
     const [label, kind] = job.why instanceof Conflict ? ["Replace", "writer"] : ["Try again", "retry"];
-    return row("td", [[name, make("div.bad", `Not saved: ${job.why.message}`)], button(label, kind, () => this.#retry([job]))]);
+    // A browser reads a file only as it was when it was added.
+    const isStale = ["NotReadableError", "NotFoundError"].includes(job.why.name);
+    const why = isStale ? "The file has changed, or can't be read. Add it again." : job.why.message;
+    const again = !isStale && button(label, kind, () => this.#retry([job]));
+    this.#rows.get(job).replaceChildren(make("td", labelOf(job), make("div.bad", `Not saved: ${why}`)), make("td", again));
+  }
+
+  #dropSettledRows() {
+    for (const [job, line] of this.#rows) {
+      if (this.#failed.has(job)) continue;
+      line.remove();
+      this.#rows.delete(job);
+    }
+  }
+
+  #drawFailures() {
+    let listed = [...this.#rows.keys()].filter((job) => this.#failed.has(job)).length;
+    for (const job of this.#failed) {
+      if (listed >= this.#mostRows) break;
+      if (this.#rows.has(job)) continue;
+      this.#rows.set(job, $("failed").appendChild(make("tr")));
+      this.#showFailure(job);
+      listed++;
+    }
+    const unlisted = this.#failed.size - listed;
+    show("more-failed", unlisted > 0 && `${number(unlisted)} more were not saved.`);
+    $("show-failed").hidden = !unlisted;
+    $("replace-all").hidden = !$("failed").querySelector(".writer");
   }
 
   #draw() {
@@ -105,16 +156,16 @@ class Batch {
     show("progress", [
       `${number(saved + skipped)} of ${count(this.#total.files, "file")} saved`,
       skipped && `${number(skipped)} already there`,
-      this.#failed.length && `${number(this.#failed.length)} not saved`,
+      this.#failed.size && `${number(this.#failed.size)} not saved`,
       `${size(sent)} of ${size(this.#total.bytes)}`,
     ].filter(Boolean).join(" · "));
     show("progress-bar", bar(this.#total.bytes, ["accent", sent]));
-    // Apart, so that no button is replaced in the middle of a click.
-    show("failed", this.#failed.slice(0, MOST_ROWS).map((job) => this.#rowOf(job)));
-    show("active", [...this.#active].map((job) => this.#rowOf(job)));
-    show("more-failed", this.#failed.length > MOST_ROWS && `${number(this.#failed.length - MOST_ROWS)} more were not saved.`);
+    this.#drawFailures();
+    show("active", [...this.#active].map((job) => row("td", [
+      [labelOf(job), job.why && make("div.warn", `Trying again: ${job.why.message}`)],
+      `${percent(job.sent / (job.file.size || 1))} of ${size(job.file.size)}`,
+    ])));
     show("stop", this.isBusy ? "Stop" : "Close");
-    $("replace-all").hidden = !$("failed").querySelector(".writer");
     $("uploads").hidden = false;
   }
 }
@@ -129,9 +180,10 @@ export function enqueue(jobs) {
 
 export const isUploading = () => batch.isBusy;
 
-$("replace-all").onclick = () => batch.replaceAll();
-$("stop").onclick = () => {
+$("show-failed").onclick = () => batch.showMore();
+onPress($("replace-all"), () => batch.replaceAll());
+onPress($("stop"), () => {
   batch.stop();
   batch = new Batch();
-};
+});
 addEventListener("beforeunload", (event) => batch.isBusy && event.preventDefault());

@@ -1,5 +1,6 @@
 // Requests to S3, their retries, and their answers.
 
+import { get } from "../console/api.js";
 import { Signer } from "./sign.js";
 
 /**
@@ -17,6 +18,13 @@ import { Signer } from "./sign.js";
 const SILENCE_MS = 60_000;
 const LONGEST_PAUSE_MS = 8000;
 const TRIES = 4;
+
+/** @type {Record<string, string>} S3's refusals, in an editor's words. */
+const WORDS = {
+  KeyTooLongError: "A file's name, with its folders, has at most 1,024 bytes.",
+  InvalidBucketName: "A bucket's name begins and ends with a letter or a digit, has no two dots in a row, and is no IP address.",
+  PreconditionFailed: "This file has changed meanwhile. Open it again.",
+};
 
 /** @type {import("./sign.js").AccessKey} */
 let accessKey;
@@ -69,7 +77,7 @@ function answerOf(request) {
   const xml = responseText ? new DOMParser().parseFromString(responseText.trim(), "text/xml") : null;
   if (status < 300) return { header, xml };
   const isTransient = status >= 500 || wasSkewed || ["RequestTimeout", "IncompleteBody"].includes(text(xml, "Code"));
-  const message = text(xml, "Message") || text(xml, "Code") || `${status} ${request.statusText}`;
+  const message = WORDS[text(xml, "Code")] || text(xml, "Message") || text(xml, "Code") || `${status} ${request.statusText}`;
   throw new Failure(message, { status, isTransient, retryMs: 1000 * Number(header("retry-after")) || 0 });
 }
 
@@ -109,6 +117,23 @@ async function send(method, target, { headers = {}, body, signal, onSent }) {
 }
 
 /**
+ * @param {Error} error
+ * @param {string} method
+ * @param {Target} target
+ * @returns {Promise<Error>} The same, or one that says more.
+ */
+async function explained(error, method, target) {
+  if (!(error instanceof Failure) || error.isTransient || error.status === 404) return error;
+  // The refusal of a HEAD has no body, and that of a GET says why.
+  if (method === "HEAD") {
+    const refusal = await s3("GET", target, { headers: { range: "bytes=0-0" } }).catch((why) => why);
+    return [error.status, 401].includes(refusal.status) ? refusal : error;
+  }
+  const asked = error.status === 403 && (await get("whoami").catch((why) => why));
+  return asked.status === 401 ? asked : error;
+}
+
+/**
  * The tries share an ID, so that they take effect once.
  * @param {string} method
  * @param {Target} target
@@ -124,7 +149,7 @@ export async function s3(method, target, options = {}) {
       options.onWait?.(null);
       return answer;
     } catch (error) {
-      if (!(error instanceof Failure && error.isTransient && (options.onWait || attempt < TRIES))) throw error;
+      if (!(error instanceof Failure && error.isTransient && (options.onWait || attempt < TRIES))) throw await explained(error, method, target);
       // A file that has changed or gone fails like the network. Reading it tells them apart.
       if (options.body instanceof Blob) await options.body.slice(0, 1).arrayBuffer();
       options.onSent?.(0);

@@ -76,6 +76,7 @@ class Transfer {
   #upload;
   #observer;
   #slices;
+  hasResumed = false;
 
   /**
    * @param {Upload} upload
@@ -182,7 +183,8 @@ class Transfer {
     }
     for (const uploadId of newestFirst) {
       const parts = await this.#matchingParts(uploadId);
-      if (parts.length) return { uploadId, parts };
+      this.hasResumed = parts.length > 0;
+      if (this.hasResumed) return { uploadId, parts };
     }
     const begun = await this.#call("POST", { uploads: "" }, { headers: { ...attributes, "x-amz-checksum-algorithm": "SHA256" } });
     return { uploadId: text(begun.xml, "UploadId"), parts: /** @type {Part[]} */ ([]) };
@@ -216,15 +218,24 @@ class Transfer {
 export async function upload(what, observer) {
   // When one part is refused, the others stop.
   const ended = new AbortController();
-  const transfer = new Transfer(what, { ...observer, signal: AbortSignal.any([observer.signal, ended.signal]) });
+  let gained = 0;
+  /** @param {number} bytes */
+  const onGain = (bytes) => {
+    gained += bytes;
+    observer.onGain(bytes);
+  };
+  const transfer = new Transfer(what, { ...observer, onGain, signal: AbortSignal.any([observer.signal, ended.signal]) });
   try {
     if (await transfer.isThere()) return "skipped";
     await transfer.send();
     return "saved";
   } catch (error) {
     if (error instanceof Failure && error.status === 412 && (await transfer.isThere())) return "saved";
-    throw error;
+    // An `add` token can list another token's upload, but can't go on with it.
+    if (!(error instanceof Failure && error.status === 403 && transfer.hasResumed)) throw error;
   } finally {
     ended.abort();
   }
+  observer.onGain(-gained);
+  return upload({ ...what, isFresh: true }, observer);
 }

@@ -1,6 +1,7 @@
 // Elements that several parts of the page use.
 
 import { $, make } from "../console/page.js";
+import { onPress } from "../console/press.js";
 
 /** @param {string} id */
 export const input = (id) => /** @type {HTMLInputElement} */ ($(id));
@@ -26,7 +27,10 @@ export async function attempt(action) {
 }
 
 /** @type {(label: string, kind: string, action: () => unknown) => HTMLButtonElement} */
-export const button = (label, kind, action) => Object.assign(make(`button.${kind}`, label), { onclick: () => attempt(action) });
+export const button = (label, kind, action) => onPress(make(`button.${kind}`, label), () => attempt(action));
+
+/** @type {typeof button} It only shows or hides something, so any click will do. */
+export const viewButton = (label, kind, action) => Object.assign(make(`button.${kind}`, label), { onclick: () => attempt(action) });
 
 /** Has the folder listed again. */
 export const announceChange = () => void dispatchEvent(new Event("files-changed"));

@@ -3,7 +3,7 @@
 
 use axum::{
     Router,
-    extract::Request,
+    extract::{Query, Request},
     http::{HeaderValue, header},
     middleware,
     response::Redirect,
@@ -17,7 +17,7 @@ macro_rules! files {
 }
 
 const FILES: &[(&str, &str)] = files! {
-    "console": "index.html", "style.css", "icon.svg", "main.js", "api.js", "page.js", "processes.js",
+    "console": "index.html", "style.css", "icon.svg", "main.js", "api.js", "page.js", "press.js", "processes.js",
         "answers.js", "health.js", "map.js", "charts.js", "blob.js", "actions.js";
     "files": "index.html", "style.css", "main.js", "details.js", "dropped.js", "listing.js", "place.js",
         "queue.js", "s3.js", "sign.js", "unfinished.js", "upload.js", "versions.js", "widgets.js";
@@ -49,11 +49,22 @@ pub fn routes<S: Clone + Send + Sync + 'static>() -> Router<S> {
     routes
 }
 
+#[derive(serde::Deserialize)]
+struct Pinned {
+    etag: String,
+}
+
 /// S3 for the editors' page's own origin. Its requests are signed for the host `gateway`,
 /// which names no bucket, so the page needs no setting for ports, domains or CORS.
 pub fn s3_for_pages(s3: Router) -> Router {
     let with_fixed_host = async |mut request: Request| {
         request.headers_mut().insert(header::HOST, HeaderValue::from_static("gateway"));
+        // A link can have no headers, and must give the bytes that the page has shown.
+        if let Ok(Query(Pinned { etag })) = Query::try_from_uri(request.uri())
+            && let Ok(etag) = etag.try_into()
+        {
+            request.headers_mut().insert(header::IF_MATCH, etag);
+        }
         request
     };
     s3.layer(middleware::map_request(with_fixed_host))

@@ -123,3 +123,47 @@ fn only_a_gateways_answer_counts_and_a_command_with_none_may_have_taken_effect()
         browser.run("document.querySelector('#outcome').textContent = ''");
     }
 }
+
+#[test]
+fn a_token_with_curly_quotes_or_an_invisible_letter_is_just_wrong() {
+    let cluster = Cluster::up(SMALL);
+    let (gateway, token) = (&cluster.listing().gateways[0], cluster.listing().token);
+    for page in ["console", "files"] {
+        let browser = Browser::open(&format!("{gateway}/{page}/"));
+        for pasted in [format!("“{token}”"), format!("{token}\u{200b}")] {
+            browser.reload();
+            browser.enter("#token", &pasted);
+            browser.sees("#refusal", "the token is wrong");
+        }
+        browser.enter("#token", &token);
+        browser.sees("#sign-out", "Sign out");
+    }
+}
+
+#[test]
+fn a_scoped_token_is_shown_that_the_margin_is_gone() {
+    let cluster = Cluster::up("--auto-epoch never");
+    cluster.put(&Blob::random(1000));
+    let browser = Browser::open(&cluster.listing().gateways[0]);
+    browser.enter("#token", cluster.run("token create editor --scope reels").ok().trim());
+    browser.sees("#safety", "2 more nodes can fail");
+    cluster.kill(&nodes(0..3));
+    browser.sees("#safety", "At risk: beyond f");
+}
+
+#[test]
+fn only_the_change_that_was_previewed_is_started() {
+    let cluster = Cluster::up("");
+    let browser = Browser::open(&cluster.listing().gateways[0]);
+    browser.enter("#token", &cluster.listing().token);
+    browser.click("#preview");
+    browser.sees("#forecast", "Leaving none");
+    cluster.operate("retire node-12").ok();
+    browser.click("#start");
+    browser.sees("#outcome", "Nothing was started");
+    assert_eq!(cluster.status().epoch.0, 1);
+    browser.click("#preview");
+    browser.sees("#forecast", "Leaving node-12");
+    browser.click("#start");
+    browser.sees("#outcome", "epoch 2 has begun");
+}

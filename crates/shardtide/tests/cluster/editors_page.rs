@@ -1,5 +1,8 @@
 //! The editors' page, in a real browser.
 
+mod clicks;
+mod words;
+
 use serde_json::json;
 
 use crate::{

@@ -5,6 +5,7 @@ use std::{
     io::{BufRead, BufReader},
     path::Path,
     process::{Child, Command, Stdio},
+    time::SystemTime,
 };
 
 use base64::prelude::{BASE64_STANDARD, Engine};
@@ -61,9 +62,37 @@ impl Browser {
         wait_for(&format!("{action} on {selector}"), act);
     }
 
+    /// Aims anew, as the page takes no second click on one spot.
     #[track_caller]
     pub fn click(&self, selector: &str) {
+        self.devtools("Input.dispatchMouseEvent", json!({"type": "mouseMoved", "x": 0, "y": 0}));
         self.act(selector, "click", json!({}));
+    }
+
+    /// The middle of an element, once it can be seen.
+    #[track_caller]
+    pub fn spot_of(&self, selector: &str) -> [f64; 2] {
+        let middle = format!(
+            "(it => {{
+                if (!it?.checkVisibility()) return null;
+                it.scrollIntoView({{block: 'nearest'}});
+                const {{x, y, width, height}} = it.getBoundingClientRect();
+                return [x + width / 2, y + height / 2];
+            }})(document.querySelector({selector:?}))"
+        );
+        wait_for(&format!("{selector} is shown"), || {
+            serde_json::from_value(self.eval(&middle)).ok()
+        })
+    }
+
+    /// Clicks on whatever is there. `nth` is 2 if the system takes it for a double click's second.
+    /// `when` is the click's own time, so that a busy machine can't make a double click slower.
+    pub fn click_at(&self, [x, y]: [f64; 2], nth: u8, when: SystemTime) {
+        let timestamp = when.duration_since(SystemTime::UNIX_EPOCH).unwrap().as_secs_f64();
+        for step in ["mousePressed", "mouseReleased"] {
+            let event = json!({"type": step, "x": x, "y": y, "button": "left", "clickCount": nth, "timestamp": timestamp});
+            self.devtools("Input.dispatchMouseEvent", event);
+        }
     }
 
     /// Types into a field, and presses Enter.
@@ -123,6 +152,13 @@ impl Browser {
     /// Says yes to the page's question.
     pub fn confirm(&self) {
         wait_for("the page asks", || self.post("/alert/accept", json!({})).ok());
+    }
+
+    /// Says no to the page's question, and gives that.
+    pub fn decline(&self) -> Value {
+        let question = wait_for("the page asks", || self.get("/alert/text").ok());
+        self.post("/alert/dismiss", json!({})).unwrap();
+        question
     }
 
     pub fn reload(&self) {
