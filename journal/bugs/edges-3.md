@@ -1,13 +1,15 @@
 # edges-3: a form with two files saves one, and succeeds
 
-**Found by** an independent test of the clients and connectors. It is open.
+**Found by** an independent test of the clients and connectors.
 
 **How it showed.** A form had two fields named `file`, as `<input type="file" multiple>` sends them, and the key `${filename}`. It got 204, and the second file was not in the bucket.
 
 **The promise.** Promise 1: success means that the upload is saved. S3 has the error `IncorrectNumberOfFilesInPostRequest`; S3 itself was not tried.
 
-**Cause.** `Fields::read` in `crates/s3/src/form/fields.rs` stops at the first file, and whatever follows that is ignored on purpose.
+**Cause.** `Fields::read` in `crates/s3/src/form/fields.rs` stopped at the first file, and whatever followed that was ignored on purpose.
 
-**Suggested fix.** Read on to the form's end before the file's body ends (`bytes_of` in `form/mod.rs`), within a bound. Go on ignoring plain fields, and fail at a second file, so that nothing is saved.
+**Fix.** The file's body ends only once the rest of the form has been read. A second file, under any field's name, fails it with 400, so nothing is saved. Plain fields, and inputs in which no file was chosen, are still ignored.
 
-**Test.** [The script](../../tests/regression/s3/a-form-with-two-files-saves-one-and-succeeds.py).
+**Test.** `test_a_form_with_a_second_file_saves_neither`, and `scripts/repros edges-3`.
+
+**Cost.** A form with over 256 KiB after its file may be refused, since the parser keeps a field's head in memory.

@@ -16,7 +16,9 @@ use s3s::{
 };
 use tokio::time::timeout;
 
+use super::file::{Allowance, File};
 use crate::{
+    restate::escape,
     tagging,
     terms::{Result, STORED, fail, header},
 };
@@ -34,16 +36,20 @@ const SIGNATURE: [&str; 4] =
 const REFUSED: [&str; 4] =
     ["x-amz-copy-source", "x-amz-content-sha256", "x-amz-decoded-content-length", "x-amz-trailer"];
 
+/// The URLs to which a browser is sent on. The first that the form has counts.
+pub const REDIRECTS: [&str; 2] = ["success_action_redirect", "redirect"];
+
 /// Their names are in lower case.
 pub struct Fields(BTreeMap<String, String>);
 
 pub fn malformed(why: multer::Error) -> S3Error {
+    let why = std::error::Error::source(&why).unwrap_or(&why);
     s3_error!(MalformedPOSTRequest, "the form is cut short, or is not well-formed: {why}")
 }
 
 impl Fields {
-    /// Also gives the file, of which little has been read. As in S3, whatever follows that is ignored.
-    pub async fn read(headers: &HeaderMap, body: Body) -> Result<(Fields, multer::Field<'static>)> {
+    /// Also gives the file, of which little has been read.
+    pub async fn read(headers: &HeaderMap, body: Body) -> Result<(Fields, File)> {
         let kind = header(headers, CONTENT_TYPE).unwrap_or_default();
         let boundary = multer::parse_boundary(kind).map_err(malformed)?;
         let (mut body, mut start, mut surplus) =
@@ -70,18 +76,21 @@ impl Fields {
             tokio::task::yield_now().await;
             piece
         });
+        let allowance = Allowance::unlimited();
+        let limit = allowance.clone();
+        let rest = rest.map(move |piece| limit.spend(piece?));
         let pieces =
             stream::iter([Ok(start.into())]).chain(released.map(|_| rest).flatten_stream());
-        let Some(parsed) = Fields::parse(multer::Multipart::new(pieces, boundary)).now_or_never()
-        else {
+        let mut form = multer::Multipart::new(pieces, boundary);
+        let Some(parsed) = Fields::parse(&mut form).now_or_never() else {
             fail!(MalformedPOSTRequest, "the form has no file within its first 20 KB");
         };
         drop(release);
-        parsed
+        parsed.map(|(fields, field)| (fields, File::new(field, form, allowance)))
     }
 
     async fn parse(
-        mut form: multer::Multipart<'static>,
+        form: &mut multer::Multipart<'static>,
     ) -> Result<(Fields, multer::Field<'static>)> {
         let mut fields = BTreeMap::new();
         while let Some(field) = form.next_field().await.map_err(malformed)? {
@@ -112,12 +121,23 @@ impl Fields {
     }
 
     /// Once in each field, so that they stay small. Some browsers send the file's folder too.
-    pub fn expand(&mut self, path: &str) -> Result<()> {
-        let name = path.rsplit(['/', '\\']).next().unwrap_or_default();
-        if name.len() > 1024 {
+    pub fn expand(&mut self, path: Option<&str>) -> Result<()> {
+        const VARIABLE: &str = "${filename}";
+        let name = path.and_then(|it| it.rsplit(['/', '\\']).next()).filter(|it| !it.is_empty());
+        if name.is_some_and(|it| it.len() > 1024) {
             fail!(InvalidArgument, "a file's name has at most 1,024 bytes");
         }
-        self.0.values_mut().for_each(|value| *value = value.replacen("${filename}", name, 1));
+        for (field, value) in self.0.iter_mut().filter(|(_, value)| value.contains(VARIABLE)) {
+            let Some(name) = name else {
+                fail!(
+                    InvalidArgument,
+                    "the field {field:?} needs the file's name, which is missing or is not UTF-8; \
+                     give the form accept-charset=\"utf-8\""
+                );
+            };
+            let name = if REDIRECTS.contains(&field.as_str()) { escape(name) } else { name.into() };
+            *value = value.replacen(VARIABLE, &name, 1);
+        }
         Ok(())
     }
 

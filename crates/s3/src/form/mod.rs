@@ -2,6 +2,7 @@
 //! fields are read and verified here, and the file then streams through an ordinary put.
 
 mod fields;
+mod file;
 mod policy;
 
 use std::{ops::RangeInclusive, sync::Arc};
@@ -16,7 +17,7 @@ use parking_lot::Mutex;
 use protocol::catalog::Multipart;
 use s3s::{S3Error, s3_error, xml::Serializer};
 
-use self::fields::Fields;
+use self::{fields::Fields, file::File};
 use crate::{
     body::HeldBody,
     front::Front,
@@ -38,7 +39,7 @@ pub async fn upload(front: &Front, mut head: Parts, body: Body) -> Result<Respon
     let bucket = bucket_of(front, &head)?;
     let (mut fields, file) = Fields::read(&head.headers, body).await?;
     let access_key = policy::verify_signature(&fields, &front.keys).await?;
-    fields.expand(file.file_name().unwrap_or_default())?;
+    fields.expand(file.name())?;
     let key = terms::name(&bucket, fields.require("key")?)?.key;
     let sizes = policy::check(&fields, &bucket, front.client.date())?;
 
@@ -79,14 +80,10 @@ fn bucket_of(Front { domains, .. }: &Front, Parts { uri, headers, .. }: &Parts) 
 
 /// Fails instead of ending if the file is cut short, or has a size that is not allowed. `s3s` would
 /// not pass on why, so that is left in `failure`.
-fn bytes_of(
-    file: multer::Field<'static>,
-    sizes: RangeInclusive<u64>,
-    failure: Arc<Mutex<Option<S3Error>>>,
-) -> Body {
+fn bytes_of(file: File, sizes: RangeInclusive<u64>, failure: Arc<Mutex<Option<S3Error>>>) -> Body {
     let (least, most) = sizes.into_inner();
     let pieces = stream::try_unfold((file, 0), move |(mut file, size)| async move {
-        let piece = file.chunk().await.map_err(fields::malformed)?;
+        let piece = file.chunk().await?;
         let size = size + piece.as_ref().map_or(0, |piece| piece.len() as u64);
         match piece {
             _ if size > most => {
@@ -107,7 +104,7 @@ fn bytes_of(
 /// Turns the put's answer into the one that the form asks for.
 fn success(mut answer: Response, fields: &Fields, bucket: &str, key: &str, path: &str) -> Response {
     let etag = header(answer.headers(), "etag").unwrap_or_default().to_owned();
-    let redirect = fields.get("success_action_redirect").or(fields.get("redirect"));
+    let redirect = fields::REDIRECTS.iter().find_map(|name| fields.get(name));
     let is_url = |it: &&str| it.parse::<Uri>().is_ok_and(|it| it.scheme().is_some());
     let mut location = path.to_owned();
     *answer.status_mut() = match (redirect.filter(is_url), fields.get("success_action_status")) {

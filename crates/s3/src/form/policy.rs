@@ -1,6 +1,6 @@
 //! A form's policy, which is all that is signed of it, and says what its fields may be.
 
-use std::{ops::RangeInclusive, time::SystemTime};
+use std::{error::Error, ops::RangeInclusive, time::SystemTime};
 
 use base64::{Engine, prelude::BASE64_STANDARD};
 use hmac::{Hmac, KeyInit, Mac};
@@ -10,6 +10,7 @@ use s3s::{
     post_policy::{PostPolicy, PostPolicyCondition as Condition},
     s3_error,
 };
+use serde_json::Value;
 use sha1::Sha1;
 use time::OffsetDateTime;
 
@@ -50,9 +51,31 @@ pub async fn verify_signature(fields: &Fields, keys: &Keys) -> Result<String> {
     Ok(key.into())
 }
 
+/// Unlike `s3s`, S3 takes base 64 in lines, and a size that is text or has a decimal point.
+fn parse(encoded: &str) -> std::result::Result<PostPolicy, Box<dyn Error>> {
+    let json = BASE64_STANDARD.decode(String::from_iter(encoded.split_ascii_whitespace()))?;
+    let mut policy: Value = serde_json::from_slice(&json)?;
+    let conditions = policy.get_mut("conditions").and_then(Value::as_array_mut);
+    for condition in conditions.into_iter().flatten().filter_map(Value::as_array_mut) {
+        if let [Value::String(operator), sizes @ ..] = &mut condition[..]
+            && operator.eq_ignore_ascii_case("content-length-range")
+        {
+            for size in sizes {
+                *size = whole_number(size).ok_or("a size must be a whole number of bytes")?.into();
+            }
+        }
+    }
+    Ok(PostPolicy::from_json(&policy.to_string())?)
+}
+
+fn whole_number(value: &Value) -> Option<u64> {
+    let number = value.as_f64().or_else(|| value.as_str()?.parse().ok())?;
+    (number >= 0.0 && number.fract() == 0.0).then_some(number as u64)
+}
+
 /// Gives the sizes that the file may have.
 pub fn check(fields: &Fields, bucket: &str, now: SystemTime) -> Result<RangeInclusive<u64>> {
-    let policy = PostPolicy::from_base64(fields.require("policy")?);
+    let policy = parse(fields.require("policy")?);
     let policy = policy.map_err(|why| s3_error!(InvalidPolicyDocument, "{why}"))?;
     if OffsetDateTime::from(policy.expiration) <= now {
         fail!(AccessDenied, "the form's policy has expired");

@@ -1,8 +1,10 @@
 """Uploads by HTML form."""
 
 import base64
+import hmac
 import json
 import os
+from urllib.parse import parse_qs, urlsplit
 from xml.etree import ElementTree
 
 from rig import MIB, S3, Case, client, crc32
@@ -18,7 +20,7 @@ def post(form, data, more=None, name="take.mov", end=END, headers=None):
     start = "".join(f"{head.format(field, '')}{it}\r\n" for field, it in fields.items() if it is not None)
     start += head.format("file", f'; filename="{name}"')
     kind = {"content-type": "multipart/form-data; boundary=edge"}
-    return ask("POST", form["url"], start.encode() + data + end, kind | (headers or {}))
+    return ask("POST", form["url"], start.encode(errors="surrogateescape") + data + end, kind | (headers or {}))
 
 
 class Posts(Case):
@@ -47,6 +49,32 @@ class Posts(Case):
         self.assertEqual(post(self.form("a", {"Content-Disposition": saved_as}), b"take").status, 204)
         got = self.other.head_object(**self.at("a"))["ContentDisposition"]
         self.assertEqual(got.encode("latin-1").decode(), saved_as)
+
+    def test_a_name_that_cannot_be_read_is_never_taken_as_empty(self):
+        in_latin_1 = "scène.mov".encode("latin-1").decode(errors="surrogateescape")
+        for name in in_latin_1, "", "folder/", "folder\\":
+            self.fails(400, "InvalidArgument", post(self.form("day/${filename}"), b"take", name=name))
+        self.assertEqual(post(self.form("a"), b"take", name=in_latin_1).status, 204)
+
+    def test_any_name_stays_one_value_in_a_redirect(self):
+        form = self.form(conditions=[["starts-with", "$success_action_redirect", "http://page.test/"]])
+        redirect = {"success_action_redirect": "http://page.test/done?file=${filename}"}
+        for name in "take 1.mov", "a&admin=1", "#1 + é%20.mov":
+            answer = post(form, b"take", redirect, name=name)
+            query = parse_qs(urlsplit(answer.getheader("location")).query)
+            self.assertEqual((answer.status, query["file"], sorted(query)), (303, [name], ["bucket", "etag", "file", "key"]))
+
+    def test_a_size_may_be_text_or_a_float_and_a_policy_in_lines(self):
+        for most in "four", 4.5, -4, "inf", None:
+            self.fails(400, "InvalidPolicyDocument", post(self.form(conditions=[["content-length-range", 0, most]]), b"take"))
+        for most in "4", 4.0:
+            form = self.form(conditions=[["content-length-range", "0", most]])
+            lines = base64.encodebytes(base64.b64decode(form["fields"]["policy"]))
+            signature = base64.b64encode(hmac.digest(S3["secret_key"].encode(), lines, "sha1"))
+            for more in {}, {"policy": lines.decode(), "signature": signature.decode()}:
+                self.fails(400, "EntityTooLarge", post(form, b"takes", more))
+                self.assertEqual(post(form, b"take", more).status, 204)
+                self.s3.delete_object(**self.at("a"))
 
     def test_the_form_chooses_its_answer(self):
         for asked, status in ("200", 200), ("404", 204), ("201", 201):
@@ -87,3 +115,14 @@ class Posts(Case):
                 self.fails(400, "MalformedPOSTRequest", post(form, bytes(size), end=end))
         self.fails(400, "BadDigest", post(self.form(fields={"x-amz-checksum-crc32": crc32(b"take")}), b"fake"))
         self.assertEqual([post(form, bytes(size)).status for size in (4, 30_000)], [204, 204])
+
+    def test_a_form_with_a_second_file_saves_neither(self):
+        def then(*heads, value=b"more"):
+            return b"".join(b"\r\n--edge\r\nContent-Disposition: form-data; " + it + b"\r\n\r\n" + value for it in heads) + END
+
+        for data in b"", b"take", bytes(9 * MIB):
+            for second in b'name="file"', b'name="file"; filename="2.mov"', b'name="other"; filename="sc\xe8ne.mov"':
+                self.fails(400, "InvalidArgument", post(self.form(), data, end=then(b'name="submit"', second)))
+        self.fails(400, "MalformedPOSTRequest", post(self.form(), b"take", end=then(b"x" * MIB)))
+        ignored = then(b'name="filename"', b'name="file"; filename=""', value=bytes(50_000))
+        self.assertEqual((post(self.form(), b"take", end=ignored).status, self.read("a")), (204, b"take"))
