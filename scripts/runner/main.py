@@ -27,9 +27,9 @@ def checks() -> list[Job]:
         "no-unit-tests-in-the-simulator": r"! grep -rnE '#\[(\w+::)?test\b' crates/simulator/src",
     }
     if os.geteuid() == 0:
-        commands[REPROS] = "scripts/repros open"
+        commands |= {name: f"scripts/repros {state}" for name, state in REPROS.items()}
     else:
-        print("The scripts of the open bugs are left out: they need root.")
+        print("The scripts in tests/regression are left out: they need root.")
     env = {"SHARDTIDE": str(Path("target/debug/shardtide").resolve())}
     return [Job("check", name, ["sh", "-c", command], env=env) for name, command in commands.items()]
 

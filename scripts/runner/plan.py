@@ -21,7 +21,8 @@ DISK_BOUND = (
 HUNDRED_NODES = "ten_changes_in_a_row_replace_nodes_with_every_sickness_and_refuse_nothing"
 # It gives a plan for 3,800 nodes two minutes, so it needs a core at its full speed.
 SLOW_PLAN = "dead_nodes_are_replaced_in_a_fleet_that_is_nearly_full"
-REPROS = "open-repros"
+# The checks that run black-box scripts, and the state of those in the index.
+REPROS = {"open-repros": "open", "guarded-repros": "guarded"}
 
 
 class Lane(Enum):
@@ -63,7 +64,7 @@ class Plan:
 
     def lane(self, job: Job) -> Lane:
         if job.suite == "check":
-            return Lane.QUIET if job.name == REPROS else Lane.COMPUTING
+            return Lane.QUIET if job.name in REPROS else Lane.COMPUTING
         if job.suite.startswith(("simulator/", "protocol/model")):
             return Lane.COMPUTING
         if job.suite.startswith("store/") or any(it in job.name for it in DISK_BOUND):
@@ -102,7 +103,7 @@ class Plan:
 
     def is_quick(self, job: Job) -> bool:
         if job.suite == "check":
-            return job.name != REPROS
+            return job.name not in REPROS
         if cost := self.recorded.get(str(job)):
             return cost.seconds <= 10 and cost.cpu_seconds <= 10
         # A test that is newer than the record is likely to be about the change at hand.
