@@ -1,4 +1,4 @@
-# operator-7: the grace ran out while a restored ledger refused every request (open)
+# operator-7: the grace ran out while a restored ledger refused every request
 
 Found by an independent test of the operator's tools.
 
@@ -8,6 +8,10 @@ Found by an independent test of the operator's tools.
 
 **Cause.** On a ledger that is marked as restored, `decide_group` (crates/ledger/src/sequencer.rs) decides nothing, but commits, and the lock has moved the clock on. No liveness update is made, so none records a pause. The rebuild then deletes the liveness record, by which the next update would have made up for that.
 
-**Suggested fix.** Have the rebuild call `pause_retention` from the liveness record's `updated`, or keep that time for the first update. That also ends [operator-4](operator-4.md). A pause from the rebuild's own start would not end this one.
+**Fix.** That of [operator-4](operator-4.md): after a rebuild every grace begins anew.
+
+**Test.** `the_wait_for_a_rebuild_uses_up_no_grace`.
+
+**Cost.** Hidden versions stay for up to one grace longer. Their blobs had the hold `(rebuilt)` already.
 
 **Script.** [the-grace-runs-out-while-a-restored-ledger-refuses-every-request.py](../../tests/regression/rebuild/the-grace-runs-out-while-a-restored-ledger-refuses-every-request.py)

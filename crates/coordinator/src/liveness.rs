@@ -12,7 +12,7 @@ use protocol::{
     CommitNumber, Incarnation, NodeId, RpcError,
     edits::PROMISED_FOR,
     encoding,
-    fleet::{Evidence, Fleet, Member, Observation},
+    fleet::{Assignment, Evidence, Fleet, Member, Observation},
     to_coordinator::{Heartbeat, Vitals},
 };
 use serde::{Deserialize, Serialize};
@@ -26,7 +26,7 @@ const DOCUMENT: &str = "liveness";
 const VERSION: &str = "liveness_version";
 
 /// Gateways and nodes are heard at least every two seconds, unless they are out of touch.
-const OUT_OF_TOUCH: Duration = Duration::from_secs(5);
+pub const OUT_OF_TOUCH: Duration = Duration::from_secs(5);
 
 #[derive(Clone, Default, Serialize, Deserialize)]
 pub struct Liveness {
@@ -46,7 +46,7 @@ pub struct Liveness {
     /// been heard from that, by [`NodeId`].
     #[serde(default)]
     newest_heartbeats: Vec<(Option<u64>, u64)>,
-    /// The ledger's time when a gateway was last heard.
+    /// The ledger's time when a gateway last renewed its session, and could call enough nodes.
     #[serde(default)]
     gateway_heard: Duration,
     /// When the record of edits last got all the settings.
@@ -69,6 +69,8 @@ pub struct Sightings {
     vouched: Vec<(NodeId, CommitNumber)>,
     /// The nodes that every gateway has failed to call, of those that have reported.
     cut_off: Option<BTreeSet<NodeId>>,
+    /// For each gateway that has renewed its session, the nodes that it can't call.
+    renewals: BTreeSet<BTreeSet<NodeId>>,
 }
 
 impl Sightings {
@@ -100,6 +102,10 @@ impl Sightings {
     pub fn note_gateway(&mut self, unreachable: BTreeSet<NodeId>) {
         let others = self.cut_off.take();
         self.cut_off = Some(others.map(|others| &others & &unreachable).unwrap_or(unreachable));
+    }
+
+    pub fn note_renewal(&mut self, unreachable: BTreeSet<NodeId>) {
+        self.renewals.insert(unreachable);
     }
 }
 
@@ -170,8 +176,7 @@ pub struct Clocks {
 pub struct Writes {
     body: Vec<u8>,
     version: u64,
-    uploads_paused_since: Option<Duration>,
-    retention_paused_since: Option<Duration>,
+    retention_paused_since: Duration,
     vouched: CommitNumber,
     is_newly_vouched: bool,
     records_settings: bool,
@@ -179,12 +184,7 @@ pub struct Writes {
 
 impl Writes {
     pub async fn apply(self, txn: &mut Txn) -> ledger::Result<()> {
-        if let Some(since) = self.uploads_paused_since {
-            txn.pause_uploads(since).await?;
-        }
-        if let Some(since) = self.retention_paused_since {
-            txn.pause_retention(since).await?;
-        }
+        txn.pause_retention(self.retention_paused_since).await?;
         if self.is_newly_vouched {
             txn.note_vouched(self.vouched);
             txn.note_tokens(self.vouched).await?;
@@ -198,11 +198,14 @@ impl Writes {
     }
 }
 
-/// Then parts can't be saved.
-fn has_over_f_dead(fleet: &Fleet) -> bool {
+/// Whether over f shards of some volume need a node that has failed or is away. A stripe may have
+/// only n − f slivers, so some blob may then be unreadable, and some part can't be saved.
+fn is_beyond_f(fleet: &Fleet, is_away: impl Fn(NodeId) -> bool) -> bool {
+    let is_out = Vec::from_iter(fleet.nodes().map(|(node, it)| it.has_failed() || is_away(node)));
+    let needs_one =
+        |it: &&Assignment| it.owing().iter().chain([&it.holder]).any(|node| is_out[node.index()]);
     fleet.volumes().any(|volume| {
-        let holders = fleet.assignments(volume).iter().map(|it| fleet.member(it.holder));
-        holders.filter(|it| it.is_dead()).count() > fleet.code.tolerance()
+        fleet.assignments(volume).iter().filter(needs_one).count() > fleet.code.tolerance()
     })
 }
 
@@ -215,8 +218,6 @@ impl Liveness {
         seen: &[Arc<Sightings>],
         clocks: Clocks,
     ) -> Writes {
-        let uploads_paused_since =
-            Some(self.updated).filter(|it| !it.is_zero() && has_over_f_dead(fleet));
         let retention_paused_since = self.out_of_service_since(fleet);
         seen.iter().for_each(|it| self.add(fleet, commits, Sightings::clone(it), clocks));
         let now = clocks.ledger;
@@ -233,7 +234,6 @@ impl Liveness {
         Writes {
             body: encoding::encode(self),
             version: self.version,
-            uploads_paused_since,
             retention_paused_since,
             vouched: self.vouched,
             is_newly_vouched,
@@ -248,13 +248,18 @@ impl Liveness {
         is_due && fleet.founded().is_some() && self.vouched >= fleet.history.last_skip()
     }
 
-    /// From when nothing shows that an editor could have had a hold confirmed, which takes a gateway
-    /// and enough nodes. It is no earlier than the last update, and may be yet to come.
-    fn out_of_service_since(&self, fleet: &Fleet) -> Option<Duration> {
+    /// From when nothing shows that an editor could have undone any deletion, which takes a
+    /// gateway, and enough nodes of every volume. It is no earlier than the last update, and may be yet
+    /// to come. A rebuild deletes this record, so after one it is zero, and every grace begins anew.
+    fn out_of_service_since(&self, fleet: &Fleet) -> Duration {
+        if self.updated.is_zero()
+            || is_beyond_f(fleet, |node| self.evidence.has_fallen_silent(node, self.updated))
+        {
+            return self.updated;
+        }
         let nodes_heard = fleet.vouched(|node| self.evidence.heard_at(node)).unwrap_or_default();
         let served_until = nodes_heard.min(self.gateway_heard) + OUT_OF_TOUCH;
-        // Nothing is known of the time before the first update, as after a rebuild.
-        (!self.updated.is_zero()).then_some(served_until.max(self.updated))
+        served_until.max(self.updated)
     }
 
     fn add(&mut self, fleet: &Fleet, commits: &Commits, mut seen: Sightings, clocks: Clocks) {
@@ -290,8 +295,10 @@ impl Liveness {
             }
             self.evidence.note(node, run, now.saturating_sub(clocks.own - when), observation);
         }
-        if let Some(cut_off) = seen.cut_off {
+        if seen.renewals.iter().any(|cut_off| !is_beyond_f(fleet, |it| cut_off.contains(&it))) {
             self.gateway_heard = now;
+        }
+        if let Some(cut_off) = seen.cut_off {
             self.evidence.note_gateways(|node| !cut_off.contains(&node), now);
         }
         self.vitals.resize(members.len(), Vitals::default());

@@ -125,6 +125,10 @@ impl Reconciler {
         self.seen.note_gateway(unreachable);
     }
 
+    pub fn note_renewal(&mut self, unreachable: BTreeSet<NodeId>) {
+        self.seen.note_renewal(unreachable);
+    }
+
     fn check_cluster(&self, txn: &Txn) -> Result<(), RpcError> {
         let replaced = || RpcError::unavailable("the ledger has been replaced");
         (self.cluster == txn.fleet().cluster).then_some(()).ok_or_else(replaced)

@@ -3,7 +3,6 @@
 
 use std::{collections::BTreeMap, sync::Arc, time::Duration};
 
-use futures::FutureExt;
 use ledger::{LedgerCache, Owner, Prefetch, Txn};
 use protocol::{
     Ack, Blob, Certificate, CertifiedStripe, ContentId, Moment, RpcError, StripeId, UploadId,
@@ -14,7 +13,7 @@ use protocol::{
     },
 };
 
-use crate::{Coordinator, STALE_AFTER};
+use crate::{Coordinator, STALE_AFTER, liveness::OUT_OF_TOUCH};
 
 /// Short enough that a gateway soon leaves a coordinator that has lost the ledger.
 const WATCH_FOR: Duration = STALE_AFTER;
@@ -40,11 +39,22 @@ impl Coordinator {
     }
 
     pub(crate) async fn renew(self: Arc<Self>, mut call: Renew) -> Result<Renewed, RpcError> {
-        self.reconciler.lock().note_gateway(std::mem::take(&mut call.unreachable));
+        let (this, unreachable) = (self.clone(), std::mem::take(&mut call.unreachable));
+        self.reconciler.lock().note_gateway(unreachable.clone());
         let wanted = self.ledger.cache().view().fleet.volumes().filter(|v| call.wanted.contains(v));
         let prefetches =
             wanted.map(Prefetch::last_lease).chain([Prefetch::uploads_of(call.session)]).collect();
-        let renewed = self.prove(prefetches, |txn| renew(txn, call).boxed()).await?;
+        let renewed = self.prove(prefetches, move |txn| {
+            Box::pin(async move {
+                // No part can be saved, though a deletion can be undone.
+                if this.check_durable(txn.unsafe_setting()).is_err() {
+                    txn.pause_uploads(txn.now().saturating_sub(OUT_OF_TOUCH)).await?;
+                }
+                renew(txn, call).await
+            })
+        });
+        let renewed = renewed.await?;
+        self.reconciler.lock().note_renewal(unreachable);
         let fill = self.reconciler.lock().fill;
         let liveness = self.liveness();
         // That transaction has brought it up to date, however slowly.

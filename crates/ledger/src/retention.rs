@@ -1,7 +1,7 @@
 //! How long things are kept, and the time that doesn't count towards that.
 //!
 //! A grace is there so that somebody can undo a mistake, and an unfinished upload is kept so that it
-//! can be finished. So neither is spent while the cluster serves nobody.
+//! can be finished. So neither is spent while the cluster might refuse that.
 
 use std::{ops::Range, time::Duration};
 
@@ -77,11 +77,11 @@ fn with_pauses(pauses: &[Range<Duration>], mut length: Duration, now: Duration) 
     length
 }
 
-fn add_pause(pauses: &mut Vec<Range<Duration>>, pause: Range<Duration>) {
-    match pauses.last_mut() {
-        Some(last) if last.end >= pause.start => last.end = last.end.max(pause.end),
-        _ => pauses.push(pause),
+fn add_pause(pauses: &mut Vec<Range<Duration>>, mut pause: Range<Duration>) {
+    while let Some(last) = pauses.pop_if(|last| last.end >= pause.start) {
+        pause = last.start.min(pause.start)..last.end.max(pause.end);
     }
+    pauses.push(pause);
     if pauses.len() > MOST_PAUSES {
         let oldest = pauses.remove(0);
         pauses[0].start -= oldest.end - oldest.start;
@@ -165,6 +165,12 @@ mod tests {
             assert!(began == 0 || left(began).is_zero());
             assert!(grace == 0 || !left(began + 1).is_zero());
         }
+    }
+
+    #[test]
+    fn a_pause_takes_in_those_that_it_covers() {
+        let keeping = paused(50, [(5, 10), (20, 40), (60, 70), (15, 90)]);
+        assert_eq!(keeping.pauses, [5 * SECOND..10 * SECOND, 15 * SECOND..90 * SECOND]);
     }
 
     #[test]

@@ -94,6 +94,21 @@ fn versions_outlast_a_rebuild_and_so_does_an_undelete() {
     }
 }
 
+/// The ledger's clock runs while it waits for a rebuild, and during one. Here that is eight days.
+#[test]
+fn the_wait_for_a_rebuild_uses_up_no_grace() {
+    let db = Scratch::sqlite();
+    let cluster = Cluster::up(&format!("{SMALL} --ledger {}", db.url()));
+    make_mistakes(&cluster, || ());
+    // This takes the nodes to vouch for the mistakes, so that the rebuild doesn't replay them.
+    cluster.change();
+    cluster.change();
+    cluster.kill(&cluster.names());
+    db.execute("UPDATE head SET clock_ms = clock_ms + 8 * 24 * 3600 * 1000");
+    cluster.run("ledger rebuild --dir cluster").ok();
+    undo_mistakes(&cluster);
+}
+
 #[test]
 fn versions_outlast_a_failover() {
     let servers = Servers::start();
