@@ -1,10 +1,10 @@
 //! `fsck` jobs, who is working on each, and their findings.
 
-use std::{collections::BTreeSet, time::Duration};
+use std::{collections::BTreeSet, ops::Range, time::Duration};
 
 use futures::FutureExt;
 use protocol::{
-    CommitNumber, ContentId,
+    CommitNumber, ContentId, EventCursor,
     catalog::{CatalogError, PAGE},
     fsck::{Finding, FsckJob},
 };
@@ -34,6 +34,10 @@ pub struct FsckRow {
     /// The nodes that have failed to check some page.
     #[serde(default)]
     pub failed: BTreeSet<String>,
+    /// Once it has been through a bucket's keys: the events that it has yet to search for blobs that
+    /// were renamed meanwhile. They follow the start, and include the end.
+    #[serde(default)]
+    pub renames: Option<Range<EventCursor>>,
 }
 
 fn key(job: u32, place: u32) -> i64 {

@@ -94,6 +94,10 @@ impl EventCursor {
         EventCursor(cursor)
     }
 
+    pub fn row(self) -> RowId {
+        RowId(*self.0.first_chunk().expect("it begins with one"))
+    }
+
     pub fn end_of(row: RowId) -> EventCursor {
         EventCursor::new(row, u32::MAX)
     }

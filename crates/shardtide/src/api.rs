@@ -1,6 +1,6 @@
 //! Calling the gateways' HTTP API: choosing one, noticing that it has gone, and trying again.
 
-use std::{cell::Cell, fs, path::PathBuf, sync::Arc, time::Duration};
+use std::{cell::Cell, path::PathBuf, sync::Arc, time::Duration};
 
 use anyhow::{Context, Result, anyhow};
 use futures::{FutureExt, future::select_ok};
@@ -12,16 +12,17 @@ use protocol::{
 };
 use reqwest::{
     Certificate, Client, Method, RequestBuilder, Response, StatusCode, Url,
-    header::{CACHE_CONTROL, CONTENT_TYPE},
+    header::{CACHE_CONTROL, CONTENT_TYPE, RETRY_AFTER},
     redirect::Policy,
 };
 use serde::{Deserialize, Serialize, de::DeserializeOwned};
 use tokio::time::{Instant, sleep, timeout};
 
 use crate::{
-    failure::{Failure, later, may_pass, usage},
+    failure::{Failure, later, may_pass, retry_after, usage},
     progress::{PROBE_EVERY, PROBE_WITHIN, Progress},
     retry::RetryDeadline,
+    text,
 };
 
 /// Where the cluster is.
@@ -50,12 +51,19 @@ impl Connection {
         if self.endpoint.is_empty() || !self.endpoint.iter().all(web) {
             return Err(usage(format!("set {endpoint_name}, such as http://HOST:7400")));
         }
+        // It may come from a file, with a byte order mark or the end of its line.
+        let is_padding = |it: char| it.is_whitespace() || it == '\u{feff}';
+        let token = self.token.as_deref().map(|token| token.trim_matches(is_padding));
         // `SHARDTIDE_TOKEN=$(a command that failed)` leaves it empty.
-        let token = self.token.filter(|token| !token.is_empty());
+        let token = token.filter(|token| !token.is_empty());
         let token = token.ok_or_else(|| usage(format!("set {token_name}")))?;
+        if let Some(odd) = token.chars().find(|it| !it.is_ascii_graphic()) {
+            return Err(usage(format!("{token_name} has a {odd:?} in it, which no token has")));
+        }
         let authorities = self.ca_file.map(|path| {
-            let pem = fs::read(&path).with_context(|| format!("can't read {}", path.display()))?;
-            anyhow::Ok(Certificate::from_pem_bundle(&pem)?)
+            let pem =
+                text::read(&path).with_context(|| format!("can't read {}", path.display()))?;
+            anyhow::Ok(Certificate::from_pem_bundle(pem.as_bytes())?)
         });
         Api::new(&self.endpoint, &token, authorities.transpose()?)
     }
@@ -135,12 +143,14 @@ impl Api {
         let mut retry_deadline = RetryDeadline::new(self.time_limit);
         let mut pause = Duration::from_millis(100);
         loop {
-            match self.round(&mut work, &mut retry_deadline).await {
+            let error = match self.round(&mut work, &mut retry_deadline).await {
                 Ok(done) => return Ok(done),
-                Err(error) => retry_deadline.retry_or_fail(error)?,
-            }
+                Err(error) => error,
+            };
+            let asked_for = retry_after(&error).min(self.time_limit);
+            retry_deadline.retry_or_fail(error)?;
             // At random, so that editors who were refused together don't come back together.
-            sleep(pause.mul_f64(rand::random_range(0.5..1.5))).await;
+            sleep(pause.mul_f64(rand::random_range(0.5..1.5)).max(asked_for)).await;
             pause = (2 * pause).min(Duration::from_secs(2));
         }
     }
@@ -367,6 +377,8 @@ pub async fn success(response: Response) -> Result<Response> {
     if status.is_success() {
         return Ok(response);
     }
+    let seconds = response.headers().get(RETRY_AFTER).and_then(|it| it.to_str().ok()?.parse().ok());
+    let pause = Duration::from_secs(seconds.unwrap_or(0));
     let body = response.bytes().await.map_err(cut_off)?;
     let why = match serde_json::from_slice(&body) {
         Ok(Problem { detail, cause: Some(cause), request_id: Some(id) }) => {
@@ -382,7 +394,9 @@ pub async fn success(response: Response) -> Result<Response> {
         StatusCode::FORBIDDEN => Failure::Forbidden(why).into(),
         StatusCode::CONFLICT => Failure::Conflict(why).into(),
         // The second comes if this process was suspended.
-        StatusCode::SERVICE_UNAVAILABLE | StatusCode::REQUEST_TIMEOUT => later(why),
+        StatusCode::SERVICE_UNAVAILABLE | StatusCode::REQUEST_TIMEOUT => {
+            Failure::Later(why, pause).into()
+        }
         _ => anyhow!(why),
     })
 }

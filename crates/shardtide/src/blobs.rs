@@ -1,7 +1,6 @@
 //! An editor's commands: `put`, `get` and `verify`.
 
 use std::{
-    fs,
     io::{self, IsTerminal},
     os::unix::ffi::OsStrExt,
     path::{Path, PathBuf},
@@ -236,12 +235,12 @@ fn show_fetched(output: Output, Fetched { object, path, was_received }: &Fetched
 }
 
 fn read_certificate(path: &Path) -> Result<Certificate> {
-    let text = fs::read(path)?;
-    let answer: Value = serde_json::from_slice(&text)?;
+    let text = crate::text::read(path)?;
+    let answer: Value = serde_json::from_str(&text)?;
     if answer.get("certificate").is_none() {
-        return Ok(serde_json::from_slice(&text)?);
+        return Ok(serde_json::from_str(&text)?);
     }
-    let Saved { id, size, certificate } = serde_json::from_slice(&text)?;
+    let Saved { id, size, certificate } = serde_json::from_str(&text)?;
     ensure!((id, size) == (certificate.id, certificate.size), "it is another blob's");
     Ok(certificate)
 }

@@ -3,7 +3,7 @@
 //! The file's values become the flags' defaults. So each setting is declared once, and a flag
 //! beats the environment, which beats the file.
 
-use std::{collections::BTreeSet, env, fs, path::Path, sync::OnceLock};
+use std::{collections::BTreeSet, env, path::Path, sync::OnceLock};
 
 use anyhow::{Context, Result, anyhow, bail, ensure};
 use clap::{Arg, ArgGroup, Command, Parser, parser::ValueSource::DefaultValue, value_parser};
@@ -114,7 +114,7 @@ fn named_file() -> Result<Option<String>> {
 }
 
 pub fn read(path: &Path) -> Result<Table> {
-    let text = fs::read_to_string(path).context("can't read it")?;
+    let text = crate::text::read(path).context("can't read it")?;
     // The parser's own report quotes the line, which may hold a password.
     text.parse().map_err(|error: toml::de::Error| {
         let before = &text[..error.span().map_or(0, |span| span.start)];

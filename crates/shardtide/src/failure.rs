@@ -1,5 +1,7 @@
 //! Failures that scripts tell apart, and their exit codes.
 
+use std::time::Duration;
+
 use protocol::RpcError;
 
 pub const EXIT_CODES: &str =
@@ -15,8 +17,9 @@ pub enum Failure {
     /// It was there, and has been deleted.
     #[error("{0}")]
     Gone(String),
+    /// With the time for which a gateway has asked to be left alone.
     #[error("{0}")]
-    Later(String),
+    Later(String, Duration),
     #[error("{0}")]
     Conflict(String),
     #[error("{0}")]
@@ -54,12 +57,19 @@ pub fn usage(why: impl ToString) -> anyhow::Error {
 }
 
 pub fn later(why: impl ToString) -> anyhow::Error {
-    Failure::Later(why.to_string()).into()
+    Failure::Later(why.to_string(), Duration::ZERO).into()
 }
 
 pub fn may_pass(error: &anyhow::Error) -> bool {
-    matches!(error.downcast_ref(), Some(Failure::Later(_)))
+    matches!(error.downcast_ref(), Some(Failure::Later(..)))
         || matches!(error.downcast_ref(), Some(RpcError::Unavailable(_)))
+}
+
+pub fn retry_after(error: &anyhow::Error) -> Duration {
+    match error.downcast_ref() {
+        Some(&Failure::Later(_, pause)) => pause,
+        _ => Duration::ZERO,
+    }
 }
 
 pub fn is_not_found(error: &anyhow::Error) -> bool {

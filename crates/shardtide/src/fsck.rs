@@ -17,8 +17,10 @@ use reqwest::Method;
 
 use crate::{
     api::{Api, Connection},
+    bucket::Bucket,
     failure::usage,
     output::{self, Output, few, percent, printable, size},
+    walk::{Entry, Walk},
 };
 
 /// How long a command that waits for a job tries the gateways before it leaves the job to itself.
@@ -195,17 +197,33 @@ async fn list_findings(api: &Api, id: u32, output: Output) -> Result<()> {
     }
 }
 
+impl Entry for ObjectFixity {
+    fn key_and_id(&self) -> (&str, ContentId) {
+        (&self.key, self.fixity.id)
+    }
+
+    async fn page(
+        api: &Api,
+        bucket: &Bucket,
+        prefix: &str,
+        after: &str,
+    ) -> Result<(Vec<Self>, Option<String>)> {
+        let query = [("prefix", prefix), ("after", after), ("paged", "true")];
+        let page: FixityPage =
+            api.ask(|to| bucket.request(to, Method::GET, "/fixity").query(&query)).await?;
+        Ok((page.objects, page.next))
+    }
+}
+
 /// Page by page, since behind a proxy a stream that is cut may look whole.
-async fn report(api: &Api, url: &str, mut after: String, output: Output) -> Result<()> {
-    let (bucket, prefix) = bucket_and_prefix(url)?;
-    let (path, mut needs_head) = (format!("/v1/buckets/{bucket}/fixity"), !output.is_json());
-    loop {
-        let query = [("prefix", prefix), ("after", &after), ("paged", "true")];
-        let page: FixityPage = api.ask(|to| to.request(Method::GET, &path).query(&query)).await?;
+async fn report(api: &Api, url: &str, after: String, output: Output) -> Result<()> {
+    let (bucket, prefix) = Bucket::parse(url)?;
+    let (mut walk, mut needs_head) = (Walk::new(api, &bucket, prefix, after), !output.is_json());
+    while let Some(page) = walk.next_page::<ObjectFixity>().await? {
         if mem::take(&mut needs_head) {
             output.show(&(), ObjectFixity::COLUMNS)?;
         }
-        for object in &page.objects {
+        for object in &page {
             // A file gets the keys exactly as they are.
             let row =
                 if io::stdout().is_terminal() { printable(object.row()) } else { object.row() };
@@ -213,9 +231,8 @@ async fn report(api: &Api, url: &str, mut after: String, output: Output) -> Resu
                 return Ok(());
             }
         }
-        let Some(next) = page.next else { return Ok(()) };
-        after = next;
     }
+    Ok(())
 }
 
 fn describe_counts(Fsck { blobs, degraded, unreadable }: Fsck) -> String {

@@ -47,10 +47,12 @@ mod retry;
 mod roles;
 mod settings;
 mod status;
+mod text;
 mod tokens;
 mod transfer;
 mod undelete;
 mod upgrade;
+mod walk;
 mod watch;
 
 use std::io::Write;

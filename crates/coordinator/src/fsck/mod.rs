@@ -171,7 +171,7 @@ async fn start(txn: &mut Txn, mut scope: FsckScope, worker: i64) -> ledger::Resu
         waiting_for: vec![],
     };
     let (since, after_key, failed) = (txn.changes(), String::new(), [].into());
-    let row = FsckRow { job, since, after_blob: None, after_key, failed };
+    let row = FsckRow { job, since, after_blob: None, after_key, failed, renames: None };
     txn.add_fsck(&row, worker);
     Ok(row.job.id)
 }

@@ -8,6 +8,7 @@
 use std::{
     collections::{BTreeMap, BTreeSet},
     future::ready,
+    ops::Range,
     sync::Arc,
     time::Duration,
 };
@@ -16,8 +17,10 @@ use futures::{FutureExt, future::join_all};
 use ledger::{DatedBlob, FsckRow, LedgerCache};
 use parking_lot::Mutex;
 use protocol::{
-    Call, CommitNumber, ContentId, NodeId, RpcError, StripeSet, Volume,
+    Call, CommitNumber, ContentId, EventCursor, NodeId, RpcError, StripeSet, Volume,
     catalog::{ListBlobs, ListObjects, PAGE, Walk},
+    edits::RowId,
+    events::{EventKind, ListEvents},
     fixity::Date,
     fleet::{Assignment, Fleet},
     fsck::{Finding, FsckScope, FsckState},
@@ -218,7 +221,11 @@ impl Worker<'_> {
         &mut self,
         now: CommitNumber,
     ) -> ledger::Result<Vec<(Option<String>, DatedBlob)>> {
-        let (fleet, listed) = (self.fleet()?, self.list(now).await?);
+        let (listed, cursors, searched_to) = match self.row.renames.clone() {
+            None => (self.list(now).await?, vec![], None),
+            Some(events) => self.list_renamed(now, events).await?,
+        };
+        let (fleet, mut cursors) = (self.fleet()?, cursors.into_iter());
         let in_scope = |volume: &Volume| {
             let mut nodes = fleet.assignments(*volume).iter().flat_map(Assignment::nodes);
             nodes.any(|node| self.covers(&fleet, node))
@@ -231,6 +238,9 @@ impl Worker<'_> {
                 return Ok(blobs);
             }
             (self.row.after_key, self.row.after_blob) = (key, Some(id));
+            if let Some((events, cursor)) = self.row.renames.as_mut().zip(cursors.next()) {
+                events.start = cursor;
+            }
             let Some(dated) = self.coordinator.ledger.reader().dated_blob(id).await? else {
                 continue;
             };
@@ -251,7 +261,18 @@ impl Worker<'_> {
                 blobs.push((name, dated));
             }
         }
-        if is_last {
+        let is_over = match (self.row.renames.as_mut().zip(searched_to), &self.row.job.scope) {
+            (Some((events, searched_to)), _) => {
+                events.start = searched_to;
+                searched_to >= events.end
+            }
+            (None, FsckScope::Prefix { .. }) if is_last => {
+                self.row.renames = Some(self.events_so_far().await?);
+                false
+            }
+            (None, _) => is_last,
+        };
+        if is_over {
             (self.row.job.state, self.row.job.ended) =
                 (FsckState::Finished, Some(host::now().into()));
         }
@@ -275,6 +296,39 @@ impl Worker<'_> {
             }
         };
         Ok(ids.into_iter().map(|id| (String::new(), id)).collect())
+    }
+
+    /// Those since the job started. Its own event is no older than that, and no later one sorts before it.
+    async fn events_so_far(&self) -> ledger::Result<Range<EventCursor>> {
+        let ends =
+            self.coordinator.ledger.transact(vec![], |txn| txn.saved_and_newest_edit().boxed());
+        let (first, (_, newest)) = (RowId::before(self.row.job.started.into()), ends.await?);
+        Ok(EventCursor::end_of(first)..EventCursor::end_of(newest))
+    }
+
+    /// A blob that has moved to an earlier key is in no page of the keys. So this gives the next that
+    /// got a name in the scope during the job, their events, and how far it has searched.
+    async fn list_renamed(
+        &self,
+        now: CommitNumber,
+        events: Range<EventCursor>,
+    ) -> ledger::Result<(Vec<(String, ContentId)>, Vec<EventCursor>, Option<EventCursor>)> {
+        let FsckScope::Prefix { bucket, prefix } = self.row.job.scope.clone() else {
+            return Ok((vec![], vec![], Some(events.end)));
+        };
+        let list = ListEvents {
+            after: Some(events.start),
+            under: Some((bucket, prefix)),
+            ..Default::default()
+        };
+        let found = self.coordinator.ledger.reader().events(now, events.end.row(), list).await?;
+        let named = found
+            .events
+            .into_iter()
+            .filter(|(_, it)| matches!(it.what, EventKind::Put | EventKind::Undelete));
+        let (listed, cursors) =
+            named.filter_map(|(cursor, it)| Some((it.key.zip(it.id)?, cursor))).unzip();
+        Ok((listed, cursors, Some(found.next)))
     }
 
     /// Asks each node once, about all its volumes. Returns the fleet that the answers are about.

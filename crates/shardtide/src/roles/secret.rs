@@ -1,7 +1,6 @@
 //! The files that hold a cluster's join secret, and the nodes' own.
 
 use std::{
-    fs,
     io::Write,
     path::{Path, PathBuf},
     time::UNIX_EPOCH,
@@ -104,6 +103,6 @@ pub fn read(path: &Path) -> Result<Secrets> {
 
 /// Reads the join secret, or a node's own.
 pub fn read_any(path: &Path) -> Result<Secrets> {
-    let read = || anyhow::Ok(fs::read_to_string(path)?.parse()?);
+    let read = || anyhow::Ok(crate::text::read(path)?.parse()?);
     read().with_context(|| format!("can't read the secret in {}", path.display()))
 }

@@ -22,7 +22,7 @@ pub fn report(
     let (mut last, mut heeds_case) = (None::<(String, OsString)>, None);
     for next in sorted.read()? {
         let (folded, path) = next?;
-        if let Some((_, other)) = last.filter(|(other, _)| *other == folded) {
+        if let Some((_, other)) = last.filter(|last| last.0 == folded && last.1 != path) {
             let (folder, names) = fork(path.as_ref(), other.as_ref());
             if heeds_case.as_ref() == Some(&folder) || lists_both(&folder, &names)? {
                 heeds_case = Some(folder);

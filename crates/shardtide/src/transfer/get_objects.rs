@@ -1,28 +1,33 @@
-//! `get` by name. Whoever can write to a bucket chooses its keys, so none is trusted as a path.
+//! `get` by name.
 
 use std::{
-    fs,
-    io::ErrorKind,
-    os::unix::ffi::OsStrExt,
+    collections::BTreeSet,
+    os::unix::{ffi::OsStrExt, fs::MetadataExt},
     path::{Path, PathBuf},
+    sync::Arc,
 };
 
 use anyhow::{Context, Result, bail, ensure};
 use futures::{StreamExt, TryStreamExt, stream};
-use protocol::objects::{ObjectDetails, ObjectPage, ObjectSummary};
+use protocol::{
+    ContentId,
+    objects::{ObjectDetails, ObjectSummary},
+};
 
 use super::{
     Batch, Download, Job, Meter, blocking, case_clashes,
-    into_file::{is_stream, set_date},
+    folders::Folders,
+    into_file::{is_stream, keep},
     is_standard_output, mtime,
     source::{Input, Snapshot, Source},
     spool::Spool,
 };
 use crate::{
     api::Api,
-    bucket::{Bucket, as_folder},
-    failure::{Failure, Failures, later, usage},
+    bucket::{Bucket, as_folder, references},
+    failure::{Failure, Failures, is_not_found, later, usage},
     output::{self, printable},
+    walk::{Entry, Walk},
 };
 
 /// Each has a thread and a few megabytes while it is written.
@@ -39,16 +44,32 @@ pub struct Fetched {
 pub async fn get_object(api: &Api, url: &str, output: &Path) -> Result<Fetched> {
     let (bucket, key) = Bucket::parse(url)?;
     ensure!(key != as_folder(key), usage("that is a folder; `get -r` fetches what is in it"));
-    let mut path = output.to_owned();
+    let (mut path, mut folders) = (output.to_owned(), None);
     if !is_standard_output(output)
         && (output.is_dir() || output.as_os_str().as_bytes().ends_with(b"/"))
     {
-        path = make_way(output, key.rsplit('/').next().unwrap_or(key))?;
+        let folders = folders.insert(Arc::new(Folders::under(output)));
+        path = folders.make_way(key.rsplit('/').next().unwrap_or(key))?;
     }
     let object = find(api, &bucket, key).await?;
     let bar = output::transfer_bar("get", object.summary.size);
     let meter = Meter::new(&bar, object.summary.size);
-    Ok(fetch(api, object, path, meter).await?.0)
+    Ok(fetch(api, object, path, folders.as_ref(), meter).await?.0)
+}
+
+impl Entry for ObjectSummary {
+    fn key_and_id(&self) -> (&str, ContentId) {
+        (&self.key, self.id)
+    }
+
+    async fn page(
+        api: &Api,
+        bucket: &Bucket,
+        prefix: &str,
+        after: &str,
+    ) -> Result<(Vec<Self>, Option<String>)> {
+        bucket.page(api, prefix, "", Some(after)).await.map(|it| (it.objects, it.next))
+    }
 }
 
 struct Wanted {
@@ -74,12 +95,16 @@ pub async fn get_folder(
     let (bucket, prefix) = Bucket::parse(url)?;
     let (api, prefix, bar) = (&api.sticky(), as_folder(prefix), output::transfer_bar("get", 0));
     let (mut failures, mut files, mut written) = (Failures::default(), vec![], Spool::new());
-    let mut is_empty = true;
-    let objects_in = |page: ObjectPage| {
-        bar.inc_length(page.objects.iter().map(|it| it.size).sum());
-        stream::iter(page.objects).map(anyhow::Ok)
+    let (mut is_empty, folders) = (true, Arc::new(Folders::under(folder)));
+    let objects_in = |page: Vec<ObjectSummary>| {
+        bar.inc_length(page.iter().map(|it| it.size).sum());
+        stream::iter(page).map(anyhow::Ok)
     };
-    let objects = bucket.pages(api, &prefix, "").map_ok(objects_in).try_flatten();
+    let pages =
+        stream::try_unfold(Walk::new(api, &bucket, &prefix, String::new()), async |mut walk| {
+            anyhow::Ok(walk.next_page().await?.map(|page| (page, walk)))
+        });
+    let objects = pages.map_ok(objects_in).try_flatten();
     let wanted =
         |object: ObjectSummary| Wanted { under_file: file_above(&mut files, &object.key), object };
     let get = async |api: &Api, Wanted { object, under_file }: &Wanted| {
@@ -89,13 +114,17 @@ pub async fn get_folder(
         }
         let is_folder = object.key.ends_with('/');
         ensure!(!is_folder || object.size == 0, "it has bytes, but its key is a folder's");
-        let (folder, below) = (folder.to_owned(), object.key[prefix.len()..].to_owned());
-        let path = blocking(move || make_way(&folder, &below)).await?;
+        let (ours, below) = (folders.clone(), object.key[prefix.len()..].to_owned());
+        let path = blocking(move || ours.make_way(&below)).await?;
         // A lost object is no sign of an outage, and must not hold up the others.
         if is_folder || object.lost {
             return Ok(None);
         }
-        fetch(api, find(api, &bucket, &object.key).await?, path, meter).await.map(Some)
+        let found = find(api, &bucket, &object.key).await;
+        if found.as_ref().map_or_else(is_not_found, |it| it.summary.id != object.id) {
+            check_has_not_moved(api, &bucket, &prefix, object.id).await?;
+        }
+        fetch(api, found?, path, Some(&folders), meter).await.map(Some)
     };
     let report = |Wanted { object, .. }, outcome: Result<Option<(Fetched, Option<Snapshot>)>>| {
         is_empty = false;
@@ -114,17 +143,39 @@ pub async fn get_folder(
         bail!(Failure::NotFound(format!("there is nothing in {}", bucket.url(&prefix))));
     }
 
+    let mut replaced = BTreeSet::new();
     for file in written.read()? {
         let (file, snapshot): (Input, Option<Snapshot>) = file?;
-        if snapshot.is_some_and(|it| !it.is_still_at(&file)) {
-            let why =
-                "it has been replaced since; the file system may take another key for its name";
-            failures.note(None::<()>.context(why).context(printable(file.path().display())));
-        }
+        // It has been fetched twice if another object has moved to its key.
+        match snapshot.is_some_and(|it| !it.is_still_at(&file)) {
+            true => replaced.insert(file),
+            false => replaced.remove(&file),
+        };
+    }
+    for file in replaced {
+        let why = "it has been replaced since; the file system may take another key for its name";
+        failures.note(None::<()>.context(why).context(printable(file.path().display())));
     }
     let paths = written.read()?.map(|file| Ok(file?.0.path().into()));
     case_clashes::report(paths, &mut failures)?;
     failures.into_result()
+}
+
+/// For bytes that have left their key since it was listed.
+async fn check_has_not_moved(
+    api: &Api,
+    bucket: &Bucket,
+    prefix: &str,
+    id: ContentId,
+) -> Result<()> {
+    for key in references(api, id).await?.iter().flat_map(|it| bucket.keys_among(it, prefix)) {
+        let is_there = bucket.object(api, key).await?.is_some_and(|it| it.summary.id == id);
+        ensure!(
+            !is_there,
+            later(format!("it has just moved to {}; run this again", bucket.url(key)))
+        );
+    }
+    Ok(())
 }
 
 async fn find(api: &Api, bucket: &Bucket, key: &str) -> Result<ObjectDetails> {
@@ -132,27 +183,41 @@ async fn find(api: &Api, bucket: &Bucket, key: &str) -> Result<ObjectDetails> {
     Ok(bucket.object(api, key).await?.ok_or_else(missing)?)
 }
 
-/// Gives no snapshot of a stream.
+/// Takes the folders that gave the path, unless the user chose that. Gives no snapshot of a stream.
 async fn fetch(
     api: &Api,
     ObjectDetails { summary: object, attributes }: ObjectDetails,
     path: PathBuf,
+    folders: Option<&Arc<Folders>>,
     meter: Meter,
 ) -> Result<(Fetched, Option<Snapshot>)> {
     let date = mtime::get(&attributes).unwrap_or(object.modified.into());
+    let check_spelling = async || {
+        let Some((folders, path)) = folders.map(|it| (it.clone(), path.clone())) else {
+            return Ok(());
+        };
+        blocking(move || folders.check_spelling(&path)).await
+    };
     let has_the_size = path.metadata().is_ok_and(|it| it.is_file() && it.len() == object.size);
     if has_the_size
         && !is_stream(&path)
         && let Ok(found) = Source::open(&Input::Path(path.clone().into())).await
         && found.snapshot.id == object.id
+        // Its other names, which may be anywhere, would get the date too.
+        && (found.modified == Some(date) || found.file.metadata()?.nlink() <= 1)
     {
-        if found.modified != Some(date) {
-            set_date(&found.file, date)?;
+        let (new_date, own) = (Some(date).filter(|&it| found.modified != Some(it)), path.clone());
+        if new_date.is_some() {
+            check_spelling().await?;
         }
-        return Ok((Fetched { object, path, was_received: false }, Some(found.snapshot)));
+        // One that its disk turns out not to have is fetched after all.
+        if blocking(move || keep(object.id, found.file, &own, new_date)).await.is_ok() {
+            return Ok((Fetched { object, path, was_received: false }, Some(found.snapshot)));
+        }
     }
+    check_spelling().await?;
     let download = Download { api, id: object.id, date: Some(date), meter };
-    let snapshot = download.save_as(&path).await?.1;
+    let snapshot = download.save_if(&path, check_spelling).await?.1;
     Ok((Fetched { object, path, was_received: true }, snapshot))
 }
 
@@ -162,29 +227,6 @@ fn file_above(files: &mut Vec<String>, key: &str) -> Option<String> {
     let above = files.iter().find(|file| key[file.len()..].starts_with('/')).cloned();
     files.extend((!key.ends_with('/')).then(|| key.into()));
     above
-}
-
-/// Gives the path for this end of a key, and makes the folders that lead to it. It goes through no
-/// link, and leads to a plain file or to nothing, unless the key is a folder's.
-fn make_way(folder: &Path, below: &str) -> Result<PathBuf> {
-    let is_name = |it: &str| !["", ".", ".."].contains(&it);
-    ensure!(below.split_terminator('/').all(is_name), "its key is no path inside the folder");
-    fs::create_dir_all(folder).with_context(|| format!("can't make {}", folder.display()))?;
-    let mut path = folder.to_owned();
-    for name in below.split_inclusive('/') {
-        path.push(name.trim_end_matches('/'));
-        let (is_folder, shown) = (name.ends_with('/'), printable(path.display()));
-        let made = if is_folder { fs::create_dir(&path) } else { Ok(()) };
-        match path.symlink_metadata() {
-            Ok(found) if found.is_symlink() => bail!("{shown} is a link, which is not followed"),
-            Ok(found) if is_folder => ensure!(found.is_dir(), "{shown} is not a folder"),
-            Ok(found) => ensure!(found.is_file(), "{shown} is not a file"),
-            Err(error) if !is_folder && error.kind() == ErrorKind::NotFound => {}
-            Err(error) => return made.and(Err(error)).context(format!("can't make {shown}")),
-        }
-    }
-    ensure!(!is_standard_output(&path), "its file is where this command prints");
-    Ok(path)
 }
 
 #[cfg(test)]

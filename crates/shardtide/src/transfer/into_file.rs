@@ -26,7 +26,7 @@ use super::{
     Meter, blocking, copy_and_hash,
     download::{Remainder, Spoiled},
     hash::hash_file,
-    partial::{Partial, is_at},
+    partial::{Partial, is_at, sync_name},
     source::Snapshot,
 };
 use crate::{api::Api, failure::is_not_found, output::printable};
@@ -48,6 +48,15 @@ pub struct Download<'a> {
 impl Download<'_> {
     /// Returns the blob's size, and how its file is, unless that is a stream.
     pub async fn save_as(&self, path: &Path) -> Result<(u64, Option<Snapshot>)> {
+        self.save_if(path, async || Ok(())).await
+    }
+
+    /// The same, with a last check before it replaces anything.
+    pub async fn save_if(
+        &self,
+        path: &Path,
+        check: impl AsyncFn() -> Result<()>,
+    ) -> Result<(u64, Option<Snapshot>)> {
         let unwritable = || format!("can't write {}", printable(path.display()));
         let (id, owned) = (self.id, path.to_owned());
         if let Some(stream) =
@@ -72,6 +81,7 @@ impl Download<'_> {
             let is_resumed = !is_empty(&partial);
             let error = match self.fill(&partial.file).await {
                 Ok(size) => {
+                    check().await?;
                     let file = partial.file.try_clone()?;
                     let publish = move || partial.publish().and_then(|()| Snapshot::of(&file, id));
                     return Ok((size, Some(blocking(publish).await.with_context(unwritable)?)));
@@ -122,7 +132,13 @@ fn check_on_disk(id: ContentId, file: File, date: Option<SystemTime>) -> Result<
     Ok(size)
 }
 
-pub fn set_date(file: &File, date: SystemTime) -> Result<()> {
+/// Makes a file that is in its place already as safe as one that has been fetched.
+pub fn keep(id: ContentId, file: File, path: &Path, new_date: Option<SystemTime>) -> Result<()> {
+    check_on_disk(id, file.try_clone()?, new_date)?;
+    Ok(sync_name(&file, &path.canonicalize()?)?)
+}
+
+fn set_date(file: &File, date: SystemTime) -> Result<()> {
     match file.set_modified(date) {
         // On a card or a share all files may be somebody else's, who alone can date them.
         Err(error) if error.kind() == io::ErrorKind::PermissionDenied => Ok(()),

@@ -4,6 +4,7 @@ mod batch;
 mod case_clashes;
 mod destination;
 mod download;
+mod folders;
 mod get_objects;
 mod hash;
 mod inputs;

@@ -7,13 +7,15 @@
 
 use std::{
     fs::{self, File, Metadata, Permissions, TryLockError},
-    io::{self, ErrorKind},
+    io,
     os::unix::fs::{MetadataExt, OpenOptionsExt, PermissionsExt},
     path::{Path, PathBuf},
     time::Duration,
 };
 
 use protocol::ContentId;
+
+use super::folders::sync_folder;
 
 pub struct Partial {
     pub file: File,
@@ -71,19 +73,12 @@ impl Partial {
             fs::rename(&own, &path).ok();
             return Err(error);
         }
-        match File::open(folder_of(&output)).and_then(|folder| folder.sync_all()) {
-            // A folder that may not be listed, or a file system that syncs none.
-            Err(error)
-                if matches!(
-                    error.kind(),
-                    ErrorKind::PermissionDenied | ErrorKind::InvalidInput
-                ) =>
-            {
-                Ok(nix::unistd::syncfs(&file)?)
-            }
-            synced => synced,
-        }
+        sync_name(&file, &output)
     }
+}
+
+pub fn sync_name(file: &File, path: &Path) -> io::Result<()> {
+    if sync_folder(folder_of(path))? { Ok(()) } else { Ok(nix::unistd::syncfs(file)?) }
 }
 
 fn replace(file: &File, path: &Path, output: &Path) -> io::Result<()> {

@@ -1,0 +1,11 @@
+//! Files that people write, on any system.
+
+use std::{fs, io, path::Path};
+
+/// In UTF-8, or in whatever its byte order mark says.
+pub fn read(path: &Path) -> io::Result<String> {
+    match encoding_rs::UTF_8.decode(&fs::read(path)?) {
+        (text, _, false) => Ok(text.into()),
+        (_, encoding, true) => Err(io::Error::other(format!("it is not {}", encoding.name()))),
+    }
+}

@@ -1,0 +1,40 @@
+//! No client can make other bytes pass for a key's earlier value.
+
+use reqwest::Method;
+use serde_json::json;
+
+use crate::{
+    harness::{Blob, Cluster},
+    mirror_safety::GRID,
+    undelete::boto3,
+};
+
+#[test]
+fn an_etag_is_the_bytes_md5_or_one_that_the_key_has_not_had_with_others() {
+    let cluster = Cluster::up(GRID);
+    let name = |blob: &Blob, etag: &str, parts: Option<u32>| {
+        let body = json!({"object": {"key": "cut", "id": blob.id, "etag": etag}, "parts": parts});
+        let request = cluster.request(Method::POST, "/v1/buckets/reels/object");
+        request.json(&body).send().unwrap().status()
+    };
+    boto3(&cluster, "s3.create_bucket(Bucket='reels')");
+    let (small, large, hash) = (Blob::random(1000), Blob::random(25_000_000), "7".repeat(32));
+    let part = cluster.request(Method::PUT, &format!("/v1/uploads/{}/parts/1", small.id));
+    assert_eq!(part.body(small.bytes().to_vec()).send().unwrap().status(), 204);
+    assert_eq!(name(&small, &hash, Some(1)), 400);
+    cluster.put(&small);
+    cluster.put(&large);
+    assert_eq!(name(&large, &hash, None), 400);
+
+    let [first, second] = [2, 3].map(|parts| format!("{hash}-{parts}"));
+    for _ in ["plain", "versioned"] {
+        assert_eq!(name(&large, &first, None), 200);
+        assert_eq!(name(&small, &first, None), 400);
+        assert_eq!(name(&small, &second, None), 200);
+        assert_eq!(name(&small, &first, None), 400);
+        let enable = "s3.delete_object(Bucket='reels', Key='cut')
+s3.put_bucket_versioning(Bucket='reels', VersioningConfiguration={'Status': 'Enabled'})";
+        boto3(&cluster, enable);
+        assert_eq!(name(&large, &second, None), 400);
+    }
+}
