@@ -83,6 +83,7 @@ pub fn routes(routes: Routes<Coordinator>) -> Routes<Coordinator> {
         .call(Coordinator::list_objects)
         .call(Coordinator::list_hidden)
         .call(Coordinator::list_events)
+        .call(Coordinator::is_etag_taken)
         .call(Coordinator::list_multiparts)
         .call(Coordinator::fixity)
         .call(Coordinator::list_fixity);
@@ -305,6 +306,16 @@ impl Coordinator {
             self.prove(vec![], |txn| async move { Ok((txn.commit_number(), txn.now())) }.boxed());
         let (since, now) = newest.await?;
         Ok(self.ledger.reader().hidden(since, now, list).await?.ok_or(CatalogError::NoSuchBucket))
+    }
+
+    async fn is_etag_taken(self: Arc<Self>, claim: IsEtagTaken) -> Result<bool, RpcError> {
+        let name = claim.name.clone();
+        let newest = self.prove(vec![Prefetch::object(&name)], |txn| {
+            async move { Ok((txn.commit_number(), txn.last_object(&name).await?)) }.boxed()
+        });
+        let (since, last) = newest.await?;
+        Ok(last.is_some_and(|it| claim.clashes_with(&it))
+            || self.ledger.reader().is_etag_taken(since, claim).await?)
     }
 
     async fn list_multiparts(self: Arc<Self>, list: ListMultiparts) -> Reply<Page<Multipart>> {

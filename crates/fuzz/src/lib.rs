@@ -31,7 +31,7 @@ macro_rules! each_call {
                 Idempotent<AbortMultipart>, GetReferences, ListBlobs, GetRetention, ListBuckets, GetBucket,
                 GetObject, ListObjects, ListMultiparts, GetMultipart, PeekMultipart, CheckDurable, GetStamp, StartPut, GetCompleted;
             coordinator: Idempotent<StartFsck>, Idempotent<CancelFsck>, GetFsck, ListFscks, ListFindings, SyncScrubs,
-                Idempotent<Undelete>, ListHidden, ListEvents, FindInScope, GetFixity, ListFixity, Vouched<GetObject>;
+                Idempotent<Undelete>, ListHidden, ListEvents, IsEtagTaken, FindInScope, GetFixity, ListFixity, Vouched<GetObject>;
             coordinator: Idempotent<CreateLockedBucket>, Idempotent<ConfigureBucket>, Idempotent<ChangeVersion>,
                 GetVersion, GetBucketSettings, GetCorsRules, ListVersions;
         }

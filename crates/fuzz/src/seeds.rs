@@ -436,6 +436,14 @@ fn to_catalog() -> Vec<Vec<u8>> {
             b'c',
             ListHidden { bucket: bucket(), prefix: "a/".into(), after: Some((key(), version)) },
         ),
+        spell(
+            b'c',
+            IsEtagTaken {
+                name: Name { bucket: bucket(), key: key() },
+                etag: "0".repeat(32),
+                blob: ContentId([7; 32]),
+            },
+        ),
         edit(CreateLockedBucket(Bucket { name: "locked".into(), created: modified })),
         edit(ConfigureBucket {
             bucket: "locked".into(),

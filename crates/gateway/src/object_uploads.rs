@@ -11,10 +11,10 @@ use base64::{Engine, prelude::BASE64_STANDARD};
 use client::{Client, Error::Denied, RequestStart, Transfer};
 use futures::TryStreamExt;
 use protocol::{
-    CommitNumber, Right,
+    ClusterVersion, CommitNumber, Right,
     catalog::{
-        Attributes, CatalogError, CommitBlob, CommittedBlob, Duplicate, Expect, GetObject, Name,
-        Naming, Object, Reference,
+        Attributes, CatalogError, CommitBlob, CommittedBlob, Duplicate, Expect, GetObject,
+        IsEtagTaken, Name, Naming, Object, Reference,
     },
     objects::{NameBlob, NewObject, ObjectSummary},
 };
@@ -28,6 +28,9 @@ use crate::{
     problem::Problem,
     resumable,
 };
+
+/// Even a busy cluster reads this much back before a client takes its request for stalled.
+const MOST_READ_FOR_AN_ETAG: u64 = 256 << 20;
 
 /// A request for an object, which has been checked and dated.
 struct ObjectWrite {
@@ -49,14 +52,47 @@ impl ObjectWrite {
         Ok(ObjectWrite { name, new, attributes, expect, start: client.start_of_put(bucket).await? })
     }
 
+    /// Whether bytes that aren't passing through are to be read for it.
+    fn wants_md5(&self, size: u64) -> bool {
+        match &self.new.etag {
+            Some(given) => !given.contains('-') && size <= MOST_READ_FOR_AN_ETAG,
+            None => size <= NewObject::MOST_FOR_MD5,
+        }
+    }
+
+    /// One that can't be checked must not let these bytes pass for others that the key has had.
+    async fn check_etag_is_free(&self, client: &Client, etag: &str) -> client::Result<()> {
+        let claim = IsEtagTaken { name: self.name.clone(), etag: etag.into(), blob: self.new.id };
+        let is_taken = match client.view()?.fleet.version >= ClusterVersion::V12 {
+            true => client.call_with_retries(&claim).await?,
+            false => match client.ask_with_retries(&GetObject(self.name.clone())).await {
+                Err(Denied(CatalogError::NoSuchKey)) => false,
+                found => claim.clashes_with(&found?.0),
+            },
+        };
+        let why = "the key has had that ETag with other bytes";
+        if is_taken { Err(client::Error::Invalid(why.into())) } else { Ok(()) }
+    }
+
     /// With no MD5, its ETag has the form that S3's clients know not to be one.
-    fn object(&self, size: u64, md5: Option<[u8; 16]>) -> client::Result<Object> {
+    async fn object(
+        &self,
+        client: &Client,
+        size: u64,
+        md5: Option<[u8; 16]>,
+    ) -> client::Result<Object> {
         let md5 = md5.map(hex::encode);
         let etag = match (self.new.etag.clone(), md5) {
             (Some(given), Some(md5)) if !given.contains('-') && given != md5 => {
                 return Err(client::Error::Invalid("that ETag is not the bytes' MD5".into()));
             }
-            (Some(etag), _) | (None, Some(etag)) => etag,
+            (Some(given), md5) => {
+                if md5.as_ref() != Some(&given) {
+                    self.check_etag_is_free(client, &given).await?;
+                }
+                given
+            }
+            (None, Some(md5)) => md5,
             (None, None) => format!("{}-1", hex::encode(&self.new.id.0[..16])),
         };
         Ok(Object {
@@ -133,7 +169,8 @@ pub async fn put_object(
     if staged.id != write.new.id {
         return Err(client::Error::WrongId { expected: write.new.id, actual: staged.id }.into());
     }
-    let reference = write.reference(write.object(staged.size, Some(md5.finish().await))?);
+    let object = write.object(&gateway.client, staged.size, Some(md5.finish().await)).await?;
+    let reference = write.reference(object);
     let object = object_in(staged.commit_blob(reference).await?);
     gateway.meters.uploaded.inc_by(object.size);
     write.answer(object)
@@ -165,8 +202,9 @@ async fn name_parts(adder: &Adder, write: &ObjectWrite, parts: u32) -> client::R
     let (gateway, id) = (adder.any_scope(), write.new.id);
     let client = &gateway.client;
     let commit = async {
-        let staged = resumable::assemble(client, adder, id, parts).await?;
-        let reference = write.reference(write.object(staged.size, None)?);
+        let (staged, md5) =
+            resumable::assemble(client, adder, id, parts, |size| write.wants_md5(size)).await?;
+        let reference = write.reference(write.object(client, staged.size, md5).await?);
         staged.commit_blob(reference).await.map(object_in)
     };
     match commit.await {
@@ -200,14 +238,14 @@ async fn name_existing(client: &Arc<Client>, write: &mut ObjectWrite) -> client:
             write.attributes.parts = attributes.parts;
             Object { modified: write.modified(), multipart: None, ..same }
         }
-        None if blob.size > NewObject::MOST_FOR_MD5 => write.object(blob.size, None)?,
+        None if !write.wants_md5(blob.size) => write.object(client, blob.size, None).await?,
         None => {
             let mut pieces = pin!(client.open(blob.clone(), 0..blob.size).await?);
             let md5 = BackgroundMd5::start();
             while let Some(bytes) = pieces.try_next().await? {
                 md5.update(bytes).await;
             }
-            write.object(blob.size, Some(md5.finish().await))?
+            write.object(client, blob.size, Some(md5.finish().await)).await?
         }
     };
     let commit = CommitBlob { id, source: None, reference: write.reference(object) };

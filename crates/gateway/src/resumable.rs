@@ -11,6 +11,7 @@ use axum::{
     response::{IntoResponse, Response},
 };
 use client::{Client, Staged};
+use md5::{Digest, Md5};
 use protocol::{
     Cause, ContentId, MultipartId, Stripe,
     catalog::{BeginMultipart, CatalogError, CheckDurable, Multipart, Part, SavedPart},
@@ -121,7 +122,7 @@ pub async fn finish(
 ) -> Result<Response, Problem> {
     let gateway = adder.any_scope();
     let make_blob = async {
-        let staged = assemble(&gateway.client, &adder, id, finish.parts).await?;
+        let (staged, _) = assemble(&gateway.client, &adder, id, finish.parts, |_| false).await?;
         staged.hold(adder.grant.name.clone()).await
     };
     let (certificate, created) = match make_blob.await {
@@ -146,12 +147,14 @@ pub async fn check_durable(client: &Client) -> client::Result<()> {
     why.map_or(Ok(()), |why| Err(client::Error::unavailable(Cause::Other, why)))
 }
 
+/// Also gives the MD5, if that is wanted of a blob of its size.
 pub async fn assemble(
     client: &Arc<Client>,
     adder: &Adder,
     id: ContentId,
     count: u32,
-) -> client::Result<Staged> {
+    wants_md5: impl Fn(u64) -> bool,
+) -> client::Result<(Staged, Option<[u8; 16]>)> {
     let upload = upload_of(adder, id);
     let (_, parts, _permit) = client.chosen_parts(upload, |it| it <= count).await?;
     if parts.len() != count as usize {
@@ -163,7 +166,11 @@ pub async fn assemble(
         client.abort_multipart(upload).await?;
         return Err(client::Error::WrongId { expected: id, actual });
     }
-    client.assemble(upload, &parts, id).await
+    let mut md5 = None;
+    if wants_md5(parts.iter().map(|part| part.size).sum()) {
+        md5 = Some(client.read_back(&parts, Md5::new(), |md5, bytes| md5.update(bytes)).await?);
+    }
+    Ok((client.assemble(upload, &parts, id).await?, md5.map(|it| it.finalize().into())))
 }
 
 /// Drop the parts that this token has saved of a blob

@@ -3,6 +3,7 @@
 mod calls;
 mod class;
 mod cors;
+mod etags;
 mod lifecycle;
 mod lock;
 mod order;
@@ -17,6 +18,7 @@ mod versions;
 pub use calls::*;
 pub use class::*;
 pub use cors::*;
+pub use etags::*;
 pub use lifecycle::*;
 pub use lock::*;
 pub use order::*;
