@@ -14,7 +14,7 @@ Apply it with `patch -p1` in a copy of the check's folder. It needs loop devices
 | `rights-to-delete` | Roles try to drop others' holds, shorten the grace or remove a hidden version. | Z3, Z4, Z10, D7, D16, D17 | held |
 | `moved-files` | A node's directory is covered, or its files are replaced, under uploads. | H3, H7 | held |
 
-Each scenario ran on one seed, on a busy machine: about 92,000 requests, 300 faults and 58 changes together. `failing-syncs` also breaks the older S6, by the known 400 for an overtaken completion.
+Each scenario ran on one seed, on a busy machine: about 93,000 requests, 320 faults and 58 changes together. `failing-syncs` also breaks the older S6, by the known 400 for an overtaken completion.
 The rule for X13 is stricter than that promise's words: it asks that `undelete` work either in an outage or after it.
 
 ## How syncs are made to fail
