@@ -14,15 +14,25 @@ pub enum UnsafeSetting {
          empty, so a failover can lose commits"
     )]
     NoSynchronousStandby,
+    #[error(
+        "Patroni has left synchronous_standby_names at *, so a failover can promote a standby that \
+         lacks commits"
+    )]
+    AnyStandby,
 }
 
 impl UnsafeSetting {
-    pub(crate) fn of(database: &Database, syncs: bool, waits_for_standby: bool) -> Option<Self> {
+    /// The primary waits for no standby (0), for those that its operator or Patroni has chosen (1),
+    /// or for any, though Patroni would promote only the one that it has noted (2).
+    pub(crate) fn of(database: &Database, syncs: bool, waits_for_standby: i64) -> Option<Self> {
         if !syncs {
             return Some(UnsafeSetting::FsyncOff);
         }
-        let may_fail_over = database.places().len() > 1;
-        (may_fail_over && !waits_for_standby).then_some(UnsafeSetting::NoSynchronousStandby)
+        match waits_for_standby {
+            0 if database.places().len() > 1 => Some(UnsafeSetting::NoSynchronousStandby),
+            2 => Some(UnsafeSetting::AnyStandby),
+            _ => None,
+        }
     }
 }
 

@@ -1,5 +1,6 @@
 //! `shardtide fleet`: from one list of hosts to the processes of each machine. See docs/deploying.md.
 
+mod apart;
 mod certificates;
 mod disks;
 pub mod files;

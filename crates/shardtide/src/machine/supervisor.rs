@@ -55,7 +55,7 @@ pub async fn keep_running(
     prepare: impl AsyncFn() -> Result<Command>,
 ) {
     let mut pause = SHORTEST_PAUSE;
-    let start = async || spawn(prepare().await?.stdout(Stdio::null()));
+    let start = async || spawn(prepare().await?.stdin(Stdio::null()).stdout(Stdio::null()));
     while let Some(mut child) = stop.run_until_cancelled(retry(name, &start)).await {
         let began = Instant::now();
         let mut lines = BufReader::new(child.stderr.take().expect("it is piped")).split(b'\n');
@@ -88,7 +88,11 @@ pub async fn keep_running(
 
 /// Runs a command to its end, and gives what it printed.
 pub async fn output(command: &mut Command) -> Result<String> {
-    let done = spawn(command.stdout(Stdio::piped()))?.wait_with_output().await?;
+    output_for(command, Stdio::null()).await
+}
+
+pub async fn output_for(command: &mut Command, input: Stdio) -> Result<String> {
+    let done = spawn(command.stdin(input).stdout(Stdio::piped()))?.wait_with_output().await?;
     let (program, why) = (command.as_std().get_program(), String::from_utf8_lossy(&done.stderr));
     ensure!(done.status.success(), "{} failed: {}", program.display(), why.trim());
     Ok(String::from_utf8_lossy(&done.stdout).trim().into())
@@ -97,7 +101,7 @@ pub async fn output(command: &mut Command) -> Result<String> {
 /// The child doesn't outlive this process, and gets no Ctrl-C, since the order of stopping matters.
 #[allow(unsafe_code)]
 fn spawn(command: &mut Command) -> Result<Child> {
-    command.stdin(Stdio::null()).stderr(Stdio::piped()).process_group(0).kill_on_drop(true);
+    command.stderr(Stdio::piped()).process_group(0).kill_on_drop(true);
     // SAFETY: the closure makes one system call, and neither allocates nor locks.
     unsafe { command.pre_exec(|| Ok(prctl::set_pdeathsig(Signal::SIGTERM)?)) };
     let child = command.spawn();

@@ -14,6 +14,7 @@ use tokio_util::sync::CancellationToken;
 use toml::Table;
 
 use super::{
+    apart::apart,
     disks, files,
     hosts::{Host, Hosts, Role, loopback, metrics_port},
     ledger, pack, settings,
@@ -40,6 +41,8 @@ pub struct Machine {
     pub data: PathBuf,
     pub hosts: Hosts,
     pub host: Host,
+    /// By the list of hosts, whichever roles run now.
+    is_coordinators: bool,
     /// By its path, so that a process that is restarted after an upgrade is the new program.
     program: PathBuf,
 }
@@ -51,6 +54,7 @@ impl Up {
         let hosts = Hosts::read(&config)?;
         settings::check(&config)?;
         let mut host = find(&hosts, self.host, &config)?;
+        let is_coordinators = host.roles.contains(&Role::Coordinator);
         host.roles.retain(|role| self.only.is_empty() || self.only.contains(role));
 
         let (stop, interruption) = (CancellationToken::new(), process::interruption()?);
@@ -68,7 +72,10 @@ impl Up {
         let lock = fs::create_dir_all(&data).and_then(|()| File::create(data.join("lock")));
         let lock = lock.with_context(|| format!("can't write in {}", data.display()))?;
         lock.try_lock().with_context(|| format!("{} is in use", data.display()))?;
-        Machine { config, data, hosts, host, program: env::current_exe()? }.run(stop).await
+        let program = env::current_exe()?;
+        // A thread that a disk holds may use it until the process ends.
+        let machine = Machine { config, data, hosts, host, is_coordinators, program };
+        Box::leak(Box::new(machine)).run(stop).await
     }
 }
 
@@ -92,37 +99,48 @@ impl Machine {
     }
 
     /// Each role stops before those that it needs.
-    async fn run(&self, stop: CancellationToken) -> Result<()> {
+    async fn run(&'static self, stop: CancellationToken) -> Result<()> {
         let uses_ledger = self.hosts.with(Role::Ledger).count() > 0
-            && (self.has(Role::Ledger) || self.has(Role::Coordinator));
+            && (self.has(Role::Ledger) || self.is_coordinators);
         let access = uses_ledger.then(|| ledger::Access::prepare(self)).transpose()?;
-        let server = match access.as_ref().filter(|_| self.has(Role::Ledger)) {
-            Some(access) => Some(ledger::Server::open(self, access).await?),
-            None => None,
-        };
+        let access = access.map(|it| &*Box::leak(Box::new(it)));
+        if self.is_coordinators && !self.has(Role::Coordinator) {
+            // This writes its file, from which a rebuild takes the ledger's URL.
+            self.coordinator(access)?;
+        }
         let (drained, unused) = (CancellationToken::new(), CancellationToken::new());
         let gateway = async {
             if self.has(Role::Gateway) {
-                keep_running("gateway", &stop, |_| true, async || self.gateway()).await;
+                keep_running(
+                    "gateway",
+                    &stop,
+                    |_| true,
+                    async || apart(async || self.gateway()).await,
+                )
+                .await;
             }
             stop.cancelled().await;
             drained.cancel();
         };
         let coordinator = async {
             if self.has(Role::Coordinator) {
-                let prepare = async || self.coordinator(access.as_ref());
+                let prepare = async || apart(async move || self.coordinator(access)).await;
                 keep_running("coordinator", &drained, |_| true, prepare).await;
             }
             drained.cancelled().await;
             unused.cancel();
         };
         let nodes = join_all(self.host.node_names().zip(0..).map(async |(name, disk)| {
-            let prepare = async || self.node(&name, disk);
+            let prepare = async || {
+                let name = name.clone();
+                apart(async move || self.node(&name, disk)).await
+            };
             keep_running(&format!("node-{disk}"), &drained, |_| true, prepare).await;
         }));
         let ledger = async {
-            if let Some(server) = server {
-                server.run(&unused).await;
+            if let Some(access) = access.filter(|_| self.has(Role::Ledger)) {
+                let unused = unused.clone();
+                apart(async move || ledger::serve(self, access, &unused).await).await;
             }
         };
         tokio::join!(gateway, coordinator, nodes, ledger);

@@ -4,7 +4,7 @@ use ledger::testing::Postgres;
 use reqwest::Method;
 use serde_json::json;
 
-use crate::harness::{Blob, Cluster, Ran, SMALL, assert_try_later, eventually, psql};
+use crate::harness::{Blob, Cluster, Ran, SMALL, assert_try_later, eventually, psql, wait_for};
 
 fn set(server: &Postgres, setting: &str, value: &str) {
     psql(&server.url(), &format!("ALTER SYSTEM SET {setting} = '{value}'"));
@@ -50,6 +50,20 @@ fn no_upload_is_confirmed_on_several_servers_without_a_synchronous_standby() {
     let standby = primary.standby();
     let url = Postgres::url_of(&[primary.dir(), standby.dir()]);
     refuses_only_uploads(&primary, &url, "synchronous_standby_names", ["*", ""]);
+}
+
+#[test]
+fn nor_while_any_standby_may_confirm_a_commit_for_a_server_of_patronis() {
+    let as_patroni =
+        "-c cluster_name=a -c hot_standby=on -c wal_log_hints=on -c track_commit_timestamp=off";
+    let primary = Postgres::start_with(as_patroni);
+    let standby = primary.standby();
+    let name = wait_for("the standby streams", || {
+        let names = "SELECT application_name FROM pg_stat_replication WHERE flush_lsn IS NOT NULL";
+        Some(psql(&primary.url(), names)).filter(|it| !it.is_empty())
+    });
+    let url = Postgres::url_of(&[primary.dir(), standby.dir()]);
+    refuses_only_uploads(&primary, &url, "synchronous_standby_names", [&name, "*"]);
 }
 
 #[test]

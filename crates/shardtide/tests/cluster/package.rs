@@ -6,6 +6,9 @@ use crate::harness::{Cluster, Ran};
 fn the_debian_package_has_all_that_its_units_run() {
     let script = r#"
         dpkg-deb --extract "$("$0" deb | grep /shardtide_)" root
+        dpkg-deb --extract shardtide-ledger_*.deb root
+        version=$(root/usr/lib/shardtide/bin/patroni --version)
+        dpkg --compare-versions "${version#patroni }" ge 5
         root/usr/bin/shardtide --version
         for unit in root/lib/systemd/system/shardtide{,-gateway,-coordinator,-node@}.service; do
             test -x "root$(grep -oP '^ExecStart=\K\S+' "$unit")"

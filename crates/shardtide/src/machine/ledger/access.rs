@@ -23,6 +23,9 @@ use crate::machine::{
 
 pub const PASSWORD: &str = "ledger-password";
 
+/// Where the package has its Patroni. It comes first on the path.
+const PACKAGED: &str = "/usr/lib/shardtide/bin";
+
 /// PostgreSQL won't run as root.
 const NOBODY: u32 = 65534;
 
@@ -101,7 +104,8 @@ impl Access {
     /// All these programs take settings and proxies from the environment, so they get none of ours.
     pub(super) fn command(&self, program: impl AsRef<OsStr>) -> Command {
         let mut command = Command::new(program);
-        command.env_clear().envs(env::var_os("PATH").map(|path| ("PATH", path)));
+        let path = [PACKAGED.into(), env::var_os("PATH").unwrap_or("/usr/bin:/bin".into())];
+        command.env_clear().env("PATH", path.join(OsStr::new(":")));
         command.env("HOME", "/nonexistent").env("LANG", "C.UTF-8").current_dir("/");
         if let Some(user) = self.user {
             command.uid(user).gid(user);
@@ -110,17 +114,16 @@ impl Access {
     }
 }
 
-/// Where Debian keeps PostgreSQL's programs: of the version that made the ledger, or the newest.
-pub fn postgres_programs(data: &Path) -> Result<PathBuf> {
+/// Where Debian keeps PostgreSQL's programs: of the version that made this directory, or the newest.
+pub fn postgres_programs(directory: &Path) -> Result<PathBuf> {
     let all = Path::new("/usr/lib/postgresql");
     let installed = fs::read_dir(all).into_iter().flatten().flatten();
     let installed = installed.filter(|it| it.path().join("bin/postgres").exists());
     let versions = installed.filter_map(|it| it.file_name().to_str()?.parse::<u32>().ok());
-    let made_by = fs::read_to_string(data.join(super::POSTGRES).join("PG_VERSION")).ok();
+    let made_by = fs::read_to_string(directory.join("PG_VERSION")).ok();
     let made_by = made_by.and_then(|it| it.trim().parse::<u32>().ok());
     let version = versions.filter(|&it| made_by.is_none_or(|wanted| it == wanted)).max();
     let package = made_by.map_or("postgresql".into(), |it| format!("postgresql-{it}"));
-    let missing =
-        || format!("install {package}, patroni, python3-etcd, python3-idna and etcd-server");
+    let missing = || format!("install shardtide-ledger and {package}");
     Ok(all.join(format!("{}/bin", version.with_context(missing)?)))
 }

@@ -20,7 +20,7 @@ use prometheus_client::{
 use serde::{Deserialize, Deserializer, de::Error};
 use tokio::{process::Command, time::sleep};
 
-use super::{Access, access::postgres_programs};
+use super::{Access, POSTGRES, access::postgres_programs};
 use crate::machine::{
     hosts::Role,
     settings,
@@ -86,9 +86,7 @@ impl<'a> Backups<'a> {
     pub fn open(machine: &'a Machine, access: &'a Access) -> Result<Backups<'a>> {
         let settings = settings::of_backups(&machine.config)?;
         let folder = machine.data.join(&settings.backup_dir).join(&machine.host.name);
-        let backups = Backups { machine, access, settings, folder, newest: Gauge::default() };
-        backups.publish(backups.list().last());
-        Ok(backups)
+        Ok(Backups { machine, access, settings, folder, newest: Gauge::default() })
     }
 
     pub fn register(&self, registry: &mut Registry) {
@@ -99,6 +97,7 @@ impl<'a> Backups<'a> {
     }
 
     pub async fn run(&self) {
+        self.publish(self.list().last());
         loop {
             let pause = self.take_if_due().await.unwrap_or_else(|why| {
                 eprintln!("backup: {why:#}");
@@ -174,6 +173,8 @@ impl<'a> Backups<'a> {
         let (free, needed) = (ByteSize(disk.f_bavail * disk.f_frsize), ByteSize(2 * size));
         ensure!(free >= needed, "{} has {free} free, and needs {needed}", self.folder.display());
         let mut copy = self.client("pg_basebackup")?;
+        // The server's own timeout is for standbys, and would end a backup whose storage pauses.
+        copy.env("PGOPTIONS", "-c wal_sender_timeout=10min");
         // With a slot it would confirm commits as a standby does, while there is none.
         output(copy.args(["--checkpoint=fast", "--no-slot", "--pgdata"]).arg(draft)).await?;
         // So that a standby's backup is restored as a primary.
@@ -182,7 +183,8 @@ impl<'a> Backups<'a> {
     }
 
     fn client(&self, program: &str) -> Result<Command> {
-        let mut client = self.access.command(postgres_programs(&self.machine.data)?.join(program));
+        let programs = postgres_programs(&self.machine.data.join(POSTGRES))?;
+        let mut client = self.access.command(programs.join(program));
         client.env("PGSSLROOTCERT", &self.access.authority).envs([
             ("PGHOST", &self.machine.host.name[..]),
             ("PGPORT", &Role::Ledger.port().to_string()),

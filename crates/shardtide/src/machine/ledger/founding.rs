@@ -12,7 +12,7 @@ use serde::{Deserialize, Serialize};
 
 use super::{Access, CONTENTS_PORT, ETCD, POSTGRES};
 use crate::{
-    machine::{hosts::Role, up::Machine},
+    machine::{apart::apart, hosts::Role, up::Machine},
     roles::service::serve_http,
 };
 
@@ -44,7 +44,8 @@ impl Contents {
 }
 
 pub async fn serve_contents(machine: &Machine, access: &Access) -> Result<()> {
-    let contents = async |State(data): State<PathBuf>| Json(Contents::of(&data));
+    let contents =
+        async |State(data): State<PathBuf>| Json(apart(async move || Contents::of(&data)).await);
     let routes = Router::new().route("/", get(contents)).with_state(machine.data.clone());
     let tls = gateway::Tls { certificate: access.certificate.clone(), key: access.key.clone() };
     serve_http(machine.listen(CONTENTS_PORT), Some(&tls), routes).await

@@ -2,11 +2,11 @@
 
 mod access;
 mod backups;
+mod directory;
 mod etcd;
 mod founding;
 mod patroni;
 
-use anyhow::{Context, Result};
 use prometheus_client::registry::Registry;
 use tokio_util::sync::CancellationToken;
 
@@ -14,10 +14,12 @@ pub use self::{
     access::{Access, PASSWORD},
     backups::BackupSettings,
 };
-use self::{backups::Backups, etcd::Etcd, patroni::Patroni};
+use self::{backups::Backups, directory::Directory, etcd::Etcd, patroni::Patroni};
 use super::{
+    apart::apart,
     disks,
     hosts::{Role, metrics_port},
+    supervisor::retry,
     up::Machine,
 };
 use crate::roles::service::serve_metrics;
@@ -33,47 +35,33 @@ const ETCD_PEER_PORT: u16 = 7413;
 const PATRONI_PORT: u16 = 7414;
 const CONTENTS_PORT: u16 = 7415;
 
-pub struct Server<'a> {
-    etcd: Etcd<'a>,
-    patroni: Patroni<'a>,
-    backups: Backups<'a>,
-}
-
-impl<'a> Server<'a> {
-    pub async fn open(machine: &'a Machine, access: &'a Access) -> Result<Server<'a>> {
-        let (folder, notes) = (machine.data.join(FOLDER), [machine.data.join("mounts")]);
-        disks::require(&folder, &notes)?;
-        disks::note(&folder, &notes)?;
-        access.make_folder(&folder)?;
-        // Where it was before there was Patroni.
-        let (old, new) = (machine.data.join("ledger"), machine.data.join(POSTGRES));
-        if old.try_exists()? {
-            let moved = std::fs::rename(&old, &new);
-            moved.with_context(|| format!("can't move {} to {}", old.display(), new.display()))?;
-        }
-        let server = Server {
-            etcd: Etcd { machine, access },
-            patroni: Patroni::configure(machine, access)?,
-            backups: Backups::open(machine, access)?,
+/// Runs until `stop`. Whatever keeps it from starting is logged, and tried again.
+pub async fn serve(machine: &'static Machine, access: &'static Access, stop: &CancellationToken) {
+    let opened = async {
+        let prepare = async || {
+            let (folder, notes) = (machine.data.join(FOLDER), [machine.data.join("mounts")]);
+            disks::require(&folder, &notes)?;
+            disks::note(&folder, &notes)?;
+            access.make_folder(&folder)?;
+            Directory { machine, access }.adopt().await?;
+            let parts = (Patroni::configure(machine, access)?, Backups::open(machine, access)?);
+            let mut registry = Registry::with_prefix("shardtide");
+            parts.1.register(&mut registry);
+            serve_metrics(machine.listen(metrics_port(Role::Ledger.port())), registry).await?;
+            Ok(parts)
         };
-        let mut registry = Registry::with_prefix("shardtide");
-        server.backups.register(&mut registry);
-        serve_metrics(machine.listen(metrics_port(Role::Ledger.port())), registry).await?;
-        founding::serve_contents(machine, access).await?;
-        Ok(server)
-    }
-
-    pub async fn run(&self, stop: &CancellationToken) {
-        // A primary that stops gives up its lease in etcd, so that no standby waits for it to lapse.
-        let released = CancellationToken::new();
-        let patroni = async {
-            self.patroni.run(&self.etcd, stop).await;
-            released.cancel();
-        };
-        tokio::join!(
-            patroni,
-            self.etcd.run(&released),
-            stop.run_until_cancelled(self.backups.run())
-        );
-    }
+        let parts = retry("ledger", prepare).await;
+        retry("ledger", async || founding::serve_contents(machine, access).await).await;
+        parts
+    };
+    let Some((patroni, backups)) = stop.run_until_cancelled(opened).await else { return };
+    // A primary that stops gives up its lease in etcd, so that no standby waits for it to lapse.
+    let (etcd, released) = (Etcd { machine, access }, CancellationToken::new());
+    let patroni = async {
+        patroni.run(&etcd, stop).await;
+        released.cancel();
+    };
+    let stopped = stop.clone();
+    let backups = apart(async move || stopped.run_until_cancelled(backups.run()).await);
+    tokio::join!(patroni, etcd.run(&released), stop.run_until_cancelled(backups));
 }

@@ -1,22 +1,30 @@
 //! Patroni, which runs this machine's PostgreSQL, and promotes it when its turn comes.
 
-use std::{fs, os::unix::fs::MetadataExt, path::PathBuf, sync::Arc, time::Duration};
+use std::{path::PathBuf, sync::Arc, time::Duration};
 
-use anyhow::{Result, ensure};
+use anyhow::{Context, Result, ensure};
 use reqwest::Method;
 use serde_json::{Value, json};
 use tokio::{process::Command, sync::Notify, time::sleep};
 use tokio_util::sync::CancellationToken;
 
 use super::{
-    Access, ETCD_PORT, FOLDER, PATRONI_PORT, POSTGRES, access::postgres_programs, etcd::Etcd,
-    founding,
+    Access, ETCD_PORT, FOLDER, PATRONI_PORT, POSTGRES, access::postgres_programs,
+    directory::Directory, etcd::Etcd, founding,
 };
 use crate::machine::{
     hosts::Role,
-    supervisor::{keep_running, retry},
+    supervisor::{keep_running, output, retry},
     up::Machine,
 };
+
+/// Earlier ones let a deposed primary take the lead back, or forget the synchronous standby when
+/// they restart (`journal/patroni.md`).
+const OLDEST_SAFE: [u32; 3] = [4, 0, 6];
+
+/// In bytes. Strict mode promotes only a standby that has every confirmed commit, so a limit would
+/// only keep the ledger down. Without strict mode this would lose commits.
+const ANY_LAG: u64 = 1 << 50;
 
 pub struct Patroni<'a> {
     machine: &'a Machine,
@@ -28,6 +36,7 @@ impl<'a> Patroni<'a> {
     pub fn configure(machine: &'a Machine, access: &'a Access) -> Result<Patroni<'a>> {
         let patroni =
             Patroni { machine, access, file: machine.data.join(FOLDER).join("patroni.yml") };
+        access.write(&patroni.copier(), include_str!("copy-standby.sh"))?;
         // JSON is YAML too.
         access.write(&patroni.file, &format!("{:#}\n", patroni.settings()?))?;
         Ok(patroni)
@@ -58,30 +67,29 @@ impl<'a> Patroni<'a> {
     /// Until etcd names a primary, whichever Patroni came first would become it, even with an
     /// empty or a stale database.
     async fn command(&self, etcd: &Etcd<'_>) -> Result<Command> {
+        let version = output(self.access.command("patroni").arg("--version")).await;
+        check_version(&version.context("install shardtide-ledger")?)?;
+        let directory = Directory { machine: self.machine, access: self.access };
+        directory.tidy()?;
         if !etcd.has_key("/service/shardtide/sync").await?
             && !etcd.has_key("/service/shardtide/leader").await?
-            && self.has_standbys()
         {
-            let founder = founding::founder(&founding::ask_all(self.machine, self.access).await?)?;
-            ensure!(founder == self.machine.host.name, "waiting for {founder} to be the primary");
+            if self.has_standbys() {
+                let servers = founding::ask_all(self.machine, self.access).await?;
+                let (founder, own) = (founding::founder(&servers)?, &self.machine.host.name);
+                ensure!(founder == own, "waiting for {founder} to be the primary");
+            }
+            if !etcd.has_key("/service/shardtide/initialize").await? {
+                directory.create().await?;
+            }
         }
-        self.remove_stale_pid_file();
         let mut patroni = self.access.command("patroni");
         patroni.arg(&self.file);
         Ok(patroni)
     }
 
-    /// After a power cut its pid may be any other process's, which PostgreSQL would take for a server.
-    fn remove_stale_pid_file(&self) {
-        let folder = self.machine.data.join(POSTGRES);
-        let file = folder.join("postmaster.pid");
-        let inode = |path: PathBuf| fs::metadata(path).ok().map(|it| (it.dev(), it.ino()));
-        if let Some(pid) = fs::read_to_string(&file).unwrap_or_default().lines().next()
-            // It is negative for a server in single-user mode.
-            && inode(format!("/proc/{}/cwd", pid.trim_start_matches('-')).into()) != inode(folder)
-        {
-            fs::remove_file(file).ok();
-        }
+    fn copier(&self) -> PathBuf {
+        self.file.with_file_name("copy-standby.sh")
     }
 
     async fn call(&self, method: Method, path: &str, body: Value) -> Result<()> {
@@ -91,10 +99,15 @@ impl<'a> Patroni<'a> {
         Ok(())
     }
 
-    /// A ledger that began with one server has these off.
+    /// What is under `bootstrap` never reaches a ledger that began with one server, or with an
+    /// earlier release.
     async fn require_standby(&self) {
         if self.has_standbys() {
-            let strict = json!({ "synchronous_mode": true, "synchronous_mode_strict": true });
+            let strict = json!({
+                "synchronous_mode": true,
+                "synchronous_mode_strict": true,
+                "maximum_lag_on_failover": ANY_LAG,
+            });
             retry("ledger", async || self.call(Method::PATCH, "config", strict.clone()).await)
                 .await;
         }
@@ -147,10 +160,12 @@ impl<'a> Patroni<'a> {
                 },
             },
         });
+        let programs = postgres_programs(&machine.data.join(POSTGRES))?;
+        let copier = self.copier().display().to_string().replace('\'', r"'\''");
         let postgresql = json!({
             "listen": machine.listen(port),
             "connect_address": format!("{host}:{port}"),
-            "bin_dir": postgres_programs(&machine.data)?,
+            "bin_dir": programs,
             "data_dir": machine.data.join(POSTGRES),
             "pgpass": machine.data.join(FOLDER).join("pgpass"),
             "authentication": { "superuser": user, "replication": user },
@@ -163,7 +178,8 @@ impl<'a> Patroni<'a> {
                 "unix_socket_directories": "",
                 "lc_messages": "C",
             },
-            "basebackup": { "checkpoint": "fast" },
+            "create_replica_methods": ["draft"],
+            "draft": { "command": format!("sh '{copier}'"), "programs": programs },
             "remove_data_directory_on_rewind_failure": true,
         });
         Ok(json!({
@@ -183,10 +199,22 @@ impl<'a> Patroni<'a> {
             },
             "ctl": { "cacert": authority, "certfile": certificate, "keyfile": key },
             "watchdog": { "mode": "off" },
-            "bootstrap": { "dcs": shared, "initdb": ["data-checksums", { "encoding": "UTF8" }] },
+            "bootstrap": { "dcs": shared },
             "postgresql": postgresql,
         }))
     }
+}
+
+/// Takes what `patroni --version` prints.
+fn check_version(printed: &str) -> Result<()> {
+    let numbers = printed.trim_start_matches("patroni ").split('.');
+    ensure!(
+        numbers.map_while(|it| it.parse::<u32>().ok()).ge(OLDEST_SAFE),
+        "PostgreSQL isn't started, since {printed} can lose commits in a failover; install this \
+         release's shardtide-ledger, or Patroni {} or later",
+        OLDEST_SAFE.map(|it| it.to_string()).join(".")
+    );
+    Ok(())
 }
 
 /// PostgreSQL cuts a standby's name at 63 bytes.
@@ -194,5 +222,20 @@ fn server_name(host: &str) -> String {
     match host.len() {
         ..=63 => host.into(),
         _ => format!("{}-{:.16}", &host[..46], blake3::hash(host.as_bytes()).to_hex()),
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn only_a_patroni_that_keeps_commits_is_run() {
+        for version in ["3.0.2", "3.0.3", "3.3.11", "4.0.5", "4.0", "", "unknown"] {
+            assert!(check_version(&format!("patroni {version}")).is_err(), "{version}");
+        }
+        for version in ["4.0.6", "4.0.11", "4.1.0", "5.0.0", "10.0.0"] {
+            check_version(&format!("patroni {version}")).unwrap();
+        }
     }
 }
