@@ -22,6 +22,8 @@ const SLOW_ANSWER: Duration = Duration::from_millis(500);
 pub struct Comparison {
     /// This machine has been paused since the last, and its clock with it.
     pub was_paused: bool,
+    /// Only a coordinator's date says so, and that is one machine's.
+    pub is_by_date: bool,
     /// For an edit that has this stamp's key: see [`protocol::catalog::Order::steady_since`].
     pub steady_since: Duration,
 }
@@ -56,7 +58,7 @@ fn ms(duration: Duration) -> i64 {
 impl Offset {
     /// Of a clock that showed this at some time in a call, against ours since it `started`.
     pub fn of(shown: Duration, call: Range<Instant>, started: Instant) -> Offset {
-        let ahead = |ours: Instant| ms(shown) - ms(ours - started);
+        let ahead = |ours: Instant| ms(shown) - ms(ours - started) + ms(started - ours);
         Offset { least: ahead(call.end), most: ahead(call.start) }
     }
 
@@ -67,6 +69,11 @@ impl Offset {
     /// Keeps the earlier upper bound, or a slow answer would hide a pause that follows it.
     pub fn narrowed_by(self, earlier: Offset) -> Offset {
         Offset { most: earlier.most.clamp(self.least, self.most), ..self }
+    }
+
+    /// Lets the upper bound gain no more than this on an earlier one.
+    pub fn at_most(self, earlier: Offset, gain: Duration) -> Offset {
+        Offset { most: self.most.min(earlier.most + ms(gain)), ..self }
     }
 }
 
@@ -98,6 +105,7 @@ impl LedgerClock {
             ledger.is_beyond(last.ledger)
                 || has_stalled && (date.is_beyond(last.date) || last.date.is_beyond(date))
         });
+        let is_by_date = was_paused && self.last.is_some_and(|last| !ledger.is_beyond(last.ledger));
         if let Some(last) = self.last.filter(|_| !was_paused) {
             if ms(issued) - asked + ms(Stamp::STALL) >= last.peak {
                 (next.steady_since, next.peak) = (last.steady_since, last.peak.max(ledger.least));
@@ -108,7 +116,7 @@ impl LedgerClock {
             }
         }
         self.last = Some(next);
-        Comparison { was_paused, steady_since: next.steady_since }
+        Comparison { was_paused, is_by_date, steady_since: next.steady_since }
     }
 }
 

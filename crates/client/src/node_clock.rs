@@ -2,22 +2,19 @@
 //!
 //! If the machine has a coordinator and the ledger's database too, all their clocks may stand still
 //! together, and no stamp shows it. So an edit may pass only what came before a stamp that has been
-//! *checked*: after it came, the nodes' dates had not leapt.
+//! *checked*: after it came, the nodes have [voted](crate::pause_vote) that there was no pause.
 
-use std::{
-    collections::{BTreeMap, HashMap},
-    ops::Range,
-    time::Duration,
-};
+use std::{collections::HashMap, time::Duration};
 
-use futures::{StreamExt, stream::FuturesUnordered};
-use protocol::{IdempotencyKey, NodeId, catalog::Subjects, to_node::GetFitness};
+use futures::{Stream, StreamExt, stream::FuturesUnordered};
+use protocol::{IdempotencyKey, catalog::Subjects, to_node::GetFitness};
 use tokio::time::{Instant, sleep};
 
 use crate::{
     Client,
-    ledger_clock::{Offset, STOOD_STILL_AFTER},
+    ledger_clock::STOOD_STILL_AFTER,
     order::{CLIENT_WAITS_FOR, WAKING_TAKES},
+    pause_vote::{Poll, Reading, Verdict, Voters, machine_of},
 };
 
 /// How often a gateway has a stamp checked, though no edit needs it.
@@ -26,39 +23,17 @@ pub const CHECK_EVERY: Duration = Duration::from_secs(1);
 /// By then, whatever waited through a pause is too old to begin again.
 const PAUSE_MATTERS_FOR: Duration = CLIENT_WAITS_FOR.saturating_add(WAKING_TAKES);
 
-/// So many are asked, and most of the first few decide, so that no one wrong clock does.
-const ASKED: usize = 9;
-const ENOUGH: usize = 3;
-
-/// A node's date in milliseconds, and the call that brought it.
-pub type Reading = (NodeId, u64, Range<Instant>);
-
+#[derive(Default)]
 pub struct NodeClock {
-    started: Instant,
-    /// Each is compared only with its own past, since nodes may disagree about the date.
-    offsets: BTreeMap<NodeId, Offset>,
+    pub voters: Voters,
     /// The last stamp that was checked, and when.
     checked: Option<(IdempotencyKey, Instant)>,
     /// The time of the last stamp whose dates had none before them to be compared with.
     compared_since: Duration,
-    /// The last that was checked before a pause, and when the pause was found.
+    /// The last that was checked before what may have been a pause, and when that was found.
     before_pause: Option<(IdempotencyKey, Instant)>,
     /// When this process last began an edit of each subject, if that may be after `checked`.
     edited: HashMap<[u8; 32], Instant>,
-}
-
-impl Default for NodeClock {
-    fn default() -> NodeClock {
-        let (offsets, checked, compared_since, before_pause, edited) = Default::default();
-        NodeClock {
-            started: Instant::now(),
-            offsets,
-            checked,
-            compared_since,
-            before_pause,
-            edited,
-        }
-    }
 }
 
 impl NodeClock {
@@ -76,32 +51,22 @@ impl NodeClock {
         self.compared_since
     }
 
-    /// Takes in dates that were asked for after this stamp came. If they show a pause, it gives a
-    /// time before that.
-    pub fn check(&mut self, stamp: IdempotencyKey, readings: &[Reading]) -> Option<Instant> {
-        let (mut compared, mut leapt, mut kept) = (0, BTreeMap::new(), BTreeMap::new());
-        for (node, date, call) in readings {
-            let offset = Offset::of(Duration::from_millis(*date), call.clone(), self.started);
-            let last = self.offsets.get(node).copied();
-            compared += usize::from(last.is_some());
-            match last {
-                Some(last) if offset.is_beyond(last) => leapt.insert(*node, offset),
-                _ => kept.insert(*node, last.map_or(offset, |last| offset.narrowed_by(last))),
-            };
+    /// Takes in dates that were asked for after this stamp came. It also gives a time before any
+    /// pause that they show.
+    pub fn check(&mut self, stamp: IdempotencyKey, poll: &Poll) -> (Verdict, Instant) {
+        let (verdict, now) = (self.voters.judge(poll), Instant::now());
+        if verdict == Verdict::TooFew {
+            return (verdict, now);
         }
-        if compared == 0 {
+        if verdict == Verdict::Unknown {
             self.compared_since = stamp.issued();
         }
-        let last = self.checked.replace((stamp, Instant::now()));
-        let pause = last.filter(|_| !leapt.is_empty() && 2 * leapt.len() >= compared);
-        if let Some((before, _)) = pause {
+        let Some((before, at)) = self.checked.replace((stamp, now)) else { return (verdict, now) };
+        if verdict != Verdict::Steady {
             let earlier = self.before_pause.filter(|(_, at)| at.elapsed() < PAUSE_MATTERS_FOR);
-            self.before_pause = Some((earlier.map_or(before, |(it, _)| it), Instant::now()));
-            // The others would show it again.
-            self.offsets = leapt;
+            self.before_pause = Some((earlier.map_or(before, |(it, _)| it), now));
         }
-        self.offsets.extend(kept);
-        pause.map(|(_, at)| at)
+        (verdict, at)
     }
 
     /// The latest edit that a request may pass, if its own stamp can't be trusted to say.
@@ -124,51 +89,37 @@ impl NodeClock {
     pub fn forget_old_edits(&mut self) {
         self.edited.retain(|_, at| at.elapsed() < 2 * CHECK_EVERY);
     }
-
-    pub fn reference_nodes(&self) -> Vec<NodeId> {
-        self.offsets.keys().copied().collect()
-    }
 }
 
 impl Client {
-    /// Ends once enough of the `reference_nodes` have answered, or of any nodes if there are none.
-    pub(crate) async fn ask_nodes_for_date(&self, reference_nodes: Vec<NodeId>) -> Vec<Reading> {
-        let Ok(view) = self.view() else { return vec![] };
+    /// Gives whom it asks, and their answers as they come.
+    pub(crate) fn ask_nodes_for_date(&self) -> Option<(Poll, impl Stream<Item = Reading> + Unpin)> {
+        let view = self.view().ok()?;
         let fleet = &view.fleet;
-        let ask = |node| {
+        let is_up = |node| !self.writing.member(fleet.member(node)).is_down();
+        let nodes = fleet.mark_tally().replicas().into_iter();
+        let nodes = nodes.filter(|&node| !fleet.member(node).is_dead() || is_up(node));
+        let nodes = nodes.map(|node| (node, machine_of(&fleet.member(node).profile)));
+        let poll = Poll::among(nodes.collect(), is_up);
+        let calls = FuturesUnordered::new();
+        for node in poll.nodes() {
             let member = fleet.member(node);
-            let peer = Some(self.writing.member(member)).filter(|peer| !peer.is_down())?;
+            let peer = self.writing.member(member);
             let call = GetFitness { cluster: fleet.cluster, node: member.profile.name.clone() };
-            Some(async move {
+            calls.push(async move {
                 let asked = Instant::now();
                 Some((node, peer.call(&call).await.ok()?.date.0, asked..Instant::now()))
-            })
-        };
-        let nodes = fleet.mark_tally().replicas().into_iter();
-        let calls = FuturesUnordered::from_iter(nodes.filter_map(ask).take(ASKED));
-        let answers = calls.filter_map(std::future::ready).take_until(sleep(STOOD_STILL_AFTER));
-        let (mut answers, mut readings, mut heard) = (std::pin::pin!(answers), vec![], 0);
-        while heard < ENOUGH
-            && let Some(reading) = answers.next().await
-        {
-            heard +=
-                usize::from(reference_nodes.is_empty() || reference_nodes.contains(&reading.0));
-            readings.push(reading);
+            });
         }
-        readings
+        let answers = calls.filter_map(std::future::ready).take_until(sleep(STOOD_STILL_AFTER));
+        Some((poll, Box::pin(answers.fuse())))
     }
 }
 
 #[cfg(test)]
-pub mod tests {
+mod tests {
     use super::*;
-    use crate::ledger_clock::tests::stamp;
-
-    /// Of the first nodes, in seconds.
-    pub fn dates(seconds: [u64; 3]) -> Vec<Reading> {
-        let reading = |(node, date)| (NodeId(node), date * 1000, Instant::now()..Instant::now());
-        (0..).zip(seconds).map(reading).collect()
-    }
+    use crate::{ledger_clock::tests::stamp, pause_vote::tests::dates};
 
     #[tokio::test(start_paused = true)]
     async fn most_nodes_show_a_pause_once_however_they_disagree_about_the_date() {
@@ -179,11 +130,27 @@ pub mod tests {
             ([111, 511, 1], true),
         ] {
             let (mut clock, key) = (NodeClock::default(), stamp(0, 0).key);
-            assert!(clock.check(key, &dates([100, 500, 900])).is_none());
+            assert_eq!(clock.check(key, &dates([100, 500, 900])).0, Verdict::Unknown);
             sleep(CHECK_EVERY).await;
-            assert_eq!(clock.check(key, &dates(later)).is_some(), is_pause);
-            assert!(clock.check(key, &dates(later)).is_none());
+            assert_eq!(clock.check(key, &dates(later)).0 == Verdict::Paused, is_pause);
+            assert_eq!(clock.check(key, &dates(later)).0, Verdict::Steady);
         }
+    }
+
+    #[tokio::test(start_paused = true)]
+    async fn what_came_before_dates_that_show_nothing_goes_by_the_last_that_did() {
+        let (mut clock, [before, after]) =
+            (NodeClock::default(), [1, 2].map(|it| stamp(it, 0).key));
+        let mut first = dates([100; 3]);
+        first.readings.pop();
+        clock.check(before, &first);
+        let (arrived, mut others) = (Instant::now(), dates([100; 3]));
+        others.readings.remove(0);
+        clock.check(after, &others);
+        sleep(CHECK_EVERY).await;
+        assert_eq!(clock.check(after, &dates([101; 3])).0, Verdict::Steady);
+        assert_eq!(clock.limit(arrived, true), Some(before));
+        assert_eq!(clock.limit(arrived + WAKING_TAKES, true), None);
     }
 
     #[tokio::test(start_paused = true)]

@@ -10,6 +10,7 @@ use std::{
     time::{Duration, SystemTime},
 };
 
+use futures::StreamExt;
 use parking_lot::Mutex;
 use protocol::{
     Cause, CommitNumber, IdempotencyKey,
@@ -19,13 +20,14 @@ use protocol::{
     },
 };
 use telemetry::{Arrival, Origin, RequestContext};
-use tokio::time::{Instant, sleep};
+use tokio::time::{Instant, sleep, timeout};
 
 use crate::{
     Client, Error, PAUSE, Result,
     lanes::Lane,
     ledger_clock::{LedgerClock, STOOD_STILL_AFTER},
-    node_clock::{CHECK_EVERY, NodeClock, Reading},
+    node_clock::{CHECK_EVERY, NodeClock},
+    pause_vote::{Poll, Verdict},
     with_retries,
 };
 
@@ -69,6 +71,8 @@ struct State {
     stamp: Option<ReceivedStamp>,
     ledger: LedgerClock,
     nodes: NodeClock,
+    /// When a coordinator's date suggested a pause. Nothing counts as heard until the nodes have voted.
+    doubted: Option<Instant>,
     /// When the process last ran, if anything keeps watch.
     ran: Option<Instant>,
     /// The end of its last pause, and what it had heard before that.
@@ -125,12 +129,18 @@ impl Clock {
     }
 
     /// Looks for a pause in dates that were asked for after this stamp came.
-    fn check_by_nodes(&self, heard: ReceivedStamp, readings: &[Reading]) -> ReceivedStamp {
-        if readings.is_empty() {
+    fn check_by_nodes(&self, heard: ReceivedStamp, poll: &Poll) -> ReceivedStamp {
+        let mut state = self.now();
+        let (verdict, stopped) = state.nodes.check(heard.stamp.key, poll);
+        if state.doubted.take_if(|at| *at <= poll.began).is_some()
+            && let Some((_, at)) = state.heard.filter(|_| verdict != Verdict::Steady)
+        {
+            state.wake(at, Instant::now());
+        }
+        if verdict == Verdict::TooFew {
             return heard;
         }
-        let mut state = self.now();
-        if let Some(stopped) = state.nodes.check(heard.stamp.key, readings) {
+        if verdict == Verdict::Paused {
             state.wake(stopped, Instant::now());
             // It may have missed a stall too.
             state.ledger.forget();
@@ -147,10 +157,14 @@ impl Clock {
     fn take_in(&self, stamp: Stamp, call: Range<Instant>) -> ReceivedStamp {
         let (mut state, now, asked) = (self.now(), Instant::now(), call.start);
         let comparison = state.ledger.compare(&stamp, call);
-        if let Some((_, at)) = state.heard.filter(|_| comparison.was_paused) {
+        if comparison.is_by_date && state.nodes.is_known() {
+            state.doubted = Some(now);
+        } else if let Some((_, at)) = state.heard.filter(|_| comparison.was_paused) {
             state.wake(at, now);
         }
-        state.heard = Some((stamp.key, asked.checked_sub(stamp.age).unwrap_or(asked)));
+        if state.doubted.is_none() {
+            state.heard = Some((stamp.key, asked.checked_sub(stamp.age).unwrap_or(asked)));
+        }
         *state.stamp.insert(ReceivedStamp {
             stamp,
             steady_since: comparison.steady_since,
@@ -289,11 +303,12 @@ impl Client {
         let check = async {
             loop {
                 let stamp = self.clock.now().stamp;
+                let next = sleep(if stamp.is_some() { CHECK_EVERY } else { TICK });
                 if let Some(heard) = stamp {
-                    self.check_by_nodes(heard).await;
+                    self.poll_nodes(heard, CHECK_EVERY).await;
                 }
                 self.clock.now().nodes.forget_old_edits();
-                sleep(if stamp.is_some() { CHECK_EVERY } else { TICK }).await;
+                next.await;
             }
         };
         tokio::join!(watch, ask, check);
@@ -322,7 +337,12 @@ impl Client {
 
     /// For a command that is no edit, and so is not kept in order. Fails if it may have been held up.
     pub async fn check_not_held_up(&self) -> Result<()> {
-        let ReceivedStamp { stamp, steady_since, .. } = self.stamp(Lane::Keys, false).await?;
+        let heard = self.stamp(Lane::Keys, false).await?;
+        if self.clock.now().nodes.is_known() {
+            // The ledger may have stood still with this machine.
+            self.check_by_nodes(heard).await;
+        }
+        let ReceivedStamp { stamp, steady_since, .. } = heard;
         let is_old = |since: IdempotencyKey| {
             since.issued() < steady_since || since.issued() + CLIENT_WAITS_FOR < stamp.key.issued()
         };
@@ -370,7 +390,7 @@ impl Client {
         let start = || async {
             let asked = Instant::now();
             let (stamp, has_bucket) = self.call(&call).await?;
-            Ok((self.take_in(stamp, asked).stamp, has_bucket))
+            Ok((self.take_in(stamp, asked).await.stamp, has_bucket))
         };
         let (stamp, has_bucket) = with_retries(start).await?;
         if !has_bucket {
@@ -389,17 +409,41 @@ impl Client {
     async fn stamp(&self, lane: Lane, is_exact: bool) -> Result<ReceivedStamp> {
         let asked = Instant::now();
         let stamp = self.coordinators.call(lane, &GetStamp { is_exact }).await?;
-        Ok(self.take_in(stamp, asked))
+        Ok(self.take_in(stamp, asked).await)
     }
 
-    fn take_in(&self, stamp: Stamp, asked: Instant) -> ReceivedStamp {
+    async fn take_in(&self, stamp: Stamp, asked: Instant) -> ReceivedStamp {
         self.skew.note_coordinator(stamp.date);
-        self.clock.take_in(stamp, asked..Instant::now())
+        let heard = self.clock.take_in(stamp, asked..Instant::now());
+        let is_in_doubt = self.clock.now().doubted.is_some();
+        if is_in_doubt { self.check_by_nodes(heard).await } else { heard }
     }
 
     async fn check_by_nodes(&self, heard: ReceivedStamp) -> ReceivedStamp {
-        let reference_nodes = self.clock.now().nodes.reference_nodes();
-        self.clock.check_by_nodes(heard, &Box::pin(self.ask_nodes_for_date(reference_nodes)).await)
+        self.poll_nodes(heard, Duration::ZERO).await
+    }
+
+    /// After the verdict it lingers for the slower nodes, so that they can vote when others stop.
+    async fn poll_nodes(&self, heard: ReceivedStamp, linger: Duration) -> ReceivedStamp {
+        let Some((mut poll, mut answers)) = self.ask_nodes_for_date() else {
+            return self.clock.check_by_nodes(heard, &Poll::default());
+        };
+        while let Some(reading) = answers.next().await {
+            poll.readings.push(reading);
+            if self.clock.now().nodes.voters.is_decided(&poll) {
+                break;
+            }
+        }
+        let heard = self.clock.check_by_nodes(heard, &poll);
+        if !linger.is_zero() {
+            let rest = async {
+                while let Some(reading) = answers.next().await {
+                    self.clock.now().nodes.voters.note(&reading);
+                }
+            };
+            timeout(linger, rest).await.ok();
+        }
+        heard
     }
 
     /// Begins an edit for the current request, and waits for the ledger if that is away.
@@ -467,7 +511,7 @@ mod tests {
     use protocol::{ContentId, catalog::DropHolds};
 
     use super::*;
-    use crate::{ledger_clock::tests::stamp, node_clock::tests::dates};
+    use crate::{ledger_clock::tests::stamp, pause_vote::tests::dates};
 
     fn at(seconds: u64) -> ReceivedStamp {
         ReceivedStamp {
@@ -528,7 +572,8 @@ mod tests {
             let arrival = clock.now().arrival();
             assert_eq!(order_of(&clock, arrival, 101), (100, true));
 
-            let heard = clock.check_by_nodes(at(101), &nodes.map_or(vec![], |it| dates([it; 3])));
+            let heard =
+                clock.check_by_nodes(at(101), &nodes.map_or(Poll::default(), |it| dates([it; 3])));
             let mut again = ConflictRetries { arrival, nth: 1, is_last: false };
             let order = again.order(&clock, heard);
             assert_eq!((order.since.issued().as_secs(), !again.is_last), second);
@@ -687,6 +732,19 @@ mod tests {
             sleep(Duration::from_millis(50)).await;
             let later = begin(&gateways[1], nth, 100_550, 500 + paused_for);
             assert_eq!(later.steady_since.is_some_and(|it| it < held_up.since.issued()), is_passed);
+        }
+    }
+
+    #[tokio::test(start_paused = true)]
+    async fn after_a_stall_a_coordinators_date_is_a_pause_unless_the_nodes_outvote_it() {
+        for (nodes, is_awake) in [(Some(500), true), (Some(505), false), (None, false)] {
+            let clock = checked_clock();
+            let later = Stamp { resumed: Duration::from_secs(100), ..stamp(100_001, 5000) };
+            let heard = clock.take_in(later, Instant::now()..Instant::now());
+            clock.check_by_nodes(heard, &nodes.map_or(Poll::default(), |it| dates([it; 3])));
+            let arrival = clock.now().arrival();
+            assert_eq!(clock.is_client_waiting(arrival), is_awake);
+            assert_eq!(arrival.heard.unwrap().issued(), Duration::from_secs(100));
         }
     }
 

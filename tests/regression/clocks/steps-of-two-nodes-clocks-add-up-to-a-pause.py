@@ -6,6 +6,7 @@ CONTROL=1 puts each clock right again before the next is stepped.
 
 import atexit
 import collections
+import itertools
 import os
 import signal
 import subprocess
@@ -20,6 +21,8 @@ from replay_rig import CONTROL, PROGRAM, give_up, s3_rig, say, start, verdict
 
 cluster = start()
 names = [f"node-{n}" for n in range(10)]
+# Once most nodes are fast, the writer counts as slow, and an overwrite of the same size and second as a late try.
+sizes = itertools.count(100)
 
 
 def step(name, seconds):
@@ -40,7 +43,7 @@ def watch(seconds):
     while time.monotonic() < deadline:
         began = time.monotonic()
         seen["/readyz says that the gateway has been paused"] += "paused" in (unready() or "")
-        seen["an overwrite gets 503"] += s3("PUT", "/reels/cut", os.urandom(100)).status == 503
+        seen["an overwrite gets 503"] += s3("PUT", "/reels/cut", os.urandom(next(sizes))).status == 503
         time.sleep(0.05)
         if time.monotonic() - began > 1.5:
             give_up("the machine really stalled")

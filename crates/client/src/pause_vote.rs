@@ -1,0 +1,294 @@
+//! The nodes' vote on whether this machine has been paused with its clocks.
+//!
+//! A machine has one vote, however many nodes it runs. Any one may be wrong: this machine's own
+//! nodes have stood still with it, and another's date may have been stepped.
+
+use std::{
+    collections::{BTreeMap, BTreeSet},
+    net::IpAddr,
+    ops::Range,
+    time::Duration,
+};
+
+use protocol::{NodeId, fleet::Profile};
+use tokio::time::Instant;
+
+use crate::ledger_clock::Offset;
+
+/// So many nodes are asked, on as many machines as there are.
+const ASKED: usize = 9;
+
+/// A leap since an older date than this, before the last vote, may be a step from any time since.
+const LATELY: Duration = Duration::from_secs(3);
+
+/// Over a longer time, drift could hide a pause.
+const FORGET_AFTER: Duration = Duration::from_secs(3600);
+
+/// A node's date in milliseconds, and the call that brought it.
+pub type Reading = (NodeId, u64, Range<Instant>);
+
+/// The same for nodes that share a clock. That goes by their host, since a domain may be a whole
+/// rack. On loopback, domains stand for machines.
+pub fn machine_of(Profile { address, domain, .. }: &Profile) -> (&str, &str) {
+    let host = address.rsplit_once(':').map_or(&address[..], |(host, _)| host);
+    let ip = host.trim_matches(['[', ']']).parse::<IpAddr>();
+    (host, if host == "localhost" || ip.is_ok_and(|it| it.is_loopback()) { domain } else { "" })
+}
+
+/// Who is asked for the date, and what has come back.
+pub struct Poll {
+    pub began: Instant,
+    /// With a number for each one's machine.
+    asked: BTreeMap<NodeId, usize>,
+    /// The machine that has most of the nodes, if one has. Its word has to do alone.
+    largest: Option<usize>,
+    pub readings: Vec<Reading>,
+}
+
+impl Default for Poll {
+    fn default() -> Poll {
+        Poll { began: Instant::now(), asked: BTreeMap::new(), largest: None, readings: vec![] }
+    }
+}
+
+impl Poll {
+    /// Takes the nodes, each with its machine.
+    pub fn among<M: Ord>(mut nodes: Vec<(NodeId, M)>, is_up: impl Fn(NodeId) -> bool) -> Poll {
+        // The golden ratio spreads the choice over the fleet, and keeps it while others come and go.
+        nodes.sort_by_key(|(node, _)| node.0.wrapping_mul(0x9e37_79b9));
+        let (mut machines, mut turns) = (BTreeMap::new(), vec![]);
+        for (node, machine) in nodes {
+            let next = machines.len();
+            let (number, count) = machines.entry(machine).or_insert((next, 0));
+            *count += 1;
+            turns.push((node, *number));
+        }
+        let largest = machines.into_values().find(|(_, count)| 2 * count > turns.len());
+        let mut asked = BTreeMap::new();
+        for most in 1..=ASKED {
+            turns.retain(|&(node, machine)| {
+                let is_wanted = asked.len() < ASKED
+                    && asked.values().filter(|&&it| it == machine).count() < most;
+                asked.extend((is_wanted && is_up(node)).then_some((node, machine)));
+                !is_wanted
+            });
+        }
+        Poll { asked, largest: largest.map(|(number, _)| number), ..Poll::default() }
+    }
+
+    pub fn nodes(&self) -> Vec<NodeId> {
+        self.asked.keys().copied().collect()
+    }
+
+    /// Whether one of these machines is not this one, or else has to do.
+    fn suffice(&self, machines: &BTreeSet<usize>) -> bool {
+        machines.len() > 1 || self.largest.is_some_and(|it| machines.contains(&it))
+    }
+}
+
+/// About the time since the last verdict that was not `TooFew`.
+#[derive(Clone, Copy, Debug, PartialEq)]
+pub enum Verdict {
+    Steady,
+    Paused,
+    /// Enough have answered, but too few have dates that reach back so far.
+    Unknown,
+    TooFew,
+}
+
+/// One node's dates since it last leapt. Each is compared only with its own past.
+#[derive(Clone, Copy)]
+struct Run {
+    offset: Offset,
+    began: Instant,
+    heard: Instant,
+}
+
+/// Of machines.
+#[derive(Default)]
+struct Tally {
+    answered: BTreeSet<usize>,
+    steady: BTreeSet<usize>,
+    leapt: BTreeSet<usize>,
+}
+
+#[derive(Default)]
+pub struct Voters {
+    runs: BTreeMap<NodeId, Run>,
+    /// The last verdict covers the time until then.
+    judged_until: Option<Instant>,
+}
+
+impl Voters {
+    /// One that began later may have begun after a pause.
+    fn run_of(&self, node: NodeId) -> Option<&Run> {
+        self.runs.get(&node).filter(|run| Some(run.began) <= self.judged_until)
+    }
+
+    fn tally(&self, poll: &Poll) -> Tally {
+        let mut tally = Tally::default();
+        for reading in &poll.readings {
+            let machine = poll.asked[&reading.0];
+            tally.answered.insert(machine);
+            let has_voted = tally.steady.contains(&machine) || tally.leapt.contains(&machine);
+            let Some(run) = self.run_of(reading.0).filter(|_| !has_voted) else { continue };
+            if !run.offset_of(reading).is_beyond(run.offset) {
+                tally.steady.insert(machine);
+            } else if Some(run.heard + LATELY) >= self.judged_until {
+                tally.leapt.insert(machine);
+            }
+        }
+        tally
+    }
+
+    /// Whether most machines have answered, and the rest couldn't turn the vote.
+    pub fn is_decided(&self, poll: &Poll) -> bool {
+        let Tally { answered, steady, leapt } = self.tally(poll);
+        let may_vote = |(node, machine): &(&NodeId, &usize)| {
+            let has_voted = steady.contains(machine) || leapt.contains(machine);
+            let has_answered = poll.readings.iter().any(|it| it.0 == **node);
+            !has_voted && !has_answered && self.run_of(**node).is_some()
+        };
+        let awaited = BTreeSet::from_iter(poll.asked.iter().filter(may_vote).map(|it| it.1)).len();
+        2 * answered.len() > BTreeSet::from_iter(poll.asked.values()).len()
+            && (steady.len() > leapt.len() + awaited || leapt.len() >= steady.len() + awaited)
+    }
+
+    pub fn judge(&mut self, poll: &Poll) -> Verdict {
+        self.runs.retain(|_, run| run.heard.elapsed() < FORGET_AFTER);
+        let Tally { answered, steady, leapt } = self.tally(poll);
+        let (verdict, until) = if !leapt.is_empty() && leapt.len() >= steady.len() {
+            // The others would show it again.
+            self.runs.clear();
+            (Verdict::Paused, Instant::now())
+        } else if poll.suffice(&steady) {
+            (Verdict::Steady, poll.began)
+        } else if poll.suffice(&answered) {
+            (Verdict::Unknown, Instant::now())
+        } else {
+            return Verdict::TooFew;
+        };
+        self.judged_until = self.judged_until.max(Some(until));
+        poll.readings.iter().for_each(|it| self.note(it));
+        verdict
+    }
+
+    /// Takes in a date that has had no vote, for the next to be compared with.
+    pub fn note(&mut self, reading @ (node, date, call): &Reading) {
+        let run = match self.runs.get(node).map(|run| (run, run.offset_of(reading))) {
+            Some((run, _)) if call.end < run.heard => return,
+            Some((run, offset)) if !offset.is_beyond(run.offset) => {
+                // No clock runs this much faster than another, so short pauses add up.
+                let offset = offset.at_most(run.offset, (call.end - run.heard) / 10);
+                Run { offset, began: run.began, heard: call.end }
+            }
+            _ => {
+                let offset = Offset::of(Duration::from_millis(*date), call.clone(), call.end);
+                Run { offset, began: call.end, heard: call.end }
+            }
+        };
+        self.runs.insert(*node, run);
+    }
+}
+
+impl Run {
+    fn offset_of(&self, (_, date, call): &Reading) -> Offset {
+        Offset::of(Duration::from_millis(*date), call.clone(), self.began)
+    }
+}
+
+#[cfg(test)]
+pub mod tests {
+    use tokio::time::sleep;
+
+    use super::{Verdict::*, *};
+
+    /// Of the first nodes, each on a machine of its own, in seconds.
+    pub fn dates(seconds: [u64; 3]) -> Poll {
+        poll(3, 1, |node| Some(seconds[node as usize] * 1000))
+    }
+
+    /// Each machine gives its date in milliseconds, unless it is down. The first answer first.
+    fn poll(machines: u32, disks: u32, date: impl Fn(u32) -> Option<u64>) -> Poll {
+        let nodes = (0..machines * disks).map(|it| (NodeId(it), it / disks));
+        let mut poll = Poll::among(nodes.collect(), |node| date(node.0 / disks).is_some());
+        let call = || Instant::now()..Instant::now();
+        let reading = |node: NodeId| (node, date(node.0 / disks).unwrap(), call());
+        poll.readings = poll.nodes().into_iter().map(reading).collect();
+        poll
+    }
+
+    /// A vote each second, of machines with nine nodes. A digit is how many seconds a machine's
+    /// date has gained on this one's clock, and a dash is one that is down.
+    async fn verdicts(rounds: &[&str]) -> Vec<Verdict> {
+        let (mut voters, mut verdicts) = (Voters::default(), vec![]);
+        for (second, round) in (100..).zip(rounds) {
+            let gain = |machine| char::from(round.as_bytes()[machine as usize]).to_digit(10);
+            let date = |machine| Some(u64::from(second + gain(machine)?) * 1000);
+            let mut poll = poll(round.len() as u32, 9, date);
+            let mut rest = std::mem::take(&mut poll.readings).into_iter();
+            sleep(Duration::from_millis(1)).await;
+            let came = |(node, date, call): Reading| (node, date, call.start..Instant::now());
+            while !voters.is_decided(&poll)
+                && let Some(reading) = rest.next()
+            {
+                poll.readings.push(came(reading));
+            }
+            verdicts.push(voters.judge(&poll));
+            rest.for_each(|it| voters.note(&came(it)));
+            sleep(Duration::from_millis(999)).await;
+        }
+        assert_eq!(verdicts.remove(0), Unknown);
+        verdicts
+    }
+
+    #[tokio::test(start_paused = true)]
+    async fn no_machine_hides_a_pause_or_makes_one_up() {
+        for own in 0..5 {
+            let round = |its, others| {
+                String::from_iter((0..5).map(|it| if it == own { its } else { others }))
+            };
+            let (paused, stepped) = (round('0', '9'), round('9', '0'));
+            assert_eq!(verdicts(&["00000", &paused, &paused]).await, [Paused, Steady]);
+            assert_eq!(verdicts(&["00000", &stepped, &stepped]).await, [Steady, Steady]);
+        }
+        assert_eq!(verdicts(&["00", "09"]).await, [Paused], "a tie");
+    }
+
+    #[tokio::test(start_paused = true)]
+    async fn a_vote_that_compares_nothing_does_not_pass() {
+        assert_eq!(verdicts(&["00---", "--999", "--999"]).await, [Unknown, Steady]);
+        assert_eq!(verdicts(&["00---", "0-999"]).await, [Unknown], "the first may be this one");
+        assert_eq!(verdicts(&["00000", "0----", "-----", "09999"]).await, [TooFew, TooFew, Paused]);
+    }
+
+    #[tokio::test(start_paused = true)]
+    async fn steps_of_other_clocks_do_not_add_up_and_short_pauses_do() {
+        assert_eq!(verdicts(&["000", "500", "500", "550", "550", "555"]).await, [Steady; 5]);
+        let away = ["0000", "00--", "00--", "00--", "00--", "0055"];
+        assert_eq!(verdicts(&away).await, [Steady; 5]);
+        assert_eq!(verdicts(&["000", "111", "222", "333"]).await, [Steady, Steady, Paused]);
+    }
+
+    #[tokio::test(start_paused = true)]
+    async fn a_fleet_of_one_machine_goes_by_that() {
+        assert_eq!(verdicts(&["0", "0", "9"]).await, [Steady, Paused]);
+    }
+
+    #[test]
+    fn a_domain_is_a_machine_only_on_loopback() {
+        let is_one = |nodes: [(&str, &str); 2]| {
+            let [one, other] = nodes.map(|(address, domain)| Profile {
+                name: String::new(),
+                address: address.into(),
+                domain: domain.into(),
+                capacity: 1,
+            });
+            machine_of(&one) == machine_of(&other)
+        };
+        assert!(is_one([("s1:7420", "a"), ("s1:7421", "b")]));
+        assert!(!is_one([("s1:7420", "rack"), ("s2:7420", "rack")]));
+        assert!(is_one([("127.0.0.1:7420", "a"), ("127.0.0.1:7421", "a")]));
+        assert!(!is_one([("[::1]:7420", "a"), ("[::1]:7421", "b")]));
+    }
+}
