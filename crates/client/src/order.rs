@@ -128,6 +128,13 @@ impl Clock {
         state
     }
 
+    /// How old the last that it has heard of the ledger is, if it keeps asking and wasn't just paused.
+    pub fn unheard_for(&self) -> Option<Duration> {
+        let state = self.now();
+        let is_watching = state.ran.is_some() && state.waking(Instant::now()).is_none();
+        state.heard.filter(|_| is_watching).map(|(_, at)| at.elapsed())
+    }
+
     /// Looks for a pause in dates that were asked for after this stamp came.
     fn check_by_nodes(&self, heard: ReceivedStamp, poll: &Poll) -> ReceivedStamp {
         let mut state = self.now();

@@ -83,11 +83,25 @@ impl<R> Bearer<R> {
 
     /// A scoped token must hold the blob, or cover a name of it. It doesn't learn whether any other exists.
     pub async fn for_blob(&self, id: ContentId) -> Opened<'_> {
+        self.open_blob(id, false).await
+    }
+
+    /// The same for a read of its bytes, which goes on while the ledger is away.
+    pub async fn for_read(&self, id: ContentId) -> Opened<'_> {
+        self.open_blob(id, true).await
+    }
+
+    async fn open_blob(&self, id: ContentId, is_read: bool) -> Opened<'_> {
         if !self.grant.is_scoped() {
             return Ok(&self.gateway);
         }
         let Grant { name: holder, scopes, .. } = self.grant.clone();
-        match self.gateway.client.ask(&FindInScope { id, holder, scopes }).await {
+        let (client, question) = (&self.gateway.client, FindInScope { id, holder, scopes });
+        let found = match is_read {
+            true => client.find_in_scope(&question).await,
+            false => client.ask(&question).await,
+        };
+        match found {
             Err(client::Error::Denied(CatalogError::NoSuchBlob)) => self.open_if(false),
             found => Ok(found.map(|()| &self.gateway)?),
         }

@@ -140,7 +140,7 @@ pub async fn get(
     method: Method,
     headers: HeaderMap,
 ) -> Result<Response, Problem> {
-    let gateway = reader.for_blob(id).await?;
+    let gateway = reader.for_read(id).await?;
     if method == Method::GET {
         gateway.client.screen(Transfer::Read)?;
     }
