@@ -256,3 +256,16 @@ tests:
           - exp_labels: { severity: warning, instance: db1 }
             exp_annotations:
               summary: db1 has missed two backups of the ledger. Its log says why.
+
+  - name: one machine's etcd stays down, and another's restarts
+    interval: 1m
+    input_series:
+      - { series: 'shardtide_ledger_server_down_seconds{instance="db1",server="etcd"}', values: '0+60x5' }
+      - { series: 'shardtide_ledger_server_down_seconds{instance="db2",server="etcd"}', values: '0 0 0 9 0' }
+    alert_rule_test:
+      - eval_time: 3m
+        alertname: ShardtideFailoverAtRisk
+        exp_alerts:
+          - exp_labels: { severity: warning, instance: db1, server: etcd }
+            exp_annotations:
+              summary: etcd doesn't work on db1, so the ledger may be unable to fail over.

@@ -134,6 +134,12 @@ groups:
         annotations:
           summary: No coordinator reaches the ledger, so nothing can be saved. See docs/ledger.md.
 
+      - alert: ShardtideFailoverAtRisk
+        expr: shardtide_ledger_server_down_seconds > 120
+        labels: { severity: warning }
+        annotations:
+          summary: "{{ $labels.server }} doesn't work on {{ $labels.instance }}, so the ledger may be unable to fail over."
+
       - alert: ShardtideBackupOld
         expr: time() - shardtide_ledger_backup_timestamp_seconds > 2 * shardtide_ledger_backup_interval_seconds
         for: 1h

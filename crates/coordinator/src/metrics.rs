@@ -26,17 +26,20 @@ impl Coordinator {
         sink.gauge("epoch", "The current epoch", fleet.epoch.0.into());
         sink.gauge("blobs", "Certified blobs", blobs as f64);
         sink.gauge("blob_bytes", "Their sizes together", bytes as f64);
-        let margin = fleet.margin_by(&liveness.evidence, |_| false);
-        sink.gauge("margin_shards", "Shards that can still fail within f", margin as f64);
         sink.gauge("ledger_age_seconds", "Time since the last commit", age.as_secs_f64());
         sink.gauge("ledger_restored", "Whether it needs a rebuild", u8::from(is_restored).into());
         sink.gauge("tolerate_shards", "f", fleet.code.tolerance() as f64);
+        // A coordinator without the ledger would keep alerts firing that the others have ended.
+        if age > 5 * STALE_AFTER {
+            return;
+        }
 
+        let margin = fleet.margin_by(&liveness.evidence, |_| false);
+        sink.gauge("margin_shards", "Shards that can still fail within f", margin as f64);
         let states = fleet.members.iter().zip(fleet.shares()).map(|(m, share)| m.state(share));
         let dead = states.filter(|&state| state == NodeState::Dead).count();
         sink.gauge("dead_nodes", "Nodes that are silent and not retired", dead as f64);
         space::measure(&summary, &liveness, sink);
-        // A coordinator without the ledger would keep alerts firing that the others have ended.
         if age <= STALE_AFTER {
             self.measure_trouble(&summary, &liveness, sink);
         }

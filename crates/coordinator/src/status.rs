@@ -58,6 +58,7 @@ impl Coordinator {
             );
         }
         status.warnings.extend(processes::warnings(&status.processes));
+        status.warnings.extend(self.ledger_machine_warnings.lock().clone());
         Ok(status)
     }
 
@@ -109,7 +110,8 @@ impl Coordinator {
 pub fn nodes(summary: &LedgerSummary, liveness: &Liveness) -> Vec<NodeStatus> {
     let (fleet, now) = (&summary.view().fleet, summary.now());
     let is_behind = |node, volume| {
-        liveness.evidence.is_behind(node, volume) || liveness.evidence.is_unanswered(node)
+        let evidence = &liveness.evidence;
+        evidence.is_behind(node, volume) || evidence.is_unanswered(node)
     };
     let lasted = |member: &Member| Some(now.saturating_sub(member.diagnosis?.since));
     let disks = space::disks(fleet, liveness);
@@ -131,7 +133,8 @@ pub fn nodes(summary: &LedgerSummary, liveness: &Liveness) -> Vec<NodeStatus> {
         fault: member.fault(),
         fault_seconds: lasted(member).map(|time| time.as_secs()),
         behind: !member.is_dead()
-            && (member.is_unchecked() && share.most_shards > 0
+            && ((member.is_unchecked() || liveness.evidence.is_missing(node))
+                && share.most_shards > 0
                 || fleet.volumes().any(|volume| is_behind(node, volume))),
         dead_seconds: lasted(member)
             .filter(|_| member.is_dead())

@@ -61,7 +61,7 @@ impl Coordinator {
         let cache = self.ledger.cache();
         let mut reports = liveness.vitals.iter().zip(&cache.view().fleet.members);
         let has_losses = reports.any(|(it, member)| !it.lost.is_empty() && !member.is_dead());
-        let refusal = self.check_durable(cache.unsafe_setting()).err().map(|it| it.to_string());
+        let refusal = self.lasting_refusal(cache.unsafe_setting()).unwrap_or_default();
         Ok(Renewed { volume_bytes: cache.volume_bytes(), fill, has_losses, refusal, ..renewed })
     }
 

@@ -52,6 +52,18 @@ fn check_role(command: &Command, table: &Table) -> Result<()> {
     let name = named.as_ref().and_then(|it| it.subcommand_name());
     let name = name.filter(|it| matches!(*it, "node" | "coordinator" | "gateway"));
     let Some(role) = name.and_then(|name| command.find_subcommand(name)) else { return Ok(()) };
+    check_keys(role, table)
+}
+
+/// Whether the role would take this file, which need not have all that it requires.
+pub fn check_file_of(role: &Command, table: &Table) -> Result<()> {
+    check_keys(role, table)?;
+    let lenient = apply(role.clone().mut_args(|arg| arg.required(false)), table)?;
+    let Err(why) = lenient.try_get_matches_from([role.get_name()]) else { return Ok(()) };
+    bail!("{}", why.to_string().trim_start_matches("error: ").lines().next().unwrap_or_default())
+}
+
+fn check_keys(role: &Command, table: &Table) -> Result<()> {
     for (key, value) in table {
         let Some(arg) = role.get_arguments().find(|arg| arg.get_long() == Some(key)) else {
             let advice = if key == "rack" { "; a node's rack is its `domain`" } else { "" };

@@ -34,6 +34,7 @@ mod holds;
 mod ledger;
 mod listing;
 mod local;
+mod log_queue;
 mod machine;
 mod memory;
 mod mirror;
@@ -165,5 +166,9 @@ fn main() {
             std::io::stdout().write_all(&script).map_err(Into::into)
         }
     });
-    process::exit(failure::exit_code(outcome))
+    match log_queue::flush() {
+        true => process::exit(failure::exit_code(outcome)),
+        // Saying why would keep a role from ending, and so from being restarted.
+        false => process::exit(outcome.is_err().into()),
+    }
 }

@@ -279,6 +279,11 @@ impl Evidence {
         self.of(node).is_some_and(|it| now > it.heard_at + RECONNECT)
     }
 
+    /// Whether it has fallen silent while others are heard. It misses writes, however long `dead-after` is.
+    pub fn is_missing(&self, node: NodeId) -> bool {
+        self.of(node).is_some_and(|it| self.last_heard > it.heard_at + it.unheard_for + RECONNECT)
+    }
+
     /// Whether its heartbeats are heard, but have long been refused. Only their answers would tell it
     /// what it has missed.
     pub fn is_unanswered(&self, node: NodeId) -> bool {
@@ -299,6 +304,7 @@ impl Evidence {
             || is_unsurveyed
             || self.is_behind_with(node, slice)
             || self.is_unanswered(node)
+            || self.is_missing(node)
     }
 
     /// Whether it has said, in this run, that all that a slice lacks is from before this epoch.

@@ -51,11 +51,20 @@ pub fn check_and_note(dir: &Path, directories: &[&str]) -> Result<()> {
 }
 
 pub fn mount_points() -> Result<BTreeSet<PathBuf>> {
-    let list = fs::read("/proc/self/mounts").context("can't tell which disks are mounted")?;
+    Ok(mounts()?.into_iter().map(|(_, point)| point).collect())
+}
+
+/// Each with its number, which no other mount gets while a file on it is open.
+pub fn mounts() -> Result<Vec<(u64, PathBuf)>> {
+    let list = fs::read("/proc/self/mountinfo").context("can't tell which disks are mounted")?;
     let unescape = |point: &str| {
         let escapes = [("\\040", " "), ("\\011", "\t"), ("\\012", "\n"), ("\\134", "\\")];
         escapes.into_iter().fold(point.to_owned(), |point, (from, to)| point.replace(from, to))
     };
     let list = String::from_utf8_lossy(&list);
-    Ok(list.lines().filter_map(|line| Some(unescape(line.split(' ').nth(1)?).into())).collect())
+    let mount = |line: &str| {
+        let mut fields = line.split(' ');
+        Some((fields.next()?.parse().ok()?, unescape(fields.nth(3)?).into()))
+    };
+    Ok(list.lines().filter_map(mount).collect())
 }

@@ -5,11 +5,15 @@ use std::{
     fs::{self, File},
     io::{self, Write},
     path::{Path, PathBuf},
+    time::Duration,
 };
 
 use anyhow::{Result, bail, ensure};
 
-use crate::local::mounts::mount_points;
+use crate::{
+    local::mounts::{mount_points, mounts},
+    log_queue::log,
+};
 
 /// Follows symbolic links, even to what doesn't exist yet.
 pub fn resolve(path: &Path) -> io::Result<PathBuf> {
@@ -66,9 +70,26 @@ pub fn note(directory: &Path, notes: &[PathBuf]) -> Result<()> {
             path.display()
         ),
         (Some(best), Some(other)) if best != other => {
-            eprintln!("Warning: can't write {}, so keep {}", best.display(), other.display());
+            log!("Warning: can't write {}, so keep {}", best.display(), other.display());
         }
         _ => {}
     }
     Ok(())
+}
+
+/// Waits until the disk of this resolved directory has been unmounted, and another is in its place.
+pub async fn swap_of(directory: &Path) {
+    let mut known = None::<(u64, PathBuf)>;
+    loop {
+        let mut above = mounts().unwrap_or_default();
+        above.retain(|(_, point)| directory.starts_with(point));
+        if let Some(top) = above.iter().max_by_key(|(_, point)| point) {
+            match &known {
+                Some(old) if old.1 == top.1 && !above.contains(old) => return,
+                Some(old) if old.1.starts_with(&top.1) => {}
+                _ => known = Some(top.clone()),
+            }
+        }
+        tokio::time::sleep(Duration::from_secs(2)).await;
+    }
 }

@@ -17,6 +17,7 @@ use anyhow::{Result, ensure};
 use tokio::process;
 
 use self::hosts::{Hosts, Role};
+pub use self::ledger::watch_ledger_machines;
 
 #[derive(clap::Subcommand)]
 pub enum Command {

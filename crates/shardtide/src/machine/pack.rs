@@ -27,7 +27,7 @@ pub fn certifies(settings: &Table, host: &str) -> bool {
 
 pub fn pack(config: &Path, machines: &Path) -> Result<()> {
     let hosts = Hosts::read(config)?;
-    settings::check(config)?;
+    settings::check_thoroughly(config)?;
     fs::create_dir_all(machines).with_context(|| format!("can't make {}", machines.display()))?;
     ensure!(
         config.canonicalize()?.parent() != Some(&machines.canonicalize()?),
@@ -103,6 +103,12 @@ fn pack_one(config: &Path, host: &Host, to: &Path) -> Result<()> {
 fn certify(config: &Path, gateway: &Host) -> Result<Vec<u8>> {
     let secret = config.join(GATEWAY_AUTHORITY_SECRET);
     if !secret.try_exists()? {
+        ensure!(
+            !config.join(GATEWAY_AUTHORITY).try_exists()?,
+            "{} is missing; copy it back, or remove {GATEWAY_AUTHORITY} too, and give every editor \
+             the new one",
+            secret.display()
+        );
         secret::create(&secret)?;
     }
     let authority = Authority::derive("gateway", fs::read_to_string(secret)?.trim())?;

@@ -3,6 +3,7 @@
 use std::path::Path;
 
 use anyhow::{Context, Result, bail, ensure};
+use clap::CommandFactory;
 use toml::Table;
 
 use super::{hosts::Role, ledger::BackupSettings};
@@ -34,4 +35,16 @@ pub fn check(config: &Path) -> Result<()> {
         of_role(config, role)?;
     }
     of_backups(config).map(drop)
+}
+
+/// Also refuses what a role would. `up` doesn't, since the machine's other roles should still run.
+pub fn check_thoroughly(config: &Path) -> Result<()> {
+    check(config)?;
+    let program = crate::Command::command();
+    for role in [Role::Coordinator, Role::Gateway, Role::Node] {
+        let command = program.find_subcommand(role.name()).expect("each role is a command");
+        crate::config::check_file_of(command, &of_role(config, role)?)
+            .context(role.settings_file())?;
+    }
+    Ok(())
 }

@@ -1,7 +1,7 @@
 //! Keeping a child process running.
 
 use std::{
-    io::{self, Write},
+    io,
     process::{ExitStatus, Stdio},
     time::Duration,
 };
@@ -21,6 +21,8 @@ use tokio::{
 };
 use tokio_util::sync::CancellationToken;
 
+use crate::log_queue::{LOG, REQUESTS, log};
+
 /// The pause before a restart doubles between these while the process keeps ending at once.
 const SHORTEST_PAUSE: Duration = Duration::from_millis(500);
 const LONGEST_PAUSE: Duration = Duration::from_secs(5);
@@ -39,7 +41,7 @@ pub async fn retry<T>(name: &str, mut attempt: impl AsyncFnMut() -> Result<T>) -
             Err(why) => format!("{why:#}"),
         };
         if why != told.0 || told.1.elapsed() > REPEAT_REASON_EVERY {
-            eprintln!("{name}: {why}");
+            log!("{name}: {why}");
             told = (why, Instant::now());
         }
         sleep(SHORTEST_PAUSE).await;
@@ -64,8 +66,13 @@ pub async fn keep_running(
         let log = tokio::spawn(async move {
             while let Ok(Some(line)) = lines.next_segment().await {
                 let line = String::from_utf8_lossy(&line);
-                if filter(&line) {
-                    io::stderr().write_all(format!("{prefix}: {line}\n").as_bytes()).ok();
+                if line.starts_with(r#"{"at":"#) {
+                    REQUESTS.push_when_room(format!("{prefix}: {line}\n").into()).await;
+                } else if filter(&line) {
+                    log!("{prefix}: {line}");
+                }
+                if let lines @ 1.. = LOG.take_dropped() {
+                    log!("fleet: dropped {lines} lines while the log stalled");
                 }
             }
         });
@@ -74,10 +81,7 @@ pub async fn keep_running(
             None => terminate(&mut child).await,
         };
         timeout(SHORTEST_PAUSE, log).await.ok();
-        eprintln!(
-            "{name} has ended ({})",
-            ended.map_or_else(|it| it.to_string(), |it| it.to_string())
-        );
+        log!("{name} has ended ({})", ended.map_or_else(|it| it.to_string(), |it| it.to_string()));
         if began.elapsed() > LONGEST_PAUSE {
             pause = SHORTEST_PAUSE;
         }

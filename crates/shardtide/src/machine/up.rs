@@ -20,7 +20,7 @@ use super::{
     ledger, pack, settings,
     supervisor::{keep_running, retry},
 };
-use crate::process;
+use crate::{log_queue::log, process};
 
 #[derive(clap::Args)]
 pub struct Up {
@@ -130,13 +130,8 @@ impl Machine {
             drained.cancelled().await;
             unused.cancel();
         };
-        let nodes = join_all(self.host.node_names().zip(0..).map(async |(name, disk)| {
-            let prepare = async || {
-                let name = name.clone();
-                apart(async move || self.node(&name, disk)).await
-            };
-            keep_running(&format!("node-{disk}"), &drained, |_| true, prepare).await;
-        }));
+        let nodes = self.host.node_names().zip(0..);
+        let nodes = join_all(nodes.map(|(name, disk)| self.run_node(name, disk, &drained)));
         let ledger = async {
             if let Some(access) = access.filter(|_| self.has(Role::Ledger)) {
                 let unused = unused.clone();
@@ -145,6 +140,27 @@ impl Machine {
         };
         tokio::join!(gateway, coordinator, nodes, ledger);
         Ok(())
+    }
+
+    /// A node keeps to the disk that it began with, so a new one takes a restart.
+    async fn run_node(&'static self, name: String, disk: u16, stop: &CancellationToken) {
+        let label = format!("node-{disk}");
+        let prepare = async || {
+            let name = name.clone();
+            apart(async move || self.node(&name, disk)).await
+        };
+        while !stop.is_cancelled() {
+            let (over, path) = (stop.child_token(), self.data.join(&label));
+            let watch = async {
+                disks::swap_of(&apart(async || disks::resolve(&path).unwrap_or(path)).await).await;
+                log!("{label}: another disk is mounted, so it is restarted");
+                over.cancel();
+            };
+            tokio::join!(
+                keep_running(&label, &over, |_| true, &prepare),
+                over.run_until_cancelled(watch)
+            );
+        }
     }
 
     /// `add` puts in the role's file what is secret, and what the operator may overrule.

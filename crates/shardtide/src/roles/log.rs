@@ -14,6 +14,8 @@ use tokio::time::{Instant, sleep};
 use tracing::{Event, Level, Metadata, Subscriber, callsite::Identifier};
 use tracing_subscriber::{EnvFilter, Layer, filter::filter_fn, layer::Context, prelude::*};
 
+use crate::log_queue::LOG;
+
 /// Lines that one statement may log at once. That is one for each node of a week's change, or of
 /// many racks that fail together, or for each order in an operator's script.
 const BURST: u32 = 1000;
@@ -35,8 +37,7 @@ pub fn start(json: bool) {
             it.target().starts_with("sqlx_postgres") && it.fields().field("line").is_some();
         !quotes && !it.target().starts_with("s3s")
     });
-    // A line that can't be written is dropped. Complaining of it, to the same file, would panic.
-    let lines = tracing_subscriber::fmt::layer().with_writer(io::stderr).log_internal_errors(false);
+    let lines = tracing_subscriber::fmt::layer().with_writer(|| &LOG).log_internal_errors(false);
     let lines = match json {
         true => lines.json().flatten_event(true).with_span_list(false).boxed(),
         false => lines.with_ansi(io::stderr().is_terminal()).boxed(),
@@ -55,6 +56,9 @@ pub async fn report_drops() {
     while let Some(limit) = log.downcast_ref::<RateLimit>() {
         sleep(REPORT_EVERY).await;
         limit.report();
+        if let lines @ 1.. = LOG.take_dropped() {
+            tracing::warn!(lines, "dropped log lines while the log stalled");
+        }
     }
 }
 

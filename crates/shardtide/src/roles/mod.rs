@@ -225,6 +225,11 @@ impl Coordinator {
             let address = advertise.unwrap_or(reachable(listener.local_addr()?, &host));
             let host = host_in(&address).unwrap_or(&host);
             let about = registration(Role::Coordinator, &name, host, service.metrics);
+            if !ledger_metrics.is_empty() {
+                let warned = coordinator.clone();
+                let warn = move |warnings| warned.warn_of_ledger_machines(warnings);
+                tokio::spawn(crate::machine::watch_ledger_machines(ledger_metrics.clone(), warn));
+            }
             let own = vec![reachable(listener.local_addr()?, "localhost")];
             let (peers, about) =
                 (wire::AnyOf::new(&network, &own), Register { ledger_metrics, ..about });

@@ -214,6 +214,7 @@ fn backups_are_taken_and_pruned_and_one_restores_the_ledger() {
         for metric in words.filter(|it| it.starts_with("shardtide_ledger_backup_")) {
             assert!(page.contains(&format!("\n{metric} ")), "nothing serves {metric}");
         }
+        assert!(page.contains("\nshardtide_ledger_server_down_seconds{"));
         let name = "shardtide_ledger_backup_timestamp_seconds ";
         page.lines().find_map(|it| it.strip_prefix(name)).unwrap().parse::<u64>().unwrap() > now
     });

@@ -20,16 +20,22 @@ use prometheus_client::{
 use serde::{Deserialize, Deserializer, de::Error};
 use tokio::{process::Command, time::sleep};
 
-use super::{Access, POSTGRES, access::postgres_programs};
-use crate::machine::{
-    hosts::Role,
-    settings,
-    supervisor::{output, retry},
-    up::Machine,
+use super::{Access, BEGAN, POSTGRES, access::postgres_programs};
+use crate::{
+    log_queue::log,
+    machine::{
+        hosts::Role,
+        settings,
+        supervisor::{output, retry},
+        up::Machine,
+    },
 };
 
 /// A try that fails may have copied the whole ledger first.
 const RETRY_AFTER: Duration = Duration::from_secs(600);
+
+/// A rebuild may have to start over from the same backup, for as long as the nodes' edits reach back.
+const KEEP_AFTER_RESTORE: Duration = Duration::from_hours(30 * 24);
 
 #[derive(Deserialize)]
 #[serde(default, deny_unknown_fields, rename_all = "kebab-case")]
@@ -100,7 +106,7 @@ impl<'a> Backups<'a> {
         self.publish(self.list().last());
         loop {
             let pause = self.take_if_due().await.unwrap_or_else(|why| {
-                eprintln!("backup: {why:#}");
+                log!("backup: {why:#}");
                 self.settings.backup_every
             });
             sleep(pause.min(RETRY_AFTER)).await;
@@ -142,7 +148,12 @@ impl<'a> Backups<'a> {
         fs::rename(&draft, &path)?;
         File::open(&self.folder)?.sync_all()?;
         self.publish(Some(&backup));
-        eprintln!("backup: {} is verified", path.display());
+        log!("backup: {} is verified", path.display());
+        if let Ok(began) = fs::metadata(self.machine.data.join(BEGAN)).and_then(|it| it.modified())
+            && began.elapsed().unwrap_or_default() < KEEP_AFTER_RESTORE
+        {
+            earlier.retain(|it| it.began > began);
+        }
         for old in earlier.iter().rev().skip(self.settings.backups_kept.get() - 1) {
             // A backup that is half deleted must not pass for one.
             fs::rename(self.folder.join(old.name()), &draft)?;
@@ -160,6 +171,14 @@ impl<'a> Backups<'a> {
         let row = output(self.client("psql")?.args(["-XAtc", query])).await;
         let row = row.ok().context("waiting for this machine's PostgreSQL")?;
         let (system, size) = row.split_once('|').context("waiting for this standby to stream")?;
+        if self.list().last().is_some_and(|it| it.system != system) {
+            let blobs =
+                output(self.client("psql")?.args(["-XAtc", "SELECT blobs FROM head"])).await;
+            ensure!(
+                blobs.is_ok_and(|it| it != "0"),
+                "this ledger has no blob, so the newest backup stays that of an earlier one"
+            );
+        }
         Ok((system.into(), size.parse()?))
     }
 

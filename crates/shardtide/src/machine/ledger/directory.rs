@@ -11,9 +11,12 @@ use std::{
 use anyhow::{Context, Result, ensure};
 
 use super::{Access, FOLDER, POSTGRES, access::postgres_programs};
-use crate::machine::{
-    supervisor::{output, output_for},
-    up::Machine,
+use crate::{
+    log_queue::log,
+    machine::{
+        supervisor::{output, output_for},
+        up::Machine,
+    },
 };
 
 /// A restored backup, or the ledger from before there was Patroni.
@@ -88,7 +91,7 @@ impl Directory<'_> {
             let now = humantime::format_rfc3339_seconds(SystemTime::now());
             let aside = path.with_extension(format!("incomplete-{now}"));
             self.rename(&path, &aside)?;
-            eprintln!("ledger: this copy isn't whole, so it is now {}", aside.display());
+            log!("ledger: this copy isn't whole, so it is now {}", aside.display());
         }
         Ok(())
     }

@@ -15,7 +15,10 @@ use super::{
     Access, ETCD_PEER_PORT, ETCD_PORT,
     founding::{self, Contents},
 };
-use crate::machine::{hosts::Role, supervisor::keep_running, up::Machine};
+use crate::{
+    log_queue::log,
+    machine::{hosts::Role, supervisor::keep_running, up::Machine},
+};
 
 pub struct Etcd<'a> {
     pub machine: &'a Machine,
@@ -144,7 +147,7 @@ impl Etcd<'_> {
         if let Some(member) = predecessor {
             let _: Value =
                 self.call(through, "cluster/member/remove", json!({ "ID": member.id })).await?;
-            eprintln!("etcd: this machine replaces the member that was on {}", member.host());
+            log!("etcd: this machine replaces the member that was on {}", member.host());
         }
         let add = json!({ "peerURLs": [peer_url(&own)] });
         Ok(self.call::<Members>(through, "cluster/member/add", add).await?.members)

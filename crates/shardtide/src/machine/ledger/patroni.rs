@@ -12,10 +12,13 @@ use super::{
     Access, ETCD_PORT, FOLDER, PATRONI_PORT, POSTGRES, access::postgres_programs,
     directory::Directory, etcd::Etcd, founding,
 };
-use crate::machine::{
-    hosts::Role,
-    supervisor::{keep_running, output, retry},
-    up::Machine,
+use crate::{
+    log_queue::log,
+    machine::{
+        hosts::Role,
+        supervisor::{keep_running, output, retry},
+        up::Machine,
+    },
 };
 
 /// Earlier ones let a deposed primary take the lead back, or forget the synchronous standby when
@@ -43,21 +46,34 @@ impl<'a> Patroni<'a> {
     }
 
     pub async fn run(&self, etcd: &Etcd<'_>, stop: &CancellationToken) {
-        let stranded = Arc::new(Notify::new());
-        let notify = stranded.clone();
+        let [stranded, stopping] = [(); 2].map(|()| Arc::new(Notify::new()));
+        let (notify, notify_of_stop) = (stranded.clone(), stopping.clone());
         let filter = move |line: &str| {
             if line.contains("from WAL stream") && line.contains("has already been removed") {
                 notify.notify_waiters();
+            }
+            if line.contains("received smart shutdown request") {
+                notify_of_stop.notify_one();
             }
             // These come every second: from Patroni's loop, and from the coordinators' checks.
             !line.contains("INFO: no action.")
                 && !line.contains("could not receive data from client")
         };
-        let chores = async { tokio::join!(self.require_standby(), self.copy_anew_when(&stranded)) };
+        let chores = async {
+            tokio::join!(
+                self.require_standby(),
+                self.copy_anew_when(&stranded),
+                self.finish_stop_when(&stopping)
+            )
+        };
         tokio::join!(
             keep_running("ledger", stop, filter, async || self.command(etcd).await),
             stop.run_until_cancelled(chores)
         );
+    }
+
+    pub async fn is_alive(&self) -> bool {
+        self.call(Method::GET, "liveness", Value::Null).await.is_ok()
     }
 
     fn has_standbys(&self) -> bool {
@@ -94,7 +110,8 @@ impl<'a> Patroni<'a> {
 
     async fn call(&self, method: Method, path: &str, body: Value) -> Result<()> {
         let url = format!("https://{}:{PATRONI_PORT}/{path}", self.machine.host.name);
-        let answer = self.access.https.request(method, url).json(&body).send().await;
+        let request = self.access.https.request(method, url);
+        let answer = if body.is_null() { request } else { request.json(&body) }.send().await;
         ensure!(answer.is_ok_and(|it| it.status().is_success()), "waiting for Patroni");
         Ok(())
     }
@@ -107,6 +124,8 @@ impl<'a> Patroni<'a> {
                 "synchronous_mode": true,
                 "synchronous_mode_strict": true,
                 "maximum_lag_on_failover": ANY_LAG,
+                // No WAL piles up for a standby that is away.
+                "member_slots_ttl": 0,
             });
             retry("ledger", async || self.call(Method::PATCH, "config", strict.clone()).await)
                 .await;
@@ -119,9 +138,30 @@ impl<'a> Patroni<'a> {
         loop {
             stranded.notified().await;
             if self.call(Method::POST, "reinitialize", json!({})).await.is_ok() {
-                eprintln!("ledger: this standby can't catch up, so it is copied anew");
+                log!("ledger: this standby can't catch up, so it is copied anew");
                 // The old server may repeat its complaint while it stops.
                 sleep(Duration::from_secs(10)).await;
+            }
+        }
+    }
+
+    /// After a SIGTERM from somebody else, PostgreSQL takes no connection and may never end. Patroni
+    /// takes it for a server that is starting.
+    async fn finish_stop_when(&self, stopping: &Notify) {
+        let folder = self.machine.data.join(POSTGRES);
+        let pid_file =
+            || std::fs::read_to_string(folder.join("postmaster.pid")).unwrap_or_default();
+        loop {
+            stopping.notified().await;
+            sleep(Duration::from_secs(1)).await;
+            let before = pid_file();
+            sleep(Duration::from_secs(10)).await;
+            if before.contains("\nstopping")
+                && pid_file() == before
+                && let Ok(programs) = postgres_programs(&folder)
+            {
+                let mut stop = self.access.command(programs.join("pg_ctl"));
+                output(stop.args(["stop", "--mode=immediate", "-D"]).arg(&folder)).await.ok();
             }
         }
     }
