@@ -6,6 +6,7 @@ use futures::FutureExt;
 use protocol::{
     CommitNumber, VersionId,
     catalog::{ListVersions, ListedVersion, Name, Object, PAGE, Page, Version, VersionName, Walk},
+    fixity::Date,
 };
 use sqlx::{AssertSqlSafe, query_as};
 
@@ -21,9 +22,8 @@ use crate::{
 /// A path, a body, and the length of what follows the key in the path.
 type Row = (Vec<u8>, Vec<u8>, i32);
 
-/// Every version is newer than the first, and older than the second.
+/// Every version is newer.
 const BEFORE_ALL: VersionId = VersionId([0; 16]);
-const AFTER_ALL: VersionId = VersionId([0xff; 16]);
 
 impl Reader {
     /// It misses nothing up to `since`.
@@ -65,8 +65,9 @@ async fn page(
     let last_id = match after {
         None => BEFORE_ALL,
         Some(VersionName::Id(id)) => id,
-        // If it has been deleted its place is unknown, and to repeat versions is better than to skip any.
-        Some(VersionName::Null) => id_of_null(db, &last).await?.unwrap_or(AFTER_ALL),
+        // No page gives this marker. If the version has been removed its place is unknown, and a client
+        // that counts versions would remove any that came again.
+        Some(VersionName::Null) => id_of_null(db, &last).await?.unwrap_or(BEFORE_ALL),
     };
     let (limit, mut found) = (walk.limit.min(PAGE), vec![]);
     for row in rows(db, &walk, &last, last_id).await? {
@@ -76,7 +77,9 @@ async fn page(
     found.retain(|(key, _)| key.starts_with(&walk.prefix));
     found.sort_by_cached_key(|(key, version)| (key.clone(), Reverse(version.id())));
     let (mut entries, mut previous) = (Vec::<(String, _)>::new(), None);
-    for (key, version) in found {
+    let dates = Vec::from_iter(found.chunk_by(|a, b| a.0 == b.0).flat_map(dates_in_order));
+    for ((key, version), date) in found.into_iter().zip(dates) {
+        let date = Some(date).filter(|it| *it != version.date());
         let is_latest = previous.replace(key.clone()).is_none_or(|previous| previous != key);
         match folder_of(&key, &walk) {
             Some(folder) => {
@@ -84,7 +87,7 @@ async fn page(
                 entries.extend(is_new.then(|| (folder.into(), None)));
             }
             None if key == last.key && version.id() >= last_id => {}
-            None => entries.push((key, Some(ListedVersion { version, is_latest }))),
+            None => entries.push((key, Some(ListedVersion { version, is_latest, date }))),
         }
     }
     let truncated = entries.len() > limit;
@@ -92,8 +95,29 @@ async fn page(
     Ok(Page { entries, truncated })
 }
 
+/// For one key's versions, the newest first. Tools such as rclone order them by date, and put a marker
+/// first in a tie. An object is dated by its upload's beginning, or by its original in a mirror, which may
+/// be before the marker under it. So a marker's date gives way to those of the objects around it.
+fn dates_in_order(versions: &[(String, Version)]) -> Vec<Date> {
+    let mut dates = Vec::from_iter(versions.iter().map(|(_, it)| it.date()));
+    let (mut latest, mut earliest) = (Date(u64::MAX), Date(0));
+    for (date, (_, version)) in dates.iter_mut().zip(versions) {
+        match version {
+            Version::Object(_) => latest = Date(date.0.saturating_sub(1)),
+            Version::Marker(_) => *date = latest.min(*date),
+        }
+    }
+    for (date, (_, version)) in dates.iter_mut().zip(versions).rev() {
+        if version.object().is_none() {
+            *date = earliest.max(*date);
+        }
+        earliest = *date;
+    }
+    dates
+}
+
 /// A page of each table, in one snapshot. The newest version of the last key comes too: an older one may
-/// have become current since the page before.
+/// have become current since the page before. So does its last object before the page, for the dates.
 async fn rows(
     db: &mut SqlConnection,
     walk: &Walk,
@@ -108,6 +132,9 @@ async fn rows(
     let select = format!(
         "{} UNION ALL {} UNION ALL SELECT page.*, {SUFFIX} FROM (
              SELECT path, body FROM kept_versions WHERE path > $1 AND path < $0 ORDER BY path LIMIT 1
+         ) AS page UNION ALL SELECT page.*, {SUFFIX} FROM (
+             SELECT path, body FROM kept_versions WHERE path > $1 AND path < $0 AND length(blob) > 0
+             ORDER BY path DESC LIMIT 1
          ) AS page",
         of("objects", "$1", 0),
         of("kept_versions", "$0", SUFFIX),

@@ -1,7 +1,7 @@
 //! Sound requests that `s3s` would refuse: it takes only a date for `Expires`, only ASCII in the
-//! other stored headers and in their `response-` overrides, no reference to an emoji in XML, and
-//! only the commonest form of a range or a condition. And it overlooks the headers that a link has in
-//! its query.
+//! other stored headers and in their `response-` overrides, no reference to an emoji in XML, one name
+//! for its root, and only the commonest form of a range or a condition. And it overlooks the headers
+//! that a link has in its query.
 //!
 //! All of those are signed, so they can't be mended beforehand. Such a request passes `s3s` twice:
 //! as it came, for its signature, and then mended and unsigned, to be parsed and carried out.
@@ -23,6 +23,7 @@ use s3s::{
 };
 
 use crate::{
+    document::with_usual_root,
     head::drop_parameters,
     links::{headers_in_query, move_headers_from_query},
     terms::{STORED, parameters},
@@ -80,7 +81,7 @@ impl S3Route for Detour {
         let is_odd = |(name, parses): (&str, Parses)| {
             headers.get(name).is_some_and(|value| !value.to_str().is_ok_and(parses))
         };
-        deletes_a_batch(method, uri)
+        has_xml_to_mend(method, uri)
             || headers.contains_key("expires")
             || headers_in_query(uri).next().is_some()
             || parameters(uri).any(|(name, _)| is_override(&name))
@@ -124,9 +125,10 @@ impl Detour {
             .for_each(|name| _ = headers.remove(name));
 
         // It can be read only once the second pass has released it.
-        let body = match deletes_a_batch(method, uri) {
+        let body = match has_xml_to_mend(method, uri) {
             true => s3s::Body::http_body_unsync(Body::from_stream(stream::once(async {
-                to_bytes(Body::new(input), usize::MAX).await.map(|xml| spell_out(&xml))
+                let xml = to_bytes(Body::new(input), usize::MAX).await;
+                xml.map(|xml| spell_out(with_usual_root(&xml).as_deref().unwrap_or(&xml)))
             }))),
             false => input,
         };
@@ -136,8 +138,13 @@ impl Detour {
     }
 }
 
-fn deletes_a_batch(method: &Method, uri: &Uri) -> bool {
-    method == Method::POST && parameters(uri).any(|(name, _)| name == "delete")
+fn has_xml_to_mend(method: &Method, uri: &Uri) -> bool {
+    let subresources: &[&str] = match *method {
+        Method::POST => &["delete"],
+        Method::PUT => &["legal-hold", "retention", "lifecycle"],
+        _ => &[],
+    };
+    parameters(uri).any(|(name, _)| subresources.contains(&&*name))
 }
 
 fn is_override(parameter: &str) -> bool {

@@ -24,6 +24,7 @@ use crate::{
     restate::restate,
     signing,
     terms::{CONTENT_ID, Error, header, parameters, set},
+    version_page::VersionPage,
     xml::{spell_out_illegal, with_references},
 };
 
@@ -179,7 +180,10 @@ async fn forward(front: Front, request: Request) -> Result<Response, S3Error> {
         Ok(answer) if answer.status() == StatusCode::INTERNAL_SERVER_ERROR => {
             Err(s3_error!(BadDigest, "the body is cut short, or is not what was signed"))
         }
-        Ok(answer) => Ok(answer.into_response()),
+        Ok(mut answer) => Ok(match answer.extensions_mut().remove() {
+            Some(VersionPage(xml)) => answer.map(|_| xml.into()),
+            None => answer.into_response(),
+        }),
         Err(_) => Err(s3_error!(ServiceUnavailable, "the answer could not be put into XML")),
     }
 }

@@ -74,10 +74,11 @@ impl Incoming {
     pub async fn verify_xml(extensions: &Extensions, mut claims: HeaderMap) -> Result<()> {
         let xml = extensions.get().map(HeldBody::xml).unwrap_or_default();
         claims.insert(CONTENT_LENGTH, xml.len().into());
-        let xml = StreamingBlob::wrap(stream::iter([Ok::<_, std::io::Error>(xml)]));
-        let mut incoming = Incoming::sent(Some(xml), &claims, None)?;
+        let body = StreamingBlob::wrap(stream::iter([Ok::<_, std::io::Error>(xml.clone())]));
+        let mut incoming = Incoming::sent(Some(body), &claims, None)?;
         while incoming.next().await?.is_some() {}
-        incoming.verify().await.map(drop)
+        incoming.verify().await?;
+        crate::document::check(&xml)
     }
 
     /// Bytes of which nothing is claimed.

@@ -7,12 +7,22 @@ use s3s::{S3Request, S3Response, dto::*};
 
 use crate::{
     Archive,
-    body::HeldBody,
     incoming::Incoming,
     tagging,
     terms::{Reply, Result, fail},
     xml,
 };
+
+/// It says which objects may change their storage class, as none does here. Terraform waits until it
+/// reads back what it has set.
+type SizeSetting = TransitionDefaultMinimumObjectSize;
+
+fn size_setting(rules: &[Rule]) -> Option<SizeSetting> {
+    Some(SizeSetting::from_static(match rules.iter().any(|rule| rule.size_varies_by_class) {
+        true => SizeSetting::VARIES_BY_STORAGE_CLASS,
+        false => SizeSetting::ALL_STORAGE_CLASSES_128K,
+    }))
+}
 
 impl Archive {
     pub async fn get_bucket_lifecycle_configuration(
@@ -23,8 +33,10 @@ impl Archive {
         if rules.is_empty() {
             fail!(NoSuchLifecycleConfiguration, "the bucket has no lifecycle rules");
         }
-        let rules = Some(rules.into_iter().map(show).collect());
-        Ok(S3Response::new(GetBucketLifecycleConfigurationOutput { rules, ..Default::default() }))
+        Ok(S3Response::new(GetBucketLifecycleConfigurationOutput {
+            transition_default_minimum_object_size: size_setting(&rules),
+            rules: Some(rules.into_iter().map(show).collect()),
+        }))
     }
 
     pub async fn put_bucket_lifecycle_configuration(
@@ -33,10 +45,14 @@ impl Archive {
     ) -> Reply<PutBucketLifecycleConfigurationOutput> {
         let S3Request { input, headers, extensions, .. } = request;
         Incoming::verify_xml(&extensions, headers).await?;
-        if extensions.get().map(HeldBody::xml).is_some_and(|xml| has_stray_text(&xml)) {
-            fail!(MalformedXML, "a rule has text outside its fields; a prefix goes in <Prefix>");
-        }
         let given = input.lifecycle_configuration.into_iter().flat_map(|it| it.rules);
+        let size = input.transition_default_minimum_object_size;
+        let size_varies_by_class = match size.as_ref().map(SizeSetting::as_str) {
+            None | Some(SizeSetting::ALL_STORAGE_CLASSES_128K) => false,
+            Some(SizeSetting::VARIES_BY_STORAGE_CLASS) => true,
+            Some(_) => fail!(InvalidArgument, "there is no such default minimum object size"),
+        };
+        let parse = |rule| Ok(Rule { size_varies_by_class, ..parse(rule)? });
         let rules = given.map(parse).collect::<Result<Vec<_>>>()?;
         if rules.is_empty() {
             fail!(MalformedXML, "the request has no rule");
@@ -44,7 +60,11 @@ impl Archive {
         if BTreeSet::from_iter(rules.iter().map(|rule| &rule.id)).len() < rules.len() {
             fail!(InvalidArgument, "two rules have the same ID");
         }
-        self.configure(input.bucket, BucketSetting::Lifecycle(rules)).await
+        let output = PutBucketLifecycleConfigurationOutput {
+            transition_default_minimum_object_size: size_setting(&rules),
+        };
+        self.configure::<()>(input.bucket, BucketSetting::Lifecycle(rules)).await?;
+        Ok(S3Response::new(output))
     }
 
     pub async fn delete_bucket_lifecycle(
@@ -53,17 +73,6 @@ impl Archive {
     ) -> Reply<DeleteBucketLifecycleOutput> {
         self.configure(request.input.bucket, BucketSetting::Lifecycle(vec![])).await
     }
-}
-
-/// `s3s` would take `<Filter>drafts/</Filter>` for an empty filter, which covers the whole bucket.
-fn has_stray_text(xml: &[u8]) -> bool {
-    let xml = String::from_utf8_lossy(xml);
-    xml.split('<').filter_map(|piece| piece.split_once('>')).any(|(tag, text)| {
-        let is_between_fields = ["Rule", "Filter", "And"].contains(&tag.trim())
-            || tag.starts_with('/')
-            || tag.ends_with('/');
-        is_between_fields && !text.trim().is_empty()
-    })
 }
 
 fn parse(given: LifecycleRule) -> Result<Rule> {

@@ -17,6 +17,7 @@ use crate::{
     Archive, checksum,
     read::to_the_second,
     terms::{self, Reply, Result, etag, fail, owner},
+    version_page::{Entry, VersionPage},
     versioning, xml,
 };
 
@@ -265,35 +266,27 @@ impl Archive {
         let page = listing.fit(self.client.ask(&ListVersions(listing.walk.clone(), after)).await?);
         let blob_of = |it: &ListedVersion| Some((it.version.object()?.blob, it.is_latest));
         let lost = self.lost_in(&listing, &page, blob_of, &extensions).await?;
-        let last_version =
-            page.entries.last().and_then(|(_, it)| Some(it.as_ref()?.version.name()));
-        let (shown, mut versions, mut markers) =
-            (listing.show(page, |key, it| (key, it)), vec![], vec![]);
-        for (key, ListedVersion { version, is_latest }) in shown.entries.into_iter().flatten() {
+        // Not `null`, which has no place among its key's versions once it has been removed.
+        let last_version = page.entries.last().and_then(|(_, it)| Some(it.as_ref()?.version.id()));
+        let shown = listing.show(page, |key, ListedVersion { version, is_latest, date }| {
             let (version_id, is_latest) = (Some(version.name().to_string()), Some(is_latest));
+            let last_modified = Some(SystemTime::from(date.unwrap_or(version.date())).into());
             match version {
                 Version::Object(found) => {
                     let listed = Listed { is_lost: lost.contains(&found.blob), object: *found };
-                    versions.push(object_version(
-                        object(key, listed, owner()),
-                        version_id,
-                        is_latest,
-                    ));
+                    let object = object(key, listed, owner());
+                    Entry::Version(object_version(object, version_id, is_latest).into())
                 }
-                Version::Marker(marker) => {
-                    let (last_modified, owner) =
-                        (Some(to_the_second(SystemTime::from(marker.at)).into()), owner());
-                    markers.push(DeleteMarkerEntry {
-                        key,
-                        version_id,
-                        is_latest,
-                        last_modified,
-                        owner,
-                    });
-                }
+                Version::Marker(_) => Entry::Marker(DeleteMarkerEntry {
+                    key,
+                    version_id,
+                    is_latest,
+                    last_modified,
+                    owner: owner(),
+                }),
             }
-        }
-        Ok(S3Response::new(ListObjectVersionsOutput {
+        });
+        let rest = ListObjectVersionsOutput {
             name: Some(input.bucket),
             prefix: listing.prefix(),
             delimiter: listing.delimiter(),
@@ -303,12 +296,13 @@ impl Archive {
             encoding_type: input.encoding_type,
             is_truncated: Some(shown.last.is_some()),
             next_key_marker: listing.maybe(shown.last.as_ref()),
-            next_version_id_marker: versioning::show(shown.last.and(last_version)),
-            versions: Some(versions),
-            delete_markers: Some(markers),
+            next_version_id_marker: shown.last.and(last_version).map(|id| id.to_string()),
             common_prefixes: shown.folders,
             ..Default::default()
-        }))
+        };
+        let mut answer = S3Response::new(ListObjectVersionsOutput::default());
+        answer.extensions.insert(VersionPage::new(&rest, &shown.entries.unwrap_or_default()));
+        Ok(answer)
     }
 
     pub async fn list_multipart_uploads(

@@ -7,7 +7,7 @@ use s3s::{S3Request, S3Response, dto::*};
 use crate::{
     Archive,
     incoming::Incoming,
-    terms::{Reply, Result, fail, header},
+    terms::{Reply, Result, fail},
     versioning::{self, version_of},
     xml,
 };
@@ -38,8 +38,11 @@ pub fn parse(given: impl IntoIterator<Item = Tag>, most: usize) -> Result<Tags> 
 
 /// Those that a write gives its object.
 pub fn asked(headers: &HeaderMap) -> Result<Tags> {
-    let text = header(headers, "x-amz-tagging").unwrap_or_default();
-    let pairs = form_urlencoded::parse(text.as_bytes()).into_owned();
+    let text = headers.get("x-amz-tagging").map(|it| it.as_bytes()).unwrap_or_default();
+    if percent_encoding::percent_decode(text).decode_utf8().is_err() {
+        fail!(InvalidTag, "tags are in UTF-8");
+    }
+    let pairs = form_urlencoded::parse(text).into_owned();
     parse(pairs.map(|(key, value)| Tag { key: Some(key), value: Some(value) }), MOST_OF_OBJECT)
 }
 

@@ -23,6 +23,9 @@ pub struct Rule {
     /// A delete marker goes once it is its key's only version.
     pub removes_lone_markers: Option<bool>,
     pub upload_days: Option<u32>,
+    /// A setting of S3's for changes of storage class, which is kept only to be read back.
+    #[serde(default)]
+    pub size_varies_by_class: bool,
 }
 
 /// Where a version stands among its key's.

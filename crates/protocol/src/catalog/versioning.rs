@@ -78,6 +78,15 @@ impl Version {
         }
     }
 
+    /// To the second, as headers give it.
+    pub fn date(&self) -> Date {
+        let Date(ms) = match self {
+            Version::Object(object) => object.modified.into(),
+            Version::Marker(marker) => marker.at,
+        };
+        Date(ms - ms % 1000)
+    }
+
     pub fn is_null(&self) -> bool {
         self.name() == VersionName::Null
     }
@@ -271,4 +280,7 @@ pub struct ListVersions(pub Walk, pub Option<VersionName>);
 pub struct ListedVersion {
     pub version: Version,
     pub is_latest: bool,
+    /// A delete marker's, if its own would be out of order among its key's versions.
+    #[serde(default)]
+    pub date: Option<Date>,
 }

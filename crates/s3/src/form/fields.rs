@@ -172,6 +172,7 @@ fn tags_as_in_header(xml: &str) -> Result<String> {
     else {
         fail!(MalformedXML, "the field tagging is not a Tagging document");
     };
+    crate::document::check(xml.as_bytes())?;
     let tags = tagging::parse(tag_set, tagging::MOST_OF_OBJECT)?;
     Ok(form_urlencoded::Serializer::new(String::new()).extend_pairs(tags).finish())
 }

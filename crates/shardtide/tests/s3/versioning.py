@@ -1,7 +1,9 @@
 """Versioning, Object Lock, tags and lifecycle rules, as S3's documentation gives them."""
 
 import random
+import re
 import unittest
+import urllib.request
 import uuid
 from concurrent.futures import ThreadPoolExecutor
 from datetime import UTC, datetime, timedelta
@@ -89,6 +91,39 @@ class Versions(Versioned):
         self.refused("AccessDenied", Holder("add").s3.put_object, **self.at("a"))
         self.delete("a", VersionId=marker)
         self.assertEqual(self.read("a"), b"old")
+
+    def test_a_page_has_versions_and_markers_in_one_order(self):
+        self.turn("Enabled")
+        made = {key: [it["VersionId"] for it in (self.put(key), self.delete(key), self.put(key), self.delete(key))] for key in "ab"}
+        link = self.s3.generate_presigned_url("list_object_versions", {"Bucket": self.bucket})
+        with urllib.request.urlopen(link) as page:
+            self.assertEqual(re.findall(r"<VersionId>(\w+)", page.read().decode()), made["a"][::-1] + made["b"][::-1])
+
+    def test_a_marker_is_dated_before_an_upload_that_ends_after_it(self):
+        self.turn("Enabled")
+        upload = self.at("a") | {"UploadId": self.s3.create_multipart_upload(**self.at("a"))["UploadId"]}
+        part = {"PartNumber": 1, "ETag": self.s3.upload_part(**upload, PartNumber=1, Body=b"master")["ETag"]}
+        sleep(1.1)
+        self.delete("a")
+        self.delete("a")
+        self.s3.complete_multipart_upload(**upload, MultipartUpload={"Parts": [part]})
+        self.put("a")
+        self.put("a")
+        for size in 1, 1000:
+            pages = list(self.pages(MaxKeys=size))
+            versions, markers = ([it["LastModified"] for page in pages for it in page.get(kind, [])] for kind in ("Versions", "DeleteMarkers"))
+            self.assertLess(max(markers), min(versions))
+
+    def test_a_listing_goes_on_after_a_null_version_that_has_been_removed(self):
+        made = []
+        for status in "Enabled", "Suspended", "Enabled":
+            self.turn(status)
+            made.append(self.put("a").get("VersionId", "null"))
+        seen = []
+        for page in self.pages(MaxKeys=2):
+            seen += [it["VersionId"] for it in page["Versions"]]
+            self.delete("a", VersionId="null")
+        self.assertEqual(seen, made[::-1])
 
     def test_a_bucket_is_emptied_while_it_is_listed(self):
         self.put("a")
@@ -221,6 +256,14 @@ class Locks(Versioned):
         self.s3.delete_object(**forced)
         self.assertEqual(self.listed(), [])
 
+    def test_a_root_may_have_the_name_of_its_type(self):
+        self.put("a")
+        body = b"<ObjectLockLegalHold xmlns='http://s3.amazonaws.com/doc/2006-03-01/'><Status>ON</Status></ObjectLockLegalHold>"
+        request = Signed("PUT", f"/{self.bucket}/a?legal-hold=", sha256(body))
+        self.assertEqual(request.send(body.replace(b"2006", b"2007"))[0], 400)
+        self.assertEqual(request.send(body), (200, None))
+        self.assertEqual(self.s3.head_object(**self.at("a"))["ObjectLockLegalHoldStatus"], "ON")
+
     def test_a_lock_ends(self):
         version = self.locked("COMPLIANCE", seconds=5)
         until = self.s3.head_object(**version)["ObjectLockRetainUntilDate"]
@@ -279,6 +322,9 @@ class Tags(Versioned):
         self.refused("NoSuchKey", self.s3.put_object_tagging, **self.at("b"), Tagging={"TagSet": []})
         self.assertEqual(self.tags_of("a"), most)
 
+    def test_they_are_not_mended_if_they_are_not_utf8(self):
+        self.refused("InvalidTag", self.put, "a", Tagging="a=%E4")
+
     def test_of_a_bucket(self):
         self.s3.put_bucket_tagging(Bucket=self.bucket, Tagging={"TagSet": tags(show="news")})
         self.assertEqual(self.other.get_bucket_tagging(Bucket=self.bucket)["TagSet"], tags(show="news"))
@@ -296,6 +342,19 @@ class Rules(Case):
             rule = f"<Rule><Status>Enabled</Status><Filter>{prefix}</Filter>{action}</Rule>"
             xml = f"<LifecycleConfiguration>{rule}</LifecycleConfiguration>".encode()
             self.assertEqual(Signed("PUT", f"/{self.bucket}?lifecycle=", sha256(xml)).send(xml)[0], status)
+
+    def test_a_comment_neither_hides_stray_text_nor_counts_as_it(self):
+        for inside, status in ("<!-- x -->drafts/", 400), ("<!-- <Prefix>a/</Prefix> no more --><Prefix>b/</Prefix>", 200):
+            action = "<Expiration><ExpiredObjectDeleteMarker>true</ExpiredObjectDeleteMarker></Expiration>"
+            rule = f"<Rule><Status>Enabled</Status><Filter>{inside}</Filter>{action}</Rule>"
+            body = f"<LifecycleConfiguration>{rule}</LifecycleConfiguration>".encode()
+            self.assertEqual(Signed("PUT", f"/{self.bucket}?lifecycle=", sha256(body)).send(body)[0], status)
+
+    def test_the_setting_that_terraform_waits_for_is_read_back(self):
+        rules = {"Rules": [{"Status": "Enabled", "Filter": {}, "NoncurrentVersionExpiration": {"NoncurrentDays": 1}}]}
+        for size in "varies_by_storage_class", "all_storage_classes_128K":
+            self.s3.put_bucket_lifecycle_configuration(Bucket=self.bucket, LifecycleConfiguration=rules, TransitionDefaultMinimumObjectSize=size)
+            self.assertEqual(self.other.get_bucket_lifecycle_configuration(Bucket=self.bucket)["TransitionDefaultMinimumObjectSize"], size)
 
     def test_they_come_back_as_they_were_given_and_wrong_ones_change_nothing(self):
         old = {"Status": "Enabled", "NoncurrentVersionExpiration": {"NoncurrentDays": 30, "NewerNoncurrentVersions": 2}}
