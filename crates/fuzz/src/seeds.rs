@@ -430,7 +430,13 @@ fn to_catalog() -> Vec<Vec<u8>> {
         edit(DeleteObjects::of(bucket(), vec![(key(), Expect::Etag(key()))])),
         edit(Undelete {
             bucket: bucket(),
-            versions: vec![Restoration { key: key(), version, replaces: Some(version) }],
+            versions: vec![Restoration {
+                key: key(),
+                version,
+                replaces: Some(version),
+                key_state: None,
+                undoing: None,
+            }],
         }),
         spell(
             b'c',

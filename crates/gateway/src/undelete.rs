@@ -4,8 +4,9 @@ use axum::{
     extract::{Path, Query},
     http::StatusCode,
 };
+use client::Error::Denied;
 use protocol::{
-    Grant, Role, VersionId,
+    Cause, Grant, Role, VersionId,
     catalog::{
         CatalogError, DeleteObjects, HiddenPage, ListHidden, Restoration, Restored, Undelete,
     },
@@ -48,7 +49,7 @@ pub async fn hidden(
     let mut page = page_for(gateway, &writer.grant, list).await?;
     let lost = gateway.client.lost_blobs(page.versions.iter().map(|it| it.id).collect()).await?;
     page.versions.iter_mut().for_each(|it| it.lost = lost.contains(&it.id));
-    Ok(Json(page))
+    Ok(Json(HiddenPage { now: gateway.client.date().into(), ..page }))
 }
 
 /// Only an admin sees the versions of an earlier bucket. A scoped token doesn't get their keys in `next`
@@ -92,12 +93,28 @@ pub async fn undelete(
         let why = format!("a request brings back at most {} versions", DeleteObjects::MOST_KEYS);
         return Err(Problem::new(StatusCode::BAD_REQUEST, why));
     }
-    // The ledger refuses them all unless the token covers each.
-    let answers = writer.any_scope().client.edit(Undelete { bucket, versions }).await?;
-    let shown = answers.into_iter().map(|answer| match answer {
-        Ok(()) => Restored::Restored,
-        Err(CatalogError::Unexpected) => Restored::Changed,
-        Err(_) => Restored::Gone,
-    });
-    Ok(Json(shown.collect()))
+    // The ledger refuses them all unless the token covers each. So it does if another edit of one key has
+    // overtaken this, and then each half is tried by itself.
+    let (mut batches, mut shown) = (vec![&versions[..]], vec![]);
+    while let Some(batch) = batches.pop() {
+        let edit = Undelete { bucket: bucket.clone(), versions: batch.into() };
+        match (writer.any_scope().client.edit(edit).await, batch.len()) {
+            (Err(Denied(CatalogError::Overtaken)), 1) => shown.push(Restored::Changed),
+            (Err(Denied(CatalogError::Overtaken)), count @ 2..) => {
+                let (first, second) = batch.split_at(count / 2);
+                batches.extend([second, first]);
+            }
+            // A refusal would say that nothing has changed.
+            (Err(Denied(why)), _) if shown.contains(&Restored::Restored) => {
+                let why = format!("only some have been brought back: {why}");
+                return Err(client::Error::unavailable(Cause::Other, why).into());
+            }
+            (answers, _) => shown.extend(answers?.into_iter().map(|answer| match answer {
+                Ok(()) => Restored::Restored,
+                Err(CatalogError::Unexpected) => Restored::Changed,
+                Err(_) => Restored::Gone,
+            })),
+        }
+    }
+    Ok(Json(shown))
 }

@@ -51,7 +51,10 @@ impl Txn {
                 self.remember_date(name).await?;
                 match marker.map(|marker| (Version::Marker(marker), Attributes::default())) {
                     Some(marker) => self.store_version(name, &marker, removal.as_ref()).await?,
-                    None => self.drop_null_version(name, None, removal.as_ref()).await?,
+                    None => {
+                        self.drop_null_version(name, None, removal.as_ref()).await?;
+                        self.uncover(name, None).await?;
+                    }
                 }
             }
             Outcome::VersionRemoved { name, version, lock: _, removal } => {
@@ -59,11 +62,16 @@ impl Txn {
                     self.remember_date(name).await?;
                     self.drop_version(name, &old, removal.as_ref()).await?;
                 }
+                if self.version(name, None).await?.is_some_and(|(it, _)| it.id() < *version) {
+                    let effect = removal.as_ref().and_then(|it| it.effect.as_ref());
+                    self.uncover(name, effect.and_then(|it| it.begins.clone())).await?;
+                }
             }
             Outcome::Tagged { name, version, tags } => {
                 if let Some((version, old)) = self.version_by_id(name, *version).await? {
                     let new = (version, Attributes { tags: tags.clone(), ..old });
                     self.store_version(name, &new, None).await?;
+                    self.amend_hidden(name, &new);
                 }
             }
             Outcome::Held { blob, holder, was_held: _ } => {

@@ -8,8 +8,8 @@ use std::time::Duration;
 use protocol::{
     VersionId,
     catalog::{
-        Attributes, CatalogError, FoundVersion, Name, Note, Removal, Version, VersionName,
-        Versioning,
+        Attributes, CatalogError, Comeback, FoundVersion, Name, Note, Reason, Removal, Version,
+        VersionName, Versioning,
     },
 };
 
@@ -140,30 +140,41 @@ impl Txn {
         {
             self.hide(name, &covered, removal);
         }
+        let was_newest = self.version(name, None).await?.map(|(it, _)| it.id());
         if new.0.is_null() {
             self.drop_null_version(name, Some(id), removal).await?;
         }
-        match self.version(name, None).await? {
-            Some((newest, _)) if newest.id() > id => {
-                self.keep(name, new);
-                return Ok(());
-            }
-            Some(newest @ (Version::Object(_), _)) => {
-                if newest.0.id() < id {
-                    self.keep(name, &newest);
+        let newest = self.version(name, None).await?;
+        match &newest {
+            Some(old @ (Version::Object(_), _)) if old.0.id() <= id => {
+                if old.0.id() < id {
+                    self.keep(name, old);
                 }
                 self.remove_object(name).await?;
             }
-            Some((Version::Marker(marker), _)) if marker.id < id => {
+            Some((Version::Marker(marker), _))
+                if marker.id < id && was_newest == Some(marker.id) =>
+            {
                 let touch = "UPDATE kept_versions SET since_ms = $2 WHERE path = $1";
                 let now = self.ms_ago(Duration::ZERO);
                 _ = self.db.write_keys(sql!(touch, version_path(name, marker.id), now));
             }
-            Some((Version::Marker(_), _)) | None => {}
+            _ => {}
         }
         match new {
+            // Only a replay meets a newer one, which may have been the null version.
+            _ if was_newest > Some(id) => {
+                self.keep(name, new);
+                self.uncover(name, None).await?;
+            }
             (Version::Object(object), attributes) => self.insert_object(name, object, attributes),
             (Version::Marker(_), _) => self.keep(name, new),
+        }
+        if let Some(earlier) = removal.and_then(|it| it.effect.as_ref()?.shares_date_of)
+            && let Some((Version::Object(earlier), attributes)) =
+                self.kept(name, Some(VersionName::Id(earlier))).await?
+        {
+            self.keep(name, &(earlier.with_shared_date().into(), attributes));
         }
         Ok(())
     }
@@ -182,7 +193,7 @@ impl Txn {
         }
     }
 
-    /// Hides a version that the key has. The next becomes current, if this one was.
+    /// Hides a version that the key has. The caller is to [uncover](Txn::uncover) the next, or store a newer.
     pub(crate) async fn drop_version(
         &mut self,
         name: &Name,
@@ -190,20 +201,48 @@ impl Txn {
         removal: Option<&Removal>,
     ) -> Result<()> {
         self.hide(name, old, removal);
-        let current = self.object(name).await?.map(|(object, _)| object.version());
-        if current == Some(old.0.id()) {
-            self.remove_object(name).await?;
-        } else {
-            self.unkeep(name, old.0.id());
-            old.0.object().into_iter().for_each(|object| self.reconsider(object.blob));
+        if self.object(name).await?.is_some_and(|(it, _)| it.version() == old.0.id()) {
+            return self.remove_object(name).await;
         }
-        if current.is_none_or(|current| current == old.0.id())
-            && let Some((Version::Object(next), attributes)) = self.kept(name, None).await?
-        {
-            self.unkeep(name, next.version());
-            self.insert_object(name, &next, &attributes);
-        }
+        self.unkeep(name, old.0.id());
+        old.0.object().into_iter().for_each(|object| self.reconsider(object.blob));
         Ok(())
+    }
+
+    /// Makes the newest version current, if it is an object. In a replay it may be so already.
+    pub(crate) async fn uncover(&mut self, name: &Name, comeback: Option<Comeback>) -> Result<()> {
+        let Some((Version::Object(next), attributes)) = self.version(name, None).await? else {
+            return Ok(());
+        };
+        match self.object(name).await? {
+            None => self.unkeep(name, next.version()),
+            Some(_) if comeback.is_some() => self.remove_object(name).await?,
+            Some(_) => return Ok(()),
+        }
+        self.insert_object(name, &next.with_comeback(comeback), &attributes);
+        Ok(())
+    }
+
+    /// For an edit that removes a version by its ID.
+    pub(crate) async fn removing(&mut self, name: &Name, id: VersionId) -> Result<Option<Removal>> {
+        let mut removal = self.removal(&name.bucket, Reason::Deleted).await?;
+        let Some(Removal { action, effect: Some(effect), .. }) = &mut removal else {
+            return Ok(removal);
+        };
+        if self.version(name, None).await?.is_none_or(|(newest, _)| newest.id() != id) {
+            effect.pruned = Some(id);
+            return Ok(removal);
+        }
+        let last = self.last_object(name).await?;
+        let request = self.request.as_ref().map(|it| it.id.to_string());
+        effect.ends = last.as_ref().and_then(|it| it.comeback().cloned());
+        // A request that removes several of a key's versions is one edit, which took away the first.
+        let is_own = |it: &Comeback| (&it.request, &it.action.by) == (&request, &action.by);
+        if request.is_some() && effect.ends.as_ref().is_some_and(is_own) {
+            effect.pruned = Some(id);
+        }
+        effect.begins = Some(Comeback::after(id, last.as_ref(), action.clone(), request));
+        Ok(removal)
     }
 
     /// For a key that may be about to lose its value, so that its next has no earlier date.
@@ -216,6 +255,7 @@ impl Txn {
 
     fn keep(&mut self, name: &Name, (version, attributes): &StoredVersion) {
         let blob = version.object().map(|object| object.blob);
+        let noncurrent = version.object().map(|it| it.clone().with_comeback(None).into());
         let upsert = sql!(
             "INSERT INTO kept_versions VALUES ($1, $2, $3, $4, $5, $6, $7) ON CONFLICT (path) DO UPDATE
              SET is_null = excluded.is_null, body = excluded.body, attributes = excluded.attributes",
@@ -223,7 +263,7 @@ impl Txn {
             path(&name.bucket, &name.key),
             i64::from(version.is_null()),
             blob.map(|blob| blob.0),
-            encode(version),
+            encode(noncurrent.as_ref().unwrap_or(version)),
             encode(attributes),
             self.ms_ago(Duration::ZERO),
         );

@@ -167,6 +167,7 @@ impl Txn {
         let (lifecycle, mut selects) = (self.lifecycle(bucket).await?, vec![]);
         for (name, id) in &versions {
             self.db.declare(Prefetch::to_find(name, Some(VersionName::Id(*id))));
+            self.db.declare([Prefetch::kept(name, None)]);
             selects.push(select_versions!("path = $2", version_path(name, *id)));
         }
         let rows = Vec::from_iter(self.db.exchange(selects).await?.into_iter().flatten());

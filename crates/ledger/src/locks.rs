@@ -102,7 +102,7 @@ impl Txn {
             (None, VersionName::Id(id)) => id,
             (None, VersionName::Null) => return Ok(Deletion::default()),
         };
-        let removal = self.removal(&name.bucket, Reason::Deleted).await?;
+        let removal = self.removing(name, version).await?;
         self.apply(Outcome::VersionRemoved { name: name.clone(), version, lock, removal }).await?;
         Ok(Deletion { marker: found.filter(|it| it.object().is_none()).map(|it| it.name()) })
     }

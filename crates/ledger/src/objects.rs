@@ -7,7 +7,7 @@ use protocol::{
     MultipartId, Right, RpcError, VersionId,
     catalog::{
         Attributes, Bucket, CatalogError, DeleteMarker, Deletion, Name, Note, Object, Reason,
-        Removal, Versioning,
+        Removal, VersionName, Versioning,
     },
     edits::Outcome,
 };
@@ -144,7 +144,8 @@ impl Txn {
     pub async fn next_version(&mut self, name: &Name, object: Object) -> Result<Object> {
         let (last, newest) = (self.last_object(name).await?, self.newest_id(name).await?);
         let is_versioned = self.versioning(&name.bucket).await?.is_enabled();
-        let object = object.after(last.as_ref(), host::now(), self.actor_name());
+        let now = host::now().max(self.clocks().date.into());
+        let object = object.after(last.as_ref(), now, self.actor_name());
         Ok(object.into_version_after(newest, is_versioned))
     }
 
@@ -152,15 +153,33 @@ impl Txn {
         Ok(self.version(name, None).await?.map(|(version, _)| version.id()))
     }
 
-    /// For an edit that gives a key a new version.
+    /// For an edit that gives a key a new object, or deletes it.
     pub(crate) async fn covering(
         &mut self,
         name: &Name,
         reason: Reason,
+        new: Option<&Object>,
     ) -> Result<Option<Removal>> {
-        let has_versions = self.versioning(&name.bucket).await? != Versioning::Off;
-        let covered = self.object(name).await?.filter(|_| has_versions).map(|it| it.0.version());
-        Ok(self.removal(&name.bucket, reason).await?.map(|it| Removal { covered, ..it }))
+        let versioning = self.versioning(&name.bucket).await?;
+        let mut removal = match self.removal(&name.bucket, reason).await? {
+            Some(removal) if versioning != Versioning::Off => removal,
+            plain => return Ok(plain),
+        };
+        let current = self.object(name).await?.map(|(object, _)| object);
+        removal.covered = current.as_ref().map(Object::version);
+        if let Some(effect) = &mut removal.effect {
+            effect.ends = current.and_then(|it| it.comeback().cloned());
+            if new.map_or(!versioning.is_enabled(), |it| it.version_name() == VersionName::Null) {
+                let null = self.version(name, Some(VersionName::Null)).await?;
+                effect.pruned =
+                    null.map(|(it, _)| it.id()).filter(|&it| Some(it) != removal.covered);
+            }
+            if new.is_some_and(Object::shares_date) {
+                let last = self.last_object(name).await?;
+                effect.shares_date_of = last.filter(|it| !it.shares_date()).map(|it| it.version());
+            }
+        }
+        Ok(Some(removal))
     }
 
     /// Gives a name to a blob that exists, and hides the value that the name had.
@@ -170,10 +189,11 @@ impl Txn {
         object: &Object,
         attributes: &Attributes,
     ) -> Result<()> {
-        let is_repeat = self.object(name).await?.is_some_and(|it| is_same(&it, object, attributes));
-        let reason = if is_repeat { Reason::Rewritten } else { Reason::Overwritten };
-        let removal = self.covering(name, reason).await?;
-        let (name, object, attributes) = (name.clone(), object.clone().into(), attributes.clone());
+        let same = self.object(name).await?.filter(|it| is_same(it, object, attributes));
+        let reason = if same.is_some() { Reason::Rewritten } else { Reason::Overwritten };
+        let removal = self.covering(name, reason, Some(object)).await?;
+        let object = object.clone().with_undoing(same.and_then(|(it, _)| it.undoing())).into();
+        let (name, attributes) = (name.clone(), attributes.clone());
         self.apply(Outcome::Named { name, object, attributes, premise: None, removal }).await
     }
 
@@ -181,9 +201,10 @@ impl Txn {
     pub async fn delete_object(&mut self, name: &Name) -> Result<Deletion> {
         let (versioning, newest) =
             (self.versioning(&name.bucket).await?, self.newest_id(name).await?);
-        let marker = (versioning != Versioning::Off)
-            .then(|| DeleteMarker::after(newest, host::now(), !versioning.is_enabled()));
-        let removal = self.covering(name, Reason::Deleted).await?;
+        let marker = (versioning != Versioning::Off).then(|| {
+            DeleteMarker::after(newest, self.clocks().date.into(), !versioning.is_enabled())
+        });
+        let removal = self.covering(name, Reason::Deleted, None).await?;
         self.apply(Outcome::Unnamed { name: name.clone(), premise: None, removal, marker }).await?;
         Ok(Deletion { marker: marker.map(|marker| marker.name()) })
     }

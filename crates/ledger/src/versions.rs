@@ -4,41 +4,36 @@ use std::time::{Duration, UNIX_EPOCH};
 
 use futures::FutureExt;
 use protocol::{
-    CommitNumber, Role, VersionId,
+    ClusterVersion, Role, VersionId,
     catalog::{
-        Action, Attributes, Bucket, CatalogError, CurrentVersion, HiddenPage, HiddenVersion,
-        ListHidden, Name, Object, ObjectLock, PAGE, Reason, Removal, Restoration, Undelete,
-        Version,
+        Action, Attributes, Bucket, CatalogError, Name, Object, ObjectLock, Reason, Removal,
+        Restoration, Undelete, Undoing, Version, VersionName, Versioning,
     },
     edits::{Outcome, Premise},
 };
 use serde::de::DeserializeOwned;
-use sqlx::{AssertSqlSafe, query_as};
+use sqlx::query_as;
 
 use crate::{
-    Prefetch, Reader, Result, Txn,
-    connection::SqlConnection,
-    decode,
-    dialect::Dialect,
-    encode,
+    Prefetch, Reader, Result, Txn, encode,
     holds::DELETED,
-    kept_versions::StoredVersion,
-    retention::Keeping,
+    kept_versions::{StoredVersion, beyond_versions},
     sql::sql,
-    walk::{beyond, path},
+    walk::path,
 };
 
 /// How many expire in one transaction. Five of those a second keep up with any deletions.
 const FORGOTTEN: i64 = 1024;
 
-/// A page of long keys ends early, so that a gateway can hold it for a slow reader.
-const MOST_KEY_BYTES: usize = 128 << 10;
+/// A version that is covered and uncovered again and again keeps only its last few dozen removals. The
+/// statement of [`Txn::hide`] has this number.
+pub(crate) const MOST_REMOVAL_BYTES: usize = 8192;
 
 /// Recent deletions are counted no further, so that it takes little time.
 const MOST_COUNTED: i64 = 100_000;
 
 /// No key has a NUL, so these sort by key and then by version.
-fn row_id(bucket: &str, key: &str, version: VersionId) -> Vec<u8> {
+pub(crate) fn row_id(bucket: &str, key: &str, version: VersionId) -> Vec<u8> {
     [&path(bucket, key)[..], &[0], &version.0].concat()
 }
 
@@ -47,6 +42,15 @@ impl Prefetch {
         let select = "SELECT CAST(body || attributes || removal AS BYTEA), hidden_ms FROM versions
                       WHERE id = $1";
         Prefetch::keyed("versions", sql!(select, row_id(&name.bucket, &name.key, version)))
+    }
+
+    fn last_hidden(name: &Name) -> Prefetch {
+        let select =
+            "SELECT id, 0 FROM versions WHERE id > $1 AND id < $2 ORDER BY id DESC LIMIT 1";
+        Prefetch::keyed(
+            "versions",
+            sql!(select, path(&name.bucket, &name.key), beyond_versions(name)),
+        )
     }
 
     pub fn deleted_bucket(name: &str) -> Prefetch {
@@ -63,34 +67,54 @@ impl Txn {
         reason: Reason,
     ) -> Result<Option<Removal>> {
         let bucket = self.bucket(bucket).await?.map_or(UNIX_EPOCH, |it| it.created);
-        let action = Action { at: host::now().into(), by: self.actor_name() };
-        Ok(Some(Removal { action, reason, bucket, covered: None }))
+        let action = Action { at: self.clocks().date, by: self.actor_name() };
+        let effect = (self.fleet().version >= ClusterVersion::V12).then(Box::default);
+        Ok(Some(Removal { action, reason, bucket, covered: None, effect, hidden_ms: None }))
     }
 
-    /// A delete marker has nothing to bring back.
+    /// A delete marker has nothing to bring back. A version's removals are stored one after another, the
+    /// last first, which takes no read.
     pub(crate) fn hide(&mut self, name: &Name, value: &StoredVersion, removal: Option<&Removal>) {
         let ((Version::Object(object), attributes), Some(removal)) = (value, removal) else {
             return;
         };
+        let now = self.ms_ago(Duration::ZERO);
         let upsert = sql!(
             "INSERT INTO versions VALUES ($1, $2, $3, $4, $5, $6)
              ON CONFLICT (id) DO UPDATE
-             SET attributes = excluded.attributes, removal = excluded.removal, hidden_ms = excluded.hidden_ms",
+             SET attributes = excluded.attributes, hidden_ms = excluded.hidden_ms,
+                 removal = substr(CAST(excluded.removal || versions.removal AS BYTEA), 1, 8192)",
             row_id(&name.bucket, &name.key, object.version()),
             object.blob.0,
             encode(object),
             encode(attributes),
-            encode(removal),
-            self.ms_ago(Duration::ZERO),
+            encode(&Removal { hidden_ms: Some(now), ..removal.clone() }),
+            now,
         );
-        self.db.overwrite_row(1, upsert).forget(&Prefetch::version(name, object.version()));
+        // One that stays a version may be hidden again in this transaction, and both removals count.
+        let mut known = match removal.covered == Some(object.version()) {
+            true => self.db.write_keys(upsert),
+            false => self.db.overwrite_row(1, upsert),
+        };
+        known.forget(&Prefetch::version(name, object.version()));
+        known.forget(&Prefetch::last_hidden(name));
+    }
+
+    /// For a version that its key still has, and that may be hidden too.
+    pub(crate) fn amend_hidden(&mut self, name: &Name, (version, attributes): &StoredVersion) {
+        let id = row_id(&name.bucket, &name.key, version.id());
+        let update =
+            sql!("UPDATE versions SET attributes = $2 WHERE id = $1", id, encode(attributes));
+        self.db.write_keys(update).forget(&Prefetch::version(name, version.id()));
     }
 
     /// For a version that a replay makes current again.
     pub(crate) fn unhide(&mut self, name: &Name, version: VersionId) {
         let delete =
             sql!("DELETE FROM versions WHERE id = $1", row_id(&name.bucket, &name.key, version));
-        self.db.write_keys(delete).forget(&Prefetch::version(name, version));
+        let mut known = self.db.write_keys(delete);
+        known.forget(&Prefetch::version(name, version));
+        known.forget(&Prefetch::last_hidden(name));
     }
 
     pub(crate) fn hide_bucket(&mut self, name: &str, removal: &Removal) {
@@ -123,12 +147,15 @@ impl Txn {
         self.create_bucket(&bucket).await.map(|()| bucket)
     }
 
-    /// Has all their blobs looked up in one round trip.
+    /// Has all their blobs, and the rest of what they need, looked up in one round trip.
     pub async fn prefetch_blobs_of(&mut self, edit: &Undelete) -> Result<()> {
         for Restoration { key, version, .. } in &edit.versions {
             let name = Name { bucket: edit.bucket.clone(), key: key.clone() };
             let object: Option<Object> = self.value(Prefetch::version(&name, *version)).await?;
             self.db.declare(object.map(|it| Prefetch::blob(it.blob)));
+            let kept = [VersionName::Null, VersionName::Id(*version)];
+            self.db.declare(kept.map(|it| Prefetch::kept(&name, Some(it))));
+            self.db.declare([Prefetch::last_hidden(&name)]);
         }
         Ok(())
     }
@@ -138,30 +165,62 @@ impl Txn {
         let name = Name { bucket: bucket.name.clone(), key: wanted.key };
         let is_admin = self.actor_is(|it| it.role == Role::Admin);
         let found = self.hidden(Prefetch::version(&name, wanted.version)).await?;
-        let (object, attributes, _): (Object, Attributes, Removal) = found
+        let (object, attributes, hidden): (Object, Attributes, Removal) = found
             .filter(|(.., it): &(_, _, Removal)| is_admin || it.bucket == bucket.created)
             .ok_or(CatalogError::NoSuchKey)?;
         self.size_of(object.blob).await?;
+        // Release 0.2.0 changed a noncurrent version's tags, but not those of its hidden copy.
+        let still_there = self.version_by_id(&name, wanted.version).await?;
+        let attributes = still_there.map_or(attributes, |(_, attributes)| attributes);
         let current = self.object(&name).await?;
         if current.as_ref().is_some_and(|it| is_same(it, &object, &attributes)) {
             return Ok(());
         }
-        if current.as_ref().map(|it| it.0.version()) != wanted.replaces {
+        let newest = self.version(&name, None).await?;
+        let last_hidden = self.db.read(Prefetch::last_hidden(&name)).await?;
+        let state = key_state(newest.as_ref(), last_hidden.first().map(|(id, _)| &id[..]));
+        if current.as_ref().map(|it| it.0.version()) != wanted.replaces
+            || wanted.key_state.is_some_and(|it| it != state)
+        {
             return Err(CatalogError::Unexpected.into());
         }
-        // Tools that go by dates must notice other bytes.
-        let (last, now) = (self.last_object(&name).await?, host::now());
-        let is_other = last.as_ref().is_some_and(|last| last.blob != object.blob);
-        let modified = if is_other { now } else { object.modified };
-        let object = Object { modified, multipart: None, ..object };
-        let object = Box::new(self.next_version(&name, object).await?);
+        let undoing =
+            wanted.undoing.unwrap_or(Undoing { since: hidden.action.at, undeletes: false });
+        let undoing = (self.fleet().version >= ClusterVersion::V12).then_some(undoing);
+        let object = Box::new(self.copy_to_restore(&name, object).await?.with_undoing(undoing));
         let lock = self.lock_for(&name.bucket, ObjectLock::default()).await?;
         let attributes = Attributes { lock, ..attributes };
         self.recommit_blob(object.blob);
         let blob = current.map(|(current, _)| current.blob);
         let premise = Some(Premise { commit_number: self.changes(), blob });
-        let removal = self.covering(&name, Reason::Displaced).await?;
+        let removal = self.covering(&name, Reason::Displaced, Some(&object)).await?;
         self.apply(Outcome::Named { name, object, attributes, premise, removal }).await
+    }
+
+    async fn copy_to_restore(&mut self, name: &Name, object: Object) -> Result<Object> {
+        // Tools that go by dates must notice other bytes, and put a key's versions in their order.
+        let is_other = match self.last_object(name).await? {
+            Some(last) => last.blob != object.blob,
+            // A rebuild forgets that.
+            None => {
+                let own = row_id(&name.bucket, &name.key, object.version());
+                self.db.read(Prefetch::last_hidden(name)).await?.iter().any(|(id, _)| *id != own)
+            }
+        };
+        let newest = self.version(name, None).await?.map(|(it, _)| it.id());
+        let has_versions =
+            newest.is_some() && self.versioning(&name.bucket).await? != Versioning::Off;
+        let modified =
+            if is_other || has_versions { self.clocks().date.into() } else { object.modified };
+        let object =
+            self.next_version(name, Object { modified, multipart: None, ..object }).await?;
+        // In a suspended bucket it would be the null version, and so remove a noncurrent one.
+        let null = self.version(name, Some(VersionName::Null)).await?;
+        Ok(if null.is_some_and(|(it, _)| Some(it.id()) != newest) {
+            object.with_own_id()
+        } else {
+            object
+        })
     }
 
     /// Forgets some of what is past its grace. None of it was hidden before `oldest_ms`, which spares
@@ -193,6 +252,21 @@ pub(crate) fn is_same(
         && one.1.is_same_but_for_lock(attributes)
 }
 
+/// Of a key's newest version, and the ID of its last row in `versions`, by which a value shows that has
+/// come and gone.
+pub(crate) fn key_state(newest: Option<&StoredVersion>, last_hidden: Option<&[u8]>) -> String {
+    let mut hash = blake3::Hasher::new();
+    hash.update(last_hidden.unwrap_or_default());
+    if let Some((version, Attributes { tags, lock, .. })) = newest {
+        hash.update(&version.object().map_or(version.id(), Object::place).0);
+        hash.update(lock.to_string().as_bytes());
+        for text in tags.iter().flat_map(|(key, value)| [key, value]) {
+            hash.update(&[0]).update(text.as_bytes());
+        }
+    }
+    hash.finalize().to_hex()[..32].into()
+}
+
 /// What has begun its grace lately.
 #[derive(Clone, Copy, Debug, Default)]
 pub struct Deletions {
@@ -203,18 +277,6 @@ pub struct Deletions {
 }
 
 impl Reader {
-    /// It misses nothing up to `since`, when the ledger's time was `now`. `None` if the bucket neither
-    /// exists nor has been deleted within the grace period.
-    pub async fn hidden(
-        &self,
-        since: CommitNumber,
-        now: Duration,
-        list: ListHidden,
-    ) -> Result<Option<HiddenPage>> {
-        let _turn = self.turn_to_list().await?;
-        self.read_since(since, move |db| hidden(db, now, list).boxed()).await
-    }
-
     /// After this time of the ledger's.
     pub async fn deletions(&self, after: Duration) -> Result<Deletions> {
         let select = query_as(
@@ -227,78 +289,4 @@ impl Reader {
             self.read_in_bulk(|db| async { Ok(select.fetch_one(db).await?) }.boxed()).await?;
         Ok(Deletions { objects: objects as u64, blobs: blobs as u64 })
     }
-}
-
-/// A version's ID, body, attributes and removal, whether it can be brought back, and its key's value.
-type Row = (Vec<u8>, Vec<u8>, Vec<u8>, Vec<u8>, i64, Option<Vec<u8>>);
-
-/// A page costs the same however many versions have expired in it: it only has fewer.
-const PAGE_OF_VERSIONS: &str = "
-    SELECT id, body, attributes, removal,
-           (SELECT count(*) FROM blobs WHERE blobs.id = versions.blob AND hidden_ms >= $4),
-           (SELECT CAST(objects.body || objects.attributes AS BYTEA) FROM objects
-            WHERE path = substr(versions.id, 1, length(versions.id) - 17))
-    FROM versions WHERE id > $1 AND id < $2 ORDER BY id LIMIT $3";
-
-async fn hidden(
-    db: &mut SqlConnection,
-    now: Duration,
-    list: ListHidden,
-) -> Result<Option<HiddenPage>> {
-    let ListHidden { bucket, prefix, after } = list;
-    let oldest_ms = now.saturating_sub(Keeping::read(db).await?.grace(now)).as_millis() as i64;
-    let select = query_as(
-        "SELECT (SELECT body FROM buckets WHERE name = $1),
-                (SELECT removal FROM deleted_buckets WHERE name = $1 AND hidden_ms >= $2)",
-    );
-    let found: (Option<Vec<u8>>, Option<Vec<u8>>) =
-        select.bind(bucket.as_bytes().to_vec()).bind(oldest_ms).fetch_one(&mut *db).await?;
-    let (created, bucket_deleted) = match found {
-        (Some(body), _) => (decode::<Bucket>(&body)?.created, None),
-        (None, Some(removal)) => {
-            decode(&removal).map(|it: Removal| (it.bucket, Some(it.action)))?
-        }
-        (None, None) => return Ok(None),
-    };
-    let (versions, has_more_for_admins, next) = Default::default();
-    let now = host::now().into();
-    let mut page = HiddenPage { now, bucket_deleted, versions, has_more_for_admins, next };
-    if prefix.contains('\0') {
-        return Ok(Some(page));
-    }
-    let prefix = path(&bucket, &prefix);
-    let after = after.map_or(vec![], |(key, version)| row_id(&bucket, &key, version));
-    let select = query_as(AssertSqlSafe(Dialect::of(db).translate(PAGE_OF_VERSIONS)));
-    let select = select.bind(after.max(prefix.clone())).bind(beyond(&prefix));
-    let rows: Vec<Row> = select.bind(PAGE as i64).bind(oldest_ms).fetch_all(db).await?;
-    let mut key_bytes = 0;
-    for (nth, (id, body, attributes, removal, is_kept, current)) in (1..).zip(rows) {
-        let key =
-            String::from_utf8_lossy(&id[bucket.len() + 1..id.len() - 1 - size_of::<VersionId>()]);
-        let (object, attributes): (Object, _) = (decode(&body)?, decode(&attributes)?);
-        let removal: Removal = decode(&removal)?;
-        let current: Option<(Object, Attributes)> = current.as_deref().map(decode).transpose()?;
-        page.versions.extend((is_kept > 0).then(|| HiddenVersion {
-            key: key.to_string(),
-            version: object.version(),
-            id: object.blob,
-            size: object.size,
-            written: object.written(),
-            hidden: removal.action,
-            reason: removal.reason,
-            is_of_earlier_bucket: removal.bucket != created,
-            lost: false,
-            current: current.map(|it| CurrentVersion {
-                version: it.0.version(),
-                written: it.0.written(),
-                is_same: is_same(&it, &object, &attributes),
-            }),
-        }));
-        key_bytes += key.len();
-        if nth == PAGE || key_bytes > MOST_KEY_BYTES {
-            page.next = Some((key.into(), object.version()));
-            break;
-        }
-    }
-    Ok(Some(page))
 }

@@ -32,6 +32,11 @@ pub fn decode<T: DeserializeOwned>(bytes: &[u8]) -> Result<T, Undecodable> {
     postbag::from_slice(FORMAT, bytes).map_err(Undecodable)
 }
 
+/// Reads values that follow each other, up to the end or one that is cut short.
+pub fn decode_each<T: DeserializeOwned>(mut bytes: &[u8]) -> impl Iterator<Item = T> {
+    std::iter::from_fn(move || postbag::deserialize(FORMAT, &mut bytes).ok())
+}
+
 #[cfg(test)]
 mod tests {
     use serde::Deserialize;

@@ -1,18 +1,23 @@
 //! `undelete`: bringing back objects that have been deleted or overwritten.
 
-use std::io::{self, IsTerminal};
+use std::{
+    io::{self, IsTerminal},
+    mem,
+    time::Duration,
+};
 
 use anyhow::{Result, anyhow, bail};
 use futures::{StreamExt, stream};
 use protocol::{
     catalog::{
-        Action, DeleteObjects, HiddenPage, HiddenVersion, Reason, Restoration, Restored, Selection,
-        Step,
+        Action, Candidate, Choice, DeleteObjects, HiddenPage, HiddenVersion, Reason, Restoration,
+        Restored, Selection, Step,
     },
     fixity::Date,
 };
 use reqwest::Method;
 use serde::Serialize;
+use serde_json::{Map, Value};
 
 use crate::{
     api::{Api, Connection},
@@ -48,9 +53,9 @@ pub struct Command {
 
 #[derive(clap::Args)]
 struct Filter {
-    /// Undo only what was done within this time, such as 1h
-    #[arg(long, value_name = "TIME")]
-    since: Option<humantime::Duration>,
+    /// Undo only what was done within this time, such as 1h, or from this date on, as a plan prints it
+    #[arg(long, value_name = "TIME", value_parser = Since::parse)]
+    since: Option<Since>,
     /// Undo only what the token of this name did
     #[arg(long, value_name = "TOKEN")]
     by: Option<String>,
@@ -62,12 +67,48 @@ struct Filter {
     undo: bool,
 }
 
+#[derive(Clone, Copy)]
+enum Since {
+    Ago(Duration),
+    Date(Date),
+}
+
+impl Since {
+    fn parse(text: &str) -> Result<Since, humantime::DurationError> {
+        let date = humantime::parse_rfc3339(text).map(|it| Since::Date(it.into()));
+        date.or_else(|_| humantime::parse_duration(text).map(Since::Ago))
+    }
+
+    fn as_of(self, now: Date) -> Date {
+        match self {
+            Since::Ago(time) => {
+                Date(now.0.saturating_sub(time.as_millis().try_into().unwrap_or(u64::MAX)))
+            }
+            Since::Date(date) => date,
+        }
+    }
+}
+
 /// What is to become of one key.
 #[derive(Serialize)]
 struct Planned {
     step: Step,
+    /// Its `hidden` and `reason` are those of the edit that is undone.
     #[serde(flatten)]
     version: HiddenVersion,
+    kept_because: Option<&'static str>,
+    #[serde(skip)]
+    restoration: Restoration,
+}
+
+impl Planned {
+    fn new(selection: &Selection, choice: Choice) -> Option<Planned> {
+        let chosen = choice.made()?;
+        let (step, kept_because) = (selection.step(&chosen)?, selection.reason_to_keep(&chosen));
+        let (restoration, Candidate { version, spell }) = (selection.restoration(&chosen), chosen);
+        let version = HiddenVersion { hidden: spell.ended, reason: spell.reason, ..version };
+        Some(Planned { step, version, kept_because, restoration })
+    }
 }
 
 #[derive(Default)]
@@ -78,6 +119,9 @@ struct Plan {
     has_more_for_admins: bool,
     /// An undelete that is left alone, though it was in that time and by that token.
     other_undelete: Option<Action>,
+    /// The noncurrent versions that the selected edits have removed.
+    pruned: usize,
+    since: Option<Date>,
 }
 
 #[derive(Default, Serialize)]
@@ -94,7 +138,7 @@ impl Command {
     pub async fn run(self) -> Result<()> {
         let (bucket, prefix) = bucket_and_prefix(&self.url)?;
         let api = self.cluster.open()?.for_commands().await?;
-        let Plan { keys, bucket: deleted, has_more_for_admins, other_undelete } =
+        let Plan { keys, bucket: deleted, has_more_for_admins, other_undelete, pruned, since } =
             self.filter.plan(&api, bucket, prefix).await?;
         for planned in &keys {
             self.output.show(planned, describe(planned))?;
@@ -107,12 +151,21 @@ impl Command {
         if let Some(action) = other_undelete {
             eprintln!("Add --undo to see what an undelete overwrote here, {}.", when(&action));
         }
+        if pruned > 0 {
+            eprintln!(
+                "Noncurrent versions were removed too ({pruned}). They can be brought back by their \
+                 IDs, which GET /v1/buckets/{bucket}/hidden lists."
+            );
+        }
         let (kept, wanted): (Vec<_>, Vec<_>) = keys.iter().partition(|it| it.step == Step::Keep);
         let mut summary = Summary { kept: kept.len(), ..Summary::default() };
         if wanted.is_empty() && deleted.is_none() {
             return self.output.show(&summary, "There is nothing to bring back.");
         }
         eprintln!("{}", outline(&wanted, deleted.as_ref()));
+        if let Some(since) = since {
+            eprintln!("To run this plan later, or again, give --since {since}.");
+        }
         if self.dry_run {
             return Ok(());
         }
@@ -120,13 +173,10 @@ impl Command {
             confirm()?;
         }
 
-        let wanted = Vec::from_iter(wanted.iter().map(|Planned { version: it, .. }| Restoration {
-            key: it.key.clone(),
-            version: it.version,
-            replaces: it.current.as_ref().map(|current| current.version),
-        }));
+        let wanted = Vec::from_iter(wanted.iter().map(|it| it.restoration.clone()));
         let path = format!("/v1/buckets/{bucket}/undelete");
-        let send = async |batch| (batch, api.post::<Vec<Restored>>(&path, &batch).await);
+        let post = async |batch| api.post::<Vec<Restored>>(&path, &without_nulls(batch)?).await;
+        let send = async |batch| (batch, post(batch).await);
         let (mut answers, mut failures) =
             (stream::iter(batches(&wanted)?).map(&send).buffered(AT_ONCE), Failures::default());
         while let Some((batch, answers)) = answers.next().await {
@@ -156,7 +206,7 @@ impl Filter {
         let (by, undeletes, may_overwrite) = (self.by.clone(), self.undo, !self.no_overwrite);
         let mut selection = Selection { since: None, by, undeletes, may_overwrite };
         let (path, mut plan) = (format!("/v1/buckets/{bucket}/hidden"), Plan::default());
-        let (mut after, mut chosen) = (None, Vec::<HiddenVersion>::new());
+        let (mut after, mut last_key, mut choice) = (None, String::new(), Choice::default());
         let deleted = loop {
             let (key, version) = after.unzip();
             let page: HiddenPage = api
@@ -166,22 +216,18 @@ impl Filter {
                 })
                 .await?;
             // By the cluster's clock, since this machine's may be wrong.
-            let ago = |time: humantime::Duration| time.as_millis().try_into().unwrap_or(u64::MAX);
-            let since = self.since.map(|time| Date(page.now.0.saturating_sub(ago(time))));
-            selection.since = selection.since.or(since);
+            selection.since = selection.since.or(self.since.map(|it| it.as_of(page.now)));
             for version in page.versions {
-                if selection.rank(&version).is_none() {
-                    if version.reason == Reason::Displaced && selection.covers(&version.hidden) {
+                if mem::replace(&mut last_key, version.key.clone()) != version.key {
+                    plan.keys.extend(Planned::new(&selection, mem::take(&mut choice)));
+                }
+                choice.consider(&selection, &version);
+                if selection.covers(&version.hidden) {
+                    plan.pruned += usize::from(version.was_pruned);
+                    let is_own = self.by.is_none() || self.by == version.written.by;
+                    if version.reason == Reason::Displaced && is_own && !self.undo {
                         plan.other_undelete = Some(version.hidden);
                     }
-                    continue;
-                }
-                match chosen.last_mut().filter(|last| last.key == version.key) {
-                    Some(last) if selection.rank(last) < selection.rank(&version) => {
-                        *last = version
-                    }
-                    Some(_) => {}
-                    None => chosen.push(version),
                 }
             }
             plan.has_more_for_admins |= page.has_more_for_admins;
@@ -190,12 +236,19 @@ impl Filter {
                 break page.bucket_deleted;
             }
         };
-        let planned = |version| Some(Planned { step: selection.step(&version)?, version });
-        plan.keys = chosen.into_iter().filter_map(planned).collect();
+        plan.keys.extend(Planned::new(&selection, choice));
+        plan.since = selection.since;
         plan.bucket =
             deleted.filter(|it| !plan.keys.is_empty() || prefix.is_empty() && selection.covers(it));
         Ok(plan)
     }
+}
+
+/// A gateway of the release before refuses a field that it doesn't know, even with no value.
+fn without_nulls(batch: &[Restoration]) -> Result<Vec<Map<String, Value>>> {
+    let mut all: Vec<Map<_, _>> = serde_json::from_value(serde_json::to_value(batch)?)?;
+    all.iter_mut().for_each(|fields| fields.retain(|_, value| !value.is_null()));
+    Ok(all)
 }
 
 /// With no version there is one that is empty, which brings back the bucket alone.
@@ -234,7 +287,7 @@ fn outline(wanted: &[&Planned], bucket: Option<&Action>) -> String {
     text
 }
 
-fn describe(Planned { step, version }: &Planned) -> String {
+fn describe(Planned { step, version, kept_because, .. }: &Planned) -> String {
     let step = match step {
         Step::Restore => "restore",
         Step::Replace => "replace",
@@ -243,10 +296,10 @@ fn describe(Planned { step, version }: &Planned) -> String {
     let how = if version.reason == Reason::Deleted { "deleted" } else { "overwritten" };
     let (key, size) = (printable(&version.key), output::size(version.size));
     let mut line = format!("{step} {key}  ({size}, {how} {}", when(&version.hidden));
-    if let Some(current) = version.current.as_ref().filter(|it| it.written.by != version.hidden.by)
-    {
+    if let Some(current) = &version.current {
         line += &format!("; last written {}", when(&current.written));
     }
+    line.extend(kept_because.map(|why| format!("; {why}")));
     line += if version.is_of_earlier_bucket { "; from an earlier bucket" } else { "" };
     line + if version.lost { "; LOST)" } else { ")" }
 }

@@ -8,7 +8,7 @@ use std::{
 use serde::{Deserialize, Serialize};
 use utoipa::ToSchema;
 
-use super::{ObjectLock, PartLayout, Tags};
+use super::{Comeback, ObjectLock, PartLayout, Tags, Undoing};
 use crate::{CertifiedStripe, CommitNumber, ContentId, MultipartId, Subtrees, VersionId};
 
 #[derive(Clone, Debug, Serialize, Deserialize)]
@@ -59,6 +59,19 @@ pub struct Named {
     /// Its bucket had versioning enabled, so it is not its key's null version.
     #[serde(default)]
     pub is_versioned: bool,
+    /// If it is current, and hasn't always been.
+    #[serde(default)]
+    pub comeback: Option<Box<Comeback>>,
+    /// If an undelete gave the key this value, which it has had ever since.
+    #[serde(default)]
+    pub undoing: Option<Undoing>,
+}
+
+impl Named {
+    fn new(at: SystemTime, version: VersionId) -> Named {
+        let (shares_date, by, is_versioned, comeback, undoing) = Default::default();
+        Named { at, shares_date, version: Some(version), by, is_versioned, comeback, undoing }
+    }
 }
 
 fn second_of(time: SystemTime) -> u64 {
@@ -69,11 +82,17 @@ impl Object {
     /// Settles its date, as it takes the place of the name's `last` value. Dates that rose by a second
     /// with each write would run into the future, and a sync would then skip newer files.
     pub fn after(self, last: Option<&Object>, now: SystemTime, by: Option<String>) -> Object {
-        let modified = last.map_or(self.modified, |last| last.modified.max(self.modified));
-        let shares_date = last.is_some_and(|last| second_of(last.modified) == second_of(modified));
-        let version = Some(VersionId::after(last.map(Object::version), now));
-        let named = Named { at: now, shares_date, version, by, is_versioned: false };
+        let last_date = last.map(Object::latest_date);
+        let modified = last_date.map_or(self.modified, |last| last.max(self.modified));
+        let shares_date = last_date.is_some_and(|last| second_of(last) == second_of(modified));
+        let version = VersionId::after(last.map(Object::place), now);
+        let named = Named { shares_date, by, ..Named::new(now, version) };
         Object { modified, named: Some(named), ..self }
+    }
+
+    pub(super) fn named_mut(&mut self) -> &mut Named {
+        let implied = Named::new(self.written_at(), self.version());
+        self.named.get_or_insert(implied)
     }
 
     /// If it does, its date doesn't tell it from an earlier value.
@@ -87,7 +106,8 @@ impl Object {
         match known == modified {
             true => self.shares_date(),
             false => {
-                known < modified || self.named.as_ref().is_some_and(|it| known < second_of(it.at))
+                let shown = self.comeback().map_or(self.written_at(), |it| it.action.at.into());
+                known <= second_of(self.latest_date()) || known < second_of(shown)
             }
         }
     }

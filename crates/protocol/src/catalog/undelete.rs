@@ -1,8 +1,10 @@
-//! Choosing which of a key's hidden versions `undelete` brings back.
+//! Choosing which of a key's hidden versions `undelete` brings back. It goes by what the key has
+//! [shown](Spell): it restores the last value from before the selected edits, or if there was none, the
+//! last that they took away.
 
 use serde::Serialize;
 
-use super::{Action, HiddenVersion, Reason};
+use super::{Action, CurrentVersion, HiddenVersion, Reason, Restoration, Spell, Undoing};
 use crate::fixity::Date;
 
 /// Which edits are to be undone.
@@ -23,8 +25,57 @@ pub enum Step {
     Restore,
     /// Its value is hidden in turn.
     Replace,
-    /// Its value stays: it is another token's work, the version is lost, or nothing is to be overwritten.
+    /// It stays as it is.
     Keep,
+}
+
+/// A version, for one of its spells.
+#[derive(Clone, Debug)]
+pub struct Candidate {
+    pub version: HiddenVersion,
+    pub spell: Spell,
+}
+
+/// The best so far of one key's versions.
+#[derive(Default)]
+pub struct Choice {
+    sure: Option<Candidate>,
+    doubtful: Option<Candidate>,
+}
+
+impl Choice {
+    pub fn consider(&mut self, selection: &Selection, version: &HiddenVersion) {
+        for spell in spells_of(version) {
+            let best = if spell.is_doubtful { &mut self.doubtful } else { &mut self.sure };
+            let to_beat = best.as_ref().and_then(|it| selection.rank(&it.version, &it.spell));
+            if selection.rank(version, &spell) > to_beat {
+                *best = Some(Candidate { version: version.clone(), spell });
+            }
+        }
+    }
+
+    /// One that may have been pruned counts only if it may as well have been the key's last value.
+    pub fn made(self) -> Option<Candidate> {
+        let is_later = |it: &Candidate| {
+            let (it, sure) = (&it.spell, self.sure.as_ref().map(|it| &it.spell));
+            sure.is_none_or(|sure| it.place > sure.place && it.ended.at >= sure.ended.at)
+        };
+        self.doubtful.filter(is_later).or(self.sure)
+    }
+}
+
+/// Release 0.2.0 lists none.
+fn spells_of(it: &HiddenVersion) -> Vec<Spell> {
+    it.spells.clone().unwrap_or_else(|| {
+        let had_another = it.current.as_ref().is_some_and(|now| now.written.at < it.hidden.at);
+        vec![Spell {
+            place: it.version,
+            began: it.written.clone(),
+            ended: it.hidden.clone(),
+            reason: it.reason,
+            is_doubtful: it.reason == Reason::Deleted && had_another,
+        }]
+    })
 }
 
 impl Selection {
@@ -36,29 +87,71 @@ impl Selection {
         self.by.is_none() || self.by == action.by
     }
 
-    /// `None` if the version isn't selected. Of a key's versions, the highest comes back: the last one
-    /// from before the selected edits, or if they wrote them all, the last that was changed.
-    pub fn rank(&self, it: &HiddenVersion) -> Option<impl Ord + use<>> {
-        let is_of_the_kind = match it.reason {
-            Reason::Displaced => self.undeletes || !self.covers_token_of(&it.written),
+    /// `None` if no selected edit has ended the spell. Of a key's, the highest comes back.
+    fn rank(&self, version: &HiddenVersion, spell: &Spell) -> Option<impl Ord + use<>> {
+        let makers = [&version.written, &spell.began];
+        let is_of_the_kind = match spell.reason {
+            Reason::Displaced => {
+                self.undeletes || !makers.iter().any(|it| self.covers_token_of(it))
+            }
             _ => !self.undeletes,
         };
-        let is_selected = is_of_the_kind && self.covers(&it.hidden);
-        is_selected.then(|| (!self.covers(&it.written), it.reason != Reason::Rewritten, it.version))
+        let is_from_before = !makers.iter().any(|it| self.covers(it));
+        // A retry of one of the selected edits has taken nothing away.
+        let is_retried = !is_from_before && spell.reason == Reason::Rewritten;
+        let rank = (is_from_before, !is_retried, spell.place, spell.ended.at);
+        (is_of_the_kind && self.covers(&spell.ended)).then_some(rank)
     }
 
-    /// For a key's highest version. `None` if the key has that value already.
-    pub fn step(&self, it: &HiddenVersion) -> Option<Step> {
-        let Some(current) = &it.current else { return Some(Step::Restore) };
-        let may_replace = self.may_overwrite && !it.lost && self.covers_token_of(&current.written);
-        (!current.is_same).then_some(if may_replace { Step::Replace } else { Step::Keep })
+    /// Whether an undelete has already undone these edits. One that reaches further back does more.
+    fn is_done(&self, Candidate { version, spell }: &Candidate, current: &CurrentVersion) -> bool {
+        let Some(done) = current.undoing else { return false };
+        let is_alike = match self.undeletes {
+            true => done.undeletes,
+            // No undelete of the token's own keeps another's work away.
+            false => self.covers_token_of(&version.written) || self.covers_token_of(&spell.began),
+        };
+        is_alike && self.since.is_none_or(|since| since >= done.since)
+    }
+
+    /// Why the key is to stay as it is, if it is.
+    pub fn reason_to_keep(&self, it: &Candidate) -> Option<&'static str> {
+        if it.spell.is_doubtful {
+            return Some("it may have been a noncurrent version");
+        }
+        let current = it.version.current.as_ref()?;
+        let mut makers = current.came_back.iter().chain([&current.written]);
+        let reasons = [
+            (!self.may_overwrite, "the key has an object"),
+            (it.version.lost, "the key has an object"),
+            (!makers.any(|it| self.covers_token_of(it)), "the key has another token's object"),
+            (self.is_done(it, current), "an undelete has brought back the key's object"),
+        ];
+        reasons.into_iter().find_map(|(holds, why)| holds.then_some(why))
+    }
+
+    /// `None` if the key has that value already.
+    pub fn step(&self, it: &Candidate) -> Option<Step> {
+        match (&it.version.current, self.reason_to_keep(it)) {
+            (Some(current), _) if current.is_same => None,
+            (_, Some(_)) => Some(Step::Keep),
+            (Some(_), None) => Some(Step::Replace),
+            (None, None) => Some(Step::Restore),
+        }
+    }
+
+    pub fn restoration(&self, Candidate { version, spell }: &Candidate) -> Restoration {
+        let (since, undeletes) = (self.since.unwrap_or(spell.ended.at), self.undeletes);
+        // A cluster that gives no state may have a gateway that would refuse this too.
+        let undoing = version.key_state.as_ref().map(|_| Undoing { since, undeletes });
+        Restoration { undoing, ..version.restoration() }
     }
 }
 
 #[cfg(test)]
 mod tests {
     use super::{Step::*, *};
-    use crate::{ContentId, VersionId, catalog::CurrentVersion};
+    use crate::{ContentId, VersionId};
 
     /// Each word is a token's initial and an edit: a digit is put, `-` deletes, and `!` with a digit is
     /// an undelete. Edits are dated by their places.
@@ -85,6 +178,9 @@ mod tests {
                     is_of_earlier_bucket: false,
                     lost: old == 0,
                     current: None,
+                    spells: None,
+                    was_pruned: false,
+                    key_state: None,
                 });
             }
             value = new.map(|new| (new, action));
@@ -94,6 +190,8 @@ mod tests {
                 version: VersionId([0xff; 16]),
                 written,
                 is_same: value == it.id.0[0],
+                came_back: None,
+                undoing: None,
             });
         }
         hidden
@@ -117,6 +215,7 @@ mod tests {
             ("a1 x2 x3 x-", by("x"), Some((1, Restore))),
             ("a1 x1 x3 x-", by("x"), Some((1, Restore))),
             ("a1 x2 a3 x4", by("x"), Some((3, Replace))),
+            ("a1 x2 a3 x3 x-", by("x"), Some((3, Restore))),
             ("a1 x- a2", by("x"), Some((1, Keep))),
             ("a1 a-", by("x"), None),
             // Its undeletes are among them, but for those that only undid its own work.
@@ -132,10 +231,10 @@ mod tests {
             ("a0 a1", all(), Some((0, Keep))),
             ("a0 a-", all(), Some((0, Restore))),
         ] {
-            let hidden = hidden_after(edits);
-            let selected = hidden.iter().filter(|it| selection.rank(it).is_some());
-            let chosen = selected.max_by_key(|it| selection.rank(it));
-            let found = chosen.and_then(|it| Some((it.id.0[0], selection.step(it)?)));
+            let mut choice = Choice::default();
+            hidden_after(edits).iter().for_each(|it| choice.consider(&selection, it));
+            let found =
+                choice.made().and_then(|it| Some((it.version.id.0[0], selection.step(&it)?)));
             assert_eq!(found, expected, "{edits} with {selection:?}");
         }
     }

@@ -9,7 +9,7 @@ use serde::{Deserialize, Serialize};
 
 use super::{
     Answer, Attributes, Bucket, CatalogError, CorsRule, DefaultRetention, LockRetention, Name,
-    Named, Object, Rule, Walk,
+    Object, Rule, Walk,
 };
 use crate::{VersionId, fixity::Date};
 
@@ -114,11 +114,11 @@ impl Object {
     }
 
     /// The same version, but no longer the null one.
-    pub fn with_own_id(self) -> Object {
-        let (at, by, shares_date) = (self.written_at(), self.written().by, self.shares_date());
-        let named =
-            Named { at, shares_date, version: Some(self.version()), by, is_versioned: true };
-        Object { named: Some(named), ..self }
+    pub fn with_own_id(mut self) -> Object {
+        let version = self.version();
+        let named = self.named_mut();
+        (named.version, named.is_versioned) = (Some(version), true);
+        self
     }
 
     /// For one that has just been [named](Object::after), in a key whose newest version is `last`.

@@ -7,7 +7,7 @@ use std::time::{SystemTime, UNIX_EPOCH};
 use serde::{Deserialize, Serialize};
 use utoipa::ToSchema;
 
-use super::Object;
+use super::{Effect, Object, Spell, Undoing};
 use crate::{ContentId, VersionId, fixity::Date};
 
 impl VersionId {
@@ -50,7 +50,7 @@ impl Object {
     }
 }
 
-/// When something was done, by a coordinator's clock, and by whom.
+/// When something was done, by the cluster's date, and by whom.
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize, ToSchema)]
 pub struct Action {
     pub at: Date,
@@ -68,6 +68,12 @@ pub struct Removal {
     /// With versioning: the version that was current, and that stays under the new one.
     #[serde(default)]
     pub covered: Option<VersionId>,
+    /// `None` before version 12 of the cluster.
+    #[serde(default)]
+    pub effect: Option<Box<Effect>>,
+    /// The ledger's time, in the copy that is stored with a hidden version.
+    #[serde(default)]
+    pub hidden_ms: Option<i64>,
 }
 
 /// Why a version is hidden.
@@ -111,6 +117,7 @@ pub struct HiddenVersion {
     pub id: ContentId,
     pub size: u64,
     pub written: Action,
+    /// The last edit that covered or removed it, from which its grace runs.
     pub hidden: Action,
     pub reason: Reason,
     /// Its bucket was deleted, and another has had the name since.
@@ -119,6 +126,15 @@ pub struct HiddenVersion {
     pub lost: bool,
     /// What the key stands for now.
     pub current: Option<CurrentVersion>,
+    /// The times for which it was current, of those that ended within the grace period. The last is last.
+    #[serde(default)]
+    pub spells: Option<Vec<Spell>>,
+    /// It was removed as a noncurrent version, which didn't change what its key showed.
+    #[serde(default)]
+    pub was_pruned: bool,
+    /// It is another once the key has changed.
+    #[serde(default)]
+    pub key_state: Option<String>,
 }
 
 #[derive(Clone, Debug, Serialize, Deserialize, ToSchema)]
@@ -127,6 +143,12 @@ pub struct CurrentVersion {
     pub written: Action,
     /// It has the hidden one's bytes and metadata.
     pub is_same: bool,
+    /// The removal of a newer version, if that is how it became current.
+    #[serde(default)]
+    pub came_back: Option<Action>,
+    /// If it is an undelete's work.
+    #[serde(default)]
+    pub undoing: Option<Undoing>,
 }
 
 /// Copies hidden versions to their keys, and makes the bucket again if it has been deleted. Whatever
@@ -146,6 +168,25 @@ pub struct Restoration {
     /// The key's current version, if it has one. With any other, the key is left alone.
     #[serde(default)]
     pub replaces: Option<VersionId>,
+    /// As it was listed. If it is given, a key that has changed in any way since then is left alone.
+    #[serde(default)]
+    pub key_state: Option<String>,
+    /// By default, the edit that last hid the version.
+    #[serde(default)]
+    pub undoing: Option<Undoing>,
+}
+
+impl HiddenVersion {
+    /// On condition that its key is still as it was listed.
+    pub fn restoration(&self) -> Restoration {
+        Restoration {
+            key: self.key.clone(),
+            version: self.version,
+            replaces: self.current.as_ref().map(|current| current.version),
+            key_state: self.key_state.clone(),
+            undoing: None,
+        }
+    }
 }
 
 /// What has come of a [`Restoration`].
@@ -154,7 +195,7 @@ pub struct Restoration {
 pub enum Restored {
     /// The key has that version's bytes and metadata.
     Restored,
-    /// The key's current version is not the one that was to be replaced.
+    /// The key is not as `replaces` and `key_state` say, or was being edited at that moment.
     Changed,
     /// There is no such version, or its grace is over.
     Gone,

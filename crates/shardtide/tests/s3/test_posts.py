@@ -32,6 +32,11 @@ class Posts(Case):
         self.assertEqual((answer.status, ElementTree.fromstring(answer.body).findtext("Code")), (status, code))
         self.assertEqual(self.keys(), [])
 
+    def test_a_tag_in_cdata_is_not_stored_empty(self):
+        tagging = "<Tagging><TagSet><Tag><Key>keep</Key><Value><![CDATA[yes]]></Value></Tag></TagSet></Tagging>"
+        answer = post(self.form("a", {"tagging": tagging}), b"master")
+        self.assertEqual((answer.status, self.keys()), (400, []))
+
     def test_a_file_of_any_size_arrives_with_all_that_its_fields_say(self):
         tagging = "<Tagging><TagSet><Tag><Key>cut</Key><Value>a&amp;b</Value></Tag></TagSet></Tagging>"
         for s3 in self.s3, client(signature_version="s3v4"):

@@ -35,9 +35,9 @@ class Undelete(Case):
         self.assertEqual(summary["restored"] + summary["kept"], len(plan))
         return {line["key"]: line["step"] for line in plan}
 
-    def api(self, path, body=None, token=CLUSTER["token"]):
+    def api(self, path, body=None, token=CLUSTER["token"], more=None):
         url = f"{CLUSTER['gateways'][0]}/v1/buckets/{self.bucket}/{path}"
-        headers = {"authorization": f"Bearer {token}", "content-type": "application/json"}
+        headers = {"authorization": f"Bearer {token}", "content-type": "application/json"} | (more or {})
         data = None if body is None else json.dumps(body).encode()
         try:
             with urllib.request.urlopen(urllib.request.Request(url, data, headers)) as answer:
@@ -81,6 +81,86 @@ class Undelete(Case):
         self.assertEqual((self.undelete(), self.read("master")), ({"master": "replace"}, b"final"))
         self.assertEqual((self.undelete(), self.read("master")), ({}, b"final"))
         self.assertEqual((self.undelete("--undo"), self.read("master")), ({"master": "replace"}, b"draft"))
+        self.assertEqual((self.undelete("--undo"), self.read("master")), ({"master": "keep"}, b"draft"))
+
+    def turn(self, status):
+        self.s3.put_bucket_versioning(Bucket=self.bucket, VersioningConfiguration={"Status": status})
+
+    def now(self):
+        """A date between the edits so far and the next."""
+        time.sleep(1)
+        now = self.api("hidden")["now"]
+        time.sleep(1)
+        return now
+
+    def test_a_second_run_changes_nothing_though_its_window_has_moved(self):
+        self.put("a", b"master")
+        first = self.now()
+        self.put("a", b"junk")
+        second = self.now()
+        self.delete("a")
+        self.assertEqual((self.undelete(), self.read("a")), ({"a": "restore"}, b"junk"))
+        self.assertEqual((self.undelete("--since", first), self.read("a")), ({"a": "replace"}, b"master"))
+        self.assertEqual((self.undelete("--since", second), self.read("a")), ({"a": "keep"}, b"master"))
+
+    def test_a_pruned_version_displaces_nothing(self):
+        self.turn("Enabled")
+        drafts = {key: self.put(key, b"draft")["VersionId"] for key in "ab"}
+        self.put("a", b"master")
+        self.delete("b")
+        since = self.now()
+        for key, draft in drafts.items():
+            self.s3.delete_object(**self.at(key), VersionId=draft)
+        self.assertEqual(self.undelete("--since", since), {})
+        self.assertEqual(self.api("undelete", [{"key": "b", "version": drafts["b"]}]), ["restored"])
+
+    def test_a_request_that_removes_every_version_took_away_the_current_one(self):
+        self.turn("Enabled")
+        made = [{"Key": "a", "VersionId": self.put("a", body)["VersionId"]} for body in (b"rough", b"draft", b"master")]
+        self.s3.delete_objects(Bucket=self.bucket, Delete={"Objects": made[::-1]})
+        self.assertEqual((self.undelete(), self.read("a")), ({"a": "restore"}, b"master"))
+
+    def test_with_versioning_it_has_the_last_tags_and_a_new_date_and_removes_no_version(self):
+        self.put("a", b"original")
+        self.turn("Enabled")
+        version = self.put("a", b"master", Tagging="cut=rough")["VersionId"]
+        time.sleep(1.1)
+        self.delete("a")
+        [deleted] = self.s3.list_object_versions(Bucket=self.bucket)["DeleteMarkers"]
+        tags = [{"Key": "cut", "Value": "final"}]
+        self.s3.put_object_tagging(**self.at("a"), VersionId=version, Tagging={"TagSet": tags})
+        self.turn("Suspended")
+        self.assertEqual([self.undelete(), self.undelete()], [{"a": "restore"}, {}])
+        self.assertEqual([self.read("a"), self.read("a", VersionId="null")], [b"master", b"original"])
+        self.assertEqual(self.s3.get_object_tagging(**self.at("a"))["TagSet"], tags)
+        self.assertGreaterEqual(self.s3.head_object(**self.at("a"))["LastModified"], deleted["LastModified"])
+
+    def test_a_value_that_came_and_went_since_the_plan_or_a_tag_is_a_change_too(self):
+        for key in "abc":
+            self.put(key, b"draft")
+            self.delete(key)
+        self.put("b", b"master")
+        command = ["shardtide", "undelete", f"s3://{self.bucket}"]
+        with subprocess.Popen(command, stdin=subprocess.PIPE, stdout=subprocess.PIPE, stderr=subprocess.STDOUT, text=True) as asking:
+            next(line for line in asking.stdout if "[y/N]" in line)
+            self.put("a", b"master")
+            self.delete("a")
+            self.s3.put_object_tagging(**self.at("b"), Tagging={"TagSet": [{"Key": "approved", "Value": "yes"}]})
+            asking.communicate("y\n")
+        self.assertEqual((asking.returncode, self.keys(), self.read("b")), (1, ["b", "c"], b"master"))
+
+    def test_a_key_whose_edit_overtakes_the_request_holds_up_no_other(self):
+        for key in "abcde":
+            self.put(key, b"master")
+            self.delete(key)
+        wanted = [{"key": it["key"], "version": it["version"]} for it in self.api("hidden")["versions"]]
+        headers = {"authorization": f"Bearer {CLUSTER['token']}"}
+        with urllib.request.urlopen(urllib.request.Request(f"{CLUSTER['gateways'][0]}/v1/since", None, headers)) as answer:
+            [since] = json.load(answer).values()
+        time.sleep(1)
+        self.delete("b")
+        answers = self.api("undelete", wanted, more={"shardtide-since": since})
+        self.assertEqual((answers, self.keys()), (["restored", "changed", *3 * ["restored"]], list("acde")))
 
     def test_one_tokens_work_is_undone_and_nobody_elses(self):
         vandal = Editor()

@@ -125,6 +125,22 @@ class Versions(Versioned):
             self.delete("a", VersionId="null")
         self.assertEqual(seen, made[::-1])
 
+    def test_a_removed_versions_date_does_not_pass_for_the_one_that_comes_back(self):
+        self.turn("Enabled")
+        for key, pause in ("a", 0), ("b", 1.1):
+            dates, made = [], []
+            for body in b"good", b"bad", b"worse":
+                made.append(self.put(key, body)["VersionId"])
+                dates.append(self.s3.head_object(**self.at(key))["LastModified"])
+                sleep(pause if body == b"good" else 1.1)
+            for version in made[1:]:
+                self.delete(key, VersionId=version)
+            for date in dates[1:]:
+                self.assertEqual(self.read(key, IfModifiedSince=date), b"good")
+                self.refused("PreconditionFailed", self.read, key, IfUnmodifiedSince=date)
+            self.assertEqual(self.read(key, VersionId=made[0], IfUnmodifiedSince=dates[1]), b"good")
+        self.assertEqual(self.read("b", IfUnmodifiedSince=dates[0]), b"good")
+
     def test_a_bucket_is_emptied_while_it_is_listed(self):
         self.put("a")
         self.turn("Enabled")
@@ -257,7 +273,7 @@ class Locks(Versioned):
         self.assertEqual(self.listed(), [])
 
     def test_a_root_may_have_the_name_of_its_type(self):
-        self.put("a")
+        self.locked("GOVERNANCE", days=1)
         body = b"<ObjectLockLegalHold xmlns='http://s3.amazonaws.com/doc/2006-03-01/'><Status>ON</Status></ObjectLockLegalHold>"
         request = Signed("PUT", f"/{self.bucket}/a?legal-hold=", sha256(body))
         self.assertEqual(request.send(body.replace(b"2006", b"2007"))[0], 400)

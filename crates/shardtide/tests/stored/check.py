@@ -59,6 +59,8 @@ def check_names(*fills):
     versioned = {name: was for fill in fills for name, was in fill.get("versioned", {}).items()}
     assert {it["Name"] for it in s3.list_buckets()["Buckets"]} == set(buckets) | set(versioned)
     for bucket, was in versioned.items():
+        # 0.2.0 left S3's default out of its answer.
+        was["bucket_lifecycle_configuration"].setdefault("TransitionDefaultMinimumObjectSize", "all_storage_classes_128K")
         assert (now := cluster.versioned_bucket(bucket)) == was, (now, was)
     for bucket, objects in buckets.items():
         assert {it["Key"] for it in s3.list_objects_v2(Bucket=bucket).get("Contents", [])} == set(objects)

@@ -134,7 +134,7 @@ impl Names {
         };
         // To the judge it is a put of those bytes, if the name has none.
         let versions =
-            vec![Restoration { key: name.clone(), version: hidden.version, replaces: None }];
+            vec![Restoration { replaces: None, key_state: None, ..hidden.restoration() }];
         let request =
             Request::PutName { name, blob: content.blob(), condition: Condition::Nothing };
         let make = |client: Arc<Client>| {

@@ -1,0 +1,198 @@
+//! Listing hidden versions, each with the [spells](Spell) for which its key showed it.
+
+use std::{collections::BTreeMap, time::Duration};
+
+use futures::FutureExt;
+use protocol::{
+    ClusterVersion, CommitNumber, VersionId,
+    catalog::{
+        Attributes, Bucket, BucketSetting, CurrentVersion, HiddenPage, HiddenVersion, ListHidden,
+        Object, PAGE, Reason, Removal, Spell, Versioning,
+    },
+    encoding::decode_each,
+};
+use sqlx::{AssertSqlSafe, query_as};
+
+use crate::{
+    Reader, Result,
+    connection::SqlConnection,
+    decode,
+    dialect::Dialect,
+    migrations::known_cluster_version,
+    retention::Keeping,
+    versions::{MOST_REMOVAL_BYTES, is_same, key_state, row_id},
+    walk::{beyond, path},
+};
+
+/// A page of long keys or long histories ends early, so that a gateway can hold it for a slow reader.
+const MOST_BYTES: usize = 128 << 10;
+
+impl Reader {
+    /// It misses nothing up to `since`, when the ledger's time was `now`. `None` if the bucket neither
+    /// exists nor has been deleted within the grace period.
+    pub async fn hidden(
+        &self,
+        since: CommitNumber,
+        now: Duration,
+        list: ListHidden,
+    ) -> Result<Option<HiddenPage>> {
+        let _turn = self.turn_to_list().await?;
+        self.read_since(since, move |db| hidden(db, now, list).boxed()).await
+    }
+}
+
+type Bytes = Vec<u8>;
+
+/// A version's ID, body, attributes and removals, and whether it can be brought back. Then its key's
+/// value, newest kept version and newest hidden one.
+type Row = (Bytes, Bytes, Bytes, Bytes, i64, Option<Bytes>, Option<Bytes>, Option<Bytes>);
+
+/// A page costs the same however many versions have expired in it: it only has fewer.
+const PAGE_OF_VERSIONS: &str = "
+    SELECT id, body, attributes, removal,
+           (SELECT count(*) FROM blobs WHERE blobs.id = it.blob AND hidden_ms >= $4),
+           (SELECT CAST(objects.body || objects.attributes AS BYTEA) FROM objects
+            WHERE path = it.key_path),
+           (SELECT kept_versions.body FROM kept_versions
+            WHERE path > it.key_path AND path < CAST(it.key_path || $5 AS BYTEA) ORDER BY path LIMIT 1),
+           (SELECT other.id FROM versions AS other
+            WHERE other.id > it.key_path AND other.id < CAST(it.key_path || $5 AS BYTEA)
+            ORDER BY other.id DESC LIMIT 1)
+    FROM (SELECT *, substr(id, 1, length(id) - 17) AS key_path FROM versions
+          WHERE id > $1 AND id < $2 ORDER BY id LIMIT $3) AS it ORDER BY it.id";
+
+async fn hidden(
+    db: &mut SqlConnection,
+    now: Duration,
+    list: ListHidden,
+) -> Result<Option<HiddenPage>> {
+    let ListHidden { bucket, prefix, after } = list;
+    let oldest_ms = now.saturating_sub(Keeping::read(db).await?.grace(now)).as_millis() as i64;
+    let select = query_as(
+        "SELECT (SELECT body FROM buckets WHERE name = $1),
+                (SELECT removal FROM deleted_buckets WHERE name = $1 AND hidden_ms >= $2),
+                (SELECT body FROM bucket_settings WHERE bucket = $1 AND setting = $3)",
+    );
+    let select = select.bind(bucket.as_bytes().to_vec()).bind(oldest_ms);
+    let (body, removal, versioning): (Option<Bytes>, Option<Bytes>, Option<Bytes>) =
+        select.bind(BucketSetting::VERSIONING).fetch_one(&mut *db).await?;
+    let versioning = versioning.as_deref().map(decode).transpose()?.unwrap_or_default();
+    let (created, bucket_deleted) = match (body, removal) {
+        (Some(body), _) => (decode::<Bucket>(&body)?.created, None),
+        (None, Some(removal)) => {
+            decode(&removal).map(|it: Removal| (it.bucket, Some(it.action)))?
+        }
+        (None, None) => return Ok(None),
+    };
+    let (versions, has_more_for_admins, next) = Default::default();
+    let now = host::now().into();
+    let mut page = HiddenPage { now, bucket_deleted, versions, has_more_for_admins, next };
+    if prefix.contains('\0') {
+        return Ok(Some(page));
+    }
+    let gives_state = known_cluster_version(db).await? >= ClusterVersion::V12;
+    let prefix = path(&bucket, &prefix);
+    let after = after.map_or(vec![], |(key, version)| row_id(&bucket, &key, version));
+    let select = query_as(AssertSqlSafe(Dialect::of(db).translate(PAGE_OF_VERSIONS)));
+    let select = select.bind(after.max(prefix.clone())).bind(beyond(&prefix)).bind(PAGE as i64);
+    let rows: Vec<Row> = select.bind(oldest_ms).bind(vec![1u8]).fetch_all(db).await?;
+    let mut bytes = 0;
+    for (nth, row) in (1..).zip(rows) {
+        let (id, body, attributes, removals, is_kept, current, kept, last_hidden) = row;
+        let key =
+            String::from_utf8_lossy(&id[bucket.len() + 1..id.len() - 1 - size_of::<VersionId>()]);
+        let (object, attributes): (Object, _) = (decode(&body)?, decode(&attributes)?);
+        let last: Removal = decode(&removals)?;
+        let current: Option<(Object, Attributes)> = current.as_deref().map(decode).transpose()?;
+        let kept = kept.as_deref().map(decode).transpose()?.map(|it| (it, Attributes::default()));
+        let newest = current.clone().map(|(it, attributes)| (it.into(), attributes)).or(kept);
+        let past = Past {
+            object: &object,
+            current: current.as_ref().map(|it| &it.0),
+            versioning: if newest.is_some() { versioning } else { Versioning::Off },
+        };
+        page.versions.extend((is_kept > 0).then(|| HiddenVersion {
+            key: key.to_string(),
+            version: object.version(),
+            id: object.blob,
+            size: object.size,
+            written: object.written(),
+            was_pruned: past.was_current(&last) == Some(false),
+            hidden: last.action,
+            reason: last.reason,
+            is_of_earlier_bucket: last.bucket != created,
+            lost: false,
+            current: current.as_ref().map(|it| CurrentVersion {
+                version: it.0.version(),
+                written: it.0.written(),
+                is_same: it.0.version() == object.version() || is_same(it, &object, &attributes),
+                came_back: it.0.comeback().map(|it| it.action.clone()),
+                undoing: it.0.undoing(),
+            }),
+            spells: Some(past.spells(&removals, oldest_ms)),
+            key_state: gives_state.then(|| key_state(newest.as_ref(), last_hidden.as_deref())),
+        }));
+        bytes += key.len() + removals.len();
+        if nth == PAGE || bytes > MOST_BYTES {
+            page.next = Some((key.into(), object.version()));
+            break;
+        }
+    }
+    Ok(Some(page))
+}
+
+/// A hidden version, with what helps to judge a removal that has no `effect`.
+struct Past<'a> {
+    object: &'a Object,
+    current: Option<&'a Object>,
+    /// `Off` also if the key has no version left, so that there is nothing to displace.
+    versioning: Versioning,
+}
+
+impl Past<'_> {
+    /// Those that have ended within the grace period. A replay may have stored a removal twice.
+    fn spells(&self, stored: &[u8], oldest_ms: i64) -> Vec<Spell> {
+        let spell = |removal: Removal| {
+            let was_current = self.was_current(&removal);
+            if was_current == Some(false) || removal.hidden_ms.is_some_and(|it| it < oldest_ms) {
+                return None;
+            }
+            let (place, began) = match removal.effect.and_then(|it| it.ends) {
+                Some(comeback) => (comeback.place, comeback.action),
+                None => (self.object.version(), self.object.written()),
+            };
+            let (ended, reason) = (removal.action, removal.reason);
+            let spell = Spell { place, began, ended, reason, is_doubtful: was_current.is_none() };
+            Some(((place, spell.ended.at), spell))
+        };
+        let mut spells = BTreeMap::from_iter(decode_each(stored).filter_map(spell));
+        // The first stands for any that have been cut off, so that nobody can hide their work so.
+        if let Some(first) = spells.values_mut().next()
+            && stored.len() >= MOST_REMOVAL_BYTES
+        {
+            first.began = self.object.written();
+        }
+        spells.into_values().collect()
+    }
+
+    /// `None` if that can't be told.
+    fn was_current(&self, removal: &Removal) -> Option<bool> {
+        let version = self.object.version();
+        if let Some(effect) = &removal.effect {
+            return Some(effect.pruned != Some(version));
+        }
+        let was_over_it =
+            |it: &Object| it.version() > version && it.written().at < removal.action.at;
+        let is_by_a_rule = removal.action.by.is_none();
+        match (removal.covered, self.versioning, removal.reason) {
+            (Some(covered), ..) => Some(covered == version),
+            (_, Versioning::Off, _) => Some(true),
+            (.., Reason::Deleted) => {
+                (is_by_a_rule || self.current.is_some_and(was_over_it)).then_some(false)
+            }
+            // The null version may have lain under a delete marker.
+            (_, Versioning::Suspended, _) => None,
+            _ => Some(true),
+        }
+    }
+}

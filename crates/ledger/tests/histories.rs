@@ -1,0 +1,352 @@
+//! `undelete` after random histories, against a model that knows only what each key has shown, and when.
+
+use std::{collections::BTreeSet, time::Duration};
+
+use futures::{FutureExt, future::BoxFuture};
+use ledger::{
+    Ledger, Result, Txn, on_both_databases,
+    testing::{Scratch, add_blob},
+};
+use protocol::{
+    ClusterId, ClusterVersion, Code, ContentId, Grant, Role, TokenHash, VersionId,
+    catalog::*,
+    fixity::Date,
+    fleet::{Fleet, Settings},
+};
+use rand::{RngExt, SeedableRng, rngs::StdRng, seq::IndexedRandom};
+
+on_both_databases!(
+    an_undelete_gives_what_the_key_showed_and_a_second_changes_nothing,
+    a_removal_by_the_last_release_is_undone_unless_it_may_have_been_a_pruning,
+    a_token_cannot_bury_a_version_under_its_own_history,
+    other_bytes_get_no_older_date_though_the_last_value_is_forgotten,
+    an_overwrite_in_a_suspended_bucket_leaves_an_old_versions_days_alone,
+);
+
+const BLOB: ContentId = ContentId([7; 32]);
+const TOKENS: [&str; 2] = ["ada", "bob"];
+
+#[derive(Clone, Debug)]
+enum Edit {
+    Turn(Versioning),
+    Put(String),
+    Delete,
+    Remove(VersionId),
+    Restore(Restoration),
+}
+
+/// What a `GET` gives: an ETag, and a version.
+type Shown = Option<(String, VersionId)>;
+
+/// The only key of a bucket.
+struct Key<'a> {
+    ledger: &'a Ledger,
+    name: Name,
+}
+
+async fn run<T: Send + 'static>(
+    ledger: &Ledger,
+    decide: impl FnOnce(&mut Txn) -> BoxFuture<'_, Result<T>> + Send + 'static,
+) -> T {
+    ledger.transact(vec![], decide).await.unwrap()
+}
+
+async fn open(db: &Scratch, version: ClusterVersion) -> Ledger {
+    let settings = Settings {
+        repair_rate: None,
+        dead_after: Duration::MAX,
+        delete_after: Duration::ZERO,
+        auto_epoch: None,
+        page_size: Default::default(),
+        least_grace: Duration::ZERO,
+        longest_lock: Settings::LONGEST_LOCK,
+        read_back_turns: Default::default(),
+        scale_model: false,
+    };
+    let mut fleet = Fleet::new(ClusterId([0; 16]), Code::red_stuff(1000, 100).unwrap(), settings);
+    fleet.version = version;
+    let ledger = Ledger::open(&db.url(), fleet).await.unwrap();
+    run(&ledger, |txn| {
+        for name in TOKENS {
+            txn.access_mut().replay_grant(TokenHash::of(name), Grant::new(name, Role::Write));
+        }
+        add_blob(txn, BLOB).boxed()
+    })
+    .await;
+    ledger
+}
+
+/// A date after that of every edit so far.
+async fn next_date() -> Date {
+    tokio::time::sleep(Duration::from_millis(1)).await;
+    host::now().into()
+}
+
+async fn make(txn: &mut Txn, name: Name, edit: Edit) -> Result<Shown> {
+    match edit {
+        Edit::Turn(to) => txn.configure_bucket(&name.bucket, BucketSetting::Versioning(to)).await?,
+        Edit::Put(etag) => {
+            let (checksum, multipart, named, began_in) = Default::default();
+            let (blob, size, modified) = (BLOB, 1, host::now());
+            let new = Object { blob, size, etag, checksum, modified, multipart, named, began_in };
+            let new = txn.next_version(&name, new).await?;
+            txn.put_object(&name, &new, &Attributes::default()).await?
+        }
+        Edit::Delete => _ = txn.delete_object(&name).await?,
+        Edit::Remove(id) => {
+            txn.delete_version(&name, VersionName::Id(id), &Expect::Anything, false).await?;
+        }
+        Edit::Restore(wanted) => {
+            let bucket = txn.undelete_bucket(&name.bucket).await?;
+            txn.undelete(&bucket, wanted).await?
+        }
+    }
+    Ok(txn.object(&name).await?.map(|(it, _)| (it.etag.clone(), it.version())))
+}
+
+impl<'a> Key<'a> {
+    async fn new(ledger: &'a Ledger, bucket: impl ToString) -> Key<'a> {
+        let name = Name { bucket: bucket.to_string(), key: "master".into() };
+        let bucket = Bucket { name: name.bucket.clone(), created: host::now() };
+        run(ledger, |txn| async move { txn.create_bucket(&bucket).await }.boxed()).await;
+        Key { ledger, name }
+    }
+
+    /// With no token it is the cluster's own edit, as a lifecycle rule's is.
+    async fn edit(&self, by: Option<&str>, edit: Edit) -> Shown {
+        let (name, token) = (self.name.clone(), by.map(TokenHash::of));
+        run(self.ledger, move |txn| {
+            txn.act_for(Requester { token, ..Requester::default() });
+            make(txn, name, edit).boxed()
+        })
+        .await
+    }
+
+    /// The newest first.
+    async fn versions(&self) -> Vec<VersionId> {
+        let (bucket, [prefix, delimiter, after]) =
+            (self.name.bucket.clone(), [""; 3].map(String::from));
+        let list = ListVersions(Walk { bucket, prefix, delimiter, after, limit: PAGE }, None);
+        let page = self.ledger.reader().versions(self.ledger.cache().commit_number(), list).await;
+        page.unwrap().entries.iter().map(|(_, it)| it.as_ref().unwrap().version.id()).collect()
+    }
+
+    async fn plan(&self, selection: &Selection) -> Option<(Step, Restoration)> {
+        let (since, now) = (self.ledger.cache().commit_number(), self.ledger.cache().now());
+        let list = ListHidden { bucket: self.name.bucket.clone(), prefix: "".into(), after: None };
+        let page = self.ledger.reader().hidden(since, now, list).await.unwrap().unwrap();
+        let mut choice = Choice::default();
+        page.versions.iter().for_each(|it| choice.consider(selection, it));
+        let chosen = choice.made()?;
+        Some((selection.step(&chosen)?, selection.restoration(&chosen)))
+    }
+
+    async fn to_restore(&self, selection: &Selection) -> Option<Edit> {
+        let plan = self.plan(selection).await.filter(|(step, _)| *step != Step::Keep);
+        plan.map(|(_, wanted)| Edit::Restore(wanted))
+    }
+}
+
+/// A moment at which a `GET` began to give something else.
+#[derive(Debug)]
+struct Change {
+    action: Action,
+    is_undelete: bool,
+    shown: Shown,
+}
+
+#[derive(Debug, Default)]
+struct Model(Vec<Change>);
+
+fn etag(shown: &Shown) -> Option<String> {
+    shown.as_ref().map(|(etag, _)| etag.clone())
+}
+
+impl Model {
+    fn shown(&self) -> Shown {
+        self.0.last().and_then(|it| it.shown.clone())
+    }
+
+    /// Whether one of these edits made the key show this, then or when it first did.
+    fn is_work_of(&self, change: &Change, edits: impl Fn(&Action) -> bool) -> bool {
+        let first = self.0.iter().find(|it| it.shown == change.shown).unwrap();
+        edits(&change.action) || edits(&first.action)
+    }
+
+    fn shows_an_undeletes_work(&self) -> bool {
+        let mut same = self.0.iter().rev().take_while(|it| etag(&it.shown) == etag(&self.shown()));
+        same.any(|it| it.is_undelete)
+    }
+
+    /// The ETag that the manual promises.
+    fn after_undelete(&self, selection: &Selection) -> Option<String> {
+        let is_tokens = |it: &Action| selection.by.is_none() || it.by == selection.by;
+        let is_chosen = |it: &Action| is_tokens(it) && Some(it.at) >= selection.since;
+        if self.shown().is_some() && !self.is_work_of(self.0.last()?, is_tokens) {
+            return etag(&self.shown());
+        }
+        let taken = self.0.array_windows().rev().filter(|[before, change]| {
+            let is_of_the_kind = match selection.undeletes {
+                true => change.is_undelete,
+                false => !change.is_undelete || !self.is_work_of(before, is_tokens),
+            };
+            before.shown.is_some() && is_of_the_kind && is_chosen(&change.action)
+        });
+        let earlier = taken.clone().find(|[before, _]| !self.is_work_of(before, is_chosen));
+        let changed =
+            taken.clone().find(|[before, change]| etag(&before.shown) != etag(&change.shown));
+        let chosen = earlier.or(changed).or(taken.clone().next());
+        etag(&chosen.map_or(self.shown(), |[before, _]| before.shown.clone()))
+    }
+}
+
+fn all() -> Selection {
+    Selection { may_overwrite: true, ..Selection::default() }
+}
+
+async fn an_undelete_gives_what_the_key_showed_and_a_second_changes_nothing(db: &Scratch) {
+    let (ledger, mut restored) = (open(db, ClusterVersion::newest()).await, 0);
+    for seed in 0..60 {
+        let (key, mut random) = (Key::new(&ledger, seed).await, StdRng::seed_from_u64(seed));
+        let (mut model, mut dates, mut edits) = (Model::default(), vec![], vec![]);
+        for nth in 0..30 {
+            let (at, mut by) = (next_date().await, TOKENS.choose(&mut random).copied());
+            dates.push(at);
+            let versions = key.versions().await;
+            let selection = Selection {
+                since: dates.choose(&mut random).copied().filter(|_| random.random()),
+                by: TOKENS.choose(&mut random).filter(|_| random.random()).map(|it| it.to_string()),
+                undeletes: random.random_bool(0.2),
+                ..all()
+            };
+            let edit = match random.random_range(0..20) {
+                _ if nth == seed % 3 && seed % 4 > 0 => Some(Edit::Turn(Versioning::Enabled)),
+                0 if seed % 4 > 1 => Some(Edit::Turn(Versioning::Enabled)),
+                1 | 2 if seed % 4 > 1 => Some(Edit::Turn(Versioning::Suspended)),
+                3 => etag(&model.shown()).map(Edit::Put),
+                4..=6 => Some(Edit::Delete),
+                7..=9 => versions.first().copied().map(Edit::Remove),
+                10 => versions.choose(&mut random).copied().map(Edit::Remove),
+                11 => {
+                    by = None;
+                    versions.iter().skip(1).next_back().copied().map(Edit::Remove)
+                }
+                12..=15 => {
+                    let edit = key.to_restore(&selection).await;
+                    if edit.is_none() && !model.shows_an_undeletes_work() {
+                        let (due, shown) = (model.after_undelete(&selection), etag(&model.shown()));
+                        assert_eq!(shown, due, "seed {seed}: {selection:?} after {edits:?}");
+                    }
+                    edit
+                }
+                _ => Some(Edit::Put(nth.to_string())),
+            };
+            let Some(edit) = edit else { continue };
+            edits.push((at, by, edit.clone()));
+            let is_undelete = matches!(edit, Edit::Restore(_));
+            let shown = key.edit(by, edit).await;
+            if is_undelete {
+                let case = format!("seed {seed}: {selection:?} in {edits:?}");
+                assert_eq!(etag(&shown), model.after_undelete(&selection), "{case}");
+                let mut spared = BTreeSet::from_iter(key.versions().await);
+                spared.extend(versions.first());
+                assert!(versions.iter().all(|it| spared.contains(it)), "{case}");
+                // A window such as `1h` has moved on by the second run.
+                let later =
+                    dates.iter().filter(|&&it| selection.since.is_some_and(|since| it > since));
+                for since in later.map(|&it| Some(it)).chain([selection.since]) {
+                    let again = key.to_restore(&Selection { since, ..selection.clone() }).await;
+                    assert!(again.is_none(), "{case}, and again since {since:?}");
+                }
+                restored += 1;
+            }
+            if shown != model.shown() {
+                let action = Action { at, by: by.map(String::from) };
+                model.0.push(Change { action, is_undelete, shown });
+            }
+        }
+    }
+    assert!(restored > 80, "only {restored} undeletes did anything");
+}
+
+/// A digit is put, `-` deletes, `^` with a digit removes the version that is so far down, and `E` and `S`
+/// enable and suspend versioning. Gives the versions that were put.
+async fn play(key: &Key<'_>, by: &str, edits: &str) -> Vec<VersionId> {
+    let mut put = vec![];
+    for word in edits.split(' ') {
+        next_date().await;
+        let edit = match word.as_bytes() {
+            b"E" => Edit::Turn(Versioning::Enabled),
+            b"S" => Edit::Turn(Versioning::Suspended),
+            b"-" => Edit::Delete,
+            [b'^', depth] => Edit::Remove(key.versions().await[usize::from(depth - b'0')]),
+            _ => Edit::Put(word.into()),
+        };
+        let shown = key.edit(Some(by), edit).await;
+        put.extend(shown.filter(|(etag, _)| etag == word).map(|(_, version)| version));
+    }
+    put
+}
+
+async fn a_removal_by_the_last_release_is_undone_unless_it_may_have_been_a_pruning(db: &Scratch) {
+    let ledger = open(db, ClusterVersion::oldest()).await;
+    for (nth, (edits, step, value)) in (0..).zip([
+        ("0 1", Step::Replace, 0),
+        ("0 - 1", Step::Replace, 0),
+        ("0 1 E", Step::Replace, 0),
+        ("E 0 1", Step::Replace, 0),
+        ("S 0 1", Step::Replace, 0),
+        ("E 0 1 2 ^2", Step::Replace, 1),
+        ("E 0 1 - ^2", Step::Restore, 1),
+        ("E 0 - ^1", Step::Restore, 0),
+        ("E 0 1 ^0 -", Step::Restore, 0),
+        ("E 0 1 ^0 ^0", Step::Restore, 1),
+        ("E 0 1 ^0", Step::Keep, 1),
+    ]) {
+        let key = Key::new(&ledger, nth).await;
+        let put = play(&key, "ada", edits).await;
+        let planned = key.plan(&all()).await.map(|(step, it)| (step, it.version));
+        assert_eq!(planned, Some((step, put[value])), "{edits}");
+    }
+}
+
+async fn a_token_cannot_bury_a_version_under_its_own_history(db: &Scratch) {
+    let ledger = open(db, ClusterVersion::newest()).await;
+    let key = Key::new(&ledger, "reels").await;
+    let master = play(&key, "ada", "E 0").await[0];
+    play(&key, "bob", &("- ^0 ".repeat(150) + "1 -")).await;
+    let planned = key.plan(&Selection { by: Some("bob".into()), ..all() }).await;
+    assert_eq!(planned.unwrap().1.version, master);
+}
+
+async fn an_overwrite_in_a_suspended_bucket_leaves_an_old_versions_days_alone(db: &Scratch) {
+    let ledger = open(db, ClusterVersion::newest()).await;
+    for (bucket, edits, noncurrent) in [("b", "E 0 S 1", 1), ("a", "E 0 - S 1", 2)] {
+        let key = Key::new(&ledger, bucket).await;
+        let rule = Rule { is_enabled: true, noncurrent_days: Some(1), ..Rule::default() };
+        let rules = BucketSetting::Lifecycle(vec![rule]);
+        run(&ledger, |txn| txn.configure_bucket(bucket, rules).boxed()).await;
+        play(&key, "ada", edits).await;
+        // Any other day than the ledger's first shows whether their days begin anew.
+        db.execute(&format!("UPDATE kept_versions SET since_ms = {}", (10 * DAY).as_millis()));
+        play(&key, "ada", "2 - 3").await;
+        for (day, expected) in [(5, 0), (15, noncurrent)] {
+            let rules = ledger.reader().lifecycle_after("", day * DAY).await.unwrap().unwrap();
+            let due = ledger.reader().due_versions(&rules, vec![]).await.unwrap();
+            assert_eq!(due.found.len(), expected, "{edits} on day {day}");
+        }
+    }
+}
+
+async fn other_bytes_get_no_older_date_though_the_last_value_is_forgotten(db: &Scratch) {
+    let ledger = open(db, ClusterVersion::newest()).await;
+    let key = Key::new(&ledger, "reels").await;
+    play(&key, "ada", "0").await;
+    let since = Some(next_date().await);
+    play(&key, "ada", "1 -").await;
+    db.execute("DELETE FROM idempotency_keys");
+    key.edit(None, key.to_restore(&Selection { since, ..all() }).await.unwrap()).await;
+    let name = key.name.clone();
+    let found = run(&ledger, |txn| async move { txn.object(&name).await }.boxed()).await;
+    assert!(found.map(|(it, _)| it.modified.into()) >= since);
+}

@@ -1,0 +1,118 @@
+//! What a key has shown over time. A *spell* is a time for which one version was current. With versioning
+//! a version may have several, since it comes back when all that is newer has been removed.
+//!
+//! An edit's outcome says what it has changed of that, so that a replay gives the same.
+
+use std::time::SystemTime;
+
+use serde::{Deserialize, Serialize};
+use utoipa::ToSchema;
+
+use super::{Action, Object, Reason};
+use crate::{VersionId, fixity::Date};
+
+/// A time for which a version was its key's current one.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize, ToSchema)]
+pub struct Spell {
+    /// It orders a key's spells, whatever the clocks say.
+    pub place: VersionId,
+    pub began: Action,
+    pub ended: Action,
+    pub reason: Reason,
+    /// Release 0.2.0 has removed the version, and didn't record whether it was current.
+    pub is_doubtful: bool,
+}
+
+/// What an edit does to what its key shows.
+#[derive(Clone, Debug, Default, Serialize, Deserialize)]
+pub struct Effect {
+    /// It removes this version, which wasn't being shown. Any other that it hides was.
+    pub pruned: Option<VersionId>,
+    /// That of the version whose spell it ends.
+    pub ends: Option<Comeback>,
+    /// For the version that it uncovers, if there is one.
+    pub begins: Option<Comeback>,
+    /// An earlier version, whose date the new one has too.
+    pub shares_date_of: Option<VersionId>,
+}
+
+/// How a version became current again.
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub struct Comeback {
+    /// Its spell's.
+    pub place: VersionId,
+    pub action: Action,
+    /// The ID of the client's request.
+    pub request: Option<String>,
+    /// The latest that the key had shown.
+    pub last_date: SystemTime,
+}
+
+/// What an undelete was for. It marks the version that it writes, so that a second run changes nothing.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize, ToSchema)]
+#[serde(deny_unknown_fields)]
+pub struct Undoing {
+    /// It undoes edits from this time on.
+    pub since: Date,
+    /// Those were themselves undeletes.
+    pub undeletes: bool,
+}
+
+impl Comeback {
+    /// When the version `removed` goes. The key's `last` value is that one, unless that is a marker.
+    pub fn after(
+        removed: VersionId,
+        last: Option<&Object>,
+        action: Action,
+        request: Option<String>,
+    ) -> Comeback {
+        let place = VersionId::after(last.map(Object::place).max(Some(removed)), action.at.into());
+        let last_date = last.map_or(SystemTime::UNIX_EPOCH, Object::latest_date);
+        Comeback { place, action, request, last_date }
+    }
+}
+
+impl Object {
+    pub fn comeback(&self) -> Option<&Comeback> {
+        self.named.as_ref()?.comeback.as_deref()
+    }
+
+    pub fn undoing(&self) -> Option<Undoing> {
+        self.named.as_ref()?.undoing
+    }
+
+    /// That of its present spell.
+    pub fn place(&self) -> VersionId {
+        self.comeback().map_or(self.version(), |it| it.place)
+    }
+
+    /// Of all that its key has shown.
+    pub(super) fn latest_date(&self) -> SystemTime {
+        self.comeback().map_or(self.modified, |it| it.last_date.max(self.modified))
+    }
+
+    /// The same version in another spell, or with `None` as a noncurrent one.
+    pub fn with_comeback(mut self, comeback: Option<Comeback>) -> Object {
+        if comeback.is_some() || self.named.is_some() {
+            let named = self.named_mut();
+            (named.comeback, named.undoing) = (comeback.map(Box::new), None);
+        }
+        self
+    }
+
+    pub fn with_undoing(mut self, undoing: Option<Undoing>) -> Object {
+        self.named.iter_mut().for_each(|named| named.undoing = undoing);
+        self
+    }
+
+    pub fn with_shared_date(mut self) -> Object {
+        self.named_mut().shares_date = true;
+        self
+    }
+
+    /// For a reader who has asked for it by its ID, and so can't have had another of its key's values.
+    pub fn by_itself(mut self) -> Object {
+        self.named.iter_mut().for_each(|named| named.shares_date = false);
+        self.with_comeback(None)
+    }
+}
