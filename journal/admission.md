@@ -83,7 +83,7 @@ With ten gateways before a cluster of 20 stripes a second, their first limits al
 - On saturated processors, a change with 30 crashes in a flood took 60, 15 and 61 s of a bound of 24 to 26, in three earlier versions. The last version has been tried only in the simulator, where it keeps the bound. Repair has no sure share of a processor.
 - A flood of 200 whole reads a second on those four cores left about 10 MB/s of reads, and half of the usual uploads. Since then a read is refused before its lookup, which has not been measured.
 - There the bottleneck is mostly named as the ledger, since the coordinators share the cores.
-- `shardtide`'s own commands back off at random, and don't read `Retry-After`.
+- `shardtide`'s own commands backed off at random, and didn't read `Retry-After`. They [do now](bugs/retry-after.md).
 
 ## Metrics and limits in release 0.2
 

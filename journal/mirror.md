@@ -18,8 +18,10 @@ None of the options was built or timed. They were judged by their failures.
 
 **What it costs.** Versions have other IDs in the copy. They can only be added at the end, so if an old one is missing, all after it are added again, though no bytes are sent twice.
 Without `--delete`, a version that becomes current again is added again. Each event for a key reads all of its versions, so one with thousands is slow.
-A deletion or an edit at the second site goes unnoticed by `--follow` until the key's next event, or a run without it. Without versioning, a value that is replaced before the mirror looks is never copied.
+Without versioning, a value that is replaced before the mirror looks is never copied.
 
 **A wrong guess.** The lag first counted from the process's start, so a mirror that kept restarting would have seemed close behind. It is now infinite until a time is known at which the copy was in step.
+
+That design still harmed its copy in five ways. [A later page](mirror-safety.md) has what was added.
 
 **Tests.** `mirror::` in the cluster tests, and a check of the plan on every pair of histories of up to four versions. It has not been run over a long or slow line.

@@ -96,7 +96,7 @@ class Histories(Sites):
         self.assertTrue(all(it in rest for it in ours), (ours, theirs))
 
     def play(self, original, copy):
-        seed = f"{os.environ.get('MIRROR_SEED', 1)} {original} {copy}"
+        seed = f"{os.environ.get('MIRROR_SEED', '1')} {original} {copy}"
         dice, self.faults, self.turn = random.Random(seed), random.Random(seed), threading.Lock()
         self.ever, self.given_up, self.copied = set(), set(), set()
         self.bodies, self.held, self.wrong = [b"slate"], [], []

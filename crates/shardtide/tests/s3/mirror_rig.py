@@ -9,7 +9,7 @@ import unittest
 import uuid
 
 from botocore.exceptions import ClientError
-from rig import CLUSTER, client
+from rig import client
 
 SECOND = json.loads(pathlib.Path(os.environ["SECOND_CLUSTER"], "cluster.json").read_text())
 ORIGINAL, COPY = client(), client(SECOND["s3"]["endpoints"][0], SECOND["s3"])
