@@ -1,4 +1,4 @@
-# history-3: SQLite builds on a commit whose sync failed (open)
+# history-3: SQLite built on a commit whose sync had failed
 
 **Found by** an independent check of recorded histories, on a807bacb.
 
@@ -12,6 +12,11 @@ The same power cuts lose nothing if no sync has failed. It is a race: the script
 The rest is inferred. Linux goes on showing pages whose writing failed, so the recovery accepts the failed commit, and later ones go behind a hole that nothing writes again.
 A checkpoint that happens to succeed in between hides it. In one run a copy of the files had 43 blobs before the power cut, and 38 after. How the database becomes malformed was not traced.
 
-**Suggested fix.** Before a writer's first transaction, have it checkpoint and truncate the log, and go on only if that succeeds. Keeping a connection open is not enough, since a restart recovers the log too.
+**Fix.** When a writer first has the lock, it writes the whole log over itself and syncs it, and adds nothing unless that succeeds. So whatever a recovery has accepted is on the disk.
 
-**Test.** [sqlite-builds-on-a-commit-whose-sync-failed.py](../../tests/regression/disks/sqlite-builds-on-a-commit-whose-sync-failed.py).
+A checkpoint that truncates the log was the first idea. It waits for every reader, so a backup would keep a coordinator from starting. And a power cut during it would replay the log up to the hole, over pages from beyond it, which may be how the database became malformed.
+Keeping a connection open is not enough, since a restart recovers the log too.
+
+**Cost.** A write of the log, usually under 4 MB, each time that a coordinator connects to SQLite.
+
+**Test.** [sqlite-builds-on-a-commit-whose-sync-failed.py](../../tests/regression/disks/sqlite-builds-on-a-commit-whose-sync-failed.py), which CI runs. With the fix, 75 rounds lost nothing.

@@ -7,6 +7,7 @@
 //! This is the coordinator's end. It sends the ledger's path, and then one statement at a time.
 
 mod holder;
+mod log;
 mod messages;
 mod serve;
 

@@ -12,12 +12,13 @@ use std::{
     time::Duration,
 };
 
-use rusqlite::{Batch, Connection, fallible_iterator::FallibleIterator};
+use rusqlite::{Batch, Connection, TransactionState, fallible_iterator::FallibleIterator};
 use rustix::process::{Signal, set_parent_process_death_signal};
 use tokio::time::Instant;
 
 use super::{
     holder::LockWatch,
+    log,
     messages::{Answer, BlockingChannel, Statement, Value},
 };
 use crate::{
@@ -36,16 +37,25 @@ pub async fn serve_as_writer() -> io::Result<()> {
     channel.send(&Answer::End(db.as_ref().map(drop).map_err(ToString::to_string)))?;
     // The coordinator has been told why, and logs it.
     let Ok(db) = db else { return Ok(()) };
-    let mut watch = LockWatch::new(db.path().unwrap_or(&path));
+    let path = db.path().unwrap_or(&path).to_owned();
+    let mut watch = LockWatch::new(&path);
     let serve = move || {
         // Closing it rolls back what is open, which must not wait for the channel's last flush.
         let db = db;
+        let mut is_log_on_disk = false;
         while let Some(statement) = next_message(&mut channel, db.is_autocommit()) {
             let end = match run(&db, statement, &mut channel) {
                 Ok(()) => Ok(()),
                 Err(Failure::Database(why)) => Err(without_sql(why)),
                 Err(Failure::Channel(why)) => return Err(why),
             };
+            if !is_log_on_disk && has_write_lock(&db) {
+                if let Err(why) = log::write_again(&path) {
+                    let why = format!("disk I/O error in the ledger's log: {why}");
+                    return channel.send(&Answer::End(Err(why)));
+                }
+                is_log_on_disk = true;
+            }
             channel.send(&Answer::End(end))?;
         }
         Ok(())
@@ -61,6 +71,10 @@ fn open(path: &str) -> rusqlite::Result<Connection> {
     db.busy_handler(Some(wait_for_lock))?;
     db.execute_batch(SQLITE.setup)?;
     Ok(db)
+}
+
+fn has_write_lock(db: &Connection) -> bool {
+    db.transaction_state(None::<&str>) == Ok(TransactionState::Write)
 }
 
 /// Says whether to try again. Most transactions are over in a millisecond, so the first pauses are short.
