@@ -191,6 +191,7 @@ impl Writes {
         }
         if self.records_settings {
             txn.record_all_settings();
+            txn.record_all_secrets().await?;
         }
         txn.forget_old_commits(self.vouched);
         txn.set_short_document(VERSION, &self.version);

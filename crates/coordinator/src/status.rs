@@ -185,6 +185,7 @@ fn status(summary: &LedgerSummary, liveness: &Liveness, change: Option<Progress>
         processes: vec![],
         nodes,
         left_out: fleet.left_out.keys().cloned().collect(),
+        left_out_at: fleet.left_out_nodes().map(|it| it.profile.into()).collect(),
         plan_warnings: vec![],
         read_back_turns: fleet.settings.read_back_turns.0,
         scale_model: fleet.settings.scale_model,

@@ -111,6 +111,11 @@ impl Txn {
         ));
     }
 
+    pub(crate) fn drop_settings_of(&mut self, bucket: &Bucket) {
+        let delete = "DELETE FROM bucket_settings WHERE bucket = $1 AND created_ns = $2";
+        self.db.write(sql!(delete, bucket.name.as_bytes(), created_ns(bucket)));
+    }
+
     pub(crate) fn drop_settings_of_earlier_buckets(&mut self, bucket: &Bucket) {
         let delete = "DELETE FROM bucket_settings WHERE bucket = $1 AND created_ns <> $2";
         self.db.write(sql!(delete, bucket.name.as_bytes(), created_ns(bucket)));

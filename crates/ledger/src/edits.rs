@@ -6,7 +6,7 @@ use futures::FutureExt;
 use protocol::{
     CommitNumber, ContentId,
     catalog::Shown,
-    edits::{Made, Outcome, PROMISED_FOR, Premise, Row, RowId},
+    edits::{Enrolled, Made, Outcome, PROMISED_FOR, Premise, Row, RowId},
     fleet::Fleet,
 };
 use sqlx::{AssertSqlSafe, query, query_as, query_scalar, raw_sql};
@@ -72,6 +72,7 @@ pub(crate) fn row_after(previous: RowId) -> Row {
         retired_in: None,
         events: vec![],
         made: None,
+        enrolled: vec![],
         follows_a_loss: false,
     }
 }
@@ -135,7 +136,25 @@ impl Txn {
         self.add_row(RowId::origin(CommitNumber(began as u64)), vec![]).await.map(drop)
     }
 
+    /// For a rebuild with no backup, which has only the rows that haven't expired.
+    pub async fn record_all_secrets(&mut self) -> Result<()> {
+        let ended = self.fleet().roll().ended;
+        let working = self.fleet().enrolled().filter(|it| !ended.serials.contains(&it.serial));
+        self.record_secrets(working.collect()).await
+    }
+
+    async fn record_secrets(&mut self, enrolled: Vec<Enrolled>) -> Result<()> {
+        for enrolled in enrolled.chunks(256) {
+            let previous = self.newest_edit().await?.unwrap_or_default();
+            self.insert_row(Row { enrolled: enrolled.into(), ..row_after(previous) }).await?;
+        }
+        Ok(())
+    }
+
     pub(crate) async fn record_retirements(&mut self, new: &Fleet, old: &Fleet) -> Result<()> {
+        if self.outcomes.is_some() {
+            self.record_secrets(new.enrolled_since(old)).await?;
+        }
         let (retirements, leavers) = (new.retirements_since(old), new.leavers_since(old));
         if retirements.is_empty() && leavers.is_empty() || self.outcomes.is_none() {
             return Ok(());
@@ -146,10 +165,16 @@ impl Txn {
         self.insert_row(row).await.map(drop)
     }
 
-    pub(crate) async fn record_tokens(&mut self, previous: RowId) -> Result<()> {
+    pub(crate) async fn record_tokens(
+        &mut self,
+        previous: RowId,
+        follows_a_loss: bool,
+    ) -> Result<()> {
         let tokens = Some(self.access().working());
         let begins_anew = self.newest_edit().await?.is_none();
-        self.insert_row(Row { tokens, begins_anew, ..row_after(previous) }).await.map(drop)
+        self.insert_row(Row { tokens, begins_anew, follows_a_loss, ..row_after(previous) })
+            .await
+            .map(drop)
     }
 
     /// An earlier version's rebuild dropped tokens without a word in the record. This makes up for that,
@@ -162,7 +187,7 @@ impl Txn {
         {
             self.fleet_mut().history.has_noted_tokens = true;
             let previous = self.newest_edit().await?.unwrap_or_default();
-            self.record_tokens(previous).await?;
+            self.record_tokens(previous, false).await?;
         }
         Ok(())
     }

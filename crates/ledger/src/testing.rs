@@ -275,7 +275,7 @@ fn locate(program: &str) -> PathBuf {
 /// As a later program does when its upgrade is finished.
 pub async fn raise_to_the_next_version(ledger: &crate::Ledger) {
     let raise = ledger.decide(|txn| {
-        let version = protocol::ClusterVersion(txn.fleet().version.0 + 1);
+        let version = protocol::ClusterVersion(protocol::ClusterVersion::newest().0 + 1);
         txn.fleet_mut().version = version;
         txn.record_command(protocol::events::Audited::command(&protocol::upgrade::FinishUpgrade {
             version,

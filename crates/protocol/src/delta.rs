@@ -35,7 +35,9 @@ pub struct BadDelta;
 
 /// Names a value by its contents, and by default none. If two versions of the program disagree on a
 /// digest, the value is sent whole.
-#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Hash, Serialize, Deserialize)]
+#[derive(
+    Clone, Copy, Debug, Default, PartialEq, Eq, PartialOrd, Ord, Hash, Serialize, Deserialize,
+)]
 pub struct Digest(u64);
 
 impl Digest {

@@ -23,7 +23,7 @@ use crate::{
     },
     events::Event,
     fixity::Date,
-    fleet::Setting,
+    fleet::{Profile, Setting},
 };
 
 calls! {
@@ -125,9 +125,19 @@ pub struct Row {
     /// Earlier versions don't say.
     #[serde(default)]
     pub made: Option<Made>,
-    /// A rebuild made it, which went on without some edits, and so disabled every lifecycle rule.
+    /// A rebuild made it that may have lacked the last edits, which no gap would show to the next.
     #[serde(default)]
     pub follows_a_loss: bool,
+    /// So that a secret can be ended though a rebuild has left its node out, and no backup has it.
+    #[serde(default)]
+    pub enrolled: Vec<Enrolled>,
+}
+
+/// A node that has joined with a secret of its own.
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub struct Enrolled {
+    pub profile: Profile,
+    pub serial: Serial,
 }
 
 /// Where in a ledger's history a row was made.

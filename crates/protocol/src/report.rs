@@ -5,7 +5,7 @@ use utoipa::ToSchema;
 
 use crate::{
     Certificate, ClusterId, ContentId, Epoch, Grant, PublicKey, Role, Scope, fixity::Date,
-    fleet::Fault, processes::ProcessStatus,
+    fleet::Fault, fleet::Profile, processes::ProcessStatus,
 };
 
 /// The answer to an upload.
@@ -69,6 +69,32 @@ pub struct Status {
     /// The cluster is only for timing, and may have more turns than are safe.
     #[serde(default)]
     pub scale_model: bool,
+    /// Where those of `left_out` were, as far as that is known.
+    #[serde(default)]
+    pub left_out_at: Vec<NodePlace>,
+}
+
+#[derive(Clone, Debug, PartialEq, Serialize, Deserialize, ToSchema)]
+pub struct NodePlace {
+    pub name: String,
+    pub address: String,
+    pub domain: String,
+}
+
+impl From<Profile> for NodePlace {
+    fn from(Profile { name, address, domain, .. }: Profile) -> NodePlace {
+        NodePlace { name, address, domain }
+    }
+}
+
+impl NodePlace {
+    pub fn host(&self) -> &str {
+        host_of(&self.address)
+    }
+}
+
+fn host_of(address: &str) -> &str {
+    address.rsplit_once(':').map_or(address, |(host, _)| host)
 }
 
 /// How far a change has come.
@@ -156,7 +182,7 @@ pub struct NodeStatus {
 
 impl NodeStatus {
     pub fn host(&self) -> &str {
-        self.address.rsplit_once(':').map_or(&self.address, |(host, _)| host)
+        host_of(&self.address)
     }
 
     /// It has a fault, and somebody should still care. It may have been replaced already.

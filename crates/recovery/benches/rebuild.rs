@@ -44,7 +44,7 @@ async fn rebuild(ledger: String, nodes: Vec<String>) {
         ledger,
         nodes,
         settings: settings(PageSize::default()),
-        consent: Default::default(),
+        consent: recovery::Consent { record: true, ..Default::default() },
     };
     let (began, mut current) = (Instant::now(), None::<(Status, Instant)>);
     let time_stage = |status: Status| match current {

@@ -13,6 +13,7 @@ use protocol::{
 
 use crate::{
     Consent, blobs,
+    branches::is_within,
     progress::{Progress, Stage},
 };
 
@@ -26,11 +27,12 @@ pub async fn rows_after(
     after: Option<RowId>,
     tell: &(dyn Fn(String) + Sync),
 ) -> Result<Vec<Row>> {
-    let mut rows = remains.rows_after(after).await?;
-    let is_bypassed = |id| {
-        let spans = &progress.bypassed;
-        spans.get(spans.partition_point(|it| it.end <= id)).is_some_and(|it| it.contains(&id))
-    };
+    let rows = remains.rows_after(after).await?.into_iter();
+    let mut rows = Vec::from_iter(rows.map(|(row, is_own)| match &progress.verdicts {
+        Some(verdicts) => verdicts.apply_to(row, is_own, tell),
+        None => row,
+    }));
+    let is_bypassed = |id| is_within(&progress.bypassed, id);
     for row in rows.iter_mut().filter(|row| progress.has_every_edit && is_bypassed(row.id)) {
         for blob in BTreeSet::from_iter(row.outcomes.iter().filter_map(|it| it.claims())) {
             let manifests = remains.manifests_of(blob).await?;

@@ -2,27 +2,30 @@
 
 use std::{
     collections::{BTreeMap, BTreeSet},
-    ops::{Range, RangeInclusive},
+    ops::Range,
 };
 
-use anyhow::{Result, bail};
+use anyhow::{Result, ensure};
 use futures::future::try_join_all;
 use ledger::Remains;
 use protocol::{
     ClusterId, ClusterVersion, CommitNumber, DiskId, PublicKey, Serial, TokenHash,
-    edits::{ListEdits, Outcome, PROMISED_FOR, Place, Row, RowId, RowPage},
+    edits::{Enrolled, ListEdits, Outcome, PROMISED_FOR, Place, Row, RowId, RowPage},
     encoding,
-    fleet::Setting,
 };
 
 use crate::{
     Consent,
     nodes::{Node, Nodes},
     progress::{Progress, Undone},
+    settings::RecordedSettings,
 };
 
 /// Each answer is about a megabyte.
 const NODES_AT_ONCE: usize = 32;
+
+const RESTORE: &str = "Check the ledger's address, and restore the latest backup there";
+const LOCKS_GO_TOO: &str = "That also loses every Object Lock that they had set, even for compliance, and every legal hold";
 
 /// The rows that follow the last one that the ledger is sure of. Only their IDs are in memory.
 pub struct Record {
@@ -42,8 +45,9 @@ pub struct Record {
     leavers: BTreeMap<DiskId, (RowId, bool)>,
     /// The commits of those rows.
     retired_in: BTreeMap<RowId, CommitNumber>,
-    /// By its name, each setting's last value, and the row that has it.
-    settings: BTreeMap<&'static str, (RowId, Setting)>,
+    pub settings: RecordedSettings,
+    /// By its name, each node's last secret, and the row that has it.
+    enrolled: BTreeMap<String, (RowId, Enrolled)>,
     /// The highest in any row.
     version: ClusterVersion,
     /// By the commit number at which the ledger had last been rebuilt.
@@ -58,10 +62,10 @@ pub struct Record {
     firsts: BTreeSet<RowId>,
     /// The nodes' last rows that no page has ended with.
     unseen: BTreeSet<RowId>,
-    /// The rows that have an edit with a condition, and their commits.
-    conditional: BTreeMap<RowId, CommitNumber>,
-    /// By their rows.
-    attestations: BTreeMap<RowId, RangeInclusive<CommitNumber>>,
+    /// The rows that have an edit with a condition.
+    conditional: BTreeSet<RowId>,
+    /// The last row of a rebuild that may have lacked the last edits.
+    last_loss: Option<RowId>,
     /// The rows that no node has, with a hold that was made on a ledger that none had vouched for.
     unanswered: BTreeSet<RowId>,
 }
@@ -123,7 +127,8 @@ impl Record {
             retirements,
             leavers: BTreeMap::new(),
             retired_in: BTreeMap::new(),
-            settings: BTreeMap::new(),
+            settings: RecordedSettings::default(),
+            enrolled: BTreeMap::new(),
             version: ClusterVersion::default(),
             histories: BTreeMap::new(),
             tokens_from: None,
@@ -131,8 +136,8 @@ impl Record {
             grants: BTreeMap::new(),
             firsts: BTreeSet::new(),
             unseen: nodes.all.iter().map(|node| node.last_edit).collect(),
-            conditional: BTreeMap::new(),
-            attestations: BTreeMap::new(),
+            conditional: BTreeSet::new(),
+            last_loss: None,
             unanswered: BTreeSet::new(),
         };
         let mut places = Vec::from_iter(nodes.all.iter().map(|node| (node, Place::default())));
@@ -167,7 +172,7 @@ impl Record {
             record.rows = record.rows.split_off(&first);
             record.retirements.retain(|_, (row, _)| *row >= first);
             record.leavers.retain(|_, (row, _)| *row >= first);
-            record.settings.retain(|_, (row, _)| *row >= first);
+            record.settings.forget_before(first);
             remains.forget_edits_before(first, progress).await?;
         }
         Ok(record)
@@ -229,15 +234,15 @@ impl Record {
                 let last = self.grants.entry(*token).or_default();
                 *last = row.id.max(*last);
             }
-            if let Outcome::Setting { setting } = *outcome
-                && self.settings.get(setting.name()).is_none_or(|(last, _)| *last <= row.id)
-            {
-                self.settings.insert(setting.name(), (row.id, setting));
+        }
+        self.settings.note(row);
+        for node in &row.enrolled {
+            if self.enrolled.get(&node.profile.name).is_none_or(|(last, _)| *last < row.id) {
+                self.enrolled.insert(node.profile.name.clone(), (row.id, node.clone()));
             }
         }
-        let premise = row.outcomes.iter().find_map(Outcome::premise);
-        self.conditional.extend(premise.map(|(_, it)| (row.id, it.commit_number)));
-        self.attestations.extend(row.attests.clone().map(|it| (row.id, it)));
+        self.conditional.extend(row.outcomes.iter().find_map(Outcome::premise).map(|_| row.id));
+        self.last_loss = self.last_loss.max(row.follows_a_loss.then_some(row.id));
         self.retired_in.extend(row.retired_in.map(|it| (row.id, it)));
         for it in &row.retirements {
             let last = self.retirements.entry(it.serial).or_default();
@@ -276,24 +281,6 @@ impl Record {
         spans
     }
 
-    /// The rows with a condition that no later one of their history attests. None was confirmed.
-    fn unattested(&self) -> BTreeSet<RowId> {
-        let mut left = self.conditional.clone();
-        // Each goes back from row to row. Those that meet go on as one.
-        let walks = self.attestations.iter().map(|(&id, it)| ((id, *it.start()), *it.end()));
-        let mut walks = BTreeMap::from_iter(walks);
-        while let Some(((id, from), through)) = walks.pop_last() {
-            if left.get(&id).is_some_and(|it| (from..=through).contains(it)) {
-                left.remove(&id);
-            }
-            if let Some(&previous) = self.rows.get(&id).filter(|&&it| it < id) {
-                let last = walks.entry((previous, from)).or_default();
-                *last = through.max(*last);
-            }
-        }
-        left.into_keys().collect()
-    }
-
     fn gaps(&self) -> Vec<Gap> {
         let last_before = |id| self.rows.range(..id).next_back().map_or(self.vouched, |it| *it.0);
         let is_missing = |id: &RowId| *id > self.vouched && !self.rows.contains_key(id);
@@ -323,8 +310,8 @@ impl Record {
         gaps
     }
 
-    /// Notes what the rest of the rebuild needs of it. A gap is refused, unless the operator has allowed
-    /// it. With no backup only one is that the right secret would close.
+    /// Notes what the rest of the rebuild needs of it. Any loss is refused, unless the operator has
+    /// allowed it.
     pub fn check(
         &self,
         has_backup: bool,
@@ -342,11 +329,14 @@ impl Record {
         // The first too may have branched off, before rows that the backup has.
         let pairs = [&self.vouched].into_iter().chain(self.rows.keys()).zip(self.rows.values());
         let breaks = pairs.filter(|(id, previous)| id != previous).count();
-        progress.is_one_history = gaps.is_empty() && breaks == 0;
+        // The ledger that such a rebuild left knew nothing of the edits that it lacked.
+        let follows_a_loss = self.tokens_listed.or(self.tokens_from).is_some();
+        progress.is_one_history = gaps.is_empty() && breaks == 0 && !follows_a_loss;
+        progress.lacked_edits = self.last_loss.map(|it| format!("of the last moments before {it}"));
         // In one history every premise holds, and a gap by itself is one break. The attestation of a row
         // from before a gap may be in it.
         let is_judged = breaks > usize::from(!gaps.is_empty());
-        progress.unattested = if is_judged { self.unattested() } else { BTreeSet::new() };
+        progress.unattested = if is_judged { self.conditional.clone() } else { BTreeSet::new() };
         progress.unattested.retain(|&id| Some(id) >= progress.gap);
         progress.rows_collected = self.collected;
         progress.unanswered = self.unanswered.clone();
@@ -362,9 +352,15 @@ impl Record {
             disks: self.undone(&self.leavers, gap),
         };
         progress.version = self.version;
-        progress.settings = self.settings.values().map(|&(_, setting)| setting).collect();
+        progress.enrolled = self.enrolled.values().map(|(_, node)| node.clone()).collect();
         if gaps.is_empty() {
             if !progress.has_a_record {
+                ensure!(
+                    consent.record,
+                    "nothing was changed: this database is empty, and these nodes have no record of the \
+                     edits of buckets, names, holds and tokens. {RESTORE}. If there is none, \
+                     --abandon-edits goes on without them. {LOCKS_GO_TOO}"
+                );
                 (consent.tell)(
                     "With no backup and no record, no name, hold or token is left".into(),
                 );
@@ -384,14 +380,14 @@ impl Record {
         let more =
             (gaps.len() > GAPS_NAMED).then(|| format!("in {} more gaps", gaps.len() - GAPS_NAMED));
         let spans = Vec::from_iter(spans.chain(more)).join(", and ");
-        let has_unsigned = self.unsigned.keys().any(|id| !self.rows.contains_key(id));
-        if (has_backup || has_unsigned) && !consent.edits {
-            bail!(
-                "nothing was changed: neither the backup nor these nodes have the edits of buckets, \
-                 names, holds and tokens {spans}. Restore a newer backup. If there is none, \
-                 --abandon-edits goes on without them, and drops every token that is older"
-            );
-        }
+        ensure!(
+            consent.edits,
+            "nothing was changed: neither {} nor these nodes have the edits of buckets, names, holds \
+             and tokens {spans}. {}. If there is none, --abandon-edits goes on without them, and drops \
+             every token that is older. {LOCKS_GO_TOO}",
+            if has_backup { "the backup" } else { "this empty database" },
+            if has_backup { "Restore a newer backup" } else { RESTORE },
+        );
         let and_end = progress.lacks_edits.take().map(|it| format!(", and those {it}"));
         progress.lacks_edits = Some(spans + &and_end.unwrap_or_default());
         Ok(())

@@ -10,6 +10,7 @@ use ledger::Remains;
 use protocol::{
     ClusterVersion, CommitNumber, Epoch, History, NodeId, Notary, PublicKey, RebuildId, Scanned,
     Secrets, Serial, Shard, Slice, Volume,
+    edits::Enrolled,
     fleet::{Assignment, Contents, Fleet, Profile, Reading, Setting, Settings, Usage},
 };
 
@@ -236,7 +237,8 @@ pub fn recover(
         fleet.members[node.index()].leaving = true;
     }
     keep_secrets_ended(&mut fleet, nodes, backup, progress);
-    backup.into_iter().for_each(|backup| keep_track_of_secrets(&mut fleet, backup));
+    let enrolled = backup.into_iter().flat_map(Fleet::enrolled).chain(progress.enrolled.clone());
+    keep_track_of_secrets(&mut fleet, enrolled);
     let mut presumed_retired = progress.presumed_retired.clone();
     presumed_retired.retain(|name| fleet.find(name).is_some());
     fleet.set_leaving(&Vec::from_iter(presumed_retired.iter().cloned()), true)?;
@@ -356,15 +358,20 @@ fn keep_secrets_ended(
     }
 }
 
-/// Each secret that works in the backup must be a member's, or have ended, or be one that an operator
-/// can end.
-fn keep_track_of_secrets(fleet: &mut Fleet, backup: &Fleet) {
-    let members =
-        backup.members.iter().filter_map(|it| Some((it.profile.name.clone(), it.serial?)));
-    for (name, serial) in members.chain(backup.left_out.clone()) {
-        match fleet.find(&name).map(|node| &mut fleet.members[node.index()].serial) {
+/// Each secret that has worked, by the backup or the record, must be a member's, or have ended, or be one
+/// that an operator can end. Of two with one name, the later has replaced the earlier.
+fn keep_track_of_secrets(fleet: &mut Fleet, enrolled: impl Iterator<Item = Enrolled>) {
+    for Enrolled { profile, serial } in enrolled {
+        match fleet.find(&profile.name).map(|node| &mut fleet.members[node.index()].serial) {
             _ if fleet.ended.contains(serial) => {}
-            None => _ = fleet.left_out.insert(name, serial),
+            None => {
+                let earlier = fleet.left_out.insert(profile.name.clone(), serial);
+                earlier
+                    .filter(|&it| it != serial)
+                    .into_iter()
+                    .for_each(|it| fleet.ended.insert(it));
+                fleet.left_out_profiles.insert(profile.name.clone(), profile);
+            }
             Some(own) if own.is_none_or(|own| own == serial) => *own = Some(serial),
             Some(_) => fleet.ended.insert(serial),
         }

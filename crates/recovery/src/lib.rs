@@ -13,7 +13,9 @@
 #![cfg_attr(not(test), warn(clippy::disallowed_methods, clippy::disallowed_types))]
 
 mod blobs;
+mod branches;
 mod claims;
+mod conflicts;
 mod coverage;
 mod edits;
 mod fleet;
@@ -25,6 +27,7 @@ mod progress;
 mod retired;
 mod roots;
 mod scan;
+mod settings;
 
 use std::{
     collections::{BTreeMap, BTreeSet},
@@ -88,6 +91,8 @@ pub struct Consent {
     pub volumes: Vec<Volume>,
     /// Those that are newer than the backup, and that the nodes' record lacks.
     pub edits: bool,
+    /// All edits, if there is no backup and the nodes have no record.
+    pub record: bool,
     /// The names or addresses of nodes that have retired, and `None` if the operator hasn't said.
     pub retired: Option<Vec<String>>,
     /// The operator says that no others have.
@@ -103,6 +108,7 @@ impl Default for Consent {
             blobs: false,
             volumes: vec![],
             edits: false,
+            record: false,
             retired: None,
             others_stay: false,
             tell: Box::new(drop),
@@ -272,6 +278,8 @@ impl Rebuild {
             // A confirmed row is on the holders of over 2f shards of that volume.
             progress.may_lack_last_edits = absent.get(&Volume(0)) > Some(&(2 * code.tolerance()));
             record.check(has_backup, &config.consent, &mut progress)?;
+            conflicts::judge(&mut remains, &mut progress).await?;
+            progress.settings = record.settings.last(has_backup, progress.verdicts.as_ref());
             (progress.has_edits, progress.keys) = (true, keys);
             let presumed = retired::presumed(&nodes, fleet::backup(&nodes, &remains)?, &progress);
             progress.presumed_retired.extend(presumed);
@@ -295,6 +303,12 @@ impl Rebuild {
             (config.consent.tell)(format!(
                 "Going on without the edits of buckets, names, holds and tokens {times}, and without \
                  any token that is older"
+            ));
+        }
+        if let Some(times) = &progress.lacked_edits {
+            (config.consent.tell)(format!(
+                "An earlier rebuild went on without the edits {times}. They are still missing, unless \
+                 the nodes that it lacked are listed now"
             ));
         }
         if let Some(times) = &remains.lacks_edits {
@@ -321,6 +335,7 @@ impl Rebuild {
         let dropped = progress.tokens_from.zip(record).map(|(first, record)| DroppedTokens {
             but: record.granted_from(first),
             is_gap_open: progress.gap == Some(RowId::MAX),
+            may_lack_last_edits: progress.may_lack_last_edits,
         });
         let (consent, has_taken_over) = (config.consent, false);
         Ok(Rebuild {
@@ -749,8 +764,13 @@ impl Rebuild {
         let rows = claims::rows_after(&mut self.remains, &self.progress, after, &self.consent.tell)
             .await?;
         let same = rows.last().map(|last| Stage::Replaying(Some(last.id)));
-        let progress = self.progress.advanced(rows.len(), same, Stage::Pruning(None));
-        self.remains.replay(how, after, rows, &progress, &self.consent.tell).await?;
+        let (mut progress, mut void) =
+            (self.progress.advanced(rows.len(), same, Stage::Pruning(None)), vec![]);
+        if let Some(verdicts) = &mut progress.verdicts {
+            void = verdicts.outcomes_to_take_back(&mut self.remains).await?;
+            verdicts.note_replayed(rows.last().map_or(RowId::MAX, |last| last.id));
+        }
+        self.remains.replay(how, after, void, rows, &progress, &self.consent.tell).await?;
         Ok(progress)
     }
 
@@ -819,7 +839,9 @@ impl Rebuild {
         if !fleet.has_a_plan {
             (consent.tell)("No plan fits these nodes, so no slice is moved. Add nodes".into());
         }
-        let lacks_edits = progress.lacks_edits.is_some() || remains.lacks_edits.is_some();
+        let lacks_edits = [&progress.lacks_edits, &progress.lacked_edits, &remains.lacks_edits]
+            .iter()
+            .any(|it| it.is_some());
         let fleet = |now| {
             let fleet = fleet.switched(is_weak, blobs, now);
             // A node may yet find slivers that were in no list, as when its disk can be read again.
@@ -828,7 +850,11 @@ impl Rebuild {
             Fleet { spared: if has_all { spared } else { all }, ..fleet }
         };
         // With no record there is no gap, so only that row tells the next rebuild.
-        let none = || DroppedTokens { but: BTreeSet::new(), is_gap_open: false };
+        let none = || DroppedTokens {
+            but: BTreeSet::new(),
+            is_gap_open: false,
+            may_lack_last_edits: false,
+        };
         let dropped = dropped.or_else(|| (!progress.has_a_record && !has_all).then(none));
         let (kept_for, access) =
             remains.finish(fleet, progress.lacks_edits.as_ref(), dropped).await?;

@@ -10,12 +10,13 @@ use protocol::{
     CommitNumber, ContentId, DiskId, Extent, HighWaterMark, Lease, PublicKey, Serial, Spared,
     Stripe, StripeId, Volume,
     catalog::Name,
-    edits::RowId,
+    edits::{Enrolled, RowId},
     fleet::{Member, Setting},
 };
 use serde::{Deserialize, Serialize};
 
 use crate::{
+    conflicts::Verdicts,
     coverage::Presumed,
     nodes::{Node, Nodes},
 };
@@ -103,7 +104,7 @@ pub struct Progress {
     /// Each row of the record follows the one before it.
     #[serde(default)]
     pub is_one_history: bool,
-    /// Rows whose conditions are [to be judged again](crate::edits::Record::unattested).
+    /// Rows whose conditions are to be judged again, since nothing attests them.
     #[serde(default)]
     pub unattested: BTreeSet<RowId>,
     /// Those of their edits whose conditions are false.
@@ -145,6 +146,15 @@ pub struct Progress {
     /// The cluster's, by the record of edits.
     #[serde(default)]
     pub version: protocol::ClusterVersion,
+    /// With none, every row is replayed.
+    #[serde(default)]
+    pub verdicts: Option<Verdicts>,
+    /// The times whose edits an earlier rebuild went on without, by the record of edits.
+    #[serde(default)]
+    pub lacked_edits: Option<String>,
+    /// The nodes' secrets that the record of edits has.
+    #[serde(default)]
+    pub enrolled: Vec<Enrolled>,
 }
 
 /// The retirements that the record of edits has as undone, each with the commit of that.
@@ -235,6 +245,9 @@ impl Progress {
             had_replaced: false,
             guesses_in_ledger: BTreeSet::new(),
             settings: vec![],
+            verdicts: None,
+            enrolled: vec![],
+            lacked_edits: None,
             version: Default::default(),
             abandoned: Abandoned::default(),
             has_rivals: false,
@@ -282,9 +295,9 @@ impl Progress {
     /// the backup's fleet.
     pub fn with_guesses_of(self, earlier: Option<Progress>) -> Progress {
         match earlier.filter(|it| it.had_replaced) {
-            Some(Progress { presumed_retired, guesses_in_ledger, had_replaced, .. }) => {
-                Progress { presumed_retired, guesses_in_ledger, had_replaced, ..self }
-            }
+            Some(Progress {
+                presumed_retired, guesses_in_ledger, had_replaced, verdicts, ..
+            }) => Progress { presumed_retired, guesses_in_ledger, had_replaced, verdicts, ..self },
             None => self,
         }
     }
@@ -326,6 +339,9 @@ impl Progress {
             had_replaced: self.had_replaced || self.stage.replaces(),
             guesses_in_ledger: self.guesses_in_ledger,
             settings: self.settings,
+            verdicts: self.verdicts,
+            enrolled: self.enrolled,
+            lacked_edits: self.lacked_edits,
             version: self.version,
             sources: self.sources,
             lacks_edits: self.lacks_edits,

@@ -98,7 +98,7 @@ impl Command {
                 let api = cluster.open()?;
                 let (names, retired) = match undo {
                     true => choice.names_to_keep(&api).await?,
-                    false => (choice.names(&api).await?, vec![]),
+                    false => (choice.names_to_retire(&api).await?, vec![]),
                 };
                 if !retired.is_empty() {
                     let why = format!(

@@ -53,7 +53,8 @@ pub struct Rebuild {
     /// Go on though these volumes lack more than f shards. Certified blobs may be lost
     #[arg(long, value_name = "VOLUME", value_delimiter = ',')]
     abandon_volumes: Vec<u16>,
-    /// Go on though the nodes' record of edits doesn't reach back to the backup. Older tokens are dropped
+    /// Go on though some edits are in neither a backup nor the nodes' record. Their names and locks are
+    /// lost, and older tokens are dropped
     #[arg(long)]
     abandon_edits: bool,
     /// Listed nodes that had retired, by name or address, and `none` if no others had. They are only
@@ -84,6 +85,7 @@ impl Command {
             blobs: flags.abandon_blobs,
             volumes: flags.abandon_volumes.into_iter().map(Volume).collect(),
             edits: flags.abandon_edits,
+            record: flags.abandon_edits,
             others_stay: flags.retired.iter().flatten().any(|it| it == "none"),
             retired: flags.retired.map(|all| all.into_iter().filter(|it| it != "none").collect()),
             tell: Box::new(move |text| line.suspend(|| _ = writeln!(io::stderr(), "{text}."))),

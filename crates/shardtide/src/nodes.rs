@@ -1,8 +1,10 @@
 //! Choosing nodes by name, machine or rack, and listing them.
 
+use std::collections::BTreeSet;
+
 use anyhow::{Result, ensure};
 use clap::builder::{PossibleValuesParser, TypedValueParser};
-use protocol::report::{NodeState, NodeStatus};
+use protocol::report::{NodePlace, NodeState, NodeStatus};
 
 use crate::{
     api::Api,
@@ -28,12 +30,17 @@ impl Choice {
         self.names.is_empty() && self.machines.is_empty() && self.racks.is_empty()
     }
 
-    /// Fails if any word matches nothing: a slip must not pass for a rack that is done with.
     fn among<'a>(&self, nodes: &'a [NodeStatus]) -> Result<Vec<&'a NodeStatus>> {
-        type Field = fn(&NodeStatus) -> &str;
+        let chosen = self.names_among(nodes.iter().map(place_of).collect())?;
+        Ok(nodes.iter().filter(|node| chosen.contains(&node.name)).collect())
+    }
+
+    /// Fails if any word matches nothing: a slip must not pass for a rack that is done with.
+    fn names_among(&self, nodes: Vec<NodePlace>) -> Result<BTreeSet<String>> {
+        type Field = fn(&NodePlace) -> &str;
         let ways: [(_, _, Field); 3] = [
             (&self.names, "called", |node| &node.name),
-            (&self.machines, "on the machine", NodeStatus::host),
+            (&self.machines, "on the machine", NodePlace::host),
             (&self.racks, "in the domain", |node| &node.domain),
         ];
         for (words, how, of) in ways {
@@ -42,40 +49,56 @@ impl Choice {
                 ensure!(known, "no node is {how} {word}; `shardtide nodes` lists them");
             }
         }
-        let chosen = |node: &&NodeStatus| {
+        let chosen = |node: &NodePlace| {
             ways.iter().any(|(words, _, of)| words.iter().any(|word| of(node) == word))
         };
-        Ok(nodes.iter().filter(chosen).collect())
+        Ok(nodes.into_iter().filter(chosen).map(|node| node.name).collect())
     }
 
     pub async fn names(self, api: &Api) -> Result<Vec<String>> {
-        Ok(self.split(api, |_| false).await?.0)
+        Ok(self.split(api, false, |_| false).await?.0)
+    }
+
+    /// With a machine's or a rack's nodes that a rebuild has left out, whose secrets still work.
+    pub async fn names_to_retire(self, api: &Api) -> Result<Vec<String>> {
+        Ok(self.split(api, true, |_| false).await?.0)
     }
 
     /// For `retire --undo`, which revives a secret. A rack has machines that left long ago, so a node
     /// that has retired is chosen only by its name. Also gives those that are passed over.
     pub async fn names_to_keep(self, api: &Api) -> Result<(Vec<String>, Vec<String>)> {
-        self.split(api, |node| node.state == NodeState::Retired).await
+        self.split(api, false, |node| node.state == NodeState::Retired).await
     }
 
     async fn split(
         mut self,
         api: &Api,
+        takes_left_out: bool,
         takes_name: fn(&NodeStatus) -> bool,
     ) -> Result<(Vec<String>, Vec<String>)> {
         if self.is_empty() {
             return Err(usage("name some nodes, or give --machine or --rack"));
         }
         let status = api.status().await?;
-        // Those that a rebuild has left out are known by their names alone.
-        let left_out = Vec::from_iter(self.names.extract_if(.., |it| status.left_out.contains(it)));
-        let members = in_order(self.among(&status.nodes)?).into_iter();
+        // Release 0.2.0 gives only the names of those that a rebuild has left out.
+        let mut left_out =
+            BTreeSet::from_iter(self.names.extract_if(.., |it| status.left_out.contains(it)));
+        let places = status.nodes.iter().map(place_of).chain(status.left_out_at);
+        let chosen = self.names_among(places.collect())?;
+        left_out
+            .extend(status.left_out.into_iter().filter(|it| takes_left_out && chosen.contains(it)));
+        let members = status.nodes.iter().filter(|node| chosen.contains(&node.name));
+        let members = in_order(members.collect()).into_iter();
         let (chosen, passed_over): (Vec<_>, Vec<_>) =
             members.partition(|node| !takes_name(node) || self.names.contains(&node.name));
         let names =
             |nodes: Vec<&NodeStatus>| Vec::from_iter(nodes.iter().map(|it| it.name.clone()));
-        Ok(([names(chosen), left_out].concat(), names(passed_over)))
+        Ok(([names(chosen), Vec::from_iter(left_out)].concat(), names(passed_over)))
     }
+}
+
+fn place_of(NodeStatus { name, address, domain, .. }: &NodeStatus) -> NodePlace {
+    NodePlace { name: name.clone(), address: address.clone(), domain: domain.clone() }
 }
 
 #[derive(clap::Args)]

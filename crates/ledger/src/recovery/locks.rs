@@ -2,11 +2,36 @@
 
 use protocol::{
     VersionId,
-    catalog::{Bucket, BucketSetting, Name, ObjectLock, Rule, Version, VersionName, Versioning},
+    catalog::{
+        Attributes, Bucket, BucketSetting, BucketSettings, Name, ObjectLock, Removal, Rule,
+        Version, VersionName, Versioning,
+    },
     edits::Outcome,
+    fixity::Date,
 };
 
-use crate::{Result, Txn, encode, sql::sql};
+use crate::{Prefetch, Result, Txn, encode, sql::sql};
+
+/// What becomes of a lock that an edit has changed from `was` to `new`, perhaps in another history. Where
+/// both have changed the retention or the legal hold, the stronger stands.
+fn with_change(present: ObjectLock, was: ObjectLock, new: ObjectLock, today: Date) -> ObjectLock {
+    fn pick<T: PartialEq>([present, was, new, stronger]: [T; 4]) -> T {
+        match (new == was, present == was) {
+            (true, _) => present,
+            (false, true) => new,
+            (false, false) => stronger,
+        }
+    }
+    let all @ [.., stronger] = [present, was, new, new.merge(present, today)];
+    // It has set one of the two again, and nothing says which.
+    if new == was {
+        return stronger;
+    }
+    ObjectLock {
+        retention: pick(all.map(|it| it.retention)),
+        legal_hold: pick(all.map(|it| it.legal_hold)),
+    }
+}
 
 impl Txn {
     /// The rows that made a version's bucket, and set that up, may be beyond the record's reach.
@@ -47,8 +72,26 @@ impl Txn {
         Ok(())
     }
 
+    pub(super) async fn tell_of_lost_locks(&mut self, tell: impl Fn(String)) -> Result<()> {
+        for Bucket { name, .. } in self.buckets().await? {
+            if self.versioning(&name).await?.has_lock() {
+                tell(format!(
+                    "{name} has Object Lock. Any retention or legal hold that the missing edits had set \
+                     there is lost: set those again"
+                ));
+            }
+        }
+        Ok(())
+    }
+
     /// For an outcome that a ledger may have decided without knowing of a lock. Gives what is left of it.
     pub(super) async fn spare_locks(&mut self, mut outcome: Outcome) -> Result<Option<Outcome>> {
+        if let Outcome::BucketConfigured { bucket, .. } = &outcome
+            && self.bucket(&bucket.name).await?.is_some_and(|it| it.created != bucket.created)
+            && self.was_deleted(bucket).await?
+        {
+            return Ok(None);
+        }
         let now = self.clocks();
         match &mut outcome {
             Outcome::VersionRemoved { name, version, lock: seen, .. } => {
@@ -58,9 +101,10 @@ impl Txn {
                 }
             }
             Outcome::Locked { name, object, attributes, was, .. } => {
-                let lock = self.lock_of(name, object.version()).await?;
-                if lock != *was {
-                    attributes.lock = attributes.lock.merge(lock, now.date);
+                // It has the whole version, of which it has changed only the lock.
+                if let Some((_, present)) = self.version_by_id(name, object.version()).await? {
+                    let lock = with_change(present.lock, *was, attributes.lock, now.date);
+                    *attributes = Attributes { lock, ..present };
                 }
                 // Another history has replaced this null version, and a lock must not undo that write.
                 let null = self.version(name, Some(VersionName::Null)).await?;
@@ -80,13 +124,7 @@ impl Txn {
                 let replaced = marker.map_or(VersionName::Null, |marker| marker.name());
                 self.spare_null_version(name, replaced).await?;
             }
-            Outcome::BucketMade { bucket } => {
-                // Its deletion didn't empty it, or both histories have made it.
-                if self.has_bucket(&bucket.name).await? {
-                    let versioning = self.versioning(&bucket.name).await?;
-                    self.store_bucket_setting(bucket, &BucketSetting::Versioning(versioning));
-                }
-            }
+            Outcome::BucketMade { bucket } => self.hand_settings_to(bucket).await?,
             Outcome::BucketConfigured { bucket, setting: BucketSetting::Versioning(new) } => {
                 if self.versioning(&bucket.name).await?.has_lock() && !new.has_lock() {
                     return Ok(None);
@@ -103,6 +141,37 @@ impl Txn {
             | Outcome::Setting { .. } => {}
         }
         Ok(Some(outcome))
+    }
+
+    /// This very bucket, and not another that has had its name.
+    pub(super) async fn was_deleted(&mut self, bucket: &Bucket) -> Result<bool> {
+        let removal: Option<Removal> = self.value(Prefetch::deleted_bucket(&bucket.name)).await?;
+        Ok(removal.is_some_and(|it| it.bucket == bucket.created))
+    }
+
+    /// For a bucket that is about to be made, though another may have its name.
+    async fn hand_settings_to(&mut self, new: &Bucket) -> Result<()> {
+        let Some(old) = self.bucket(&new.name).await?.filter(|it| it.created != new.created) else {
+            return Ok(());
+        };
+        let BucketSettings { mut versioning, tags, lifecycle, cors } =
+            self.bucket_settings(&new.name).await?;
+        let mut others = vec![
+            BucketSetting::Tags(tags),
+            BucketSetting::Lifecycle(lifecycle),
+            BucketSetting::Cors(cors),
+        ];
+        // Its deletion didn't empty it, so it keeps only what its versions need.
+        if self.was_deleted(&old).await? {
+            others.clear();
+            if versioning.has_lock() {
+                versioning = Versioning::Locking(None);
+            }
+        }
+        for setting in others.into_iter().chain([BucketSetting::Versioning(versioning)]) {
+            self.store_bucket_setting(new, &setting);
+        }
+        Ok(())
     }
 
     async fn lock_of(&mut self, name: &Name, id: VersionId) -> Result<ObjectLock> {

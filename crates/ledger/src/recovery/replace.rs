@@ -62,6 +62,8 @@ pub struct DroppedTokens {
     pub but: BTreeSet<TokenHash>,
     /// No row follows the edits that are missing.
     pub is_gap_open: bool,
+    /// The last edits may be missing, which no gap would show.
+    pub may_lack_last_edits: bool,
 }
 
 /// Each of these methods is one transaction. Where one takes `progress` as a function, that is given
@@ -231,11 +233,12 @@ impl Remains {
         if let Some(times) = lacks_edits {
             txn.set_document(LACKS_EDITS, times).await?;
         }
-        if let Some(DroppedTokens { but, is_gap_open }) = dropped {
+        if let Some(DroppedTokens { but, is_gap_open, may_lack_last_edits }) = dropped {
             txn.access_mut().keep_only(&but);
             let newest = txn.newest_edit().await?.unwrap_or_default();
             // A row that follows none shows the gap to any later rebuild.
-            txn.record_tokens(if is_gap_open { newest.next(host::now()) } else { newest }).await?;
+            let previous = if is_gap_open { newest.next(host::now()) } else { newest };
+            txn.record_tokens(previous, may_lack_last_edits).await?;
         }
         // The spares wait from now, as the fragments do.
         txn.db.write(sql!("UPDATE multiparts SET touched_ms = $1", txn.ms_ago(Duration::ZERO)));

@@ -3,7 +3,7 @@
 //! It begins after the last row that the nodes had vouched for. The ledger's own later rows are
 //! replayed too, since it may have gone back, and so lack rows that belong between them.
 
-use std::{collections::BTreeMap, time::Duration};
+use std::{collections::BTreeMap, iter::repeat, time::Duration};
 
 use protocol::{
     CommitNumber, ContentId,
@@ -43,6 +43,13 @@ impl Remains {
         let select = query_as(page_of!("edits")).bind(after.0.to_vec());
         let rows: Vec<(Vec<u8>, Vec<u8>)> = select.fetch_all(self.db()).await?;
         rows.iter().map(|(_, body)| decode(body)).collect()
+    }
+
+    /// One of the ledger's own rows.
+    pub async fn edit(&mut self, id: RowId) -> Result<Option<Row>> {
+        let select = query_scalar("SELECT body FROM edits WHERE id = $1").bind(id.0.to_vec());
+        let body: Option<Vec<u8>> = select.fetch_optional(self.db()).await?;
+        body.as_deref().map(decode).transpose()
     }
 
     /// Of the ledger's own rows and those that have been collected. Some may be in both.
@@ -86,9 +93,9 @@ impl Remains {
         self.commit_collected(db, progress).await
     }
 
-    /// The next rows, of the ledger's own and those that have been collected. With no `after` they
-    /// are the first that are to be replayed.
-    pub async fn rows_after(&mut self, after: Option<RowId>) -> Result<Vec<Row>> {
+    /// The next rows, of the ledger's own and those that have been collected, each with whether it is
+    /// the ledger's own. With no `after` they are the first that are to be replayed.
+    pub async fn rows_after(&mut self, after: Option<RowId>) -> Result<Vec<(Row, bool)>> {
         let after = match after {
             Some(after) => after,
             None => self.edits_vouched().await?,
@@ -99,16 +106,18 @@ impl Remains {
         let found = found.iter().map(|(_, body)| decode(body)).collect::<Result<Vec<Row>>>()?;
         // Beyond the end of either page, its table may have rows that belong between the other's.
         let end = [&own, &found].into_iter().filter_map(|rows| Some(rows.last()?.id)).min();
-        let rows = own.into_iter().chain(found).filter(|row| Some(row.id) <= end);
-        Ok(BTreeMap::from_iter(rows.map(|row| (row.id, row))).into_values().collect())
+        let rows = found.into_iter().zip(repeat(false)).chain(own.into_iter().zip(repeat(true)));
+        let rows = rows.map(|it| (it.0.id, it)).filter(|&(id, _)| Some(id) <= end);
+        Ok(BTreeMap::from_iter(rows).into_values().collect())
     }
 
     /// Replays these rows, which are [those that follow](Remains::rows_after) `after`, and adds them
-    /// to the ledger's record.
+    /// to the ledger's record. It first takes back the `void` outcomes, which are in the record's order.
     pub async fn replay(
         &mut self,
         how: Replay,
         after: Option<RowId>,
+        void: Vec<Outcome>,
         rows: Vec<Row>,
         progress: &impl Serialize,
         tell: impl Fn(String),
@@ -121,8 +130,14 @@ impl Remains {
             txn.db.declare(Prefetch::to_find(name, None));
             txn.db.declare([Prefetch::kept(name, Some(VersionName::Null))]);
         }
+        for outcome in void.into_iter().rev() {
+            txn.take_back(outcome, how).await?;
+        }
         for row in rows {
             txn.insert_events(&row);
+            if row.follows_a_loss {
+                txn.disable_lifecycle_rules(&tell).await?;
+            }
             let Row { outcomes, tokens, .. } = row;
             tokens.iter().for_each(|tokens| txn.access_mut().keep_only(tokens));
             for outcome in outcomes {
@@ -136,7 +151,8 @@ impl Remains {
         }
         txn.drop_void_holds(how).await?;
         if how.lacks_edits {
-            txn.disable_lifecycle_rules(tell).await?;
+            txn.tell_of_lost_locks(&tell).await?;
+            txn.disable_lifecycle_rules(&tell).await?;
         }
         self.commit(txn, progress).await
     }
@@ -185,7 +201,7 @@ impl Txn {
     }
 
     /// Applies an outcome, once it has made up for what the backup or the nodes lack.
-    async fn replay(&mut self, outcome: Outcome, how: Replay) -> Result<()> {
+    pub(super) async fn replay(&mut self, outcome: Outcome, how: Replay) -> Result<()> {
         let Replay { cleared, is_one_history, .. } = how;
         let outcome =
             if is_one_history { Some(outcome) } else { self.spare_locks(outcome).await? };

@@ -31,6 +31,7 @@ impl Fleet {
             ended: self.ended.clone(),
             cut_off: self.cut_off.clone(),
             left_out: self.left_out.clone(),
+            left_out_profiles: self.left_out_profiles.clone(),
             strangers: self.strangers.clone(),
             spared: self.spared.clone(),
             unused_3: self.unused_3.clone(),

@@ -123,6 +123,9 @@ pub struct Fleet {
     /// Nothing that is [newer](crate::upgrade) may be written. It never falls.
     #[serde(default)]
     pub version: ClusterVersion,
+    /// Where the nodes were that the last rebuild has left out, by name. It may lack some.
+    #[serde(default)]
+    pub left_out_profiles: BTreeMap<String, Profile>,
 }
 
 /// What a node says of itself.
@@ -355,6 +358,7 @@ impl Fleet {
             ended: Ended::default(),
             cut_off: BTreeSet::new(),
             left_out: BTreeMap::new(),
+            left_out_profiles: BTreeMap::new(),
             strangers: vec![],
             spared: Spared::default(),
             spared_since: Duration::ZERO,

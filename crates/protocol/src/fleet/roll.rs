@@ -7,11 +7,11 @@ use std::collections::BTreeSet;
 
 use serde::{Deserialize, Serialize};
 
-use super::{Fleet, Member};
+use super::{Fleet, Member, Profile};
 use crate::{
     DiskId, NodeId, NodeIdentity, Serial,
     delta::{BadDelta, Diff, ListDelta},
-    edits::{Leaver, Retirement},
+    edits::{Enrolled, Leaver, Retirement},
     report::NodeState,
 };
 
@@ -91,6 +91,10 @@ impl Ended {
 }
 
 impl Member {
+    fn enrolled(&self) -> Option<Enrolled> {
+        Some(Enrolled { serial: self.serial?, profile: self.profile.clone() })
+    }
+
     /// Whom its secret was made for, if it has had one of its own.
     pub fn identity(&self) -> Option<NodeIdentity> {
         Some(NodeIdentity { name: self.profile.name.clone(), serial: self.serial? })
@@ -106,6 +110,28 @@ impl Fleet {
             member.serial.filter(|_| has_retired).into_iter().for_each(|it| roll.ended.insert(it));
         }
         roll
+    }
+
+    /// Every secret that it knows of, with those of the nodes that a rebuild has left out.
+    pub fn enrolled(&self) -> impl Iterator<Item = Enrolled> {
+        self.members.iter().filter_map(Member::enrolled).chain(self.left_out_nodes())
+    }
+
+    pub fn left_out_nodes(&self) -> impl Iterator<Item = Enrolled> {
+        self.left_out.iter().map(|(name, &serial)| {
+            let (address, domain, capacity) = Default::default();
+            let unknown = Profile { name: name.clone(), address, domain, capacity };
+            Enrolled {
+                profile: self.left_out_profiles.get(name).cloned().unwrap_or(unknown),
+                serial,
+            }
+        })
+    }
+
+    pub fn enrolled_since(&self, old: &Fleet) -> Vec<Enrolled> {
+        let earlier = |node: NodeId| old.members.get(node.index())?.serial;
+        let new = self.nodes().filter(|&(node, member)| member.serial != earlier(node));
+        new.filter_map(|(_, member)| member.enrolled()).collect()
     }
 
     /// For the [record of edits](crate::edits).

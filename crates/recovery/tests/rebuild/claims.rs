@@ -95,7 +95,8 @@ async fn it_does_not_finish_if_a_node_has_followed_a_ledger_since_the_scan() {
     let (archive, db) = (Archive::start().await, Scratch::sqlite());
     archive.add(0..1, distinct).await;
     let (ledger, nodes, settings) = (db.url(), archive.addresses.clone(), settings(PAGE_SIZE));
-    let config = Config { ledger, nodes, settings, consent: Consent::default() };
+    let config =
+        Config { ledger, nodes, settings, consent: Consent { record: true, ..Consent::default() } };
     let join = |status: Status| {
         if status.stage == Status::STAGES {
             archive.set_commit_number(2);
@@ -114,7 +115,8 @@ async fn the_change_begins_when_the_rebuild_ends() {
     archive.add(0..2, distinct).await;
     while rebuild(&db, &archive.addresses, 1).await.unwrap_err() < 4 {}
     let (ledger, nodes, settings) = (db.url(), archive.addresses.clone(), settings(PAGE_SIZE));
-    let config = Config { ledger, nodes, settings, consent: Consent::default() };
+    let config =
+        Config { ledger, nodes, settings, consent: Consent { record: true, ..Consent::default() } };
     let take_a_day = |status: Status| {
         if status.stage == Status::STAGES {
             db.execute("UPDATE head SET clock_ms = clock_ms + 86400000");

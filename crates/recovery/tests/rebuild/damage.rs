@@ -410,7 +410,8 @@ async fn it_changes_nothing_while_over_f_shards_are_being_salvaged() {
     let consent = Consent { volumes, fragments: true, ..Consent::default() };
     let (ledger, nodes) = (db.url(), archive.addresses.clone());
     let settings = crate::archive::settings(crate::PAGE_SIZE);
-    let config = recovery::Config { ledger, nodes, settings, consent };
+    let config =
+        recovery::Config { ledger, nodes, settings, consent: Consent { record: true, ..consent } };
     let kill = |status: recovery::Status| assert!(status.stage < 5, "killed");
     let run = async move { recovery::recover(config, &SECRET.into(), kill).await };
     assert!(tokio::spawn(run).await.unwrap_err().is_panic());

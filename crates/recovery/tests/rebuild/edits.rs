@@ -2,7 +2,9 @@
 //! ledger's rows to the nodes.
 
 mod locks;
+mod losses;
 mod random;
+mod two_ledgers;
 
 use std::time::SystemTime;
 
@@ -75,6 +77,12 @@ enum Edit {
     Tag(&'static str, u64),
     /// Until that [`day`].
     Retain(&'static str, LockMode, u64),
+    LegalHold(&'static str, bool),
+    RemoveAll(&'static str),
+    TagBucket(u64),
+    LeastGrace(u64),
+    /// It does nothing if it would be refused.
+    IfAllowed(&'static Edit),
 }
 use Edit::*;
 
@@ -148,11 +156,34 @@ async fn apply(txn: &mut Txn, edit: Edit) -> ledger::Result<()> {
             change(txn, key, VersionChange::Retention { retention, bypass_governance: true })
                 .await?
         }
+        LegalHold(key, is_on) => change(txn, key, VersionChange::LegalHold(is_on)).await?,
+        RemoveAll(key) => {
+            while txn.version(&name(key), None).await?.is_some() {
+                apply_boxed(txn, RemoveNewest(key)).await?;
+            }
+        }
+        TagBucket(value) => {
+            let tags = BucketSetting::Tags([("owner".into(), value.to_string())].into());
+            txn.configure_bucket("reels", tags).await?
+        }
+        LeastGrace(seconds) => {
+            let least = protocol::fleet::Setting::LeastGrace(Duration::from_secs(seconds));
+            txn.change_setting(least).await?
+        }
+        IfAllowed(Put(..) | PutIfAbsent(..) | Delete(_)) if !txn.has_bucket("reels").await? => {}
+        IfAllowed(&edit) => match apply_boxed(txn, edit).await {
+            Err(ledger::Error::Denied(_) | ledger::Error::Refused(_)) => {}
+            other => other?,
+        },
         Grace(grace_seconds) => {
             txn.set_retention(Retention { grace_seconds, ..Retention::default() }).await?
         }
     }
     Ok(())
+}
+
+fn apply_boxed(txn: &mut Txn, edit: Edit) -> futures::future::BoxFuture<'_, ledger::Result<()>> {
+    apply(txn, edit).boxed()
 }
 
 async fn change(txn: &mut Txn, key: &str, change: VersionChange) -> ledger::Result<()> {
@@ -421,7 +452,7 @@ async fn a_gap_stops_the_rebuild_and_then_costs_the_older_tokens(db: &Scratch) {
         if !has_backup {
             db.lose();
         }
-        let told = rig.rebuild(Consent { edits: has_backup, ..Consent::default() }).await.unwrap();
+        let told = rig.rebuild(abandoning()).await.unwrap();
         assert!(told.contains("without the edits"), "{told}");
         rig.assert_names(&[("a", Some(0)), ("lost", None), ("b", Some(1))]).await;
         assert_eq!(rig.tokens(&tokens).await, ["newer"]);
@@ -911,7 +942,7 @@ async fn nor_does_it_after_a_gap() {
     db.restore();
     rig.edit(&[PutIfAbsent("a", 1)]).await;
     db.lose();
-    rig.rebuild(Consent::default()).await.unwrap();
+    rig.rebuild(abandoning()).await.unwrap();
     rig.assert_names(&[("a", Some(0)), ("b", Some(2)), ("old", None)]).await;
 }
 
@@ -996,8 +1027,8 @@ async fn a_token_that_was_made_after_one_rebuilds_gap_outlasts_the_next_from_a_b
     db.execute("DELETE FROM edits WHERE id < (SELECT max(id) FROM edits)");
     rig.back_up().await;
     db.lose();
-    for _ in 0..2 {
-        rig.rebuild(Consent::default()).await.unwrap();
+    for edits in [true, false] {
+        rig.rebuild(Consent { edits, ..Consent::default() }).await.unwrap();
         assert_eq!(rig.tokens(&["older", "newer"]).await, ["newer"]);
         rig.edit(&[]).await;
         db.restore();
@@ -1152,7 +1183,7 @@ async fn the_oldest_row_that_is_left_is_replayed_and_may_be_a_rebuilds_own() {
         assert_eq!(last_row(&pages).tokens.is_some(), is_a_rebuilds);
         rig.copy_as_oldest(&last_row(&pages), pages[0].rebuilt);
         db.lose();
-        rig.rebuild(Consent::default()).await.unwrap();
+        rig.rebuild(abandoning()).await.unwrap();
         rig.assert_names(&[("a", None), ("b", (!is_a_rebuilds).then_some(2))]).await;
     }
 }
@@ -1175,7 +1206,7 @@ async fn rows_before_a_gap_expire_in_a_quiet_cluster_too() {
         previous = row.id;
     }
     db.lose();
-    rig.rebuild(Consent::default()).await.unwrap();
+    rig.rebuild(abandoning()).await.unwrap();
     rig.assert_names(&[("a", None), ("b", Some(2))]).await;
 }
 

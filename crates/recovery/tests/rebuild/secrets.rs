@@ -116,3 +116,21 @@ async fn but_not_one_whose_retirement_was_undone() {
     assert!(!rebuilt_after(&[retire, undo]).await.has_ended(&gone()));
     assert!(rebuilt_after(&[retire, undo, retire]).await.has_ended(&gone()));
 }
+
+#[tokio::test(flavor = "multi_thread")]
+async fn a_node_that_was_left_out_can_be_retired_though_no_backup_has_it() {
+    let (archive, db) = (Archive::start().await, Scratch::sqlite());
+    archive.add(0..1, content).await;
+    rebuilt(&db, &archive).await;
+    db.back_up();
+    decide(&db, |fleet| join(fleet, gone())).await;
+    save(&db, &archive).await;
+    for restore in [Scratch::restore, Scratch::lose] {
+        restore(&db);
+        let mut fleet = rebuilt(&db, &archive).await;
+        let addresses = fleet.left_out_nodes().map(|it| it.profile.address);
+        assert_eq!(Vec::from_iter(addresses), ["nowhere:1"]);
+        retire(&mut fleet);
+        assert!(fleet.has_ended(&gone()));
+    }
+}

@@ -567,7 +567,7 @@ async fn nor_is_it_without_a_node_that_has_died_meanwhile_unless_that_is_beyond_
         ledger: db.url(),
         nodes: archive.addresses.clone(),
         settings: settings(Default::default()),
-        consent: blobs_too(),
+        consent: Consent { record: true, ..blobs_too() },
     };
     let first =
         async move { recovery::recover(config, &SECRET.into(), stop_once_taken_over).await };
