@@ -49,6 +49,8 @@ pub fn routes(routes: Routes<Coordinator>) -> Routes<Coordinator> {
         .call(Coordinator::edit::<ChangeVersion>)
         .call(Coordinator::delete_objects)
         .call(Coordinator::undelete)
+        .call(Coordinator::refuse_write)
+        .call(Coordinator::edit::<ConfirmObject>)
         .call(Coordinator::edit::<BeginMultipart>)
         .call(Coordinator::add_part)
         .call(Coordinator::refusal)

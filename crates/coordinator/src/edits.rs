@@ -10,7 +10,9 @@ use protocol::{
 };
 
 use crate::{
-    idempotency::{Guard, answer},
+    edit_notes::{EditNotes, Edited, Prospect},
+    idempotency::{Guard, Task, answer},
+    late_tries,
     uploads::{
         DedupDecision, certify, choose_stripes, dedup_decision, enter_blob, prefetches_of_blob,
     },
@@ -24,9 +26,18 @@ pub trait Decide: Edit {
 
     fn decide(self, txn: &mut Txn) -> impl Future<Output = Result<Self::Outcome>> + Send;
 
-    /// Whether it is sure to be refused. For an edit that tools send all the time, just in case.
-    fn is_moot(&self, _: &mut Txn) -> impl Future<Output = Result<bool>> + Send {
-        async { Ok(false) }
+    /// Tells its notes what only the catalog can.
+    fn survey(&self, _: &mut Txn, _: &mut EditNotes) -> impl Future<Output = Result<()>> + Send {
+        async { Ok(()) }
+    }
+
+    /// For what may be a late try, whose retry has left these subjects as they are.
+    fn answer_late(
+        self,
+        _: &mut Txn,
+        _: Vec<Note>,
+    ) -> impl Future<Output = Result<Self::Outcome>> + Send {
+        async { Err(CatalogError::Overtaken.into()) }
     }
 
     /// For a try of a call that has taken effect.
@@ -45,13 +56,29 @@ pub fn prefetches_of(call: &Idempotent<impl Decide>) -> Vec<Prefetch> {
 
 pub async fn carry_out<E: Decide>(txn: &mut Txn, call: Idempotent<E>) -> Result<E::Outcome> {
     let mut guard = Guard::of(&call);
-    guard.is_moot = call.1.is_moot(txn).await?;
+    call.1.survey(txn, &mut guard.notes).await?;
     guard
-        .apply_or_repeat(txn, |txn, earlier| match earlier {
-            None => call.1.decide(txn).boxed(),
-            Some(earlier) => call.1.repeat(txn, earlier).boxed(),
+        .apply_or_repeat(txn, |txn, task| match task {
+            Task::Decide => call.1.decide(txn).boxed(),
+            Task::Repeat(earlier) => call.1.repeat(txn, earlier).boxed(),
+            Task::AnswerLate(subjects) => call.1.answer_late(txn, subjects).boxed(),
         })
         .await
+}
+
+/// For an edit that may be confirmed with the version that the key has. To remove that would undo it.
+pub async fn edit_current_version(txn: &mut Txn, name: &Name, notes: &mut EditNotes) -> Result<()> {
+    if let Some((current, _)) = txn.object(name).await? {
+        notes.edit_too(Note::of_version(&name.bucket, &name.key, current.version()));
+    }
+    Ok(())
+}
+
+fn moot_if(is_moot: bool, notes: &mut EditNotes) -> Result<()> {
+    if is_moot {
+        notes.prospect = Prospect::Moot;
+    }
+    Ok(())
 }
 
 impl Decide for CommitBlob {
@@ -68,24 +95,60 @@ impl Decide for CommitBlob {
         if let Reference::Name(naming) = &self.reference {
             let (name, deleted) = (&naming.name, Prefetch::note(Note::of_deleted(&naming.name)));
             prefetches.extend(Prefetch::to_find(name, None).into_iter().chain([deleted]));
+            if let Some((from, original)) = naming.copy_of.as_ref().zip(naming.original) {
+                prefetches.extend(Prefetch::to_find(from, original.asked));
+            }
         }
         prefetches
     }
 
+    async fn survey(&self, txn: &mut Txn, notes: &mut EditNotes) -> Result<()> {
+        let Reference::Name(naming) = &self.reference else { return Ok(()) };
+        if let Expect::Anything = naming.expect {
+            return Ok(());
+        }
+        if naming.expect.check(found(txn, &naming.name, &naming.expect).await?.as_ref()).is_err()
+            || self.source.is_none() && answer(txn.size_of(self.id).await)?.is_err()
+        {
+            notes.prospect = Prospect::Refused;
+        }
+        edit_current_version(txn, &naming.name, notes).await
+    }
+
+    async fn answer_late(self, txn: &mut Txn, _: Vec<Note>) -> Result<CommittedBlob> {
+        let Reference::Name(mut naming) = self.reference.clone() else {
+            return Err(CatalogError::Overtaken.into());
+        };
+        read_original(txn, &mut naming).await?;
+        let object = late_tries::written(txn, &naming, self.id).await?;
+        let upload = self.upload();
+        if let Some(upload) = upload {
+            upload_to_edit(txn, upload).await?;
+        }
+        let retrys = committed(txn, false, Some(object.clone()), naming.original);
+        let answer = self.repeat(txn, retrys).await?;
+        let Name { bucket, key } = &naming.name;
+        txn.note(Note::of_version(bucket, key, object.version()), &Edited::barrier(txn));
+        upload.into_iter().for_each(|it| txn.note(Note::of_completed(it, &naming.name), &object));
+        Ok(answer)
+    }
+
     async fn decide(self, txn: &mut Txn) -> Result<CommittedBlob> {
         let CommitBlob { id, source, mut reference } = self;
-        let mut kept = None;
+        let (mut kept, mut original) = (None, None);
         match &mut reference {
             // The hold is added last, when it is too late to refuse its name.
             Reference::Hold(holder) => _ = Text::new(holder)?,
             Reference::Name(naming) => {
                 txn.require_bucket(&naming.name.bucket).await?;
+                read_original(txn, naming).await?;
+                original = naming.original;
                 naming.expect.check(found(txn, &naming.name, &naming.expect).await?.as_ref())?;
                 kept = object_to_keep(txn, naming, id).await?;
                 naming.attributes.lock =
                     txn.lock_for(&naming.name.bucket, naming.attributes.lock).await?;
                 if let Some(upload) = source.as_ref().and_then(|it| it.multipart) {
-                    check_not_superseded(txn, upload, &naming.name, id).await?;
+                    check_not_superseded(txn, upload, naming, id).await?;
                 }
             }
         }
@@ -118,7 +181,7 @@ impl Decide for CommitBlob {
                 Some(object)
             }
         };
-        Ok(CommittedBlob { moment: moment(txn), created, certificate: None, object, unsaved: None })
+        Ok(committed(txn, created, object, original))
     }
 
     /// The earlier try's copy may have been lost since.
@@ -130,6 +193,48 @@ impl Decide for CommitBlob {
         }
         Ok(CommittedBlob { moment: moment(txn), ..earlier })
     }
+}
+
+fn committed(
+    txn: &mut Txn,
+    created: bool,
+    object: Option<Object>,
+    original: Option<Original>,
+) -> CommittedBlob {
+    CommittedBlob {
+        moment: moment(txn),
+        created,
+        certificate: None,
+        object,
+        unsaved: None,
+        original,
+    }
+}
+
+/// A copy's source may have been edited since its gateway read it.
+async fn read_original(txn: &mut Txn, copy: &mut Naming) -> Result<()> {
+    let Some((from, original)) = copy.copy_of.as_ref().zip(copy.original) else { return Ok(()) };
+    // Changes of one object's metadata don't refuse each other, though each makes a version.
+    let is_onto_itself = *from == copy.name && original.asked.is_none();
+    let stands = |it: &Object| {
+        let read = &copy.object;
+        it.version() == original.found
+            || is_onto_itself
+                && (it.blob, &it.etag, &it.checksum) == (read.blob, &read.etag, &read.checksum)
+    };
+    match answer(txn.find_version(from, original.asked).await)?.ok().filter(|it| stands(&it.object))
+    {
+        Some(now) => {
+            let (found, shown) = (now.object.version(), now.shown_name());
+            copy.original = Some(Original { found, shown, ..original });
+            if original.keeps_tags {
+                copy.attributes.tags = now.attributes.tags;
+            }
+        }
+        None if original.must_stand => return Err(CatalogError::SourceChanged.into()),
+        None => {}
+    }
+    Ok(())
 }
 
 /// A token that may not overwrite can put the value that a key has, as a retry does. That changes nothing.
@@ -165,14 +270,17 @@ async fn upload_to_edit(txn: &mut Txn, id: MultipartId) -> Result<Multipart> {
 async fn check_not_superseded(
     txn: &mut Txn,
     upload: MultipartId,
-    name: &Name,
+    Naming { name, object, .. }: &mut Naming,
     blob: ContentId,
 ) -> Result<()> {
-    let began_in = upload_to_edit(txn, upload).await?.began_in;
+    let Multipart { name: own_name, mut began_in, .. } = upload_to_edit(txn, upload).await?;
+    // One with no name is shared by all runs of `put` for its file. Each may say when it began itself.
+    if own_name.is_none() {
+        began_in = Some(object.began_in).filter(|it| it.0 > 0).unwrap_or(began_in);
+        object.began_in = began_in;
+    }
     match txn.object(name).await? {
-        Some((now, _)) if now.blob != blob && now.began_in > began_in => {
-            Err(CatalogError::Superseded.into())
-        }
+        Some((now, _)) if now.supersedes(blob, began_in) => Err(CatalogError::Superseded.into()),
         _ => Ok(()),
     }
 }
@@ -268,8 +376,8 @@ impl Decide for ChangeRetention {
 }
 
 impl Decide for CreateBucket {
-    async fn is_moot(&self, txn: &mut Txn) -> Result<bool> {
-        txn.has_bucket(&self.0.name).await
+    async fn survey(&self, txn: &mut Txn, notes: &mut EditNotes) -> Result<()> {
+        moot_if(txn.has_bucket(&self.0.name).await?, notes)
     }
 
     async fn decide(self, txn: &mut Txn) -> Result<Moment> {
@@ -279,6 +387,10 @@ impl Decide for CreateBucket {
 }
 
 impl Decide for CreateLockedBucket {
+    async fn survey(&self, txn: &mut Txn, notes: &mut EditNotes) -> Result<()> {
+        moot_if(txn.has_bucket(&self.0.name).await?, notes)
+    }
+
     async fn decide(self, txn: &mut Txn) -> Result<()> {
         txn.create_bucket(&self.0).await?;
         for versioning in [Versioning::Enabled, Versioning::Locking(None)] {
@@ -292,6 +404,10 @@ impl Decide for ConfigureBucket {
     async fn decide(self, txn: &mut Txn) -> Result<()> {
         txn.configure_bucket(&self.bucket, self.setting).await
     }
+
+    async fn answer_late(self, txn: &mut Txn, _: Vec<Note>) -> Result<()> {
+        txn.require_bucket(&self.bucket).await
+    }
 }
 
 impl Decide for ChangeVersion {
@@ -302,9 +418,24 @@ impl Decide for ChangeVersion {
     async fn decide(self, txn: &mut Txn) -> Result<Option<VersionName>> {
         txn.change_version(self).await
     }
+
+    async fn survey(&self, txn: &mut Txn, notes: &mut EditNotes) -> Result<()> {
+        if let Some((version, _)) = txn.version(&self.name, self.version).await? {
+            notes.edit_too(Note::of_version(&self.name.bucket, &self.name.key, version.id()));
+        }
+        Ok(())
+    }
+
+    async fn answer_late(self, txn: &mut Txn, _: Vec<Note>) -> Result<Option<VersionName>> {
+        Ok(txn.find_version(&self.name, self.version).await?.shown_name())
+    }
 }
 
 impl Decide for DeleteBucket {
+    async fn survey(&self, txn: &mut Txn, notes: &mut EditNotes) -> Result<()> {
+        moot_if(!txn.has_bucket(&self.0).await?, notes)
+    }
+
     async fn decide(self, txn: &mut Txn) -> Result<()> {
         txn.delete_bucket(&self.0).await
     }
@@ -320,14 +451,47 @@ impl Decide for DeleteObjects {
         keys.flat_map(of_key).collect()
     }
 
+    async fn survey(&self, txn: &mut Txn, notes: &mut EditNotes) -> Result<()> {
+        for KeyToDelete { key, version, .. } in self.keys.iter().take(DeleteObjects::MOST_KEYS) {
+            let name = Name { bucket: self.bucket.clone(), key: key.clone() };
+            if let Some(VersionName::Id(id)) = *version
+                && txn.version(&name, *version).await?.is_none()
+            {
+                notes.leave_out(Note::of_version(&self.bucket, key, id));
+            }
+        }
+        Ok(())
+    }
+
     async fn decide(self, txn: &mut Txn) -> Result<Vec<Answer<Deletion>>> {
+        self.answer_late(txn, vec![]).await
+    }
+
+    /// A client may group its keys anew for each try, so the others are deleted.
+    async fn answer_late(self, txn: &mut Txn, late: Vec<Note>) -> Result<Vec<Answer<Deletion>>> {
         if self.keys.len() > DeleteObjects::MOST_KEYS {
             return Err(RpcError::invalid("those are too many keys for one transaction").into());
         }
         txn.require_bucket(&self.bucket).await?;
-        let mut answers = vec![];
+        let mut keys = vec![];
         for KeyToDelete { key, version, expect } in self.keys {
+            let subject = match version {
+                Some(VersionName::Id(id)) => Note::of_version(&self.bucket, &key, id),
+                Some(VersionName::Null) | None => Note::of_name(&self.bucket, &key),
+            };
             let name = Name { bucket: self.bucket.clone(), key };
+            let done = match late.contains(&subject) {
+                true => Some(late_tries::deleted(txn, &name, version).await?),
+                false => None,
+            };
+            keys.push((name, version, expect, done));
+        }
+        let mut answers = vec![];
+        for (name, version, expect, done) in keys {
+            if let Some(deletion) = done {
+                answers.push(Ok(deletion));
+                continue;
+            }
             answers.push(answer(match version {
                 Some(it) => txn.delete_version(&name, it, &expect, self.bypass_governance).await,
                 None => delete_key(txn, &name, &expect).await,
@@ -370,6 +534,14 @@ impl Decide for Undelete {
         }
         Ok(answers)
     }
+
+    async fn survey(&self, txn: &mut Txn, notes: &mut EditNotes) -> Result<()> {
+        for Restoration { key, .. } in self.versions.iter().take(DeleteObjects::MOST_KEYS) {
+            let name = Name { bucket: self.bucket.clone(), key: key.clone() };
+            edit_current_version(txn, &name, notes).await?;
+        }
+        Ok(())
+    }
 }
 
 impl Decide for BeginMultipart {
@@ -398,6 +570,7 @@ impl Decide for AddPart {
     async fn decide(self, txn: &mut Txn) -> Result<()> {
         upload_to_edit(txn, self.multipart).await?;
         let stripes = choose_stripes(txn, self.upload.into(), &self.stripes).await?;
+        txn.note(Note::of_last_part(self.multipart), &Edited::passable());
         txn.add_part(self.multipart, &Part { stripes, ..self.part }, self.upload.into()).await
     }
 
@@ -410,6 +583,11 @@ impl Decide for AddPart {
             false => Ok(()),
         }
     }
+
+    /// A part has no versions, so to save the same bytes again shows nowhere.
+    async fn answer_late(self, txn: &mut Txn, _: Vec<Note>) -> Result<()> {
+        self.decide(txn).await
+    }
 }
 
 impl Decide for AbortMultipart {
@@ -420,5 +598,9 @@ impl Decide for AbortMultipart {
     async fn decide(self, txn: &mut Txn) -> Result<()> {
         upload_to_edit(txn, self.0).await?;
         txn.end_multipart(self.0).await
+    }
+
+    async fn survey(&self, txn: &mut Txn, notes: &mut EditNotes) -> Result<()> {
+        moot_if(answer(txn.multipart(self.0).await)?.is_err(), notes)
     }
 }

@@ -1,7 +1,7 @@
 //! Every record that this crate stores.
 
 use crate::{
-    idempotency::Edited,
+    edit_notes::{Edited, Written},
     liveness::Liveness,
     pass_lease::PassLease,
     processes::table::ProcessTable,
@@ -13,6 +13,6 @@ use crate::{
 fn stored_records_are_as_pinned() {
     pins::check! { "stored":
         // An edit's outcome is stored too, and is pinned as the reply to its call.
-        Liveness, PassLease, ProcessTable, Told, Edited, Alike, Tries<()>,
+        Liveness, PassLease, ProcessTable, Told, Edited, Alike, Tries<()>, Written<()>,
     }
 }

@@ -6,9 +6,11 @@
 //!
 //! Two things show that a request may be such a try: an ID that has been seen ([`Tries`]), and a like
 //! request that was signed no earlier and came sooner ([`Alike`]). One thing excuses it: [`Left`].
+//! It is then answered, and not carried out.
 
 use std::time::{Duration, SystemTime};
 
+use protocol::catalog::{Attempt, Requester};
 use serde::{Deserialize, Serialize};
 
 /// A signature's date is in whole seconds, and requests that are sent together may pass each other.
@@ -38,25 +40,30 @@ pub struct Alike {
     /// If it was old when it came. A retry that is sent with its first try's says nothing of the time.
     #[serde(default)]
     pub old_signature: Option<[u8; 32]>,
+    /// All that have this date were writes that their gateways refused at once.
+    #[serde(default)]
+    pub is_poll: bool,
 }
 
 impl Alike {
-    /// Whether the other is late by this one's clock, and would change something. The tries of one
-    /// call have one clock, so it doesn't matter how wrong that is.
+    /// Whether the other is late by this one's clock. The tries of one call have one clock, so it
+    /// doesn't matter how wrong that is.
     pub fn may_have_retried(self, other: Alike) -> bool {
         let is_late = |earlier| {
             let mut times = self.came.into_iter().zip(other.came);
             times.any(|(ours, its)| its.saturating_add(earlier) > ours + LATE_AFTER)
         };
         // Its retry may have come promptly with the same signature, or have been displaced by this.
-        let is_old = other.old_signature.is_some();
-        !self.left.is(other.left)
-            && self.signed.duration_since(other.signed).is_ok_and(|it| is_old || is_late(it))
+        // But one who polls by a slow clock sends many old signatures with one date.
+        let is_old =
+            other.old_signature.is_some() && !(self.is_poll && self.old_signature.is_some());
+        self.signed.duration_since(other.signed).is_ok_and(|it| is_old || is_late(it))
     }
 
     /// What is to be noted once this one has been decided.
     pub fn after(self, last: Option<Alike>) -> Alike {
-        Alike { left: self.left, ..last.filter(|last| last.signed >= self.signed).unwrap_or(self) }
+        let latest = last.filter(|last| last.signed >= self.signed).unwrap_or(self);
+        Alike { left: self.left, is_poll: self.is_poll && latest.is_poll, ..latest }
     }
 }
 
@@ -68,12 +75,36 @@ pub struct Try {
     pub request: u64,
 }
 
+impl Try {
+    pub fn of(Requester { order, .. }: Requester) -> Option<(Attempt, Try)> {
+        let attempt @ Attempt { number, request, .. } = order?.attempt?;
+        Some((attempt, Try { number, signed: order?.signed.map(|it| it.date), request }))
+    }
+
+    /// Whether it is that request, or was sent because that one got no answer.
+    pub fn retries(self, that: Try) -> bool {
+        self == that || that.number > 0 && self.number > that.number && self.signed >= that.signed
+    }
+
+    pub fn is_of_later_call(self, that: Try) -> bool {
+        self.number > 0 && self.number == that.number && self.signed > that.signed
+    }
+
+    /// Whether it may be decided, though that one's client may have been told of a refusal.
+    pub fn may_follow(self, refused: Try) -> bool {
+        self == refused || (self.number, self.signed) > (refused.number, refused.signed)
+    }
+}
+
 /// What has come of the tries that have one ID. That needn't be one call's: processes that were
 /// forked draw the same IDs. A call's tries have rising numbers, and are signed in that order.
 #[derive(Serialize, Deserialize)]
 pub struct Tries<T> {
     pub latest: Try,
     pub outcome: Outcome<T>,
+    /// The latest got a refusal that ends its call.
+    #[serde(default)]
+    pub was_refused: bool,
 }
 
 #[derive(Serialize, Deserialize)]
@@ -103,18 +134,16 @@ impl<T> Tries<T> {
     pub fn judge(&self, this: Try, would_leave: Left) -> Verdict {
         let latest = self.latest;
         let are_numbered = this.number > 0 && latest.number > 0;
-        let is_new_call =
-            are_numbered && this.number == latest.number && this.signed > latest.signed;
-        let is_retry = are_numbered && this.number > latest.number && this.signed >= latest.signed;
         let is_earlier = match are_numbered {
             true => this.number < latest.number,
             false => this.signed < latest.signed,
         };
         let may_be_first = this.number == 1 && (latest.number <= 1 || this.signed == latest.signed);
         match self.outcome {
-            _ if is_new_call => Verdict::Decide,
+            _ if this.is_of_later_call(latest) => Verdict::Decide,
+            Outcome::None if self.was_refused && !this.may_follow(latest) => Verdict::Refuse,
             Outcome::None if !is_earlier => Verdict::Decide,
-            Outcome::Succeeded(..) if is_retry || this == latest => Verdict::Repeat,
+            Outcome::Succeeded(..) if this.retries(latest) => Verdict::Repeat,
             Outcome::Succeeded(_, left) if left.is(would_leave) => Verdict::Confirm,
             Outcome::Succeeded(..) if may_be_first => Verdict::Dispute,
             _ => Verdict::Refuse,
@@ -153,8 +182,11 @@ mod tests {
             ((0, 5), (2, 9), [Decide, Confirm, Refuse]),
         ] {
             let of = |(number, date), request| Try { number, signed: Some(at(date)), request };
-            let judge =
-                |outcome, left| Tries { latest: of(latest, 1), outcome }.judge(of(this, 2), left);
+            let tries =
+                |outcome, was_refused| Tries { latest: of(latest, 1), outcome, was_refused };
+            let judge = |outcome, left| tries(outcome, false).judge(of(this, 2), left);
+            let after_refusal = if this == latest { Refuse } else { verdicts[0] };
+            assert_eq!(tries(Outcome::None, true).judge(of(this, 2), DRAFT), after_refusal);
             let succeeded = || Outcome::Succeeded((), DRAFT);
             let found = [
                 judge(Outcome::None, DRAFT),
@@ -174,6 +206,7 @@ mod tests {
             came: [Duration::from_secs(50); 3],
             left,
             old_signature: Some([signature; 32]),
+            is_poll: false,
         };
         for (signed, is_late) in [(9, true), (10, true), (11, false)] {
             let prompt = Alike { old_signature: None, ..old(10, 2, DRAFT) };
@@ -190,6 +223,7 @@ mod tests {
             came: came.map(Duration::from_secs),
             left,
             old_signature: None,
+            is_poll: false,
         };
         let retry = of(10, [50; 3], DRAFT);
         for (signed, came, is_late) in [
@@ -201,7 +235,7 @@ mod tests {
             (10, [0, 51, 80], true),
         ] {
             assert_eq!(retry.may_have_retried(of(signed, came, MASTER)), is_late, "{came:?}");
-            assert!(!retry.may_have_retried(of(signed, came, DRAFT)));
+            assert_eq!(retry.may_have_retried(of(signed, came, DRAFT)), is_late);
         }
     }
 }

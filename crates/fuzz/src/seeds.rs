@@ -387,6 +387,7 @@ fn to_catalog() -> Vec<Vec<u8>> {
         attributes: attributes(),
         expect: Expect::Anything,
         copy_of: None,
+        original: None,
     };
     let multipart = Multipart {
         id,
@@ -426,6 +427,13 @@ fn to_catalog() -> Vec<Vec<u8>> {
     };
     let (day, version) = (Some(24 * 3600), protocol::VersionId([1; 16]));
     vec![
+        edit(ConfirmObject { name: name(), blob: BLOB }),
+        edit(RefuseWrite {
+            name: name(),
+            size: Some(1),
+            upload: Some(id),
+            unmet: Some(Expect::Nothing),
+        }),
         edit(DropHolds(BLOB, Some("x".into()))),
         edit(DeleteObjects::of(bucket(), vec![(key(), Expect::Etag(key()))])),
         edit(Undelete {

@@ -25,8 +25,9 @@ fn a_late_copy_of_an_edit_gets_the_first_answer_and_undoes_nothing() {
             began_in: Default::default(),
         };
         let (name, attributes, expect) = (name.clone(), Attributes::default(), Expect::Nothing);
-        let reference =
-            Reference::Name(Naming { name, object, attributes, expect, copy_of: None }.into());
+        let reference = Reference::Name(
+            Naming { name, object, attributes, expect, copy_of: None, original: None }.into(),
+        );
         let edit = Idempotent(
             IdempotencyKey(u128::to_le_bytes(idempotency_key)),
             CommitBlob { id: blob, source: None, reference },

@@ -27,6 +27,9 @@ const NOT_FOR_WRITES: [(&str, Option<&str>, StatusCode); 10] = [
 ];
 
 pub async fn refuse_unsupported(request: Request, next: Next) -> Response {
+    if let Err(why) = s3::validation::escapes(request.uri().query().unwrap_or_default()) {
+        return Problem::from(why).into_response();
+    }
     for (name, plain, status) in NOT_FOR_WRITES.into_iter().filter(|_| !request.method().is_safe())
     {
         let mut values = request.headers().get_all(name).iter().map(|value| value.as_bytes());

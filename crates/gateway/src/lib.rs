@@ -143,6 +143,7 @@ impl Gateway {
             .routes(routes!(objects::list_versions))
             .routes(routes!(objects::get_object, objects::tag_object, objects::delete_object))
             .routes(routes!(object_uploads::put_object, object_uploads::name_blob))
+            .routes(routes!(object_uploads::confirm_object))
             .routes(routes!(undelete::hidden))
             .routes(routes!(undelete::undelete))
             .routes(routes!(events::events))

@@ -14,9 +14,9 @@ use protocol::{
     ClusterVersion, CommitNumber, Right,
     catalog::{
         Attributes, CatalogError, CommitBlob, CommittedBlob, Duplicate, Expect, GetObject,
-        IsEtagTaken, Name, Naming, Object, Reference,
+        IsEtagTaken, Name, Naming, Object, Reference, Refusal, RefuseWrite, Since,
     },
-    objects::{NameBlob, NewObject, ObjectSummary},
+    objects::{NameBlob, NewObject, ObjectSummary, SavedObject},
 };
 use s3::{BackgroundMd5, validation};
 
@@ -49,7 +49,13 @@ impl ObjectWrite {
         validation::attributes(&attributes)?;
         new.etag.as_deref().map(validation::etag).transpose()?;
         let expect = if adder.grant.may(Right::Write) { Expect::Anything } else { Expect::NoOther };
-        Ok(ObjectWrite { name, new, attributes, expect, start: client.start_of_put(bucket).await? })
+        match client.start_of_put(bucket).await {
+            Err(refusal @ Denied(_)) => Err(match refuse(client, &name).await? {
+                Refusal::Stands => refusal.into(),
+                _ => Denied(CatalogError::Overtaken).into(),
+            }),
+            start => Ok(ObjectWrite { name, new, attributes, expect, start: start? }),
+        }
     }
 
     /// Whether bytes that aren't passing through are to be read for it.
@@ -115,19 +121,27 @@ impl ObjectWrite {
     fn reference(&self, object: Object) -> Reference {
         let (name, attributes, expect) =
             (self.name.clone(), self.attributes.clone(), self.expect.clone());
-        Reference::Name(Naming { name, object, attributes, expect, copy_of: None }.into())
+        Reference::Name(
+            Naming { name, object, attributes, expect, copy_of: None, original: None }.into(),
+        )
     }
 
     async fn current(&self, client: &Client) -> client::Result<Option<(Object, Attributes)>> {
         match client.ask_with_retries(&GetObject(self.name.clone())).await {
             Err(Denied(CatalogError::NoSuchKey)) => Ok(None),
-            found => Ok(Some(found?).filter(|(object, _)| object.blob == self.new.id)),
+            found => found.map(Some),
         }
     }
 
     fn answer(self, object: Object) -> Answer<ObjectSummary> {
         Ok(Json(ObjectSummary::new(self.name.key, object, false)))
     }
+}
+
+async fn refuse(client: &Client, name: &Name) -> client::Result<Refusal> {
+    client
+        .refuse_write(RefuseWrite { name: name.clone(), size: None, upload: None, unmet: None })
+        .await
 }
 
 fn object_in(committed: CommittedBlob) -> Object {
@@ -178,44 +192,108 @@ pub async fn put_object(
 
 /// Make an object of an upload's parts, or of a blob that the cluster has
 ///
-/// If a part is missing or has been lost, the answer is 409.
+/// If a part is missing or has been lost, the answer is 409. It is 400 if the key has other bytes from an
+/// upload that began later than this one.
 #[utoipa::path(
-    post, path = "/v1/buckets/{bucket}/object", params(("bucket" = String, Path)),
+    post, path = "/v1/buckets/{bucket}/object",
+    params(
+        ("bucket" = String, Path),
+        ("Shardtide-Began" = Option<u64>, Header,
+            description = "When the upload began, from `GET /v1/since`. Otherwise it did with its first part"),
+    ),
     responses((status = 200, body = ObjectSummary)),
 )]
 pub async fn name_blob(
     adder: Adder,
     Path(bucket): Path<String>,
+    headers: HeaderMap,
     Json(NameBlob { object, parts }): Json<NameBlob>,
 ) -> Answer<ObjectSummary> {
     let mut write = ObjectWrite::begin(&adder, &bucket, object).await?;
-    // The bytes may be of any age.
-    write.start.began_in = CommitNumber(0);
-    let object = match parts {
-        Some(parts) => name_parts(&adder, &write, parts).await?,
-        None => name_existing(&adder.for_blob(write.new.id).await?.client, &mut write).await?,
+    let client = &adder.any_scope().client;
+    let began_in = headers.get(Since::BEGAN_HEADER).map(|it| {
+        let given = it.to_str().ok().and_then(|it| it.parse().ok());
+        given.ok_or(Problem::new(
+            StatusCode::BAD_REQUEST,
+            "Shardtide-Began must be from GET /v1/since",
+        ))
+    });
+    let began_in = began_in.transpose()?.map(|it| write.start.began_in.min(CommitNumber(it)));
+    let outcome = match parts {
+        Some(parts) => {
+            // For zero the ledger takes the upload's.
+            write.start.began_in = began_in.unwrap_or_default();
+            name_parts(&adder, &write, parts).await
+        }
+        None => {
+            name_existing(&adder.for_blob(write.new.id).await?.client, &mut write, began_in).await
+        }
+    };
+    let object = match outcome {
+        Err(Denied(why)) if why != CatalogError::Overtaken => {
+            earlier_or(client, &write, why).await?
+        }
+        outcome => outcome?,
     };
     write.answer(object)
+}
+
+/// The object that an earlier try has made, or else this refusal.
+async fn earlier_or(
+    client: &Arc<Client>,
+    write: &ObjectWrite,
+    refusal: CatalogError,
+) -> client::Result<Object> {
+    let id = write.new.id;
+    let is_as_asked = |(it, attributes): (Object, Attributes)| {
+        it.blob == id && attributes.is_same_but_for_lock(&write.attributes)
+    };
+    let object = match refuse(client, &write.name).await? {
+        Refusal::Written { object, is_retry: true } if object.blob == id => *object,
+        _ if refusal == CatalogError::NoSuchUpload
+            && write.current(client).await?.is_some_and(is_as_asked) =>
+        {
+            client.confirm_object(write.name.clone(), id).await?
+        }
+        Refusal::Written { object, .. } if object.blob == id => {
+            return Err(CatalogError::Overtaken.into());
+        }
+        _ => return Err(refusal.into()),
+    };
+    match client.confirm_again(id).await {
+        // Somebody has taken its name away since, and its grace is over.
+        Err(Denied(CatalogError::Deleted)) => {}
+        confirmed => confirmed?,
+    }
+    resumable::check_durable(client).await.map(|()| object)
+}
+
+/// Make sure that a key has these bytes, before taking a file for saved
+///
+/// Unlike a look at the object, this keeps out any earlier deletion or put that has been held up. If the
+/// key has other bytes, the answer is 409.
+#[utoipa::path(
+    post, path = "/v1/buckets/{bucket}/object/confirm", params(("bucket" = String, Path)),
+    responses((status = 200, body = ObjectSummary)),
+)]
+pub async fn confirm_object(
+    adder: Adder,
+    Path(bucket): Path<String>,
+    Json(SavedObject { key, id }): Json<SavedObject>,
+) -> Answer<ObjectSummary> {
+    let client = &adder.for_keys(&bucket, &key)?.client;
+    let object = client.confirm_object(validation::name(&bucket, &key)?, id).await?;
+    futures::try_join!(client.check_not_lost(id), resumable::check_durable(client))?;
+    Ok(Json(ObjectSummary::new(key, object, false)))
 }
 
 async fn name_parts(adder: &Adder, write: &ObjectWrite, parts: u32) -> client::Result<Object> {
     let (gateway, id) = (adder.any_scope(), write.new.id);
     let client = &gateway.client;
-    let commit = async {
-        let (staged, md5) =
-            resumable::assemble(client, adder, id, parts, |size| write.wants_md5(size)).await?;
-        let reference = write.reference(write.object(client, staged.size, md5).await?);
-        staged.commit_blob(reference).await.map(object_in)
-    };
-    match commit.await {
-        // An earlier try may have made it.
-        Err(over @ Denied(CatalogError::NoSuchUpload)) => {
-            let current = write.current(client).await?;
-            let made = current.filter(|(_, it)| it.is_same_but_for_lock(&write.attributes));
-            let (object, _) = made.ok_or(over)?;
-            client.confirm_again(id).await?;
-            resumable::check_durable(client).await.map(|()| object)
-        }
+    let (staged, md5) =
+        resumable::assemble(client, adder, id, parts, |size| write.wants_md5(size)).await?;
+    let reference = write.reference(write.object(client, staged.size, md5).await?);
+    match staged.commit_blob(reference).await.map(object_in) {
         // Or every later upload of this file would resume it, and be refused too.
         Err(older @ Denied(CatalogError::Superseded)) => {
             client.abort_multipart(resumable::upload_of(adder, id)).await.and(Err(older))
@@ -224,7 +302,12 @@ async fn name_parts(adder: &Adder, write: &ObjectWrite, parts: u32) -> client::R
     }
 }
 
-async fn name_existing(client: &Arc<Client>, write: &mut ObjectWrite) -> client::Result<Object> {
+/// With `began_in` it ends an upload whose parts another has taken.
+async fn name_existing(
+    client: &Arc<Client>,
+    write: &mut ObjectWrite,
+    began_in: Option<CommitNumber>,
+) -> client::Result<Object> {
     let id = write.new.id;
     let blob = client.find_with_retries(id).await?;
     if let Duplicate::Lost(_) = client.examine(id).await? {
@@ -232,7 +315,14 @@ async fn name_existing(client: &Arc<Client>, write: &mut ObjectWrite) -> client:
         return Err(client::Error::unavailable(protocol::Cause::Nodes, why));
     }
     let is_as_asked = |it: &Object| write.new.etag.as_ref().is_none_or(|etag| *etag == it.etag);
-    let object = match write.current(client).await?.filter(|it| is_as_asked(&it.0)) {
+    let current = write.current(client).await?;
+    if let Some(began_in) = began_in {
+        if current.as_ref().is_some_and(|it| it.0.supersedes(id, began_in)) {
+            return Err(CatalogError::Superseded.into());
+        }
+        write.start.began_in = began_in;
+    }
+    let object = match current.filter(|it| it.0.blob == id && is_as_asked(&it.0)) {
         // Only its attributes change, so it keeps its ETag, its checksum and its parts.
         Some((same, attributes)) => {
             write.attributes.parts = attributes.parts;

@@ -56,7 +56,7 @@ impl Queued {
 pub async fn since(observer: Observer) -> Answer<Since> {
     let gateway = observer.any_scope();
     let stamp = gateway.client.exact_stamp(observer.grant.may(Right::Operate)).await?;
-    Ok(Json(Since { since: stamp.key }))
+    Ok(Json(Since { since: stamp.key, began: stamp.commit_number.next().0 }))
 }
 
 /// Gives the request back, with a body that notes its bytes' arrival.
@@ -160,15 +160,19 @@ impl HttpBody for Arriving {
     }
 }
 
-/// AWS's SDKs send one ID with every try of a call, and `attempt=N` among other things.
+/// AWS's SDKs send one ID with every try of a call, and `attempt=N` among other things. That for PHP long
+/// had headers of its own, and counted from 0.
 fn attempt(headers: &HeaderMap) -> Option<Attempt> {
-    let id = headers.get("amz-sdk-invocation-id").filter(|id| !id.is_empty())?;
+    let id = headers.get("amz-sdk-invocation-id").or(headers.get("aws-sdk-invocation-id"));
+    let id = id.filter(|id| !id.is_empty())?;
     let mut call = blake3::Hasher::new_keyed(blake3::hash(id.as_bytes()).as_bytes());
     // Or a client that used an ID twice would have another copy taken for the first.
     call.update(headers.get("x-amz-copy-source").map_or(&[], |source| source.as_bytes()));
     let words = headers.get("amz-sdk-request").and_then(|value| value.to_str().ok());
     let mut words = words.unwrap_or_default().split(';');
     let number = words.find_map(|word| word.trim().strip_prefix("attempt=")?.parse().ok());
+    let retries = || headers.get("aws-sdk-retry")?.to_str().ok()?.split('/').next()?.parse().ok();
+    let number = number.or_else(|| u32::checked_add(retries()?, 1));
     // AWS's CRT may give every try the number of the first.
     let agent = headers.get("user-agent").and_then(|value| value.to_str().ok());
     let number = number.filter(|_| !agent.is_some_and(|it| it.contains("CRTS3NativeClient")));

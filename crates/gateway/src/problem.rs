@@ -61,6 +61,8 @@ impl From<client::Error> for Problem {
                 CatalogError::Forbidden | CatalogError::MayNotOverwrite | CatalogError::Locked,
             ) => StatusCode::FORBIDDEN,
             client::Error::Denied(CatalogError::Overtaken) => StatusCode::SERVICE_UNAVAILABLE,
+            // A client takes 409 for lost parts, and sends them again.
+            client::Error::Denied(CatalogError::Superseded) => StatusCode::BAD_REQUEST,
             client::Error::Denied(CatalogError::Deleted) => StatusCode::GONE,
             client::Error::Denied(
                 CatalogError::NoSuchBlob

@@ -166,7 +166,8 @@ macro_rules! audited {
 
 audited! {
     no command: CommitBlob, DropHolds, CreateBucket, DeleteBucket, DeleteObjects, Undelete,
-        BeginMultipart, AddPart, AbortMultipart, CreateLockedBucket, ConfigureBucket, ChangeVersion;
+        BeginMultipart, AddPart, AbortMultipart, CreateLockedBucket, ConfigureBucket, ChangeVersion,
+        RefuseWrite, ConfirmObject;
     GrantToken: Grant, |it| {
         let Grant { name, role, scopes, expires, made_after: _ } = &it.grant;
         let scopes = String::from_iter(scopes.iter().map(|it| option("--scope", Some(it))));

@@ -127,6 +127,13 @@ pub struct NameBlob {
 
 #[derive(Debug, Serialize, Deserialize, ToSchema)]
 #[serde(deny_unknown_fields)]
+pub struct SavedObject {
+    pub key: String,
+    pub id: ContentId,
+}
+
+#[derive(Debug, Serialize, Deserialize, ToSchema)]
+#[serde(deny_unknown_fields)]
 pub struct NewTags {
     pub tags: BTreeMap<String, String>,
 }

@@ -8,7 +8,7 @@ use md5::{Digest, Md5};
 use protocol::CommitNumber;
 use protocol::catalog::{
     CatalogError, Checksum, GetBucketSettings, GetCompleted, GetObject, Multipart, Name, Naming,
-    Object, Part, PartLayout, Reference,
+    Object, Part, PartLayout, Reference, RefuseWrite,
 };
 use s3s::{
     S3Request,
@@ -76,7 +76,9 @@ impl Archive {
             Err(Error(why)) if why.status_code().is_some_and(|code| code.is_client_error()) => why,
             outcome => return outcome,
         };
-        self.completed(&target, &request).await?.ok_or(refusal.into())
+        // In this order, since until the refusal is noted another try may succeed.
+        let refusal = self.noted(target.write(None), refusal.into()).await;
+        self.completed(&target, &request).await?.ok_or(refusal)
     }
 
     /// The object, if an earlier try of this request has made it.
@@ -107,7 +109,7 @@ impl Archive {
         let checksum = checksum_of(&upload, &parts);
         check_claims(request, size, checksum.as_ref(), upload.composite)?;
         let (name, expect) = (target.name.clone(), terms::expect(&request.headers, &self.grant)?);
-        self.precheck(&name, &expect).await?;
+        self.precheck(&target.write(Some(size)), &expect).await?;
 
         let md5s: Vec<_> = parts.iter().filter_map(|part| part.md5).collect();
         let delay = self.delay_early_answer(&name, &upload);
@@ -138,6 +140,7 @@ impl Archive {
             attributes: upload.attributes,
             expect,
             copy_of: None,
+            original: None,
         };
         Ok(staged.commit_blob(Reference::Name(naming.into())).await?.object.unwrap_or(object))
     }
@@ -155,6 +158,12 @@ impl Archive {
             }
         };
         tokio::time::timeout(LONGEST_SILENCE, wait).await.ok();
+    }
+}
+
+impl Target {
+    fn write(&self, size: Option<u64>) -> RefuseWrite {
+        RefuseWrite { name: self.name.clone(), size, upload: Some(self.id), unmet: None }
     }
 }
 

@@ -18,6 +18,7 @@ pub fn normalise(head: &mut Parts) -> Result<()> {
     if parameters(&head.uri).nth(MOST_PARAMETERS).is_some() {
         fail!(InvalidArgument, "a request has at most {MOST_PARAMETERS} parameters");
     }
+    crate::validation::escapes(head.uri.query().unwrap_or_default())?;
     let mut seen = BTreeSet::new();
     if let Some((name, _)) = parameters(&head.uri).find(|(name, _)| !seen.insert(name.clone())) {
         fail!(InvalidArgument, "the parameter {name:?} is repeated");

@@ -86,6 +86,7 @@ pub fn code_of(catalog_error: CatalogError) -> S3ErrorCode {
         | CatalogError::Doubt
         | CatalogError::NoSuchJob
         | CatalogError::Overtaken
+        | CatalogError::SourceChanged
         | CatalogError::Expired => S3ErrorCode::ServiceUnavailable,
         CatalogError::NoSuchBucket => S3ErrorCode::NoSuchBucket,
         CatalogError::NoSuchKey | CatalogError::DeleteMarker(_) => S3ErrorCode::NoSuchKey,

@@ -55,3 +55,9 @@ pub fn etag(etag: &str) -> client::Result<()> {
     let is_count = parts.parse::<u16>().is_ok_and(|it| it.to_string() == parts);
     require(is_hash && is_count, "that is not an ETag")
 }
+
+/// For a query or the like. A parser would put U+FFFD for other bytes, and so name another key.
+pub fn escapes(text: &str) -> client::Result<()> {
+    let why = |_| client::Error::Invalid("what is escaped with % must be UTF-8".into());
+    percent_encoding::percent_decode_str(text).decode_utf8().map(drop).map_err(why)
+}

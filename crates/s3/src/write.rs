@@ -1,14 +1,14 @@
 //! Putting, copying and deleting objects.
 
-use std::time::UNIX_EPOCH;
+use std::{collections::BTreeMap, time::UNIX_EPOCH};
 
 use axum::http::HeaderMap;
 use protocol::catalog::{
-    self, Answer, Attributes, CatalogError, CommitBlob, DeleteObjects, Deletion, Duplicate, Expect,
-    FoundVersion, GetBucket, GetObject, GetVersion, KeyToDelete, Name, Naming, PAGE, Reference,
-    Versioning,
+    self, Answer, Attributes, CatalogError, CommitBlob, CommittedBlob, DeleteObjects, Deletion,
+    Duplicate, Expect, FoundVersion, GetVersion, KeyToDelete, Name, Naming, Original, PAGE,
+    Reference, RefuseWrite, VersionName, Versioning,
 };
-use protocol::{CommitNumber, ContentId};
+use protocol::{ClusterVersion, CommitNumber, ContentId};
 use s3s::{S3Request, S3Response, dto::*};
 
 use crate::{
@@ -22,27 +22,34 @@ use crate::{
     versioning, xml,
 };
 
+/// A source that changes more often than this is copied as it was a moment before.
+const MOST_REREADS: usize = 4;
+
+enum Copied {
+    Decided(client::Result<Box<S3Response<CopyObjectOutput>>>),
+    /// Nothing was done.
+    BytesGone(client::Error),
+}
+
 impl Archive {
     pub async fn put_object(&self, request: S3Request<PutObjectInput>) -> Reply<PutObjectOutput> {
         let S3Request { input, headers, trailing_headers, extensions, .. } = request;
         let is_form = extensions.get::<form::FormFile>().is_some();
         let (name, expect) =
             (terms::name(&input.bucket, &input.key)?, terms::expect(&headers, &self.grant)?);
-        let attributes = self.attributes(&name, &headers, input.metadata).await?;
         let mut incoming = Incoming::sent(input.body, &headers, trailing_headers)?;
-        let start = async { Ok(self.client.start_of_put(&name.bucket).await?) };
-        let condition = async {
-            match expect {
-                Expect::Anything | Expect::NoOther => Ok(()),
-                _ => self.precheck(&name, &expect).await,
-            }
-        };
-        self.client.screen(client::Transfer::Upload)?;
-        let (start, ()) = futures::try_join!(start, condition)?;
-        match is_form {
-            true => incoming.allow_shorter(),
-            false => self.precheck_overwrite(&name, &expect, Some(incoming.size)).await?,
+        let size = (!is_form).then_some(incoming.size);
+        if is_form {
+            incoming.allow_shorter();
         }
+        let write = RefuseWrite { name: name.clone(), size, upload: None, unmet: None };
+        let (attributes, start) =
+            match self.start_put(&write, &expect, &headers, input.metadata).await {
+                Err(refusal) if refusal.is_from_catalog() => {
+                    return Err(self.noted(write, refusal).await);
+                }
+                started => started?,
+            };
 
         let mut upload = self.client.upload().await?;
         while let Some(bytes) = upload.wait_for(incoming.next()).await?? {
@@ -63,10 +70,34 @@ impl Archive {
         let output = PutObjectOutput { e_tag: etag(&object.etag), ..Default::default() };
         let mut response = about(object.blob, output);
         checksum::show(&mut response.headers, object.checksum.as_ref());
-        let naming = Naming { name, object, attributes, expect, copy_of: None };
+        let naming = Naming { name, object, attributes, expect, copy_of: None, original: None };
         let committed = staged.commit_blob(Reference::Name(naming.into())).await?;
         response.output.version_id = committed.object.as_ref().and_then(versioning::written);
         Ok(response)
+    }
+
+    /// All that a put asks the ledger before its body is read.
+    async fn start_put(
+        &self,
+        write @ RefuseWrite { name, size, .. }: &RefuseWrite,
+        expect: &Expect,
+        headers: &HeaderMap,
+        metadata: Option<Metadata>,
+    ) -> Result<(Attributes, client::RequestStart)> {
+        let attributes = self.attributes(name, headers, metadata).await?;
+        let start = async { Ok(self.client.start_of_put(&name.bucket).await?) };
+        let condition = async {
+            match expect {
+                Expect::Anything | Expect::NoOther => Ok(()),
+                _ => self.precheck(write, expect).await,
+            }
+        };
+        self.client.screen(client::Transfer::Upload)?;
+        let (start, ()) = futures::try_join!(start, condition)?;
+        if size.is_some() {
+            self.precheck_overwrite(name, expect, *size).await?;
+        }
+        Ok((attributes, start))
     }
 
     /// Those of an object whose bytes are sent.
@@ -80,104 +111,66 @@ impl Archive {
         Ok(Attributes { tags, lock: self.lock_asked(&name.bucket, headers).await?, ..plain })
     }
 
-    /// Refuses a write that would be refused at its end, before the work is done.
-    pub async fn precheck(&self, name: &Name, expect: &Expect) -> Result<()> {
-        // The nodes needn't vouch for an answer on which the write goes on.
-        if let Expect::Anything | Expect::NoOther = expect {
-            let get = GetBucket(name.bucket.clone());
-            if self.client.call_with_retries(&get).await?.is_err() {
-                self.client.call_vouched_with_retries(&get).await??;
-            }
-            return Ok(());
-        }
-        let get = GetObject(name.clone());
-        let check = |found: Answer<(catalog::Object, _)>| match found {
-            Err(CatalogError::NoSuchKey) => expect.check(None),
-            found => expect.check(Some(&found?.0)),
-        };
-        if check(self.client.call_with_retries(&get).await?).is_err() {
-            let found = self.client.call_vouched_with_retries(&get).await?;
-            // A tool that doesn't overwrite takes this refusal to mean that its file is saved.
-            self.client.confirm_every_edit().await?;
-            if let (Expect::Nothing, Ok((object, _))) = (expect, &found) {
-                self.client.check_not_lost(object.blob).await?;
-            }
-            match check(found) {
-                // What it finds may be the work of its own earlier try, which the ledger can tell.
-                Err(CatalogError::Unexpected | CatalogError::NoSuchKey)
-                    if self.client.may_be_retry() => {}
-                checked => checked?,
-            }
-        }
-        Ok(())
-    }
-
-    /// The same for a token that may not overwrite. A put of the object's own size may be a retry.
-    pub async fn precheck_overwrite(
-        &self,
-        name: &Name,
-        expect: &Expect,
-        size: Option<u64>,
-    ) -> Result<()> {
-        let is_other =
-            |found: Answer<(catalog::Object, _)>| found.is_ok_and(|it| Some(it.0.size) != size);
-        if let Expect::NoOther = expect
-            && let get = GetObject(name.clone())
-            && is_other(self.client.call_with_retries(&get).await?)
-            && is_other(self.client.call_vouched_with_retries(&get).await?)
-            && !self.client.may_be_retry()
-        {
-            self.client.confirm_every_edit().await?;
-            return Err(CatalogError::MayNotOverwrite.into());
-        }
-        Ok(())
-    }
-
     /// Only gives the source's blob another name.
     pub async fn copy_object(
         &self,
         request: S3Request<CopyObjectInput>,
     ) -> Reply<CopyObjectOutput> {
         let S3Request { input, headers, .. } = request;
-        let mut failed = None;
-        // The source's bytes may have gone only because it has just been deleted or replaced.
-        loop {
-            let source = match self.source(&headers).await {
-                Err(refusal) if refusal.is_final() => {
-                    let earlier = self.earlier_copy(&input, source_name(&headers)?.0).await?;
-                    return earlier.as_ref().map(copied).ok_or(refusal);
-                }
-                source => source?,
-            };
-            let version = (source.1.object.blob, source.1.object.modified);
-            if let Some((_, why)) = failed.filter(|(tried, _)| *tried == version) {
-                return Err(terms::Error::from(why));
+        match self.copy_newest(&input, &headers).await {
+            Err(refusal) if refusal.is_final() => {
+                let earlier = self.earlier_copy(&input, source_name(&headers)?.0).await?;
+                earlier.map(|it| copied(it, None)).ok_or(refusal)
             }
-            match self.copy(&input, &headers, source).await? {
-                Ok(answer) => return Ok(answer),
-                Err(why) => failed = Some((version, why)),
+            outcome => Ok(outcome??),
+        }
+    }
+
+    /// The inner error is the ledger's, or says that the source's bytes have gone.
+    async fn copy_newest(
+        &self,
+        input: &CopyObjectInput,
+        headers: &HeaderMap,
+    ) -> Result<client::Result<S3Response<CopyObjectOutput>>> {
+        let (mut failed, mut changes) = (None, 0);
+        loop {
+            let source = self.source(headers).await?;
+            let version = (source.1.object.blob, source.1.object.modified);
+            if let Some((_, why)) = failed.take().filter(|(tried, _)| *tried == version) {
+                return Ok(Err(why));
+            }
+            match self.copy(input, headers, changes < MOST_REREADS, source).await? {
+                Copied::Decided(Err(client::Error::Denied(CatalogError::SourceChanged)))
+                    if changes < MOST_REREADS =>
+                {
+                    changes += 1
+                }
+                Copied::Decided(answer) => return Ok(answer.map(|it| *it)),
+                // That may be only because it has just been deleted or replaced.
+                Copied::BytesGone(why) => failed = Some((version, why)),
             }
         }
     }
 
-    /// The inner error says that the source's bytes have gone, and that nothing was done.
     async fn copy(
         &self,
         input: &CopyObjectInput,
         headers: &HeaderMap,
+        may_reread: bool,
         (GetVersion(from, version), found): (GetVersion, FoundVersion),
-    ) -> Result<client::Result<S3Response<CopyObjectOutput>>> {
+    ) -> Result<Copied> {
         let (name, mut expect) =
             (terms::name(&input.bucket, &input.key)?, terms::expect(headers, &self.grant)?);
-        let source_version = versioning::show(found.shown_name());
+        let shown = found.shown_name();
         let FoundVersion { object: source, attributes, versioning } = found;
         // To copy a version onto its key is how S3 restores it.
         let onto_itself = from == name && (version.is_none() || versioning == Versioning::Off);
-        let tags = match input.tagging_directive.as_ref().map(TaggingDirective::as_str) {
-            Some(TaggingDirective::REPLACE) => tagging::asked(headers)?,
-            None | Some(TaggingDirective::COPY) => attributes.tags.clone(),
-            Some(other) => fail!(InvalidArgument, "{other} is no tagging directive"),
-        };
+        let (tags, keeps_tags) =
+            match input.tagging_directive.as_ref().map(TaggingDirective::as_str) {
+                Some(TaggingDirective::REPLACE) => (tagging::asked(headers)?, false),
+                None | Some(TaggingDirective::COPY) => (attributes.tags.clone(), true),
+                Some(other) => fail!(InvalidArgument, "{other} is no tagging directive"),
+            };
         let attributes = match input.metadata_directive.as_ref().map(MetadataDirective::as_str) {
             Some(MetadataDirective::REPLACE) => Attributes {
                 parts: attributes.parts,
@@ -200,11 +193,12 @@ impl Archive {
 
         if let Duplicate::Lost(_) = self.client.examine(source.blob).await? {
             let why = "too few nodes have the source's bytes";
-            return Ok(Err(client::Error::unavailable(protocol::Cause::Nodes, why)));
+            return Ok(Copied::BytesGone(client::Error::unavailable(protocol::Cause::Nodes, why)));
         }
 
+        // The ledger would refuse it for an object that is lost, too.
         if let Expect::Nothing = expect {
-            self.precheck(&name, &expect).await?;
+            self.unmet(&name, &expect).await?;
         }
 
         // Or it would bring back the old bytes, if a put or a delete has come in between.
@@ -212,33 +206,32 @@ impl Archive {
             expect.check(Some(&source))?;
             expect = Expect::Etag(source.etag.clone());
         }
+        let must_stand = may_reread || onto_itself;
+        let original =
+            Original { asked: version, found: source.version(), shown, keeps_tags, must_stand };
+        let original = self.client.has_version(ClusterVersion::V12)?.then_some(original);
 
         let (modified, began_in) = (self.date_of(headers).await?, CommitNumber(0));
         let (id, object) =
             (source.blob, catalog::Object { modified, multipart: None, began_in, ..source });
-        let naming =
-            Naming { name, object: object.clone(), attributes, expect, copy_of: Some(from) };
+        let naming = Naming { name, object, attributes, expect, copy_of: Some(from), original };
         let reference = Reference::Name(naming.into());
-        let object = match self.client.commit_blob(CommitBlob { id, source: None, reference }).await
-        {
+        Ok(match self.client.commit_blob(CommitBlob { id, source: None, reference }).await {
             Err(client::Error::Denied(CatalogError::Unexpected)) if onto_itself => {
                 fail!(ServiceUnavailable, "the object was replaced meanwhile")
             }
-            Err(gone @ client::Error::Denied(CatalogError::Deleted)) => return Ok(Err(gone)),
-            kept => kept?.object.unwrap_or(object),
-        };
-        let mut answer = copied(&object);
-        answer.output.copy_source_version_id = source_version;
-        Ok(Ok(answer))
+            Err(gone @ client::Error::Denied(CatalogError::Deleted)) => Copied::BytesGone(gone),
+            outcome => Copied::Decided(outcome.map(|it| copied(it, shown.zip(Some(id))).into())),
+        })
     }
 
-    /// A try's source may be refused though an earlier try has copied it, or may yet. Only the
+    /// A try may be refused here though an earlier one has made the copy, or may yet. Only the
     /// ledger can tell the one and prevent the other, so it is asked for a copy that it must refuse.
     async fn earlier_copy(
         &self,
         input: &CopyObjectInput,
         from: Name,
-    ) -> Result<Option<catalog::Object>> {
+    ) -> Result<Option<CommittedBlob>> {
         // No bytes are known to have this hash.
         let id = ContentId([0; 32]);
         let (size, etag, checksum, multipart, named) = Default::default();
@@ -258,11 +251,12 @@ impl Archive {
             // The earlier try may have had a condition, and is then to be confirmed as one with it.
             expect: Expect::Nothing,
             copy_of: Some(from),
+            original: None,
         };
         let reference = Reference::Name(naming.into());
         match self.client.commit_blob(CommitBlob { id, source: None, reference }).await {
             Err(client::Error::Denied(why)) if why.is_absence() => Ok(None),
-            earlier => Ok(earlier?.object),
+            earlier => Ok(Some(earlier?)),
         }
     }
 
@@ -306,7 +300,10 @@ impl Archive {
                 bypass_governance,
             })
         };
-        let mut answers = in_batches(&keys, delete).await?.into_iter();
+        let batches = batches_of(&keys, self.client.has_version(ClusterVersion::V12)?);
+        let answers = in_batches(&keys, &batches, delete).await?;
+        let answers = BTreeMap::from_iter(batches.concat().into_iter().zip(answers));
+        let mut answers = answers.into_values();
 
         let (mut deleted, mut errors) = (vec![], vec![]);
         for ObjectIdentifier { key, version_id, .. } in objects {
@@ -335,7 +332,14 @@ impl Archive {
     }
 }
 
-fn copied(object: &catalog::Object) -> S3Response<CopyObjectOutput> {
+/// Below version 12 the ledger doesn't say what was copied, so this takes the version that was `read`.
+fn copied(
+    committed: CommittedBlob,
+    read: Option<(VersionName, ContentId)>,
+) -> S3Response<CopyObjectOutput> {
+    let object = &committed.object.expect("it was given a name");
+    let read = read.filter(|it| it.1 == object.blob).map(|it| it.0);
+    let copy_source_version_id = versioning::show(committed.original.map_or(read, |it| it.shown));
     let mut result = CopyObjectResult {
         e_tag: etag(&object.etag),
         last_modified: Some(object.modified.into()),
@@ -343,18 +347,49 @@ fn copied(object: &catalog::Object) -> S3Response<CopyObjectOutput> {
     };
     checksum::fill(fields!(result &mut), object.checksum.as_ref());
     let (copy_object_result, version_id) = (Some(result), versioning::written(object));
-    about(object.blob, CopyObjectOutput { copy_object_result, version_id, ..Default::default() })
+    about(
+        object.blob,
+        CopyObjectOutput {
+            copy_object_result,
+            version_id,
+            copy_source_version_id,
+            ..Default::default()
+        },
+    )
+}
+
+/// Each edit's keys, by their places in the request. A deletion by name would be overtaken by an earlier
+/// edit that has its key, so then those go first. Tries must group alike, and version 11 doesn't regroup.
+fn batches_of(keys: &[KeyToDelete], may_regroup: bool) -> Vec<Vec<usize>> {
+    const MOST: usize = DeleteObjects::MOST_KEYS;
+    let has_id = |nth: usize| matches!(keys[nth].version, Some(VersionName::Id(_)));
+    let follows_own =
+        |nth: usize| keys[..nth / MOST * MOST].iter().any(|it| it.key == keys[nth].key);
+    let mut places = Vec::from_iter(0..keys.len());
+    if !may_regroup || places.iter().all(|&nth| has_id(nth) || !follows_own(nth)) {
+        return places.chunks(MOST).map(Vec::from).collect();
+    }
+    places.sort_by_key(|&nth| (&keys[nth].key, has_id(nth)));
+    let mut batches: Vec<Vec<usize>> = vec![];
+    for run in places.chunk_by(|&a, &b| keys[a].key == keys[b].key).flat_map(|it| it.chunks(MOST)) {
+        match batches.last_mut().filter(|last| last.len() + run.len() <= MOST) {
+            Some(last) => last.extend(run),
+            None => batches.push(run.into()),
+        }
+    }
+    batches
 }
 
 /// A request that is refused has changed nothing. So once some keys have gone, a refusal, as of a
 /// token that was revoked meanwhile, is the answer only for those that it spared.
 async fn in_batches<K: Clone, T: Clone, F: Future<Output = client::Result<Vec<Answer<T>>>>>(
     keys: &[K],
+    batches: &[Vec<usize>],
     delete: impl Fn(Vec<K>) -> F,
 ) -> client::Result<Vec<Answer<T>>> {
     let mut answers = vec![];
-    for batch in keys.chunks(DeleteObjects::MOST_KEYS) {
-        match delete(batch.into()).await {
+    for batch in batches {
+        match delete(batch.iter().map(|&nth| keys[nth].clone()).collect()).await {
             Err(client::Error::Denied(why)) if !answers.is_empty() => {
                 answers.resize(keys.len(), Err(why));
                 break;
@@ -389,8 +424,9 @@ mod tests {
     async fn a_batch_delete_that_is_refused_midway_says_which_keys_have_gone() {
         const BATCH: usize = DeleteObjects::MOST_KEYS;
         let keys = Vec::from_iter(0..3 * BATCH);
+        let batches = Vec::from_iter(keys.chunks(BATCH).map(Vec::from));
         let revoked_at = |first_spared| {
-            in_batches(&keys, move |batch| async move {
+            in_batches(&keys, &batches, move |batch| async move {
                 match batch[0] < first_spared {
                     true => Ok(vec![Ok(()); batch.len()]),
                     false => Err(CatalogError::Revoked.into()),

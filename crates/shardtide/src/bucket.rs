@@ -6,18 +6,18 @@ use anyhow::Result;
 use futures::{Stream, stream};
 use protocol::{
     ContentId, EventCursor, VersionId,
-    catalog::BlobReferences,
+    catalog::{BlobReferences, Since},
     events::EventPage,
     objects::{
         BucketDetails, KeyPage, KeyVersion, NameBlob, NewBucket, NewObject, NewTags, ObjectDetails,
-        ObjectPage, ObjectSummary, VersionPage,
+        ObjectPage, ObjectSummary, SavedObject, VersionPage,
     },
 };
 use reqwest::{Method, RequestBuilder};
 
 use crate::{
     api::{Api, Gateway, Tries},
-    failure::{is_not_found, usage},
+    failure::{is_conflict, is_not_found, usage},
     fsck::bucket_and_prefix,
     output::printable,
     transfer::unless_absent,
@@ -160,14 +160,32 @@ impl Bucket {
         Ok(page)
     }
 
+    /// With when its upload `began`, it is refused if it would replace a later one.
     pub async fn name_blob(
         &self,
         api: &Api,
         object: &NewObject,
         parts: Option<u32>,
+        began: Option<Since>,
     ) -> Result<ObjectSummary> {
         let (body, tries) = (NameBlob { object: object.clone(), parts }, Tries::new());
-        api.ask(|to| tries.next(self.request(to, Method::POST, "/object").json(&body))).await
+        let request = |to: &Gateway| {
+            let request = tries.next(self.request(to, Method::POST, "/object").json(&body));
+            began.iter().fold(request, |it, since| it.header(Since::BEGAN_HEADER, since.began))
+        };
+        api.ask(request).await
+    }
+
+    /// Whether the key still has these bytes. If so, no edit that has been held up will take them away.
+    pub async fn confirm(&self, api: &Api, key: &str, id: ContentId) -> Result<bool> {
+        let body = SavedObject { key: key.into(), id };
+        let request = |to: &Gateway| self.request(to, Method::POST, "/object/confirm").json(&body);
+        match api.ask::<ObjectSummary>(request).await {
+            Err(error) if is_not_found(&error) || is_conflict(&error) => Ok(false),
+            // A gateway of release 0.2.0 has only its lookup to offer.
+            Err(error) if error.to_string() == gateway::NO_SUCH_REQUEST => Ok(true),
+            found => found.map(|_| true),
+        }
     }
 
     pub async fn tag(

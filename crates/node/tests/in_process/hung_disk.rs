@@ -565,7 +565,14 @@ async fn an_fsck_outlives_its_coordinator_and_another_can_be_cancelled() {
             began_in: Default::default(),
         };
         let (name, attributes) = (Name { bucket: bucket(), key }, Attributes::default());
-        let naming = Naming { name, object, attributes, expect: Expect::Anything, copy_of: None };
+        let naming = Naming {
+            name,
+            object,
+            attributes,
+            expect: Expect::Anything,
+            copy_of: None,
+            original: None,
+        };
         let reference = Reference::Name(naming.into());
         client.edit(CommitBlob { id: blob, source: None, reference }).await.unwrap();
     });

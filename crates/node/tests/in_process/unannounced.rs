@@ -229,7 +229,14 @@ async fn a_condition_is_attested_on_the_nodes_before_its_edit_is_confirmed() {
             began_in: Default::default(),
         };
         let (attributes, expect) = (Default::default(), Expect::Nothing);
-        let naming = Naming { name: name.clone(), object, attributes, expect, copy_of: None };
+        let naming = Naming {
+            name: name.clone(),
+            object,
+            attributes,
+            expect,
+            copy_of: None,
+            original: None,
+        };
         let reference = Reference::Name(naming.into());
         client.commit_blob(CommitBlob { id: blob, source: None, reference }).await.unwrap();
         assert_attested(client, &db, None).await;
@@ -315,6 +322,7 @@ async fn put_if_absent_on_both_histories(
             attributes: Default::default(),
             expect: Expect::Nothing,
             copy_of: None,
+            original: None,
         };
         put(&client, Reference::Name(naming.into())).await
     };

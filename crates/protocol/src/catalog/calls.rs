@@ -79,6 +79,8 @@ pub enum CatalogError {
     LockNeedsVersioning,
     #[error("only an admin can delete a bucket that has versioning")]
     BucketIsVersioned,
+    #[error("the copy's source was replaced meanwhile")]
+    SourceChanged,
 }
 
 impl CatalogError {
@@ -91,7 +93,8 @@ impl CatalogError {
             | NoSuchVersion | DeleteMarker(_) | NoObjectLock => true,
             NoSuchPart | BucketExists | BucketNotEmpty | TooManyBuckets | Retry(_) | Doubt
             | NoSuchJob | Expired | Revoked | Overtaken | Superseded | Forbidden
-            | MayNotOverwrite | Locked | LockNeedsVersioning | BucketIsVersioned => false,
+            | MayNotOverwrite | Locked | LockNeedsVersioning | BucketIsVersioned
+            | SourceChanged => false,
         }
     }
 }
@@ -216,6 +219,8 @@ edits! {
     332: ConfigureBucket => (), |_| Sets;
     333: ChangeVersion => Option<VersionName>, |_| Destroys;
     451: crate::upgrade::FinishUpgrade => (), |_| Sets;
+    470: super::RefuseWrite => super::Refusal, |_| Unrecorded;
+    471: super::ConfirmObject => Object, |_| Unrecorded;
 }
 
 calls! {
@@ -339,6 +344,21 @@ pub struct Naming {
     /// The name from which it is copied.
     #[serde(default)]
     pub copy_of: Option<Name>,
+    /// What was read there. From version 12.
+    #[serde(default)]
+    pub original: Option<Original>,
+}
+
+/// The version that a copy is made from. The ledger looks at it again as it makes the copy.
+#[derive(Clone, Copy, Debug, Serialize, Deserialize)]
+pub struct Original {
+    pub asked: Option<VersionName>,
+    pub found: crate::VersionId,
+    /// What the client is told that it was.
+    pub shown: Option<VersionName>,
+    pub keeps_tags: bool,
+    /// Otherwise the copy is made even if its source has another version by then.
+    pub must_stand: bool,
 }
 
 /// What a name must stand for, for a write to go ahead.
@@ -379,6 +399,9 @@ pub struct CommittedBlob {
     /// As in a [`FoundEdit`](crate::edits::FoundEdit). Like the certificate, it is not stored with the answer.
     #[serde(default)]
     pub unsaved: Option<crate::edits::Unsaved>,
+    /// For a copy. Its retry may have read another.
+    #[serde(default)]
+    pub original: Option<Original>,
 }
 
 /// Drops one token's hold, or with `None` everybody's.

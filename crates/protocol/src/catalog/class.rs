@@ -81,3 +81,4 @@ macro_rules! all_or_nothing {
 }
 
 all_or_nothing!((), u32, Moment, Retention, BlobReferences, CommittedBlob, Option<VersionName>);
+all_or_nothing!(super::Object, super::Refusal);

@@ -1,11 +1,13 @@
 //! What refers to blobs: holds, names in buckets, and uploads that come in parts.
 
+mod about;
 mod calls;
 mod class;
 mod cors;
 mod etags;
 mod lifecycle;
 mod lock;
+mod notices;
 mod order;
 mod parts;
 mod permission;
@@ -16,12 +18,14 @@ mod undelete;
 mod versioning;
 mod versions;
 
+pub use about::About;
 pub use calls::*;
 pub use class::*;
 pub use cors::*;
 pub use etags::*;
 pub use lifecycle::*;
 pub use lock::*;
+pub use notices::*;
 pub use order::*;
 pub use parts::*;
 pub use permission::Permitted;

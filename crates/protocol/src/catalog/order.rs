@@ -11,11 +11,8 @@ use utoipa::ToSchema;
 
 use super::*;
 use crate::{
-    CommitNumber, ContentId, IdempotencyKey, MultipartId, Purpose, TokenHash,
+    CommitNumber, ContentId, IdempotencyKey, MultipartId, Purpose, TokenHash, VersionId,
     events::RequestSource,
-    fsck::{CancelFsck, StartFsck},
-    to_coordinator::{ChangeSetting, GrantToken, Maintain, Retire, RevokeToken},
-    upgrade::FinishUpgrade,
 };
 
 /// Asks for a [`Stamp`].
@@ -66,9 +63,13 @@ impl Stamp {
 #[derive(Clone, Copy, Debug, Serialize, Deserialize, ToSchema)]
 pub struct Since {
     pub since: IdempotencyKey,
+    /// For `Shardtide-Began`, if an upload in parts is about to begin or to be resumed.
+    #[serde(default)]
+    pub began: u64,
 }
 
 impl Since {
+    pub const BEGAN_HEADER: &str = "shardtide-began";
     pub const HEADER: &str = "shardtide-since";
 }
 
@@ -157,7 +158,7 @@ fn noted(kind: u16) -> Vec<u8> {
 }
 
 impl Note {
-    fn of(kind: &str, fields: &[&[u8]]) -> Note {
+    pub(super) fn of(kind: &str, fields: &[&[u8]]) -> Note {
         let mut hasher = blake3::Hasher::new();
         for field in [kind.as_bytes()].iter().chain(fields) {
             hasher.update(&(field.len() as u64).to_be_bytes()).update(field);
@@ -187,36 +188,110 @@ impl Note {
         Note::of("completed", &[&upload.0, name.bucket.as_bytes(), name.key.as_bytes()])
     }
 
-    fn of_name(bucket: &str, key: &str) -> Note {
+    /// That a try of this call has written the name, whatever its bytes were.
+    pub fn of_written_by(attempt: Attempt, token: Option<TokenHash>, name: &Name) -> Note {
+        Note::of("written by", &[&attempt.call, &Note::of_refused(token, name).0])
+    }
+
+    /// The last try of this call to write the name that has been refused, whatever its bytes were.
+    pub fn of_refused_to(attempt: Attempt, token: Option<TokenHash>, name: &Name) -> Note {
+        Note::of("refused to", &[&attempt.call, &Note::of_refused(token, name).0])
+    }
+
+    /// When a write of the name by this token was last refused.
+    pub fn of_refused(token: Option<TokenHash>, name: &Name) -> Note {
+        let token = token.map_or([0; 32], |token| token.0);
+        Note::of("refused", &[&token, name.bucket.as_bytes(), name.key.as_bytes()])
+    }
+
+    /// When a writer was last told that the key has an object. A tool takes its file for saved then.
+    pub fn of_found(bucket: &str, key: &str) -> Note {
+        Note::of_part("found", bucket, key)
+    }
+
+    /// When one version was last changed, confirmed or asked to be removed.
+    pub fn of_version(bucket: &str, key: &str, id: VersionId) -> Note {
+        Note::of("version", &[bucket.as_bytes(), key.as_bytes(), &id.0])
+    }
+
+    /// When an upload last got a part.
+    pub fn of_last_part(upload: MultipartId) -> Note {
+        Note::of("last part", &[&upload.0])
+    }
+
+    pub fn of_name(bucket: &str, key: &str) -> Note {
         Note::of("name", &[bucket.as_bytes(), key.as_bytes()])
     }
 
     /// Something that any of a key's versions has, such as its tags.
-    fn of_part(part: &str, bucket: &str, key: &str) -> Note {
+    pub(super) fn of_part(part: &str, bucket: &str, key: &str) -> Note {
         Note::of(part, &[bucket.as_bytes(), key.as_bytes()])
     }
 
     /// With no holder, of any.
-    fn of_hold(kind: &str, blob: ContentId, holder: Option<&str>) -> Note {
+    pub(super) fn of_hold(kind: &str, blob: ContentId, holder: Option<&str>) -> Note {
         Note::of(kind, &Vec::from_iter([&blob.0[..]].into_iter().chain(holder.map(str::as_bytes))))
     }
 }
 
 /// What an edit is about. Each note has the time of the last edit of one thing.
+///
+/// Other notes are stored under hashes of the first two lists. So nothing may be added to those of an
+/// existing edit, or its retry would take effect again during an upgrade.
 #[derive(Default)]
 pub struct Subjects {
     pub edited: Vec<Note>,
     /// The edit would undo any of these that came after it.
     pub undone: Vec<Note>,
+    /// With the first of a pair it would undo the second too.
+    pub implied: Vec<(Note, Note)>,
+    /// Versions that it removes by ID. They are both edited and undone.
+    pub removed: Vec<Note>,
+    /// These may be noted without a pause, so they stop only an edit that has been held up.
+    pub polled: Vec<Note>,
 }
 
 impl Subjects {
-    fn all(notes: impl IntoIterator<Item = Note>) -> Subjects {
-        let edited = Vec::from_iter(notes);
-        Subjects { undone: edited.clone(), edited }
+    pub(super) const TAGS: &str = "tags";
+    pub(super) const RETENTION: &str = "retention";
+    pub(super) const LEGAL_HOLD: &str = "legal hold";
+
+    pub(super) fn new(edited: Vec<Note>, undone: Vec<Note>) -> Subjects {
+        Subjects { edited, undone, ..Subjects::default() }
     }
 
-    fn named(kind: &str, names: &[impl AsRef<str>]) -> Subjects {
+    pub(super) fn all(notes: impl IntoIterator<Item = Note>) -> Subjects {
+        let edited = Vec::from_iter(notes);
+        Subjects::new(edited.clone(), edited)
+    }
+
+    /// To replace or remove a key's object undoes its name, tags, retention and legal hold.
+    pub(super) fn replace(&mut self, bucket: &str, key: &str) {
+        let name = Note::of_name(bucket, key);
+        self.edited.push(name);
+        self.undone.push(name);
+        let parts = [Self::TAGS, Self::RETENTION, Self::LEGAL_HOLD];
+        self.implied.extend(parts.map(|part| (name, Note::of_part(part, bucket, key))));
+        self.polled.push(Note::of_found(bucket, key));
+    }
+
+    /// It undoes no edit of the key's other versions, so they can be removed in parallel.
+    pub(super) fn remove(&mut self, bucket: &str, key: &str, id: VersionId) {
+        self.edited.push(Note::of_name(bucket, key));
+        self.removed.push(Note::of_version(bucket, key, id));
+        self.polled.push(Note::of_found(bucket, key));
+    }
+
+    pub fn all_edited(&self) -> Vec<Note> {
+        [&self.edited[..], &self.removed].concat()
+    }
+
+    pub fn all_undone(&self) -> Vec<Note> {
+        let implied = Vec::from_iter(self.implied.iter().map(|it| it.1));
+        [&self.undone[..], &implied, &self.removed].concat()
+    }
+
+    pub(super) fn named(kind: &str, names: &[impl AsRef<str>]) -> Subjects {
         Subjects::all(names.iter().map(|name| Note::of(kind, &[name.as_ref().as_bytes()])))
     }
 }
@@ -225,347 +300,32 @@ impl Subjects {
 /// A client may group its keys anew for each try.
 pub struct Likeness {
     pub note: Note,
-    /// That thing, and what it is copied from.
+    pub thing: Note,
+    /// That thing, what it is copied from, and what goes with it.
     pub subjects: Vec<Note>,
 }
 
 impl Likeness {
     pub fn all_of<E: Edit>(token: Option<TokenHash>, edit: &E) -> Vec<Likeness> {
-        let Subjects { edited, undone } = edit.subjects();
-        let (overwritten, sources): (Vec<_>, _) = undone.iter().partition(|it| edited.contains(it));
-        let (token, size) = (token.map_or([0; 32], |token| token.0), edit.size());
-        let size = size.map_or(vec![], |size| size.to_be_bytes().into());
-        let of = |thing| {
-            let subjects = [&[thing], &sources[..]].concat();
-            let names = Vec::from_iter(subjects.iter().flat_map(|note: &Note| note.0));
-            Likeness {
-                note: Note::of("likeness", &[&token, &noted(E::KIND), &names, &size]),
-                subjects,
-            }
+        let Subjects { edited, undone, implied, removed, .. } = edit.subjects();
+        let (overwritten, sources): (Vec<Note>, _) =
+            undone.iter().partition(|it| edited.contains(it));
+        let token = token.map_or([0; 32], |token| token.0);
+        let kind = noted(if edit.write().is_some() { CommitBlob::KIND } else { E::KIND });
+        let of = |thing, sources: &[Note], measure: &[u8]| {
+            let mut subjects = [&[thing], sources].concat();
+            let names = Vec::from_iter(subjects.iter().flat_map(|note| note.0));
+            subjects.extend(implied.iter().filter(|it| it.0 == thing).map(|it| it.1));
+            let note = Note::of("likeness", &[&token, &kind, &names, measure]);
+            Likeness { note, thing, subjects }
         };
-        overwritten.into_iter().map(of).collect()
-    }
-}
-
-/// Every edit has to say what it is about, so that none goes round the rule.
-pub trait About {
-    fn subjects(&self) -> Subjects;
-
-    /// What else the tries of one call have in common, if a later one can be given the outcome of an
-    /// earlier.
-    fn content(&self) -> Option<Vec<u8>> {
-        None
-    }
-
-    /// That of an object or a part that is sent. A client that encrypts may give each try other bytes and
-    /// metadata, but not more of them.
-    fn size(&self) -> Option<u64> {
-        None
-    }
-
-    /// A hash of all that it gives its subjects. With none, no other request passes for the same.
-    fn value(&self) -> Option<[u8; 32]> {
-        None
-    }
-
-    /// Whether its gateway can rightly work on it for longer than notes are kept. Only one of its
-    /// tries can take effect.
-    fn may_take_hours(&self) -> bool {
-        false
-    }
-}
-
-/// The value of an edit that leaves its subjects in only one state.
-const ALWAYS_THE_SAME: Option<[u8; 32]> = Some([0; 32]);
-
-fn hash_of(first: &[&[u8]], checksum: Option<&Checksum>, attributes: &Attributes) -> [u8; 32] {
-    let pairs = attributes.headers.iter().chain(&attributes.metadata);
-    let rest = pairs.flat_map(|(name, value)| [name.as_bytes(), value.as_bytes()]);
-    let headers = attributes.headers.len().to_be_bytes();
-    let second = [checksum.map_or(&[][..], |it| &it.digest), &headers];
-    let value = Note::of("value", &Vec::from_iter(first.iter().copied().chain(second).chain(rest)));
-    // Notes are stored, so a value with neither has the hash that it always had.
-    match attributes.tags.is_empty() && !attributes.lock.is_set() {
-        true => value.0,
-        false => hash_with(&value.0, &attributes.tags, attributes.lock),
-    }
-}
-
-fn hash_with(first: &[u8], tags: &Tags, lock: ObjectLock) -> [u8; 32] {
-    let lock = lock.to_string();
-    let rest =
-        tags.iter().flat_map(|(name, value)| [name, value]).chain([&lock]).map(String::as_bytes);
-    Note::of("tags and lock", &Vec::from_iter([first].into_iter().chain(rest))).0
-}
-
-fn spelled(version: Option<VersionName>) -> String {
-    version.map(|version| version.to_string()).unwrap_or_default()
-}
-
-impl About for CommitBlob {
-    fn subjects(&self) -> Subjects {
-        match &self.reference {
-            Reference::Name(it) => {
-                let note = |name: &Name| Note::of_name(&name.bucket, &name.key);
-                // A copy's retry may have been refused for what its source was then.
-                let undone = [&it.name].into_iter().chain(&it.copy_of).map(note).collect();
-                Subjects { edited: vec![note(&it.name)], undone }
-            }
-            // One hold doesn't undo another, so uploads of the same bytes never refuse each other.
-            Reference::Hold(holder) => {
-                let both =
-                    |kind| [Some(&**holder), None].map(|it| Note::of_hold(kind, self.id, it));
-                Subjects { edited: both("held").into(), undone: both("dropped").into() }
-            }
+        let size = edit.size().map_or(vec![], |size| size.to_be_bytes().into());
+        let mut all = Vec::from_iter(overwritten.iter().map(|&it| of(it, &sources, &size)));
+        // A completion may be refused before its size is known.
+        if let Some(upload) = edit.upload() {
+            all.extend(overwritten.iter().map(|&it| of(it, &[], &upload.0)));
         }
-    }
-
-    /// A completion that is repeated is known by its upload.
-    fn content(&self) -> Option<Vec<u8>> {
-        match &self.reference {
-            _ if self.may_take_hours() => None,
-            // A copy's source may have another value by its next try.
-            _ if self.source.is_none() => Some(vec![]),
-            Reference::Name(it) => Some(hash_of(&[&self.id.0], None, &it.attributes).into()),
-            Reference::Hold(_) => Some(vec![]),
-        }
-    }
-
-    fn size(&self) -> Option<u64> {
-        let Reference::Name(naming) = &self.reference else { return None };
-        self.source.as_ref().map(|_| naming.object.size)
-    }
-
-    fn value(&self) -> Option<[u8; 32]> {
-        let Reference::Name(naming) = &self.reference else { return Some(self.id.0) };
-        let Naming { object: Object { etag, checksum, .. }, attributes, .. } = &**naming;
-        Some(hash_of(&[&self.id.0, etag.as_bytes()], checksum.as_ref(), attributes))
-    }
-
-    fn may_take_hours(&self) -> bool {
-        self.source.as_ref().is_some_and(|source| source.multipart.is_some())
-    }
-}
-
-impl About for DropHolds {
-    fn subjects(&self) -> Subjects {
-        let note = |kind| vec![Note::of_hold(kind, self.0, self.1.as_deref())];
-        Subjects { edited: note("dropped"), undone: note("held") }
-    }
-}
-
-impl About for DeleteObjects {
-    /// No later edit brings a version's ID back, so to delete one undoes nothing.
-    fn subjects(&self) -> Subjects {
-        // A longer list is refused.
-        let keys = self.keys.iter().take(DeleteObjects::MOST_KEYS);
-        let note = |it: &KeyToDelete| Note::of_name(&self.bucket, &it.key);
-        let by_name = keys.clone().filter(|it| !matches!(it.version, Some(VersionName::Id(_))));
-        // But a bypass would pass a lock that was set since.
-        let bypassing = keys.clone().filter(|it| self.bypass_governance && it.version.is_some());
-        let locks = bypassing.map(|it| Note::of_part("retention", &self.bucket, &it.key));
-        Subjects {
-            edited: keys.map(note).collect(),
-            undone: by_name.map(note).chain(locks).collect(),
-        }
-    }
-
-    fn content(&self) -> Option<Vec<u8>> {
-        Some(String::from_iter(self.keys.iter().map(|it| spelled(it.version) + ",")).into())
-    }
-
-    fn value(&self) -> Option<[u8; 32]> {
-        match self.keys.iter().all(|it| it.version.is_none()) {
-            true => ALWAYS_THE_SAME,
-            false => Some(Note::of("versions", &[&self.content()?]).0),
-        }
-    }
-}
-
-impl About for ChangeVersion {
-    /// Unless it has a version's ID, it might reach an object that was put since.
-    fn subjects(&self) -> Subjects {
-        let Name { bucket, key } = &self.name;
-        let part = match self.change {
-            VersionChange::Tags(_) => "tags",
-            VersionChange::Retention { .. } => "retention",
-            VersionChange::LegalHold(_) => "legal hold",
-        };
-        let mut subjects = Subjects::all([Note::of_part(part, bucket, key)]);
-        if !matches!(self.version, Some(VersionName::Id(_))) {
-            subjects.undone.push(Note::of_name(bucket, key));
-        }
-        subjects
-    }
-
-    fn content(&self) -> Option<Vec<u8>> {
-        self.value().map(Vec::from)
-    }
-
-    fn value(&self) -> Option<[u8; 32]> {
-        let (mut tags, mut lock) = (&Tags::new(), ObjectLock::default());
-        match &self.change {
-            VersionChange::Tags(new) => tags = new,
-            VersionChange::Retention { retention, .. } => lock.retention = *retention,
-            VersionChange::LegalHold(is_on) => lock.legal_hold = Some(*is_on),
-        }
-        Some(hash_with(spelled(self.version).as_bytes(), tags, lock))
-    }
-}
-
-impl About for ConfigureBucket {
-    /// It might reach a bucket that was made since.
-    fn subjects(&self) -> Subjects {
-        let mut subjects = Subjects::named(self.setting.name(), &[&self.bucket]);
-        subjects.undone.extend(Subjects::named("bucket", &[&self.bucket]).undone);
-        subjects
-    }
-}
-
-impl About for CreateLockedBucket {
-    fn subjects(&self) -> Subjects {
-        Subjects::named("bucket", &[&self.0.name])
-    }
-
-    fn content(&self) -> Option<Vec<u8>> {
-        Some(vec![])
-    }
-
-    fn value(&self) -> Option<[u8; 32]> {
-        ALWAYS_THE_SAME
-    }
-}
-
-impl About for Undelete {
-    /// It would undo its bucket's deletion too. Batches for one bucket don't refuse each other.
-    fn subjects(&self) -> Subjects {
-        let bucket = Subjects::named("bucket", &[&self.bucket]);
-        if self.versions.is_empty() {
-            return bucket;
-        }
-        let keys = self.versions.iter().take(DeleteObjects::MOST_KEYS);
-        let names = Subjects::all(keys.map(|it| Note::of_name(&self.bucket, &it.key)));
-        Subjects { undone: [names.undone, bucket.undone].concat(), ..names }
-    }
-}
-
-impl About for CreateBucket {
-    fn subjects(&self) -> Subjects {
-        Subjects::named("bucket", &[&self.0.name])
-    }
-
-    fn content(&self) -> Option<Vec<u8>> {
-        Some(vec![])
-    }
-
-    fn value(&self) -> Option<[u8; 32]> {
-        ALWAYS_THE_SAME
-    }
-}
-
-impl About for DeleteBucket {
-    fn subjects(&self) -> Subjects {
-        Subjects::named("bucket", &[&self.0])
-    }
-
-    fn content(&self) -> Option<Vec<u8>> {
-        Some(vec![])
-    }
-
-    fn value(&self) -> Option<[u8; 32]> {
-        ALWAYS_THE_SAME
-    }
-}
-
-impl About for BeginMultipart {
-    /// It comes before every part of an upload by ID, and undoes nothing.
-    fn subjects(&self) -> Subjects {
-        Subjects { edited: vec![Note::of("upload", &[&self.0.id.0])], undone: vec![] }
-    }
-}
-
-impl About for AbortMultipart {
-    fn subjects(&self) -> Subjects {
-        Subjects::all([Note::of("upload", &[&self.0.0])])
-    }
-
-    fn value(&self) -> Option<[u8; 32]> {
-        ALWAYS_THE_SAME
-    }
-}
-
-impl About for AddPart {
-    fn subjects(&self) -> Subjects {
-        let part = Note::of("part", &[&self.multipart.0, &self.part.number.to_be_bytes()]);
-        let source = self.copy_of.as_ref().map(|it| Note::of_name(&it.bucket, &it.key));
-        Subjects { edited: vec![part], undone: [part].into_iter().chain(source).collect() }
-    }
-
-    fn size(&self) -> Option<u64> {
-        self.copy_of.is_none().then_some(self.part.size)
-    }
-
-    fn value(&self) -> Option<[u8; 32]> {
-        let Part { md5, checksum, .. } = &self.part;
-        Some(hash_of(&[&md5.unwrap_or_default()], checksum.as_ref(), &Attributes::default()))
-    }
-
-    fn content(&self) -> Option<Vec<u8>> {
-        self.part.md5.map(Vec::from)
-    }
-}
-
-impl About for ChangeRetention {
-    fn subjects(&self) -> Subjects {
-        Subjects::named("setting", &["retention"])
-    }
-}
-
-impl About for ChangeSetting {
-    fn subjects(&self) -> Subjects {
-        Subjects::named("setting", &[self.setting.name()])
-    }
-}
-
-impl About for FinishUpgrade {
-    fn subjects(&self) -> Subjects {
-        Subjects::named("upgrade", &[&self.version.to_string()])
-    }
-}
-
-impl About for Retire {
-    fn subjects(&self) -> Subjects {
-        Subjects::named("retirement", &self.names)
-    }
-}
-
-impl About for Maintain {
-    fn subjects(&self) -> Subjects {
-        Subjects::named("maintenance", &self.names)
-    }
-}
-
-impl About for GrantToken {
-    fn subjects(&self) -> Subjects {
-        Subjects::named("token", &[&self.grant.name])
-    }
-}
-
-impl About for RevokeToken {
-    fn subjects(&self) -> Subjects {
-        Subjects::named("token", &[&self.0])
-    }
-}
-
-impl About for StartFsck {
-    fn subjects(&self) -> Subjects {
-        Subjects { edited: vec![], undone: vec![Note::of("cancelled an fsck", &[])] }
-    }
-}
-
-impl About for CancelFsck {
-    /// A job's number is never given again.
-    fn subjects(&self) -> Subjects {
-        Subjects { edited: vec![Note::of("cancelled an fsck", &[])], undone: vec![] }
+        all.extend(removed.iter().map(|&it| of(it, &[], &[])));
+        all
     }
 }

@@ -31,6 +31,8 @@ permissions! {
         Reference::Hold(holder) => *holder == grant.name || !grant.is_scoped(),
         Reference::Name(it) => covers(grant, Some(&it.name)) && covers(grant, it.copy_of.as_ref()),
     };
+    RefuseWrite: |it, grant| Add, covers(grant, Some(&it.name));
+    ConfirmObject: |it, grant| Add, covers(grant, Some(&it.name));
     DropHolds: |it, grant| unless_admin(it.1.as_ref() != Some(&grant.name), Write), true;
     CreateBucket: |it, grant| Add, grant.covers(&it.0.name, "");
     DeleteBucket: |it, grant| Write, grant.covers(&it.0, "");

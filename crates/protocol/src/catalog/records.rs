@@ -95,6 +95,11 @@ impl Object {
         self.named.get_or_insert(implied)
     }
 
+    /// Whether an upload of these bytes, which began there, must not replace it.
+    pub fn supersedes(&self, blob: ContentId, began_in: CommitNumber) -> bool {
+        self.blob != blob && self.began_in > began_in
+    }
+
     /// If it does, its date doesn't tell it from an earlier value.
     pub fn shares_date(&self) -> bool {
         self.named.as_ref().is_some_and(|named| named.shares_date)

@@ -102,7 +102,14 @@ impl Upload {
             began_in: Default::default(),
         };
         let (attributes, expect) = (Attributes::default(), Expect::Anything);
-        Some(Naming { name: self.name()?, object, attributes, expect, copy_of: None })
+        Some(Naming {
+            name: self.name()?,
+            object,
+            attributes,
+            expect,
+            copy_of: None,
+            original: None,
+        })
     }
 }
 

@@ -229,7 +229,9 @@ impl KeyRun<'_> {
         if !self.job.awaited.is_empty() && self.job.may_use_spare && matches!(step, Step::Copy(_)) {
             let key = self.job.spare.insert(format!("{}{id}", spare_folder(prefix))).clone();
             let (attributes, etag, modified) = Default::default();
-            bucket.name_blob(to, &NewObject { key, id, attributes, etag, modified }, None).await?;
+            bucket
+                .name_blob(to, &NewObject { key, id, attributes, etag, modified }, None, None)
+                .await?;
             self.job.awaited.clear();
         }
         Ok(self.job.awaited.is_empty())
@@ -303,7 +305,7 @@ impl KeyRun<'_> {
         if lost {
             // The copy may have the bytes under another name.
             ensure!(is_readable(api, id).await?, anyhow!(Lost));
-            return bucket.name_blob(api, &object, None).await.map(drop);
+            return bucket.name_blob(api, &object, None, None).await.map(drop);
         }
         let (content, object) = (Content::Remote(from), Some((*bucket, object)));
         let upload = Upload { api, window, meter: Meter::hidden(), content, id, size, object };

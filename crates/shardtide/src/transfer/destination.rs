@@ -20,8 +20,11 @@ use super::{
 use crate::{
     api::Api,
     bucket::{Bucket, as_folder},
-    failure::usage,
+    failure::{is_overtaken, later, usage},
 };
+
+/// Of a key that others edit each time, between the lookup and the write.
+const MOST_LOOKUPS: usize = 50;
 
 pub struct Destination {
     bucket: Bucket,
@@ -77,24 +80,38 @@ impl OpenDestination<'_> {
         modified: Option<SystemTime>,
     ) -> Result<Uploaded> {
         let Upload { api, id, .. } = upload;
-        let named = |mut attributes| {
+        let object = |mut attributes| {
             modified.into_iter().for_each(|date| mtime::set(&mut attributes, date));
             let object = NewObject { key: key.into(), id, attributes, etag: None, modified: None };
-            Upload { object: Some((self.bucket, object)), ..upload }
+            Some((self.bucket, object))
         };
-        let found = if self.was_empty { None } else { self.bucket.object(api, key).await? };
-        let same = match found {
-            Some(found) if found.summary.id == id => found,
-            Some(_) if !self.may_overwrite => bail!(CatalogError::MayNotOverwrite),
-            _ => return named(attributes_for(key)).save().await,
-        };
-        let is_dated = modified.is_none() || mtime::get(&same.attributes) == modified;
-        match safe_copy(api, id).await? {
-            certificate @ Some(_) if is_dated || !self.may_overwrite => {
-                Ok(Uploaded { certificate, was_sent: false })
+        // Attributes are written back only if nothing has been edited since before they were read.
+        let mut as_of = None;
+        for _ in 0..MOST_LOOKUPS {
+            let found = if self.was_empty { None } else { self.bucket.object(api, key).await? };
+            let same = match found {
+                Some(found) if found.summary.id == id => found,
+                Some(_) if !self.may_overwrite => bail!(CatalogError::MayNotOverwrite),
+                _ => return Upload { object: object(attributes_for(key)), ..upload }.save().await,
+            };
+            let is_dated = modified.is_none() || mtime::get(&same.attributes) == modified;
+            let known = safe_copy(api, id).await?;
+            if known.is_some() && (is_dated || !self.may_overwrite) {
+                if self.bucket.confirm(api, key, id).await? {
+                    return Ok(Uploaded { certificate: known, was_sent: false });
+                }
+            } else if let Some(api) = &as_of {
+                match (Upload { api, object: object(same.attributes), ..upload.clone() })
+                    .save_given(known)
+                    .await
+                {
+                    Err(error) if is_overtaken(&error) => {}
+                    outcome => return outcome,
+                }
             }
-            known => named(same.attributes).save_given(known).await,
+            as_of = Some(api.as_of_now().await?);
         }
+        Err(later("its key is being edited all the time"))
     }
 }
 

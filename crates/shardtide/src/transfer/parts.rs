@@ -5,7 +5,7 @@ use std::num::NonZeroU64;
 
 use anyhow::{Context, Result};
 use futures::{StreamExt, TryStreamExt, stream};
-use protocol::catalog::{Multipart, SavedPart};
+use protocol::catalog::{CatalogError, Multipart, SavedPart, Since};
 use reqwest::Method;
 
 use super::upload::{Upload, Uploaded, safe_copy};
@@ -24,26 +24,36 @@ fn part_len(file_size: u64, fills_a_stripe: NonZeroU64) -> u64 {
 }
 
 pub async fn upload(upload: &Upload<'_>) -> Result<Uploaded> {
-    let outcome = match resume(upload).await {
+    // However often it starts again, it is older than any upload of its key that begins from now on.
+    let began = match upload.object {
+        Some(_) => Some(upload.api.get("/v1/since").await?),
+        None => None,
+    };
+    let outcome = match resume(upload, began).await {
         // Some parts were lost while the others were being sent.
-        Err(error) if is_conflict(&error) => resume(upload).await,
+        Err(error) if lacks_parts(&error) => resume(upload, began).await,
         outcome => outcome,
     };
-    let is_overtaken = |error: &anyhow::Error| is_not_found(error) || is_conflict(error);
+    let is_overtaken = |error: &anyhow::Error| is_not_found(error) || lacks_parts(error);
     if !outcome.as_ref().is_err_and(is_overtaken) {
         return outcome;
     }
     // The upload is over: the same file was being put twice, or it has expired.
-    match upload.refer_to(safe_copy(upload.api, upload.id).await?).await? {
+    match upload.refer_to(safe_copy(upload.api, upload.id).await?, began).await? {
         Some(uploaded) => Ok(uploaded),
-        None => resume(upload).await.map_err(|error| match is_overtaken(&error) {
+        None => resume(upload, began).await.map_err(|error| match is_overtaken(&error) {
             true => later(format!("{error:#}")),
             false => error,
         }),
     }
 }
 
-async fn resume(upload: &Upload<'_>) -> Result<Uploaded> {
+/// Release 0.2.0 answers 409 to an upload that a later one has superseded, too.
+fn lacks_parts(error: &anyhow::Error) -> bool {
+    is_conflict(error) && error.to_string() != CatalogError::Superseded.to_string()
+}
+
+async fn resume(upload: &Upload<'_>, began: Option<Since>) -> Result<Uploaded> {
     let path = format!("/v1/uploads/{}", upload.id);
     let (saved, fills_a_stripe) =
         upload.api.attempt(async |to| saved_parts(to, &path).await).await?;
@@ -62,7 +72,7 @@ async fn resume(upload: &Upload<'_>) -> Result<Uploaded> {
     };
     let parts = stream::iter((1..).zip((0..end).step_by(len as usize)));
     parts.map(&send).buffer_unordered(MOST_AT_ONCE).try_collect::<()>().await?;
-    upload.finish(end.div_ceil(len) as u32).await
+    upload.finish(end.div_ceil(len) as u32, began).await
 }
 
 /// With the size of part that fills a stripe.

@@ -16,7 +16,7 @@ use bytes::Bytes;
 use futures::{StreamExt, stream};
 use protocol::{
     Certificate, ContentId,
-    catalog::BlobReferences,
+    catalog::{BlobReferences, Since},
     objects::{NewObject, ObjectSummary},
     report::{BlobHealth, Saved},
 };
@@ -44,6 +44,7 @@ const CHUNK: u64 = 128 << 10;
 /// Proxies commonly take no longer header.
 const MOST_IN_A_HEADER: usize = 8000;
 
+#[derive(Clone)]
 pub enum Content<'a> {
     /// Its first bytes.
     File(Arc<File>),
@@ -52,6 +53,7 @@ pub enum Content<'a> {
 }
 
 /// Nothing is saved unless the content hashes to the ID.
+#[derive(Clone)]
 pub struct Upload<'a> {
     pub api: &'a Api,
     pub window: &'a SendWindow,
@@ -84,7 +86,7 @@ impl Upload<'_> {
 
     /// Takes the answer of [`safe_copy`].
     pub async fn save_given(&self, known: Option<Certificate>) -> Result<Uploaded> {
-        if let Some(uploaded) = self.refer_to(known).await? {
+        if let Some(uploaded) = self.refer_to(known, None).await? {
             return Ok(uploaded);
         }
         let Some((bucket, object)) = &self.object else {
@@ -106,22 +108,30 @@ impl Upload<'_> {
     }
 
     /// Gives the hold or the name to the cluster's own copy, if it still has one.
-    pub(super) async fn refer_to(&self, known: Option<Certificate>) -> Result<Option<Uploaded>> {
+    pub(super) async fn refer_to(
+        &self,
+        known: Option<Certificate>,
+        began: Option<Since>,
+    ) -> Result<Option<Uploaded>> {
         let hold = format!("/v1/blobs/{}/hold", self.id);
         let outcome = match &self.object {
             _ if known.is_none() => return Ok(None),
             None => self.api.tell::<BlobReferences>(Method::PUT, &hold, &()).await.map(drop),
-            Some((bucket, object)) => bucket.name_blob(self.api, object, None).await.map(drop),
+            Some((bucket, object)) => {
+                bucket.name_blob(self.api, object, None, began).await.map(drop)
+            }
         };
         Ok(unless_absent(outcome)?.map(|()| Uploaded { certificate: known, was_sent: false }))
     }
 
     /// Makes the blob of so many parts.
-    pub(super) async fn finish(&self, parts: u32) -> Result<Uploaded> {
+    pub(super) async fn finish(&self, parts: u32, began: Option<Since>) -> Result<Uploaded> {
         let path = format!("/v1/uploads/{}", self.id);
         match &self.object {
             None => self.held(self.api.post(&path, &json!({"parts": parts})).await?),
-            Some((bucket, it)) => self.named(bucket.name_blob(self.api, it, Some(parts)).await?),
+            Some((bucket, it)) => {
+                self.named(bucket.name_blob(self.api, it, Some(parts), began).await?)
+            }
         }
     }
 

@@ -50,6 +50,7 @@ mod names;
 mod node_secrets;
 mod openapi;
 mod operating;
+mod order_of_edits;
 mod other_clusters;
 mod overload;
 mod package;

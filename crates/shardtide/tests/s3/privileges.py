@@ -81,6 +81,7 @@ ROUTES = [
     ("GET /v1/buckets/{bucket}/object?key=day/master", READERS, KEY),
     ("PUT /v1/buckets/{bucket}/object", ADDERS, KEY),
     ("POST /v1/buckets/{bucket}/object", ADDERS, KEY, {"object": EMPTY}),
+    ("POST /v1/buckets/{bucket}/object/confirm", ADDERS, KEY, {"key": EMPTY["key"], "id": EMPTY["id"]}),
     ("PATCH /v1/buckets/{bucket}/object?key=day/empty", WRITERS, KEY, {"tags": {}}),
     ("DELETE /v1/buckets/{bucket}/object?key=day/empty", WRITERS, KEY),
     ("GET /v1/buckets/{bucket}/fixity", READERS, BUCKET),

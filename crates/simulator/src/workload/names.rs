@@ -188,7 +188,8 @@ async fn carry_out(client: Arc<Client>, contents: Contents, request: Request) ->
             let (size, etag, modified) = (blob.size, blob.id, host::now());
             let object =
                 Object { blob: id, size, etag, checksum, modified, multipart, named, began_in };
-            let naming = Naming { name: name_of(name), object, attributes, expect, copy_of };
+            let naming =
+                Naming { name: name_of(name), object, attributes, expect, copy_of, original: None };
             upload.stage(None).await?.commit_blob(Reference::Name(naming.into())).await?;
             done(Body::Nothing)
         }

@@ -85,6 +85,7 @@ impl Versions {
             attributes: Attributes { lock, ..Attributes::default() },
             expect: Expect::Anything,
             copy_of: None,
+            original: None,
         };
         let put = async move |client: Arc<Client>| {
             let mut upload = client.upload().await?;

@@ -1,0 +1,379 @@
+//! The notes by which an edit is found to have been overtaken, and those that it leaves for others
+//! (rule 9).
+
+use std::time::{Duration, SystemTime, UNIX_EPOCH};
+
+use ledger::{Result, Txn};
+use protocol::{
+    ClusterVersion, TokenHash,
+    catalog::{
+        Edit, EditClass, Expect, Idempotent, Likeness, Name, Note, Order, Requester, Signed,
+        Subjects,
+    },
+};
+use serde::{Deserialize, Serialize};
+
+use crate::tries::{Alike, LATE_AFTER, Left, Try};
+
+/// A subject's note. Each edit leaves another pair of numbers, which begin as the time of day.
+#[derive(Default, Serialize, Deserialize)]
+pub(crate) struct Edited {
+    seconds: u64,
+    serial: u32,
+    #[serde(default)]
+    signed: Option<SystemTime>,
+    #[serde(default)]
+    token: Option<TokenHash>,
+    /// Only a leeway that begins after this time of the ledger's passes the edits so far.
+    #[serde(default)]
+    steady_since: Option<Duration>,
+}
+
+impl Edited {
+    fn after(last: Option<Edited>, signed: Option<SystemTime>, token: Option<TokenHash>) -> Edited {
+        let now = host::now().duration_since(UNIX_EPOCH).unwrap_or_default();
+        let (seconds, serial) = last.map_or((now.as_secs(), now.subsec_nanos()), |last| {
+            (last.seconds, last.serial.wrapping_add(1))
+        });
+        Edited { seconds, serial, signed, token, steady_since: None }
+    }
+
+    /// For a subject whose last note has not been read.
+    pub fn barrier(txn: &Txn) -> Edited {
+        Edited { steady_since: Some(txn.now()), ..Edited::after(None, None, None) }
+    }
+
+    /// For a subject that any leeway passes, whether or not the ledger's clock has been seen to run.
+    pub fn passable() -> Edited {
+        Edited { steady_since: Some(Duration::ZERO), ..Edited::default() }
+    }
+}
+
+/// See [`Note::of_written_by`].
+#[derive(Serialize, Deserialize)]
+pub(crate) struct Written<T> {
+    pub by: Try,
+    pub outcome: T,
+}
+
+/// What the catalog says of an edit before it is decided.
+#[derive(Clone, Copy, Default, PartialEq)]
+pub enum Prospect {
+    #[default]
+    Open,
+    /// It is going to be refused, so it may as well be a copy of a request that was.
+    Refused,
+    /// And tools send it all the time, just in case. So it gets its refusal however old it is.
+    Moot,
+    /// Its gateway has refused it.
+    RefusedAtOnce,
+}
+
+pub enum Standing {
+    New,
+    /// It may be a late try, but would give these subjects the values that they have.
+    Excused(Vec<Note>),
+    Overtaken,
+}
+
+/// By default it reads and leaves none.
+#[derive(Default)]
+pub struct EditNotes {
+    /// When its idempotency key was.
+    issued: Duration,
+    requester: Requester,
+    subjects: Subjects,
+    versions: Vec<Note>,
+    may_take_hours: bool,
+    /// `None` if it has a condition.
+    value: Option<[u8; 32]>,
+    write: Option<(Name, Expect)>,
+    /// If it is signed. A client that retries by itself gives each try another ID.
+    alike: Vec<Likeness>,
+    pub prospect: Prospect,
+}
+
+impl EditNotes {
+    pub fn of<E: Edit>(call: &Idempotent<E>) -> EditNotes {
+        let (requester, edit) = (call.requester(), &call.1);
+        let signed = requester.order.and_then(|order| order.signed);
+        let mut subjects = edit.subjects();
+        subjects.polled.extend(edit.write().map(|it| Note::of_refused(requester.token, it.0)));
+        EditNotes {
+            issued: call.0.issued(),
+            requester,
+            subjects,
+            versions: vec![],
+            may_take_hours: edit.upload().is_some(),
+            value: edit.value().filter(|_| edit.class() != EditClass::Conditional),
+            write: edit.write().map(|(name, expect)| (name.clone(), expect.clone())),
+            alike: signed.map_or(vec![], |_| Likeness::all_of(requester.token, edit)),
+            prospect: Prospect::Open,
+        }
+    }
+
+    /// For a version that only the catalog can name, such as a key's current one.
+    pub fn edit_too(&mut self, version: Note) {
+        self.versions.push(version);
+    }
+
+    /// A version's ID never comes back, so to remove one that has gone undoes nothing.
+    pub fn leave_out(&mut self, version: Note) {
+        self.subjects.removed.retain(|it| *it != version);
+        self.alike.retain(|it| it.thing != version);
+    }
+
+    pub fn to_read(&self) -> Vec<Note> {
+        let mut notes = self.subjects.all_undone();
+        notes.extend(
+            self.subjects.all_edited().into_iter().filter(|_| self.steady_since().is_some()),
+        );
+        notes.extend(&self.subjects.polled);
+        notes.extend(self.alike.iter().map(|it| it.note));
+        notes.extend(self.signed().map(|_| Note::of_rebuild()));
+        notes.extend(self.refused_try().map(|it| it.0));
+        notes
+    }
+
+    fn signed(&self) -> Option<Signed> {
+        self.requester.order?.signed
+    }
+
+    fn steady_since(&self) -> Option<Duration> {
+        self.requester.order?.steady_since
+    }
+
+    fn refused_try(&self) -> Option<(Note, Try)> {
+        let ((attempt, this), (name, _)) = Try::of(self.requester).zip(self.write.as_ref())?;
+        Some((Note::of_refused_to(attempt, self.requester.token, name), this))
+    }
+
+    pub async fn standing(&self, txn: &mut Txn) -> Result<Standing> {
+        if self.is_overtaken(txn).await? {
+            return Ok(Standing::Overtaken);
+        }
+        let Some(signed) = self.signed().filter(|_| self.prospect != Prospect::Moot) else {
+            return Ok(Standing::New);
+        };
+        let mut excused = vec![];
+        for likeness in &self.alike {
+            let Some(retry) = self.retry_before(txn, signed, likeness).await? else { continue };
+            if !retry.left.is(self.left_of(txn, &likeness.subjects).await?) {
+                return Ok(Standing::Overtaken);
+            }
+            excused.push(likeness.thing);
+        }
+        // A rebuild has forgotten those notes, so the client's clock has to be believed.
+        let age = signed.age.saturating_add(signed.taken);
+        let rebuilt = txn.noted::<Duration>(Note::of_rebuild()).await?;
+        if rebuilt.is_some_and(|at| age > txn.now().saturating_sub(at) + LATE_AFTER) {
+            return Ok(Standing::Overtaken);
+        }
+        Ok(if excused.is_empty() { Standing::New } else { Standing::Excused(excused) })
+    }
+
+    async fn is_overtaken(&self, txn: &mut Txn) -> Result<bool> {
+        let Some(Order { since, leeway, worked_for, .. }) = self.requester.order else {
+            return Ok(false);
+        };
+        for note in self.subjects.all_undone() {
+            if has_been_edited(txn, note, since.issued(), leeway).await? {
+                return Ok(true);
+            }
+        }
+        if self.prospect == Prospect::Open {
+            let is_held_up = txn.now() > since.issued() + Order::MOST_LEEWAY;
+            let leeway = if is_held_up { Duration::ZERO } else { Order::MOST_LEEWAY };
+            for &note in &self.subjects.polled {
+                if has_been_edited(txn, note, since.issued(), leeway).await? {
+                    return Ok(true);
+                }
+            }
+            if let Some((note, this)) = self.refused_try()
+                && txn.noted(note).await?.is_some_and(|refused| !this.may_follow(refused))
+            {
+                return Ok(true);
+            }
+        }
+        let excused = if self.may_take_hours { worked_for } else { Duration::ZERO };
+        Ok(txn.had_forgotten(since, excused))
+    }
+
+    /// A like request that has been answered and may have been its retry, by their signatures' dates.
+    async fn retry_before(
+        &self,
+        txn: &mut Txn,
+        signed: Signed,
+        Likeness { note, subjects, .. }: &Likeness,
+    ) -> Result<Option<Alike>> {
+        let Some(last) = txn.noted::<Alike>(*note).await? else { return Ok(None) };
+        let mut this = self.as_alike(signed, self.issued);
+        // One who is told that there is no bucket makes it and puts again, which may take long. If nothing
+        // has happened meanwhile, that put may as well have ended when it began.
+        if last.is_poll && !was_any_noted_after(txn, subjects, this.came[0]).await? {
+            this = self.as_alike(Signed { taken: Duration::ZERO, ..signed }, this.came[0]);
+        }
+        // A slow clock's signatures are all old, and are the same within a second. Then so are
+        // the dates of what comes between them.
+        let ours = (Some(signed.date), self.requester.token);
+        if !has_edit_by_another(txn, subjects, ours, last.came[1]).await? {
+            this.old_signature = None;
+        }
+        Ok(last.may_have_retried(this).then_some(last))
+    }
+
+    fn as_alike(
+        &self,
+        Signed { date, taken, signature, age, came }: Signed,
+        issued: Duration,
+    ) -> Alike {
+        let now = came.and_then(|it| it.checked_add(taken)).unwrap_or_else(host::now);
+        let now = now.duration_since(UNIX_EPOCH).unwrap_or_default();
+        Alike {
+            signed: date,
+            came: [issued.saturating_sub(taken), issued, now],
+            left: Left(None),
+            old_signature: signature.filter(|_| age.saturating_add(taken) > LATE_AFTER),
+            is_poll: self.prospect == Prospect::RefusedAtOnce,
+        }
+    }
+
+    /// With its subjects as they are now.
+    pub async fn left(&self, txn: &mut Txn) -> Result<Left> {
+        // Not those of versions that it removes, which its next try leaves out.
+        let mut subjects = self.subjects.all_undone();
+        subjects.retain(|it| !self.subjects.removed.contains(it));
+        self.left_of(txn, &subjects).await
+    }
+
+    async fn left_of(&self, txn: &mut Txn, subjects: &[Note]) -> Result<Left> {
+        let Some(value) = self.value else { return Ok(Left(None)) };
+        let mut left = blake3::Hasher::new_keyed(&value);
+        for note in subjects {
+            // It is stored. So while only `undone` have notes, it is what version 11 works out.
+            let blank = || self.subjects.undone.contains(note).then(Edited::default);
+            if let Some(Edited { seconds, serial, .. }) = txn.noted(*note).await?.or_else(blank) {
+                left.update(&seconds.to_le_bytes()).update(&serial.to_le_bytes());
+            }
+        }
+        Ok(Left(Some(left.finalize().into())))
+    }
+
+    pub async fn note_success(&self, txn: &mut Txn) -> Result<()> {
+        // To read a note that was not prefetched takes a round trip. With none, no leeway passes this edit.
+        let undone = self.subjects.all_undone();
+        let (known, others): (Vec<Note>, _) =
+            self.versions.iter().partition(|it| undone.contains(it));
+        self.note_subjects(txn, &[self.subjects.all_edited(), known].concat()).await?;
+        others.into_iter().for_each(|it| txn.note(it, &Edited::barrier(txn)));
+        self.note_likeness(txn, true).await
+    }
+
+    pub fn note_outcome(&self, txn: &mut Txn, outcome: &impl Serialize) {
+        if let Some(((attempt, by), (name, _))) = Try::of(self.requester).zip(self.write.as_ref()) {
+            let note = Note::of_written_by(attempt, self.requester.token, name);
+            txn.note(note, &Written { by, outcome });
+        }
+    }
+
+    /// A write that is refused is no edit of its key: some clients send those without a pause.
+    pub async fn note_refusal(&self, txn: &mut Txn) -> Result<()> {
+        let mut subjects = vec![];
+        if let Some((name, expect)) = &self.write {
+            subjects.push(Note::of_refused(self.requester.token, name));
+            if matches!(expect, Expect::Nothing) && txn.object(name).await?.is_some() {
+                subjects.push(Note::of_found(&name.bucket, &name.key));
+            }
+        }
+        if self.write.is_none() || txn.fleet().version < ClusterVersion::V12 {
+            subjects.extend(self.subjects.all_edited());
+        }
+        self.note_subjects(txn, &subjects).await?;
+        if let Some((note, this)) = self.refused_try()
+            && txn.noted(note).await?.is_none_or(|refused| this.may_follow(refused))
+        {
+            txn.note(note, &this);
+        }
+        self.note_likeness(txn, false).await
+    }
+
+    async fn note_subjects(&self, txn: &mut Txn, subjects: &[Note]) -> Result<()> {
+        let undone = self.subjects.all_undone();
+        for &note in subjects {
+            let needs_last = self.steady_since().is_some() || undone.contains(&note);
+            let last = if needs_last { txn.noted::<Edited>(note).await? } else { None };
+            let of_earlier = last.as_ref().map_or(Some(Duration::ZERO), |it| it.steady_since);
+            let of_all =
+                self.steady_since().zip(of_earlier).map(|(this, earlier)| this.max(earlier));
+            let steady_since = Some(of_all.unwrap_or(Duration::MAX).min(txn.now()));
+            let edited = Edited::after(last, self.signed().map(|it| it.date), self.requester.token);
+            txn.note(note, &Edited { steady_since, ..edited });
+        }
+        Ok(())
+    }
+
+    async fn note_likeness(&self, txn: &mut Txn, has_succeeded: bool) -> Result<()> {
+        let Some(signed) = self.signed() else { return Ok(()) };
+        for Likeness { note, subjects, .. } in &self.alike {
+            // One that was refused has left another's value, which its like would undo.
+            let left = if has_succeeded { self.left_of(txn, subjects).await? } else { Left(None) };
+            let last = txn.noted(*note).await?;
+            txn.note(*note, &Alike { left, ..self.as_alike(signed, self.issued) }.after(last));
+        }
+        Ok(())
+    }
+}
+
+/// A leeway is meant as real time, so it holds only where the ledger's clock has been seen to run.
+async fn has_been_edited(
+    txn: &mut Txn,
+    subject: Note,
+    since: Duration,
+    leeway: Duration,
+) -> Result<bool> {
+    if !txn.was_noted_after(subject, since).await? {
+        return Ok(false);
+    }
+    let steady_since = txn.noted::<Edited>(subject).await?.and_then(|it| it.steady_since);
+    Ok(steady_since.is_none_or(|it| it >= since)
+        || txn.was_noted_after(subject, since + leeway.min(Order::MOST_LEEWAY)).await?)
+}
+
+async fn was_any_noted_after(txn: &mut Txn, subjects: &[Note], time: Duration) -> Result<bool> {
+    for &note in subjects {
+        if txn.was_noted_after(note, time).await? {
+            return Ok(true);
+        }
+    }
+    Ok(false)
+}
+
+async fn has_edit_by_another(
+    txn: &mut Txn,
+    subjects: &[Note],
+    ours: (Option<SystemTime>, Option<TokenHash>),
+    since: Duration,
+) -> Result<bool> {
+    let since = since.saturating_sub(Duration::from_millis(1));
+    for &note in subjects {
+        let is_another =
+            txn.noted::<Edited>(note).await?.is_some_and(|it| (it.signed, it.token) != ours);
+        if is_another && txn.was_noted_after(note, since).await? {
+            return Ok(true);
+        }
+    }
+    Ok(false)
+}
+
+#[cfg(test)]
+mod tests {
+    use protocol::encoding::{decode, encode};
+
+    use super::*;
+
+    #[test]
+    fn an_earlier_versions_note_of_a_subject_can_be_read() {
+        let note: Edited = decode(&encode(&(UNIX_EPOCH + Duration::new(7, 9)))).unwrap();
+        assert_eq!((note.seconds, note.serial, note.signed), (7, 9, None));
+    }
+}

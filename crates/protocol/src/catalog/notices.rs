@@ -1,0 +1,38 @@
+//! Edits that change nothing, and only leave notes of what a client is about to be told. Without those,
+//! a request that has been held up could make the answer false. They take version 12.
+
+use serde::{Deserialize, Serialize};
+
+use super::{Expect, Name, Object};
+use crate::{ContentId, MultipartId};
+
+/// A gateway means to refuse a put or a completion for what the ledger has, with its bytes unread.
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub struct RefuseWrite {
+    pub name: Name,
+    pub size: Option<u64>,
+    pub upload: Option<MultipartId>,
+    /// The write's condition, if that is the reason.
+    pub unmet: Option<Expect>,
+}
+
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub enum Refusal {
+    /// No earlier try of the write has taken effect, and now none will.
+    Stands,
+    /// The condition is met by now.
+    Lifted,
+    /// A request with this one's ID has written the name.
+    Written {
+        object: Box<Object>,
+        /// Otherwise this one may be a proxy's copy of that, or another call's.
+        is_retry: bool,
+    },
+}
+
+/// Gives a name's object if it has these bytes, for a client that will take its file for saved.
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub struct ConfirmObject {
+    pub name: Name,
+    pub blob: ContentId,
+}

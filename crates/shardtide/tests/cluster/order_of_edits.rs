@@ -1,0 +1,30 @@
+//! An edit takes effect once, and undoes no later one. The cases are in `tests/s3`.
+
+use crate::harness::{Cluster, Ledger, choose_the_grid, shell};
+
+on_both_ledgers!(no_try_that_comes_late_or_twice_undoes_an_edit);
+
+fn run(ledger: Ledger, script: &str) {
+    choose_the_grid();
+    let tests = concat!(env!("CARGO_MANIFEST_DIR"), "/tests/s3");
+    shell(&Cluster::up_on(ledger, ""), &format!("python3 -B '{tests}'/{script}"));
+}
+
+fn no_try_that_comes_late_or_twice_undoes_an_edit(ledger: Ledger) {
+    run(ledger, "late_tries.py");
+}
+
+#[test]
+fn no_edit_undoes_a_later_one_in_a_plain_bucket() {
+    run(Ledger::Sqlite, "every_pair.py plain");
+}
+
+#[test]
+fn no_edit_undoes_a_later_one_in_a_versioned_bucket() {
+    run(Ledger::Sqlite, "every_pair.py versioned");
+}
+
+#[test]
+fn no_edit_undoes_a_later_one_in_a_suspended_or_a_locked_bucket() {
+    run(Ledger::Sqlite, "every_pair.py suspended locked");
+}
