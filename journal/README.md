@@ -71,6 +71,7 @@ The open ones are in the [known issues](../docs/known-issues.md). [patches](patc
 - [events-and-scopes](events-and-scopes.md): the record of who did what, and tokens with limits.
 - [one-sync](one-sync.md): a mark and its edits in one sync, where there were five.
 - [record-of-edits](record-of-edits.md): names, holds and tokens that outlive the ledger.
+- [two-ledgers](two-ledgers.md): how a rebuild knows which of two copies of the ledger confirmed an edit.
 - [deletion](deletion.md): deleting blobs that several editors may share.
 - [delayed-deletion](delayed-deletion.md): three days in which to notice a ledger that has gone back.
 

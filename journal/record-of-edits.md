@@ -39,7 +39,7 @@ The ledger notes the last row under a commit that the nodes have [vouched](vouch
 So the rebuild [collects](../crates/recovery/src/edits.rs) every later row from every node, before it changes anything. A row whose predecessor is nowhere is a gap. So is a backup from before the record began. A gap is never closed, so a later rebuild from the same backup meets it too.
 
 It [replays](../crates/ledger/src/recovery/replay.rs) those rows and the ledger's own, by ID, before pruning. It always begins at the same row, so a second run, or one that starts over, comes to the same.
-Two histories are merged by that order alone: the later edit of a key stands, a revocation always wins, and a name keeps its bucket. A name whose blob is gone is pruned and listed, and [keeps no bucket](bugs/recovery-6b.md).
+Two histories were merged by that order alone, until [attestations](two-ledgers.md): the later edit of a key stands, a revocation always wins, and a name keeps its bucket. A name whose blob is gone is pruned and listed, and [keeps no bucket](bugs/recovery-6b.md).
 The rows join the ledger's record, and the holders fetch all of it anew.
 
 ## Cost

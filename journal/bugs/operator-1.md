@@ -1,4 +1,4 @@
-# operator-1: a backup that turned up later lost its buckets' locks (open)
+# operator-1: a backup that turned up later lost its buckets' locks
 
 Found by an independent test of the operator's tools.
 
@@ -8,6 +8,10 @@ Found by an independent test of the operator's tools.
 
 **Cause.** The first rebuild's ledger lacked the old edits, but its rows follow the others with no branch. So `Record::check` (crates/recovery/src/edits.rs) finds one history, and `Txn::replay` leaves `spare_locks` out. `BucketMade` then gives the bucket another date, and drops its settings (crates/ledger/src/apply.rs). By reading, so it goes for all that this ledger decided: `Versioning(Enabled)` replaces Object Lock, and a put or a delete removes a locked null version.
 
-**Suggested fix.** Rows that follow a rebuild which lacked edits are of a second history, if this rebuild has those edits. That rebuild's row has `tokens`. And a replayed `BucketMade` should change nothing of a bucket that exists.
+**Fix.** A record that has the row of a rebuild which lacked edits is never one history. A bucket that is made while it exists keeps its settings.
+
+**Test.** `a_backup_that_turns_up_keeps_its_locks_though_the_bucket_has_been_made_again`.
+
+**Cost.** None.
 
 **Script.** [a-backup-that-turns-up-later-loses-its-buckets-locks.py](../../tests/regression/rebuild/a-backup-that-turns-up-later-loses-its-buckets-locks.py)

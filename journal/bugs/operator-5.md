@@ -1,4 +1,4 @@
-# operator-5: a rebuild that started over kept the first one's stale settings (open)
+# operator-5: a rebuild that started over kept the first one's stale settings
 
 Found by an independent test of the operator's tools.
 
@@ -8,6 +8,10 @@ Found by an independent test of the operator's tools.
 
 **Cause.** A rebuild deletes the liveness record, so `Liveness::are_settings_due` (crates/coordinator/src/liveness.rs) has the first coordinator call `record_all_settings` at once. That must only be done by a ledger that lacks nothing, and this one is known to lack edits. Its row is the newest, so `Record::note` (crates/recovery/src/edits.rs) takes it for each setting.
 
-**Suggested fix.** A row that only repeats a setting should say when that was set, and so yield to any later command. Or a ledger that lacks edits should repeat none until those have expired.
+**Fix.** After such a rebuild, a row that only repeats the settings counts only for those that neither the backup nor an earlier row has.
+
+**Test.** `a_ledger_that_lacked_a_setting_does_not_undo_it_by_recording_its_own`.
+
+**Cost.** None.
 
 **Script.** [a-rebuild-that-starts-over-keeps-the-first-ones-stale-settings.py](../../tests/regression/rebuild/a-rebuild-that-starts-over-keeps-the-first-ones-stale-settings.py)

@@ -1,0 +1,51 @@
+# Which copy of the ledger confirmed an edit
+
+A stale copy of the ledger confirms nothing, but its rows reach the nodes, and a rebuild replayed all rows by their times. So a put that had frozen with the old machine replaced a master that was confirmed later ([backup-5](bugs/backup-5.md)).
+A check before the commit can't prevent that, since a machine can freeze between any check and its commit. The rebuild has to know which edits were confirmed.
+
+## Proof
+
+| option | |
+| --- | --- |
+| Prefer the longer branch, or the one that the backup has | The shape shows nothing ([recovery-6g](bugs/recovery-6g.md), [restore-7](bugs/restore-7.md)). |
+| Date a row by when its request came | It needs right clocks, and a stale removal still wins over a later change of tags. |
+| Write an attestation, and let the next round carry it | It costs no wait. But the last edits before a loss have no proof, and after a failover those may be the only ones. |
+| Attest only the first edit after a coordinator starts | A machine that is cloned with its memory starts nothing. |
+| **Attest every edit that displaces anything, before it is answered** | Conditional edits already did. It takes no new call. |
+
+None of the others was built. A hold is not attested, so an upload by ID costs what it did: a hold wins over any unproved dropping of it, since to keep one loses nothing.
+
+An attestation covers a range of commits, and not all the rows before it. A waking coordinator may commit a stale put, and then attest an edit from before it froze. So each row now names its commit, and the last rebuild before it.
+
+## The merge
+
+An edit gives way only if nothing attests it, **and** an attested edit of the same thing is [sure to have been made without knowing of it](../crates/recovery/src/branches.rs). Which is the earlier doesn't matter.
+
+- Across a gap nothing is sure, and the rows go by time.
+- A rebuilt ledger's first row follows only one branch, but that ledger had both. So its edits conflict only with rows that the rebuild didn't find.
+- A branch may begin before the backup's last row. Then the backup's older rows are read as well.
+- An unproved change of a lock stands as far as it makes the lock stronger. At first it also brought back a version whose removal was confirmed. In the random test that kept a deleted bucket from being emptied, and so gave Object Lock to the plain bucket that was made next.
+- If the backup is of the stale copy, skipping is not enough, and the edit is [taken back](../crates/ledger/src/recovery/take_back.rs) from the hidden versions. No table keeps a removed delete marker, a version's earlier tags, or the settings of a bucket that was deleted and made again. Those stay as the stale copy left them, unless a confirmed edit sets them.
+- An answer that a key has a value already is recorded too, though it changes nothing. Otherwise a stale deletion would conflict with no row.
+
+To drop all the unproved rows of the losing branch would be simpler. But beyond f an attestation can be lost, and confirmed names that conflict with nothing would go with it.
+
+## The same result twice
+
+Replaying one history over its own result changes nothing. A merge is different: it keeps the stronger lock, and on a second run met locks from its own future ([backup-2](bugs/backup-2.md)).
+
+| option | |
+| --- | --- |
+| Move the start of the replay forward | A later rebuild with more disks would miss their rows. |
+| Make each rule of the merge repeatable | Each new rule would need the same care. |
+| **Don't replay what the ledger has applied** | Its own edit of a key or a bucket is repeated only after an edit of that which it lacked. |
+
+## Cost
+
+Each S3 put, copy and deletion, and each change of a bucket, a token or retention, takes one more synced round to the nodes and two more transactions, shared under load, and adds a short row to the record.
+A rebuild of a record that is not one history reads it up to five more times, from its own database.
+
+## Tests
+
+`after_any_edits_of_both_every_confirmed_one_stands` draws every kind of outcome for two copies. It rebuilds from a backup, from the live copy and from the stale one, each once, twice, and killed after every page. CI runs 24 seeds, and `SHARDTIDE_TEST_SEEDS=N` runs the 24 below N.
+Its nodes have made-up slivers, so `a_rebuild_lets_no_edit_of_a_stale_copy_displace_a_confirmed_one` does one such history on the grid, with real processes.
