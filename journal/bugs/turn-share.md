@@ -15,3 +15,13 @@
 **Test.** The same one, which now works out what the cluster's ID deals to each turn. It allows half a point more than that, where it allowed 2.5 points more than the mean. `a_turn_of_an_archive_is_an_eighth_of_each_disk` shows that the deal is even at the real size.
 
 **Cost.** None.
+
+## An independent review
+
+**The old test was wrong, and the new one is accepted.** The review read the Rust tests, and ran the same workload on the real program.
+
+- **The test was wrong.** In three clusters, each of 24 changes read what a separate calculation of the hash dealt to it, or up to 0.22 points more. Of 20,000 simulated deals, 6.8% had a turn over 15%, and 10.7% one over 14.8%. The nodes did as designed, and no promise names 15%.
+- **Keeping the deal is sound.** The first reason is enough: a sliver that moves from the first turn to the last waits 15 changes. The third holds only on average, since the bound counts an exact eighth, and a small node's excess comes out of its time for healing. Also, 40 PB in full leases gives a disk about 21,000 leases of slices, and not 32,000. A point is then still over four deviations.
+- **It is stricter about the nodes, and says nothing about the deal.** It takes the expected share from `Turn::covers`, so it would accept an uneven hash, which the old limit caught. The new unit test covers that for a disk, and `the_hash_is_pinned_and_has_the_shard_and_the_lease` for a stripe. The three together are as strict, so all must stay.
+
+In each cluster, the fifth and sixth changes together read 0.25 to 0.35 points more than their deal. That fits the half point, but its source was not traced. Look there first if the test fails again.
