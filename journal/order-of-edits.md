@@ -85,4 +85,4 @@ Without a clock the ledger can't tell an edit that is a moment late from one tha
 
 Neither was built.
 
-**What is left,** by reading. A gateway that no node has answered for 11 s dates its own requests by the stamps alone. Pauses of under 2 s each are not noticed, and several in a row add up.
+**What is left,** by reading. A gateway that no node has answered for 11 s dates its own requests by the stamps alone. [pause-vote](pause-vote.md) has what came after.

@@ -24,6 +24,10 @@ impl Client {
     /// An answer that denies anything, or says what a name is, comes from a ledger that the nodes have
     /// vouched for since this call.
     pub async fn ask<T, Q: Question<Reply = Answer<T>>>(&self, question: &Q) -> Result<T> {
+        self.through_switchover(|| self.ask_once(question)).await
+    }
+
+    async fn ask_once<T, Q: Question<Reply = Answer<T>>>(&self, question: &Q) -> Result<T> {
         let (answer, may_deny) = match Q::CLASS {
             QuestionClass::ById => (self.call(question).await?, false),
             QuestionClass::ByName => self.ask_with_marks(MarkQuorum::ForRead, question).await?,
@@ -37,7 +41,8 @@ impl Client {
 
     /// For an answer that is shown as a list, and so denies all that it leaves out.
     pub async fn ask_vouched<T>(&self, question: &impl Question<Reply = Answer<T>>) -> Result<T> {
-        Ok(self.ask_with_marks(MarkQuorum::ForNotFound, question).await?.0?)
+        let ask = || self.ask_with_marks(MarkQuorum::ForNotFound, question);
+        Ok(self.through_switchover(ask).await?.0?)
     }
 
     /// Like [`Client::ask`] for an upload, which waits for the ledger if that is away.

@@ -14,6 +14,11 @@ const SILENT_AFTER: Duration = Duration::from_secs(3);
 const SWITCHOVER_TAKES: Duration = Duration::from_secs(10);
 
 impl Client {
+    /// Lookups that queue behind a silent ledger are shed before it counts as away.
+    pub(crate) fn is_ledger_overdue(&self) -> bool {
+        self.clock.unheard_for() > Some(SILENT_AFTER / 2)
+    }
+
     /// Ends once the ledger is known to be away, and not only slow.
     pub(crate) async fn absence_of_ledger(&self) -> Error {
         let silence = async {

@@ -1,0 +1,32 @@
+# Which Patroni, and how it gets there
+
+Debian 12's Patroni, 3.0.2, loses commits in three ways: [failover-1](bugs/failover-1.md), [2](bugs/failover-2.md) and [8](bugs/failover-8.md).
+
+| version | |
+| --- | --- |
+| 3.0.3 | fails failover-8, by the test that found it |
+| 4.0.6 | passes all three, by that test. It is the oldest that `fleet up` runs |
+| 4.0.11, 4.1.6 | only read. With no standby they set `*`, and forget the last one, which is [failover-5](bugs/failover-5.md) |
+| 5.0.0 | keeps the last standby on record, and never sets `*`. **It is packaged,** though it is a first release |
+
+`shardtide-ledger` has it in `/usr/lib/shardtide`, pinned by its hash, and it runs on Debian's libraries. Debian's own stays installed: an earlier release runs that until its restart, and its `patronictl` lists and switches over with 5.0.0. A fleet of 0.2.0 was rolled to it under load, and had all its 217 blobs.
+
+## Faults of one machine
+
+`the-ledger-outlives-each-fault-of-one-machine.py`, on a busy machine. Each fault lasted 35 s. No blob was missing, and no read was wrong. These are the longest gaps between uploads, in seconds, for the primary and then the synchronous standby.
+
+| | paused | cut off | killed | stopped |
+| --- | --- | --- | --- | --- |
+| PostgreSQL | 26, 6 | 41, 9 | 8, 1 | 8, 1 |
+| Patroni | 4, 1 | 13, 1 | 1, 1 | 6, 0 |
+| etcd | 12, 0 | 17, 1 | 1, 0 | 1, 1 |
+| the machine | 25, 6 | 24, 6 | 26, 2 | 6, 0 |
+
+A primary with only its PostgreSQL's port cut keeps the lead, so uploads wait until that is mended.
+
+## What failed
+
+- **In the first run a standby stayed "starting"** after SIGTERM to all its processes. Its log wasn't kept, and a second try passed. The guess is a smart shutdown that never ended, so `fleet up` now ends one after 11 s. The standbys' figures are from the run after that, which doesn't show that the guess is right.
+- **Refusing uploads at once while the setting is `*`** failed two tests of failover, since an older Patroni sets that for a moment each time. Now nothing is confirmed meanwhile, but gateways are told to refuse only after 15 s. Without Patroni `*` is allowed, since an operator can promote the standby that is furthest ahead.
+- **`scripts/ha-ledger` on 5.0.0** failed its three tests, which need a failover within an upload's 15 s. Later versions allow no `ttl` under 20 s, so that script keeps Debian's.
+- **By default 5.0.0 keeps an absent standby's slot,** so a test's WAL never went. `member_slots_ttl` is 0.
