@@ -306,6 +306,7 @@ fn to_coordinator(cluster: ClusterId) -> Vec<Vec<u8>> {
             FindInScope {
                 id: BLOB,
                 holder: name(),
+                is_to_restore: true,
                 scopes: "reels/a".parse().into_iter().collect(),
             },
         ),

@@ -14,6 +14,8 @@ import { encode, pathOf } from "./sign.js";
  * @property {Action} hidden
  * @property {boolean} lost
  * @property {{version: string} | null} current
+ * @property {{place: string, ended: Action, is_doubtful: boolean}[] | null} [spells] When it was current.
+ * @property {string | null} [key_state]
  *
  * @typedef {{size: number, written: Action, versionId?: string, restore?: () => Promise<unknown>}} Earlier
  */
@@ -38,7 +40,16 @@ async function* hidden(bucket, prefix) {
 }
 
 /**
- * The last version of each key that has none now.
+ * The version that its key showed last is the highest. One that is not known to have been shown is low.
+ * @param {Hidden} version
+ */
+function rank({ spells, version }) {
+  const spell = spells?.findLast((it) => !it.is_doubtful);
+  return spell ? `1${spell.place}` : `0${version}`;
+}
+
+/**
+ * What each key that has no object showed last.
  * @param {string} bucket
  * @param {string} prefix
  */
@@ -47,7 +58,7 @@ export async function* deleted(bucket, prefix) {
   let last;
   for await (const version of hidden(bucket, prefix)) {
     if (last && !last.current && last.key !== version.key) yield last;
-    last = version;
+    if (last?.key !== version.key || rank(version) > rank(last)) last = version;
   }
   if (last && !last.current) yield last;
 }
@@ -61,7 +72,7 @@ export async function undelete(bucket, versions) {
   const missed = [];
   for (let from = 0; from < versions.length; from += MOST_IN_A_REQUEST) {
     const some = versions.slice(from, from + MOST_IN_A_REQUEST);
-    const asked = some.map(({ key, version, current }) => ({ key, version, replaces: current?.version }));
+    const asked = some.map((it) => ({ key: it.key, version: it.version, replaces: it.current?.version, key_state: it.key_state ?? undefined }));
     const outcomes = await call("POST", `buckets/${encode(bucket)}/undelete`, asked);
     missed.push(...some.filter((_, nth) => outcomes[nth] !== "restored").map((it) => it.key));
   }

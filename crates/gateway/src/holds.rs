@@ -85,7 +85,7 @@ pub async fn hold(
     Path(id): Path<ContentId>,
     RawQuery(query): RawQuery,
 ) -> Answer<BlobReferences> {
-    let gateway = adder.for_blob(id).await?;
+    let gateway = adder.for_hold(id).await?;
     // Such as `holder`, which dropping a hold takes.
     if query.is_some_and(|query| !query.is_empty()) {
         return Err(Problem::new(StatusCode::BAD_REQUEST, "a hold takes no parameters"));

@@ -62,6 +62,20 @@ async fn page_for(
     let mut has_more_for_admins = false;
     loop {
         let mut page: HiddenPage = gateway.client.ask(&list).await?;
+        if page
+            .bucket_deleted
+            .take_if(|it| grant.is_later_than(it, page.bucket_deleted_after))
+            .is_some()
+        {
+            let (versions, next, bucket_deleted_after) = Default::default();
+            return Ok(HiddenPage {
+                versions,
+                next,
+                bucket_deleted_after,
+                has_more_for_admins: true,
+                ..page
+            });
+        }
         if grant.role != Role::Admin {
             has_more_for_admins |= page.versions.iter().any(|it| it.is_of_earlier_bucket);
             page.versions.retain(|it| !it.is_of_earlier_bucket);

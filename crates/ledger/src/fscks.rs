@@ -164,5 +164,5 @@ async fn names_of(db: &mut SqlConnection, id: ContentId) -> Result<Vec<String>> 
     let select = query_as(crate::holds::NAMES);
     let paths: Vec<(Vec<u8>,)> =
         select.bind(id.0.to_vec()).bind(NAMES_SHOWN as i64 + 1).fetch_all(db).await?;
-    Ok(paths.iter().map(|(path,)| String::from_utf8_lossy(path).into()).collect())
+    Ok(paths.iter().map(|(path,)| crate::holds::shown_name(path)).collect())
 }

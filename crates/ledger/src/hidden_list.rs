@@ -77,16 +77,23 @@ async fn hidden(
     let (body, removal, versioning): (Option<Bytes>, Option<Bytes>, Option<Bytes>) =
         select.bind(BucketSetting::VERSIONING).fetch_one(&mut *db).await?;
     let versioning = versioning.as_deref().map(decode).transpose()?.unwrap_or_default();
-    let (created, bucket_deleted) = match (body, removal) {
-        (Some(body), _) => (decode::<Bucket>(&body)?.created, None),
+    let (created, bucket_deleted, bucket_deleted_after) = match (body, removal) {
+        (Some(body), _) => (decode::<Bucket>(&body)?.created, None, None),
         (None, Some(removal)) => {
-            decode(&removal).map(|it: Removal| (it.bucket, Some(it.action)))?
+            decode(&removal).map(|it: Removal| (it.bucket, Some(it.action), it.follows))?
         }
         (None, None) => return Ok(None),
     };
     let (versions, has_more_for_admins, next) = Default::default();
     let now = host::now().into();
-    let mut page = HiddenPage { now, bucket_deleted, versions, has_more_for_admins, next };
+    let mut page = HiddenPage {
+        now,
+        bucket_deleted,
+        versions,
+        has_more_for_admins,
+        next,
+        bucket_deleted_after,
+    };
     if prefix.contains('\0') {
         return Ok(Some(page));
     }

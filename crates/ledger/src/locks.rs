@@ -1,17 +1,29 @@
 //! The edits of one version, and the locks that refuse them. Locks are checked only here, before an
 //! outcome is applied, since a replay must refuse nothing.
 
+use std::time::Duration;
+
 use protocol::{
     Right, RpcError,
     catalog::{
-        Attributes, CatalogError, ChangeVersion, Clocks, Deletion, Expect, FoundVersion, LockMode,
-        LockRetention, Name, ObjectLock, Reason, Version, VersionChange, VersionName, Versioning,
+        Attributes, CatalogError, ChangeVersion, Clocks, DAY, Deletion, Expect, FoundVersion,
+        LockMode, LockRetention, Name, ObjectLock, Reason, Version, VersionChange, VersionName,
+        Versioning,
     },
     edits::Outcome,
     fleet::Setting,
 };
 
 use crate::{Result, Txn};
+
+/// A setting's year has 365.25 days. A limit of whole years must allow as many of the calendar's.
+fn with_leap_day(limit: Duration) -> Duration {
+    let (seconds, day) = (limit.as_secs(), DAY.as_secs());
+    match seconds % (day * 1461 / 4) {
+        0 => limit.max(Duration::from_secs(seconds.div_ceil(day).saturating_mul(day))),
+        _ => limit,
+    }
+}
 
 impl Txn {
     pub(crate) fn clocks(&self) -> Clocks {
@@ -24,9 +36,11 @@ impl Txn {
 
     /// Dates a retention, unless it is longer than the cluster allows.
     pub(crate) fn begin_retention(&self, mut retention: LockRetention) -> Result<LockRetention> {
-        retention.set_at.ledger = self.now();
+        // It was asked for when its upload began. Its length runs from now, by both clocks.
+        let date = self.request_date.map_or(retention.set_at.date, Into::into);
+        retention.set_at = Clocks { date, ledger: self.now() };
         let longest = self.fleet().settings.longest_lock;
-        if retention.mode == LockMode::Compliance && retention.length() > longest {
+        if retention.mode == LockMode::Compliance && retention.length() > with_leap_day(longest) {
             let setting = Setting::LongestLock(longest);
             let why = format!("the cluster has {setting}, so no lock for compliance can be longer");
             return Err(RpcError::Invalid(why).into());

@@ -4,7 +4,7 @@ use std::time::Duration;
 
 use futures::FutureExt;
 use protocol::{
-    MultipartId, Right, RpcError, VersionId,
+    EventCursor, MultipartId, Right, RpcError, VersionId,
     catalog::{
         Attributes, Bucket, CatalogError, DeleteMarker, Deletion, Name, Note, Object, Reason,
         Removal, VersionName, Versioning,
@@ -115,7 +115,9 @@ impl Txn {
         if !is_admin && self.versioning(name).await? != Versioning::Off {
             return Err(CatalogError::BucketIsVersioned.into());
         }
-        let removal = self.removal(name, Reason::Deleted).await?;
+        let follows = Some(EventCursor::end_of(self.saved_and_newest_edit().await?.1));
+        let removal =
+            self.removal(name, Reason::Deleted).await?.map(|it| Removal { follows, ..it });
         self.apply(Outcome::BucketDeleted { name: name.into(), removal }).await?;
         self.abandon_multiparts_in(name).await.map(drop)
     }

@@ -69,7 +69,15 @@ impl Txn {
         let bucket = self.bucket(bucket).await?.map_or(UNIX_EPOCH, |it| it.created);
         let action = Action { at: self.clocks().date, by: self.actor_name() };
         let effect = (self.fleet().version >= ClusterVersion::V12).then(Box::default);
-        Ok(Some(Removal { action, reason, bucket, covered: None, effect, hidden_ms: None }))
+        Ok(Some(Removal {
+            action,
+            reason,
+            bucket,
+            covered: None,
+            effect,
+            hidden_ms: None,
+            follows: None,
+        }))
     }
 
     /// A delete marker has nothing to bring back. A version's removals are stored one after another, the
@@ -139,8 +147,9 @@ impl Txn {
             return Ok(bucket);
         }
         let removal: Option<Removal> = self.hidden(Prefetch::deleted_bucket(name)).await?;
-        let created = removal.ok_or(CatalogError::NoSuchBucket)?.bucket;
-        if !self.actor_is(|it| it.covers(name, "")) {
+        let Removal { bucket: created, action, follows, .. } =
+            removal.ok_or(CatalogError::NoSuchBucket)?;
+        if !self.actor_is(|it| it.covers(name, "") && !it.is_later_than(&action, follows)) {
             return Err(CatalogError::Forbidden.into());
         }
         let bucket = Bucket { name: name.into(), created };

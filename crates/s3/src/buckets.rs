@@ -7,6 +7,8 @@ use s3s::{S3Request, S3Response, dto::*};
 
 use crate::{
     Archive, REGION,
+    body::HeldBody,
+    document,
     terms::{Reply, fail, owner},
     xml,
 };
@@ -14,8 +16,9 @@ use crate::{
 impl Archive {
     pub async fn create_bucket(
         &self,
-        S3Request { input, .. }: S3Request<CreateBucketInput>,
+        S3Request { input, extensions, .. }: S3Request<CreateBucketInput>,
     ) -> Reply<CreateBucketOutput> {
+        document::check(&extensions.get().map(HeldBody::xml).unwrap_or_default())?;
         let CreateBucketConfiguration { bucket, location, location_constraint } =
             input.create_bucket_configuration.unwrap_or_default();
         if bucket.is_some() || location.is_some() {

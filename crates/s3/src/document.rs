@@ -11,17 +11,20 @@ use quick_xml::{
 use crate::terms::{Result, fail};
 
 /// The elements in which `s3s` skips any other children than these.
-const CHILDREN: [(&str, &[&str]); 10] = [
+const CHILDREN: [(&str, &[&str]); 13] = [
     ("CORSConfiguration", &["CORSRule"]),
     ("CompleteMultipartUpload", &["Part"]),
+    ("CreateBucketConfiguration", &["LocationConstraint", "Location", "Bucket", "Tags"]),
     ("Delete", &["Object", "Quiet"]),
+    ("EventHold", &[]),
     ("LegalHold", &["Status"]),
     // MinIO's exports have the date of their last change.
     ("LifecycleConfiguration", &["Rule", "ExpiryUpdatedAt"]),
     ("ObjectLockConfiguration", &["ObjectLockEnabled", "Rule"]),
-    ("Retention", &["Mode", "RetainUntilDate"]),
+    ("Retention", &["Mode", "RetainUntilDate", "EventHold"]),
     ("TagSet", &["Tag"]),
     ("Tagging", &["TagSet"]),
+    ("Tags", &[]),
     ("VersioningConfiguration", &["Status", "MfaDelete", "MFADelete"]),
 ];
 
@@ -70,6 +73,10 @@ pub fn check(xml: &[u8]) -> Result<()> {
             Ok(Event::Start(element)) => {
                 let name = usual_name(element.name().as_ref());
                 let is_known = |parent| children_of(parent).is_none_or(|it| it.contains(&&*name));
+                // As in some of S3's regions. Terraform then sets them afterwards.
+                if parent == Some("Tags") {
+                    fail!(UnsupportedArgument, "make the bucket first, and then give it its tags");
+                }
                 if !parent.map_or(!has_had_root, is_known) {
                     fail!(MalformedXML, "{name:.60} is not supported in {place:.60}");
                 }
@@ -83,6 +90,10 @@ pub fn check(xml: &[u8]) -> Result<()> {
             }
             Ok(Event::End(_)) => _ = open.pop(),
             Ok(Event::Text(text)) if text.iter().all(u8::is_ascii_whitespace) => {}
+            Ok(Event::Text(text)) if parent == Some("EventHold") && *text == *b"OFF" => {}
+            Ok(Event::Text(_) | Event::GeneralRef(_)) if parent == Some("EventHold") => {
+                fail!(NotImplemented, "EventHold can only be OFF")
+            }
             Ok(Event::Text(_) | Event::GeneralRef(_)) if takes_text => {}
             Ok(Event::Text(_) | Event::GeneralRef(_)) => {
                 fail!(MalformedXML, "{place} has text, where it takes only elements")
@@ -164,6 +175,7 @@ mod tests {
             "<Tagging><TagSet><tag><Key>a</Key><Value>b</Value></tag></TagSet></Tagging>",
             "<Tagging><TagSet/></Tagging><Tagging/>",
             "<Retention><mode>COMPLIANCE</mode></Retention>",
+            "<Retention><EventHold>ON</EventHold></Retention>",
             "<ObjectLockRetention>COMPLIANCE</ObjectLockRetention>",
             "<ObjectLockConfiguration><DefaultRetention/></ObjectLockConfiguration>",
             "<VersioningConfiguration><ExcludedPrefixes/></VersioningConfiguration>",
@@ -171,5 +183,6 @@ mod tests {
         ] {
             assert!(check(xml.as_bytes()).is_err(), "{xml}");
         }
+        assert!(check(b"<Retention><EventHold>OFF</EventHold></Retention>").is_ok());
     }
 }

@@ -70,7 +70,7 @@ impl Incoming {
         Ok(Incoming { claims, trailers, hasher, ..incoming })
     }
 
-    /// Checks a request's XML against what these headers claim of it.
+    /// Checks a request's XML against what these headers claim of it, and that `s3s` has skipped none of it.
     pub async fn verify_xml(extensions: &Extensions, mut claims: HeaderMap) -> Result<()> {
         let xml = extensions.get().map(HeldBody::xml).unwrap_or_default();
         claims.insert(CONTENT_LENGTH, xml.len().into());

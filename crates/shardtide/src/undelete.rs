@@ -21,7 +21,7 @@ use serde_json::{Map, Value};
 
 use crate::{
     api::{Api, Connection},
-    failure::{Failures, usage},
+    failure::{Failures, later, usage},
     fsck::bucket_and_prefix,
     output::{self, Output, printable},
 };
@@ -159,15 +159,29 @@ impl Command {
         }
         let (kept, wanted): (Vec<_>, Vec<_>) = keys.iter().partition(|it| it.step == Step::Keep);
         let mut summary = Summary { kept: kept.len(), ..Summary::default() };
-        if wanted.is_empty() && deleted.is_none() {
-            return self.output.show(&summary, "There is nothing to bring back.");
+        let mut failures = Failures::default();
+        for it in kept.iter().filter(|it| it.kept_because == Some(Selection::IS_LOST)) {
+            let (key, id) = (printable(&it.version.key), it.version.id);
+            failures.note::<()>(Err(later(format!(
+                "{key}: run this again when the nodes are back; `shardtide restore {id}` keeps \
+                 the blob beyond its grace"
+            ))));
         }
-        eprintln!("{}", outline(&wanted, deleted.as_ref()));
+        if wanted.is_empty() && deleted.is_none() {
+            let text = if kept.is_empty() {
+                "There is nothing to bring back."
+            } else {
+                "Nothing was changed."
+            };
+            self.output.show(&summary, text)?;
+            return failures.into_result();
+        }
+        eprintln!("{}", outline(&wanted, deleted.as_ref(), self.filter.undo));
         if let Some(since) = since {
             eprintln!("To run this plan later, or again, give --since {since}.");
         }
         if self.dry_run {
-            return Ok(());
+            return failures.into_result();
         }
         if !self.yes {
             confirm()?;
@@ -177,8 +191,7 @@ impl Command {
         let path = format!("/v1/buckets/{bucket}/undelete");
         let post = async |batch| api.post::<Vec<Restored>>(&path, &without_nulls(batch)?).await;
         let send = async |batch| (batch, post(batch).await);
-        let (mut answers, mut failures) =
-            (stream::iter(batches(&wanted)?).map(&send).buffered(AT_ONCE), Failures::default());
+        let mut answers = stream::iter(batches(&wanted)?).map(&send).buffered(AT_ONCE);
         while let Some((batch, answers)) = answers.next().await {
             for (Restoration { key, .. }, answer) in batch.iter().zip(answers?) {
                 let why = match answer {
@@ -273,15 +286,16 @@ fn confirm() -> Result<()> {
     Ok(())
 }
 
-fn outline(wanted: &[&Planned], bucket: Option<&Action>) -> String {
+fn outline(wanted: &[&Planned], bucket: Option<&Action>, is_undo: bool) -> String {
     let bytes = output::size(wanted.iter().map(|it| it.version.size).sum());
     let bucket =
         bucket.map_or(String::new(), |it| format!("the bucket, deleted {}, and ", when(it)));
     let mut text = format!("This brings back {bucket}{} ({bytes}).", objects(wanted.len()));
     if let replaced @ 1.. = wanted.iter().filter(|it| it.step == Step::Replace).count() {
         text += &format!(
-            " It overwrites {}, which --undo can bring back within the grace period.",
-            objects(replaced)
+            " It overwrites {}, which {} can bring back within the grace period.",
+            objects(replaced),
+            if is_undo { "the API" } else { "--undo" }
         );
     }
     text

@@ -480,6 +480,9 @@ pub struct FindInScope {
     pub id: ContentId,
     pub holder: String,
     pub scopes: Vec<Scope>,
+    /// A hold counts too if the holder has itself dropped it lately.
+    #[serde(default)]
+    pub is_to_restore: bool,
 }
 
 /// A page of the blobs that a token holds, or of all, in the order of their IDs.

@@ -1,8 +1,12 @@
 //! S3's Object Lock: what keeps a version from being removed, and who may change that.
 
-use std::{fmt, time::Duration};
+use std::{
+    fmt,
+    time::{Duration, SystemTime},
+};
 
 use serde::{Deserialize, Serialize};
+use time::OffsetDateTime;
 
 use crate::fixity::Date;
 
@@ -156,17 +160,30 @@ impl LockPeriod {
     /// As in S3.
     pub const LONGEST: LockPeriod = LockPeriod::Years(100);
 
+    /// At least.
     pub fn days(self) -> u32 {
         match self {
             LockPeriod::Days(days) => days,
             LockPeriod::Years(years) => years.saturating_mul(365),
         }
     }
+
+    /// Years are the calendar's. From 29 February they end on 1 March, unless that year has one too.
+    fn after(self, start: Date) -> Date {
+        let in_days = |days: u32| Date(start.0.saturating_add((DAY * days).as_millis() as u64));
+        let LockPeriod::Years(years) = self else { return in_days(self.days()) };
+        let anniversary = |date: Date| {
+            let date = OffsetDateTime::from(SystemTime::from(date));
+            let later = date.replace_year(date.year().saturating_add_unsigned(years));
+            Some(SystemTime::from(later.ok()?).into())
+        };
+        anniversary(start).or(anniversary(in_days(1))).unwrap_or(in_days(self.days()))
+    }
 }
 
 impl DefaultRetention {
     pub fn starting(self, now: Clocks) -> LockRetention {
-        let until = Date(now.date.0.saturating_add((DAY * self.period.days()).as_millis() as u64));
+        let until = self.period.after(now.date);
         LockRetention { mode: self.mode, until, set_at: now, compliance_until: None }
     }
 }
@@ -187,6 +204,19 @@ mod tests {
             compliance_until: None,
         };
         ObjectLock { retention: Some(retention), legal_hold: None }
+    }
+
+    #[test]
+    fn a_default_of_years_has_their_leap_days() {
+        let noon = |day| Date::from(humantime::parse_rfc3339(&format!("{day}T12:00:00Z")).unwrap());
+        for (start, years, end) in [
+            ("2027-01-09", 7, "2034-01-09"),
+            ("2028-02-29", 1, "2029-03-01"),
+            ("2028-02-29", 4, "2032-02-29"),
+        ] {
+            let default = DefaultRetention { mode: Compliance, period: LockPeriod::Years(years) };
+            assert_eq!(default.starting(at(noon(start).0, 0)).until, noon(end));
+        }
     }
 
     #[test]

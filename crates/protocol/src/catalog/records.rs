@@ -235,7 +235,7 @@ pub struct BlobReferences {
     pub size: u64,
     /// The tokens that hold it; the first 100.
     pub holds: Vec<String>,
-    /// Its names, as `BUCKET/KEY`; at most 100.
+    /// Its names, as `BUCKET/KEY`, and for a noncurrent version with `?versionId=ID`; at most 100.
     pub names: Vec<String>,
     /// If nothing refers to it, how long it can still be read and restored.
     pub grace_left_seconds: Option<u64>,

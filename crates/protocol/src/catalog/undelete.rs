@@ -79,6 +79,9 @@ fn spells_of(it: &HiddenVersion) -> Vec<Spell> {
 }
 
 impl Selection {
+    /// The only reason to keep a key's object that may pass.
+    pub const IS_LOST: &str = "too few nodes have its bytes";
+
     pub fn covers(&self, action: &Action) -> bool {
         self.since.is_none_or(|since| action.at >= since) && self.covers_token_of(action)
     }
@@ -123,9 +126,9 @@ impl Selection {
         let mut makers = current.came_back.iter().chain([&current.written]);
         let reasons = [
             (!self.may_overwrite, "the key has an object"),
-            (it.version.lost, "the key has an object"),
             (!makers.any(|it| self.covers_token_of(it)), "the key has another token's object"),
             (self.is_done(it, current), "an undelete has brought back the key's object"),
+            (it.version.lost, Selection::IS_LOST),
         ];
         reasons.into_iter().find_map(|(holds, why)| holds.then_some(why))
     }

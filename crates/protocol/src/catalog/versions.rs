@@ -8,7 +8,7 @@ use serde::{Deserialize, Serialize};
 use utoipa::ToSchema;
 
 use super::{Effect, Object, Spell, Undoing};
-use crate::{ContentId, VersionId, fixity::Date};
+use crate::{ContentId, EventCursor, Grant, Role, VersionId, edits::RowId, fixity::Date};
 
 impl VersionId {
     /// Nanoseconds since 1970 come first.
@@ -74,6 +74,18 @@ pub struct Removal {
     /// The ledger's time, in the copy that is stored with a hidden version.
     #[serde(default)]
     pub hidden_ms: Option<i64>,
+    /// For a bucket's deletion: the last row of the record of edits before it.
+    #[serde(default)]
+    pub follows: Option<EventCursor>,
+}
+
+impl Grant {
+    /// Whether it got its scope after a bucket's deletion, and so is meant for another bucket of that name.
+    /// Release 0.2.0 recorded only the date of that.
+    pub fn is_later_than(&self, deletion: &Action, follows: Option<EventCursor>) -> bool {
+        let follows = follows.unwrap_or(EventCursor::end_of(RowId::before(deletion.at.into())));
+        self.role != Role::Admin && self.made_after > Some(follows)
+    }
 }
 
 /// Why a version is hidden.
@@ -108,6 +120,9 @@ pub struct HiddenPage {
     /// The key and the version that the next page follows, unless this is the last.
     #[schema(value_type = Option<Vec<String>>)]
     pub next: Option<(String, VersionId)>,
+    /// The place of the bucket's deletion among the events: it follows this.
+    #[serde(default)]
+    pub bucket_deleted_after: Option<EventCursor>,
 }
 
 #[derive(Clone, Debug, Serialize, Deserialize, ToSchema)]

@@ -10,13 +10,13 @@ import urllib.request
 import uuid
 from concurrent.futures import ThreadPoolExecutor
 
-from rig import CLUSTER, MIB, Case, Signed, client, sha256, shardtide
+from rig import CLUSTER, MIB, Case, Signed, b3sum, client, sha256, shardtide
 
 
 class Editor:
-    def __init__(self):
+    def __init__(self, *flags):
         self.name = uuid.uuid4().hex
-        self.token = shardtide("token", "create", self.name)["token"]
+        self.token = shardtide("token", "create", self.name, *flags)["token"]
         self.key = shardtide("token", "s3", SHARDTIDE_TOKEN=self.token)
         self.s3 = client(key=self.key)
 
@@ -226,6 +226,24 @@ class Undelete(Case):
         wanted = [{"key": "master", "version": hidden["version"]}]
         self.assertEqual((self.api("undelete", wanted, editor.token), self.keys()), (["gone"], []))
         self.assertEqual((self.undelete(), self.read("master")), ({"master": "restore"}, b"final"))
+
+    def test_a_scope_that_is_given_after_a_buckets_deletion_is_not_for_that_bucket(self):
+        self.put("master", b"final")
+        self.delete("master")
+        owner = Editor("--scope", self.bucket)
+        self.s3.delete_bucket(Bucket=self.bucket)
+        newcomer = Editor("--scope", self.bucket).token
+        self.assertEqual((self.api("hidden", token=newcomer)["versions"], self.api("undelete", [], newcomer)), ([], 403))
+        self.assertEqual(self.undelete(token=owner.token), {"master": "restore"})
+
+    def test_a_scoped_token_restores_the_blob_that_it_has_dropped_and_no_other(self):
+        ada, bob = (Editor("--scope", self.bucket).token for _ in range(2))
+        upload = urllib.request.Request(f"{CLUSTER['gateways'][0]}/v1/blobs", self.bucket.encode(), {"authorization": f"Bearer {ada}"}, method="PUT")
+        with urllib.request.urlopen(upload):
+            blob = b3sum(self.bucket.encode())
+        for command, token, works in ("rm", ada, True), ("restore", bob, False), ("restore", ada, True), ("stat", ada, True):
+            ran = subprocess.run(["shardtide", command, blob], env=os.environ | {"SHARDTIDE_TOKEN": token}, capture_output=True, check=False)
+            self.assertEqual(ran.returncode == 0, works, ran)
 
     def test_a_key_that_has_changed_since_the_plan_is_left_alone(self):
         self.put("master", b"old")

@@ -141,6 +141,12 @@ class Versions(Versioned):
             self.assertEqual(self.read(key, VersionId=made[0], IfUnmodifiedSince=dates[1]), b"good")
         self.assertEqual(self.read("b", IfUnmodifiedSince=dates[0]), b"good")
 
+    def test_a_blobs_names_tell_a_noncurrent_version_from_its_key(self):
+        self.turn("Enabled")
+        draft, master = (self.put("a", self.bucket + cut) for cut in ("draft", "master"))
+        names = [shardtide("stat", content_id(it))["names"] for it in (draft, master)]
+        self.assertEqual(names, [[f"{self.bucket}/a?versionId={draft['VersionId']}"], [f"{self.bucket}/a"]])
+
     def test_a_bucket_is_emptied_while_it_is_listed(self):
         self.put("a")
         self.turn("Enabled")
@@ -280,6 +286,28 @@ class Locks(Versioned):
         self.assertEqual(request.send(body), (200, None))
         self.assertEqual(self.s3.head_object(**self.at("a"))["ObjectLockLegalHoldStatus"], "ON")
 
+    def test_a_put_of_the_same_bytes_gets_the_default_though_its_token_may_not_overwrite(self):
+        ingest = Holder("add").s3
+        self.turn("Enabled")
+        ingest.put_object(**self.at("a"), Body=b"master")
+        self.configure(Mode="COMPLIANCE", Days=1)
+        version = ingest.put_object(**self.at("a"), Body=b"master")["VersionId"]
+        self.refused("AccessDenied", self.delete, "a", VersionId=version)
+        self.refused("AccessDenied", ingest.put_object, **self.at("a"), Body=b"others")
+
+    def test_a_slow_upload_does_not_lengthen_its_lock(self):
+        def pieces():
+            for _ in range(20):
+                sleep(1)
+                yield bytes(100_000)
+
+        lock = {"x-amz-object-lock-mode": "COMPLIANCE", "x-amz-object-lock-retain-until-date": f"{after(seconds=15):%FT%TZ}"}
+        self.turn("Enabled")
+        self.configure()
+        self.assertEqual(Signed("PUT", f"/{self.bucket}/a", "UNSIGNED-PAYLOAD", lock | {"content-length": "2000000"}).send(pieces())[0], 200)
+        self.delete("a", VersionId=self.listed()[0][1])
+        self.assertEqual(self.listed(), [])
+
     def test_a_lock_ends(self):
         version = self.locked("COMPLIANCE", seconds=5)
         until = self.s3.head_object(**version)["ObjectLockRetainUntilDate"]
@@ -340,6 +368,10 @@ class Tags(Versioned):
 
     def test_they_are_not_mended_if_they_are_not_utf8(self):
         self.refused("InvalidTag", self.put, "a", Tagging="a=%E4")
+
+    def test_a_new_buckets_are_not_dropped(self):
+        body = b"<CreateBucketConfiguration><Tags><Tag><Key>a</Key><Value>b</Value></Tag></Tags></CreateBucketConfiguration>"
+        self.assertEqual(Signed("PUT", f"/{self.bucket}-2", sha256(body)).send(body), (400, "UnsupportedArgument"))
 
     def test_of_a_bucket(self):
         self.s3.put_bucket_tagging(Bucket=self.bucket, Tagging={"TagSet": tags(show="news")})
