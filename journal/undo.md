@@ -40,7 +40,7 @@ A hidden version is no reference, so it adds no second grace, and claims nothing
 The price is that with no backup, a value that is older than the record is not hidden again. A replay also begins the grace anew, and may bring back a version that had expired, if its blob is still there.
 Dating it by the wall clock was rejected: the days of a rebuild would count against the grace.
 
-**Which version.** "The last" is wrong after a token has overwritten twice, and "the first" brings back a stale draft. So it is the last one that the selected edits did not write themselves, which is why an object now records its writer.
+**Which version.** (It now goes by [what the key showed](what-a-key-showed.md).) "The last" is wrong after a token has overwritten twice, and "the first" brings back a stale draft. So it is the last one that the selected edits did not write themselves, which is why an object now records its writer.
 A retry that writes the same value ranks lowest. An undelete's own overwrites are selected only by `--undo`, or running an interrupted command again would swap the finished keys back.
 That let a token hide its work: an independent test rolled a master back to a draft with an undelete, and `--by` then found nothing. So `--by` also selects an undelete that displaced another token's work,
 which its own runs never do. Without `--by`, the command names an undelete that it leaves alone.

@@ -1,0 +1,41 @@
+# `undelete` goes by what a key showed
+
+**The problem.** A hidden version had one removal, the last, and `undelete` ranked versions by their IDs. With versioning neither says what the key showed: a version can be removed while it is noncurrent,
+or be current several times. Independent tests found seven wrong choices that came of it, such as [undo-2](bugs/undo-2.md). Nothing marked an undelete's own work either ([undo-6](bugs/undo-6.md)).
+
+## Where the history is kept
+
+A *spell* is a time for which one version was current. None of these options was timed.
+
+| option | why, or why not |
+| --- | --- |
+| a flag for "was noncurrent" on the one removal | a pruning still erases who covered the version, and a second spell the first |
+| a table of spells | a migration, a second row for each overwrite, and a second expiry |
+| the events | they have no index by key, and the grace may outlast them |
+| read the row, add a spell, write it | a third round trip for an overwrite, since the version's ID is known only after the first |
+| **put each removal in front of the row's others, in the upsert** | chosen. It takes no read and no table, and 0.2.0 reads the first as it always did |
+
+A row keeps 8 KiB of them, or covering and uncovering one version would cost the square. A token could use that to bury a master under its own spells, so the oldest that is left counts as begun by the version's writer.
+
+A replay meets later state than the edit did. So the outcome says which version it prunes, and which spell it ends and begins. Spells are ordered by IDs that follow each other within a key, and not by dates.
+
+## A second run
+
+| option | why, or why not |
+| --- | --- |
+| leave all of an undelete's work alone | after a plain `undelete` has brought back garbage, `--since` must still work |
+| remember which spell it restored, and only go further back | a window that has slid past a key's creation chooses an *earlier* draft |
+| **remember from when it undid edits** | chosen. Only a window that begins earlier does more |
+
+A client can forge that mark, so with `--by` it never protects the token's work against another's value.
+
+## What was wrong at first
+
+- One request that removes every version, the newest first, "showed" each older one, and the last was the oldest draft. A spell that begins and ends in one request now doesn't count.
+- Rows with one key that share a statement replace each other, which would have dropped a removal. A version that stays gets a statement of its own.
+- The first ranking still put a value that the token had rewritten unchanged below an older one. The script of [undo-5](bugs/undo-5.md) was not what found that: the property test did, at seed 17.
+
+## Dates in a listing of versions
+
+Raising a new version's date to that of the marker under it would break a mirror's dates, and a tie still reads as deleted in rclone. So the marker's listed date gives way, to a millisecond before the version above it.
+Three edits within one second still tie, as in S3.
