@@ -66,6 +66,7 @@ The open ones are in the [known issues](../docs/known-issues.md). [patches](patc
 - [upgrade](upgrade.md): real clusters of 6b9345b, started with this version.
 - [order-of-edits](order-of-edits.md): keeping a request that was held up from undoing a later one.
 - [undo](undo.md): one path for edits, and keeping what is deleted or overwritten.
+- [what a key showed](what-a-key-showed.md): which version `undelete` brings back, and why a second run changes nothing.
 - [grace-pauses](grace-pauses.md): when a grace stands still.
 - [versioning](versioning.md): S3's versions and locks, and replaying them.
 - [events-and-scopes](events-and-scopes.md): the record of who did what, and tokens with limits.

@@ -1,13 +1,13 @@
 # edges-2: a confirmed event hold protects nothing
 
-**Found by** an independent test of the clients and connectors. It is open.
+**Found by** an independent test of S3 and the commands. **Fixed.**
 
-**How it showed.** boto3's `put_object_retention` with `EventHold: ON` for seven years, for compliance, got 200. Once its near `RetainUntilDate` had passed, the version could be removed, by a writer too. In the same way `create_bucket` drops its `Tags`, and versioning its `ExcludedPrefixes`. A `DefaultRetention` outside its `Rule` sets no default, and a `Filter` outside its `Rule` leaves a lifecycle rule that covers the whole bucket. All get 200.
+**How it showed.** A retention with `EventHold` got 200, and the version could be removed. A new bucket's tags were dropped in the same way.
 
-**The promise.** [Object Lock](../../docs/versioning.md) works as in S3, and what a write asks for that is [not supported](../../docs/s3.md#what-is-supported) gets `NotImplemented`, as an event hold in a header does.
+**Cause.** `s3s` skips unknown children of a root.
 
-**Cause.** `s3s` skips unknown children of a document's root, though it refuses deeper ones. `gather` in `crates/s3/src/body.rs` and `require_supported` in `crates/s3/src/access.rs` don't look for them.
+**Fix.** Every XML body is read once more, with `quick-xml`, and refused if it has anything that `s3s` skips. A new bucket's tags get `UnsupportedArgument`, on which Terraform's provider is reported to set them afterwards, from 6.29 on.
 
-**Suggested fix.** List the children that each operation's root may have, and refuse any other. `<EventHold>OFF</EventHold>` may pass, as its header does.
+**Test.** `nor_is_anything_in_tags_or_a_lock`, and `test_a_new_buckets_are_not_dropped`.
 
-**Test.** [The script](../../tests/regression/versions/a-confirmed-event-hold-protects-nothing.py).
+**Cost.** Requests that were half obeyed are refused.

@@ -254,10 +254,10 @@ async fn object_to_keep(txn: &mut Txn, new: &Naming, blob: ContentId) -> Result<
                 && attributes.is_same_but_for_lock(&new.attributes)
                 && attributes.lock.satisfies(&new.attributes.lock) =>
         {
-            // A default lock runs from this put, which so needs a version of its own.
-            let has_default =
-                matches!(txn.versioning(&new.name.bucket).await?, Versioning::Locking(Some(_)));
-            Ok((!has_default || new.attributes.lock.retention.is_some()).then_some(old))
+            // Otherwise the put needs a version of its own, for its bucket's default lock.
+            let is_locked = new.attributes.lock.retention.is_some()
+                || txn.meets_default(&new.name.bucket, attributes.lock).await?;
+            Ok(is_locked.then_some(old))
         }
         Some(_) => Err(CatalogError::MayNotOverwrite.into()),
     }

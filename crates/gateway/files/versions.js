@@ -44,7 +44,7 @@ async function* hidden(bucket, prefix) {
  * @param {Hidden} version
  */
 function rank({ spells, version }) {
-  const spell = spells?.findLast((it) => !it.is_doubtful);
+  const spell = spells?.filter((it) => !it.is_doubtful).pop();
   return spell ? `1${spell.place}` : `0${version}`;
 }
 

@@ -59,6 +59,17 @@ impl Txn {
         Ok(ObjectLock { retention, ..asked })
     }
 
+    /// Whether it is as strong as the lock that the bucket would have given a put's first try.
+    pub async fn meets_default(&mut self, bucket: &str, lock: ObjectLock) -> Result<bool> {
+        const RETRIED_FOR_MS: u64 = 3_600_000;
+        let default = self.lock_for(bucket, ObjectLock::default()).await?.retention;
+        Ok(default.is_none_or(|due| {
+            lock.retention.is_some_and(|it| {
+                it.mode >= due.mode && due.until.0.saturating_sub(it.until.0) <= RETRIED_FOR_MS
+            })
+        }))
+    }
+
     /// Gives the version's name, if its bucket shows those.
     pub async fn change_version(&mut self, edit: ChangeVersion) -> Result<Option<VersionName>> {
         let ChangeVersion { name, version, change } = edit;
