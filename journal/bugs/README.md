@@ -564,7 +564,7 @@ IDs in one row are the same bug. Those like `store-2` come from the reviews of t
 | [wire-6](wire-6.md) | fixed | `put` gave up at a second hiccup, though it had been sending in between | `a_try_that_was_sending_starts_the_time_again_but_not_for_ever` | none |
 | [names-1](names-1.md) | fixed | `put -r` exited with 0 without a folder that it could not list, if that had gone by the end | `put_saves_all_of_a_folder_or_fails_and_names_what_it_left_out` | none |
 | [names-4](names-4.md) | fixed | An `UploadPartCopy` that took over 60 s could never succeed | `a_slow_copy_of_a_part_keeps_its_client_waiting` | a late error is a broken connection |
-| [wire-7](wire-7.md) | fixed | Links that boto3 makes were refused | `test_a_default_link_may_be_for_a_bucket` | none |
+| [wire-7](wire-7.md) | fixed | Links that boto3 makes were refused | `test_a_link_may_be_for_a_bucket` | none |
 | [slivers-5](slivers-5.md) | fixed | `fsck` passed a node whose disk had refused all its reads, once that node had restarted | `a_node_answers_from_memory_only_for_what_it_has_read_in_the_job` | fields in `Check`, `SliceCheck` and `ScrubRecord`; a slice that arrives during a job is read a page at a time, with more seeks |
 | [slivers-6](slivers-6.md) | fixed | `fsck` passed a node that restarted during the job, without the rest of its disk being read | `a_node_answers_from_memory_only_for_what_it_has_read_in_the_job` | none more |
 | [leads-5](leads-5.md) | fixed | `fsck` passed a rotten released copy that a change gave back during the job | `a_node_answers_from_memory_only_for_what_it_has_read_in_the_job` | none more |

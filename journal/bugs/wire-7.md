@@ -8,6 +8,6 @@
 
 **Fix.** Such a link is tried again with the slash. A request with an override takes the [detour](clients-14.md).
 
-**Test.** `test_a_default_link_may_be_for_a_bucket`, `test_a_link_may_name_its_download_in_any_language`.
+**Test.** `test_a_link_may_be_for_a_bucket`, `test_a_link_may_name_its_download_in_any_language`.
 
 **Cost.** Such a link's signature is checked twice.

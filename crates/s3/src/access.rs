@@ -18,6 +18,7 @@ use crate::{
     body::HeldBody,
     detour::Verified,
     operations::{self, ONLY, Operation, in_any_place},
+    signing,
     terms::{Error, Result, fail, header, parameters},
 };
 
@@ -77,10 +78,12 @@ impl S3Access for Keys {
         if !role.has(operation.right) {
             fail!(AccessDenied, "the key of the token {name} lacks the role that {asked} takes");
         }
-        match &earlier {
-            Some(as_sent) => require_supported(&operation, &as_sent.headers, &as_sent.uri)?,
-            None => require_supported(&operation, request.headers(), request.uri())?,
-        }
+        let (headers, uri) = match &earlier {
+            Some(as_sent) => (&as_sent.headers, &as_sent.uri),
+            None => (request.headers(), request.uri()),
+        };
+        signing::check_operation(asked, headers, uri)?;
+        require_supported(&operation, headers, uri)?;
         let carries_object = matches!(asked, "PutObject" | "UploadPart");
         let body = request.extensions_mut().get::<HeldBody>().expect("`front` holds every body");
         match carries_object {

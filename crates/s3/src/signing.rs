@@ -6,7 +6,7 @@ use std::{
     time::{Duration, SystemTime, UNIX_EPOCH},
 };
 
-use axum::http::{Uri, header::AUTHORIZATION, request::Parts};
+use axum::http::{HeaderMap, Uri, header::AUTHORIZATION, request::Parts};
 
 use crate::{
     dates,
@@ -99,6 +99,22 @@ fn check_query_of_version_2(uri: &Uri) -> Result<()> {
         if is_signed(&name) && swallowed.any(is_signed) {
             fail!(AccessDenied, "a version 2 URL can't sign that value of ?{name}; use version 4");
         }
+    }
+    Ok(())
+}
+
+/// Refuses what a version 2 URL for something narrower becomes, once its holder has taken out what it
+/// doesn't sign. One for a folder has the signature of one for the whole bucket, and one that deletes a
+/// bucket's `?encryption` that of one which deletes the bucket.
+pub fn check_operation(operation: &str, headers: &HeaderMap, uri: &Uri) -> Result<()> {
+    let may_be_widened = match operation {
+        "ListObjects" | "ListObjectsV2" | "ListObjectVersions" | "ListMultipartUploads" => true,
+        "ListBuckets" | "DeleteBucket" => true,
+        // Only this is signed of a link to an object's `?attributes`.
+        _ => headers.contains_key("x-amz-object-attributes"),
+    };
+    if may_be_widened && parameters(uri).any(|(name, _)| name == "Signature") {
+        fail!(AccessDenied, "a version 2 URL can't sign all of this request; use version 4");
     }
     Ok(())
 }

@@ -1,5 +1,5 @@
 #!/usr/bin/env python3
-"""Links that boto3 makes with its defaults (version 2) for a listing, and a link that names its download with an accent.
+"""Links that boto3 makes with its defaults (version 2) for a bucket, and a link that names its download with an accent.
 Needs boto3. CONTROL=1 signs with version 4, and leaves the accent out."""
 import os, sys
 sys.dont_write_bytecode = True
@@ -21,7 +21,9 @@ name = "Amelie.mov" if CONTROL else "Amélie.mov"
 wrong = []
 for operation, method, more in (("list_objects", "GET", {}), ("list_objects_v2", "GET", {}), ("head_bucket", "HEAD", {}),
                                 ("get_object", "GET", {"Key": "a.mov", "ResponseContentDisposition": f'attachment; filename="{name}"'})):
-    link = s3.generate_presigned_url(operation, {"Bucket": "reels", **more})
+    # Version 2 can't sign a listing's prefix (tokens-5).
+    signer = boto3.client("s3", config=botocore.config.Config(signature_version="s3v4")) if "list" in operation else s3
+    link = signer.generate_presigned_url(operation, {"Bucket": "reels", **more})
     try:
         print(operation, urllib.request.urlopen(urllib.request.Request(link, method=method)).status)
     except urllib.error.HTTPError as error:

@@ -4,7 +4,7 @@ import base64
 import hashlib
 import re
 
-from rig import Case, send
+from rig import Case, client, send
 
 BODY = b"take"
 MD5 = base64.b64encode(hashlib.md5(BODY).digest()).decode()
@@ -66,3 +66,20 @@ class Links(Case):
     def test_a_default_link_cannot_ask_for_what_is_not_supported(self):
         for signed in {"ACL": "public-read"}, {"ServerSideEncryption": "AES256"}:
             self.assertEqual(send("PUT", self.link(**signed), BODY), (501, "NotImplemented"))
+
+    def test_taking_a_parameter_out_of_a_link_widens_it_in_neither_version(self):
+        self.put("a", b"master")
+        bucket = {"Bucket": self.bucket}
+        listings = "list_objects", "list_objects_v2", "list_object_versions", "list_multipart_uploads"
+        for call, given, dropped in (
+            *((it, bucket | {"Prefix": "trailers/"}, "prefix") for it in listings),
+            ("list_buckets", {"Prefix": "public"}, "prefix"),
+            ("get_object_attributes", self.at("a") | {"ObjectAttributes": ["ETag"]}, "attributes"),
+            ("get_bucket_encryption", bucket, "encryption"),
+            ("delete_bucket_encryption", bucket, "encryption"),
+        ):
+            for s3 in self.s3, client(signature_version="s3v4"):
+                link, found = re.subn(f"(?<=[?&]){dropped}[^&]*&", "", s3.generate_presigned_url(call, given))
+                self.assertEqual(found, 1, link)
+                for url in link, link.replace(f"{self.bucket}?", f"{self.bucket}/?"):
+                    self.assertEqual(send("DELETE" if "delete" in call else "GET", url)[0], 403, url)

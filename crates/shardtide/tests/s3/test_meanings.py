@@ -97,9 +97,10 @@ class Meanings(Case):
         self.assertIn(b"<ActualObjectSize>0</ActualObjectSize>", answer.body)
         self.assertEqual(self.read("a", PartNumber=1), b"")
 
-    def test_a_default_link_may_be_for_a_bucket(self):
-        for method, call in ("GET", "list_objects"), ("GET", "list_objects_v2"), ("HEAD", "head_bucket"):
-            link = self.s3.generate_presigned_url(call, {"Bucket": self.bucket})
+    def test_a_link_may_be_for_a_bucket(self):
+        v4 = client(signature_version="s3v4")
+        for s3, method, call in (v4, "GET", "list_objects"), (v4, "GET", "list_objects_v2"), (self.s3, "HEAD", "head_bucket"):
+            link = s3.generate_presigned_url(call, {"Bucket": self.bucket})
             self.assertEqual(ask(method, link).status, 200, call)
             self.assertEqual(ask(method, link.replace(self.bucket, "other")).status, 403)
 
