@@ -42,6 +42,9 @@ const UPLOAD: &str = "x-amz-meta- x-amz-metadata-directive x-amz-checksum-algori
     x-amz-checksum-type x-amz-sdk-checksum-algorithm x-amz-object-lock-mode \
     x-amz-object-lock-retain-until-date";
 
+/// What a HEAD says of an object, and s3cmd sends back in a copy. It asks for nothing.
+const ECHOED: &str = "x-amz-tagging-count x-amz-mp-parts-count x-amz-missing-meta x-amz-request-id";
+
 /// Conditions and encryption, and where each kind of listing begins. A read that ignored one of these,
 /// or a subresource, would answer another question.
 const NEVER_IGNORED: &str = "if- x-amz-if- x-amz-server-side-encryption \
@@ -68,10 +71,21 @@ const READ: &str = "if-match if-none-match if-modified-since if-unmodified-since
     ?response-content-type ?response-expires";
 const WALK: &str = "?prefix ?delimiter ?encoding-type";
 
+/// In S3 these differ only in price. Those that have to be restored before a read are left out.
+const CLASSES: &[&str] = &[
+    "STANDARD",
+    "STANDARD_IA",
+    "ONEZONE_IA",
+    "INTELLIGENT_TIERING",
+    "GLACIER_IR",
+    "REDUCED_REDUNDANCY",
+    "",
+];
+
 /// Settings of which there is only one kind here, and the words that ask for that.
 pub const ONLY: [(&str, &[&str]); 11] = [
     ("x-amz-acl", &["private", "bucket-owner-full-control", "bucket-owner-read", ""]),
-    ("x-amz-storage-class", &["STANDARD", ""]),
+    ("x-amz-storage-class", CLASSES),
     ("x-amz-object-ownership", &["BucketOwnerEnforced"]),
     ("x-amz-bucket-namespace", &["global"]),
     ("x-amz-object-lock-event-hold", &["OFF"]),
@@ -252,9 +266,9 @@ operations! {
         Add key, [CHECKSUMS, "?acl ?versionId"];
 
     PutObject put_object(PutObjectInput) -> PutObjectOutput,
-        Add key, [UPLOAD, EXPECT, CHECKSUMS, CHUNKS];
+        Add key, [UPLOAD, ECHOED, EXPECT, CHECKSUMS, CHUNKS];
     CopyObject copy_object(CopyObjectInput) -> CopyObjectOutput,
-        Add key_and_source, [UPLOAD, EXPECT, SOURCE];
+        Add key_and_source, [UPLOAD, ECHOED, EXPECT, SOURCE];
     DeleteObject delete_object(DeleteObjectInput) -> DeleteObjectOutput,
         Write key, ["if-match ?versionId"];
     DeleteObjects delete_objects(DeleteObjectsInput) -> DeleteObjectsOutput,
@@ -292,7 +306,7 @@ operations! {
 
     CreateMultipartUpload create_multipart_upload(CreateMultipartUploadInput)
         -> CreateMultipartUploadOutput,
-        Add key, [UPLOAD, "?uploads"];
+        Add key, [UPLOAD, ECHOED, "?uploads"];
     UploadPart upload_part(UploadPartInput) -> UploadPartOutput,
         Add key, [UPLOAD, CHECKSUMS, CHUNKS, "?uploadId ?partNumber"];
     UploadPartCopy upload_part_copy(UploadPartCopyInput) -> UploadPartCopyOutput,

@@ -221,6 +221,19 @@ fn s3cmd_keeps_a_tree() {
 }
 
 #[test]
+fn s3cmd_modifies_an_object_that_has_tags() {
+    let script = r#"
+        host=${AWS_ENDPOINT_URL#http://}
+        printf '%s\n' [default] host_base=$host host_bucket=$host use_https=False > s3cfg
+        aws s3 mb s3://reels
+        aws s3api put-object --bucket reels --key a --body s3cfg --tagging project=dune
+        s3cmd -c s3cfg modify --add-header=Cache-Control:no-cache s3://reels/a
+        aws s3api head-object --bucket reels --key a | grep no-cache
+        aws s3api get-object-tagging --bucket reels --key a | grep dune"#;
+    shell(&Cluster::up(SMALL), script);
+}
+
+#[test]
 fn rclone_keeps_a_tree() {
     keeps_a_tree(
         r#"
