@@ -1,12 +1,12 @@
 //! Changing the fleet while editors work.
 
-use std::{io::Write, thread, time::Duration};
+use std::{io::Write, process::Command, thread, time::Duration};
 
 use protocol::report::{Forecast, NodeState, Saved};
 use reqwest::{Method, blocking::Body};
 
 use crate::harness::{
-    Blob, Cluster, DEAD_AFTER, Ledger, SmallDisk, eventually, is_on_the_grid, isolated, nodes,
+    Blob, Cluster, DEAD_AFTER, Ledger, Ran, SmallDisk, eventually, is_on_the_grid, isolated, nodes,
 };
 
 also_with_a_real_delay!(leavers_with_f_shards_crash_mid_handoff(Sqlite), slices_move_out_and_back);
@@ -336,4 +336,23 @@ fn deaths_start_a_change_early_but_blips_and_blindness_do_not() {
     eventually("a change starts by itself", || cluster.status().epoch.0 == 2);
     cluster.await_finish();
     cluster.await_healed(&blobs);
+}
+
+#[test]
+fn a_newcomer_outlasts_a_shortage_of_file_descriptors_at_its_first_repair() {
+    let cluster = Cluster::up("--nodes 10 --shards 10 --tolerate 1 --code grid");
+    let blobs = [Blob::random(100_000)];
+    cluster.put(&blobs[0]);
+    let incoming = cluster.replace(&nodes(0..1));
+    let pid = format!("--pid={}", cluster.process(&incoming[0]).pid);
+    let limit = |files| Ran::of(Command::new("prlimit").args([pid.as_str(), files])).ok();
+    // For its connections to be made.
+    thread::sleep(Duration::from_secs(2));
+    limit("--nofile=0:");
+    cluster.operate("epoch advance").ok();
+    thread::sleep(Duration::from_secs(3));
+    limit("--nofile=1024:");
+    cluster.await_state(&nodes(0..1), NodeState::Retired);
+    assert!(!cluster.log(&incoming[0]).contains("panicked"));
+    cluster.read_back(&blobs);
 }
