@@ -360,3 +360,17 @@ fn copy_a_part_slowly(prepare: fn(&Cluster)) {
     let tests = concat!(env!("CARGO_MANIFEST_DIR"), "/tests/s3");
     shell(&cluster, &format!("python3 -B '{tests}/late_completion.py' SlowCopy"));
 }
+
+#[test]
+fn a_full_page_of_uploads_with_the_longest_keys_and_attributes_is_listed() {
+    let code = "from concurrent.futures import ThreadPoolExecutor
+from urllib.parse import urlencode
+s3.create_bucket(Bucket='reels')
+tags = urlencode({f'{n}{it * 127}': it * 256 for n, it in enumerate(chr(0x6620) * 5 + 'k' * 5)})
+more = dict(Tagging=tags, Metadata={'notes': 'm' * 2000}, ContentDisposition='d' * 6000)
+begin = lambda n: s3.create_multipart_upload(Bucket='reels', Key=f'{n:01024}', **more)
+list(ThreadPoolExecutor(8).map(begin, range(1000)))
+pages = s3.get_paginator('list_multipart_uploads').paginate(Bucket='reels')
+print(len({it['Key'] for page in pages for it in page['Uploads']}))";
+    assert_eq!(crate::undelete::boto3(&Cluster::up(SMALL), code), "1000\n");
+}
