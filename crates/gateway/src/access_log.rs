@@ -29,15 +29,18 @@ use tokio::{
     time::{Instant, timeout},
 };
 
-/// Lines that may wait for the disk: seconds of a busy gateway's, and 35 MB of the longest.
+/// Lines that may wait for the disk: seconds of a busy gateway's, and 90 MB of the longest.
 const QUEUED: usize = 8192;
 
 /// The thread writes this often at most, so that a request needn't wake it.
 const WRITE_EVERY: Duration = Duration::from_millis(20);
 
-/// Any bucket and key fit, however they are escaped.
-const LOGGED_PATH: usize = 3200;
+/// Any bucket, key and version fit, however they are escaped.
+const LOGGED_PATH: usize = 3500;
 const LOGGED_HOST: usize = 260;
+
+/// A link has it in its query.
+const COPY_SOURCE: &str = "x-amz-copy-source";
 
 enum Message {
     Line(Vec<u8>),
@@ -61,7 +64,16 @@ impl AccessLog {
     }
 
     pub fn begin(&self, context: &RequestContext, request: &Request) -> Entry {
-        let cut = |text: &str, most| text[..text.floor_char_boundary(most)].to_owned();
+        let header = request.headers().get(COPY_SOURCE);
+        let mut copy_source = header.map(|it| String::from_utf8_lossy(it.as_bytes()));
+        for (name, value) in form_urlencoded::parse(request.uri().query().unwrap_or("").as_bytes())
+        {
+            if name == "key" {
+                context.set_key(&value);
+            } else if name.eq_ignore_ascii_case(COPY_SOURCE) {
+                copy_source.get_or_insert(value);
+            }
+        }
         let host = request.headers().get(HOST).and_then(|host| host.to_str().ok());
         Entry {
             log: self.clone(),
@@ -71,6 +83,7 @@ impl AccessLog {
             method: request.method().clone(),
             host: host.map(|host| cut(host, LOGGED_HOST)),
             path: cut(&escaped(request.uri().path()), LOGGED_PATH),
+            copy_source: copy_source.map(|it| cut(&escaped(&it), LOGGED_PATH)),
             received: request.body().size_hint().exact(),
             status: None,
             sent: 0,
@@ -83,6 +96,10 @@ impl AccessLog {
         drop(self.queue.try_send(Message::Flush(done)));
         timeout(Duration::from_secs(1), written).await.ok();
     }
+}
+
+fn cut(text: &str, most: usize) -> String {
+    text[..text.floor_char_boundary(most)].to_owned()
 }
 
 /// A path may have control characters beyond ASCII, which JSON leaves as they are and terminals obey.
@@ -117,6 +134,7 @@ pub struct Entry {
     host: Option<String>,
     /// Without the query, which may hold a signature.
     path: String,
+    copy_source: Option<String>,
     received: Option<u64>,
     status: Option<u16>,
     sent: u64,
@@ -131,6 +149,10 @@ struct Line<'a> {
     method: &'a str,
     host: Option<&'a str>,
     path: &'a str,
+    #[serde(skip_serializing_if = "Option::is_none")]
+    key: Option<String>,
+    #[serde(skip_serializing_if = "Option::is_none")]
+    copy_source: Option<&'a str>,
     operation: Option<&'a str>,
     status: Option<u16>,
     request_bytes: Option<u64>,
@@ -159,6 +181,8 @@ impl Drop for Entry {
             method: self.method.as_str().get(..16).unwrap_or(self.method.as_str()),
             host: self.host.as_deref(),
             path: &self.path,
+            key: self.context.key().map(|it| cut(&escaped(&it.replace('%', "%25")), LOGGED_PATH)),
+            copy_source: self.copy_source.as_deref(),
             operation: self.context.operation(),
             status: self.status,
             request_bytes: self.received,

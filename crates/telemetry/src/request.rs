@@ -70,6 +70,7 @@ pub struct RequestContext {
     token: Arc<OnceLock<TokenHash>>,
     token_name: Arc<OnceLock<String>>,
     operation: Arc<OnceLock<String>>,
+    key: Arc<OnceLock<String>>,
     origin: Arc<OnceLock<Origin>>,
     retry_after: Arc<OnceLock<u64>>,
     hung_up: Arc<OnceLock<()>>,
@@ -92,6 +93,7 @@ impl RequestContext {
             token: Arc::default(),
             token_name: Arc::default(),
             operation: Arc::default(),
+            key: Arc::default(),
             origin: Arc::default(),
             retry_after: Arc::default(),
             hung_up: Arc::default(),
@@ -154,6 +156,15 @@ impl RequestContext {
 
     pub fn set_operation(&self, name: &str) {
         self.operation.get_or_init(|| name.into());
+    }
+
+    /// The key that it is about, if that is not in its path.
+    pub fn key(&self) -> Option<&str> {
+        self.key.get().map(String::as_str)
+    }
+
+    pub fn set_key(&self, key: &str) {
+        self.key.get_or_init(|| key.into());
     }
 
     pub fn origin(&self) -> Option<&Origin> {

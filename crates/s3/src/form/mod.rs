@@ -41,6 +41,7 @@ pub async fn upload(front: &Front, mut head: Parts, body: Body) -> Result<Respon
     let access_key = policy::verify_signature(&fields, &front.keys).await?;
     fields.expand(file.name())?;
     let key = terms::name(&bucket, fields.require("key")?)?.key;
+    telemetry::RequestContext::current().inspect(|context| context.set_key(&key));
     let sizes = policy::check(&fields, &bucket, front.client.date())?;
 
     let path = format!("{}/{}", head.uri.path().trim_end_matches('/'), escape(&key));

@@ -112,3 +112,27 @@ fn a_node_that_misses_every_upload_logs_few_of_its_repairs_and_adds_up_the_rest(
         total(&cluster.log("node-0"), "rebuilt_bytes=", "rebuilt_bytes") == rebuilt()
     });
 }
+
+#[test]
+fn the_access_log_names_objects_that_are_not_in_the_path() {
+    let cluster = Cluster::up(SMALL);
+    let code = "import subprocess
+s3.create_bucket(Bucket='reels')
+s3.put_object(Bucket='reels', Key='master', Body='film')
+own = dict(Bucket='reels', Key='notes')
+upload = s3.create_multipart_upload(**own)['UploadId']
+s3.upload_part_copy(**own, UploadId=upload, PartNumber=1, CopySource='reels/master')
+subprocess.run(['curl', '-XPUT', s3.generate_presigned_url('copy_object', dict(own, CopySource='reels/linked'))])
+form = s3.generate_presigned_post('reels', '100%')
+subprocess.run(['curl', *(f'-F{k}={v}' for k, v in form['fields'].items()), '-Ffile=@/dev/null', form['url']])";
+    crate::undelete::boto3(&cluster, code);
+    cluster.request(Method::GET, "/v1/buckets/reels/object?key=caf%C3%A9").send().unwrap();
+    for field in [
+        r#""copy_source":"reels/master""#,
+        r#""copy_source":"reels/linked""#,
+        r#""key":"100%25""#,
+        r#""key":"caf%C3%A9""#,
+    ] {
+        eventually(field, || cluster.log("gateway-0").contains(field));
+    }
+}
