@@ -300,6 +300,13 @@ async fn grant(txn: &mut Txn, command: GrantToken) -> ledger::Result<()> {
         );
         return Err(RpcError::Invalid(why).into());
     }
+    if is_free && !take_over_holds && !txn.disown_multiparts(name).await? {
+        let why = format!(
+            "an earlier token called {name} has left many unfinished uploads; \
+             choose another name, or give it those with --take-over-holds"
+        );
+        return Err(RpcError::Invalid(why).into());
+    }
     Ok(txn.access_mut().grant(token, grant)?)
 }
 

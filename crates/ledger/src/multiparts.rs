@@ -165,6 +165,32 @@ impl Txn {
         self.drop_stripes_of_all(multiparts.into_iter().map(Owner::Multipart).collect()).await
     }
 
+    /// Leaves no upload to a token of this name. Those of S3 stay, for any writer to finish. Nobody else
+    /// can reach the others, so they are hidden, and go by expiry. If there are too many it does nothing,
+    /// and says so.
+    pub async fn disown_multiparts(&mut self, token: &str) -> Result<bool> {
+        let select =
+            "SELECT body FROM multiparts WHERE touched_ms >= 0 AND instr(body, $1) > 0 LIMIT $2";
+        let found: Vec<(Vec<u8>,)> =
+            self.db.query(sql!(select, encode(&Some(token)), ABANDONED_AT_ONCE)).await?;
+        if found.len() as i64 == ABANDONED_AT_ONCE {
+            return Ok(false);
+        }
+        for (body,) in found {
+            let mut upload: Multipart = decode(&body)?;
+            if upload.by.take_if(|by| by == token).is_some() {
+                self.changes();
+                let update = match upload.name {
+                    Some(_) => "UPDATE multiparts SET body = $2 WHERE id = $1",
+                    None => "UPDATE multiparts SET body = $2, touched_ms = -1 WHERE id = $1",
+                };
+                let update = sql!(update, upload.id.0, encode(&upload));
+                self.db.write_keys(update).forget_about("multiparts", upload.id.0);
+            }
+        }
+        Ok(true)
+    }
+
     /// Hides a bucket's uploads, whose stripes then go by expiry. It does nothing if the bucket
     /// exists. If they are many it hides some, and says that there may be more.
     pub async fn abandon_multiparts_in(&mut self, bucket: &str) -> Result<bool> {

@@ -32,7 +32,7 @@ pub enum Command {
         /// Have it stop working after this time, such as 12h
         #[arg(long, value_name = "TIME")]
         expires: Option<humantime::Duration>,
-        /// Give it the holds that a revoked token has left under this name
+        /// Give it the holds and unfinished uploads that a revoked token has left under this name
         #[arg(long)]
         take_over_holds: bool,
         /// Ask the coordinators directly, with the join secret: for a cluster's first token

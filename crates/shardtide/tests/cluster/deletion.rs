@@ -183,3 +183,32 @@ fn a_new_token_does_not_get_the_holds_of_a_revoked_one_with_its_name() {
     cluster.run("token revoke ada").ok();
     create("").ok();
 }
+
+on_both_ledgers!(a_namesake_gets_a_tokens_uploads_only_if_it_is_given_them);
+
+fn a_namesake_gets_a_tokens_uploads_only_if_it_is_given_them(ledger: Ledger) {
+    let cluster = Cluster::up_on(ledger, crate::harness::SMALL);
+    let code = r#"import json, os, subprocess, urllib.request as web
+gateway = json.load(open(os.environ['CLUSTER'] + '/cluster.json'))['gateways'][0]
+def api(method, path, body=None):
+    return web.urlopen(web.Request(gateway + path, body, {'authorization': 'Bearer ' + token}, method=method)).read()
+def run(line):
+    return subprocess.check_output(['shardtide', 'token', *line.split()], text=True).strip()
+def own_s3():
+    key = json.loads(api('GET', '/v1/access-key'))
+    return boto3.client('s3', aws_access_key_id=key['access_key'], aws_secret_access_key=key['secret_key'])
+s3.create_bucket(Bucket='reels')
+token, upload, cut = run('create ingest --role add'), '/v1/uploads/' + 'ab' * 32, dict(Bucket='reels', Key='cut')
+api('PUT', upload + '/parts/1', b'secret')
+cut['UploadId'] = own_s3().create_multipart_upload(**cut)['UploadId']
+for flag in '--take-over-holds', '':
+    run('revoke ingest')
+    token = run('create ingest --role add ' + flag)
+    try:
+        answer = own_s3().upload_part(**cut, PartNumber=1, Body='take')
+    except s3.exceptions.ClientError as refusal:
+        answer = refusal.response
+    print(len(json.loads(api('GET', upload))), answer['ResponseMetadata']['HTTPStatusCode'])
+print(len(s3.list_parts(**cut)['Parts']))"#;
+    assert_eq!(crate::undelete::boto3(&cluster, code), "1 200\n0 403\n1\n");
+}
