@@ -149,6 +149,8 @@ pub struct Keys {
 /// The columns are `key`, `id`, `size`, `certified` and `last_checked`, which is empty if the blob
 /// has not been checked yet, and `LOST` if it can't be read now. A report that can't go on ends without its last chunk. HTTP/1.0 has no
 /// chunks, so there a report of over one page gets 400, and has to be asked for `paged`.
+///
+/// A leading `'` is not part of the key: it keeps a spreadsheet from running that.
 #[utoipa::path(
     get, path = "/v1/buckets/{bucket}/fixity", params(("bucket" = String, Path), Keys),
     responses((status = 200, content((String = "text/csv"), (FixityPage = "application/json")))),

@@ -214,13 +214,38 @@ impl ObjectFixity {
         let Fixity { id, size, certified, last_checked, lost } = self.fixity;
         let date = last_checked.map(|date| date.to_string()).unwrap_or_default();
         let last_checked = if lost == Some(true) { "LOST" } else { &date };
-        format!("\"{}\",{id},{size},{certified},{last_checked}", self.key.replace('"', "\"\""))
+        // A spreadsheet would run it. A key's own apostrophe gets one too, so the first is never the key's.
+        let is_formula =
+            self.key.trim_start().starts_with(['=', '+', '-', '@', '＝', '＋', '－', '＠']);
+        let guard =
+            if is_formula || self.key.starts_with(['\'', '\t', '\r', '\n']) { "'" } else { "" };
+        let key = self.key.replace('"', "\"\"");
+        format!("\"{guard}{key}\",{id},{size},{certified},{last_checked}")
     }
 }
 
 #[cfg(test)]
 mod tests {
     use super::*;
+
+    #[test]
+    fn no_key_is_a_formula_and_each_can_be_recovered() {
+        for (key, cell) in [
+            ("=1+1", "'=1+1"),
+            ("+a", "'+a"),
+            ("-a", "'-a"),
+            (" @a", "' @a"),
+            ("\t=a", "'\t=a"),
+            ("'=1+1", "''=1+1"),
+            ("a=b's", "a=b's"),
+        ] {
+            let (id, certified) = (ContentId([0; 32]), Date(0));
+            let fixity = Fixity { id, size: 0, certified, last_checked: None, lost: None };
+            let row = ObjectFixity { key: key.into(), fixity }.row();
+            assert_eq!(row.split('"').nth(1), Some(cell));
+            assert_eq!(cell.strip_prefix('\'').unwrap_or(cell), key);
+        }
+    }
 
     #[test]
     fn a_blob_is_as_old_as_its_oldest_volume_whatever_the_clocks_say() {
