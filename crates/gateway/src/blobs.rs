@@ -3,13 +3,13 @@
 use std::time::Duration;
 
 use axum::{
-    body::{Body, BodyDataStream, HttpBody},
+    body::{Body, HttpBody},
     extract::{FromRequest, Path, Request},
     http::{HeaderMap, Method, StatusCode, header},
     response::{IntoResponse, Response},
 };
 use client::Transfer;
-use futures::StreamExt;
+use http_body_util::BodyExt;
 use protocol::{Certificate, ContentId, Grant, report::Saved};
 use s3::range::{self, Wanted};
 use tokio::time::timeout;
@@ -35,7 +35,7 @@ pub const READ_AHEAD: &str = "shardtide-read-ahead";
 pub struct Bytes(());
 
 /// An upload's body.
-pub struct Incoming(BodyDataStream);
+pub struct Incoming(Body);
 
 impl<S: Sync> FromRequest<S> for Incoming {
     type Rejection = Problem;
@@ -44,7 +44,7 @@ impl<S: Sync> FromRequest<S> for Incoming {
         if request.uri().query().is_some_and(|query| !query.is_empty()) {
             return Err(Problem::new(StatusCode::BAD_REQUEST, "an upload takes no parameters"));
         }
-        Ok(Incoming(request.into_body().into_data_stream()))
+        Ok(Incoming(request.into_body()))
     }
 }
 
@@ -58,19 +58,36 @@ impl Incoming {
         let silent = |_| Problem::new(StatusCode::REQUEST_TIMEOUT, "the upload stopped sending");
         let cut =
             |why| Problem::new(StatusCode::BAD_REQUEST, format!("the upload was cut short: {why}"));
-        timeout(SILENCE, self.0.next()).await.map_err(silent)?.transpose().map_err(cut)
+        let frame =
+            timeout(SILENCE, self.0.frame()).await.map_err(silent)?.transpose().map_err(cut)?;
+        // It may be a digest, which its sender would take to have been checked.
+        let trailer = |_| Problem::new(StatusCode::BAD_REQUEST, "trailers are not supported");
+        frame.map(|frame| frame.into_data().map_err(trailer)).transpose()
     }
 }
 
 /// Save a blob, and hold it
 ///
-/// The answer comes only once the blob is certified.
+/// It needs a `Content-Length`, or chunks. The answer comes only once the blob is certified.
 #[utoipa::path(
     put, path = "/v1/blobs",
     request_body(content = Bytes, content_type = "application/octet-stream"),
     responses((status = 201, body = Saved), (status = 200, body = Saved, description = "It existed")),
 )]
-pub async fn put(adder: Adder, incoming: Incoming) -> Result<Response, Problem> {
+pub async fn put(
+    adder: Adder,
+    headers: HeaderMap,
+    incoming: Incoming,
+) -> Result<Response, Problem> {
+    // HTTP gives it no body, whatever follows its head. Every other upload is checked against an ID.
+    if !headers.contains_key(header::CONTENT_LENGTH)
+        && !headers.contains_key(header::TRANSFER_ENCODING)
+    {
+        return Err(Problem::new(
+            StatusCode::LENGTH_REQUIRED,
+            "an upload needs a length, or chunks",
+        ));
+    }
     let gateway = adder.any_scope();
     upload(gateway, &adder, None, incoming).await
 }

@@ -211,3 +211,25 @@ fn unknown_names_too_many_leavers_and_a_second_change() {
     cluster.run("epoch advance --from 1 --wait").ok();
     assert_eq!(cluster.status().epoch.0, 2);
 }
+
+#[test]
+fn an_upload_with_no_length_or_with_a_trailer_is_refused() {
+    let cluster = Cluster::up(SMALL);
+    let listing = cluster.listing();
+    let chunks = "transfer-encoding: chunked\r\n\r\n4\r\ntake\r\n0\r\n";
+    for (version, rest, status) in [
+        ("1.0", "\r\ntake".into(), "411"),
+        ("1.1", "\r\ntake".into(), "411"),
+        ("1.1", format!("{chunks}content-digest: sha-256=:AAAA:\r\n\r\n"), "400"),
+        ("1.1", format!("{chunks}\r\n"), "201"),
+        ("1.0", "content-length: 0\r\n\r\n".into(), "201"),
+    ] {
+        let (mut socket, mut answer) = (TcpStream::connect(listing.address(0)).unwrap(), [0; 12]);
+        let token = &listing.token;
+        let head =
+            format!("PUT /v1/blobs HTTP/{version}\r\nhost: x\r\nauthorization: Bearer {token}");
+        socket.write_all(format!("{head}\r\n{rest}").as_bytes()).unwrap();
+        socket.read_exact(&mut answer).unwrap();
+        assert_eq!(str::from_utf8(&answer[9..]), Ok(status), "{version} {rest:?}");
+    }
+}
