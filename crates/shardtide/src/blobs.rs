@@ -4,6 +4,7 @@ use std::{
     io::{self, IsTerminal},
     os::unix::ffi::OsStrExt,
     path::{Path, PathBuf},
+    time::Duration,
 };
 
 use anyhow::{Context, Result, bail, ensure};
@@ -81,8 +82,8 @@ impl Wanted {
 #[derive(clap::Args)]
 pub struct Transfer {
     /// How long to keep trying while no gateway can do it
-    #[arg(long, default_value = "30s", value_name = "TIME")]
-    retry_for: humantime::Duration,
+    #[arg(long, default_value = "30s", value_name = "TIME", value_parser = protocol::parse_duration)]
+    retry_for: Duration,
     #[command(flatten)]
     output: Output,
     #[command(flatten)]
@@ -91,7 +92,7 @@ pub struct Transfer {
 
 impl Transfer {
     fn open(self) -> Result<(Api, Output)> {
-        Ok((self.cluster.open()?.retrying_for(*self.retry_for), self.output))
+        Ok((self.cluster.open()?.retrying_for(self.retry_for), self.output))
     }
 }
 

@@ -45,8 +45,8 @@ pub enum Command {
         #[arg(long, value_name = "EPOCH")]
         from: Option<u32>,
         /// Refuse if its bound is longer, as it can be if a node's health has changed since the plan
-        #[arg(long, value_name = "TIME")]
-        max_bound: Option<humantime::Duration>,
+        #[arg(long, value_name = "TIME", value_parser = protocol::parse_duration)]
+        max_bound: Option<Duration>,
         /// Take the place of a change that can't finish
         #[arg(long)]
         supersede: bool,

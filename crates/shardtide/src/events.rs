@@ -31,8 +31,8 @@ pub struct Command {
     #[arg(long, value_name = "TOKEN")]
     by: Option<String>,
     /// Begin this long ago, such as 1h
-    #[arg(long, value_name = "TIME")]
-    since: Option<humantime::Duration>,
+    #[arg(long, value_name = "TIME", value_parser = protocol::parse_duration)]
+    since: Option<Duration>,
     /// Begin after the event with this cursor, as --json shows it
     #[arg(long, value_name = "CURSOR")]
     after: Option<EventCursor>,

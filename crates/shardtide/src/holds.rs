@@ -1,5 +1,7 @@
 //! `ls`, `stat`, `rm`, `restore` and `retention`: seeing and deciding what is kept.
 
+use std::time::Duration;
+
 use anyhow::{Context, Result};
 use futures::{StreamExt, stream};
 use protocol::{
@@ -52,11 +54,11 @@ pub enum Command {
     /// Show or change how long unreferenced blobs and unfinished uploads are kept
     Retention {
         /// From a blob's losing its last hold or name to its deletion
-        #[arg(long, value_name = "TIME")]
-        grace: Option<humantime::Duration>,
+        #[arg(long, value_name = "TIME", value_parser = protocol::parse_duration)]
+        grace: Option<Duration>,
         /// From an unfinished upload's last part to its expiry
-        #[arg(long, value_name = "TIME")]
-        abandon_after: Option<humantime::Duration>,
+        #[arg(long, value_name = "TIME", value_parser = protocol::parse_duration)]
+        abandon_after: Option<Duration>,
         #[command(flatten)]
         output: Output,
         #[command(flatten)]

@@ -195,19 +195,19 @@ pub struct SettingsArgs {
     #[arg(long, default_value = "auto", value_name = "BYTES")]
     pub repair_rate: RepairRate,
     /// The silence after which a node counts as gone
-    #[arg(long, default_value = "10s", value_name = "TIME", value_parser = humantime::parse_duration)]
+    #[arg(long, default_value = "10s", value_name = "TIME", value_parser = protocol::parse_duration)]
     pub dead_after: Duration,
     /// How long nodes keep what is deleted or handed over, in case the ledger has gone back
     /// [default: 3d; in a local cluster, --dead-after]
-    #[arg(long, value_name = "TIME", value_parser = humantime::parse_duration)]
+    #[arg(long, value_name = "TIME", value_parser = protocol::parse_duration)]
     pub delete_after: Option<Duration>,
     /// The shortest grace period that a token can set. Only the join secret lowers this
     /// [default: 7d; in a local cluster, 0s]
-    #[arg(long, value_name = "TIME", value_parser = humantime::parse_duration)]
+    #[arg(long, value_name = "TIME", value_parser = protocol::parse_duration)]
     #[serde(default)]
     pub least_grace: Option<Duration>,
     /// The longest that an object can be locked for compliance, which nobody can undo [default: 100years]
-    #[arg(long, value_name = "TIME", value_parser = humantime::parse_duration)]
+    #[arg(long, value_name = "TIME", value_parser = protocol::parse_duration)]
     #[serde(default)]
     pub longest_lock: Option<Duration>,
     /// Each change reads back 1/K of the slivers, and follows up any rot. With 1 it finds all rot. With

@@ -1,6 +1,9 @@
 //! `token create`, `token list`, `token s3` and `token revoke`.
 
-use std::{path::PathBuf, time::SystemTime};
+use std::{
+    path::PathBuf,
+    time::{Duration, SystemTime},
+};
 
 use anyhow::{Result, ensure};
 use clap::builder::{PossibleValuesParser, TypedValueParser};
@@ -30,8 +33,8 @@ pub enum Command {
         #[arg(long, value_name = "BUCKET[/PREFIX]")]
         scope: Vec<Scope>,
         /// Have it stop working after this time, such as 12h
-        #[arg(long, value_name = "TIME")]
-        expires: Option<humantime::Duration>,
+        #[arg(long, value_name = "TIME", value_parser = protocol::parse_duration)]
+        expires: Option<Duration>,
         /// Give it the holds and unfinished uploads that a revoked token has left under this name
         #[arg(long)]
         take_over_holds: bool,

@@ -74,9 +74,9 @@ enum Since {
 }
 
 impl Since {
-    fn parse(text: &str) -> Result<Since, humantime::DurationError> {
+    fn parse(text: &str) -> Result<Since, String> {
         let date = humantime::parse_rfc3339(text).map(|it| Since::Date(it.into()));
-        date.or_else(|_| humantime::parse_duration(text).map(Since::Ago))
+        date.or_else(|_| protocol::parse_duration(text).map(Since::Ago))
     }
 
     fn as_of(self, now: Date) -> Date {

@@ -8,11 +8,11 @@
 use std::{fmt, str::FromStr, time::Duration};
 
 use bytesize::ByteSize;
-use humantime::{format_duration, parse_duration};
+use humantime::format_duration;
 use serde::{Deserialize, Serialize};
 
 use super::{Fleet, Turns};
-use crate::{PageSize, RpcError};
+use crate::{PageSize, RpcError, parse_duration};
 
 /// A node may lose all but one of so many heartbeats, and still be alive.
 const LEAST_HEARTBEATS: u32 = 4;
@@ -251,7 +251,7 @@ impl Fleet {
 pub struct Schedule(pub Option<Duration>);
 
 impl FromStr for Schedule {
-    type Err = humantime::DurationError;
+    type Err = String;
 
     fn from_str(text: &str) -> Result<Schedule, Self::Err> {
         (text != "never").then(|| parse_duration(text)).transpose().map(Schedule)

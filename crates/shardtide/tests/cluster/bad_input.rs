@@ -233,3 +233,22 @@ fn an_upload_with_no_length_or_with_a_trailer_is_refused() {
         assert_eq!(str::from_utf8(&answer[9..]), Ok(status), "{version} {rest:?}");
     }
 }
+
+#[test]
+fn no_command_takes_30_capital_m_for_thirty_months() {
+    let cluster = Cluster::up(SMALL);
+    for command in [
+        "token create guest --expires",
+        "settings dead-after",
+        "settings auto-epoch",
+        "retention --grace",
+        "retention --abandon-after",
+        "undelete s3://reels --since",
+        "events --since",
+        "epoch advance --max-bound",
+        "coordinator --dead-after",
+    ] {
+        let ran = cluster.run(&format!("{command} 30M"));
+        assert!(ran.stderr.contains("minutes or months"), "{command}: {}", ran.stderr);
+    }
+}

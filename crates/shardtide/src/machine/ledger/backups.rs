@@ -58,7 +58,7 @@ impl Default for BackupSettings {
 
 /// The nodes keep 30 days of edits, and the alert must come well before a backup is that old.
 fn interval<'de, D: Deserializer<'de>>(from: D) -> Result<Duration, D::Error> {
-    let every = humantime::parse_duration(&String::deserialize(from)?).map_err(Error::custom)?;
+    let every = protocol::parse_duration(&String::deserialize(from)?).map_err(Error::custom)?;
     let allowed = Duration::from_secs(1)..=Duration::from_hours(7 * 24);
     allowed.contains(&every).then_some(every).ok_or(Error::custom("it must be from 1s to 7d"))
 }
