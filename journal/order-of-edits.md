@@ -19,6 +19,29 @@ Most bugs of this rule were one of two mistakes.
 - **The excuse was too wide,** since its hash left something out: a refusal ([twice-2](bugs/twice-2.md)), metadata ([twice-3](bugs/twice-3.md)), a part's bytes ([tries-1](bugs/tries-1.md)). And there were two excuses, of which one had no value at all ([tries-2](bugs/tries-2.md)).
   Now there is one, over all that an edit stores.
 
+## Answers that change nothing
+
+A third mistake gave fifteen more bugs: the ledger noted only what changed a value, and each edit listed for itself what it undid. Now:
+
+- `About::content` has no default, so every call with an ID is noted, and so is a refusal that ends it.
+- `Subjects::replace` says once what a put, a delete or an `undelete` undoes. A removal by ID has its version's note.
+- A try that is excused gets its answer from what the key has, and is not carried out. A stored answer would not do: a client may regroup a batch, and a bucket's default lock may have changed.
+- A gateway's refusal is an edit, `RefuseWrite`, and so is a skipped file's `ConfirmObject`. Neither changes the catalog.
+
+| design for a refusal | why not |
+| --- | --- |
+| read the body, and let the ledger refuse | a master would be sent only to get 412 |
+| count it as an edit of the key, as 0.2.0 did for the ledger's own | a client that polls starves every edit that has no leeway (tokens-4) |
+| give a proxy's copy the stored refusal | it may be a forked process's new call, and the refusal false by then. It gets a refusal only where the ledger can see beforehand that one is due, and otherwise 503 |
+| let an edit pass a 412 from its first seconds | a delete whose gateway died at once could come a minute later, and still pass |
+
+None of those was built. A refused write is noted for its call and its token, and a 412 for its key. The last two stop only an edit that has itself been on its way for 3.2 s, or across a stall.
+
+**The upgrade.** Notes are stored under hashes of `edited`, `undone` and `content`, so those are as they were, and the new subjects have lists of their own. `Left` takes a new subject in only if that has a note.
+Then two releases disagree about the excuse, which costs a 503 and never a second effect. The new edits, and a copy's check of its source, wait for version 12.
+
+**The cost.** A put reads five more notes, or six with an ID, in the round trip that it already had, and with an ID writes one more. A delete reads four more for each key. A refusal by a gateway takes a transaction.
+
 ## Why not refuse every old signature?
 
 The first fix did, if the key had been edited since. That also stopped a request whose client had given up with no like retry, as when `aws s3 cp draft` is interrupted and `aws s3 cp master` follows.
@@ -34,6 +57,18 @@ The second must be carried out. The first may be: its call was never answered, s
 - *Tell machines apart by their address or `User-Agent`.* Behind a balancer, or in a render farm, they are all one.
 
 [detour-3](bugs/detour-3.md#what-no-server-can-tell) has the other runs that no server can tell apart.
+
+These were looked at again, and stay. In each, two runs send the same bytes at the same times, and need opposite outcomes.
+
+| issue | the run that needs the other outcome |
+| --- | --- |
+| late-call, above | a slow clock's put. An offset that is measured for each token is wrong for a team that shares one, and unknown for a token's first request |
+| shared-token: the slower of two clocks gets 503 for a like request | a first try that was held up for as long as that clock is slow |
+| [late-1](bugs/late-1.md) | a first try whose retry was encrypted anew, so other bytes prove nothing ([gate-11](bugs/gate-11.md)) |
+| [tools-11](bugs/tools-11.md), [fourth-1b](bugs/fourth-1b.md), [order-6](bugs/order-6.md) | a new call, as their pages say |
+
+[tools-1](bugs/tools-1.md)'s single puts can be told apart, but no answer helps. After a 503 an SDK sends the old bytes again, a 400 would fail the writers of any busy key, and a hidden version would confirm bytes that then expire.
+That last is also why a superseded completion gets 400. `order_of_edits::known_bugs` has tests for tools-1, late-call and shared-token, which are expected to fail.
 
 ## When the ledger's clock stands still
 

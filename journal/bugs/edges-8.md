@@ -1,6 +1,6 @@
 # edges-8: a batch delete is overtaken by itself
 
-**Found by** an independent test of the clients and connectors. It is open.
+**Found by** an independent test of the clients and connectors.
 
 **How it showed.** A batch with `Shardtide-Since` deleted a key's 101 versions, the null one last. Nobody else edited anything. It got 200, with `ServiceUnavailable` and "this try has changed nothing" for the null version, which stayed. By reading, all later keys of the batch are refused too, and a batch with no such header is once it has taken 8 s.
 
@@ -8,6 +8,6 @@
 
 **Cause.** `in_batches` in `crates/s3/src/write.rs` makes an edit of each 100 keys, all as of the request's time. So one that names a key again counts as overtaken by an earlier one.
 
-**Suggested fix.** Have a key's deletions by name or of `null` go in the first edit that has the key, or let an edit pass those of its own request.
+**Fix.** Such a batch is grouped by key, with the deletions by name first. Others keep their order, as all do below version 12, since a retry has to be grouped alike.
 
-**Test.** [The script](../../tests/regression/s3/a-batch-delete-is-overtaken-by-itself.py).
+**Test.** `test_a_batch_is_not_overtaken_by_itself`, in [late_tries.py](../../crates/shardtide/tests/s3/late_tries.py), and [the script](../../tests/regression/s3/a-batch-delete-is-overtaken-by-itself.py).

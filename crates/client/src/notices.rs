@@ -1,11 +1,13 @@
 //! Leaving a note in the ledger of an answer that changes nothing (rule 9).
 
 use protocol::{
-    ClusterVersion, ContentId,
-    catalog::{CatalogError, ConfirmObject, GetObject, Name, Object, Refusal, RefuseWrite},
+    ClusterVersion, ContentId, MultipartId,
+    catalog::{
+        AddPart, CatalogError, ConfirmObject, GetObject, Name, Object, Refusal, RefuseWrite,
+    },
 };
 
-use crate::{Client, Result};
+use crate::{Client, Error, Result};
 
 impl Client {
     /// Whether every coordinator knows what that version has added.
@@ -21,6 +23,22 @@ impl Client {
             false => Refusal::Stands,
         };
         self.confirm_every_edit().await.map(|()| refusal)
+    }
+
+    /// The same for a part whose source can't be copied. An earlier try must not replace a later part.
+    pub async fn refuse_copy_of_part(
+        &self,
+        upload: MultipartId,
+        number: u32,
+        source: Name,
+    ) -> Result<()> {
+        if !self.has_version(ClusterVersion::V12)? {
+            return Ok(());
+        }
+        match self.edit(AddPart::refused_copy(upload, number, source)).await {
+            Err(Error::Denied(why)) if why != CatalogError::Overtaken => Ok(()),
+            outcome => outcome,
+        }
     }
 
     /// Gives a name's object if it has these bytes. No edit that has been held up will remove it.

@@ -572,6 +572,9 @@ impl Decide for AddPart {
 
     async fn decide(self, txn: &mut Txn) -> Result<()> {
         upload_to_edit(txn, self.multipart).await?;
+        if self.is_refused_copy() {
+            return Err(CatalogError::NoSuchPart.into());
+        }
         let stripes = choose_stripes(txn, self.upload.into(), &self.stripes).await?;
         txn.note(Note::of_last_part(self.multipart), &Edited::passable());
         txn.add_part(self.multipart, &Part { stripes, ..self.part }, self.upload.into()).await
@@ -585,6 +588,10 @@ impl Decide for AddPart {
             true => self.decide(txn).await,
             false => Ok(()),
         }
+    }
+
+    async fn survey(&self, _: &mut Txn, notes: &mut EditNotes) -> Result<()> {
+        moot_if(self.is_refused_copy(), notes)
     }
 
     /// A part has no versions, so to save the same bytes again shows nowhere.

@@ -112,7 +112,15 @@ impl Archive {
         early: Early,
     ) -> Reply<UploadPartCopyOutput> {
         let target = Target::new(&input.bucket, &input.key, &input.upload_id)?;
-        let (GetVersion(name, _), found) = self.source(&headers).await?;
+        let (GetVersion(name, _), found) = match self.source(&headers).await {
+            Err(refusal) if refusal.is_final() => {
+                let (number, source) =
+                    (input.part_number as u32, crate::read::source_name(&headers)?.0);
+                self.client.refuse_copy_of_part(target.id, number, source).await?;
+                return Err(refusal);
+            }
+            source => source?,
+        };
         let (copy_source_version_id, source) = (versioning::show(found.shown_name()), found.object);
         let range = match input.copy_source_range.as_deref().map(Range::parse) {
             None => 0..source.size,

@@ -186,6 +186,9 @@ macro_rules! edits {
                 $class
             }
         }
+
+        #[cfg(test)]
+        const _: &str = <$edit as super::order_tests::HasRow>::ROW;
     )*};
 }
 

@@ -9,6 +9,8 @@ mod lifecycle;
 mod lock;
 mod notices;
 mod order;
+#[cfg(test)]
+mod order_tests;
 mod parts;
 mod permission;
 mod records;

@@ -3,8 +3,8 @@
 
 use serde::{Deserialize, Serialize};
 
-use super::{Expect, Name, Object};
-use crate::{ContentId, MultipartId};
+use super::{AddPart, Expect, Name, Object, Part};
+use crate::{ContentId, MultipartId, SubtreeHasher, UploadId};
 
 /// A gateway means to refuse a put or a completion for what the ledger has, with its bytes unread.
 #[derive(Clone, Debug, Serialize, Deserialize)]
@@ -35,4 +35,20 @@ pub enum Refusal {
 pub struct ConfirmObject {
     pub name: Name,
     pub blob: ContentId,
+}
+
+impl AddPart {
+    /// Stands for a part's copy whose source a gateway has refused. The ledger refuses it too.
+    pub fn refused_copy(multipart: MultipartId, number: u32, source: Name) -> AddPart {
+        let (modified, subtrees) = (std::time::UNIX_EPOCH, SubtreeHasher::new(0, 0).finish());
+        let (size, md5, checksum, stripes) = Default::default();
+        let part = Part { number, size, modified, md5, checksum, subtrees, stripes, is_copy: true };
+        let upload = UploadId { session: crate::Session(Default::default()), serial: 0 };
+        AddPart { multipart, part, upload, stripes: vec![], copy_of: Some(source) }
+    }
+
+    /// Every real copy has an MD5.
+    pub fn is_refused_copy(&self) -> bool {
+        self.copy_of.is_some() && self.part.md5.is_none()
+    }
 }

@@ -4,10 +4,10 @@ use crate::harness::{Cluster, Ledger, choose_the_grid, shell};
 
 on_both_ledgers!(no_try_that_comes_late_or_twice_undoes_an_edit);
 
-fn run(ledger: Ledger, script: &str) {
+fn run(ledger: Ledger, script: &str) -> String {
     choose_the_grid();
     let tests = concat!(env!("CARGO_MANIFEST_DIR"), "/tests/s3");
-    shell(&Cluster::up_on(ledger, ""), &format!("python3 -B '{tests}'/{script}"));
+    shell(&Cluster::up_on(ledger, ""), &format!("python3 -B '{tests}'/{script}"))
 }
 
 fn no_try_that_comes_late_or_twice_undoes_an_edit(ledger: Ledger) {
@@ -27,4 +27,32 @@ fn no_edit_undoes_a_later_one_in_a_versioned_bucket() {
 #[test]
 fn no_edit_undoes_a_later_one_in_a_suspended_or_a_locked_bucket() {
     run(Ledger::Sqlite, "every_pair.py suspended locked");
+}
+
+mod known_bugs {
+    use testkit::known_bug::expect_failure;
+
+    use super::*;
+
+    fn expect_no_master(bug: &str) {
+        let found = run(Ledger::Sqlite, &format!("known_disorder.py {bug}"));
+        expect_failure(bug, "no master", || {
+            assert!(found.contains("the master"), "the key has no master")
+        });
+    }
+
+    #[test]
+    fn a_single_put_that_began_first_replaces_no_later_master() {
+        expect_no_master("tools-1");
+    }
+
+    #[test]
+    fn a_call_that_was_never_answered_replaces_no_later_master() {
+        expect_no_master("late-call");
+    }
+
+    #[test]
+    fn the_slower_of_two_clocks_with_one_token_can_put_a_file_of_the_same_size() {
+        expect_no_master("shared-token");
+    }
 }

@@ -10,8 +10,9 @@ import time
 import unittest
 import uuid
 from concurrent.futures import ThreadPoolExecutor
-from contextlib import contextmanager
+from contextlib import contextmanager, suppress
 from datetime import datetime, timedelta, timezone
+from http.client import IncompleteRead
 from http.server import BaseHTTPRequestHandler, ThreadingHTTPServer
 from pathlib import Path
 
@@ -101,6 +102,14 @@ class Settings(unittest.TestCase):
             self.assertLess(first(None, numbered(call, 2)).status, 300)
             self.assertIn(str(values[1]), read(path))
 
+    def test_no_try_makes_a_deleted_bucket_again(self):
+        for has_lock in "true", "false":
+            path, call = f"/{uuid.uuid4().hex}", uuid.uuid4().hex
+            make = s3("PUT", path, headers={"x-amz-bucket-object-lock-enabled": has_lock})
+            self.assertEqual(make(None, numbered(call, 1)).status, 200)
+            must(s3("DELETE", path))
+            self.assertEqual([make(None, numbered(call, 2)).status, make(ago(30)).status, read(path)], [200, 503, 404])
+
     def test_a_held_up_deletion_of_a_bucket_passes_no_later_setting(self):
         must(s3("PUT", path := f"/{uuid.uuid4().hex}"))
         stamp = since()
@@ -118,6 +127,19 @@ class Refusals(unittest.TestCase):
             must(s3("PUT", path, "the master"))
             first = draft(now, numbered(call, 1)) if has_id else draft(ago(30))
             self.assertEqual((first.status, read(path)), (503, "the master"))
+
+    def test_a_parts_copy_that_found_no_source_replaces_no_later_part(self):
+        key = Key(make_bucket())
+        upload = re.search("<UploadId>(.*)</UploadId>", must(s3("POST", f"{key.path}?uploads=")).text)[1]
+        part, source = f"{key.path}?partNumber=1&uploadId={upload}", f"/{key.bucket}/later"
+        copy = s3("PUT", part, b"", {"x-amz-copy-source": source})
+        self.assertEqual(copy().status, 404)
+        must(s3("PUT", source, DRAFT))
+        etag = must(s3("PUT", part, "master")).headers["etag"].strip('"')
+        # An answer that has begun early ends short.
+        with suppress(IncompleteRead):
+            copy(ago(30))
+        self.assertIn(etag, read(f"{key.path}?uploadId={upload}"))
 
     def test_a_proxys_copy_of_a_refused_request_changes_nothing(self):
         bucket = make_bucket("locked")
