@@ -1,6 +1,6 @@
 # clicks-1: Start the change gives a change another bound than its preview told
 
-**Found by** an independent test of the pages' fixes. It is open. The fix of [page-14](page-14.md) caused it.
+**Found by** an independent test of the pages' fixes. The fix of [page-14](page-14.md) caused it.
 
 **Steps.**
 
@@ -15,4 +15,8 @@
 
 **Cause.** To compare the nodes, `preview` in `crates/gateway/console/actions.js` asks for `epoch/plan` again. An admin's plan records the disks' newest figures (`snapshot_to_tell`), so the change goes by a plan that nobody saw.
 
-**Suggested fix.** Compare with a plan that records nothing, as `PreviewEpoch` gives. Or send the preview's bound, with room for uploads, as `--max-bound` does.
+**Fix.** The console compares with `epoch/plan?keep_speeds=true`, which records nothing.
+
+**Test.** `only_the_change_that_was_previewed_is_started`.
+
+**Cost.** None.

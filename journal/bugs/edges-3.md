@@ -12,4 +12,4 @@
 
 **Test.** `test_a_form_with_a_second_file_saves_neither`, and `scripts/repros edges-3`.
 
-**Cost.** A form with over 256 KiB after its file may be refused, since the parser keeps a field's head in memory.
+**Cost.** A form with over 256 KiB after its file may be refused, since the parser keeps a field's head in memory. So is one that lacks its closing boundary, since it may have been cut before a second file.

@@ -10,7 +10,7 @@
 
 - It moves each sliver to another turn. In an upgraded cluster some would wait 15 changes, where once in 8 is promised. Avoiding that takes both deals for good, or one change that reads all 40 PB.
 - It evens out a stripe, and not a disk, which is what the bound is about. No deal can do that with one lease, since a slice keeps its turn when it moves.
-- A real disk has 32,000 leases of slices, and its share is within a point of an eighth already. A small one's excess fits the bound, which allows 1.5 T beside the turn for a node that is read less than once.
+- A real disk has over 20,000 leases of slices, and its share is within a point of an eighth already. A small one's excess fits the bound, which allows 1.5 T beside the turn for a node that is read less than once.
 
 **Test.** The same one, which now works out what the cluster's ID deals to each turn. It allows half a point more than that, where it allowed 2.5 points more than the mean. `a_turn_of_an_archive_is_an_eighth_of_each_disk` shows that the deal is even at the real size.
 

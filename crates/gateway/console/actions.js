@@ -60,7 +60,7 @@ async function preview() {
   show("start", changing ? "Supersede the running change" : "Start the change");
   onPress($("start"), reporting(async () => {
     $("plan").close();
-    if (nodesOf(await get("epoch/plan")) !== nodesOf(plan)) {
+    if (nodesOf(await get("epoch/plan?keep_speeds=true")) !== nodesOf(plan)) {
       throw new Error("Nothing was started, since other nodes would now join or leave. Preview the change again.");
     }
     // Naming the epoch keeps two operators who both click from starting two changes.

@@ -41,7 +41,8 @@ const isAimed = (click) => click.detail === 0 || (click.detail === 1 && click.ti
 export function onPress(control, action) {
   let isRunning = false;
   control.onclick = async (event) => {
-    if (isRunning || !isAimed(event)) return;
+    // One that is ignored goes no further, and so doesn't prolong the wait.
+    if (isRunning || !isAimed(event)) return event.stopPropagation();
     isRunning = true;
     try {
       await action(event);
@@ -54,6 +55,7 @@ export function onPress(control, action) {
 
 addEventListener("pointermove", follow, true);
 addEventListener("pointerdown", follow, true);
+addEventListener("wheel", () => (blind.until = 0));
 // If the pointer itself has moved, this comes before `pointermove`. A finger has no place between taps.
 addEventListener("pointerover", (event) => {
   if (event.pointerType === "mouse" && distance(event, pointer) === 0) ignoreClicks(event, AFTER_A_REDRAW_MS);

@@ -23,6 +23,7 @@ const TRIES = 4;
 const WORDS = {
   KeyTooLongError: "A file's name, with its folders, has at most 1,024 bytes.",
   InvalidBucketName: "A bucket's name begins and ends with a letter or a digit, has no two dots in a row, and is no IP address.",
+  NoSuchKey: "This file is no longer there.",
   PreconditionFailed: "This file has changed meanwhile. Open it again.",
 };
 
@@ -123,7 +124,8 @@ async function send(method, target, { headers = {}, body, signal, onSent }) {
  * @returns {Promise<Error>} The same, or one that says more.
  */
 async function explained(error, method, target) {
-  if (!(error instanceof Failure) || error.isTransient || error.status === 404) return error;
+  if (!(error instanceof Failure) || error.isTransient) return error;
+  if (method === "HEAD" && error.status === 404) return Object.assign(error, { message: WORDS.NoSuchKey });
   // The refusal of a HEAD has no body, and that of a GET says why.
   if (method === "HEAD") {
     const refusal = await s3("GET", target, { headers: { range: "bytes=0-0" } }).catch((why) => why);

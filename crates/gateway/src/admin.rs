@@ -49,11 +49,19 @@ pub async fn targets(observer: Observer) -> Answer<Vec<TargetGroup>> {
     Ok(Json(observer.unscoped()?.client.call_with_retries(&GetTargets {}).await?))
 }
 
+#[derive(Deserialize, IntoParams)]
+#[into_params(parameter_in = Query)]
+pub struct Planning {
+    /// Go by the disks' speeds of the last plan, so that the next change keeps that plan's bound.
+    #[serde(default)]
+    keep_speeds: bool,
+}
+
 /// See what the next change would do
-#[utoipa::path(get, path = "/v1/epoch/plan", responses((status = 200, body = Forecast)))]
-pub async fn plan(observer: Observer) -> Answer<Forecast> {
+#[utoipa::path(get, path = "/v1/epoch/plan", params(Planning), responses((status = 200, body = Forecast)))]
+pub async fn plan(observer: Observer, Query(asked): Query<Planning>) -> Answer<Forecast> {
     let gateway = observer.unscoped()?;
-    Ok(Json(match observer.grant.may(Right::Operate) {
+    Ok(Json(match observer.grant.may(Right::Operate) && !asked.keep_speeds {
         true => gateway.client.call(&PlanEpoch).await?,
         false => gateway.client.call(&PreviewEpoch {}).await?,
     }))

@@ -224,6 +224,7 @@ impl Fleet {
                 }
             }
             let cost = RebuildCost::of(self.code, volume, &shards.rebuilt);
+            shards.sent_per_byte = cost.received / shards.rebuilt.len().max(1) as f64;
             transfers.push(shards);
             forecast.rebuild_network_bytes += (cost.received * bytes as f64) as u64;
             forecast.rebuild_read_bytes += (cost.read * bytes as f64) as u64;

@@ -11,6 +11,8 @@ use crate::{Code, ShardSet, Stripe};
 pub struct Transfers {
     pub(super) copied: ShardSet,
     pub(super) rebuilt: ShardSet,
+    /// What nodes send for each byte that is rebuilt.
+    pub(super) sent_per_byte: f64,
 }
 
 impl Plan {
@@ -20,14 +22,18 @@ impl Plan {
     /// Replaces the estimates of the bytes to copy and to rebuild, given every live stripe.
     pub fn count(&mut self, code: Code, stripes: impl IntoIterator<Item = Stripe>) {
         (self.forecast.move_bytes, self.forecast.rebuild_bytes) = (0, 0);
+        self.forecast.rebuild_network_bytes = 0;
         for stripe in stripes {
             // Another switch may have added the volume since this was planned.
-            let Some(Transfers { copied, rebuilt }) = self.transfers.get(stripe.id.volume.index())
+            let Some(Transfers { copied, rebuilt, sent_per_byte }) =
+                self.transfers.get(stripe.id.volume.index())
             else {
                 continue;
             };
             self.forecast.move_bytes += bytes_on(copied, &stripe, code);
-            self.forecast.rebuild_bytes += bytes_on(rebuilt, &stripe, code);
+            let rebuilt = bytes_on(rebuilt, &stripe, code);
+            self.forecast.rebuild_bytes += rebuilt;
+            self.forecast.rebuild_network_bytes += (sent_per_byte * rebuilt as f64) as u64;
         }
     }
 }

@@ -1,6 +1,6 @@
 //! The web console, in a real browser that can reach nothing but the gateway.
 
-use crate::harness::{Blob, Browser, Cluster, SMALL, nodes, pause};
+use crate::harness::{Blob, Browser, Cluster, SMALL, nodes, pause, shell};
 
 #[test]
 fn an_admin_takes_a_change_through_a_crash() {
@@ -164,6 +164,15 @@ fn only_the_change_that_was_previewed_is_started() {
     assert_eq!(cluster.status().epoch.0, 1);
     browser.click("#preview");
     browser.sees("#forecast", "Leaving node-12");
+    let told = || {
+        let select = "SELECT hex(body) FROM documents WHERE name = 'told'";
+        shell(
+            &cluster,
+            &format!("sqlite3 -cmd '.timeout 60000' cluster/ledger/ledger.db {select:?}"),
+        )
+    };
+    let previewed = told();
     browser.click("#start");
     browser.sees("#outcome", "epoch 2 has begun");
+    assert!(previewed.len() > 1 && told() == previewed, "it went by speeds that nobody was shown");
 }

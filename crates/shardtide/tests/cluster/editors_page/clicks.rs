@@ -134,6 +134,22 @@ fn a_double_click_on_an_earlier_version_leaves_that_one_current() {
 }
 
 #[test]
+fn clicks_that_are_ignored_do_not_prolong_the_wait() {
+    let cluster = with_files(2);
+    let browser = page_of_deleted(&cluster);
+    let (spot, began) = (browser.spot_of("#entries .restore"), SystemTime::now());
+    browser.click_at(spot, 1, began);
+    browser.sees("#entries", "Brought back");
+    browser.run("document.querySelector('#entries tr').remove()");
+    let mut clicks = (1..).map(|seconds| began + Duration::from_secs(seconds));
+    eventually("a click counts", || {
+        browser.click_at(spot, 1, clicks.next().unwrap());
+        !browser.has("#entries .restore")
+    });
+    assert_eq!(sizes(&cluster), "[3, 3]");
+}
+
+#[test]
 fn a_held_enter_presses_nothing() {
     let cluster = with_files(2);
     let browser = page_of_conflicts(&cluster, 2);
