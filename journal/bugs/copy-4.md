@@ -1,0 +1,15 @@
+# copy-4: CopyObject carries a false ETag onto the key that had it
+
+**State:** open.
+
+**Found by** an independent test of the fixes to the mirror and the commands.
+
+**How it shows.** A client gives other bytes a key's multipart ETag, at another key, and copies them onto the first. A reader who has the old bytes gets 304, and a stale `If-Match` overwrites the new ones. This is [moving-4](moving-4.md) by another route.
+
+**The promise.** No client can make other bytes pass for a key's earlier value by their ETag. docs/s3.md says to use the ETag in conditions.
+
+**Cause.** `check_etag_is_free` in crates/gateway/src/object_uploads.rs asks only about the key that is written. CopyObject keeps its source's ETag unchecked.
+
+**Suggested fix.** Make the same check for a copy's destination, and give the copy an ETag from its content ID if they clash.
+
+**Script.** [s3/a-copy-carries-a-false-etag-onto-the-key-that-had-it.py](../../tests/regression/s3/a-copy-carries-a-false-etag-onto-the-key-that-had-it.py).

@@ -1,0 +1,15 @@
+# copy-6: with scoped tokens, `mirror --delete` removes the last copy of a renamed file
+
+**State:** open.
+
+**Found by** an independent test of the fixes to the mirror and the commands.
+
+**How it shows.** Each of two prefixes has a mirror, with tokens for that prefix. A master moves from one to the other, and the first site loses it. One mirror deletes the old name and says "in step". The other can't make the new name, and exits with 75. The last readable bytes are hidden, and go after the grace period. This is [moving-1](moving-1.md) by another route.
+
+**The promise.** A mirror never destroys the last copy. docs/moving.md promises that only for names under the prefix, but with unscoped tokens it holds here too.
+
+**Cause.** `Leaving::awaited_by` in crates/shardtide/src/mirror/last_name.rs takes it that the bytes have no name if the token is shown none.
+
+**Suggested fix.** Before the copy's last name goes, ask whether the original can still read the bytes, whatever names it shows. A scoped token would need that answer for its own hidden versions.
+
+**Script.** [mirror/with-scoped-tokens-mirror-delete-removes-the-last-copy-of-a-renamed-file.py](../../tests/regression/mirror/with-scoped-tokens-mirror-delete-removes-the-last-copy-of-a-renamed-file.py).
