@@ -63,7 +63,7 @@ Deleting, and changing buckets, tokens or retention, now get 503 unless the hold
 - **An edit that got 503 or no answer may stand or not,** even if a reader saw it.
 - **Edits before the first committee** reach the nodes when they first fetch. So does a [token made with the join secret](bugs/first-token.md) while too few are up, which says so.
 - **With more than 2f shards of volume 0 given up,** the last rows may be missing with no gap to show it.
-- **Two histories are ordered by their coordinators' clocks** in the [few cases](bugs/recovery-8d.md) in which both confirm edits, and keys that both wrote aren't listed.
+- **Two histories are ordered by their coordinators' clocks** in the [few cases](bugs/recovery-8d.md) in which both confirm edits.
 - **`status` doesn't show how far back the record reaches.**
 - Blobs come back with the hold `(rebuilt)`, which no replay drops. Unfinished multipart uploads are lost.
 

@@ -43,7 +43,7 @@ Replaying one history over its own result changes nothing. A merge is different:
 ## Cost
 
 Each S3 put, copy and deletion, and each change of a bucket, a token or retention, takes one more synced round to the nodes and two more transactions, shared under load, and adds a short row to the record.
-A rebuild of a record that is not one history reads it up to five more times, from its own database.
+A rebuild of a record that is not one history reads it up to six more times, from its own database.
 
 ## Tests
 

@@ -8,8 +8,9 @@
 
 **Fix.** In one history, a row that the backup has is no claim on a blob that the backup has deleted. That takes a statement with two lookups for each replayed hold or name, which was not timed.
 
-**What is left.** If the replayed rows fork, the blob still comes back, as in [B4](B4.md). The replay may then skip the edit that let it go, and a name would be left without its blob.
+After a fork the same goes for holds, and the backup's own edits of names are [not replayed](../two-ledgers.md#the-same-result-twice) at all (`a_fork_brings_back_no_blob_that_the_backup_has_as_deleted`).
+
+**What is left.** They are replayed if the other history has edited that very key before them. Then the blob still comes back, as any does that was deleted lately ([B4](B4.md)). The replay may then skip the edit that let it go, and a name would be left without its blob.
 To go by the holds and names that stand after the first pass over the record was considered. But that pass doesn't know which removals the replay will skip for a lock, so a mistake would lose a locked version, where the bug only keeps a deleted blob.
-`a_fork_brings_back_no_blob_that_the_backup_has_as_deleted` is expected to fail.
 
 **Test.** `an_edit_that_the_backup_has_is_no_later_one_though_no_node_had_vouched_for_it`.

@@ -167,7 +167,9 @@ impl Decide for CommitBlob {
                 txn.add_hold(id, Text::new(&holder)?).await?;
                 None
             }
-            Reference::Name(_) if kept.is_some() => kept,
+            Reference::Name(naming) if kept.is_some() => {
+                txn.record_as_unchanged(&naming.name).await.map(|()| kept)?
+            }
             Reference::Name(naming) => {
                 // The same bytes are no older for being copied onto themselves, or sent again.
                 let same = txn.object(&naming.name).await?.filter(|(it, _)| it.blob == id);

@@ -75,6 +75,7 @@ impl Decide for ConfirmObject {
         if object.blob != self.blob {
             return Err(CatalogError::Unexpected.into());
         }
-        txn.refuse_if_given_up(self.blob).await.map(|()| object)
+        txn.refuse_if_given_up(self.blob).await?;
+        txn.record_as_unchanged(&self.name).await.map(|()| object)
     }
 }

@@ -4,8 +4,8 @@ use std::time::Duration;
 
 use futures::FutureExt;
 use protocol::{
-    CommitNumber, ContentId,
-    catalog::Shown,
+    ClusterVersion, CommitNumber, ContentId,
+    catalog::{Attributes, Name, Shown},
     edits::{Enrolled, Made, Outcome, PROMISED_FOR, Premise, Row, RowId},
     fleet::Fleet,
 };
@@ -98,6 +98,17 @@ impl Txn {
     pub(crate) fn record(&mut self, outcome: Outcome) {
         self.changes();
         self.outcomes.iter_mut().for_each(|outcomes| outcomes.push(outcome.clone()));
+    }
+
+    /// For an edit that succeeds because the name has its value already. It is recorded as one that changes
+    /// nothing, so that another copy of the ledger's edit of that name has one to give way to.
+    pub async fn record_as_unchanged(&mut self, name: &Name) -> Result<()> {
+        if self.fleet().version >= ClusterVersion::V12
+            && let Some((object, Attributes { tags, .. })) = self.object(name).await?
+        {
+            self.record(Outcome::Tagged { name: name.clone(), version: object.version(), tags });
+        }
+        Ok(())
     }
 
     /// The name that has just been edited had to stand for this, by the edit's condition.

@@ -101,6 +101,10 @@ impl Branches {
         self.links.get(&id).map_or(Proof::None, |it| it.proof)
     }
 
+    pub fn proved(&self) -> impl Iterator<Item = RowId> {
+        self.links.iter().filter(|(_, link)| link.proof > Proof::None).map(|(&id, _)| id)
+    }
+
     /// Of these rows, the last in each branch. A row that is apart from any is apart from one of those.
     pub fn last_in_each(&self, rows: impl Iterator<Item = RowId>) -> Vec<RowId> {
         let mut last = BTreeMap::<RowId, RowId>::new();

@@ -280,6 +280,34 @@ impl Survey {
             && self.rivals.iter().any(|&rival| self.branches.are_apart(row.id, rival))
     }
 
+    /// Names each thing that two copies of the ledger have both confirmed an edit of.
+    async fn tell_of_ties(
+        &self,
+        remains: &mut Remains,
+        tell: &(dyn Fn(String) + Sync),
+    ) -> Result<()> {
+        let ends = self.branches.last_in_each(self.branches.proved());
+        if !ends.iter().any(|&one| ends.iter().any(|&other| self.branches.are_apart(one, other))) {
+            return Ok(());
+        }
+        let (mut last, mut told) = (BTreeMap::new(), BTreeSet::new());
+        each_row(remains, self.start, |row, _| {
+            let is_proved = self.branches.proof(row.id) > Proof::None;
+            for it in row.outcomes.iter().filter(|_| is_proved).filter_map(subject).map(describe) {
+                let earlier = last.insert(Digest::of(&it), row.id);
+                if earlier.is_some_and(|earlier| self.branches.are_apart(earlier, row.id))
+                    && told.insert(Digest::of(&it))
+                {
+                    tell(format!(
+                        "Two copies of the ledger have each confirmed an edit of {it}. The later by \
+                         their clocks stands"
+                    ));
+                }
+            }
+        })
+        .await
+    }
+
     /// The edits that give way.
     async fn losers(&self, remains: &mut Remains) -> Result<BTreeMap<EditId, Defeat>> {
         let (mut doubtful, mut losers) = (BTreeMap::<Subject, Vec<_>>::new(), BTreeMap::new());
@@ -320,7 +348,11 @@ impl Survey {
 }
 
 /// To be called once the record has been collected and [checked](crate::edits::Record::check).
-pub async fn judge(remains: &mut Remains, progress: &mut Progress) -> Result<()> {
+pub async fn judge(
+    remains: &mut Remains,
+    progress: &mut Progress,
+    tell: &(dyn Fn(String) + Sync),
+) -> Result<()> {
     // What an interrupted run had yet to repeat. One that had no verdicts was repeating everything.
     let unfinished = progress.verdicts.take().map(|it| it.to_repeat);
     if progress.is_one_history {
@@ -329,9 +361,9 @@ pub async fn judge(remains: &mut Remains, progress: &mut Progress) -> Result<()>
     let is_unfinished =
         |edit| unfinished.as_ref().map_or(progress.had_replaced, |it| it.contains(&edit));
     let survey = Survey::of(remains, progress).await?;
+    survey.tell_of_ties(remains, tell).await?;
     let (losers, mut verdicts) = (survey.losers(remains).await?, Verdicts::default());
     let (mut changed, mut void_versions) = (BTreeSet::new(), BTreeSet::new());
-    let (mut settings, mut has_void_setting) = (BTreeMap::new(), false);
     each_row(remains, survey.vouched, |row, is_own| {
         for (edit, outcome) in edits_of(&row) {
             let is_taken_back = is_own && losers.get(&edit).is_some_and(|it| !it.was_known);
@@ -345,18 +377,11 @@ pub async fn judge(remains: &mut Remains, progress: &mut Progress) -> Result<()>
                 }
                 _ => false,
             };
-            match outcome {
-                Outcome::Named { object, .. } if !stands => {
-                    _ = void_versions.insert(object.version())
-                }
-                Outcome::Setting { setting } if stands => {
-                    _ = settings.insert(setting.name(), *setting)
-                }
-                Outcome::Setting { .. } => has_void_setting = true,
-                _ => {}
-            }
             if !stands {
                 verdicts.overruled.insert(edit);
+                if let Outcome::Named { object, .. } = outcome {
+                    void_versions.insert(object.version());
+                }
             } else if let Some(bucket) = outcome.bucket() {
                 let (this, any_key) =
                     (Digest::of(&(bucket, outcome.name().map(|it| &it.key))), Digest::of(bucket));
@@ -374,9 +399,6 @@ pub async fn judge(remains: &mut Remains, progress: &mut Progress) -> Result<()>
         }
     })
     .await?;
-    if has_void_setting {
-        progress.settings = settings.into_values().collect();
-    }
     progress.unattested.retain(|&row| survey.branches.proof(row) == Proof::None);
     progress.verdicts = Some(verdicts);
     Ok(())

@@ -278,7 +278,7 @@ impl Rebuild {
             // A confirmed row is on the holders of over 2f shards of that volume.
             progress.may_lack_last_edits = absent.get(&Volume(0)) > Some(&(2 * code.tolerance()));
             record.check(has_backup, &config.consent, &mut progress)?;
-            conflicts::judge(&mut remains, &mut progress).await?;
+            conflicts::judge(&mut remains, &mut progress, &config.consent.tell).await?;
             progress.settings = record.settings.last(has_backup, progress.verdicts.as_ref());
             (progress.has_edits, progress.keys) = (true, keys);
             let presumed = retired::presumed(&nodes, fleet::backup(&nodes, &remains)?, &progress);

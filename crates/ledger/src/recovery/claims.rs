@@ -96,7 +96,7 @@ impl Remains {
             "SELECT blob FROM found_versions WHERE path > $1 AND path < $2 ORDER BY path LIMIT 1";
         const BLOB: &str = "INSERT INTO found_blobs VALUES ($1) ON CONFLICT DO NOTHING";
         // The backup's own rows came before its deletions. After a fork the replay may skip the edit that
-        // let the blob go.
+        // removed a version, if that is locked.
         const BLOB_UNLESS_DELETED_SINCE: &str = "INSERT INTO found_blobs SELECT $1
             WHERE NOT EXISTS (SELECT 1 FROM edits WHERE id = $2)
                OR NOT EXISTS (SELECT 1 FROM deletions WHERE blob = $1 AND since_ms = $3)
@@ -119,7 +119,7 @@ impl Remains {
                 }
             }
             match outcome.claims() {
-                Some(blob) if is_one_history => {
+                Some(blob) if is_one_history || outcome.name().is_none() => {
                     db.write(sql!(BLOB_UNLESS_DELETED_SINCE, blob.0, row.0, DELETED));
                 }
                 Some(blob) => _ = db.write_row(sql!(BLOB, blob.0)),

@@ -223,7 +223,7 @@ edits! {
     333: ChangeVersion => Option<VersionName>, |_| Destroys;
     451: crate::upgrade::FinishUpgrade => (), |_| Sets;
     470: super::RefuseWrite => super::Refusal, |_| Unrecorded;
-    471: super::ConfirmObject => Object, |_| Unrecorded;
+    471: super::ConfirmObject => Object, |_| Destroys;
 }
 
 calls! {

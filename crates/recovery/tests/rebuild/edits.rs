@@ -79,6 +79,8 @@ enum Edit {
     Retain(&'static str, LockMode, u64),
     LegalHold(&'static str, bool),
     RemoveAll(&'static str),
+    /// As a put does that finds its value there.
+    Keep(&'static str),
     TagBucket(u64),
     LeastGrace(u64),
     /// It does nothing if it would be refused.
@@ -162,6 +164,7 @@ async fn apply(txn: &mut Txn, edit: Edit) -> ledger::Result<()> {
                 apply_boxed(txn, RemoveNewest(key)).await?;
             }
         }
+        Keep(key) => txn.record_as_unchanged(&name(key)).await?,
         TagBucket(value) => {
             let tags = BucketSetting::Tags([("owner".into(), value.to_string())].into());
             txn.configure_bucket("reels", tags).await?
@@ -575,16 +578,14 @@ async fn a_fork_brings_back_no_blob_that_the_backup_has_as_deleted() {
     rig.back_up().await;
     rig.edit(&[Put("a", 1)]).await;
     db.restore();
-    rig.edit(&[Hold(0, "ada")]).await;
-    rig.edit(&[ReleaseAll(0)]).await;
+    rig.edit(&[Hold(0, "ada"), Put("b", 0)]).await;
+    rig.edit(&[Delete("b"), ReleaseAll(0)]).await;
     sleep(Duration::from_millis(20)).await;
     rig.ask(|txn| txn.delete_blobs(vec![blob_id(0)]).boxed()).await;
     assert!(rig.ask(|txn| txn.blob(blob_id(0)).boxed()).await.is_none());
     rig.rebuild(Consent::default()).await.unwrap();
     let blob = rig.ask(|txn| txn.blob(blob_id(0)).boxed()).await;
-    testkit::known_bug::expect_failure("recovery-14", "is back", || {
-        assert!(blob.is_none(), "the blob is back")
-    });
+    assert!(blob.is_none(), "the blob is back");
 }
 
 /// The node that alone had its row was left out of the first rebuild, and is back for the second.

@@ -1,11 +1,11 @@
 //! Buckets, names, holds and tokens outlive the ledger.
 
-use std::{collections::BTreeMap, fs, thread};
+use std::{collections::BTreeMap, fs, thread, time::SystemTime};
 
 use ledger::testing::Scratch;
 use protocol::{
     Memo,
-    catalog::{BlobReferences, DeleteObjects, Expect},
+    catalog::{BlobReferences, Bucket, CreateBucket, DeleteObjects, Expect},
     report::{BlobHealth, Forecast, NodeState},
 };
 use rand::{random, random_range};
@@ -130,6 +130,7 @@ fn an_answer_that_changed_nothing_covers_the_edits_that_were_never_answered() {
     let keys = vec![("master".into(), Expect::Anything)];
     cluster.only_commit(DeleteObjects::of("reels".into(), keys));
     assert_eq!(s3_once(&cluster, "-X DELETE", "reels/master").0, 503);
+    cluster.only_commit(CreateBucket(Bucket { name: "takes".into(), created: SystemTime::now() }));
     assert_eq!(s3_once(&cluster, "-X PUT", "takes").0, 503);
     let revocation = cluster.request(Method::DELETE, "/v1/tokens/leaked").send().unwrap();
     assert_eq!(revocation.status(), 503);

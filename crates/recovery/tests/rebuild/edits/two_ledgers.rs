@@ -76,6 +76,12 @@ async fn all_but_keys(txn: &mut Txn) -> ledger::Result<Catalog> {
 }
 
 impl Rig<'_> {
+    async fn start_upgraded(db: &Scratch) -> Rig<'_> {
+        let rig = Rig::start(db).await;
+        secrets::decide(db, |fleet| fleet.version = protocol::ClusterVersion::newest()).await;
+        rig
+    }
+
     async fn confirm(&self, edits: &[Edit]) {
         self.edit(edits).await;
         self.edit(&[Attest]).await;
@@ -164,10 +170,27 @@ async fn if_both_copies_have_confirmed_the_later_edit_stands_and_the_bucket_keep
     db.restore();
     rig.confirm(&[MakeBucket(2), Put("a", 2)]).await;
     db.restore();
-    rig.rebuild(Consent::default()).await.unwrap();
+    let told = rig.rebuild(Consent::default()).await.unwrap();
+    assert!(told.contains("each confirmed an edit of reels/a."), "{told}");
     rig.assert_names(&[("a", Some(2))]).await;
     let rebuilt = catalog(&rig).await;
     assert_eq!([&rebuilt["rules"], &rebuilt["tags"]], [&first["rules"], &first["tags"]]);
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn nor_does_it_remove_a_file_that_was_called_saved_or_a_hold_that_nothing_attests() {
+    let db = Scratch::sqlite();
+    let rig = Rig::start_upgraded(&db).await;
+    rig.confirm(&[Put("a", 0)]).await;
+    rig.back_up().await;
+    rig.confirm(&[Keep("a")]).await;
+    rig.edit(&[Hold(1, "ada")]).await;
+    let confirmed = catalog(&rig).await;
+    db.restore();
+    rig.edit(&[Delete("a"), ReleaseAll(1)]).await;
+    db.restore();
+    rig.rebuild(Consent::default()).await.unwrap();
+    assert_eq!(catalog(&rig).await, confirmed);
 }
 
 /// The first rebuild has served it, so what is confirmed afterwards rests on it.
@@ -262,7 +285,7 @@ async fn every_confirmed_edit_stands(seeds: std::ops::Range<u64>) {
     let mut checked = 0;
     for seed in seeds {
         let (db, mut random) = (Scratch::sqlite(), StdRng::seed_from_u64(seed));
-        let (rig, source) = (Rig::start(&db).await, SOURCES[seed as usize % 4]);
+        let (rig, source) = (Rig::start_upgraded(&db).await, SOURCES[seed as usize % 4]);
         let [common, live, stale] =
             [12, 10, 14].map(|count| Vec::from_iter((0..count).flat_map(|_| draw(&mut random))));
         rig.confirm(&[&LOCKING[..seed as usize % 3], &common].concat()).await;
@@ -303,6 +326,7 @@ async fn every_confirmed_edit_stands(seeds: std::ops::Range<u64>) {
     assert!(checked > 12, "only {checked} things were edited");
 }
 
+/// With `SHARDTIDE_TEST_SEEDS=N` it takes the seeds just below N.
 #[tokio::test(flavor = "multi_thread")]
 async fn after_any_edits_of_both_every_confirmed_one_stands() {
     let seeds = std::env::var("SHARDTIDE_TEST_SEEDS").map_or(24, |it| it.parse().unwrap());
