@@ -53,7 +53,7 @@ def case(folder):
     CONTROL or until("the collecting", lambda: subprocess.run(has_rows, capture_output=True).stdout == b"1\n", 30)
     fleet.stop("node-0")
     say("the first run:", first.communicate(timeout=60)[1].strip())
-    if not first.returncode or fleet.rebuild_as_advised(names).returncode:
+    if not first.returncode or fleet.rebuild_as_advised(names, "--abandon-edits").returncode:
         raise SetUp("the first run was to fail, and the second to pass")
     fleet.start_control()
     fleet.token = until("a token", lambda: fleet.token_by_secret("admin-2"))

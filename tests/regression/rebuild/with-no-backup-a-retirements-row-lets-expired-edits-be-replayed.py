@@ -45,7 +45,7 @@ def case(folder):
     fleet.restore(None)
     names = [it for it in reversed(fleet.nodes) if it not in gone]
     fleet.start_nodes(names)
-    if fleet.rebuild_as_advised(names).returncode:
+    if fleet.rebuild_as_advised(names, "--abandon-edits").returncode:
         return True
     fleet.start_control()
     fleet.token = until("a token", lambda: fleet.token_by_secret("admin-2"))
