@@ -55,7 +55,7 @@ pub enum Command {
         #[command(flatten)]
         choice: Choice,
         /// For how long from now; a day at most
-        #[arg(long = "for", default_value = "1h", value_parser = humantime::parse_duration)]
+        #[arg(long = "for", default_value = "1h", value_parser = protocol::parse_duration)]
         time: Duration,
         /// End it now
         #[arg(long)]
