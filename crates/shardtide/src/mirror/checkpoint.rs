@@ -8,7 +8,7 @@ use std::{
 };
 
 use anyhow::{Context, Result};
-use protocol::EventCursor;
+use protocol::{EventCursor, events::KEPT_FOR};
 use serde::{Deserialize, Serialize, de::DeserializeOwned};
 use tempfile::NamedTempFile;
 
@@ -27,6 +27,13 @@ pub struct Checkpoint {
     pub compared_to: Option<String>,
     /// Keys that are behind all those, and are not in step.
     pub failed: BTreeMap<String, History>,
+}
+
+impl Checkpoint {
+    /// Whether the original, whose events end here, may have forgotten some that follow it.
+    pub fn may_have_expired(&self, end: EventCursor) -> bool {
+        end.row().since(self.cursor.unwrap_or(self.began).max(self.began).row()) > KEPT_FOR / 2
+    }
 }
 
 /// A checkpoint holds only while all that identifies its mirror stays the same.
@@ -48,4 +55,23 @@ pub fn save(state: &impl Serialize, path: &Path) -> Result<()> {
     };
     save(path.parent().expect("it has one"))
         .with_context(|| format!("can't write {}; XDG_STATE_HOME moves it", path.display()))
+}
+
+#[cfg(test)]
+mod tests {
+    use std::time::{Duration, UNIX_EPOCH};
+
+    use protocol::edits::RowId;
+
+    use super::*;
+
+    #[test]
+    fn a_checkpoint_does_not_outlast_the_events() {
+        let day = |nth: u64| {
+            EventCursor::end_of(RowId::before(UNIX_EPOCH + Duration::from_secs(nth * 86_400)))
+        };
+        let (began, copys_cursor, cursor) = (day(1), day(1), Some(day(1000)));
+        let old = Checkpoint { cursor, began, copys_cursor, compared_to: None, failed: [].into() };
+        assert_eq!([1030, 1400].map(|nth| old.may_have_expired(day(nth))), [false, true]);
+    }
 }

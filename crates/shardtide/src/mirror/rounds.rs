@@ -135,7 +135,6 @@ impl Mirror<'_> {
             failed
                 .into_iter()
                 .for_each(|(key, history)| _ = next.failed.entry(key).or_insert(history));
-            checkpoint::save(&next, &path)?;
             if has_room && !has_more && next.failed.is_empty() {
                 *meters.in_step_at.lock() = Some(began);
             }
@@ -147,7 +146,11 @@ impl Mirror<'_> {
         if let Some(key) = searched_to {
             place.searched_to = key;
         }
+        // First, so that a full disk doesn't keep it at one page.
         place.checkpoint = next;
+        if self.follow {
+            checkpoint::save(&place.checkpoint, &path)?;
+        }
         Ok(has_more)
     }
 
@@ -187,11 +190,13 @@ impl Mirror<'_> {
             true => Some(Rebuild::study(&self.sites, buckets).await?),
             false => None,
         };
-        let mut checkpoint = match checkpoint::load(path).filter(|_| self.follow) {
+        let end = bucket.end_of_events(from, prefix).await?;
+        let is_usable = |it: &Checkpoint| self.follow && !it.may_have_expired(end.next);
+        let mut checkpoint = match checkpoint::load(path).filter(is_usable) {
             Some(known) => known,
             None => Checkpoint {
                 cursor: None,
-                began: bucket.end_of_events(from, prefix).await?.next,
+                began: end.next,
                 copys_cursor: bucket.end_of_events(to, prefix).await?.next,
                 compared_to: Some(String::new()),
                 failed: BTreeMap::new(),
