@@ -25,6 +25,7 @@ use crate::{
     auth::Adder,
     blobs::{Bytes, Incoming},
     json::Json,
+    objects::unless_edited,
     problem::Problem,
     resumable,
 };
@@ -39,6 +40,8 @@ struct ObjectWrite {
     attributes: Attributes,
     expect: Expect,
     start: RequestStart,
+    /// A later edit of this overtakes it, as of a copy's source.
+    copy_of: Option<Name>,
 }
 
 impl ObjectWrite {
@@ -54,7 +57,9 @@ impl ObjectWrite {
                 Refusal::Stands => refusal.into(),
                 _ => Denied(CatalogError::Overtaken).into(),
             }),
-            start => Ok(ObjectWrite { name, new, attributes, expect, start: start? }),
+            start => {
+                Ok(ObjectWrite { name, new, attributes, expect, start: start?, copy_of: None })
+            }
         }
     }
 
@@ -122,7 +127,15 @@ impl ObjectWrite {
         let (name, attributes, expect) =
             (self.name.clone(), self.attributes.clone(), self.expect.clone());
         Reference::Name(
-            Naming { name, object, attributes, expect, copy_of: None, original: None }.into(),
+            Naming {
+                name,
+                object,
+                attributes,
+                expect,
+                copy_of: self.copy_of.clone(),
+                original: None,
+            }
+            .into(),
         )
     }
 
@@ -200,6 +213,8 @@ pub async fn put_object(
         ("bucket" = String, Path),
         ("Shardtide-Began" = Option<u64>, Header,
             description = "When the upload began, from `GET /v1/since`. Otherwise it did with its first part"),
+        ("Shardtide-Unless-Edited" = Option<String>, Header,
+            description = "Another key, percent-encoded. It is 503 if that was edited after `Shardtide-Since`"),
     ),
     responses((status = 200, body = ObjectSummary)),
 )]
@@ -210,6 +225,8 @@ pub async fn name_blob(
     Json(NameBlob { object, parts }): Json<NameBlob>,
 ) -> Answer<ObjectSummary> {
     let mut write = ObjectWrite::begin(&adder, &bucket, object).await?;
+    write.copy_of =
+        unless_edited(&headers)?.map(|key| validation::name(&bucket, &key)).transpose()?;
     let client = &adder.any_scope().client;
     let began_in = headers.get(Since::BEGAN_HEADER).map(|it| {
         let given = it.to_str().ok().and_then(|it| it.parse().ok());

@@ -4,16 +4,17 @@
 
 use axum::{
     extract::{Path, Query},
-    http::StatusCode,
+    http::{HeaderMap, StatusCode},
 };
 use futures::future::try_join_all;
+use percent_encoding::percent_decode;
 use protocol::{
     VersionId,
     catalog::{
         CatalogError, ChangeVersion, DeleteObjects, Expect, FoundVersion, GetVersion, KeyToDelete,
         ListVersions, Name, Version, VersionChange, VersionName, Versioning, Walk,
     },
-    objects::{KeyVersion, NewTags, ObjectDetails, ObjectSummary, VersionPage},
+    objects::{KeyVersion, NewTags, ObjectDetails, ObjectSummary, UNLESS_EDITED, VersionPage},
 };
 use s3::validation;
 use serde::Deserialize;
@@ -147,19 +148,43 @@ pub async fn tag_object(
 
 /// Delete an object, or one of its versions, as S3 does
 #[utoipa::path(
-    delete, path = "/v1/buckets/{bucket}/object", params(("bucket" = String, Path), Which),
+    delete, path = "/v1/buckets/{bucket}/object",
+    params(
+        ("bucket" = String, Path),
+        Which,
+        ("Shardtide-Unless-Edited" = Option<String>, Header,
+            description = "This key, percent-encoded. It is 503 if any version of it was made or removed after `Shardtide-Since`"),
+    ),
     responses((status = 204)),
 )]
 pub async fn delete_object(
     writer: Writer,
     Path(bucket): Path<String>,
+    headers: HeaderMap,
     Query(Which { key, version }): Query<Which>,
 ) -> Result<StatusCode, Problem> {
     let gateway = writer.for_keys(&bucket, &key)?;
     let (Name { bucket, key }, version) =
         (validation::name(&bucket, &key)?, version.map(VersionName::Id));
-    let keys = vec![KeyToDelete { key, version, expect: Expect::Anything }];
+    let expect = match unless_edited(&headers)? {
+        None => Expect::Anything,
+        Some(own) if own == key => Expect::NoOther,
+        Some(_) => {
+            return Err(Problem::new(
+                StatusCode::BAD_REQUEST,
+                "a delete can rest only on its own key",
+            ));
+        }
+    };
+    let keys = vec![KeyToDelete { key, version, expect }];
     let delete = DeleteObjects { bucket, keys, bypass_governance: false };
     gateway.client.edit(delete).await?.remove(0).map_err(client::Error::from)?;
     Ok(StatusCode::NO_CONTENT)
+}
+
+pub fn unless_edited(headers: &HeaderMap) -> Result<Option<String>, Problem> {
+    let key = headers.get(UNLESS_EDITED).map(|it| percent_decode(it.as_bytes()).decode_utf8());
+    let invalid =
+        |_| Problem::new(StatusCode::BAD_REQUEST, "Shardtide-Unless-Edited must be a key");
+    Ok(key.transpose().map_err(invalid)?.map(String::from))
 }

@@ -11,6 +11,9 @@ use crate::{
     fixity::Date,
 };
 
+/// Names a key, percent-encoded. The request is refused if that has been edited after its `Shardtide-Since`.
+pub const UNLESS_EDITED: &str = "shardtide-unless-edited";
+
 #[derive(Debug, Serialize, Deserialize, ToSchema)]
 pub struct BucketSummary {
     pub name: String,

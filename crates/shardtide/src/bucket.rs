@@ -4,13 +4,14 @@ use std::collections::{BTreeMap, BTreeSet};
 
 use anyhow::Result;
 use futures::{Stream, stream};
+use percent_encoding::{NON_ALPHANUMERIC, utf8_percent_encode};
 use protocol::{
     ContentId, EventCursor, VersionId,
     catalog::{BlobReferences, Since},
     events::EventPage,
     objects::{
         BucketDetails, KeyPage, KeyVersion, NameBlob, NewBucket, NewObject, NewTags, ObjectDetails,
-        ObjectPage, ObjectSummary, SavedObject, VersionPage,
+        ObjectPage, ObjectSummary, SavedObject, UNLESS_EDITED, VersionPage,
     },
 };
 use reqwest::{Method, RequestBuilder};
@@ -206,6 +207,17 @@ impl Bucket {
         api.attempt(async |to| to.send(request(to)).await.map(drop)).await
     }
 
+    /// Unless the key has been edited at all since the [stamp](Api::as_of_now).
+    pub async fn remove_as_planned(&self, api: &Api, key: &str, version: VersionId) -> Result<()> {
+        unless_edited(api, key, |to| self.about(to, Method::DELETE, key, Some(version))).await
+    }
+
+    /// Gives a key's blob another name, on the same condition.
+    pub async fn copy_as_planned(&self, api: &Api, key: &str, object: NewObject) -> Result<()> {
+        let body = NameBlob { object, parts: None };
+        unless_edited(api, key, |to| self.request(to, Method::POST, "/object").json(&body)).await
+    }
+
     fn about(
         &self,
         to: &Gateway,
@@ -215,4 +227,15 @@ impl Bucket {
     ) -> RequestBuilder {
         self.request(to, method, "/object").query(&[("key", key)]).query(&[("version", version)])
     }
+}
+
+/// A gateway of release 0.2.0 ignores the condition.
+async fn unless_edited(
+    api: &Api,
+    key: &str,
+    request: impl Fn(&Gateway) -> RequestBuilder,
+) -> Result<()> {
+    let (key, tries) = (utf8_percent_encode(key, NON_ALPHANUMERIC).to_string(), Tries::new());
+    let request = |to: &Gateway| tries.next(request(to).header(UNLESS_EDITED, &key));
+    api.attempt(async |to| to.send(request(to)).await.map(drop)).await
 }

@@ -176,6 +176,10 @@ impl About for DeleteObjects {
                 Some(VersionName::Null) | None => subjects.replace(&self.bucket, key),
             }
         }
+        // With this condition, a removal by ID expects no other edit of its key either.
+        for it in keys.clone().filter(|it| matches!(it.expect, Expect::NoOther)) {
+            subjects.undone.push(Note::of_name(&self.bucket, &it.key));
+        }
         let bypassing = keys.filter(|it| self.bypass_governance && it.version.is_some());
         let locks = bypassing.map(|it| Note::of_part(Subjects::RETENTION, &self.bucket, &it.key));
         subjects.undone.extend(locks);

@@ -11,8 +11,8 @@ use std::{
 
 use anyhow::{Error, Result, anyhow, bail, ensure};
 use protocol::{
-    ContentId, VersionId,
-    catalog::{CatalogError, Tags},
+    ContentId,
+    catalog::CatalogError,
     fixity::Date,
     objects::{KeyVersion, NewObject, ObjectDetails, ObjectSummary},
 };
@@ -21,7 +21,7 @@ use tokio::time::{Instant, sleep};
 
 use super::{
     history::History,
-    last_name::{Leaving, history_of_spare, is_readable, spare_folder},
+    last_name::{awaited_by, history_of_spare, is_readable, lacking, spare_folder},
     meters::Meters,
     plan::{Planner, Refusals, Step, id_of, summary},
     sites::{Buckets, Sites},
@@ -30,7 +30,7 @@ use crate::{
     api::Api,
     failure::{is_forbidden, is_invalid, is_overtaken, later},
     output::{self, Output},
-    transfer::{Content, Meter, SendWindow, Upload, unless_absent},
+    transfer::{Content, Meter, SendWindow, Upload},
 };
 
 /// So many times in a row may somebody else edit the copy's key first.
@@ -38,9 +38,6 @@ const MOST_CONFLICTS: usize = 10;
 
 /// The copy takes no date in its future, so one that is no further off than this is waited for.
 const LONGEST_SKEW: Duration = Duration::from_secs(10);
-
-/// No key has it.
-const NO_VERSION: VersionId = VersionId([0; 16]);
 
 /// What is the same for all the keys of a round.
 pub struct Copier<'a> {
@@ -73,11 +70,9 @@ impl KeyJob {
 }
 
 impl Copier<'_> {
-    pub async fn run(&self, sites: &Sites<'_>, leaving: &Leaving, job: &mut KeyJob) -> Result<()> {
+    pub async fn run(&self, sites: &Sites<'_>, job: &mut KeyJob) -> Result<()> {
         let (refusals, why_skipped, conflicts) = Default::default();
-        KeyRun { copier: self, sites, leaving, job, refusals, why_skipped, conflicts }
-            .finish()
-            .await
+        KeyRun { copier: self, sites, job, refusals, why_skipped, conflicts }.finish().await
     }
 
     fn copys_date(&self) -> SystemTime {
@@ -88,7 +83,6 @@ impl Copier<'_> {
 struct KeyRun<'a> {
     copier: &'a Copier<'a>,
     sites: &'a Sites<'a>,
-    leaving: &'a Leaving,
     job: &'a mut KeyJob,
     refusals: Refusals,
     why_skipped: Option<Error>,
@@ -99,7 +93,10 @@ impl KeyRun<'_> {
     async fn finish(mut self) -> Result<()> {
         let (Sites { from, to, bucket, prefix }, key) = (self.sites, self.job.key.clone());
         let Copier { buckets, known_since, meters, .. } = *self.copier;
-        let deletes = self.copier.passes_deletions || history_of_spare(prefix, &key).is_some();
+        let mut deletes = self.copier.passes_deletions;
+        if let Some(history) = history_of_spare(prefix, &key) {
+            (self.job.history, deletes) = (history, true);
+        }
         let mut is_carried_out = false;
         loop {
             let as_planned = to.as_of_now().await?;
@@ -144,20 +141,19 @@ impl KeyRun<'_> {
         self.why_skipped.map_or(Ok(()), Err)?;
         let copied = BTreeSet::from_iter(copy.iter().filter_map(id_of));
         for &id in self.job.history.arrived.difference(&copied) {
-            self.job.awaited.extend(self.leaving.lacking(self.sites, id).await?);
+            self.job.awaited.extend(lacking(self.sites, id).await?);
         }
         Ok(())
     }
 
-    /// Makes edits that change nothing, after which the copy refuses any call that is still held up,
-    /// even a dead mirror's. Says whether any was needed.
+    /// Says whether any was needed.
     async fn fence(&mut self) -> Result<bool> {
-        let (Sites { to, bucket, .. }, KeyJob { key, history, .. }) = (self.sites, &mut *self.job);
+        let KeyJob { key, history, .. } = &mut *self.job;
         if history.needs_fence {
-            unless_absent(bucket.delete(to, key, Some(NO_VERSION)).await)?;
+            self.sites.fence(key).await?;
         }
         if history.needs_tag_fence {
-            unless_absent(bucket.tag(to, key, NO_VERSION, &Tags::new()).await)?;
+            self.sites.fence_tags(key).await?;
         }
         Ok(mem::take(&mut history.needs_fence) | mem::take(&mut history.needs_tag_fence))
     }
@@ -198,7 +194,7 @@ impl KeyRun<'_> {
                 named.insert(object.summary.id);
             }
             if let Some(taken) = taken.filter(|it| !it.lost && !named.contains(&it.id))
-                && !self.may_take_name(step, taken.id).await?
+                && !self.may_take_name(&to, step, taken.id).await?
             {
                 return Ok(false);
             }
@@ -222,17 +218,21 @@ impl KeyRun<'_> {
         })
     }
 
-    async fn may_take_name(&mut self, step: Step<'_>, id: ContentId) -> Result<bool> {
-        let Sites { to, bucket, prefix, .. } = self.sites;
-        self.job.awaited = self.leaving.awaited_by(self.sites, &self.job.key, id).await?;
+    async fn may_take_name(&mut self, to: &Api, step: Step<'_>, id: ContentId) -> Result<bool> {
+        let Sites { bucket, prefix, .. } = self.sites;
+        self.job.awaited = awaited_by(self.sites, &self.job.key, id).await?;
         // Nobody waits for a deletion.
         if !self.job.awaited.is_empty() && self.job.may_use_spare && matches!(step, Step::Copy(_)) {
             let key = self.job.spare.insert(format!("{}{id}", spare_folder(prefix))).clone();
             let (attributes, etag, modified) = Default::default();
-            bucket
-                .name_blob(to, &NewObject { key, id, attributes, etag, modified }, None, None)
-                .await?;
             self.job.awaited.clear();
+            let spare = NewObject { key, id, attributes, etag, modified };
+            match bucket.copy_as_planned(to, &self.job.key, spare).await {
+                Err(error) if is_overtaken(&error) => {
+                    return self.note_refusal(step, error).map(|()| false);
+                }
+                outcome => outcome?,
+            }
         }
         Ok(self.job.awaited.is_empty())
     }
@@ -243,7 +243,9 @@ impl KeyRun<'_> {
             Step::Copy(object) => ("copy", self.copy(to, object.clone()).await),
             Step::Tag(version, tags) => ("tag", bucket.tag(to, key, version, tags).await),
             Step::Delete => ("delete", bucket.delete(to, key, None).await),
-            Step::DeleteVersion(it) => ("delete_version", bucket.delete(to, key, Some(it)).await),
+            Step::DeleteVersion(it) => {
+                ("delete_version", bucket.remove_as_planned(to, key, it).await)
+            }
         };
         outcome?;
         match step {

@@ -8,7 +8,6 @@ use futures::{StreamExt, TryStreamExt, stream};
 use super::{
     history::History,
     key::{Copier, KeyJob},
-    last_name::{Leaving, history_of_spare},
     sites::Sites,
 };
 use crate::failure::{Failures, later, may_pass};
@@ -70,12 +69,12 @@ impl Passes<'_> {
 
     async fn run(&mut self, jobs: Vec<KeyJob>) -> Result<()> {
         let Passes { copier, sites, .. } = *self;
-        let (hurried, leaving) = (&sites.without_retries(), &Leaving::default());
+        let hurried = &sites.without_retries();
         // Then the time for retries has been spent.
         let was_last_put_off = &Cell::new(false);
         let work = async |mut job: KeyJob| {
             let sites = if was_last_put_off.get() { hurried } else { sites };
-            let outcome = copier.run(sites, leaving, &mut job).await;
+            let outcome = copier.run(sites, &mut job).await;
             was_last_put_off.set(outcome.as_ref().is_err_and(may_pass));
             if was_last_put_off.get() {
                 hurried.buckets().await?;
@@ -85,8 +84,7 @@ impl Passes<'_> {
         let mut ended = pin!(stream::iter(jobs).map(&work).buffer_unordered(KEYS_AT_ONCE));
         while let Some((job, outcome)) = ended.try_next().await? {
             if let Some(key) = &job.spare {
-                let history = history_of_spare(sites.prefix, key).unwrap_or_default();
-                self.waiting.insert(key.clone(), KeyJob::new(key.clone(), history));
+                self.waiting.insert(key.clone(), KeyJob::new(key.clone(), History::default()));
             }
             match outcome {
                 Err(error) => self.fail(job, error),

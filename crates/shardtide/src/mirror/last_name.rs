@@ -1,10 +1,7 @@
 //! The copy keeps a name for all bytes that the original still names within the mirrored prefix. The
 //! original may have lost them, or may lose them before they are copied again.
 
-use std::collections::BTreeSet;
-
 use anyhow::{Result, ensure};
-use parking_lot::Mutex;
 use protocol::{ContentId, catalog::BlobReferences, report::BlobHealth};
 
 use super::{history::History, plan::id_of, sites::Sites};
@@ -13,50 +10,40 @@ use crate::{api::Api, bucket::references, failure::later, transfer::unless_absen
 /// Of a blob with many names, such as a black frame, any one will do.
 const NAMES_TRIED: usize = 4;
 
-/// The names that are being taken, so that two keys don't each rely on the other.
-#[derive(Default)]
-pub struct Leaving(Mutex<BTreeSet<(String, ContentId)>>);
-
-impl Leaving {
-    /// The keys of which one has to be copied before this one may lose these bytes.
-    pub async fn awaited_by(
-        &self,
-        sites: &Sites<'_>,
-        key: &str,
-        id: ContentId,
-    ) -> Result<Vec<String>> {
-        self.0.lock().insert((key.into(), id));
-        let Some(references) = references(&sites.from, id).await? else { return Ok(vec![]) };
-        let keys = mirrored_keys(sites, &references);
-        if keys.is_empty() && (references.more_names || !references.names.is_empty()) {
-            let why = "the copy keeps its bytes, which the original has lost under another name";
-            ensure!(is_readable(&sites.from, id).await?, later(why));
-        }
-        self.unless_one_has(sites, keys, id).await
+/// The keys of which one has to be copied before this one may lose these bytes.
+pub async fn awaited_by(sites: &Sites<'_>, key: &str, id: ContentId) -> Result<Vec<String>> {
+    let Some(references) = references(&sites.from, id).await? else { return Ok(vec![]) };
+    let keys = mirrored_keys(sites, &references);
+    if keys.is_empty() && (references.more_names || !references.names.is_empty()) {
+        let why = "the copy keeps its bytes, which the original has lost under another name";
+        ensure!(is_readable(&sites.from, id).await?, later(why));
     }
-
-    /// The keys of which one has to be copied for the copy to have these bytes, if it needs them.
-    pub async fn lacking(&self, sites: &Sites<'_>, id: ContentId) -> Result<Vec<String>> {
-        let keys = references(&sites.from, id).await?.map(|it| mirrored_keys(sites, &it));
-        self.unless_one_has(sites, keys.unwrap_or_default(), id).await
-    }
-
-    async fn unless_one_has(
-        &self,
-        sites: &Sites<'_>,
-        keys: Vec<String>,
-        id: ContentId,
-    ) -> Result<Vec<String>> {
-        for key in &keys {
-            let versions = sites.bucket.versions(&sites.to, key).await?;
-            if versions.iter().any(|it| id_of(it) == Some(id))
-                && !self.0.lock().contains(&(key.clone(), id))
-            {
+    for other in keys.iter().filter(|it| *it != key) {
+        if copy_has(sites, other, id).await? {
+            // A call to take that name may be on its way, and rely on this one.
+            sites.fence(other).await?;
+            if copy_has(sites, other, id).await? {
                 return Ok(vec![]);
             }
         }
-        Ok(keys)
     }
+    Ok(keys)
+}
+
+/// The keys of which one has to be copied for the copy to have these bytes, if it needs them.
+pub async fn lacking(sites: &Sites<'_>, id: ContentId) -> Result<Vec<String>> {
+    let Some(references) = references(&sites.from, id).await? else { return Ok(vec![]) };
+    let keys = mirrored_keys(sites, &references);
+    for key in &keys {
+        if copy_has(sites, key, id).await? {
+            return Ok(vec![]);
+        }
+    }
+    Ok(keys)
+}
+
+async fn copy_has(sites: &Sites<'_>, key: &str, id: ContentId) -> Result<bool> {
+    Ok(sites.bucket.versions(&sites.to, key).await?.iter().any(|it| id_of(it) == Some(id)))
 }
 
 fn mirrored_keys(sites: &Sites<'_>, references: &BlobReferences) -> Vec<String> {

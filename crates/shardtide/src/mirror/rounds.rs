@@ -21,7 +21,7 @@ use super::{
     history::History,
     key::Copier,
     keys::{Keys, bring_in_step},
-    last_name::{history_of_spare, spare_folder},
+    last_name::spare_folder,
     meters::{Meters, uptime},
     rebuilt::Rebuild,
     sites::{Buckets, Sites},
@@ -205,11 +205,8 @@ impl Mirror<'_> {
         // A mirror that was killed may have left some.
         let spares: Vec<ObjectPage> =
             bucket.pages(to, &spare_folder(prefix), "").try_collect().await?;
-        for spare in spares.into_iter().flat_map(|it| it.objects) {
-            checkpoint
-                .failed
-                .extend(history_of_spare(prefix, &spare.key).map(|it| (spare.key, it)));
-        }
+        let spares = spares.into_iter().flat_map(|it| it.objects);
+        checkpoint.failed.extend(spares.map(|it| (it.key, History::default())));
         let (path, searched_to) = (path.into(), String::new());
         Ok(Place { path, checkpoint, rebuild, retry_at: Instant::now(), searched_to })
     }

@@ -4,6 +4,8 @@ use std::time::Duration;
 
 use anyhow::{Context, Result, ensure};
 use protocol::{
+    VersionId,
+    catalog::Tags,
     events::{EventPage, ListedEvent},
     fixity::Date,
     objects::{BucketDetails, VersioningStatus},
@@ -13,6 +15,7 @@ use crate::{
     api::Api,
     bucket::Bucket,
     failure::{is_forbidden, usage},
+    transfer::unless_absent,
 };
 
 pub struct Sites<'a> {
@@ -37,6 +40,17 @@ impl<'a> Sites<'a> {
         Sites { from, to, ..*self }
     }
 
+    /// An edit of the copy's key that changes nothing. After it the copy refuses any call for that key
+    /// that is still held up, even a dead mirror's.
+    pub async fn fence(&self, key: &str) -> Result<()> {
+        unless_absent(self.bucket.delete(&self.to, key, Some(no_version())).await).map(drop)
+    }
+
+    /// The same for its tags.
+    pub async fn fence_tags(&self, key: &str) -> Result<()> {
+        unless_absent(self.bucket.tag(&self.to, key, no_version(), &Tags::new()).await).map(drop)
+    }
+
     /// Makes the copy's, if need be.
     pub async fn buckets(&self) -> Result<Buckets> {
         let original = self.bucket.details(&self.from).await.context("the original")?;
@@ -52,6 +66,11 @@ impl<'a> Sites<'a> {
             original.rebuild_and_creation().context("the original's generation makes no sense")?;
         Ok(Buckets { original, copy, created, is_rebuilt: last_rebuild.0 != 0 })
     }
+}
+
+/// It is of 1970, so no key has it. Two fences with the same one would refuse each other.
+fn no_version() -> VersionId {
+    VersionId(u128::from(rand::random::<u64>()).to_be_bytes())
 }
 
 impl Buckets {

@@ -113,6 +113,35 @@ class LateCalls(Sites):
         undelete = ["shardtide", "undelete", f"s3://{self.bucket}/cut", "--yes"]
         self.undo_while_held("DELETE", lambda: subprocess.check_call(undelete))
 
+    def test_a_dead_mirrors_removal_of_a_marker_brings_no_deleted_file_back(self):
+        self.set_versioning(ORIGINAL)
+        self.put("cut", b"withdrawn")
+        marker = ORIGINAL.delete_object(**self.at("cut"))["VersionId"]
+        self.mirror("--delete")
+        ORIGINAL.delete_object(**self.at("cut"), VersionId=marker)
+        self.undo_while_held("DELETE", lambda: ORIGINAL.delete_object(**self.at("cut")))
+
+    def test_a_dead_mirror_leaves_no_spare_key(self):
+        for key in "ab":
+            self.put(key, key.encode())
+        self.mirror()
+        for old, new in "ax", "ba", "xb":
+            self.rename(old, new)
+        self.undo_while_held("POST", lambda: None)
+
+    def test_a_dead_mirrors_delete_does_not_take_the_name_that_another_has_relied_on(self):
+        self.put("a", b"there and back")
+        self.mirror()
+        self.rename("a", "b")
+        held = Held(SECOND, "DELETE", "key=a")
+        killed = self.start("--delete", to=held.url)
+        held.wait()
+        self.kill(killed)
+        self.rename("b", "a")
+        self.mirror("--delete", to=refusing(507, "full", lambda body: b"and back" in body), code=1)
+        held.deliver()
+        self.assertEqual(self.values(COPY), self.values(ORIGINAL))
+
     def test_a_dead_mirrors_put_brings_no_deleted_file_back(self):
         self.put("cut", b"draft")
         self.undo_while_held("PUT", lambda: ORIGINAL.delete_object(**self.at("cut")))
