@@ -14,14 +14,16 @@ import re
 import sys
 import uuid
 from concurrent.futures import ThreadPoolExecutor
-from datetime import datetime, timedelta, timezone
+from datetime import UTC, datetime, timedelta
+from types import MappingProxyType
 from urllib.parse import urlsplit
 
 from rig import CLUSTER, Signed, b3sum, sha256
 
+NO_HEADERS = MappingProxyType({})
 DRAFT, OLD = b"a draft", b"the first cut"
 DRAFT_ID, OLD_ID = b3sum(DRAFT), b3sum(OLD)
-UNTIL = (datetime.now(timezone.utc) + timedelta(days=9)).strftime("%Y-%m-%dT%H:%M:%SZ")
+UNTIL = (datetime.now(UTC) + timedelta(days=9)).strftime("%Y-%m-%dT%H:%M:%SZ")
 
 
 def exchange(url, method, body, headers):
@@ -34,23 +36,23 @@ def exchange(url, method, body, headers):
     return answer
 
 
-def s3(method, path, body=b"", headers={}):
+def s3(method, path, body=b"", headers=NO_HEADERS):
     """A request, which is sent by calling it with a signature's date and more headers."""
     body = body.encode() if isinstance(body, str) else body
     headers = headers | {"content-md5": base64.b64encode(hashlib.md5(body).digest()).decode()}
 
-    def send(when=None, more={}):
+    def send(when=None, more=NO_HEADERS):
         signed = Signed(method, path, sha256(body), headers, when)
         return exchange(signed.url, method, body, signed.headers | more)
 
     return send
 
 
-def api(method, path, body=b"", headers={}):
+def api(method, path, body=b"", headers=NO_HEADERS):
     body = body if isinstance(body, bytes) else json.dumps(body)
     headers = headers | {"authorization": f"Bearer {os.environ['SHARDTIDE_TOKEN']}", "content-type": "application/json"}
 
-    def send(when=None, more={}):
+    def send(when=None, more=NO_HEADERS):
         return exchange(CLUSTER["gateways"][0] + path, method, body, headers | more)
 
     send.is_native = True
@@ -113,7 +115,7 @@ class Key:
     def put_if_absent(self, word):
         return s3("PUT", self.path, word, {"if-none-match": "*"})
 
-    def copy(self, word, source=None, headers={}):
+    def copy(self, word, source=None, headers=NO_HEADERS):
         replace = {"x-amz-metadata-directive": "REPLACE", "x-amz-meta-take": word}
         return s3("PUT", self.path, b"", headers | replace | {"x-amz-copy-source": source or f"{self.bucket}/source"})
 
@@ -123,7 +125,7 @@ class Key:
     def change_metadata(self, word):
         return self.copy(word, self.path)
 
-    def complete(self, word, headers={}):
+    def complete(self, word, headers=NO_HEADERS):
         upload = re.search("<UploadId>(.*)</UploadId>", must(s3("POST", f"{self.path}?uploads=")).text)[1]
         etag = must(s3("PUT", f"{self.path}?partNumber=1&uploadId={upload}", word)).headers["etag"]
         parts = f"<CompleteMultipartUpload><Part><PartNumber>1</PartNumber><ETag>{etag}</ETag></Part></CompleteMultipartUpload>"
@@ -196,7 +198,7 @@ def since():
 def check_tries(bucket, first, second):
     key, call = Key(bucket), uuid.uuid4().hex
     request, later = getattr(key, first)("first"), getattr(key, second)("the second")
-    stamp, now = since(), datetime.now(timezone.utc)
+    stamp, now = since(), datetime.now(UTC)
     numbers = itertools.count(2)
     told = answered(lambda: request(now, numbered(call, next(numbers))))
     assert told.status < 300 or "absent" in first and told.status == 412, (first, told.status, told.text)

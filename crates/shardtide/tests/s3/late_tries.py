@@ -11,7 +11,7 @@ import unittest
 import uuid
 from concurrent.futures import ThreadPoolExecutor
 from contextlib import contextmanager, suppress
-from datetime import datetime, timedelta, timezone
+from datetime import UTC, datetime, timedelta
 from http.client import IncompleteRead
 from http.server import BaseHTTPRequestHandler, ThreadingHTTPServer
 from pathlib import Path
@@ -22,7 +22,7 @@ from rig import CLUSTER, Signed, sha256, shardtide
 
 
 def ago(seconds):
-    return datetime.now(timezone.utc) - timedelta(seconds=seconds)
+    return datetime.now(UTC) - timedelta(seconds=seconds)
 
 
 def since():
@@ -263,7 +263,7 @@ class PutTo(unittest.TestCase):
 
     def put(self, *flags, key=None):
         command = ["shardtide", "put", self.file, "--to", f"s3://{self.key.bucket}/{key or self.key.key}", *flags]
-        return subprocess.run(command, capture_output=True, text=True)
+        return subprocess.run(command, check=False, capture_output=True, text=True)
 
     def put_with(self, last_step):
         """`last_step` takes the first try of the request that makes the object, and gives its answer or None."""
