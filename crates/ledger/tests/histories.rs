@@ -127,12 +127,14 @@ impl<'a> Key<'a> {
         let (bucket, [prefix, delimiter, after]) =
             (self.name.bucket.clone(), [""; 3].map(String::from));
         let list = ListVersions(Walk { bucket, prefix, delimiter, after, limit: PAGE }, None);
-        let page = self.ledger.reader().versions(self.ledger.cache().commit_number(), list).await;
+        let since = self.ledger.cache().commit_number();
+        let page = self.ledger.reader().versions(since, list).await;
         page.unwrap().entries.iter().map(|(_, it)| it.as_ref().unwrap().version.id()).collect()
     }
 
     async fn plan(&self, selection: &Selection) -> Option<(Step, Restoration)> {
-        let (since, now) = (self.ledger.cache().commit_number(), self.ledger.cache().now());
+        let since = self.ledger.cache().commit_number();
+        let now = self.ledger.cache().now();
         let list = ListHidden { bucket: self.name.bucket.clone(), prefix: "".into(), after: None };
         let page = self.ledger.reader().hidden(since, now, list).await.unwrap().unwrap();
         let mut choice = Choice::default();
