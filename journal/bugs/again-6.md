@@ -1,0 +1,13 @@
+# again-6: a batch delete that is retried across `upgrade --finish` deletes a later master (open)
+
+**Found by** an independent test of the order of edits, on f0fe6601. It came with the fixes of the order of edits: a807bacb doesn't have it.
+
+**How it shows.** On a cluster that a807bacb made, boto3 deletes 150 keys from a list that has one of them twice. The answer is lost, a master is put to another of those keys, and the upgrade is finished. boto3's retry deletes the master. By reading, a list of versions does the same if a key's `null` version is in a later batch than its others. The finish has to fall between two tries, so this is rare.
+
+**The promise.** Promise 20: "Writes, deletions and commands take effect once, and in order".
+
+**Cause.** `batches_of` (`s3/src/write.rs`) groups such a request's keys in one way below version 12, and in another from then on. A call's notes are stored under its batches' keys, so the retry finds none.
+
+**Suggested fix.** Group alike at every version, and keep a batch from overtaking itself in another way. Or regroup only a first try, and note under the call's ID that it was regrouped.
+
+**Test.** [a-batch-delete-that-is-retried-across-the-finish-deletes-a-later-master.py](../../tests/regression/upgrading/a-batch-delete-that-is-retried-across-the-finish-deletes-a-later-master.py). It needs a807bacb in `$OLD_SHARDTIDE`.
