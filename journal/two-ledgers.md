@@ -49,3 +49,22 @@ A rebuild of a record that is not one history reads it up to six more times, fro
 
 `after_any_edits_of_both_every_confirmed_one_stands` draws every kind of outcome for two copies. It rebuilds from a backup, from the live copy and from the stale one, each once, twice, and killed after every page. CI runs 24 seeds, and `SHARDTIDE_TEST_SEEDS=N` runs the 24 below N.
 Its nodes have made-up slivers, so `a_rebuild_lets_no_edit_of_a_stale_copy_displace_a_confirmed_one` does one such history on the grid, with real processes.
+
+## An independent review
+
+Each test that these fixes changed was read beside its earlier form. All are as strict as before.
+
+| test | change | verdict |
+| --- | --- | --- |
+| five in the rebuild's edits.rs | They consent to lost edits. | No assertion has changed. They used to require a loss without consent, which was [backup-7](bugs/backup-7.md), and losses.rs now requires the refusal. |
+| the rebuild's other tests | They consent to having no record. | `Consent::record` passes only the new refusal, and no gap. |
+| `a_fork_brings_back_no_blob_that_the_backup_has_as_deleted` | It has a name as well as the hold, and must pass. | Stricter. |
+| `an_answer_that_changed_nothing_covers_the_edits_that_were_never_answered` | It commits its bucket directly. | A gateway no longer commits that with the nodes down. The 503, the 409 and the bucket after the rebuild are still required. |
+| the scripts of keeper-1, fourth-5 and manual-2 | They pass `--abandon-edits`. | They judge the same answers, and all three pass. |
+
+One that had not been changed had stopped testing anything. backup-5's script got the stale rows to the nodes by a CreateBucket, which now checks the marks first, and in four runs the rebuild skipped no edit.
+It now uses an upload by ID. With that, release 0.2.0 loses masters, and the new program skips the drafts.
+
+On real processes, 39 pairs of a frozen edit and a later request were rebuilt twice each from an earlier backup, from either copy and from nothing. At version 12 every confirmed edit among them stood, and so did `undelete`'s plans.
+Random edits also survived rebuilds in a cluster mixed with 0.2.0, after going back, and from 0.2.0's backup before and after `upgrade --finish`.
+The review found [merge-1](bugs/merge-1.md), [merge-2](bugs/merge-2.md), [merge-3](bugs/merge-3.md) and [merge-4](bugs/merge-4.md).

@@ -14,14 +14,13 @@ from pathlib import Path
 sys.path.insert(0, str(Path(__file__).resolve().parent.parent / "lib"))
 from base import CONTROL, SetUp, say
 from rebuild_rig import main
-from two_ledgers_rig import GRID, TwoCopies, ask, client, in_some_run, rebuild, serve, stop_and_restore
+from two_ledgers_rig import GRID, TwoCopies, in_some_run, rebuild, serve, stop_and_restore
 
 KEYS = [f"/reels/cut-{n}" for n in range(48)]
 
 
 def case(folder):
     fleet = TwoCopies(folder, 5, 2, GRID)
-    stale = client(fleet, gateway=1)
     fleet.s3("PUT", "/reels")
     time.sleep(3)
     backup, stop = fleet.backup(), threading.Event()
@@ -48,7 +47,8 @@ def case(folder):
             raise SetUp("a master wasn't confirmed")
     say(len(KEYS), "masters are confirmed, and read back")
     fleet.wake()
-    say("CreateBucket for another name, at the stale copy:", ask(stale.create_bucket, Bucket="other"))
+    # With this the old gateway sends its ledger's rows to the nodes.
+    say("an upload by ID at the stale copy gets", fleet.http("PUT", "/v1/blobs", b"a clip", gateway=1)[0])
     say("the live ledger now answers", fleet.s3("GET", KEYS[0])[0])
 
     stop_and_restore(fleet, backup)

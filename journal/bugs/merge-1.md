@@ -1,0 +1,11 @@
+# merge-1: a rebuild undoes a least grace that was lowered during an upgrade (open)
+
+Found by an independent test of the rebuild's fixes. The fix of [tokens-6](tokens-6.md) caused it.
+
+**How it shows.** Before `upgrade --finish`, an operator lowers `least-grace` to 0 with the join secret. The ledger is rebuilt from an earlier backup, and the report says that it has every edit. Seconds later `least-grace` is a week. That breaks promise 23, though it loses no data.
+
+**Cause.** `Txn::change_setting`, in the ledger's settings.rs, notes in a document that the least grace is somebody's choice. A rebuild restores the setting and not that document, so `adopt_least_grace` acts again.
+
+**Suggested fix.** Have the rebuild write the document if the record has a `LeastGrace` that the ledger didn't merely repeat.
+
+**Test.** [The script](../../tests/regression/upgrading/a-rebuild-undoes-a-least-grace-that-was-lowered-during-the-upgrade.py), which needs release 0.2.0.

@@ -1,0 +1,12 @@
+# merge-3: until an upgrade is finished, a stale copy's deletion undoes a confirmed put (open)
+
+Found by an independent test of the rebuild's fixes. It is a case of [backup-5](backup-5.md) that the fix leaves.
+
+**How it shows.** Every process runs the new program, at version 11. The deletion of a key and the dropping of a hold freeze with the ledger's machine. A spare confirms `put --to` and an upload by ID of the same bytes. After the rebuild the key gets 404, and the editor's hold is gone.
+That breaks promise 23. The manual excepts only the edits that release 0.2.0 made.
+
+**Cause.** Below version 12, `Txn::record_as_unchanged` records nothing, and `is_hold`, in the rebuild's conflicts.rs, takes no hold for confirmed.
+
+**Suggested fix.** Let `is_hold` go by `row.made`. Below version 12, let `put --to` write the name again if it finds its bytes there.
+
+**Test.** [The script](../../tests/regression/upgrading/before-the-finish-a-stale-copys-delete-removes-what-put-has-confirmed.py), which needs release 0.2.0.

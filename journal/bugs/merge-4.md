@@ -1,0 +1,11 @@
+# merge-4: a stale copy's completion undoes a confirmed abort (open)
+
+Found by an independent test of the rebuild's fixes. Release 0.2.0 has it too.
+
+**How it shows.** The completion of an upload in parts is on its way when the ledger's machine freezes. Its client gives up, and a spare confirms the abort. The old machine wakes and commits the completion. After the rebuild the aborted draft has replaced the key's master, against rule 9.
+
+**Cause.** `AbortMultipart` is `Unrecorded`, so the completion has no row to [give way](../two-ledgers.md) to, as in [merge-2](merge-2.md).
+
+**Suggested fix.** Have an abort record its key as unchanged, or as still absent, and attest that.
+
+**Test.** [The script](../../tests/regression/rebuild/a-completion-that-froze-with-the-old-ledger-undoes-its-abort.py). The freeze must catch a completion's last call, so it tries up to four times.
