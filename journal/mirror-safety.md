@@ -16,7 +16,7 @@ The rejected options were judged by their failures. None was built or timed.
 | a removal that would uncover an older version | the key gets a marker first, unless that version is older than the bucket or its rebuild | reading the key's whole history, which scans the bucket's events, and ends at 400 days |
 | a date or an ETag that differs | the newest versions are added again if that would be truer, and the rest is reported | matching by them outright. A copy's dates can't go back, so every run would add a version |
 
-**Wrong guesses.** At first only a set in memory kept two keys from each relying on the other's name. That knew nothing of a second mirror, or of a held-up call, so the fence took its place.
+**Wrong guesses.** At first only a set in memory kept two keys from each relying on the other's name. That knew nothing of a second mirror, or of a held-up call, so the fence took its place. Two keys then fenced each other in step until both gave up, as the random histories showed, so a conflict is followed by a random pause that doubles.
 And a stamp didn't cover two kinds of call: a removal by ID, and the making of a spare key, which the random histories left behind. Both now carry `Shardtide-Unless-Edited`.
 
 **What it costs.** A rename takes a fence and two more reads. Each compared key shares a stamp, which is a transaction at the copy. A key that changes is read twice more: once to check, and once for the copy's own event. Each overwrite or removal asks the original for the blob's names, and each deletion for its generation.
@@ -24,6 +24,7 @@ A follower polls two feeds. A rebuilt original's events are read up to twice mor
 
 **What is left.**
 - A blob's references show 100 names. If none of those is under the prefix, the name goes once the original is found to be able to read the bytes.
+- An original that runs 0.2.0 doesn't tell a scoped token of losses, so bytes that have left its scope are taken to be safe.
 - A key's events look complete if a forgotten version lay under a forgotten marker. If the same bytes are then put and removed, the copy loses that old version too.
 - A copy that runs 0.2.0 can't fence the removal of a version by its ID, or the making of a spare key. A follower mends that at once, and a timed mirror at its next run.
 

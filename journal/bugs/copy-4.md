@@ -1,7 +1,5 @@
 # copy-4: CopyObject carries a false ETag onto the key that had it
 
-**State:** open.
-
 **Found by** an independent test of the fixes to the mirror and the commands.
 
 **How it shows.** A client gives other bytes a key's multipart ETag, at another key, and copies them onto the first. A reader who has the old bytes gets 304, and a stale `If-Match` overwrites the new ones. This is [moving-4](moving-4.md) by another route.
@@ -10,6 +8,10 @@
 
 **Cause.** `check_etag_is_free` in crates/gateway/src/object_uploads.rs asks only about the key that is written. CopyObject keeps its source's ETag unchecked.
 
-**Suggested fix.** Make the same check for a copy's destination, and give the copy an ETag from its content ID if they clash.
+**Fix.** After the removal of a version or a marker, the walks look up what that key now shows.
+
+**Test.** `moving_out::get_fixity_and_fsck_miss_no_file_that_is_renamed_meanwhile` for the commands, and the script for `fsck`.
+
+**Cost.** A lookup for each such event, and `fsck` reads that object again.
 
 **Script.** [s3/a-copy-carries-a-false-etag-onto-the-key-that-had-it.py](../../tests/regression/s3/a-copy-carries-a-false-etag-onto-the-key-that-had-it.py).

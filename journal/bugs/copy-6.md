@@ -1,7 +1,5 @@
 # copy-6: with scoped tokens, `mirror --delete` removes the last copy of a renamed file
 
-**State:** open.
-
 **Found by** an independent test of the fixes to the mirror and the commands.
 
 **How it shows.** Each of two prefixes has a mirror, with tokens for that prefix. A master moves from one to the other, and the first site loses it. One mirror deletes the old name and says "in step". The other can't make the new name, and exits with 75. The last readable bytes are hidden, and go after the grace period. This is [moving-1](moving-1.md) by another route.
@@ -10,6 +8,10 @@
 
 **Cause.** `Leaving::awaited_by` in crates/shardtide/src/mirror/last_name.rs takes it that the bytes have no name if the token is shown none.
 
-**Suggested fix.** Before the copy's last name goes, ask whether the original can still read the bytes, whatever names it shows. A scoped token would need that answer for its own hidden versions.
+**Fix.** A bucket's details say whether the cluster may have any loss. While it may, a mirror whose token is shown nothing of some bytes keeps them. To answer for one blob would tell a token of blobs outside its scope.
+
+**Test.** `mirror_safety::a_renamed_file_that_the_original_has_lost_gets_its_new_name_from_the_copy`.
+
+**Cost.** During any loss at the first site, a scoped mirror takes no last name, and those keys fail.
 
 **Script.** [mirror/with-scoped-tokens-mirror-delete-removes-the-last-copy-of-a-renamed-file.py](../../tests/regression/mirror/with-scoped-tokens-mirror-delete-removes-the-last-copy-of-a-renamed-file.py).

@@ -11,7 +11,7 @@ use base64::{Engine, prelude::BASE64_STANDARD};
 use client::{Client, Error::Denied, RequestStart, Transfer};
 use futures::TryStreamExt;
 use protocol::{
-    ClusterVersion, CommitNumber, Right,
+    CommitNumber, Right,
     catalog::{
         Attributes, CatalogError, CommitBlob, CommittedBlob, Duplicate, Expect, GetObject,
         IsEtagTaken, Name, Naming, Object, Reference, Refusal, RefuseWrite, Since,
@@ -29,9 +29,6 @@ use crate::{
     problem::Problem,
     resumable,
 };
-
-/// Even a busy cluster reads this much back before a client takes its request for stalled.
-const MOST_READ_FOR_AN_ETAG: u64 = 256 << 20;
 
 /// A request for an object, which has been checked and dated.
 struct ObjectWrite {
@@ -66,7 +63,7 @@ impl ObjectWrite {
     /// Whether bytes that aren't passing through are to be read for it.
     fn wants_md5(&self, size: u64) -> bool {
         match &self.new.etag {
-            Some(given) => !given.contains('-') && size <= MOST_READ_FOR_AN_ETAG,
+            Some(given) => Object::is_etag_checked(given, size),
             None => size <= NewObject::MOST_FOR_MD5,
         }
     }
@@ -74,13 +71,7 @@ impl ObjectWrite {
     /// One that can't be checked must not let these bytes pass for others that the key has had.
     async fn check_etag_is_free(&self, client: &Client, etag: &str) -> client::Result<()> {
         let claim = IsEtagTaken { name: self.name.clone(), etag: etag.into(), blob: self.new.id };
-        let is_taken = match client.view()?.fleet.version >= ClusterVersion::V12 {
-            true => client.call_with_retries(&claim).await?,
-            false => match client.ask_with_retries(&GetObject(self.name.clone())).await {
-                Err(Denied(CatalogError::NoSuchKey)) => false,
-                found => claim.clashes_with(&found?.0),
-            },
-        };
+        let is_taken = client.is_etag_taken(&claim).await?;
         let why = "the key has had that ETag with other bytes";
         if is_taken { Err(client::Error::Invalid(why.into())) } else { Ok(()) }
     }
@@ -104,7 +95,7 @@ impl ObjectWrite {
                 given
             }
             (None, Some(md5)) => md5,
-            (None, None) => format!("{}-1", hex::encode(&self.new.id.0[..16])),
+            (None, None) => Object::etag_from(self.new.id),
         };
         Ok(Object {
             blob: self.new.id,

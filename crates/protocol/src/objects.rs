@@ -25,6 +25,9 @@ pub struct BucketDetails {
     pub versioning: VersioningStatus,
     /// Changes if the bucket is made anew or the ledger is rebuilt. Objects may then have gone with no event.
     pub generation: String,
+    /// Some blob of the cluster's may be unreadable, in this bucket or not.
+    #[serde(default)]
+    pub may_have_losses: bool,
 }
 
 impl BucketDetails {

@@ -1,9 +1,10 @@
 //! The HTTP API's calls about one bucket.
 
-use std::collections::{BTreeMap, BTreeSet};
+use std::collections::BTreeMap;
 
 use anyhow::Result;
 use futures::{Stream, stream};
+use itertools::Itertools;
 use percent_encoding::{NON_ALPHANUMERIC, utf8_percent_encode};
 use protocol::{
     ContentId, EventCursor, VersionId,
@@ -38,6 +39,16 @@ pub async fn references(api: &Api, id: ContentId) -> Result<Option<BlobReference
     unless_absent(api.get(&format!("/v1/blobs/{id}/references")).await)
 }
 
+/// Buckets and keys. What looks like a version's ID may be part of the key, so that gives both.
+pub fn names_in(references: &BlobReferences) -> impl Iterator<Item = (&str, &str)> {
+    let names = references.names.iter().flat_map(|name| {
+        let version =
+            name.rsplit_once("?versionId=").filter(|it| it.1.parse::<VersionId>().is_ok());
+        version.map(|it| it.0).into_iter().chain([&**name])
+    });
+    names.filter_map(|it| it.split_once('/'))
+}
+
 impl Bucket {
     /// Also gives what follows the bucket in an `s3://` URL.
     pub fn parse(url: &str) -> Result<(Bucket, &str)> {
@@ -51,14 +62,14 @@ impl Bucket {
         printable(format!("s3://{}/{key}", self.name))
     }
 
-    /// Those of a blob's names that are in this bucket, and begin so. They may be of noncurrent versions.
-    pub fn keys_among<'a>(
-        &self,
-        references: &'a BlobReferences,
-        prefix: &str,
-    ) -> BTreeSet<&'a str> {
-        let names = references.names.iter().filter_map(|it| it.split_once('/'));
-        names.filter(|it| it.0 == self.name && it.1.starts_with(prefix)).map(|it| it.1).collect()
+    /// Those of a blob's names that are in this bucket, and begin so. Those of current versions come first.
+    pub fn keys_among<'a>(&self, references: &'a BlobReferences, prefix: &str) -> Vec<&'a str> {
+        let names = names_in(references);
+        names
+            .filter(|it| it.0 == self.name && it.1.starts_with(prefix))
+            .map(|it| it.1)
+            .unique()
+            .collect()
     }
 
     pub fn request(&self, to: &Gateway, method: Method, what: &str) -> RequestBuilder {

@@ -81,10 +81,16 @@ impl<'a> Walk<'a> {
             (self.cursor, has_more) = (Some(page.next), page.has_more);
             for event in page.events.into_iter().map(|it| it.event) {
                 let Some(key) = event.key else { continue };
+                let is_behind = self.after.as_ref().is_none_or(|after| key <= *after);
                 let (came, left) = match event.what {
                     EventKind::Put | EventKind::Undelete if event.id != event.replaced => {
                         (event.id, event.replaced)
                     }
+                    // It may have uncovered an older version, which it doesn't name.
+                    EventKind::DeleteVersion if is_behind => (
+                        self.bucket.object(self.api, &key).await?.map(|it| it.summary.id),
+                        event.id,
+                    ),
                     EventKind::Delete | EventKind::DeleteVersion => (None, event.id),
                     _ => continue,
                 };
@@ -96,7 +102,6 @@ impl<'a> Walk<'a> {
                 {
                     self.moved.extend(keys.into_iter().filter(|other| *other != key));
                 }
-                let is_behind = self.after.as_ref().is_none_or(|after| key <= *after);
                 if let Some(id) = came.filter(|&id| is_behind && !just_listed.contains(&(&key, id)))
                 {
                     self.arrived.entry(id).or_default().insert(key);

@@ -322,12 +322,26 @@ impl Worker<'_> {
             ..Default::default()
         };
         let found = self.coordinator.ledger.reader().events(now, events.end.row(), list).await?;
-        let named = found
-            .events
-            .into_iter()
-            .filter(|(_, it)| matches!(it.what, EventKind::Put | EventKind::Undelete));
-        let (listed, cursors) =
-            named.filter_map(|(cursor, it)| Some((it.key.zip(it.id)?, cursor))).unzip();
+        let (mut listed, mut cursors) = (vec![], vec![]);
+        for (cursor, event) in found.events {
+            let Some((bucket, key)) = event.bucket.zip(event.key) else { continue };
+            let id = match event.what {
+                EventKind::Put | EventKind::Undelete => event.id,
+                // It may have uncovered an older version, which it doesn't name.
+                EventKind::DeleteVersion => {
+                    let (prefix, (delimiter, after)) = (key.clone(), Default::default());
+                    let walk = Walk { bucket, prefix, delimiter, after, limit: 1 };
+                    let first =
+                        self.coordinator.ledger.reader().objects(now, ListObjects(walk)).await?;
+                    first.entries.into_iter().find(|it| it.0 == key).and_then(|it| Some(it.1?.blob))
+                }
+                _ => None,
+            };
+            if let Some(id) = id {
+                listed.push((key, id));
+                cursors.push(cursor);
+            }
+        }
         Ok((listed, cursors, Some(found.next)))
     }
 

@@ -9,6 +9,21 @@ calls! {
     490: IsEtagTaken => bool, Control;
 }
 
+/// Even a busy cluster reads this much back for an MD5 before a client takes its request for stalled.
+const MOST_CHECKED: u64 = 256 << 20;
+
+impl Object {
+    /// Whether such an ETag is checked against the bytes when a client gives it.
+    pub fn is_etag_checked(etag: &str, size: u64) -> bool {
+        !etag.contains('-') && size <= MOST_CHECKED
+    }
+
+    /// It has the form that S3's clients know not to be an MD5.
+    pub fn etag_from(id: ContentId) -> String {
+        format!("{}-1", &id.to_string()[..32])
+    }
+}
+
 /// Whether the key is known to have had this ETag with other bytes. From version 12.
 #[derive(Clone, Debug, Serialize, Deserialize)]
 pub struct IsEtagTaken {

@@ -21,7 +21,9 @@ use tokio::time::{Instant, sleep};
 
 use super::{
     history::History,
-    last_name::{awaited_by, history_of_spare, is_readable, lacking, spare_folder},
+    last_name::{
+        Fate, awaited_to_hide, fate_without, history_of_spare, is_readable, lacking, spare_folder,
+    },
     meters::Meters,
     plan::{Planner, Refusals, Step, id_of, summary},
     sites::{Buckets, Sites},
@@ -55,6 +57,7 @@ pub struct Copier<'a> {
 pub struct KeyJob {
     pub key: String,
     pub history: History,
+    pub has_waited: bool,
     /// The keys that it waits for may be waiting for it.
     pub may_use_spare: bool,
     /// The spare key that it has made.
@@ -65,7 +68,14 @@ pub struct KeyJob {
 
 impl KeyJob {
     pub fn new(key: String, history: History) -> KeyJob {
-        KeyJob { key, history, may_use_spare: false, spare: None, awaited: vec![] }
+        KeyJob {
+            key,
+            history,
+            has_waited: false,
+            may_use_spare: false,
+            spare: None,
+            awaited: vec![],
+        }
     }
 }
 
@@ -99,6 +109,10 @@ impl KeyRun<'_> {
         }
         let mut is_carried_out = false;
         loop {
+            // Two keys that fence each other would otherwise stay in step, and overtake each other for ever.
+            if self.conflicts > 0 {
+                sleep(Duration::from_millis(rand::random_range(0..100 << self.conflicts))).await;
+            }
             let as_planned = to.as_of_now().await?;
             let (original, copy) =
                 tokio::try_join!(bucket.versions(from, &key), bucket.versions(to, &key))?;
@@ -110,6 +124,9 @@ impl KeyRun<'_> {
             let plan = planner.plan(&original, &copy);
             // Whatever has happened since a whole plan was carried out has an event to come.
             if !plan.steps.is_empty() && !is_carried_out {
+                if self.must_stay_shown(&original, &copy, &plan.steps).await? {
+                    return Ok(());
+                }
                 is_carried_out = self.carry_out(as_planned, &plan.steps, &copy).await?;
                 ensure!(
                     self.conflicts < MOST_CONFLICTS,
@@ -137,10 +154,34 @@ impl KeyRun<'_> {
         }
     }
 
+    /// With versioning, bytes that a key ceases to show keep their name. Readers would miss them all the
+    /// same, so a deletion waits for their new key. A new value waits only once, since keys may swap.
+    async fn must_stay_shown(
+        &mut self,
+        original: &[KeyVersion],
+        copy: &[KeyVersion],
+        steps: &[Step<'_>],
+    ) -> Result<bool> {
+        let (shown, next) = (copy.last().and_then(summary), original.last().and_then(id_of));
+        let Some(shown) = shown.filter(|it| !it.lost && Some(it.id) != next) else {
+            return Ok(false);
+        };
+        let hides = |step: &Step| match step {
+            Step::Copy(_) | Step::Delete => true,
+            Step::DeleteVersion(it) => *it == shown.version,
+            Step::Tag(..) => false,
+        };
+        let may_wait = next.is_none() || !self.job.has_waited;
+        if self.copier.buckets.copy_keeps_versions() && may_wait && steps.iter().any(hides) {
+            self.job.awaited = awaited_to_hide(self.sites, &self.job.key, shown.id).await?;
+        }
+        Ok(!self.job.awaited.is_empty())
+    }
+
     async fn find_what_has_moved_on(self, copy: &[KeyVersion]) -> Result<()> {
         self.why_skipped.map_or(Ok(()), Err)?;
-        let copied = BTreeSet::from_iter(copy.iter().filter_map(id_of));
-        for &id in self.job.history.arrived.difference(&copied) {
+        let shown = copy.last().and_then(id_of);
+        for &id in self.job.history.arrived.iter().filter(|&&it| Some(it) != shown) {
             self.job.awaited.extend(lacking(self.sites, id).await?);
         }
         Ok(())
@@ -220,21 +261,28 @@ impl KeyRun<'_> {
 
     async fn may_take_name(&mut self, to: &Api, step: Step<'_>, id: ContentId) -> Result<bool> {
         let Sites { bucket, prefix, .. } = self.sites;
-        self.job.awaited = awaited_by(self.sites, &self.job.key, id).await?;
         // Nobody waits for a deletion.
-        if !self.job.awaited.is_empty() && self.job.may_use_spare && matches!(step, Step::Copy(_)) {
-            let key = self.job.spare.insert(format!("{}{id}", spare_folder(prefix))).clone();
-            let (attributes, etag, modified) = Default::default();
-            self.job.awaited.clear();
-            let spare = NewObject { key, id, attributes, etag, modified };
-            match bucket.copy_as_planned(to, &self.job.key, spare).await {
-                Err(error) if is_overtaken(&error) => {
-                    return self.note_refusal(step, error).map(|()| false);
-                }
-                outcome => outcome?,
+        let is_new_value = matches!(step, Step::Copy(_));
+        match fate_without(self.sites, &self.job.key, id).await? {
+            Fate::Safe => return Ok(true),
+            Fate::Awaiting(_) if is_new_value && self.job.may_use_spare => {}
+            Fate::Awaiting(keys) => {
+                self.job.awaited = keys;
+                return Ok(false);
+            }
+            Fate::LastCopy => {
+                let why =
+                    "the copy keeps its bytes, which the original may have lost under another name";
+                ensure!(is_new_value, later(why));
             }
         }
-        Ok(self.job.awaited.is_empty())
+        let key = self.job.spare.insert(format!("{}{id}", spare_folder(prefix))).clone();
+        let (attributes, etag, modified) = Default::default();
+        let spare = NewObject { key, id, attributes, etag, modified };
+        match bucket.copy_as_planned(to, &self.job.key, spare).await {
+            Err(error) if is_overtaken(&error) => self.note_refusal(step, error).map(|()| false),
+            outcome => outcome.map(|()| true),
+        }
     }
 
     async fn take(&mut self, to: &Api, step: Step<'_>) -> Result<()> {
@@ -275,6 +323,7 @@ impl KeyRun<'_> {
                 let url = self.sites.bucket.url(&self.job.key);
                 eprintln!("{url}: the copy keeps a version that is locked");
                 self.refusals.locked.insert(it);
+                self.conflicts = 0;
             }
             Step::Copy(ObjectDetails { summary, .. }) => {
                 if is_invalid(&error) && says("ETag") && self.refusals.etags.insert(summary.version)

@@ -61,6 +61,7 @@ impl Passes<'_> {
     async fn run_waiting(&mut self) -> Result<()> {
         let waiting = mem::take(&mut self.waiting);
         let again = |job: &KeyJob| KeyJob {
+            has_waited: true,
             may_use_spare: job.awaited.iter().any(|key| waiting.contains_key(key)),
             ..KeyJob::new(job.key.clone(), job.history.clone())
         };

@@ -1,30 +1,69 @@
 //! The copy keeps a name for all bytes that the original still names within the mirrored prefix. The
 //! original may have lost them, or may lose them before they are copied again.
 
-use anyhow::{Result, ensure};
+use anyhow::Result;
 use protocol::{ContentId, catalog::BlobReferences, report::BlobHealth};
 
 use super::{history::History, plan::id_of, sites::Sites};
-use crate::{api::Api, bucket::references, failure::later, transfer::unless_absent};
+use crate::{
+    api::Api,
+    bucket::{Bucket, names_in, references},
+    failure::{is_forbidden, is_not_found},
+    transfer::unless_absent,
+};
 
 /// Of a blob with many names, such as a black frame, any one will do.
 const NAMES_TRIED: usize = 4;
 
-/// The keys of which one has to be copied before this one may lose these bytes.
-pub async fn awaited_by(sites: &Sites<'_>, key: &str, id: ContentId) -> Result<Vec<String>> {
-    let Some(references) = references(&sites.from, id).await? else { return Ok(vec![]) };
+/// What becomes of some bytes if the copy loses one of their names.
+pub enum Fate {
+    Safe,
+    /// One of these keys has to be copied first.
+    Awaiting(Vec<String>),
+    /// The original may have lost them, under a name that this mirror doesn't copy.
+    LastCopy,
+}
+
+pub async fn fate_without(sites: &Sites<'_>, key: &str, id: ContentId) -> Result<Fate> {
+    let references = match sites.from.get(&format!("/v1/blobs/{id}/references")).await {
+        Err(error) if is_not_found(&error) => return Ok(Fate::Safe),
+        // A scoped token learns nothing of bytes that have left its scope.
+        Err(error) if is_forbidden(&error) => {
+            let may_be_lost = sites.bucket.details(&sites.from).await?.may_have_losses;
+            return Ok(if may_be_lost { Fate::LastCopy } else { Fate::Safe });
+        }
+        found => found?,
+    };
     let keys = mirrored_keys(sites, &references);
-    if keys.is_empty() && (references.more_names || !references.names.is_empty()) {
-        let why = "the copy keeps its bytes, which the original has lost under another name";
-        ensure!(is_readable(&sites.from, id).await?, later(why));
-    }
     for other in keys.iter().filter(|it| *it != key) {
-        if copy_has(sites, other, id).await? {
-            // A call to take that name may be on its way, and rely on this one.
-            sites.fence(other).await?;
-            if copy_has(sites, other, id).await? {
-                return Ok(vec![]);
-            }
+        if copy_keeps(sites, other, id, Among::All).await? {
+            return Ok(Fate::Safe);
+        }
+    }
+    if !keys.is_empty() {
+        return Ok(Fate::Awaiting(keys));
+    }
+    if references.names.is_empty() && !references.more_names || is_readable(&sites.from, id).await?
+    {
+        return Ok(Fate::Safe);
+    }
+    for (name, other) in names_in(&references).take(NAMES_TRIED) {
+        let (from, to, bucket) =
+            (sites.from.clone(), sites.to.clone(), &Bucket { name: name.into() });
+        let elsewhere = Sites { from, to, bucket, prefix: "" };
+        if unless_absent(copy_keeps(&elsewhere, other, id, Among::All).await)? == Some(true) {
+            return Ok(Fate::Safe);
+        }
+    }
+    Ok(Fate::LastCopy)
+}
+
+/// The keys of which one has to show these bytes at the copy before this one may cease to.
+pub async fn awaited_to_hide(sites: &Sites<'_>, key: &str, id: ContentId) -> Result<Vec<String>> {
+    let (keys, Among::Current) = homes(sites, id).await? else { return Ok(vec![]) };
+    for other in keys.iter().filter(|it| *it != key) {
+        if copy_keeps(sites, other, id, Among::Current).await? {
+            return Ok(vec![]);
         }
     }
     Ok(keys)
@@ -32,18 +71,55 @@ pub async fn awaited_by(sites: &Sites<'_>, key: &str, id: ContentId) -> Result<V
 
 /// The keys of which one has to be copied for the copy to have these bytes, if it needs them.
 pub async fn lacking(sites: &Sites<'_>, id: ContentId) -> Result<Vec<String>> {
-    let Some(references) = references(&sites.from, id).await? else { return Ok(vec![]) };
-    let keys = mirrored_keys(sites, &references);
+    let (keys, among) = homes(sites, id).await?;
     for key in &keys {
-        if copy_has(sites, key, id).await? {
+        if has(sites, &sites.to, key, id, among).await? {
             return Ok(vec![]);
         }
     }
     Ok(keys)
 }
 
-async fn copy_has(sites: &Sites<'_>, key: &str, id: ContentId) -> Result<bool> {
-    Ok(sites.bucket.versions(&sites.to, key).await?.iter().any(|it| id_of(it) == Some(id)))
+/// Which of a key's versions count.
+#[derive(Clone, Copy)]
+enum Among {
+    Current,
+    All,
+}
+
+/// Some keys of the original that show these bytes, or if none does, that have them.
+async fn homes(sites: &Sites<'_>, id: ContentId) -> Result<(Vec<String>, Among)> {
+    let Some(found) = references(&sites.from, id).await? else { return Ok((vec![], Among::All)) };
+    let (keys, mut showing) = (mirrored_keys(sites, &found), vec![]);
+    for key in &keys {
+        if has(sites, &sites.from, key, id, Among::Current).await? {
+            showing.push(key.clone());
+        }
+    }
+    // They may have moved on between those questions.
+    if showing.is_empty() && !keys.is_empty() {
+        let again = references(&sites.from, id).await?.filter(|it| it.names != found.names);
+        showing = again.map(|it| mirrored_keys(sites, &it)).unwrap_or_default();
+    }
+    Ok(if showing.is_empty() { (keys, Among::All) } else { (showing, Among::Current) })
+}
+
+async fn copy_keeps(sites: &Sites<'_>, key: &str, id: ContentId, among: Among) -> Result<bool> {
+    if !has(sites, &sites.to, key, id, among).await? {
+        return Ok(false);
+    }
+    // A call to take that name may be on its way, and rely on the one that is about to go.
+    sites.fence(key).await?;
+    has(sites, &sites.to, key, id, among).await
+}
+
+async fn has(sites: &Sites<'_>, api: &Api, key: &str, id: ContentId, among: Among) -> Result<bool> {
+    Ok(match among {
+        Among::Current => {
+            sites.bucket.object(api, key).await?.is_some_and(|it| it.summary.id == id)
+        }
+        Among::All => sites.bucket.versions(api, key).await?.iter().any(|it| id_of(it) == Some(id)),
+    })
 }
 
 fn mirrored_keys(sites: &Sites<'_>, references: &BlobReferences) -> Vec<String> {

@@ -1,6 +1,7 @@
 //! `get` by name.
 
 use std::{
+    cell::RefCell,
     collections::BTreeSet,
     os::unix::{ffi::OsStrExt, fs::MetadataExt},
     path::{Path, PathBuf},
@@ -96,6 +97,8 @@ pub async fn get_folder(
     let (api, prefix, bar) = (&api.sticky(), as_folder(prefix), output::transfer_bar("get", 0));
     let (mut failures, mut files, mut written) = (Failures::default(), vec![], Spool::new());
     let (mut is_empty, folders) = (true, Arc::new(Folders::under(folder)));
+    // Bytes that have left their key between the listing and their turn.
+    let departed = RefCell::new(BTreeSet::new());
     let objects_in = |page: Vec<ObjectSummary>| {
         bar.inc_length(page.iter().map(|it| it.size).sum());
         stream::iter(page).map(anyhow::Ok)
@@ -122,7 +125,7 @@ pub async fn get_folder(
         }
         let found = find(api, &bucket, &object.key).await;
         if found.as_ref().map_or_else(is_not_found, |it| it.summary.id != object.id) {
-            check_has_not_moved(api, &bucket, &prefix, object.id).await?;
+            departed.borrow_mut().insert(object.id);
         }
         fetch(api, found?, path, Some(&folders), meter).await.map(Some)
     };
@@ -143,14 +146,18 @@ pub async fn get_folder(
         bail!(Failure::NotFound(format!("there is nothing in {}", bucket.url(&prefix))));
     }
 
-    let mut replaced = BTreeSet::new();
+    let (mut replaced, mut departed) = (BTreeSet::new(), departed.take());
     for file in written.read()? {
         let (file, snapshot): (Input, Option<Snapshot>) = file?;
+        snapshot.inspect(|it| _ = departed.remove(&it.id));
         // It has been fetched twice if another object has moved to its key.
         match snapshot.is_some_and(|it| !it.is_still_at(&file)) {
             true => replaced.insert(file),
             false => replaced.remove(&file),
         };
+    }
+    for id in departed {
+        failures.note(check_has_not_moved(api, &bucket, &prefix, id).await);
     }
     for file in replaced {
         let why = "it has been replaced since; the file system may take another key for its name";
@@ -161,7 +168,7 @@ pub async fn get_folder(
     failures.into_result()
 }
 
-/// For bytes that have left their key since it was listed.
+/// For bytes that were listed, and have been fetched under no name.
 async fn check_has_not_moved(
     api: &Api,
     bucket: &Bucket,
@@ -172,7 +179,7 @@ async fn check_has_not_moved(
         let is_there = bucket.object(api, key).await?.is_some_and(|it| it.summary.id == id);
         ensure!(
             !is_there,
-            later(format!("it has just moved to {}; run this again", bucket.url(key)))
+            later(format!("an object has just moved to {}; run this again", bucket.url(key)))
         );
     }
     Ok(())

@@ -12,11 +12,12 @@ use crate::{
 #[test]
 fn an_etag_is_the_bytes_md5_or_one_that_the_key_has_not_had_with_others() {
     let cluster = Cluster::up(GRID);
-    let name = |blob: &Blob, etag: &str, parts: Option<u32>| {
-        let body = json!({"object": {"key": "cut", "id": blob.id, "etag": etag}, "parts": parts});
+    let name_as = |key: &str, blob: &Blob, etag: &str, parts: Option<u32>| {
+        let body = json!({"object": {"key": key, "id": blob.id, "etag": etag}, "parts": parts});
         let request = cluster.request(Method::POST, "/v1/buckets/reels/object");
         request.json(&body).send().unwrap().status()
     };
+    let name = |blob: &Blob, etag: &str, parts| name_as("cut", blob, etag, parts);
     boto3(&cluster, "s3.create_bucket(Bucket='reels')");
     let (small, large, hash) = (Blob::random(1000), Blob::random(25_000_000), "7".repeat(32));
     let part = cluster.request(Method::PUT, &format!("/v1/uploads/{}/parts/1", small.id));
@@ -32,6 +33,12 @@ fn an_etag_is_the_bytes_md5_or_one_that_the_key_has_not_had_with_others() {
         assert_eq!(name(&small, &first, None), 400);
         assert_eq!(name(&small, &second, None), 200);
         assert_eq!(name(&small, &first, None), 400);
+        let onto_another = format!(
+            "s3.copy_object(Bucket='reels', Key='other', CopySource='reels/cut')
+print(s3.head_object(Bucket='reels', Key='other')['ETag'] == '\"{second}\"')"
+        );
+        assert_eq!(name_as("other", &large, &second, None), 200);
+        assert_eq!(boto3(&cluster, &onto_another), "False\n");
         let enable = "s3.delete_object(Bucket='reels', Key='cut')
 s3.put_bucket_versioning(Bucket='reels', VersioningConfiguration={'Status': 'Enabled'})";
         boto3(&cluster, enable);

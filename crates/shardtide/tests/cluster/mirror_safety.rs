@@ -53,19 +53,25 @@ fn a_renamed_file_that_the_original_has_lost_gets_its_new_name_from_the_copy() {
     let (from, to) = Cluster::two(GRID, GRID);
     let fill = "for bucket in 'reels', 'other':
     s3.create_bucket(Bucket=bucket)
-for key in 'inbox', 'leaving':
+for key in 'inbox', 'leaving', 'recut':
     s3.put_object(Bucket='reels', Key=key, Body=key * 100_000)";
     boto3(&from, fill);
     Ran::of(&mut mirror(&from, &to, "")).ok();
-    let rename = "for key, bucket in ('inbox', 'reels'), ('leaving', 'other'):
-    s3.copy_object(Bucket=bucket, Key='final', CopySource=f'reels/{key}')
+    let rename = "for key, bucket in ('inbox', 'reels'), ('leaving', 'other'), ('recut', 'other'):
+    s3.copy_object(Bucket=bucket, Key=key.replace('inbox', 'final'), CopySource=f'reels/{key}')
     s3.delete_object(Bucket='reels', Key=key)";
     boto3(&from, rename);
     from.wipe(&nodes(0..3));
     from.start(&nodes(0..3));
     eventually("the loss is known", || from.run("ls s3://reels").stdout.contains("LOST"));
-    Ran::of(&mut mirror(&from, &to, "--delete")).fails(75, "lost under another name");
-    assert_eq!(keys(&to), ["final", "leaving"]);
+    eventually("uploads work", || from.run("put cluster/token --to s3://reels/recut").code == 0);
+    let reader = from.run("token create mirror --role read --scope reels").ok();
+    for flags in [format!("--delete --token {reader}"), "--delete".into()] {
+        Ran::of(&mut mirror(&from, &to, &flags)).fails(75, "lost under another name");
+        assert!(keys(&to)[0].starts_with(".shardtide-mirror/"));
+        assert_eq!(keys(&to)[1..], ["final", "leaving", "recut"]);
+        assert_eq!(objects(&to).last(), objects(&from).last());
+    }
 }
 
 #[test]

@@ -41,6 +41,14 @@ class Deletions(Sites):
         self.mirror("--delete")
         self.assertEqual(self.values(COPY), self.values(ORIGINAL))
 
+    def test_with_versioning_it_is_shown_under_one_of_them(self):
+        self.set_versioning(COPY)
+        self.put("inbox", b"renamed")
+        self.mirror()
+        self.rename("inbox", "final")
+        self.mirror("--delete", to=refusing(400, "no", lambda body: b"renamed" in body), code=75)
+        self.assertEqual(self.values(COPY), {"inbox": b"renamed"})
+
     def test_keys_swap_values_and_each_always_has_a_name(self):
         values = {b"first", b"second", b"third"}
         for key, value in zip("abc", values, strict=True):

@@ -55,6 +55,22 @@ assert pathlib.Path("out/final").read_bytes() == b"master"
 done = run_with_move("key=inbox", *get, then=lambda: copy("frames/first", "inbox"))
 assert done.returncode == 75
 
+
+def run_with_edit(before, edit, *command):
+    edits = [edit]
+
+    def gate(_, path, __, forward):
+        if before in path and edits:
+            edits.pop()()
+        return forward()
+
+    return subprocess.check_output(["shardtide", *command, "--endpoint", relay(CLUSTER, gate)])
+
+
+# Other keys have always had its old bytes.
+run_with_edit("%2Ffirst", lambda: s3.put_object(Bucket="reels", Key="frames/first", Body=b"new"), *get)
+assert pathlib.Path("out/frames/first").read_bytes() == b"new"
+
 # The job's first page waits for a node that is stopped.
 master = shardtide("ls", "s3://reels/inbox")["id"]
 os.kill(node := int(sys.argv[1]), signal.SIGSTOP)
@@ -64,3 +80,16 @@ rename("inbox", "final")
 os.kill(node, signal.SIGCONT)
 assert shardtide("fsck", "--resume", str(job))["blobs"] >= 1012
 assert shardtide("stat", master)["last_checked"]
+
+# A rename can also be undone by its versions.
+s3.put_bucket_versioning(Bucket="reels", VersioningConfiguration={"Status": "Enabled"})
+copy("final", "inbox")
+marker = s3.delete_object(Bucket="reels", Key="final")["VersionId"]
+
+
+def undo():
+    s3.delete_object(Bucket="reels", Key="final", VersionId=marker)
+    s3.delete_object(Bucket="reels", Key="inbox")
+
+
+assert master.encode() in run_with_edit("after=frames", undo, "fixity", "s3://reels")
