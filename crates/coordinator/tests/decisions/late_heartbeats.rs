@@ -55,8 +55,18 @@ async fn a_node_that_is_heard_and_gets_no_answers_counts_against_f(db: &Scratch)
     let view = desk.ask(&Watch::WHOLE).await.and_then(|it| it.whole()).unwrap();
     let mark = HighWaterMark { cluster, code, epoch, commit_number: view.commit_number };
     let joined = desk.join(0, Some(mark)).await.unwrap();
-    let margin = async || desk.call(&GetStatus).await.ok().map(|it| it.margin_shards);
     let readiness = Readiness { epoch, version: 1, ..Readiness::default() };
+    let mut others = vec![];
+    for node in 1..NODES {
+        others.push(desk.join(node, Some(mark)).await.unwrap());
+    }
+    let margin = async || {
+        // A silent node would count against f too.
+        for &other in &others {
+            desk.call(&Heartbeat { readiness: readiness.clone(), ..heartbeat(other) }).await.ok();
+        }
+        desk.call(&GetStatus).await.ok().map(|it| it.margin_shards)
+    };
     let ready = || Heartbeat { readiness: readiness.clone(), ..heartbeat(joined) };
     eventually(async || {
         desk.call(&ready()).await.ok();
