@@ -66,12 +66,15 @@ The open ones are in the [known issues](../docs/known-issues.md). [patches](patc
 - [upgrade](upgrade.md): real clusters of 6b9345b, started with this version.
 - [order-of-edits](order-of-edits.md): keeping a request that was held up from undoing a later one.
 - [undo](undo.md): one path for edits, and keeping what is deleted or overwritten.
+- [mirror-safety](mirror-safety.md): why a copy is never the worse for its original.
 - [what a key showed](what-a-key-showed.md): which version `undelete` brings back, and why a second run changes nothing.
 - [grace-pauses](grace-pauses.md): when a grace stands still.
 - [versioning](versioning.md): S3's versions and locks, and replaying them.
 - [events-and-scopes](events-and-scopes.md): the record of who did what, and tokens with limits.
 - [one-sync](one-sync.md): a mark and its edits in one sync, where there were five.
 - [record-of-edits](record-of-edits.md): names, holds and tokens that outlive the ledger.
+- [patroni](patroni.md): which Patroni keeps the ledger's commits, and each fault of one machine.
+- [pause-vote](pause-vote.md): how machines vote on whether a gateway was paused.
 - [two-ledgers](two-ledgers.md): how a rebuild knows which of two copies of the ledger confirmed an edit.
 - [deletion](deletion.md): deleting blobs that several editors may share.
 - [delayed-deletion](delayed-deletion.md): three days in which to notice a ledger that has gone back.

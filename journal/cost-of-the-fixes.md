@@ -124,3 +124,19 @@ the only one on emulated hard disks: there it is the median of four runs under R
 **On hard disks a change takes 20 to 40% longer, and uploads' p99 during it is 40 to 60% higher.** Under Red Stuff the two builds' ranges don't overlap.
 Each disk makes about one more flush for an upload (23.3 a second, from 19.5), which is the likely cause. Which fix added it was not measured.
 Earlier, in three noisy runs of `deleting-in-a-change`, p99 had risen by 29% for uploads and 49% for deletes.
+
+## After 0.2.0
+
+a807bacb against 1d0c96a1, as release builds, in turn, three times each, on an idle virtual machine of 32 cores. Each run has a `local up` on the grid and in memory.
+Requests come one at a time, and a run's figure is the median of 40, or of 20 for 16 MB and of 3 for plans. S3's are from boto3. The change retires one node. The table has the median run in ms, and the range.
+
+| | 20 nodes, before | after | 1,000 nodes, before | after |
+| --- | --- | --- | --- | --- |
+| upload of 1 MB by ID | 12.6 (12.4 to 14.5) | 13.0 (11.8 to 13.8) | 28.5 (27.8 to 34.4) | 28.2 (27.8 to 28.3) |
+| S3 put of 1 MB | 18.6 (18.5 to 20.9) | **22.4** (20.6 to 22.8) | 37.6 (34.7 to 39.0) | **44.2** (43.3 to 44.5) |
+| S3 overwrite of 16 MB | 79 (77 to 83) | 84 (83 to 85) | 94 (89 to 99) | 98 (95 to 99) |
+| S3 delete | 8.9 (7.5 to 9.1) | **12.1** (11.9 to 12.8) | 18.1 (17.3 to 18.5) | **27.3** (25.9 to 27.8) |
+| `epoch plan` | 2.5 (2.1 to 2.6) | 3.6 (3.2 to 3.9) | 19.5 (15.0 to 21.3) | 21.0 (19.6 to 21.1) |
+| a change | 2,322 (2,064 to 2,578) | 2,322 (2,077 to 2,573) | 4,815 (4,754 to 4,835) | 5,075 (5,074 to 5,333) |
+
+The fixes were timed together. By reading, most of S3's cost is the round that [attests](two-ledgers.md) each edit. It is synced, so real disks will add to it. The change's quarter of a second on 1,000 nodes was not traced.

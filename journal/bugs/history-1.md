@@ -1,4 +1,4 @@
-# history-1: a grace runs out while no gateway reaches the nodes (open)
+# history-1: a grace runs out while no gateway reaches the nodes
 
 **Found by** an independent check of recorded histories, on a807bacb.
 
@@ -13,6 +13,8 @@ It takes an outage beyond f that outlasts what is left of the grace. The script 
 **Cause.** `Liveness::out_of_service_since` (`coordinator/src/liveness.rs`) goes by when the coordinators last heard a gateway, and enough nodes. It doesn't ask whether a gateway reaches those nodes, though each renewal says so.
 `has_over_f_dead`, which pauses uploads, counts only dead nodes. By reading it also misses those that fail their writes.
 
-**Suggested fix.** Count a node as heard only while some gateway can call it. Pause uploads while over f shards of a volume can't be written by any gateway.
+**Fix.** A grace [runs only](../grace-pauses.md) while some gateway reaches all but f shards of every volume.
 
-**Test.** [a-grace-runs-out-while-no-gateway-reaches-the-nodes.py](../../tests/regression/network/a-grace-runs-out-while-no-gateway-reaches-the-nodes.py).
+**Cost.** Nothing is deleted while any volume is beyond f.
+
+**Test.** `a_grace_stands_still_while_no_one_gateway_reaches_enough_nodes`, and [a-grace-runs-out-while-no-gateway-reaches-the-nodes.py](../../tests/regression/network/a-grace-runs-out-while-no-gateway-reaches-the-nodes.py).

@@ -1,4 +1,4 @@
-# history-2: a hidden version expires while its nodes are away (open)
+# history-2: a hidden version expires while its nodes are away
 
 **Found by** an independent check of recorded histories, on a807bacb.
 
@@ -14,6 +14,8 @@ Promise 8's condition is narrower, and speaks only of the nodes that vouch for t
 **Cause.** `Liveness::out_of_service_since` (`coordinator/src/liveness.rs`) asks `Fleet::vouched`, which counts only the first volume's holders, and only their heartbeats.
 Meanwhile `Selection::step` (`protocol/src/catalog/undelete.rs`) rightly puts no lost version over a readable one. But unlike `restore`, it does nothing to keep the blob, and the command doesn't say to try again.
 
-**Suggested fix.** Pause the grace while any volume has over 2f shards that can't be read. Have `undelete` exit with 75 if it has left a version alone only because that is lost.
+**Fix.** A grace [runs only](../grace-pauses.md) while some gateway reaches all but f shards of every volume. `undelete` exits with 75 if it has left a version alone because that is lost.
 
-**Test.** [a-hidden-version-expires-while-its-nodes-are-away.py](../../tests/regression/health/a-hidden-version-expires-while-its-nodes-are-away.py).
+**Cost.** Nothing is deleted while any volume is beyond f.
+
+**Test.** `a_grace_stands_still_while_over_f_shards_cannot_be_read`, and [a-hidden-version-expires-while-its-nodes-are-away.py](../../tests/regression/health/a-hidden-version-expires-while-its-nodes-are-away.py).
