@@ -65,7 +65,7 @@ impl Connection {
                 text::read(&path).with_context(|| format!("can't read {}", path.display()))?;
             anyhow::Ok(Certificate::from_pem_bundle(pem.as_bytes())?)
         });
-        Api::new(&self.endpoint, &token, authorities.transpose()?)
+        Api::new(&self.endpoint, token, authorities.transpose()?)
     }
 }
 
