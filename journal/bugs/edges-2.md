@@ -6,7 +6,7 @@
 
 **Cause.** `s3s` skips unknown children of a root.
 
-**Fix.** Every XML body is read once more, with `quick-xml`, and refused if it has anything that `s3s` skips. A new bucket's tags get `UnsupportedArgument`, on which Terraform's provider is reported to set them afterwards, from 6.29 on.
+**Fix.** Every XML body is read once more, with `quick-xml`, and refused if it has anything that `s3s` skips. A new bucket's tags are stored, by a second edit, and take the right to tag, as in S3. They were refused at first, but some of Terraform's providers are reported to fail on that.
 
 **Test.** `nor_is_anything_in_tags_or_a_lock`, and `test_a_new_buckets_are_not_dropped`.
 

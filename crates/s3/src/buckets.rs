@@ -1,14 +1,18 @@
 //! Buckets.
 
-use protocol::catalog::{
-    self, CatalogError, CreateBucket, CreateLockedBucket, DeleteBucket, GetBucket, ListBuckets,
+use protocol::{
+    Right,
+    catalog::{
+        self, BucketSetting, CatalogError, ConfigureBucket, CreateBucket, CreateLockedBucket,
+        DeleteBucket, GetBucket, ListBuckets,
+    },
 };
 use s3s::{S3Request, S3Response, dto::*};
 
 use crate::{
     Archive, REGION,
     body::HeldBody,
-    document,
+    document, tagging,
     terms::{Reply, fail, owner},
     xml,
 };
@@ -18,7 +22,8 @@ impl Archive {
         &self,
         S3Request { input, extensions, .. }: S3Request<CreateBucketInput>,
     ) -> Reply<CreateBucketOutput> {
-        document::check(&extensions.get().map(HeldBody::xml).unwrap_or_default())?;
+        let body = extensions.get().map(HeldBody::xml).unwrap_or_default();
+        document::check(&body)?;
         let CreateBucketConfiguration { bucket, location, location_constraint } =
             input.create_bucket_configuration.unwrap_or_default();
         if bucket.is_some() || location.is_some() {
@@ -36,11 +41,19 @@ impl Archive {
                 Err(why) => Err(why.into()),
             };
         }
+        let tags = tagging::of_new_bucket(&body)?;
+        if !tags.is_empty() && !self.grant.may(Right::Write) {
+            fail!(AccessDenied, "this token can't tag a bucket; make it without tags");
+        }
         let location = Some(format!("/{}", input.bucket));
-        let bucket = catalog::Bucket { name: input.bucket, created: host::now() };
+        let bucket = catalog::Bucket { name: input.bucket.clone(), created: host::now() };
         match has_lock {
             true => self.client.edit(CreateLockedBucket(bucket)).await?,
             false => _ = self.client.edit(CreateBucket(bucket)).await?,
+        }
+        if !tags.is_empty() {
+            let setting = BucketSetting::Tags(tags);
+            self.client.edit(ConfigureBucket { bucket: input.bucket, setting }).await?;
         }
         Ok(S3Response::new(CreateBucketOutput { location }))
     }

@@ -24,7 +24,7 @@ const CHILDREN: [(&str, &[&str]); 13] = [
     ("Retention", &["Mode", "RetainUntilDate", "EventHold"]),
     ("TagSet", &["Tag"]),
     ("Tagging", &["TagSet"]),
-    ("Tags", &[]),
+    ("Tags", &["Tag"]),
     ("VersioningConfiguration", &["Status", "MfaDelete", "MFADelete"]),
 ];
 
@@ -73,10 +73,6 @@ pub fn check(xml: &[u8]) -> Result<()> {
             Ok(Event::Start(element)) => {
                 let name = usual_name(element.name().as_ref());
                 let is_known = |parent| children_of(parent).is_none_or(|it| it.contains(&&*name));
-                // As in some of S3's regions. Terraform then sets them afterwards.
-                if parent == Some("Tags") {
-                    fail!(UnsupportedArgument, "make the bucket first, and then give it its tags");
-                }
                 if !parent.map_or(!has_had_root, is_known) {
                     fail!(MalformedXML, "{name:.60} is not supported in {place:.60}");
                 }

@@ -2,7 +2,7 @@
 
 use axum::http::{HeaderMap, StatusCode};
 use protocol::catalog::{BucketSetting, Tags, VersionChange};
-use s3s::{S3Request, S3Response, dto::*};
+use s3s::{S3Request, S3Response, dto::*, xml::Deserializer};
 
 use crate::{
     Archive,
@@ -44,6 +44,21 @@ pub fn asked(headers: &HeaderMap) -> Result<Tags> {
     }
     let pairs = form_urlencoded::parse(text).into_owned();
     parse(pairs.map(|(key, value)| Tag { key: Some(key), value: Some(value) }), MOST_OF_OBJECT)
+}
+
+/// Those in the body of `CreateBucket`, which `s3s` skips.
+pub fn of_new_bucket(xml: &[u8]) -> Result<Tags> {
+    let mut given: Vec<Tag> = vec![];
+    let read = Deserializer::new(xml).for_each_element(|root, _| {
+        root.for_each_element(|child, name| match name {
+            b"Tags" => child.list_content::<Tag>("Tag").map(|tags| given.extend(tags)),
+            _ => child.content::<String>().map(drop),
+        })
+    });
+    if read.is_err() {
+        fail!(MalformedXML, "a tag has a key and a value");
+    }
+    parse(given, MOST_OF_BUCKET)
 }
 
 pub fn show(tags: Tags) -> TagSet {

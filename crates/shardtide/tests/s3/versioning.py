@@ -11,7 +11,7 @@ from time import sleep
 
 from botocore.exceptions import ClientError
 from privileges import Holder
-from rig import Case, Signed, content_id, sha256, shardtide
+from rig import Case, Signed, client, content_id, sha256, shardtide
 
 
 def after(**time):
@@ -95,7 +95,7 @@ class Versions(Versioned):
     def test_a_page_has_versions_and_markers_in_one_order(self):
         self.turn("Enabled")
         made = {key: [it["VersionId"] for it in (self.put(key), self.delete(key), self.put(key), self.delete(key))] for key in "ab"}
-        link = self.s3.generate_presigned_url("list_object_versions", {"Bucket": self.bucket})
+        link = client(signature_version="s3v4").generate_presigned_url("list_object_versions", {"Bucket": self.bucket})
         with urllib.request.urlopen(link) as page:
             self.assertEqual(re.findall(r"<VersionId>(\w+)", page.read().decode()), made["a"][::-1] + made["b"][::-1])
 
@@ -370,8 +370,17 @@ class Tags(Versioned):
         self.refused("InvalidTag", self.put, "a", Tagging="a=%E4")
 
     def test_a_new_buckets_are_not_dropped(self):
-        body = b"<CreateBucketConfiguration><Tags><Tag><Key>a</Key><Value>b</Value></Tag></Tags></CreateBucketConfiguration>"
-        self.assertEqual(Signed("PUT", f"/{self.bucket}-2", sha256(body)).send(body), (400, "UnsupportedArgument"))
+        bucket, tag = f"{self.bucket}-2", "<Tag><Key>a</Key><Value>b &amp; c</Value></Tag>"
+
+        def create(given):
+            body = f"<CreateBucketConfiguration><LocationConstraint/><Tags>{given}</Tags></CreateBucketConfiguration>".encode()
+            return Signed("PUT", f"/{bucket}", sha256(body)).send(body)
+
+        self.assertEqual(create(tag * 2), (400, "InvalidTag"))
+        self.assertEqual(create("<Tag><Name>a</Name></Tag>"), (400, "MalformedXML"))
+        self.assertEqual(create(tag + "<Tag><Key>d</Key><Value/></Tag>")[0], 200)
+        self.assertEqual(create(tag)[0], 409)
+        self.assertEqual(self.other.get_bucket_tagging(Bucket=bucket)["TagSet"], tags(a="b & c", d=""))
 
     def test_of_a_bucket(self):
         self.s3.put_bucket_tagging(Bucket=self.bucket, Tagging={"TagSet": tags(show="news")})
