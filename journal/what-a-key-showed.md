@@ -32,6 +32,7 @@ A client can forge that mark, so with `--by` it never protects the token's work 
 ## What was wrong at first
 
 - One request that removes every version, the newest first, "showed" each older one, and the last was the oldest draft. A spell that begins and ends in one request now doesn't count.
+- That missed a purge in many requests, as rclone makes ([back-1](bugs/back-1.md)).
 - Rows with one key that share a statement replace each other, which would have dropped a removal. A version that stays gets a statement of its own.
 - The first ranking still put a value that the token had rewritten unchanged below an older one. That is [undo-5](bugs/undo-5.md), which the property test caught at seed 17.
 

@@ -14,7 +14,7 @@ import { encode, pathOf } from "./sign.js";
  * @property {Action} hidden
  * @property {boolean} lost
  * @property {{version: string} | null} current
- * @property {{place: string, ended: Action, is_doubtful: boolean}[] | null} [spells] When it was current.
+ * @property {{place: string, ended: Action, is_doubtful: boolean, is_passing?: boolean}[] | null} [spells] When it was current.
  * @property {string | null} [key_state]
  *
  * @typedef {{size: number, written: Action, versionId?: string, restore?: () => Promise<unknown>}} Earlier
@@ -44,8 +44,10 @@ async function* hidden(bucket, prefix) {
  * @param {Hidden} version
  */
 function rank({ spells, version }) {
-  const spell = spells?.filter((it) => !it.is_doubtful).pop();
-  return spell ? `1${spell.place}` : `0${version}`;
+  const sure = spells?.filter((it) => !it.is_doubtful) ?? [];
+  // What a purge has uncovered on its way is no newer for that.
+  const place = sure.filter((it) => !it.is_passing).pop()?.place ?? version;
+  return `${sure.length ? 1 : 0}${place}`;
 }
 
 /**

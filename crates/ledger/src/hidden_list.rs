@@ -27,6 +27,9 @@ use crate::{
 /// A page of long keys or long histories ends early, so that a gateway can hold it for a slow reader.
 const MOST_BYTES: usize = 128 << 10;
 
+/// A purge goes from one of a key's versions to the next sooner than this.
+const PASSING_MS: u64 = 60_000;
+
 impl Reader {
     /// It misses nothing up to `since`, when the ledger's time was `now`. `None` if the bucket neither
     /// exists nor has been deleted within the grace period.
@@ -115,7 +118,6 @@ async fn hidden(
         let newest = current.clone().map(|(it, attributes)| (it.into(), attributes)).or(kept);
         let past = Past {
             object: &object,
-            current: current.as_ref().map(|it| &it.0),
             versioning: if newest.is_some() { versioning } else { Versioning::Off },
         };
         page.versions.extend((is_kept > 0).then(|| HiddenVersion {
@@ -151,7 +153,6 @@ async fn hidden(
 /// A hidden version, with what helps to judge a removal that has no `effect`.
 struct Past<'a> {
     object: &'a Object,
-    current: Option<&'a Object>,
     /// `Off` also if the key has no version left, so that there is nothing to displace.
     versioning: Versioning,
 }
@@ -164,12 +165,18 @@ impl Past<'_> {
             if was_current == Some(false) || removal.hidden_ms.is_some_and(|it| it < oldest_ms) {
                 return None;
             }
+            let by_id = removal.effect.as_ref().filter(|it| it.begins.is_some());
+            let is_passing = by_id.and_then(|it| it.ends.as_ref()).is_some_and(|comeback| {
+                let (began, ended) = (&comeback.action, &removal.action);
+                began.by == ended.by && ended.at.0.saturating_sub(began.at.0) < PASSING_MS
+            });
             let (place, began) = match removal.effect.and_then(|it| it.ends) {
                 Some(comeback) => (comeback.place, comeback.action),
                 None => (self.object.version(), self.object.written()),
             };
-            let (ended, reason) = (removal.action, removal.reason);
-            let spell = Spell { place, began, ended, reason, is_doubtful: was_current.is_none() };
+            let (ended, reason, is_doubtful) =
+                (removal.action, removal.reason, was_current.is_none());
+            let spell = Spell { place, began, ended, reason, is_doubtful, is_passing };
             Some(((place, spell.ended.at), spell))
         };
         let mut spells = BTreeMap::from_iter(decode_each(stored).filter_map(spell));
@@ -188,15 +195,12 @@ impl Past<'_> {
         if let Some(effect) = &removal.effect {
             return Some(effect.pruned != Some(version));
         }
-        let was_over_it =
-            |it: &Object| it.version() > version && it.written().at < removal.action.at;
         let is_by_a_rule = removal.action.by.is_none();
         match (removal.covered, self.versioning, removal.reason) {
             (Some(covered), ..) => Some(covered == version),
             (_, Versioning::Off, _) => Some(true),
-            (.., Reason::Deleted) => {
-                (is_by_a_rule || self.current.is_some_and(was_over_it)).then_some(false)
-            }
+            // Even if it was noncurrent, since release 0.2.0 then forgot who had covered it.
+            (.., Reason::Deleted) => is_by_a_rule.then_some(false),
             // The null version may have lain under a delete marker.
             (_, Versioning::Suspended, _) => None,
             _ => Some(true),

@@ -19,6 +19,7 @@ on_both_databases!(
     an_undelete_gives_what_the_key_showed_and_a_second_changes_nothing,
     a_removal_by_the_last_release_is_undone_unless_it_may_have_been_a_pruning,
     a_token_cannot_bury_a_version_under_its_own_history,
+    a_purge_in_any_order_is_undone_with_the_last_value,
     other_bytes_get_no_older_date_though_the_last_value_is_forgotten,
     an_overwrite_in_a_suspended_bucket_leaves_an_old_versions_days_alone,
 );
@@ -154,14 +155,20 @@ impl<'a> Key<'a> {
 struct Change {
     action: Action,
     is_undelete: bool,
+    is_by_id: bool,
     shown: Shown,
 }
 
+/// With the values that were removed while they weren't shown.
 #[derive(Debug, Default)]
-struct Model(Vec<Change>);
+struct Model(Vec<Change>, Vec<(Action, Shown)>);
 
 fn etag(shown: &Shown) -> Option<String> {
     shown.as_ref().map(|(etag, _)| etag.clone())
+}
+
+fn id(shown: &Shown) -> Option<VersionId> {
+    shown.as_ref().map(|(_, id)| *id)
 }
 
 impl Model {
@@ -188,15 +195,33 @@ impl Model {
             return etag(&self.shown());
         }
         let taken = self.0.array_windows().rev().filter(|[before, change]| {
+            let is_edited_since = self
+                .0
+                .last()
+                .is_some_and(|it| !it.is_undelete && (it.shown.is_none() || !it.is_by_id));
             let is_of_the_kind = match selection.undeletes {
                 true => change.is_undelete,
+                false if is_edited_since && Some(before.action.at) < selection.since => true,
                 false => !change.is_undelete || !self.is_work_of(before, is_tokens),
             };
             before.shown.is_some() && is_of_the_kind && is_chosen(&change.action)
         });
         let earlier = taken.clone().find(|[before, _]| !self.is_work_of(before, is_chosen));
+        // Removals by ID that one token makes in a row are a purge, which takes away the newest.
+        let is_purge = |it: &[Change; 2]| {
+            it.iter().all(|it| it.is_by_id) && it[0].action.by == it[1].action.by
+        };
+        let date = |it: &&[Change; 2]| match is_purge(it) {
+            true => self.0.iter().find(|first| first.shown == it[0].shown).unwrap().action.at,
+            false => it[0].action.at,
+        };
         let changed =
-            taken.clone().find(|[before, change]| etag(&before.shown) != etag(&change.shown));
+            taken.clone().filter(|[before, change]| etag(&before.shown) != etag(&change.shown));
+        let changed = changed.max_by_key(date);
+        if let Some([before, change]) = changed.filter(|it| earlier.is_none() && is_purge(it)) {
+            let pruned = self.1.iter().filter(|(it, _)| is_chosen(it) && it.by == change.action.by);
+            return etag(pruned.map(|(_, it)| it).chain([&before.shown]).max_by_key(|it| id(it))?);
+        }
         let chosen = earlier.or(changed).or(taken.clone().next());
         etag(&chosen.map_or(self.shown(), |[before, _]| before.shown.clone()))
     }
@@ -246,6 +271,7 @@ async fn an_undelete_gives_what_the_key_showed_and_a_second_changes_nothing(db: 
             let Some(edit) = edit else { continue };
             edits.push((at, by, edit.clone()));
             let is_undelete = matches!(edit, Edit::Restore(_));
+            let is_by_id = matches!(edit, Edit::Remove(_));
             let shown = key.edit(by, edit).await;
             if is_undelete {
                 let case = format!("seed {seed}: {selection:?} in {edits:?}");
@@ -262,9 +288,13 @@ async fn an_undelete_gives_what_the_key_showed_and_a_second_changes_nothing(db: 
                 }
                 restored += 1;
             }
+            let (action, left) = (Action { at, by: by.map(String::from) }, key.versions().await);
+            for &gone in versions.iter().skip(1).filter(|it| !left.contains(it)) {
+                let value = model.0.iter().find(|it| id(&it.shown) == Some(gone));
+                model.1.extend(value.map(|it| (action.clone(), it.shown.clone())));
+            }
             if shown != model.shown() {
-                let action = Action { at, by: by.map(String::from) };
-                model.0.push(Change { action, is_undelete, shown });
+                model.0.push(Change { action, is_undelete, is_by_id, shown });
             }
         }
     }
@@ -310,6 +340,49 @@ async fn a_removal_by_the_last_release_is_undone_unless_it_may_have_been_a_pruni
         let planned = key.plan(&all()).await.map(|(step, it)| (step, it.version));
         assert_eq!(planned, Some((step, put[value])), "{edits}");
     }
+    // A doubt about the token's own work doesn't keep another's away.
+    for (bucket, edits, step) in [("y", "2", Step::Keep), ("z", "2 3", Step::Replace)] {
+        let key = Key::new(&ledger, bucket).await;
+        let master = play(&key, "ada", "E 0 1").await[1];
+        play(&key, "bob", edits).await;
+        // That release's pruning erased the record of the overwrite.
+        db.execute(
+            "DELETE FROM versions WHERE id = (SELECT id FROM versions ORDER BY id DESC LIMIT 1)",
+        );
+        play(&key, "bob", "^1").await;
+        let planned = key.plan(&Selection { by: Some("bob".into()), ..all() }).await;
+        assert_eq!(planned.map(|(step, it)| (step, it.version)), Some((step, master)), "{edits}");
+    }
+}
+
+async fn a_purge_in_any_order_is_undone_with_the_last_value(db: &Scratch) {
+    let ledger = open(db, ClusterVersion::newest()).await;
+    for (nth, edits) in ["E 0 1 2 3", "E 0 1 2 -", "E 0 1 - 2"].into_iter().enumerate() {
+        for order in 0..24 {
+            let key = Key::new(&ledger, format!("{nth}-{order}")).await;
+            let master = play(&key, "ada", edits).await.pop();
+            let since = Some(next_date().await);
+            let depths @ [a, b, c] = [order / 6, order / 2 % 3, order % 2];
+            play(&key, "ada", &format!("^{a} ^{b} ^{c} ^0")).await;
+            for (since, by) in [(None, None), (since, None), (None, Some("ada".into()))] {
+                let selection = Selection { since, by, ..all() };
+                let planned = key.plan(&selection).await.map(|(_, it)| it.version);
+                // If its marker goes last, a deleted key has shown nothing since then.
+                let stays_deleted = since.is_some() && edits.ends_with('-') && !depths.contains(&0);
+                assert_eq!(
+                    planned,
+                    master.filter(|_| !stays_deleted),
+                    "{edits} in order {order}, with {selection:?}"
+                );
+            }
+        }
+    }
+    // A date between two removals tells them apart.
+    let key = Key::new(&ledger, "withdrawn").await;
+    let master = play(&key, "ada", "E 0 1 ^0").await[0];
+    let since = Some(next_date().await);
+    play(&key, "ada", "^0").await;
+    assert_eq!(key.plan(&Selection { since, ..all() }).await.unwrap().1.version, master);
 }
 
 async fn a_token_cannot_bury_a_version_under_its_own_history(db: &Scratch) {

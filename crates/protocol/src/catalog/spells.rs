@@ -21,6 +21,8 @@ pub struct Spell {
     pub reason: Reason,
     /// Release 0.2.0 has removed the version, and didn't record whether it was current.
     pub is_doubtful: bool,
+    /// One token uncovered the version, and removed it by its ID within a minute, as a purge does.
+    pub is_passing: bool,
 }
 
 /// What an edit does to what its key shows.

@@ -5,7 +5,7 @@
 use serde::Serialize;
 
 use super::{Action, CurrentVersion, HiddenVersion, Reason, Restoration, Spell, Undoing};
-use crate::fixity::Date;
+use crate::{VersionId, fixity::Date};
 
 /// Which edits are to be undone.
 #[derive(Clone, Debug, Default)]
@@ -36,31 +36,55 @@ pub struct Candidate {
     pub spell: Spell,
 }
 
+/// Of a key's spells, the highest comes back.
+#[derive(Clone, Copy, PartialEq, Eq, PartialOrd, Ord)]
+struct Rank {
+    is_from_before: bool,
+    /// A retry of one of the selected edits has taken nothing away.
+    is_taken_away: bool,
+    place: VersionId,
+    ended: Date,
+}
+
 /// The best so far of one key's versions.
 #[derive(Default)]
 pub struct Choice {
-    sure: Option<Candidate>,
-    doubtful: Option<Candidate>,
+    sure: Option<(Rank, Candidate)>,
+    doubtful: Option<(Rank, Candidate)>,
+    /// The newest that the selected edits have removed while it was noncurrent.
+    pruned: Option<HiddenVersion>,
 }
 
 impl Choice {
+    /// Takes them as they are listed, the oldest first.
     pub fn consider(&mut self, selection: &Selection, version: &HiddenVersion) {
         for spell in spells_of(version) {
             let best = if spell.is_doubtful { &mut self.doubtful } else { &mut self.sure };
-            let to_beat = best.as_ref().and_then(|it| selection.rank(&it.version, &it.spell));
-            if selection.rank(version, &spell) > to_beat {
-                *best = Some(Candidate { version: version.clone(), spell });
+            if let Some(rank) = selection.rank(version, &spell)
+                && best.as_ref().is_none_or(|(to_beat, _)| rank > *to_beat)
+            {
+                *best = Some((rank, Candidate { version: version.clone(), spell }));
             }
+        }
+        if version.was_pruned && selection.covers(&version.hidden) {
+            self.pruned = Some(version.clone());
         }
     }
 
     /// One that may have been pruned counts only if it may as well have been the key's last value.
     pub fn made(self) -> Option<Candidate> {
-        let is_later = |it: &Candidate| {
-            let (it, sure) = (&it.spell, self.sure.as_ref().map(|it| &it.spell));
-            sure.is_none_or(|sure| it.place > sure.place && it.ended.at >= sure.ended.at)
+        let is_later = |(it, _): &(Rank, Candidate)| {
+            self.sure.as_ref().is_none_or(|(sure, _)| {
+                it > sure && it.place > sure.place && it.ended >= sure.ended
+            })
         };
-        self.doubtful.filter(is_later).or(self.sure)
+        let (rank, Candidate { version, spell }) = self.doubtful.filter(is_later).or(self.sure)?;
+        // A purge in parallel may remove a deleted key's last value before the marker over it.
+        let is_of_the_purge = |it: &HiddenVersion| {
+            spell.is_passing && !rank.is_from_before && it.hidden.by == spell.ended.by
+        };
+        let newer = self.pruned.filter(|it| is_of_the_purge(it) && it.version > version.version);
+        Some(Candidate { version: newer.unwrap_or(version), spell })
     }
 }
 
@@ -74,6 +98,7 @@ fn spells_of(it: &HiddenVersion) -> Vec<Spell> {
             ended: it.hidden.clone(),
             reason: it.reason,
             is_doubtful: it.reason == Reason::Deleted && had_another,
+            is_passing: false,
         }]
     })
 }
@@ -90,19 +115,27 @@ impl Selection {
         self.by.is_none() || self.by == action.by
     }
 
-    /// `None` if no selected edit has ended the spell. Of a key's, the highest comes back.
-    fn rank(&self, version: &HiddenVersion, spell: &Spell) -> Option<impl Ord + use<>> {
-        let makers = [&version.written, &spell.began];
+    /// `None` if no selected edit has ended the spell.
+    fn rank(&self, version: &HiddenVersion, spell: &Spell) -> Option<Rank> {
+        let (makers, ended) = ([&version.written, &spell.began], spell.ended.at);
+        let is_from_before = !makers.iter().any(|it| self.covers(it));
+        // A cluster that gives no state doesn't mark an undelete's work either.
+        let is_a_later_put = |it: &CurrentVersion| {
+            version.key_state.is_some() && it.undoing.is_none() && it.came_back.is_none()
+        };
         let is_of_the_kind = match spell.reason {
             Reason::Displaced => {
-                self.undeletes || !makers.iter().any(|it| self.covers_token_of(it))
+                let is_edited_since = version.current.as_ref().is_none_or(is_a_later_put);
+                self.undeletes
+                    || !makers.iter().any(|it| self.covers_token_of(it))
+                    || self.since.is_some_and(|it| spell.began.at < it) && is_edited_since
             }
             _ => !self.undeletes,
         };
-        let is_from_before = !makers.iter().any(|it| self.covers(it));
-        // A retry of one of the selected edits has taken nothing away.
-        let is_retried = !is_from_before && spell.reason == Reason::Rewritten;
-        let rank = (is_from_before, !is_retried, spell.place, spell.ended.at);
+        let is_taken_away = is_from_before || spell.reason != Reason::Rewritten;
+        // What a purge has uncovered on its way is no newer for that.
+        let place = if spell.is_passing && !is_from_before { version.version } else { spell.place };
+        let rank = Rank { is_from_before, is_taken_away, place, ended };
         (is_of_the_kind && self.covers(&spell.ended)).then_some(rank)
     }
 
@@ -154,7 +187,7 @@ impl Selection {
 #[cfg(test)]
 mod tests {
     use super::{Step::*, *};
-    use crate::{ContentId, VersionId};
+    use crate::ContentId;
 
     /// Each word is a token's initial and an edit: a digit is put, `-` deletes, and `!` with a digit is
     /// an undelete. Edits are dated by their places.
@@ -183,18 +216,19 @@ mod tests {
                     current: None,
                     spells: None,
                     was_pruned: false,
-                    key_state: None,
+                    key_state: Some(String::new()),
                 });
             }
             value = new.map(|new| (new, action));
         }
+        let is_undone = edits.rsplit(' ').next().is_some_and(|it| it.contains('!'));
         for it in &mut hidden {
             it.current = value.clone().map(|(value, written)| CurrentVersion {
                 version: VersionId([0xff; 16]),
                 written,
                 is_same: value == it.id.0[0],
                 came_back: None,
-                undoing: None,
+                undoing: is_undone.then_some(Undoing { since: Date(1), undeletes: false }),
             });
         }
         hidden
@@ -230,6 +264,11 @@ mod tests {
             ("a1 a2 a3 a4 a-", since(2), Some((2, Restore))),
             ("a1 a2 a-", since(0), Some((2, Restore))),
             ("a1 a-", since(2), None),
+            // An undelete's work is left alone only while the key has it.
+            ("a1 a2 a!1", since(2), None),
+            ("a1 a2 a!1 a-", since(2), Some((2, Restore))),
+            ("a1 a2 a!1 a3", since(2), Some((2, Replace))),
+            ("a1 a2 a!1 a-", since(1), Some((1, Restore))),
             // A version that is lost takes no readable one's place, but its name keeps what is left of it.
             ("a0 a1", all(), Some((0, Keep))),
             ("a0 a-", all(), Some((0, Restore))),
