@@ -156,7 +156,7 @@ class Undelete(Case):
         wanted = [{"key": it["key"], "version": it["version"]} for it in self.api("hidden")["versions"]]
         headers = {"authorization": f"Bearer {CLUSTER['token']}"}
         with urllib.request.urlopen(urllib.request.Request(f"{CLUSTER['gateways'][0]}/v1/since", None, headers)) as answer:
-            [since] = json.load(answer).values()
+            since = json.load(answer)["since"]
         time.sleep(1)
         self.delete("b")
         answers = self.api("undelete", wanted, more={"shardtide-since": since})
