@@ -1,7 +1,11 @@
 //! Rot in chosen slivers of a cluster with the archive's profile: n = 1,000, f = 75 and eight turns.
 //! No editor reads, so only the changes can find it.
 
-use std::{collections::BTreeSet, rc::Rc, time::Duration};
+use std::{
+    collections::{BTreeMap, BTreeSet},
+    rc::Rc,
+    time::Duration,
+};
 
 use bytes::Bytes;
 use protocol::{
@@ -69,7 +73,7 @@ impl Attack {
             };
             let fleet = fleet(cluster).await;
             rotten.extend(struck.into_iter().filter(|it| it.rot(cluster, &fleet)));
-            change(cluster, &mut rotten).await;
+            change(cluster, &fleet, &mut rotten).await;
         }
         if self == Attack::BeyondDecoding {
             let fleet = fleet(cluster).await;
@@ -127,7 +131,9 @@ async fn fill(cluster: &Rc<Cluster>, leases: usize) -> Vec<Vec<Original>> {
 }
 
 /// Makes a change, and checks that it has healed all that its turn led to. Leaves the rest in `rotten`.
-async fn change(cluster: &Rc<Cluster>, rotten: &mut Vec<&Original>) {
+async fn change(cluster: &Rc<Cluster>, earlier: &Fleet, rotten: &mut Vec<&Original>) {
+    let found = |it: &Original| it.holder(cluster, earlier).store().map(|it| it.stats().rotten);
+    let found_before = BTreeMap::from_iter(rotten.iter().map(|it| (it.slice, found(it))));
     if random_bool(0.3) {
         replace_a_node(cluster).await;
     }
@@ -138,8 +144,7 @@ async fn change(cluster: &Rc<Cluster>, rotten: &mut Vec<&Original>) {
         during.assignments(it.slice.volume)[it.slice.shard.index()].since < during.epoch
     };
     let in_turn = rotten.iter().filter(stays).filter(|it| turn.covers(it.slice, it.lease().block));
-    let (slices, leases): (BTreeSet<_>, BTreeSet<_>) =
-        in_turn.map(|it| (it.slice, it.lease())).unzip();
+    let mut in_turn = Vec::from_iter(in_turn.copied());
 
     let is_whole = |status: &Status| status.nodes.iter().all(|it| it.unready_slices == 0);
     let status = await_status(cluster, |it| !it.changing && is_whole(it)).await;
@@ -147,8 +152,13 @@ async fn change(cluster: &Rc<Cluster>, rotten: &mut Vec<&Original>) {
     if change.took_seconds > Some(change.bound_seconds) {
         fail("a change that finds rot keeps its bound", format!("{change:?}"));
     }
+    let is_rotten = |it: &Original| it.places(&it.holder(cluster, &during)).is_empty();
+    // A hard disk flushes its log from memory before it reads its turn, which leaves no rot to find.
+    in_turn.retain(|it| is_rotten(it) || found(it) != found_before[&it.slice]);
+    let (slices, leases): (BTreeSet<_>, BTreeSet<_>) =
+        in_turn.iter().map(|it| (it.slice, it.lease())).unzip();
     let before = rotten.len();
-    rotten.retain(|it| it.places(&it.holder(cluster, &during)).is_empty());
+    rotten.retain(|it| is_rotten(it));
     for it in rotten.iter() {
         let count = rotten.iter().filter(|other| other.stripe == it.stripe).count();
         if count > F || slices.contains(&it.slice) || leases.contains(&it.lease()) {
