@@ -22,7 +22,7 @@ from replay_rig import CONTROL, PROGRAM, give_up, s3_rig, say, start, verdict
 cluster = start()
 names = [f"node-{n}" for n in range(10)]
 # Once most nodes are fast, the writer counts as slow, and an overwrite of the same size and second as a late try.
-sizes = itertools.count(100)
+sizes = globals().get("sizes", itertools.count(100))
 
 
 def step(name, seconds):
