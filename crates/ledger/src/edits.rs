@@ -6,7 +6,7 @@ use futures::FutureExt;
 use protocol::{
     ClusterVersion, CommitNumber, ContentId,
     catalog::{Attributes, Name, Shown},
-    edits::{Enrolled, Made, Outcome, PROMISED_FOR, Premise, Row, RowId},
+    edits::{Enrolled, Outcome, PROMISED_FOR, Premise, Row, RowId},
     fleet::Fleet,
 };
 use sqlx::{AssertSqlSafe, query, query_as, query_scalar, raw_sql};
@@ -71,7 +71,8 @@ pub(crate) fn row_after(previous: RowId) -> Row {
         version: Default::default(),
         retired_in: None,
         events: vec![],
-        made: None,
+        rebuilt: None,
+        commit_number: None,
         enrolled: vec![],
         follows_a_loss: false,
     }
@@ -247,8 +248,10 @@ impl Txn {
     pub(crate) async fn insert_row(&mut self, mut row: Row) -> Result<RowId> {
         const INSERT: &str = "INSERT INTO edits VALUES ($1, $2, $3, $4)";
         let (commit_number, now) = (self.changes().0 as i64, self.ms_ago(Duration::ZERO));
-        let rebuilt = self.fleet().history.last_rebuild();
-        row.made = Some(Made { rebuilt, commit_number: self.changes() });
+        let is_hold = |it: &Outcome| matches!(it, Outcome::Held { was_held: None, .. });
+        let has_only_holds = !row.outcomes.is_empty() && row.outcomes.iter().all(is_hold);
+        row.rebuilt = Some(self.fleet().history.last_rebuild());
+        row.commit_number = (!has_only_holds).then_some(self.changes());
         self.insert_events(&row);
         self.tail.iter_mut().for_each(|(_, rows)| rows.push((row.id, encode(&row))));
         if has_a_token(&row) {

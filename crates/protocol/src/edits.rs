@@ -122,9 +122,12 @@ pub struct Row {
     /// The cluster's, if it has outcomes or events. The memos hear of an upgrade only a heartbeat later.
     #[serde(default)]
     pub version: crate::ClusterVersion,
-    /// Earlier versions don't say.
+    /// The commit number of the last rebuild before it. Earlier versions don't say.
     #[serde(default)]
-    pub made: Option<Made>,
+    pub rebuilt: Option<CommitNumber>,
+    /// By this an attestation covers it. Most rows have only holds, which need none, and leave it out.
+    #[serde(default)]
+    pub commit_number: Option<CommitNumber>,
     /// A rebuild made it that may have lacked the last edits, which no gap would show to the next.
     #[serde(default)]
     pub follows_a_loss: bool,
@@ -138,14 +141,6 @@ pub struct Row {
 pub struct Enrolled {
     pub profile: Profile,
     pub serial: Serial,
-}
-
-/// Where in a ledger's history a row was made.
-#[derive(Clone, Copy, Debug, Serialize, Deserialize)]
-pub struct Made {
-    /// The commit number of the last rebuild before it.
-    pub rebuilt: CommitNumber,
-    pub commit_number: CommitNumber,
 }
 
 impl Row {

@@ -5,7 +5,7 @@
 
 use std::{
     cmp::Ordering,
-    collections::BTreeMap,
+    collections::{BTreeMap, BTreeSet},
     ops::{Range, RangeInclusive},
 };
 
@@ -26,6 +26,8 @@ pub enum Proof {
 struct Link {
     previous: RowId,
     commit_number: Option<CommitNumber>,
+    /// Then it names no commit, and is proved with the row that follows it.
+    has_only_holds: bool,
     /// The last rebuild before it.
     rebuilt: CommitNumber,
     proof: Proof,
@@ -56,8 +58,9 @@ impl Links {
         let premise = row.outcomes.iter().find_map(Outcome::premise).map(|it| it.1.commit_number);
         let link = Link {
             previous: row.previous,
-            commit_number: row.made.map(|it| it.commit_number).or(premise),
-            rebuilt: row.made.map(|it| it.rebuilt).unwrap_or_default(),
+            commit_number: row.commit_number.or(premise),
+            has_only_holds: row.rebuilt.is_some() && row.commit_number.is_none(),
+            rebuilt: row.rebuilt.unwrap_or_default(),
             proof: Proof::None,
             first: row.id,
         };
@@ -83,9 +86,15 @@ impl Links {
         let walks = self.attestations.iter().filter(|it| it.2 == proof);
         let mut walks =
             BTreeMap::from_iter(walks.map(|(id, it, _)| ((*id, *it.start()), *it.end())));
+        let mut before_proved = BTreeSet::new();
         while let Some(((id, rebuilt), through)) = walks.pop_last() {
             let Some(link) = self.links.get_mut(&id) else { continue };
-            if link.commit_number.is_some_and(|it| (rebuilt..=through).contains(&it)) {
+            if before_proved.remove(&(id, rebuilt))
+                && link.has_only_holds
+                && link.rebuilt == rebuilt
+                || link.commit_number.is_some_and(|it| (rebuilt..=through).contains(&it))
+            {
+                before_proved.insert((link.previous, rebuilt));
                 (link.proof, link.rebuilt) = (proof, rebuilt);
             }
             if link.previous < id {

@@ -275,7 +275,7 @@ impl Survey {
 
     /// No attestation could cover a row of an earlier version, which doesn't name its commit.
     fn may_give_way(&self, row: &Row) -> bool {
-        row.made.is_some()
+        row.rebuilt.is_some()
             && self.branches.proof(row.id) == Proof::None
             && self.rivals.iter().any(|&rival| self.branches.are_apart(row.id, rival))
     }

@@ -88,7 +88,7 @@ async fn every_edit_that_displaces_anything_is_attested_on_the_nodes_before_it_i
             assert!(client.call(&protocol::edits::GetUnsaved {}).await.unwrap().page.is_none());
             let rows = rows(&db).await;
             let [.., edit, last] = &rows[..] else { panic!("{rows:?}") };
-            assert!(last.attests.as_ref().unwrap().contains(&edit.made.unwrap().commit_number));
+            assert!(last.attests.as_ref().unwrap().contains(&edit.commit_number.unwrap()));
         };
         client.refresh_view().await.unwrap();
         client.edit(create()).await.unwrap();

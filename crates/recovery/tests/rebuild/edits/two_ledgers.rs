@@ -193,6 +193,22 @@ async fn nor_does_it_remove_a_file_that_was_called_saved_or_a_hold_that_nothing_
     assert_eq!(catalog(&rig).await, confirmed);
 }
 
+#[tokio::test(flavor = "multi_thread")]
+async fn a_hold_is_proved_with_the_edit_that_follows_it() {
+    let db = Scratch::sqlite();
+    let rig = Rig::start_upgraded(&db).await;
+    rig.confirm(&[Hold(1, "ada")]).await;
+    rig.back_up().await;
+    rig.confirm(&[ReleaseAll(1)]).await;
+    db.restore();
+    rig.edit(&[Hold(1, "bo")]).await;
+    rig.edit(&[Hold(2, "bo")]).await;
+    rig.confirm(&[Put("a", 0)]).await;
+    db.restore();
+    rig.rebuild(Consent::default()).await.unwrap();
+    assert_eq!(catalog(&rig).await["hold 1 bo"], "true");
+}
+
 /// The first rebuild has served it, so what is confirmed afterwards rests on it.
 #[tokio::test(flavor = "multi_thread")]
 async fn an_unconfirmed_edit_that_one_rebuild_has_kept_outlasts_the_next() {
