@@ -77,6 +77,14 @@ impl Client {
         }
     }
 
+    /// Like [`Client::confirm_every_edit`], but it also attests rows that others have had stored.
+    pub async fn attest_every_edit(&self) -> Result<()> {
+        let asked = Instant::now();
+        let unsaved = self.coordinators.call(Lane::Other, &GetUnsaved {}).await?;
+        let commit = Commit::new(unsaved.moment.commit_number, asked, Some(unsaved));
+        Box::pin(self.confirm_commit_unforked(commit, true)).await
+    }
+
     /// Has the nodes store whatever the ledger has committed so far, for an answer that rests on it.
     pub async fn confirm_every_edit(&self) -> Result<()> {
         let asked = Instant::now();

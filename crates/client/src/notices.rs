@@ -18,11 +18,10 @@ impl Client {
     /// To be asked before a write is refused for what the ledger has. Another of its tries may have taken
     /// effect, or be on its way.
     pub async fn refuse_write(&self, write: RefuseWrite) -> Result<Refusal> {
-        let refusal = match self.has_version(ClusterVersion::V12)? {
-            true => self.edit(write).await?,
-            false => Refusal::Stands,
-        };
-        self.confirm_every_edit().await.map(|()| refusal)
+        match self.has_version(ClusterVersion::V12)? {
+            true => self.edit(write).await,
+            false => self.confirm_every_edit().await.map(|()| Refusal::Stands),
+        }
     }
 
     /// The same for a part whose source can't be copied. An earlier try must not replace a later part.

@@ -143,7 +143,11 @@ impl Decide for CommitBlob {
                 txn.require_bucket(&naming.name.bucket).await?;
                 read_original(txn, naming).await?;
                 original = naming.original;
-                naming.expect.check(found(txn, &naming.name, &naming.expect).await?.as_ref())?;
+                let current = found(txn, &naming.name, &naming.expect).await?;
+                if let Err(unmet) = naming.expect.check(current.as_ref()) {
+                    txn.record_as_unchanged(&naming.name).await?;
+                    return Err(unmet.into());
+                }
                 kept = object_to_keep(txn, naming, id).await?;
                 naming.attributes.lock =
                     txn.lock_for(&naming.name.bucket, naming.attributes.lock).await?;
@@ -608,7 +612,9 @@ impl Decide for AbortMultipart {
     }
 
     async fn decide(self, txn: &mut Txn) -> Result<()> {
-        upload_to_edit(txn, self.0).await?;
+        if let Some(name) = upload_to_edit(txn, self.0).await?.name {
+            txn.record_as_unchanged(&name).await?;
+        }
         txn.end_multipart(self.0).await
     }
 

@@ -58,6 +58,7 @@ async fn refuse(
     if unmet.is_some_and(|it| it.check(current.as_ref()).is_ok()) {
         return Ok(Refusal::Lifted);
     }
+    txn.record_as_unchanged(&name).await?;
     notes.note_refusal(txn).await.map(|()| Refusal::Stands)
 }
 

@@ -4,7 +4,7 @@ use std::time::Duration;
 
 use futures::FutureExt;
 use protocol::{
-    ClusterVersion, CommitNumber, ContentId,
+    CommitNumber, ContentId,
     catalog::{Attributes, Name, Shown},
     edits::{Enrolled, Outcome, PROMISED_FOR, Premise, Row, RowId},
     fleet::Fleet,
@@ -101,12 +101,10 @@ impl Txn {
         self.outcomes.iter_mut().for_each(|outcomes| outcomes.push(outcome.clone()));
     }
 
-    /// For an edit that succeeds because the name has its value already. It is recorded as one that changes
+    /// For an answer by which a client knows that a name keeps its value. It is recorded as an edit that changes
     /// nothing, so that another copy of the ledger's edit of that name has one to give way to.
     pub async fn record_as_unchanged(&mut self, name: &Name) -> Result<()> {
-        if self.fleet().version >= ClusterVersion::V12
-            && let Some((object, Attributes { tags, .. })) = self.object(name).await?
-        {
+        if let Some((object, Attributes { tags, .. })) = self.object(name).await? {
             self.record(Outcome::Tagged { name: name.clone(), version: object.version(), tags });
         }
         Ok(())

@@ -10,7 +10,7 @@ use std::collections::{BTreeMap, BTreeSet};
 use anyhow::Result;
 use ledger::Remains;
 use protocol::{
-    ClusterVersion, ContentId, VersionId,
+    ContentId, VersionId,
     catalog::{BucketSetting, VersionName},
     delta::Digest,
     edits::{Outcome, Row, RowId},
@@ -236,7 +236,7 @@ struct Survey {
 /// Nothing attests a hold, and to keep one loses nothing. So each counts as confirmed, unless it is from
 /// before the dropping of one was attested.
 fn is_hold(row: &Row, outcome: &Outcome) -> bool {
-    row.version >= ClusterVersion::V12 && matches!(outcome, Outcome::Held { was_held: None, .. })
+    row.rebuilt.is_some() && matches!(outcome, Outcome::Held { was_held: None, .. })
 }
 
 impl Survey {

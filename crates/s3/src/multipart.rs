@@ -228,6 +228,8 @@ impl Archive {
             &self.client.ask(&GetMultipart { id: target.id, after: 0, limit: 0 }).await?.0,
         )?;
         self.client.abort_multipart(target.id).await?;
+        // Another copy of the ledger may yet complete it.
+        self.client.attest_every_edit().await?;
         Ok(S3Response::new(Default::default()))
     }
 }

@@ -222,7 +222,7 @@ edits! {
     332: ConfigureBucket => (), |_| Sets;
     333: ChangeVersion => Option<VersionName>, |_| Destroys;
     451: crate::upgrade::FinishUpgrade => (), |_| Sets;
-    470: super::RefuseWrite => super::Refusal, |_| Unrecorded;
+    470: super::RefuseWrite => super::Refusal, |_| Destroys;
     471: super::ConfirmObject => Object, |_| Destroys;
 }
 

@@ -2,7 +2,7 @@
 
 use protocol::catalog::{
     BucketSetting, ConfigureBucket, DeleteObjects, GetBucket, GetObject, Idempotent, ListObjects,
-    Rule, Versioning, Walk,
+    RefuseWrite, Rule, Versioning, Walk,
 };
 
 use super::*;
@@ -95,6 +95,17 @@ async fn every_edit_that_displaces_anything_is_attested_on_the_nodes_before_it_i
         assert_attested().await;
         client.commit_blob(put(Expect::Anything)).await.unwrap();
         assert_attested().await;
+        // These tell a client that the key keeps its value.
+        let assert_kept = async |times| {
+            let outcomes = rows(&db).await.into_iter().flat_map(|row| row.outcomes);
+            assert_eq!(outcomes.filter(|it| matches!(it, Outcome::Tagged { .. })).count(), times);
+            assert_attested().await;
+        };
+        client.commit_blob(put(Expect::Nothing)).await.unwrap_err();
+        assert_kept(1).await;
+        let unmet = Some(Expect::Nothing);
+        client.edit(RefuseWrite { name: master(), size: None, upload: None, unmet }).await.unwrap();
+        assert_kept(2).await;
         client.edit(delete()).await.unwrap();
         assert_attested().await;
         client.edit(protocol::catalog::DeleteBucket("reels".into())).await.unwrap();

@@ -3,7 +3,10 @@
 
 use std::collections::BTreeMap;
 
-use protocol::catalog::{DefaultRetention, LockPeriod};
+use protocol::{
+    ClusterVersion,
+    catalog::{DefaultRetention, LockPeriod},
+};
 use rand::{RngExt, SeedableRng, rngs::StdRng};
 
 use super::*;
@@ -78,7 +81,7 @@ async fn all_but_keys(txn: &mut Txn) -> ledger::Result<Catalog> {
 impl Rig<'_> {
     async fn start_upgraded(db: &Scratch) -> Rig<'_> {
         let rig = Rig::start(db).await;
-        secrets::decide(db, |fleet| fleet.version = protocol::ClusterVersion::newest()).await;
+        secrets::decide(db, |fleet| fleet.version = ClusterVersion::newest()).await;
         rig
     }
 
@@ -179,18 +182,23 @@ async fn if_both_copies_have_confirmed_the_later_edit_stands_and_the_bucket_keep
 
 #[tokio::test(flavor = "multi_thread")]
 async fn nor_does_it_remove_a_file_that_was_called_saved_or_a_hold_that_nothing_attests() {
-    let db = Scratch::sqlite();
-    let rig = Rig::start_upgraded(&db).await;
-    rig.confirm(&[Put("a", 0)]).await;
-    rig.back_up().await;
-    rig.confirm(&[Keep("a")]).await;
-    rig.edit(&[Hold(1, "ada")]).await;
-    let confirmed = catalog(&rig).await;
-    db.restore();
-    rig.edit(&[Delete("a"), ReleaseAll(1)]).await;
-    db.restore();
-    rig.rebuild(Consent::default()).await.unwrap();
-    assert_eq!(catalog(&rig).await, confirmed);
+    let versions: [fn(&mut protocol::fleet::Fleet); 2] =
+        [|it| it.version = ClusterVersion::oldest(), |it| it.version = ClusterVersion::newest()];
+    for set_version in versions {
+        let db = Scratch::sqlite();
+        let rig = Rig::start(&db).await;
+        secrets::decide(&db, set_version).await;
+        rig.confirm(&[Put("a", 0)]).await;
+        rig.back_up().await;
+        rig.confirm(&[Keep("a")]).await;
+        rig.edit(&[Hold(1, "ada")]).await;
+        let confirmed = catalog(&rig).await;
+        db.restore();
+        rig.edit(&[Delete("a"), ReleaseAll(1)]).await;
+        db.restore();
+        rig.rebuild(Consent::default()).await.unwrap();
+        assert_eq!(catalog(&rig).await, confirmed);
+    }
 }
 
 #[tokio::test(flavor = "multi_thread")]
