@@ -2,7 +2,10 @@
 
 use std::time::Duration;
 
-use protocol::{edits::Outcome, fleet::Setting};
+use protocol::{
+    edits::{Outcome, Row},
+    fleet::Setting,
+};
 
 use crate::{Result, Txn};
 
@@ -28,6 +31,19 @@ impl Txn {
         }
         self.apply(Outcome::Setting { setting }).await?;
         self.raise_grace_to_least().await
+    }
+
+    /// For a replay. A ledger that only [repeats](Txn::record_all_settings) its least grace hasn't chosen it.
+    pub(crate) fn note_choice_of_least_grace(&mut self, row: &Row) {
+        let count = |is_it: fn(&Setting) -> bool| {
+            let sets_it =
+                |it: &&Outcome| matches!(it, Outcome::Setting { setting } if is_it(setting));
+            row.outcomes.iter().filter(sets_it).count()
+        };
+        let repeats = count(|it| matches!(it, Setting::AutoEpoch(_)));
+        if row.rebuilt.is_some() && count(|it| matches!(it, Setting::LeastGrace(_))) > repeats {
+            self.set_short_document(LEAST_GRACE_IS_SET, &true);
+        }
     }
 
     /// For a rebuild with no backup, which has only the rows that haven't expired. The ledger must be

@@ -135,6 +135,7 @@ impl Remains {
         }
         for row in rows {
             txn.insert_events(&row);
+            txn.note_choice_of_least_grace(&row);
             if row.follows_a_loss {
                 txn.disable_lifecycle_rules(&tell).await?;
             }

@@ -103,3 +103,20 @@ async fn a_ledger_that_lacked_a_setting_does_not_undo_it_by_recording_its_own() 
     let settings = rig.ask(|txn| async move { Ok(txn.fleet().settings) }.boxed()).await;
     assert_eq!((settings.least_grace, settings.delete_after), (hour, hour));
 }
+
+#[tokio::test(flavor = "multi_thread")]
+async fn an_upgrade_leaves_alone_a_least_grace_of_zero_that_a_rebuild_has_replayed() {
+    let db = Scratch::sqlite();
+    let rig = Rig::start(&db).await;
+    rig.back_up().await;
+    rig.edit(&[LeastGrace(0)]).await;
+    db.restore();
+    rig.rebuild(Consent::default()).await.unwrap();
+    let least = rig.ask(|txn| {
+        Box::pin(async move {
+            txn.adopt_least_grace(protocol::catalog::DAY).await?;
+            Ok(txn.fleet().settings.least_grace)
+        })
+    });
+    assert!(least.await.is_zero());
+}
