@@ -16,6 +16,7 @@ A check before the commit can't prevent that, since a machine can freeze between
 None of the others was built. A hold is not attested, so an upload by ID costs what it did: a hold wins over any unproved dropping of it, since to keep one loses nothing.
 
 An attestation covers a range of commits, and not all the rows before it. A waking coordinator may commit a stale put, and then attest an edit from before it froze. So each row now names its commit, and the last rebuild before it.
+That took an upload's share of the record to 504 bytes, over its budget of 500. So a row that has only holds leaves its commit out, and is proved with the row that follows it.
 
 ## The merge
 

@@ -1,4 +1,4 @@
-# merge-1: a rebuild undoes a least grace that was lowered during an upgrade (open)
+# merge-1: a rebuild undoes a least grace that was lowered during an upgrade
 
 Found by an independent test of the rebuild's fixes. The fix of [tokens-6](tokens-6.md) caused it.
 
@@ -6,6 +6,6 @@ Found by an independent test of the rebuild's fixes. The fix of [tokens-6](token
 
 **Cause.** `Txn::change_setting`, in the ledger's settings.rs, notes in a document that the least grace is somebody's choice. A rebuild restores the setting and not that document, so `adopt_least_grace` acts again.
 
-**Suggested fix.** Have the rebuild write the document if the record has a `LeastGrace` that the ledger didn't merely repeat.
+**Fix.** The replay writes the document when it meets a row that chooses a least grace. A row that only repeats the settings doesn't count.
 
-**Test.** [The script](../../tests/regression/upgrading/a-rebuild-undoes-a-least-grace-that-was-lowered-during-the-upgrade.py), which needs release 0.2.0.
+**Tests.** `an_upgrade_leaves_alone_a_least_grace_of_zero_that_a_rebuild_has_replayed`. [The script](../../tests/regression/upgrading/a-rebuild-undoes-a-least-grace-that-was-lowered-during-the-upgrade.py), which needs release 0.2.0.

@@ -1,4 +1,4 @@
-# merge-2: a stale copy's deletion removes what a 412 has called saved (open)
+# merge-2: a stale copy's deletion removes what a 412 has called saved
 
 Found by an independent test of the rebuild's fixes. Release 0.2.0 has it too.
 
@@ -7,6 +7,10 @@ In the same way an empty bucket goes after `BucketAlreadyOwnedByYou`. [commit-7]
 
 **Cause.** An unconfirmed edit [gives way](../two-ledgers.md) only to an attested row about the same thing. `refuse`, in the coordinator's notices.rs, leaves a note but no row, and `RefuseWrite` is `Unrecorded`. The stale copy never sees that note.
 
-**Suggested fix.** When a condition is unmet because the key has an object, call `record_as_unchanged`, and attest it as for `ConfirmObject`. A bucket that exists needs such a row too.
+**Fix.** A write that is refused, before its bytes are read or by its condition at its commit, records its key as unchanged. The answer waits for that row's attestation.
 
-**Test.** [The script](../../tests/regression/rebuild/a-delete-that-froze-with-the-old-ledger-removes-what-a-412-called-saved.py).
+**Cost.** Such a refusal takes two synced rounds to the nodes, and is a 503 while they can confirm no edit.
+
+**Still open.** `BucketAlreadyOwnedByYou` records nothing, so an empty bucket can still go. Nor does an early 412 [before `upgrade --finish`](merge-3.md).
+
+**Tests.** `every_edit_that_displaces_anything_is_attested_on_the_nodes_before_it_is_confirmed` has both refusals. [The script](../../tests/regression/rebuild/a-delete-that-froze-with-the-old-ledger-removes-what-a-412-called-saved.py).

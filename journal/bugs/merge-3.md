@@ -7,6 +7,8 @@ That breaks promise 23. The manual excepts only the edits that release 0.2.0 mad
 
 **Cause.** Below version 12, `Txn::record_as_unchanged` records nothing, and `is_hold`, in the rebuild's conflicts.rs, takes no hold for confirmed.
 
-**Suggested fix.** Let `is_hold` go by `row.made`. Below version 12, let `put --to` write the name again if it finds its bytes there.
+**Fixed for holds.** Neither goes by the cluster's version any more, since release 0.2.0 can read such rows. The script's hold now stays.
 
-**Test.** [The script](../../tests/regression/upgrading/before-the-finish-a-stale-copys-delete-removes-what-put-has-confirmed.py), which needs release 0.2.0.
+**Still open for keys.** `put --to` finds its bytes there, and the call that would record that, `ConfirmObject`, takes version 12. To write the name again would give every unchanged file another version.
+
+**Tests.** `nor_does_it_remove_a_file_that_was_called_saved_or_a_hold_that_nothing_attests` runs at both versions. [The script](../../tests/regression/upgrading/before-the-finish-a-stale-copys-delete-removes-what-put-has-confirmed.py), which needs release 0.2.0.

@@ -1,4 +1,4 @@
-# merge-4: a stale copy's completion undoes a confirmed abort (open)
+# merge-4: a stale copy's completion undoes a confirmed abort
 
 Found by an independent test of the rebuild's fixes. Release 0.2.0 has it too.
 
@@ -6,6 +6,10 @@ Found by an independent test of the rebuild's fixes. Release 0.2.0 has it too.
 
 **Cause.** `AbortMultipart` is `Unrecorded`, so the completion has no row to [give way](../two-ledgers.md) to, as in [merge-2](merge-2.md).
 
-**Suggested fix.** Have an abort record its key as unchanged, or as still absent, and attest that.
+**Fix.** An abort records its key as unchanged, and S3 answers once that is attested.
+
+**Cost.** S3's abort takes two synced rounds to the nodes. While they can confirm no edit it takes effect, but gets 503.
+
+**Still open.** A key with no value gets no row, so the aborted draft can appear there.
 
 **Test.** [The script](../../tests/regression/rebuild/a-completion-that-froze-with-the-old-ledger-undoes-its-abort.py). The freeze must catch a completion's last call, so it tries up to four times.
