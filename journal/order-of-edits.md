@@ -25,7 +25,7 @@ A third mistake gave fifteen more bugs: the ledger noted only what changed a val
 
 - `About::content` has no default, so every call with an ID is noted, and so is a refusal that ends it.
 - `Subjects::replace` says once what a put, a delete or an `undelete` undoes. A removal by ID has its version's note.
-- A try that is excused gets its answer from what the key has, and is not carried out. A stored answer would not do: a client may regroup a batch, and a bucket's default lock may have changed.
+- A try that is excused gets its answer from what the key has, and is not carried out. A stored answer would not do: a client may regroup a batch, and a bucket's default lock may have changed. No call with an ID is given [another's version](bugs/r2-again-4.md).
 - A gateway's refusal is an edit, `RefuseWrite`, and so is a skipped file's `ConfirmObject`. Neither changes the catalog.
 
 | design for a refusal | why not |

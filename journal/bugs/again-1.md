@@ -1,13 +1,13 @@
-# again-1: an older upload completes over a put that was excused (open)
+# again-1: a rebuild that resumed kept what it had learned while the nodes couldn't read
 
-**Found by** an independent test of the order of edits, on f0fe6601. It came with the fixes of the order of edits: a807bacb doesn't have it.
+**Found by** an independent test of the fix of [last-2](last-2.md).
 
-**How it shows.** A key has the master, and an upload of a draft to it begins. A second machine with the same token, whose clock is two minutes slow, puts the master again and gets 200. The draft's completion then gets 200 too, and replaces it.
+**Seen.** The nodes' storage gave garbage. A run with `--abandon-volumes` was refused for the backup's blobs. The storage was mended, and a run with no flag exited with 0, without the edits since the backup.
 
-**The promise.** docs/s3.md: "A completion gets 400 if its key has other bytes from an upload that began later".
+**Cause.** A run that resumed never collected the edits again, and took a node that was now well for the one that had been scanned.
 
-**Cause.** `CommitBlob::answer_late` (`coordinator/src/edits.rs`) answers with the object that is there, and leaves its `began_in` as it was. `late_tries::written` doesn't count that among what the put would have given the key.
+**Fix.** A node that has finished salvaging counts as one that was added, so the rebuild starts over. And a run that lacked edits collects them again if it was refused, or if it was beyond f and no longer seems so.
 
-**Suggested fix.** Raise the object's `began_in` to the excused put's, or answer 503 while the key has an unfinished upload that began after its object.
+**Tests.** `nodes_that_can_not_give_the_last_rows_that_they_have_stored_count_as_missing`, `it_changes_nothing_while_over_f_shards_are_being_salvaged`. Each now has a run that gives the volumes up, and is killed.
 
-**Test.** [an-older-upload-completes-over-a-put-that-was-excused.py](../../tests/regression/retries/an-older-upload-completes-over-a-put-that-was-excused.py).
+**Cost.** If one node was salvaging and the run is interrupted, the next starts over.

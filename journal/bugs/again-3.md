@@ -1,13 +1,13 @@
-# again-3: polls of a lock file get its holder's renewals refused (open)
+# again-3: a machine whose `CONFIG` was on `DATA`'s disk noted that disk nowhere
 
-**Found by** an independent test of the order of edits, on f0fe6601. It came with the fixes of the order of edits: a807bacb doesn't have it.
+**Found by** an independent test of the fixes of the operator's tools.
 
-**How it shows.** Two workers have one token. One holds a lock file, and renews it with `If-Match`. Its clock is 30 s slow, though 5 s is enough. The other polls with `If-None-Match` and a body of the same size, and gets 412. Every renewal gets 503 for as long as the polls go on, though nobody else changes the key. The known limit of a shared token took a like write that was decided by the ledger.
+**Seen.** A pack that was put in the bare mount point started the machine without its disk, and uploads were certified into it, as in [fleet-1](fleet-1.md).
 
-**The promise.** A write that is refused is no edit of its key, and those who poll a lock file must not starve its holder.
+**Cause.** `scripts/fleet` took it that nothing starts without the disk that `CONFIG` is on, and wrote no note.
 
-**Cause.** `EditNotes::note_refusal` (`coordinator/src/edit_notes.rs`) notes each poll as a like request. `Alike::may_have_retried` then takes the renewal for a late try of the poll, though their conditions differ, and an SDK's IDs would.
+**Fix.** It writes each note that is off that disk. `up` stops if there is such a place and none can be written.
 
-**Suggested fix.** Put the condition into the likeness of a write that was refused for it. A retry has its first try's condition.
+**Test.** `the_fleets_script_waits_for_a_disk_that_had_its_configuration_too`. `scripts/repros again-3` runs the script that first showed it.
 
-**Test.** [polls-of-a-lock-file-get-its-holders-renewals-refused.py](../../tests/regression/retries/polls-of-a-lock-file-get-its-holders-renewals-refused.py).
+**Cost.** `up` may need a directory for state where it needed none. A disk that has that directory too is still noted nowhere: `require-mount` covers it.

@@ -1,13 +1,13 @@
-# again-4: two calls of boto3 are given one version (open)
+# again-4: one stale node made an unanswered hold count again
 
-**Found by** an independent test of the order of edits, on f0fe6601. It came with the fixes of the order of edits: a807bacb doesn't have it.
+**Found by** an independent test of the fix of [revive-6](revive-6.md).
 
-**How it shows.** Two jobs with one token put the same file to a versioned key. One takes 6 s over a slow line, and the other passes it. Both get 200, with the same version ID, and the bucket has one version. The slow job removes the version that it was given, and the other's confirmed put is gone. No request is lost or repeated, and the clocks are right.
+**Seen.** As there, but a node that had been off since the backup joined the restored ledger first. The healthy fleet's rebuild needed `--abandon-blobs`.
 
-**The promise.** In a versioned bucket each put makes a version, which stays until it is removed.
+**Cause.** That node fetched the hold's row, and a row that any node has counts as answered.
 
-**Cause.** `Alike::may_have_retried` (`coordinator/src/tries.rs`) takes a put that ends over 2 s after a like one for its late try. Such a put used to be carried out. Now `CommitBlob::answer_late` gives it the other's version, though the two have different `amz-sdk-invocation-id`s and its client was sending to the end.
+**Fix.** A coordinator gives no node such a row until it has passed the rollback check.
 
-**Suggested fix.** Note the call's ID in `Alike`. An excused put whose numbered ID is another gets a version of its own, or 503, but never the other's.
+**Test.** `a_hold_is_made_though_no_node_has_vouched_for_the_ledger`.
 
-**Test.** [two-calls-of-boto3-are-given-one-version.py](../../tests/regression/retries/two-calls-of-boto3-are-given-one-version.py).
+**Cost.** None.

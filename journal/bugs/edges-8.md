@@ -8,6 +8,6 @@
 
 **Cause.** `in_batches` in `crates/s3/src/write.rs` makes an edit of each 100 keys, all as of the request's time. So one that names a key again counts as overtaken by an earlier one.
 
-**Fix.** Such a batch is grouped by key, with the deletions by name first. Others keep their order, as all do below version 12, since a retry has to be grouped alike.
+**Fix.** The edit that deletes a key by name goes before the others that have that key. A list in a listing's order always allows that. The first fix regrouped the keys, and caused [r2-again-6](r2-again-6.md).
 
 **Test.** `test_a_batch_is_not_overtaken_by_itself`, in [late_tries.py](../../crates/shardtide/tests/s3/late_tries.py), and [the script](../../tests/regression/s3/a-batch-delete-is-overtaken-by-itself.py).

@@ -90,7 +90,13 @@ pub struct EditNotes {
     write: Option<(Name, Expect)>,
     /// If it is signed. A client that retries by itself gives each try another ID.
     alike: Vec<Likeness>,
+    /// The same, among writes that have its condition.
+    alike_in_condition: Vec<Likeness>,
     pub prospect: Prospect,
+    /// If it is carried out, its client gets a version or a delete marker with a new ID.
+    pub makes_version: bool,
+    /// It is a put that takes nothing over from its key's object.
+    pub brings_other_bytes: bool,
 }
 
 impl EditNotes {
@@ -99,6 +105,9 @@ impl EditNotes {
         let signed = requester.order.and_then(|order| order.signed);
         let mut subjects = edit.subjects();
         subjects.polled.extend(edit.write().map(|it| Note::of_refused(requester.token, it.0)));
+        let alike = signed.map_or(vec![], |_| Likeness::all_of(requester.token, edit));
+        let alike_in_condition =
+            alike.iter().filter_map(|it| with_condition(it, edit.write()?.1)).collect();
         EditNotes {
             issued: call.0.issued(),
             requester,
@@ -107,9 +116,24 @@ impl EditNotes {
             may_take_hours: edit.upload().is_some(),
             value: edit.value().filter(|_| edit.class() != EditClass::Conditional),
             write: edit.write().map(|(name, expect)| (name.clone(), expect.clone())),
-            alike: signed.map_or(vec![], |_| Likeness::all_of(requester.token, edit)),
+            alike,
+            alike_in_condition,
             prospect: Prospect::Open,
+            makes_version: false,
+            brings_other_bytes: false,
         }
+    }
+
+    /// If that is for its condition, it is no retry of a write that has another.
+    pub fn refuse_at_once(&mut self) {
+        self.prospect = Prospect::RefusedAtOnce;
+        if !self.alike_in_condition.is_empty() {
+            self.alike = std::mem::take(&mut self.alike_in_condition);
+        }
+    }
+
+    fn likenesses(&self) -> impl Iterator<Item = &Likeness> {
+        self.alike.iter().chain(&self.alike_in_condition)
     }
 
     /// For a version that only the catalog can name, such as a key's current one.
@@ -129,7 +153,7 @@ impl EditNotes {
             self.subjects.all_edited().into_iter().filter(|_| self.steady_since().is_some()),
         );
         notes.extend(&self.subjects.polled);
-        notes.extend(self.alike.iter().map(|it| it.note));
+        notes.extend(self.likenesses().map(|it| it.note));
         notes.extend(self.signed().map(|_| Note::of_rebuild()));
         notes.extend(self.refused_try().map(|it| it.0));
         notes
@@ -156,7 +180,7 @@ impl EditNotes {
             return Ok(Standing::New);
         };
         let mut excused = vec![];
-        for likeness in &self.alike {
+        for likeness in self.likenesses() {
             let Some(retry) = self.retry_before(txn, signed, likeness).await? else { continue };
             if !retry.left.is(self.left_of(txn, &likeness.subjects).await?) {
                 return Ok(Standing::Overtaken);
@@ -169,20 +193,39 @@ impl EditNotes {
         if rebuilt.is_some_and(|at| age > txn.now().saturating_sub(at) + LATE_AFTER) {
             return Ok(Standing::Overtaken);
         }
-        Ok(if excused.is_empty() { Standing::New } else { Standing::Excused(excused) })
+        Ok(if excused.is_empty() { Standing::New } else { self.excuse(signed, excused) })
+    }
+
+    /// Two calls must not share a version, since either may remove its own. So one that can get its own by
+    /// trying again has to. A first try isn't carried out, as some clients give each try another ID.
+    fn excuse(&self, signed: Signed, subjects: Vec<Note>) -> Standing {
+        match self.try_number() {
+            _ if !self.makes_version => Standing::Excused(subjects),
+            None if signed.age > LATE_AFTER => Standing::Excused(subjects),
+            None | Some(1) => Standing::Overtaken,
+            Some(_) => Standing::New,
+        }
+    }
+
+    fn try_number(&self) -> Option<u32> {
+        Some(self.requester.order?.attempt?.number)
     }
 
     async fn is_overtaken(&self, txn: &mut Txn) -> Result<bool> {
         let Some(Order { since, leeway, worked_for, .. }) = self.requester.order else {
             return Ok(false);
         };
+        let is_held_up = txn.now() > since.issued() + Order::MOST_LEEWAY;
+        // A command has no leeway, so tags that change all the time would keep its put out.
+        let is_starving = self.brings_other_bytes && !is_held_up && self.try_number() > Some(2);
         for note in self.subjects.all_undone() {
+            let may_pass = is_starving && !self.subjects.undone.contains(&note);
+            let leeway = if may_pass { Order::MOST_LEEWAY } else { leeway };
             if has_been_edited(txn, note, since.issued(), leeway).await? {
                 return Ok(true);
             }
         }
         if self.prospect == Prospect::Open {
-            let is_held_up = txn.now() > since.issued() + Order::MOST_LEEWAY;
             let leeway = if is_held_up { Duration::ZERO } else { Order::MOST_LEEWAY };
             for &note in &self.subjects.polled {
                 if has_been_edited(txn, note, since.issued(), leeway).await? {
@@ -322,6 +365,17 @@ impl EditNotes {
         }
         Ok(())
     }
+}
+
+fn with_condition(like: &Likeness, expect: &Expect) -> Option<Likeness> {
+    let condition = match expect {
+        Expect::Anything | Expect::NoOther => return None,
+        Expect::Nothing => "nothing".into(),
+        Expect::Something => "something".into(),
+        Expect::Etag(etag) => format!("etag {etag}"),
+    };
+    let note = Note(blake3::keyed_hash(&like.note.0, condition.as_bytes()).into());
+    Some(Likeness { note, thing: like.thing, subjects: like.subjects.clone() })
 }
 
 /// A leeway is meant as real time, so it holds only where the ledger's clock has been seen to run.

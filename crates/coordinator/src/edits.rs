@@ -104,6 +104,9 @@ impl Decide for CommitBlob {
 
     async fn survey(&self, txn: &mut Txn, notes: &mut EditNotes) -> Result<()> {
         let Reference::Name(naming) = &self.reference else { return Ok(()) };
+        notes.makes_version = txn.versioning(&naming.name.bucket).await?.is_enabled();
+        notes.brings_other_bytes = naming.copy_of.is_none()
+            && txn.object(&naming.name).await?.is_none_or(|(it, _)| it.blob != self.id);
         if let Expect::Anything = naming.expect {
             return Ok(());
         }
@@ -127,6 +130,7 @@ impl Decide for CommitBlob {
         }
         let retrys = committed(txn, false, Some(object.clone()), naming.original);
         let answer = self.repeat(txn, retrys).await?;
+        txn.count_as_sent_in(&naming.name, naming.object.began_in).await?;
         let Name { bucket, key } = &naming.name;
         txn.note(Note::of_version(bucket, key, object.version()), &Edited::barrier(txn));
         upload.into_iter().for_each(|it| txn.note(Note::of_completed(it, &naming.name), &object));
@@ -172,6 +176,7 @@ impl Decide for CommitBlob {
                 None
             }
             Reference::Name(naming) if kept.is_some() => {
+                txn.count_as_sent_in(&naming.name, naming.object.began_in).await?;
                 txn.record_as_unchanged(&naming.name).await.map(|()| kept)?
             }
             Reference::Name(naming) => {
@@ -461,6 +466,8 @@ impl Decide for DeleteObjects {
     }
 
     async fn survey(&self, txn: &mut Txn, notes: &mut EditNotes) -> Result<()> {
+        notes.makes_version = self.keys.iter().any(|it| it.version.is_none())
+            && txn.versioning(&self.bucket).await?.is_enabled();
         for KeyToDelete { key, version, .. } in self.keys.iter().take(DeleteObjects::MOST_KEYS) {
             let name = Name { bucket: self.bucket.clone(), key: key.clone() };
             if let Some(VersionName::Id(id)) = *version

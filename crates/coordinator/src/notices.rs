@@ -9,7 +9,7 @@ use protocol::catalog::*;
 use crate::{
     Coordinator,
     catalog::Reply,
-    edit_notes::{EditNotes, Prospect, Written},
+    edit_notes::{EditNotes, Written},
     edits::{Decide, edit_current_version},
     idempotency::Guard,
     tries::Try,
@@ -32,7 +32,7 @@ impl Coordinator {
         ]);
         // They are the refused write's. This edit undoes nothing, so none overtakes it.
         let mut notes = std::mem::take(&mut guard.notes);
-        notes.prospect = Prospect::RefusedAtOnce;
+        notes.refuse_at_once();
         let refusal = self.consult(prefetches, move |txn| {
             guard.apply_once(txn, move |txn| refuse(txn, name, unmet, call, notes).boxed()).boxed()
         });
@@ -77,6 +77,8 @@ impl Decide for ConfirmObject {
             return Err(CatalogError::Unexpected.into());
         }
         txn.refuse_if_given_up(self.blob).await?;
+        let now = txn.changes();
+        txn.count_as_sent_in(&self.name, now).await?;
         txn.record_as_unchanged(&self.name).await.map(|()| object)
     }
 }

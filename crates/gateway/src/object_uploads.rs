@@ -226,7 +226,13 @@ pub async fn name_blob(
             "Shardtide-Began must be from GET /v1/since",
         ))
     });
-    let began_in = began_in.transpose()?.map(|it| write.start.began_in.min(CommitNumber(it)));
+    // No upload began after its last request. If that may have waited, nothing says when it was.
+    let began_in = match (began_in.transpose()?, write.start.began_in) {
+        (Some(_), CommitNumber(0)) if parts.is_none() => {
+            return Err(Denied(CatalogError::Overtaken).into());
+        }
+        (given, latest) => given.map(|it| latest.min(CommitNumber(it))),
+    };
     let outcome = match parts {
         Some(parts) => {
             // For zero the ledger takes the upload's.
@@ -310,7 +316,7 @@ async fn name_parts(adder: &Adder, write: &ObjectWrite, parts: u32) -> client::R
     }
 }
 
-/// With `began_in` it ends an upload whose parts another has taken.
+/// With `began_in` it ends an upload that has no parts: it needed none, or another has taken them.
 async fn name_existing(
     client: &Arc<Client>,
     write: &mut ObjectWrite,
@@ -325,7 +331,9 @@ async fn name_existing(
     let is_as_asked = |it: &Object| write.new.etag.as_ref().is_none_or(|etag| *etag == it.etag);
     let current = write.current(client).await?;
     if let Some(began_in) = began_in {
-        if current.as_ref().is_some_and(|it| it.0.supersedes(id, began_in)) {
+        // This upload may have committed nothing, and then a later one has the same number.
+        let before = CommitNumber(began_in.0.saturating_sub(1));
+        if current.as_ref().is_some_and(|it| it.0.supersedes(id, before)) {
             return Err(CatalogError::Superseded.into());
         }
         write.start.began_in = began_in;
@@ -334,7 +342,8 @@ async fn name_existing(
         // Only its attributes change, so it keeps its ETag, its checksum and its parts.
         Some((same, attributes)) => {
             write.attributes.parts = attributes.parts;
-            Object { modified: write.modified(), multipart: None, ..same }
+            let began_in = write.start.began_in;
+            Object { modified: write.modified(), multipart: None, began_in, ..same }
         }
         None if !write.wants_md5(blob.size) => write.object(client, blob.size, None).await?,
         None => {

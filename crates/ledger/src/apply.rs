@@ -5,7 +5,7 @@
 //! the record of edits, with its event, so no change can be left out of that.
 
 use protocol::{
-    ContentId,
+    CommitNumber, ContentId,
     catalog::{Attributes, Name, Note, Object, Version},
     edits::Outcome,
 };
@@ -99,6 +99,18 @@ impl Txn {
         }
         self.record(outcome);
         self.record_event(event);
+        Ok(())
+    }
+
+    /// For a put that is confirmed with the object that its key has. No upload that began earlier may replace
+    /// that now. It is not in the record of edits, so a rebuild has it only from its backup.
+    pub async fn count_as_sent_in(&mut self, name: &Name, began_in: CommitNumber) -> Result<()> {
+        if let Some((object, attributes)) = self.object(name).await?
+            && object.began_in < began_in
+        {
+            self.remove_object(name).await?;
+            self.insert_object(name, &Object { began_in, ..object }, &attributes);
+        }
         Ok(())
     }
 

@@ -1,6 +1,9 @@
 //! Putting, copying and deleting objects.
 
-use std::{collections::BTreeMap, time::UNIX_EPOCH};
+use std::{
+    collections::{BTreeMap, BTreeSet},
+    time::UNIX_EPOCH,
+};
 
 use axum::http::HeaderMap;
 use protocol::catalog::{
@@ -307,7 +310,7 @@ impl Archive {
                 bypass_governance,
             })
         };
-        let batches = batches_of(&keys, self.client.has_version(ClusterVersion::V12)?);
+        let batches = batches_of(&keys);
         let answers = in_batches(&keys, &batches, delete).await?;
         let answers = BTreeMap::from_iter(batches.concat().into_iter().zip(answers));
         let mut answers = answers.into_values();
@@ -365,24 +368,22 @@ fn copied(
     )
 }
 
-/// Each edit's keys, by their places in the request. A deletion by name would be overtaken by an earlier
-/// edit that has its key, so then those go first. Tries must group alike, and version 11 doesn't regroup.
-fn batches_of(keys: &[KeyToDelete], may_regroup: bool) -> Vec<Vec<usize>> {
-    const MOST: usize = DeleteObjects::MOST_KEYS;
-    let has_id = |nth: usize| matches!(keys[nth].version, Some(VersionName::Id(_)));
-    let follows_own =
-        |nth: usize| keys[..nth / MOST * MOST].iter().any(|it| it.key == keys[nth].key);
-    let mut places = Vec::from_iter(0..keys.len());
-    if !may_regroup || places.iter().all(|&nth| has_id(nth) || !follows_own(nth)) {
-        return places.chunks(MOST).map(Vec::from).collect();
-    }
-    places.sort_by_key(|&nth| (&keys[nth].key, has_id(nth)));
-    let mut batches: Vec<Vec<usize>> = vec![];
-    for run in places.chunk_by(|&a, &b| keys[a].key == keys[b].key).flat_map(|it| it.chunks(MOST)) {
-        match batches.last_mut().filter(|last| last.len() + run.len() <= MOST) {
-            Some(last) => last.extend(run),
-            None => batches.push(run.into()),
-        }
+/// Each edit's keys, by their places in the request. A call is noted under those, so every release has to group
+/// them alike. But an edit that deletes a key by name goes before the others of that key, which would overtake it.
+fn batches_of(keys: &[KeyToDelete]) -> Vec<Vec<usize>> {
+    let places = Vec::from_iter(0..keys.len());
+    let (mut waiting, mut batches) =
+        (Vec::from_iter(places.chunks(DeleteObjects::MOST_KEYS)), vec![]);
+    while !waiting.is_empty() {
+        let overtakes_none = |batch: &&[usize]| {
+            let own = BTreeSet::from_iter(batch.iter().map(|&nth| &keys[nth].key));
+            let others = waiting.iter().filter(|it| *it != batch).copied().flatten();
+            others
+                .map(|&nth| &keys[nth])
+                .all(|it| matches!(it.version, Some(VersionName::Id(_))) || !own.contains(&it.key))
+        };
+        let next = waiting.iter().position(overtakes_none).unwrap_or(0);
+        batches.push(waiting.remove(next).into());
     }
     batches
 }
@@ -426,6 +427,13 @@ fn doomed(bucket: &str, object: &ObjectIdentifier) -> Result<KeyToDelete> {
 #[cfg(test)]
 mod tests {
     use super::*;
+
+    #[test]
+    fn a_batch_delete_is_grouped_as_every_release_groups_it() {
+        let keys = (0..150).chain([0]).map(|it| (format!("cut-{it}"), Expect::Anything));
+        let DeleteObjects { keys, .. } = DeleteObjects::of("reels".into(), keys.collect());
+        assert_eq!(batches_of(&keys), [Vec::from_iter(0..100), Vec::from_iter(100..151)]);
+    }
 
     #[tokio::test]
     async fn a_batch_delete_that_is_refused_midway_says_which_keys_have_gone() {

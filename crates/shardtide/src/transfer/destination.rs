@@ -85,6 +85,7 @@ impl OpenDestination<'_> {
             let object = NewObject { key: key.into(), id, attributes, etag: None, modified: None };
             Some((self.bucket, object))
         };
+        let began = upload.begin().await?;
         // Attributes are written back only if nothing has been edited since before they were read.
         let mut as_of = None;
         for _ in 0..MOST_LOOKUPS {
@@ -92,7 +93,11 @@ impl OpenDestination<'_> {
             let same = match found {
                 Some(found) if found.summary.id == id => found,
                 Some(_) if !self.may_overwrite => bail!(CatalogError::MayNotOverwrite),
-                _ => return Upload { object: object(attributes_for(key)), ..upload }.save().await,
+                _ => {
+                    return Upload { object: object(attributes_for(key)), ..upload }
+                        .save_begun(began)
+                        .await;
+                }
             };
             let is_dated = modified.is_none() || mtime::get(&same.attributes) == modified;
             let known = safe_copy(api, id).await?;
@@ -102,7 +107,7 @@ impl OpenDestination<'_> {
                 }
             } else if let Some(api) = &as_of {
                 match (Upload { api, object: object(same.attributes), ..upload.clone() })
-                    .save_given(known)
+                    .save_given(known, began)
                     .await
                 {
                     Err(error) if is_overtaken(&error) => {}

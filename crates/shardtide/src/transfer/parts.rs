@@ -23,11 +23,11 @@ fn part_len(file_size: u64, fills_a_stripe: NonZeroU64) -> u64 {
     file_size.div_ceil(Multipart::MOST_PARTS.into()).next_multiple_of(fills_a_stripe.get())
 }
 
-pub async fn upload(upload: &Upload<'_>) -> Result<Uploaded> {
+pub async fn upload(upload: &Upload<'_>, began: Option<Since>) -> Result<Uploaded> {
     // However often it starts again, it is older than any upload of its key that begins from now on.
     let began = match upload.object {
-        Some(_) => Some(upload.api.get("/v1/since").await?),
-        None => None,
+        Some(_) if began.is_none() => Some(upload.api.get("/v1/since").await?),
+        _ => began,
     };
     let outcome = match resume(upload, began).await {
         // Some parts were lost while the others were being sent.

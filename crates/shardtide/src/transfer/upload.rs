@@ -73,6 +73,19 @@ pub struct Uploaded {
 
 impl Upload<'_> {
     pub async fn save(&self) -> Result<Uploaded> {
+        self.save_begun(None).await
+    }
+
+    /// However often a large file starts again, it is older than any upload of its key that begins from now on.
+    pub async fn begin(&self) -> Result<Option<Since>> {
+        match self.size {
+            ..=MOST_IN_ONE_REQUEST => Ok(None),
+            _ => self.api.get("/v1/since").await.map(Some),
+        }
+    }
+
+    /// Takes the answer of [`Upload::begin`].
+    pub async fn save_begun(&self, began: Option<Since>) -> Result<Uploaded> {
         let known = match self.size {
             ..=TINY => None,
             // If that can't be told, sending it is no loss.
@@ -81,24 +94,28 @@ impl Upload<'_> {
             }
             _ => safe_copy(self.api, self.id).await?,
         };
-        self.save_given(known).await
+        self.save_given(known, began).await
     }
 
     /// Takes the answer of [`safe_copy`].
-    pub async fn save_given(&self, known: Option<Certificate>) -> Result<Uploaded> {
-        if let Some(uploaded) = self.refer_to(known, None).await? {
+    pub async fn save_given(
+        &self,
+        known: Option<Certificate>,
+        began: Option<Since>,
+    ) -> Result<Uploaded> {
+        if let Some(uploaded) = self.refer_to(known, began).await? {
             return Ok(uploaded);
         }
         let Some((bucket, object)) = &self.object else {
             if self.size > MOST_IN_ONE_REQUEST {
-                return parts::upload(self).await;
+                return parts::upload(self, None).await;
             }
             let path = format!("/v1/blobs/{}", self.id);
             return self.held(self.send_whole(|to| to.request(Method::PUT, &path)).await?);
         };
         let (header, tries) = (BASE64_STANDARD.encode(serde_json::to_vec(object)?), Tries::new());
         if self.size > MOST_IN_ONE_REQUEST || header.len() > MOST_IN_A_HEADER {
-            return parts::upload(self).await;
+            return parts::upload(self, began).await;
         }
         let request = |to: &Gateway| {
             tries

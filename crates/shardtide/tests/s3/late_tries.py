@@ -164,6 +164,15 @@ class Refusals(unittest.TestCase):
         take = lambda n: s3("PUT", path, "x" * n, {"if-none-match": "*"})(now, sdk).status
         self.assertEqual([take(n) for n in (1, 2, 3)], [200, 412, 412])
 
+    def test_a_poll_is_taken_for_the_retry_only_of_a_write_with_its_condition(self):
+        key = Key(make_bucket())
+        self.assertEqual(key.put_if_absent("a")().status, 412)
+        self.assertEqual(key.put_if_match("b")(ago(30)).status, 200)
+        key = Key(key.bucket)
+        self.assertEqual(key.put_if_absent("a")().status, 412)
+        must(key.delete(""))
+        self.assertEqual(key.put_if_absent("a")(ago(30)).status, 503)
+
     def test_a_removal_that_a_hold_refused_does_not_follow_its_lifting(self):
         key = Key(make_bucket("locked"))
         must(key.hold("on"))
@@ -190,7 +199,21 @@ class Excused(unittest.TestCase):
             version, before = must(edit).headers["x-amz-version-id"], key.state()
             self.assertEqual((edit(ago(30)).headers["x-amz-version-id"], key.state()), (version, before))
 
-    def test_nor_does_it_drop_the_null_version(self):
+    def test_two_calls_do_not_share_a_version(self):
+        key = Key(make_bucket("versioned"))
+        for edit in key.put("new"), key.copy("1"), key.delete(""):
+            others, call = must(edit).headers["x-amz-version-id"], uuid.uuid4().hex
+            first, second = (edit(ago(30), numbered(call, number)) for number in (1, 2))
+            self.assertEqual((first.status, second.status < 300), (503, True))
+            self.assertNotEqual(second.headers["x-amz-version-id"], others)
+
+    def test_no_older_upload_completes_over_a_put_that_found_its_bytes_there(self):
+        for put in adder(), lambda path, body: s3("PUT", path, body)(ago(30)).status:
+            key = Key(make_bucket())
+            older = key.complete("draft")
+            self.assertEqual((put(key.path, OLD), answered(older).status), (200, 400))
+
+    def test_a_late_try_does_not_drop_the_null_version(self):
         key = Key(make_bucket())
         must(versioning(key.bucket, "Enabled"))
         must(key.put("new"))
@@ -309,6 +332,21 @@ class PutTo(unittest.TestCase):
         self.assertEqual((done.returncode, read(self.key.path)), (1, "master"))
         self.assertIn("began later", done.stderr)
         self.assertEqual(self.put().returncode, 0)
+
+    def test_no_older_upload_completes_over_a_file_that_it_found_saved(self):
+        self.file.write_bytes(OLD)
+        for what in "dated", "skipped":
+            older = self.key.complete("draft")
+            self.assertEqual((self.put().returncode, answered(older).status), (0, 400), what)
+
+    def test_one_of_known_bytes_that_is_overtaken_fails_too(self):
+        for known_as in "elsewhere", self.key.key:
+            self.file.write_bytes(os.urandom(25_000_000))
+            self.assertEqual(self.put(key=known_as).returncode, 0)
+            os.utime(self.file, (1e9, 1e9))
+            done = self.put_with(lambda send: must(self.key.put("master")) and send())
+            self.assertEqual((done.returncode, "began later" in done.stderr), (1, True), done.stderr)
+            self.assertEqual((read(self.key.path), self.put().returncode), ("master", 0))
 
     def test_one_that_is_resumed_begins_anew(self):
         self.file.write_bytes(os.urandom(25_000_000))

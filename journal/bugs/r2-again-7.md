@@ -1,4 +1,4 @@
-# again-7: changes of a key's tags keep `put --to` out (open)
+# r2-again-7: changes of a key's tags keep `put --to` out
 
 **Found by** an independent test of the order of edits, on f0fe6601. It came with the fixes of the order of edits: a807bacb doesn't have it.
 
@@ -9,6 +9,8 @@
 **Cause.** `Subjects::replace` (`protocol/src/catalog/order.rs`) now lets a change of tags or locks overtake a put. A command sends `Shardtide-Since`, for which `ConflictRetries::order` (`client/src/order.rs`) gives no leeway.
 So every try fails if the tags change within the time that it takes. By reading, so does a completion on which its gateway works for over 8 s.
 
-**Suggested fix.** Let changes of tags stop only an edit that has been held up for longer than the most leeway, as polls do.
+**Fix.** From its third try, a put of other bytes passes changes of tags and locks, unless it has been on its way for over 3.2 s. Its ID still keeps it out once its call has been answered. A put whose every try takes longer than that is still kept out: it can't be told from one that was held up ([undo-9](undo-9.md)).
 
 **Test.** [changes-of-a-keys-tags-keep-put-to-out.py](../../tests/regression/retries/changes-of-a-keys-tags-keep-put-to-out.py).
+
+**Cost.** None.

@@ -1,4 +1,4 @@
-# again-6: a batch delete that is retried across `upgrade --finish` deletes a later master (open)
+# r2-again-6: a batch delete that is retried across `upgrade --finish` deletes a later master
 
 **Found by** an independent test of the order of edits, on f0fe6601. It came with the fixes of the order of edits: a807bacb doesn't have it.
 
@@ -8,6 +8,8 @@
 
 **Cause.** `batches_of` (`s3/src/write.rs`) groups such a request's keys in one way below version 12, and in another from then on. A call's notes are stored under its batches' keys, so the retry finds none.
 
-**Suggested fix.** Group alike at every version, and keep a batch from overtaking itself in another way. Or regroup only a first try, and note under the call's ID that it was regrouped.
+**Fix.** Keys are grouped as in 0.2.0 again, at every version. For [edges-8](edges-8.md) only the order of the groups changes, which no note depends on.
 
-**Test.** [a-batch-delete-that-is-retried-across-the-finish-deletes-a-later-master.py](../../tests/regression/upgrading/a-batch-delete-that-is-retried-across-the-finish-deletes-a-later-master.py). It needs a807bacb in `$OLD_SHARDTIDE`.
+**Test.** `a_batch_delete_is_grouped_as_every_release_groups_it`, in [write.rs](../../crates/s3/src/write.rs), and [a-batch-delete-that-is-retried-across-the-finish-deletes-a-later-master.py](../../tests/regression/upgrading/a-batch-delete-that-is-retried-across-the-finish-deletes-a-later-master.py). It needs a807bacb in `$OLD_SHARDTIDE`.
+
+**Cost.** A list that deletes one key by name in two of its hundreds can overtake itself again, as in 0.2.0. That only refuses keys.
