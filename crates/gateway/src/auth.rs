@@ -83,32 +83,20 @@ impl<R> Bearer<R> {
 
     /// A scoped token must hold the blob, or cover a name of it. It doesn't learn whether any other exists.
     pub async fn for_blob(&self, id: ContentId) -> Opened<'_> {
-        self.open_blob(id, Purpose::Other).await
-    }
-
-    /// The same for a read of its bytes, which goes on while the ledger is away.
-    pub async fn for_read(&self, id: ContentId) -> Opened<'_> {
-        self.open_blob(id, Purpose::Read).await
+        self.open_blob(id, false).await
     }
 
     /// The same for a hold, which may also undo the token's own drop.
     pub async fn for_hold(&self, id: ContentId) -> Opened<'_> {
-        self.open_blob(id, Purpose::Hold).await
+        self.open_blob(id, true).await
     }
 
-    async fn open_blob(&self, id: ContentId, purpose: Purpose) -> Opened<'_> {
+    async fn open_blob(&self, id: ContentId, is_to_restore: bool) -> Opened<'_> {
         if !self.grant.is_scoped() {
             return Ok(&self.gateway);
         }
         let Grant { name: holder, scopes, .. } = self.grant.clone();
-        let is_to_restore = matches!(purpose, Purpose::Hold);
-        let (client, question) =
-            (&self.gateway.client, FindInScope { id, holder, scopes, is_to_restore });
-        let found = match purpose {
-            Purpose::Read => client.find_in_scope(&question).await,
-            Purpose::Hold | Purpose::Other => client.ask(&question).await,
-        };
-        match found {
+        match self.gateway.client.ask(&FindInScope { id, holder, scopes, is_to_restore }).await {
             Err(client::Error::Denied(CatalogError::NoSuchBlob)) => self.open_if(false),
             found => Ok(found.map(|()| &self.gateway)?),
         }
@@ -123,13 +111,6 @@ impl<R> Bearer<R> {
         let refusal = || Problem::new(StatusCode::FORBIDDEN, self.grant.refusal());
         is_covered.then_some(&*self.gateway).ok_or_else(refusal)
     }
-}
-
-/// What a request wants of a blob.
-enum Purpose {
-    Read,
-    Hold,
-    Other,
 }
 
 impl<R: Needs> FromRequestParts<Guarded> for Bearer<R> {

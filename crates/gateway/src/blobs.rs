@@ -157,7 +157,7 @@ pub async fn get(
     method: Method,
     headers: HeaderMap,
 ) -> Result<Response, Problem> {
-    let gateway = reader.for_read(id).await?;
+    let gateway = reader.for_blob(id).await?;
     if method == Method::GET {
         gateway.client.screen(Transfer::Read)?;
     }
