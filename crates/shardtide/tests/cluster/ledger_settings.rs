@@ -54,6 +54,15 @@ fn no_upload_is_confirmed_on_several_servers_without_a_synchronous_standby() {
 
 #[test]
 fn nor_while_any_standby_may_confirm_a_commit_for_a_server_of_patronis() {
+    refuses_under_patroni("*");
+}
+
+#[test]
+fn nor_while_patronis_quorum_is_of_any_standby() {
+    refuses_under_patroni("ANY 1 (*)");
+}
+
+fn refuses_under_patroni(any_standby: &str) {
     let as_patroni =
         "-c cluster_name=a -c hot_standby=on -c wal_log_hints=on -c track_commit_timestamp=off";
     let primary = Postgres::start_with(as_patroni);
@@ -63,7 +72,7 @@ fn nor_while_any_standby_may_confirm_a_commit_for_a_server_of_patronis() {
         Some(psql(&primary.url(), names)).filter(|it| !it.is_empty())
     });
     let url = Postgres::url_of(&[primary.dir(), standby.dir()]);
-    refuses_only_uploads(&primary, &url, "synchronous_standby_names", [&name, "*"]);
+    refuses_only_uploads(&primary, &url, "synchronous_standby_names", [&name, any_standby]);
 }
 
 #[test]
