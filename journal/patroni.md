@@ -24,6 +24,19 @@ Debian 12's Patroni, 3.0.2, loses commits in three ways: [failover-1](bugs/failo
 
 A primary with only its PostgreSQL's port cut keeps the lead, so uploads wait until that is mended.
 
+## How far behind a standby may be
+
+Patroni promotes nobody who is over 1 MB short of the primary's last position in etcd. That can't tell an old disk from WAL that was never confirmed.
+
+| option | |
+| --- | --- |
+| the limit alone | no failover in a burst of WAL: [failover-11](bugs/failover-11.md) |
+| no limit | an old disk erases commits: [standby-2](bugs/standby-2.md) |
+| a `pre_promote` script | only read. Patroni takes the lead and updates its record of who may be promoted before it runs the script, so a refusal might shut the old primary out too |
+| **the limit, with one exception** | chosen, since if it fails the ledger only stays down |
+
+The exception is in `machine/ledger/lag.rs`. When a standby's PostgreSQL starts, `fleet up` notes the primary's position. It does so again if it has missed over five of the primary's reports. Once the standby has reached that position, its disk isn't old. If there is then no leader, and it is the synchronous one, it lowers the position in etcd to its own.
+
 ## What failed
 
 - **In the first run a standby stayed "starting"** after SIGTERM to all its processes. Its log wasn't kept, and a second try passed. The guess is a smart shutdown that never ended, so `fleet up` now ends one after 11 s. The standbys' figures are from the run after that, which doesn't show that the guess is right.

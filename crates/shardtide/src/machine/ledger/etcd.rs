@@ -4,6 +4,7 @@
 //! has lost its disk: under its old identity it could vote twice.
 
 use anyhow::{Context, Result, ensure};
+use base64::prelude::{BASE64_STANDARD, Engine};
 use futures::future::select_ok;
 use reqwest::Url;
 use serde::{Deserialize, de::DeserializeOwned};
@@ -23,6 +24,12 @@ use crate::{
 pub struct Etcd<'a> {
     pub machine: &'a Machine,
     pub access: &'a Access,
+}
+
+pub struct Entry {
+    pub value: Value,
+    /// How often it has been written.
+    pub version: u64,
 }
 
 #[derive(Deserialize)]
@@ -61,10 +68,38 @@ impl Etcd<'_> {
     }
 
     pub async fn has_key(&self, key: &str) -> Result<bool> {
-        use base64::prelude::{BASE64_STANDARD, Engine};
+        Ok(!self.find(key).await?.is_null())
+    }
+
+    /// Fails unless the key is there, and holds JSON.
+    pub async fn read(&self, key: &str) -> Result<Entry> {
+        let found = self.find(key).await?;
+        let field = |name: &str| found[name].as_str().with_context(|| format!("etcd has no {key}"));
+        let value = serde_json::from_slice(&BASE64_STANDARD.decode(field("value")?)?)?;
+        Ok(Entry { value, version: field("version")?.parse()? })
+    }
+
+    /// Writes only if these keys have these versions, and says whether they had. An absent one has 0.
+    pub async fn write_if(
+        &self,
+        versions: &[(&str, u64)],
+        key: &str,
+        value: &Value,
+    ) -> Result<bool> {
+        let encode = |text: &str| BASE64_STANDARD.encode(text);
+        let compare = Vec::from_iter(versions.iter().map(|(key, version)| {
+            json!({ "key": encode(key), "target": "VERSION", "result": "EQUAL", "version": version })
+        }));
+        let put = json!({ "key": encode(key), "value": encode(&value.to_string()) });
+        let txn = json!({ "compare": compare, "success": [{ "request_put": put }] });
+        let answer: Value = self.call(&self.machine.host.name, "kv/txn", txn).await?;
+        Ok(answer["succeeded"] == true)
+    }
+
+    async fn find(&self, key: &str) -> Result<Value> {
         let range = json!({ "key": BASE64_STANDARD.encode(key) });
         let found: Value = self.call(&self.machine.host.name, "kv/range", range).await?;
-        Ok(found.get("kvs").is_some())
+        Ok(found["kvs"][0].clone())
     }
 
     async fn call<T: DeserializeOwned>(&self, host: &str, path: &str, body: Value) -> Result<T> {

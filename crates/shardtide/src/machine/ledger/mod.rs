@@ -6,6 +6,7 @@ mod directory;
 mod etcd;
 mod founding;
 mod health;
+mod lag;
 mod patroni;
 
 use futures::future::join;

@@ -3,14 +3,14 @@
 use std::{path::PathBuf, sync::Arc, time::Duration};
 
 use anyhow::{Context, Result, ensure};
-use reqwest::Method;
+use reqwest::{Method, Response};
 use serde_json::{Value, json};
 use tokio::{process::Command, sync::Notify, time::sleep};
 use tokio_util::sync::CancellationToken;
 
 use super::{
     Access, ETCD_PORT, FOLDER, PATRONI_PORT, POSTGRES, access::postgres_programs,
-    directory::Directory, etcd::Etcd, founding,
+    directory::Directory, etcd::Etcd, founding, lag,
 };
 use crate::{
     log_queue::log,
@@ -24,10 +24,6 @@ use crate::{
 /// Earlier ones let a deposed primary take the lead back, or forget the synchronous standby when
 /// they restart (`journal/patroni.md`).
 const OLDEST_SAFE: [u32; 3] = [4, 0, 6];
-
-/// In bytes. Strict mode promotes only a standby that has every confirmed commit, so a limit would
-/// only keep the ledger down. Without strict mode this would lose commits.
-const ANY_LAG: u64 = 1 << 50;
 
 pub struct Patroni<'a> {
     machine: &'a Machine,
@@ -59,9 +55,11 @@ impl<'a> Patroni<'a> {
             !line.contains("INFO: no action.")
                 && !line.contains("could not receive data from client")
         };
+        let name = server_name(&self.machine.host.name);
         let chores = async {
             tokio::join!(
                 self.require_standby(),
+                lag::excuse(etcd, &name, || self.server()),
                 self.copy_anew_when(&stranded),
                 self.finish_stop_when(&stopping)
             )
@@ -76,6 +74,10 @@ impl<'a> Patroni<'a> {
         self.call(Method::GET, "liveness", Value::Null).await.is_ok()
     }
 
+    async fn server(&self) -> Result<Value> {
+        Ok(self.call(Method::GET, "patroni", Value::Null).await?.json().await?)
+    }
+
     fn has_standbys(&self) -> bool {
         self.machine.hosts.with(Role::Ledger).count() > 1
     }
@@ -87,9 +89,7 @@ impl<'a> Patroni<'a> {
         check_version(&version.context("install shardtide-ledger")?)?;
         let directory = Directory { machine: self.machine, access: self.access };
         directory.tidy()?;
-        if !etcd.has_key("/service/shardtide/sync").await?
-            && !etcd.has_key("/service/shardtide/leader").await?
-        {
+        if !etcd.has_key(lag::SYNC).await? && !etcd.has_key(lag::LEADER).await? {
             if self.has_standbys() {
                 let servers = founding::ask_all(self.machine, self.access).await?;
                 let (founder, own) = (founding::founder(&servers)?, &self.machine.host.name);
@@ -108,12 +108,11 @@ impl<'a> Patroni<'a> {
         self.file.with_file_name("copy-standby.sh")
     }
 
-    async fn call(&self, method: Method, path: &str, body: Value) -> Result<()> {
+    async fn call(&self, method: Method, path: &str, body: Value) -> Result<Response> {
         let url = format!("https://{}:{PATRONI_PORT}/{path}", self.machine.host.name);
         let request = self.access.https.request(method, url);
         let answer = if body.is_null() { request } else { request.json(&body) }.send().await;
-        ensure!(answer.is_ok_and(|it| it.status().is_success()), "waiting for Patroni");
-        Ok(())
+        answer.ok().filter(|it| it.status().is_success()).context("waiting for Patroni")
     }
 
     /// What is under `bootstrap` never reaches a ledger that began with one server, or with an
@@ -123,7 +122,6 @@ impl<'a> Patroni<'a> {
             let strict = json!({
                 "synchronous_mode": true,
                 "synchronous_mode_strict": true,
-                "maximum_lag_on_failover": ANY_LAG,
                 // No WAL piles up for a standby that is away.
                 "member_slots_ttl": 0,
             });
