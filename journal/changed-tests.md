@@ -12,3 +12,5 @@ A test that fails may be replaced only if it was wrong, and only by one as stric
 | The link to a listing in [versioning.py](../crates/shardtide/tests/s3/versioning.py) | Yes, in its setup. It left the signature to boto3's default, version 2, which can't cover a listing's parameters. | Yes. Its subject is the order of versions and markers, and that assertion is the same. |
 | The model in [histories.rs](../crates/ledger/tests/histories.rs) | Yes. It demanded the draft after a purge ([back-1](bugs/back-1.md)), and a value that the key didn't have at `--since` ([back-3](bugs/back-3.md)). | As exact, with the same seeds, but less independent: its new rules restate the code's. The new test of every order of a purge has answers of its own, which makes up for some of that. The model lacks the limit of a minute, and nothing in the file crosses it. It also now demands back-1's cost: if a token withdraws a bad upload and at once removes the master, the bad upload comes back. There the old model was right. |
 | `Browser::click` in the [harness](../crates/shardtide/tests/cluster/harness/browser.rs) | It became wrong when the pages began to ignore a second click on one spot. Its clicks stand for deliberate ones. | Yes in its assertions. But moving the pointer first hides a guard that ignores too much. Only [clicks.rs](../crates/shardtide/tests/cluster/editors_page/clicks.rs) and other users of `click_at` can see that. |
+
+After this review, the exemption in the judge of turns was limited to hard disks.

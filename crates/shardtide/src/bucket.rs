@@ -181,6 +181,8 @@ impl Bucket {
         began: Option<Since>,
     ) -> Result<ObjectSummary> {
         let (body, tries) = (NameBlob { object: object.clone(), parts }, Tries::new());
+        // A gateway of release 0.2.0 doesn't say when.
+        let began = began.filter(|since| since.began != 0);
         let request = |to: &Gateway| {
             let request = tries.next(self.request(to, Method::POST, "/object").json(&body));
             began.iter().fold(request, |it, since| it.header(Since::BEGAN_HEADER, since.began))

@@ -154,7 +154,10 @@ async fn change(cluster: &Rc<Cluster>, earlier: &Fleet, rotten: &mut Vec<&Origin
     }
     let is_rotten = |it: &Original| it.places(&it.holder(cluster, &during)).is_empty();
     // A hard disk flushes its log from memory before it reads its turn, which leaves no rot to find.
-    in_turn.retain(|it| is_rotten(it) || found(it) != found_before[&it.slice]);
+    let is_on_flash = |it: &Original| {
+        it.holder(cluster, earlier).store().is_some_and(|it| it.kind() == store::DiskKind::Flash)
+    };
+    in_turn.retain(|it| is_on_flash(it) || is_rotten(it) || found(it) != found_before[&it.slice]);
     let (slices, leases): (BTreeSet<_>, BTreeSet<_>) =
         in_turn.iter().map(|it| (it.slice, it.lease())).unzip();
     let before = rotten.len();
