@@ -31,7 +31,7 @@ IDs in one row are the same bug. Those like `store-2` come from the reviews of t
 | [D10](D10.md) | open | A full node whose reserve another program has drained can't delete | `a_full_disk_whose_reserve_has_been_drained_can_still_be_emptied` | a fix failed the store's soak test; freeing a few blocks ends it |
 | [recovery-2d](recovery-2d.md) | open in part | A rebuild within f can be refused after a superseded change. Fixed for a finish, a rebuild and a new volume | `nor_does_it_once_its_change_has_been_superseded` | three fields in a node's identity |
 | [short-spare](short-spare.md) | open in part | A rebuild that may lack a blob keeps a stripe that no node can repair | `nor_is_one_after_a_rebuild_that_may_lack_a_blob` | a fix could lose what a later rebuild needs |
-| [recovery-14](recovery-14.md) | open in part | After a fork, a rebuild brings back a blob that the backup has as deleted | `a_fork_brings_back_no_blob_that_the_backup_has_as_deleted` | two lookups for each replayed hold or name |
+| [recovery-14](recovery-14.md) | fixed, but for one case | After a fork, a rebuild brings back a blob that the backup has as deleted | `a_fork_brings_back_no_blob_that_the_backup_has_as_deleted` | two lookups for each replayed hold or name |
 | | | **Fixed: lost or denied data** | | |
 | [recovery-2i](recovery-2i.md) | fixed | A rehearsed rebuild spoke for old disks in the 101st change after it | `a_rehearsed_rebuild_speaks_for_no_old_disk_once_the_real_ledger_has_its_epoch` | – |
 | [mark-1b](mark-1.md) | fixed | A node took a mark from before a rebuild until its first heartbeat was answered | `a_mark_from_before_a_rebuild_is_refused_before_the_first_heartbeat_too` | – |
@@ -608,3 +608,181 @@ IDs in one row are the same bug. Those like `store-2` come from the reviews of t
 | [B4](B4.md) | no promise broken | A rebuild brings back deleted and uncertified blobs, gives every blob a hold, and loses unfinished uploads | – | – |
 | [B5](B5.md) | no promise broken | A rebuild stops the whole fleet, for days at 40 PB by arithmetic | – | – |
 | [recovery-8e](recovery-8e.md) | no promise broken | S3 reads get 503 while over 2f shards of volume 0 are on dead newcomers | – | – |
+
+## Found in 0.2.0 and since
+
+Each page has the tests and the cost. The [README](../../README.md#known-issues) also lists the open ones that have no page yet.
+
+| ID | state | what |
+| --- | --- | --- |
+| [back-1](back-1.md) | partly fixed | after a purge, `undelete` brings back drafts |
+| [back-2](back-2.md) | partly fixed | `undelete` passes over a master that 0.2.0 has hidden |
+| [back-3](back-3.md) | fixed | `undelete --since` gives what the key didn't have then |
+| [backup-1](backup-1.md) | fixed | a stale copy's CreateBucket wiped a bucket's settings in a rebuild |
+| [backup-2](backup-2.md) | fixed | a second rebuild put a plain bucket under a lock for compliance |
+| [backup-3](backup-3.md) | fixed | a stale copy's lifecycle rule removed a current master |
+| [backup-4](backup-4.md) | fixed | lowering least-grace on a restored ledger undid the confirmed retention |
+| [backup-5](backup-5.md) | fixed | a put that froze with the old ledger replaced a later master |
+| [backup-6](backup-6.md) | fixed | a second rebuild enabled the lifecycle rules again |
+| [backup-7](backup-7.md) | fixed | with no backup, a rebuild dropped names and locks unasked |
+| [backup-8](backup-8.md) | fixed | the upgrade locked a fleet of 6b9345b out of its ledger |
+| [clicks-1](clicks-1.md) | fixed | Start the change gives a change another bound than its preview told |
+| [clicks-2](clicks-2.md) | fixed | a button stays dead for as long as an editor keeps clicking it |
+| [commit-1](commit-1.md) | fixed | a paused machine with the first nine nodes deleted a later master |
+| [commit-2](commit-2.md) | fixed | a pause went unnoticed if the nodes that told the time had stopped |
+| [commit-3](commit-3.md) | fixed | a step of one machine's clock made every gateway unready |
+| [commit-4](commit-4.md) | open | a scoped token read nothing while the ledger was down |
+| [commit-5](commit-5.md) | fixed | a change of metadata brought back tags that had been replaced |
+| [commit-6](commit-6.md) | fixed | a held-up delete passed later edits of its key |
+| [commit-7](commit-7.md) | fixed | a 412 said that a file was saved, of which the nodes had no mark |
+| [commit-8](commit-8.md) | fixed | a silent ledger stalled reads of known blobs, and got them refused |
+| [commit-9](commit-9.md) | fixed | a held-up delete removed what a later `put` had called saved |
+| [commit-10](commit-10.md) | fixed | after an outage, a coordinator's date passed for a pause |
+| [copy-1](copy-1.md) | fixed | a held-up removal of a version takes a restored master from the copy |
+| [copy-2](copy-2.md) | fixed | a copy with versioning shows a renamed master under no name |
+| [copy-3](copy-3.md) | fixed | `fsck`, `fixity` and `get -r` miss a file whose rename is undone by its versions |
+| [copy-4](copy-4.md) | fixed | CopyObject carries a false ETag onto the key that had it |
+| [copy-5](copy-5.md) | fixed | `get -r` takes an overwritten file for a moved one |
+| [copy-6](copy-6.md) | partly fixed | with scoped tokens, `mirror --delete` removes the last copy of a renamed file |
+| [copy-7](copy-7.md) | fixed | a loss under another prefix keeps a new master from the copy |
+| [csv-formula](csv-formula.md) | fixed | a spreadsheet could run a key of the fixity report |
+| [edges-1](edges-1.md) | fixed | a retry of AWS's SDK for PHP undoes a later write |
+| [edges-2](edges-2.md) | fixed | a confirmed event hold protects nothing |
+| [edges-3](edges-3.md) | fixed | a form with two files saves one, and succeeds |
+| [edges-4](edges-4.md) | fixed | a new scoped token undeletes an earlier owner's bucket |
+| [edges-5](edges-5.md) | fixed | `stat` names a key that has other bytes |
+| [edges-6](edges-6.md) | fixed | an escape that isn't UTF-8 names another key |
+| [edges-7](edges-7.md) | open | a hundred ordinary rules are `MalformedXML` |
+| [edges-8](edges-8.md) | fixed | a batch delete is overtaken by itself |
+| [failover-1](failover-1.md) | fixed | a primary that was paused took the lead back |
+| [failover-2](failover-2.md) | fixed | a primary that was cut off promoted itself over its successor |
+| [failover-3](failover-3.md) | fixed | stalled storage for backups froze `fleet up` |
+| [failover-4](failover-4.md) | fixed | no backup from before a new password could be restored |
+| [failover-5](failover-5.md) | fixed | after a clean stop, two standbys never started the ledger |
+| [failover-6](failover-6.md) | fixed | `shardtide-setup` started nothing on a machine with a failed disk |
+| [failover-7](failover-7.md) | fixed | `shardtide-setup` said "running" of roles that refused their settings |
+| [failover-8](failover-8.md) | fixed | a failover promoted a standby that lacked commits |
+| [failover-9](failover-9.md) | fixed | a standby that crashed while it was copied never came up |
+| [failover-10](failover-10.md) | fixed | the manual's restore failed on new machines |
+| [failover-11](failover-11.md) | fixed | no standby was promoted in a burst of WAL |
+| [failover-12](failover-12.md) | partly fixed | a rolling restart went on past a node that had not come back |
+| [failover-13](failover-13.md) | fixed | `status` was silent about a dead etcd |
+| [history-1](history-1.md) | fixed | a grace runs out while no gateway reaches the nodes |
+| [history-2](history-2.md) | fixed | a hidden version expires while its nodes are away |
+| [history-3](history-3.md) | fixed | SQLite built on a commit whose sync had failed |
+| [last-second](last-second.md) | fixed | an upload is certified though its stripes were lost just before its commit |
+| [merge-1](merge-1.md) | fixed | a rebuild undoes a least grace that was lowered during an upgrade |
+| [merge-2](merge-2.md) | partly fixed | a stale copy's deletion removes what a 412 has called saved |
+| [merge-3](merge-3.md) | partly fixed | until an upgrade is finished, a stale copy's deletion undoes a confirmed put |
+| [merge-4](merge-4.md) | partly fixed | a stale copy's completion undoes a confirmed abort |
+| [mirror-gaps](mirror-gaps.md) | fixed | `mirror --follow` misses what happens to the copy |
+| [moving-1](moving-1.md) | fixed | `mirror --delete` removes the last copy of a renamed file |
+| [moving-2](moving-2.md) | fixed | `put --to` took effect twice, over a newer write |
+| [moving-3](moving-3.md) | fixed | an older upload completed over a confirmed `put --to` |
+| [moving-4](moving-4.md) | partly fixed | an object is stored with other bytes' ETag |
+| [moving-5](moving-5.md) | fixed | `mirror` says "in step", though the ETag and the date differ |
+| [moving-6](moving-6.md) | fixed | `mirror --follow --delete` brings back an overwritten draft |
+| [moving-7](moving-7.md) | fixed | `get -r` exits with 0 for a skipped file that is not synced |
+| [moving-8](moving-8.md) | fixed | `get -r` changes the date of a file outside its folder |
+| [moving-9](moving-9.md) | fixed | on exFAT, `get -r` replaces a file of another name |
+| [moving-10](moving-10.md) | fixed | an overtaken `put --to` started again, and overwrote the later upload |
+| [moving-11](moving-11.md) | fixed | one false ETag keeps the mirror out of step for good |
+| [operator-1](operator-1.md) | fixed | a backup that turned up later lost its buckets' locks |
+| [operator-2](operator-2.md) | fixed | the fleet deleted the backup that a rebuild says to start over with |
+| [operator-3](operator-3.md) | fixed | after a rebuild, `undelete` sets a key's date back |
+| [operator-4](operator-4.md) | fixed | a long rebuild used up the grace of deleted objects |
+| [operator-5](operator-5.md) | fixed | a rebuild that started over kept the first one's stale settings |
+| [operator-6](operator-6.md) | fixed | the newest backup was that of a ledger that had come up empty |
+| [operator-7](operator-7.md) | fixed | the grace ran out while a restored ledger refused every request |
+| [page-1](page-1.md) | fixed | a double click on Replace also overwrote the next file |
+| [page-2](page-2.md) | fixed | a double click on Bring back also brought back the next file |
+| [page-3](page-3.md) | partly fixed | Add a folder saves a name with a backslash under another name |
+| [page-4](page-4.md) | fixed | a double click on an earlier version's Bring back left another version current |
+| [page-5](page-5.md) | fixed | an ended or out-of-scope token got only "403 Forbidden" |
+| [page-6](page-6.md) | fixed | a token with curly quotes locked the console's tab |
+| [page-7](page-7.md) | fixed | the console hid the margin from a scoped token |
+| [page-8](page-8.md) | fixed | an `add` token was told to resume another token's upload, and was then refused |
+| [page-9](page-9.md) | fixed | a file that changed during its upload was blamed on permissions |
+| [page-10](page-10.md) | fixed | a double click on Show more brought a deleted file back |
+| [page-11](page-11.md) | fixed | Download gave other bytes than the certificate beside it |
+| [page-12](page-12.md) | fixed | the same search missed a file that had arrived since |
+| [page-13](page-13.md) | fixed | Replace all overwrote conflicts that couldn't be seen |
+| [page-14](page-14.md) | fixed | Start the change could start another change than the one previewed |
+| [page-15](page-15.md) | fixed | at a phone's width, Deleted files had one letter a line |
+| [page-16](page-16.md) | fixed | some refusals were shown as raw codes |
+| [public-1](public-1.md) | fixed | forms with accented file names overwrote each other |
+| [public-2](public-2.md) | fixed | Terraform can't set a lifecycle rule |
+| [public-3](public-3.md) | fixed | a form whose size limit was text was refused |
+| [public-5](public-5.md) | fixed | a space in a file's name cancelled the form's redirect |
+| [public-6](public-6.md) | fixed | a slow put's lock outlasts its date |
+| [public-7](public-7.md) | fixed | a form's tag in CDATA is stored empty |
+| [public-8](public-8.md) | fixed | a token saved on Windows is reported as an outage |
+| [public-9](public-9.md) | fixed | `verify` denies a certificate that has a byte order mark |
+| [public-10](public-10.md) | fixed | an early SDK's legal hold is `MalformedXML` |
+| [public-11](public-11.md) | fixed | a token for `30M` lasted thirty months |
+| [r2-again-1](r2-again-1.md) | partly fixed | an older upload completes over a put that was excused |
+| [r2-again-2](r2-again-2.md) | partly fixed | an older upload completes over a file that `put` found saved |
+| [r2-again-3](r2-again-3.md) | fixed | polls of a lock file get its holder's renewals refused |
+| [r2-again-4](r2-again-4.md) | partly fixed | two calls of boto3 are given one version |
+| [r2-again-5](r2-again-5.md) | fixed | an overtaken `put --to` of known bytes overwrites the later upload |
+| [r2-again-6](r2-again-6.md) | partly fixed | a batch delete that is retried across `upgrade --finish` deletes a later master |
+| [r2-again-7](r2-again-7.md) | partly fixed | changes of a key's tags keep `put --to` out |
+| [r2-plan-1](r2-plan-1.md) | fixed | a plan rebuilds more than it says that nodes send |
+| [record-1](record-1.md) | fixed | `undelete` brings back tags that were replaced |
+| [record-2](record-2.md) | partly fixed | steps of two nodes' clocks added up to a pause |
+| [record-3](record-3.md) | fixed | delete markers come first in a page |
+| [record-4](record-4.md) | fixed | a put that got `NoSuchBucket` replaced a later master |
+| [record-5](record-5.md) | fixed | a second copy of a refused request took effect |
+| [record-6](record-6.md) | fixed | a conditional put that nginx repeated got 412, though it had taken effect |
+| [retry-after](retry-after.md) | fixed | the commands ignore `Retry-After` |
+| [sites-1](sites-1.md) | fixed | a held-up delete removes a restored master from the copy |
+| [sites-2](sites-2.md) | fixed | a second run puts a draft over the copy's master |
+| [sites-3](sites-3.md) | fixed | `mirror --delete` passes on an earlier bucket's deletions |
+| [sites-4](sites-4.md) | fixed | after a rebuild, `mirror --delete` empties keys that nobody left deleted |
+| [sites-5](sites-5.md) | fixed | each run brings a deleted, locked file back |
+| [sites-6](sites-6.md) | partly fixed | `fsck` of a bucket passes without reading a renamed file |
+| [sites-7](sites-7.md) | fixed | moving in failed for objects of another storage class |
+| [sites-8](sites-8.md) | fixed | in a suspended bucket, each overwrite restarts an old version's days |
+| [sites-9](sites-9.md) | fixed | `mirror` says "in step" without a renamed master |
+| [specs-1](specs-1.md) | fixed | a stalled log froze the gateway |
+| [specs-2](specs-2.md) | fixed | a coordinator without the ledger kept `ShardtideMarginGone` firing |
+| [specs-4](specs-4.md) | fixed | with a stalled log, `fleet up` restarted nothing |
+| [specs-5](specs-5.md) | fixed | an upload with no length was certified as an empty blob |
+| [standby-1](standby-1.md) | fixed | in an outage, a scoped token reads what has left its scope |
+| [standby-2](standby-2.md) | fixed | a standby with an old disk is promoted, and erases the others' commits |
+| [stress-4](stress-4.md) | fixed | a listing of uploads outgrew a frame, and got 400 |
+| [stress-7](stress-7.md) | fixed | a change of a small archive copied more than its plan said |
+| [stripes-4](stripes-4.md) | fixed | a node that was out of file descriptors panicked |
+| [third-look-1](third-look-1.md) | fixed | among old and new gateways, `put --to` fails as superseded |
+| [tokens-3](tokens-3.md) | fixed | a namesake token read an earlier token's upload |
+| [tokens-4](tokens-4.md) | fixed | refused puts of an `add` token stop an `undelete` |
+| [tokens-5](tokens-5.md) | partly fixed | a version 2 link for one folder listed the whole bucket |
+| [tokens-6](tokens-6.md) | fixed | after an upgrade an admin's token could delete for good |
+| [tokens-15](tokens-15.md) | fixed | a scoped token can't undo its own `rm` |
+| [tokens-18](tokens-18.md) | fixed | a copied part read an object that no log named |
+| [turn-flush](turn-flush.md) | fixed | the simulator demanded the follow-up of rot that was never there to find |
+| [turn-share](turn-share.md) | fixed | a test took a turn's share of a small archive for an exact eighth |
+| [undo-1](undo-1.md) | fixed | `mc undo -r` deletes the files that it should bring back |
+| [undo-2](undo-2.md) | fixed | `undelete --since` puts a pruned version over the current one |
+| [undo-3](undo-3.md) | fixed | `undelete` brings back a withdrawn version |
+| [undo-4](undo-4.md) | fixed | with versioning, `undelete --by` misses what the token did |
+| [undo-5](undo-5.md) | fixed | `undelete --by` brings back a stale draft after a repeated put |
+| [undo-6](undo-6.md) | fixed | `undelete`, run again, undoes its own work |
+| [undo-7](undo-7.md) | fixed | after an `undelete`, `rclone sync --s3-version-at` empties the copy |
+| [undo-8](undo-8.md) | fixed | paging past a removed `null` version starts the key again |
+| [undo-9](undo-9.md) | fixed | a late put wiped the tags and locks that were set after its retry |
+| [undo-10](undo-10.md) | fixed | a boto3 retry set a bucket's configuration again |
+| [undo-11](undo-11.md) | fixed | a refused completion took effect later |
+| [undo-12](undo-12.md) | fixed | a refused removal of a version took effect later |
+| [undo-13](undo-13.md) | fixed | a retry of `put --to` overwrote a newer object (also moving-2) |
+| [undo-14](undo-14.md) | fixed | a late try added a second marker, or dropped the null version |
+| [undo-15](undo-15.md) | fixed | `s3cmd modify` got 501 for an object with tags |
+| [undo-16](undo-16.md) | fixed | a date passes for another value after the current version is removed |
+| [undo-17](undo-17.md) | fixed | a lifecycle filter with a comment and bare text covers the whole bucket |
+| [undo-18](undo-18.md) | fixed | an `add` token's put gets no default lock |
+| [undo-19](undo-19.md) | fixed | a default lock of years ends days early |
+| [undo-20](undo-20.md) | fixed | `undelete` removes the null version of a suspended bucket |
+| [undo-21](undo-21.md) | fixed | `undelete` acts on a key that changed after its line was printed |
+| [undo-22](undo-22.md) | fixed | a copy's retry named a source version that it didn't copy |
+| [week-1](week-1.md) | fixed | a dead node that was newer than the backup couldn't be retired after a rebuild |
+| [week-2](week-2.md) | fixed | a node stayed sick after its dead disk was swapped |
