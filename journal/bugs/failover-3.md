@@ -11,3 +11,5 @@
 **Test.** `scripts/repros failover-3`.
 
 **Cost.** A few threads.
+
+CI leaves the script out, since it cannot set its case up on a busy machine, with 0.2.0 either.
