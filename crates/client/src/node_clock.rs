@@ -14,7 +14,7 @@ use crate::{
     Client,
     ledger_clock::STOOD_STILL_AFTER,
     order::{CLIENT_WAITS_FOR, WAKING_TAKES},
-    pause_vote::{Poll, Reading, Verdict, Voters, machine_of},
+    pause_vote::{Candidate, Poll, Reading, Verdict, Voters, machine_of},
 };
 
 /// How often a gateway has a stamp checked, though no edit needs it.
@@ -97,10 +97,14 @@ impl Client {
         let view = self.view().ok()?;
         let fleet = &view.fleet;
         let is_up = |node| !self.writing.member(fleet.member(node)).is_down();
-        let nodes = fleet.mark_tally().replicas().into_iter();
-        let nodes = nodes.filter(|&node| !fleet.member(node).is_dead() || is_up(node));
-        let nodes = nodes.map(|node| (node, machine_of(&fleet.member(node).profile)));
-        let poll = Poll::among(nodes.collect(), is_up);
+        let replicas = fleet.mark_tally().replicas();
+        let nodes = fleet.nodes().filter_map(|(node, member)| {
+            let (machine, is_replica) = (machine_of(&member.profile), replicas.contains(&node));
+            let candidate = Candidate { node, machine, is_replica, is_leaving: member.leaving };
+            (!member.is_dead() || is_replica && is_up(node)).then_some(candidate)
+        });
+        let can_vote = self.clock.who_can_vote();
+        let poll = Poll::among(nodes.collect(), &can_vote, is_up);
         let calls = FuturesUnordered::new();
         for node in poll.nodes() {
             let member = fleet.member(node);

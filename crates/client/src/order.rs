@@ -6,6 +6,7 @@
 
 use std::{
     cmp::min_by_key,
+    collections::BTreeSet,
     ops::Range,
     time::{Duration, SystemTime},
 };
@@ -13,7 +14,7 @@ use std::{
 use futures::StreamExt;
 use parking_lot::Mutex;
 use protocol::{
-    Cause, CommitNumber, IdempotencyKey,
+    Cause, CommitNumber, IdempotencyKey, NodeId,
     catalog::{
         CatalogError, Edit, EditClass, GetBucket, GetStamp, Idempotent, Order, Requester, Signed,
         Stamp, StartPut,
@@ -133,6 +134,10 @@ impl Clock {
         let state = self.now();
         let is_watching = state.ran.is_some() && state.waking(Instant::now()).is_none();
         state.heard.filter(|_| is_watching).map(|(_, at)| at.elapsed())
+    }
+
+    pub fn who_can_vote(&self) -> BTreeSet<NodeId> {
+        self.now().nodes.voters.who_can_vote()
     }
 
     /// Looks for a pause in dates that were asked for after this stamp came.

@@ -18,6 +18,10 @@ use crate::ledger_clock::Offset;
 /// So many nodes are asked, on as many machines as there are.
 const ASKED: usize = 9;
 
+/// So many of them are chosen because they can vote already. A vote of newcomers alone can't rule out a
+/// pause, and edits are then refused.
+const KEPT: usize = 5;
+
 /// A leap since an older date than this, before the last vote, may be a step from any time since.
 const LATELY: Duration = Duration::from_secs(3);
 
@@ -35,12 +39,21 @@ pub fn machine_of(Profile { address, domain, .. }: &Profile) -> (&str, &str) {
     (host, if host == "localhost" || ip.is_ok_and(|it| it.is_loopback()) { domain } else { "" })
 }
 
+/// A node that may be asked.
+pub struct Candidate<M> {
+    pub node: NodeId,
+    pub machine: M,
+    /// It stores the high-water mark, so it can't be unplugged without counting as a failure.
+    pub is_replica: bool,
+    pub is_leaving: bool,
+}
+
 /// Who is asked for the date, and what has come back.
 pub struct Poll {
     pub began: Instant,
     /// With a number for each one's machine.
     asked: BTreeMap<NodeId, usize>,
-    /// The machine that has most of the nodes, if one has. Its word has to do alone.
+    /// The machine that has most of the mark replicas, if one has. Its word has to do alone.
     largest: Option<usize>,
     pub readings: Vec<Reading>,
 }
@@ -52,26 +65,35 @@ impl Default for Poll {
 }
 
 impl Poll {
-    /// Takes the nodes, each with its machine.
-    pub fn among<M: Ord>(mut nodes: Vec<(NodeId, M)>, is_up: impl Fn(NodeId) -> bool) -> Poll {
+    /// Nodes that are joining are asked before they have shards, so they can vote when the others leave.
+    pub fn among<M: Ord>(
+        mut nodes: Vec<Candidate<M>>,
+        can_vote: &BTreeSet<NodeId>,
+        is_up: impl Fn(NodeId) -> bool,
+    ) -> Poll {
         // The golden ratio spreads the choice over the fleet, and keeps it while others come and go.
-        nodes.sort_by_key(|(node, _)| node.0.wrapping_mul(0x9e37_79b9));
-        let (mut machines, mut turns) = (BTreeMap::new(), vec![]);
-        for (node, machine) in nodes {
+        nodes.sort_by_key(|it| (it.is_leaving, it.node.0.wrapping_mul(0x9e37_79b9)));
+        let (mut machines, mut kept, mut others) = (BTreeMap::new(), vec![], vec![]);
+        for Candidate { node, machine, is_replica, is_leaving } in nodes {
             let next = machines.len();
-            let (number, count) = machines.entry(machine).or_insert((next, 0));
-            *count += 1;
-            turns.push((node, *number));
+            let (number, replicas) = machines.entry(machine).or_insert((next, 0));
+            *replicas += usize::from(is_replica);
+            kept.extend(can_vote.contains(&node).then_some((node, *number, is_replica)));
+            others.extend((is_replica || !is_leaving).then_some((node, *number)));
         }
-        let largest = machines.into_values().find(|(_, count)| 2 * count > turns.len());
+        let replicas: usize = machines.values().map(|(_, replicas)| replicas).sum();
+        let largest = machines.into_values().find(|(_, its)| 2 * its > replicas);
+
         let mut asked = BTreeMap::new();
+        let mut offer = |node, machine, in_all, on_its_machine| {
+            let is_wanted = asked.len() < in_all
+                && asked.values().filter(|&&it| it == machine).count() < on_its_machine;
+            asked.extend((is_wanted && is_up(node)).then_some((node, machine)));
+        };
+        kept.sort_by_key(|&(.., is_replica)| !is_replica);
+        kept.into_iter().for_each(|(node, machine, _)| offer(node, machine, KEPT, 1));
         for most in 1..=ASKED {
-            turns.retain(|&(node, machine)| {
-                let is_wanted = asked.len() < ASKED
-                    && asked.values().filter(|&&it| it == machine).count() < most;
-                asked.extend((is_wanted && is_up(node)).then_some((node, machine)));
-                !is_wanted
-            });
+            others.iter().for_each(|&(node, machine)| offer(node, machine, ASKED, most));
         }
         Poll { asked, largest: largest.map(|(number, _)| number), ..Poll::default() }
     }
@@ -125,6 +147,16 @@ impl Voters {
         self.runs.get(&node).filter(|run| Some(run.began) <= self.judged_until)
     }
 
+    fn is_recent(&self, run: &Run) -> bool {
+        Some(run.heard + LATELY) >= self.judged_until
+    }
+
+    /// Those whose next date counts, for a pause or against one.
+    pub fn who_can_vote(&self) -> BTreeSet<NodeId> {
+        let can_vote = |node: &NodeId| self.run_of(*node).is_some_and(|it| self.is_recent(it));
+        self.runs.keys().copied().filter(can_vote).collect()
+    }
+
     fn tally(&self, poll: &Poll) -> Tally {
         let mut tally = Tally::default();
         for reading in &poll.readings {
@@ -134,7 +166,7 @@ impl Voters {
             let Some(run) = self.run_of(reading.0).filter(|_| !has_voted) else { continue };
             if !run.offset_of(reading).is_beyond(run.offset) {
                 tally.steady.insert(machine);
-            } else if Some(run.heard + LATELY) >= self.judged_until {
+            } else if self.is_recent(run) {
                 tally.leapt.insert(machine);
             }
         }
@@ -208,10 +240,14 @@ pub mod tests {
         poll(3, 1, |node| Some(seconds[node as usize] * 1000))
     }
 
+    fn replica(node: u32, disks: u32) -> Candidate<u32> {
+        Candidate { node: NodeId(node), machine: node / disks, is_replica: true, is_leaving: false }
+    }
+
     /// Each machine gives its date in milliseconds, unless it is down. The first answer first.
     fn poll(machines: u32, disks: u32, date: impl Fn(u32) -> Option<u64>) -> Poll {
-        let nodes = (0..machines * disks).map(|it| (NodeId(it), it / disks));
-        let mut poll = Poll::among(nodes.collect(), |node| date(node.0 / disks).is_some());
+        let nodes = (0..machines * disks).map(|it| replica(it, disks)).collect();
+        let mut poll = Poll::among(nodes, &BTreeSet::new(), |node| date(node.0 / disks).is_some());
         let call = || Instant::now()..Instant::now();
         let reading = |node: NodeId| (node, date(node.0 / disks).unwrap(), call());
         poll.readings = poll.nodes().into_iter().map(reading).collect();
@@ -268,6 +304,30 @@ pub mod tests {
         let away = ["0000", "00--", "00--", "00--", "00--", "0055"];
         assert_eq!(verdicts(&away).await, [Steady; 5]);
         assert_eq!(verdicts(&["000", "111", "222", "333"]).await, [Steady, Steady, Paused]);
+    }
+
+    #[tokio::test(start_paused = true)]
+    async fn a_fleet_that_is_replaced_always_has_voters() {
+        for (old, new, disks) in [(10, 10, 1), (3, 300, 1), (300, 3, 1), (9, 9, 9), (12, 12, 4)] {
+            let (mut voters, began) = (Voters::default(), Instant::now());
+            for second in 0..10 {
+                // The old nodes are unplugged at the very switch.
+                let (has_joined, has_switched) = (second >= 3, second >= 6);
+                let nodes = (0..if has_joined { old + new } else { old }).map(|it| Candidate {
+                    is_replica: (it >= old) == has_switched,
+                    is_leaving: it < old && has_joined,
+                    ..replica(it, disks)
+                });
+                let is_up = |node: NodeId| node.0 >= old || !has_switched;
+                let mut poll = Poll::among(nodes.collect(), &voters.who_can_vote(), is_up);
+                sleep(Duration::from_millis(1)).await;
+                let (date, call) = (began.elapsed().as_millis() as u64, poll.began..Instant::now());
+                poll.readings = poll.nodes().iter().map(|&it| (it, date, call.clone())).collect();
+                let expected = if second == 0 { Unknown } else { Steady };
+                assert_eq!(voters.judge(&poll), expected, "{old} for {new}, after {second} s");
+                sleep(Duration::from_millis(999)).await;
+            }
+        }
     }
 
     #[tokio::test(start_paused = true)]
