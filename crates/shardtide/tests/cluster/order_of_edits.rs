@@ -4,10 +4,17 @@ use crate::harness::{Cluster, Ledger, choose_the_grid, shell};
 
 on_both_ledgers!(no_try_that_comes_late_or_twice_undoes_an_edit);
 
+/// The order is the ledger's matter. With more nodes and shards, most of the time goes to storing slivers.
+const SMALL: &str = "--nodes 4 --shards 20 --tolerate 2";
+
 fn run(ledger: Ledger, script: &str) -> String {
+    run_with(ledger, SMALL, script)
+}
+
+fn run_with(ledger: Ledger, flags: &str, script: &str) -> String {
     choose_the_grid();
     let tests = concat!(env!("CARGO_MANIFEST_DIR"), "/tests/s3");
-    shell(&Cluster::up_on(ledger, ""), &format!("python3 -B '{tests}'/{script}"))
+    shell(&Cluster::up_on(ledger, flags), &format!("python3 -B '{tests}'/{script}"))
 }
 
 fn no_try_that_comes_late_or_twice_undoes_an_edit(ledger: Ledger) {
@@ -27,6 +34,11 @@ fn no_edit_undoes_a_later_one_in_a_versioned_bucket() {
 #[test]
 fn no_edit_undoes_a_later_one_in_a_suspended_or_a_locked_bucket() {
     run(Ledger::Sqlite, "every_pair.py suspended locked");
+}
+
+#[test]
+fn no_write_is_refused_when_every_node_is_replaced() {
+    run_with(Ledger::Sqlite, "--nodes 10 --shards 40 --tolerate 8 --gateways 8", "new_fleet.py");
 }
 
 mod known_bugs {

@@ -99,8 +99,8 @@ class Key:
         self.version = must(s3("PUT", self.path, OLD)).headers["x-amz-version-id"] or "null"
 
     def state(self):
-        head = answered(s3("HEAD", self.path))
-        locks = [head.headers[f"x-amz-object-lock-{it}"] for it in ("mode", "legal-hold")]
+        headers = answered(s3("HEAD", self.path)).headers if self.bucket.startswith("locked") else {}
+        locks = [headers.get(f"x-amz-object-lock-{it}") for it in ("mode", "legal-hold")]
         return must(api("GET", f"/v1/buckets/{self.bucket}/versions?key={self.key}")).text, locks
 
     def own_id(self):
@@ -246,7 +246,8 @@ def main(kinds):
         pairs = [it for it in itertools.product(edits, edits) if kind != "locked" or {"hold", "retain"} & set(it)]
         bucket = make_bucket(kind)
         cases += [(check, bucket, *pair) for pair in pairs for check in (check_tries, check_held_up)]
-    with ThreadPoolExecutor(12) as pool:
+    # Requests that come together share their transactions, and their rounds of the nodes.
+    with ThreadPoolExecutor(40) as pool:
         outcomes = list(pool.map(lambda case: case[0](*case[1:]), cases))
     wrong = [f"{bucket}: {first}, then {second}: {why}" for (_, bucket, first, second), why in zip(cases, outcomes, strict=True) if why]
     assert not wrong, "\n".join([*wrong, f"{len(wrong)} of {len(cases)} cases"])
