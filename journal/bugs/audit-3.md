@@ -1,0 +1,17 @@
+# audit-3: `undelete`, run again, exits with 0 for an edit that no node has
+
+**Open. Found by** an independent check of recorded histories, on 6417779f. a807bacb has it too.
+
+**How it shows.** So many nodes fail their writes, or are full, that they can't store an edit. `undelete` exits with 75, though the ledger has committed it. Run again, as the manual says, it prints "There is nothing to bring back" and exits with 0, and the master can be read.
+If the ledger is then lost or restored before the nodes can write again, the rebuild reports no missing edit, and the key is deleted again. So is a bucket that had been brought back.
+A third run would mend that, within the grace, but nothing says that one is needed.
+
+It takes a fault far beyond f, and then the loss of the ledger. Nine other kinds of edit got 503 or 75 again when they were repeated, and `settings` warned.
+
+**The promise.** Promise 23: a rebuild recovers every edit "that was acknowledged". undelete.md: "If it is interrupted, run it again".
+
+**Cause.** With an empty plan, `Command::run` (`shardtide/src/undelete.rs`) exits with 0 on the strength of a listing. Since [commit-7](commit-7.md) a listing has the nodes store what it shows, but `ask_with_marks` (`client/src/ask.rs`) answers all the same if they can't, so that reads go on.
+
+**Suggested fix.** Have the list of hidden versions fail, or say so, if `confirm_every_edit` has failed: no undelete can be confirmed then anyway. By reading, `mirror` takes the copy's listing for proof in the same way.
+
+**Test.** [undelete-run-again-exits-0-for-an-edit-that-no-node-has.py](../../tests/regression/versions/undelete-run-again-exits-0-for-an-edit-that-no-node-has.py).
