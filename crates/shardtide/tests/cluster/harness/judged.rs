@@ -203,8 +203,13 @@ impl Judged {
     }
 
     pub fn await_full_margin(&self) {
+        let mut last_seen = None;
         within(HEALING, "the margin is back", || {
             let status = self.status();
+            let seen = (status.epoch, status.changing, status.margin_shards);
+            if last_seen.replace(seen) != Some(seen) {
+                println!("epoch, changing and margin: {seen:?}, with {:?}", status.warnings);
+            }
             (status.margin_shards == status.tolerate as i64 && !status.changing).then_some(())
         });
     }
