@@ -89,6 +89,10 @@ class Plan:
             return wanted / max(cores * share, 2)
         return 8 / cores if lane == Lane.QUIET else 1
 
+    def is_judged(self, job: Job) -> bool:
+        """Such a job waits for the computing ones. A busy host slows all of a virtual machine, whatever `nice` says."""
+        return "judged::" in job.name or job.suite == "shardtide/drills"
+
     def prefix(self, job: Job) -> list[str]:
         """What the job's command runs under."""
         lane = self.lane(job)
@@ -121,8 +125,12 @@ class Plan:
         busy = {lane for lane in Lane if queues[lane]} | {self.lane(job) for job in running}
         waits_for = {Lane.QUIET: {Lane.TIMED, Lane.COMPUTING}, Lane.ALONE: set(Lane) - {Lane.ALONE}}
         for lane, queue in queues.items():
-            if queue and busy.isdisjoint(waits_for.get(lane, ())):
+            if not busy.isdisjoint(waits_for.get(lane, ())):
+                continue
+            ready = (job for job in queue if not (Lane.COMPUTING in busy and self.is_judged(job)))
+            if first := next(ready, None):
                 taken = sum(self.weight(job) for job in running if self.lane(job) == lane)
-                if taken == 0 or taken + self.weight(queue[0]) <= 1.001:
-                    return queue.pop(0)
+                if taken == 0 or taken + self.weight(first) <= 1.001:
+                    queue.remove(first)
+                    return first
         return None
