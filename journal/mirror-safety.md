@@ -24,7 +24,6 @@ A follower polls two feeds. A rebuilt original's events are read up to twice mor
 
 **What is left.**
 - A blob's references show 100 names. If none of those is under the prefix, the name goes once the original is found to be able to read the bytes.
-- An original that runs 0.2.0 doesn't tell a scoped token of losses, so bytes that have left its scope are taken to be safe.
 - A key's events look complete if a forgotten version lay under a forgotten marker. If the same bytes are then put and removed, the copy loses that old version too.
 - A copy that runs 0.2.0 can't fence the removal of a version by its ID, or the making of a spare key. A follower mends that at once, and a timed mirror at its next run.
 

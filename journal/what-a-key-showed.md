@@ -29,6 +29,19 @@ A replay meets later state than the edit did. So the outcome says which version 
 
 A client can forge that mark, so with `--by` it never protects the token's work against another's value.
 
+## A purge or a withdrawal
+
+One token removes a key's newest version, and then the one under it. [Nothing tells](bugs/back-1.md) which it wants back.
+
+| option | why, or why not |
+| --- | --- |
+| the newest, as in 0.2.0 | brings back a withdrawn upload |
+| the last that was shown | built: after `rclone purge`, 18 of 20 keys got a draft |
+| the newest if the removals are within a minute, else the last | built: wrong both ways, with exit 0 |
+| always leave the key alone | never wrong, but after a purge plain `undelete` would bring back next to nothing, where 0.2.0 brings back every master |
+| bring all of them back as versions | one is still on top, and a suspended bucket can't hold them |
+| **always list them and exit with 1, and restore the newest only in an evident purge** | chosen. A minute still parts `restore` from `keep`, but no longer one version from another. An upload that was withdrawn in the minute before a purge comes back, with the master listed under it |
+
 ## What was wrong at first
 
 - One request that removes every version, the newest first, "showed" each older one, and the last was the oldest draft. A spell that begins and ends in one request now doesn't count.

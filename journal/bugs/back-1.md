@@ -9,10 +9,15 @@ After a purge in batches of 1,000, it hits the key whose versions fall into two 
 
 **Cause.** Removing the master uncovers the version under it for a few milliseconds. `Txn::removing` (ledger/src/kept_versions.rs) discounts such a spell only within one request, and `Selection::rank` (protocol/src/catalog/undelete.rs) takes the last spell.
 
-**Fix.** A spell is *passing* if one token's removals by ID begin and end it, within a minute. It ranks where its version was written, unless `--since` falls within it. If the purge took a newer version from under a marker, that one comes back.
+**The first fix** took one token's removals within a minute of each other for a purge. That chose wrongly, with exit 0, in two cases: a withdrawn upload came back if the master was removed within a minute of it, and a draft if a purge stalled for longer.
 
-**Test.** `a_purge_in_any_order_is_undone_with_the_last_value`. The model of random histories has the rule too.
+**No rule can always choose rightly.** Put A, put B, remove B, remove A: the requests are the same whether B is a master that is purged, or a bad render that is withdrawn.
 
-**Cost.** A field in `Spell`. A token that withdraws a bad upload, and removes the master by its ID within a minute, looks like a purge: the bad upload comes back, as in 0.2.0, unless `--since` parts the two. With no limit of time that would hold for days. A purge that stalls for longer, in the middle of a key, needs `--since`.
+**Fix.** The command finds that doubt with no regard to time, lists the versions, and exits with 1. It restores the newest only if the key was emptied in one go, along with another. Any other such key is left alone. [The options](../what-a-key-showed.md#a-purge-or-a-withdrawal).
+The editors' page shows a row for each of those versions, and its button for all rows leaves them out.
+
+**Tests.** `a_purge_in_any_order_is_undone_with_the_last_value`, `after_two_removals_by_id_no_version_is_chosen_in_silence`, and two cases in `mistakes_are_undone`. The model of random histories has the rule too.
+
+**Cost.** A field in `Spell`, which is not stored. After a purge, plain `undelete` exits with 1 where 0.2.0 exited with 0. After the purge of a single key it needs `--since`.
 
 **Script.** [undelete-after-a-purge-brings-back-drafts.py](../../tests/regression/versions/undelete-after-a-purge-brings-back-drafts.py).

@@ -8,10 +8,10 @@
 
 **Cause.** `check_etag_is_free` in crates/gateway/src/object_uploads.rs asks only about the key that is written. CopyObject keeps its source's ETag unchecked.
 
-**Fix.** After the removal of a version or a marker, the walks look up what that key now shows.
+**Fix.** A copy asks whether its key has had an unchecked ETag with other bytes, and then gets another.
 
-**Test.** `moving_out::get_fixity_and_fsck_miss_no_file_that_is_renamed_meanwhile` for the commands, and the script for `fsck`.
+**Test.** `false_etags::an_etag_is_the_bytes_md5_or_one_that_the_key_has_not_had_with_others`.
 
-**Cost.** A lookup for each such event, and `fsck` reads that object again.
+**Cost.** One more call for a copy of an object that came in parts, or has over 256 MiB.
 
 **Script.** [s3/a-copy-carries-a-false-etag-onto-the-key-that-had-it.py](../../tests/regression/s3/a-copy-carries-a-false-etag-onto-the-key-that-had-it.py).

@@ -6,7 +6,7 @@
 
 **Cause.** Each page of a listing is a snapshot of its own.
 
-**Fix.** After its last key the job checks the older blobs that events show to have been named meanwhile. `fixity` and `get -r` read the events after each page, and add what has moved behind them. `get -r` exits with 75 if an object moves between its listing and its turn.
+**Fix.** After its last key the job checks the older blobs that events show to have been named meanwhile. `fixity`, `get -r` and the HTTP API's CSV report share one walk: they read the events after each page, and add what has moved behind them. `get -r` exits with 75 if an object moves between its listing and its turn.
 
 **Test.** `moving_out::get_fixity_and_fsck_miss_no_file_that_is_renamed_meanwhile`.
 

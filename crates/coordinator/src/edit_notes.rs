@@ -147,6 +147,13 @@ impl EditNotes {
         self.alike.retain(|it| it.thing != version);
     }
 
+    /// For a subject whose note also tells of refusals, though only a change at this time would be undone.
+    pub fn pass_unless_changed(&mut self, subject: Note, changed: Option<Duration>) {
+        if changed < self.requester.order.map(|it| it.since.issued()) {
+            self.subjects.undone.retain(|it| *it != subject);
+        }
+    }
+
     pub fn to_read(&self) -> Vec<Note> {
         let mut notes = self.subjects.all_undone();
         notes.extend(

@@ -552,6 +552,14 @@ impl Decide for Undelete {
     }
 
     async fn survey(&self, txn: &mut Txn, notes: &mut EditNotes) -> Result<()> {
+        if !self.versions.is_empty() && txn.has_bucket(&self.bucket).await? {
+            let deleted = txn.last_deletion_of_bucket(&self.bucket).await?;
+            for subject in
+                (Undelete { bucket: self.bucket.clone(), versions: vec![] }).subjects().undone
+            {
+                notes.pass_unless_changed(subject, deleted);
+            }
+        }
         for Restoration { key, .. } in self.versions.iter().take(DeleteObjects::MOST_KEYS) {
             let name = Name { bucket: self.bucket.clone(), key: key.clone() };
             edit_current_version(txn, &name, notes).await?;

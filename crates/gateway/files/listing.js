@@ -61,7 +61,7 @@ async function* deletedRows({ bucket, prefix }) {
     const line = row("td", [
       make("span.name", it.key.slice(folderOf(prefix).length)),
       size(it.size),
-      `deleted ${date(it.hidden.at)}${it.hidden.by ? ` by ${it.hidden.by}` : ""}`,
+      `${it.hasRivals ? `the version of ${date(it.written.at)}, ` : ""}deleted ${date(it.hidden.at)}${it.hidden.by ? ` by ${it.hidden.by}` : ""}`,
       it.lost ? make("span.bad", "lost") : restore,
     ]);
     if (!it.lost) restorable.set(line, it);
@@ -102,7 +102,11 @@ export async function showListing(place, scopes) {
     $("shown").textContent = !shown ? none : hasMore ? `The first ${number(shown)}` : `${number(shown)} in all`;
   };
   $("more").onclick = showMore;
-  const restoreShown = () => undelete(place.bucket, Array.from(table.children).flatMap((line) => restorable.get(line) ?? []));
+  const restoreShown = async () => {
+    const shown = Array.from(table.children).flatMap((line) => restorable.get(line) ?? []);
+    await undelete(place.bucket, shown.filter((it) => !it.hasRivals));
+    if (shown.some((it) => it.hasRivals)) throw new Error("Some files are listed with several versions. Bring back the one that you want of each.");
+  };
   onPress($("restore-all"), () => attempt(() => restoreShown().finally(announceChange)));
   showPath(place);
   table.replaceChildren();

@@ -14,8 +14,9 @@ import { encode, pathOf } from "./sign.js";
  * @property {Action} hidden
  * @property {boolean} lost
  * @property {{version: string} | null} current
- * @property {{place: string, ended: Action, is_doubtful: boolean, is_passing?: boolean}[] | null} [spells] When it was current.
+ * @property {{place: string, ended: Action, is_doubtful: boolean, is_by_id?: boolean}[] | null} [spells] When it was current.
  * @property {string | null} [key_state]
+ * @property {boolean} [hasRivals] It is one of several that its key may be meant to get back.
  *
  * @typedef {{size: number, written: Action, versionId?: string, restore?: () => Promise<unknown>}} Earlier
  */
@@ -45,9 +46,20 @@ async function* hidden(bucket, prefix) {
  */
 function rank({ spells, version }) {
   const sure = spells?.filter((it) => !it.is_doubtful) ?? [];
-  // What a purge has uncovered on its way is no newer for that.
-  const place = sure.filter((it) => !it.is_passing).pop()?.place ?? version;
-  return `${sure.length ? 1 : 0}${place}`;
+  return `${sure.length ? 1 : 0}${sure.at(-1)?.place ?? version}`;
+}
+
+/**
+ * What a key showed last. If a token removed that by its ID, the newer ones that it removed come first:
+ * nothing tells a purge from the withdrawal of a bad upload.
+ * @param {Hidden[]} versions Of one key, the oldest first.
+ */
+function lastShown(versions) {
+  if (!versions.length || versions[0].current) return [];
+  const last = versions.reduce((best, it) => (rank(it) > rank(best) ? it : best));
+  const spell = last.spells?.at(-1);
+  const newer = versions.filter((it) => spell?.is_by_id && it.version > last.version && it.version < spell.place && it.hidden.by === spell.ended.by);
+  return [...newer.reverse(), last].map((it) => ({ ...it, hasRivals: newer.length > 0 }));
 }
 
 /**
@@ -56,13 +68,13 @@ function rank({ spells, version }) {
  * @param {string} prefix
  */
 export async function* deleted(bucket, prefix) {
-  /** @type {Hidden | undefined} */
-  let last;
+  /** @type {Hidden[]} */
+  const ofKey = [];
   for await (const version of hidden(bucket, prefix)) {
-    if (last && !last.current && last.key !== version.key) yield last;
-    if (last?.key !== version.key || rank(version) > rank(last)) last = version;
+    if (ofKey[0]?.key !== version.key) yield* lastShown(ofKey.splice(0));
+    ofKey.push(version);
   }
-  if (last && !last.current) yield last;
+  yield* lastShown(ofKey);
 }
 
 /**
@@ -78,7 +90,7 @@ export async function undelete(bucket, versions) {
     const outcomes = await call("POST", `buckets/${encode(bucket)}/undelete`, asked);
     missed.push(...some.filter((_, nth) => outcomes[nth] !== "restored").map((it) => it.key));
   }
-  if (missed.length) throw new Error(`These have changed meanwhile, or are no longer kept: ${missed.join(", ")}`);
+  if (missed.length) throw new Error(`These have changed meanwhile, or are lost or no longer kept: ${missed.join(", ")}`);
 }
 
 /**

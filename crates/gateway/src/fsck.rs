@@ -10,8 +10,12 @@ use axum::{
 };
 use futures::{StreamExt, stream};
 use protocol::{
-    ContentId,
-    catalog::{PAGE, Walk},
+    ContentId, EventCursor,
+    catalog::{
+        CatalogError, GetObject, Name, PAGE, Walk,
+        walk::{self, Page, Source},
+    },
+    events::{FoundEvents, ListEvents},
     fixity::{Fixity, FixityPage, GetFixity, ListFixity, ObjectFixity},
     fsck::{CancelFsck, Finding, FsckJob, GetFsck, ListFindings, ListFscks, StartFsck},
 };
@@ -150,6 +154,9 @@ pub struct Keys {
 /// has not been checked yet, and `LOST` if it can't be read now. A report that can't go on ends without its last chunk. HTTP/1.0 has no
 /// chunks, so there a report of over one page gets 400, and has to be asked for `paged`.
 ///
+/// Objects that move to an earlier key meanwhile come last. With `paged` each page is a snapshot of its own, and
+/// the bucket's events show what has moved between two.
+///
 /// A leading `'` is not part of the key: it keeps a spreadsheet from running that.
 #[utoipa::path(
     get, path = "/v1/buckets/{bucket}/fixity", params(("bucket" = String, Path), Keys),
@@ -162,45 +169,78 @@ pub async fn report(
     Query(Keys { prefix, after, paged }): Query<Keys>,
 ) -> Result<Response, Problem> {
     let gateway = reader.for_keys(&bucket, &prefix)?;
-    let walk = Walk { bucket, prefix, delimiter: String::new(), after, limit: PAGE };
-    let first = gateway.client.ask(&ListFixity { walk: walk.clone() }).await?;
-    let first = with_losses(&gateway.client, first.into()).await?;
+    let source = Fixities { client: gateway.client.clone(), bucket, has_answered: false };
     if paged {
-        return Ok(Json(first).into_response());
+        let (objects, next) = source.page(&prefix, &after).await?;
+        return Ok(Json(FixityPage { objects, next }).into_response());
     }
-    let head = format!("{}\n{}", ObjectFixity::COLUMNS, rows(&first));
-    let client = gateway.client.clone();
-    let rest = stream::try_unfold(first.next.clone(), move |after| {
-        let (client, walk) = (client.clone(), walk.clone());
-        async move {
-            let Some(after) = after else { return Ok::<_, client::Error>(None) };
-            let list = ListFixity { walk: Walk { after, ..walk } };
-            let page = with_losses(&client, client.ask_with_retries(&list).await?.into()).await?;
-            Ok(Some((rows(&page), page.next)))
-        }
+    let mut walk = walk::Walk::new(source, prefix, after);
+    let first = walk.next_page().await?.unwrap_or_default();
+    let (head, has_more) =
+        (format!("{}\n{}", ObjectFixity::COLUMNS, rows(&first)), walk.has_more());
+    walk.source.has_answered = true;
+    let rest = stream::try_unfold(walk, |mut walk| async move {
+        Ok::<_, client::Error>(walk.next_page().await?.map(|page| (rows(&page), walk)))
     });
-    let body = match first.next {
-        None => Body::from(head),
-        Some(_) if version == Version::HTTP_10 => {
+    let body = match has_more {
+        false => Body::from(head),
+        true if version == Version::HTTP_10 => {
             let why = "in HTTP/1.0 a report that is cut would pass for whole; use `shardtide fixity` \
                 or `paged=true`, or have the proxy speak HTTP/1.1";
             return Err(Problem::new(StatusCode::BAD_REQUEST, why));
         }
-        Some(_) => Body::from_stream(stream::iter([Ok(head)]).chain(rest)),
+        true => Body::from_stream(stream::iter([Ok(head)]).chain(rest)),
     };
     Ok(([(header::CONTENT_TYPE, "text/csv; charset=utf-8")], body).into_response())
 }
 
-/// Fails if the nodes don't say, as a listing does.
-async fn with_losses(
-    client: &Arc<client::Client>,
-    mut page: FixityPage,
-) -> client::Result<FixityPage> {
-    let lost = client.lost_blobs(page.objects.iter().map(|it| it.fixity.id).collect()).await?;
-    page.objects.iter_mut().for_each(|it| it.fixity.lost = Some(lost.contains(&it.fixity.id)));
-    Ok(page)
+struct Fixities {
+    client: Arc<client::Client>,
+    bucket: String,
+    /// It is then too late for a 503, so a page is tried again.
+    has_answered: bool,
 }
 
-fn rows(page: &FixityPage) -> String {
-    page.objects.iter().map(|object| object.row() + "\n").collect()
+impl Source for Fixities {
+    type Entry = ObjectFixity;
+    type Error = client::Error;
+
+    /// Fails if the nodes don't say what is lost, as a listing does.
+    async fn page(&self, prefix: &str, after: &str) -> client::Result<Page<ObjectFixity>> {
+        let [bucket, prefix, after] = [&self.bucket, prefix, after].map(String::from);
+        let list = ListFixity {
+            walk: Walk { bucket, prefix, delimiter: String::new(), after, limit: PAGE },
+        };
+        let page = match self.has_answered {
+            true => self.client.ask_with_retries(&list).await?,
+            false => self.client.ask(&list).await?,
+        };
+        let FixityPage { mut objects, next } = page.into();
+        let lost = self.client.lost_blobs(objects.iter().map(|it| it.fixity.id).collect()).await?;
+        objects.iter_mut().for_each(|it| it.fixity.lost = Some(lost.contains(&it.fixity.id)));
+        Ok((objects, next))
+    }
+
+    async fn events(
+        &self,
+        prefix: &str,
+        after: Option<EventCursor>,
+    ) -> client::Result<FoundEvents> {
+        let (within, under) =
+            (after.is_none().then_some(Duration::ZERO), Some((self.bucket.clone(), prefix.into())));
+        let list = ListEvents { after, within, by: None, under };
+        self.client.events_with_retries(&list).await
+    }
+
+    async fn blob(&self, key: &str) -> client::Result<Option<ContentId>> {
+        let get = GetObject(Name { bucket: self.bucket.clone(), key: key.into() });
+        match self.client.ask_with_retries(&get).await {
+            Err(client::Error::Denied(CatalogError::NoSuchKey)) => Ok(None),
+            found => Ok(Some(found?.0.blob)),
+        }
+    }
+}
+
+fn rows(objects: &[ObjectFixity]) -> String {
+    objects.iter().map(|object| object.row() + "\n").collect()
 }

@@ -51,7 +51,7 @@ pub async fn get_object(
 ) -> Answer<ObjectDetails> {
     let gateway = reader.for_keys(&bucket, &key)?;
     let get = GetVersion(validation::name(&bucket, &key)?, version.map(VersionName::Id));
-    Ok(Json(details(gateway, key, gateway.client.ask(&get).await?).await?))
+    Ok(Json(details(gateway, key, gateway.client.ask(&get).await?.as_asked(&get)).await?))
 }
 
 async fn details(
@@ -123,7 +123,7 @@ async fn look_up(
     let object = match gateway.client.ask(&get).await {
         Err(client::Error::Denied(CatalogError::NoSuchVersion)) => return Ok(None),
         Err(client::Error::Denied(CatalogError::DeleteMarker(_))) => None,
-        found => Some(details(gateway, name.key.clone(), found?).await?),
+        found => Some(details(gateway, name.key.clone(), found?.as_asked(&get)).await?),
     };
     Ok(Some(KeyVersion { version, is_null, object }))
 }

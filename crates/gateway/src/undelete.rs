@@ -1,5 +1,7 @@
 //! Objects that have been deleted or overwritten within the grace period, and bringing them back.
 
+use std::iter::zip;
+
 use axum::{
     extract::{Path, Query},
     http::StatusCode,
@@ -93,7 +95,7 @@ async fn page_for(
 
 /// Bring back up to 100 hidden versions
 ///
-/// What they replace is hidden in turn. A deleted bucket is made again, also with an empty list.
+/// What they replace is hidden in turn. One that is lost replaces nothing. A deleted bucket is made again, also with an empty list.
 #[utoipa::path(
     post, path = "/v1/buckets/{bucket}/undelete", params(("bucket" = String, Path)),
     responses((status = 200, body = [Restored], description = "One for each, in their order")),
@@ -107,6 +109,11 @@ pub async fn undelete(
         let why = format!("a request brings back at most {} versions", DeleteObjects::MOST_KEYS);
         return Err(Problem::new(StatusCode::BAD_REQUEST, why));
     }
+    let mut are_lost = vec![];
+    for it in &versions {
+        are_lost.push(would_replace_with_lost(&writer, &bucket, it).await?);
+    }
+    let versions = Vec::from_iter(zip(versions, &are_lost).filter(|it| !it.1).map(|it| it.0));
     // The ledger refuses them all unless the token covers each. So it does if another edit of one key has
     // overtaken this, and then each half is tried by itself.
     let (mut batches, mut shown) = (vec![&versions[..]], vec![]);
@@ -130,5 +137,29 @@ pub async fn undelete(
             })),
         }
     }
+    for (at, _) in are_lost.iter().enumerate().filter(|it| *it.1) {
+        shown.insert(at, Restored::Lost);
+    }
     Ok(Json(shown))
+}
+
+async fn would_replace_with_lost(
+    writer: &Writer,
+    bucket: &str,
+    Restoration { key, version, replaces, .. }: &Restoration,
+) -> Result<bool, Problem> {
+    if replaces.is_none() || !writer.any_scope().client.may_have_losses()? {
+        return Ok(false);
+    }
+    let gateway = writer.for_keys(bucket, key)?;
+    let before = VersionId(u128::from_be_bytes(version.0).saturating_sub(1).to_be_bytes());
+    let list = ListHidden {
+        bucket: bucket.into(),
+        prefix: key.clone(),
+        after: Some((key.clone(), before)),
+    };
+    let page = page_for(gateway, &writer.grant, list).await?;
+    let wanted = page.versions.iter().filter(|it| (&it.key, it.version) == (key, *version));
+    let replacing = wanted.filter(|it| it.current.as_ref().is_some_and(|it| !it.is_same));
+    Ok(!gateway.client.lost_blobs(replacing.map(|it| it.id).collect()).await?.is_empty())
 }

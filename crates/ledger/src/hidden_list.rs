@@ -27,9 +27,6 @@ use crate::{
 /// A page of long keys or long histories ends early, so that a gateway can hold it for a slow reader.
 const MOST_BYTES: usize = 128 << 10;
 
-/// A purge goes from one of a key's versions to the next sooner than this.
-const PASSING_MS: u64 = 60_000;
-
 impl Reader {
     /// It misses nothing up to `since`, when the ledger's time was `now`. `None` if the bucket neither
     /// exists nor has been deleted within the grace period.
@@ -119,6 +116,7 @@ async fn hidden(
         let past = Past {
             object: &object,
             versioning: if newest.is_some() { versioning } else { Versioning::Off },
+            has_versioning: versioning != Versioning::Off,
         };
         page.versions.extend((is_kept > 0).then(|| HiddenVersion {
             key: key.to_string(),
@@ -155,6 +153,7 @@ struct Past<'a> {
     object: &'a Object,
     /// `Off` also if the key has no version left, so that there is nothing to displace.
     versioning: Versioning,
+    has_versioning: bool,
 }
 
 impl Past<'_> {
@@ -165,18 +164,18 @@ impl Past<'_> {
             if was_current == Some(false) || removal.hidden_ms.is_some_and(|it| it < oldest_ms) {
                 return None;
             }
-            let by_id = removal.effect.as_ref().filter(|it| it.begins.is_some());
-            let is_passing = by_id.and_then(|it| it.ends.as_ref()).is_some_and(|comeback| {
-                let (began, ended) = (&comeback.action, &removal.action);
-                began.by == ended.by && ended.at.0.saturating_sub(began.at.0) < PASSING_MS
-            });
+            let is_by_id = self.has_versioning
+                && match &removal.effect {
+                    Some(effect) => effect.begins.is_some(),
+                    None => removal.reason == Reason::Deleted && removal.covered.is_none(),
+                };
             let (place, began) = match removal.effect.and_then(|it| it.ends) {
                 Some(comeback) => (comeback.place, comeback.action),
                 None => (self.object.version(), self.object.written()),
             };
             let (ended, reason, is_doubtful) =
                 (removal.action, removal.reason, was_current.is_none());
-            let spell = Spell { place, began, ended, reason, is_doubtful, is_passing };
+            let spell = Spell { place, began, ended, reason, is_doubtful, is_by_id };
             Some(((place, spell.ended.at), spell))
         };
         let mut spells = BTreeMap::from_iter(decode_each(stored).filter_map(spell));

@@ -25,10 +25,12 @@ pub struct Due<T> {
     pub next: Option<Vec<u8>>,
 }
 
-/// A version's path, name, value and time; how many of its key's are newer; and whether any is older.
-type VersionRow = (Vec<u8>, Vec<u8>, Vec<u8>, i64, i64, i64);
+/// A version's path, name, value and time; how many of its key's are newer, and how many of those are noncurrent
+/// objects; and whether any is older.
+type VersionRow = (Vec<u8>, Vec<u8>, Vec<u8>, i64, i64, i64, i64);
 
-/// Newer versions are counted up to `$1`.
+/// Newer versions are counted up to `$1`. Objects are sought only among a key's newest thousand, so that a heap
+/// of markers doesn't cost its square. To miss one only keeps more.
 macro_rules! select_versions {
     ($rest:literal, $($value:expr),*) => {
         sql!(
@@ -37,6 +39,9 @@ macro_rules! select_versions {
                      (SELECT count(*) FROM objects WHERE path = it.name)
                      + (SELECT count(*) FROM (SELECT 1 FROM kept_versions
                             WHERE path > it.name AND path < it.path ORDER BY path LIMIT $1) AS newer),
+                     (SELECT count(*) FROM (SELECT 1 FROM (SELECT blob FROM kept_versions
+                            WHERE path > it.name AND path < it.path ORDER BY path LIMIT 1000) AS newest
+                            WHERE length(blob) > 0 LIMIT $1) AS newer_objects),
                      (SELECT count(*) FROM (SELECT name FROM kept_versions
                             WHERE path > it.path ORDER BY path LIMIT 1) AS older WHERE name = it.name)
                  FROM kept_versions AS it WHERE ",
@@ -62,12 +67,16 @@ pub struct Lifecycle {
 impl Lifecycle {
     fn due_versions(&self, rows: Vec<VersionRow>) -> Result<Vec<(Name, VersionId)>> {
         let mut due = vec![];
-        for (_, name, value, since_ms, newer, older) in rows {
+        for (_, name, value, since_ms, newer, newer_objects, older) in rows {
             let key = String::from_utf8_lossy(&name[self.bucket.len() + 1..]);
             let (value, since): (StoredVersion, _) = (decode(&value)?, time(since_ms));
             let seniority = match (newer as u32).checked_sub(1) {
                 None => Seniority::Current { is_alone: older == 0 },
-                Some(newer) => Seniority::Noncurrent { since, newer },
+                Some(newer) if older == 0 && value.0.object().is_none() => {
+                    Seniority::Noncurrent { since, newer }
+                }
+                // A marker takes no object's place among those that are kept.
+                Some(_) => Seniority::Noncurrent { since, newer: newer_objects as u32 },
             };
             if self.rules.iter().any(|rule| rule.removes(&key, &value, seniority, self.now)) {
                 due.push((Name { bucket: self.bucket.clone(), key: key.into() }, value.0.id()));

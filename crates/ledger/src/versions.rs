@@ -141,6 +141,12 @@ impl Txn {
         if self.is_due(row.clone(), grace).await? { Ok(None) } else { self.value(row).await }
     }
 
+    /// By the ledger's clock, if that was within the grace period.
+    pub async fn last_deletion_of_bucket(&mut self, name: &str) -> Result<Option<Duration>> {
+        let rows = self.db.read(Prefetch::deleted_bucket(name)).await?;
+        Ok(rows.first().map(|&(_, ms)| Duration::from_millis(ms as u64)))
+    }
+
     /// Gives the bucket, having made it again if it had been deleted.
     pub async fn undelete_bucket(&mut self, name: &str) -> Result<Bucket> {
         if let Some(bucket) = self.bucket(name).await? {

@@ -1,6 +1,6 @@
 //! `undelete` after random histories, against a model that knows only what each key has shown, and when.
 
-use std::{collections::BTreeSet, time::Duration};
+use std::{collections::BTreeSet, slice, time::Duration};
 
 use futures::{FutureExt, future::BoxFuture};
 use ledger::{
@@ -20,6 +20,7 @@ on_both_databases!(
     a_removal_by_the_last_release_is_undone_unless_it_may_have_been_a_pruning,
     a_token_cannot_bury_a_version_under_its_own_history,
     a_purge_in_any_order_is_undone_with_the_last_value,
+    after_two_removals_by_id_no_version_is_chosen_in_silence,
     other_bytes_get_no_older_date_though_the_last_value_is_forgotten,
     an_overwrite_in_a_suspended_bucket_leaves_an_old_versions_days_alone,
 );
@@ -133,15 +134,22 @@ impl<'a> Key<'a> {
         page.unwrap().entries.iter().map(|(_, it)| it.as_ref().unwrap().version.id()).collect()
     }
 
-    async fn plan(&self, selection: &Selection) -> Option<(Step, Restoration)> {
+    async fn choose(&self, selection: &Selection) -> Option<Candidate> {
         let since = self.ledger.cache().commit_number();
         let now = self.ledger.cache().now();
         let list = ListHidden { bucket: self.name.bucket.clone(), prefix: "".into(), after: None };
         let page = self.ledger.reader().hidden(since, now, list).await.unwrap().unwrap();
         let mut choice = Choice::default();
         page.versions.iter().for_each(|it| choice.consider(selection, it));
-        let chosen = choice.made()?;
-        Some((selection.step(&chosen)?, selection.restoration(&chosen)))
+        choice.made()
+    }
+
+    async fn plan(&self, selection: &Selection) -> Option<(Step, Restoration)> {
+        let chosen = self.choose(selection).await?;
+        Some((
+            selection.step(&chosen, &Purges::among(slice::from_ref(&chosen)))?,
+            selection.restoration(&chosen),
+        ))
     }
 
     async fn to_restore(&self, selection: &Selection) -> Option<Edit> {
@@ -159,7 +167,7 @@ struct Change {
     shown: Shown,
 }
 
-/// With the values that were removed while they weren't shown.
+/// With the versions that deletions have removed.
 #[derive(Debug, Default)]
 struct Model(Vec<Change>, Vec<(Action, Shown)>);
 
@@ -207,22 +215,20 @@ impl Model {
             before.shown.is_some() && is_of_the_kind && is_chosen(&change.action)
         });
         let earlier = taken.clone().find(|[before, _]| !self.is_work_of(before, is_chosen));
-        // Removals by ID that one token makes in a row are a purge, which takes away the newest.
-        let is_purge = |it: &[Change; 2]| {
-            it.iter().all(|it| it.is_by_id) && it[0].action.by == it[1].action.by
-        };
-        let date = |it: &&[Change; 2]| match is_purge(it) {
-            true => self.0.iter().find(|first| first.shown == it[0].shown).unwrap().action.at,
-            false => it[0].action.at,
-        };
         let changed =
-            taken.clone().filter(|[before, change]| etag(&before.shown) != etag(&change.shown));
-        let changed = changed.max_by_key(date);
-        if let Some([before, change]) = changed.filter(|it| earlier.is_none() && is_purge(it)) {
-            let pruned = self.1.iter().filter(|(it, _)| is_chosen(it) && it.by == change.action.by);
-            return etag(pruned.map(|(_, it)| it).chain([&before.shown]).max_by_key(|it| id(it))?);
-        }
+            taken.clone().find(|[before, change]| etag(&before.shown) != etag(&change.shown));
         let chosen = earlier.or(changed).or(taken.clone().next());
+        // Nobody can tell a purge from a withdrawal and a mistake, so the key is left alone.
+        if let Some([before, change]) = chosen.filter(|it| earlier.is_none() && it[1].is_by_id)
+            && self.1.iter().any(|(it, gone)| {
+                is_chosen(it)
+                    && it.by == change.action.by
+                    && it.at < change.action.at
+                    && id(gone) > id(&before.shown)
+            })
+        {
+            return etag(&self.shown());
+        }
         etag(&chosen.map_or(self.shown(), |[before, _]| before.shown.clone()))
     }
 }
@@ -272,6 +278,7 @@ async fn an_undelete_gives_what_the_key_showed_and_a_second_changes_nothing(db: 
             edits.push((at, by, edit.clone()));
             let is_undelete = matches!(edit, Edit::Restore(_));
             let is_by_id = matches!(edit, Edit::Remove(_));
+            let is_deletion = is_by_id || matches!(edit, Edit::Delete);
             let shown = key.edit(by, edit).await;
             if is_undelete {
                 let case = format!("seed {seed}: {selection:?} in {edits:?}");
@@ -289,7 +296,7 @@ async fn an_undelete_gives_what_the_key_showed_and_a_second_changes_nothing(db: 
                 restored += 1;
             }
             let (action, left) = (Action { at, by: by.map(String::from) }, key.versions().await);
-            for &gone in versions.iter().skip(1).filter(|it| !left.contains(it)) {
+            for &gone in versions.iter().filter(|it| is_deletion && !left.contains(it)) {
                 let value = model.0.iter().find(|it| id(&it.shown) == Some(gone));
                 model.1.extend(value.map(|it| (action.clone(), it.shown.clone())));
             }
@@ -332,7 +339,7 @@ async fn a_removal_by_the_last_release_is_undone_unless_it_may_have_been_a_pruni
         ("E 0 1 - ^2", Step::Restore, 1),
         ("E 0 - ^1", Step::Restore, 0),
         ("E 0 1 ^0 -", Step::Restore, 0),
-        ("E 0 1 ^0 ^0", Step::Restore, 1),
+        ("E 0 1 ^1 ^0", Step::Restore, 1),
         ("E 0 1 ^0", Step::Keep, 1),
     ]) {
         let key = Key::new(&ledger, nth).await;
@@ -355,6 +362,37 @@ async fn a_removal_by_the_last_release_is_undone_unless_it_may_have_been_a_pruni
     }
 }
 
+/// For a key that was emptied along with another.
+fn step_in_a_purge(selection: &Selection, chosen: &Candidate) -> Step {
+    let mut other = chosen.clone();
+    other.version.key = "other".into();
+    selection.step(chosen, &Purges::among(&[other])).unwrap()
+}
+
+async fn after_two_removals_by_id_no_version_is_chosen_in_silence(db: &Scratch) {
+    let ledger = open(db, ClusterVersion::oldest()).await;
+    for bucket in ["before-the-upgrade", "after"] {
+        let key = Key::new(&ledger, bucket).await;
+        let put = play(&key, "ada", "E 0 1 2 ^0 ^0 ^0").await;
+        let mut chosen = key.choose(&all()).await.unwrap();
+        assert!(chosen.in_doubt.iter().map(|it| &it.version).eq(put.iter().rev()), "{bucket}");
+        assert_eq!(key.plan(&all()).await.unwrap().0, Step::Keep);
+        assert_eq!(step_in_a_purge(&all(), &chosen), Step::Restore);
+        for it in &chosen.in_doubt {
+            let planned = key.plan(&Selection { since: it.current_until, ..all() }).await.unwrap();
+            assert_eq!((planned.0, planned.1.version), (Step::Restore, it.version), "{bucket}");
+        }
+        // The purge has stalled, or the newest was withdrawn long before it.
+        chosen.spell.ended.at.0 += 61_000;
+        assert_eq!(step_in_a_purge(&all(), &chosen), Step::Keep);
+        run(&ledger, |txn| {
+            txn.fleet_mut().version = ClusterVersion::newest();
+            async { Ok(()) }.boxed()
+        })
+        .await;
+    }
+}
+
 async fn a_purge_in_any_order_is_undone_with_the_last_value(db: &Scratch) {
     let ledger = open(db, ClusterVersion::newest()).await;
     for (nth, edits) in ["E 0 1 2 3", "E 0 1 2 -", "E 0 1 - 2"].into_iter().enumerate() {
@@ -366,7 +404,9 @@ async fn a_purge_in_any_order_is_undone_with_the_last_value(db: &Scratch) {
             play(&key, "ada", &format!("^{a} ^{b} ^{c} ^0")).await;
             for (since, by) in [(None, None), (since, None), (None, Some("ada".into()))] {
                 let selection = Selection { since, by, ..all() };
-                let planned = key.plan(&selection).await.map(|(_, it)| it.version);
+                let chosen = key.choose(&selection).await;
+                let restored = chosen.filter(|it| step_in_a_purge(&selection, it) == Step::Restore);
+                let planned = restored.map(|it| it.version.version);
                 // If its marker goes last, a deleted key has shown nothing since then.
                 let stays_deleted = since.is_some() && edits.ends_with('-') && !depths.contains(&0);
                 assert_eq!(

@@ -25,9 +25,9 @@ pub struct BucketDetails {
     pub versioning: VersioningStatus,
     /// Changes if the bucket is made anew or the ledger is rebuilt. Objects may then have gone with no event.
     pub generation: String,
-    /// Some blob of the cluster's may be unreadable, in this bucket or not.
+    /// Some blob of the cluster's may be unreadable, in this bucket or not. Release 0.2.0 doesn't say.
     #[serde(default)]
-    pub may_have_losses: bool,
+    pub may_have_losses: Option<bool>,
 }
 
 impl BucketDetails {
@@ -69,7 +69,8 @@ pub struct ObjectSummary {
 
 impl ObjectSummary {
     pub fn new(key: String, object: Object, lost: bool) -> ObjectSummary {
-        let (version, Object { blob: id, size, etag, modified, .. }) = (object.version(), object);
+        let (version, modified) = (object.version(), object.date());
+        let Object { blob: id, size, etag, .. } = object;
         ObjectSummary { key, id, size, modified: modified.into(), etag, version, lost }
     }
 }

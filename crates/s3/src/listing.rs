@@ -117,7 +117,7 @@ fn object(key: Option<String>, Listed { object, is_lost }: Listed, owner: Option
         key,
         size: Some(object.size as i64 + i64::from(is_lost)),
         e_tag: etag(&object.etag).filter(|_| !is_lost),
-        last_modified: Some(to_the_second(object.modified).into()),
+        last_modified: Some(to_the_second(object.date()).into()),
         checksum_algorithm: object.checksum.as_ref().map(|c| vec![checksum::name_of(c.algorithm)]),
         checksum_type: object.checksum.map(|c| checksum::kind(c.parts.is_some())),
         storage_class: Some(ObjectStorageClass::from_static(class)),

@@ -68,7 +68,7 @@ impl Archive {
     ) -> Result<Found> {
         let found = self.version(version).await?;
         let (version, FoundVersion { object, attributes, .. }) = (found.shown_name(), found);
-        let (etag, modified) = (format!("\"{}\"", object.etag), http_date(object.modified));
+        let (etag, modified) = (format!("\"{}\"", object.etag), http_date(object.date()));
         let part_number = parts::number_asked(uri, asked)?;
         let mut headers = HeaderMap::new();
         set(&mut headers, "etag", &etag);
@@ -89,7 +89,7 @@ impl Archive {
         let size = object.size;
         let same = |known| {
             known == etag
-                || dates::parse(known) == Some(to_the_second(object.modified))
+                || dates::parse(known) == Some(to_the_second(object.date()))
                     && !object.shares_date()
         };
         let (range, checksum) = match part_number {

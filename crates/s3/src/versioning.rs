@@ -60,10 +60,7 @@ pub fn refusal(why: client::Error, asked: Option<VersionName>) -> terms::Error {
 impl Archive {
     pub async fn version(&self, get: GetVersion) -> Result<FoundVersion> {
         let found = self.client.ask(&get).await.map_err(|why| refusal(why, get.1))?;
-        Ok(match get.1 {
-            Some(VersionName::Id(_)) => FoundVersion { object: found.object.by_itself(), ..found },
-            _ => found,
-        })
+        Ok(found.as_asked(&get))
     }
 
     /// Gives the version's ID, if its bucket shows those.

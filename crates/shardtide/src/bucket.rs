@@ -8,7 +8,7 @@ use itertools::Itertools;
 use percent_encoding::{NON_ALPHANUMERIC, utf8_percent_encode};
 use protocol::{
     ContentId, EventCursor, VersionId,
-    catalog::{BlobReferences, Since},
+    catalog::{BlobReferences, HiddenPage, Since},
     events::EventPage,
     objects::{
         BucketDetails, KeyPage, KeyVersion, NameBlob, NewBucket, NewObject, NewTags, ObjectDetails,
@@ -116,7 +116,16 @@ impl Bucket {
     }
 
     pub async fn object(&self, api: &Api, key: &str) -> Result<Option<ObjectDetails>> {
-        match api.ask(|to| self.about(to, Method::GET, key, None)).await {
+        self.version(api, key, None).await
+    }
+
+    pub async fn version(
+        &self,
+        api: &Api,
+        key: &str,
+        version: Option<VersionId>,
+    ) -> Result<Option<ObjectDetails>> {
+        match api.ask(|to| self.about(to, Method::GET, key, version)).await {
             Err(error) if is_not_found(&error) => Ok(None),
             found => found.map(Some),
         }
@@ -145,6 +154,20 @@ impl Bucket {
     ) -> Result<VersionPage> {
         let request = |to: &Gateway| self.request(to, Method::GET, "/versions");
         api.ask(|to| request(to).query(&[("key", key)]).query(&[("after", after)])).await
+    }
+
+    pub async fn hidden(
+        &self,
+        api: &Api,
+        prefix: &str,
+        after: Option<(String, VersionId)>,
+    ) -> Result<HiddenPage> {
+        let (key, version) = after.unzip();
+        api.ask(|to| {
+            let request = self.request(to, Method::GET, "/hidden").query(&[("prefix", prefix)]);
+            request.query(&[("after_key", &key)]).query(&[("after_version", version)])
+        })
+        .await
     }
 
     /// They may be of an earlier bucket with this name too.

@@ -18,9 +18,9 @@ use reqwest::Method;
 use crate::{
     api::{Api, Connection},
     bucket::Bucket,
-    failure::usage,
+    failure::{Failure, usage},
     output::{self, Output, few, percent, printable, size},
-    walk::{Entry, Walk},
+    walk::Listed,
 };
 
 /// How long a command that waits for a job tries the gateways before it leaves the job to itself.
@@ -124,6 +124,9 @@ impl FsckArgs {
             "{} of the blobs were not checked, since they were deleted or replaced meanwhile",
             job.blobs_missed()
         );
+        if let FsckScope::Prefix { bucket, prefix } = &job.scope {
+            ensure!(job.found.blobs > 0 || prefix.is_empty(), nothing_under(bucket, prefix));
+        }
         Ok(())
     }
 }
@@ -197,11 +200,7 @@ async fn list_findings(api: &Api, id: u32, output: Output) -> Result<()> {
     }
 }
 
-impl Entry for ObjectFixity {
-    fn key_and_id(&self) -> (&str, ContentId) {
-        (&self.key, self.fixity.id)
-    }
-
+impl Listed for ObjectFixity {
     async fn page(
         api: &Api,
         bucket: &Bucket,
@@ -218,8 +217,11 @@ impl Entry for ObjectFixity {
 /// Page by page, since behind a proxy a stream that is cut may look whole.
 async fn report(api: &Api, url: &str, after: String, output: Output) -> Result<()> {
     let (bucket, prefix) = Bucket::parse(url)?;
-    let (mut walk, mut needs_head) = (Walk::new(api, &bucket, prefix, after), !output.is_json());
-    while let Some(page) = walk.next_page::<ObjectFixity>().await? {
+    let mut may_be_mistyped = !prefix.is_empty() && after.is_empty();
+    let (mut walk, mut needs_head) =
+        (ObjectFixity::walk(api, &bucket, prefix, after), !output.is_json());
+    while let Some(page) = walk.next_page().await? {
+        may_be_mistyped &= page.is_empty();
         if mem::take(&mut needs_head) {
             output.show(&(), ObjectFixity::COLUMNS)?;
         }
@@ -232,7 +234,13 @@ async fn report(api: &Api, url: &str, after: String, output: Output) -> Result<(
             }
         }
     }
+    ensure!(!may_be_mistyped, nothing_under(&bucket.name, prefix));
     Ok(())
+}
+
+/// Or a check of a mistyped prefix would pass. An empty bucket is known to exist.
+fn nothing_under(bucket: &str, prefix: &str) -> Failure {
+    Failure::NotFound(printable(format!("there is nothing in s3://{bucket}/{prefix}")))
 }
 
 fn describe_counts(Fsck { blobs, degraded, unreadable }: Fsck) -> String {

@@ -10,17 +10,17 @@ use anyhow::{Result, anyhow, bail};
 use futures::{StreamExt, stream};
 use protocol::{
     catalog::{
-        Action, Candidate, Choice, DeleteObjects, HiddenPage, HiddenVersion, Reason, Restoration,
-        Restored, Selection, Step,
+        Action, Alternative, Candidate, Choice, DeleteObjects, HiddenVersion, Purges, Reason,
+        Restoration, Restored, Selection, Step,
     },
     fixity::Date,
 };
-use reqwest::Method;
 use serde::Serialize;
 use serde_json::{Map, Value};
 
 use crate::{
     api::{Api, Connection},
+    bucket::Bucket,
     failure::{Failures, later, usage},
     fsck::bucket_and_prefix,
     output::{self, Output, printable},
@@ -97,17 +97,27 @@ struct Planned {
     #[serde(flatten)]
     version: HiddenVersion,
     kept_because: Option<&'static str>,
+    in_doubt: Vec<Alternative>,
     #[serde(skip)]
     restoration: Restoration,
 }
 
 impl Planned {
-    fn new(selection: &Selection, choice: Choice) -> Option<Planned> {
-        let chosen = choice.made()?;
-        let (step, kept_because) = (selection.step(&chosen)?, selection.reason_to_keep(&chosen));
-        let (restoration, Candidate { version, spell }) = (selection.restoration(&chosen), chosen);
+    fn new(selection: &Selection, chosen: &Candidate, purges: &Purges) -> Option<Planned> {
+        let step = selection.step(chosen, purges)?;
+        let kept_because = selection.reason_to_keep(chosen, purges);
+        let Candidate { version, spell, mut in_doubt } = chosen.clone();
+        if kept_because.is_some_and(|it| it != Selection::IS_IN_DOUBT) {
+            in_doubt.clear();
+        }
         let version = HiddenVersion { hidden: spell.ended, reason: spell.reason, ..version };
-        Some(Planned { step, version, kept_because, restoration })
+        Some(Planned {
+            step,
+            version,
+            kept_because,
+            in_doubt,
+            restoration: selection.restoration(chosen),
+        })
     }
 }
 
@@ -167,6 +177,14 @@ impl Command {
                  the blob beyond its grace"
             ))));
         }
+        if let count @ 1.. = keys.iter().filter(|it| !it.in_doubt.is_empty()).count() {
+            failures.note::<()>(Err(anyhow!(
+                "it can't tell which version is wanted of {}, since several were removed by their IDs. \
+                 After a purge that is the newest, which `restore` brings back. To choose one, give --since \
+                 the date until which it was current, or send its ID to POST /v1/buckets/{bucket}/undelete",
+                objects(count)
+            )));
+        }
         if wanted.is_empty() && deleted.is_none() {
             let text = if kept.is_empty() {
                 "There is nothing to bring back."
@@ -201,9 +219,11 @@ impl Command {
                     }
                     Restored::Changed => "it has just been changed, and was left alone",
                     Restored::Gone => "its grace has just ended",
+                    Restored::Lost => Selection::IS_LOST,
                 };
                 summary.failed += 1;
-                failures.note::<()>(Err(anyhow!("{}: {why}", printable(key))));
+                let why = anyhow!("{}: {why}", printable(key));
+                failures.note::<()>(Err(if answer == Restored::Lost { later(why) } else { why }));
             }
         }
         summary.bucket_restored = deleted.is_some();
@@ -218,21 +238,16 @@ impl Filter {
     async fn plan(&self, api: &Api, bucket: &str, prefix: &str) -> Result<Plan> {
         let (by, undeletes, may_overwrite) = (self.by.clone(), self.undo, !self.no_overwrite);
         let mut selection = Selection { since: None, by, undeletes, may_overwrite };
-        let (path, mut plan) = (format!("/v1/buckets/{bucket}/hidden"), Plan::default());
+        let (bucket, mut plan) = (Bucket { name: bucket.into() }, Plan::default());
         let (mut after, mut last_key, mut choice) = (None, String::new(), Choice::default());
+        let mut chosen = vec![];
         let deleted = loop {
-            let (key, version) = after.unzip();
-            let page: HiddenPage = api
-                .ask(|to| {
-                    let request = to.request(Method::GET, &path).query(&[("prefix", prefix)]);
-                    request.query(&[("after_key", &key)]).query(&[("after_version", version)])
-                })
-                .await?;
+            let page = bucket.hidden(api, prefix, after).await?;
             // By the cluster's clock, since this machine's may be wrong.
             selection.since = selection.since.or(self.since.map(|it| it.as_of(page.now)));
             for version in page.versions {
                 if mem::replace(&mut last_key, version.key.clone()) != version.key {
-                    plan.keys.extend(Planned::new(&selection, mem::take(&mut choice)));
+                    chosen.extend(mem::take(&mut choice).made());
                 }
                 choice.consider(&selection, &version);
                 if selection.covers(&version.hidden) {
@@ -249,7 +264,9 @@ impl Filter {
                 break page.bucket_deleted;
             }
         };
-        plan.keys.extend(Planned::new(&selection, choice));
+        chosen.extend(choice.made());
+        let purges = Purges::among(&chosen);
+        plan.keys.extend(chosen.iter().filter_map(|it| Planned::new(&selection, it, &purges)));
         plan.since = selection.since;
         plan.bucket =
             deleted.filter(|it| !plan.keys.is_empty() || prefix.is_empty() && selection.covers(it));
@@ -301,7 +318,7 @@ fn outline(wanted: &[&Planned], bucket: Option<&Action>, is_undo: bool) -> Strin
     text
 }
 
-fn describe(Planned { step, version, kept_because, .. }: &Planned) -> String {
+fn describe(Planned { step, version, kept_because, in_doubt, .. }: &Planned) -> String {
     let step = match step {
         Step::Restore => "restore",
         Step::Replace => "replace",
@@ -313,9 +330,14 @@ fn describe(Planned { step, version, kept_because, .. }: &Planned) -> String {
     if let Some(current) = &version.current {
         line += &format!("; last written {}", when(&current.written));
     }
-    line.extend(kept_because.map(|why| format!("; {why}")));
+    line.extend(kept_because.map(|why| format!("; version {}; {why}", version.version)));
     line += if version.is_of_earlier_bucket { "; from an earlier bucket" } else { "" };
-    line + if version.lost { "; LOST)" } else { ")" }
+    line += if version.lost { "; LOST)" } else { ")" };
+    for Alternative { version, size, written, current_until, .. } in in_doubt {
+        line += &format!("\n        {version}  {}, written {}", output::size(*size), when(written));
+        line.extend(current_until.map(|date| format!(", current until {date}")));
+    }
+    line
 }
 
 fn when(Action { at, by }: &Action) -> String {

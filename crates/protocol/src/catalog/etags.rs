@@ -22,6 +22,20 @@ impl Object {
     pub fn etag_from(id: ContentId) -> String {
         format!("{}-1", &id.to_string()[..32])
     }
+
+    /// Its own, unless the key's `last` value has that with other bytes. A gateway asks about a given one
+    /// before the edit, so another may have come in between, or may have been given this one in advance.
+    pub(super) fn etag_after(&self, last: Option<&Object>) -> String {
+        match last.filter(|it| it.etag.eq_ignore_ascii_case(&self.etag) && it.blob != self.blob) {
+            Some(last)
+                if [self, last].iter().any(|it| !Object::is_etag_checked(&it.etag, it.size)) =>
+            {
+                let hash = blake3::keyed_hash(&self.blob.0, last.etag.as_bytes());
+                Object::etag_from(ContentId(hash.into()))
+            }
+            _ => self.etag.clone(),
+        }
+    }
 }
 
 /// Whether the key is known to have had this ETag with other bytes. From version 12.

@@ -82,12 +82,12 @@ impl Object {
     /// Settles its date, as it takes the place of the name's `last` value. Dates that rose by a second
     /// with each write would run into the future, and a sync would then skip newer files.
     pub fn after(self, last: Option<&Object>, now: SystemTime, by: Option<String>) -> Object {
-        let last_date = last.map(Object::latest_date);
+        let last_date = last.map(Object::date);
         let modified = last_date.map_or(self.modified, |last| last.max(self.modified));
         let shares_date = last_date.is_some_and(|last| second_of(last) == second_of(modified));
         let version = VersionId::after(last.map(Object::place), now);
         let named = Named { shares_date, by, ..Named::new(now, version) };
-        Object { modified, named: Some(named), ..self }
+        Object { etag: self.etag_after(last), modified, named: Some(named), ..self }
     }
 
     pub(super) fn named_mut(&mut self) -> &mut Named {
@@ -102,17 +102,20 @@ impl Object {
 
     /// If it does, its date doesn't tell it from an earlier value.
     pub fn shares_date(&self) -> bool {
-        self.named.as_ref().is_some_and(|named| named.shares_date)
+        match self.comeback_from_later() {
+            Some(comeback) => second_of(comeback.last_date) == second_of(self.date()),
+            None => self.named.as_ref().is_some_and(|named| named.shares_date),
+        }
     }
 
     /// Whether somebody who knows the name as of this date, to the second, may have another value.
     pub fn has_changed_since(&self, date: SystemTime) -> bool {
-        let (known, modified) = (second_of(date), second_of(self.modified));
+        let (known, modified) = (second_of(date), second_of(self.date()));
         match known == modified {
             true => self.shares_date(),
             false => {
                 let shown = self.comeback().map_or(self.written_at(), |it| it.action.at.into());
-                known <= second_of(self.latest_date()) || known < second_of(shown)
+                known < modified || known < second_of(shown)
             }
         }
     }

@@ -3,12 +3,12 @@
 //!
 //! An edit's outcome says what it has changed of that, so that a replay gives the same.
 
-use std::time::SystemTime;
+use std::time::{Duration, SystemTime};
 
 use serde::{Deserialize, Serialize};
 use utoipa::ToSchema;
 
-use super::{Action, Object, Reason};
+use super::{Action, FoundVersion, GetVersion, Object, Reason, VersionName};
 use crate::{VersionId, fixity::Date};
 
 /// A time for which a version was its key's current one.
@@ -21,8 +21,8 @@ pub struct Spell {
     pub reason: Reason,
     /// Release 0.2.0 has removed the version, and didn't record whether it was current.
     pub is_doubtful: bool,
-    /// One token uncovered the version, and removed it by its ID within a minute, as a purge does.
-    pub is_passing: bool,
+    /// The version was removed by its ID, which may have uncovered an older one.
+    pub is_by_id: bool,
 }
 
 /// What an edit does to what its key shows.
@@ -69,7 +69,8 @@ impl Comeback {
         request: Option<String>,
     ) -> Comeback {
         let place = VersionId::after(last.map(Object::place).max(Some(removed)), action.at.into());
-        let last_date = last.map_or(SystemTime::UNIX_EPOCH, Object::latest_date);
+        // A deleted value is forgotten in time, but was no later than the marker over it.
+        let last_date = last.map_or(removed.made(), Object::date);
         Comeback { place, action, request, last_date }
     }
 }
@@ -88,9 +89,18 @@ impl Object {
         self.comeback().map_or(self.version(), |it| it.place)
     }
 
-    /// Of all that its key has shown.
-    pub(super) fn latest_date(&self) -> SystemTime {
-        self.comeback().map_or(self.modified, |it| it.last_date.max(self.modified))
+    /// The date that its key shows with it, and the latest that the key has shown. A version that comes back
+    /// from under a later date gets the second after that, which is the same in a mirror.
+    pub fn date(&self) -> SystemTime {
+        self.comeback_from_later().map_or(self.modified, |it| {
+            let next = it.last_date + Duration::from_secs(1);
+            SystemTime::from(it.action.at).clamp(it.last_date, next)
+        })
+    }
+
+    /// If its key has shown a later date meanwhile.
+    pub(super) fn comeback_from_later(&self) -> Option<&Comeback> {
+        self.comeback().filter(|it| it.last_date > self.modified)
     }
 
     /// The same version in another spell, or with `None` as a noncurrent one.
@@ -111,10 +121,15 @@ impl Object {
         self.named_mut().shares_date = true;
         self
     }
+}
 
-    /// For a reader who has asked for it by its ID, and so can't have had another of its key's values.
-    pub fn by_itself(mut self) -> Object {
-        self.named.iter_mut().for_each(|named| named.shares_date = false);
-        self.with_comeback(None)
+impl FoundVersion {
+    /// A reader who has asked for it by its ID can't have had another of its key's values, so it has its own date.
+    pub fn as_asked(mut self, asked: &GetVersion) -> FoundVersion {
+        if let Some(VersionName::Id(_)) = asked.1 {
+            self.object.named.iter_mut().for_each(|named| named.shares_date = false);
+            self.object = self.object.with_comeback(None);
+        }
+        self
     }
 }

@@ -4,7 +4,9 @@
 
 use serde::Serialize;
 
-use super::{Action, CurrentVersion, HiddenVersion, Reason, Restoration, Spell, Undoing};
+use super::{
+    Action, Alternative, CurrentVersion, HiddenVersion, Purges, Reason, Restoration, Spell, Undoing,
+};
 use crate::{VersionId, fixity::Date};
 
 /// Which edits are to be undone.
@@ -34,6 +36,9 @@ pub enum Step {
 pub struct Candidate {
     pub version: HiddenVersion,
     pub spell: Spell,
+    /// If it is [not sure](Purges) which the key should get: all of them, the newest first. That one
+    /// is then `version`, and `spell` is the last.
+    pub in_doubt: Vec<Alternative>,
 }
 
 /// Of a key's spells, the highest comes back.
@@ -51,23 +56,24 @@ struct Rank {
 pub struct Choice {
     sure: Option<(Rank, Candidate)>,
     doubtful: Option<(Rank, Candidate)>,
-    /// The newest that the selected edits have removed while it was noncurrent.
-    pruned: Option<HiddenVersion>,
+    /// Those that the selected edits have deleted or removed, the oldest first.
+    removed: Vec<HiddenVersion>,
 }
 
 impl Choice {
     /// Takes them as they are listed, the oldest first.
     pub fn consider(&mut self, selection: &Selection, version: &HiddenVersion) {
-        for spell in spells_of(version) {
+        for spell in version.all_spells() {
             let best = if spell.is_doubtful { &mut self.doubtful } else { &mut self.sure };
             if let Some(rank) = selection.rank(version, &spell)
                 && best.as_ref().is_none_or(|(to_beat, _)| rank > *to_beat)
             {
-                *best = Some((rank, Candidate { version: version.clone(), spell }));
+                *best =
+                    Some((rank, Candidate { version: version.clone(), spell, in_doubt: vec![] }));
             }
         }
-        if version.was_pruned && selection.covers(&version.hidden) {
-            self.pruned = Some(version.clone());
+        if version.reason == Reason::Deleted && selection.covers(&version.hidden) {
+            self.removed.push(version.clone());
         }
     }
 
@@ -78,34 +84,57 @@ impl Choice {
                 it > sure && it.place > sure.place && it.ended >= sure.ended
             })
         };
-        let (rank, Candidate { version, spell }) = self.doubtful.filter(is_later).or(self.sure)?;
-        // A purge in parallel may remove a deleted key's last value before the marker over it.
-        let is_of_the_purge = |it: &HiddenVersion| {
-            spell.is_passing && !rank.is_from_before && it.hidden.by == spell.ended.by
-        };
-        let newer = self.pruned.filter(|it| is_of_the_purge(it) && it.version > version.version);
-        Some(Candidate { version: newer.unwrap_or(version), spell })
+        let (rank, best) = self.doubtful.filter(is_later).or(self.sure)?;
+        let is_settled = rank.is_from_before || !best.spell.is_by_id || best.spell.is_doubtful;
+        Some(if is_settled { best } else { best.with_doubts(&self.removed) })
     }
 }
 
-/// Release 0.2.0 lists none.
-fn spells_of(it: &HiddenVersion) -> Vec<Spell> {
-    it.spells.clone().unwrap_or_else(|| {
-        let had_another = it.current.as_ref().is_some_and(|now| now.written.at < it.hidden.at);
-        vec![Spell {
-            place: it.version,
-            began: it.written.clone(),
-            ended: it.hidden.clone(),
-            reason: it.reason,
-            is_doubtful: it.reason == Reason::Deleted && had_another,
-            is_passing: false,
-        }]
-    })
+impl Candidate {
+    /// For a version that was removed by its ID.
+    fn with_doubts(mut self, removed: &[HiddenVersion]) -> Candidate {
+        // Release 0.2.0 didn't record that a version was uncovered, so only the dates show that.
+        let ranked = self.version.version;
+        for it in removed.iter().filter(|it| it.version < ranked) {
+            let is_later = |it: &Spell| it.is_by_id && it.ended.at > self.spell.ended.at;
+            if let Some(spell) = it.all_spells().pop().filter(is_later) {
+                (self.version, self.spell) = (it.clone(), spell);
+            }
+        }
+        let newer = Vec::from_iter(removed.iter().rev().filter(|it| {
+            it.version > self.version.version
+                && (it.version <= ranked
+                    || it.version < self.spell.place && it.hidden.by == self.spell.ended.by)
+        }));
+        let Some(&newest) = newer.first() else { return self };
+        let in_doubt = newer.into_iter().chain([&self.version]).map(Alternative::from).collect();
+        Candidate { version: newest.clone(), spell: self.spell, in_doubt }
+    }
+}
+
+impl HiddenVersion {
+    /// Release 0.2.0 lists none.
+    pub(super) fn all_spells(&self) -> Vec<Spell> {
+        self.spells.clone().unwrap_or_else(|| {
+            let had_another =
+                self.current.as_ref().is_some_and(|it| it.written.at < self.hidden.at);
+            vec![Spell {
+                place: self.version,
+                began: self.written.clone(),
+                ended: self.hidden.clone(),
+                reason: self.reason,
+                is_doubtful: self.reason == Reason::Deleted && had_another,
+                is_by_id: self.reason == Reason::Deleted,
+            }]
+        })
+    }
 }
 
 impl Selection {
     /// The only reason to keep a key's object that may pass.
     pub const IS_LOST: &str = "too few nodes have its bytes";
+
+    pub const IS_IN_DOUBT: &str = "several of its versions were removed";
 
     pub fn covers(&self, action: &Action) -> bool {
         self.since.is_none_or(|since| action.at >= since) && self.covers_token_of(action)
@@ -133,14 +162,16 @@ impl Selection {
             _ => !self.undeletes,
         };
         let is_taken_away = is_from_before || spell.reason != Reason::Rewritten;
-        // What a purge has uncovered on its way is no newer for that.
-        let place = if spell.is_passing && !is_from_before { version.version } else { spell.place };
-        let rank = Rank { is_from_before, is_taken_away, place, ended };
+        let rank = Rank { is_from_before, is_taken_away, place: spell.place, ended };
         (is_of_the_kind && self.covers(&spell.ended)).then_some(rank)
     }
 
     /// Whether an undelete has already undone these edits. One that reaches further back does more.
-    fn is_done(&self, Candidate { version, spell }: &Candidate, current: &CurrentVersion) -> bool {
+    fn is_done(
+        &self,
+        Candidate { version, spell, .. }: &Candidate,
+        current: &CurrentVersion,
+    ) -> bool {
         let Some(done) = current.undoing else { return false };
         let is_alike = match self.undeletes {
             true => done.undeletes,
@@ -151,11 +182,13 @@ impl Selection {
     }
 
     /// Why the key is to stay as it is, if it is.
-    pub fn reason_to_keep(&self, it: &Candidate) -> Option<&'static str> {
+    pub fn reason_to_keep(&self, it: &Candidate, purges: &Purges) -> Option<&'static str> {
         if it.spell.is_doubtful {
             return Some("it may have been a noncurrent version");
         }
-        let current = it.version.current.as_ref()?;
+        let doubt =
+            (!it.in_doubt.is_empty() && !purges.include(it)).then_some(Selection::IS_IN_DOUBT);
+        let Some(current) = &it.version.current else { return doubt };
         let mut makers = current.came_back.iter().chain([&current.written]);
         let reasons = [
             (!self.may_overwrite, "the key has an object"),
@@ -163,12 +196,12 @@ impl Selection {
             (self.is_done(it, current), "an undelete has brought back the key's object"),
             (it.version.lost, Selection::IS_LOST),
         ];
-        reasons.into_iter().find_map(|(holds, why)| holds.then_some(why))
+        reasons.into_iter().find_map(|(holds, why)| holds.then_some(why)).or(doubt)
     }
 
     /// `None` if the key has that value already.
-    pub fn step(&self, it: &Candidate) -> Option<Step> {
-        match (&it.version.current, self.reason_to_keep(it)) {
+    pub fn step(&self, it: &Candidate, purges: &Purges) -> Option<Step> {
+        match (&it.version.current, self.reason_to_keep(it, purges)) {
             (Some(current), _) if current.is_same => None,
             (_, Some(_)) => Some(Step::Keep),
             (Some(_), None) => Some(Step::Replace),
@@ -176,8 +209,10 @@ impl Selection {
         }
     }
 
-    pub fn restoration(&self, Candidate { version, spell }: &Candidate) -> Restoration {
-        let (since, undeletes) = (self.since.unwrap_or(spell.ended.at), self.undeletes);
+    pub fn restoration(&self, Candidate { version, spell, in_doubt }: &Candidate) -> Restoration {
+        // The date of each alternative has to reach further back than this.
+        let undone = Date(spell.ended.at.0 + u64::from(!in_doubt.is_empty()));
+        let (since, undeletes) = (self.since.unwrap_or(undone), self.undeletes);
         // A cluster that gives no state may have a gateway that would refuse this too.
         let undoing = version.key_state.as_ref().map(|_| Undoing { since, undeletes });
         Restoration { undoing, ..version.restoration() }
@@ -275,8 +310,9 @@ mod tests {
         ] {
             let mut choice = Choice::default();
             hidden_after(edits).iter().for_each(|it| choice.consider(&selection, it));
-            let found =
-                choice.made().and_then(|it| Some((it.version.id.0[0], selection.step(&it)?)));
+            let found = choice.made().and_then(|it| {
+                Some((it.version.id.0[0], selection.step(&it, &Purges::among(&[]))?))
+            });
             assert_eq!(found, expected, "{edits} with {selection:?}");
         }
     }

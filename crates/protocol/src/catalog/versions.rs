@@ -2,7 +2,7 @@
 //!
 //! A hidden version is no reference. Its blob's own grace begins no sooner, so the bytes outlast it.
 
-use std::time::{SystemTime, UNIX_EPOCH};
+use std::time::{Duration, SystemTime, UNIX_EPOCH};
 
 use serde::{Deserialize, Serialize};
 use utoipa::ToSchema;
@@ -16,10 +16,13 @@ impl VersionId {
         VersionId((u128::from(nanos) << 64 | u128::from(rest)).to_be_bytes())
     }
 
+    pub(super) fn made(self) -> SystemTime {
+        UNIX_EPOCH + Duration::from_nanos((u128::from_be_bytes(self.0) >> 64) as u64)
+    }
+
     /// It sorts after the name's last version, whatever the clocks say.
     pub(super) fn after(last: Option<VersionId>, now: SystemTime) -> VersionId {
-        let least =
-            last.map_or(0, |it| ((u128::from_be_bytes(it.0) >> 64) as u64).saturating_add(1));
+        let least = last.map_or(0, |it| nanos_of(it.made()).saturating_add(1));
         VersionId::new(nanos_of(now).max(least), rand::random())
     }
 }
@@ -214,12 +217,12 @@ pub enum Restored {
     Changed,
     /// There is no such version, or its grace is over.
     Gone,
+    /// Too few nodes have its bytes, so the key keeps its object.
+    Lost,
 }
 
 #[cfg(test)]
 mod tests {
-    use std::time::Duration;
-
     use super::*;
 
     #[test]

@@ -11,13 +11,16 @@ use std::{
 
 use anyhow::{Error, Result, anyhow, bail, ensure};
 use protocol::{
-    ContentId,
+    ContentId, VersionId,
     catalog::CatalogError,
     fixity::Date,
-    objects::{KeyVersion, NewObject, ObjectDetails, ObjectSummary},
+    objects::{KeyVersion, NewObject, ObjectDetails, ObjectSummary, VersioningStatus},
 };
 use serde_json::json;
-use tokio::time::{Instant, sleep};
+use tokio::{
+    sync::Mutex,
+    time::{Instant, sleep},
+};
 
 use super::{
     history::History,
@@ -25,7 +28,9 @@ use super::{
         Fate, awaited_to_hide, fate_without, history_of_spare, is_readable, lacking, spare_folder,
     },
     meters::Meters,
-    plan::{Planner, Refusals, Step, id_of, summary},
+    plan::{Plan, Planner, Refusals, Step, id_of, summary},
+    rebuilt::Rebuild,
+    removals::LaterRemovals,
     sites::{Buckets, Sites},
 };
 use crate::{
@@ -44,6 +49,8 @@ const LONGEST_SKEW: Duration = Duration::from_secs(10);
 /// What is the same for all the keys of a round.
 pub struct Copier<'a> {
     pub buckets: &'a Buckets,
+    pub rebuild: Option<&'a Rebuild>,
+    pub later_removals: &'a Mutex<LaterRemovals>,
     pub passes_deletions: bool,
     /// See [`Planner::known_since`].
     pub known_since: Date,
@@ -102,12 +109,12 @@ struct KeyRun<'a> {
 impl KeyRun<'_> {
     async fn finish(mut self) -> Result<()> {
         let (Sites { from, to, bucket, prefix }, key) = (self.sites, self.job.key.clone());
-        let Copier { buckets, known_since, meters, .. } = *self.copier;
+        let Copier { buckets, meters, .. } = *self.copier;
         let mut deletes = self.copier.passes_deletions;
         if let Some(history) = history_of_spare(prefix, &key) {
             (self.job.history, deletes) = (history, true);
         }
-        let mut is_carried_out = false;
+        let (mut is_carried_out, mut planned_from) = (false, Default::default());
         loop {
             // Two keys that fence each other would otherwise stay in step, and overtake each other for ever.
             if self.conflicts > 0 {
@@ -118,10 +125,14 @@ impl KeyRun<'_> {
                 tokio::try_join!(bucket.versions(from, &key), bucket.versions(to, &key))?;
             let fits = buckets.copy_keeps_versions() || original.iter().all(|it| it.is_null);
             ensure!(fits, later("versioning has only just been enabled"));
-            let deletions = deletes.then_some(&self.job.history.deletions);
-            let now = self.copier.copys_date().into();
-            let planner = Planner { deletions, refusals: &self.refusals, known_since, now };
-            let plan = planner.plan(&original, &copy);
+            let plan = self.plan(&original, &copy, deletes).await?;
+            let versions =
+                [&original, &copy].map(|all| Vec::from_iter(all.iter().map(|it| it.version)));
+            ensure!(
+                !(plan.copies() && is_carried_out && versions == planned_from),
+                "the copy has kept its own date and metadata for these bytes; its token needs the role `write`"
+            );
+            planned_from = versions;
             // Whatever has happened since a whole plan was carried out has an event to come.
             if !plan.steps.is_empty() && !is_carried_out {
                 if self.must_stay_shown(&original, &copy, &plan.steps).await? {
@@ -144,6 +155,13 @@ impl KeyRun<'_> {
                         "a version has another date or ETag in the copy, which can't be mended";
                     eprintln!("{}: {why}", bucket.url(&key));
                 }
+                if !self.refusals.expired.is_empty() {
+                    meters.expired_keys.inc();
+                    eprintln!(
+                        "{}: a lifecycle rule of the copy has removed an old version",
+                        bucket.url(&key)
+                    );
+                }
                 ensure!(
                     !plan.is_in_doubt,
                     "only the copy has it, and the original's rebuild may have forgotten it; \
@@ -152,6 +170,54 @@ impl KeyRun<'_> {
                 return self.find_what_has_moved_on(&copy).await;
             }
         }
+    }
+
+    /// Asks for more of either site's history if the plan depends on that.
+    async fn plan<'a>(
+        &mut self,
+        original: &'a [KeyVersion],
+        copy: &[KeyVersion],
+        deletes: bool,
+    ) -> Result<Plan<'a>> {
+        let Copier { buckets, rebuild, later_removals, known_since, .. } = *self.copier;
+        let now = self.copier.copys_date().into();
+        let plan = |it: &Self| {
+            let deletions = deletes.then_some(&it.job.history.deletions);
+            Planner { deletions, refusals: &it.refusals, known_since, now }.plan(original, copy)
+        };
+        if self.copier.passes_deletions
+            && buckets.original.versioning != VersioningStatus::Off
+            && plan(self).keeps_another_on_top
+        {
+            let removed = later_removals
+                .lock()
+                .await
+                .of_key(self.sites, buckets, rebuild, &self.job.key)
+                .await?;
+            self.job.history.deletions.removed.extend(removed);
+        }
+        if plan(self).copies() {
+            self.note_expired(original, copy).await?;
+        }
+        Ok(plan(self))
+    }
+
+    /// With the same rule at both sites, the copy's may come first. To add that version again would make it
+    /// current for a moment, and double all later ones.
+    async fn note_expired(&mut self, original: &[KeyVersion], copy: &[KeyVersion]) -> Result<()> {
+        let present =
+            BTreeSet::from_iter(copy.iter().filter_map(summary).map(|it| (it.id, it.modified)));
+        let noncurrent = original.iter().rev().skip(1).filter_map(summary);
+        let lacking = Vec::from_iter(noncurrent.filter(|it| {
+            !present.contains(&(it.id, it.modified)) && !self.refusals.expired.contains(&it.version)
+        }));
+        if lacking.is_empty() || copy.is_empty() {
+            return Ok(());
+        }
+        let removed = self.sites.removed_by_rules(&self.job.key).await?;
+        let expired = lacking.iter().filter(|it| removed.get(&it.id) >= Some(&it.modified));
+        self.refusals.expired.extend(expired.map(|it| it.version));
+        Ok(())
     }
 
     /// With versioning, bytes that a key ceases to show keep their name. Readers would miss them all the
@@ -216,20 +282,20 @@ impl KeyRun<'_> {
         let going = BTreeSet::from_iter(taken.iter().flatten().map(|it| it.version));
         let staying = copy.iter().filter(|it| !going.contains(&it.version));
         let mut named = BTreeSet::from_iter(staying.filter_map(id_of));
+        let mut is_whole = true;
         for (nth, (&step, taken)) in steps.iter().zip(taken).enumerate() {
-            // The last step has used the stamp up. To read every version again would take a time that
-            // grows with their square, so within a run of like steps only the newest are.
-            if let Some(last) = steps[..nth].last() {
-                let added = match (last, step) {
-                    (Step::Copy(_) | Step::Delete, Step::Copy(_) | Step::Delete) => 1,
-                    (Step::DeleteVersion(_), Step::DeleteVersion(_)) => 0,
-                    _ => return Ok(false),
-                };
-                to = self.sites.to.as_of_now().await?;
-                let newest = bucket.version_page(&to, &self.job.key, None).await?.versions;
-                if newest.iter().filter(|it| known.insert(it.version)).count() != added {
+            // Once a version has turned out to be locked, only a new plan may change what the key shows.
+            if !is_whole
+                && taken.is_none_or(|it| Some(it.version) == copy.last().map(|it| it.version))
+            {
+                continue;
+            }
+            // The last step has used the stamp up.
+            if let Some(&last) = steps[..nth].last() {
+                let Some(next) = self.stamp_to_go_on(last, step, copy, &mut known).await? else {
                     return Ok(false);
-                }
+                };
+                to = next;
             }
             if let Step::Copy(object) = step {
                 named.insert(object.summary.id);
@@ -240,10 +306,42 @@ impl KeyRun<'_> {
                 return Ok(false);
             }
             if let Err(error) = self.take(&to, step).await {
-                return self.note_refusal(step, error).map(|()| false);
+                self.note_refusal(step, error)?;
+                is_whole = false;
+                if !matches!(step, Step::DeleteVersion(it) if self.refusals.locked.contains(&it)) {
+                    break;
+                }
             }
         }
-        Ok(true)
+        Ok(is_whole)
+    }
+
+    /// `None` if the step needs a new plan. To read every version again for each would take a time that grows
+    /// with their square, so within a run of like steps it reads only those that show another's edit.
+    async fn stamp_to_go_on(
+        &self,
+        last: Step<'_>,
+        step: Step<'_>,
+        copy: &[KeyVersion],
+        known: &mut BTreeSet<VersionId>,
+    ) -> Result<Option<Api>> {
+        let (bucket, key, to) =
+            (self.sites.bucket, &self.job.key, self.sites.to.as_of_now().await?);
+        let added = match (last, step) {
+            (Step::Copy(_) | Step::Delete, Step::Copy(_) | Step::Delete) => 1,
+            (Step::DeleteVersion(_), Step::DeleteVersion(_)) => 0,
+            (Step::Tag(..), Step::Tag(version, _)) => {
+                let planned =
+                    copy.iter().find(|it| it.version == version).and_then(|it| it.object.as_ref());
+                let both = bucket.version(&to, key, Some(version)).await?.zip(planned);
+                return Ok(both
+                    .is_some_and(|(now, planned)| now.attributes == planned.attributes)
+                    .then_some(to));
+            }
+            _ => return Ok(None),
+        };
+        let newest = bucket.version_page(&to, key, None).await?.versions;
+        Ok((newest.iter().filter(|it| known.insert(it.version)).count() == added).then_some(to))
     }
 
     /// The version of the copy that a step removes or replaces.

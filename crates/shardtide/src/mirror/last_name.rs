@@ -3,6 +3,7 @@
 
 use anyhow::Result;
 use protocol::{ContentId, catalog::BlobReferences, report::BlobHealth};
+use serde::Deserialize;
 
 use super::{history::History, plan::id_of, sites::Sites};
 use crate::{
@@ -29,8 +30,7 @@ pub async fn fate_without(sites: &Sites<'_>, key: &str, id: ContentId) -> Result
         Err(error) if is_not_found(&error) => return Ok(Fate::Safe),
         // A scoped token learns nothing of bytes that have left its scope.
         Err(error) if is_forbidden(&error) => {
-            let may_be_lost = sites.bucket.details(&sites.from).await?.may_have_losses;
-            return Ok(if may_be_lost { Fate::LastCopy } else { Fate::Safe });
+            return Ok(if may_have_losses(sites).await? { Fate::LastCopy } else { Fate::Safe });
         }
         found => found?,
     };
@@ -56,6 +56,20 @@ pub async fn fate_without(sites: &Sites<'_>, key: &str, id: ContentId) -> Result
         }
     }
     Ok(Fate::LastCopy)
+}
+
+async fn may_have_losses(Sites { from, bucket, .. }: &Sites<'_>) -> Result<bool> {
+    /// Release 0.2.0 tells a scoped token of losses only here, and warns it of nothing else.
+    #[derive(Deserialize)]
+    struct Status {
+        margin_shards: i64,
+        warnings: Vec<String>,
+    }
+    if let Some(answer) = bucket.details(from).await?.may_have_losses {
+        return Ok(answer);
+    }
+    let status: Status = from.get("/v1/status").await?;
+    Ok(status.margin_shards < 0 || !status.warnings.is_empty())
 }
 
 /// The keys of which one has to show these bytes at the copy before this one may cease to.

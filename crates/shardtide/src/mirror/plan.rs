@@ -24,6 +24,8 @@ pub struct Refusals {
     pub etags: BTreeSet<VersionId>,
     /// or to take these at all, since they are lost or invalid.
     pub skipped: BTreeSet<VersionId>,
+    /// It has had these, until its lifecycle rules removed them.
+    pub expired: BTreeSet<VersionId>,
 }
 
 pub struct Planner<'a> {
@@ -53,6 +55,14 @@ pub struct Plan<'a> {
     pub is_inexact: bool,
     /// The copy serves a value that may have been deleted, or only forgotten.
     pub is_in_doubt: bool,
+    /// The original lacks the newest version that the copy is to keep. A later event may say why.
+    pub keeps_another_on_top: bool,
+}
+
+impl Plan<'_> {
+    pub fn copies(&self) -> bool {
+        self.steps.iter().any(|it| matches!(it, Step::Copy(_)))
+    }
 }
 
 impl Planner<'_> {
@@ -62,7 +72,7 @@ impl Planner<'_> {
             None => self.deletions.is_some(),
             Some(_) => !self.refusals.skipped.contains(&it.version),
         };
-        let wanted = Vec::from_iter(original.iter().filter(is_wanted));
+        let wanted = self.unexpired(original, copy).filter(is_wanted).collect::<Vec<_>>();
         let has_current = original.last().is_some_and(|it| is_wanted(&it));
         let twins = self.twins(&wanted, copy, has_current);
 
@@ -83,6 +93,7 @@ impl Planner<'_> {
         let unmatched = (0..copy.len()).filter(|at| twins.binary_search(at).is_err());
         let mut doomed = BTreeSet::from_iter(unmatched.filter(|&at| self.may_remove(&copy[at])));
         let left_on_top = (0..copy.len()).rfind(|at| !doomed.contains(at));
+        plan.keeps_another_on_top = left_on_top > twins.last().copied();
         if let Some((deletions, at)) = self.deletions.zip(left_on_top)
             && let Some(left) = summary(&copy[at]).filter(|_| original.is_empty())
         {
@@ -98,6 +109,25 @@ impl Planner<'_> {
         }
         plan.steps.extend(doomed.iter().map(|&at| Step::DeleteVersion(copy[at].version)));
         plan
+    }
+
+    /// Leaves out the noncurrent versions that the copy's rules have removed. A marker leaves no trace of that,
+    /// but one that is under all objects isn't worth adding those again.
+    fn unexpired<'a>(
+        &self,
+        original: &'a [KeyVersion],
+        copy: &[KeyVersion],
+    ) -> impl Iterator<Item = &'a KeyVersion> {
+        let current = original.last().map(|it| it.version);
+        let left = original.iter().filter(move |it| {
+            Some(it.version) == current || !self.refusals.expired.contains(&it.version)
+        });
+        let oldest = left.clone().enumerate().find(|(_, it)| it.object.is_some());
+        let gone = oldest.and_then(|(markers, oldest)| {
+            let under = &copy[..copy.iter().rposition(|it| has_value_of(it, oldest))?];
+            markers.checked_sub(under.iter().filter(|it| it.object.is_none()).count())
+        });
+        left.skip(gone.unwrap_or(0))
     }
 
     /// Where the copy has the first so many of these versions.

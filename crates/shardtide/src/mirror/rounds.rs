@@ -14,7 +14,7 @@ use protocol::{
     fixity::Date,
     objects::{ObjectPage, VersioningStatus},
 };
-use tokio::time::Instant;
+use tokio::{sync::Mutex, time::Instant};
 
 use super::{
     checkpoint::{self, Checkpoint},
@@ -24,6 +24,7 @@ use super::{
     last_name::spare_folder,
     meters::{Meters, uptime},
     rebuilt::Rebuild,
+    removals::LaterRemovals,
     sites::{Buckets, Sites},
 };
 use crate::{failure::Failures, output::Output, transfer::SendWindow};
@@ -51,6 +52,7 @@ pub struct Place {
     path: PathBuf,
     checkpoint: Checkpoint,
     rebuild: Option<Rebuild>,
+    later_removals: Mutex<LaterRemovals>,
     retry_at: Instant,
     /// The copy's objects after this are the next to be searched for lost ones, which leave no event.
     searched_to: String,
@@ -127,8 +129,18 @@ impl Mirror<'_> {
             (None, VersioningStatus::Enabled) => buckets.created,
             (None, _) => Date(0),
         };
-        let copier =
-            Copier { buckets, passes_deletions, known_since, copys_clock, window, meters, output };
+        place.later_removals.get_mut().begin_round(round.next.cursor);
+        let copier = Copier {
+            buckets,
+            rebuild: place.rebuild.as_ref(),
+            later_removals: &place.later_removals,
+            passes_deletions,
+            known_since,
+            copys_clock,
+            window,
+            meters,
+            output,
+        };
         let Round { keys, mut next } = round;
         let failed = bring_in_step(&copier, sites, keys, failures).await?;
         if self.follow {
@@ -208,6 +220,13 @@ impl Mirror<'_> {
         let spares = spares.into_iter().flat_map(|it| it.objects);
         checkpoint.failed.extend(spares.map(|it| (it.key, History::default())));
         let (path, searched_to) = (path.into(), String::new());
-        Ok(Place { path, checkpoint, rebuild, retry_at: Instant::now(), searched_to })
+        Ok(Place {
+            path,
+            checkpoint,
+            rebuild,
+            later_removals: Mutex::default(),
+            retry_at: Instant::now(),
+            searched_to,
+        })
     }
 }

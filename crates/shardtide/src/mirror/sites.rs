@@ -1,10 +1,10 @@
 //! The two clusters, and the bucket as each has it.
 
-use std::time::Duration;
+use std::{collections::BTreeMap, time::Duration};
 
 use anyhow::{Context, Result, ensure};
 use protocol::{
-    VersionId,
+    ContentId, VersionId,
     catalog::Tags,
     events::{EventPage, ListedEvent},
     fixity::Date,
@@ -49,6 +49,26 @@ impl<'a> Sites<'a> {
     /// The same for its tags.
     pub async fn fence_tags(&self, key: &str) -> Result<()> {
         unless_absent(self.bucket.tag(&self.to, key, no_version(), &Tags::new()).await).map(drop)
+    }
+
+    /// The bytes that lifecycle rules have taken from the copy's key within its grace period, and when the last
+    /// version with each was written.
+    pub async fn removed_by_rules(&self, key: &str) -> Result<BTreeMap<ContentId, Date>> {
+        let (mut removed, mut after) = (BTreeMap::new(), None);
+        loop {
+            let page = match self.bucket.hidden(&self.to, key, after).await {
+                // An `add` token is shown none.
+                Err(error) if is_forbidden(&error) => return Ok(removed),
+                page => page?,
+            };
+            let by_rules =
+                page.versions.iter().filter(|it| it.key == key && it.hidden.by.is_none());
+            removed.extend(by_rules.map(|it| (it.id, it.written.at)));
+            after = page.next.filter(|it| it.0 == key);
+            if after.is_none() {
+                return Ok(removed);
+            }
+        }
     }
 
     /// Makes the copy's, if need be.

@@ -28,7 +28,7 @@ use crate::{
     bucket::{Bucket, as_folder, references},
     failure::{Failure, Failures, is_not_found, later, usage},
     output::{self, printable},
-    walk::{Entry, Walk},
+    walk::Listed,
 };
 
 /// Each has a thread and a few megabytes while it is written.
@@ -58,11 +58,7 @@ pub async fn get_object(api: &Api, url: &str, output: &Path) -> Result<Fetched> 
     Ok(fetch(api, object, path, folders.as_ref(), meter).await?.0)
 }
 
-impl Entry for ObjectSummary {
-    fn key_and_id(&self) -> (&str, ContentId) {
-        (&self.key, self.id)
-    }
-
+impl Listed for ObjectSummary {
     async fn page(
         api: &Api,
         bucket: &Bucket,
@@ -103,10 +99,10 @@ pub async fn get_folder(
         bar.inc_length(page.iter().map(|it| it.size).sum());
         stream::iter(page).map(anyhow::Ok)
     };
-    let pages =
-        stream::try_unfold(Walk::new(api, &bucket, &prefix, String::new()), async |mut walk| {
-            anyhow::Ok(walk.next_page().await?.map(|page| (page, walk)))
-        });
+    let pages = stream::try_unfold(
+        ObjectSummary::walk(api, &bucket, &prefix, String::new()),
+        async |mut walk| anyhow::Ok(walk.next_page().await?.map(|page| (page, walk))),
+    );
     let objects = pages.map_ok(objects_in).try_flatten();
     let wanted =
         |object: ObjectSummary| Wanted { under_file: file_above(&mut files, &object.key), object };

@@ -229,9 +229,13 @@ impl Source {
             (hash_file(&file, 0, found.len()).context("can't read it")?, found.len())
         } else {
             let copy = tempfile::tempfile().context("can't make a temporary file")?;
-            let hashed = copy_and_hash(file, &copy);
-            file = copy;
-            hashed.context("can't copy it to a temporary file")?
+            let (id, size) =
+                copy_and_hash(&file, &copy).context("can't copy it to a temporary file")?;
+            // One that is truly empty stands for itself, since `get` dates and syncs what it is given.
+            if size > 0 || !found.is_file() || found.len() > 0 {
+                file = copy;
+            }
+            (id, size)
         };
         // A card that is pulled has no bytes from then on, so a read of it just ends.
         let is_whole = |end| end > 0 && start.map(|start| start + size) == Some(end);

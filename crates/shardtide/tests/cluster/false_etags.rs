@@ -1,5 +1,7 @@
 //! No client can make other bytes pass for a key's earlier value.
 
+use std::thread;
+
 use reqwest::Method;
 use serde_json::json;
 
@@ -43,5 +45,52 @@ print(s3.head_object(Bucket='reels', Key='other')['ETag'] == '\"{second}\"')"
 s3.put_bucket_versioning(Bucket='reels', VersioningConfiguration={'Status': 'Enabled'})";
         boto3(&cluster, enable);
         assert_eq!(name(&large, &second, None), 400);
+    }
+
+    // Two requests at once may both find it free.
+    for key in 0..8 {
+        let key = format!("race/{key}");
+        thread::scope(|scope| {
+            for blob in [&small, &large] {
+                scope.spawn(|| name_as(&key, blob, &first, None));
+            }
+        });
+    }
+    let shared = "found = s3.list_object_versions(Bucket='reels', Prefix='race/')['Versions']
+print(len(found) - len({(it['Key'], it['ETag']) for it in found}))";
+    assert_eq!(boto3(&cluster, shared), "0\n");
+}
+
+mod known_bugs {
+    use std::time::Duration;
+
+    use testkit::known_bug::expect_failure;
+
+    use super::*;
+
+    /// journal/bugs/moving-4.md
+    #[test]
+    fn the_etag_of_a_value_whose_grace_is_over_is_refused_too() {
+        let cluster = Cluster::up(GRID);
+        boto3(&cluster, "s3.create_bucket(Bucket='reels')");
+        cluster.run("retention --grace 0s").ok();
+        let name_new_bytes = |parts: u32| {
+            let (blob, etag) = (Blob::random(1000), format!("{}-{parts}", "7".repeat(32)));
+            cluster.put(&blob);
+            let body = json!({"object": {"key": "cut", "id": blob.id, "etag": etag}});
+            cluster
+                .request(Method::POST, "/v1/buckets/reels/object")
+                .json(&body)
+                .send()
+                .unwrap()
+                .status()
+        };
+        assert_eq!([2, 3].map(name_new_bytes), [200; 2]);
+        expect_failure("moving-4", "other bytes got its ETag", || {
+            for _ in 0..120 {
+                assert_ne!(name_new_bytes(2), 200, "other bytes got its ETag");
+                thread::sleep(Duration::from_secs(1));
+            }
+        });
     }
 }

@@ -115,3 +115,25 @@ remove('recent', current('recent'))",
     run().ok();
     assert_eq!(objects(&from), objects(&to));
 }
+
+#[test]
+fn what_the_same_rule_removes_at_the_copy_first_is_not_added_again() {
+    let db = Scratch::sqlite();
+    let (from, to) = Cluster::two(GRID, &format!("{GRID} --ledger {}", db.url()));
+    let rule = "s3.create_bucket(Bucket='reels', ObjectLockEnabledForBucket=True)
+rule = {'Status': 'Enabled', 'Filter': {}, 'NoncurrentVersionExpiration': {'NoncurrentDays': 1}}
+s3.put_bucket_lifecycle_configuration(Bucket='reels', LifecycleConfiguration={'Rules': [rule]})";
+    let fill = "s3.put_object(Bucket='reels', Key='cut', Body='draft')
+s3.delete_object(Bucket='reels', Key='cut')
+s3.put_object(Bucket='reels', Key='cut', Body='master')";
+    boto3(&to, rule);
+    boto3(&from, &format!("{rule}\n{fill}"));
+    let run = || Ran::of(&mut mirror(&from, &to, "--delete")).ok();
+    run();
+    db.execute("UPDATE head SET clock_ms = clock_ms + 2 * 86400000");
+    eventually("the copy's rule has been applied", || {
+        to.run("events s3://reels").stdout.matches("a lifecycle rule").count() == 2
+    });
+    let said = run();
+    assert!(said.contains("Changes: 0.") && !said.contains("in step"), "{said}");
+}

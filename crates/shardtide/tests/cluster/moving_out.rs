@@ -33,11 +33,11 @@ for key in 'a/CLIP', 'a/DAY/take', 'b/clip', 'b/day/take', 'b/day/other':
 fn a_file_that_is_there_already_is_synced_and_its_other_names_keep_their_date() {
     let cluster = Cluster::up(GRID);
     let fill = "s3.create_bucket(Bucket='reels')
-for key in 'day/old/kept', 'day/linked', 'new/deep/fetched':
-    s3.put_object(Bucket='reels', Key=key, Body='frames', Metadata={'mtime': '1700000000'})";
+for key in 'day/old/kept', 'day/linked', 'new/deep/fetched', 'empty':
+    s3.put_object(Bucket='reels', Key=key, Body='frames' * (key != 'empty'), Metadata={'mtime': '1700000000'})";
     boto3(&cluster, fill);
     let script = "mkdir -p out/day/old; printf frames | tee out/day/old/kept >outside
-        touch -d @1600000000 outside; ln outside out/day/linked
+        touch -d @1600000000 outside out/empty; ln outside out/day/linked
         strace -f -y --trace=fsync -o trace shardtide get -r s3://reels -o out";
     shell(&cluster, script);
     let trace = fs::read_to_string(cluster.path("trace")).unwrap();
@@ -46,6 +46,7 @@ for key in 'day/old/kept', 'day/linked', 'new/deep/fetched':
     }
     let date = |path| cluster.path(path).metadata().unwrap().mtime();
     assert_eq!(["outside", "out/day/linked"].map(date), [1_600_000_000, 1_700_000_000]);
+    assert_eq!(date("out/empty"), 1_700_000_000);
 }
 
 #[test]

@@ -4,9 +4,11 @@ use std::fs;
 
 use ledger::testing::Scratch;
 use protocol::catalog::Retention;
-use serde_json::Value;
+use reqwest::Method;
+use serde_json::{Value, json};
 
-use crate::harness::{Cluster, Ledger, SMALL, Servers, eventually, shell};
+use crate::harness::{Cluster, Ledger, SMALL, Servers, eventually, nodes, shell};
+use crate::mirror_safety::GRID;
 
 on_both_ledgers!(mistakes_are_undone, a_version_keeps_no_blob_and_goes_with_its_grace);
 
@@ -110,6 +112,31 @@ fn the_wait_for_a_rebuild_uses_up_no_grace() {
 }
 
 #[test]
+fn a_lost_version_is_not_put_over_a_readable_one() {
+    let cluster = Cluster::up(GRID);
+    let save = "s3.create_bucket(Bucket='reels')
+s3.put_object(Bucket='reels', Key='cut', Body='draft' * 100_000)";
+    boto3(&cluster, save);
+    cluster.wipe(&nodes(0..3));
+    cluster.start(&nodes(0..3));
+    eventually("uploads work", || cluster.run("put cluster/token --to s3://reels/cut").code == 0);
+    let hidden = || {
+        let page = cluster.request(Method::GET, "/v1/buckets/reels/hidden").send().unwrap();
+        page.json::<Value>().unwrap()["versions"][0].clone()
+    };
+    eventually("the loss is known", || hidden()["lost"] == true);
+    eventually("the request is answered", || {
+        let draft = hidden();
+        let (version, replaces) = (&draft["version"], &draft["current"]["version"]);
+        let request = cluster.request(Method::POST, "/v1/buckets/reels/undelete");
+        let wanted = json!([{"key": "cut", "version": version, "replaces": replaces}]);
+        let answer = request.json(&wanted).send().unwrap().error_for_status();
+        answer.map(|it| assert_eq!(it.json::<Value>().unwrap(), json!(["lost"]))).is_ok()
+    });
+    assert!(!cluster.operate("ls s3://reels").ok().contains("\"lost\":true"));
+}
+
+#[test]
 fn versions_outlast_a_failover() {
     let servers = Servers::start();
     let cluster = Cluster::up(&format!("{SMALL} --ledger {}", servers.url));
@@ -176,4 +203,49 @@ fn only_the_join_secret_lets_the_grace_be_shorter_than_the_least() {
     assert_eq!(days(), 20);
     cluster.run("retention --grace 1d").ok();
     assert_eq!(days(), 1);
+}
+
+mod known_bugs {
+    use testkit::known_bug::expect_failure;
+
+    use super::*;
+    use crate::harness::Blob;
+
+    #[test]
+    fn a_locked_version_that_is_lost_does_not_forbid_maintenance() {
+        let cluster = Cluster::up(GRID);
+        let save = "s3.create_bucket(Bucket='vault', ObjectLockEnabledForBucket=True)
+lock = {'ObjectLockMode': 'COMPLIANCE', 'ObjectLockRetainUntilDate': '2090-01-01'}
+s3.put_object(Bucket='vault', Key='a', Body='master' * 100_000, **lock)";
+        cluster.run("settings longest-lock 100years").ok();
+        boto3(&cluster, save);
+        cluster.run("retention --grace 0s").ok();
+        cluster.wipe(&nodes(0..3));
+        cluster.start(&nodes(0..3));
+        eventually("the loss is known", || !cluster.status().lost_blobs.is_empty());
+        expect_failure("locked-lost", "would be away", || {
+            let ran = cluster.operate("maintenance node-4 --for 1m");
+            assert_eq!(ran.code, 0, "{}", ran.stderr);
+        });
+    }
+
+    /// A gateway trusts a lookup for a second. Each round has a good chance to fall within that.
+    #[test]
+    fn a_blob_that_is_said_to_be_deleted_is_not_served() {
+        let cluster = Cluster::up(GRID);
+        cluster.run("retention --grace 0s").ok();
+        expect_failure("A10", "it is served", || {
+            for _ in 0..30 {
+                let blob = Blob::random(1000);
+                let get = |what| {
+                    let path = format!("/v1/blobs/{}{what}", blob.id);
+                    cluster.request(Method::GET, &path).send().unwrap().status()
+                };
+                cluster.put(&blob);
+                cluster.run(&format!("rm {}", blob.id)).ok();
+                eventually("it is deleted", || ["", "/references"].map(get)[1] == 410);
+                assert_ne!(get(""), 200, "it is served");
+            }
+        });
+    }
 }

@@ -121,7 +121,9 @@ for key in 'day/a', 'day/gone', 'day/held', 'few/a', 'month/a', 'off/a', 'tagged
     for body in '22', '333', '4444':
         put(key, body)
     s3.create_multipart_upload(Bucket='reels', Key=key)
-s3.delete_object(Bucket='reels', Key='day/gone')
+put('few/twice', '1')
+for key in 'day/gone', 'few/twice', 'few/twice':
+    s3.delete_object(Bucket='reels', Key=key)
 def rule(prefix, days, status='Enabled', **more):
     return {'Status': status, 'Filter': {'Prefix': prefix}, 'Expiration': {'ExpiredObjectDeleteMarker': True},
         'NoncurrentVersionExpiration': {'NoncurrentDays': days, **more},
@@ -133,8 +135,9 @@ s3.put_bucket_lifecycle_configuration(Bucket='reels', LifecycleConfiguration={'R
     let list = "found = s3.list_object_versions(Bucket='reels')
 print(*(f\"{it['Key']}:{it.get('Size')}\" for it in found['Versions'] + found.get('DeleteMarkers', [])))
 print(*(it['Key'] for it in s3.list_multipart_uploads(Bucket='reels')['Uploads']))";
-    let left = "day/a:5 day/a:4 day/held:4 day/held:1 few/a:4 few/a:3 month/a:4 month/a:3 month/a:2 \
-                off/a:4 off/a:3 off/a:2 tagged:4 tagged:3 tagged:2\nmonth/a off/a tagged\n";
+    let left = "day/a:5 day/a:4 day/held:4 day/held:1 few/a:4 few/a:3 few/twice:1 \
+                month/a:4 month/a:3 month/a:2 off/a:4 off/a:3 off/a:2 tagged:4 tagged:3 tagged:2 \
+                few/twice:None few/twice:None\nmonth/a off/a tagged\n";
     for db in [Scratch::sqlite(), Scratch::postgres()] {
         let cluster = Cluster::up(&format!("{SMALL} --coordinators 2 --ledger {}", db.url()));
         boto3(&cluster, fill);

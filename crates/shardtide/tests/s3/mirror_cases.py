@@ -7,7 +7,7 @@ import unittest
 
 from mirror_rig import COPY, ORIGINAL, SECOND, Sites
 from relay import Held, relay
-from rig import CLUSTER
+from rig import CLUSTER, shardtide
 
 
 def refusing(status, detail, is_refused):
@@ -48,6 +48,25 @@ class Deletions(Sites):
         self.rename("inbox", "final")
         self.mirror("--delete", to=refusing(400, "no", lambda body: b"renamed" in body), code=75)
         self.assertEqual(self.values(COPY), {"inbox": b"renamed"})
+
+    def test_an_original_of_the_last_release_is_asked_for_its_status(self):
+        """Its buckets don't tell of losses, and a scoped token is shown no bytes outside its scope."""
+
+        def gate(_, path, __, forward):
+            code, headers, body = forward()
+            if path == "/v1/status":
+                body = json.dumps(json.loads(body) | status).encode()
+            body = body.replace(b"may_have_losses", b"unknown")
+            return code, [it for it in headers if it[0] != "content-length"], body
+
+        self.put("inbox/cut", self.bucket.encode())
+        self.mirror()
+        self.rename("inbox/cut", "final/cut")
+        token = shardtide("token", "create", self.bucket, "--role", "read", "--scope", f"{self.bucket}/inbox/")
+        flags = "--delete", "--token", token["token"], "--endpoint", relay(CLUSTER, gate)
+        for status in {"warnings": ["Some blobs are lost."]}, {"margin_shards": -1}, {}:
+            self.mirror(*flags, prefix="inbox/", code=75 if status else 0)
+            self.assertEqual(list(self.values(COPY)), ["inbox/cut"] if status else [])
 
     def test_keys_swap_values_and_each_always_has_a_name(self):
         values = {b"first", b"second", b"third"}
@@ -192,6 +211,47 @@ class InStep(Sites):
         ORIGINAL.complete_multipart_upload(**upload, MultipartUpload=parts)
         self.assertIn("in step", self.mirror())
         self.assertEqual(described(COPY), described(ORIGINAL))
+
+    def test_a_rollback_that_its_page_of_events_lacks_adds_no_version(self):
+        self.set_versioning(ORIGINAL)
+        self.put("cut", b"master")
+        draft = self.put("cut", b"draft")
+        self.mirror()
+        held = Held(CLUSTER, "GET", "/versions")
+        run = self.start("--delete", "--endpoint", held.url)
+        held.wait()
+        ORIGINAL.delete_object(**self.at("cut"), VersionId=draft)
+        held.deliver()
+        self.assertIn("in step. Changes: 1.", self.finish(run))
+        self.assertEqual(len(COPY.list_object_versions(Bucket=self.bucket)["Versions"]), 1)
+
+    def test_a_key_is_not_read_again_for_each_tag_or_locked_version(self):
+        def readings():
+            paths = []
+            self.mirror("--delete", "--endpoint", relay(CLUSTER, lambda _, path, __, forward: paths.append(path) or forward()))
+            return sum("/versions" in it for it in paths)
+
+        self.set_versioning(ORIGINAL, COPY)
+        self.lock(COPY)
+        versions = [self.put("cut", bytes([n])) for n in range(12)]
+        self.mirror()
+        for it in versions:
+            ORIGINAL.put_object_tagging(**self.at("cut"), VersionId=it, Tagging={"TagSet": [{"Key": "a", "Value": "b"}]})
+        self.assertLess(readings(), 12)
+        for it in versions:
+            ORIGINAL.delete_object(**self.at("cut"), VersionId=it)
+        self.assertLess(readings(), 12)
+        self.assertEqual(self.values(COPY), {})
+
+    def test_a_copy_that_changes_nothing_is_a_failure(self):
+        self.put("cut", b"master")
+        self.mirror()
+        ORIGINAL.put_object(**self.at("cut"), Body=b"master", Metadata={"cut": "final"})
+        command = ["shardtide", "token", "create", self.bucket, "--role", "add", "--token", SECOND["token"]]
+        adder = subprocess.check_output([*command, "--endpoint", SECOND["gateways"][0]], text=True).strip()
+        self.mirror("--to-token", adder, code=1)
+        self.put("cut", b"master")
+        self.mirror("--to-token", adder, code=1)
 
     def test_a_date_that_would_have_to_go_back_is_reported(self):
         self.put("cut", b"master")

@@ -120,6 +120,33 @@ class Undelete(Case):
         self.s3.delete_objects(Bucket=self.bucket, Delete={"Objects": made[::-1]})
         self.assertEqual((self.undelete(), self.read("a")), ({"a": "restore"}, b"master"))
 
+    def put_and_remove(self, key, *bodies):
+        """Each goes by a request of its own, the newest first."""
+        for version in reversed([self.put(key, body)["VersionId"] for body in bodies]):
+            time.sleep(0.01)
+            self.s3.delete_object(**self.at(key), VersionId=version)
+
+    def test_after_two_removals_by_id_it_asks_for_a_date(self):
+        self.turn("Enabled")
+        self.put_and_remove("a", b"master", b"withdrawn")
+        ran = self.command("--yes", "--json")
+        self.assertEqual((ran.returncode, self.keys()), (1, []))
+        [_, master] = json.loads(ran.stdout.splitlines()[0])["in_doubt"]
+        self.assertIn(master["current_until"], self.command("--dry-run").stdout)
+        self.assertEqual((self.undelete("--since", master["current_until"]), self.read("a")), ({"a": "restore"}, b"master"))
+        self.assertEqual((self.undelete(), self.read("a")), ({"a": "keep"}, b"master"))
+
+    def test_after_a_purge_the_newest_come_back_and_it_says_that_there_were_others(self):
+        self.turn("Enabled")
+        for key in "ab":
+            self.put_and_remove(key, b"draft", b"master")
+        ran = self.command("--yes", "--json")
+        self.assertEqual((ran.returncode, self.read("a"), self.read("b")), (1, b"master", b"master"))
+        self.assertEqual(self.undelete(), {})
+        [_, draft] = json.loads(ran.stdout.splitlines()[0])["in_doubt"]
+        self.undelete("--since", draft["current_until"], prefix="a")
+        self.assertEqual(self.read("a"), b"draft")
+
     def test_with_versioning_it_has_the_last_tags_and_a_new_date_and_removes_no_version(self):
         self.put("a", b"original")
         self.turn("Enabled")
@@ -159,8 +186,11 @@ class Undelete(Case):
             since = json.load(answer)["since"]
         time.sleep(1)
         self.delete("b")
+        self.put("other", b"so that the bucket stays")
+        for method in "PUT", "DELETE":
+            Signed(method, f"/{self.bucket}", sha256(b"")).send()
         answers = self.api("undelete", wanted, more={"shardtide-since": since})
-        self.assertEqual((answers, self.keys()), (["restored", "changed", *3 * ["restored"]], list("acde")))
+        self.assertEqual((answers, self.keys()), (["restored", "changed", *3 * ["restored"]], [*"acde", "other"]))
 
     def test_one_tokens_work_is_undone_and_nobody_elses(self):
         vandal = Editor()

@@ -139,7 +139,19 @@ class Versions(Versioned):
                 self.assertEqual(self.read(key, IfModifiedSince=date), b"good")
                 self.refused("PreconditionFailed", self.read, key, IfUnmodifiedSince=date)
             self.assertEqual(self.read(key, VersionId=made[0], IfUnmodifiedSince=dates[1]), b"good")
-        self.assertEqual(self.read("b", IfUnmodifiedSince=dates[0]), b"good")
+            date = self.s3.head_object(**self.at(key))["LastModified"]
+            self.assertGreater(date, dates[2])
+            self.assertEqual(self.s3.list_objects_v2(Bucket=self.bucket, Prefix=key)["Contents"][0]["LastModified"], date)
+            self.assertEqual(self.read(key, IfUnmodifiedSince=date), b"good")
+            self.assertEqual(self.s3.head_object(**self.at(key), VersionId=made[0])["LastModified"], dates[0])
+
+    def test_a_version_keeps_its_date_if_only_a_marker_has_covered_it(self):
+        self.turn("Enabled")
+        self.put("a", b"good")
+        date = self.s3.head_object(**self.at("a"))["LastModified"]
+        sleep(1.1)
+        self.delete("a", VersionId=self.delete("a")["VersionId"])
+        self.assertEqual(self.s3.head_object(**self.at("a"), IfUnmodifiedSince=date)["LastModified"], date)
 
     def test_a_blobs_names_tell_a_noncurrent_version_from_its_key(self):
         self.turn("Enabled")

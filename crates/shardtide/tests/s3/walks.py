@@ -7,6 +7,7 @@ import signal
 import subprocess
 import sys
 import time
+import urllib.request
 from concurrent.futures import ThreadPoolExecutor
 
 from relay import relay
@@ -48,6 +49,26 @@ list(ThreadPoolExecutor(8).map(lambda n: copy("frames/first", f"frames/{n}"), ra
 done = run_with_move("after=frames", "fixity", "s3://reels", "--json")
 keys = [json.loads(line)["key"] for line in done.stdout.splitlines()]
 assert (done.returncode, len(keys), keys[-1]) == (0, 1012, "final")
+
+
+
+def fetch_report(_):
+    request = urllib.request.Request(f"{CLUSTER['gateways'][0]}/v1/buckets/reels/fixity")
+    request.add_header("authorization", f"Bearer {CLUSTER['token']}")
+    with urllib.request.urlopen(request) as answer:
+        return answer.read()
+
+
+# Nothing can come between the pages of the HTTP API's report, so the master moves all the time.
+reports = ThreadPoolExecutor().submit(list, ThreadPoolExecutor(2).map(fetch_report, range(24)))
+while not reports.done():
+    rename("inbox", "final")
+    rename("final", "inbox")
+assert all(b'"inbox"' in it or b'"final"' in it for it in reports.result())
+
+for command in "fsck", "fixity":
+    assert subprocess.run(["shardtide", command, "s3://reels/mistyped/"], check=False).returncode == 3
+subprocess.check_call(["shardtide", "fixity", "s3://reels/in", "--after", "inbox"])
 
 get = "get", "-r", "s3://reels", "-o", "out"
 assert run_with_move("after=frames", *get).returncode == 0
