@@ -20,6 +20,7 @@ mod object_uploads;
 mod objects;
 mod openapi;
 mod origin;
+mod plain_http;
 mod probes;
 mod problem;
 mod requests;
@@ -63,6 +64,8 @@ pub struct Config {
     /// Bounds the bytes of blobs that it holds at any one time.
     pub memory: usize,
     pub tls: Option<Tls>,
+    /// It refuses callers at any other address.
+    pub is_for_loopback: bool,
     pub s3_domains: s3::Domains,
 }
 
@@ -74,6 +77,7 @@ pub struct Gateway {
     network: Network,
     s3_domains: s3::Domains,
     server: Server,
+    is_for_loopback: bool,
     meters: metrics::Meters,
     access_log: access_log::AccessLog,
 }
@@ -84,6 +88,9 @@ impl Gateway {
         secrets: Secrets,
         network: Network,
     ) -> anyhow::Result<Arc<Gateway>> {
+        if config.is_for_loopback {
+            tracing::warn!("{}", plain_http::ONLY_LOOPBACK);
+        }
         Ok(Arc::new(Gateway {
             name: config.name,
             hosts: config.hosts,
@@ -92,6 +99,7 @@ impl Gateway {
             network,
             s3_domains: config.s3_domains,
             server: Server::new(config.tls.as_ref(), MOST_HEAD)?,
+            is_for_loopback: config.is_for_loopback,
             meters: metrics::Meters::default(),
             access_log: access_log::AccessLog::start()?,
         }))
@@ -112,8 +120,10 @@ impl Gateway {
         let _client = AbortOnDropHandle::new(host::spawn(async move {
             tokio::join!(client.run(), client.keep_time())
         }));
+        let rule = self.plain_http(None, s3::unparsed);
         let s3 = s3::routes(self.client.clone(), self.secrets.clone(), self.s3_domains.clone())
             .layer(middleware::from_fn_with_state(self.clone(), revocation::guard_s3))
+            .layer(middleware::from_fn_with_state(rule, plain_http::guard))
             .layer(middleware::from_fn_with_state(self.clone(), metrics::observe_s3))
             .layer(middleware::from_fn_with_state(self.clone(), requests::identify_s3));
         let routes = self.routes().nest_service("/s3", console::s3_for_pages(s3.clone()));
@@ -123,6 +133,14 @@ impl Gateway {
         tokio::join!(serve, heartbeat::run(&self.client, &self.name, &self.hosts, stop));
         self.access_log.flush().await;
         Ok(())
+    }
+
+    fn plain_http(
+        &self,
+        open_path: Option<&'static str>,
+        refusal: expect::Refusal,
+    ) -> plain_http::Rule {
+        plain_http::Rule { is_for_loopback: self.is_for_loopback, open_path, refusal }
     }
 
     fn routes(self: &Arc<Self>) -> Router {
@@ -173,6 +191,7 @@ impl Gateway {
             .routes(routes!(admin::revoke_token))
             .routes(routes!(admin::access_key))
             .split_for_parts();
+        let rule = self.plain_http(Some("/healthz"), unparsed);
         let api = Json(Arc::new(openapi::complete(api)));
         routes
             .route("/openapi.json", get(async || api))
@@ -181,6 +200,7 @@ impl Gateway {
             .layer(middleware::map_response_with_state(self.clone(), charge_answer))
             .layer(middleware::map_response(problem::from_rejection))
             .layer(middleware::from_fn_with_state(self.clone(), revocation::guard))
+            .layer(middleware::from_fn_with_state(rule, plain_http::guard))
             .layer(middleware::from_fn_with_state(self.clone(), metrics::observe))
             .layer(middleware::from_fn_with_state(self.clone(), requests::identify))
             .layer(middleware::from_fn(freshness::mark))

@@ -30,7 +30,8 @@ sh(f"{router} tc qdisc add dev wan root tbf rate {os.environ.get('RATE', '2mbit'
 
 os.kill(pid("gateway-0"), signal.SIGKILL)
 time.sleep(1)
-start("gateway", "--config", f"{os.getcwd()}/cluster/config/gateway-0.toml", "--listen", "0.0.0.0:7400", stdout=subprocess.DEVNULL, stderr=subprocess.DEVNULL)
+start("gateway", "--config", f"{os.getcwd()}/cluster/config/gateway-0.toml", "--listen", "0.0.0.0:7400", "--allow-plain-http",
+      stdout=subprocess.DEVNULL, stderr=subprocess.DEVNULL)
 wait_for(lambda: subprocess.run("curl --noproxy '*' -fs http://10.1.0.1:7400/readyz", shell=True, capture_output=True).returncode == 0, "the gateway")
 
 id = random_file("master", int(os.environ.get("SIZE", 16_000_000)))

@@ -272,7 +272,7 @@ pub struct Gateway {
     /// Refuse to start without a certificate, unless it listens only on loopback addresses
     #[arg(long)]
     require_tls: bool,
-    /// Overrule --require-tls, for a network that nobody else can listen to
+    /// Serve other machines without a certificate, on a network that nobody else can listen to. It overrules --require-tls
     #[arg(long)]
     allow_plain_http: bool,
     #[command(flatten)]
@@ -315,7 +315,8 @@ impl Gateway {
             _ => return Err(usage("--tls-certificate and --tls-key go together")),
         };
         let is_exposed = [listen, s3_listen].iter().any(|it| !it.ip().to_canonical().is_loopback());
-        if require_tls && !allow_plain_http && is_exposed && tls.is_none() {
+        let is_for_loopback = !allow_plain_http && is_exposed && tls.is_none();
+        if require_tls && is_for_loopback {
             return Err(usage(
                 "tokens would cross the network in the clear; set tls-certificate and tls-key in \
                  gateway.toml, or else allow-plain-http = true",
@@ -338,6 +339,7 @@ impl Gateway {
             coordinators,
             memory,
             tls,
+            is_for_loopback,
             s3_domains: s3_domains.check()?,
         };
         let mut runtime = service.runtime();

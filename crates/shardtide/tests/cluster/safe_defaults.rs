@@ -1,10 +1,10 @@
-//! What `scripts/fleet` and the units refuse to start, unless the operator says otherwise.
+//! What `scripts/fleet` and the units refuse to start, and a gateway to serve, unless the operator says otherwise.
 
 use std::{fs, net::TcpStream, process::Command};
 
 use crate::{
     fleet_script::{Machine, script},
-    harness::{Cluster, Ran, Running, SmallDisk, eventually, files, isolated},
+    harness::{Cluster, Ran, Running, SMALL, SmallDisk, eventually, files, isolated},
 };
 
 /// Not a loopback address, though only the test's own network has it.
@@ -81,5 +81,32 @@ fn the_gateways_unit_requires_tls_unless_both_its_addresses_are_loopback() {
         configure(allowed);
         let _gateway = Running::of(&mut cluster.command(&start));
         eventually("it listens", || TcpStream::connect("127.0.0.1:7400").is_ok());
+    }
+}
+
+#[test]
+fn a_bare_gateway_takes_tokens_in_the_clear_only_from_a_loopback_address() {
+    if !isolated() {
+        return;
+    }
+    add_the_address();
+    let cluster = Cluster::up(SMALL);
+    let token = cluster.listing().token;
+    cluster.kill(&["gateway-0".to_owned()]);
+    for (flag, from_afar) in [("", 403), ("--allow-plain-http", 200)] {
+        let start = "gateway --config cluster/config/gateway-0.toml --listen 0.0.0.0:7400";
+        let _gateway = Running::of(&mut cluster.command(&format!("{start} {flag}")));
+        let client = reqwest::blocking::Client::builder().no_proxy().build().unwrap();
+        let get = |url: &str| {
+            let answer = client.get(format!("http://{url}")).bearer_auth(&token).send().ok()?;
+            Some((answer.status().as_u16(), answer.text().ok()?.contains("allow-plain-http")))
+        };
+        eventually("it serves", || get("127.0.0.1:7400/v1/access-key") == Some((200, false)));
+        // The page would ask for a token.
+        for path in ["/v1/access-key", "/"] {
+            assert_eq!(get(&format!("{HOST}:7400{path}")), Some((from_afar, flag.is_empty())));
+        }
+        assert_eq!(get(&format!("{HOST}:7401/reels")).unwrap().1, flag.is_empty());
+        assert_eq!(get(&format!("{HOST}:7400/healthz")), Some((200, false)));
     }
 }
