@@ -107,11 +107,13 @@ fn check_query_of_version_2(uri: &Uri) -> Result<()> {
 /// doesn't sign. One for a folder has the signature of one for the whole bucket, and one that deletes a
 /// bucket's `?encryption` that of one which deletes the bucket.
 pub fn check_operation(operation: &str, headers: &HeaderMap, uri: &Uri) -> Result<()> {
+    let has = |name| headers.contains_key(name);
     let may_be_widened = match operation {
         "ListObjects" | "ListObjectsV2" | "ListObjectVersions" | "ListMultipartUploads" => true,
-        "ListBuckets" | "DeleteBucket" => true,
-        // Only this is signed of a link to an object's `?attributes`.
-        _ => headers.contains_key("x-amz-object-attributes"),
+        "ListBuckets" | "CreateBucket" | "DeleteBucket" => true,
+        // Only these are signed of a link to an object's `?retention`, `?renameObject` or `?attributes`.
+        "PutObject" => has("x-amz-bypass-governance-retention") || has("x-amz-rename-source"),
+        _ => has("x-amz-object-attributes"),
     };
     if may_be_widened && parameters(uri).any(|(name, _)| name == "Signature") {
         fail!(AccessDenied, "a version 2 URL can't sign all of this request; use version 4");

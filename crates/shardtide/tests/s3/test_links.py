@@ -50,7 +50,7 @@ class Links(Case):
         link = self.s3.generate_presigned_url("create_bucket", {"Bucket": self.bucket})
         for name in "object-lock", "versioning", "lifecycle", "cors", "encryption", "versions", "website":
             self.assertEqual(send("PUT", f"{link.replace('?', '/?')}&{name}")[0], 403, name)
-        self.assertEqual(send("PUT", link.replace("?", "/?")), (409, "BucketAlreadyOwnedByYou"))
+        self.assertEqual(send("PUT", link.replace("?", "/?")), (403, "AccessDenied"))
 
     def test_a_default_link_to_one_version_gives_no_other(self):
         self.s3.put_bucket_versioning(Bucket=self.bucket, VersioningConfiguration={"Status": "Enabled"})
@@ -70,6 +70,7 @@ class Links(Case):
     def test_taking_a_parameter_out_of_a_link_widens_it_in_neither_version(self):
         self.put("a", b"master")
         bucket = {"Bucket": self.bucket}
+        methods = {"delete": "DELETE", "put": "PUT", "rename": "PUT"}
         listings = "list_objects", "list_objects_v2", "list_object_versions", "list_multipart_uploads"
         for call, given, dropped in (
             *((it, bucket | {"Prefix": "trailers/"}, "prefix") for it in listings),
@@ -77,9 +78,13 @@ class Links(Case):
             ("get_object_attributes", self.at("a") | {"ObjectAttributes": ["ETag"]}, "attributes"),
             ("get_bucket_encryption", bucket, "encryption"),
             ("delete_bucket_encryption", bucket, "encryption"),
+            ("put_object_retention", self.at("a") | {"BypassGovernanceRetention": True}, "retention"),
+            ("rename_object", self.at("a") | {"RenameSource": "b"}, "renameObject"),
         ):
             for s3 in self.s3, client(signature_version="s3v4"):
                 link, found = re.subn(f"(?<=[?&]){dropped}[^&]*&", "", s3.generate_presigned_url(call, given))
                 self.assertEqual(found, 1, link)
                 for url in link, link.replace(f"{self.bucket}?", f"{self.bucket}/?"):
-                    self.assertEqual(send("DELETE" if "delete" in call else "GET", url)[0], 403, url)
+                    self.assertEqual(send(methods.get(call.split("_")[0], "GET"), url)[0], 403, url)
+        link = self.s3.generate_presigned_url("put_public_access_block", bucket | {"PublicAccessBlockConfiguration": {}})
+        self.assertEqual(send("PUT", link.replace("publicAccessBlock&", ""))[0], 403)
