@@ -66,12 +66,12 @@ impl Client {
         grant: &Grant,
         connection: Option<&Ticket>,
     ) -> Result<()> {
+        if self.time_left(grant) == Some(Duration::ZERO) {
+            return Err(CatalogError::Revoked.into());
+        }
         if let Some(request) = RequestContext::current() {
             request.set_token(token);
             request.set_token_name(&grant.name);
-        }
-        if self.time_left(grant) == Some(Duration::ZERO) {
-            return Err(CatalogError::Revoked.into());
         }
         if let Some(connection) = connection {
             let revoked = self.revocation_of(token);

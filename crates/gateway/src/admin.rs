@@ -156,7 +156,12 @@ pub async fn create_token(
 ) -> Answer<Created> {
     let gateway = admin.unscoped()?;
     let (token, now) = (new_token(), gateway.client.date().into());
-    let grant = new.grant(now);
+    let mut grant = new.grant(now);
+    if grant.longest_lock_seconds.is_some() {
+        // An earlier coordinator would drop it without a word.
+        let limited = grant.limit_locks(gateway.client.refresh_view().await?.fleet.version);
+        limited.map_err(|why| Problem::new(StatusCode::BAD_REQUEST, why))?;
+    }
     let (scopes, expires) = (grant.scopes.clone(), grant.expires);
     let command = GrantToken { token: TokenHash::of(&token), grant, take_over_holds, now };
     gateway.client.command(command).await?;

@@ -84,7 +84,8 @@ fn shown_to(grant: &Grant, event: Event) -> Option<Event> {
         }
         CreateBucket | DeleteBucket | ConfigureBucket => (Right::Read, grant.sees(bucket)),
         Hold | DropHold => {
-            (Right::Read, !grant.is_scoped() || event.by.as_ref() == Some(&grant.name))
+            let holder = event.holder.as_ref().or(event.by.as_ref());
+            (Right::Read, !grant.is_scoped() || holder == Some(&grant.name))
         }
         Command => (Right::Operate, true),
         Grant | Revoke => (Right::Administer, true),

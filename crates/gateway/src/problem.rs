@@ -58,7 +58,11 @@ impl From<client::Error> for Problem {
             client::Error::Invalid(_) | client::Error::WrongId { .. } => StatusCode::BAD_REQUEST,
             client::Error::Denied(CatalogError::Revoked) => StatusCode::UNAUTHORIZED,
             client::Error::Denied(
-                CatalogError::Forbidden | CatalogError::MayNotOverwrite | CatalogError::Locked,
+                CatalogError::Forbidden
+                | CatalogError::MayNotOverwrite
+                | CatalogError::Locked
+                | CatalogError::MayNotLock
+                | CatalogError::DeletedBucketHasLock,
             ) => StatusCode::FORBIDDEN,
             client::Error::Denied(CatalogError::Overtaken) => StatusCode::SERVICE_UNAVAILABLE,
             // A client takes 409 for lost parts, and sends them again.

@@ -19,7 +19,7 @@ use crate::{
 
 impl Txn {
     pub(crate) async fn apply(&mut self, outcome: Outcome) -> Result<()> {
-        let event = self.event_of(&outcome).await?;
+        let events = self.events_of(&outcome).await?;
         match &outcome {
             Outcome::BucketMade { bucket } => {
                 self.db.write(sql!(
@@ -98,7 +98,7 @@ impl Txn {
             }
         }
         self.record(outcome);
-        self.record_event(event);
+        events.into_iter().for_each(|event| self.record_event(event));
         Ok(())
     }
 

@@ -4,8 +4,8 @@ use std::time::{Duration, UNIX_EPOCH};
 
 use futures::FutureExt;
 use protocol::{
-    CommitNumber, EventCursor,
-    catalog::{Name, Object, PAGE, Reason, Version},
+    CommitNumber, ContentId, EventCursor,
+    catalog::{Name, Object, PAGE, Reason, Version, VersionName},
     edits::{Outcome, Row, RowId},
     events::{Event, EventKind, FoundEvents, KEPT_FOR, ListEvents},
 };
@@ -56,6 +56,7 @@ impl Txn {
             request: self.request.map(|it| it.id),
             address: self.request.and_then(|it| it.address),
             bucket_created: None,
+            holder: None,
         }
     }
 
@@ -83,11 +84,42 @@ impl Txn {
     }
 
     /// For an outcome that is about to be applied, unless by a replay.
-    pub(crate) async fn event_of(&mut self, outcome: &Outcome) -> Result<Option<Event>> {
+    pub(crate) async fn events_of(&mut self, outcome: &Outcome) -> Result<Vec<Event>> {
         if self.outcomes.is_none() {
-            return Ok(None);
+            return Ok(vec![]);
         }
-        let event = match outcome {
+        let mut events = Vec::from_iter(self.event_of_null_version(outcome).await?);
+        events.extend(self.event_of(outcome).await?);
+        for event in &mut events {
+            let bucket = match (outcome, &event.bucket) {
+                (Outcome::BucketMade { bucket }, _) => Some(bucket.clone()),
+                (_, Some(name)) => self.bucket(name).await?,
+                (_, None) => None,
+            };
+            event.bucket_created = bucket.map(|it| it.created.into());
+        }
+        Ok(events)
+    }
+
+    /// A new null version removes the last. The edit's own event names that only if it was the key's value.
+    async fn event_of_null_version(&mut self, outcome: &Outcome) -> Result<Option<Event>> {
+        let name = match outcome {
+            Outcome::Named { name, object, .. } if object.version_name() == VersionName::Null => {
+                name
+            }
+            Outcome::Unnamed { name, marker: Some(it), .. } if Version::Marker(*it).is_null() => {
+                name
+            }
+            _ => return Ok(None),
+        };
+        let current = self.object(name).await?.map(|(it, _)| it.version());
+        let null = self.version(name, Some(VersionName::Null)).await?.map(|(it, _)| it);
+        let removed = null.filter(|it| Some(it.id()) != current);
+        Ok(removed.map(|it| self.event_of_version(EventKind::DeleteVersion, name, &it)))
+    }
+
+    async fn event_of(&mut self, outcome: &Outcome) -> Result<Option<Event>> {
+        Ok(match outcome {
             Outcome::BucketMade { bucket } => {
                 let bucket = Some(bucket.name.clone());
                 Some(Event { bucket, ..self.event(EventKind::CreateBucket) })
@@ -95,11 +127,12 @@ impl Txn {
             Outcome::BucketDeleted { name, .. } => {
                 Some(Event { bucket: Some(name.clone()), ..self.event(EventKind::DeleteBucket) })
             }
-            Outcome::Named { name, object, removal, .. } => {
+            Outcome::Named { name, object, attributes, removal, .. } => {
                 let is_undelete = removal.as_ref().is_some_and(|it| it.reason == Reason::Displaced);
                 let what = if is_undelete { EventKind::Undelete } else { EventKind::Put };
                 let replaced = self.object(name).await?.map(|(last, _)| last.blob);
-                Some(Event { replaced, ..self.event_of_object(what, name, object) })
+                let command = attributes.lock.is_set().then(|| attributes.lock.to_string());
+                Some(Event { replaced, command, ..self.event_of_object(what, name, object) })
             }
             Outcome::Unnamed { name, marker, .. } => match self.object(name).await? {
                 Some((last, _)) => Some(self.event_of_object(EventKind::Delete, name, &last)),
@@ -122,41 +155,55 @@ impl Txn {
                 let (bucket, command) = (Some(bucket.name.clone()), Some(setting.to_string()));
                 Some(Event { bucket, command, ..self.event(EventKind::ConfigureBucket) })
             }
-            Outcome::Held { blob, .. } => {
-                Some(Event { id: Some(*blob), ..self.event(EventKind::Hold) })
+            Outcome::Held { blob, holder, .. } => {
+                let (id, holder) = (Some(*blob), Some(holder.clone()));
+                Some(Event { id, holder, ..self.event(EventKind::Hold) })
             }
-            Outcome::Dropped { blob, holder } => {
-                let command = Some(match holder {
-                    Some(holder) => format!("rm --holder {holder:.200} {blob}"),
-                    None => format!("rm --all {blob}"),
-                });
-                Some(Event { id: Some(*blob), command, ..self.event(EventKind::DropHold) })
-            }
+            // See `record_drops`.
+            Outcome::Dropped { .. } => None,
             // Their commands are the events.
             Outcome::Granted { .. }
             | Outcome::Revoked { .. }
             | Outcome::Retention { .. }
             | Outcome::Setting { .. } => None,
+        })
+    }
+
+    /// For the holds that have just been dropped, when `asked` or else everybody was to lose theirs.
+    pub(crate) fn record_drops(
+        &mut self,
+        blob: ContentId,
+        asked: Option<&str>,
+        holders: Vec<String>,
+    ) {
+        let command = match asked {
+            Some(holder) => format!("rm --holder {holder:.200} {blob}"),
+            None => format!("rm --all {blob}"),
         };
-        let Some(mut event) = event else { return Ok(None) };
-        let bucket = match (outcome, &event.bucket) {
-            (Outcome::BucketMade { bucket }, _) => Some(bucket.clone()),
-            (_, Some(name)) => self.bucket(name).await?,
-            (_, None) => None,
-        };
-        event.bucket_created = bucket.map(|it| it.created.into());
-        Ok(Some(event))
+        // It begins the grace of a blob that a rebuild has left with no reference.
+        if asked.is_none() && holders.is_empty() {
+            return self.record_command(Some((EventKind::Command, command)));
+        }
+        for holder in holders.into_iter().map(Some) {
+            // Rows are cut between outcomes, and a blob may have more holds than a row can tell of.
+            if asked.is_none() {
+                self.record(Outcome::Dropped { blob, holder: holder.clone() });
+            }
+            let (id, command) = (Some(blob), Some(command.clone()));
+            self.record_event(Event { id, holder, command, ..self.event(EventKind::DropHold) });
+        }
     }
 
     /// For a [command](protocol::events::Audited) that has just been carried out.
     pub fn record_command(&mut self, command: Option<(EventKind, String)>) {
-        let event = command.map(|(what, text)| Event { command: Some(text), ..self.event(what) });
-        self.record_event(event);
+        if let Some((what, text)) = command {
+            self.record_event(Event { command: Some(text), ..self.event(what) });
+        }
     }
 
     /// It goes into the row of the last outcome. A replay makes none, since its rows have theirs.
-    pub(crate) fn record_event(&mut self, event: Option<Event>) {
-        if let Some((outcomes, event)) = self.outcomes.as_ref().zip(event) {
+    pub(crate) fn record_event(&mut self, event: Event) {
+        if let Some(outcomes) = &self.outcomes {
             self.events.push((outcomes.len(), event));
             self.changes();
         }

@@ -4,17 +4,17 @@
 use std::time::Duration;
 
 use protocol::{
-    Right, RpcError,
+    ClusterVersion, Grant, Right, RpcError,
     catalog::{
-        Attributes, CatalogError, ChangeVersion, Clocks, DAY, Deletion, Expect, FoundVersion,
-        LockMode, LockRetention, Name, ObjectLock, Reason, Version, VersionChange, VersionName,
-        Versioning,
+        Attributes, Bucket, CatalogError, ChangeVersion, Clocks, DAY, Deletion, Expect,
+        FoundVersion, LockMode, LockRetention, Name, ObjectLock, Reason, Removal, Version,
+        VersionChange, VersionName, Versioning,
     },
     edits::Outcome,
     fleet::Setting,
 };
 
-use crate::{Result, Txn};
+use crate::{Prefetch, Result, Txn};
 
 /// A setting's year has 365.25 days. A limit of whole years must allow as many of the calendar's.
 fn with_leap_day(limit: Duration) -> Duration {
@@ -34,6 +34,22 @@ impl Txn {
         is_asked && self.actor_is(|it| it.may(Right::Administer))
     }
 
+    /// The token that is asking, if it has to keep to the locks that an admin has chosen.
+    fn limited_actor(&self) -> Option<&Grant> {
+        // Until then no token could be given a longer limit.
+        let has_limits = self.fleet().version >= ClusterVersion::V12;
+        self.actor.as_ref().filter(|it| has_limits && !it.may(Right::Administer))
+    }
+
+    async fn check_may_lock(&mut self, bucket: &str, asked: LockRetention) -> Result<()> {
+        match (self.versioning(bucket).await?, self.limited_actor()) {
+            (Versioning::Locking(default), Some(actor)) if !actor.may_lock(asked, default) => {
+                Err(CatalogError::MayNotLock.into())
+            }
+            _ => Ok(()),
+        }
+    }
+
     /// Dates a retention, unless it is longer than the cluster allows.
     pub(crate) fn begin_retention(&self, mut retention: LockRetention) -> Result<LockRetention> {
         // It was asked for when its upload began. Its length runs from now, by both clocks.
@@ -51,7 +67,17 @@ impl Txn {
     /// The lock of a new version, whose writer has asked for this one.
     pub async fn lock_for(&mut self, bucket: &str, asked: ObjectLock) -> Result<ObjectLock> {
         let retention = match (self.versioning(bucket).await?, asked.retention) {
-            (Versioning::Locking(_), Some(own)) => Some(self.begin_retention(own)?),
+            (Versioning::Locking(default), Some(own)) => {
+                let (own, now) = (self.begin_retention(own)?, self.clocks());
+                self.check_may_lock(bucket, own).await?;
+                let least = default
+                    .filter(|it| it.mode == LockMode::Compliance && self.limited_actor().is_some())
+                    .map(|it| it.starting(now))
+                    .filter(|&it| !own.meets(it));
+                let [own, least] =
+                    [Some(own), least].map(|retention| ObjectLock { retention, ..asked });
+                own.merge(least, now.date).retention
+            }
             (Versioning::Locking(default), None) => default.map(|it| it.starting(self.clocks())),
             _ if asked.is_set() => return Err(CatalogError::NoObjectLock.into()),
             _ => return Ok(ObjectLock::default()),
@@ -61,13 +87,21 @@ impl Txn {
 
     /// Whether it is as strong as the lock that the bucket would have given a put's first try.
     pub async fn meets_default(&mut self, bucket: &str, lock: ObjectLock) -> Result<bool> {
-        const RETRIED_FOR_MS: u64 = 3_600_000;
         let default = self.lock_for(bucket, ObjectLock::default()).await?.retention;
-        Ok(default.is_none_or(|due| {
-            lock.retention.is_some_and(|it| {
-                it.mode >= due.mode && due.until.0.saturating_sub(it.until.0) <= RETRIED_FOR_MS
-            })
-        }))
+        Ok(default.is_none_or(|due| lock.retention.is_some_and(|it| it.meets(due))))
+    }
+
+    /// A new bucket ends the settings of a deleted one, whose versions may yet be brought back.
+    pub(crate) async fn check_no_lock_is_dropped(&mut self, new: &Bucket) -> Result<()> {
+        if self.limited_actor().is_some()
+            && self.versioning(&new.name).await?.has_lock()
+            && let Some(Removal { bucket, .. }) =
+                self.hidden(Prefetch::deleted_bucket(&new.name)).await?
+            && bucket != new.created
+        {
+            return Err(CatalogError::DeletedBucketHasLock.into());
+        }
+        Ok(())
     }
 
     /// Gives the version's name, if its bucket shows those.
@@ -92,6 +126,11 @@ impl Txn {
                     return Err(CatalogError::Locked.into());
                 }
                 let mut retention = retention.map(|it| self.begin_retention(it)).transpose()?;
+                if let Some(new) = retention
+                    && !was.satisfies(&ObjectLock { retention, legal_hold: None })
+                {
+                    self.check_may_lock(&name.bucket, new).await?;
+                }
                 // A later date must not end it sooner by the ledger's clock.
                 if let Some((new, old)) = retention.as_mut().zip(was.retention)
                     && new.until >= old.until

@@ -97,6 +97,7 @@ impl Txn {
         if self.has_bucket(&bucket.name).await? {
             return Err(CatalogError::BucketExists.into());
         }
+        self.check_no_lock_is_dropped(bucket).await?;
         if self.abandon_multiparts_in(&bucket.name).await? {
             let why = "the uploads of an earlier bucket of that name are being aborted";
             return Err(RpcError::unavailable(why).into());

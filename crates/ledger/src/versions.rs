@@ -136,7 +136,7 @@ impl Txn {
     }
 
     /// The value in a prefetched row, unless its grace is over.
-    async fn hidden<T: DeserializeOwned>(&mut self, row: Prefetch) -> Result<Option<T>> {
+    pub(crate) async fn hidden<T: DeserializeOwned>(&mut self, row: Prefetch) -> Result<Option<T>> {
         let grace = self.keeping().await?.grace(self.now());
         if self.is_due(row.clone(), grace).await? { Ok(None) } else { self.value(row).await }
     }

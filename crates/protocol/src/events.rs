@@ -51,6 +51,9 @@ pub struct Event {
     /// Tells the bucket from others that have had its name.
     #[serde(default)]
     pub bucket_created: Option<Date>,
+    /// Whose hold it is. Release 0.2.0 didn't record that.
+    #[serde(default)]
+    pub holder: Option<String>,
 }
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize, ToSchema)]
@@ -169,10 +172,12 @@ audited! {
         BeginMultipart, AddPart, AbortMultipart, CreateLockedBucket, ConfigureBucket, ChangeVersion,
         RefuseWrite, ConfirmObject;
     GrantToken: Grant, |it| {
-        let Grant { name, role, scopes, expires, made_after: _ } = &it.grant;
+        let Grant { name, role, scopes, expires, made_after: _, longest_lock_seconds } = &it.grant;
+        let lock = longest_lock_seconds.filter(|&it| it > 0).map(|it| format!("{it}s"));
+        let limits = option("--expires", *expires) + &option("--longest-lock", lock);
         let scopes = String::from_iter(scopes.iter().map(|it| option("--scope", Some(it))));
         let holds = flag("--take-over-holds", it.take_over_holds);
-        format!("token create {name} --role {role}{scopes}{}{holds}", option("--expires", *expires))
+        format!("token create {name} --role {role}{scopes}{limits}{holds}")
     };
     RevokeToken: Revoke, |it| format!("token revoke {}", it.0);
     Advance: Command, |it| [

@@ -5,7 +5,7 @@ use std::{fmt, str::FromStr};
 use serde::{Deserialize, Deserializer, Serialize, Serializer};
 use utoipa::ToSchema;
 
-use crate::{EventCursor, RpcError, fixity::Date};
+use crate::{ClusterVersion, EventCursor, RpcError, fixity::Date};
 
 /// Each request compares its name with them all.
 const MOST_SCOPES: usize = 100;
@@ -112,16 +112,51 @@ pub struct Grant {
     /// The last event before a scoped token was made. The ledger fills it in.
     #[serde(skip)]
     pub made_after: Option<EventCursor>,
+    /// How long it may lock a version for compliance, whatever the bucket's default. Null for a role that
+    /// has no use for it, and for a token from before version 12, which only a bucket's default limits.
+    #[serde(default)]
+    pub longest_lock_seconds: Option<u64>,
 }
 
 impl Grant {
     /// With no scope and no expiry.
     pub fn new(name: impl Into<String>, role: Role) -> Grant {
-        Grant { name: name.into(), role, scopes: vec![], expires: None, made_after: None }
+        Grant {
+            name: name.into(),
+            role,
+            scopes: vec![],
+            expires: None,
+            made_after: None,
+            longest_lock_seconds: None,
+        }
     }
 
     pub fn may(&self, right: Right) -> bool {
         self.role.has(right)
+    }
+
+    /// Whether it can lock a version, but only as far as an admin has chosen.
+    fn has_limited_locks(&self) -> bool {
+        self.may(Right::Add) && !self.may(Right::Administer)
+    }
+
+    /// For a token that is being made. Earlier programs would drop its limit.
+    pub fn limit_locks(&mut self, version: ClusterVersion) -> Result<(), RpcError> {
+        match (self.has_limited_locks(), version >= ClusterVersion::V12) {
+            (true, true) => _ = self.longest_lock_seconds.get_or_insert(0),
+            _ if self.longest_lock_seconds.is_none() => {}
+            (false, _) => {
+                return Err(RpcError::invalid(
+                    "only the roles add and write can have a longest lock",
+                ));
+            }
+            (true, false) => {
+                return Err(RpcError::invalid(
+                    "a token can have a longest lock only after `upgrade --finish`",
+                ));
+            }
+        }
+        Ok(())
     }
 
     pub fn is_scoped(&self) -> bool {
@@ -196,6 +231,9 @@ enum Terms {
         expires: Option<Date>,
         #[serde(default)]
         made_after: Option<EventCursor>,
+        /// No earlier version runs beside a token that has it.
+        #[serde(default)]
+        longest_lock_seconds: Option<u64>,
     },
 }
 
@@ -204,12 +242,12 @@ impl Serialize for Grant {
         if to.is_human_readable() {
             return Grant::serialize(self, to);
         }
-        let Grant { name, role, scopes, expires, made_after } = self.clone();
-        let terms = match (role, &scopes[..], expires) {
-            (Role::Read, [], None) => Terms::Read,
-            (Role::Write, [], None) => Terms::Write,
-            (Role::Admin, [], None) => Terms::Admin,
-            _ => Terms::Limited { role, scopes, expires, made_after },
+        let Grant { name, role, scopes, expires, made_after, longest_lock_seconds } = self.clone();
+        let terms = match (role, &scopes[..], expires, longest_lock_seconds) {
+            (Role::Read, [], None, None) => Terms::Read,
+            (Role::Write, [], None, None) => Terms::Write,
+            (Role::Admin, [], None, None) => Terms::Admin,
+            _ => Terms::Limited { role, scopes, expires, made_after, longest_lock_seconds },
         };
         StoredGrant { name, terms }.serialize(to)
     }
@@ -225,8 +263,8 @@ impl<'de> Deserialize<'de> for Grant {
             Terms::Read => Grant::new(name, Role::Read),
             Terms::Write => Grant::new(name, Role::Write),
             Terms::Admin => Grant::new(name, Role::Admin),
-            Terms::Limited { role, scopes, expires, made_after } => {
-                Grant { name, role, scopes, expires, made_after }
+            Terms::Limited { role, scopes, expires, made_after, longest_lock_seconds } => {
+                Grant { name, role, scopes, expires, made_after, longest_lock_seconds }
             }
         })
     }

@@ -320,13 +320,21 @@ pub struct NewToken {
     pub scopes: Vec<Scope>,
     #[serde(default)]
     pub expires_in_seconds: Option<u64>,
+    /// How long it may lock a version for compliance. Without this, only as long as the bucket's default does.
+    #[serde(default, skip_serializing_if = "Option::is_none")]
+    pub longest_lock_seconds: Option<u64>,
 }
 
 impl NewToken {
     pub fn grant(self, now: Date) -> Grant {
-        let NewToken { name, role, scopes, expires_in_seconds } = self;
+        let NewToken { name, role, scopes, expires_in_seconds, longest_lock_seconds } = self;
         let after = |seconds: u64| Date(now.0.saturating_add(seconds.saturating_mul(1000)));
-        Grant { scopes, expires: expires_in_seconds.map(after), ..Grant::new(name, role) }
+        Grant {
+            scopes,
+            expires: expires_in_seconds.map(after),
+            longest_lock_seconds,
+            ..Grant::new(name, role)
+        }
     }
 }
 

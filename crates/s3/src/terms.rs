@@ -92,6 +92,7 @@ pub fn code_of(catalog_error: CatalogError) -> S3ErrorCode {
         CatalogError::NoSuchKey | CatalogError::DeleteMarker(_) => S3ErrorCode::NoSuchKey,
         CatalogError::NoSuchVersion => S3ErrorCode::NoSuchVersion,
         CatalogError::Locked | CatalogError::BucketIsVersioned => S3ErrorCode::AccessDenied,
+        CatalogError::MayNotLock | CatalogError::DeletedBucketHasLock => S3ErrorCode::AccessDenied,
         CatalogError::NoObjectLock => S3ErrorCode::InvalidRequest,
         CatalogError::LockNeedsVersioning => S3ErrorCode::InvalidBucketState,
         CatalogError::NoSuchUpload => S3ErrorCode::NoSuchUpload,

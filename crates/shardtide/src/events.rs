@@ -110,6 +110,13 @@ fn describe(event: &Event) -> String {
             text(&event.command)
         }
     };
+    let what = match (event.what, &event.command, &event.holder) {
+        (EventKind::Put | EventKind::Undelete, Some(lock), _) => format!("{what}: {lock}"),
+        (EventKind::DropHold, _, Some(holder)) if what.starts_with("rm --all") => {
+            format!("{what} (the hold of {holder})")
+        }
+        _ => what,
+    };
     let is_expiry = event.what == EventKind::DeleteVersion && event.request.is_none();
     let by = event.by.as_deref().unwrap_or(if is_expiry {
         "a lifecycle rule"

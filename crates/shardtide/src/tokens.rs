@@ -35,6 +35,9 @@ pub enum Command {
         /// Have it stop working after this time, such as 12h
         #[arg(long, value_name = "TIME", value_parser = protocol::parse_duration)]
         expires: Option<Duration>,
+        /// Let it lock versions for compliance for this long, such as 90d, whatever a bucket's default
+        #[arg(long, value_name = "TIME", value_parser = protocol::parse_duration)]
+        longest_lock: Option<Duration>,
         /// Give it the holds and unfinished uploads that a revoked token has left under this name
         #[arg(long)]
         take_over_holds: bool,
@@ -86,14 +89,22 @@ impl Command {
                 role,
                 scope,
                 expires,
+                longest_lock,
                 take_over_holds,
                 secret_file,
                 coordinators,
                 output,
                 cluster,
             } => {
-                let expires_in_seconds = expires.map(|it| it.as_secs_f64().ceil() as u64);
-                let new = NewToken { name, role, scopes: scope.clone(), expires_in_seconds };
+                let [expires_in_seconds, longest_lock_seconds] =
+                    [expires, longest_lock].map(|it| Some(it?.as_secs_f64().ceil() as u64));
+                let new = NewToken {
+                    name,
+                    role,
+                    scopes: scope.clone(),
+                    expires_in_seconds,
+                    longest_lock_seconds,
+                };
                 let created: Created = match secret_file {
                     None => {
                         let path = format!("/v1/tokens?take_over_holds={take_over_holds}");
@@ -137,7 +148,14 @@ impl Command {
                 let row = |it: &Grant| {
                     let scopes = Vec::from_iter(it.scopes.iter().map(printable)).join(" ");
                     let until = it.expires.map(|date| format!("until {date}")).unwrap_or_default();
-                    [it.name.clone(), it.role.to_string(), until, scopes]
+                    let role = match it.longest_lock_seconds {
+                        Some(seconds @ 1..) => {
+                            let time = humantime::format_duration(Duration::from_secs(seconds));
+                            format!("{}, locks for {time}", it.role)
+                        }
+                        _ => it.role.to_string(),
+                    };
+                    [it.name.clone(), role, until, scopes]
                 };
                 output.show(&grants, table(&grants.iter().map(row).collect::<Vec<_>>()))
             }

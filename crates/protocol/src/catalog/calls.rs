@@ -81,6 +81,14 @@ pub enum CatalogError {
     BucketIsVersioned,
     #[error("the copy's source was replaced meanwhile")]
     SourceChanged,
+    #[error(
+        "the token can lock for compliance only as long as the bucket's default does, or as `token create --longest-lock` has allowed it"
+    )]
+    MayNotLock,
+    #[error(
+        "a deleted bucket of that name has Object Lock, so until its grace is over only an admin can make another; `shardtide undelete` brings it back"
+    )]
+    DeletedBucketHasLock,
 }
 
 impl CatalogError {
@@ -93,8 +101,8 @@ impl CatalogError {
             | NoSuchVersion | DeleteMarker(_) | NoObjectLock => true,
             NoSuchPart | BucketExists | BucketNotEmpty | TooManyBuckets | Retry(_) | Doubt
             | NoSuchJob | Expired | Revoked | Overtaken | Superseded | Forbidden
-            | MayNotOverwrite | Locked | LockNeedsVersioning | BucketIsVersioned
-            | SourceChanged => false,
+            | MayNotOverwrite | Locked | LockNeedsVersioning | BucketIsVersioned | MayNotLock
+            | DeletedBucketHasLock | SourceChanged => false,
         }
     }
 }

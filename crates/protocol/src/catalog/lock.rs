@@ -8,7 +8,7 @@ use std::{
 use serde::{Deserialize, Serialize};
 use time::OffsetDateTime;
 
-use crate::fixity::Date;
+use crate::{Grant, Right, fixity::Date};
 
 pub const DAY: Duration = Duration::from_secs(24 * 3600);
 
@@ -74,6 +74,14 @@ impl LockRetention {
         Duration::from_millis(self.until.0.saturating_sub(self.set_at.date.0))
     }
 
+    /// Whether it is as strong as a bucket's default was at a put's first try.
+    pub fn meets(self, default: LockRetention) -> bool {
+        const RETRIED_FOR_MS: u64 = 3_600_000;
+        self.parts().any(|it| {
+            it.mode >= default.mode && default.until.0.saturating_sub(it.until.0) <= RETRIED_FOR_MS
+        })
+    }
+
     /// It ends only when both clocks say so.
     fn binds(&self, now: Clocks, bypass_governance: bool) -> bool {
         let is_over = now.date >= self.until
@@ -112,7 +120,12 @@ impl ObjectLock {
 
     /// Whether it has all that a put asks for.
     pub fn satisfies(&self, asked: &ObjectLock) -> bool {
-        asked.retention.is_none_or(|it| Some(it) == self.retention)
+        // A bucket's default for compliance may have added to it.
+        let is_raised = |it: LockRetention| {
+            self.retentions().any(|own| own.mode == LockMode::Compliance)
+                && self.retentions().any(|own| own.mode >= it.mode && own.until >= it.until)
+        };
+        asked.retention.is_none_or(|it| Some(it) == self.retention || is_raised(it))
             && (asked.legal_hold != Some(true) || self.legal_hold == Some(true))
     }
 
@@ -188,6 +201,26 @@ impl DefaultRetention {
     }
 }
 
+impl Grant {
+    /// Nobody can lift a lock for compliance, so only an admin chooses how long one may be.
+    pub fn may_lock(&self, asked: LockRetention, default: Option<DefaultRetention>) -> bool {
+        /// A client counts from its own clock, which its signature shows to be at most this far ahead.
+        const SKEW: Duration = Duration::from_secs(15 * 60);
+        if asked.mode == LockMode::Governance || self.may(Right::Administer) {
+            return true;
+        }
+        let of_bucket = default.map(|it| match it.mode {
+            LockMode::Compliance => it.starting(asked.set_at).length(),
+            LockMode::Governance => Duration::ZERO,
+        });
+        match of_bucket.max(self.longest_lock_seconds.map(Duration::from_secs)) {
+            // It is from before tokens had a limit, and may be a tool's that sets its own retention.
+            None => true,
+            Some(longest) => !longest.is_zero() && asked.length().saturating_sub(SKEW) <= longest,
+        }
+    }
+}
+
 #[cfg(test)]
 mod tests {
     use super::{LockMode::*, *};
@@ -217,6 +250,17 @@ mod tests {
             let default = DefaultRetention { mode: Compliance, period: LockPeriod::Years(years) };
             assert_eq!(default.starting(at(noon(start).0, 0)).until, noon(end));
         }
+    }
+
+    #[test]
+    fn a_token_from_before_the_limits_is_held_only_to_a_buckets_default() {
+        let (old, asked) = (Grant::new("tool", crate::Role::Add), lock(Compliance, 1 << 40));
+        let default = |mode| Some(DefaultRetention { mode, period: LockPeriod::Days(1) });
+        let defaults = [None, default(Governance), default(Compliance)];
+        assert_eq!(
+            defaults.map(|it| old.may_lock(asked.retention.unwrap(), it)),
+            [true, false, false]
+        );
     }
 
     #[test]

@@ -8,7 +8,16 @@ use crate::{
     undelete::boto3,
 };
 
-on_both_ledgers!(every_route_and_operation_takes_its_role_and_scope);
+on_both_ledgers!(
+    every_route_and_operation_takes_its_role_and_scope,
+    locks_are_as_an_admin_chose_and_the_record_is_true
+);
+
+fn locks_are_as_an_admin_chose_and_the_record_is_true(ledger: Ledger) {
+    let cluster = Cluster::up_on(ledger, "--nodes 10 --shards 10 --tolerate 1 --code grid");
+    let script = concat!(env!("CARGO_MANIFEST_DIR"), "/tests/s3/limits_and_record.py");
+    shell(&cluster, &format!("GATEWAY_LOG=cluster/logs/gateway-0.log python3 -B '{script}'"));
+}
 
 fn every_route_and_operation_takes_its_role_and_scope(ledger: Ledger) {
     let cluster = Cluster::up_on(ledger, SMALL);
