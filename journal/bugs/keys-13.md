@@ -10,6 +10,6 @@
 
 **Fix.** A gateway already hears the nodes' clocks. If the middle one of those is over 5 s from both its own and the coordinator's, those two have one vote, and the nodes the other. So an editor's clock still counts only where servers bear it out.
 
-**Test.** `a_gateway_and_a_coordinator_that_share_a_wrong_clock_have_one_vote`. `scripts/repros keys-13` runs the script that first showed it.
+**Test.** `clocks_that_are_not_outvoted_revive_nothing_and_date_no_lock_or_expiry`. `scripts/repros keys-13` runs the script that first showed it.
 
 **Cost.** None. It is [left](order-4.md) for an upload by a presigned link, which has no client's clock to bear the nodes out.

@@ -8,8 +8,8 @@
 
 **The same mistake.** outside-4 has the same clock in objects' dates.
 
-**Fix.** A gateway [compares its clock](../../crates/client/src/skew.rs) with a coordinator's and with the middle one of the nodes'. If both say that it is over 10 minutes out it isn't ready, and `status` names it. A link also expires by the middle one of those three clocks. The script waited for `/readyz`, so it now waits for `/healthz`: [the patch](../patches/names-3.patch).
+**Fix.** A gateway [compares its clock](../../crates/client/src/time/date.rs) with a coordinator's and with the middle one of the nodes'. If both say that it is over 10 minutes out it isn't ready, and `status` names it. A link also expires by the middle one of those three clocks. The script waited for `/readyz`, so it now waits for `/healthz`: [the patch](../patches/names-3.patch).
 
-**Test.** `a_clock_is_out_only_if_a_coordinator_and_the_nodes_agree`, `a_link_expires_by_the_clusters_clock`, and `scripts/repros names-3`.
+**Test.** `an_outvoted_clock_is_named_and_changes_nothing`, `a_link_expires_by_the_clusters_clock`, and `scripts/repros names-3`.
 
 **Cost.** None.

@@ -8,6 +8,6 @@
 
 **Fix.** It is the middle one of the three.
 
-**Test.** `a_gateway_and_a_coordinator_that_share_a_wrong_clock_have_one_vote`. `scripts/repros order-4` runs the script that first showed it.
+**Test.** `clocks_that_are_not_outvoted_revive_nothing_and_date_no_lock_or_expiry`. `scripts/repros order-4` runs the script that first showed it.
 
 **Cost.** A link through a gateway and a coordinator that share a wrong clock is dated by that, since nothing tells whether they or the nodes are right.

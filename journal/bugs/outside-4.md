@@ -14,4 +14,4 @@ A floor for each bucket would have dated uploads by other keys' deletions, and b
 **Cost.** A field in `Object` and in `CommittedBlob`. A row for each deleted key, for 31 days. One more call from memory for each put.
 
 **An independent check** found that a coordinator whose clock was a day ahead left a key with that date, so that `sync` skipped changes for a day. The beginning is now the middle one of
-three clocks: the client's signature, the gateway's and a coordinator's (`no_one_wrong_clock_sets_an_objects_date`).
+three clocks: the client's signature, the gateway's and a coordinator's (`an_outvoted_clock_is_named_and_changes_nothing`).

@@ -4,4 +4,4 @@
 
 The page of [outside-4](outside-4.md) has how it showed, its cause, its fix and the cost.
 
-**Test.** `no_one_wrong_clock_sets_an_objects_date`.
+**Test.** `an_outvoted_clock_is_named_and_changes_nothing`.

@@ -8,6 +8,6 @@
 
 **Fix.** The nodes' middle clock has the third vote.
 
-**Test.** `a_gateway_and_a_coordinator_that_share_a_wrong_clock_have_one_vote`. `scripts/repros tools-10` runs the script that first showed it.
+**Test.** `clocks_that_are_not_outvoted_revive_nothing_and_date_no_lock_or_expiry`. `scripts/repros tools-10` runs the script that first showed it.
 
 **Cost.** None, since [order-4](order-4.md).

@@ -6,7 +6,7 @@
 use std::{
     collections::BTreeMap,
     sync::{Arc, LazyLock},
-    time::{Duration, UNIX_EPOCH},
+    time::Duration,
 };
 
 use parking_lot::Mutex;
@@ -17,7 +17,7 @@ use protocol::{
 };
 use tokio::time::{Instant, sleep, timeout};
 
-use crate::{Client, Error, Result, failures::NodeFailures};
+use crate::{Client, Error, Result, failures::NodeFailures, time::wall_clocks::Reading};
 
 /// Each node is probed once in this long, or in `dead_after` if that is less. With 4,000 nodes a
 /// gateway sends 400 probes a second.
@@ -44,7 +44,7 @@ pub struct Verdicts {
 /// What came of a node's last probe.
 #[derive(Clone, Copy)]
 enum Answer {
-    Given(Fitness, Instant),
+    Given(Fitness),
     Missing,
 }
 
@@ -52,7 +52,7 @@ impl Answer {
     /// One that is late says nothing, since it may be behind a link's uploads.
     async fn to<E>(probe: impl Future<Output = std::result::Result<Fitness, E>>) -> Option<Answer> {
         let outcome = timeout(LONGEST_PERIOD, probe).await.ok()?;
-        Some(outcome.map_or(Answer::Missing, |fitness| Answer::Given(fitness, Instant::now())))
+        Some(outcome.map_or(Answer::Missing, Answer::Given))
     }
 }
 
@@ -60,7 +60,7 @@ impl Client {
     /// Fails with what a request would run into.
     pub fn check_ready(&self, service: Service) -> Result<()> {
         self.check_cluster(service)?;
-        self.skew.check()
+        self.check_own_clock()
     }
 
     /// The same for a request that has got in, to which this machine's clock no longer matters.
@@ -99,17 +99,14 @@ impl Client {
         for node in fleet.volumes().flat_map(|v| fleet.assignments(v)).flat_map(Assignment::nodes) {
             in_use[node.index()] = true;
         }
-        let (mut troubles, mut dates) = (BTreeMap::new(), vec![]);
+        let mut troubles = BTreeMap::new();
         for (node, member) in fleet.nodes().filter(|(node, _)| in_use[node.index()]) {
             let peer = self.writing.member(member);
             let last = self.verdicts.answers.lock().get(&node).copied();
             let trouble = match last {
                 _ if peer.is_down() => Trouble::absent("unreachable"),
                 Some(Answer::Missing) => Trouble::absent("no answer"),
-                Some(Answer::Given(fitness, at)) => {
-                    dates.push(fitness.date.0.saturating_add(at.elapsed().as_millis() as u64));
-                    Trouble::of(fitness)
-                }
+                Some(Answer::Given(fitness)) => Trouble::of(fitness),
                 // The ledger's diagnosis has to do.
                 None => Trouble::default(),
             };
@@ -118,18 +115,19 @@ impl Client {
             if is_due && !peer.is_down() {
                 // Only a link with a call waiting notices that its peer has fallen silent.
                 let call = GetFitness { cluster: fleet.cluster, node: member.profile.name.clone() };
-                let answers = self.verdicts.answers.clone();
+                let (answers, clocks) = (self.verdicts.answers.clone(), self.wall_clocks.clone());
                 host::spawn(async move {
-                    if let Some(answer) = Answer::to(peer.call(&call)).await {
-                        answers.lock().insert(node, answer);
+                    let asked = Instant::now();
+                    let Some(answer) = Answer::to(peer.call(&call)).await else { return };
+                    answers.lock().insert(node, answer);
+                    if let Answer::Given(Fitness { date, .. }) = answer {
+                        let reading = Reading { date: date.into(), call: asked..Instant::now() };
+                        clocks.lock().note_node(node, reading);
                     }
                 });
             }
             troubles.extend(trouble.is_any().then_some((node, trouble)));
         }
-        dates.sort_unstable();
-        let middle = dates.get(dates.len() / 2).map(|&ms| UNIX_EPOCH + Duration::from_millis(ms));
-        self.skew.note_nodes(middle);
         self.verdicts.note(fleet, &troubles, Instant::now());
     }
 }

@@ -73,6 +73,10 @@ impl Client {
             request.set_token(token);
             request.set_token_name(&grant.name);
         }
+        // An operator may have come to bring the nodes back.
+        if grant.expires.is_some() && !grant.may(protocol::Right::Operate) {
+            self.dates().check_compared()?;
+        }
         if let Some(connection) = connection {
             let revoked = self.revocation_of(token);
             connection.authenticate_until(async {
@@ -86,9 +90,9 @@ impl Client {
         Ok(())
     }
 
-    /// By the middle one of the cluster's clocks, so that no single one keeps a token alive.
+    /// By the latest that the date may be, so that no one clock keeps a token alive.
     fn time_left(&self, grant: &Grant) -> Option<Duration> {
-        let left = |expires: Date| expires.0.saturating_sub(Date::from(self.date()).0);
+        let left = |expires: Date| expires.0.saturating_sub(Date::from(self.dates().latest()).0);
         grant.expires.map(left).map(Duration::from_millis)
     }
 

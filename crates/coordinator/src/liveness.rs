@@ -249,6 +249,13 @@ impl Liveness {
         is_due && fleet.founded().is_some() && self.vouched >= fleet.history.last_skip()
     }
 
+    /// As of the last update. A gateway that is only starting again is not worth a word.
+    pub fn are_graces_paused(&self, fleet: &Fleet) -> bool {
+        let is_silent = |node| self.evidence.has_fallen_silent(node, self.updated);
+        let has_no_gateway = self.gateway_heard + 6 * OUT_OF_TOUCH < self.updated;
+        fleet.founded().is_some() && (has_no_gateway || is_beyond_f(fleet, is_silent))
+    }
+
     /// From when nothing shows that an editor could have undone any deletion, which takes a
     /// gateway, and enough nodes of every volume. It is no earlier than the last update, and may be yet
     /// to come. A rebuild deletes this record, so after one it is zero, and every grace begins anew.

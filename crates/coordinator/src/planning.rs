@@ -99,14 +99,14 @@ pub async fn switch(
         return Ok(None);
     }
     let plan = from.refine(txn, plan).await?;
-    let (now, commit_number) = (txn.now(), txn.changes());
+    let (now, date, commit_number) = (txn.now(), txn.date().into(), txn.changes());
     let fleet = txn.fleet_mut();
     fleet.retain_mark_replicas(commit_number, now);
     fleet.note_behind(|node, slice| evidence.is_behind_with(node, slice));
     fleet.switch(&plan, now);
     fleet.choose_mark_replicas();
     fleet.changes.last_mut().expect("one has begun").commit_number = Some(commit_number);
-    fleet.read_back.began = Stamp { commit_number, date: host::now().into() };
+    fleet.read_back.began = Stamp { commit_number, date };
     Ok(Some(fleet.epoch))
 }
 

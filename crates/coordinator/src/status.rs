@@ -28,9 +28,11 @@ impl Coordinator {
             let liveness = this.liveness();
             let status = status(&summary, &liveness, this.progress(&summary, &liveness));
             let usage = space::usage(&summary, &liveness);
-            (status, summary.view().clone(), usage, summary.now(), liveness)
+            let is_paused = liveness.are_graces_paused(&summary.view().fleet);
+            (status, summary.view().clone(), usage, summary.now(), liveness, is_paused)
         };
-        let (mut status, view, usage, now, mut liveness) = self.walk_fleet(look).await?;
+        let (mut status, view, usage, now, mut liveness, are_graces_paused) =
+            self.walk_fleet(look).await?;
         // Another coordinator may just have finished a change, on hearing that a stripe is lost.
         if view.fleet.changes.iter().any(|change| change.finished >= Some(liveness.updated)) {
             liveness = self.read_liveness().await.map_or(liveness, Arc::new);
@@ -58,6 +60,8 @@ impl Coordinator {
             );
         }
         status.warnings.extend(processes::warnings(&status.processes));
+        status.warnings.extend(are_graces_paused.then(|| warnings::GRACES_PAUSED.into()));
+        status.warnings.extend(self.gateway_clocks.warning());
         status.warnings.extend(self.ledger_machine_warnings.lock().clone());
         Ok(status)
     }

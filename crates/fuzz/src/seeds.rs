@@ -354,6 +354,14 @@ fn to_coordinator(cluster: ClusterId) -> Vec<Vec<u8>> {
             },
         ),
         spell(b'c', GetStamp { is_exact: true }),
+        spell(
+            b'c',
+            protocol::clocks::ReportClocks {
+                shown: std::time::UNIX_EPOCH,
+                ahead_ms: 9000,
+                gateway: None,
+            },
+        ),
         spell(b'c', StartPut { bucket: "reels".into() }),
         spell(b'c', ListFindings { id: 1, from: 0 }),
         edit(CancelFsck { id: 1 }),

@@ -11,8 +11,7 @@ use protocol::{
     processes::{GetTargets, TargetGroup},
     report::{Advanced, BlobHealth, Created, Forecast, NewToken, Retired, Revoked, Status},
     to_coordinator::{
-        Advance, GetStatus, GrantToken, Maintain, OnBehalf, PlanEpoch, PreviewEpoch, Retire,
-        RevokeToken,
+        Advance, GetStatus, Maintain, OnBehalf, PlanEpoch, PreviewEpoch, Retire, RevokeToken,
     },
 };
 use serde::Deserialize;
@@ -33,7 +32,10 @@ const PREVIEW_WITHIN: Duration = Duration::from_secs(3);
 #[utoipa::path(get, path = "/v1/status", responses((status = 200, body = Status)))]
 pub async fn status(observer: Observer) -> Answer<Status> {
     let gateway = observer.any_scope();
-    let status = gateway.client.call(&GetStatus).await?;
+    let mut status = gateway.client.call(&GetStatus).await?;
+    let clocks = gateway.client.warnings_of_clocks(&gateway.name);
+    status.warnings.retain(|it| !clocks.contains(it));
+    status.warnings.extend(clocks);
     if !observer.grant.is_scoped() {
         return Ok(Json(status));
     }
@@ -130,7 +132,8 @@ pub async fn whoami(observer: Observer) -> Json<Grant> {
 #[utoipa::path(get, path = "/v1/tokens", responses((status = 200, body = [Grant])))]
 pub async fn tokens(admin: Admin) -> Answer<Vec<Grant>> {
     let gateway = admin.unscoped()?;
-    let (access, now) = (gateway.client.refresh_view().await?.access, gateway.client.date().into());
+    let (access, now) =
+        (gateway.client.refresh_view().await?.access, gateway.client.dates().earliest().into());
     Ok(Json(access.grants().filter(|it| !it.has_expired(now)).cloned().collect()))
 }
 
@@ -155,15 +158,15 @@ pub async fn create_token(
     Json(new): Json<NewToken>,
 ) -> Answer<Created> {
     let gateway = admin.unscoped()?;
-    let (token, now) = (new_token(), gateway.client.date().into());
-    let mut grant = new.grant(now);
+    let token = new_token();
+    let mut command = gateway.client.dates().grant(new, TokenHash::of(&token), take_over_holds)?;
+    let grant = &mut command.grant;
     if grant.longest_lock_seconds.is_some() {
         // An earlier coordinator would drop it without a word.
         let limited = grant.limit_locks(gateway.client.refresh_view().await?.fleet.version);
         limited.map_err(|why| Problem::new(StatusCode::BAD_REQUEST, why))?;
     }
     let (scopes, expires) = (grant.scopes.clone(), grant.expires);
-    let command = GrantToken { token: TokenHash::of(&token), grant, take_over_holds, now };
     gateway.client.command(command).await?;
     Ok(Json(Created { token, scopes, expires }))
 }

@@ -78,7 +78,8 @@ pub async fn make_bucket(
     resumable::check_durable(&gateway.client).await?;
     let mut found = match details(gateway, &bucket).await {
         Err(client::Error::Denied(CatalogError::NoSuchBucket)) => {
-            let create = CreateBucket(Bucket { name: bucket.clone(), created: host::now() });
+            let create =
+                CreateBucket(Bucket { name: bucket.clone(), created: gateway.client.date() });
             match adder.for_keys(&bucket, "")?.client.edit(create).await {
                 Ok(_) | Err(client::Error::Denied(CatalogError::BucketExists)) => {}
                 Err(why) => return Err(why.into()),

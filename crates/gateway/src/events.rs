@@ -7,6 +7,7 @@ use protocol::{
     EventCursor, Grant, Right,
     catalog::{Bucket, ListBuckets},
     events::{Event, EventKind, EventPage, FoundEvents, ListEvents, ListedEvent},
+    fixity::Date,
 };
 use serde::Deserialize;
 use utoipa::IntoParams;
@@ -45,8 +46,8 @@ pub async fn events(
         Some((bucket, prefix)) => observer.for_keys(bucket, prefix)?,
         None => observer.any_scope(),
     };
-    let list = ListEvents { after, within: since_seconds.map(Duration::from_secs), by, under };
-    let now = gateway.client.date().into();
+    let (now, within) = (Date::from(gateway.client.date()), since_seconds.map(Duration::from_secs));
+    let list = ListEvents { after, within, by, under, now: Some(now) };
     let FoundEvents { events, next, has_more, .. } = gateway.client.events(&list).await?;
     let listed =
         |(cursor, event)| Some(ListedEvent { cursor, event: shown_to(&observer.grant, event)? });

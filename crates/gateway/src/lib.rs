@@ -116,9 +116,9 @@ impl Gateway {
         s3_listener: TcpListener,
         stop: CancellationToken,
     ) -> anyhow::Result<()> {
-        let client = self.client.clone();
+        let (client, name, hosts) = (self.client.clone(), self.name.clone(), self.hosts.clone());
         let _client = AbortOnDropHandle::new(host::spawn(async move {
-            tokio::join!(client.run(), client.keep_time())
+            tokio::join!(client.run(), client.keep_time(), client.compare_clocks(&name, &hosts))
         }));
         let rule = self.plain_http(None, s3::unparsed);
         let s3 = s3::routes(self.client.clone(), self.secrets.clone(), self.s3_domains.clone())

@@ -110,7 +110,7 @@ impl ObjectWrite {
     }
 
     fn modified(&self) -> std::time::SystemTime {
-        let [.., now] = self.start.dates;
+        let now = self.start.date;
         self.new.modified.map_or(now, |given| now.min(given.into()))
     }
 

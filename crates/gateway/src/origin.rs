@@ -68,11 +68,12 @@ pub fn note(client: &Arc<Client>, context: &RequestContext, request: Request) ->
     let signature = headers.get("authorization").map(|it| blake3::hash(it.as_bytes()).into());
     context.set_origin(Origin {
         began: Instant::now(),
+        date: s3::clients_date(request.uri(), headers),
         since: since.map(|since| since.unwrap_or(OLDEST)),
         attempt: attempt(headers),
         signed: s3::signed_at(headers).map(|date| {
-            let age = client.latest_date().duration_since(date).unwrap_or_default();
-            Signed { date, taken: Duration::ZERO, signature, age, came: Some(client.shared_date()) }
+            let none = Duration::ZERO;
+            client.dates().weigh(Signed { date, taken: none, signature, age: none, came: None })
         }),
         arrival: queued.unwrap_or_else(|| client.arrival()).into(),
     });

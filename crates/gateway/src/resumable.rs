@@ -55,7 +55,7 @@ pub async fn save_part(
     let gateway = adder.any_scope();
     let (id, size) = (upload_of(&adder, id), incoming.size());
     let size = size.ok_or(Problem::new(StatusCode::LENGTH_REQUIRED, "a part needs a length"))?;
-    let (began, attributes) = (host::now(), Default::default());
+    let (began, attributes) = (gateway.client.date(), Default::default());
     let upload = Multipart {
         id,
         name: None,

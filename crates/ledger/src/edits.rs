@@ -55,8 +55,9 @@ pub(crate) fn stored(rows: Vec<(Vec<u8>, Vec<u8>)>) -> Result<Vec<StoredRow>> {
     rows.into_iter().map(|(id, body)| Ok((decode(&id)?, body))).collect()
 }
 
-pub(crate) fn row_after(previous: RowId) -> Row {
-    let id = previous.next(host::now());
+/// Events are found by their rows' dates. Those never go back, so one that is too late would stay.
+fn row_after(previous: RowId, date: std::time::SystemTime) -> Row {
+    let id = previous.next(date);
     let (outcomes, retirements, tokens_from, attests, leavers, tokens) = Default::default();
     Row {
         id,
@@ -156,7 +157,11 @@ impl Txn {
     async fn record_secrets(&mut self, enrolled: Vec<Enrolled>) -> Result<()> {
         for enrolled in enrolled.chunks(256) {
             let previous = self.newest_edit().await?.unwrap_or_default();
-            self.insert_row(Row { enrolled: enrolled.into(), ..row_after(previous) }).await?;
+            self.insert_row(Row {
+                enrolled: enrolled.into(),
+                ..row_after(previous, self.date_of_rows())
+            })
+            .await?;
         }
         Ok(())
     }
@@ -171,7 +176,8 @@ impl Txn {
         }
         let previous = self.newest_edit().await?.unwrap_or_default();
         let retired_in = Some(self.changes());
-        let row = Row { retirements, leavers, retired_in, ..row_after(previous) };
+        let row =
+            Row { retirements, leavers, retired_in, ..row_after(previous, self.date_of_rows()) };
         self.insert_row(row).await.map(drop)
     }
 
@@ -182,9 +188,14 @@ impl Txn {
     ) -> Result<()> {
         let tokens = Some(self.access().working());
         let begins_anew = self.newest_edit().await?.is_none();
-        self.insert_row(Row { tokens, begins_anew, follows_a_loss, ..row_after(previous) })
-            .await
-            .map(drop)
+        self.insert_row(Row {
+            tokens,
+            begins_anew,
+            follows_a_loss,
+            ..row_after(previous, self.date_of_rows())
+        })
+        .await
+        .map(drop)
     }
 
     /// An earlier version's rebuild dropped tokens without a word in the record. This makes up for that,
@@ -202,6 +213,14 @@ impl Txn {
         Ok(())
     }
 
+    /// No earlier than any of this transaction's events.
+    fn date_of_rows(&self) -> std::time::SystemTime {
+        match self.events.iter().map(|(_, event)| event.at).max() {
+            Some(last) => self.reported_date.soon_after(last.into()),
+            None => self.reported_date.at_least(),
+        }
+    }
+
     pub(crate) async fn write_record(&mut self) -> Result<()> {
         if let Some(through) = self.saved {
             let raise = "UPDATE edits_head SET saved = $1 WHERE saved IS NULL OR saved < $1";
@@ -211,8 +230,9 @@ impl Txn {
             // A rebuild has put rows of other histories before this one.
             let attests = Some(self.fleet().history.last_rebuild()..=through);
             let previous = self.newest_edit().await?.unwrap_or_default();
-            self.insert_row(Row { attests, ..row_after(previous) }).await?;
+            self.insert_row(Row { attests, ..row_after(previous, std::time::UNIX_EPOCH) }).await?;
         }
+        let date = self.date_of_rows();
         let mut outcomes = self.outcomes.take().unwrap_or_default().into_iter();
         let mut events = std::mem::take(&mut self.events).into_iter().peekable();
         let all = outcomes.len();
@@ -221,7 +241,7 @@ impl Txn {
         }
         let mut previous = self.newest_edit().await?.unwrap_or_default();
         while outcomes.len() + events.len() > 0 {
-            let mut row = Row { version: self.fleet().version, ..row_after(previous) };
+            let mut row = Row { version: self.fleet().version, ..row_after(previous, date) };
             let mut bytes = 0;
             while bytes < ROW_BYTES && outcomes.len() + events.len() > 0 {
                 row.outcomes.extend(outcomes.next().inspect(|it| bytes += encode(it).len()));
@@ -240,7 +260,7 @@ impl Txn {
         previous: RowId,
         outcomes: Vec<Outcome>,
     ) -> Result<RowId> {
-        self.insert_row(Row { outcomes, ..row_after(previous) }).await
+        self.insert_row(Row { outcomes, ..row_after(previous, self.date_of_rows()) }).await
     }
 
     pub(crate) async fn insert_row(&mut self, mut row: Row) -> Result<RowId> {

@@ -1,6 +1,6 @@
 //! The ledger's side of the [record of events](protocol::events).
 
-use std::time::{Duration, UNIX_EPOCH};
+use std::time::{Duration, SystemTime, UNIX_EPOCH};
 
 use futures::FutureExt;
 use protocol::{
@@ -31,19 +31,19 @@ const PAGE_BYTES: usize = 256 << 10;
 /// How many expire in one transaction.
 const FORGOTTEN: i64 = 1024;
 
-fn cursor_ago(time: Duration) -> EventCursor {
-    EventCursor::end_of(RowId::before(host::now().checked_sub(time).unwrap_or(UNIX_EPOCH)))
+fn cursor_ago(now: SystemTime, time: Duration) -> EventCursor {
+    EventCursor::end_of(RowId::before(now.checked_sub(time).unwrap_or(UNIX_EPOCH)))
 }
 
 /// Events before this have expired by the wall clock, which may be fast. The ledger's must say so too.
 pub(crate) fn end_of_expired() -> EventCursor {
-    cursor_ago(KEPT_FOR)
+    cursor_ago(host::now(), KEPT_FOR)
 }
 
 impl Txn {
     fn event(&self, what: EventKind) -> Event {
         Event {
-            at: host::now().into(),
+            at: self.date().into(),
             by: self.actor_name(),
             what,
             bucket: None,
@@ -254,8 +254,9 @@ impl Reader {
 }
 
 async fn search(db: &mut SqlConnection, end: EventCursor, list: ListEvents) -> Result<FoundEvents> {
-    let ListEvents { after, within, by, under } = list;
-    let after = after.max(within.map(cursor_ago)).unwrap_or(EventCursor([0; 20]));
+    let ListEvents { after, within, by, under, now } = list;
+    let now = now.map_or_else(host::now, Into::into);
+    let after = after.max(within.map(|it| cursor_ago(now, it))).unwrap_or(EventCursor([0; 20]));
     let indexed = match (&by, &under) {
         (Some(_), _) => "actor = $3 AND",
         (None, Some(_)) => "bucket = $4 AND",

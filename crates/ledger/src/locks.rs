@@ -27,7 +27,21 @@ fn with_leap_day(limit: Duration) -> Duration {
 
 impl Txn {
     pub(crate) fn clocks(&self) -> Clocks {
-        Clocks { date: self.request_date.unwrap_or_else(host::now).into(), ledger: self.now() }
+        Clocks { date: self.date().into(), ledger: self.now() }
+    }
+
+    /// For whether a lock has ended.
+    fn earliest_clocks(&self) -> Clocks {
+        let earliest = self.order.and_then(|it| it.earliest_date);
+        Clocks { date: earliest.unwrap_or(self.date()).into(), ledger: self.now() }
+    }
+
+    /// Nobody could take back a lock that a wrong date had lengthened.
+    fn check_clocks_agree(&self) -> Result<()> {
+        match self.order.is_some_and(|it| it.clocks_disagree) {
+            true => Err(RpcError::unavailable(protocol::clocks::DISAGREE).into()),
+            false => Ok(()),
+        }
     }
 
     fn may_bypass(&self, is_asked: bool) -> bool {
@@ -52,8 +66,9 @@ impl Txn {
 
     /// Dates a retention, unless it is longer than the cluster allows.
     pub(crate) fn begin_retention(&self, mut retention: LockRetention) -> Result<LockRetention> {
+        self.check_clocks_agree()?;
         // It was asked for when its upload began. Its length runs from now, by both clocks.
-        let date = self.request_date.map_or(retention.set_at.date, Into::into);
+        let date = self.order.and_then(|it| it.date).map_or(retention.set_at.date, Into::into);
         retention.set_at = Clocks { date, ledger: self.now() };
         let longest = self.fleet().settings.longest_lock;
         if retention.mode == LockMode::Compliance && retention.length() > with_leap_day(longest) {
@@ -78,7 +93,11 @@ impl Txn {
                     [Some(own), least].map(|retention| ObjectLock { retention, ..asked });
                 own.merge(least, now.date).retention
             }
-            (Versioning::Locking(default), None) => default.map(|it| it.starting(self.clocks())),
+            (Versioning::Locking(None), None) => None,
+            (Versioning::Locking(Some(default)), None) => {
+                self.check_clocks_agree()?;
+                Some(default.starting(self.clocks()))
+            }
             _ if asked.is_set() => return Err(CatalogError::NoObjectLock.into()),
             _ => return Ok(ObjectLock::default()),
         };
@@ -122,7 +141,11 @@ impl Txn {
             }
             VersionChange::LegalHold(is_on) => ObjectLock { legal_hold: Some(is_on), ..was },
             VersionChange::Retention { retention, bypass_governance } => {
-                if !was.allows(retention, self.clocks(), self.may_bypass(bypass_governance)) {
+                if !was.allows(
+                    retention,
+                    self.earliest_clocks(),
+                    self.may_bypass(bypass_governance),
+                ) {
                     return Err(CatalogError::Locked.into());
                 }
                 let mut retention = retention.map(|it| self.begin_retention(it)).transpose()?;
@@ -158,7 +181,7 @@ impl Txn {
         let (found, attributes) = self.version(name, Some(wanted)).await?.unzip();
         expect.check(found.as_ref().and_then(Version::object))?;
         let lock = attributes.unwrap_or_default().lock;
-        if lock.forbids_removal(self.clocks(), self.may_bypass(bypass_governance)) {
+        if lock.forbids_removal(self.earliest_clocks(), self.may_bypass(bypass_governance)) {
             return Err(CatalogError::Locked.into());
         }
         let version = match (&found, wanted) {

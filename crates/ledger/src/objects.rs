@@ -147,7 +147,7 @@ impl Txn {
     pub async fn next_version(&mut self, name: &Name, object: Object) -> Result<Object> {
         let (last, newest) = (self.last_object(name).await?, self.newest_id(name).await?);
         let is_versioned = self.versioning(&name.bucket).await?.is_enabled();
-        let now = host::now().max(self.clocks().date.into());
+        let now = self.reported_date.soon_after(self.date());
         let object = object.after(last.as_ref(), now, self.actor_name());
         Ok(object.into_version_after(newest, is_versioned))
     }

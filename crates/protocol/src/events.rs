@@ -115,6 +115,9 @@ pub struct ListEvents {
     pub by: Option<String>,
     /// A bucket, and a prefix of its keys.
     pub under: Option<(String, String)>,
+    /// The date that `within` goes back from, since the coordinator's own may be wrong.
+    #[serde(default)]
+    pub now: Option<Date>,
 }
 
 #[derive(Debug, Serialize, Deserialize)]

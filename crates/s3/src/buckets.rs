@@ -46,7 +46,7 @@ impl Archive {
             fail!(AccessDenied, "this token can't tag a bucket; make it without tags");
         }
         let location = Some(format!("/{}", input.bucket));
-        let bucket = catalog::Bucket { name: input.bucket.clone(), created: host::now() };
+        let bucket = catalog::Bucket { name: input.bucket.clone(), created: self.client.date() };
         match has_lock {
             true => self.client.edit(CreateLockedBucket(bucket)).await?,
             false => _ = self.client.edit(CreateBucket(bucket)).await?,

@@ -3,7 +3,7 @@
 
 use std::time::{Duration, SystemTime};
 
-use axum::http::HeaderMap;
+use axum::http::{HeaderMap, Uri};
 use client::RequestStart;
 use s3s::dto::{Timestamp, TimestampFormat};
 use time::{
@@ -14,7 +14,7 @@ use time::{
 
 use crate::{
     Archive,
-    terms::{Result, header},
+    terms::{Result, header, parameters},
 };
 
 /// Bytes a second.
@@ -26,17 +26,16 @@ const IN_SIGNATURE: &[BorrowedFormatItem] =
 impl Archive {
     /// When this request, which has no body, began.
     pub async fn date_of(&self, headers: &HeaderMap) -> Result<SystemTime> {
-        Ok(self.date_by(self.client.dates_of_request().await?, headers, 0))
+        Ok(self.date_by(self.client.date_of_request().await?, headers, 0))
     }
 
     /// When this request began. A proxy may have gathered its body before any server saw it, so its
     /// signature is believed for as far back as so many bytes can explain, or altogether after a pause.
     pub fn date_from(&self, start: &RequestStart, headers: &HeaderMap, bytes: u64) -> SystemTime {
-        self.date_by(start.dates, headers, bytes)
+        self.date_by(start.date, headers, bytes)
     }
 
-    fn date_by(&self, dates: [SystemTime; 3], headers: &HeaderMap, bytes: u64) -> SystemTime {
-        let date = choose(dates, headers);
+    fn date_by(&self, date: SystemTime, headers: &HeaderMap, bytes: u64) -> SystemTime {
         let earliest = match self.client.may_have_waited() {
             true => SystemTime::UNIX_EPOCH,
             false => date - Duration::from_secs(bytes / SLOWEST_LINE),
@@ -68,29 +67,9 @@ pub fn in_signature(date: SystemTime) -> Option<String> {
     OffsetDateTime::from_unix_timestamp(seconds).ok()?.format(IN_SIGNATURE).ok()
 }
 
-/// The middle one of the two servers' and the client's, or the third if the client gives none.
-fn choose([one, other, third]: [SystemTime; 3], headers: &HeaderMap) -> SystemTime {
-    signed_at(headers).map_or(third, |signed| signed.clamp(one.min(other), one.max(other)))
-}
-
-#[cfg(test)]
-mod tests {
-    use std::time::UNIX_EPOCH;
-
-    use super::*;
-
-    #[test]
-    fn no_one_wrong_clock_sets_an_objects_date() {
-        let at = |seconds| UNIX_EPOCH + Duration::from_secs(seconds);
-        let signed = |date: &str| {
-            HeaderMap::from_iter([("x-amz-date".parse().unwrap(), date.parse().unwrap())])
-        };
-        let (right, wrong) = (signed("19700101T000140Z"), signed("19700101T001000Z"));
-        for other in [at(1), at(86_400)] {
-            assert_eq!(choose([at(100), other, other], &right), at(100));
-            assert_eq!(choose([other, at(100), other], &right), at(100));
-        }
-        assert_eq!(choose([at(100); 3], &wrong), at(100));
-        assert_eq!(choose([at(86_400), at(100), at(100)], &HeaderMap::new()), at(100));
-    }
+/// Whatever a request shows of its client's clock, or of that of whoever has signed its URL.
+pub fn clients_date(uri: &Uri, headers: &HeaderMap) -> Option<SystemTime> {
+    let of_link = || parse(&parameters(uri).find(|(name, _)| name == "X-Amz-Date")?.1);
+    let given = header(headers, protocol::clocks::DATE_HEADER).and_then(parse);
+    given.or_else(|| signed_at(headers)).or_else(of_link)
 }

@@ -156,7 +156,6 @@ async fn forward(front: Front, request: Request) -> Result<Response, S3Error> {
     }
     let Front { service, client, keys, .. } = front;
     let version_4 = signing::check(&mut head)?;
-    signing::check_link(&head.uri, client.date())?;
     if let Some(fields) = version_4 {
         restate(&mut head, &fields, &keys).await?;
     }

@@ -135,7 +135,7 @@ impl Archive {
         let part = self.save_part(target, input.part_number, incoming, Some((name, early))).await?;
         let mut result = CopyPartResult {
             e_tag: etag(&hex::encode(part.md5.await)),
-            last_modified: Some(host::now().into()),
+            last_modified: Some(self.client.date().into()),
             ..Default::default()
         };
         checksum::fill(fields!(result &mut), part.checksum.as_ref());

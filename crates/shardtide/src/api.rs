@@ -259,7 +259,9 @@ struct LastStamp {
 
 impl Gateway {
     pub fn request(&self, method: Method, path: &str) -> RequestBuilder {
-        self.http.request(method, format!("{}{path}", self.base)).bearer_auth(&self.token)
+        let request = self.http.request(method, format!("{}{path}", self.base));
+        let date = protocol::fixity::Date::from(std::time::SystemTime::now());
+        request.bearer_auth(&self.token).header(protocol::clocks::DATE_HEADER, date.to_string())
     }
 
     /// Sends a request. Any answer but success is an error, with the gateway's own words.

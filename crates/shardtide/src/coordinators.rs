@@ -5,9 +5,10 @@ use std::{path::Path, sync::Arc, time::Duration};
 use anyhow::Result;
 use client::Client;
 use protocol::{
-    Call,
+    Call, TokenHash,
     catalog::{Edit, GetStamp, Idempotent, Order, Requester, Stamp},
-    to_coordinator::GrantToken,
+    new_token,
+    report::{Created, NewToken},
 };
 use tokio::time::sleep;
 use wire::{AnyOf, Network};
@@ -63,6 +64,7 @@ pub async fn command_and_save<E: Edit>(
 ) -> Result<E::Outcome> {
     let client = client(Network::new(&secret::read(secret_file)?), addresses);
     let client = &client;
+    hear_dates(client).await;
     let send = |command| async move { Ok((client.relay(&command).await?, command)) };
     let (outcome, command) = client.command_by(command, send).await?;
     if !client.try_to_save(&command).await {
@@ -76,13 +78,20 @@ pub async fn command_and_save<E: Edit>(
 pub async fn grant_and_try_to_save(
     secret_file: &Path,
     addresses: &[String],
-    command: GrantToken,
-) -> Result<()> {
+    new: NewToken,
+    take_over_holds: bool,
+) -> Result<Created> {
     let network = Network::new(&secret::read(secret_file)?);
     let coordinators = Coordinators(AnyOf::new(&network, addresses));
-    let edit = coordinators.begin(command, LEDGER_TIMEOUT).await?;
-    coordinators.ask(&edit, LEDGER_TIMEOUT).await??;
+    let Stamp { key, .. } = coordinators.ask(&GetStamp { is_exact: true }, LEDGER_TIMEOUT).await?;
     let client = client(network, addresses);
+    hear_dates(&client).await;
+    let (token, dates) = (new_token(), client.dates());
+    let command = dates.grant(new, TokenHash::of(&token), take_over_holds)?;
+    let (scopes, expires) = (command.grant.scopes.clone(), command.grant.expires);
+    let order = Some(dates.date_order(Order::since(key)));
+    let edit = Idempotent(key, command, Some(Requester { order, ..Requester::default() }));
+    coordinators.ask(&edit, LEDGER_TIMEOUT).await??;
     let saved = async {
         client.refresh_view().await?;
         client.saved(&edit, Ok(())).await
@@ -90,5 +99,12 @@ pub async fn grant_and_try_to_save(
     if let Err(why) = saved.await {
         eprintln!("Warning: {UNSAVED}: {why}");
     }
-    Ok(())
+    Ok(Created { token, scopes, expires })
+}
+
+/// With no view this machine's clock has to do, and the command itself will say what is wrong.
+async fn hear_dates(client: &Client) {
+    if client.refresh_view().await.is_ok() {
+        client.hear_dates().await;
+    }
 }

@@ -1,16 +1,12 @@
 //! `token create`, `token list`, `token s3` and `token revoke`.
 
-use std::{
-    path::PathBuf,
-    time::{Duration, SystemTime},
-};
+use std::{path::PathBuf, time::Duration};
 
 use anyhow::{Result, ensure};
 use clap::builder::{PossibleValuesParser, TypedValueParser};
 use protocol::{
-    AccessKey, Grant, Role, Scope, TokenHash, new_token,
+    AccessKey, Grant, Role, Scope,
     report::{Created, NewToken, Revoked},
-    to_coordinator::GrantToken,
 };
 use reqwest::{Method, Url};
 
@@ -111,18 +107,8 @@ impl Command {
                         cluster.open()?.for_commands().await?.post(&path, &new).await?
                     }
                     Some(path) => {
-                        let (token, now) = (new_token(), SystemTime::now().into());
-                        let grant = new.grant(now);
-                        let (scopes, expires) = (grant.scopes.clone(), grant.expires);
-                        let call = GrantToken {
-                            token: TokenHash::of(&token),
-                            grant,
-                            take_over_holds,
-                            now,
-                        };
                         // A cluster's first token is often asked for while it is starting.
-                        grant_and_try_to_save(&path, &coordinators, call).await?;
-                        Created { token, scopes, expires }
+                        grant_and_try_to_save(&path, &coordinators, new, take_over_holds).await?
                     }
                 };
                 ensure!(

@@ -45,6 +45,8 @@ impl RefusedUploads {
 /// What is known of when a client sent a request, for keeping its edits in order (rule 9).
 pub struct Origin {
     pub began: Instant,
+    /// The date then by the client's clock, if it shows that.
+    pub date: Option<std::time::SystemTime>,
     /// The ledger's time before it was sent, if the client gives that.
     pub since: Option<IdempotencyKey>,
     pub attempt: Option<Attempt>,

@@ -124,7 +124,7 @@ impl Coordinator {
 
 async fn cancel(txn: &mut Txn, id: u32) -> ledger::Result<()> {
     let mut row = txn.fsck(id).await?;
-    (row.job.state, row.job.ended) = (FsckState::Cancelled, Some(host::now().into()));
+    (row.job.state, row.job.ended) = (FsckState::Cancelled, Some(txn.date().into()));
     txn.save_fsck(&row, None, &[]).await.map(drop)
 }
 
@@ -159,7 +159,7 @@ async fn start(txn: &mut Txn, mut scope: FsckScope, worker: i64) -> ledger::Resu
         id: jobs.last().map_or(1, |last| last.id + 1),
         scope,
         state,
-        started: host::now().into(),
+        started: txn.date().into(),
         ended: None,
         scrub_bytes: 0,
         scrub_left_bytes: 0,

@@ -127,8 +127,10 @@ impl Worker<'_> {
     }
 
     async fn check_page(&mut self) -> ledger::Result<()> {
-        let (began, date) =
-            (self.coordinator.current(LedgerCache::commit_number).await?, Date::from(host::now()));
+        let (began, date) = (
+            self.coordinator.current(LedgerCache::commit_number).await?,
+            Date::from(self.coordinator.ledger.date()),
+        );
         let (before, asking) = (self.row.clone(), Instant::now());
         let blobs = self.next_page(began).await?;
         let asked = stripes_by_volume(blobs.iter().map(|(_, dated)| &dated.blob));
@@ -274,7 +276,7 @@ impl Worker<'_> {
         };
         if is_over {
             (self.row.job.state, self.row.job.ended) =
-                (FsckState::Finished, Some(host::now().into()));
+                (FsckState::Finished, Some(self.coordinator.ledger.date().into()));
         }
         Ok(blobs)
     }
@@ -427,7 +429,9 @@ impl Worker<'_> {
     }
 
     fn age(&self) -> Duration {
-        Duration::from_millis(Date::from(host::now()).0.saturating_sub(self.row.job.started.0))
+        Duration::from_millis(
+            Date::from(self.coordinator.ledger.date()).0.saturating_sub(self.row.job.started.0),
+        )
     }
 
     /// Calls a node, and waits for one that is restarting. The wait is an eighth of the time that

@@ -274,7 +274,7 @@ impl Txn {
             id.0,
             size as i64,
             Vec::new(),
-            crate::blobs::today(),
+            self.today(),
         ));
     }
 }

@@ -98,8 +98,14 @@ pub struct Order {
     pub signed: Option<Signed>,
     /// How long its gateway has had it, or zero if that has stood still meanwhile.
     pub worked_for: Duration,
-    /// By the middle one of the cluster's clocks, since the coordinator's own may be wrong.
+    /// By a vote of the cluster's clocks, since the coordinator's own may be wrong.
     pub date: Option<SystemTime>,
+    /// The earliest that it may be.
+    #[serde(default)]
+    pub earliest_date: Option<SystemTime>,
+    /// By so much that no lock can be dated.
+    #[serde(default)]
+    pub clocks_disagree: bool,
 }
 
 /// When an S3 client signed its request, by its own clock.
@@ -112,10 +118,10 @@ pub struct Signed {
     /// A hash of the signature, which some clients send again with each try.
     #[serde(default)]
     pub signature: Option<[u8; 32]>,
-    /// How old it was when it came, by the middle one of the cluster's clocks or by the nodes', if that is more.
+    /// How old it was when it came, by the latest that the date may be.
     #[serde(default)]
     pub age: Duration,
-    /// When it came, by the nodes' clocks, which are the same for every gateway.
+    /// When it came, by most machines' clocks, which are the same for every gateway.
     #[serde(default)]
     pub came: Option<SystemTime>,
 }
@@ -133,6 +139,8 @@ impl Order {
             signed: None,
             worked_for: Duration::ZERO,
             date: None,
+            earliest_date: None,
+            clocks_disagree: false,
         }
     }
 }
@@ -176,6 +184,11 @@ impl Note {
     /// When a rebuild ended, by the ledger's clock. It has forgotten all other notes.
     pub fn of_rebuild() -> Note {
         Note::of("rebuild", &[])
+    }
+
+    /// The same by the wall clock of the machine that ran it.
+    pub fn of_rebuild_date() -> Note {
+        Note::of("rebuild date", &[])
     }
 
     /// The last value of a name that has been deleted.

@@ -42,7 +42,7 @@ pub async fn upload(front: &Front, mut head: Parts, body: Body) -> Result<Respon
     fields.expand(file.name())?;
     let key = terms::name(&bucket, fields.require("key")?)?.key;
     telemetry::RequestContext::current().inspect(|context| context.set_key(&key));
-    let sizes = policy::check(&fields, &bucket, front.client.date())?;
+    let sizes = policy::check(&fields, &bucket, front.client.dates().latest())?;
 
     let path = format!("{}/{}", head.uri.path().trim_end_matches('/'), escape(&key));
     let mut headers = fields.to_headers()?;

@@ -221,7 +221,15 @@ fn events_and_their_cursors_outlast_a_rebuild() {
 fn events_expire_after_400_days_by_both_clocks() {
     for db in [Scratch::sqlite(), Scratch::postgres()] {
         let cluster = Cluster::up(&format!("{SMALL} --ledger {}", db.url()));
-        let put = |key| boto3(&cluster, &format!("s3.put_object(Bucket='reels', Key='{key}')"));
+        let put = |key| {
+            fs::write(cluster.path(key), "").unwrap();
+            cluster.run(&format!("put {key} --to s3://reels/")).ok()
+        };
+        let shift_all_clocks = |by| {
+            for name in ["node-0", "node-1", "node-2", "node-3", "gateway-0", "coordinator-0"] {
+                cluster.shift_clock(name, by);
+            }
+        };
         let age_by_the_ledger = |days: i64| {
             db.execute(&format!("UPDATE events SET at_ms = at_ms - {}", days * 86_400_000));
         };
@@ -235,11 +243,11 @@ fn events_expire_after_400_days_by_both_clocks() {
         age_by_the_ledger(2);
         put("a");
         age_by_the_ledger(-2);
-        cluster.shift_clock("coordinator-0", "+2d");
+        shift_all_clocks("+2d");
         put("b");
         db.execute(&format!("UPDATE head SET clock_ms = clock_ms + {}", 401 * 86_400_000_i64));
         // By the wall they are 401, 401 and 399 days old, and by the ledger 401, 399 and 401.
-        cluster.shift_clock("coordinator-0", "+401d");
+        shift_all_clocks("+401d");
         put("c");
         assert_eq!(left_without("CreateBucket"), "Put:a Put:b Put:c");
         age_by_the_ledger(2);

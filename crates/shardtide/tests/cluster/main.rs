@@ -9,6 +9,7 @@ mod bad_input;
 mod blobs;
 mod by_hand;
 mod clients;
+mod clocks;
 mod congestion;
 mod console;
 mod delayed_deletion;

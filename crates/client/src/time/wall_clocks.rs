@@ -1,0 +1,167 @@
+//! What the other machines' clocks have shown, and the [vote](super::date_vote) on that.
+
+use std::{
+    collections::BTreeMap,
+    net::IpAddr,
+    ops::Range,
+    sync::Arc,
+    time::{Duration, SystemTime},
+};
+
+use protocol::{
+    NodeId,
+    clocks::{WrongClock, ms_ahead},
+    fleet::Fleet,
+};
+use tokio::time::Instant;
+
+use super::{
+    date_vote::{self, Outcome, Vote, Voter},
+    machines::{host_of, machine_of},
+};
+
+/// A clock that is nearer to this machine's counts as the same, so that ordinary dates don't jitter.
+const SAME_WITHIN_MS: i64 = 250;
+
+/// A machine that has fallen silent keeps its vote for this long. It is asked every 10 s at least.
+const FORGET_AFTER: Duration = Duration::from_secs(60);
+
+/// A count walks the fleet, so it is used for this long, unless a clock is stepped.
+const COUNT_EVERY: Duration = Duration::from_secs(1);
+
+/// A date that a clock has shown at some time in a call.
+#[derive(Clone)]
+pub struct Reading {
+    pub date: SystemTime,
+    pub call: Range<Instant>,
+}
+
+impl Reading {
+    pub fn own() -> Reading {
+        let before = Instant::now();
+        Reading { date: host::now(), call: before..Instant::now() }
+    }
+
+    /// By as little as the calls allow, so a slow answer makes no clock seem wrong.
+    pub fn ahead_of(&self, other: &Reading) -> i64 {
+        let ahead = |ours: Instant, theirs: Instant| {
+            let later = (ours - theirs).as_millis() as i64 - (theirs - ours).as_millis() as i64;
+            ms_ahead(self.date, other.date) - later
+        };
+        let least = ahead(self.call.end, other.call.start);
+        let ahead = 0.clamp(least, ahead(self.call.start, other.call.end));
+        if ahead.abs() < SAME_WITHIN_MS { 0 } else { ahead }
+    }
+}
+
+pub struct Count {
+    pub own: Reading,
+    pub outcome: Outcome,
+    /// How many machines with nodes have voted.
+    pub machines: usize,
+    /// The living nodes of the others.
+    pub unheard: Vec<NodeId>,
+    /// Other than this process's own.
+    pub wrong: Vec<WrongClock>,
+}
+
+#[derive(Default)]
+pub struct WallClocks {
+    /// This machine's, if they are known.
+    addresses: Vec<IpAddr>,
+    coordinators: BTreeMap<String, Reading>,
+    nodes: BTreeMap<NodeId, Reading>,
+    count: Option<Arc<Count>>,
+}
+
+impl WallClocks {
+    pub fn note_own_hosts(&mut self, hosts: &[String]) {
+        self.addresses = hosts.iter().filter_map(|it| it.parse().ok()).collect();
+        self.addresses.retain(|it| !it.is_loopback());
+    }
+
+    pub fn note_coordinator(&mut self, address: &str, reading: Reading) {
+        let last = self.coordinators.insert(address.into(), reading.clone());
+        self.count.take_if(|_| last.is_none_or(|it| reading.ahead_of(&it) != 0));
+    }
+
+    pub fn note_node(&mut self, node: NodeId, reading: Reading) {
+        let last = self.nodes.insert(node, reading.clone());
+        self.count.take_if(|_| last.is_none_or(|it| reading.ahead_of(&it) != 0));
+    }
+
+    /// Readings are carried forward by this machine's steady clock, so they are void if that has stood still.
+    pub fn forget_those_before(&mut self, then: Instant) {
+        self.coordinators.retain(|_, it| it.call.start >= then);
+        self.nodes.retain(|_, it| it.call.start >= then);
+        self.count = None;
+    }
+
+    /// A name may be one of this machine's that it doesn't know of.
+    fn is_elsewhere(&self, host: &str) -> bool {
+        let ip = host.trim_matches(['[', ']']).parse::<IpAddr>();
+        !self.addresses.is_empty()
+            && ip.is_ok_and(|it| !it.is_loopback() && !self.addresses.contains(&it))
+    }
+
+    pub fn count(&mut self, own: &Reading, fleet: Option<&Fleet>) -> Arc<Count> {
+        let holds = |it: &Reading| it.call.end.elapsed() < COUNT_EVERY && own.ahead_of(it) == 0;
+        if let Some(count) = self.count.as_ref().filter(|it| holds(&it.own)) {
+            return count.clone();
+        }
+        if let Some(oldest) = Instant::now().checked_sub(FORGET_AFTER) {
+            self.forget_those_before(oldest);
+        }
+        let count = Arc::new(self.count_anew(own, fleet));
+        self.count = fleet.map(|_| count.clone());
+        count
+    }
+
+    fn count_anew(&self, own: &Reading, fleet: Option<&Fleet>) -> Count {
+        let mut machines = BTreeMap::<_, (Vec<_>, Vec<_>)>::new();
+        for (node, member) in fleet.into_iter().flat_map(Fleet::nodes) {
+            let (heard, living) = machines.entry(machine_of(&member.profile)).or_default();
+            heard.extend(self.nodes.get(&node).map(|it| (it.ahead_of(own), &member.profile.name)));
+            living.extend((!member.is_dead()).then_some(node));
+        }
+        let vote =
+            |voter, host, ahead| Vote { voter, is_elsewhere: self.is_elsewhere(host), ahead };
+        let (mut votes, mut unheard) = (vec![], vec![]);
+        for ((host, _), (mut heard, living)) in machines {
+            heard.sort_unstable();
+            match heard.get(heard.len() / 2) {
+                Some(&(ahead, name)) => votes.push((vote(Voter::Nodes, host, ahead), name)),
+                None => unheard.extend(living),
+            }
+        }
+        let machines = votes.len();
+        for (address, reading) in &self.coordinators {
+            let host = host_of(address).unwrap_or_default();
+            votes.push((vote(Voter::Coordinator(host), host, reading.ahead_of(own)), address));
+        }
+        let outcome = date_vote::count(votes.iter().map(|it| it.0).collect());
+        let wrong = votes.into_iter().filter_map(|(vote, name)| {
+            let role = if vote.voter == Voter::Nodes { "node" } else { "coordinator" };
+            WrongClock::of(role, name, vote.ahead - outcome.likeliest)
+        });
+        Count { own: own.clone(), outcome, machines, unheard, wrong: wrong.collect() }
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use std::time::UNIX_EPOCH;
+
+    use super::*;
+
+    #[test]
+    fn a_slow_answer_makes_no_clock_seem_wrong() {
+        let start = Instant::now();
+        let reading = |date, call: Range<u64>| Reading {
+            date: UNIX_EPOCH + Duration::from_secs(date),
+            call: start + Duration::from_secs(call.start)..start + Duration::from_secs(call.end),
+        };
+        let ahead = |date| reading(date, 0..9).ahead_of(&reading(120, 20..20));
+        assert_eq!([99, 100, 109, 110].map(ahead), [-1000, 0, 0, 1000]);
+    }
+}

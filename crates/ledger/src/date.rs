@@ -1,0 +1,37 @@
+//! The date of what no gateway has asked for, and so dated.
+
+use std::time::{Duration, SystemTime};
+
+use tokio::time::Instant;
+
+/// Gateways repeat it each second while this machine's clock is wrong. This covers their restart.
+const HOLDS_FOR: Duration = Duration::from_secs(30);
+
+/// From a gateway to the ledger, through a failover.
+const EDIT_TAKES: Duration = Duration::from_secs(60);
+
+/// The date by most machines' clocks, as a gateway has last reported it.
+#[derive(Clone, Copy, Default)]
+pub(crate) struct ReportedDate(Option<(SystemTime, Instant)>);
+
+impl ReportedDate {
+    pub fn of(date: SystemTime) -> ReportedDate {
+        ReportedDate(Some((date, Instant::now())))
+    }
+
+    pub fn now(self) -> SystemTime {
+        let recent = self.0.filter(|(_, at)| at.elapsed() < HOLDS_FOR);
+        recent.map_or_else(host::now, |(date, at)| date + at.elapsed())
+    }
+
+    /// For an edit that a gateway has dated. A coordinator that has just started has had no report.
+    pub fn soon_after(self, date: SystemTime) -> SystemTime {
+        let now = self.now();
+        if now.duration_since(date).is_ok_and(|it| it < EDIT_TAKES) { now } else { date }
+    }
+
+    /// For what can't be taken back if it is too late.
+    pub fn at_least(self) -> SystemTime {
+        self.now().min(host::now())
+    }
+}
