@@ -7,7 +7,7 @@ use ledger::{Result, Txn};
 use protocol::{
     ClusterVersion, TokenHash,
     catalog::{
-        Edit, EditClass, Expect, Idempotent, Likeness, Name, Note, Order, Requester, Signed,
+        Edit, EditClass, Expect, Idempotent, Likeness, Name, Note, Order, Requester, Signed, Stamp,
         Subjects,
     },
 };
@@ -194,10 +194,7 @@ impl EditNotes {
             }
             excused.push(likeness.thing);
         }
-        // A rebuild has forgotten those notes, so the client's clock has to be believed.
-        let age = signed.age.saturating_add(signed.taken);
-        let rebuilt = txn.noted::<Duration>(Note::of_rebuild()).await?;
-        if rebuilt.is_some_and(|at| age > txn.now().saturating_sub(at) + LATE_AFTER) {
+        if is_from_before_a_rebuild(txn, signed).await? {
             return Ok(Standing::Overtaken);
         }
         Ok(if excused.is_empty() { Standing::New } else { self.excuse(signed, excused) })
@@ -262,6 +259,11 @@ impl EditNotes {
         // has happened meanwhile, that put may as well have ended when it began.
         if last.is_poll && !was_any_noted_after(txn, subjects, this.came[0]).await? {
             this = self.as_alike(Signed { taken: Duration::ZERO, ..signed }, this.came[0]);
+        }
+        // The date stands in for the ledger's clock. Where that has been seen to run, a leap is a step.
+        if self.steady_since().is_some_and(|it| it <= last.came[1]) {
+            let most = this.came[1].saturating_sub(last.came[1]) + Stamp::STALL;
+            this.came[2] = this.came[2].min(last.came[2].saturating_add(most));
         }
         // A slow clock's signatures are all old, and are the same within a second. Then so are
         // the dates of what comes between them.
@@ -372,6 +374,23 @@ impl EditNotes {
         }
         Ok(())
     }
+}
+
+/// A rebuild forgets the notes, so the client's clock has to be believed. While the date is in doubt, the
+/// machine that ran the rebuild can bear out most others.
+async fn is_from_before_a_rebuild(txn: &mut Txn, signed: Signed) -> Result<bool> {
+    let Some(rebuilt) = txn.noted::<Duration>(Note::of_rebuild()).await? else { return Ok(false) };
+    let since = txn.now().saturating_sub(rebuilt) + LATE_AFTER;
+    let is_older = |age: Duration| age.saturating_add(signed.taken) > since;
+    if !is_older(signed.age) {
+        return Ok(false);
+    }
+    let came = signed.came.filter(|_| txn.fleet().version >= ClusterVersion::V12);
+    if came.is_none_or(|it| is_older(it.duration_since(signed.date).unwrap_or_default())) {
+        return Ok(true);
+    }
+    let date = txn.noted::<SystemTime>(Note::of_rebuild_date()).await?;
+    Ok(date.is_none_or(|it| signed.date < it))
 }
 
 fn with_condition(like: &Likeness, expect: &Expect) -> Option<Likeness> {

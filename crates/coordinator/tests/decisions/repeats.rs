@@ -22,6 +22,7 @@ on_both_databases!(
     a_signature_is_as_old_as_its_gateway_says_whatever_the_coordinators_clock,
     a_try_is_late_by_the_clusters_date_and_not_by_one_coordinators,
     a_try_that_is_slow_to_come_follows_no_other_tokens_edit_of_its_date,
+    a_step_of_the_date_makes_no_try_late_while_the_ledgers_clock_has_run,
     nor_does_one_that_has_then_waited_for_the_ledger,
     a_command_that_was_refused_stays_refused,
     a_revoked_token_gets_its_old_answers_and_changes_nothing_more,
@@ -217,6 +218,22 @@ async fn a_try_is_late_by_the_clusters_date_and_not_by_one_coordinators(db: &Scr
     }
 }
 
+async fn a_step_of_the_date_makes_no_try_late_while_the_ledgers_clock_has_run(db: &Scratch) {
+    let ([a, _], seconds) = (cluster(db, NEVER).await, std::time::Duration::from_secs);
+    let (date, none) = (host::now(), seconds(0));
+    let key = a.ask(&GetStamp { is_exact: true }).await.key;
+    for (bytes, step) in [(1, 0), (2, 10)] {
+        let came = Some(date + seconds(step));
+        let signed = Some(Signed { date, taken: none, signature: None, age: none, came });
+        let mut edit = begin(&a, ChangeSetting { setting: Setting::RepairRate(Some(bytes)) }).await;
+        let order = Some(Order { signed, steady_since: Some(none), ..Order::since(edit.0) });
+        // Both came at once, however slow this test is.
+        edit.0 = key.reissue(key.issued());
+        edit.2 = Some(Requester { request: None, token: None, order });
+        a.ask(&edit).await.unwrap();
+    }
+}
+
 async fn a_try_that_is_slow_to_come_follows_no_other_tokens_edit_of_its_date(db: &Scratch) {
     let ([a, _], seconds) = (cluster(db, NEVER).await, std::time::Duration::from_secs);
     let (date, none) = (host::now(), seconds(0));
@@ -394,11 +411,14 @@ async fn a_copy_that_comes_after_a_rebuild_is_refused(db: &Scratch) {
     assert!(matches!(&again, Err(RpcError::Unavailable(why)) if why.contains("late")), "{again:?}");
     desk.ask(&set_rate(desk.ask(&GetStamp { is_exact: false }).await.key)).await.unwrap();
 
-    // By the machine of its gateway and coordinator this one is new, but not by the nodes.
-    let (date, seconds) = (host::now(), std::time::Duration::from_secs);
-    for (age, is_refused) in [(800, true), (0, false)] {
-        let (taken, age) = (seconds(0), seconds(age));
-        let signed = Some(Signed { date, taken, signature: None, age, came: Some(date) });
+    // Its age by the latest date, by most machines' clocks, and by the clock of the rebuild.
+    let seconds = std::time::Duration::from_secs;
+    for (ages, is_refused) in
+        [([800, 800, 0], true), ([800, 0, 800], true), ([800, 0, 0], false), ([0; 3], false)]
+    {
+        let [age, by_most, by_rebuild] = ages.map(seconds);
+        let (date, taken) = (host::now() - by_rebuild, seconds(0));
+        let signed = Some(Signed { date, taken, signature: None, age, came: Some(date + by_most) });
         let mut edit = begin(&desk, ChangeSetting { setting: Setting::RepairRate(Some(8)) }).await;
         let order = Some(Order { signed, ..Order::since(edit.0) });
         edit.2 = Some(Requester { request: None, token: None, order });
