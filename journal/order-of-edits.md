@@ -83,7 +83,7 @@ Two things asked it that ([stall-1](bugs/stall-1.md)): the leeway, by which an e
 | no leeway | a far writer of a busy key starves ([clients-1](bugs/clients-1.md)), and a slow upload is overtaken by its own client's last edit |
 | every stall counts as a pause of every gateway | each slow commit would take all of them out of their balancer for 3 s |
 
-None of those was built. **The later edit brings the evidence,** since its gateway ran all the while. It says since when it has seen the ledger's clock stay within a second of its own ([`LedgerClock`](../crates/client/src/ledger_clock.rs)).
+None of those was built. **The later edit brings the evidence,** since its gateway ran all the while. It says since when it has seen the ledger's clock stay within a second of its own ([`LedgerClock`](../crates/client/src/time/ledger_clock.rs)).
 The ledger notes that time for each subject, and a leeway that begins no later doesn't pass the edit. So an edit that is passed had its last byte within the leeway and one second, in real time, of the other's stamp.
 A leeway is also cut to end 7 s after its request's last byte, which with that second makes the 8 s for which a client waits. The size of the ledger's step appears nowhere in this.
 
@@ -98,7 +98,7 @@ That was not enough: a coordinator on the gateway's machine stands still with it
 | the coordinator passes on a stall that a later edit's gateway has seen | free, but the later edit may come through the paused gateway too |
 | nodes send their dates unasked | after the pause those race with the request |
 
-None of those was built. A stamp counts as [checked](../crates/client/src/node_clock.rs) once nodes that were asked after it came have answered, and most of three dates haven't leapt. A gateway checks one every second.
+None of those was built. A stamp counts as [checked](../crates/client/src/time/node_clock.rs) once nodes that were asked after it came have answered, and most of three dates haven't leapt. A gateway checks one every second.
 An edit says that it has been on its way since the last checked stamp, so it costs nothing unless its subject has been edited since. Then the ledger refuses it, and it has its next stamp checked.
 What was read around a pause goes by the last stamp that was checked before it, with no leeway, since a later edit through a paused gateway may have noted no stall.
 

@@ -6,29 +6,23 @@
 
 use std::{
     cmp::min_by_key,
-    collections::BTreeSet,
-    ops::Range,
     time::{Duration, SystemTime},
 };
 
-use futures::StreamExt;
-use parking_lot::Mutex;
 use protocol::{
-    Cause, CommitNumber, IdempotencyKey, NodeId,
+    Cause, CommitNumber, IdempotencyKey,
     catalog::{
-        CatalogError, Edit, EditClass, GetBucket, GetStamp, Idempotent, Order, Requester, Signed,
-        Stamp, StartPut,
+        CatalogError, Edit, EditClass, GetBucket, Idempotent, Order, Requester, Signed, Stamp,
+        StartPut,
     },
 };
 use telemetry::{Arrival, Origin, RequestContext};
-use tokio::time::{Instant, sleep, timeout};
+use tokio::time::Instant;
 
 use crate::{
-    Client, Error, PAUSE, Result,
+    Client, Error, Result,
     lanes::Lane,
-    ledger_clock::{LedgerClock, STOOD_STILL_AFTER},
-    node_clock::{CHECK_EVERY, NodeClock},
-    pause_vote::{Poll, Verdict},
+    time::pauses::{Clock, ReceivedStamp},
     with_retries,
 };
 
@@ -38,15 +32,9 @@ pub const CLIENT_WAITS_FOR: Duration = Duration::from_secs(8);
 /// An edit that has been on its way since then is always refused.
 pub const OLDEST: IdempotencyKey = IdempotencyKey([0; 16]);
 
-/// How often a gateway asks for the ledger's time, and looks whether it has stood still.
-const TICK: Duration = Duration::from_millis(250);
-
 /// What a gateway has heard is about this old at most. An edit that came in between may be the
 /// client's own last one, and can't have followed its retry.
 const HEARD_WITHIN: Duration = Duration::from_secs(1);
-
-/// What is read for this long after a pause may have lain in a socket all through it.
-pub const WAKING_TAKES: Duration = Duration::from_secs(3);
 
 /// For each time that an edit begins. The first may be overtaken only because its coordinator lags.
 const LEEWAYS_MS: [u64; 8] = [0, 0, 100, 200, 400, 800, 1600, 3200];
@@ -59,160 +47,6 @@ const _: () = {
     assert!(HEARD_WITHIN.as_millis() <= LEEWAY_ENDS_AFTER.as_millis());
     assert!(LEEWAYS_MS[LEEWAYS_MS.len() - 1] as u128 == Order::MOST_LEEWAY.as_millis());
 };
-
-/// The ledger's time, as this process has heard it.
-#[derive(Default)]
-pub struct Clock(Mutex<State>);
-
-#[derive(Default)]
-struct State {
-    /// With when that was the ledger's time.
-    heard: Option<(IdempotencyKey, Instant)>,
-    /// The last that came.
-    stamp: Option<ReceivedStamp>,
-    ledger: LedgerClock,
-    nodes: NodeClock,
-    /// When a coordinator's date suggested a pause. Nothing counts as heard until the nodes have voted.
-    doubted: Option<Instant>,
-    /// When the process last ran, if anything keeps watch.
-    ran: Option<Instant>,
-    /// The end of its last pause, and what it had heard before that.
-    woke: Option<Arrival>,
-    /// That pause began no earlier.
-    stopped: Option<Instant>,
-    /// The end of the last pause that was over before it had heard that.
-    woke_before: Option<Instant>,
-}
-
-impl State {
-    /// One that ran only briefly between two pauses may have read nothing since before the first.
-    fn wake(&mut self, stopped: Instant, last_ran: Instant) {
-        if self.waking(last_ran).is_none() {
-            (self.stopped, self.woke_before) = (Some(stopped), self.woke.map(|woke| woke.at));
-        }
-        self.woke = Some(Arrival { at: Instant::now(), heard: self.heard_by(last_ran) });
-    }
-
-    /// Whatever runs first after a pause has to notice it.
-    fn look_for_pause(&mut self) {
-        if let Some(ran) = self.ran.filter(|ran| ran.elapsed() > STOOD_STILL_AFTER) {
-            self.ran = Some(Instant::now());
-            self.wake(ran, ran);
-        }
-    }
-
-    fn arrival(&self) -> Arrival {
-        Arrival { at: Instant::now(), heard: self.heard_by(Instant::now()) }
-    }
-
-    fn waking(&self, then: Instant) -> Option<Arrival> {
-        self.woke.filter(|woke| then < woke.at + WAKING_TAKES)
-    }
-
-    fn heard_by(&self, then: Instant) -> Option<IdempotencyKey> {
-        self.waking(then).map_or(Some(self.heard.map_or(OLDEST, |(key, _)| key)), |woke| woke.heard)
-    }
-}
-
-#[derive(Clone, Copy)]
-struct ReceivedStamp {
-    stamp: Stamp,
-    steady_since: Duration,
-    /// By the [nodes' dates](crate::node_clock).
-    is_checked: bool,
-}
-
-impl Clock {
-    fn now(&self) -> parking_lot::MutexGuard<'_, State> {
-        let mut state = self.0.lock();
-        state.look_for_pause();
-        state
-    }
-
-    /// How old the last that it has heard of the ledger is, if it keeps asking and wasn't just paused.
-    pub fn unheard_for(&self) -> Option<Duration> {
-        let state = self.now();
-        let is_watching = state.ran.is_some() && state.waking(Instant::now()).is_none();
-        state.heard.filter(|_| is_watching).map(|(_, at)| at.elapsed())
-    }
-
-    pub fn who_can_vote(&self) -> BTreeSet<NodeId> {
-        self.now().nodes.voters.who_can_vote()
-    }
-
-    /// Looks for a pause in dates that were asked for after this stamp came.
-    fn check_by_nodes(&self, heard: ReceivedStamp, poll: &Poll) -> ReceivedStamp {
-        let mut state = self.now();
-        let (verdict, stopped) = state.nodes.check(heard.stamp.key, poll);
-        if state.doubted.take_if(|at| *at <= poll.began).is_some()
-            && let Some((_, at)) = state.heard.filter(|_| verdict != Verdict::Steady)
-        {
-            state.wake(at, Instant::now());
-        }
-        if verdict == Verdict::TooFew {
-            return heard;
-        }
-        if verdict == Verdict::Paused {
-            state.wake(stopped, Instant::now());
-            // It may have missed a stall too.
-            state.ledger.forget();
-            return ReceivedStamp {
-                is_checked: true,
-                steady_since: heard.stamp.key.issued(),
-                ..heard
-            };
-        }
-        let steady_since = heard.steady_since.max(state.nodes.compared_since());
-        ReceivedStamp { is_checked: true, steady_since, ..heard }
-    }
-
-    fn take_in(&self, stamp: Stamp, call: Range<Instant>) -> ReceivedStamp {
-        let (mut state, now, asked) = (self.now(), Instant::now(), call.start);
-        let comparison = state.ledger.compare(&stamp, call);
-        if comparison.is_by_date && state.nodes.is_known() {
-            state.doubted = Some(now);
-        } else if let Some((_, at)) = state.heard.filter(|_| comparison.was_paused) {
-            state.wake(at, now);
-        }
-        if state.doubted.is_none() {
-            state.heard = Some((stamp.key, asked.checked_sub(stamp.age).unwrap_or(asked)));
-        }
-        *state.stamp.insert(ReceivedStamp {
-            stamp,
-            steady_since: comparison.steady_since,
-            is_checked: false,
-        })
-    }
-
-    /// The last stamp, with a key of its own. While nodes answer, an unchecked edit goes by the last
-    /// stamp that they have checked, so a newer one would tell the ledger nothing.
-    fn reissue_stamp(&self) -> Option<ReceivedStamp> {
-        let state = self.now();
-        let (heard, (key, at)) = state.stamp.zip(state.heard)?;
-        let stamp = Stamp { key: key.reissue(key.issued()), ..heard.stamp };
-        (state.nodes.is_known() && at.elapsed() < 2 * TICK)
-            .then_some(ReceivedStamp { stamp, ..heard })
-    }
-
-    fn before_pause_in(&self, queued: Range<Instant>) -> Option<Arrival> {
-        let state = self.now();
-        if state.woke_before.is_some_and(|woke| queued.start < woke + WAKING_TAKES) {
-            return Some(Arrival { at: queued.start, heard: Some(OLDEST) });
-        }
-        let woke = state.waking(queued.start).filter(|_| state.stopped <= Some(queued.end))?;
-        Some(Arrival { at: queued.start, heard: woke.heard })
-    }
-
-    fn is_client_waiting(&self, arrival: Arrival) -> bool {
-        self.has_run_for(arrival).is_some_and(|it| it < CLIENT_WAITS_FOR)
-    }
-
-    /// `None` if the process may have stood still since those bytes were sent.
-    fn has_run_for(&self, arrival: Arrival) -> Option<Duration> {
-        let is_awake = self.now().waking(arrival.at).is_none();
-        is_awake.then(|| arrival.at.elapsed())
-    }
-}
 
 /// Retries an edit that lost to a concurrent write. Each attempt has a key of its own.
 pub struct ConflictRetries {
@@ -244,7 +78,7 @@ impl ConflictRetries {
         let state = clock.now();
         // Its client's next request may stall, and passes it only if the dates reach back this far.
         let is_first = state.ran.is_some() && state.nodes.has_no_dates();
-        is_first || state.nodes.is_known() && (follows_own || is_own_stamp_used && is_old)
+        is_first || !state.nodes.has_no_dates() && (follows_own || is_own_stamp_used && is_old)
     }
 
     fn order(
@@ -272,7 +106,6 @@ impl ConflictRetries {
             None => (since, leeway),
         };
         Order {
-            since,
             leeway,
             steady_since,
             attempt: of_origin(|origin| origin.attempt),
@@ -280,15 +113,15 @@ impl ConflictRetries {
                 Some(Signed { taken: origin.began.elapsed(), ..origin.signed? })
             }),
             worked_for: clock.has_run_for(self.arrival).unwrap_or_default(),
-            date: None,
+            ..Order::since(since)
         }
     }
 }
 
 /// When a request began.
 pub struct RequestStart {
-    /// By the cluster's [clocks](crate::skew::Skew::opinions).
-    pub dates: [SystemTime; 3],
+    /// For [an object](crate::Dates::of_object).
+    pub date: SystemTime,
     /// After all that had been committed. Zero if it may have lain unread.
     pub began_in: CommitNumber,
 }
@@ -298,61 +131,16 @@ fn of_origin<T>(get: impl FnOnce(&Origin) -> Option<T>) -> Option<T> {
 }
 
 impl Client {
-    /// A gateway has to run this, for [`Client::arrival`].
-    pub async fn keep_time(&self) {
-        let watch = async {
-            loop {
-                self.clock.now().ran = Some(Instant::now());
-                sleep(TICK).await;
-            }
-        };
-        let ask = async {
-            loop {
-                sleep(if self.stamp(Lane::Upkeep, false).await.is_ok() { TICK } else { PAUSE })
-                    .await;
-            }
-        };
-        let check = async {
-            loop {
-                let stamp = self.clock.now().stamp;
-                let next = sleep(if stamp.is_some() { CHECK_EVERY } else { TICK });
-                if let Some(heard) = stamp {
-                    self.poll_nodes(heard, CHECK_EVERY).await;
-                }
-                self.clock.now().nodes.forget_old_edits();
-                next.await;
-            }
-        };
-        tokio::join!(watch, ask, check);
-    }
-
-    /// For bytes that have just been read from a client.
-    pub fn arrival(&self) -> Arrival {
-        self.clock.now().arrival()
-    }
-
-    /// Fails while a new edit would be taken for one that has waited through a pause.
-    pub fn check_awake(&self) -> Result<()> {
-        let why = "this gateway has just been paused, and can't yet tell new requests from old";
-        self.is_recent(self.arrival()).then_some(()).ok_or(Error::unavailable(Cause::Other, why))
-    }
-
-    /// For bytes that may have lain in a queue for that time, if the process has stood still in it or just before.
-    pub fn before_pause_in(&self, queued: Range<Instant>) -> Option<Arrival> {
-        self.clock.before_pause_in(queued)
-    }
-
-    /// Whether the client who sent those can be taken to be waiting still.
-    pub fn is_recent(&self, arrival: Arrival) -> bool {
-        self.clock.is_client_waiting(arrival)
-    }
-
     /// For a command that is no edit, and so is not kept in order. Fails if it may have been held up.
     pub async fn check_not_held_up(&self) -> Result<()> {
-        let heard = self.stamp(Lane::Keys, false).await?;
-        if self.clock.now().nodes.is_known() {
+        let mut heard = self.stamp(Lane::Keys, false).await?;
+        if self.founded_view().is_some() {
             // The ledger may have stood still with this machine.
-            self.check_by_nodes(heard).await;
+            heard = self.check_by_nodes(heard).await;
+            if !self.clock.has_ruled_out_pause(ConflictRetries::new().arrival, heard) {
+                let why = "too few nodes can show that this request wasn't held up; give `from`";
+                return Err(Error::unavailable(Cause::Nodes, why));
+            }
         }
         let ReceivedStamp { stamp, steady_since, .. } = heard;
         let is_old = |since: IdempotencyKey| {
@@ -384,15 +172,15 @@ impl Client {
         Ok(self.stamp(lane, true).await?.stamp)
     }
 
-    /// When the current request began, by the cluster's [clocks](crate::skew::Skew::opinions).
-    pub async fn dates_of_request(&self) -> Result<[SystemTime; 3]> {
-        Ok(self.dates_by(with_retries(|| self.stamp(Lane::Keys, false)).await?.stamp))
+    /// When the current request began. The stamp may show that it has waited through a pause.
+    pub async fn date_of_request(&self) -> Result<SystemTime> {
+        with_retries(|| self.stamp(Lane::Keys, false)).await?;
+        Ok(self.date_of_beginning())
     }
 
-    fn dates_by(&self, stamp: Stamp) -> [SystemTime; 3] {
-        let taken = of_origin(|origin| Some(origin.began.elapsed())).unwrap_or_default();
-        let dates = self.skew.opinions(stamp.date, host::now());
-        dates.map(|now| now.checked_sub(taken).unwrap_or(now))
+    fn date_of_beginning(&self) -> SystemTime {
+        let now = self.dates().of_object();
+        of_origin(|origin| now.checked_sub(origin.began.elapsed())).unwrap_or(now)
     }
 
     /// To be asked before the current request's body is read. It takes a transaction, since the
@@ -409,53 +197,13 @@ impl Client {
             self.call_vouched_with_retries(&GetBucket(bucket.into())).await??;
         }
         Ok(RequestStart {
-            dates: self.dates_by(stamp),
+            date: self.date_of_beginning(),
             began_in: if self.may_have_waited() {
                 CommitNumber(0)
             } else {
                 stamp.commit_number.next()
             },
         })
-    }
-
-    async fn stamp(&self, lane: Lane, is_exact: bool) -> Result<ReceivedStamp> {
-        let asked = Instant::now();
-        let stamp = self.coordinators.call(lane, &GetStamp { is_exact }).await?;
-        Ok(self.take_in(stamp, asked).await)
-    }
-
-    async fn take_in(&self, stamp: Stamp, asked: Instant) -> ReceivedStamp {
-        self.skew.note_coordinator(stamp.date);
-        let heard = self.clock.take_in(stamp, asked..Instant::now());
-        let is_in_doubt = self.clock.now().doubted.is_some();
-        if is_in_doubt { self.check_by_nodes(heard).await } else { heard }
-    }
-
-    async fn check_by_nodes(&self, heard: ReceivedStamp) -> ReceivedStamp {
-        self.poll_nodes(heard, Duration::ZERO).await
-    }
-
-    /// After the verdict it lingers for the slower nodes, so that they can vote when others stop.
-    async fn poll_nodes(&self, heard: ReceivedStamp, linger: Duration) -> ReceivedStamp {
-        let Some((mut poll, mut answers)) = self.ask_nodes_for_date() else {
-            return self.clock.check_by_nodes(heard, &Poll::default());
-        };
-        while let Some(reading) = answers.next().await {
-            poll.readings.push(reading);
-            if self.clock.now().nodes.voters.is_decided(&poll) {
-                break;
-            }
-        }
-        let heard = self.clock.check_by_nodes(heard, &poll);
-        if !linger.is_zero() {
-            let rest = async {
-                while let Some(reading) = answers.next().await {
-                    self.clock.now().nodes.voters.note(&reading);
-                }
-            };
-            timeout(linger, rest).await.ok();
-        }
-        heard
     }
 
     /// Begins an edit for the current request, and waits for the ledger if that is away.
@@ -466,13 +214,15 @@ impl Client {
     ) -> Result<Idempotent<E>> {
         let ask = || with_retries(|| self.stamp(Lane::Keys, false));
         let heard = if retries.needs_check(&self.clock, &edit) {
-            self.check_by_nodes(ask().await?).await
+            let heard = self.check_by_nodes(ask().await?).await;
+            let needs_nodes = edit.class().is_attested() || self.clock.now().nodes.is_known();
+            if needs_nodes { heard } else { heard.without_check() }
         } else if let Some(heard) = self.clock.reissue_stamp() {
             heard
         } else {
             ask().await?
         };
-        let order = Order { date: Some(self.date()), ..retries.order(&self.clock, heard) };
+        let order = self.dates().date_order(retries.order(&self.clock, heard));
         Ok(requested(heard.stamp.key, edit, order))
     }
 
@@ -490,14 +240,9 @@ impl Client {
         loop {
             let mut heard = self.stamp(Lane::Revocations, true).await?;
             if retries.needs_check(&self.clock, &command) {
-                heard = self.check_by_nodes(heard).await;
-                if !heard.is_checked {
-                    // It goes on though no node answers: it may be what brings them back.
-                    heard =
-                        ReceivedStamp { is_checked: true, steady_since: Duration::MAX, ..heard };
-                }
+                heard = self.check_by_nodes(heard).await.without_check();
             }
-            let order = retries.order(&self.clock, heard);
+            let order = self.dates().date_order(retries.order(&self.clock, heard));
             let outcome = send(requested(heard.stamp.key, command.clone(), order)).await;
             if !retries.should_retry(&outcome) {
                 return outcome;
@@ -521,9 +266,14 @@ pub fn requester() -> Requester {
 #[cfg(test)]
 mod tests {
     use protocol::{ContentId, catalog::DropHolds};
+    use tokio::time::sleep;
 
     use super::*;
-    use crate::{ledger_clock::tests::stamp, pause_vote::tests::dates};
+    use crate::time::{
+        ledger_clock::tests::stamp,
+        pause_vote::{Poll, tests::dates},
+        pauses::{TICK, WAKING_TAKES},
+    };
 
     fn at(seconds: u64) -> ReceivedStamp {
         ReceivedStamp {
@@ -769,6 +519,35 @@ mod tests {
         assert!(first != second && first.issued() == Duration::from_secs(100));
         sleep(HEARD_WITHIN).await;
         assert!(clock.reissue_stamp().is_none());
+    }
+
+    #[tokio::test(start_paused = true)]
+    async fn a_check_that_compared_nothing_rules_out_no_pause() {
+        let clock = Clock::default();
+        for (ledger_ms, answer, passes) in
+            [(100, true, false), (200, false, false), (300, true, true)]
+        {
+            let poll = if answer { dates([500; 3]) } else { Poll::default() };
+            let heard = clock.check_by_nodes(hear_ms(&clock, ledger_ms), &poll);
+            let arrival = clock.now().arrival();
+            assert_eq!(clock.has_ruled_out_pause(arrival, heard), passes);
+        }
+    }
+
+    #[tokio::test(start_paused = true)]
+    async fn nodes_that_have_long_been_silent_hide_no_pause() {
+        for (paused_for, since) in [(60, 100), (0, 120)] {
+            let clock = checked_clock();
+            sleep(Duration::from_secs(20)).await;
+            let heard = hear_ms(&clock, 120_000);
+            let mut retries =
+                ConflictRetries { arrival: clock.now().arrival(), nth: 0, is_last: false };
+            assert_eq!(retries.order(&clock, heard).since.issued().as_secs(), 100);
+            assert!(retries.should_retry::<()>(&Err(CatalogError::Overtaken.into())));
+            assert!(retries.needs_check(&clock, &DropHolds(ContentId([7; 32]), None)));
+            let heard = clock.check_by_nodes(heard, &dates([520 + paused_for; 3]));
+            assert_eq!(retries.order(&clock, heard).since.issued().as_secs(), since);
+        }
     }
 
     #[tokio::test(start_paused = true)]

@@ -228,7 +228,8 @@ impl Source for Fixities {
     ) -> client::Result<FoundEvents> {
         let (within, under) =
             (after.is_none().then_some(Duration::ZERO), Some((self.bucket.clone(), prefix.into())));
-        let list = ListEvents { after, within, by: None, under, now: Some(gateway.client.date().into()) };
+        let list =
+            ListEvents { after, within, by: None, under, now: Some(self.client.date().into()) };
         self.client.events_with_retries(&list).await
     }
 

@@ -17,3 +17,25 @@ pub fn machine_of(Profile { address, domain, .. }: &Profile) -> (&str, &str) {
     let host = address.rsplit_once(':').map_or(&address[..], |(host, _)| host);
     (host, if host_of(address).is_none() { domain } else { "" })
 }
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn a_domain_is_a_machine_only_on_loopback() {
+        let is_one = |nodes: [(&str, &str); 2]| {
+            let [one, other] = nodes.map(|(address, domain)| Profile {
+                name: String::new(),
+                address: address.into(),
+                domain: domain.into(),
+                capacity: 1,
+            });
+            machine_of(&one) == machine_of(&other)
+        };
+        assert!(is_one([("s1:7420", "a"), ("s1:7421", "b")]));
+        assert!(!is_one([("s1:7420", "rack"), ("s2:7420", "rack")]));
+        assert!(is_one([("127.0.0.1:7420", "a"), ("127.0.0.1:7421", "a")]));
+        assert!(!is_one([("[::1]:7420", "a"), ("[::1]:7421", "b")]));
+    }
+}

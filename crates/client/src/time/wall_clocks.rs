@@ -11,6 +11,7 @@ use std::{
 use protocol::{
     NodeId,
     clocks::{WrongClock, ms_ahead},
+    fixity::Date,
     fleet::Fleet,
 };
 use tokio::time::Instant;
@@ -18,6 +19,7 @@ use tokio::time::Instant;
 use super::{
     date_vote::{self, Outcome, Vote, Voter},
     machines::{host_of, machine_of},
+    pause_vote::Poll,
 };
 
 /// A clock that is nearer to this machine's counts as the same, so that ordinary dates don't jitter.
@@ -90,8 +92,17 @@ impl WallClocks {
         self.count.take_if(|_| last.is_none_or(|it| reading.ahead_of(&it) != 0));
     }
 
-    /// Readings are carried forward by this machine's steady clock, so they are void if that has stood still.
-    pub fn forget_those_before(&mut self, then: Instant) {
+    /// Earlier readings are carried forward by this machine's steady clock, and are void if that has lost time.
+    pub fn note_poll(&mut self, poll: &Poll, has_lost_time: bool) {
+        if has_lost_time && !poll.readings.is_empty() {
+            self.nodes.clear();
+        }
+        for (node, ms, call) in poll.readings.iter().cloned() {
+            self.note_node(node, Reading { date: Date(ms).into(), call });
+        }
+    }
+
+    fn forget_those_before(&mut self, then: Instant) {
         self.coordinators.retain(|_, it| it.call.start >= then);
         self.nodes.retain(|_, it| it.call.start >= then);
         self.count = None;

@@ -12,7 +12,7 @@ use protocol::{
     fixity::Date,
     report::{Created, Status},
 };
-use reqwest::Method;
+use reqwest::{Method, blocking::Client};
 use serde_json::json;
 
 use crate::{
@@ -44,6 +44,7 @@ for bucket in 'reels', 'vault':
 /// A cluster in which each process has a clock of its own.
 struct Rig {
     cluster: Cluster,
+    http: Client,
     expired_link: String,
     expired_token: String,
     token_for_a_week: String,
@@ -79,7 +80,13 @@ impl Rig {
             step(&cluster, &name, "+0");
             restart(&cluster, &name);
         }
-        Rig { cluster, expired_link, expired_token: String::new(), token_for_a_week }
+        Rig {
+            cluster,
+            http: Client::new(),
+            expired_link,
+            expired_token: String::new(),
+            token_for_a_week,
+        }
     }
 
     /// Through the first gateway only.
@@ -88,16 +95,16 @@ impl Rig {
     }
 
     fn warnings(&self, gateway: usize) -> String {
-        self.cluster.use_gateway(gateway);
-        let ask = || self.cluster.request(Method::GET, "/v1/status").send().ok()?.json().ok();
+        let listing = self.cluster.listing();
+        let url = format!("{}/v1/status", listing.gateways[gateway]);
+        let ask = || self.http.get(&url).bearer_auth(&listing.token).send().ok()?.json().ok();
         let Status { warnings, .. } = wait_for("a status", ask);
-        self.cluster.use_gateway(0);
         warnings.concat()
     }
 
     fn is_ready(&self, gateway: usize) -> bool {
         let url = format!("{}/readyz", self.cluster.listing().gateways[gateway]);
-        reqwest::blocking::get(url).unwrap().status() == 200
+        self.http.get(url).send().unwrap().status() == 200
     }
 
     fn answer_to(&self, token: &str) -> u16 {
@@ -122,7 +129,7 @@ impl Rig {
 
     fn check_tokens_and_links(&self) {
         assert_eq!(self.answer_to(&self.expired_token), 401);
-        assert_eq!(reqwest::blocking::get(&self.expired_link).unwrap().status(), 403);
+        assert_eq!(self.http.get(&self.expired_link).send().unwrap().status(), 403);
     }
 
     /// An overwrite has an event and can be undone, by its date.

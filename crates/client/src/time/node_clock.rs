@@ -2,7 +2,7 @@
 //!
 //! If the machine has a coordinator and the ledger's database too, all their clocks may stand still
 //! together, and no stamp shows it. So an edit may pass only what came before a stamp that has been
-//! *checked*: after it came, the nodes have [voted](crate::pause_vote) that there was no pause.
+//! *checked*: after it came, the nodes have [voted](super::pause_vote) that there was no pause.
 
 use std::{collections::HashMap, time::Duration};
 
@@ -10,12 +10,13 @@ use futures::{Stream, StreamExt, stream::FuturesUnordered};
 use protocol::{IdempotencyKey, catalog::Subjects, to_node::GetFitness};
 use tokio::time::{Instant, sleep};
 
-use crate::{
-    Client,
+use super::{
     ledger_clock::STOOD_STILL_AFTER,
-    order::{CLIENT_WAITS_FOR, WAKING_TAKES},
-    pause_vote::{Candidate, Poll, Reading, Verdict, Voters, machine_of},
+    machines::machine_of,
+    pause_vote::{Candidate, Poll, Reading, Verdict, Voters},
+    pauses::WAKING_TAKES,
 };
+use crate::{CLIENT_WAITS_FOR, Client};
 
 /// How often a gateway has a stamp checked, though no edit needs it.
 pub const CHECK_EVERY: Duration = Duration::from_secs(1);
@@ -37,9 +38,14 @@ pub struct NodeClock {
 }
 
 impl NodeClock {
-    /// Whether nodes have lately answered. Without them, the stamps have to do.
+    /// Whether nodes have lately answered.
     pub fn is_known(&self) -> bool {
         self.checked.is_some_and(|(_, at)| at.elapsed() < PAUSE_MATTERS_FOR)
+    }
+
+    /// Once answers have kept coming too late, as behind a link's uploads, slow ones have to do.
+    fn wait_for_dates(&self) -> Duration {
+        if self.is_known() || self.has_no_dates() { STOOD_STILL_AFTER } else { CLIENT_WAITS_FOR }
     }
 
     pub fn has_no_dates(&self) -> bool {
@@ -72,7 +78,7 @@ impl NodeClock {
     /// The latest edit that a request may pass, if its own stamp can't be trusted to say.
     pub fn limit(&self, arrived: Instant, is_checked: bool) -> Option<IdempotencyKey> {
         let pause = self.before_pause.filter(|&(_, found)| arrived < found + WAKING_TAKES);
-        pause.or(self.checked.filter(|_| !is_checked && self.is_known())).map(|(key, _)| key)
+        pause.or(self.checked.filter(|_| !is_checked)).map(|(key, _)| key)
     }
 
     /// Says whether this process has just edited one of these subjects. The stamp is then worth a check:
@@ -115,7 +121,8 @@ impl Client {
                 Some((node, peer.call(&call).await.ok()?.date.0, asked..Instant::now()))
             });
         }
-        let answers = calls.filter_map(std::future::ready).take_until(sleep(STOOD_STILL_AFTER));
+        let wait = self.clock.now().nodes.wait_for_dates();
+        let answers = calls.filter_map(std::future::ready).take_until(sleep(wait));
         Some((poll, Box::pin(answers.fuse())))
     }
 }
@@ -123,7 +130,7 @@ impl Client {
 #[cfg(test)]
 mod tests {
     use super::*;
-    use crate::{ledger_clock::tests::stamp, pause_vote::tests::dates};
+    use crate::time::{ledger_clock::tests::stamp, pause_vote::tests::dates};
 
     #[tokio::test(start_paused = true)]
     async fn most_nodes_show_a_pause_once_however_they_disagree_about_the_date() {
@@ -155,14 +162,5 @@ mod tests {
         assert_eq!(clock.check(after, &dates([101; 3])).0, Verdict::Steady);
         assert_eq!(clock.limit(arrived, true), Some(before));
         assert_eq!(clock.limit(arrived + WAKING_TAKES, true), None);
-    }
-
-    #[tokio::test(start_paused = true)]
-    async fn nodes_that_stay_silent_hold_no_edit_back_for_ever() {
-        let (mut clock, key) = (NodeClock::default(), stamp(0, 0).key);
-        clock.check(key, &dates([100; 3]));
-        assert_eq!(clock.limit(Instant::now(), false), Some(key));
-        sleep(PAUSE_MATTERS_FOR).await;
-        assert_eq!(clock.limit(Instant::now(), false), None);
     }
 }

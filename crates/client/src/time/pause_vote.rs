@@ -5,15 +5,14 @@
 
 use std::{
     collections::{BTreeMap, BTreeSet},
-    net::IpAddr,
     ops::Range,
     time::Duration,
 };
 
-use protocol::{NodeId, fleet::Profile};
+use protocol::NodeId;
 use tokio::time::Instant;
 
-use crate::ledger_clock::Offset;
+use super::ledger_clock::Offset;
 
 /// So many nodes are asked, on as many machines as there are.
 const ASKED: usize = 9;
@@ -30,14 +29,6 @@ const FORGET_AFTER: Duration = Duration::from_secs(3600);
 
 /// A node's date in milliseconds, and the call that brought it.
 pub type Reading = (NodeId, u64, Range<Instant>);
-
-/// The same for nodes that share a clock. That goes by their host, since a domain may be a whole
-/// rack. On loopback, domains stand for machines.
-pub fn machine_of(Profile { address, domain, .. }: &Profile) -> (&str, &str) {
-    let host = address.rsplit_once(':').map_or(&address[..], |(host, _)| host);
-    let ip = host.trim_matches(['[', ']']).parse::<IpAddr>();
-    (host, if host == "localhost" || ip.is_ok_and(|it| it.is_loopback()) { domain } else { "" })
-}
 
 /// A node that may be asked.
 pub struct Candidate<M> {
@@ -333,22 +324,5 @@ pub mod tests {
     #[tokio::test(start_paused = true)]
     async fn a_fleet_of_one_machine_goes_by_that() {
         assert_eq!(verdicts(&["0", "0", "9"]).await, [Steady, Paused]);
-    }
-
-    #[test]
-    fn a_domain_is_a_machine_only_on_loopback() {
-        let is_one = |nodes: [(&str, &str); 2]| {
-            let [one, other] = nodes.map(|(address, domain)| Profile {
-                name: String::new(),
-                address: address.into(),
-                domain: domain.into(),
-                capacity: 1,
-            });
-            machine_of(&one) == machine_of(&other)
-        };
-        assert!(is_one([("s1:7420", "a"), ("s1:7421", "b")]));
-        assert!(!is_one([("s1:7420", "rack"), ("s2:7420", "rack")]));
-        assert!(is_one([("127.0.0.1:7420", "a"), ("127.0.0.1:7421", "a")]));
-        assert!(!is_one([("[::1]:7420", "a"), ("[::1]:7421", "b")]));
     }
 }
