@@ -15,7 +15,7 @@
 
 **Cause.** To compare the nodes, `preview` in `crates/gateway/console/actions.js` asks for `epoch/plan` again. An admin's plan records the disks' newest figures (`snapshot_to_tell`), so the change goes by a plan that nobody saw.
 
-**Fix.** The console compares with `epoch/plan?keep_speeds=true`, which records nothing.
+**Fix.** The console asks for no second plan, since [the coordinator compares](page-14.md).
 
 **Test.** `only_the_change_that_was_previewed_is_started`.
 

@@ -6,10 +6,9 @@
 
 **Cause.** The console named only the epoch.
 
-**Fix.** It plans again, and starts nothing if other nodes would join or leave.
+**Fix.** `Advance` has `previewed`: the nodes that the plan showed as joining and leaving. The transaction that would switch refuses a plan with others.
+The first fix had the console plan again and compare, which let in a command that came between that plan and the switch.
 
-**Test.** `only_the_change_that_was_previewed_is_started`.
+**Test.** `only_the_change_that_was_previewed_is_started`, which retires a node while the console's request is on its way.
 
-**Cost.** One more plan.
-
-**Left.** A command that comes between that plan and the switch still gets into the change. Closing that takes a field in `Advance`.
+**Cost.** A new field in a call. An older coordinator would ignore it, so until an upgrade is finished the gateway also plans and compares, and that short gap remains.

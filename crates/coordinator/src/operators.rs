@@ -73,7 +73,7 @@ impl Coordinator {
             // (rule 6).
             let checked =
                 if call.trust_ledger { None } else { self.await_rollback_check().await.ok() };
-            if let Some(epoch) = already_advanced(&snapshot.fleet, call, checked.is_some())? {
+            if let Some(epoch) = already_advanced(&snapshot.fleet, &call, checked.is_some())? {
                 return Ok(epoch);
             }
             match call.trust_ledger {
@@ -82,14 +82,14 @@ impl Coordinator {
                 false => self.find_the_gone(&mut snapshot).await,
             }
             let plan = snapshot.plan().await?.map_err(RpcError::invalid)?;
-            let liveness = self.preread_liveness().await;
+            let (liveness, call) = (self.preread_liveness().await, call.clone());
             let advanced = self.ledger.transact(liveness.prefetches(), move |txn| {
                 Box::pin(async move {
                     // The wait above, and the plan, may have outlasted the token.
                     check_token(txn, by.token).map_err(RpcError::invalid)?;
-                    match already_advanced(txn.fleet(), call, checked == Some(txn.instance()))? {
+                    match already_advanced(txn.fleet(), &call, checked == Some(txn.instance()))? {
                         None => {
-                            check_bound(&plan.forecast, call)?;
+                            check_plan(&plan.forecast, &call)?;
                             let evidence = liveness.current(txn).await?.evidence;
                             let epoch = switch(txn, plan, &snapshot, &evidence).await?;
                             if epoch.is_some() {
@@ -204,7 +204,7 @@ impl Coordinator {
 /// The answer to a command that has been carried out before. It fails if no change may begin.
 fn already_advanced(
     fleet: &Fleet,
-    call: Advance,
+    call: &Advance,
     is_checked: bool,
 ) -> Result<Option<Epoch>, RpcError> {
     let (epoch, believed) = (fleet.epoch, call.trust_ledger || is_checked);
@@ -229,7 +229,10 @@ fn already_advanced(
     }
 }
 
-fn check_bound(&Forecast { bound_seconds, .. }: &Forecast, call: Advance) -> Result<(), RpcError> {
+/// Fails unless the change is the one that its operator has agreed to.
+fn check_plan(plan: &Forecast, call: &Advance) -> Result<(), RpcError> {
+    call.previewed.iter().try_for_each(|previewed| previewed.check(plan))?;
+    let bound_seconds = plan.bound_seconds;
     match call.max_bound_seconds {
         Some(most) if bound_seconds > most => Err(RpcError::Invalid(format!(
             "the change would now take up to {bound_seconds:.1} s, which is over --max-bound; \

@@ -38,9 +38,6 @@ async function setRate() {
   return `Each node repairs at up to ${size(bytes_per_second)}/s.`;
 }
 
-/** A plan's bytes change with every upload, and these don't. */
-const nodesOf = ({ joining, leaving }) => JSON.stringify([joining, leaving]);
-
 async function preview() {
   const { epoch, changing } = await get("status");
   const plan = await get("epoch/plan");
@@ -60,11 +57,10 @@ async function preview() {
   show("start", changing ? "Supersede the running change" : "Start the change");
   onPress($("start"), reporting(async () => {
     $("plan").close();
-    if (nodesOf(await get("epoch/plan?keep_speeds=true")) !== nodesOf(plan)) {
-      throw new Error("Nothing was started, since other nodes would now join or leave. Preview the change again.");
-    }
+    if ((await get("status")).epoch > epoch) throw new Error("Another change has begun since this preview, so nothing was started.");
+    const previewed = { joining: plan.joining, leaving: plan.leaving };
     // Naming the epoch keeps two operators who both click from starting two changes.
-    const begun = await call("POST", "epoch/advance", { from: epoch, supersede: changing });
+    const begun = await call("POST", "epoch/advance", { from: epoch, supersede: changing, previewed });
     const bound = begun.bound_seconds ? ` It takes at most ${time(begun.bound_seconds)}.` : "";
     return `The change to epoch ${begun.epoch} has begun.${bound}`;
   }));

@@ -7,7 +7,7 @@ use axum::{
     http::{HeaderMap, StatusCode},
 };
 use protocol::{
-    AccessKey, ContentId, Grant, Right, TokenHash, new_token,
+    AccessKey, ClusterVersion, ContentId, Grant, Right, TokenHash, new_token,
     processes::{GetTargets, TargetGroup},
     report::{Advanced, BlobHealth, Created, Forecast, NewToken, Retired, Revoked, Status},
     to_coordinator::{
@@ -51,19 +51,11 @@ pub async fn targets(observer: Observer) -> Answer<Vec<TargetGroup>> {
     Ok(Json(observer.unscoped()?.client.call_with_retries(&GetTargets {}).await?))
 }
 
-#[derive(Deserialize, IntoParams)]
-#[into_params(parameter_in = Query)]
-pub struct Planning {
-    /// Go by the disks' speeds of the last plan, so that the next change keeps that plan's bound.
-    #[serde(default)]
-    keep_speeds: bool,
-}
-
 /// See what the next change would do
-#[utoipa::path(get, path = "/v1/epoch/plan", params(Planning), responses((status = 200, body = Forecast)))]
-pub async fn plan(observer: Observer, Query(asked): Query<Planning>) -> Answer<Forecast> {
+#[utoipa::path(get, path = "/v1/epoch/plan", responses((status = 200, body = Forecast)))]
+pub async fn plan(observer: Observer) -> Answer<Forecast> {
     let gateway = observer.unscoped()?;
-    Ok(Json(match observer.grant.may(Right::Operate) && !asked.keep_speeds {
+    Ok(Json(match observer.grant.may(Right::Operate) {
         true => gateway.client.call(&PlanEpoch).await?,
         false => gateway.client.call(&PreviewEpoch {}).await?,
     }))
@@ -81,6 +73,14 @@ pub async fn advance(operator: Operator, Json(mut call): Json<Advance>) -> Answe
         // The call may go to a second coordinator after the first has carried it out.
         call.from = Some(gateway.client.call(&GetStatus).await?.epoch);
         gateway.client.check_not_held_up().await?;
+    }
+    // An older coordinator would ignore the field.
+    if let Some(previewed) = &call.previewed
+        && !gateway.client.has_version(ClusterVersion::V12)?
+    {
+        previewed
+            .check(&gateway.client.call(&PreviewEpoch {}).await?)
+            .map_err(client::Error::from)?;
     }
     // The coordinator checks it too, but its refusal would be a 400.
     gateway.client.confirm_token().await?;

@@ -444,7 +444,7 @@ impl<C: Call> Call for OnBehalf<C> {
 }
 
 /// Starts a change, and answers with its epoch.
-#[derive(Clone, Copy, Debug, Default, Serialize, Deserialize, ToSchema)]
+#[derive(Clone, Debug, Default, Serialize, Deserialize, ToSchema)]
 pub struct Advance {
     /// Does nothing if the epoch is already past this one, which is what makes the command
     /// idempotent.
@@ -460,6 +460,28 @@ pub struct Advance {
     /// Refuses a change with a longer bound. A plan's is for the fleet as it was then.
     #[serde(default)]
     pub max_bound_seconds: Option<f64>,
+    /// Refuses a change in which other nodes would join or leave.
+    #[serde(default)]
+    pub previewed: Option<Previewed>,
+}
+
+/// The nodes that a plan has named. Its other figures change with every upload.
+#[derive(Clone, Debug, Serialize, Deserialize, ToSchema)]
+pub struct Previewed {
+    pub joining: BTreeSet<String>,
+    pub leaving: BTreeSet<String>,
+}
+
+impl Previewed {
+    pub fn check(&self, plan: &Forecast) -> Result<(), crate::RpcError> {
+        let set = |names: &[String]| BTreeSet::from_iter(names.iter().cloned());
+        if self.joining == set(&plan.joining) && self.leaving == set(&plan.leaving) {
+            return Ok(());
+        }
+        let why =
+            "other nodes would now join or leave, so nothing was started; preview the change again";
+        Err(crate::RpcError::invalid(why))
+    }
 }
 
 /// Marks nodes to leave at the next epoch, or takes that back.

@@ -83,8 +83,14 @@ impl Command {
                 let api = cluster.open()?;
                 let (from, max_bound_seconds) =
                     (from.map(Epoch), max_bound.map(|it| it.as_secs_f64()));
-                let command =
-                    Advance { from, supersede, trust_ledger, new_cluster, max_bound_seconds };
+                let command = Advance {
+                    from,
+                    supersede,
+                    trust_ledger,
+                    new_cluster,
+                    max_bound_seconds,
+                    previewed: None,
+                };
                 let advanced @ Advanced { epoch, bound_seconds } = advance(&api, command).await?;
                 let bound = bound_seconds.map_or("`shardtide status` has its bound".into(), |it| {
                     format!("takes at most {}", time(it))

@@ -19,6 +19,7 @@ const SUPERSEDE: Advance = Advance {
     trust_ledger: false,
     new_cluster: false,
     max_bound_seconds: None,
+    previewed: None,
 };
 
 on_both_databases!(

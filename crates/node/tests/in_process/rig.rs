@@ -35,6 +35,7 @@ pub const ADVANCE: Advance = Advance {
     trust_ledger: false,
     new_cluster: false,
     max_bound_seconds: None,
+    previewed: None,
 };
 
 /// Gives its address, as the list that nodes and clients take.

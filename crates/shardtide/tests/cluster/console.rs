@@ -1,6 +1,6 @@
 //! The web console, in a real browser that can reach nothing but the gateway.
 
-use crate::harness::{Blob, Browser, Cluster, SMALL, nodes, pause, shell};
+use crate::harness::{Blob, Browser, Cluster, SMALL, eventually, nodes, pause, shell};
 
 #[test]
 fn an_admin_takes_a_change_through_a_crash() {
@@ -158,9 +158,19 @@ fn only_the_change_that_was_previewed_is_started() {
     browser.enter("#token", &cluster.listing().token);
     browser.click("#preview");
     browser.sees("#forecast", "Leaving none");
-    cluster.operate("retire node-12").ok();
+    // The command comes after all that the page could check for itself.
+    browser.run(
+        "const [send, released] = [fetch, new Promise((it) => (window.release = it))];
+        window.fetch = async (url, it) => {
+            if (url.endsWith('advance')) await ((window.isHeld = true), released);
+            return send(url, {...it, signal: null});
+        }",
+    );
     browser.click("#start");
-    browser.sees("#outcome", "Nothing was started");
+    eventually("the page has asked", || browser.eval("window.isHeld") == true);
+    cluster.operate("retire node-12").ok();
+    browser.run("release()");
+    browser.sees("#outcome", "nothing was started");
     assert_eq!(cluster.status().epoch.0, 1);
     browser.click("#preview");
     browser.sees("#forecast", "Leaving node-12");
@@ -175,4 +185,10 @@ fn only_the_change_that_was_previewed_is_started() {
     browser.click("#start");
     browser.sees("#outcome", "epoch 2 has begun");
     assert!(previewed.len() > 1 && told() == previewed, "it went by speeds that nobody was shown");
+
+    browser.click("#preview");
+    browser.sees("#forecast", "Leaving");
+    cluster.operate("epoch advance --supersede").ok();
+    browser.click("#start");
+    browser.sees("#outcome", "Another change has begun");
 }
