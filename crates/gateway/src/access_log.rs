@@ -68,9 +68,7 @@ impl AccessLog {
         let mut copy_source = header.map(|it| String::from_utf8_lossy(it.as_bytes()));
         for (name, value) in form_urlencoded::parse(request.uri().query().unwrap_or("").as_bytes())
         {
-            if name == "key" {
-                context.set_key(&value);
-            } else if name.eq_ignore_ascii_case(COPY_SOURCE) {
+            if name.eq_ignore_ascii_case(COPY_SOURCE) {
                 copy_source.get_or_insert(value);
             }
         }

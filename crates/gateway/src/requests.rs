@@ -22,7 +22,12 @@ pub async fn identify(State(gateway): Via, request: Request, next: Next) -> Resp
         (&Method::PUT, ["blobs"] | ["blobs", _])
             | (&Method::PUT | &Method::POST, ["uploads", ..] | ["buckets", _, "object"])
     );
-    serve(&gateway, is_upload, &["x-request-id"], request, next).await
+    // Any other request could have the log name a key that played no part in it.
+    let has_key = !is_upload && matches!(path[..], ["buckets", _, "object" | "versions"]);
+    let query = request.uri().query().filter(|_| has_key).unwrap_or_default();
+    let key = form_urlencoded::parse(query.as_bytes()).find(|(name, _)| name == "key");
+    let key = key.map(|(_, key)| key.into_owned());
+    serve(&gateway, is_upload, key, &["x-request-id"], request, next).await
 }
 
 pub async fn identify_s3(State(gateway): Via, request: Request, next: Next) -> Response {
@@ -30,12 +35,13 @@ pub async fn identify_s3(State(gateway): Via, request: Request, next: Next) -> R
     let has_parts = request.uri().query().is_some_and(|query| query.contains("upload"));
     let method = request.method();
     let is_upload = method == Method::PUT || method == Method::POST && has_parts;
-    serve(&gateway, is_upload, &["x-request-id", "x-amz-request-id"], request, next).await
+    serve(&gateway, is_upload, None, &["x-request-id", "x-amz-request-id"], request, next).await
 }
 
 async fn serve(
     gateway: &Gateway,
     is_upload: bool,
+    key: Option<String>,
     id_headers: &[&'static str],
     request: Request,
     next: Next,
@@ -45,6 +51,7 @@ async fn serve(
     let parameters = request.uri().query().map_or(0, |query| query.split('&').count());
     let context = context.with_fields(request.headers().len() + parameters);
     let context = context.with_address(request.extensions().get().copied());
+    key.inspect(|key| context.set_key(key));
     let entry = gateway.access_log.begin(&context, &request);
     let request = origin::note(&gateway.client, &context, request);
     let mut response = run_noting_hang_up(&context, request, |it| next.run(it)).await;
