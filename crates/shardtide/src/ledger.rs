@@ -40,6 +40,7 @@ pub struct Rebuild {
     secret_file: Option<PathBuf>,
     /// Every node that has data. One that is left out can't join until it is emptied
     #[arg(long, value_name = "HOST:PORT", value_delimiter = ',')]
+    #[arg(value_parser = crate::text::address)]
     nodes: Vec<String>,
     /// In place of those three, a local cluster's directory. The cluster is restarted
     #[arg(long, value_name = "DIR", conflicts_with_all = ["ledger", "secret_file", "nodes"])]

@@ -28,6 +28,7 @@ pub struct Command {
     secret_file: Option<PathBuf>,
     /// Goes with --secret-file
     #[arg(long, value_name = "HOST:PORT", value_delimiter = ',')]
+    #[arg(value_parser = crate::text::address)]
     coordinators: Vec<String>,
     #[command(flatten)]
     output: Output,

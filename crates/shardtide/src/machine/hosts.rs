@@ -1,6 +1,12 @@
 //! The list of a fleet's machines: a line for each, with its name and its roles.
 
-use std::{collections::BTreeSet, fs, net::Ipv4Addr, path::Path, str::FromStr};
+use std::{
+    collections::{BTreeMap, BTreeSet},
+    fs,
+    net::Ipv4Addr,
+    path::Path,
+    str::FromStr,
+};
 
 use anyhow::{Context, Result, anyhow, ensure};
 use clap::ValueEnum;
@@ -74,7 +80,7 @@ impl Host {
         );
         let mut host = Host { name: name.into(), roles: vec![], rack: None };
         for word in words {
-            match word.split_once('=') {
+            match word.split_once('=').map(|(key, value)| (key, value.trim_matches(['"', '\'']))) {
                 Some(("rack", rack)) if !rack.is_empty() => {
                     ensure!(host.rack.replace(rack.into()).is_none(), "{name} has two racks");
                 }
@@ -134,6 +140,11 @@ impl FromStr for Hosts {
             ensure!(names.insert(name.to_lowercase()), "line {number}: {name} is listed twice");
         }
         ensure!(!hosts.is_empty(), "it lists no host");
+        // Or one rack would count as two failure domains.
+        let mut spellings = BTreeMap::new();
+        for rack in hosts.iter_mut().filter_map(|host| host.rack.as_mut()) {
+            *rack = spellings.entry(rack.to_lowercase()).or_insert(rack.clone()).clone();
+        }
         Ok(Hosts(hosts))
     }
 }
@@ -154,6 +165,13 @@ mod tests {
         for saved in [LIST.replace('\n', "\r\n"), LIST.replace(' ', "\t"), marked] {
             assert_eq!(saved.parse::<Hosts>().unwrap(), hosts);
         }
+    }
+
+    #[test]
+    fn a_rack_is_the_same_in_any_case_and_in_quotes() {
+        let hosts: Hosts =
+            "a node rack=East\nb node rack=east\nc node rack=\"east\"".parse().unwrap();
+        assert!(hosts.0.iter().all(|host| host.rack.as_deref() == Some("East")), "{hosts:?}");
     }
 
     #[test]

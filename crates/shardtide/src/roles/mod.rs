@@ -70,6 +70,7 @@ pub struct Node {
     #[arg(long)]
     require_mount: bool,
     #[arg(long, required = true, value_name = "HOST:PORT", value_delimiter = ',')]
+    #[arg(value_parser = crate::text::address)]
     coordinators: Vec<String>,
     /// Unique in the cluster [default: the host's name]
     #[arg(long)]
@@ -170,7 +171,7 @@ pub struct Coordinator {
     #[arg(long, value_name = "HOST:PORT")]
     advertise: Option<String>,
     /// Where the ledger's machines serve metrics, for /v1/targets
-    #[arg(long, value_name = "HOST:PORT", value_delimiter = ',')]
+    #[arg(long, value_name = "HOST:PORT", value_delimiter = ',', value_parser = crate::text::address)]
     ledger_metrics: Vec<String>,
     #[command(flatten)]
     service: Service,
@@ -245,6 +246,7 @@ impl Coordinator {
 #[derive(clap::Args)]
 pub struct Gateway {
     #[arg(long, required = true, value_name = "HOST:PORT", value_delimiter = ',')]
+    #[arg(value_parser = crate::text::address)]
     coordinators: Vec<String>,
     /// Where it remembers the other coordinators that it learns of [default: in
     /// $XDG_STATE_HOME/shardtide, ~/.local/state/shardtide, or for root /var/lib/shardtide]

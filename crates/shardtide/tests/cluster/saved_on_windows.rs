@@ -15,6 +15,10 @@ fn a_byte_order_mark_or_the_end_of_a_line_changes_nothing() {
     status(format!("\u{feff}{token}\r\n")).ok();
     status(format!("{token}\r\n{token}")).fails(2, "which no token has");
 
+    let mut settings =
+        cluster.command("settings least-grace 0s --secret-file cluster/secret --coordinators");
+    Ran::of(settings.arg(format!(" {0}, {0}", cluster.coordinator()))).ok();
+
     let certificate = serde_json::to_string(&cluster.put(&Blob::random(1000)).certificate).unwrap();
     for (command, text) in
         [("verify file", certificate), ("status --config file", format!("token = '{token}'"))]
