@@ -1,12 +1,17 @@
 # editor-10: an old `rclone crypt` takes a lost object for an empty folder
 
-**Found by** an independent test of the clients and connectors. **Open.**
+**Found by** an independent test of the clients and connectors.
 
-**How it shows.** As [order-8](order-8.md), through `crypt` with `filename_encryption = off` or `directory_name_encryption = false`. rclone 1.60's `sync :crypt:master.mov copies/` of a lost object empties that folder, and exits with 0. 1.75 doesn't.
+**How it showed.** As [order-8](order-8.md), through `crypt` with `filename_encryption = off` or `directory_name_encryption = false`. rclone 1.60's `sync :crypt:master.mov copies/` of a lost object empties that folder, and exits with 0. 1.75 doesn't.
 
 **Cause.** That rclone takes any failed `HEAD` to mean a folder. order-8's fix refuses the folder of a lost object's name, but here the object's key is `master.mov.bin`, or a cipher, and the folder's is `master.mov/`.
 
-**Why it stays.** Without the cipher's key no server can tie the two, and that listing is byte for byte the one with which an upload to a new folder begins.
-To refuse every empty listing while a loss is known would stop those uploads, in the whole archive, for as long as one blob stays lost. So [s3.md](../../docs/s3.md#where-it-differs) warns of it.
+**Fix.** No server can tie the two names together, but they have the same parent. So an empty listing of a folder gets 503 if its parent has a lost object, and its `User-Agent` is an rclone before 1.75, or one with no version, as Debian's ([`old_rclone.rs`](../../crates/s3/src/old_rclone.rs)).
 
-**Test.** `a_lost_object_passes_for_no_empty_folder_under_another_name`, which is expected to fail. [The script](../../tests/regression/s3/rclone-crypt-takes-a-lost-object-for-an-empty-folder.py) needs an old rclone, so it is not in the index.
+**Options that lost.** To try the name with `.bin` misses the cipher. To refuse every client would stop their uploads to new folders, which begin with the very same listing.
+
+**Test.** `a_lost_object_passes_for_no_empty_folder_under_another_name`, with Debian's rclone 1.60. [The script](../../tests/regression/s3/rclone-crypt-takes-a-lost-object-for-an-empty-folder.py) needs an old rclone, so it is not in the index.
+
+**Cost.** While a loss is known, such a listing also walks the parent, and an old rclone can't begin a new folder beside a lost object.
+
+**Left.** An rclone with another `--user-agent` is not recognised. Nor is the parent looked at for a token whose scope doesn't cover it.

@@ -58,7 +58,10 @@ struct Pinned {
 /// which names no bucket, so the page needs no setting for ports, domains or CORS.
 pub fn s3_for_pages(s3: Router) -> Router {
     let with_fixed_host = async |mut request: Request| {
-        request.headers_mut().insert(header::HOST, HeaderValue::from_static("gateway"));
+        let host = request.headers_mut().insert(header::HOST, HeaderValue::from_static("gateway"));
+        if let Some(Ok(host)) = host.as_ref().map(HeaderValue::to_str) {
+            request.extensions_mut().insert(s3::SentTo(format!("{host}/s3")));
+        }
         // A link can have no headers, and must give the bytes that the page has shown.
         if let Ok(Query(Pinned { etag })) = Query::try_from_uri(request.uri())
             && let Ok(etag) = etag.try_into()

@@ -17,6 +17,7 @@ use wire::Ticket;
 use crate::{
     body::HeldBody,
     detour::Verified,
+    old_rclone::{self, OldRclone},
     operations::{self, ONLY, Operation, in_any_place},
     signing,
     terms::{Error, Result, fail, header, parameters},
@@ -71,6 +72,10 @@ impl S3Access for Keys {
         if role == Role::Read && signer.ends_with(RESCUE) {
             request.extensions_mut().insert(crate::listing::Rescue);
         }
+        if old_rclone::is_sender(request.headers()) {
+            request.extensions_mut().insert(OldRclone);
+        }
+        let body = request.extensions_mut().get::<HeldBody>().cloned();
         let asked = request.s3_op().name();
         RequestContext::current().inspect(|context| context.set_operation(asked));
         let Some(operation) = operations::find(asked) else {
@@ -86,10 +91,10 @@ impl S3Access for Keys {
         signing::check_operation(asked, headers, uri)?;
         require_supported(&operation, headers, uri)?;
         let carries_object = matches!(asked, "PutObject" | "UploadPart");
-        let body = request.extensions_mut().get::<HeldBody>().expect("`front` holds every body");
+        let body = body.expect("`front` holds every body");
         match carries_object {
             true => body.release_stream(),
-            false => body.release_xml(&self.client).await?,
+            false => body.release_xml(asked, &self.client).await?,
         }
         Ok(())
     }

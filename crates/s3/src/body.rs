@@ -21,11 +21,18 @@ const MOST_XML: usize = 4 << 20;
 /// Twenty for each part. An empty element takes 7 bytes to send, and 200 once it is parsed.
 const MOST_TAGS: usize = 200_000;
 
-/// An entry of a list takes 200 bytes once it is parsed, however few it has. This many are within a
-/// connection's own allowance: a batch deletion's keys, and the elements around them.
+/// The memory that an entry of a list takes once it is parsed, however few bytes it has.
+const ENTRY_COST: usize = 200;
+
+/// This many are within a connection's own allowance: a batch deletion's keys, and the elements
+/// around them.
 const FEW_ENTRIES: usize = 1010;
 
-/// Only a completion has more, and each of its parts has over this many bytes.
+/// A bucket has up to a hundred rules of each kind. One of its lifecycle has under 40 entries, and
+/// one of CORS has an entry for each origin, method and header.
+const ENTRIES_OF_RULES: usize = 10_000;
+
+/// Otherwise only a completion has more, and each of its parts has over this many bytes.
 const LEAST_ENTRY: usize = 64;
 
 /// The memory that XML takes, with what is parsed from it, for each of its bytes.
@@ -72,19 +79,26 @@ impl HeldBody {
     }
 
     /// For any other body, once all of it has arrived.
-    pub async fn release_xml(&self, client: &Client) -> Result<()> {
+    pub async fn release_xml(&self, operation: &str, client: &Client) -> Result<()> {
         let body = self.0.lock().held.take().unwrap_or_default();
         let most = body.size_hint().exact().map_or(SMALL, |len| len as usize);
         if most > MOST_XML {
             fail!(MaxMessageLengthExceeded, "a request has at most 4 MiB of XML");
         }
+        let short_entries = match operation {
+            "PutBucketCors" | "PutBucketLifecycleConfiguration" => ENTRIES_OF_RULES,
+            _ => FEW_ENTRIES,
+        };
+        let reserve = |len| {
+            client.reserve_for_request(usize::max(XML_COST * len, ENTRY_COST * short_entries))
+        };
         let mut permit = match most > SMALL {
-            true => Some(client.reserve_for_request(XML_COST * most).await?),
+            true => Some(reserve(most).await?),
             false => None,
         };
-        let xml = gather(body.into_data_stream(), most).await?;
+        let xml = gather(body.into_data_stream(), most, short_entries).await?;
         if permit.is_none() && entries(&xml) > FEW_ENTRIES {
-            permit = Some(client.reserve_for_request(XML_COST * xml.len()).await?);
+            permit = Some(reserve(xml.len()).await?);
         }
         let released = Some(xml.clone().into());
         *self.0.lock() = State { held: None, released, xml, _permit: permit };
@@ -105,7 +119,8 @@ fn entries(xml: &[u8]) -> usize {
     tags.filter(|tag| !others.iter().any(|other| tag.starts_with(other.as_bytes()))).count()
 }
 
-async fn gather(mut pieces: BodyDataStream, most: usize) -> Result<Bytes> {
+/// Up to `short_entries` may be of any length.
+async fn gather(mut pieces: BodyDataStream, most: usize, short_entries: usize) -> Result<Bytes> {
     let read = async {
         let mut xml = Vec::with_capacity(most);
         while let Some(piece) = pieces.next().await {
@@ -116,7 +131,7 @@ async fn gather(mut pieces: BodyDataStream, most: usize) -> Result<Bytes> {
             xml.extend_from_slice(&piece);
         }
         if xml.iter().filter(|&&byte| byte == b'<').count() > MOST_TAGS
-            || entries(&xml) > FEW_ENTRIES.max(xml.len() / LEAST_ENTRY)
+            || entries(&xml) > short_entries.max(xml.len() / LEAST_ENTRY)
         {
             fail!(MalformedXML, "the XML has more elements than any request needs");
         }
@@ -151,7 +166,7 @@ mod tests {
     #[tokio::test(start_paused = true)]
     async fn xml_is_bounded_in_time_length_and_elements() {
         let refusal = async |body: Body, most| {
-            let outcome = gather(body.into_data_stream(), most).await;
+            let outcome = gather(body.into_data_stream(), most, FEW_ENTRIES).await;
             outcome.err().map(|error| error.0.code().as_str().to_owned()).unwrap_or_default()
         };
         let dribble = stream::iter(0..1000).then(async |_| {

@@ -21,6 +21,7 @@ use crate::{
     checksum::{self, ALGORITHMS, Hasher, fields},
     early::{self, Early},
     incoming::Incoming,
+    location,
     multipart::Target,
     terms::{self, Error, Reply, Result, about, etag, fail},
 };
@@ -39,8 +40,8 @@ impl Archive {
         request: Request,
     ) -> Reply<CompleteMultipartUploadOutput> {
         let (bucket, key) = (request.input.bucket.clone(), request.input.key.clone());
-        // Relative to the request's host, which may name the bucket.
-        let location = Some(request.uri.path().to_owned());
+        let location =
+            Some(location::of(request.uri.path(), &request.headers, &request.extensions));
         let archive = self.clone();
         let complete = async move |early| {
             let object = archive.complete_once(request, early).await?;

@@ -15,6 +15,7 @@ use s3s::{S3Request, S3Response, dto::*, s3_error};
 
 use crate::{
     Archive, checksum,
+    old_rclone::OldRclone,
     read::to_the_second,
     terms::{self, Reply, Result, etag, fail, owner},
     version_page::{Entry, VersionPage},
@@ -170,6 +171,9 @@ impl Archive {
     ) -> Result<BTreeSet<ContentId>> {
         if page.entries.is_empty() || request.get::<Rescue>().is_none() {
             self.check_is_no_lost_object(&listing.walk).await?;
+        }
+        if page.entries.is_empty() && request.get::<OldRclone>().is_some() {
+            self.check_none_lost_beside(&listing.walk).await?;
         }
         let blobs =
             || page.entries.iter().filter_map(|(key, it)| Some((key, blob_of(it.as_ref()?)?)));

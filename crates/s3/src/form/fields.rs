@@ -29,6 +29,9 @@ const MOST_BYTES: usize = 24 << 10;
 /// For that much to arrive.
 const TIMEOUT: Duration = Duration::from_secs(30);
 
+/// So that the fields stay small once the file's name is in them.
+const MOST_VARIABLES: usize = 32;
+
 const SIGNATURE: [&str; 4] =
     ["x-amz-algorithm", "x-amz-credential", "x-amz-date", "x-amz-signature"];
 
@@ -120,12 +123,15 @@ impl Fields {
         self.0.keys().map(String::as_str)
     }
 
-    /// Once in each field, so that they stay small. Some browsers send the file's folder too.
+    /// Some browsers send the file's folder too.
     pub fn expand(&mut self, path: Option<&str>) -> Result<()> {
         const VARIABLE: &str = "${filename}";
         let name = path.and_then(|it| it.rsplit(['/', '\\']).next()).filter(|it| !it.is_empty());
         if name.is_some_and(|it| it.len() > 1024) {
             fail!(InvalidArgument, "a file's name has at most 1,024 bytes");
+        }
+        if self.0.values().flat_map(|it| it.matches(VARIABLE)).count() > MOST_VARIABLES {
+            fail!(InvalidArgument, "a form has {VARIABLE} at most {MOST_VARIABLES} times");
         }
         for (field, value) in self.0.iter_mut().filter(|(_, value)| value.contains(VARIABLE)) {
             let Some(name) = name else {
@@ -135,8 +141,12 @@ impl Fields {
                      give the form accept-charset=\"utf-8\""
                 );
             };
-            let name = if REDIRECTS.contains(&field.as_str()) { escape(name) } else { name.into() };
-            *value = value.replacen(VARIABLE, &name, 1);
+            let name = match field.as_str() {
+                "tagging" => quick_xml::escape::escape(name).into(),
+                field if REDIRECTS.contains(&field) => escape(name),
+                _ => name.into(),
+            };
+            *value = value.replace(VARIABLE, &name);
         }
         Ok(())
     }

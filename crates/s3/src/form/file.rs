@@ -56,7 +56,7 @@ impl File {
         self.field = None;
         self.allowance.0.store(MOST_AFTER, Relaxed);
         while let Some(field) = self.form.next_field().await.map_err(malformed)? {
-            if is_file(&field) {
+            if is_file(field).await? {
                 return Err(s3_error!(InvalidArgument, "a form takes one file, so none was saved"));
             }
         }
@@ -64,15 +64,14 @@ impl File {
     }
 }
 
-/// A browser sends an empty name for an input in which no file was chosen.
-fn is_file(field: &Field) -> bool {
+async fn is_file(field: Field<'_>) -> S3Result<bool> {
+    // For an input in which no file was chosen, a browser sends an empty name and no bytes.
+    if field.file_name() == Some("") {
+        return Ok(!field.bytes().await.map_err(malformed)?.is_empty());
+    }
     let head = field.headers().get(CONTENT_DISPOSITION).map_or(&[][..], |it| it.as_bytes());
     let mut parameters = head.split(|&byte| byte == b';').map(<[u8]>::trim_ascii);
-    match field.file_name() {
-        Some(name) => !name.is_empty(),
-        None => {
-            field.name().is_some_and(|it| it.eq_ignore_ascii_case("file"))
-                || parameters.any(|it| it.starts_with(b"filename"))
-        }
-    }
+    Ok(field.file_name().is_some()
+        || field.name().is_some_and(|it| it.eq_ignore_ascii_case("file"))
+        || parameters.any(|it| it.starts_with(b"filename")))
 }

@@ -21,6 +21,7 @@ use self::{fields::Fields, file::File};
 use crate::{
     body::HeldBody,
     front::Front,
+    location,
     restate::escape,
     signing::FROM_PROXIES,
     terms::{self, Result, fail, header, set},
@@ -45,6 +46,7 @@ pub async fn upload(front: &Front, mut head: Parts, body: Body) -> Result<Respon
     let sizes = policy::check(&fields, &bucket, front.client.dates().latest())?;
 
     let path = format!("{}/{}", head.uri.path().trim_end_matches('/'), escape(&key));
+    let url = location::of(&path, &head.headers, &head.extensions);
     let mut headers = fields.to_headers()?;
     headers.insert("host", head.headers["host"].clone());
     headers.insert("content-length", Multipart::MOST_PART_BYTES.into());
@@ -59,7 +61,7 @@ pub async fn upload(front: &Front, mut head: Parts, body: Body) -> Result<Respon
     let answer = front.detour.second_pass(head, body, access_key, None).await?.into_response();
     match failure.lock().take() {
         Some(why) => Err(why.into()),
-        None if answer.status().is_success() => Ok(success(answer, &fields, &bucket, &key, &path)),
+        None if answer.status().is_success() => Ok(success(answer, &fields, &bucket, &key, &url)),
         None => Ok(answer),
     }
 }
@@ -103,11 +105,11 @@ fn bytes_of(file: File, sizes: RangeInclusive<u64>, failure: Arc<Mutex<Option<S3
 }
 
 /// Turns the put's answer into the one that the form asks for.
-fn success(mut answer: Response, fields: &Fields, bucket: &str, key: &str, path: &str) -> Response {
+fn success(mut answer: Response, fields: &Fields, bucket: &str, key: &str, url: &str) -> Response {
     let etag = header(answer.headers(), "etag").unwrap_or_default().to_owned();
     let redirect = fields::REDIRECTS.iter().find_map(|name| fields.get(name));
     let is_url = |it: &&str| it.parse::<Uri>().is_ok_and(|it| it.scheme().is_some());
-    let mut location = path.to_owned();
+    let mut location = url.to_owned();
     *answer.status_mut() = match (redirect.filter(is_url), fields.get("success_action_status")) {
         (Some(url), _) => {
             let (url, fragment) = url.split_at(url.find('#').unwrap_or(url.len()));
@@ -119,7 +121,7 @@ fn success(mut answer: Response, fields: &Fields, bucket: &str, key: &str, path:
         (None, Some("200")) => StatusCode::OK,
         (None, Some("201")) => {
             let key = crate::xml::repeated(key.into()).unwrap_or_default();
-            let elements = [("Location", path), ("Bucket", bucket), ("Key", &key), ("ETag", &etag)];
+            let elements = [("Location", url), ("Bucket", bucket), ("Key", &key), ("ETag", &etag)];
             let mut xml = vec![];
             let mut to = Serializer::new(&mut xml);
             let written = to.decl().and_then(|()| {

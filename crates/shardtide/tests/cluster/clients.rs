@@ -374,3 +374,44 @@ pages = s3.get_paginator('list_multipart_uploads').paginate(Bucket='reels')
 print(len({it['Key'] for page in pages for it in page['Uploads']}))";
     assert_eq!(crate::undelete::boto3(&Cluster::up(SMALL), code), "1000\n");
 }
+
+mod known_bugs {
+    use testkit::known_bug::expect_failure;
+
+    use super::*;
+
+    /// s3cmd lists so, with no `encoding-type`.
+    #[test]
+    fn a_strict_parser_reads_a_listing_whose_key_has_a_control_character() {
+        let code = r"s3.create_bucket(Bucket='reels')
+s3.put_object(Bucket='reels', Key='take\x01')
+assert s3.list_objects(Bucket='reels')['Contents'][0]['Key'] == 'take\x01'
+from botocore.handlers import set_list_objects_encoding_type_url as ask_for_encoding
+from urllib.request import urlopen
+from xml.etree.ElementTree import ParseError, parse
+s3 = boto3.client('s3', config=Config(signature_version='s3v4'))
+s3.meta.events.unregister('before-parameter-build.s3.ListObjects', ask_for_encoding)
+try: print(parse(urlopen(s3.generate_presigned_url('list_objects', dict(Bucket='reels')))).findtext('.//{*}Key'))
+except ParseError as why: print(why)";
+        let listed = crate::undelete::boto3(&Cluster::up(SMALL), code);
+        expect_failure("control-key", "invalid character number", || {
+            assert_eq!(listed, "take\u{1}\n");
+        });
+    }
+
+    #[test]
+    fn s5cmd_keeps_its_copies_when_a_listing_fails() {
+        let cluster = Cluster::up(SMALL);
+        shell(
+            &cluster,
+            "mkdir copies; echo take >copies/cut; shardtide put -r copies --to s3://reels",
+        );
+        cluster.kill(&["coordinator-0".into()]);
+        let sync =
+            "s5cmd -r 0 --endpoint-url $AWS_ENDPOINT_URL sync --delete 's3://reels/*' copies/";
+        shell(&cluster, &format!("AWS_REGION=us-east-1 {sync} || true"));
+        expect_failure("tools-6", "it is deleted", || {
+            assert!(cluster.path("copies/cut").exists(), "it is deleted");
+        });
+    }
+}

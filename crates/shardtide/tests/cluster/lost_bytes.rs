@@ -453,24 +453,28 @@ fn a_reader_can_copy_out_all_the_rest_of_a_bucket_that_has_a_lost_object() {
     assert!(said.ends_with("GLACIER\tNone\n"), "{said}");
 }
 
-mod known_bugs {
-    use testkit::known_bug::expect_failure;
-
-    use super::*;
-
-    /// These are the requests of an old rclone's `sync :crypt:master copies`.
-    #[test]
-    fn a_lost_object_passes_for_no_empty_folder_under_another_name() {
-        let cluster = Cluster::up(SMALL);
-        s3(&cluster, "aws s3 mb s3://reels; echo last copy | aws s3 cp - s3://reels/master.bin");
-        cluster.wipe(&nodes(0..3));
-        cluster.start(&nodes(0..3));
-        eventually("it is named", || !cluster.status().lost_blobs.is_empty());
-        let sound = Blob::random(1000);
-        eventually("uploads work", || cluster.try_put(&sound).is_ok_and(|it| it.status() == 201));
-        let script = "refused 503 aws s3api head-object --bucket reels --key master.bin
-            if aws s3api list-objects-v2 --bucket reels --prefix master/; then echo empty; fi";
-        let said = s3(&cluster, script);
-        expect_failure("editor-10", "is empty", || assert!(!said.contains("empty"), "it is empty"));
-    }
+/// It takes an rclone as old as Debian's to show the fault.
+#[test]
+fn a_lost_object_passes_for_no_empty_folder_under_another_name() {
+    let cluster = Cluster::up(SMALL);
+    let each_way = |command: &str| {
+        format!(
+            "export RCLONE_S3_PROVIDER=Other RCLONE_S3_ENV_AUTH=true RCLONE_CRYPT_PASSWORD=$(rclone obscure a)
+            for way in filename-encryption=off directory-name-encryption=false; do
+                export RCLONE_CRYPT_REMOTE=:s3:reels/$way; crypt=\"rclone --crypt-$way\"; {command}
+            done"
+        )
+    };
+    s3(&cluster, "aws s3 mb s3://reels; mkdir copies; echo last copy >copies/master");
+    s3(&cluster, &each_way("$crypt copy copies/master :crypt:"));
+    cluster.wipe(&nodes(0..3));
+    cluster.start(&nodes(0..3));
+    eventually("they are named", || cluster.status().lost_blobs.len() >= 2);
+    let sound = Blob::random(1000);
+    eventually("uploads work", || cluster.try_put(&sound).is_ok_and(|it| it.status() == 201));
+    let sync = "$crypt --retries 1 --low-level-retries 1 sync :crypt:master copies && exit 1";
+    s3(&cluster, &each_way(&format!("{sync}; grep last copies/master")));
+    // Other clients can still begin a folder beside it, and this one can elsewhere.
+    let begin = "aws s3 sync copies s3://reels/$way/new; rclone sync copies :s3:reels/new-$way";
+    s3(&cluster, &each_way(begin));
 }

@@ -68,7 +68,8 @@ class Hosts(Case):
         upload = self.at(self.key) | {"UploadId": s3.create_multipart_upload(**self.at(self.key))["UploadId"]}
         part = {"PartNumber": 1, "ETag": s3.upload_part(**upload, PartNumber=1, Body=data)["ETag"]}
         done = s3.complete_multipart_upload(**upload, MultipartUpload={"Parts": [part]})
-        self.assertEqual((self.read("copy"), self.read(self.key), done["Location"]), (b"master", data, f"/{self.key}"))
+        self.assertEqual((self.read("copy"), self.read(self.key)), (b"master", data))
+        self.assertEqual(done["Location"], f"http://{self.bucket}.s3.reel.test:{PORT}/{self.key}")
         listed = [{"Key": entry["Key"]} for entry in s3.list_objects_v2(Bucket=self.bucket)["Contents"]]
         s3.delete_objects(Bucket=self.bucket, Delete={"Objects": listed})
         self.assertEqual((len(listed), self.keys()), (2, []))

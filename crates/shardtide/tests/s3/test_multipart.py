@@ -98,6 +98,24 @@ class Multipart(Case):
             self.assertIn(f"Checksum{algorithm}", s3.head_object(**self.at("a"), ChecksumMode="ENABLED"))
             self.check(data[:MIB])
         self.assertNotIn("ContentEncoding", s3.head_object(**self.at("a")))
+        self.assertEqual(self.location(s3, "b"), f"{s3.meta.endpoint_url}/{self.bucket}/b")
+
+    def test_a_location_is_the_url_that_the_client_used(self):
+        url = f"{self.s3.meta.endpoint_url}/{self.bucket}/day%201/%C3%A9%3F%26"
+        self.assertEqual(self.location(self.s3, "day 1/é?&"), url)
+        for header, scheme in [
+            ({"x-forwarded-proto": "HTTPS, http"}, "https"),
+            ({"forwarded": 'for=192.0.2.1;Proto="https", for=192.0.2.2;proto=http'}, "https"),
+            ({"x-forwarded-proto": "javascript"}, "http"),
+        ]:
+            s3 = client()
+            s3.meta.events.register("before-send", lambda request, header=header, **_: request.headers.update(header))
+            self.assertEqual(self.location(s3, "day 1/é?&"), url.replace("http", scheme))
+
+    def location(self, s3, key):
+        upload = self.at(key) | {"UploadId": s3.create_multipart_upload(**self.at(key))["UploadId"]}
+        part = {"PartNumber": 1, "ETag": s3.upload_part(**upload, PartNumber=1, Body=b"take")["ETag"]}
+        return s3.complete_multipart_upload(**upload, MultipartUpload={"Parts": [part]})["Location"]
 
     def start_https_gateway(self):
         directory = self.enterContext(tempfile.TemporaryDirectory())

@@ -69,6 +69,20 @@ class Posts(Case):
             query = parse_qs(urlsplit(answer.getheader("location")).query)
             self.assertEqual((answer.status, query["file"], sorted(query)), (303, [name], ["bucket", "etag", "file", "key"]))
 
+    def test_a_name_stays_text_in_a_tag_and_stands_for_every_variable(self):
+        tagging = "<Tagging><TagSet><Tag><Key>from</Key><Value>${filename}</Value></Tag></TagSet></Tagging>"
+        form = self.form("${filename}", conditions=[["starts-with", "$tagging", ""]])
+        self.fails(400, "InvalidArgument", post(form, b"take", {"tagging": "${filename}" * 1000}, name="x" * 1000))
+        for name in "R&D.mov", "a&amp;b", "a<!--b-->":
+            answer = post(form, b"take", {"key": "${filename}/${filename}", "tagging": tagging}, name=name)
+            self.assertEqual(answer.status, 204)
+            self.assertEqual(self.other.get_object_tagging(**self.at(f"{name}/{name}"))["TagSet"], [{"Key": "from", "Value": name}])
+
+    def test_a_location_is_a_url(self):
+        form = self.form("day 1/a&b", {"success_action_status": "201"})
+        answer, url = post(form, b"take"), form["url"] + "/day%201%2Fa%26b"
+        self.assertEqual((answer.getheader("location"), ElementTree.fromstring(answer.body).findtext("Location")), (url, url))
+
     def test_a_size_may_be_text_or_a_float_and_a_policy_in_lines(self):
         for most in "four", 4.5, -4, "inf", None:
             self.fails(400, "InvalidPolicyDocument", post(self.form(conditions=[["content-length-range", 0, most]]), b"take"))
@@ -129,5 +143,7 @@ class Posts(Case):
             for second in b'name="file"', b'name="file"; filename="2.mov"', b'name="other"; filename="sc\xe8ne.mov"':
                 self.fails(400, "InvalidArgument", post(self.form(), data, end=then(b'name="submit"', second)))
         self.fails(400, "MalformedPOSTRequest", post(self.form(), b"take", end=then(b"x" * MIB)))
-        ignored = then(b'name="filename"', b'name="file"; filename=""', value=bytes(50_000))
+        unnamed = b'name="file"; filename=""'
+        self.fails(400, "InvalidArgument", post(self.form(), b"take", end=then(unnamed)))
+        ignored = then(b'name="filename"', value=bytes(50_000)).removesuffix(END) + then(unnamed, value=b"")
         self.assertEqual((post(self.form(), b"take", end=ignored).status, self.read("a")), (204, b"take"))

@@ -3,6 +3,7 @@
 from urllib.request import Request, urlopen
 from xml.etree import ElementTree
 
+from botocore.exceptions import ClientError
 from rig import Case, Signed
 
 UNSIGNED = "UNSIGNED-PAYLOAD"
@@ -34,3 +35,21 @@ class Xml(Case):
         xml = b"<Delete><Object><Key>reel<![CDATA[&proxy]]></Key></Object></Delete>"
         self.assertEqual(Signed("POST", f"/{self.bucket}?delete=", UNSIGNED).send(xml), (400, "MalformedXML"))
         self.assertEqual(self.keys(), ["reel", "reel&proxy"])
+
+    def test_a_bucket_takes_a_hundred_of_the_fullest_lifecycle_rules(self):
+        tags = [{"Key": f"k{n}", "Value": "v"} for n in range(10)]
+        only = {"And": {"Prefix": "a/", "Tags": tags, "ObjectSizeGreaterThan": 1, "ObjectSizeLessThan": 9}}
+        action = {"NoncurrentVersionExpiration": {"NoncurrentDays": 90, "NewerNoncurrentVersions": 3}}
+        rules = [{"ID": str(n), "Status": "Enabled", "Filter": only, **action} for n in range(101)]
+        put = self.s3.put_bucket_lifecycle_configuration
+        put(Bucket=self.bucket, LifecycleConfiguration={"Rules": rules[:100]})
+        with self.assertRaisesRegex(ClientError, "100 "):
+            put(Bucket=self.bucket, LifecycleConfiguration={"Rules": rules})
+        self.assertEqual(self.other.get_bucket_lifecycle_configuration(Bucket=self.bucket)["Rules"], rules[:100])
+
+    def test_and_a_hundred_cors_rules_with_many_headers(self):
+        headers = [f"x-{n}" for n in range(40)]
+        rule = {"AllowedMethods": ["GET", "PUT", "POST", "DELETE", "HEAD"], "AllowedHeaders": headers, "ExposeHeaders": headers}
+        rules = [rule | {"AllowedOrigins": [f"https://{n}.test"]} for n in range(100)]
+        self.s3.put_bucket_cors(Bucket=self.bucket, CORSConfiguration={"CORSRules": rules})
+        self.assertEqual(self.other.get_bucket_cors(Bucket=self.bucket)["CORSRules"], rules)
