@@ -2,13 +2,19 @@
 
 **How it shows.** A folder had 15 files, a link to a master and a link to a folder. The page said "15 of 15 files saved".
 
-| in the folder | dropped | **Add a folder** |
-| --- | --- | --- |
-| a symbolic link | left out | left out |
-| a name that is not UTF-8 | nothing is added, and the page names the folder | left out |
-| a backslash in a name | kept | in a folder's, [becomes a slash](page-3.md) |
+**Cause.** Browsers don't list them, so a page can't know that they exist. These ways to read a folder were tried, in Chromium 156 and Firefox 157 on Linux:
 
-**Cause.** Chromium doesn't list them, so a page can't know that they exist. Once a folder has been added, the page says what browsers leave out, and points to `put -r`, which follows links.
-`showDirectoryPicker` was not tried: only Chromium has it.
+| in the folder | Chromium, dropped (the entries API) | Chromium's dialog | `showDirectoryPicker`, or a dropped handle | Firefox's dialog |
+| --- | --- | --- | --- | --- |
+| a link to a file, a folder or nothing | left out | left out | left out, and not found by its name | left out |
+| 27 files with odd names, such as `a:b`, `q?` and `CON` | all | all | **5** | all |
+| a backslash in a folder's name | kept | [becomes a slash](page-3.md) | left out | kept |
+| a name that is not UTF-8 | an entry with no name | left out | an entry with no name | has U+FFFD |
+| a folder that the user may not open | an error | left out | an error | the page is given nothing |
+
+`showDirectoryPicker` would silently leave out far more, so it lost. After a dialog, `webkitEntries` is empty.
+To have no dialog at all would end three of these faults, but not the first, and would leave no way to add a folder by keyboard or touch.
+
+**What is done.** Whatever a browser lets the page notice refuses the whole folder ([folder-2](folder-2.md)). Once a folder has been added, the page says what browsers leave out, and points to `put -r`, which follows links.
 
 **Test.** `a_dropped_folders_symbolic_link_is_saved_or_counted_as_not_saved`, which is expected to fail.

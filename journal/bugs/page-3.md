@@ -12,4 +12,8 @@
 
 **Cost.** None.
 
-**Left.** A backslash in a folder's name still becomes a slash, since the dialog gives the page nothing else about folders. Dropping the folder keeps it. `a_chosen_folders_subfolder_keeps_its_backslash` is expected to fail. `showDirectoryPicker` is untried, as for [folder-1](folder-1.md).
+**Left.** A backslash in a folder's name still becomes a slash in Chromium's dialog. `F/sub\dir/plain` and `F/sub/dir/plain` give the page the very same file, so no script can tell them apart.
+Dropping the folder keeps it, and so does Firefox's dialog. `showDirectoryPicker` was tried, and leaves such a folder out: [folder-1](folder-1.md) has the figures.
+
+The page refuses the whole folder if the paths give the change away: two files with one path, a file that is also a folder, or a folder called `.`, `..` or nothing.
+So none of a folder's files takes another's key. The test is `a_chosen_folder_is_refused_if_its_backslashes_give_paths_that_no_folder_has`, and `a_chosen_folders_subfolder_keeps_its_backslash` is expected to fail.

@@ -7,6 +7,15 @@ export const token = {
   forget: () => sessionStorage.removeItem("token"),
 };
 
+// Back can revive a page as it was left, with its keys, though another page has signed out since.
+let leftWith;
+addEventListener("pagehide", () => (leftWith = token.get()));
+addEventListener("pageshow", (event) => {
+  if (!event.persisted || token.get() === leftWith) return;
+  document.body.replaceChildren();
+  location.reload();
+});
+
 // Without a limit, a frozen gateway would leave old figures looking current.
 const TIMEOUT_MS = 10_000;
 

@@ -2,7 +2,7 @@
 
 import { get, token } from "../console/api.js";
 import { $, show } from "../console/page.js";
-import { dropped } from "./dropped.js";
+import { chosen, dropped } from "./dropped.js";
 import { showListing } from "./listing.js";
 import { folderOf, here, hrefOf, nameOf } from "./place.js";
 import { enqueue, isUploading } from "./queue.js";
@@ -79,18 +79,18 @@ async function addHere(files) {
   if (!flags.contains("may-add")) throw new Error("Your token can only read.");
   $("opening").hidden = false;
   const found = await Promise.resolve(files).finally(() => ($("opening").hidden = true));
+  // For a name that isn't UTF-8, Chromium gives none, and Firefox one with U+FFFD.
+  const unread = found.find(({ path }) => !nameOf(path) || path.includes("\ufffd"));
+  if (unread) throw new Error(`Nothing was added, since the browser can't read the name of ${unread.path || "a file"}. Is it not UTF-8?`);
   if (found.some(({ path }) => path.includes("/"))) $("no-links").hidden = false;
   enqueue(found.map(({ file, path }) => ({ file, bucket, key: folderOf(prefix) + path })));
   hideUnfinished();
 }
 
-/** @param {File} file Chromium has turned the backslashes of its path into slashes, but not those of its name. */
-const pathOfChosen = ({ webkitRelativePath: path, name }) => path.slice(0, -name.length) + name;
-
 for (const id of ["files", "folder"]) {
   $(`add-${id}`).onclick = () => input(id).click();
   input(id).onchange = () => {
-    attempt(() => addHere(Array.from(input(id).files, (file) => ({ file, path: pathOfChosen(file) }))));
+    attempt(() => addHere(chosen(input(id).files)));
     input(id).value = "";
   };
 }

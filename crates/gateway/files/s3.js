@@ -27,6 +27,9 @@ const WORDS = {
   PreconditionFailed: "This file has changed meanwhile. Open it again.",
 };
 
+/** For a 503 that has no body, as to a HEAD. */
+const UNAVAILABLE = "the archive is busy, or its file of this name is lost";
+
 /** @type {import("./sign.js").AccessKey} */
 let accessKey;
 /** How far the gateway's clock is ahead of this computer's. */
@@ -70,15 +73,21 @@ function answerOf(request) {
   const { status, responseText } = request;
   /** @param {string} name */
   const header = (name) => request.getResponseHeader(name);
+  if (status === 413 && !header("x-amz-request-id")) {
+    throw new Failure("A proxy before the gateway refuses requests of this size. Tell your operator.", { status, isTransient: false });
+  }
   // A proxy's or a login portal's answer says nothing about the file.
   if (!header("x-amz-request-id")) throw new Failure(`no gateway has answered${status ? ` (${status})` : ""}`);
   const drift = Date.parse(header("date") ?? "") - Date.now() - skewMs;
   const wasSkewed = Math.abs(drift) > SILENCE_MS;
   if (wasSkewed) skewMs += drift;
   const xml = responseText ? new DOMParser().parseFromString(responseText.trim(), "text/xml") : null;
+  // A slow completion says 200 before its outcome is known.
+  if (status === 200 && all(xml, "parsererror").length) throw new Failure("the gateway's answer was cut short");
   if (status < 300) return { header, xml };
   const isTransient = status >= 500 || wasSkewed || ["RequestTimeout", "IncompleteBody"].includes(text(xml, "Code"));
-  const message = WORDS[text(xml, "Code")] || text(xml, "Message") || text(xml, "Code") || `${status} ${request.statusText}`;
+  const bare = status === 503 ? UNAVAILABLE : `${status} ${request.statusText}`;
+  const message = WORDS[text(xml, "Code")] || text(xml, "Message") || text(xml, "Code") || bare;
   throw new Failure(message, { status, isTransient, retryMs: 1000 * Number(header("retry-after")) || 0 });
 }
 

@@ -231,8 +231,9 @@ export async function upload(what, observer) {
     return "saved";
   } catch (error) {
     if (error instanceof Failure && error.status === 412 && (await transfer.isThere())) return "saved";
-    // An `add` token can list another token's upload, but can't go on with it.
-    if (!(error instanceof Failure && error.status === 403 && transfer.hasResumed)) throw error;
+    // An `add` token can list another token's upload, but can't go on with it (403).
+    // Nor can any token complete one that is older than the file that it is to replace (400).
+    if (!(error instanceof Failure && [400, 403].includes(error.status) && transfer.hasResumed)) throw error;
   } finally {
     ended.abort();
   }

@@ -1,6 +1,8 @@
 //! The editors' page, in a real browser.
 
 mod clicks;
+mod routes;
+mod trouble;
 mod words;
 
 use serde_json::json;
@@ -13,10 +15,14 @@ use crate::{
 /// Signed in with a new token, in the first place that is offered.
 fn page(cluster: &Cluster, token_flags: &str) -> Browser {
     let browser = Browser::open(&format!("{}/files", cluster.listing().gateways[0]));
+    sign_in(&browser, cluster, token_flags);
+    browser
+}
+
+fn sign_in(browser: &Browser, cluster: &Cluster, token_flags: &str) {
     browser.enter("#token", cluster.run(&format!("token create {token_flags}")).ok().trim());
     browser.click("#entries a");
     browser.sees("#path", "reels");
-    browser
 }
 
 fn open(browser: &Browser, name: &str) {
@@ -286,6 +292,9 @@ fn a_dropped_folder_that_cannot_be_read_whole_is_refused_by_name() {
     let browser = page(&cluster, "editor");
     browser.drop_in(&cluster.path("day"));
     browser.sees("#problem", "Nothing was added, since the browser can't open day/sound");
+    shell(&cluster, r"mkdir -p night/$'caf\xe9'; touch night/{.,$'caf\xe9'}/cut.edl");
+    browser.drop_in(&cluster.path("night"));
+    browser.sees("#problem", "Nothing was added, since the browser can't open night");
 }
 
 mod known_bugs {

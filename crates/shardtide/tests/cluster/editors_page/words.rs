@@ -98,6 +98,21 @@ fn a_chosen_folders_files_keep_their_backslashes() {
     assert_eq!(keys(&cluster).trim(), r"F/..\up F/\lead F/a/b F/a\b F/trail\");
 }
 
+#[test]
+fn a_chosen_folder_is_refused_if_its_backslashes_give_paths_that_no_folder_has() {
+    let cluster = with_bucket();
+    let make = r"mkdir -p twice/{a/b,'a\b'} 'up/..\b' 'empty/a\' 'both/a\b'
+        touch twice/a/b/cut both/a
+        for it in 'twice/a\b' 'up/..\b' 'empty/a\' 'both/a\b'; do echo other >$it/cut; done";
+    shell(&cluster, make);
+    let browser = page(&cluster, "editor");
+    for path in ["twice/a/b/cut", "up/../b/cut", "empty/a//cut", "both/a/b/cut"] {
+        browser.choose("#folder", &cluster.path(path.split('/').next().unwrap()));
+        browser.sees("#problem", &format!("Nothing was added, since the browser misnames {path}"));
+    }
+    assert_eq!(property(&browser, "#uploads", "hidden"), true);
+}
+
 mod known_bugs {
     use super::*;
 

@@ -1,4 +1,4 @@
-//! Headless Chromium, driven over WebDriver with real clicks and keys.
+//! Headless Chromium or Firefox, driven over WebDriver with real clicks and keys.
 
 use std::{
     fs,
@@ -21,14 +21,6 @@ pub struct Browser {
 
 impl Browser {
     pub fn open(url: &str) -> Browser {
-        let driver = Command::new("chromedriver").arg("--port=0").stdout(Stdio::piped()).spawn();
-        let mut driver = driver.expect("`scripts/test` installs chromedriver");
-        let mut said = BufReader::new(driver.stdout.as_mut().unwrap()).lines().map(Result::unwrap);
-        let started = said.find(|line| line.contains("started successfully")).unwrap();
-        let port = started.trim_end_matches('.').rsplit(' ').next().unwrap();
-        let session = format!("http://127.0.0.1:{port}/session");
-        let mut browser = Browser { driver, http: http_client(), session };
-
         let args = [
             "--headless",
             "--no-sandbox",
@@ -36,10 +28,45 @@ impl Browser {
             "--host-resolver-rules=MAP * ~NOTFOUND, EXCLUDE 127.0.0.1",
         ];
         let wanted = json!({"goog:chromeOptions": {"args": args}});
+        Browser::start(&mut Command::new("chromedriver"), "started successfully", wanted, url)
+    }
+
+    /// It can do nothing that takes [`Browser::devtools`].
+    pub fn firefox(url: &str) -> Browser {
+        let installed = Path::new(env!("CARGO_MANIFEST_DIR")).join("../../target/firefox/bin");
+        let wanted = json!({"moz:firefoxOptions": {
+            "binary": installed.join("FirefoxApp/firefox"),
+            "args": ["--headless", "--width=1440", "--height=1150"],
+            "prefs": {"network.dns.disabled": true},
+        }});
+        let mut driver = Command::new(installed.join("geckodriver"));
+        Browser::start(driver.arg("--websocket-port=0"), "Listening on", wanted, url)
+    }
+
+    /// The driver names its port at the end of a line that has `ready`.
+    fn start(driver: &mut Command, ready: &str, mut wanted: Value, url: &str) -> Browser {
+        let driver = driver.arg("--port=0").stdout(Stdio::piped()).spawn();
+        let mut driver = driver.expect("`scripts/test` installs the browsers");
+        let mut said = BufReader::new(driver.stdout.take().unwrap()).lines().map_while(Result::ok);
+        let started = said.find(|line| line.contains(ready)).unwrap();
+        std::thread::spawn(|| said.for_each(drop));
+        let port = started.trim_end_matches('.').rsplit([' ', ':']).next().unwrap();
+        let session = format!("http://127.0.0.1:{port}/session");
+        let mut browser = Browser { driver, http: http_client(), session };
+
+        wanted["acceptInsecureCerts"] = true.into();
         let begun = browser.post("", json!({"capabilities": {"alwaysMatch": wanted}})).unwrap();
         browser.session += &format!("/{}", begun["sessionId"].as_str().unwrap());
-        browser.post("/url", json!({"url": url})).unwrap();
+        browser.visit(url);
         browser
+    }
+
+    pub fn visit(&self, url: &str) {
+        self.post("/url", json!({"url": url})).unwrap();
+    }
+
+    pub fn back(&self) {
+        self.post("/back", json!({})).unwrap();
     }
 
     fn post(&self, path: &str, body: Value) -> Result<Value, Value> {
@@ -65,7 +92,9 @@ impl Browser {
     /// Aims anew, as the page takes no second click on one spot.
     #[track_caller]
     pub fn click(&self, selector: &str) {
-        self.devtools("Input.dispatchMouseEvent", json!({"type": "mouseMoved", "x": 0, "y": 0}));
+        let away = [1, 0].map(|x| json!({"type": "pointerMove", "x": x, "y": 0}));
+        let mouse = json!({"type": "pointer", "id": "mouse", "actions": away});
+        self.post("/actions", json!({"actions": [mouse]})).unwrap();
         self.act(selector, "click", json!({}));
     }
 
