@@ -150,6 +150,48 @@ No request failed in any of the first five runs, at a load of 110 to 320. The tw
 
 **Not run:** `storm-400` on Red Stuff and with the profile, and the 234 scripts on the final program.
 
+## 6417779f, with more promises
+
+**No certified blob was lost or denied, and no wrong byte was sent. Three new bugs showed:** [audit-1](bugs/audit-1.md), [audit-2](bugs/audit-2.md) and [audit-3](bugs/audit-3.md). 0.2.0 has all three.
+The machine's load was mostly 150 to 450, and it lost about half its time to its host.
+
+| scenarios | seeds | requests | faults | changes |
+| --- | --- | --- | --- | --- |
+| 76 of the 105 that judged 0.2.0 | 21701, and 3 and 5 for one each | 226,418 | 764 | 215 |
+| 29 of [36 new ones](patches/check-more.patch) | 1 to 9, and 21701 | 49,602 | 499 | 59 |
+
+The other older ones were stopped, or not begun, for lack of processors and time. Among them are those on overload, blackouts, power cuts on ext4, the margin, strangers and a new secret.
+IDs with `0.2/` are those of the list of 0.2.0's promises.
+
+| promise | what happened | why |
+| --- | --- | --- |
+| 0.2/W1, once | a `put --to` that spanned a rebuild made two versions | [audit-2](bugs/audit-2.md) |
+| 0.2/Q11, acknowledged edits | two runs of `undelete` had exited with 0, and a rebuild dropped both | [audit-3](bugs/audit-3.md) |
+| 0.2/M3, dates | empty files kept their old dates | [audit-1](bugs/audit-1.md) |
+| 0.2/O12, deletes on full disks | with every disk filled to its last byte, batches of 1,000 deletes got 503 | The record of edits keeps only 64 KB to 1 MB of room ahead (`store/src/edits.rs`). Promise 22's conditions admit that, and promise 17 doesn't |
+| S6 | 624 completions in 36 scenarios | All got the 400 of [tools-1](bugs/tools-1.md) |
+| C3, C6, B10 | ten changes in seven scenarios were 2 to 18 s late | Likely [full processors](bugs/C5.md). That is not proved, and all four changes with a rotten stayer were late. There each sum that a survivor can't make ends the successor's whole pass (`add_up`, `node/src/heal/grid`), and the successor finished just after the rotten node |
+| C1 | one read of 3.4 s got 503, "the blob has been deleted" | Its key is overwritten all the time, and the check's grace is 2 s |
+
+Two scenarios that were cut short broke more, and neither is traced further. In `churn-redstuff-flash-sqlite` a change gave up at its bound on a node with no fault (C4).
+In `power-cut-grid`, on a saturated disk, 30 requests took over 10 s (C2), and an `fsck` job had not ended 120 s after a power cut (K8). The next job took 50 s.
+
+### What was added
+
+| scenarios | what they do | result |
+| --- | --- | --- |
+| `owners-*` | Each bucket has one client, so a model gives every answer: suspended versioning, governance, legal holds, copies, parts, batches, settings, paging and each flag of `undelete`. They run behind the bad proxy, through storms, a failover, the replacement of every node, and rebuilds in which a node fails | 16,968 steps held |
+| `clerks-*` | Commands go through the bad proxy, as they now do in the older scenarios too | held |
+| `cuts-in-collection-*` | 37 partitions, some one-way or lossy, while blobs pass between keepers just as their grace ends, and slices are released and come back | 2,576 reads held, also after a rebuild |
+| `failing-syncs-*` | A failed sync drops its pages, which go on showing, as on Linux. Processes restart, and the power is cut | 1,908 failed syncs on nodes, 126 under SQLite, and 14 power cuts lost nothing |
+| the others | Scripts for roles, folders, the mirror, lifecycle rules, lost objects, full and covered disks, and empty, unsafe and doubled ledgers | as above, and the rest held |
+
+Of the 149 promises of 0.2.0 that had no rule, 78 now have one, mostly for only some of their clauses. Days pass by moving a stopped ledger's clock.
+These could be checked on one machine, and still have none: H4, H5, F3, C17, K10, V14, V16, A16, E13, Z13 to Z15, Z18 and Q17. The other 57 need days, scale, a browser, packages or other releases.
+
+One older rule was changed. It wanted delete markers last in a page, as the manual said before [record-3](bugs/record-3.md). It now wants versions and markers in one order, the newest first, which is stricter. Nobody else has read that change yet.
+The owners' model has no self-test. With one confirmed write taken out of a history it objected in 187 of 265 cases. It can miss a value that is overwritten before anybody reads it.
+
 ## The referee
 
 One run of each on 792a0ca, with priority over other work on a machine whose load was 200 to 640. The figures are the change and its bound, in seconds. No request failed, and no stall passed 3.6 s.
