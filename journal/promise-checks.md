@@ -170,7 +170,7 @@ IDs with `0.2/` are those of the list of 0.2.0's promises.
 | 0.2/M3, dates | empty files kept their old dates | [audit-1](bugs/audit-1.md) |
 | 0.2/O12, deletes on full disks | with every disk filled to its last byte, batches of 1,000 deletes got 503 | The record of edits keeps only 64 KB to 1 MB of room ahead (`store/src/edits.rs`). Promise 22's conditions admit that, and promise 17 doesn't |
 | S6 | 624 completions in 36 scenarios | All got the 400 of [tools-1](bugs/tools-1.md) |
-| C3, C6, B10 | ten changes in seven scenarios were 2 to 18 s late | Likely [full processors](bugs/C5.md). That is not proved, and all four changes with a rotten stayer were late. There each sum that a survivor can't make ends the successor's whole pass (`add_up`, `node/src/heal/grid`), and the successor finished just after the rotten node |
+| C3, C6, B10 | ten changes in seven scenarios were 2 to 18 s late | Likely [full processors](bugs/C5.md). That is not proved, and all four changes with a rotten stayer were late. There each sum that a survivor can't make ends the successor's whole pass (`add_up`, `node/src/heal/grid`), and the successor finished just after the rotten node. At a load of 70 to 120, `rotten-stayer-grid` took 18 and 15 s on the same seed, of 23 and 25 |
 | C1 | one read of 3.4 s got 503, "the blob has been deleted" | Its key is overwritten all the time, and the check's grace is 2 s |
 
 Two scenarios that were cut short broke more, and neither is traced further. In `churn-redstuff-flash-sqlite` a change gave up at its bound on a node with no fault (C4).
