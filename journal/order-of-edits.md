@@ -62,13 +62,13 @@ These were looked at again, and stay. In each, two runs send the same bytes at t
 
 | issue | the run that needs the other outcome |
 | --- | --- |
-| late-call, above | a slow clock's put. An offset that is measured for each token is wrong for a team that shares one, and unknown for a token's first request |
-| shared-token: the slower of two clocks gets 503 for a like request | a first try that was held up for as long as that clock is slow |
+| [late-call](bugs/late-call.md) | a slow clock's put. An offset that is measured for each token is wrong for a team that shares one, and unknown for a token's first request |
+| [shared-token](bugs/shared-token.md): the slower of two clocks gets 503 for a like request | a first try that was held up for as long as that clock is slow |
 | [late-1](bugs/late-1.md) | a first try whose retry was encrypted anew, so other bytes prove nothing ([gate-11](bugs/gate-11.md)) |
 | [tools-11](bugs/tools-11.md), [fourth-1b](bugs/fourth-1b.md), [order-6](bugs/order-6.md) | a new call, as their pages say |
 
 [tools-1](bugs/tools-1.md)'s single puts can be told apart, but no answer helps. After a 503 an SDK sends the old bytes again, a 400 would fail the writers of any busy key, and a hidden version would confirm bytes that then expire.
-That last is also why a superseded completion gets 400. `order_of_edits::known_bugs` has tests for tools-1, late-call and shared-token, which are expected to fail.
+That last is also why a superseded completion [gets 400](bugs/S6.md). `order_of_edits::known_bugs` has tests for tools-1, S6, late-call, shared-token and last-second, which are expected to fail.
 
 ## When the ledger's clock stands still
 

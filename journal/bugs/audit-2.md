@@ -1,6 +1,6 @@
 # audit-2: a suspended `put --to` takes effect again, over a later master
 
-**Open. Found by** an independent check of recorded histories, on 6417779f. a807bacb has it too.
+**Found by** an independent check of recorded histories, on 6417779f. a807bacb has it too.
 
 **How it shows.** A laptop is closed just as `shardtide put --to` has saved a draft of up to 24 MB, so the answer is lost. An editor saves the master. When the laptop wakes, over an hour later, the command tries again, replaces the master, and exits with 0.
 After a rebuild of the ledger it does so however soon it wakes: the check met that with no suspension, as two versions from one command. `undelete` brings the master back within the grace, if anybody notices.
@@ -12,7 +12,10 @@ Only promises.toml limits it, to "within an hour" and by "A rebuild forgets the 
 **Cause.** The ledger keeps a call's note for an hour (`KEPT_FOR`, `ledger/src/idempotency_keys.rs`), and a rebuild drops it. It refuses what is older by `had_forgotten(since)`.
 But `Gateway::send` (`shardtide/src/api.rs`) fetches a new `Shardtide-Since` for each try, so a retry looks fresh however old its call is. `RetryDeadline` doesn't stop it either, since it starts at the first failure, which is seen only after waking.
 
-**Suggested fix.** Have `Tries` keep the stamp of its first try that may have arrived. If a later try's stamp is of another run of the ledger, or nearly an hour newer, don't send that try blindly: look at the key, succeed if it has these bytes, and otherwise exit with 75.
-By reading, an AWS SDK's retry does the same, and no server can tell that from a call whose first try never came. s3.md should list that case.
+**Fix.** Every edit of a command keeps the stamp of its [first try](../../crates/shardtide/src/retry.rs). After half an hour of the ledger's time, or a rebuild, it sends that one again. While the ledger has the call's note, it gets the first answer. Otherwise it is refused, and the command exits with 1 and says that an earlier try may have taken effect. With 75 a script would run it again blindly.
 
-**Test.** [a-suspended-put-takes-effect-again-over-a-later-master.py](../../tests/regression/retries/a-suspended-put-takes-effect-again-over-a-later-master.py). For the two hours it moves the stopped ledger's clock.
+An AWS SDK's retry after so long still takes effect again. It is byte for byte that of a call whose first try never came.
+
+**Cost.** A file that was under way when a command was suspended for an hour, or when the ledger was rebuilt, fails even if nobody has touched its key. The next run saves or skips it.
+
+**Test.** [across_a_rebuild.py](../../crates/shardtide/tests/s3/across_a_rebuild.py), `a_try_that_comes_an_hour_after_the_first_has_its_stamp`, and [a-suspended-put-takes-effect-again-over-a-later-master.py](../../tests/regression/retries/a-suspended-put-takes-effect-again-over-a-later-master.py). For the two hours it moves the stopped ledger's clock.

@@ -14,3 +14,6 @@
 
 **Cost.** late-2's fix widens late-1: the put that passes needn't be slow itself. A later test (sixth-3) showed how far. A signature's age counts from its whole second, so a put that takes just over 1 s, or whose clock is that slow, can be old.
 And none need pass it: it is refused too if its client made a like one earlier in that second, and another has written the key since. That can't be told from late-2. [Its script](../../tests/regression/retries/a-put-of-1.5-s-that-no-like-one-has-passed-fails-at-every-try.py) needs minio, and is not in the index.
+
+**Why no server can fix late-1.** The gateways get the same bytes at the same times in this run: a client that encrypts signs a put, loses its connection while a proxy goes on sending, and in the next second puts the newer file. The first put must not replace that.
+Other bytes don't tell the runs apart, as the likeness that had them showed ([gate-11](gate-11.md)). Nor does another signature, since that client signs each try anew.

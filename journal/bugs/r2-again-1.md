@@ -8,7 +8,7 @@
 
 **Cause.** `CommitBlob::answer_late` (`coordinator/src/edits.rs`) answers with the object that is there, and leaves its `began_in` as it was. `late_tries::written` doesn't count that among what the put would have given the key.
 
-**Fix.** The ledger raises the object's `began_in` to that of the put that it confirms. The record of edits doesn't have that, so a rebuild from a backup that has the unfinished upload, and is older than the put, forgets it.
+**Fix.** The ledger raises the object's `began_in` to that of the put that it confirms. The record of edits doesn't have that, so a rebuild may forget it. A rebuild ends every upload through S3, but `put --to` sends its parts again. So one that began before a rebuild now replaces no other bytes: it fails as if superseded, and can be run again. [across_a_rebuild.py](../../crates/shardtide/tests/s3/across_a_rebuild.py) shows that.
 
 **Test.** `test_no_older_upload_completes_over_a_put_that_found_its_bytes_there`, in [late_tries.py](../../crates/shardtide/tests/s3/late_tries.py), and [an-older-upload-completes-over-a-put-that-was-excused.py](../../tests/regression/retries/an-older-upload-completes-over-a-put-that-was-excused.py).
 

@@ -8,7 +8,7 @@
 
 **Cause.** `ConfirmObject::decide` (`coordinator/src/notices.rs`), `name_existing` (`gateway/src/object_uploads.rs`) and `object_to_keep` (`coordinator/src/edits.rs`) keep the object's old `began_in`. That is all that `check_not_superseded` looks at. Their notes stop only a completion that was already on its way.
 
-**Fix.** All three raise it, as in [r2-again-1](r2-again-1.md), and with its limit after a rebuild. For a skipped file it holds once the cluster has version 12.
+**Fix.** All three raise it, as in [r2-again-1](r2-again-1.md), which also says what holds after a rebuild. For a skipped file it holds once the cluster has version 12.
 
 **Test.** `test_no_older_upload_completes_over_a_file_that_it_found_saved` and `test_no_older_upload_completes_over_a_put_that_found_its_bytes_there`, in [late_tries.py](../../crates/shardtide/tests/s3/late_tries.py), and [an-older-upload-completes-over-a-file-that-put-found-saved.py](../../tests/regression/retries/an-older-upload-completes-over-a-file-that-put-found-saved.py).
 

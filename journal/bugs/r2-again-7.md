@@ -9,8 +9,12 @@
 **Cause.** `Subjects::replace` (`protocol/src/catalog/order.rs`) now lets a change of tags or locks overtake a put. A command sends `Shardtide-Since`, for which `ConflictRetries::order` (`client/src/order.rs`) gives no leeway.
 So every try fails if the tags change within the time that it takes. By reading, so does a completion on which its gateway works for over 8 s.
 
-**Fix.** From its third try, a put of other bytes passes changes of tags and locks, unless it has been on its way for over 3.2 s. Its ID still keeps it out once its call has been answered. A put whose every try takes longer than that is still kept out: it can't be told from one that was held up ([undo-9](undo-9.md)).
+**Fix.** The put passes nothing. Once tags or locks have got a put or a delete refused, further changes of them [wait](../../crates/coordinator/src/right_of_way.rs) for its next try, for 4 s at most. They then begin again, on the new object.
 
-**Test.** [changes-of-a-keys-tags-keep-put-to-out.py](../../tests/regression/retries/changes-of-a-keys-tags-keep-put-to-out.py).
+The first fix let a third try pass the tags and locks of its last 3.2 s. That weakened promise 20, left `rm` starving, and is undone. To carry the later tags over to the new object was weighed too: it would mark other bytes as approved.
 
-**Cost.** None.
+A command whose every try takes over 3 s can still be kept out by tags that never rest, as it always could by puts. It can't be told from one that was held up ([undo-9](undo-9.md)).
+
+**Test.** `Tags`, in [late_tries.py](../../crates/shardtide/tests/s3/late_tries.py), and [changes-of-a-keys-tags-keep-put-to-out.py](../../tests/regression/retries/changes-of-a-keys-tags-keep-put-to-out.py).
+
+**Cost.** A change of tags or locks reads up to two more notes. It takes up to 4 s longer if it follows such a refusal, also when that client never tries again.

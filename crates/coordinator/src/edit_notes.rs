@@ -5,7 +5,7 @@ use std::time::{Duration, SystemTime, UNIX_EPOCH};
 
 use ledger::{Result, Txn};
 use protocol::{
-    ClusterVersion, TokenHash,
+    ClusterVersion, RequestId, RpcError, TokenHash,
     catalog::{
         Edit, EditClass, Expect, Idempotent, Likeness, Name, Note, Order, Requester, Signed, Stamp,
         Subjects,
@@ -13,7 +13,10 @@ use protocol::{
 };
 use serde::{Deserialize, Serialize};
 
-use crate::tries::{Alike, LATE_AFTER, Left, Try};
+use crate::{
+    right_of_way,
+    tries::{Alike, LATE_AFTER, Left, Try},
+};
 
 /// A subject's note. Each edit leaves another pair of numbers, which begin as the time of day.
 #[derive(Default, Serialize, Deserialize)]
@@ -27,6 +30,12 @@ pub(crate) struct Edited {
     /// Only a leeway that begins after this time of the ledger's passes the edits so far.
     #[serde(default)]
     steady_since: Option<Duration>,
+    /// The last edit's, if that request may make more.
+    #[serde(default)]
+    request: Option<RequestId>,
+    /// The ledger's time of the last edit by any other.
+    #[serde(default)]
+    by_others: Option<Duration>,
 }
 
 impl Edited {
@@ -35,7 +44,7 @@ impl Edited {
         let (seconds, serial) = last.map_or((now.as_secs(), now.subsec_nanos()), |last| {
             (last.seconds, last.serial.wrapping_add(1))
         });
-        Edited { seconds, serial, signed, token, steady_since: None }
+        Edited { seconds, serial, signed, token, ..Edited::default() }
     }
 
     /// For a subject whose last note has not been read.
@@ -95,8 +104,12 @@ pub struct EditNotes {
     pub prospect: Prospect,
     /// If it is carried out, its client gets a version or a delete marker with a new ID.
     pub makes_version: bool,
-    /// It is a put that takes nothing over from its key's object.
-    pub brings_other_bytes: bool,
+    /// If it is only answered, its client gets the ID of one that is there.
+    pub shares_version: bool,
+    /// The name whose tags or locks it changes.
+    pub gives_way_to: Option<Note>,
+    /// Its request may make other edits of the same subjects, which don't overtake it.
+    pub is_one_of_several: bool,
 }
 
 impl EditNotes {
@@ -120,7 +133,9 @@ impl EditNotes {
             alike_in_condition,
             prospect: Prospect::Open,
             makes_version: false,
-            brings_other_bytes: false,
+            shares_version: false,
+            gives_way_to: None,
+            is_one_of_several: false,
         }
     }
 
@@ -174,9 +189,25 @@ impl EditNotes {
         self.requester.order?.steady_since
     }
 
+    fn shared_request(&self) -> Option<RequestId> {
+        Some(self.requester.request.filter(|_| self.is_one_of_several)?.id)
+    }
+
     fn refused_try(&self) -> Option<(Note, Try)> {
         let ((attempt, this), (name, _)) = Try::of(self.requester).zip(self.write.as_ref())?;
         Some((Note::of_refused_to(attempt, self.requester.token, name), this))
+    }
+
+    /// Fails for as long as it has to [give way](right_of_way). Its gateway asks again.
+    pub async fn check_is_its_turn(&self, txn: &mut Txn) -> Result<()> {
+        let Some((name, order)) = self.gives_way_to.zip(self.requester.order) else {
+            return Ok(());
+        };
+        let has_waited = order.worked_for.saturating_add(txn.now().saturating_sub(self.issued));
+        match right_of_way::must_wait(txn, name, has_waited).await? {
+            true => Err(RpcError::unavailable("a write of the key goes first").into()),
+            false => Ok(()),
+        }
     }
 
     pub async fn standing(&self, txn: &mut Txn) -> Result<Standing> {
@@ -186,29 +217,40 @@ impl EditNotes {
         let Some(signed) = self.signed().filter(|_| self.prospect != Prospect::Moot) else {
             return Ok(Standing::New);
         };
-        let mut excused = vec![];
+        let (mut excused, mut is_signed_alike) = (vec![], true);
         for likeness in self.likenesses() {
             let Some(retry) = self.retry_before(txn, signed, likeness).await? else { continue };
             if !retry.left.is(self.left_of(txn, &likeness.subjects).await?) {
                 return Ok(Standing::Overtaken);
             }
             excused.push(likeness.thing);
+            is_signed_alike &= retry.signature.is_none() || retry.signature == signed.signature;
         }
         if is_from_before_a_rebuild(txn, signed).await? {
             return Ok(Standing::Overtaken);
         }
-        Ok(if excused.is_empty() { Standing::New } else { self.excuse(signed, excused) })
+        let is_sent_again = is_signed_alike && signed.age > LATE_AFTER;
+        Ok(if excused.is_empty() { Standing::New } else { self.excuse(is_sent_again, excused) })
     }
 
     /// Two calls must not share a version, since either may remove its own. So one that can get its own by
     /// trying again has to. A first try isn't carried out, as some clients give each try another ID.
-    fn excuse(&self, signed: Signed, subjects: Vec<Note>) -> Standing {
+    /// One with no ID counts as the same call only if it comes late with the very same signature.
+    fn excuse(&self, is_sent_again: bool, subjects: Vec<Note>) -> Standing {
         match self.try_number() {
-            _ if !self.makes_version => Standing::Excused(subjects),
-            None if signed.age > LATE_AFTER => Standing::Excused(subjects),
-            None | Some(1) => Standing::Overtaken,
-            Some(_) => Standing::New,
+            _ if !self.makes_version && !self.shares_version => Standing::Excused(subjects),
+            None if is_sent_again => Standing::Excused(subjects),
+            Some(0 | 2..) if self.makes_version => Standing::New,
+            _ if self.makes_version && self.came_promptly() => Standing::New,
+            _ => Standing::Overtaken,
         }
+    }
+
+    /// Whether its gateway had all of it soon after it was signed. Then it is only the cluster that is slow.
+    fn came_promptly(&self) -> bool {
+        self.signed().zip(self.requester.order).is_some_and(|(Signed { age, taken, .. }, order)| {
+            age.saturating_add(taken.saturating_sub(order.worked_for)) <= LATE_AFTER
+        })
     }
 
     fn try_number(&self) -> Option<u32> {
@@ -220,19 +262,25 @@ impl EditNotes {
             return Ok(false);
         };
         let is_held_up = txn.now() > since.issued() + Order::MOST_LEEWAY;
-        // A command has no leeway, so tags that change all the time would keep its put out.
-        let is_starving = self.brings_other_bytes && !is_held_up && self.try_number() > Some(2);
-        for note in self.subjects.all_undone() {
-            let may_pass = is_starving && !self.subjects.undone.contains(&note);
-            let leeway = if may_pass { Order::MOST_LEEWAY } else { leeway };
-            if has_been_edited(txn, note, since.issued(), leeway).await? {
+        for &note in self.subjects.undone.iter().chain(&self.subjects.removed) {
+            if self.has_been_edited(txn, note, since.issued(), leeway).await? {
                 return Ok(true);
             }
+        }
+        let mut has_claimed = false;
+        for &(whole, part) in &self.subjects.implied {
+            if self.has_been_edited(txn, part, since.issued(), leeway).await? {
+                right_of_way::claim(txn, whole);
+                has_claimed = true;
+            }
+        }
+        if has_claimed {
+            return Ok(true);
         }
         if self.prospect == Prospect::Open {
             let leeway = if is_held_up { Duration::ZERO } else { Order::MOST_LEEWAY };
             for &note in &self.subjects.polled {
-                if has_been_edited(txn, note, since.issued(), leeway).await? {
+                if self.has_been_edited(txn, note, since.issued(), leeway).await? {
                     return Ok(true);
                 }
             }
@@ -246,6 +294,35 @@ impl EditNotes {
         Ok(txn.had_forgotten(since, excused))
     }
 
+    /// A leeway is meant as real time, so it holds only where the ledger's clock has been seen to run.
+    async fn has_been_edited(
+        &self,
+        txn: &mut Txn,
+        subject: Note,
+        since: Duration,
+        leeway: Duration,
+    ) -> Result<bool> {
+        let Some(last) = txn.noted::<Edited>(subject).await? else { return Ok(false) };
+        let at = self.edited_by_others(txn, subject, &last).await?;
+        let leeway = match last.steady_since {
+            Some(steady) if steady < since => leeway.min(Order::MOST_LEEWAY),
+            _ => Duration::ZERO,
+        };
+        Ok(at > Some(since + leeway))
+    }
+
+    async fn edited_by_others(
+        &self,
+        txn: &mut Txn,
+        subject: Note,
+        last: &Edited,
+    ) -> Result<Option<Duration>> {
+        match last.request {
+            own @ Some(_) if own == self.shared_request() => Ok(last.by_others),
+            _ => txn.noted_at(subject).await,
+        }
+    }
+
     /// A like request that has been answered and may have been its retry, by their signatures' dates.
     async fn retry_before(
         &self,
@@ -255,6 +332,9 @@ impl EditNotes {
     ) -> Result<Option<Alike>> {
         let Some(last) = txn.noted::<Alike>(*note).await? else { return Ok(None) };
         let mut this = self.as_alike(signed, self.issued);
+        if last.request.is_some() && last.request == this.request {
+            return Ok(None);
+        }
         // One who is told that there is no bucket makes it and puts again, which may take long. If nothing
         // has happened meanwhile, that put may as well have ended when it began.
         if last.is_poll && !was_any_noted_after(txn, subjects, this.came[0]).await? {
@@ -287,6 +367,8 @@ impl EditNotes {
             left: Left(None),
             old_signature: signature.filter(|_| age.saturating_add(taken) > LATE_AFTER),
             is_poll: self.prospect == Prospect::RefusedAtOnce,
+            signature,
+            request: self.shared_request(),
         }
     }
 
@@ -352,14 +434,21 @@ impl EditNotes {
     async fn note_subjects(&self, txn: &mut Txn, subjects: &[Note]) -> Result<()> {
         let undone = self.subjects.all_undone();
         for &note in subjects {
-            let needs_last = self.steady_since().is_some() || undone.contains(&note);
+            let request = self.shared_request();
+            let needs_last =
+                self.steady_since().is_some() || request.is_some() || undone.contains(&note);
             let last = if needs_last { txn.noted::<Edited>(note).await? } else { None };
             let of_earlier = last.as_ref().map_or(Some(Duration::ZERO), |it| it.steady_since);
             let of_all =
                 self.steady_since().zip(of_earlier).map(|(this, earlier)| this.max(earlier));
             let steady_since = Some(of_all.unwrap_or(Duration::MAX).min(txn.now()));
+            let by_others = match last.as_ref().filter(|_| request.is_some()) {
+                Some(last) => self.edited_by_others(txn, note, last).await?,
+                None => None,
+            };
             let edited = Edited::after(last, self.signed().map(|it| it.date), self.requester.token);
-            txn.note(note, &Edited { steady_since, ..edited });
+            let edited = Edited { steady_since, request, by_others, ..edited };
+            txn.note(note, &edited);
         }
         Ok(())
     }
@@ -402,21 +491,6 @@ fn with_condition(like: &Likeness, expect: &Expect) -> Option<Likeness> {
     };
     let note = Note(blake3::keyed_hash(&like.note.0, condition.as_bytes()).into());
     Some(Likeness { note, thing: like.thing, subjects: like.subjects.clone() })
-}
-
-/// A leeway is meant as real time, so it holds only where the ledger's clock has been seen to run.
-async fn has_been_edited(
-    txn: &mut Txn,
-    subject: Note,
-    since: Duration,
-    leeway: Duration,
-) -> Result<bool> {
-    if !txn.was_noted_after(subject, since).await? {
-        return Ok(false);
-    }
-    let steady_since = txn.noted::<Edited>(subject).await?.and_then(|it| it.steady_since);
-    Ok(steady_since.is_none_or(|it| it >= since)
-        || txn.was_noted_after(subject, since + leeway.min(Order::MOST_LEEWAY)).await?)
 }
 
 async fn was_any_noted_after(txn: &mut Txn, subjects: &[Note], time: Duration) -> Result<bool> {

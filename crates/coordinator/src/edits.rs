@@ -12,7 +12,7 @@ use protocol::{
 use crate::{
     edit_notes::{EditNotes, Edited, Prospect},
     idempotency::{Guard, Task, answer},
-    late_tries,
+    late_tries, right_of_way,
     uploads::{
         DedupDecision, certify, choose_stripes, dedup_decision, enter_blob, prefetches_of_blob,
     },
@@ -105,8 +105,7 @@ impl Decide for CommitBlob {
     async fn survey(&self, txn: &mut Txn, notes: &mut EditNotes) -> Result<()> {
         let Reference::Name(naming) = &self.reference else { return Ok(()) };
         notes.makes_version = txn.versioning(&naming.name.bucket).await?.is_enabled();
-        notes.brings_other_bytes = naming.copy_of.is_none()
-            && txn.object(&naming.name).await?.is_none_or(|(it, _)| it.blob != self.id);
+        notes.shares_version = late_tries::has_own_id(txn, &naming.name).await?;
         if let Expect::Anything = naming.expect {
             return Ok(());
         }
@@ -426,7 +425,8 @@ impl Decide for ConfigureBucket {
 
 impl Decide for ChangeVersion {
     fn prefetches(&self) -> Vec<Prefetch> {
-        Prefetch::to_find(&self.name, self.version)
+        let name = Note::of_name(&self.name.bucket, &self.name.key);
+        [Prefetch::to_find(&self.name, self.version), right_of_way::prefetches(name)].concat()
     }
 
     async fn decide(self, txn: &mut Txn) -> Result<Option<VersionName>> {
@@ -434,6 +434,7 @@ impl Decide for ChangeVersion {
     }
 
     async fn survey(&self, txn: &mut Txn, notes: &mut EditNotes) -> Result<()> {
+        notes.gives_way_to = Some(Note::of_name(&self.name.bucket, &self.name.key));
         if let Some((version, _)) = txn.version(&self.name, self.version).await? {
             notes.edit_too(Note::of_version(&self.name.bucket, &self.name.key, version.id()));
         }
@@ -460,7 +461,10 @@ impl Decide for DeleteObjects {
         let keys = self.keys.iter().take(DeleteObjects::MOST_KEYS);
         let of_key = |it: &KeyToDelete| {
             let name = Name { bucket: self.bucket.clone(), key: it.key.clone() };
-            Prefetch::to_find(&name, it.version).into_iter().chain([Prefetch::kept(&name, None)])
+            let note = Prefetch::note(Note::of_name(&name.bucket, &name.key));
+            Prefetch::to_find(&name, it.version)
+                .into_iter()
+                .chain([Prefetch::kept(&name, None), note])
         };
         keys.flat_map(of_key).collect()
     }
@@ -468,8 +472,10 @@ impl Decide for DeleteObjects {
     async fn survey(&self, txn: &mut Txn, notes: &mut EditNotes) -> Result<()> {
         notes.makes_version = self.keys.iter().any(|it| it.version.is_none())
             && txn.versioning(&self.bucket).await?.is_enabled();
+        notes.is_one_of_several = true;
         for KeyToDelete { key, version, .. } in self.keys.iter().take(DeleteObjects::MOST_KEYS) {
             let name = Name { bucket: self.bucket.clone(), key: key.clone() };
+            notes.shares_version |= version.is_none() && late_tries::has_own_id(txn, &name).await?;
             if let Some(VersionName::Id(id)) = *version
                 && txn.version(&name, *version).await?.is_none()
             {

@@ -127,6 +127,7 @@ impl Guard {
         if !grant.is_none_or(&self.is_permitted) {
             return Err(CatalogError::Forbidden.into());
         }
+        self.notes.check_is_its_turn(txn).await?;
         txn.act_for(self.requester);
         let outcome = self.decide_in_order(txn, decide).await;
         txn.act_for(Requester::default());

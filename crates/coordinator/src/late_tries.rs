@@ -38,6 +38,12 @@ pub async fn deleted(txn: &mut Txn, name: &Name, version: Option<VersionName>) -
     }
 }
 
+/// Whether the key's newest version or marker has an ID that a client could be given.
+pub async fn has_own_id(txn: &mut Txn, name: &Name) -> Result<bool> {
+    Ok(txn.versioning(&name.bucket).await? != Versioning::Off
+        && txn.version(name, None).await?.is_some_and(|(it, _)| !it.is_null()))
+}
+
 /// Whether versioning has been enabled since that version was made.
 async fn lacks_own_id(txn: &mut Txn, name: &Name, version: VersionName) -> Result<bool> {
     Ok(version == VersionName::Null && txn.versioning(&name.bucket).await?.is_enabled())

@@ -10,7 +10,10 @@
 
 use std::time::{Duration, SystemTime};
 
-use protocol::catalog::{Attempt, Requester};
+use protocol::{
+    RequestId,
+    catalog::{Attempt, Requester},
+};
 use serde::{Deserialize, Serialize};
 
 /// A signature's date is in whole seconds, and requests that are sent together may pass each other.
@@ -43,6 +46,12 @@ pub struct Alike {
     /// All that have this date were writes that their gateways refused at once.
     #[serde(default)]
     pub is_poll: bool,
+    /// Of the last such request to be decided.
+    #[serde(default)]
+    pub signature: Option<[u8; 32]>,
+    /// If one request was both signed last and decided last, and may make more edits.
+    #[serde(default)]
+    pub request: Option<RequestId>,
 }
 
 impl Alike {
@@ -63,7 +72,10 @@ impl Alike {
     /// What is to be noted once this one has been decided.
     pub fn after(self, last: Option<Alike>) -> Alike {
         let latest = last.filter(|last| last.signed >= self.signed).unwrap_or(self);
-        Alike { left: self.left, is_poll: self.is_poll && latest.is_poll, ..latest }
+        let is_alone = last.is_none_or(|it| it.signed < self.signed || it.request == self.request);
+        let (is_poll, request) =
+            (self.is_poll && latest.is_poll, self.request.filter(|_| is_alone));
+        Alike { left: self.left, signature: self.signature, is_poll, request, ..latest }
     }
 }
 
@@ -207,6 +219,8 @@ mod tests {
             left,
             old_signature: Some([signature; 32]),
             is_poll: false,
+            signature: None,
+            request: None,
         };
         for (signed, is_late) in [(9, true), (10, true), (11, false)] {
             let prompt = Alike { old_signature: None, ..old(10, 2, DRAFT) };
@@ -224,6 +238,8 @@ mod tests {
             left,
             old_signature: None,
             is_poll: false,
+            signature: None,
+            request: None,
         };
         let retry = of(10, [50; 3], DRAFT);
         for (signed, came, is_late) in [

@@ -233,7 +233,12 @@ pub async fn name_blob(
         }
         (given, latest) => given.map(|it| latest.min(CommitNumber(it))),
     };
+    // A rebuild forgets that a put has found the key's bytes saved, which may have been since.
+    let history = &client.view()?.fleet.history;
+    let may_be_older = began_in.is_some_and(|it| it.0 > 0 && history.was_recovered_after(it))
+        && write.current(client).await?.is_some_and(|(it, _)| it.blob != write.new.id);
     let outcome = match parts {
+        _ if may_be_older => Err(Denied(CatalogError::Superseded)),
         Some(parts) => {
             // For zero the ledger takes the upload's.
             write.start.began_in = began_in.unwrap_or_default();

@@ -63,8 +63,12 @@ impl Txn {
 
     /// Whether it was last made after this time of the ledger's.
     pub async fn was_noted_after(&mut self, note: Note, time: Duration) -> Result<bool> {
+        Ok(self.noted_at(note).await? > Some(time))
+    }
+
+    pub async fn noted_at(&mut self, note: Note) -> Result<Option<Duration>> {
         let rows = self.db.read(Prefetch::note(note)).await?;
-        Ok(rows.iter().any(|&(_, ms)| Duration::from_millis(ms as u64) > time))
+        Ok(rows.first().map(|&(_, ms)| Duration::from_millis(ms as u64)))
     }
 
     /// It is kept for as long as an answer is.

@@ -21,7 +21,7 @@ use tokio::time::{Instant, sleep, timeout};
 use crate::{
     failure::{Failure, later, may_pass, retry_after, usage},
     progress::{PROBE_EVERY, PROBE_WITHIN, Progress},
-    retry::RetryDeadline,
+    retry::{FirstStamp, RetryDeadline},
     text,
 };
 
@@ -93,6 +93,7 @@ impl Api {
             progress: Progress::default(),
             last_stamp: Arc::default(),
             as_of: None,
+            first_stamp: Arc::default(),
         };
         Ok(Api {
             gateways: urls.iter().map(gateway).collect(),
@@ -141,9 +142,9 @@ impl Api {
     /// Does the work on one gateway after another, for as long as it fails in a way that may pass.
     pub async fn attempt<T>(&self, mut work: impl AsyncFnMut(&Gateway) -> Result<T>) -> Result<T> {
         let mut retry_deadline = RetryDeadline::new(self.time_limit);
-        let mut pause = Duration::from_millis(100);
+        let (mut pause, first_stamp) = (Duration::from_millis(100), Arc::default());
         loop {
-            let error = match self.round(&mut work, &mut retry_deadline).await {
+            let error = match self.round(&mut work, &mut retry_deadline, &first_stamp).await {
                 Ok(done) => return Ok(done),
                 Err(error) => error,
             };
@@ -160,14 +161,17 @@ impl Api {
         &self,
         work: &mut impl AsyncFnMut(&Gateway) -> Result<T>,
         retry_deadline: &mut RetryDeadline,
+        first_stamp: &Arc<FirstStamp>,
     ) -> Result<T> {
         let mut untried: Vec<_> = self.gateways.iter().collect();
         let mut refusal = None;
         while !untried.is_empty() {
             let gateway = match self.choose(&untried).await {
-                Ok(gateway) => {
-                    &Gateway { progress: gateway.progress.for_new_work(), ..gateway.clone() }
-                }
+                Ok(gateway) => &Gateway {
+                    progress: gateway.progress.for_new_work(),
+                    first_stamp: first_stamp.clone(),
+                    ..gateway.clone()
+                },
                 Err(silence) => return Err(refusal.unwrap_or(silence)),
             };
             let outcome = tokio::select! {
@@ -249,6 +253,8 @@ pub struct Gateway {
     last_stamp: Arc<tokio::sync::Mutex<LastStamp>>,
     /// The stamp of all its edits, if they don't each get their own.
     as_of: Option<Since>,
+    /// Of the one piece of work that this was handed to.
+    first_stamp: Arc<FirstStamp>,
 }
 
 #[derive(Default)]
@@ -273,15 +279,20 @@ impl Gateway {
         let request = request?;
         let is_edit = !request.method().is_safe() && !is_part(request.url());
         let mut request = RequestBuilder::from_parts(http, request);
+        let mut is_too_late = false;
         if is_edit {
             let stamp = if let Some(as_of) = self.as_of { as_of } else { self.stamp().await? };
-            request = request.header(Since::HEADER, stamp.since.to_string());
+            let since = self.first_stamp.or(stamp.since);
+            is_too_late = since != stamp.since;
+            request = request.header(Since::HEADER, since.to_string());
         }
         success(exchange(request).await?).await.map_err(|error| {
             let why = error.to_string();
             let is_overtaken = why.contains(&CatalogError::Overtaken.to_string());
             if is_overtaken && self.as_of.is_some() {
                 Failure::Overtaken(why).into()
+            } else if is_overtaken && is_too_late {
+                anyhow!(FirstStamp::TOO_LATE)
             } else {
                 error
             }

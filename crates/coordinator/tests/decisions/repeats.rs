@@ -24,6 +24,7 @@ on_both_databases!(
     a_try_that_is_slow_to_come_follows_no_other_tokens_edit_of_its_date,
     a_step_of_the_date_makes_no_try_late_while_the_ledgers_clock_has_run,
     nor_does_one_that_has_then_waited_for_the_ledger,
+    a_call_that_only_the_cluster_has_delayed_gets_a_version_of_its_own,
     a_command_that_was_refused_stays_refused,
     a_revoked_token_gets_its_old_answers_and_changes_nothing_more,
     a_revoked_token_starts_no_change,
@@ -268,6 +269,25 @@ async fn nor_does_one_that_has_then_waited_for_the_ledger(db: &Scratch) {
         }
         assert_eq!(a.ask(&edit).await.err(), (nth == 2).then_some(CatalogError::Overtaken));
     }
+}
+
+async fn a_call_that_only_the_cluster_has_delayed_gets_a_version_of_its_own(db: &Scratch) {
+    let ([a, _], seconds) = (cluster(db, NEVER).await, std::time::Duration::from_secs);
+    let date = host::now();
+    let bucket = Bucket { name: "reels".into(), created: date };
+    a.ask(&begin(&a, CreateLockedBucket(bucket)).await).await.unwrap();
+    let mut markers = vec![];
+    for (signature, taken, worked_for) in [(1, 0, 0), (2, 4, 4), (3, 4, 0)] {
+        let (signature, taken, age) = (Some([signature; 32]), seconds(taken), seconds(0));
+        let signed = Some(Signed { date, taken, signature, age, came: Some(date) });
+        let delete = DeleteObjects::of("reels".into(), vec![("cut".into(), Expect::Anything)]);
+        let mut edit = begin(&a, delete).await;
+        let order = Some(Order { signed, worked_for: seconds(worked_for), ..Order::since(edit.0) });
+        edit.2 = Some(Requester { request: None, token: None, order });
+        markers.push(a.ask(&edit).await.map(|it| it[0].unwrap().marker.unwrap()));
+    }
+    assert_ne!(markers[0].unwrap(), markers[1].unwrap());
+    assert_eq!(markers[2], Err(CatalogError::Overtaken));
 }
 
 async fn a_signature_is_as_old_as_its_gateway_says_whatever_the_coordinators_clock(db: &Scratch) {

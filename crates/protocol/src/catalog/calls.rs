@@ -167,6 +167,11 @@ impl IdempotencyKey {
         self.0.ends_with(&history.rebuild_tag())
     }
 
+    /// Whether no rebuild lies between the two.
+    pub fn has_history_of(self, other: IdempotencyKey) -> bool {
+        self.0[14..] == other.0[14..]
+    }
+
     pub fn issued(self) -> Duration {
         let [a, b, c, d, e, f, ..] = self.0;
         // An earlier version's has any number there.

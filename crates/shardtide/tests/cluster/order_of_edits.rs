@@ -41,10 +41,18 @@ fn no_write_is_refused_when_every_node_is_replaced() {
     run_with(Ledger::Sqlite, "--nodes 10 --shards 40 --tolerate 8 --gateways 8", "new_fleet.py");
 }
 
+#[test]
+fn nothing_from_before_a_rebuild_replaces_a_later_master() {
+    run(Ledger::Sqlite, "across_a_rebuild.py");
+}
+
 mod known_bugs {
+    use std::thread;
+
     use testkit::known_bug::expect_failure;
 
     use super::*;
+    use crate::harness::{Blob, eventually, nodes};
 
     fn expect_no_master(bug: &str) {
         let found = run(Ledger::Sqlite, &format!("known_disorder.py {bug}"));
@@ -66,5 +74,32 @@ mod known_bugs {
     #[test]
     fn the_slower_of_two_clocks_with_one_token_can_put_a_file_of_the_same_size() {
         expect_no_master("shared-token");
+    }
+
+    #[test]
+    fn an_upload_in_parts_that_a_later_one_has_passed_becomes_a_version() {
+        expect_no_master("S6");
+    }
+
+    #[test]
+    fn an_upload_that_is_lost_just_before_its_commit_is_not_certified() {
+        choose_the_grid();
+        let cluster = Cluster::up(&format!("{SMALL} --dead-after 10m"));
+        let (blob, all, coordinator) =
+            (Blob::random(1 << 20), nodes(0..4), ["coordinator-0".to_owned()]);
+        cluster.put(&Blob::random(1));
+        let answer = thread::scope(|scope| {
+            cluster.freeze(&coordinator);
+            let upload = scope.spawn(|| cluster.try_put(&blob).unwrap().status());
+            let has_slivers = |name: &String| cluster.gauge(name, "stored_bytes", "") > 200_000;
+            eventually("every node has its slivers", || all.iter().all(has_slivers));
+            all.iter().for_each(|name| cluster.rot(name));
+            cluster.thaw(&coordinator);
+            upload.join().unwrap()
+        });
+        let is_lost = !cluster.get(&blob).bytes().is_ok_and(|it| it == blob.bytes());
+        expect_failure("last-second", "was certified", || {
+            assert!(!(answer.is_success() && is_lost), "a lost blob was certified")
+        });
     }
 }

@@ -4,7 +4,7 @@ import http.client
 import sys
 from urllib.parse import urlsplit
 
-from every_pair import make_bucket, must, s3
+from every_pair import Key, answered, make_bucket, must, s3
 from late_tries import ago, read
 from rig import Signed, sha256
 
@@ -25,4 +25,8 @@ match sys.argv[1]:
     case "shared-token":
         must(s3("PUT", path, "the rushes"))
         s3("PUT", path, "the master")(ago(300))
+    case "S6":
+        key = Key(make_bucket("versioned"))
+        older, newer = key.complete("the master"), must(key.put("a later cut")).headers["x-amz-version-id"]
+        path = f"{key.path}?versionId={answered(older).headers['x-amz-version-id'] or newer}"
 print(read(path))

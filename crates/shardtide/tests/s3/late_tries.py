@@ -1,5 +1,6 @@
 """Tries that come late or twice, in the cases that every_pair.py has no room for."""
 
+import itertools
 import json
 import os
 import re
@@ -35,6 +36,17 @@ def since():
 def read(path):
     answer = answered(s3("GET", path))
     return answer.text if answer.status == 200 else answer.status
+
+
+def with_a_late_try(request):
+    """Gives its answer, and a function that sends it again over 2 s later, with the same signature."""
+    dates = []
+
+    def send_again():
+        time.sleep(3)
+        return request(dates[-1])
+
+    return must(lambda: dates.append(ago(0)) or request(dates[-1])), send_again
 
 
 def adder():
@@ -194,10 +206,20 @@ class Refusals(unittest.TestCase):
 
 class Excused(unittest.TestCase):
     def test_a_late_try_gets_its_retrys_version_and_makes_none(self):
-        key = Key(make_bucket("versioned"))
-        for edit in key.put("new"), key.copy("1"), key.delete(""):
-            version, before = must(edit).headers["x-amz-version-id"], key.state()
-            self.assertEqual((edit(ago(30)).headers["x-amz-version-id"], key.state()), (version, before))
+        bucket = make_bucket("versioned")
+        for edit in Key.put, Key.copy, Key.delete:
+            key = Key(bucket)
+            answer, send_again = with_a_late_try(edit(key, "new"))
+            version, before = answer.headers["x-amz-version-id"], key.state()
+            self.assertEqual((send_again().headers["x-amz-version-id"], key.state()), (version, before))
+
+    def test_one_with_another_signature_gets_no_version_and_makes_none(self):
+        for status, edit in itertools.product(("Enabled", "Suspended"), (Key.put, Key.copy, Key.delete)):
+            key = Key(make_bucket("versioned"))
+            must(edit(key, "new"))
+            must(versioning(key.bucket, status))
+            before = key.state()
+            self.assertEqual((edit(key, "new")(ago(30)).status, key.state()), (503, before))
 
     def test_two_calls_do_not_share_a_version(self):
         key = Key(make_bucket("versioned"))
@@ -216,17 +238,18 @@ class Excused(unittest.TestCase):
     def test_a_late_try_does_not_drop_the_null_version(self):
         key = Key(make_bucket())
         must(versioning(key.bucket, "Enabled"))
-        must(key.put("new"))
+        _, send_again = with_a_late_try(key.put("new"))
         must(versioning(key.bucket, "Suspended"))
-        self.assertEqual((key.put("new")(ago(30)).status, read(f"{key.path}?versionId=null")), (200, OLD.decode()))
+        self.assertEqual((send_again().status, read(f"{key.path}?versionId=null")), (200, OLD.decode()))
 
     def test_it_is_not_confirmed_without_the_lock_that_it_would_get(self):
         key = Key(make_bucket("locked"))
+        _, send_again = with_a_late_try(key.put("new"))
         rule = "<Rule><DefaultRetention><Mode>GOVERNANCE</Mode><Days>1</Days></DefaultRetention></Rule>"
         must(s3("PUT", f"/{key.bucket}?object-lock=", f"<ObjectLockConfiguration><ObjectLockEnabled>Enabled</ObjectLockEnabled>{rule}</ObjectLockConfiguration>"))
-        self.assertEqual(key.put(OLD)(ago(30)).status, 503)
-        must(key.put(OLD))
-        self.assertEqual(key.put(OLD)(ago(30)).status, 200)
+        self.assertEqual(send_again().status, 503)
+        _, send_again = with_a_late_try(key.put("new"))
+        self.assertEqual(send_again().status, 200)
 
     def test_the_sdk_for_php_marks_its_tries_in_its_own_way(self):
         key, call = Key(make_bucket()), uuid.uuid4().hex
@@ -276,6 +299,51 @@ class Saved(unittest.TestCase):
         objects = "".join(f"<Object><Key>{key.key}</Key><VersionId>{it}</VersionId></Object>" for it in versions)
         answer = s3("POST", f"/{key.bucket}?delete=", f"<Delete>{objects}</Delete>")(None, since())
         self.assertEqual((answer.text.count("<Deleted>"), read(key.path)), (101, 404))
+
+    def test_nor_is_one_that_names_a_key_in_each_hundred_unless_another_has_edited_it(self):
+        for is_edited in False, True:
+            key = Key(make_bucket())
+            versions = [("other", "null"), *((key.key, uuid.uuid4().hex) for _ in range(99)), ("other", "null"), (key.key, "null")]
+            objects = "".join(f"<Object><Key>{name}</Key><VersionId>{it}</VersionId></Object>" for name, it in versions)
+            stamp = since()
+            if is_edited:
+                must(key.put("master"))
+            answer = s3("POST", f"/{key.bucket}?delete=", f"<Delete>{objects}</Delete>")(None, stamp)
+            self.assertEqual((answer.text.count("<Deleted>"), read(key.path)), (100, "master") if is_edited else (102, 404))
+
+
+class Tags(unittest.TestCase):
+    def test_no_try_of_a_put_passes_later_tags_or_locks(self):
+        bucket = make_bucket("locked")
+        for edit in Key.tag, Key.hold, Key.retain:
+            key, call = Key(bucket), uuid.uuid4().hex
+            stamp = since()
+            must(edit(key, "keep"))
+            self.assertEqual(key.api_put("")(None, stamp | numbered(call, 3)).status, 503)
+
+    def test_tags_that_change_all_the_time_starve_no_put_or_delete_and_none_is_passed(self):
+        for edit in Key.api_put, Key.api_delete:
+            key = Key(make_bucket())
+            self.assertEqual(self.edit_among_tags(key, edit(key, "")), 0)
+
+    def edit_among_tags(self, key, edit):
+        """How many changes of tags began and ended while the try that succeeded was held up."""
+        tagged, passed, call = [], [], uuid.uuid4().hex
+
+        def tag():
+            began = time.monotonic()
+            if key.tag(uuid.uuid4().hex)().status == 200:
+                tagged.append(began)
+
+        def from_afar():
+            stamp, now = since(), time.monotonic()
+            time.sleep(0.5)
+            passed.append(sum(it > now for it in tagged))
+            return edit(None, stamp | numbered(call, len(passed)))
+
+        with all_the_while(tag, 1):
+            must(from_afar)
+        return passed[-1]
 
 
 class PutTo(unittest.TestCase):
