@@ -80,10 +80,12 @@ impl OpenDestination<'_> {
         modified: Option<SystemTime>,
     ) -> Result<Uploaded> {
         let Upload { api, id, .. } = upload;
-        let object = |mut attributes| {
+        let object = |attributes, etag| {
+            Some((self.bucket, NewObject { key: key.into(), id, attributes, etag, modified: None }))
+        };
+        let dated = |mut attributes| {
             modified.into_iter().for_each(|date| mtime::set(&mut attributes, date));
-            let object = NewObject { key: key.into(), id, attributes, etag: None, modified: None };
-            Some((self.bucket, object))
+            object(attributes, None)
         };
         let began = upload.begin().await?;
         // Attributes are written back only if nothing has been edited since before they were read.
@@ -94,7 +96,7 @@ impl OpenDestination<'_> {
                 Some(found) if found.summary.id == id => found,
                 Some(_) if !self.may_overwrite => bail!(CatalogError::MayNotOverwrite),
                 _ => {
-                    return Upload { object: object(attributes_for(key)), ..upload }
+                    return Upload { object: dated(attributes_for(key)), ..upload }
                         .save_begun(began)
                         .await;
                 }
@@ -106,10 +108,12 @@ impl OpenDestination<'_> {
                     return Ok(Uploaded { certificate: known, was_sent: false });
                 }
             } else if let Some(api) = &as_of {
-                match (Upload { api, object: object(same.attributes), ..upload.clone() })
-                    .save_given(known, began)
-                    .await
-                {
+                let object = match self.may_overwrite {
+                    true => dated(same.attributes),
+                    // Such a token can restore lost bytes only by putting the very value that the key has.
+                    false => object(same.attributes, Some(same.summary.etag)),
+                };
+                match (Upload { api, object, ..upload.clone() }).save_given(known, began).await {
                     Err(error) if is_overtaken(&error) => {}
                     outcome => return outcome,
                 }
