@@ -1,6 +1,6 @@
 # audit-3: `undelete`, run again, exits with 0 for an edit that no node has
 
-**Open. Found by** an independent check of recorded histories, on 6417779f. a807bacb has it too.
+**Fixed. Found by** an independent check of recorded histories, on 6417779f. a807bacb has it too.
 
 **How it shows.** So many nodes fail their writes, or are full, that they can't store an edit. `undelete` exits with 75, though the ledger has committed it. Run again, as the manual says, it prints "There is nothing to bring back" and exits with 0, and the master can be read.
 If the ledger is then lost or restored before the nodes can write again, the rebuild reports no missing edit, and the key is deleted again. So is a bucket that had been brought back.
@@ -12,6 +12,8 @@ It takes a fault far beyond f, and then the loss of the ledger. Nine other kinds
 
 **Cause.** With an empty plan, `Command::run` (`shardtide/src/undelete.rs`) exits with 0 on the strength of a listing. Since [commit-7](commit-7.md) a listing has the nodes store what it shows, but `ask_with_marks` (`client/src/ask.rs`) answers all the same if they can't, so that reads go on.
 
-**Suggested fix.** Have the list of hidden versions fail, or say so, if `confirm_every_edit` has failed: no undelete can be confirmed then anyway. By reading, `mirror` takes the copy's listing for proof in the same way.
+**Fix.** A page of hidden versions is given only once the nodes have every edit so far. So is the answer to `PUT /v1/buckets/{bucket}`, with which each round of a mirror begins.
+
+**Cost.** A call to a coordinator for each of those, and a round of marks if an edit is unsaved. While the nodes can't store it, `--dry-run` and the page's deleted files get 503 too.
 
 **Test.** [undelete-run-again-exits-0-for-an-edit-that-no-node-has.py](../../tests/regression/versions/undelete-run-again-exits-0-for-an-edit-that-no-node-has.py).

@@ -76,6 +76,7 @@ pub async fn make_bucket(
 ) -> Answer<BucketDetails> {
     let gateway = adder.for_bucket(&bucket)?;
     resumable::check_durable(&gateway.client).await?;
+    gateway.client.confirm_every_edit().await?;
     let mut found = match details(gateway, &bucket).await {
         Err(client::Error::Denied(CatalogError::NoSuchBucket)) => {
             let create =

@@ -9,7 +9,7 @@ use axum::{
 use futures::future::try_join_all;
 use percent_encoding::percent_decode;
 use protocol::{
-    VersionId,
+    Cause, VersionId,
     catalog::{
         CatalogError, ChangeVersion, DeleteObjects, Expect, FoundVersion, GetVersion, KeyToDelete,
         ListVersions, Name, Version, VersionChange, VersionName, Versioning, Walk,
@@ -29,6 +29,9 @@ use crate::{
 
 /// Each takes a lookup, and may have 20 KB of attributes.
 const VERSIONS_IN_A_PAGE: usize = 16;
+
+/// Each further one takes another removal, at just the wrong moment.
+const MOST_LISTINGS: usize = 5;
 
 #[derive(Deserialize, IntoParams)]
 #[into_params(parameter_in = Query)]
@@ -96,6 +99,23 @@ pub async fn list_versions(
         Ok(_) | Err(client::Error::Denied(CatalogError::DeleteMarker(_))) => {}
         Err(why) => return Err(why.into()),
     }
+    for _ in 0..MOST_LISTINGS {
+        if let Some(page) = page_of_versions(gateway, &name, after).await? {
+            return Ok(Json(page));
+        }
+    }
+    Err(client::Error::unavailable(Cause::Other, "the key's newest version keeps being removed")
+        .into())
+}
+
+/// `None` if the newest has gone between the listing and its lookup. Without it, the page would show a
+/// value that the key may never have gone back to.
+async fn page_of_versions(
+    gateway: &Gateway,
+    name: &Name,
+    after: Option<VersionId>,
+) -> client::Result<Option<VersionPage>> {
+    let Name { bucket, key } = name.clone();
     let walk = Walk {
         bucket,
         prefix: key.clone(),
@@ -107,25 +127,37 @@ pub async fn list_versions(
     let has_more = page.truncated && page.entries.last().is_some_and(|(last, _)| *last == key);
     let own = page.entries.into_iter().filter(|(listed, _)| *listed == key);
     let own = Vec::from_iter(own.filter_map(|(_, it)| Some(it?.version)));
-    let found = try_join_all(own.iter().map(|it| look_up(gateway, &name, it))).await?;
+    // A suspended key may be overwritten all the time, and any later null version is its newest too.
+    let newest = own.first().filter(|_| after.is_none()).map(Version::id);
+    let wanted =
+        |it: &Version| if Some(it.id()) == newest { it.name() } else { VersionName::Id(it.id()) };
+    let found = try_join_all(own.iter().map(|it| look_up(gateway, name, wanted(it)))).await?;
     let next = own.last().filter(|_| has_more).map(Version::id);
-    Ok(Json(VersionPage { versions: found.into_iter().flatten().collect(), next }))
+    let is_whole = newest.is_none() || found[0].is_some();
+    Ok(is_whole.then(|| VersionPage { versions: found.into_iter().flatten().collect(), next }))
 }
 
 /// `None` if it has been removed since it was listed.
 async fn look_up(
     gateway: &Gateway,
     name: &Name,
-    listed: &Version,
+    wanted: VersionName,
 ) -> client::Result<Option<KeyVersion>> {
-    let (version, is_null) = (listed.id(), listed.is_null());
-    let get = GetVersion(name.clone(), Some(VersionName::Id(version)));
-    let object = match gateway.client.ask(&get).await {
+    let found = match gateway.client.ask(&GetVersion(name.clone(), Some(wanted))).await {
         Err(client::Error::Denied(CatalogError::NoSuchVersion)) => return Ok(None),
-        Err(client::Error::Denied(CatalogError::DeleteMarker(_))) => None,
-        found => Some(details(gateway, name.key.clone(), found?.as_asked(&get)).await?),
+        Err(client::Error::Denied(CatalogError::DeleteMarker(it))) => {
+            return Ok(Some(KeyVersion { version: it.id, is_null: it.is_null, object: None }));
+        }
+        found => found?,
     };
-    Ok(Some(KeyVersion { version, is_null, object }))
+    let (version, is_null) =
+        (found.object.version(), found.object.version_name() == VersionName::Null);
+    let found = found.as_asked(&GetVersion(name.clone(), Some(VersionName::Id(version))));
+    Ok(Some(KeyVersion {
+        version,
+        is_null,
+        object: Some(details(gateway, name.key.clone(), found).await?),
+    }))
 }
 
 /// Replace an object's tags

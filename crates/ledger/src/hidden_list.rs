@@ -67,7 +67,8 @@ async fn hidden(
     list: ListHidden,
 ) -> Result<Option<HiddenPage>> {
     let ListHidden { bucket, prefix, after } = list;
-    let oldest_ms = now.saturating_sub(Keeping::read(db).await?.grace(now)).as_millis() as i64;
+    let grace = Keeping::read(db).await?.grace(now);
+    let oldest_ms = now.saturating_sub(grace).as_millis() as i64;
     let select = query_as(
         "SELECT (SELECT body FROM buckets WHERE name = $1),
                 (SELECT removal FROM deleted_buckets WHERE name = $1 AND hidden_ms >= $2),
@@ -93,6 +94,10 @@ async fn hidden(
         has_more_for_admins,
         next,
         bucket_deleted_after,
+        reach_seconds: host::now()
+            .duration_since(created)
+            .is_ok_and(|age| age > grace)
+            .then_some(grace.as_secs()),
     };
     if prefix.contains('\0') {
         return Ok(Some(page));

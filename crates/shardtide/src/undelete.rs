@@ -10,8 +10,8 @@ use anyhow::{Result, anyhow, bail};
 use futures::{StreamExt, stream};
 use protocol::{
     catalog::{
-        Action, Alternative, Candidate, Choice, DeleteObjects, HiddenVersion, Purges, Reason,
-        Restoration, Restored, Selection, Step,
+        Action, Alternative, Candidate, Choice, DeleteObjects, HiddenPage, HiddenVersion, Purges,
+        Reason, Restoration, Restored, Selection, Step,
     },
     fixity::Date,
 };
@@ -77,6 +77,20 @@ impl Since {
     fn parse(text: &str) -> Result<Since, String> {
         let date = humantime::parse_rfc3339(text).map(|it| Since::Date(it.into()));
         date.or_else(|_| protocol::parse_duration(text).map(Since::Ago))
+    }
+
+    /// Or a key would get a later value than it had then.
+    fn within_reach_of(self, page: &HiddenPage) -> Result<Date> {
+        let since = self.as_of(page.now);
+        if let Some(reach) = page.reach_seconds
+            && since < Since::Ago(Duration::from_secs(reach)).as_of(page.now)
+        {
+            bail!(
+                "the grace period of what was done at {since} is over, so nothing was changed; give at most \
+                 --since {reach}s. With versioning, copy an older version onto its key"
+            );
+        }
+        Ok(since)
     }
 
     fn as_of(self, now: Date) -> Date {
@@ -244,7 +258,9 @@ impl Filter {
         let deleted = loop {
             let page = bucket.hidden(api, prefix, after).await?;
             // By the cluster's clock, since this machine's may be wrong.
-            selection.since = selection.since.or(self.since.map(|it| it.as_of(page.now)));
+            if let Some(since) = self.since.filter(|_| selection.since.is_none()) {
+                selection.since = Some(since.within_reach_of(&page)?);
+            }
             for version in page.versions {
                 if mem::replace(&mut last_key, version.key.clone()) != version.key {
                     chosen.extend(mem::take(&mut choice).made());

@@ -135,6 +135,11 @@ impl KeyRun<'_> {
             planned_from = versions;
             // Whatever has happened since a whole plan was carried out has an event to come.
             if !plan.steps.is_empty() && !is_carried_out {
+                if self.may_lack_newest(&original, &copy).await? {
+                    self.conflicts += 1;
+                    ensure!(self.conflicts < MOST_CONFLICTS, later("the key keeps being edited"));
+                    continue;
+                }
                 if self.must_stay_shown(&original, &copy, &plan.steps).await? {
                     return Ok(());
                 }
@@ -170,6 +175,20 @@ impl KeyRun<'_> {
                 return self.find_what_has_moved_on(&copy).await;
             }
         }
+    }
+
+    /// Release 0.2.0 leaves out a version that is replaced while it is listed, and its successor too. So a key
+    /// that seems to have gone back is looked at once more.
+    async fn may_lack_newest(&self, original: &[KeyVersion], copy: &[KeyVersion]) -> Result<bool> {
+        let is_old =
+            |it: &KeyVersion| !it.is_null && copy.iter().any(|other| id_of(other) == id_of(it));
+        if self.copier.buckets.original.versioning == VersioningStatus::Off
+            || !original.last().is_none_or(is_old)
+        {
+            return Ok(false);
+        }
+        let current = self.sites.bucket.object(&self.sites.from, &self.job.key).await?;
+        Ok(current.map(|it| it.summary.version) > original.last().map(|it| it.version))
     }
 
     /// Asks for more of either site's history if the plan depends on that.

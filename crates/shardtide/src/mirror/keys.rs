@@ -20,13 +20,25 @@ const MOST_PASSES: usize = 6;
 
 pub type Keys = BTreeMap<String, History>;
 
-/// Gives back those that are not in step, and notes why. Fails only if a site is out.
+/// Keys that wait for good would otherwise pile up, and be tried in every round.
+const MOST_DEFERRED: usize = 2000;
+
+/// Those that are not in step.
+pub struct Left {
+    /// The reasons have been noted.
+    pub failed: Keys,
+    /// They wait for keys that a later page may have, as in a long chain of renames.
+    pub deferred: Keys,
+}
+
+/// Fails only if a site is out.
 pub async fn bring_in_step(
     copier: &Copier<'_>,
     sites: &Sites<'_>,
     keys: Keys,
+    has_more_pages: bool,
     failures: &mut Failures,
-) -> Result<Keys> {
+) -> Result<Left> {
     let mut passes =
         Passes { copier, sites, failures, waiting: BTreeMap::new(), failed: Keys::new() };
     passes.run(keys.into_iter().map(|(key, history)| KeyJob::new(key, history)).collect()).await?;
@@ -34,11 +46,15 @@ pub async fn bring_in_step(
         passes.run_awaited().await?;
         passes.run_waiting().await?;
     }
+    if has_more_pages && passes.waiting.len() <= MOST_DEFERRED {
+        let deferred = passes.waiting.into_iter().map(|(key, job)| (key, job.history)).collect();
+        return Ok(Left { failed: passes.failed, deferred });
+    }
     for job in mem::take(&mut passes.waiting).into_values() {
         let awaited = sites.bucket.url(job.awaited.first().unwrap_or(&job.key));
         passes.fail(job, later(format!("it waits until {awaited} has been copied")));
     }
-    Ok(passes.failed)
+    Ok(Left { failed: passes.failed, deferred: Keys::new() })
 }
 
 struct Passes<'a> {

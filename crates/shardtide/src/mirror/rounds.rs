@@ -2,7 +2,6 @@
 
 use std::{
     collections::BTreeMap,
-    mem,
     path::{Path, PathBuf},
     time::Duration,
 };
@@ -20,7 +19,7 @@ use super::{
     checkpoint::{self, Checkpoint},
     history::History,
     key::Copier,
-    keys::{Keys, bring_in_step},
+    keys::{Keys, Left, bring_in_step},
     last_name::spare_folder,
     meters::{Meters, uptime},
     rebuilt::Rebuild,
@@ -53,6 +52,8 @@ pub struct Place {
     checkpoint: Checkpoint,
     rebuild: Option<Rebuild>,
     later_removals: Mutex<LaterRemovals>,
+    /// Those of the checkpoint's failed keys that only wait for the next round.
+    deferred: Vec<String>,
     retry_at: Instant,
     /// The copy's objects after this are the next to be searched for lost ones, which leave no event.
     searched_to: String,
@@ -88,10 +89,11 @@ impl Mirror<'_> {
         };
 
         let mut round = Round { keys: Keys::new(), next: place.checkpoint.clone() };
+        place.deferred.iter().for_each(|key| _ = round.examine(key));
         let has_room = round.next.failed.len() < MOST_FAILED;
         let (is_retry, mut has_more) = (place.retry_at <= Instant::now(), false);
         if is_retry {
-            round.keys = mem::take(&mut round.next.failed);
+            round.keys.append(&mut round.next.failed);
         }
         let of_copy = bucket.events(to, prefix, Some(round.next.copys_cursor), None).await?;
         let (copys_clock, mut searched_to) = ((of_copy.now, Instant::now()), None);
@@ -142,7 +144,12 @@ impl Mirror<'_> {
             output,
         };
         let Round { keys, mut next } = round;
-        let failed = bring_in_step(&copier, sites, keys, failures).await?;
+        let Left { failed, deferred } =
+            bring_in_step(&copier, sites, keys, has_more, failures).await?;
+        place.deferred = deferred.keys().cloned().collect();
+        deferred
+            .into_iter()
+            .for_each(|(key, history)| _ = next.failed.entry(key).or_insert(history));
         if self.follow {
             failed
                 .into_iter()
@@ -225,6 +232,7 @@ impl Mirror<'_> {
             checkpoint,
             rebuild,
             later_removals: Mutex::default(),
+            deferred: vec![],
             retry_at: Instant::now(),
             searched_to,
         })

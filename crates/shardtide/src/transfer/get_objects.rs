@@ -143,14 +143,25 @@ pub async fn get_folder(
     }
 
     let (mut replaced, mut departed) = (BTreeSet::new(), departed.take());
+    let mut overwritten = BTreeSet::new();
     for file in written.read()? {
         let (file, snapshot): (Input, Option<Snapshot>) = file?;
-        snapshot.inspect(|it| _ = departed.remove(&it.id));
         // It has been fetched twice if another object has moved to its key.
-        match snapshot.is_some_and(|it| !it.is_still_at(&file)) {
-            true => replaced.insert(file),
-            false => replaced.remove(&file),
+        match snapshot.filter(|it| !it.is_still_at(&file)) {
+            Some(gone) => {
+                departed.insert(gone.id);
+                overwritten.insert((file.clone(), gone.id));
+                replaced.insert(file)
+            }
+            None => replaced.remove(&file),
         };
+    }
+    for file in written.read()? {
+        if let (file, Some(Snapshot { id, .. })) = file?
+            && !overwritten.contains(&(file, id))
+        {
+            departed.remove(&id);
+        }
     }
     for id in departed {
         failures.note(check_has_not_moved(api, &bucket, &prefix, id).await);

@@ -31,6 +31,11 @@ fn a_call_that_comes_late_undoes_nothing() {
 }
 
 #[test]
+fn a_busy_original_misleads_no_run() {
+    python("mirror_cases.py", "Busy");
+}
+
+#[test]
 fn in_step_is_true() {
     python("mirror_cases.py", "InStep");
 }

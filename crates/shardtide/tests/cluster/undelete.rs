@@ -61,6 +61,7 @@ s3.delete_object(Bucket='trailers', Key='master')";
     boto3(&cluster, rename);
     cluster.run("retention --grace 0s").ok();
     cluster.run("undelete s3://reels --yes").fails(3, "no such bucket");
+    cluster.run("undelete s3://trailers --since 1h --yes").fails(1, "give at most --since");
     eventually("the others' bytes go", || cluster.status().blobs == 1);
     // The rows have gone too, and are not only out of sight.
     eventually("the versions are forgotten", || {

@@ -4,6 +4,8 @@ import json
 import subprocess
 import time
 import unittest
+import urllib.request
+from concurrent.futures import ThreadPoolExecutor
 
 from mirror_rig import COPY, ORIGINAL, SECOND, Sites
 from relay import Held, relay
@@ -109,6 +111,48 @@ class Deletions(Sites):
             ORIGINAL.delete_object(**self.at(key), VersionId="null")
             self.eventually(lambda: self.values(COPY), {})
             self.set_versioning(ORIGINAL, status="Suspended")
+
+
+class Busy(Sites):
+    def test_a_key_that_keeps_being_overwritten_is_never_listed_without_its_value(self):
+        def count(_):
+            request = urllib.request.Request(f"{CLUSTER['gateways'][0]}/v1/buckets/{self.bucket}/versions?key=cut")
+            request.add_header("authorization", f"Bearer {CLUSTER['token']}")
+            with urllib.request.urlopen(request) as answer:
+                return len(json.load(answer)["versions"])
+
+        self.set_versioning(ORIGINAL, status="Suspended")
+        self.put("cut", b"")
+        counts = ThreadPoolExecutor().submit(set, ThreadPoolExecutor(4).map(count, range(200)))
+        while not counts.done():
+            self.put("cut", b"")
+        self.assertEqual(counts.result(), {1})
+
+    def test_nor_is_the_last_release_believed_if_it_lists_one_so(self):
+        torn = [(200, [("content-type", "application/json")], b'{"versions": [], "next": null}')]
+        self.set_versioning(ORIGINAL, status="Suspended")
+        self.put("cut", b"draft")
+        self.mirror()
+        self.put("cut", b"master")
+        way = relay(CLUSTER, lambda _, path, __, forward: torn.pop() if torn and "/versions" in path else forward())
+        self.mirror("--delete", "--endpoint", way)
+        self.assertEqual(self.values(COPY), {"cut": b"master"})
+
+    def test_frames_are_renumbered_across_the_end_of_a_page(self):
+        def gate(_, path, __, forward):
+            code, headers, body = forward()
+            page = json.loads(body) if "/events" in path or "/keys" in path else {}
+            if page.get("events"):
+                body = json.dumps(page | {"events": []}).encode()
+            if "keys" in page and path.endswith("after="):
+                body = json.dumps({"keys": ["00"], "next": "00"}).encode()
+            return code, [it for it in headers if not page or it[0] != "content-length"], body
+
+        for frames in range(1, 10), range(10):
+            for number, frame in enumerate(frames):
+                self.put(f"{number:02}", f"frame {frame}".encode())
+            self.mirror("--endpoint", relay(CLUSTER, gate))
+        self.assertEqual(self.values(COPY), self.values(ORIGINAL))
 
 
 class LateCalls(Sites):
