@@ -120,4 +120,4 @@ Without a clock the ledger can't tell an edit that is a moment late from one tha
 
 Neither was built.
 
-**What is left,** by reading. A gateway that no node has answered for 11 s dates its own requests by the stamps alone. [pause-vote](pause-vote.md) has what came after.
+[short-pauses](bugs/short-pauses.md) was left then, and [pause-vote](pause-vote.md) has what came after.

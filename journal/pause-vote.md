@@ -16,4 +16,4 @@ The voters were first chosen among the mark replicas. A switch could then replac
 
 None of those was built or timed. Short pauses now add up too: a node's offset may gain only a tenth of the time that passes.
 
-**What is left,** by reading. A gateway that too few machines have answered for 11 s goes by the stamps alone. A pause before a gateway's very first check isn't noticed. With three machines, steps of two within a second are a tie.
+**What is left,** by reading. While too few machines answer, holds and operators' commands go by the stamps alone. A pause before a gateway's very first check isn't noticed. With three machines, steps of two within a second are a tie.

@@ -14,4 +14,4 @@
 
 **An independent review.** The changed script is as strict about this bug: on 0.2.0 it fails at the second step, by both of its checks (25 unready answers, 26 refused overwrites). It is less strict as a whole, since its new workload avoids a refusal that is real. With one size, the fixed program refused a key's only writer after the fifth step, in both of two runs (4 times, and once with quicker steps). It reported no pause, and the one message that was read was that of a late try, which fits late-1. Five nodes that were fast from the start caused no refusal in 10 s, so that cause is likely but not shown. The change is acceptable only if the case with one size is kept too, as an open bug.
 
-**Left.** That case is open as record-2b: `scripts/repros record-2b`.
+That case is [record-2b](record-2b.md).

@@ -410,6 +410,27 @@ async fn a_completion_may_outlast_the_notes_only_by_work(db: &Scratch) {
 }
 
 /// Its gateway was paused between two attempts.
+async fn rebuild(db: &Scratch) {
+    let mut remains = Remains::open(&db.url()).await.unwrap();
+    let mut fleet = remains.fleet.clone().unwrap();
+    let commit_number = CommitNumber((remains.commit_number.0 + 1) | 1);
+    fleet.history = History::recovered(commit_number, vec![]);
+    remains.take_over(fleet.clone(), commit_number, &()).await.unwrap();
+    remains.clear(0, &()).await.unwrap();
+    remains.finish(|_| fleet, None, None).await.unwrap();
+}
+
+/// Of a signed edit. Its ages are by the latest date, by most machines, and by the rebuild's clock.
+async fn refusal(desk: &Desk, ages: [u64; 3]) -> Option<CatalogError> {
+    let [age, by_most, by_rebuild] = ages.map(std::time::Duration::from_secs);
+    let (date, taken) = (host::now() - by_rebuild, Default::default());
+    let signed = Some(Signed { date, taken, signature: None, age, came: Some(date + by_most) });
+    let mut edit = begin(desk, ChangeSetting { setting: Setting::RepairRate(Some(8)) }).await;
+    let order = Some(Order { signed, ..Order::since(edit.0) });
+    edit.2 = Some(Requester { request: None, token: None, order });
+    desk.ask(&edit).await.err()
+}
+
 async fn a_copy_that_comes_after_a_rebuild_is_refused(db: &Scratch) {
     let set_rate =
         |key| Idempotent(key, ChangeSetting { setting: Setting::RepairRate(Some(7)) }, None);
@@ -418,32 +439,19 @@ async fn a_copy_that_comes_after_a_rebuild_is_refused(db: &Scratch) {
     desk.ask(&command).await.unwrap();
     desk.pause().await;
 
-    let mut remains = Remains::open(&db.url()).await.unwrap();
-    let mut fleet = remains.fleet.clone().unwrap();
-    let commit_number = CommitNumber((remains.commit_number.0 + 1) | 1);
-    fleet.history = History::recovered(commit_number, vec![]);
-    remains.take_over(fleet.clone(), commit_number, &()).await.unwrap();
-    remains.clear(0, &()).await.unwrap();
-    remains.finish(|_| fleet, None, None).await.unwrap();
+    rebuild(db).await;
 
     let desk = Desk::open(db, NEVER).await;
     let again = desk.call(&command).await;
     assert!(matches!(&again, Err(RpcError::Unavailable(why)) if why.contains("late")), "{again:?}");
     desk.ask(&set_rate(desk.ask(&GetStamp { is_exact: false }).await.key)).await.unwrap();
 
-    // Its age by the latest date, by most machines' clocks, and by the clock of the rebuild.
-    let seconds = std::time::Duration::from_secs;
-    for (ages, is_refused) in
-        [([800, 800, 0], true), ([800, 0, 800], true), ([800, 0, 0], false), ([0; 3], false)]
-    {
-        let [age, by_most, by_rebuild] = ages.map(seconds);
-        let (date, taken) = (host::now() - by_rebuild, seconds(0));
-        let signed = Some(Signed { date, taken, signature: None, age, came: Some(date + by_most) });
-        let mut edit = begin(&desk, ChangeSetting { setting: Setting::RepairRate(Some(8)) }).await;
-        let order = Some(Order { signed, ..Order::since(edit.0) });
-        edit.2 = Some(Requester { request: None, token: None, order });
-        assert_eq!(desk.ask(&edit).await.err(), is_refused.then_some(CatalogError::Overtaken));
+    for ages in [[800, 800, 0], [800, 800, 800]] {
+        assert_eq!(refusal(&desk, ages).await, Some(CatalogError::Overtaken));
     }
+    let slow_nodes = refusal(&desk, [800, 0, 800]).await;
+    assert_eq!(slow_nodes, Some(CatalogError::Overtaken));
+    assert_eq!([refusal(&desk, [800, 0, 0]).await, refusal(&desk, [0; 3]).await], [None, None]);
 }
 
 mod known_bugs {
@@ -452,6 +460,15 @@ mod known_bugs {
     use testkit::known_bug::expect_failure;
 
     use super::*;
+
+    #[tokio::test(flavor = "multi_thread", worker_threads = 2)]
+    async fn a_new_write_passes_after_a_rebuild_on_a_fast_machine() {
+        let db = Scratch::sqlite();
+        Desk::open(&db, NEVER).await.pause().await;
+        rebuild(&db).await;
+        let refusal = refusal(&Desk::open(&db, NEVER).await, [800, 0, 800]).await;
+        expect_failure("fourth-3b", "refused", || assert!(refusal.is_none(), "it is refused"));
+    }
 
     /// Whether the last of three edits with one token, which is like the first, undoes the second.
     async fn is_undone(signed: [Signed; 3]) -> bool {
