@@ -472,9 +472,14 @@ fn a_lost_object_passes_for_no_empty_folder_under_another_name() {
     eventually("they are named", || cluster.status().lost_blobs.len() >= 2);
     let sound = Blob::random(1000);
     eventually("uploads work", || cluster.try_put(&sound).is_ok_and(|it| it.status() == 201));
+    let list = each_way("aws s3 ls s3://reels/$way/ 2>&1 || true");
+    eventually("the gateway knows", || {
+        s3(&cluster, &list).matches("have the bytes of").count() == 2
+    });
     let sync = "$crypt --retries 1 --low-level-retries 1 sync :crypt:master copies && exit 1";
     s3(&cluster, &each_way(&format!("{sync}; grep last copies/master")));
     // Other clients can still begin a folder beside it, and this one can elsewhere.
-    let begin = "aws s3 sync copies s3://reels/$way/new; rclone sync copies :s3:reels/new-$way";
+    let begin = "AWS_MAX_ATTEMPTS=20 aws s3 sync copies s3://reels/$way/new
+        rclone sync copies :s3:reels/new-$way";
     s3(&cluster, &each_way(begin));
 }

@@ -203,6 +203,10 @@ fn a_file_that_has_changed_since_it_was_opened_is_neither_downloaded_nor_deleted
     browser.confirm();
     browser.sees("dialog .problem", "This file has changed");
     assert_eq!(sizes(&cluster), "[7]");
+
+    boto3(&cluster, "s3.delete_object(Bucket='reels', Key='cut.edl')");
+    browser.click(".download");
+    browser.sees("dialog .problem", "no longer there");
 }
 
 #[test]

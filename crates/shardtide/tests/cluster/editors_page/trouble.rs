@@ -17,7 +17,8 @@ fn a_lost_file_is_named_and_never_passes_for_saved_or_absent() {
     eventually("it is named", || !cluster.status().lost_blobs.is_empty());
     eventually("the gateway knows", || {
         browser.reload();
-        let shown = || browser.text("#shown").filter(|it| !["", "Loading…"].contains(&&**it));
+        let said = |at| browser.text(at).filter(|it| !["", "Loading…"].contains(&&**it));
+        let shown = || said("#shown").or_else(|| said("#refusal"));
         crate::harness::wait_for("it is listed or not", shown).contains("the bytes of \"master\"")
     });
     browser.choose("#files", &cluster.path("master"));
