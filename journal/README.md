@@ -75,6 +75,7 @@ The open ones are in the [known issues](../docs/known-issues.md). [patches](patc
 - [record-of-edits](record-of-edits.md): names, holds and tokens that outlive the ledger.
 - [patroni](patroni.md): which Patroni keeps the ledger's commits, and each fault of one machine.
 - [date-vote](date-vote.md): how machines vote on the date, and what each use of it does in doubt.
+- [operators-trials](operators-trials.md): those faults again, a rolling upgrade from 0.2.0 and back, and nodes that fail in a rebuild.
 - [pause-vote](pause-vote.md): how machines vote on whether a gateway was paused.
 - [two-ledgers](two-ledgers.md): how a rebuild knows which of two copies of the ledger confirmed an edit.
 - [deletion](deletion.md): deleting blobs that several editors may share.

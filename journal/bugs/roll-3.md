@@ -1,13 +1,13 @@
-# roll-3: a standby goes on waiting for its copy from a lost primary
+# roll-3: a new standby waits for minutes for its copy from a lost primary
 
 Hang. **Found by** an independent test of the operator's tools. It is open.
 
-**How it shows.** An empty machine is copying the ledger when the primary loses its cable and its power. The synchronous standby is promoted. The new machine stays at "creating replica", so no commit has a standby, and every write fails.
+**How it shows.** An empty machine is copying the ledger when the primary loses its cable and its power. The synchronous standby is promoted. The new machine stays at "creating replica", so no commit has a standby, and every write fails. In the one run that waited, that ended by itself after 200 s.
 
-**The promise.** [ledger.md](../../docs/ledger.md#ledger-machines): any two of the three machines will do.
+**The promise.** [ledger.md](../../docs/ledger.md#ledger-machines): losing the primary stalls uploads for about half a minute.
 
-**Cause.** `crates/shardtide/src/machine/ledger/copy-standby.sh` runs `pg_basebackup` with no `connect_timeout`, and with the kernel's keepalive, which begins after two hours. Patroni doesn't end a copy when the leader changes.
+**Cause.** Patroni's keepalives end the first copy within 20 s, before the leader key has lapsed. So the second dials the lost machine too. `crates/shardtide/src/machine/ledger/copy-standby.sh` gives `pg_basebackup` no time limit for connecting, and it stays in `SYN-SENT` until the kernel gives up.
 
-**Suggested fix.** Add `connect_timeout`, `keepalives_idle`, `keepalives_interval`, `keepalives_count` and `tcp_user_timeout` to its connection string. Patroni's `pg_rewind` may need the same, which wasn't tried.
+**Suggested fix.** Set `PGCONNECT_TIMEOUT` there.
 
-**Test.** [The script](../../tests/regression/deploying/a-standby-waits-for-hours-for-its-copy-from-a-lost-primary.py).
+**Test.** [The script](../../tests/regression/deploying/a-new-standby-waits-for-minutes-for-its-copy-from-a-lost-primary.py).
