@@ -28,11 +28,9 @@ impl Coordinator {
             let liveness = this.liveness();
             let status = status(&summary, &liveness, this.progress(&summary, &liveness));
             let usage = space::usage(&summary, &liveness);
-            let is_paused = liveness.are_graces_paused(&summary.view().fleet);
-            (status, summary.view().clone(), usage, summary.now(), liveness, is_paused)
+            (status, summary.view().clone(), usage, summary.now(), liveness)
         };
-        let (mut status, view, usage, now, mut liveness, are_graces_paused) =
-            self.walk_fleet(look).await?;
+        let (mut status, view, usage, now, mut liveness) = self.walk_fleet(look).await?;
         // Another coordinator may just have finished a change, on hearing that a stripe is lost.
         if view.fleet.changes.iter().any(|change| change.finished >= Some(liveness.updated)) {
             liveness = self.read_liveness().await.map_or(liveness, Arc::new);
@@ -60,7 +58,6 @@ impl Coordinator {
             );
         }
         status.warnings.extend(processes::warnings(&status.processes));
-        status.warnings.extend(are_graces_paused.then(|| warnings::GRACES_PAUSED.into()));
         status.warnings.extend(self.gateway_clocks.warning());
         status.warnings.extend(self.ledger_machine_warnings.lock().clone());
         Ok(status)
@@ -157,7 +154,11 @@ fn status(summary: &LedgerSummary, liveness: &Liveness, change: Option<Progress>
         fleet.margin_by(&liveness.evidence, |_| false),
         fleet.nodes_can_fail(Some(&liveness.evidence)),
     );
-    let mut warnings = Vec::from_iter(warnings::margin(fleet, margin_shards, nodes_can_fail));
+    let margin = warnings::margin(fleet, margin_shards, nodes_can_fail);
+    let graces = liveness.are_graces_paused(fleet).then(|| warnings::GRACES_PAUSED.to_owned());
+    // As a rule one follows from the other, and `status` has to fit a screen.
+    let both = margin.into_iter().chain(graces).reduce(|one, other| format!("{one} {other}"));
+    let mut warnings = Vec::from_iter(both);
     warnings.extend(warnings::strangers(fleet, now));
     warnings.extend(warnings::faults(&nodes, liveness.evidence.is_outage()));
     warnings.extend(warnings::late_change(fleet, now).or_else(|| warnings::gave_up(fleet, &nodes)));
