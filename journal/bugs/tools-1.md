@@ -18,6 +18,9 @@ A versioned bucket refuses it too, on purpose. The older bytes would become the 
 
 **What is left.** A single put that began first still wins if it ends last. Refused, the SDK would send the old bytes again as a new request. So does an upload whose client begins it anew with bytes that it has already read.
 
+The completion's final 400 was [built for single puts too](../patches/tools-1.patch), on 68ee83c2. It kept the master. But of 200 puts to one key by eight threads of boto3, 61 then failed, and none did without it (one run each). S3 takes them all, so it was not kept.
+No 200 can do better, for the reason in [S6](S6.md). `a_single_put_that_began_first_replaces_no_later_master` is expected to fail.
+
 **Test.** `OverlappingUploads` in tests/s3/test_order.py, and `scripts/repros tools-1`. The drill's judge allows the refusal only while the name has other bytes, and a put may have begun later.
 
 **Cost.** Up to 9 bytes for each object. A put asks for the ledger's commit number beside its first question, in a transaction, since one coordinator lags another by up to 0.2 s.
