@@ -17,4 +17,4 @@ A command whose every try takes over 3 s can still be kept out by tags that neve
 
 **Test.** `Tags`, in [late_tries.py](../../crates/shardtide/tests/s3/late_tries.py), and [changes-of-a-keys-tags-keep-put-to-out.py](../../tests/regression/retries/changes-of-a-keys-tags-keep-put-to-out.py).
 
-**Cost.** A change of tags or locks reads up to two more notes. It takes up to 4 s longer if it follows such a refusal, also when that client never tries again.
+**Cost.** A change of tags or locks reads up to two more notes. It takes up to 4 s longer if it follows such a refusal, also when that client never tries again. By reading, two taggers that share a token and have both waited can then meet [late-1](late-1.md).
