@@ -3,7 +3,6 @@
 three hours ago, overwrites a master. The clock is set right, and `undelete --since 1h` must undo that.
 CONTROL=1 overwrites it with `put --to`."""
 
-import os
 import subprocess
 import sys
 import time
