@@ -116,6 +116,7 @@ The open ones are in the [known issues](../docs/known-issues.md). [patches](patc
 - [promise-checks](promise-checks.md): each run of that kind of check since 6b9345b, with its commit, seed and result.
 - [promise-check-additions](promise-check-additions.md): failing syncs, cuts during collection and releases, and what they found.
 - [changed-tests](changed-tests.md): whether eight tests that fixes changed were wrong before, and are as strict now.
+- [loosened-tests](loosened-tests.md): a verdict on each test and promise that was loosened, and what restores it.
 - [cost-of-the-fixes](cost-of-the-fixes.md): what the fixes since 6b9345b cost, as measured.
 - [change-figures](change-figures.md): an earlier timing of changes, lone requests, hard disks and the peak beside MinIO, and the bars that they miss.
 - [release-figures](release-figures.md): the timing of 0.2.0 beside b7cba580, Ceph and MinIO, and the bars that it misses.

@@ -1,0 +1,62 @@
+# Tests and promises that were loosened
+
+A fault test may be replaced only if it was wrong, and only by one as strict. These verdicts are a model's, which wrote none of the changes.
+It read them and the code of 61a38547, and **ran nothing**, so no remedy here has been tried. [changed-tests](changed-tests.md) has eight more verdicts.
+
+## Up to 0.2.0
+
+### Not justified, and not yet restored
+
+| commit | what it did | why it is looser | what restores it |
+| --- | --- | --- | --- |
+| 9c0fd6e2 | No simulated flood in a seed that restores its ledger | The judge was wrong: a rebuild [may bring back](bugs/B4.md) a whole upload that was never certified. But the fault was taken out, so floods and rebuilds never meet | Drop `restores == 0` from `has_floods` in `simulator/src/run.rs`. Have `deal_bursts` record each upload's ID. In `ending::tidy`, send `DropHolds` for those that predate a rebuild, as it does for the workload's. Their stripes must then go, as before |
+| 8fe1ca9b | The roll in mid-change restarts two nodes in each change, and only the first change replaces a node | The old test was wrong to await the margin while it held repair at 10 KB/s, so two at a time is right. But the later changes move no data, so most processes are no longer restarted during a handoff | In `roll_during_changes`, have every change replace a node. Start its newcomer with the release that is being rolled to, or the loop gains work as it goes. Assert that each plan has bytes to move |
+| 67d34bf8 | `local up` waits for the nodes' first memos | The test was right: a ledger that is lost in a cluster's first second can't be rebuilt unasked. A real fleet doesn't wait. That is the known issue first-memos, with no test | Certify nothing until holders of n − f shards have a memo, and delete `await_memos`. Until then, add an expected failure to `recovery/tests/rebuild/short_lists.rs`: a certified blob, over f holders with no memo, and a rebuild with no flags |
+| 690567b3 | Deleted [zeroes-2](bugs/zeroes-2.md)'s expected failure | That test demanded one design, and another was built, so it could go. But its successor tests only the probe, and CI runs nothing in which this partition meets a change. What the sample can miss is a known issue again, with no test | Make zeroes-2 `guarded` in `tests/regression/index.tsv`. Add an expected failure to `heal/reach.rs`: a large volume, just over f shards silent, and enough rounds that a sample misses them. change-5b is listed again, with its own expected failure |
+| f5730eed | Moved two known issues into the manual | The 503s in a switchover have since been fixed. `upgrade` still misses a restarted gateway. It is listed again, as upgrade-table, with no test | Record a gateway's first announcement before `/readyz` passes. Assert that `upgrade` lists it at the first 200, with no `eventually` |
+| cf779b55 | Promise 17 gained "in the racks that `epoch plan` names" | A weaker promise, with no fix. It is the known issue racks-full, with no test. `tests/promises.toml` still has the old claim | Let a full fleet's plan use any new node, and take the words out. That can put a rack over f, so the limit may be the better choice. Then give it in `promises.toml` too, with an expected failure beside `nodes_in_half_of_the_racks_get_a_full_fleet_out` |
+| b4dbc1aa | After a pause a request may count as 2 s late, where it was 1 | A weaker promise, though stated in promise 20's conditions. No known issue has it | Find a gateway's pause within 1 s again, without bringing [sixth-6](bugs/sixth-6.md) back, and test that an edit made 1.5 s after a paused request's last byte stands. Otherwise list it, with that test as an expected failure |
+
+### Justified
+
+| commit | what it did | why | what is left |
+| --- | --- | --- | --- |
+| 640ed912 | The simulated operator abandons volumes in which over f shards have lost data | In seed 21000820 a wiped newcomer got shards while another holder was healing. A shard fails when its node loses its data, so two had failed, with f = 1. No blob may be given up, and each is still read back | The excuse is wider than that case. It goes by a past loss and any recent fault, and not by the disks, so a holder that has healed can count. `volumes_beyond_f` should ask `Truth` what each holder lacks |
+| 8c485d68 | It also abandons a volume for garbage whose slivers are all doubted | The refusal must name the stripe, which must be of no watched blob, and unreadable by the simulator's own count | |
+| a84b2c55 | The loss of an upload's beginning comes before its last stripe, or 100 ms before its commit | As made, it fitted a test to a faster path. But the loss is beyond f, and [no server can close that gap](bugs/last-second.md). Both orders are tested, and so is a late quorum | last-second is listed, with an expected failure. To pass the old test again, ask the holders before every commit, and delete the test's `ASKS_AGAIN_AFTER` |
+| 8664702c, 5cabdb3c | The judge allows an overtaken completion's 400, and two tests avoid that race | It is a weaker promise, but [either 200 loses a master](bugs/S6.md). The judge needs a rival with other bytes, and four mutations show that it objects otherwise | S6 is listed, with an expected failure. The judge takes a rival that *ended* after the upload began, though only one that began later may cause the refusal |
+| 367ed0cc | heal-7's script retires its nodes before it fills them | The fill, the change and the verdict are the same | CI doesn't run it |
+| 65a37369 | manual-6's script spoils older edits | The old setup met another refusal first. It still demands the refusal that it is about | CI doesn't run it |
+| b8d1540a | `bench` gives up a silent gateway after 10 s | No server can end a wait on a dead machine's connection. The bar is still 15 s, and `put` was [measured](unattended-fleet.md) at the same 10 s | The trial says nothing of a client that waits longer |
+| a805a6f5, 0f0bab01 | Added two limits to the manual | They changed no test. They are no fixes either, and both are listed, as C5 and B4 | C5's test has no flood, and B4 has no test. `docs/ledger.md` no longer says that a blob stays deleted if the backup has it so |
+
+### Restored
+
+| commit | what it did | now |
+| --- | --- | --- |
+| 41c75739 | Took the ledger out of promise 18 | Promise 18 covers it again, after a handover, and reads wait 10 s. Only the scripts `a-fleet-rolls-from-*` hand a primary over, and `promises.toml` names neither |
+| 5051c3c5 | Expected two seeds to fail | cb7b4c48 fixed the rebuild. `seeds.rs` demands 100 of 100 |
+
+## Since 0.2.0
+
+| change | verdict |
+| --- | --- |
+| 7bdd92df: `scripts/repros` tries a script again if it reached no verdict | **Looser.** That takes in the timeout of 400 s and every uncaught exception, also after the trigger. So a hang or an unexpected answer is run again until it passes. A fixed bug's script should get another try only if it has itself said that it couldn't set up |
+| 9046f9a7: CI leaves failover-3's script out | **Looser.** It is that fix's only test. Make its setup wait for what it needs, and mark it `guarded` again |
+| aa4a34d9: judged tests wait for the simulator | As strict. No limit, load or seed changes, and the simulator was never part of their load. They will meet starved processors less often, and that [is still a bug](bugs/C5.md) |
+| d5292b17: the order of edits on a small cluster | As strict. Every pair remains, and locks are still compared wherever there can be any |
+| The checker's rule A7, in [check-more.patch](patches/check-more.patch) | Stricter. It used to sort markers last before it compared, and now compares the whole order. Its self-test has the opposite case |
+| `test_hosts.py`, `test_posts.py` | As strict, and stricter. Each had demanded the bug: a path for a `Location`, and a second file's bytes dropped in silence |
+| `only_the_change_that_was_previewed_is_started` | Stricter. The rival command now comes after the page's own checks |
+| `a_lost_object_passes_for_no_empty_folder_under_another_name` | Stricter for rclone, which it now runs, in both ways. It no longer asks that any client's listing fail, and the fix goes by `User-Agent` |
+| `Browser::click` moves by WebDriver | The same |
+| `a_copy_that_comes_after_a_rebuild_is_refused` | The old case is still refused. **Weaker** in another: a held-up write [can pass](bugs/fourth-3b.md) if most nodes and the rebuild's machine are all slow |
+| `events_expire_after_400_days_by_both_clocks` shifts every clock | As strict. One clock is now outvoted, and the assertions are the same |
+| `nodes_that_stay_silent_hold_no_edit_back_for_ever` is deleted | It demanded that a pause be overlooked. `nodes_that_have_long_been_silent_hide_no_pause` demands the safer opposite |
+| The tests in `skew.rs` and `s3/src/dates.rs` are deleted | They went with their code. The [vote](date-vote.md) has its own, and `clocks.rs` steps each kind of machine's clock both ways |
+| `histories.rs`: after two removals by ID a key may be left alone | The old model demanded a [wrong guess](bugs/back-1.md). A single key's purge now needs `--since`. **Looser** in that the random histories don't ask that the doubt be reported |
+| The mirror's `from_any_state_one_pass_is_enough` | Narrower, rightly. It excuses only markers under the oldest version, where the copy has that version. To add those would double the versions above them |
+| `late_tries.py`: a late try has its retry's signature | As strict. One with another signature must now get 503, and still change nothing |
+| `versioning.py`: a version that comes back has a later date | Stricter. The assertion that went had let a key's date go back |
+| `test_links.py`: a changed link to create a bucket gets 403, not 409 | Stricter on the product, but that line was the control for the refusals above it |
+| Two rigs pass `--allow-plain-http` | The same. It is their setup |
