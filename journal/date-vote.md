@@ -6,7 +6,7 @@ Events had the coordinator's own date. An independent test made six bugs of that
 ## The vote
 
 A gateway reads every coordinator's clock each second, and every node's with the probes for readiness. For any date, [the machines vote](../crates/client/src/time/date_vote.rs) on whether it has come, and on whether it has yet to pass.
-A side counts as the fewest machines that its addresses allow. It needs more than the other side, and a gateway or a coordinator among them. That gives an earliest and a latest date, which are the same unless:
+A side counts as the fewest machines that its addresses allow, where a name goes by [the IP address that it has led to](bugs/vote-2.md). It needs more than the other side, and a gateway or a coordinator among them. That gives an earliest and a latest date, which are the same unless:
 
 - the gateway and all its coordinators differ from most machines with nodes, or
 - there is a tie, as between two machines.
@@ -52,6 +52,7 @@ A request that finds too few dates, as just after a start, waits for one round o
 By reading:
 
 - In doubt, a client on the wrong machine sides with it, and so do its events and objects. With a second coordinator elsewhere there is no doubt.
+- Another machine whose nodes have several IP addresses has a vote for each. So has a host whose containers have.
 - In doubt, an upload that shows no clock gets the earlier date.
 - A stepped node's vote takes up to 10 s to change. A coordinator goes by its own clock for its first second, and while no gateway runs.
 - With no node up, an operator's token expires by the gateway's and the coordinators' clocks.

@@ -1,13 +1,14 @@
-# vote-2: a machine with two addresses has two votes on the date
+# vote-2, vote-3: machines were told apart by the text of their addresses
 
-**Found by** an independent test of the vote on the date. It is open.
+**Found by** an independent test of the [vote on the date](../date-vote.md).
 
-**How it showed.** Three machines had nodes. The first also had the gateway and the coordinator, and one of its nodes advertised its IP address, where the others gave its name. With its clock wrong, a default of one day locked a file for compliance for 3,650 days, and an expired token deleted a master. `status` blamed the other two machines.
+| ID | how it showed | cause |
+| --- | --- | --- |
+| vote-2 | Of three machines with nodes, one had the gateway and the coordinator too. Its clock locked an object for ten years, and revived a token | One of its nodes gave its IP address and the others its name, so it had two votes, and broke the tie |
+| vote-3 | Of four machines, two had nodes. One of those was fast, so tokens were refused, and so were locks | No name counted as another machine than the gateway's, so three against one was a tie |
 
-**The promise.** No one machine's clock [decides a date](../../docs/operating.md#a-wrong-clock).
+**Fix.** A name goes by the IP address that its connection has reached. All of the gateway's own names and addresses are one machine, and any other address is another. The vote on pauses goes by the same.
 
-**Cause.** `machine_of` in `crates/client/src/time/machines.rs` goes by the text of an address, so the machine counts twice. In `are_most` its gateway then breaks the tie of two against two, and no doubt is left.
+**Test.** `a_machine_is_one_by_whatever_name_or_address`, and `scripts/repros vote-2 vote-3`.
 
-**Suggested fix.** Count all the hosts that `compare_clocks` is given as this machine. `note_own_hosts` now drops the name.
-
-**Test.** [The script](../../tests/regression/clocks/a-machine-with-two-addresses-has-two-votes.py).
+**Cost.** None.

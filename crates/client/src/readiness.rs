@@ -116,12 +116,14 @@ impl Client {
                 // Only a link with a call waiting notices that its peer has fallen silent.
                 let call = GetFitness { cluster: fleet.cluster, node: member.profile.name.clone() };
                 let (answers, clocks) = (self.verdicts.answers.clone(), self.wall_clocks.clone());
+                let address = member.profile.address.clone();
                 host::spawn(async move {
                     let asked = Instant::now();
                     let Some(answer) = Answer::to(peer.call(&call)).await else { return };
                     answers.lock().insert(node, answer);
                     if let Answer::Given(Fitness { date, .. }) = answer {
                         let reading = Reading { date: date.into(), call: asked..Instant::now() };
+                        clocks.lock().machines.note_reached(&address, peer.ip());
                         clocks.lock().note_node(node, reading);
                     }
                 });

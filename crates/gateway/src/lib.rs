@@ -116,9 +116,10 @@ impl Gateway {
         s3_listener: TcpListener,
         stop: CancellationToken,
     ) -> anyhow::Result<()> {
-        let (client, name, hosts) = (self.client.clone(), self.name.clone(), self.hosts.clone());
+        let (client, name) = (self.client.clone(), self.name.clone());
+        client.note_own_hosts(&self.hosts);
         let _client = AbortOnDropHandle::new(host::spawn(async move {
-            tokio::join!(client.run(), client.keep_time(), client.compare_clocks(&name, &hosts))
+            tokio::join!(client.run(), client.keep_time(), client.compare_clocks(&name))
         }));
         let rule = self.plain_http(None, s3::unparsed);
         let s3 = s3::routes(self.client.clone(), self.secrets.clone(), self.s3_domains.clone())

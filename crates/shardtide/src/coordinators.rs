@@ -104,6 +104,7 @@ pub async fn grant_and_try_to_save(
 
 /// With no view this machine's clock has to do, and the command itself will say what is wrong.
 async fn hear_dates(client: &Client) {
+    client.note_own_hosts(&crate::roles::hosts(([0; 4], 0).into()).unwrap_or_default());
     if client.refresh_view().await.is_ok() {
         client.hear_dates().await;
     }

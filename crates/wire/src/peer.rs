@@ -125,6 +125,11 @@ impl Peer {
         self.link.is_down()
     }
 
+    /// Where its address has led, once it has been reached.
+    pub fn ip(&self) -> Option<std::net::IpAddr> {
+        self.link.ip()
+    }
+
     /// How long calls have waited without a byte from it; zero when none wait. A call that was
     /// sent waits until it is answered, even if its caller has lost interest.
     pub fn quiet_for(&self) -> Duration {

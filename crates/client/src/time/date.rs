@@ -22,7 +22,6 @@ use wire::Peer;
 
 use super::{
     date_vote::Outcome,
-    machines::machine_of,
     wall_clocks::{Count, Reading},
 };
 use crate::{Client, Error, Result};
@@ -200,7 +199,8 @@ impl Client {
             if let Some(member) = fleet.members.get(node.index())
                 && calls.len() < ASKED
                 && !self.reading.member(member).is_down()
-                && (machines.insert(machine_of(&member.profile)) || fleet.members.len() <= ASKED)
+                && (machines.insert(self.wall_clocks.lock().machines.of_node(&member.profile))
+                    || fleet.members.len() <= ASKED)
             {
                 calls.push(self.ask_node(fleet, node).boxed());
             }
@@ -219,7 +219,9 @@ impl Client {
     async fn ask_node(&self, fleet: &Fleet, node: NodeId) -> Option<()> {
         let (member, asked) = (fleet.member(node), Instant::now());
         let call = GetFitness { cluster: fleet.cluster, node: member.profile.name.clone() };
-        let date = self.reading.member(member).call(&call).await.ok()?.date.into();
+        let peer = self.reading.member(member);
+        let date = peer.call(&call).await.ok()?.date.into();
+        self.wall_clocks.lock().machines.note_reached(&member.profile.address, peer.ip());
         self.wall_clocks.lock().note_node(node, Reading { date, call: asked..Instant::now() });
         Some(())
     }
@@ -228,14 +230,19 @@ impl Client {
         let asked = Instant::now();
         let date = peer.call(&GetStamp { is_exact: false }).await.ok()?.date;
         let reading = Reading { date, call: asked..Instant::now() };
+        self.wall_clocks.lock().machines.note_reached(address, peer.ip());
         self.wall_clocks.lock().note_coordinator(address, reading.clone());
         Some(reading)
     }
 
-    /// A gateway runs this, with its name and its machine's addresses. The nodes' dates come with the
+    /// Takes this machine's name and addresses, so that it has one vote under them all.
+    pub fn note_own_hosts(&self, hosts: &[String]) {
+        self.wall_clocks.lock().machines.note_own(hosts);
+    }
+
+    /// A gateway runs this, with its name. The nodes' dates come with the
     /// probes for [readiness](crate::readiness).
-    pub async fn compare_clocks(&self, name: &str, hosts: &[String]) {
-        self.wall_clocks.lock().note_own_hosts(hosts);
+    pub async fn compare_clocks(&self, name: &str) {
         loop {
             let each = self.coordinators().each().into_iter().map(|(address, peer)| async move {
                 timeout(ANSWER_WITHIN, self.compare_with(name, &address, &peer)).await
@@ -272,7 +279,7 @@ mod tests {
     fn dates(coordinator: i64, own: i64, nodes: i64) -> Dates {
         let vote = |voter, date| Vote { voter, is_elsewhere: false, ahead: (date - own) * 1000 };
         let mut votes = vec![vote(Voter::Nodes, nodes); 3];
-        votes.push(vote(Voter::Coordinator(""), coordinator));
+        votes.push(vote(Voter::Coordinator(crate::time::machines::Machine::This), coordinator));
         let (outcome, unheard, wrong) = (count(votes), vec![], vec![]);
         let count = Count { own: Reading::own(), outcome, machines: 3, unheard, wrong };
         Dates { own: at(own), count: count.into() }

@@ -6,11 +6,12 @@
 
 use std::collections::BTreeSet;
 
+use super::machines::Machine;
+
 #[derive(Clone, Copy, Debug, PartialEq)]
 pub enum Voter<'a> {
     Own,
-    /// With its host.
-    Coordinator(&'a str),
+    Coordinator(Machine<'a>),
     /// All those of one machine.
     Nodes,
 }
@@ -99,7 +100,8 @@ mod tests {
     /// Nothing shows where this machine and the coordinators are.
     fn dates(own: i64, coordinators: &[i64], nodes: &[i64]) -> [i64; 3] {
         let vote = |voter, date: &i64| Vote { voter, is_elsewhere: false, ahead: date - own };
-        let coordinators = coordinators.iter().map(|it| vote(Voter::Coordinator(""), it));
+        let coordinators =
+            coordinators.iter().map(|it| vote(Voter::Coordinator(Machine::This), it));
         let it = count(coordinators.chain(nodes.iter().map(|it| vote(Voter::Nodes, it))).collect());
         [it.earliest, it.likeliest, it.latest].map(|it| it + own)
     }
@@ -129,7 +131,10 @@ mod tests {
         let mut votes = vec![];
         for (nth, host) in HOSTS.into_iter().enumerate() {
             let (is_elsewhere, ahead) = (shows_hosts && nth > 0, clocks[nth] - clocks[0]);
-            for (bits, voter) in [(coordinators, Voter::Coordinator(host)), (nodes, Voter::Nodes)] {
+            for (bits, voter) in [
+                (coordinators, Voter::Coordinator(Machine::Unplaced(host, ""))),
+                (nodes, Voter::Nodes),
+            ] {
                 votes.extend((bits >> nth & 1 == 1).then_some(Vote { voter, is_elsewhere, ahead }));
             }
         }

@@ -12,7 +12,6 @@ use tokio::time::{Instant, sleep};
 
 use super::{
     ledger_clock::STOOD_STILL_AFTER,
-    machines::machine_of,
     pause_vote::{Candidate, Poll, Reading, Verdict, Voters},
     pauses::WAKING_TAKES,
 };
@@ -105,7 +104,10 @@ impl Client {
         let is_up = |node| !self.writing.member(fleet.member(node)).is_down();
         let replicas = fleet.mark_tally().replicas();
         let nodes = fleet.nodes().filter_map(|(node, member)| {
-            let (machine, is_replica) = (machine_of(&member.profile), replicas.contains(&node));
+            let (machine, is_replica) = (
+                self.wall_clocks.lock().machines.of_node(&member.profile),
+                replicas.contains(&node),
+            );
             let candidate = Candidate { node, machine, is_replica, is_leaving: member.leaving };
             (!member.is_dead() || is_replica && is_up(node)).then_some(candidate)
         });
@@ -116,9 +118,12 @@ impl Client {
             let member = fleet.member(node);
             let peer = self.writing.member(member);
             let call = GetFitness { cluster: fleet.cluster, node: member.profile.name.clone() };
+            let (clocks, address) = (self.wall_clocks.clone(), member.profile.address.clone());
             calls.push(async move {
                 let asked = Instant::now();
-                Some((node, peer.call(&call).await.ok()?.date.0, asked..Instant::now()))
+                let date = peer.call(&call).await.ok()?.date;
+                clocks.lock().machines.note_reached(&address, peer.ip());
+                Some((node, date.0, asked..Instant::now()))
             });
         }
         let wait = self.clock.now().nodes.wait_for_dates();

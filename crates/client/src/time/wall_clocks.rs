@@ -2,7 +2,6 @@
 
 use std::{
     collections::BTreeMap,
-    net::IpAddr,
     ops::Range,
     sync::Arc,
     time::{Duration, SystemTime},
@@ -18,7 +17,7 @@ use tokio::time::Instant;
 
 use super::{
     date_vote::{self, Outcome, Vote, Voter},
-    machines::{host_of, machine_of},
+    machines::{Machine, Machines},
     pause_vote::Poll,
 };
 
@@ -69,19 +68,13 @@ pub struct Count {
 
 #[derive(Default)]
 pub struct WallClocks {
-    /// This machine's, if they are known.
-    addresses: Vec<IpAddr>,
+    pub machines: Machines,
     coordinators: BTreeMap<String, Reading>,
     nodes: BTreeMap<NodeId, Reading>,
     count: Option<Arc<Count>>,
 }
 
 impl WallClocks {
-    pub fn note_own_hosts(&mut self, hosts: &[String]) {
-        self.addresses = hosts.iter().filter_map(|it| it.parse().ok()).collect();
-        self.addresses.retain(|it| !it.is_loopback());
-    }
-
     pub fn note_coordinator(&mut self, address: &str, reading: Reading) {
         let last = self.coordinators.insert(address.into(), reading.clone());
         self.count.take_if(|_| last.is_none_or(|it| reading.ahead_of(&it) != 0));
@@ -108,13 +101,6 @@ impl WallClocks {
         self.count = None;
     }
 
-    /// A name may be one of this machine's that it doesn't know of.
-    fn is_elsewhere(&self, host: &str) -> bool {
-        let ip = host.trim_matches(['[', ']']).parse::<IpAddr>();
-        !self.addresses.is_empty()
-            && ip.is_ok_and(|it| !it.is_loopback() && !self.addresses.contains(&it))
-    }
-
     pub fn count(&mut self, own: &Reading, fleet: Option<&Fleet>) -> Arc<Count> {
         let holds = |it: &Reading| it.call.end.elapsed() < COUNT_EVERY && own.ahead_of(it) == 0;
         if let Some(count) = self.count.as_ref().filter(|it| holds(&it.own)) {
@@ -131,24 +117,29 @@ impl WallClocks {
     fn count_anew(&self, own: &Reading, fleet: Option<&Fleet>) -> Count {
         let mut machines = BTreeMap::<_, (Vec<_>, Vec<_>)>::new();
         for (node, member) in fleet.into_iter().flat_map(Fleet::nodes) {
-            let (heard, living) = machines.entry(machine_of(&member.profile)).or_default();
+            let (heard, living) =
+                machines.entry(self.machines.of_node(&member.profile)).or_default();
             heard.extend(self.nodes.get(&node).map(|it| (it.ahead_of(own), &member.profile.name)));
             living.extend((!member.is_dead()).then_some(node));
         }
-        let vote =
-            |voter, host, ahead| Vote { voter, is_elsewhere: self.is_elsewhere(host), ahead };
+        let vote = |voter, machine, ahead| Vote {
+            voter,
+            is_elsewhere: matches!(machine, Machine::Other(_)),
+            ahead,
+        };
         let (mut votes, mut unheard) = (vec![], vec![]);
-        for ((host, _), (mut heard, living)) in machines {
+        for (machine, (mut heard, living)) in machines {
             heard.sort_unstable();
             match heard.get(heard.len() / 2) {
-                Some(&(ahead, name)) => votes.push((vote(Voter::Nodes, host, ahead), name)),
+                Some(&(ahead, name)) => votes.push((vote(Voter::Nodes, machine, ahead), name)),
                 None => unheard.extend(living),
             }
         }
         let machines = votes.len();
         for (address, reading) in &self.coordinators {
-            let host = host_of(address).unwrap_or_default();
-            votes.push((vote(Voter::Coordinator(host), host, reading.ahead_of(own)), address));
+            let machine = self.machines.of_coordinator(address);
+            votes
+                .push((vote(Voter::Coordinator(machine), machine, reading.ahead_of(own)), address));
         }
         let outcome = date_vote::count(votes.iter().map(|it| it.0).collect());
         let wrong = votes.into_iter().filter_map(|(vote, name)| {
