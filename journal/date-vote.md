@@ -17,12 +17,12 @@ The first is either one wrong machine, or nodes that share a wrong time server. 
 | --- | --- |
 | expiry of a token, link or form; a signature's age | the latest |
 | the end of a lock; forgetting a token | the earliest |
-| a new lock or expiry | refused, if the two are over a minute apart |
+| a new lock or expiry | refused, if the two are over a minute apart. An expiry also takes [enough nodes](bugs/vote-4.md) |
 | events, removals, and the "now" of `--since` | the side that the client's clock is on, or else most machines' |
 | `Last-Modified` | the same, but without a client's clock the nodes put it only back: a key's dates never go back |
 | `/readyz` | fails only for a gateway whose own clock is outvoted |
 
-A client's clock is its signature's date, a link's, or the header `Shardtide-Date`. It only chooses a side, and never for an expiry or a lock.
+A client's clock is its signature's date, or the header `Shardtide-Date`. A link's date [counts only for the later side](bugs/vote-5.md). It only chooses a side, and never for an expiry or a lock.
 
 A gateway tells a coordinator whose clock is outvoted, so that lifecycle rules' removals and fixity's dates are right too. Graces, leases and rules keep the ledger's clock. [Pauses](pause-vote.md) are found by comparing each clock with its own past, in the same module.
 

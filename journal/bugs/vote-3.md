@@ -1,13 +1,13 @@
-# vote-3: one fast storage machine ties with three that are right
+# vote-3: one fast machine tied with three that were right
 
-**Found by** an independent test of the vote on the date. It is open, and came with [that vote](../date-vote.md).
+**Found by** an independent test of the [vote on the date](../date-vote.md).
 
-**How it showed.** A gateway, a coordinator and two storage machines were four machines. One storage machine came up 30 days ahead. A token with a week left got 401, and a put to a bucket with a default retention got 503. Release 0.2.0 serves both.
+**How it showed.** Of four machines, two had nodes. One of those was fast, so tokens were refused, and so were locks. The vote itself had caused this.
 
-**The promise.** No one machine's clock [decides a date](../../docs/operating.md#a-wrong-clock).
+**Cause.** No name counted as another machine than the gateway's.
 
-**Cause.** Processes advertise names by default, and `WallClocks::is_elsewhere` is false for every name. So `machines` in `date_vote.rs` counts the three that are right as one.
+**Fix.** That of [vote-2](vote-2.md).
 
-**Suggested fix.** Compare a name with this machine's, or use the address that its link has reached.
+**Test.** `a_machine_is_one_by_whatever_name_or_address`, and `scripts/repros vote-3`.
 
-**Test.** [The script](../../tests/regression/clocks/one-fast-storage-machine-ties-with-three-that-are-right.py).
+**Cost.** None.

@@ -1,13 +1,13 @@
-# vote-4: with no node up, one machine makes an hour's token last a month
+# vote-4: with no node up, one machine made an hour's token last a month
 
-**Found by** an independent test of the vote on the date. It is open.
+**Found by** an independent test of the [vote on the date](../date-vote.md).
 
-**How it showed.** The machine with the coordinator came up before the nodes, 30 days ahead. There `token create --role admin --expires 1h --secret-file` made a token that lasted 721 hours. With the nodes up it is refused.
+**How it showed.** After a power cut a fast machine came up first, and a token was made there with the join secret.
 
-**The promise.** No one machine's clock [decides a date](../../docs/operating.md#a-wrong-clock).
+**Cause.** Clocks that had been compared with no other passed for agreeing.
 
-**Cause.** `Dates::grant` in `crates/client/src/time/date.rs` asks only `agreed`, which passes when nothing was compared. And with no view, `hear_dates` in `crates/shardtide/src/coordinators.rs` doesn't even ask the coordinators.
+**Fix.** An expiry takes the votes of two machines with nodes, or of one that has most of them. So does forgetting a token. A cluster that has no nodes yet goes by the clocks that it has.
 
-**Suggested fix.** Refuse an expiry unless the date has been checked. A token with none can still be made.
+**Test.** `an_operator_needs_no_nodes_date_and_is_told_that_graces_stand_still`, and `scripts/repros vote-4`.
 
-**Test.** [The script](../../tests/regression/clocks/with-no-node-up-one-machine-makes-an-hours-token-last-a-month.py).
+**Cost.** With no node up, only a token with no expiry can be made.

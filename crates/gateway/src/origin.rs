@@ -68,7 +68,8 @@ pub fn note(client: &Arc<Client>, context: &RequestContext, request: Request) ->
     let signature = headers.get("authorization").map(|it| blake3::hash(it.as_bytes()).into());
     context.set_origin(Origin {
         began: Instant::now(),
-        date: s3::clients_date(request.uri(), headers),
+        date: s3::clients_date(headers),
+        link_date: s3::link_date(request.uri()),
         since: since.map(|since| since.unwrap_or(OLDEST)),
         attempt: attempt(headers),
         signed: s3::signed_at(headers).map(|date| {

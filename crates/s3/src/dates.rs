@@ -67,9 +67,11 @@ pub fn in_signature(date: SystemTime) -> Option<String> {
     OffsetDateTime::from_unix_timestamp(seconds).ok()?.format(IN_SIGNATURE).ok()
 }
 
-/// Whatever a request shows of its client's clock, or of that of whoever has signed its URL.
-pub fn clients_date(uri: &Uri, headers: &HeaderMap) -> Option<SystemTime> {
-    let of_link = || parse(&parameters(uri).find(|(name, _)| name == "X-Amz-Date")?.1);
-    let given = header(headers, protocol::clocks::DATE_HEADER).and_then(parse);
-    given.or_else(|| signed_at(headers)).or_else(of_link)
+/// Whatever a request shows of its client's clock.
+pub fn clients_date(headers: &HeaderMap) -> Option<SystemTime> {
+    header(headers, protocol::clocks::DATE_HEADER).and_then(parse).or_else(|| signed_at(headers))
+}
+
+pub fn link_date(uri: &Uri) -> Option<SystemTime> {
+    parse(&parameters(uri).find(|(name, _)| name == "X-Amz-Date")?.1)
 }

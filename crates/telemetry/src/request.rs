@@ -47,6 +47,8 @@ pub struct Origin {
     pub began: Instant,
     /// The date then by the client's clock, if it shows that.
     pub date: Option<std::time::SystemTime>,
+    /// When its URL was signed.
+    pub link_date: Option<std::time::SystemTime>,
     /// The ledger's time before it was sent, if the client gives that.
     pub since: Option<IdempotencyKey>,
     pub attempt: Option<Attempt>,

@@ -82,7 +82,7 @@ impl Dates {
     }
 
     fn is_checked(&self) -> bool {
-        self.count.machines > 0 && self.has_enough_votes()
+        self.count.machines > 0 && self.count.is_compared && self.has_enough_votes()
     }
 
     /// Dates a new token. The command also has the ledger forget those that have certainly expired.
@@ -92,6 +92,10 @@ impl Dates {
         token: TokenHash,
         take_over_holds: bool,
     ) -> Result<GrantToken> {
+        if new.expires_in_seconds.is_some() && !self.count.is_compared {
+            let why = "too few nodes are up to check the date, so only a token with no expiry can be made";
+            return Err(Error::unavailable(Cause::Nodes, why));
+        }
         let date = if new.expires_in_seconds.is_some() { self.agreed()? } else { self.likeliest() };
         let now = if self.is_checked() { self.earliest() } else { UNIX_EPOCH }.into();
         Ok(GrantToken { token, grant: new.grant(date.into()), take_over_holds, now })
@@ -114,23 +118,30 @@ impl Dates {
         }
     }
 
-    /// In doubt, the side that the current request's client is on.
-    fn by_client(&self) -> Option<SystemTime> {
-        let context = RequestContext::current().filter(|_| self.doubt_ms() >= CLIENT_SETTLES_MS)?;
-        let origin = context.origin()?;
-        let given = origin.date?.checked_add(origin.began.elapsed())?;
-        let sides = [self.at(|it| it.likeliest), self.earliest(), self.latest()];
-        sides.into_iter().min_by_key(|&it| ms_ahead(it, given).abs())
+    /// In doubt, the side that the current request's client is on, if it shows that.
+    fn by_client_or(&self, choose: impl FnOnce(Outcome) -> i64) -> SystemTime {
+        let default = self.at(choose);
+        let context = RequestContext::current().filter(|_| self.doubt_ms() >= CLIENT_SETTLES_MS);
+        let Some(origin) = context.as_ref().and_then(|it| it.origin()) else { return default };
+        let side_of = |date: Option<SystemTime>| {
+            let given = date?.checked_add(origin.began.elapsed())?;
+            let sides = [self.at(|it| it.likeliest), self.earliest(), self.latest()];
+            sides.into_iter().min_by_key(|&it| ms_ahead(it, given).abs())
+        };
+        // A link may be days old, so it shows only that its date has come.
+        side_of(origin.date)
+            .or(side_of(origin.link_date).filter(|&it| it > default))
+            .unwrap_or(default)
     }
 
     /// For events, removals, and all that is only shown.
     pub fn likeliest(&self) -> SystemTime {
-        self.by_client().unwrap_or_else(|| self.at(|it| it.likeliest))
+        self.by_client_or(|it| it.likeliest)
     }
 
     /// For `Last-Modified`. A key's dates never go back, so the nodes alone put none forward.
     pub fn of_object(&self) -> SystemTime {
-        self.by_client().unwrap_or_else(|| self.at(|it| it.likeliest.min(it.without_nodes)))
+        self.by_client_or(|it| it.likeliest.min(it.without_nodes))
     }
 
     /// For dating a new lock or expiry.
@@ -281,7 +292,8 @@ mod tests {
         let mut votes = vec![vote(Voter::Nodes, nodes); 3];
         votes.push(vote(Voter::Coordinator(crate::time::machines::Machine::This), coordinator));
         let (outcome, unheard, wrong) = (count(votes), vec![], vec![]);
-        let count = Count { own: Reading::own(), outcome, machines: 3, unheard, wrong };
+        let count =
+            Count { own: Reading::own(), outcome, machines: 3, is_compared: true, unheard, wrong };
         Dates { own: at(own), count: count.into() }
     }
 

@@ -60,6 +60,8 @@ pub struct Count {
     pub outcome: Outcome,
     /// How many machines with nodes have voted.
     pub machines: usize,
+    /// Those are several, or have most of the nodes. Or else all who voted may be one machine of many.
+    pub is_compared: bool,
     /// The living nodes of the others.
     pub unheard: Vec<NodeId>,
     /// Other than this process's own.
@@ -115,11 +117,12 @@ impl WallClocks {
     }
 
     fn count_anew(&self, own: &Reading, fleet: Option<&Fleet>) -> Count {
-        let mut machines = BTreeMap::<_, (Vec<_>, Vec<_>)>::new();
+        let mut machines = BTreeMap::<_, (Vec<_>, Vec<_>, usize)>::new();
         for (node, member) in fleet.into_iter().flat_map(Fleet::nodes) {
-            let (heard, living) =
+            let (heard, living, staying) =
                 machines.entry(self.machines.of_node(&member.profile)).or_default();
             heard.extend(self.nodes.get(&node).map(|it| (it.ahead_of(own), &member.profile.name)));
+            *staying += usize::from(!member.leaving);
             living.extend((!member.is_dead()).then_some(node));
         }
         let vote = |voter, machine, ahead| Vote {
@@ -127,15 +130,17 @@ impl WallClocks {
             is_elsewhere: matches!(machine, Machine::Other(_)),
             ahead,
         };
-        let (mut votes, mut unheard) = (vec![], vec![]);
-        for (machine, (mut heard, living)) in machines {
+        let (mut votes, mut unheard, mut nodes) = (vec![], vec![], [0, 0]);
+        for (machine, (mut heard, living, staying)) in machines {
+            nodes[usize::from(heard.is_empty())] += staying;
             heard.sort_unstable();
             match heard.get(heard.len() / 2) {
                 Some(&(ahead, name)) => votes.push((vote(Voter::Nodes, machine, ahead), name)),
                 None => unheard.extend(living),
             }
         }
-        let machines = votes.len();
+        let (machines, [with_vote, without]) = (votes.len(), nodes);
+        let is_compared = machines > 1 || with_vote > without || fleet.is_some() && without == 0;
         for (address, reading) in &self.coordinators {
             let machine = self.machines.of_coordinator(address);
             votes
@@ -146,7 +151,7 @@ impl WallClocks {
             let role = if vote.voter == Voter::Nodes { "node" } else { "coordinator" };
             WrongClock::of(role, name, vote.ahead - outcome.likeliest)
         });
-        Count { own: own.clone(), outcome, machines, unheard, wrong: wrong.collect() }
+        Count { own: own.clone(), outcome, machines, is_compared, unheard, wrong: wrong.collect() }
     }
 }
 

@@ -409,7 +409,6 @@ async fn a_completion_may_outlast_the_notes_only_by_work(db: &Scratch) {
     }
 }
 
-/// Its gateway was paused between two attempts.
 async fn rebuild(db: &Scratch) {
     let mut remains = Remains::open(&db.url()).await.unwrap();
     let mut fleet = remains.fleet.clone().unwrap();
@@ -431,6 +430,7 @@ async fn refusal(desk: &Desk, ages: [u64; 3]) -> Option<CatalogError> {
     desk.ask(&edit).await.err()
 }
 
+/// Its gateway was paused between two attempts.
 async fn a_copy_that_comes_after_a_rebuild_is_refused(db: &Scratch) {
     let set_rate =
         |key| Idempotent(key, ChangeSetting { setting: Setting::RepairRate(Some(7)) }, None);

@@ -229,10 +229,12 @@ fn an_operator_needs_no_nodes_date_and_is_told_that_graces_stand_still() {
     let is_told = || cluster.status().warnings.concat().contains("Grace periods stand still");
     eventually("graces run", || !is_told());
     let editor = cluster.run("token create editor --expires 1h").ok();
+    let admin = cluster.run("token create ops --role admin --expires 1h").ok();
     cluster.kill(&[nodes(0..4), vec!["gateway-0".into()]].concat());
     cluster.start(&["gateway-0".into()]);
     let secret = format!("--secret-file cluster/secret --coordinators {}", cluster.coordinator());
-    let admin = cluster.run(&format!("token create ops --role admin --expires 1h {secret}")).ok();
+    cluster.run(&format!("token create guest --expires 1h {secret}")).fails(1, "no expiry");
+    cluster.run(&format!("token create rescue --role admin {secret}")).ok();
     let answer = |token: &str| {
         let request = cluster.anonymous(Method::GET, "/v1/status").bearer_auth(token.trim());
         request.send().unwrap().status().as_u16()
