@@ -84,8 +84,10 @@ def check_all(saved):
         assert cluster.http("GET", "/v1/whoami", token=fill["revoked"])[0] == 401
     # Clusters from before 0.2.0 have none of these.
     if "events" in saved:
-        assert (now := cluster.events()[: len(saved["events"])]) == saved["events"], (now, saved["events"])
-        assert cluster.grants() == saved["grants"]
+        # A field that is newer than the cluster must be null.
+        events = [{"holder": None} | it for it in saved["events"]]
+        assert (now := cluster.events()[: len(events)]) == events, (now, events)
+        assert cluster.grants() == {name: {"longest_lock_seconds": None} | it for name, it in saved["grants"].items()}
         assert {name: cluster.run("settings", name) for name in saved["settings"]} == saved["settings"]
         assert "restore" in cluster.run("undelete", "--dry-run", "s3://reels-second/gone")
         check_refusals("first", saved["backed_up"])
