@@ -1,13 +1,13 @@
-# vote-1: nobody can lengthen the lock of a put that asked for governance
+# vote-1: nobody could lengthen the lock of a put that had asked for governance
 
-**Found by** an independent test of the limits on locks. It is open, and came with the fix of [tokens-7](tokens-7.md).
+**Found by** an independent test of the [fix](tokens-also.md) that gives such a put its bucket's default for compliance too, which caused it.
 
-**How it showed.** A bucket's default was 30 days of compliance, and a writer put a master with a year of governance. Lengthening that to two years got 403, also for an admin who bypassed governance. So did any retention for compliance, unless an admin bypassed governance. Release 0.2.0 lengthens it.
+**How it showed.** `PutObjectRetention` got 403, even for an admin.
 
-**The promise.** A `write` token can [set or lengthen a retention](../../docs/versioning.md).
+**Cause.** The version had both modes, a request names one, and the new retention had to cover both. A lock that a rebuild had merged was stuck likewise.
 
-**Cause.** `lock_for` in `crates/ledger/src/locks.rs` now merges the two into a retention with two parts. `ObjectLock::allows` wants the new one to have the mode of each part, which none can.
+**Fix.** A request changes the part that it names, and the other stays. Compliance that is set with a bypass, or that outlasts the governance, replaces both.
 
-**Suggested fix.** Judge a new retention against the part of its own mode, and keep the other part.
+**Tests.** `either_part_of_a_lock_with_both_modes_can_be_lengthened`, `test_governance_can_be_lengthened_beyond_a_default_for_compliance`.
 
-**Test.** [The script](../../tests/regression/versions/nobody-can-lengthen-the-lock-of-a-put-that-asked-for-governance.py).
+**Cost.** None.

@@ -141,16 +141,14 @@ impl Txn {
             }
             VersionChange::LegalHold(is_on) => ObjectLock { legal_hold: Some(is_on), ..was },
             VersionChange::Retention { retention, bypass_governance } => {
-                if !was.allows(
-                    retention,
-                    self.earliest_clocks(),
-                    self.may_bypass(bypass_governance),
-                ) {
+                let (now, bypass) = (self.earliest_clocks(), self.may_bypass(bypass_governance));
+                let asked = retention.map(|it| self.begin_retention(it)).transpose()?;
+                let mut retention = asked.map(|it| was.with_other_part(it, now, bypass));
+                if !was.allows(retention, now, bypass) {
                     return Err(CatalogError::Locked.into());
                 }
-                let mut retention = retention.map(|it| self.begin_retention(it)).transpose()?;
-                if let Some(new) = retention
-                    && !was.satisfies(&ObjectLock { retention, legal_hold: None })
+                if let Some(new) = asked
+                    && !was.satisfies(&ObjectLock { retention: asked, legal_hold: None })
                 {
                     self.check_may_lock(&name.bucket, new).await?;
                 }

@@ -115,7 +115,35 @@ impl ObjectLock {
     /// A retention that binds can only be lengthened.
     pub fn allows(&self, new: Option<LockRetention>, now: Clocks, bypass_governance: bool) -> bool {
         let mut old = self.retentions().filter(|it| it.binds(now, bypass_governance));
-        old.all(|old| new.is_some_and(|new| new.mode == old.mode && new.until >= old.until))
+        old.all(|old| {
+            new.into_iter().flat_map(LockRetention::parts).any(|new| {
+                let is_stricter = new.mode > old.mode && self.has_both_modes(now);
+                (new.mode == old.mode || is_stricter) && new.until >= old.until
+            })
+        })
+    }
+
+    fn has_both_modes(&self, now: Clocks) -> bool {
+        self.retentions().filter(|it| it.binds(now, false)).count() == 2
+    }
+
+    /// A request names one mode. If the version has both, it is for that part, and the other stays.
+    pub fn with_other_part(
+        &self,
+        new: LockRetention,
+        now: Clocks,
+        bypass_governance: bool,
+    ) -> LockRetention {
+        let Some(old) = self.retention.filter(|_| self.has_both_modes(now)) else { return new };
+        match new.mode {
+            LockMode::Governance if Some(new.until) > old.compliance_until => {
+                LockRetention { until: new.until, ..old }
+            }
+            LockMode::Compliance if new.until < old.until && !bypass_governance => {
+                LockRetention { compliance_until: Some(new.until), ..old }
+            }
+            _ => new,
+        }
     }
 
     /// Whether it has all that a put asks for.
@@ -261,6 +289,28 @@ mod tests {
             defaults.map(|it| old.may_lock(asked.retention.unwrap(), it)),
             [true, false, false]
         );
+    }
+
+    #[test]
+    fn either_part_of_a_lock_with_both_modes_can_be_lengthened() {
+        let both =
+            |strict, long| lock(Compliance, strict).merge(lock(Governance, long), Date(1500));
+        let (old, now) = (both(2000, 3000), at(1500, 550));
+        for (mode, until, bypass, expected) in [
+            (Governance, 4000, false, Some(both(2000, 4000))),
+            (Governance, 2500, false, None),
+            (Governance, 2500, true, Some(both(2000, 2500))),
+            (Governance, 1800, true, None),
+            (Compliance, 1800, false, None),
+            (Compliance, 1800, true, None),
+            (Compliance, 2500, false, Some(both(2500, 3000))),
+            (Compliance, 2500, true, Some(lock(Compliance, 2500))),
+            (Compliance, 4000, false, Some(lock(Compliance, 4000))),
+        ] {
+            let new = lock(mode, until).retention.map(|it| old.with_other_part(it, now, bypass));
+            let outcome = new.filter(|_| old.allows(new, now, bypass));
+            assert_eq!(outcome, expected.and_then(|it| it.retention), "{mode} {until} {bypass}");
+        }
     }
 
     #[test]

@@ -78,6 +78,14 @@ class Locks(unittest.TestCase):
             writer.put_object(**(at := vault("COMPLIANCE")), **asked)
             self.assertEqual(lock_of(at), asked)
 
+    def test_governance_can_be_lengthened_beyond_a_default_for_compliance(self):
+        ada, at = Holder("write"), vault("COMPLIANCE")
+        ada.s3.put_object(**at, **lock("GOVERNANCE", days=9))
+        shown = lock_of(at)
+        for days, status in (20, 200), (15, 403):
+            self.assertEqual(status_of(ada.s3.put_object_retention, **at, Retention={"Mode": "GOVERNANCE", "RetainUntilDate": after(days=days)}), status)
+        self.assertEqual(lock_of(at), shown)
+
     def test_a_deleted_bucket_comes_back_with_its_object_lock(self):
         at = vault("GOVERNANCE")
         ADMIN.delete_object(**at, VersionId=ADMIN.put_object(**at, Body=b"master")["VersionId"], BypassGovernanceRetention=True)
