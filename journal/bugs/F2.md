@@ -15,3 +15,9 @@
 | The fixity CSV gives a key such as `=1+1` as it is | It is data for programs, and must name the key exactly. |
 
 **An independent check** read these against the brief and the promises of 6b9345b, and agrees. It ran nothing.
+
+## `rm --all` can be undone by any writer (open)
+
+No fix was built. Refusing the restore alone gains nothing: a blob in its grace can be read by its ID, and uploaded again. Barring both is a takedown, with a new table, and would stop the holder of an irreplaceable file from undoing an admin's mistake, against promise 19.
+
+**Test.** `no_writer_undoes_an_admins_rm_of_all_holds`, which is expected to fail.

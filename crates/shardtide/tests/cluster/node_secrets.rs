@@ -491,3 +491,24 @@ fn a_token_that_the_join_secret_has_made_is_on_the_nodes_when_it_is_printed() {
     let made = cluster.run(&format!("token create last {flags}"));
     assert!(made.code == 0 && made.stderr.contains("only the ledger has"), "{}", made.stderr);
 }
+
+mod known_bugs {
+    use testkit::known_bug::expect_failure;
+
+    use super::*;
+
+    #[test]
+    fn a_node_with_nothing_to_repair_reads_no_other_nodes_slivers() {
+        let (cluster, runtime) = (Cluster::up(SMALL), Runtime::new().unwrap());
+        let stripe = cluster.put(&Blob::random(100_000)).certificate.stripes[0].stripe;
+        let victim =
+            Network::new(&secret_of(&cluster, "node-0")).peer(&cluster.node("node-2").address);
+        let is_given = (0..600).any(|_| {
+            std::thread::sleep(Duration::from_millis(100));
+            gives(&runtime, &victim, stripe)
+        });
+        expect_failure("node-reads-all", "it has read one", || {
+            assert!(!is_given, "it has read one")
+        });
+    }
+}

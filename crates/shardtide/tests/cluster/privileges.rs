@@ -93,6 +93,44 @@ mod known_bugs {
     use super::*;
 
     #[test]
+    fn a_default_link_for_a_retention_gives_no_bytes() {
+        let widen = "from urllib.request import urlopen, HTTPError
+s3.create_bucket(Bucket='reels')
+s3.put_object(Bucket='reels', Key='a', Body='master')
+link = s3.generate_presigned_url('get_object_retention', {'Bucket': 'reels', 'Key': 'a'})
+try:
+    print(urlopen(link.replace('retention&', '')).read())
+except HTTPError as refusal:
+    print(refusal)";
+        let answer = boto3(&Cluster::up(SMALL), widen);
+        expect_failure("tokens-5", "the bytes", || {
+            assert!(!answer.contains("master"), "the bytes")
+        });
+    }
+
+    #[test]
+    fn no_writer_undoes_an_admins_rm_of_all_holds() {
+        let (cluster, blob) = (Cluster::up(SMALL), Blob::random(10));
+        cluster.put(&blob);
+        let token = cluster.run("token create ada").ok();
+        cluster.run(&format!("rm --all {}", blob.id)).ok();
+        let code = cluster.run(&format!("restore {} --token {token}", blob.id)).code;
+        expect_failure("F2", "it is back", || assert_ne!(code, 0, "it is back"));
+    }
+
+    #[test]
+    fn a_writers_repeats_of_one_put_do_not_each_leave_a_hidden_version() {
+        let cluster = Cluster::up(SMALL);
+        let repeat = "s3.create_bucket(Bucket='reels')
+for _ in range(21):
+    s3.put_object(Bucket='reels', Key='a')";
+        boto3(&cluster, repeat);
+        let hidden = cluster.request(Method::GET, "/v1/buckets/reels/hidden").send().unwrap();
+        let rows = hidden.json::<protocol::catalog::HiddenPage>().unwrap().versions.len();
+        expect_failure("undo-table", "a row for each", || assert!(rows < 20, "a row for each"));
+    }
+
+    #[test]
     fn a_certificate_does_not_tell_a_scoped_token_that_the_cluster_had_its_bytes() {
         let (cluster, known) = (Cluster::up(SMALL), Blob::random(10));
         cluster.put(&known);
