@@ -34,3 +34,9 @@ Take a process that hears no node and no other ledger. To it, a ledger that has 
 
 - `status` and an operator's commands must work with every node down, since that is when they are needed. So they take the token in both cases.
 - A gateway must go on serving the blobs that it has looked up while the ledger is away. So one that has missed the revocation, and [whose nodes have too](F4.md), serves them in both cases.
+
+## A gateway that had seen the revocation
+
+It took the token again once it had the new history's view. It now keeps every revocation that a later view lacks, until it stops. `token list` still shows what the ledger has, so that an admin can revoke the token again.
+
+**Test.** `a_gateway_that_has_seen_a_revocation_keeps_it`. Its last assertion, of a gateway that has just started, is expected to fail.

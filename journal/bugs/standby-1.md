@@ -10,6 +10,6 @@ Security. **Found by** an independent test of the fix of [commit-4](commit-4.md)
 
 **Fix.** That fix is undone, so every such read asks the ledger. Dating the entries would only have narrowed the leak: a gateway can't know of a move that was confirmed just before the outage. It would also have kept only the last seconds' reads going.
 
-**Cost.** [commit-4](commit-4.md) is open again.
+**Cost.** [commit-4](commit-4.md) was open again, until the nodes could show that nothing had left a scope.
 
 **Test.** [in-an-outage-a-scoped-token-reads-what-has-left-its-scope.py](../../tests/regression/network/in-an-outage-a-scoped-token-reads-what-has-left-its-scope.py).

@@ -13,7 +13,7 @@ use std::{
 use futures::{FutureExt, StreamExt, future::select_ok, stream::FuturesUnordered};
 use parking_lot::Mutex;
 use protocol::{
-    Call, Cause, Marks, NodeId,
+    Call, Cause, CommitNumber, Marks, NodeId,
     fleet::Fleet,
     to_coordinator::{CheckMarks, NodeMarks, View, Vouched},
     to_node::GetMarks,
@@ -70,6 +70,14 @@ pub struct MarkRounds {
     queues: [Queue; 4],
     tokens_checked: LastCheck,
     unknown_tokens_checked: LastCheck,
+    newest_checked: AtomicU64,
+}
+
+impl MarkRounds {
+    /// A mark that the ledger has been found to have.
+    pub fn newest_checked(&self) -> CommitNumber {
+        CommitNumber(self.newest_checked.load(SeqCst))
+    }
 }
 
 /// A check of the ledger, which serves the requests that came before this time.
@@ -200,7 +208,9 @@ impl Client {
     async fn check_marks(&self, quorum: MarkQuorum) -> Result<()> {
         loop {
             let node_marks = self.collect_marks(quorum).await?.node_marks;
+            let newest = node_marks.marks.iter().max().unwrap_or_default();
             if self.call(&CheckMarks { node_marks }).await? {
+                self.mark_rounds.newest_checked.fetch_max(newest.0, SeqCst);
                 return Ok(());
             }
             self.refresh_view().await?;

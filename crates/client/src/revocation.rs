@@ -69,6 +69,9 @@ impl Client {
         if self.time_left(grant) == Some(Duration::ZERO) {
             return Err(CatalogError::Revoked.into());
         }
+        if self.lost_revocations.read().contains(&token) {
+            return Err(CatalogError::Revoked.into());
+        }
         if let Some(request) = RequestContext::current() {
             request.set_token(token);
             request.set_token_name(&grant.name);

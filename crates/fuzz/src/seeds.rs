@@ -248,6 +248,14 @@ fn to_coordinator(cluster: ClusterId) -> Vec<Vec<u8>> {
         spell(b'n', GetMarks { cluster, node: "node-0".into() }),
         spell(
             b'n',
+            protocol::removals::GetRemovals {
+                cluster,
+                node: "node-0".into(),
+                blobs: [protocol::ContentId([1; 32])].into(),
+            },
+        ),
+        spell(
+            b'n',
             ListHeld {
                 name: name(),
                 high_water_mark,

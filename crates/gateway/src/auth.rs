@@ -59,6 +59,7 @@ bearers! {
 /// The bearer of a token whose role has a right.
 pub struct Bearer<R> {
     pub grant: Grant,
+    token: TokenHash,
     gateway: Arc<Gateway>,
     right: PhantomData<R>,
 }
@@ -96,7 +97,8 @@ impl<R> Bearer<R> {
             return Ok(&self.gateway);
         }
         let Grant { name: holder, scopes, .. } = self.grant.clone();
-        match self.gateway.client.ask(&FindInScope { id, holder, scopes, is_to_restore }).await {
+        let find = FindInScope { id, holder, scopes, is_to_restore };
+        match self.gateway.client.find_in_scope(self.token, &find).await {
             Err(client::Error::Denied(CatalogError::NoSuchBlob)) => self.open_if(false),
             found => Ok(found.map(|()| &self.gateway)?),
         }
@@ -126,12 +128,13 @@ impl<R: Needs> FromRequestParts<Guarded> for Bearer<R> {
             unauthorized("the token is wrong, or has been revoked, or has expired")
         })?;
         let connection = parts.extensions.get::<Arc<Ticket>>().map(Arc::as_ref);
-        gateway.client.authenticate(TokenHash::of(token), &grant, connection)?;
+        let token = TokenHash::of(token);
+        gateway.client.authenticate(token, &grant, connection)?;
         if !grant.may(R::RIGHT) {
             let why = format!("the token {} lacks the role that this takes", grant.name);
             return Err(Problem::new(StatusCode::FORBIDDEN, why));
         }
-        Ok(Bearer { grant, gateway: gateway.clone(), right: PhantomData })
+        Ok(Bearer { grant, token, gateway: gateway.clone(), right: PhantomData })
     }
 }
 

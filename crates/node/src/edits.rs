@@ -165,6 +165,10 @@ impl Node {
             if rebuilt < copy.spans.rebuilt {
                 return Err(RpcError::unavailable("the ledger is from before a rebuild"));
             }
+            // No gateway brings a lifecycle rule's rows. A handover's are too old and too many.
+            if self.state.lock().handover.is_done {
+                self.removals.lock().note(&page, seen);
+            }
             let added = self.add_edits(page).await?;
             if let Err(store::Error::Full) = added {
                 self.excuse_from_handover(switches).await?;

@@ -4,6 +4,7 @@ use std::{sync::Arc, time::Duration};
 
 use protocol::{
     ClusterId, HighWaterMark, Marks, RpcError, Seal,
+    removals::{GetRemovals, Removals},
     to_node::{GetMarks, StoreMark},
 };
 use tokio::time::timeout;
@@ -24,6 +25,7 @@ impl Node {
         let turn = timeout(STORE_MARK_TIMEOUT, self.storing_mark.lock()).await;
         let _turn = turn.map_err(|_| RpcError::unavailable(StoreMark::BUSY))?;
         self.store.merge_marks(&call.one_history);
+        call.edits.iter().for_each(|it| self.removals.lock().note(it, call.mark.commit_number));
         self.store_mark_and_edits(call.mark, call.seal, call.edits.map(Arc::unwrap_or_clone))
             .await?;
         if let Some(successors) = call.successors
@@ -41,6 +43,16 @@ impl Node {
     pub(crate) async fn get_marks(self: Arc<Self>, call: GetMarks) -> Result<Marks, RpcError> {
         self.check_addressee(call.cluster, &call.node)?;
         Ok(self.all_seen())
+    }
+
+    pub(crate) async fn get_removals(
+        self: Arc<Self>,
+        call: GetRemovals,
+    ) -> Result<Removals, RpcError> {
+        self.check_addressee(call.cluster, &call.node)?;
+        let (joined, heard) = (self.joined()?.commit_number, self.state.lock().assignments.epoch);
+        let epoch = self.store.high_water_mark().map_or(heard, |it| it.epoch.max(heard));
+        Ok(self.removals.lock().among(&call.blobs, joined, epoch))
     }
 
     /// Stores the high-water mark on the disk.

@@ -21,7 +21,7 @@ pub fn new_token() -> String {
 }
 
 /// All that the cluster keeps of a token. Tokens are random, so a fast hash is enough.
-#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Hash, Serialize, Deserialize)]
 pub struct TokenHash(pub(crate) [u8; 32]);
 
 impl TokenHash {
@@ -84,6 +84,14 @@ impl Access {
 
     pub fn has_revoked(&self, token: TokenHash) -> bool {
         self.revoked.contains(&token)
+    }
+
+    /// The revocations that a later view lacks, as it does if the ledger has gone back.
+    pub fn revocations_lost_in<'a>(
+        &'a self,
+        later: &'a Access,
+    ) -> impl Iterator<Item = &'a TokenHash> {
+        self.revoked.difference(&later.revoked)
     }
 
     pub fn revocations(&self) -> Revocations {

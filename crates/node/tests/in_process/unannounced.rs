@@ -2,6 +2,7 @@
 
 mod marks;
 mod narrow;
+mod revocations;
 
 use std::{sync::Arc, time::Duration};
 
