@@ -48,8 +48,12 @@ class Links(Case):
         for name in "legal-hold", "retention", "tagging", "acl", "versionId=null", "uploadId=1", "partNumber=1":
             self.assertEqual(send("PUT", f"{self.link()}&{name}")[0], 403, name)
         link = self.s3.generate_presigned_url("create_bucket", {"Bucket": self.bucket})
+        sound = self.s3.generate_presigned_url("head_bucket", {"Bucket": self.bucket}).replace("?", "/?")
         for name in "object-lock", "versioning", "lifecycle", "cors", "encryption", "versions", "website":
             self.assertEqual(send("PUT", f"{link.replace('?', '/?')}&{name}")[0], 403, name)
+            self.assertEqual(send("HEAD", f"{sound}&{name}")[0], 403, name)
+        self.assertEqual(send("HEAD", sound)[0], 200)
+        # None for a new bucket works, since one for a setting has its signature.
         self.assertEqual(send("PUT", link.replace("?", "/?")), (403, "AccessDenied"))
 
     def test_a_default_link_to_one_version_gives_no_other(self):
