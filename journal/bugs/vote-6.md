@@ -1,13 +1,13 @@
-# vote-6: a coordinator refuses a self-signed ledger that it used to take
+# vote-6: a coordinator refused a self-signed ledger that it used to take
 
-**Found by** an independent test of the ledger's authorities. It is open, and came with the fix of [specs-3](specs-3.md).
+**Found by** an independent test of the fix of [specs-3](specs-3.md), which caused it.
 
-**How it showed.** The URL had `sslmode=require`, and named the server's own certificate from `openssl req -x509` in `sslrootcert`. `psql` and release 0.2.0 connect. The coordinator never starts, and logs `CaUsedAsEndEntity`. It doesn't either if `PGSSLROOTCERT` names a file that is missing. It takes a ledger on the same machine, or one with no password.
+**How it showed.** With `sslmode=require` and the server's own certificate as `sslrootcert`, an upgraded coordinator never started.
 
-**The promise.** An [upgrade](../../docs/upgrading.md) keeps a cluster working, or has its step in the changelog.
+**Cause.** That fix had `require` check a named authority, as libpq does. But rustls takes no authority's certificate as a server's.
 
-**Cause.** `choose_authorities` in `crates/ledger/src/password.rs` turns `require` into `verify-ca`. Unlike OpenSSL, rustls takes no authority's certificate as a server's.
+**Fix.** That part is undone. A password that would leave the machine still makes it `verify-full`.
 
-**Suggested fix.** Leave `require` as it was, since `protect` insists on `verify-full` wherever a password would leave the machine. Or else give the upgrade a step, and say in the error what to do.
+**Test.** The last two cases of `the_machines_authorities_count_only_if_no_other_is_named`.
 
-**Test.** [The script](../../tests/regression/deploying/a-coordinator-refuses-a-self-signed-ledger-that-it-used-to-take.py).
+**Cost.** Where no password leaves the machine, `require` verifies nothing, as in 0.2.0.

@@ -65,22 +65,16 @@ pub fn protect(options: &mut AnyConnectOptions) -> Result<bool> {
 }
 
 /// The driver is built to trust only the authorities in `sslrootcert`. Without that, it gets the machine's.
-pub fn choose_authorities(options: &mut AnyConnectOptions) -> Result<()> {
+pub fn choose_authorities(options: &mut AnyConnectOptions) {
     let url = &mut options.database_url;
-    if !url.scheme().starts_with("postgres") {
-        return Ok(());
-    }
     let is_named = env::var_os("PGSSLROOTCERT").is_some()
         || url.query_pairs().any(|it| matches!(&*it.0, "sslrootcert" | "ssl-root-cert" | "ssl-ca"));
-    if !is_named {
-        let file = openssl_probe::probe().cert_file;
-        url.query_pairs_mut()
-            .extend_pairs(file.iter().map(|it| ("sslrootcert", it.to_string_lossy())));
-    } else if let PgSslMode::Require = PgConnectOptions::from_url(url)?.get_ssl_mode() {
-        // As in PostgreSQL's own clients. The driver would ignore the file.
-        url.query_pairs_mut().append_pair("sslmode", "verify-ca");
+    if url.scheme().starts_with("postgres")
+        && !is_named
+        && let Some(file) = openssl_probe::probe().cert_file
+    {
+        url.query_pairs_mut().append_pair("sslrootcert", &file.to_string_lossy());
     }
-    Ok(())
 }
 
 fn sends_password_away(options: PgConnectOptions) -> bool {

@@ -47,9 +47,9 @@ fn the_machines_authorities_count_only_if_no_other_is_named() {
         ("verify-full", Some("other.pem"), "server.pem", false),
         ("verify-full", None, "server.pem", true),
         ("verify-full", None, "other.pem", false),
-        ("require&sslrootcert=server.pem", None, "other.pem", true),
-        ("require&sslrootcert=other.pem", None, "server.pem", false),
-        ("require", None, "other.pem", true),
+        // This checks nothing, and so is allowed only where no password leaves the machine.
+        ("require&sslrootcert=other.pem", None, "other.pem", true),
+        ("require", Some("missing.pem"), "other.pem", true),
     ] {
         let listener = runtime.block_on(TcpListener::bind("127.0.0.1:0")).unwrap();
         let url = format!("postgres://me:pw@{}/l?sslmode={query}", listener.local_addr().unwrap());
