@@ -15,7 +15,6 @@ IDs in one row are the same bug. Those like `store-2` come from the reviews of t
 | [fourth-3b](fourth-3b.md) | open | After a rebuild fast clocks can have every signed S3 write refused | `scripts/repros fourth-3b` | a fix would lose data with slow ones |
 | [ruin-4](ruin-4.md) | open | Flash that has lost its log and its slice files never heals if it is over half full | `scripts/repros ruin-4` | a fix caused ruin-6, and was undone |
 | | | **Open, with a test that is expected to fail** | | |
-| [editor-10](editor-10.md) | open | An old `rclone crypt` takes a lost object for an empty folder | `a_lost_object_passes_for_no_empty_folder_under_another_name` | a fix would stop uploads to new folders |
 | [fourth-1b](fourth-1b.md) | open | MinIO's first try can undo an edit that its own token signed in the same second | `a_late_try_follows_no_edit_that_its_token_signed_in_the_same_second` | a fix caused order-2 |
 | [tools-11](tools-11.md) | open | The retry of a client that sends no ID takes effect again, if its first try's answer was lost | `a_retry_with_no_id_does_not_take_effect_again` | no fix is possible |
 | [blank-1b](blank-1.md) | open | A node that has healed of a zeroed log counts as missing in a rebuild, for `--delete-after` | `a_store_that_has_healed_of_a_zeroed_log_counts_in_a_rebuild` | a fix would weaken a guard |
@@ -33,6 +32,7 @@ IDs in one row are the same bug. Those like `store-2` come from the reviews of t
 | [short-spare](short-spare.md) | open in part | A rebuild that may lack a blob keeps a stripe that no node can repair | `nor_is_one_after_a_rebuild_that_may_lack_a_blob` | a fix could lose what a later rebuild needs |
 | [recovery-14](recovery-14.md) | fixed, but for one case | After a fork, a rebuild brings back a blob that the backup has as deleted | `a_fork_brings_back_no_blob_that_the_backup_has_as_deleted` | two lookups for each replayed hold or name |
 | | | **Fixed: lost or denied data** | | |
+| [editor-10](editor-10.md) | fixed | An old `rclone crypt` took a lost object for an empty folder | `a_lost_object_passes_for_no_empty_folder_under_another_name` | it gets 503 for an empty folder beside a lost object |
 | [recovery-2i](recovery-2i.md) | fixed | A rehearsed rebuild spoke for old disks in the 101st change after it | `a_rehearsed_rebuild_speaks_for_no_old_disk_once_the_real_ledger_has_its_epoch` | – |
 | [mark-1b](mark-1.md) | fixed | A node took a mark from before a rebuild until its first heartbeat was answered | `a_mark_from_before_a_rebuild_is_refused_before_the_first_heartbeat_too` | – |
 | [s3-clients](s3-clients.md) | fixed | Sound S3 requests were refused, so s3fs's `cp -p` emptied a master and `mc mirror -a` copied nothing | `s3fs_keeps_a_tree` | – |
@@ -104,19 +104,19 @@ IDs in one row are the same bug. Those like `store-2` come from the reviews of t
 | [cli-16](cli-16.md), tools-9 | fixed | `stat` and `fixity` showed a lost blob as any other | `a_blob_that_status_names_as_lost_does_not_pass_for_saved` | beyond f a report may get 503 |
 | [cli-17](cli-17.md) | fixed | A command took a cache's old 404 for a gateway's | `nor_can_a_cache_that_has_kept_the_answer_to_somebody_elses_request` | a proxy must pass `Shardtide-Echo` on |
 | [access-12](access-12.md) | fixed | The end of a password could be quoted in an error | `no_error_quotes_the_end_of_a_password` | none |
-| [keys-13](keys-13.md) | fixed | One machine's fast clock made `aws s3 sync` skip a changed file | `a_gateway_and_a_coordinator_that_share_a_wrong_clock_have_one_vote` | none |
+| [keys-13](keys-13.md) | fixed | One machine's fast clock made `aws s3 sync` skip a changed file | `clocks_that_are_not_outvoted_revive_nothing_and_date_no_lock_or_expiry` | none |
 | [tools-2](tools-2.md) | fixed | `put -r card-a card-b` exited with 0 without card-b | `put_saves_all_of_a_folder_or_fails_and_names_what_it_left_out` | none |
 | [tools-3](tools-3.md) | fixed | MinIO's first try followed its retry and a master, within 2 s of that retry | `test_nor_does_one_that_comes_just_after_a_retry_with_its_own_signature` | none, since order-2 |
 | [tools-4](tools-4.md) | fixed | Behind HAProxy, a refused put spoiled the next request of Debian's rclone | `whoever_asks_to_continue_is_told_to_or_is_told_that_the_connection_ends` | keys-10 is left for older Go clients |
 | [tools-5](tools-5.md) | fixed | A lost object's false size had rclone overwrite the last good copy | `a_reader_can_copy_out_all_the_rest_of_a_bucket_that_has_a_lost_object` | only a rescue lists a page with a lost object |
 | [tools-6](tools-6.md) | no promise broken | `s5cmd sync --delete` deletes its copies whenever a listing fails | – | – |
 | [tools-7](tools-7.md) | fixed | A small put that had waited in a paused gateway was dated by the waking | `a_put_that_has_waited_in_a_paused_gateway_is_dated_by_its_signature` | just after a pause a slow client's clock dates its objects |
-| [tools-10](tools-10.md) | fixed | An upload by a presigned link was dated by the slower of two servers | `a_gateway_and_a_coordinator_that_share_a_wrong_clock_have_one_vote` | none |
+| [tools-10](tools-10.md) | fixed | An upload by a presigned link was dated by the slower of two servers | `clocks_that_are_not_outvoted_revive_nothing_and_date_no_lock_or_expiry` | none |
 | [tools-12](tools-12.md) | fixed | A connection that was accepted 3 to 8 s after a pause passed for fresh | `so_is_a_connection_that_is_accepted_later_from_a_queue_that_has_not_been_empty` | none |
 | [order-1](order-1.md) | fixed | After a rebuild one coordinator's clock decided what was late | `a_signature_is_as_old_as_its_gateway_says_whatever_the_coordinators_clock` | none |
 | [order-2](order-2.md) | fixed | A client whose clock was slow could not make one request twice in a second | `test_but_a_slow_clock_can_make_one_request_twice_in_a_second` | none |
 | [order-3](order-3.md) | fixed | With a slow coordinator MinIO's first try still deleted a master | `a_signature_is_as_old_as_its_gateway_says_whatever_the_coordinators_clock` | none |
-| [order-4](order-4.md) | fixed | The nodes' clocks outvoted a gateway and a coordinator that agreed | `a_gateway_and_a_coordinator_that_share_a_wrong_clock_have_one_vote` | keys-13 is left for presigned links |
+| [order-4](order-4.md) | fixed | The nodes' clocks outvoted a gateway and a coordinator that agreed | `clocks_that_are_not_outvoted_revive_nothing_and_date_no_lock_or_expiry` | keys-13 is left for presigned links |
 | [order-5](order-5.md) | fixed | The token for a rescue could not be made while nodes were away | `a_reader_can_copy_out_all_the_rest_of_a_bucket_that_has_a_lost_object` | none |
 | [order-7](order-7.md) | fixed | A `CreateBucket` that changed nothing locked a slower machine's rclone out of the bucket | `test_and_is_told_that_a_bucket_exists_whoever_has_asked_for_it` | none |
 | [order-8](order-8.md) | fixed | rclone took a lost object for an empty folder, and deleted the last good copy | `a_reader_can_copy_out_all_the_rest_of_a_bucket_that_has_a_lost_object` | none |
@@ -124,7 +124,7 @@ IDs in one row are the same bug. Those like `store-2` come from the reviews of t
 | [twice-5](twice-5.md) | fixed | New nodes at dead ones' addresses would make a gateway ready | `a_probe_counts_against_its_node_if_it_fails_and_not_if_it_is_late` | none |
 | [retry-1](retry-1.md) | fixed | A body that was read late made its request pass for new | `nor_with_a_body_that_it_reads_long_after_it_has_woken` | see [clients-1](clients-1.md) |
 | [retry-2](retry-2.md) | fixed | A copy that had been refused for its source was made later | `test_a_copy_whose_source_has_changed_between_its_tries_is_as_its_client_was_told` | see [clients-1](clients-1.md) |
-| [retry-3](retry-3.md) | fixed | One coordinator's fast clock dated a key in the future | `no_one_wrong_clock_sets_an_objects_date` | see [outside-4](outside-4.md) |
+| [retry-3](retry-3.md) | fixed | One coordinator's fast clock dated a key in the future | `an_outvoted_clock_is_named_and_changes_nothing` | see [outside-4](outside-4.md) |
 | [retry-4](retry-4.md) | fixed | Parts were denied while disks failed their reads for a while | `what_lies_on_disks_that_fail_every_read_does_not_pass_for_saved` | see [words-1](words-1.md) |
 | [retry-5](retry-5.md) | fixed | A cut before the gateway delivered a write that had been retried | `test_a_try_with_no_id_does_not_follow_its_retry_whatever_its_clients_clock` | see [clients-1](clients-1.md) |
 | [retry-6](retry-6.md) | fixed | A late advance began a second change | `nor_does_it_begin_a_change_that_was_asked_for_with_no_epoch` | see [clients-1](clients-1.md) |
@@ -580,7 +580,7 @@ IDs in one row are the same bug. Those like `store-2` come from the reviews of t
 | [words-7](words-7.md) | fixed | `/readyz` said ready while every upload was refused | `a_gateway_is_ready_only_for_what_the_nodes_would_do` | the call `GetFitness` |
 | [names-5](names-5.md) | fixed | A gateway that could list nothing, and couldn't say 404, stayed ready for reads | `a_gateway_is_ready_only_for_what_the_nodes_would_do` | see names-5b |
 | [names-5b](names-5b.md) | fixed | When over f shards crashed, no gateway was ready for reads | `it_stays_ready_for_reads_while_nodes_that_have_crashed_come_to_count_as_dead` | a cut-off gateway is noticed later |
-| [names-3](names-3.md) | fixed | A gateway whose clock was out was ready, refused all signed S3 requests, and served expired links | `a_clock_is_out_only_if_a_coordinator_and_the_nodes_agree` | none |
+| [names-3](names-3.md) | fixed | A gateway whose clock was out was ready, refused all signed S3 requests, and served expired links | `an_outvoted_clock_is_named_and_changes_nothing` | none |
 | [clients-10](clients-10.md) | fixed | `stat` showed 100 of a blob's names as if they were all | `a_list_of_names_that_is_cut_says_so` | two fields |
 | [words-9](words-9.md) | fixed | `stat` and `fsck --findings` cut their lists of names without saying so | `a_list_of_names_that_is_cut_says_so` | two fields |
 | [leads-9](leads-9.md) | fixed | `bench --history` exited with 0, with every line `kept`, though it couldn't read its blobs back | `a_bench_that_could_not_read_its_blobs_back_has_broken_a_promise` | none |
@@ -615,8 +615,11 @@ Each page has the tests and the cost. The [README](../../README.md#known-issues)
 
 | ID | state | what |
 | --- | --- | --- |
-| [back-1](back-1.md) | partly fixed | after a purge, `undelete` brings back drafts |
-| [back-2](back-2.md) | partly fixed | `undelete` passes over a master that 0.2.0 has hidden |
+| [audit-1](audit-1.md) | fixed | `get -r` leaves an empty file with its old date |
+| [audit-2](audit-2.md) | fixed | a suspended `put --to` takes effect again, over a later master |
+| [audit-3](audit-3.md) | fixed | `undelete`, run again, exits with 0 for an edit that no node has |
+| [back-1](back-1.md) | fixed | after a purge, `undelete` brings back drafts |
+| [back-2](back-2.md) | fixed | `undelete` passes over a master that 0.2.0 has hidden |
 | [back-3](back-3.md) | fixed | `undelete --since` gives what the key didn't have then |
 | [backup-1](backup-1.md) | fixed | a stale copy's CreateBucket wiped a bucket's settings in a rebuild |
 | [backup-2](backup-2.md) | fixed | a second rebuild put a plain bucket under a lock for compliance |
@@ -631,19 +634,20 @@ Each page has the tests and the cost. The [README](../../README.md#known-issues)
 | [commit-1](commit-1.md) | fixed | a paused machine with the first nine nodes deleted a later master |
 | [commit-2](commit-2.md) | fixed | a pause went unnoticed if the nodes that told the time had stopped |
 | [commit-3](commit-3.md) | fixed | a step of one machine's clock made every gateway unready |
-| [commit-4](commit-4.md) | open | a scoped token read nothing while the ledger was down |
+| [commit-4](commit-4.md) | fixed | a scoped token read nothing while the ledger was down |
 | [commit-5](commit-5.md) | fixed | a change of metadata brought back tags that had been replaced |
 | [commit-6](commit-6.md) | fixed | a held-up delete passed later edits of its key |
 | [commit-7](commit-7.md) | fixed | a 412 said that a file was saved, of which the nodes had no mark |
 | [commit-8](commit-8.md) | fixed | a silent ledger stalled reads of known blobs, and got them refused |
 | [commit-9](commit-9.md) | fixed | a held-up delete removed what a later `put` had called saved |
 | [commit-10](commit-10.md) | fixed | after an outage, a coordinator's date passed for a pause |
+| [control-key](control-key.md) | open | a key with a control character makes a listing invalid XML |
 | [copy-1](copy-1.md) | fixed | a held-up removal of a version takes a restored master from the copy |
 | [copy-2](copy-2.md) | fixed | a copy with versioning shows a renamed master under no name |
 | [copy-3](copy-3.md) | fixed | `fsck`, `fixity` and `get -r` miss a file whose rename is undone by its versions |
 | [copy-4](copy-4.md) | fixed | CopyObject carries a false ETag onto the key that had it |
 | [copy-5](copy-5.md) | fixed | `get -r` takes an overwritten file for a moved one |
-| [copy-6](copy-6.md) | partly fixed | with scoped tokens, `mirror --delete` removes the last copy of a renamed file |
+| [copy-6](copy-6.md) | fixed | with scoped tokens, `mirror --delete` removes the last copy of a renamed file |
 | [copy-7](copy-7.md) | fixed | a loss under another prefix keeps a new master from the copy |
 | [csv-formula](csv-formula.md) | fixed | a spreadsheet could run a key of the fixity report |
 | [edges-1](edges-1.md) | fixed | a retry of AWS's SDK for PHP undoes a later write |
@@ -652,7 +656,7 @@ Each page has the tests and the cost. The [README](../../README.md#known-issues)
 | [edges-4](edges-4.md) | fixed | a new scoped token undeletes an earlier owner's bucket |
 | [edges-5](edges-5.md) | fixed | `stat` names a key that has other bytes |
 | [edges-6](edges-6.md) | fixed | an escape that isn't UTF-8 names another key |
-| [edges-7](edges-7.md) | open | a hundred ordinary rules are `MalformedXML` |
+| [edges-7](edges-7.md) | fixed | a hundred ordinary rules are `MalformedXML` |
 | [edges-8](edges-8.md) | fixed | a batch delete is overtaken by itself |
 | [failover-1](failover-1.md) | fixed | a primary that was paused took the lead back |
 | [failover-2](failover-2.md) | fixed | a primary that was cut off promoted itself over its successor |
@@ -667,15 +671,31 @@ Each page has the tests and the cost. The [README](../../README.md#known-issues)
 | [failover-11](failover-11.md) | fixed | no standby was promoted in a burst of WAL |
 | [failover-12](failover-12.md) | partly fixed | a rolling restart went on past a node that had not come back |
 | [failover-13](failover-13.md) | fixed | `status` was silent about a dead etcd |
+| [folder-2](folder-2.md) | fixed | a name that is not UTF-8 hung the page, or was saved as another |
+| [form-filename](form-filename.md) | fixed | `${filename}` was read as XML in a form's tags, and filled in only once |
+| [form-unnamed](form-unnamed.md) | fixed | a form's second file was dropped if its name was empty |
+| [guess-1](guess-1.md) | fixed | a follower never sends a held version again, and shows no lag |
+| [guess-2](guess-2.md) | fixed | `undelete` refuses the choice that it has offered |
+| [guess-3](guess-3.md) | fixed | a marker that expires at the copy first doubles its locked masters |
+| [guess-4](guess-4.md) | fixed | after a rollback, `mirror` says "in step" though the dates differ |
+| [guess-5](guess-5.md) | fixed | after an outage, `undelete` refuses a date within the grace period |
+| [guess-6](guess-6.md) | fixed | a heartbeat file stalls the mirror |
 | [history-1](history-1.md) | fixed | a grace runs out while no gateway reaches the nodes |
 | [history-2](history-2.md) | fixed | a hidden version expires while its nodes are away |
 | [history-3](history-3.md) | fixed | SQLite built on a commit whose sync had failed |
 | [last-second](last-second.md) | fixed | an upload is certified though its stripes were lost just before its commit |
+| [late-call](late-call.md) | open | a call that was never answered replaces a later master |
+| [list-spelling](list-spelling.md) | fixed | a blank spoiled an address, and a capital split a rack |
+| [log-decoy](log-decoy.md) | fixed | any request could have the access log name a key of its choice |
+| [lost-over-readable](lost-over-readable.md) | fixed | the HTTP API puts a lost version over a readable one |
+| [markers-count](markers-count.md) | fixed | a rule that keeps a version removes a key's only one |
 | [merge-1](merge-1.md) | fixed | a rebuild undoes a least grace that was lowered during an upgrade |
 | [merge-2](merge-2.md) | partly fixed | a stale copy's deletion removes what a 412 has called saved |
 | [merge-3](merge-3.md) | partly fixed | until an upgrade is finished, a stale copy's deletion undoes a confirmed put |
 | [merge-4](merge-4.md) | partly fixed | a stale copy's completion undoes a confirmed abort |
+| [mirror-add](mirror-add.md) | fixed | with an `add` token, `mirror` says "in step" though it changed nothing |
 | [mirror-gaps](mirror-gaps.md) | fixed | `mirror --follow` misses what happens to the copy |
+| [mirror-rules](mirror-rules.md) | fixed | with one lifecycle rule at both sites, `mirror` adds expired versions again |
 | [moving-1](moving-1.md) | fixed | `mirror --delete` removes the last copy of a renamed file |
 | [moving-2](moving-2.md) | fixed | `put --to` took effect twice, over a newer write |
 | [moving-3](moving-3.md) | fixed | an older upload completed over a confirmed `put --to` |
@@ -687,6 +707,8 @@ Each page has the tests and the cost. The [README](../../README.md#known-issues)
 | [moving-9](moving-9.md) | fixed | on exFAT, `get -r` replaces a file of another name |
 | [moving-10](moving-10.md) | fixed | an overtaken `put --to` started again, and overwrote the later upload |
 | [moving-11](moving-11.md) | fixed | one false ETag keeps the mirror out of step for good |
+| [new-voters](new-voters.md) | fixed | edits get 503 for 3 s after a change that replaces the fleet |
+| [node-reads-all](node-reads-all.md) | open | one working node's secret reads every blob |
 | [operator-1](operator-1.md) | fixed | a backup that turned up later lost its buckets' locks |
 | [operator-2](operator-2.md) | fixed | the fleet deleted the backup that a rebuild says to start over with |
 | [operator-3](operator-3.md) | fixed | after a rebuild, `undelete` sets a key's date back |
@@ -710,9 +732,14 @@ Each page has the tests and the cost. The [README](../../README.md#known-issues)
 | [page-14](page-14.md) | fixed | Start the change could start another change than the one previewed |
 | [page-15](page-15.md) | fixed | at a phone's width, Deleted files had one letter a line |
 | [page-16](page-16.md) | fixed | some refusals were shown as raw codes |
+| [page-back](page-back.md) | fixed | Back after Sign out showed a page that was still signed in |
+| [page-late](page-late.md) | fixed | the page called a file saved whose completion had failed after its 200 |
+| [page-replace](page-replace.md) | fixed | Replace failed for a file whose upload had been overtaken |
+| [page-words](page-words.md) | fixed | the page waited for ever, and showed only a number |
 | [public-1](public-1.md) | fixed | forms with accented file names overwrote each other |
 | [public-2](public-2.md) | fixed | Terraform can't set a lifecycle rule |
 | [public-3](public-3.md) | fixed | a form whose size limit was text was refused |
+| [public-4](public-4.md) | fixed | a completion's `Location` was no URL |
 | [public-5](public-5.md) | fixed | a space in a file's name cancelled the form's redirect |
 | [public-6](public-6.md) | fixed | a slow put's lock outlasts its date |
 | [public-7](public-7.md) | fixed | a form's tag in CDATA is stored empty |
@@ -720,32 +747,41 @@ Each page has the tests and the cost. The [README](../../README.md#known-issues)
 | [public-9](public-9.md) | fixed | `verify` denies a certificate that has a byte order mark |
 | [public-10](public-10.md) | fixed | an early SDK's legal hold is `MalformedXML` |
 | [public-11](public-11.md) | fixed | a token for `30M` lasted thirty months |
-| [r2-again-1](r2-again-1.md) | partly fixed | an older upload completes over a put that was excused |
-| [r2-again-2](r2-again-2.md) | partly fixed | an older upload completes over a file that `put` found saved |
+| [r2-again-1](r2-again-1.md) | fixed | an older upload completes over a put that was excused |
+| [r2-again-2](r2-again-2.md) | fixed | an older upload completes over a file that `put` found saved |
 | [r2-again-3](r2-again-3.md) | fixed | polls of a lock file get its holder's renewals refused |
-| [r2-again-4](r2-again-4.md) | partly fixed | two calls of boto3 are given one version |
+| [r2-again-4](r2-again-4.md) | fixed | two calls of boto3 are given one version |
 | [r2-again-5](r2-again-5.md) | fixed | an overtaken `put --to` of known bytes overwrites the later upload |
-| [r2-again-6](r2-again-6.md) | partly fixed | a batch delete that is retried across `upgrade --finish` deletes a later master |
-| [r2-again-7](r2-again-7.md) | partly fixed | changes of a key's tags keep `put --to` out |
+| [r2-again-6](r2-again-6.md) | fixed | a batch delete that is retried across `upgrade --finish` deletes a later master |
+| [r2-again-7](r2-again-7.md) | fixed | changes of a key's tags keep `put --to` out |
 | [r2-plan-1](r2-plan-1.md) | fixed | a plan rebuilds more than it says that nodes send |
 | [record-1](record-1.md) | fixed | `undelete` brings back tags that were replaced |
-| [record-2](record-2.md) | partly fixed | steps of two nodes' clocks added up to a pause |
+| [record-2](record-2.md) | fixed | steps of two nodes' clocks added up to a pause |
+| [record-2b](record-2b.md) | fixed | a key's only writer was refused once half of the nodes' clocks had been stepped |
 | [record-3](record-3.md) | fixed | delete markers come first in a page |
 | [record-4](record-4.md) | fixed | a put that got `NoSuchBucket` replaced a later master |
 | [record-5](record-5.md) | fixed | a second copy of a refused request took effect |
 | [record-6](record-6.md) | fixed | a conditional put that nginx repeated got 412, though it had taken effect |
 | [retry-after](retry-after.md) | fixed | the commands ignore `Retry-After` |
+| [roll-1](roll-1.md) | fixed | a primary with an old disk keeps the lead, and erases both standbys' commits |
+| [roll-2](roll-2.md) | fixed | a primary that has lost the end of its WAL keeps the lead |
+| [roll-3](roll-3.md) | fixed | a new standby waits for minutes for its copy from a lost primary |
+| [roll-4](roll-4.md) | fixed | a paused primary that led etcd takes the lead back, and erases commits |
+| [S6](S6.md) | open | an upload whose parts are all saved gets 400, because a later one has passed it |
+| [shared-token](shared-token.md) | open | the slower of two clocks with one token gets 503 |
+| [short-pauses](short-pauses.md) | fixed | some pauses of a machine went unnoticed |
 | [sites-1](sites-1.md) | fixed | a held-up delete removes a restored master from the copy |
 | [sites-2](sites-2.md) | fixed | a second run puts a draft over the copy's master |
 | [sites-3](sites-3.md) | fixed | `mirror --delete` passes on an earlier bucket's deletions |
 | [sites-4](sites-4.md) | fixed | after a rebuild, `mirror --delete` empties keys that nobody left deleted |
 | [sites-5](sites-5.md) | fixed | each run brings a deleted, locked file back |
-| [sites-6](sites-6.md) | partly fixed | `fsck` of a bucket passes without reading a renamed file |
+| [sites-6](sites-6.md) | fixed | `fsck` of a bucket passes without reading a renamed file |
 | [sites-7](sites-7.md) | fixed | moving in failed for objects of another storage class |
 | [sites-8](sites-8.md) | fixed | in a suspended bucket, each overwrite restarts an old version's days |
 | [sites-9](sites-9.md) | fixed | `mirror` says "in step" without a renamed master |
 | [specs-1](specs-1.md) | fixed | a stalled log froze the gateway |
 | [specs-2](specs-2.md) | fixed | a coordinator without the ledger kept `ShardtideMarginGone` firing |
+| [specs-3](specs-3.md) | fixed | `sslrootcert` didn't shut out other authorities |
 | [specs-4](specs-4.md) | fixed | with a stalled log, `fleet up` restarted nothing |
 | [specs-5](specs-5.md) | fixed | an upload with no length was certified as an empty blob |
 | [standby-1](standby-1.md) | fixed | in an outage, a scoped token reads what has left its scope |
@@ -754,12 +790,24 @@ Each page has the tests and the cost. The [README](../../README.md#known-issues)
 | [stress-7](stress-7.md) | fixed | a change of a small archive copied more than its plan said |
 | [stripes-4](stripes-4.md) | fixed | a node that was out of file descriptors panicked |
 | [third-look-1](third-look-1.md) | fixed | among old and new gateways, `put --to` fails as superseded |
+| [tokens-1](tokens-1.md) | fixed | one machine's slow clock revived an expired token |
+| [tokens-2](tokens-2.md) | fixed | one machine's fast clock locked an object for ten years |
 | [tokens-3](tokens-3.md) | fixed | a namesake token read an earlier token's upload |
 | [tokens-4](tokens-4.md) | fixed | refused puts of an `add` token stop an `undelete` |
 | [tokens-5](tokens-5.md) | partly fixed | a version 2 link for one folder listed the whole bucket |
 | [tokens-6](tokens-6.md) | fixed | after an upgrade an admin's token could delete for good |
+| [tokens-7](tokens-7.md) | fixed | an `add` token locked its upload, and another's blob, for 99 years |
+| [tokens-9](tokens-9.md) | fixed | a bare gateway took tokens over plain HTTP |
+| [tokens-10](tokens-10.md) | fixed | a coordinator's slow clock hid a deletion from `--since` |
+| [tokens-11](tokens-11.md) | fixed | one machine's fast clock ended others' tokens, and made one of an hour last a month |
+| [tokens-12](tokens-12.md) | fixed | a scoped follower missed that its hold was dropped |
+| [tokens-13](tokens-13.md) | fixed | the feed had a drop of a hold that never was |
+| [tokens-14](tokens-14.md) | fixed | a suspended bucket removed a version with no event |
 | [tokens-15](tokens-15.md) | fixed | a scoped token can't undo its own `rm` |
+| [tokens-16](tokens-16.md) | fixed | a gateway that had just started believed one coordinator's clock |
+| [tokens-17](tokens-17.md) | fixed | after one `put --to` through a fast machine, `aws s3 sync` skipped that file for a year |
 | [tokens-18](tokens-18.md) | fixed | a copied part read an object that no log named |
+| [tokens-also](tokens-also.md) | fixed | four ways round a lock, a scope or the log |
 | [turn-flush](turn-flush.md) | fixed | the simulator demanded the follow-up of rot that was never there to find |
 | [turn-share](turn-share.md) | fixed | a test took a turn's share of a small archive for an exact eighth |
 | [undo-1](undo-1.md) | fixed | `mc undo -r` deletes the files that it should bring back |
@@ -784,5 +832,22 @@ Each page has the tests and the cost. The [README](../../README.md#known-issues)
 | [undo-20](undo-20.md) | fixed | `undelete` removes the null version of a suspended bucket |
 | [undo-21](undo-21.md) | fixed | `undelete` acts on a key that changed after its line was printed |
 | [undo-22](undo-22.md) | fixed | a copy's retry named a source version that it didn't copy |
+| [undo-table](undo-table.md) | open | a writer can grow the table of hidden versions without limit |
+| [usage-1](usage-1.md) | fixed | a rollback leaves the copy of a busy bucket out of step for good |
+| [usage-2](usage-2.md) | fixed | tagging a key's versions costs the mirror their square |
+| [usage-3](usage-3.md) | fixed | uploads to other keys stop an `undelete`, which blames the keys |
+| [usage-4](usage-4.md) | fixed | `undelete --since` beyond the grace period brings back another value |
+| [usage-5](usage-5.md) | fixed | `get -r` overwrites a renamed master, and exits with 0 |
+| [usage-6](usage-6.md) | fixed | renumbering frames fails a run of the mirror |
+| [usage-7](usage-7.md) | fixed | an overwrite in a suspended bucket deletes the copy's key |
+| [usage-8](usage-8.md) | fixed | `undelete` exits with 0 for a deleted file that is lost |
+| [usage-9](usage-9.md) | fixed | an `add` token's `put --to` can't restore a lost master |
+| [vote-1](vote-1.md) | fixed | nobody could lengthen the lock of a put that had asked for governance |
+| [vote-2](vote-2.md) | fixed | a machine with two addresses had two votes |
+| [vote-3](vote-3.md) | fixed | one fast machine tied with three that were right |
+| [vote-4](vote-4.md) | fixed | with no node up, one machine made an hour's token last a month |
+| [vote-5](vote-5.md) | fixed | an old link sided with one slow machine, and hid an overwrite |
+| [vote-6](vote-6.md) | fixed | a coordinator refused a self-signed ledger that it used to take |
+| [vote-7](vote-7.md) | fixed | while nodes are silent, one slow machine revives an expired link or token |
 | [week-1](week-1.md) | fixed | a dead node that was newer than the backup couldn't be retired after a rebuild |
 | [week-2](week-2.md) | fixed | a node stayed sick after its dead disk was swapped |
