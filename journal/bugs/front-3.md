@@ -1,0 +1,11 @@
+# front-3: any request can have the access log name a copy's source
+
+**Open. Found by** an independent test of the fix of [log-decoy](log-decoy.md).
+
+**How it shows.** A scoped reader adds `?x-amz-copy-source=vault/ending.mov` to a plain read. Its line has the status 200 and that `copy_source`, so a search of the log for who has read that object finds it. Only `operation` shows that it was no copy. A request of the HTTP API is logged likewise.
+
+**Promise.** [events.md](../../docs/events.md#the-access-log): "A copy's line also has `copy_source`".
+
+**Cause.** `AccessLog::begin` (`gateway/src/access_log.rs`) takes it from the header or the query of every request, as it did `key`.
+
+**Test.** [The script](../../tests/regression/events/the-access-log-gives-a-plain-read-a-copy-source.py).
