@@ -5,9 +5,9 @@ Debian 12's Patroni, 3.0.2, loses commits in three ways: [failover-1](bugs/failo
 | version | |
 | --- | --- |
 | 3.0.3 | fails failover-8, by the test that found it |
-| 4.0.6 | passes all three, by that test. It is the oldest that `fleet up` runs |
+| 4.0.6 | passes all three, by that test |
 | 4.0.11, 4.1.6 | only read. With no standby they set `*`, and forget the last one, which is [failover-5](bugs/failover-5.md) |
-| 5.0.0 | keeps the last standby on record, and never sets `*`. **It is packaged,** though it is a first release |
+| 5.0.0 | keeps the last standby on record, and never sets `*`. **It is packaged,** though it is a first release, with [checks of our own](who-may-lead.md). `fleet up` runs no other |
 
 `shardtide-ledger` has it in `/usr/lib/shardtide`, pinned by its hash, and it runs on Debian's libraries. Debian's own stays installed: an earlier release runs that until its restart, and its `patronictl` lists and switches over with 5.0.0. A fleet of 0.2.0 was rolled to it under load, and had all its 217 blobs.
 

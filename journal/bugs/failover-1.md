@@ -6,7 +6,7 @@
 
 **Cause.** Debian 12's Patroni, 3.0.2, writes the leader's key with no comparison once its lease has lapsed.
 
-**Fix.** The package has Patroni 5.0.0, and `fleet up` starts no PostgreSQL under one older than 4.0.6: [patroni](../patroni.md).
+**Fix.** The package has Patroni 5.0.0, and `fleet up` starts no PostgreSQL under another: [patroni](../patroni.md).
 
 **Test.** `only_a_patroni_that_keeps_commits_is_run`, `the_debian_package_has_all_that_its_units_run`, and `scripts/repros failover-1`.
 

@@ -1,6 +1,6 @@
 # roll-1: a primary with an old disk keeps the lead, and erases both standbys' commits
 
-Lost. **Found by** an independent test of the operator's tools. It is open.
+Lost. **Found by** an independent test of the operator's tools.
 
 **How it shows.** The ledger's three machines lose power, and start together. The primary has a snapshot of its disk, two files of WAL behind. It takes the lead, and `pg_rewind` takes both standbys back to it. None of the three has the ten confirmed objects, and reads get 503. The manual's remedy for a ledger that has gone back is a rebuild, which takes days at 40 PB. A rebuild wasn't tried.
 
@@ -10,6 +10,8 @@ When only the primary's machine was reset to a snapshot, its etcd panicked at it
 
 **Cause.** etcd renews every lease when it starts, so its leader key still names that machine, however long the power was off. Patroni's `Ha.recover` then logs "starting as readonly because i had the session lock", and promotes. It compares positions only in a race for a free key. `Patroni::command`, in `crates/shardtide/src/machine/ledger/patroni.rs`, starts it whenever etcd has a leader key.
 
-**Suggested fix.** If etcd names this machine and its PostgreSQL isn't running, let the key lapse or delete it before starting Patroni. The machine then has to race its synchronous standby. That is also half of the fix for [roll-2](roll-2.md).
+**Fix.** A server whose PostgreSQL is down gives up the key, starts as a standby, and compares its position with the others': [who may lead](../who-may-lead.md).
 
-**Test.** [The script](../../tests/regression/deploying/a-primary-with-an-old-disk-keeps-the-lead-and-erases-the-standbys-commits.py).
+**Cost.** After a power cut the last primary waits for its synchronous standby. If that stays off, the ledger is back after about 30 s, as it is without the primary. With all three it takes about 10 s.
+
+**Test.** `no_ledger_server_that_may_lack_commits_takes_the_lead`, and [the script](../../tests/regression/deploying/a-primary-with-an-old-disk-keeps-the-lead-and-erases-the-standbys-commits.py).

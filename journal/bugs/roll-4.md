@@ -1,6 +1,6 @@
 # roll-4: a paused primary that led etcd takes the lead back, and erases commits
 
-Lost. **Found by** an independent test of the operator's tools. It is open.
+Lost. **Found by** an independent test of the operator's tools.
 
 **How it shows.** The primary's machine is paused for 40 s. Its standby takes over, and confirms uploads. When the machine wakes up, the successor demotes itself, and both standbys are rewound to the old primary. All three then lack those uploads, and requests get 503 with "the ledger is older than what the nodes have seen". That is [failover-1](failover-1.md)'s outcome, on Patroni 5.0.0.
 
@@ -13,6 +13,8 @@ It showed in one of three plain pauses, on a busy machine. The script also has e
 1. Debian 12's etcd, 3.4.23, has [a known bug](https://github.com/etcd-io/etcd/issues/15247): a leader that was stuck revokes every lease after it has been replaced. That removes the successor's leader key. A new fleet's founder leads both etcd and PostgreSQL.
 2. The old Patroni's cache still says that it has the key. Its `_update_leader`, in `dcs/etcd3.py`, creates the key if that is absent, with no look at the timeline or at `/sync`. It then overwrites `/sync` as "inconsistent".
 
-**Suggested fix,** untried. Have Patroni create an absent key only if `/sync` names it as the leader, in the same transaction. An etcd with [the backport](https://github.com/etcd-io/etcd/pull/17465) removes this trigger, but the key is also absent in a switchover. Copying a standby's directory aside before a rewind would keep the commits here, and in [roll-1](roll-1.md).
+**Fix.** The transaction that creates the leader key also checks `/sync`, which has no lease: [who may lead](../who-may-lead.md).
 
-**Test.** [The script](../../tests/regression/deploying/a-paused-primary-that-led-etcd-takes-the-lead-back-and-erases-commits.py).
+**Cost.** No further call. `fleet up` now runs only the packaged Patroni.
+
+**Test.** `no_ledger_server_that_may_lack_commits_takes_the_lead`. [One script](../../tests/regression/deploying/a-deposed-primary-takes-the-lead-back-when-etcd-revokes-the-leases.py) revokes the leases itself, and delays etcd's news to the old primary. Without the fix all three servers end with no object. It was found by [another](../../tests/regression/deploying/a-paused-primary-that-led-etcd-takes-the-lead-back-and-erases-commits.py).

@@ -29,7 +29,7 @@ def without_the_package():
 def case(site):
     fleet = Fleet(site)
     with without_the_package():
-        (PACKAGED / "patroni").write_text('#!/bin/sh\n[ "$1" != --version ] || exec echo patroni 5.0.0\nexec /usr/bin/patroni "$@"\n')
+        (PACKAGED / "patroni").write_text('#!/bin/sh\n[ "$1" != --version ] || exec echo patroni 5.0.0+shardtide\nexec /usr/bin/patroni "$@"\n')
         (PACKAGED / "patroni").chmod(0o755)
         packaged_rig.PROGRAM = OLD or PROGRAM
         primary, standby, other = fleet.found().settled()

@@ -6,14 +6,11 @@ A plain pause does that only now and then. Here that etcd's first sync after the
 CONTROL=1 has another machine's etcd lead.
 """
 
-import json
 import os
 import signal
-import ssl
 import subprocess
 import sys
 import time
-import urllib.request
 from pathlib import Path
 
 sys.path.insert(0, str(Path(__file__).resolve().parent.parent / "lib"))
@@ -22,20 +19,12 @@ from machines import main, until
 from packaged_rig import LEDGERS, Fleet, within
 
 
-def etcd(fleet, host, path, body):
-    folder = fleet.data(host) / "tls"
-    tls = ssl.create_default_context(cafile=folder / "authority.pem")
-    tls.load_cert_chain(folder / "server.pem", folder / "server.key")
-    opener = urllib.request.build_opener(urllib.request.ProxyHandler({}), urllib.request.HTTPSHandler(context=tls))
-    return json.load(opener.open(f"https://{fleet.ip(host)}:7412/v3/{path}", json.dumps(body).encode(), 5))
-
-
 def lead_etcd(fleet, host):
-    status = {it: etcd(fleet, it, "maintenance/status", {}) for it in LEDGERS}
+    status = {it: fleet.etcd(it, "maintenance/status", {}) for it in LEDGERS}
     wanted = status[host]["header"]["member_id"]
     for it in LEDGERS:
         if status[it]["header"]["member_id"] == status[it]["leader"] != wanted:
-            etcd(fleet, it, "maintenance/transfer-leadership", {"targetID": wanted})
+            fleet.etcd(it, "maintenance/transfer-leadership", {"targetID": wanted})
     return status[host]["leader"] == wanted
 
 

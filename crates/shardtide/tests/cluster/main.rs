@@ -76,4 +76,5 @@ mod two_ledgers;
 mod undelete;
 mod versioning;
 mod watch;
+mod who_may_lead;
 mod wrong_slivers;

@@ -9,6 +9,7 @@ fn the_debian_package_has_all_that_its_units_run() {
         dpkg-deb --extract shardtide-ledger_*.deb root
         version=$(root/usr/lib/shardtide/bin/patroni --version)
         dpkg --compare-versions "${version#patroni }" ge 5
+        root/usr/lib/shardtide/bin/patroni --help
         root/usr/bin/shardtide --version
         for unit in root/lib/systemd/system/shardtide{,-gateway,-coordinator,-node@}.service; do
             test -x "root$(grep -oP '^ExecStart=\K\S+' "$unit")"

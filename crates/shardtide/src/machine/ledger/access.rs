@@ -103,15 +103,23 @@ impl Access {
 
     /// All these programs take settings and proxies from the environment, so they get none of ours.
     pub(super) fn command(&self, program: impl AsRef<OsStr>) -> Command {
-        let mut command = Command::new(program);
-        let path = [PACKAGED.into(), env::var_os("PATH").unwrap_or("/usr/bin:/bin".into())];
-        command.env_clear().env("PATH", path.join(OsStr::new(":")));
-        command.env("HOME", "/nonexistent").env("LANG", "C.UTF-8").current_dir("/");
+        let mut command = command(program);
         if let Some(user) = self.user {
             command.uid(user).gid(user);
         }
         command
     }
+}
+
+/// With the environment of all the ledger's programs, and of those that Patroni runs.
+pub(super) fn command(program: impl AsRef<OsStr>) -> Command {
+    let mut command = Command::new(program);
+    let path = [PACKAGED.into(), env::var_os("PATH").unwrap_or("/usr/bin:/bin".into())];
+    command.env_clear().env("PATH", path.join(OsStr::new(":")));
+    command.env("HOME", "/nonexistent").env("LANG", "C.UTF-8").current_dir("/");
+    // A copy or a rewind may dial a lost machine. Patroni then tries again, with its successor.
+    command.env("PGCONNECT_TIMEOUT", "10");
+    command
 }
 
 /// Where Debian keeps PostgreSQL's programs: of the version that made this directory, or the newest.

@@ -211,7 +211,6 @@ impl<'a> Backups<'a> {
             ("PGPASSWORD", &self.access.password),
             ("PGDATABASE", "postgres"),
             ("PGSSLMODE", "verify-full"),
-            ("PGCONNECT_TIMEOUT", "10"),
         ]);
         Ok(client)
     }

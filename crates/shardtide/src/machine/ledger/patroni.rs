@@ -21,10 +21,6 @@ use crate::{
     },
 };
 
-/// Earlier ones let a deposed primary take the lead back, or forget the synchronous standby when
-/// they restart (`journal/patroni.md`).
-const OLDEST_SAFE: [u32; 3] = [4, 0, 6];
-
 pub struct Patroni<'a> {
     machine: &'a Machine,
     access: &'a Access,
@@ -215,6 +211,8 @@ impl<'a> Patroni<'a> {
                 "ssl": "on", "ssl_cert_file": certificate, "ssl_key_file": key,
                 "unix_socket_directories": "",
                 "lc_messages": "C",
+                // A recovery may lose the end of the WAL, so Patroni must see each one.
+                "restart_after_crash": "off",
             },
             "create_replica_methods": ["draft"],
             "draft": { "command": format!("sh '{copier}'"), "programs": programs },
@@ -243,14 +241,12 @@ impl<'a> Patroni<'a> {
     }
 }
 
-/// Takes what `patroni --version` prints.
+/// Takes what `patroni --version` prints. Only the packaged one has `deploy/patroni/shardtide_ha.py`.
 fn check_version(printed: &str) -> Result<()> {
-    let numbers = printed.trim_start_matches("patroni ").split('.');
     ensure!(
-        numbers.map_while(|it| it.parse::<u32>().ok()).ge(OLDEST_SAFE),
+        printed.ends_with("+shardtide"),
         "PostgreSQL isn't started, since {printed} can lose commits in a failover; install this \
-         release's shardtide-ledger, or Patroni {} or later",
-        OLDEST_SAFE.map(|it| it.to_string()).join(".")
+         release's shardtide-ledger"
     );
     Ok(())
 }
@@ -269,11 +265,24 @@ mod tests {
 
     #[test]
     fn only_a_patroni_that_keeps_commits_is_run() {
-        for version in ["3.0.2", "3.0.3", "3.3.11", "4.0.5", "4.0", "", "unknown"] {
+        for version in ["3.0.2", "4.0.6", "5.0.0", "", "unknown"] {
             assert!(check_version(&format!("patroni {version}")).is_err(), "{version}");
         }
-        for version in ["4.0.6", "4.0.11", "4.1.0", "5.0.0", "10.0.0"] {
-            check_version(&format!("patroni {version}")).unwrap();
-        }
+        check_version("patroni 5.0.0+shardtide").unwrap();
+    }
+
+    #[tokio::test]
+    async fn a_copy_gives_up_on_a_primary_that_never_answers() {
+        let silent = std::net::TcpListener::bind("127.0.0.1:0").unwrap();
+        let folder = tempfile::tempdir().unwrap();
+        let mut copy = super::super::access::command("sh");
+        copy.args(["-c", include_str!("copy-standby.sh"), "copy"]).args([
+            format!("--programs={}", postgres_programs(folder.path()).unwrap().display()),
+            format!("--datadir={}/postgres", folder.path().display()),
+            format!("--connstring=postgres://shardtide@{}", silent.local_addr().unwrap()),
+        ]);
+        let ended = tokio::time::timeout(Duration::from_secs(120), copy.output()).await;
+        let complaint = String::from_utf8(ended.expect("it still waits").unwrap().stderr).unwrap();
+        assert!(complaint.contains("timeout expired"), "{complaint}");
     }
 }

@@ -1,0 +1,271 @@
+"""Patroni's loop and its client for etcd, as packaged, with stand-ins for PostgreSQL, etcd's server and the clock.
+
+With PLAIN=1 it is the loop of Patroni 5.0.0 alone, which fails the tests of what must not happen.
+"""
+
+import base64
+import json
+import logging
+import os
+import sys
+import unittest
+from pathlib import Path
+from unittest.mock import MagicMock, patch
+
+sys.path[:0] = [str(Path(__file__).resolve().parents[4] / "deploy/patroni"), "/usr/lib/shardtide/python"]
+import patroni.postgresql  # noqa: F401 - Patroni's modules load only in this order.
+from patroni.dcs.etcd3 import Etcd3, PatroniEtcd3Client
+from patroni.exceptions import PostgresConnectionException
+from patroni.ha import Ha, _MemberStatus
+from patroni.postgresql.misc import PostgresqlRole as Role
+from patroni.postgresql.misc import PostgresqlState as State
+from patroni.postgresql.mpp import Null
+from shardtide_ha import GuardedHa
+
+PREFIX = "/service/shardtide/"
+END = 5000  # Of the last confirmed commit.
+
+
+def encode(text):
+    return base64.b64encode(text.encode()).decode()
+
+
+def decode(text):
+    return base64.b64decode(text).decode()
+
+
+class Etcd(PatroniEtcd3Client):
+    """`stale` is what Patroni's cache still shows, if it is behind."""
+
+    def __init__(self):
+        self.keys, self.revision, self.stale = {}, 0, None
+        self._kv_cache, self._reauthenticate, self.version_prefix, self.http = None, False, "", None
+
+    def __setitem__(self, name, value):
+        self.apply({"request_put": {"key": encode(PREFIX + name), "value": encode(value if isinstance(value, str) else json.dumps(value))}})
+
+    def __getitem__(self, name):
+        return decode(self.keys.get(encode(PREFIX + name), {}).get("value", ""))
+
+    def __delitem__(self, name):
+        del self.keys[encode(PREFIX + name)]
+
+    def holds(self, condition):
+        field = {"CREATE": "create_revision", "MOD": "mod_revision", "VALUE": "value"}[condition["target"]]
+        return str(self.keys.get(condition["key"], {}).get(field, 0)) == str(condition[field])
+
+    def apply(self, request):
+        [(kind, fields)] = request.items()
+        self.revision += 1
+        answer = {}
+        if kind == "request_put":
+            self.keys[fields["key"]] = {**fields, "create_revision": "1", "mod_revision": str(self.revision)}
+        elif kind == "request_delete_range":
+            del self.keys[fields["key"]]
+        else:
+            answer["succeeded"] = all(map(self.holds, fields["compare"]))
+            answer["responses"] = [{"response_txn": self.apply(it)} for it in fields.get("success" if answer["succeeded"] else "failure", [])]
+        return answer | {"header": {"revision": str(self.revision)}}
+
+    def api_execute(self, path, _, fields):
+        if path.startswith("/lease"):
+            return {"ID": "new", "result": {"TTL": "20"}}
+        return self.apply({"request_" + path.removeprefix("/kv/"): fields})
+
+    def start_watcher(self):
+        pass
+
+    def get_cluster(self, _):
+        return [it | {"key": decode(it["key"]), "value": decode(it["value"]), "lease": it.get("lease")} for it in (self.stale or self.keys).values()]
+
+
+class WhoMayLead(unittest.TestCase):
+    """The servers are named for what they last were: primary, standby (the synchronous one) and third."""
+
+    def setUp(self):
+        self.now, self.etcd, self.answers = 1000, Etcd(), {}
+        self.enterContext(patch("time.monotonic", lambda: self.now))
+        self.etcd["initialize"], self.etcd["status"] = "1234567890", {"optime": END}
+        self.etcd["config"] = {"synchronous_mode": True, "synchronous_mode_strict": True}
+        self.etcd["sync"] = {"leader": "primary", "sync_standby": "standby"}
+
+    def other(self, name, position=None, timeline=2, role="replica"):
+        self.etcd[f"members/{name}"] = {"api_url": f"https://{name}", "conn_url": f"postgres://{name}", "role": role}
+        self.answers[name] = position and {"timeline": timeline, "xlog": {"replayed_location": position}}
+
+    def start(self, name, position=END, role=Role.REPLICA):
+        server = self.server = MagicMock(role=role, state=State.RUNNING, sysid="1234567890")
+        server.name, server.bootstrapping = name, False
+        server.set_role = lambda it: setattr(server, "role", it)
+        server.set_state = lambda it: setattr(server, "state", it)
+        server.is_primary = lambda: server.role == Role.PRIMARY
+        server.is_healthy = server.is_running
+        server.data_directory_empty = server.is_starting = server.check_for_startup = server.was_restored_from_backup = lambda: False
+        server.get_replica_timeline = server.replica_cached_timeline = server.get_primary_timeline = lambda *_: 2
+        server.last_operation.return_value, server.slots.return_value = position, {}
+        server.controldata.return_value = {"Database cluster state": "in production"}
+        server.config.check_recovery_conf.return_value = True, False
+        server.promote.side_effect = lambda *_: server.set_role(Role.PRIMARY)
+
+        with patch.object(Etcd3, "get_etcd_client", return_value=self.etcd):
+            dcs = Etcd3({"name": name, "scope": "shardtide", "retry_timeout": 9}, Null())
+        daemon = MagicMock(postgresql=server, dcs=dcs, failover_priority=1)
+        daemon.nofailover = daemon.nostream = daemon.replicatefrom = daemon.received_sigterm = daemon.site = None
+        ha = self.ha = (Ha if os.environ.get("PLAIN") else GuardedHa)(daemon)
+        ha.touch_member = ha.process_sync_replication = ha.update_cluster_history = ha._wait_for_new_leader = lambda: None
+        ha._sync_replication_slots = lambda _: []
+        ha._async_executor.try_run_async = lambda _, job, args=(): job(*args) and None
+        ha._rewind = MagicMock()
+        ha._rewind.rewind_or_reinitialize_needed_and_possible.return_value = False
+        ha.fetch_node_status = lambda it: _MemberStatus.from_api_response(it, self.answers[it.name]) if self.answers[it.name] else _MemberStatus.unknown(it)
+        ha.fetch_nodes_statuses = lambda members: list(map(ha.fetch_node_status, members))
+
+    def leads_after(self, seconds):
+        for _ in range(seconds):
+            self.ha._run_cycle()
+            self.now += 1
+        return self.server.role == Role.PRIMARY
+
+    def source(self):
+        member = self.server.follow.call_args.args[0]
+        return member and member.name
+
+    # roll-4
+
+    def test_a_deposed_primary_with_a_stale_cache_gets_no_key(self):
+        for cache_has_the_key in True, False:
+            with self.subTest(cache_has_the_key):
+                self.setUp()
+                self.start("primary", role=Role.PRIMARY)
+                without_the_key = dict(self.etcd.keys)
+                self.etcd["leader"] = "primary"
+                self.etcd.stale = dict(self.etcd.keys) if cache_has_the_key else without_the_key
+                self.etcd["sync"] = {"leader": "standby", "sync_standby": "third"}
+                del self.etcd["leader"]
+                self.assertFalse(self.leads_after(1))
+                self.assertEqual(self.etcd["leader"], "")
+
+    def test_nor_does_one_that_its_successor_names_as_its_standby(self):
+        self.etcd["sync"] = {"leader": "standby", "sync_standby": "primary"}
+        self.start("primary", role=Role.PRIMARY)
+        self.assertFalse(self.leads_after(1))
+
+    def test_a_standby_that_got_the_key_but_is_no_longer_named_is_not_promoted(self):
+        self.etcd["leader"] = "third"
+        self.start("third")
+        self.assertFalse(self.leads_after(100))
+        self.assertEqual(self.etcd["leader"], "")
+
+    def test_a_primary_that_nobody_has_succeeded_takes_its_key_back(self):
+        self.start("primary", role=Role.PRIMARY)
+        self.assertTrue(self.leads_after(1))
+        self.assertEqual(self.etcd["leader"], "primary")
+
+    # roll-1 and roll-2
+
+    def test_a_primary_that_is_down_gives_up_the_key_and_writes_no_wal(self):
+        for role in Role.PRIMARY, Role.DEMOTED:  # After a crash of PostgreSQL, and of the machine.
+            with self.subTest(role):
+                self.setUp()
+                self.etcd["leader"] = "primary"
+                self.start("primary", role=role)
+                self.server.is_running.return_value = None
+                self.assertFalse(self.leads_after(2))
+                self.assertEqual(self.etcd["leader"], "")
+                self.server.follow.assert_called_once()
+                self.server.start.assert_not_called()
+                self.ha._rewind.ensure_clean_shutdown.assert_not_called()
+
+    def test_nor_does_it_write_any_once_it_has_a_successor(self):
+        self.etcd["leader"], self.etcd["sync"] = "standby", {"leader": "standby", "sync_standby": "third"}
+        self.start("primary", END - 1, Role.DEMOTED)
+        self.server.is_running.return_value = None
+        self.leads_after(1)
+        self.ha._rewind.ensure_clean_shutdown.assert_not_called()
+        self.assertEqual(self.source(), "standby")
+
+    def test_a_last_primary_never_leads_if_any_is_ahead_or_none_answers(self):
+        for standby, third in (END, END), (None, END), (END - 1, END), (None, None):
+            with self.subTest((standby, third)):
+                self.setUp()
+                self.etcd["leader"] = "primary"
+                self.other("standby", standby)
+                self.other("third", third)
+                self.start("primary", END - 1)
+                self.assertFalse(self.leads_after(100))
+
+    def test_a_sound_last_primary_leads_once_its_standby_has_answered(self):
+        self.other("standby")
+        self.other("third", END)
+        self.start("primary")
+        self.assertFalse(self.leads_after(30))
+        self.other("standby", END)
+        self.assertTrue(self.leads_after(2))
+
+    def test_any_two_will_do(self):
+        for name in "primary", "standby":
+            with self.subTest(name):
+                self.setUp()
+                self.other("third", END)
+                self.start(name)
+                self.assertTrue(self.leads_after(11))
+
+    def test_a_last_primary_does_not_wait_for_an_empty_standby(self):
+        self.other("standby", role="uninitialized")
+        self.start("primary")
+        self.assertTrue(self.leads_after(11))
+
+    def test_a_standby_that_has_been_down_first_fetches_what_another_has(self):
+        for ahead in "primary", "third":
+            with self.subTest(ahead):
+                self.setUp()
+                self.other(ahead, END)
+                self.start("standby", END - 1)
+                self.assertFalse(self.leads_after(100))
+                self.assertEqual(self.source(), ahead)
+                self.server.last_operation.return_value = END
+                self.assertTrue(self.leads_after(1))
+
+    def test_a_later_timeline_is_ahead(self):
+        self.other("third", END - 1, timeline=3)
+        self.start("standby")
+        self.assertFalse(self.leads_after(100))
+
+    def test_only_a_standby_that_has_run_ever_since_it_caught_up_leads_at_once(self):
+        for has_restarted in False, True:
+            with self.subTest(has_restarted):
+                self.setUp()
+                self.etcd["leader"] = "primary"
+                self.other("third", END + 1)
+                self.start("standby")
+                self.server.replication_state.return_value = "streaming"
+                self.assertFalse(self.leads_after(1))
+                if has_restarted:
+                    self.server.is_running.return_value = "another process"
+                del self.etcd["leader"]
+                self.assertEqual(self.leads_after(1), not has_restarted)
+
+    def test_a_standby_that_takes_no_connection_yet_is_told_whom_to_follow(self):
+        self.etcd["leader"] = "primary"
+        self.start("third")
+        self.server.replication_state.side_effect = PostgresConnectionException("starting up")
+        self.leads_after(1)
+        self.assertEqual(self.source(), "primary")
+
+    def test_a_server_is_rewound_only_to_the_primary_on_record(self):
+        self.start("standby")
+        self.ha._rewind.rewind_or_reinitialize_needed_and_possible.return_value = True
+        for leader, rewinds in ("third", 0), ("primary", 1):
+            self.etcd["leader"] = leader
+            self.leads_after(1)
+            self.assertEqual(self.ha._rewind.execute.call_count, rewinds)
+
+    def test_an_operator_can_promote_any_server(self):
+        self.etcd["failover"] = {"member": "third"}
+        self.start("third", END - 1)
+        self.assertTrue(self.leads_after(3))
+
+
+if __name__ == "__main__":
+    logging.disable()
+    unittest.main()

@@ -1,0 +1,197 @@
+"""Patroni's loop, changed so that a server that may lack confirmed commits doesn't lead. See journal/who-may-lead.md.
+
+etcd's key /sync names the last primary and its synchronous standby, which both had every confirmed commit. Unlike the
+leader key, it has no lease.
+
+1. Only a server that /sync names gets the leader key, or is promoted.
+2. A server that has been down may have lost WAL. It first compares its position with the others'.
+3. A server is rewound only to the primary that /sync names.
+"""
+
+import logging
+import time
+from contextlib import suppress
+from typing import Any
+
+from patroni.dcs import RemoteMember
+from patroni.dcs.etcd3 import base64_encode
+from patroni.exceptions import PostgresConnectionException
+from patroni.ha import Ha
+from patroni.postgresql.misc import PostgresqlRole
+
+logger = logging.getLogger(__name__)
+
+# For how many seconds after its own start a server waits for the other one in /sync. It waits longer while any
+# Patroni is there whose PostgreSQL hasn't answered.
+WAIT_FOR_ABSENT, WAIT_FOR_STARTING = 10, 60
+# A standby answers before it has replayed all its WAL. So a position counts once it has stood for this many seconds.
+STEADY_FOR = 1
+
+LEADING = (PostgresqlRole.PRIMARY, PostgresqlRole.PROMOTED)
+
+# A timeline, and a place in the WAL.
+Position = tuple[int, int]
+
+
+class GuardedHa(Ha):
+    def __init__(self, patroni: Any) -> None:
+        super().__init__(patroni)
+        self._started_at = time.monotonic()
+        # The process of PostgreSQL that was last seen level with a primary.
+        self._caught_up: Any = None
+        self._positions: dict[str, Position] = {}
+        self._positions_since = self._started_at
+        # The standby to stream from while nobody leads.
+        self._source: Any = None
+        self._call_etcd = self.dcs._client.call_rpc
+        self.dcs._client.call_rpc = self._call_etcd_fenced
+
+    # Rule 1.
+
+    def _is_forced(self) -> bool:
+        """By an operator's `patronictl failover`."""
+        failover = self.cluster.failover
+        return bool(failover and not failover.leader and failover.candidate == self.state_handler.name)
+
+    def _is_named(self) -> bool:
+        server, sync = self.state_handler, self.cluster.sync
+        if sync.is_empty or sync.leader_matches(server.name) or self._is_forced():
+            return True
+        # A successor at first names the deposed primary as its standby.
+        return bool(sync.matches(server.name) and server.role not in LEADING)
+
+    def _call_etcd_fenced(self, method: str, fields: dict[str, Any], retry: Any = None) -> Any:
+        """Patroni decides from a cache. So whatever creates the leader key also checks that /sync is as it was read."""
+        if method == "/kv/txn":
+            is_free = {"key": base64_encode(self.dcs.leader_path), "target": "CREATE", "create_revision": "0"}
+            nested = [it["request_txn"] for it in fields.get("failure", []) if "request_txn" in it]
+            for conditions in (it["compare"] for it in [fields, *nested]):
+                if is_free in conditions:
+                    # An absent key has revision 0, and none has -1.
+                    revision = (self.cluster.sync.version or 0) if self._is_named() else -1
+                    sync_key = base64_encode(self.dcs.sync_path)
+                    conditions.append({"key": sync_key, "target": "MOD", "mod_revision": revision})
+        return self._call_etcd(method, fields, retry)
+
+    def acquire_lock(self) -> bool:
+        if not super().acquire_lock():
+            return False
+        self._source = None
+        name, sync = self.state_handler.name, self.cluster.sync
+        if self._is_forced() and not sync.is_empty and not sync.matches(name, True):
+            # Patroni erases the operator's request before it promotes.
+            self.dcs.write_sync_state(name, None, 0, version=sync.version)
+        return True
+
+    def enforce_primary_role(self, message: str, promote_message: str) -> Any:
+        """/sync may have changed since the key was taken. If it changes after this, Patroni's write of it fails."""
+        if not self._is_named():
+            self.demote("immediate")
+            return "released the leader key, since /sync names others"
+        return super().enforce_primary_role(message, promote_message)
+
+    # Rule 2.
+
+    def recover(self) -> Any:
+        """PostgreSQL is down. It starts as a standby, without the key."""
+        self._started_at, self._source = time.monotonic(), None
+        if not self.cluster.sync.is_empty:
+            if self.state_handler.role in LEADING:
+                self.state_handler.set_role(PostgresqlRole.DEMOTED)
+            if self.has_lock(False):
+                self.release_leader_key_voluntarily()
+                return "released the leader key, since PostgreSQL is down"
+        return super().recover()
+
+    def process_healthy_cluster(self) -> Any:
+        """Patroni would promote whoever still has the key."""
+        server = self.state_handler
+        is_standby = server.role not in LEADING and not server.is_primary()
+        if self.has_lock(False) and is_standby and not self._may_be_promoted():
+            self.release_leader_key_voluntarily()
+            return "released the leader key, to race for it"
+        return super().process_healthy_cluster()
+
+    def is_healthiest_node(self) -> bool:
+        if not super().is_healthiest_node():
+            return False
+        return self._is_named() if self.state_handler.is_primary() else self._may_be_promoted()
+
+    def _may_be_promoted(self) -> bool:
+        if self.cluster.sync.is_empty or self._is_forced():
+            return True
+        if not self._is_named():
+            return False
+        if self._caught_up and self._caught_up == self.state_handler.is_running():
+            return True
+        doubt = self._compare_positions()
+        if doubt:
+            logger.info("This server doesn't take the lead, since %s", doubt)
+        return not doubt
+
+    def _compare_positions(self) -> str | None:
+        """Gives the reason why this server may lack commits. It also chooses a standby to catch up with."""
+        server, sync = self.state_handler, self.cluster.sync
+        was_primary = sync.leader_matches(server.name)
+        members = {it.name.lower(): it for it in self.cluster.members if it.name != server.name and it.api_url}
+        empty = {name for name, it in members.items() if it.data.get("role") == PostgresqlRole.UNINITIALIZED}
+        answers = self.fetch_nodes_statuses(list(members.values()))
+        positions = {it.member.name.lower(): (it.timeline, it.replay_lsn) for it in answers if it.timeline}
+        if any(it.in_recovery is False for it in answers):
+            return "another still runs as the primary"
+        now = time.monotonic()
+        if positions != self._positions:
+            self._positions, self._positions_since = positions, now
+
+        own = (server.get_replica_timeline() or 0, server.last_operation())
+        furthest = max(positions, key=lambda it: positions[it], default=None)
+        if furthest and positions[furthest] > own:
+            # A sound primary is behind nobody. A sound standby may be, by what was never confirmed, but it looks just
+            # like one that has lost WAL. Fetching the rest is right for both.
+            if not was_primary:
+                address = {"conn_url": members[furthest].conn_url, "no_replication_slot": True}
+                self._source = RemoteMember(furthest, address)
+            return f"{furthest} is ahead of it"
+        if now - self._positions_since < STEADY_FOR:
+            return "the others may still be replaying their WAL"
+
+        partners = {it.lower() for it in sync.members} - {server.name.lower()}
+        if partners and partners <= positions.keys():
+            return None
+        is_any_starting = bool(members.keys() - positions.keys() - empty)
+        if now - self._started_at < (WAIT_FOR_STARTING if is_any_starting else WAIT_FOR_ABSENT):
+            return "the others haven't all given their positions"
+        if was_primary and not positions and partners - empty:
+            return "no other server has given its position"
+        return None
+
+    def _get_node_to_follow(self, cluster: Any) -> Any:
+        return self._source if self._source and cluster.is_unlocked() else super()._get_node_to_follow(cluster)
+
+    def follow(self, demote_reason: str, follow_reason: str, refresh: bool = True) -> Any:
+        server = self.state_handler
+        if not self.cluster.is_unlocked():
+            # A standby that takes no connection yet may need the leader's WAL, or a rewind, before it ever does.
+            with suppress(PostgresConnectionException):
+                follows_leader = not self._source and server.replication_state() == "streaming"
+                if follows_leader and server.last_operation() >= self.cluster.status.last_lsn:
+                    self._caught_up = server.is_running()
+            self._source = None
+        return super().follow(demote_reason, follow_reason, refresh)
+
+    # Rule 3.
+
+    def _may_be_rewound(self) -> bool:
+        sync, leader = self.cluster.sync, self.cluster.leader
+        return bool(sync.is_empty or (leader and sync.leader_matches(leader.name)))
+
+    def _handle_rewind_or_reinitialize(self) -> Any:
+        return super()._handle_rewind_or_reinitialize() if self._may_be_rewound() else None
+
+    def _handle_crash_recovery(self) -> Any:
+        """Recovery in single-user mode writes WAL, in the place of any that was lost. Only a rewind undoes that."""
+        if self.cluster.sync.is_empty or (
+            self._may_be_rewound() and self._rewind.rewind_or_reinitialize_needed_and_possible(self.cluster.leader)
+        ):
+            return super()._handle_crash_recovery()
+        return None

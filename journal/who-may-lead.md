@@ -1,0 +1,47 @@
+# Which of the ledger's servers may lead
+
+[roll-4](bugs/roll-4.md), [roll-1](bugs/roll-1.md) and [roll-2](bugs/roll-2.md) have one cause. Patroni takes the leader key for proof that a server has every commit. But etcd may revoke its lease early, or renew it after a power cut.
+
+## The routes to the lead in Patroni 5.0.0
+
+All are from its source. The checks are in [shardtide_ha.py](../deploy/patroni/shardtide_ha.py), a subclass that the package's launcher puts in place. `/sync` is etcd's record of the primary and its synchronous standby.
+
+| route | what Patroni trusts | now |
+| --- | --- | --- |
+| `_update_leader` creates an absent key | its cache | the same transaction checks that `/sync` is unchanged, and it must name the server |
+| a standby races for a free key | a cached `/sync` | the same. Unless it has run ever since it caught up, it compares positions first |
+| a running primary races | a cached timeline | the same, and `/sync` must name it as the primary |
+| it has taken the key, but `/sync` has changed since | the key | it gives the key up |
+| it has the key, and PostgreSQL is down | the key | it gives the key up, and starts as a standby |
+| it has the key, and runs as a standby | the key | it compares positions first |
+| PostgreSQL recovers by itself | it sees nothing | `restart_after_crash` is off |
+| the first start | nothing | unchanged: `founding.rs` chooses |
+| `patronictl failover` | the operator | unchanged, as the way out when all refuse |
+
+A server is rewound only to the primary that `/sync` names.
+
+## Comparing positions
+
+A sound primary is behind nobody, so the last primary never leads if any server is ahead. A sound standby may lack what was never confirmed, and then looks just like one that has lost WAL. So a standby that has been down first streams from whichever server is furthest ahead. Patroni's limit of 1 MB comes before that, since the third server needn't have every commit.
+
+Each of the two waits for the other's answer: until 10 s after its own start, or 60 s while any Patroni is there whose PostgreSQL hasn't answered. The last primary then still needs the third's answer, unless its standby is known to be empty.
+
+## What is left
+
+- **Two faults together can still lose commits:** one of the two that `/sync` names has lost under 1 MB of WAL, the other stays away, and the third server lacks those commits or doesn't answer. No server that runs has them then.
+- **A last primary that is behind the third server waits for its standby,** however long. `patronictl failover` is the way out.
+- **A deposed primary starts as a standby before it is rewound,** and its successor at first names it as the synchronous one. It might report a position from its own timeline, and so confirm a commit that only the successor has yet. That wasn't tried.
+
+## Options
+
+| option | |
+| --- | --- |
+| a later etcd | not tried. It removes only one way for the key to be absent |
+| deleting the key in `fleet up` before Patroni starts | not tried. It misses a crash of PostgreSQL alone, and Patroni's race ignores a last primary that is ahead |
+| always preferring the synchronous standby | not tried. A power cut would then lose commits if the standby's disk is the old one |
+| **a subclass, and a race by position** | chosen. It uses Patroni's private methods, so it is installed with the pinned version |
+
+## What failed
+
+- **In the first version a standby ignored a third server that was ahead.** With its disk five uploads old, and the primary late after a power cut, all three ended with no object.
+- **Patroni's recovery in single-user mode writes WAL,** which put roll-2's damaged server past both standbys. It now runs only once a rewind is known to be needed. The first version ran it whenever there was a successor. We guessed that this would leave a broken standby, but `pg_rewind` failed and the server was copied anew.
