@@ -60,7 +60,7 @@ The open ones are in the [known issues](../docs/known-issues.md). [patches](patc
 - [live-sets](live-sets.md): getting 100 MB of live sets to each of 4,000 nodes, and what else fails only at 40 PB.
 - [ledger-rebuild](ledger-rebuild.md): noticing a restored ledger, and rebuilding a lost one.
 - [rebuild-gives-up-nothing](rebuild-gives-up-nothing.md): checking a rebuild's result, and giving up without destroying.
-- [mark-replicas](mark-replicas.md): a large fleet keeps its marks on 4f + 1 shards, where storing one is also the hearing.
+- [mark-replicas](mark-replicas.md): release 0.2.0 kept a large fleet's marks on 4f + 1 shards, and why that was given up.
 - [three-rounds](three-rounds.md): what an upload does after its quorum, what the last stripe's answers carry, and a commit delay that gained nothing.
 - [vouching](vouching.md): no denial and no deletion on a ledger that the nodes haven't vouched for.
 - [upgrade](upgrade.md): real clusters of 6b9345b, started with this version.

@@ -1,9 +1,11 @@
-# A large fleet keeps its marks on 4f + 1 shards
+# A large fleet kept its marks on 4f + 1 shards
+
+**This was release 0.2.0's design, and it has been [given up](#given-up).**
 
 At 1,000 nodes an upload made 2,230 calls, and 1,227 of them were for [the high-water mark](vouching.md): 227 to store it, and 1,000 to hear whether another copy of the ledger had stored one.
 Two sets of 2f + 1 out of n need not meet, so the hearing had to take nearly everybody. A 404 and every S3 request took such a hearing too, and an S3 put two, which began at least 100 ms apart.
 
-## What it does now
+## What it did
 
 - **An edit's hearing begins with no pause.** The pause bounds a flood of reads and denials, and those keep it: 100 µs for each node that a round asks.
 - **Gateways use only the first 4f + 1 shards of volume 0,** if that spares a round half its nodes and at least 32. The arithmetic is the old one with 4f + 1 for n: store on 2f + 1, and hear all but f of the living, or after a second all but 2f.
@@ -85,3 +87,29 @@ None gave a false 404, a loss or a stall. It did not try PostgreSQL, power cuts 
 
 Both of its finds took 2f + 1 shards that were alive and couldn't write. The first narrowing counted them as able to store the switch, so uploads and S3 reads stopped once they were switched off. And `status` didn't name `--trust-ledger`.
 Both now count the nodes that can store a mark. A set that is already narrow still waits for an operator in that state, where b7cba580 recovered by itself.
+
+## Given up
+
+The second cost above broke promise 8: [stripes-5](bugs/stripes-5.md).
+
+| | |
+| --- | --- |
+| Dismiss a dead set once 2f + 1 shards outside it have the switch | A backup's gateway asks none of those. The model's `DismissesUntold` has the run |
+| Take `retire` for the operator's word | The same hole, and a change that replaces dead nodes by itself would still wait |
+| Hear all n only when the set is short | It isn't short if all of it was away, and has returned |
+| A wider set | It moves the threshold. Whichever nodes suffice for a hearing can be lost together, and then uploads must either wait or risk [A3](bugs/A3.md) |
+| **Always hear all n** | A3 takes n − 2f shards again, and a round that both stores and hears is gone, with the marks in a put's answers and a hearing's reserve |
+
+What makes the way back safe is that storing and hearing can be widened at different times. All but 2f of n include 2f + 1 of the set, and a quorum of the set is a quorum of n.
+
+- **A new gateway always hears all n,** whatever its ledger says. So it is safe on any backup, also one that has a narrow set.
+- **It stores within the set** while there is one, so that a gateway of 0.2.0 hears its marks.
+- **A new coordinator's switch ends the set,** as 0.2.0 did for a fleet that had shrunk: 2f + 1 of it must note that. The witnesses are the whole old committee. If 0.2.0 comes back, it narrows again by its own rules.
+- **`upgrade --finish` ends it at once,** since no gateway of 0.2.0 runs any more. An old set that is still awaited becomes the whole of its committee, which the previous holders give.
+  Merely dropping it would leave no shard of that committee bound to know of the switch.
+
+The first version still had new gateways hear an old set that was awaited. The model passed, but on real processes `upgrade --finish` needed a hearing, and so waited for the set that it was to end.
+
+The model has each copy of the ledger in each stage of that roll, with 0.2.0's rules beside the real `Fleet`'s.
+
+By the arithmetic at the top, an upload on 1,000 nodes makes 2,227 calls again where it made 1,327, and a 404 or an S3 read 1,000 where it made 327. Rounds are shared under load. A mark is synced on 227 nodes, not 327.

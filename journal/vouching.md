@@ -30,7 +30,7 @@ A lower mark needn't be stored. The node answers with its own, and `Attest` find
 
 A denial is asked for again, as a `Vouched` call, after a round to the mark replicas that began after the request came. A listing takes the round first.
 Requests share rounds, and wait in the gateway. A round ends when all but f of the living have answered, so f dead or frozen nodes cost nothing.
-Rounds begin 100 µs apart for each node that they ask, and 100 ms at most. A large fleet asks [only 4f + 1 shards](mark-replicas.md).
+Rounds begin 100 µs apart for each node that they ask, and 100 ms at most. In release 0.2.0 a large fleet asked [only 4f + 1 shards](mark-replicas.md).
 
 A write's failed condition is a denial too, of the version that it names. So is the deletion of a bucket, which says that it had no key, and a list of parts or of a blob's references.
 

@@ -23,7 +23,6 @@ use tokio::time::{Instant, sleep, sleep_until, timeout_at};
 use crate::{
     Client, Error, PAUSE, Result, SILENT_AFTER,
     failures::{NodeFailures, TIMED_OUT},
-    high_water_mark::{HEDGE_AFTER, spare_shards},
     lanes::Lane,
     single_flight::SingleFlight,
     with_retries,
@@ -298,8 +297,7 @@ impl Client {
         quorum: MarkQuorum,
     ) -> Result<CollectedMarks> {
         let (mut tally, began) = (fleet.mark_tally(), Instant::now());
-        let mut reserve = self.reserve_replicas(fleet);
-        let mut awaited = &tally.replicas() - &reserve;
+        let mut awaited = tally.replicas();
         let ask = |node| async move { (node, self.marks_of(fleet, node, began).await) };
         let mut calls = FuturesUnordered::from_iter(awaited.iter().copied().map(ask));
         // With this, the ledger checks that the view's committee is its own.
@@ -308,17 +306,7 @@ impl Client {
         while !tally.is_enough() {
             let will_do = quorum != MarkQuorum::ForNotFound && tally.meets_every_mark();
             let limit = began + if will_do { SILENT_AFTER } else { GIVE_UP_AFTER };
-            let limit = if reserve.is_empty() {
-                limit
-            } else {
-                (Instant::now() + HEDGE_AFTER).min(began + 2 * PAUSE)
-            };
             let Ok(Some((node, answer))) = timeout_at(limit, calls.next()).await else {
-                if !reserve.is_empty() {
-                    calls.extend(reserve.iter().copied().map(ask));
-                    awaited.append(&mut reserve);
-                    continue;
-                }
                 if will_do {
                     break;
                 }
@@ -338,21 +326,8 @@ impl Client {
         Ok(CollectedMarks { node_marks, allows_not_found: tally.is_enough() })
     }
 
-    /// The mark replicas of a narrow set that are asked only if others are late.
-    fn reserve_replicas(&self, fleet: &Fleet) -> BTreeSet<NodeId> {
-        let Some(tally) = fleet.mark_tally_by_storing() else { return BTreeSet::new() };
-        let mut wanted = tally.shortfall() + spare_shards(fleet);
-        let mut nodes = self.promptest_first(fleet, &fleet.mark_replicas()[0]);
-        while wanted > 0
-            && let Some((_, shards)) = nodes.pop_front()
-        {
-            wanted = wanted.saturating_sub(shards);
-        }
-        nodes.into_iter().map(|(node, _)| node).collect()
-    }
-
     /// Tries again for a moment, since the node may be starting.
-    pub(crate) async fn marks_of(
+    async fn marks_of(
         &self,
         fleet: &Fleet,
         node: NodeId,

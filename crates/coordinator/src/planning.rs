@@ -104,7 +104,6 @@ pub async fn switch(
     fleet.retain_mark_replicas(commit_number, now);
     fleet.note_behind(|node, slice| evidence.is_behind_with(node, slice));
     fleet.switch(&plan, now);
-    fleet.choose_mark_replicas();
     fleet.changes.last_mut().expect("one has begun").commit_number = Some(commit_number);
     fleet.read_back.began = Stamp { commit_number, date };
     Ok(Some(fleet.epoch))

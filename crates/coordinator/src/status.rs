@@ -244,8 +244,8 @@ fn waiting_for(fleet: &Fleet, blocker: Option<Blocker>) -> String {
     let uninformed = Vec::from_iter(fleet.uninformed());
     match blocker {
         _ if fleet.awaits_dead_mark_replicas() => format!(
-            "enough of {} to hear of the change, and so do uploads; bring them back, or run \
-             `shardtide epoch advance --supersede --trust-ledger`",
+            "enough of {} to hear of the change, and so do uploads; bring them back, or upgrade \
+             the rest and run `shardtide upgrade --finish`",
             names(fleet, &uninformed)
         ),
         None if uninformed.is_empty() => "its holders to confirm that they are still ready".into(),

@@ -69,7 +69,7 @@ impl Node {
 
     /// With the commit that this node has vouched for, so that a second copy of the ledger can't
     /// certify what the first is about to have deleted.
-    pub(crate) fn all_seen(&self) -> Marks {
+    fn all_seen(&self) -> Marks {
         let (mut marks, state) = (self.store.marks(), self.state.lock());
         marks.insert(state.commit_number, state.seal);
         marks

@@ -29,7 +29,8 @@ pub struct Ack {
 pub struct PutReport {
     /// Whether an audit would find those stripes' primaries, for every shard that is acknowledged.
     pub has_earlier: bool,
-    pub marks: Option<crate::Marks>,
+    /// It keeps the place of a field of release 0.2.0.
+    pub unused_1: Option<crate::Marks>,
 }
 
 /// Where a put has spent its time in a node, in milliseconds. It only names a bottleneck.

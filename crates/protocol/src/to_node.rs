@@ -104,7 +104,8 @@ pub struct Put {
 pub struct PutQuery {
     /// The blob's earlier stripes in the same volume.
     pub earlier: StripeSet,
-    pub wants_marks: bool,
+    /// Release 0.2.0 asks for the node's marks with it, and collects them anew if it gets none.
+    pub unused_1: bool,
 }
 
 impl Put {

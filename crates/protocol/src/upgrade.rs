@@ -167,10 +167,13 @@ impl Upgrade {
             let is_running = it.state == ProcessState::Running;
             Some((it.role.service()?, &it.name, it.newest_version, is_running, false))
         });
+        // That change releases nobody until the upgrade is finished.
+        let is_stalled = fleet.awaits_dead_mark_replicas();
         let members = fleet.members.iter().zip(fleet.shares());
         let nodes = members.filter(|(it, share)| it.state(*share) != NodeState::Retired).map(
             |(it, share)| {
-                let holds_shards = share.held + share.kept > 0;
+                let holds_shards =
+                    share.held > 0 || share.kept > 0 && !(is_stalled && it.has_failed());
                 (Service::Node, &it.profile.name, it.newest_version, !it.is_dead(), holds_shards)
             },
         );

@@ -12,7 +12,7 @@ sys.path.insert(0, str(Path(__file__).resolve().parent.parent / "lib"))
 from repair_rig import *
 
 isolate()
-F = Fleet("--code", "redstuff", "--shards", 45, "--tolerate", 1, "--dead-after", "3s", "--auto-epoch", "never")
+F = Fleet("--code", E("CODE", "grid"), "--shards", 45, "--tolerate", 1, "--dead-after", "3s", "--auto-epoch", "never")
 for i in range(45):
     F.add(f"n{i}")
 F.found()

@@ -11,6 +11,7 @@ mod forgeries;
 mod fsck;
 mod hung_disk;
 mod lookups;
+mod lost_mark_replicas;
 mod lying_leaver;
 mod many_sums;
 mod previous_holders;

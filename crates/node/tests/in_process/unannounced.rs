@@ -273,12 +273,8 @@ async fn nor_is_it_if_the_nodes_are_heard_while_it_is_saved() {
 }
 
 #[tokio::test(flavor = "multi_thread", worker_threads = 4)]
-async fn nor_if_their_marks_come_with_their_acknowledgements() {
-    put_if_absent_on_both_histories(37, async |client, reference| {
-        assert!(client.view().unwrap().fleet.mark_tally_by_storing().is_some());
-        upload_as(client, reference).await
-    })
-    .await;
+async fn nor_in_a_large_fleet() {
+    put_if_absent_on_both_histories(37, upload_as).await;
 }
 
 async fn upload_as(client: &Arc<Client>, reference: Reference) -> client::Result<()> {

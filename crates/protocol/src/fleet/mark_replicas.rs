@@ -4,11 +4,10 @@
 //! the blob has a certificate, and it takes the holders of all but 2f to vouch for a ledger. So
 //! one of them is heard, however slowly they return.
 //!
-//! It holds among any 4f + 1 shards as it does among all n, with 2f down too. So in a large fleet
-//! gateways use only that many. Coordinators hear every node in any case, and go on counting all n.
-//!
 //! That count holds within one committee, and a backup from before a switch waits for the old one.
 //! So the old one is asked too, until enough of its nodes have stored the switch's commit number.
+
+mod narrow;
 
 use std::{
     cmp::Reverse,
@@ -18,12 +17,8 @@ use std::{
 
 use serde::{Deserialize, Serialize};
 
-use super::{Assignment, Contents, Fault, Fleet};
-use crate::{CommitNumber, Epoch, NodeId};
-
-/// Fewer mark replicas each store more marks. That is worth it only if it spares a round this many
-/// calls, and half of them.
-const LEAST_CALLS_SPARED: usize = 32;
+use super::{Assignment, Contents, Fleet};
+use crate::{CommitNumber, NodeId};
 
 /// Mark replicas (nodes that store the high-water mark), with how many shards each counts for.
 pub type ReplicaSet = BTreeMap<NodeId, usize>;
@@ -36,8 +31,7 @@ pub struct Outgoing {
     switched_at: Duration,
     /// The replicas that have that commit number on their disks, or a later one.
     informed: BTreeSet<NodeId>,
-    /// It or its successor is narrow, so the two may have no node in common though few have left.
-    /// It then stays until all but 2f of its shards know, dead or not, and no tally does without it.
+    /// It or its successor is [narrow]. It then stays until all but 2f of its shards know, dead or not.
     #[serde(default)]
     is_essential: bool,
 }
@@ -45,10 +39,9 @@ pub struct Outgoing {
 /// A count of the nodes that have shown their high-water marks, until they are enough to vouch for
 /// the ledger.
 pub struct MarkTally {
-    /// Replicas that have yet to be heard, and how many more shards of theirs must be.
+    /// Replicas that have yet to be heard, and how many more shards of theirs must be. The first is
+    /// for all but 2f shards of a set.
     quotas: Vec<(ReplicaSet, usize)>,
-    /// So many of the first are for all but 2f shards of a set.
-    essential: usize,
 }
 
 impl MarkTally {
@@ -75,7 +68,7 @@ impl MarkTally {
     /// Whether it has all but 2f shards, as a read does. They meet every mark, unless disks have been
     /// lost as well.
     pub fn meets_every_mark(&self) -> bool {
-        self.quotas[..self.essential].iter().all(|&(_, short)| short == 0)
+        self.quotas[0].1 == 0
     }
 }
 
@@ -94,7 +87,7 @@ impl Fleet {
     /// Where a gateway replicates the high-water mark. It needs a quorum of every replica set.
     pub fn mark_replicas(&self) -> Vec<ReplicaSet> {
         let outgoing = self.outgoing.iter().map(|outgoing| outgoing.replica_set.clone());
-        let replica_sets = Vec::from_iter(outgoing.chain([self.replica_set()]));
+        let replica_sets = Vec::from_iter(outgoing.chain([self.storing_set()]));
         // Those who are in them all will do alone, if there are enough with f to spare.
         let fewest = |node| {
             replica_sets.iter().map(|replica_set| replica_set.get(node).copied()).min().flatten()
@@ -112,7 +105,7 @@ impl Fleet {
         let holders = self.committee.iter().flatten().flat_map(|assignment| assignment.nodes());
         let outgoing = self.outgoing.iter().chain(&self.witnesses);
         let outgoing = outgoing.flat_map(|it| it.replica_set.keys().copied());
-        let allowed = self.fewest_mark_shards()..=self.code.shards();
+        let allowed = 2 * self.mark_quorum() - 1..=self.code.shards();
         self.committee.iter().all(|volume| volume.len() == self.code.shards())
             && self.mark_shards.is_none_or(|shards| allowed.contains(&shards))
             && holders
@@ -122,43 +115,12 @@ impl Fleet {
     }
 
     fn replica_set(&self) -> ReplicaSet {
-        self.holders_of_first(self.mark_shards.unwrap_or(self.code.shards()))
+        self.holders_of_first(self.code.shards())
     }
 
     /// Of the first volume, which every backup has.
     fn holders_of_first(&self, shards: usize) -> ReplicaSet {
         count_shards(self.committee.first().into_iter().flatten().take(shards).map(|it| it.holder))
-    }
-
-    /// The fewest shards among which two quorums meet while 2f are down.
-    fn fewest_mark_shards(&self) -> usize {
-        2 * self.mark_quorum() - 1
-    }
-
-    /// To be called just after a switch, which has [retained](Self::retain_mark_replicas) the old ones.
-    pub fn choose_mark_replicas(&mut self) {
-        let shards = [self.fewest_mark_shards(), self.code.shards()];
-        let [few, all] = shards.map(|it| self.holders_of_first(it).len());
-        match all >= few + few.max(LEAST_CALLS_SPARED) {
-            true => self.narrow_mark_replicas(),
-            false => self.mark_shards = None,
-        }
-    }
-
-    /// A whole committee's marks may all lie outside the narrow set. So that takes over only from one
-    /// that can be heard, with no earlier one still in question.
-    pub fn narrow_mark_replicas(&mut self) {
-        if self.mark_shards.is_none() && self.epoch > Epoch(1) {
-            let may_hand_over = matches!(
-                (&self.outgoing[..], &self.witnesses[..]),
-                ([old], [_]) if self.storing(&old.replica_set) >= self.code.quorum().to_write()
-            );
-            if !may_hand_over {
-                return;
-            }
-            self.outgoing[0].is_essential = true;
-        }
-        self.mark_shards = Some(self.fewest_mark_shards());
     }
 
     /// Each volume's holders, and those that they are taking over from. A revocation is stored on a
@@ -180,20 +142,12 @@ impl Fleet {
     /// One for each of those sets. Any of them will do.
     pub fn revocation_tallies(&self) -> Vec<MarkTally> {
         let needed = self.code.shards() + 1 - self.mark_quorum();
-        let tally = |replica_set| MarkTally { quotas: vec![(replica_set, needed)], essential: 1 };
+        let tally = |replica_set| MarkTally { quotas: vec![(replica_set, needed)] };
         self.revocation_replicas().into_iter().map(tally).collect()
     }
 
     fn living(&self, replica_set: &ReplicaSet) -> usize {
         shards_of(replica_set, |node| !self.member(node).is_dead())
-    }
-
-    /// Those that can store a mark, as a full disk can.
-    fn storing(&self, replica_set: &ReplicaSet) -> usize {
-        use Fault::{ReadErrors, Silent, WriteErrors};
-        shards_of(replica_set, |node| {
-            !matches!(self.member(node).fault(), Some(Silent | ReadErrors | WriteErrors))
-        })
     }
 
     /// How many shards' holders must store a high-water mark.
@@ -204,12 +158,17 @@ impl Fleet {
     /// Keeps the committee on as mark replicas, since the transaction with this commit number
     /// replaces it.
     pub fn retain_mark_replicas(&mut self, switched: CommitNumber, now: Duration) {
-        let (replica_set, informed) = (self.replica_set(), BTreeSet::new());
-        let is_essential = self.mark_shards.is_some();
-        let outgoing = Outgoing { replica_set, switched, switched_at: now, informed, is_essential };
-        self.outgoing.push(outgoing.clone());
-        self.dismiss_mark_replicas(now);
-        self.witnesses.push(outgoing);
+        let whole = Outgoing {
+            replica_set: self.replica_set(),
+            switched,
+            switched_at: now,
+            informed: BTreeSet::new(),
+            is_essential: false,
+        };
+        let (replica_set, is_essential) = (self.storing_set(), self.mark_shards.take().is_some());
+        self.outgoing.push(Outgoing { replica_set, is_essential, ..whole.clone() });
+        self.dismiss_told_or_lost(now);
+        self.witnesses.push(whole);
     }
 
     /// For an operator who knows that the ledger has not gone back, and has given up the nodes that
@@ -217,12 +176,6 @@ impl Fleet {
     pub fn trust_ledger(&mut self) {
         self.witnesses.clear();
         self.outgoing.retain(|it| !it.is_essential);
-    }
-
-    /// Whether a change waits for old mark replicas that can't store its switch, until they can or an
-    /// operator [gives them up](Self::trust_ledger).
-    pub fn awaits_dead_mark_replicas(&self) -> bool {
-        self.essential_quotas().any(|(uninformed, short)| self.storing(&uninformed) < short)
     }
 
     /// Records the high-water mark that each of these nodes has on its disk.
@@ -246,9 +199,13 @@ impl Fleet {
     }
 
     /// Drops each old committee once it would detect a backup from its own epoch. One that can't
-    /// has lost n − 2f shards, and uploads must not wait for it. A narrow one may have lost only
-    /// 2f + 1, which could return and vouch for that backup, so it stays.
+    /// has lost n − 2f shards, and uploads must not wait for it.
     pub fn dismiss_mark_replicas(&mut self, now: Duration) {
+        self.widen_narrow_sets();
+        self.dismiss_told_or_lost(now);
+    }
+
+    fn dismiss_told_or_lost(&mut self, now: Duration) {
         let (needed, mut outgoing) = (self.mark_quorum(), std::mem::take(&mut self.outgoing));
         outgoing.retain(|it @ Outgoing { replica_set, switched_at, informed, .. }| {
             if it.is_essential {
@@ -279,36 +236,19 @@ impl Fleet {
     /// lost their disks. So it does of an old committee, or a ledger that had gone back could
     /// escape its witnesses by replacing them.
     pub fn mark_tally(&self) -> MarkTally {
-        self.tally_among(self.replica_set(), self.essential_quotas().collect())
-    }
-
-    fn essential_quotas(&self) -> impl Iterator<Item = (ReplicaSet, usize)> {
-        let essential = self.outgoing.iter().filter(|it| it.is_essential);
-        essential.map(|it| self.all_but_2f(&it.replica_set, &it.informed))
-    }
-
-    /// The same quota, if the answers to a mark that is being stored can meet it. Each node answers
-    /// once it has stored, so of two ledgers that have a node in common the later hears the other.
-    /// Among all n shards that would take too many syncs.
-    pub fn mark_tally_by_storing(&self) -> Option<MarkTally> {
-        let is_alone = self.outgoing.is_empty() && self.witnesses.is_empty();
-        (self.mark_shards.is_some() && is_alone).then(|| self.mark_tally())
-    }
-
-    fn tally_among(&self, set: ReplicaSet, mut quotas: Vec<(ReplicaSet, usize)>) -> MarkTally {
+        let set = self.replica_set();
         // With no committee there is nobody to hear, and it is never enough.
         let (unheard, short) = self.all_but_2f(&set, &BTreeSet::new());
-        quotas.push((unheard, short.max(1)));
-        let essential = quotas.len();
-        quotas.push(self.all_but_f_alive(&set, &BTreeSet::new()));
+        let mut quotas =
+            vec![(unheard, short.max(1)), self.all_but_f_alive(&set, &BTreeSet::new())];
         quotas.extend(self.witness_quotas().map(|(_, quota)| quota));
-        MarkTally { quotas, essential }
+        MarkTally { quotas }
     }
 
     /// The newest commit that enough nodes have vouched for, given the newest for each. Or the
     /// same for the times at which they did.
     pub fn vouched<T: Ord>(&self, newest_of: impl Fn(NodeId) -> T) -> Option<T> {
-        let mut tally = self.tally_among(self.holders_of_first(self.code.shards()), vec![]);
+        let mut tally = self.mark_tally();
         let mut replicas = Vec::from_iter(tally.replicas());
         replicas.sort_by_key(|&node| Reverse(newest_of(node)));
         let last_needed = replicas.into_iter().find(|&node| {

@@ -114,8 +114,7 @@ pub struct Fleet {
     pub unused_4: bool,
     #[serde(default)]
     pub dead_after_change: DeadAfterChange,
-    /// How many of the first volume's shards have the mark replicas, if not all. It changes only at a
-    /// switch, since a gateway must ask the nodes that any other has told.
+    /// How many of the first volume's shards store the marks, if not all. Only release 0.2.0 sets it.
     #[serde(default)]
     pub mark_shards: Option<usize>,
     #[serde(default)]

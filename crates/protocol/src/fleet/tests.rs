@@ -1,6 +1,7 @@
 //! Each case of a handoff, on a fleet of ten nodes that hold two of twenty shards each, with f = 4.
 
 mod known_bugs;
+mod narrow_marks;
 
 use std::ops::Range;
 
@@ -735,53 +736,6 @@ fn uploads_do_not_wait_for_an_old_committee_that_is_lost() {
     replace(&mut mute, 0..10, 50);
     mute.settle(LATE, in_touch);
     assert_eq!((dead.mark_replicas().len(), mute.mark_replicas().len()), (1, 1));
-}
-
-/// With f = 1, and a shard on each node.
-fn with_marks_chosen(nodes: usize) -> Fleet {
-    let Fleet { cluster, settings, .. } = formed();
-    let mut fleet = Fleet::new(cluster, Code::red_stuff(nodes, 1).unwrap(), settings);
-    (0..nodes).for_each(|nth| _ = add(&mut fleet, &format!("n{nth}")));
-    replace(&mut fleet, 0..0, 1);
-    fleet.choose_mark_replicas();
-    fleet.settle(NOW, in_touch);
-    fleet
-}
-
-#[test]
-fn in_a_large_fleet_gateways_hear_only_4f_and_one_shards_and_coordinators_all() {
-    assert_eq!(with_marks_chosen(36).mark_tally().replicas().len(), 36);
-    let fleet = with_marks_chosen(37);
-    let replicas = fleet.mark_tally().replicas();
-    assert_eq!(replicas.len(), 5);
-    assert_eq!(fleet.vouched(|node| replicas.contains(&node)), Some(false));
-    assert!(!Fleet { mark_shards: Some(4), ..fleet }.is_well_formed());
-}
-
-#[test]
-fn only_an_operator_gives_up_a_narrow_set_that_has_not_heard_of_the_switch() {
-    let mut fleet = with_marks_chosen(40);
-    let old = Vec::from_iter(fleet.mark_tally().replicas().iter().map(|it| it.index()));
-    old[..2].iter().for_each(|&it| kill(&mut fleet, it..it + 1));
-    replace(&mut fleet, 0..40, 50);
-    assert!(!fleet.awaits_dead_mark_replicas());
-    kill(&mut fleet, old[2]..old[2] + 1);
-    fleet.settle(LATE, in_touch);
-    assert!(fleet.awaits_dead_mark_replicas() && fleet.mark_replicas().len() == 2);
-    fleet.trust_ledger();
-    assert!(fleet.mark_tally_by_storing().is_some());
-}
-
-#[test]
-fn a_narrow_set_that_cannot_write_is_awaited_like_a_dead_one() {
-    let mut fleet = with_marks_chosen(40);
-    let old = Vec::from_iter(fleet.mark_tally().replicas().iter().map(|it| it.index()));
-    replace(&mut fleet, 0..40, 50);
-    for &node in &old[..3] {
-        assert!(!fleet.awaits_dead_mark_replicas());
-        sicken(&mut fleet, [node], Fault::WriteErrors);
-    }
-    assert!(fleet.awaits_dead_mark_replicas());
 }
 
 fn is_enough(fleet: &Fleet, heard: impl Fn(NodeId) -> bool) -> bool {

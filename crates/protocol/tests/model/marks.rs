@@ -4,10 +4,15 @@
 //! Each copy may have made a switch, and then wants to confirm one edit. A node that has a mark of
 //! one copy stops the other if it answers it, so only the runs in which none does are searched.
 
-use std::{collections::BTreeMap, time::Duration};
+mod old_release;
+
+use std::{
+    collections::{BTreeMap, HashSet},
+    time::Duration,
+};
 
 use protocol::{
-    ClusterId, Code, CommitNumber, NodeId,
+    ClusterId, ClusterVersion, Code, CommitNumber, NodeId,
     fleet::{Diagnosis, Fault, Fleet, MarkTally, Plan, Profile, Settings},
 };
 use stateright::{Checker, Model, Property};
@@ -34,13 +39,31 @@ const ONE_CONFIRMS: &str = "at most one copy confirms";
 const NONE_DENIES: &str = "neither denies what the other has confirmed";
 const CONFIRMS: &str = "the first copy can confirm";
 
-/// Which shards have the mark replicas.
+/// Which programs a copy runs. The old ones are of release 0.2.0.
 #[derive(Clone, Copy, Debug, PartialEq)]
-enum Scheme {
-    Whole,
-    /// All at first, as in a committee of an earlier release, and 4f + 1 after a switch.
-    Upgraded,
-    Narrow,
+enum Stage {
+    Old,
+    OldGateway,
+    OldCoordinator,
+    Unfinished,
+    FinishedAfterOldSwitch,
+    FinishedAfterSwitch,
+    Finished,
+}
+
+use Stage::*;
+
+const ROLLING: &[Stage] = &[Old, OldGateway, OldCoordinator, Unfinished];
+
+/// No old program runs once a copy has finished the upgrade, though the other may be from before.
+const ROLLED: &[Stage] = &[Unfinished, FinishedAfterOldSwitch, FinishedAfterSwitch, Finished];
+
+#[derive(Clone, Copy, Debug)]
+struct History {
+    /// Whether the fleet had a narrow set when the copies parted.
+    was_narrow: bool,
+    stage: Stage,
+    switch: Option<Committee>,
 }
 
 #[derive(Clone, Copy, Debug)]
@@ -81,15 +104,16 @@ enum Lapse {
     QuorumHears,
     /// Answers from before a node had the mark count as answers to it.
     HearsBeforeStoring,
-    /// Answers to a mark count though the old committee has yet to be heard.
+    /// A copy does without hearing the old committee.
     SkipsWitnesses,
-    /// The second copy narrows the set with no switch, as a new release might on an old backup.
-    NarrowsUnrecorded,
-    /// A switch forgets an old set that it takes for dead.
+    /// A new gateway stores its mark outside the narrow set before the upgrade is finished.
+    WidensEarly,
+    /// A switch forgets a narrow set that it takes for dead, before the upgrade is finished.
     DismissesUntold,
 }
 
 /// What a copy's real `Fleet` takes to be enough, by set of nodes.
+#[derive(Clone, PartialEq, Eq, Hash)]
 struct Quorums {
     stores: Vec<bool>,
     hears_by_storing: Vec<bool>,
@@ -101,11 +125,8 @@ fn has(nodes: Nodes, node: NodeId) -> bool {
     node.0 >= SHARED || nodes & 1 << node.0 != 0
 }
 
-fn switch(fleet: &mut Fleet, committee: Committee, is_narrow: bool) {
+fn switch(fleet: &mut Fleet, committee: Committee) {
     fleet.switch(&Plan { holders: vec![committee.map(NodeId).into()], ..Plan::default() }, NOW);
-    if is_narrow {
-        fleet.narrow_mark_replicas();
-    }
 }
 
 fn take_for_dead(fleet: &mut Fleet, dead: Nodes) {
@@ -132,12 +153,54 @@ fn founded(is_narrow: bool) -> Fleet {
     for name in (0..2 * SHARED).map(|it| it.to_string()) {
         fleet.join(Profile { address: name.clone(), domain: name.clone(), name, capacity: 1 });
     }
-    switch(&mut fleet, FIRST, is_narrow);
+    switch(&mut fleet, FIRST);
+    fleet.version = ClusterVersion(11);
+    fleet.mark_shards = is_narrow.then_some(old_release::NARROW);
     fleet
 }
 
+fn finish_upgrade(fleet: &mut Fleet) {
+    fleet.version = ClusterVersion::V12;
+    fleet.dismiss_mark_replicas(NOW);
+}
+
+impl History {
+    fn fleet(self, faults: Faults) -> Fleet {
+        let mut fleet = founded(self.was_narrow);
+        if self.stage == Finished {
+            finish_upgrade(&mut fleet);
+        }
+        take_for_dead(&mut fleet, if faults.die_later { 0 } else { faults.dead });
+        match (self.switch, self.stage) {
+            (None, _) => {}
+            (Some(committee), Old | OldCoordinator | FinishedAfterOldSwitch) => {
+                old_release::switch(&mut fleet, committee);
+            }
+            (Some(committee), _) => {
+                fleet.retain_mark_replicas(SWITCHED, NOW);
+                switch(&mut fleet, committee);
+            }
+        }
+        take_for_dead(&mut fleet, faults.dead);
+        if matches!(self.stage, FinishedAfterOldSwitch | FinishedAfterSwitch) {
+            finish_upgrade(&mut fleet);
+        }
+        fleet
+    }
+}
+
 impl Quorums {
-    fn of(fleet: &Fleet, faults: Faults, lapse: Option<Lapse>) -> Quorums {
+    fn of(history: History, copy: usize, faults: Faults, lapse: Option<Lapse>) -> Quorums {
+        let is_old = matches!(history.stage, Old | OldGateway);
+        let mut fleet = history.fleet(if copy == 0 { faults } else { NO_FAULT });
+        match lapse {
+            Some(Lapse::SkipsWitnesses) => fleet.witnesses.clear(),
+            Some(Lapse::WidensEarly) if !is_old => fleet.mark_shards = None,
+            Some(Lapse::DismissesUntold) if fleet.awaits_dead_mark_replicas() => {
+                fleet.outgoing.clear();
+            }
+            _ => {}
+        }
         let after = |mut tally: MarkTally, nodes| {
             let answers = tally.replicas().into_iter().filter(|&node| has(nodes, node));
             answers.for_each(|node| tally.count(node));
@@ -149,16 +212,14 @@ impl Quorums {
             })
         };
         let hears_by_storing = |fleet: &Fleet, nodes| {
-            let mut fleet = fleet.clone();
-            if lapse == Some(Lapse::SkipsWitnesses) {
-                fleet.witnesses.clear();
-            }
-            stores(&fleet, nodes)
-                && fleet.mark_tally_by_storing().is_some_and(|tally| {
-                    lapse == Some(Lapse::QuorumHears) || after(tally, nodes).is_enough()
-                })
+            stores(fleet, nodes)
+                && (lapse == Some(Lapse::QuorumHears)
+                    || is_old && old_release::hears_by_storing(fleet, nodes))
         };
         let hears = |fleet: &Fleet, nodes| {
+            if is_old {
+                return old_release::hears(fleet, nodes, faults.are_impatient);
+            }
             let tally = after(fleet.mark_tally(), nodes);
             tally.is_enough() || faults.are_impatient && tally.meets_every_mark()
         };
@@ -170,7 +231,7 @@ impl Quorums {
             later.note_marks(&BTreeMap::from_iter(informed.map(|node| (node, SWITCHED))));
             later.dismiss_mark_replicas(NOW);
             let either = |test: &dyn Fn(&Fleet, Nodes) -> bool, nodes| {
-                test(fleet, nodes) || test(&later, nodes)
+                test(&fleet, nodes) || test(&later, nodes)
             };
             quorums.stores.push(either(&stores, marked));
             quorums.hears_by_storing.push(either(&hears_by_storing, marked));
@@ -210,27 +271,8 @@ struct Fork {
 }
 
 impl Fork {
-    fn new(
-        scheme: Scheme,
-        switches: [Option<Committee>; 2],
-        faults: Faults,
-        lapse: Option<Lapse>,
-    ) -> Fork {
-        let quorums = [0, 1].map(|copy| {
-            let unrecorded = copy == 1 && lapse == Some(Lapse::NarrowsUnrecorded);
-            let mut fleet = founded(scheme == Scheme::Narrow || unrecorded);
-            let dead = if copy == 0 { faults.dead } else { 0 };
-            take_for_dead(&mut fleet, if faults.die_later { 0 } else { dead });
-            if let Some(committee) = switches[copy] {
-                fleet.retain_mark_replicas(SWITCHED, NOW);
-                switch(&mut fleet, committee, scheme != Scheme::Whole);
-            }
-            take_for_dead(&mut fleet, dead);
-            if lapse == Some(Lapse::DismissesUntold) && fleet.awaits_dead_mark_replicas() {
-                fleet.outgoing.clear();
-            }
-            Quorums::of(&fleet, faults, lapse)
-        });
+    fn new(histories: [History; 2], faults: Faults, lapse: Option<Lapse>) -> Fork {
+        let quorums = [0, 1].map(|copy| Quorums::of(histories[copy], copy, faults, lapse));
         Fork { quorums, may_wipe: faults.may_wipe, lapse }
     }
 
@@ -308,78 +350,115 @@ impl Model for Fork {
     }
 }
 
-fn all_switches() -> impl Iterator<Item = [Option<Committee>; 2]> {
-    SWITCHES.into_iter().flat_map(|first| SWITCHES.map(|second| [first, second]))
+/// Every pair of histories in these stages, but only one of those that have the same quorums.
+fn pairs(was_narrow: bool, stages: &[Stage], faults: Faults) -> Vec<[History; 2]> {
+    let [firsts, seconds] = [0, 1].map(|copy| {
+        let each = |&stage| SWITCHES.map(|switch| History { was_narrow, stage, switch });
+        let (all, mut seen) = (stages.iter().flat_map(each), HashSet::new());
+        Vec::from_iter(
+            all.filter(|&it| seen.insert((it.switch, Quorums::of(it, copy, faults, None)))),
+        )
+    });
+    firsts.iter().flat_map(|&first| seconds.iter().map(move |&second| [first, second])).collect()
 }
 
-fn assert_holds_within_f(scheme: Scheme) {
+fn assert_holds_within_f(was_narrow: bool, stages: &[Stage]) {
     for faults in WITHIN_F {
-        for switches in all_switches() {
-            let found = Fork::new(scheme, switches, faults, None).discoveries();
-            assert!(found.keys().eq([&CONFIRMS]), "{switches:?}, {faults:?}: {found:?}");
+        for histories in pairs(was_narrow, stages, faults) {
+            let found = Fork::new(histories, faults, None).discoveries();
+            assert!(found.keys().eq([&CONFIRMS]), "{histories:?}, {faults:?}: {found:?}");
         }
     }
 }
 
 #[test]
 fn marks_on_a_whole_committee_show_every_fork_within_f() {
-    assert_holds_within_f(Scheme::Whole);
+    assert_holds_within_f(false, &[Finished]);
 }
 
 #[test]
 fn so_do_marks_on_a_narrow_set() {
-    assert_holds_within_f(Scheme::Narrow);
+    assert_holds_within_f(true, ROLLING);
 }
 
 #[test]
 fn so_do_marks_across_the_switch_that_first_narrows_it() {
-    assert_holds_within_f(Scheme::Upgraded);
+    assert_holds_within_f(false, ROLLING);
+}
+
+#[test]
+fn so_do_marks_across_the_finish_of_the_upgrade() {
+    assert_holds_within_f(true, ROLLED);
 }
 
 /// The first case beyond f in which a fork goes unnoticed, though a whole committee would show it.
-fn worse_than_whole(scheme: Scheme, lapse: Option<Lapse>) -> Option<String> {
-    let cases = BEYOND_F.into_iter().flat_map(|faults| all_switches().map(move |it| (faults, it)));
-    cases.into_iter().find_map(|(faults, switches)| {
-        let whole = Fork::new(Scheme::Whole, switches, faults, None).discoveries();
-        let mut found = Fork::new(scheme, switches, faults, lapse).discoveries();
-        found.retain(|&property, _| property != CONFIRMS && !whole.contains_key(property));
-        (!found.is_empty()).then(|| format!("{switches:?}, {faults:?}: {found:?}"))
+fn worse_than_whole(was_narrow: bool, stages: &[Stage], lapse: Option<Lapse>) -> Option<String> {
+    BEYOND_F.into_iter().find_map(|faults| {
+        let mut wholes = BTreeMap::new();
+        pairs(was_narrow, stages, faults).into_iter().find_map(|histories| {
+            let whole = wholes.entry(histories.map(|it| it.switch)).or_insert_with(|| {
+                let whole =
+                    histories.map(|it| History { was_narrow: false, stage: Finished, ..it });
+                Fork::new(whole, faults, None).discoveries()
+            });
+            let mut found = Fork::new(histories, faults, lapse).discoveries();
+            found.retain(|&property, _| property != CONFIRMS && !whole.contains_key(property));
+            (!found.is_empty()).then(|| format!("{histories:?}, {faults:?}: {found:?}"))
+        })
     })
 }
 
 #[test]
 fn beyond_f_a_narrow_set_shows_every_fork_that_a_whole_committee_does() {
-    assert_eq!(worse_than_whole(Scheme::Narrow, None), None);
+    assert_eq!(worse_than_whole(true, ROLLING, None), None);
 }
 
 #[test]
 fn and_so_it_does_across_the_switch_that_first_narrows_it() {
-    assert_eq!(worse_than_whole(Scheme::Upgraded, None), None);
+    assert_eq!(worse_than_whole(false, ROLLING, None), None);
+}
+
+#[test]
+fn and_so_it_does_across_the_finish_of_the_upgrade() {
+    assert_eq!(worse_than_whole(true, ROLLED, None), None);
 }
 
 #[test]
 fn but_not_if_a_switch_dismisses_it_untold() {
-    let case = worse_than_whole(Scheme::Narrow, Some(Lapse::DismissesUntold));
+    let case = worse_than_whole(true, ROLLING, Some(Lapse::DismissesUntold));
     println!("{}", case.expect("a counterexample"));
 }
 
 #[test]
 fn with_2f_shards_down_a_narrow_set_stores_and_is_heard() {
-    let quorums = Quorums::of(&founded(true), BEYOND_F[0], None);
+    let history = History { was_narrow: true, stage: Unfinished, switch: None };
+    let quorums = Quorums::of(history, 0, BEYOND_F[0], None);
     for up in (0..=usize::from(ALL)).filter(|up| up.count_ones() == SHARED - 2) {
         assert!(quorums.stores[up] && quorums.hears[up][up], "{up:b}");
     }
 }
 
 #[test]
+fn after_the_upgrade_a_copy_confirms_without_the_2f_and_one_that_it_has_replaced() {
+    let (faults, up) = (Faults { dead: 0b111, ..NO_FAULT }, 0b111000);
+    for stage in [FinishedAfterOldSwitch, FinishedAfterSwitch, Finished] {
+        let history = History { was_narrow: true, stage, switch: SWITCHES[2] };
+        let quorums = Quorums::of(history, 0, faults, None);
+        assert!(quorums.stores[up] && quorums.hears[up][up], "{stage:?}");
+    }
+}
+
+#[test]
 fn each_lapse_lets_both_copies_confirm() {
-    for (lapse, scheme, switch) in [
-        (Lapse::QuorumHears, Scheme::Narrow, None),
-        (Lapse::HearsBeforeStoring, Scheme::Narrow, None),
-        (Lapse::SkipsWitnesses, Scheme::Narrow, SWITCHES[3]),
-        (Lapse::NarrowsUnrecorded, Scheme::Whole, None),
+    for (lapse, stages, switch) in [
+        (Lapse::QuorumHears, [Finished; 2], None),
+        (Lapse::HearsBeforeStoring, [Finished; 2], None),
+        (Lapse::SkipsWitnesses, [Finished; 2], SWITCHES[3]),
+        (Lapse::WidensEarly, [Unfinished, Old], None),
     ] {
-        let found = Fork::new(scheme, [switch, None], WITHIN_F[0], Some(lapse)).discoveries();
+        let history = |stage, switch| History { was_narrow: true, stage, switch };
+        let histories = [history(stages[0], switch), history(stages[1], None)];
+        let found = Fork::new(histories, WITHIN_F[0], Some(lapse)).discoveries();
         println!("{lapse:?}: {:?}", found.get(ONE_CONFIRMS).expect("a counterexample"));
     }
 }

@@ -1,5 +1,7 @@
-//! The same in a fleet that is large enough to keep its marks on 4f + 1 shards: five of forty.
+//! The same in a fleet whose marks release 0.2.0 has confined to 4f + 1 shards: five of forty.
 
+use ledger::Ledger;
+use protocol::ClusterVersion;
 use tempfile::TempDir;
 
 use super::*;
@@ -7,8 +9,8 @@ use super::*;
 struct Fleet {
     /// No node calls these.
     coordinators: Vec<String>,
-    /// Those of the mark replicas, with their places among the members.
-    replicas: Vec<(usize, Store)>,
+    /// With their places among the members. Those of the narrow set come first.
+    stores: Vec<(usize, Store)>,
     _running: (DropGuard, DropGuard, Scratch, TempDir),
 }
 
@@ -16,7 +18,7 @@ impl Fleet {
     async fn start() -> Fleet {
         let (db, dir, stop) =
             (Scratch::sqlite(), tempfile::tempdir().unwrap(), CancellationToken::new());
-        let coordinator = Coordinator::open_with(&db, Code::red_stuff(40, 1).unwrap()).await;
+        let coordinator = Coordinator::open_with(&db, Code::grid(40, 1, 5).unwrap()).await;
         let ((first, running), mut stores) = (coordinator.run().await, vec![]);
         for nth in 0..40 {
             let (config, listener) =
@@ -29,23 +31,29 @@ impl Fleet {
         let client = Client::new(network(), &first, 1 << 28);
         client.call(&ADVANCE).await.unwrap();
         await_status(&client, |status| !status.changing).await;
+        let fleet = Arc::unwrap_or_clone(client.refresh_view().await.unwrap().fleet);
+        let holders = fleet.committee[0].iter().map(|it| it.holder.index());
+        let stores = Vec::from_iter(holders.map(|it| (it, stores[it].clone())));
+        let ledger = Ledger::open(&db.url(), fleet).await.unwrap();
+        let narrow = ledger.decide(|txn| {
+            let fleet = txn.fleet_mut();
+            (fleet.version, fleet.mark_shards) = (ClusterVersion(11), Some(5));
+            Ok(())
+        });
+        narrow.await.unwrap();
+        ledger.close().await;
         save(&first, 0).await.unwrap();
-        let fleet = client.refresh_view().await.unwrap().fleet;
-        let replicas = fleet.mark_tally_by_storing().expect("the set is narrow").replicas();
-        let replicas =
-            Vec::from_iter(replicas.iter().map(|it| (it.index(), stores[it.index()].clone())));
-        assert_eq!(replicas.len(), 5);
         pause(running).await;
         let (coordinators, running) = coordinator.run().await;
-        Fleet { coordinators, replicas, _running: (running, stop.drop_guard(), db, dir) }
+        Fleet { coordinators, stores, _running: (running, stop.drop_guard(), db, dir) }
     }
 
-    /// It can call only so many of the mark replicas, and no other node.
-    async fn gateway(&self, replicas: usize) -> Arc<Client> {
+    /// It can call only so many of the nodes.
+    async fn gateway(&self, nodes: usize) -> Arc<Client> {
         let client = Client::new(network(), &self.coordinators, 1 << 28);
         let mut view = client.refresh_view().await.unwrap();
         for (nth, member) in Arc::make_mut(&mut view.fleet).members.iter_mut().enumerate() {
-            if !self.replicas[..replicas].iter().any(|(it, _)| *it == nth) {
+            if !self.stores[..nodes].iter().any(|(it, _)| *it == nth) {
                 member.profile.address = "127.0.0.1:1".into();
             }
         }
@@ -60,28 +68,47 @@ fn create_bucket() -> CreateBucket {
 }
 
 #[tokio::test(flavor = "multi_thread", worker_threads = 4)]
-async fn a_denial_needs_all_but_f_of_the_set_and_an_edit_all_but_2f() {
+async fn a_denial_needs_all_but_f_of_the_whole_committee_and_an_edit_all_but_2f() {
     let (fleet, absent) = (Fleet::start().await, ContentId([0; 32]));
-    let denied = fleet.gateway(4).await.find(absent).await;
+    let denied = fleet.gateway(39).await.find(absent).await;
     assert!(matches!(denied, Err(Error::Denied(CatalogError::NoSuchBlob))), "{denied:?}");
-    let gateway = fleet.gateway(3).await;
+    let gateway = fleet.gateway(38).await;
     assert_eq!(gateway.find(absent).await.unwrap_err().cause(), Cause::Nodes);
     gateway.edit(create_bucket()).await.unwrap();
+}
+
+/// A gateway of 0.2.0 would hear no other.
+#[tokio::test(flavor = "multi_thread", worker_threads = 4)]
+async fn a_mark_is_stored_on_a_quorum_of_the_narrow_set() {
+    let fleet = Fleet::start().await;
+    let gateway = fleet.gateway(40).await;
+    let before = gateway.view().unwrap().commit_number;
+    gateway.edit(create_bucket()).await.unwrap();
+    let marks = fleet.stores[..5].iter().map(|(_, store)| store.high_water_mark().unwrap());
+    assert!(marks.filter(|it| it.commit_number > before).count() >= 3);
+}
+
+/// The other ledger has finished the upgrade, and done without the narrow set.
+#[tokio::test(flavor = "multi_thread", worker_threads = 4)]
+async fn marks_outside_the_narrow_set_are_noticed() {
+    let fleet = Fleet::start().await;
+    fleet.stores[37..].iter().for_each(|(_, store)| store_a_foreign_mark(store));
+    assert_noticed(fleet.gateway(40).await.find(ContentId([0; 32])).await);
 }
 
 /// Of the 2f + 1 nodes that had the other ledger's mark, f have lost their disks and f are away.
 #[tokio::test(flavor = "multi_thread", worker_threads = 4)]
 async fn the_answers_to_a_mark_show_another_ledgers() {
     let fleet = Fleet::start().await;
-    fleet.replicas[3..].iter().for_each(|(_, store)| store_a_foreign_mark(store));
-    assert_noticed(fleet.gateway(4).await.edit(create_bucket()).await);
+    fleet.stores[4..5].iter().for_each(|(_, store)| store_a_foreign_mark(store));
+    assert_noticed(fleet.gateway(39).await.edit(create_bucket()).await);
 }
 
 #[tokio::test(flavor = "multi_thread", worker_threads = 4)]
 async fn a_retry_that_stores_nothing_does_not_rest_on_an_earlier_round() {
     let fleet = Fleet::start().await;
-    let gateway = fleet.gateway(5).await;
+    let gateway = fleet.gateway(40).await;
     gateway.edit(create_bucket()).await.unwrap();
-    fleet.replicas[2..].iter().for_each(|(_, store)| store_a_foreign_mark(store));
+    fleet.stores[2..5].iter().for_each(|(_, store)| store_a_foreign_mark(store));
     assert_noticed(gateway.confirm_again(older()).await);
 }
