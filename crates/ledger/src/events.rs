@@ -155,9 +155,8 @@ impl Txn {
                 let (bucket, command) = (Some(bucket.name.clone()), Some(setting.to_string()));
                 Some(Event { bucket, command, ..self.event(EventKind::ConfigureBucket) })
             }
-            Outcome::Held { blob, holder, .. } => {
-                let (id, holder) = (Some(*blob), Some(holder.clone()));
-                Some(Event { id, holder, ..self.event(EventKind::Hold) })
+            Outcome::Held { blob, .. } => {
+                Some(Event { id: Some(*blob), ..self.event(EventKind::Hold) })
             }
             // See `record_drops`.
             Outcome::Dropped { .. } => None,

@@ -51,7 +51,7 @@ pub struct Event {
     /// Tells the bucket from others that have had its name.
     #[serde(default)]
     pub bucket_created: Option<Date>,
-    /// Whose hold it is. Release 0.2.0 didn't record that.
+    /// Whose hold was dropped. Release 0.2.0 didn't record that.
     #[serde(default)]
     pub holder: Option<String>,
 }
