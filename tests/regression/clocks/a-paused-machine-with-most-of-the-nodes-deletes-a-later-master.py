@@ -12,18 +12,12 @@ from pathlib import Path
 
 sys.path.insert(0, str(Path(__file__).resolve().parent.parent / "lib"))
 from base import CONTROL, isolate, verdict
-from clock_rig import Clock, delete_waits_in_paused_machine
-from outage_rig import Cluster
+from clock_rig import Clock, Uneven, delete_waits_in_paused_machine
 from rebuild_rig import nft
 
 DISKS = 3 if CONTROL else 9
 # The first machine's processes have this group, by which their packets are known.
 GROUP = "4242"
-
-
-class Uneven(Cluster):
-    def define(self, name, *words):
-        super().define(name, *["d0" if it in [f"d{i}" for i in range(DISKS)] else it for it in words])
 
 
 def cut():
@@ -35,5 +29,5 @@ def cut():
 isolate()
 clock, others = Clock(monotonic=True), ["c0", *(f"n{i}" for i in range(DISKS))]
 wrap = {name: ["setpriv", "--regid", GROUP, "--clear-groups", *clock.wrap] for name in ["g0", *others]}
-cluster = Uneven(DISKS + 4, flags=["--shards", "45", "--tolerate", "9", "--code", "grid"], wrap=wrap)
+cluster = Uneven(DISKS, wrap=wrap)
 verdict(delete_waits_in_paused_machine(cluster, clock, others, cut))
