@@ -3,7 +3,7 @@
 use std::{future::pending, time::Duration};
 
 use protocol::Cause;
-use tokio::time::sleep;
+use tokio::time::{Instant, sleep};
 
 use crate::{Client, Error, PAUSE, RESTORED, Result};
 
@@ -42,17 +42,42 @@ impl Client {
         &self,
         attempt: impl Fn() -> F,
     ) -> Result<T> {
-        let began = tokio::time::Instant::now();
-        let is_brief = |away: Duration| away.max(began.elapsed()) < SWITCHOVER_TAKES;
-        loop {
-            match attempt().await {
-                Err(Error::Unavailable(Cause::Coordinator, why))
-                    if why != RESTORED && self.clock.unheard_for().is_some_and(is_brief) =>
-                {
-                    sleep(PAUSE).await
-                }
-                outcome => return outcome,
+        retry_while_brief(|| self.clock.unheard_for(), attempt).await
+    }
+}
+
+async fn retry_while_brief<T, F: Future<Output = Result<T>>>(
+    unheard_for: impl Fn() -> Option<Duration>,
+    attempt: impl Fn() -> F,
+) -> Result<T> {
+    let began = Instant::now();
+    let is_brief = |away: Duration| away.max(began.elapsed()) < SWITCHOVER_TAKES;
+    loop {
+        match attempt().await {
+            Err(Error::Unavailable(Cause::Coordinator, why))
+                if why != RESTORED && unheard_for().is_some_and(is_brief) =>
+            {
+                sleep(PAUSE).await
             }
+            outcome => return outcome,
+        }
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[tokio::test(start_paused = true)]
+    async fn a_read_waits_out_a_switchover_but_not_an_outage() {
+        for (seconds, succeeds) in [(1, true), (6, true), (9, true), (12, false)] {
+            let went = Instant::now();
+            let read = || async {
+                let is_back = went.elapsed() >= Duration::from_secs(seconds);
+                is_back.then_some(()).ok_or(Error::unavailable(Cause::Coordinator, "no primary"))
+            };
+            let outcome = retry_while_brief(|| Some(went.elapsed()), read).await;
+            assert_eq!(outcome.is_ok(), succeeds, "{seconds} s");
         }
     }
 }
