@@ -8,7 +8,7 @@
 
 **Fix.** The ledger, the backups and the preparation of each role have threads of their own.
 
-**Test.** `scripts/repros failover-3`.
+**Test.** `the_ledger_starts_and_commits_while_the_storage_for_backups_is_stalled`, which fails if the backups have no thread of their own, and `scripts/repros failover-3`.
 
 **Cost.** A few threads.
 

@@ -14,7 +14,7 @@ use nix::{
 
 use crate::{
     fleet_script::{Machine, script},
-    harness::{Cluster, Ran, eventually, psql, wait_for},
+    harness::{Cluster, Fault, Ran, eventually, isolated, psql, wait_for},
 };
 
 struct Fleet {
@@ -228,6 +228,36 @@ fn backups_are_taken_and_pruned_and_one_restores_the_ledger() {
     let _machines = [0, 1, 2].map(|it| fleet.up(it));
     assert_eq!(fleet.primary(), 2);
     fleet.assert_has(&token);
+}
+
+#[test]
+fn the_ledger_starts_and_commits_while_the_storage_for_backups_is_stalled() {
+    if !rustix::process::geteuid().is_root() {
+        return eprintln!("skipped: it needs root");
+    }
+    if !isolated() {
+        return;
+    }
+    let fleet = Fleet::pack("backup-dir = '../share'");
+    let [share, backing] = ["share", "backing"].map(|it| fleet.cluster.path(it));
+    [&share, &backing].into_iter().for_each(|it| fs::create_dir(it).unwrap());
+    fs::write(backing.join("mounted"), "").unwrap();
+    let mut storage = Command::new("bindfs").arg("-f").args([&backing, &share]).spawn().unwrap();
+    let (pid, mounted) = (Pid::from_raw(storage.id() as i32), share.join("mounted"));
+    // They are dropped after the storage, whose end frees whatever waits for it.
+    let _machines;
+    let _storage = Fault(Box::new(move || {
+        _ = (storage.kill(), storage.wait(), Command::new("umount").arg("-l").arg(&share).status());
+    }));
+    eventually("it is mounted", || mounted.exists());
+
+    kill(pid, Signal::SIGSTOP).unwrap();
+    _machines = [0, 1, 2].map(|it| fleet.up(it));
+    let folder = backing.join(fleet.host(fleet.primary()));
+    fleet.commit();
+    assert!(!folder.exists());
+    kill(pid, Signal::SIGCONT).unwrap();
+    eventually("its backups go there", || folder.exists());
 }
 
 #[test]
