@@ -22,7 +22,7 @@ Debian 12's Patroni, 3.0.2, loses commits in three ways: [failover-1](bugs/failo
 | etcd | 12, 0 | 17, 1 | 1, 0 | 1, 1 |
 | the machine | 25, 6 | 24, 6 | 26, 2 | 6, 0 |
 
-A primary with only its PostgreSQL's port cut keeps the lead, so uploads wait until that is mended.
+A primary with only its PostgreSQL's port cut kept the lead in that run: [ledger-lost](bugs/ledger-lost.md). There is [a later run](who-may-lead.md#runs).
 
 ## How far behind a standby may be
 

@@ -41,6 +41,32 @@ Each of the two waits for the other's answer: until 10 s after its own start, or
 | always preferring the synchronous standby | not tried. A power cut would then lose commits if the standby's disk is the old one |
 | **a subclass, and a race by position** | chosen. It uses Patroni's private methods, so it is installed with the pinned version |
 
+## Runs
+
+All had namespaces for machines and disks in memory, on 32 cores at a load average of 50 to 250.
+
+| script | showed its bug before | after |
+| --- | --- | --- |
+| roll-1, roll-2, roll-3, and roll-4 with revoked leases | 1 of 1 each | 0 of 2 each |
+| roll-4 with a pause | 1 of 3 | 0 of 3 |
+| [ledger-lost](bugs/ledger-lost.md) | 1 of 1 | 0 of 1 |
+
+The scripts of failover-1 to 13 and of standby-2 pass. So do all 32 [faults of one machine](patroni.md#faults-of-one-machine), with no blob missing and no wrong read. These are the longest gaps between uploads, in seconds, for the primary and then the synchronous standby.
+
+| | paused | cut off | killed | stopped |
+| --- | --- | --- | --- | --- |
+| PostgreSQL | 24, 6 | 27, 9 | 5, 2 | 3, 1 |
+| Patroni | 4, 1 | 19, 0 | 1, 0 | 6, 0 |
+| etcd | 20, 1 | 8, 0 | 1, 0 | 0, 0 |
+| the machine | 28, 6 | 28, 6 | 25, 2 | 6, 1 |
+
+The cost is in the seconds that the ledger takes to return after a power cut. The two versions took turns, in `the-ledger-outlives-power-cuts-with-one-more-fault.py`.
+
+| who stays off | before | after |
+| --- | --- | --- |
+| the synchronous standby | 7, 12, 8 | 27, 27, 28 |
+| the primary | 27, 26, 28 | 31, 28, 29 |
+
 ## What failed
 
 - **In the first version a standby ignored a third server that was ahead.** With its disk five uploads old, and the primary late after a power cut, all three ended with no object.

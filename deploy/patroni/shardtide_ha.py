@@ -6,6 +6,8 @@ leader key, it has no lease.
 1. Only a server that /sync names gets the leader key, or is promoted.
 2. A server that has been down may have lost WAL. It first compares its position with the others'.
 3. A server is rewound only to the primary that /sync names.
+
+A primary that no standby can reach also gives way, since it can confirm nothing.
 """
 
 import logging
@@ -26,6 +28,8 @@ logger = logging.getLogger(__name__)
 WAIT_FOR_ABSENT, WAIT_FOR_STARTING = 10, 60
 # A standby answers before it has replayed all its WAL. So a position counts once it has stood for this many seconds.
 STEADY_FOR = 1
+# With the 5 s in which PostgreSQL drops a silent standby, this is as long as a lease.
+GIVE_WAY_AFTER = 15
 
 LEADING = (PostgresqlRole.PRIMARY, PostgresqlRole.PROMOTED)
 
@@ -43,6 +47,9 @@ class GuardedHa(Ha):
         self._positions_since = self._started_at
         # The standby to stream from while nobody leads.
         self._source: Any = None
+        # The process of PostgreSQL that was last seen as a primary with a standby, and since when it has been cut off.
+        self._followed: Any = None
+        self._cut_off_since: float | None = None
         self._call_etcd = self.dcs._client.call_rpc
         self.dcs._client.call_rpc = self._call_etcd_fenced
 
@@ -88,7 +95,29 @@ class GuardedHa(Ha):
         if not self._is_named():
             self.demote("immediate")
             return "released the leader key, since /sync names others"
+        if not self._is_cut_off():
+            self._cut_off_since = None
+        elif self._cut_off_since is None:
+            self._cut_off_since = time.monotonic()
+        elif time.monotonic() - self._cut_off_since >= GIVE_WAY_AFTER:
+            # Patroni then keeps it out of the race for as long as a lease.
+            self._released_leader_key_timestamp = time.monotonic()
+            self.demote("immediate")
+            return "released the leader key, since no standby can reach this PostgreSQL"
         return super().enforce_primary_role(message, promote_message)
+
+    def _is_cut_off(self) -> bool:
+        """Both standbys run, but have stopped streaming. A successor that never gets one doesn't give way in turn."""
+        server = self.state_handler
+        if self.is_paused() or not self.cluster.sync.voters or not server.is_primary():
+            return False
+        others = {it.name.lower(): it for it in self.cluster.members if it.name != server.name and it.api_url}
+        if any(it["application_name"].lower() in others for it in server.pg_stat_replication()):
+            self._followed = server.is_running()
+            return False
+        if len(others) < 2 or self._followed != server.is_running():
+            return False
+        return all(it.in_recovery for it in self.fetch_nodes_statuses(list(others.values())))
 
     # Rule 2.
 

@@ -12,6 +12,6 @@ When only the primary's machine was reset to a snapshot, its etcd panicked at it
 
 **Fix.** A server whose PostgreSQL is down gives up the key, starts as a standby, and compares its position with the others': [who may lead](../who-may-lead.md).
 
-**Cost.** After a power cut the last primary waits for its synchronous standby. If that stays off, the ledger is back after about 30 s, as it is without the primary. With all three it takes about 10 s.
+**Cost.** After a power cut the last primary waits for its synchronous standby. If that stays off, the ledger is back after 27 or 28 s, where it took 7 to 12 s.
 
 **Test.** `no_ledger_server_that_may_lack_commits_takes_the_lead`, and [the script](../../tests/regression/deploying/a-primary-with-an-old-disk-keeps-the-lead-and-erases-the-standbys-commits.py).

@@ -260,6 +260,20 @@ class WhoMayLead(unittest.TestCase):
             self.leads_after(1)
             self.assertEqual(self.ha._rewind.execute.call_count, rewinds)
 
+    def test_a_primary_gives_way_only_if_two_running_standbys_have_stopped_streaming(self):
+        streaming, backup = [{"application_name": "third"}], [{"application_name": "pg_basebackup"}]
+        for before, after, third, stays in (streaming, backup, END, False), (streaming, streaming, END, True), ([], [], END, True), (streaming, [], None, True):
+            with self.subTest((before, after, third)):
+                self.setUp()
+                self.other("standby", END)
+                self.other("third", third)
+                self.start("primary", role=Role.PRIMARY)
+                for standbys in before, after:
+                    self.server.pg_stat_replication.return_value = standbys
+                    self.assertTrue(self.leads_after(14))
+                self.assertEqual(self.leads_after(15), stays)
+                self.assertEqual(self.etcd["leader"], "primary" if stays else "")
+
     def test_an_operator_can_promote_any_server(self):
         self.etcd["failover"] = {"member": "third"}
         self.start("third", END - 1)
