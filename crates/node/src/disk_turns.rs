@@ -3,6 +3,8 @@
 //! Repair goes first, until that would make the change late. Then it has a tenth of the disk's time,
 //! as it has of the rate, since either may be the scarcer.
 
+use std::time::Duration;
+
 use tokio::{
     sync::{Mutex, watch},
     time::{Instant, timeout_at},
@@ -24,7 +26,11 @@ impl DiskTurns {
         DiskTurns { repairs, reading_is_first, next_repair: Mutex::new(Instant::now()) }
     }
 
-    pub async fn for_repair<T, E>(&self, read: impl Future<Output = Result<T, E>>) -> Result<T, E> {
+    /// The read says how long it has had the disk, which is not how long it has taken.
+    pub async fn for_repair<T, E>(
+        &self,
+        read: impl Future<Output = Result<(T, Duration), E>>,
+    ) -> Result<T, E> {
         let mut turn = None;
         if *self.reading_is_first.borrow() {
             let next = self.next_repair.lock().await;
@@ -33,12 +39,12 @@ impl DiskTurns {
         }
         self.repairs.send_modify(|reads| *reads += 1);
         scopeguard::defer! { self.repairs.send_modify(|reads| *reads -= 1) }
-        let (began, outcome) = (Instant::now(), read.await);
         // If the disk has failed, those in line had better hear of that at once.
-        if let Some(mut next) = turn.filter(|_| outcome.is_ok()) {
-            *next = began + began.elapsed().div_f64(1.0 - FIRST_SHARE);
+        let (began, (done, at_disk)) = (Instant::now(), read.await?);
+        if let Some(mut next) = turn {
+            *next = began + at_disk.div_f64(1.0 - FIRST_SHARE);
         }
-        outcome
+        Ok(done)
     }
 
     pub fn put_reading_first(&self, is_first: bool) {
@@ -58,8 +64,6 @@ impl DiskTurns {
 
 #[cfg(test)]
 mod tests {
-    use std::time::Duration;
-
     use futures::{FutureExt, future::join_all};
     use tokio::time::sleep;
 
@@ -72,7 +76,7 @@ mod tests {
         let (turns, began) = (DiskTurns::new(), Instant::now());
         turns.put_reading_first(true);
         let read = async |_| {
-            let read = async { sleep(SECOND).map(Ok::<_, ()>).await };
+            let read = async { sleep(SECOND).map(|()| Ok::<_, ()>(((), SECOND))).await };
             turns.for_repair(read).await.unwrap();
             began.elapsed().as_secs_f64().round()
         };
@@ -81,5 +85,16 @@ mod tests {
             turns.put_reading_first(false);
         });
         assert_eq!(ended, [1.0, 11.0, 21.0, 26.0, 26.0]);
+    }
+
+    #[tokio::test(start_paused = true)]
+    async fn a_wait_for_a_thread_earns_no_rest() {
+        let (turns, began) = (DiskTurns::new(), Instant::now());
+        turns.put_reading_first(true);
+        for _ in 0..2 {
+            let read = async { sleep(10 * SECOND).map(|()| Ok::<_, ()>(((), SECOND / 2))).await };
+            turns.for_repair(read).await.unwrap();
+        }
+        assert_eq!(began.elapsed().as_secs(), 20);
     }
 }

@@ -14,11 +14,14 @@ const LEAST_TIMED_WRITE: usize = 1 << 20;
 pub struct Gate {
     pub scheduler: Scheduler,
     reads: Calls,
+    /// Those for clients, which the page cache may serve while the disk hangs.
+    downloads: Calls,
 }
 
 impl Gate {
     pub fn new(kind: DiskKind) -> Gate {
-        Gate { scheduler: Scheduler::new(kind == DiskKind::Hdd), reads: Calls::default() }
+        let (reads, downloads) = Default::default();
+        Gate { scheduler: Scheduler::new(kind == DiskKind::Hdd), reads, downloads }
     }
 
     /// The most that one read may ask for.
@@ -34,6 +37,7 @@ impl Gate {
     pub fn read<T>(&self, purpose: Purpose, bytes: usize, read: impl FnOnce() -> T) -> T {
         match purpose {
             Purpose::Control => self.reads.time(read),
+            Purpose::Download => self.scheduler.run(purpose, bytes, || self.downloads.time(read)),
             _ => self.scheduler.run(purpose, bytes, || self.reads.time(read)),
         }
     }
@@ -54,6 +58,10 @@ impl Gate {
 
     /// Not counting its wait for a turn.
     pub fn longest_read(&self) -> Duration {
-        self.reads.longest()
+        self.reads.longest().max(self.downloads.longest())
+    }
+
+    pub fn since_last_background_read(&self) -> Duration {
+        self.reads.since_last_ended()
     }
 }

@@ -4,28 +4,32 @@
 use std::{io, ops::Range, sync::Arc, time::Duration};
 
 use bytes::Bytes;
+use host::Thread;
 use parking_lot::Mutex;
 use tokio::time::Instant;
 
 use crate::{Advice, Cache, Disk, File, Limits};
+
+/// A shorter wait is held against no disk, so it isn't worth finding out what it is for.
+const NOTABLE: Duration = Duration::from_secs(1);
 
 #[derive(Clone, Default)]
 pub struct Calls(Arc<Mutex<Times>>);
 
 #[derive(Default)]
 struct Times {
-    /// When each call that is under way began.
-    began: Vec<Instant>,
+    /// When each call that is under way began, and on which thread.
+    began: Vec<(Instant, Thread)>,
     last_ended: Option<Instant>,
     syncs: u64,
 }
 
 /// A call is under way until this is dropped.
-pub struct Call<'a>(&'a Calls, Instant);
+pub struct Call<'a>(&'a Calls, (Instant, Thread));
 
 impl Calls {
     pub fn begin(&self) -> Call<'_> {
-        let start = Instant::now();
+        let start = (Instant::now(), Thread::current());
         self.0.lock().began.push(start);
         Call(self, start)
     }
@@ -44,8 +48,11 @@ impl Calls {
         self.0.lock().syncs
     }
 
+    /// Of those that wait for the disk. On a busy machine one can wait for seconds for a processor.
     pub fn longest(&self) -> Duration {
-        self.0.lock().began.iter().min().map_or(Duration::ZERO, Instant::elapsed)
+        let calls = self.0.lock().began.clone().into_iter().map(|(at, on)| (at.elapsed(), on));
+        let for_disk = calls.filter(|(waited, thread)| *waited < NOTABLE || !thread.is_runnable());
+        for_disk.map(|(waited, _)| waited).max().unwrap_or_default()
     }
 
     pub fn since_last_ended(&self) -> Duration {

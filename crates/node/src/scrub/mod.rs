@@ -103,7 +103,7 @@ impl Scrubber {
             scrubbed: watch::Sender::default(),
             schedule: Mutex::default(),
             refused: Mutex::default(),
-            reads: Watchdog::for_scrubs(),
+            reads: Watchdog::for_scrubs(store),
             threads: Threads::new(),
         }
     }

@@ -80,7 +80,6 @@ impl Node {
             (self.store.clone(), (unread.switches, unread.stretches.clone()))
         };
         let (axis, slivers) = (call.portion.axis(), Vec::from_iter(named(&call)));
-        let bytes = call.bytes(code);
         let from_disk = move || match store.kind() {
             DiskKind::Flash => read(code, &call, |stripe, axis, shards| {
                 read_verified_from_disk(&store, code, stripe, axis, shards, purpose)
@@ -96,7 +95,7 @@ impl Node {
                 shards.iter().map(sliver).collect()
             }),
         };
-        let (fetched, body) = self.read_bytes_for_repair(bytes, from_disk).await??;
+        let (fetched, body) = self.read_for_repair(from_disk).await??;
         let sound = slivers.into_iter().zip(&fetched.0).filter_map(|(it, len)| len.map(|_| it));
         self.note_read_back(switches, axis, &Vec::from_iter(sound));
         Ok((fetched, body))
@@ -444,7 +443,8 @@ pub(crate) mod tests {
         node.state.lock().unread.due = Some(Instant::now() + bound);
         let repair = async |ms| {
             loop {
-                let read = async { sleep(Duration::from_millis(ms)).map(Ok::<_, ()>).await };
+                let took = Duration::from_millis(ms);
+                let read = async { sleep(took).map(|()| Ok::<_, ()>(((), took))).await };
                 node.disk_turns.for_repair(read).await.unwrap();
             }
         };
