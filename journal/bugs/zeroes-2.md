@@ -13,7 +13,8 @@ it sends one to all the rest. It has failed if over f shards are then out of its
 
 **Cost.** 32 calls after a silence, at most every 10 s, and a call to each of a volume's nodes if several are silent.
 
-**Limit.** In a volume of many more than 32 nodes the sample can miss: one time in eight if 11% are cut off, and one in a thousand if 25% are. The node then finds out as it did before.
+**The sample could miss,** in a volume of many more than 32 nodes: one time in eight if 11% were cut off. So in the last 30 s before the bound, the node also probes all of the volume's nodes as soon as two are down, unless both are leavers.
+A partition can delay repair only by silences that it meets, so that takes at most one timeout more. With more time left, repair's own query of everyone finds out in time, and once the change is late, a thousand dials would only make it later.
 
-**Tests.** `every_silent_node_is_found_at_once_and_a_sound_volume_is_only_sampled`, and `scripts/repros zeroes-2`, which showed the bug in six runs of eight.
+**Tests.** `in_a_short_change_two_silent_holders_are_counted_whatever_the_sample_has`, `every_silent_node_is_found_at_once_and_a_sound_volume_is_only_sampled`, and `scripts/repros zeroes-2`, which showed the bug in six runs of eight.
 The test that was expected to fail wanted passes to add their silences up. That was not built: in a change of days, nodes that were each silent once would add up too.

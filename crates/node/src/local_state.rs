@@ -599,4 +599,8 @@ pub(crate) mod tests {
         respond(&mut state, &[slice(0, 1), SLICES[1]], [WHOLE; 2], &SLICES);
         assert_eq!(report(&state), Some(vec![slice(0, 1)]));
     }
+
+    pub fn begin_change(state: &mut LocalState, bound: Duration) {
+        (state.due_in_ledger, state.unread.due) = (Some(bound), Some(Instant::now() + bound));
+    }
 }
