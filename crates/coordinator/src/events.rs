@@ -10,7 +10,10 @@ use protocol::{
 };
 use tracing::{info, warn};
 
-use crate::warnings::{self, names};
+use crate::{
+    liveness::Liveness,
+    warnings::{self, names},
+};
 
 pub struct EventLog {
     fleet: Arc<Fleet>,
@@ -25,7 +28,8 @@ impl EventLog {
     }
 
     /// Logs what is new since the last call.
-    pub fn catch_up(&mut self, summary: &LedgerSummary, outage: bool) {
+    pub fn catch_up(&mut self, summary: &LedgerSummary, liveness: &Liveness) {
+        let outage = liveness.evidence.is_outage();
         let (fleet, now) = (&summary.view().fleet, summary.now());
         if self.fleet.cluster != fleet.cluster {
             *self = EventLog::new(summary);
@@ -40,7 +44,7 @@ impl EventLog {
             log_retirements(&before, fleet);
         }
         if fleet.epoch != self.late
-            && let Some(late) = warnings::late_change(fleet, now)
+            && let Some(late) = warnings::late_change(fleet, &liveness.vitals, now)
         {
             self.late = fleet.epoch;
             warn!(epoch = fleet.epoch.0, "{late}");

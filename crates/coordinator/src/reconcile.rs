@@ -167,9 +167,8 @@ impl Coordinator {
                 _ => {}
             }
             failing = outcome.is_err();
-            let is_outage = self.liveness().evidence.is_outage();
             let summary = self.ledger.cache().summary();
-            events.catch_up(&summary, is_outage);
+            events.catch_up(&summary, &self.liveness());
             sleep(if failing { RECONCILE_EVERY } else { self.pause_between_passes() }).await;
         }
     }

@@ -161,7 +161,10 @@ fn status(summary: &LedgerSummary, liveness: &Liveness, change: Option<Progress>
     let mut warnings = Vec::from_iter(both);
     warnings.extend(warnings::strangers(fleet, now));
     warnings.extend(warnings::faults(&nodes, liveness.evidence.is_outage()));
-    warnings.extend(warnings::late_change(fleet, now).or_else(|| warnings::gave_up(fleet, &nodes)));
+    warnings.extend(
+        warnings::late_change(fleet, &liveness.vitals, now)
+            .or_else(|| warnings::gave_up(fleet, &nodes)),
+    );
     Status {
         epoch: fleet.epoch,
         changing: change.is_some(),

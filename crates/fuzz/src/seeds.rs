@@ -125,6 +125,7 @@ fn to_node() -> Vec<Vec<u8>> {
         spell(b'n', AddUp { recipes: vec![recipe], addresses: [(NodeId(1), "x".into())].into() }),
         spell(b'n', decode),
         spell(b'n', decode_checksums),
+        spell(b'n', GetLatePeers {}),
         spell(b'n', Deliver { stripe: stripe(), shards: vec![Shard(0)] }),
         spell(b'n', Audit(inventory_query())),
         spell(b'n', GetRevocations { known: 1 }),

@@ -11,7 +11,7 @@ use protocol::{
     to_node::{
         DescribeHeld, Echo, FetchForDecode, Handoff, InventoryQuery, Probe, Recheck, Symbols,
     },
-    to_survivor::{AddUp, Decode, DecodeChecksums, Deliver},
+    to_survivor::{AddUp, Decode, DecodeChecksums, Deliver, GetLatePeers},
 };
 use tokio::time::{Instant, sleep};
 use wire::{ForNodes, Network, Peer};
@@ -26,6 +26,7 @@ const FOR_PEERS: &[u16] = &[
     Decode::KIND,
     DecodeChecksums::KIND,
     Deliver::KIND,
+    GetLatePeers::KIND,
     DescribeHeld::KIND,
     Recheck::KIND,
     Probe::KIND,

@@ -93,6 +93,7 @@ impl Node {
             rebuilt_bytes: healed[1] - before.1[1],
             unread: state.unread.slivers(),
             edits_bytes: state.edits_bytes,
+            slow_peers: self.healing.slow_peers().take(Vitals::MOST_SLOW_PEERS).collect(),
         }
     }
 

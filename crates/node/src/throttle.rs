@@ -63,6 +63,10 @@ impl Throttle {
         }
     }
 
+    pub fn time_for(&self, bytes: usize) -> Duration {
+        Duration::from_secs_f64(bytes as f64 / self.rate().max(1) as f64)
+    }
+
     pub fn rate(&self) -> u64 {
         self.rate.load(Relaxed)
     }

@@ -203,9 +203,14 @@ pub struct Vitals {
     /// Seeks a second that a hard disk can give to repair.
     #[serde(default)]
     pub seek_rate: Option<u64>,
+    /// A few of the peers that its repair has lately found much slower than the rest.
+    #[serde(default)]
+    pub slow_peers: Vec<NodeId>,
 }
 
 impl Vitals {
+    pub const MOST_SLOW_PEERS: usize = 8;
+
     /// Or a fleet with much garbage would pass for full whenever its nodes restart.
     pub fn following(mut self, earlier: &Vitals) -> Vitals {
         if let (true, Some(space), Some(earlier)) =

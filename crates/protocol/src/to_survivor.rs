@@ -1,7 +1,10 @@
 //! The calls by which the grid rebuilds slivers, and Red Stuff checksums. A **survivor** is any node
 //! that does that work for another, so that a holder receives only what it stores.
 
-use std::collections::{BTreeMap, BTreeSet};
+use std::{
+    collections::{BTreeMap, BTreeSet},
+    time::Duration,
+};
 
 use serde::{Deserialize, Serialize};
 
@@ -12,6 +15,7 @@ calls! {
     31: Decode => Decoded, Rebuild;
     32: Deliver => Delivered, Rebuild;
     34: DecodeChecksums => DecodedChecksums, Rebuild;
+    465: GetLatePeers => Vec<LatePeer>, Rebuild;
 }
 
 /// Asks a survivor for sums. The body of the reply has those that it could make, in order.
@@ -92,3 +96,14 @@ pub struct DecodeChecksums {
 
 #[derive(Clone, Copy, Debug, Serialize, Deserialize)]
 pub struct DecodedChecksums {}
+
+/// Asks a survivor whom its sums and decodes are waiting for, long after its other peers have answered.
+/// From version 12.
+#[derive(Clone, Copy, Debug, Serialize, Deserialize)]
+pub struct GetLatePeers {}
+
+#[derive(Clone, Copy, Debug, Serialize, Deserialize)]
+pub struct LatePeer {
+    pub node: NodeId,
+    pub waited: Duration,
+}

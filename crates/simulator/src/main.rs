@@ -44,7 +44,7 @@ use tracing_subscriber::{EnvFilter, fmt::format::Writer};
 use crate::{
     cases::Case,
     scenario::Scenario,
-    storm::{Crowd, FailedHolder, Storm},
+    storm::{Crowd, FailedHolder, SlowPeer, Storm},
     world::trace,
 };
 
@@ -79,6 +79,9 @@ struct Options {
     /// In place of a drawn scenario, one change in which a holder fails. Takes one seed
     #[arg(long, conflicts_with_all = ["weeks", "case", "storm"])]
     failed_holder: Option<FailedHolder>,
+    /// In place of a drawn scenario, one repair beside nodes that are slow. Takes one seed
+    #[arg(long, conflicts_with_all = ["weeks", "case", "storm", "failed_holder"])]
+    slow_peer: Option<SlowPeer>,
     /// In place of a drawn scenario, one change in which leavers fail. Prints what repair cost
     #[arg(long, conflicts_with_all = ["weeks", "case"])]
     storm: Option<Storm>,
@@ -141,8 +144,8 @@ fn parse_seeds(text: &str) -> Result<Seeds, std::num::ParseIntError> {
 fn main() -> ExitCode {
     let options = Options::parse();
     match options.seeds.clone() {
-        Seeds::Many(_) if options.failed_holder.is_some() => {
-            eprintln!("--failed-holder takes one seed");
+        Seeds::Many(_) if options.failed_holder.is_some() || options.slow_peer.is_some() => {
+            eprintln!("--failed-holder and --slow-peer take one seed");
             ExitCode::from(2)
         }
         Seeds::Many(_) if options.crowd.is_some() => {
@@ -219,6 +222,7 @@ fn simulate(seed: u64, options: Options) -> ! {
     };
     let run = async move || match storm {
         _ if let Some(how) = options.failed_holder => how.run(scheme).await,
+        _ if let Some(how) = options.slow_peer => how.run(scheme).await,
         _ if let Some(crowd) = options.crowd => crowd.run(scheme).await,
         _ if let Some(attack) = options.turns => attack.run(scheme).await,
         Some(storm) => storm.run(scheme, quorum).await,

@@ -183,6 +183,11 @@ impl AvailabilityMap {
         holders.filter(|it| nodes.contains(it) && self.roster.readable.contains(it)).count()
     }
 
+    /// How many shards a node holds, or has yet to be released from.
+    pub fn shards_with(&self, node: NodeId) -> usize {
+        self.roster.assignments.iter().filter(|it| it.nodes().any(|it| it == node)).count()
+    }
+
     pub fn everyone(&self) -> BTreeSet<NodeId> {
         self.roster.addresses.nodes().collect()
     }

@@ -3,6 +3,9 @@
 //! Copying gets half of the time that a change has left, and half of the rest if it is then on schedule.
 //! If it is behind, the trouble may be this node's, or the whole network's, and a rebuild would only
 //! add to it. So that is tried, and goes on for as long as it is the faster.
+//!
+//! With read-back turns, half of the time is too little to rebuild everything. So a source that only
+//! trickles gets a quarter.
 
 use std::time::Duration;
 
@@ -10,6 +13,9 @@ use tokio::time::Instant;
 
 /// The least time that copying gets, before a rebuild is tried or tried again.
 const LEAST_TURN: Duration = Duration::from_secs(5);
+
+/// In less time, a pause can't be told from a trickle.
+const TRICKLES_AFTER: Duration = Duration::from_secs(20);
 
 const REMEMBERED: Duration = Duration::from_secs(10);
 
@@ -36,13 +42,16 @@ pub struct Detour {
     /// Since a rebuild was last tried.
     copied: Haul,
     rebuilt: Haul,
+    /// This turn of copying was cut short, and any was in this change.
+    trickles: bool,
+    has_trickled: bool,
 }
 
 impl Detour {
     /// When copying is to give way. It begins anew when the bound changes, as with the repair rate.
     pub fn begins(&mut self, due: Option<(Duration, Instant)>, now: Instant) -> Option<Instant> {
         if due.map(|it| it.0) != self.due.map(|it| it.0) {
-            self.due = due;
+            (self.due, self.has_trickled) = (due, false);
             self.put_off(now);
         }
         self.from
@@ -73,6 +82,18 @@ impl Detour {
         }
     }
 
+    /// Takes in that the volume is far behind, and gives way if it is copying that has had the time.
+    pub fn note_hopeless(&mut self, now: Instant) {
+        if self.copied.took >= TRICKLES_AFTER && !self.has_trickled {
+            (self.trickles, self.has_trickled) = (true, true);
+            self.from = self.from.map(|from| from.min(now));
+        }
+    }
+
+    pub fn trickles(&self) -> bool {
+        self.trickles
+    }
+
     pub fn copy_until(&self) -> Option<Instant> {
         self.from
     }
@@ -80,7 +101,8 @@ impl Detour {
     fn put_off(&mut self, now: Instant) {
         let turn = |due: Instant| LEAST_TURN.max((due.max(now) - due.min(now)) / 2);
         let from = self.due.map(|(_, due)| now + turn(due));
-        *self = Detour { due: self.due, from, ..Detour::default() };
+        *self =
+            Detour { due: self.due, from, has_trickled: self.has_trickled, ..Detour::default() };
     }
 
     pub fn note(&mut self, went_round: bool, haul: Haul, now: Instant) {

@@ -32,12 +32,13 @@ impl Pass<'_> {
     /// Returns whether it wrote anything. If what it presumed of its peers proves wrong, it begins
     /// again at once and asks any suspects, and then all, so that this window of stripes gets every try.
     pub async fn run(&self, missing: MissingSet) -> bool {
+        let missing = self.missing.get_or_init(|| missing);
         let mut presumed = self.fetch(missing.clone()).await;
         let mut has_suspects = !self.suspects.lock().is_empty();
         while presumed == Ok(true) && self.misled.load(Relaxed) {
             self.upset.store(false, Relaxed);
             self.misled.store(!std::mem::take(&mut has_suspects), Relaxed);
-            presumed = self.fetch(self.node.review(self.volume, &missing).left).await;
+            presumed = self.fetch(self.node.review(self.volume, missing).left).await;
         }
         self.note(presumed.map(drop));
         self.progressed.load(Relaxed)
@@ -98,7 +99,7 @@ impl Pass<'_> {
             self.yields.store(true, Relaxed);
         } else if self.is_handoff(availability, missing)
             // The bound allows for the rebuild of f shards, and no more.
-            && availability.shards_moving() <= self.code.tolerance()
+            && (availability.shards_moving() <= self.code.tolerance() || self.source_trickles)
         {
             self.goes_round.store(true, Relaxed);
         }

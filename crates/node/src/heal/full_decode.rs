@@ -19,6 +19,7 @@ use super::{
     availability::{AvailabilityMap, Role, Source},
     contact::Contact,
     pass::Pass,
+    slow_peers::SLOW_AFTER,
 };
 use crate::Node;
 
@@ -64,7 +65,7 @@ impl Node {
         // One was wrong before its checksum was made, and every later try would choose it again.
         tracing::error!("stripe {}: its primaries don't give its root", stripe.id);
         let spare = offers(code, availability, stripe, &primaries, &BTreeSet::new());
-        self.fetch_more(stripe, by_node(&spare), &mut primaries).await;
+        self.fetch_more(code, stripe, by_node(&spare), &mut primaries, |_| false).await;
         let slivers = self.make(code, stripe, primaries.clone(), axis, &targets).await?;
         // It decodes again, and may not guess the wrong ones a second time.
         self.report_wrong(code, availability, stripe, primaries).await.ok();
@@ -115,10 +116,11 @@ impl Node {
                 |(shard, bytes): (_, Vec<u8>)| Sliver { stripe, shard, axis, bytes: bytes.into() };
             Ok(targets.into_iter().zip(made).map(sliver).collect())
         };
-        self.threads.clone().run(make).await
+        self.run_for_repair(make).await?
     }
 
-    /// Asks for just enough, and then others for what some didn't give.
+    /// Asks for just enough, and then others for what some didn't give, or are slow to. Any primary
+    /// is as good as another, so going round a slow helper costs only its own part.
     async fn fetch_primaries(
         &self,
         code: Code,
@@ -126,33 +128,56 @@ impl Node {
         stripe: Stripe,
     ) -> Result<Primaries, RpcError> {
         let (mut primaries, mut failed) = (Primaries::new(), BTreeSet::new());
+        let mut slow = BTreeSet::from_iter(self.healing.slow_for_decodes.slowest_first());
         while primaries.len() < stripe.layout(code).primaries_needed() {
-            let chosen = choose(code, availability, stripe, &primaries, &failed)
+            let have = primaries.clone();
+            let choose = |failed: &_| choose(code, availability, stripe, &have, failed);
+            let chosen = choose(&(&failed | &slow))
+                .or_else(|| choose(&failed))
                 .ok_or_else(|| RpcError::unavailable("too few nodes gave their primaries"))?;
-            failed.extend(self.fetch_more(stripe, chosen, &mut primaries).await);
+            let mut awaited = BTreeSet::from_iter(chosen.keys().copied());
+            // Congestion makes any peer late, and more calls would add to it.
+            let are_spare = |late: &BTreeSet<_>| {
+                self.network.timeout_allowance().is_zero()
+                    && choose(&(&(&failed | &slow) | late)).is_some()
+            };
+            for (node, gave_all) in
+                self.fetch_more(code, stripe, chosen, &mut primaries, are_spare).await
+            {
+                awaited.remove(&node);
+                failed.extend((!gave_all).then_some(node));
+            }
+            awaited.iter().for_each(|&node| self.healing.slow_for_decodes.note(node, SLOW_AFTER));
+            slow.append(&mut awaited);
         }
         Ok(primaries)
     }
 
-    /// Returns the nodes that didn't give all that they were asked for.
+    /// Returns the nodes that it has waited for, and whether each gave all that it was asked for.
     async fn fetch_more(
         &self,
+        code: Code,
         stripe: Stripe,
         requests: Requests,
         primaries: &mut Primaries,
-    ) -> Vec<NodeId> {
-        let fetches = requests.into_iter().map(async |(node, (contact, shards))| {
-            let peer = contact.peer(self);
-            let asked = shards.len();
+        are_spare: impl Fn(&BTreeSet<NodeId>) -> bool,
+    ) -> Vec<(NodeId, bool)> {
+        let bytes = requests.values().map(|(_, it)| stripe.bytes_on(code, Axis::Primary, it));
+        let at_rate = self.reading.time_for(bytes.max().unwrap_or(0));
+        let fetch = async |node, (contact, shards): (Contact, Vec<Shard>)| {
+            let (peer, asked) = (contact.peer(self), shards.len());
             let fetch = Fetch { portion: Portion::Primary, wanted: vec![(stripe, shards)] };
-            (node, asked, self.fetch_to_rebuild(node, &peer, fetch).await.unwrap_or_default())
-        });
-        let mut failed = vec![];
-        for (node, asked, given) in join_all(fetches).await {
-            failed.extend((given.len() < asked).then_some(node));
+            (asked, self.fetch_to_rebuild(node, &peer, fetch).await.unwrap_or_default())
+        };
+        let calls = requests.into_iter().map(|(node, it)| (node, fetch(node, it))).collect();
+        let mut answered = vec![];
+        for (node, (asked, given)) in
+            self.healing.late_peers.gather(calls, at_rate, are_spare).await
+        {
+            answered.push((node, given.len() >= asked));
             primaries.extend(given.into_iter().map(|(_, shard, bytes)| (shard, bytes)));
         }
-        failed
+        answered
     }
 
     /// Fetches from a helper, which may be this node.

@@ -3,7 +3,10 @@
 
 use std::{
     collections::BTreeSet,
-    sync::atomic::{AtomicBool, Ordering::Relaxed},
+    sync::{
+        OnceLock,
+        atomic::{AtomicBool, Ordering::Relaxed},
+    },
     time::Duration,
 };
 
@@ -19,13 +22,21 @@ use super::{
     availability::AvailabilityMap,
     contact::Describer,
     log::Repair,
+    missing::MissingSet,
     scheduler::Reservation,
     strategy::{self, Actions, COPY_TIMEOUT, State},
+    timetable::Timetable,
 };
 use crate::{Node, helper_schedule::HelperSchedule, line::Turn};
 
 /// A pass starts nothing new after this long, since what it knows of its peers is getting old.
 pub const PASS_FOR: Duration = Duration::from_secs(30);
+
+/// Calls that take no longer than this leave none of the repair rate unused.
+const PATIENCE_WHEN_BEHIND: Duration = Duration::from_millis(250);
+
+/// Outside a change no bound is at risk, but a node that lacks slivers counts against f.
+const PATIENCE_OUTSIDE_A_CHANGE: Duration = Duration::from_secs(5);
 
 pub struct Pass<'a> {
     pub node: &'a Node,
@@ -62,10 +73,18 @@ pub struct Pass<'a> {
     pub(super) yields: AtomicBool,
     /// That time is past, so it rebuilds what they offer.
     pub(super) goes_round: AtomicBool,
+    /// They only trickle, so it does that however many shards are moving.
+    pub(super) source_trickles: bool,
     /// Without one it has tried nothing, and so says nothing of its peers.
     pub(super) has_had_roster: AtomicBool,
     /// The nodes that have left a call for symbols or sums unanswered.
     unanswering: Mutex<BTreeSet<NodeId>>,
+    /// There is one while a change runs.
+    timetable: Option<Timetable>,
+    /// All that the pass is for.
+    pub(super) missing: OnceLock<MissingSet>,
+    /// It has left work to the next pass, which will go round a slow peer.
+    put_off: AtomicBool,
 }
 
 impl<'a> Pass<'a> {
@@ -102,6 +121,10 @@ impl<'a> Pass<'a> {
             goes_round: AtomicBool::new(false),
             has_had_roster: AtomicBool::new(false),
             unanswering: Mutex::default(),
+            source_trickles: false,
+            timetable: None,
+            missing: OnceLock::new(),
+            put_off: AtomicBool::new(false),
         }
     }
 
@@ -111,6 +134,38 @@ impl<'a> Pass<'a> {
 
     pub fn copying_until(self, copy_until: Option<Instant>) -> Self {
         Pass { copy_until, ..self }
+    }
+
+    pub fn after_a_trickle(self, source_trickles: bool) -> Self {
+        Pass { source_trickles, ..self }
+    }
+
+    pub fn has_copied(&self) -> bool {
+        self.yields.load(Relaxed)
+    }
+
+    pub fn keeping_to(self, timetable: Option<Timetable>) -> Self {
+        Pass { timetable, ..self }
+    }
+
+    /// How long a call may take before it is worth looking for a slow peer, if that is under `waited`.
+    /// Going round one reads several times as much, so a change that is on time waits for it.
+    pub fn patience_under(&self, waited: Duration) -> Option<Duration> {
+        let patience = self.timetable.map_or(PATIENCE_OUTSIDE_A_CHANGE, |_| PATIENCE_WHEN_BEHIND)
+            + self.node.network.timeout_allowance();
+        let arrived =
+            |all: &MissingSet| all.slivers() - self.node.review(self.volume, all).left.slivers();
+        let is_behind =
+            |it: Timetable| it.is_behind(self.missing.get().map_or(0, arrived), Instant::now());
+        (patience <= waited && self.timetable.is_none_or(is_behind)).then_some(patience)
+    }
+
+    pub fn note_put_off(&self) {
+        self.put_off.store(true, Relaxed);
+    }
+
+    pub fn has_put_off(&self) -> bool {
+        self.put_off.load(Relaxed)
     }
 
     pub fn has_had_roster(&self) -> bool {
@@ -224,7 +279,7 @@ impl<'a> Pass<'a> {
         bytes: usize,
         call: impl Future<Output = T>,
     ) -> Option<T> {
-        let needed = Duration::from_secs_f64(bytes as f64 / self.node.receiving.rate() as f64);
+        let needed = self.node.receiving.time_for(bytes);
         match self.copy_until.filter(|_| self.yields.load(Relaxed)) {
             Some(_) if self.is_overdue() => None,
             Some(until) => timeout_at(until.max(Instant::now() + needed), call).await.ok(),

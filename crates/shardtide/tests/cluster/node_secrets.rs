@@ -22,7 +22,7 @@ use protocol::{
     report::NodeState,
     to_coordinator::{Describe, GetNewStripes, GetRoster, Heartbeat, Join},
     to_node::*,
-    to_survivor::{AddUp, Decode, DecodeChecksums, Deliver},
+    to_survivor::{AddUp, Decode, DecodeChecksums, Deliver, GetLatePeers},
 };
 use reqwest::Method;
 use tokio::{net::TcpListener, runtime::Runtime};
@@ -146,7 +146,7 @@ fn a_nodes_files_open_only_a_nodes_calls_and_a_retired_ones_only_its_farewell() 
     let reads = [Handoff::KIND, FetchForDecode::KIND, Many::<Symbols>::KIND, AddUp::KIND];
     let others =
         [Many::<InventoryQuery>::KIND, Decode::KIND, Deliver::KIND, Probe::KIND, Echo::KIND];
-    let checks = [DescribeHeld::KIND, Recheck::KIND, DecodeChecksums::KIND];
+    let checks = [DescribeHeld::KIND, Recheck::KIND, DecodeChecksums::KIND, GetLatePeers::KIND];
     let repair = BTreeSet::from_iter(reads.into_iter().chain(others).chain(checks));
     assert_eq!(open_kinds(&runtime, &working, &victim), repair);
     // Also at a node that has restarted, and knows nothing.

@@ -42,6 +42,9 @@ pub struct Machine {
 pub struct Condition {
     /// Each piece of blocking work takes up to this much longer.
     pub disk_slowness: Duration,
+    /// And each has the disk to itself for this long, so they queue.
+    pub disk_turn: Duration,
+    disk_free_at: Duration,
     pub disk_hangs: bool,
     /// In seconds.
     pub clock_error: i64,
@@ -49,6 +52,14 @@ pub struct Condition {
     pub ledger_messages_left: Option<u32>,
     freezes: usize,
     frozen_tasks: Vec<Waker>,
+}
+
+impl Condition {
+    /// Gives the time until it ends.
+    fn take_disk_turn(&mut self) -> Duration {
+        self.disk_free_at = self.disk_free_at.max(super::elapsed()) + self.disk_turn;
+        self.disk_free_at - super::elapsed()
+    }
 }
 
 impl Machine {
@@ -161,7 +172,8 @@ impl host::Simulated for Process {
     fn disk_delay(&self) -> BoxFuture<'static, ()> {
         let machine = self.machine.clone();
         let slowness = machine.condition().disk_slowness.mul_f64(random());
-        let delay = machine.world.timing.disk.draw() + slowness;
+        let delay =
+            machine.world.timing.disk.draw() + slowness + machine.condition().take_disk_turn();
         async move {
             pause(delay).await;
             while machine.condition().disk_hangs {

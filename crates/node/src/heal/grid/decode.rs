@@ -18,7 +18,7 @@ use protocol::{
 };
 use store::Sliver;
 use tokio::{
-    sync::{Semaphore, SemaphorePermit, watch},
+    sync::{Semaphore, SemaphorePermit, oneshot, watch},
     time::{Instant, sleep, timeout},
 };
 use wire::{Error, Peer};
@@ -173,13 +173,28 @@ impl Node {
             answered: availability.answered().clone(),
             sent_to: by_holder.keys().copied().collect(),
         };
-        let awaited = watch::Sender::new(by_holder.len());
-        let deliveries = by_holder.into_iter().map(|(holder, slivers)| {
-            let peer = self.peer(holder, availability.address(holder));
-            self.send(peer, *stripe, slivers, || awaited.send_modify(|it| *it -= 1))
-        });
-        tokio::join!(FuturesUnordered::from_iter(deliveries).count(), async {
-            _ = awaited.subscribe().wait_for(|&it| it <= served.sent_to.len() / 10).await;
+        let bytes = by_holder.values().map(|all| all.iter().map(|it| it.bytes.len()).sum());
+        let at_rate = self.receiving.time_for(bytes.max().unwrap_or(0));
+        let (awaited, mut tries) = (&watch::Sender::new(by_holder.len()), vec![]);
+        let deliveries =
+            FuturesUnordered::from_iter(by_holder.into_iter().map(|(holder, slivers)| {
+                let peer = self.peer(holder, availability.address(holder));
+                let (trying, tried) = oneshot::channel::<()>();
+                tries.push((holder, tried));
+                self.send(peer, *stripe, slivers, move || {
+                    drop(trying);
+                    awaited.send_modify(|it| *it -= 1);
+                })
+            }));
+        // Of fewer than ten it waits for all. So callers that fall behind must be able to leave one out.
+        let note_late = self.healing.late_peers.gather(tries, at_rate, |_| false);
+        tokio::join!(deliveries.count(), async {
+            let mut awaited = awaited.subscribe();
+            tokio::select! {
+                biased;
+                _ = awaited.wait_for(|&it| it <= served.sent_to.len() / 10) => {}
+                _ = note_late => {}
+            }
             drop(memory);
             answer(served);
         });

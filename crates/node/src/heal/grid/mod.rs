@@ -2,9 +2,11 @@
 //!
 //! A holder [plans](plan) each stripe, extent by extent. It asks a survivor for a [sum] if that will
 //! do. If not, the stripe's own survivor [decodes](decode) it, and sends every holder's [inbox] its
-//! slivers. A request waits for room in the [window], and then for the repair rate.
+//! slivers. A request waits for room in the [window], and then for the repair rate. A holder that
+//! falls behind [bypasses](bypass) the peers that are slow.
 
 mod adders;
+mod bypass;
 mod decode;
 mod inbox;
 mod plan;
@@ -20,7 +22,8 @@ use std::{
     time::Duration,
 };
 
-use futures::{FutureExt, StreamExt, future::join_all, stream};
+use erasure::Plan;
+use futures::{FutureExt, StreamExt, TryFutureExt, future::join_all, stream};
 use protocol::{
     NodeId, Purpose, RpcError, Shard, ShardSet, Stripe, StripeSet,
     to_node::{Fetch, Portion},
@@ -31,11 +34,12 @@ use tokio::{sync::Mutex, time::timeout};
 
 use self::{
     adders::{Demand, MANY_NODES},
-    plan::{AXIS, Action, DecoderPool, State, decoders_of, state_of},
+    bypass::{Avoided, Bypass, Job},
+    plan::{AXIS, Action, DecoderPool, State, decoders_of, state_of, state_without},
     requests::Request,
     window::Window,
 };
-pub use self::{decode::Survivor, inbox::Inbox, plan::DECODERS_TRIED};
+pub use self::{bypass::SurvivorTimes, decode::Survivor, inbox::Inbox, plan::DECODERS_TRIED};
 use super::{
     availability::{AvailabilityMap, Role},
     missing::MissingSet,
@@ -57,6 +61,7 @@ struct Rebuild<'a> {
     decoders: &'a DecoderPool,
     /// The one of the volume's [adders] that this node asks.
     adder: Option<NodeId>,
+    bypass: Bypass<'a>,
 }
 
 impl Pass<'_> {
@@ -75,7 +80,9 @@ impl Pass<'_> {
         };
         let (window, decoders) = (Window::new(share), &outlook.decoders);
         let adder = self.adder(availability, missing);
-        let rebuild = Rebuild { pass: self, availability, missing, share, window, decoders, adder };
+        let bypass = Bypass::new(self, availability);
+        let rebuild =
+            Rebuild { pass: self, availability, missing, share, window, decoders, adder, bypass };
         let (f, all) = (self.code.tolerance(), missing.stripes());
         let tiers = availability.losses(AXIS).tiers(all.clone());
         let urgent = tiers.range(f + 1..=2 * f).fold(StripeSet::new(), |all, it| all | it.1);
@@ -83,16 +90,21 @@ impl Pass<'_> {
         let requests =
             self.pages(vec![urgent, rest]).flat_map(|page| stream::iter(rebuild.requests(page)));
         let requests = requests.take_while(|_| std::future::ready(!self.is_over())).boxed();
+        let holders = availability.holders();
         let admitted = requests.then(async |request: Request| {
             let limit = match request {
                 Request::AddUp(_) => Window::bytes_for_sums,
                 Request::Decode { .. } => Window::bytes,
             };
             let limit = || limit(&rebuild.window, self.node.receiving.rate());
-            (rebuild.window.admit(request.bytes(self.code), limit).await, request)
+            (rebuild.window.admit(request.weight(self.code, holders), limit).await, request)
         });
         let run = async |(_slot, request)| rebuild.run(request).await;
-        admitted.for_each_concurrent(MOST_REQUESTS, run).await;
+        tokio::select! {
+            biased;
+            () = admitted.for_each_concurrent(MOST_REQUESTS, run) => {}
+            () = rebuild.bypass.find_slow_peers().boxed() => {}
+        }
     }
 
     /// It goes by the losses of the first stripe that is missing.
@@ -142,16 +154,26 @@ impl Rebuild<'_> {
         let (mut requests, mut sums) = (vec![], BTreeMap::<NodeId, Vec<Recipe>>::new());
         // They are nearly always alike, and a plan for a hundred losses is worth keeping.
         let mut last: Option<(_, Action)> = None;
+        let Avoided { helpers: slow, survivors } = self.bypass.avoided();
+        let shunned = &pass.shunned() | &survivors;
         for &stripe in stripes {
             let mine = missing.shards_of(AXIS, stripe.id.number);
-            let mut state = state_of(availability, stripe.id.number);
-            state.wanted.extend(mine.iter().copied());
+            let without = |left_out| {
+                let mut state = state_without(availability, stripe.id.number, &left_out);
+                state.wanted.extend(mine.iter().copied());
+                (state, left_out)
+            };
+            let will_do =
+                |it: &State| it.can_decode(code, stripe) || it.plan(code, stripe) != Plan::TooFew;
+            let (state, left_out) = Some(without(slow.clone()))
+                .filter(|(state, _)| slow.is_empty() || will_do(state))
+                .unwrap_or_else(|| without(BTreeSet::new()));
             let facts = (stripe.layout(code), state, mine);
             let ((_, state, mine), action) = match last.take() {
                 Some((before, action)) if before == facts => last.insert((facts, action)),
                 _ => {
                     let action =
-                        plan::next(code, stripe, &facts.1, &facts.2, &pass.shunned(), ask_leavers);
+                        plan::next(code, stripe, &facts.1, &facts.2, &shunned, ask_leavers);
                     last.insert((facts, action))
                 }
             };
@@ -167,6 +189,7 @@ impl Rebuild<'_> {
                     stripe,
                     wanted: mine.clone(),
                     lost: state.lost(),
+                    left_out,
                 }),
                 Action::Wait => pass.note_awaits_copies(),
                 Action::TooFew => pass.note_misled(),
@@ -183,7 +206,9 @@ impl Rebuild<'_> {
         }
         let mut outcome = match request {
             Request::AddUp(calls) => self.add_up(calls).await,
-            Request::Decode { stripe, wanted, lost } => self.decode(stripe, wanted, lost).await,
+            Request::Decode { stripe, wanted, lost, left_out } => {
+                self.decode(stripe, wanted, lost, left_out).await
+            }
         };
         if outcome.is_err() && pass.actions(self.availability).full_decode {
             outcome = self.decode_here(slivers).await;
@@ -205,9 +230,10 @@ impl Rebuild<'_> {
         let is_for_adder = |call: &_| self.adder.is_some() && bytes(call) < adders::SMALL_BYTES;
         let groups = requests::group(code, calls, |call| (!is_for_adder(call)).then_some(call.0));
         let groups = Vec::from_iter(groups.into_iter().zip(std::iter::repeat(turn)));
-        let answers = groups.into_iter().map(async |(calls, turn)| {
+        let answers = groups.into_iter().map(async |(mut calls, turn)| {
             let paying = turn.lock().await;
-            if self.pass.is_void() {
+            calls.retain(|it| !self.bypass.puts_off(it.0, &requests::helpers(&it.1)));
+            if self.pass.is_void() || calls.is_empty() {
                 return vec![];
             }
             node.receiving.take(calls.iter().map(bytes).sum()).await;
@@ -254,7 +280,13 @@ impl Rebuild<'_> {
         }
         let ask = async |(survivor, recipes): (_, Vec<_>)| {
             let terms = Vec::from_iter(recipes.iter().flat_map(Recipe::inputs).map(|it| it.0));
-            let (asked, sums) = (recipes.len(), self.ask_for_sums(survivor, recipes).await);
+            let (asked, helpers) = (recipes.len(), requests::helpers(&recipes));
+            let bytes = requests::bytes(pass.code, requests::targets(&recipes));
+            let sums = self.ask_for_sums(survivor, recipes);
+            let Some(sums) = self.bypass.call((survivor, Job::Sums), &helpers, bytes, sums).await
+            else {
+                return (survivor, 0, Ok(vec![]));
+            };
             if sums.as_ref().map_or(0, Vec::len) < asked && self.availability.peers() >= MANY_NODES
             {
                 pass.suspect(terms);
@@ -274,7 +306,7 @@ impl Rebuild<'_> {
         let Rebuild { pass, availability, .. } = self;
         let sums =
             Fetch { portion: Portion::Whole(AXIS), wanted: requests::targets(&recipes).collect() };
-        let nodes = recipes.iter().flat_map(Recipe::inputs).map(|(_, node)| node);
+        let nodes = requests::helpers(&recipes).into_iter();
         let addresses = nodes.map(|node| (node, availability.address(node).to_owned())).collect();
         let peer =
             pass.node.known.peer(&pass.node.survivors, survivor, availability.address(survivor));
@@ -293,29 +325,35 @@ impl Rebuild<'_> {
         stripe: Stripe,
         wanted: Vec<Shard>,
         lost: ShardSet,
+        left_out: BTreeSet<NodeId>,
     ) -> Result<(), RpcError> {
         let Rebuild { pass, availability, .. } = self;
-        let (epoch, caller, silent) = (pass.epoch(), pass.me, availability.silent());
+        let (epoch, caller, silent) = (pass.epoch(), pass.me, &availability.silent() | &left_out);
         let address = pass.node.profile.address.clone();
         let call = Decode { epoch, stripe, caller, address, wanted, lost, silent };
         let mut outcome = Err(RpcError::unavailable("no node is left to decode"));
-        for decoder in decoders_of(pass.code, stripe, availability, self.decoders) {
+        let (bytes, slow) =
+            (stripe.bytes_on(pass.code, AXIS, &call.wanted), self.bypass.avoided().survivors);
+        let mut decoders =
+            Vec::from_iter(decoders_of(pass.code, stripe, availability, self.decoders));
+        decoders.sort_by_key(|it| slow.contains(it));
+        for decoder in decoders {
             if self.has_arrived(&call) {
                 break;
             }
-            outcome = pass
-                .node
-                .known
-                .peer(&pass.node.survivors, decoder, availability.address(decoder))
-                .call(&call)
-                .await
-                .map_err(RpcError::from);
+            let peer =
+                pass.node.known.peer(&pass.node.survivors, decoder, availability.address(decoder));
+            let answer = peer.call(&call).err_into();
+            match self.bypass.call((decoder, Job::Decode), &BTreeSet::new(), bytes, answer).await {
+                Some(answer) => outcome = answer,
+                None => return Ok(()),
+            }
             if outcome.is_ok() {
                 break;
             }
         }
         if self.has_arrived(&call) {
-            pass.note_written(Purpose::Rebuild, stripe.bytes_on(pass.code, AXIS, &call.wanted));
+            pass.note_written(Purpose::Rebuild, bytes);
             return Ok(());
         }
         outcome?

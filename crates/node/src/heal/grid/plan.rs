@@ -193,7 +193,16 @@ pub fn decoders_of(
 }
 
 pub fn state_of(availability: &AvailabilityMap, number: StripeNumber) -> State {
-    let sources = availability.best_sources(number, &Default::default());
+    state_without(availability, number, &BTreeSet::new())
+}
+
+/// As if these nodes had not answered.
+pub fn state_without(
+    availability: &AvailabilityMap,
+    number: StripeNumber,
+    left_out: &BTreeSet<NodeId>,
+) -> State {
+    let sources = availability.best_sources(number, left_out);
     let giver = |(shard, source): (Shard, Option<&Source>)| {
         source.map(|it| Giver {
             node: it.node,
@@ -203,8 +212,8 @@ pub fn state_of(availability: &AvailabilityMap, number: StripeNumber) -> State {
     };
     let givers = Vec::from_iter((0..).map(Shard).zip(sources).map(giver));
     let lost = (0..).map(Shard).zip(&givers).filter(|(_, giver)| giver.is_none());
-    let wanted =
-        lost.map(|it| it.0).filter(|&it| availability.has_answered(availability.holder(it)));
+    let waits = |node| availability.has_answered(node) && !left_out.contains(&node);
+    let wanted = lost.map(|it| it.0).filter(|&it| waits(availability.holder(it)));
     State { wanted: wanted.collect(), givers }
 }
 

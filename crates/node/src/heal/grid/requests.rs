@@ -1,6 +1,9 @@
 //! From the plans for a page of stripes to the requests that carry them out.
 
-use std::{collections::BTreeMap, iter, mem};
+use std::{
+    collections::{BTreeMap, BTreeSet},
+    iter, mem,
+};
 
 use protocol::{Code, NodeId, Shard, ShardSet, Stripe, to_survivor::Recipe};
 
@@ -25,6 +28,8 @@ pub enum Request {
         stripe: Stripe,
         wanted: Vec<Shard>,
         lost: ShardSet,
+        /// Slow nodes, whose shards count as lost.
+        left_out: BTreeSet<NodeId>,
     },
 }
 
@@ -42,6 +47,17 @@ impl Request {
     pub fn bytes(&self, code: Code) -> usize {
         bytes(code, self.slivers().into_iter())
     }
+
+    /// What it counts for in the window: what it brings, or if that is more, what a decode has each of
+    /// the volume's holders read. Otherwise a small holder could queue minutes of reads at large ones.
+    pub fn weight(&self, code: Code, holders: usize) -> usize {
+        match self {
+            Request::AddUp(_) => self.bytes(code),
+            Request::Decode { stripe, .. } => {
+                self.bytes(code).max(stripe.tree_range().end / holders)
+            }
+        }
+    }
 }
 
 pub fn bytes(code: Code, slivers: impl Iterator<Item = (Stripe, Vec<Shard>)>) -> usize {
@@ -50,6 +66,10 @@ pub fn bytes(code: Code, slivers: impl Iterator<Item = (Stripe, Vec<Shard>)>) ->
 
 pub fn targets(recipes: &[Recipe]) -> impl Iterator<Item = (Stripe, Vec<Shard>)> {
     recipes.iter().map(|recipe| (recipe.stripe, vec![recipe.target]))
+}
+
+pub fn helpers(recipes: &[Recipe]) -> BTreeSet<NodeId> {
+    recipes.iter().flat_map(Recipe::inputs).map(|(_, node)| node).collect()
 }
 
 /// An extent's sums, in a call for each survivor. One that is over `least` bytes is cut.
@@ -153,6 +173,7 @@ mod tests {
             stripe: stripe(9, 0),
             wanted: vec![Shard(0)],
             lost: ShardSet::default(),
+            left_out: BTreeSet::new(),
         };
         let requests = [sums(0, 4), vec![decode], sums(1, 4), sums(2, 4), sums(3, 28)];
         let shape = |request| match request {
@@ -162,6 +183,17 @@ mod tests {
         let merged =
             Vec::from_iter(merge(code, requests.into_iter().flatten(), 3 << 20).map(shape));
         assert_eq!(merged, [vec![], vec![32, 32, 32], vec![21, 11]]);
+    }
+
+    #[test]
+    fn a_decode_for_one_shard_counts_for_what_large_helpers_read() {
+        let code = Code::grid(1000, 100, 5).unwrap();
+        let id = StripeId { volume: Volume(0), number: Extent(0).stripe(0) };
+        let stripe = Stripe { id, root: Root([0; 32]), data_len: 23_000_000, manifest_len: 0 };
+        let (lost, left_out) = Default::default();
+        let decode = Request::Decode { stripe, wanted: vec![Shard(0)], lost, left_out };
+        assert_eq!(decode.weight(code, 1000), decode.bytes(code));
+        assert!(decode.weight(code, 10) >= 2_300_000);
     }
 
     #[test]

@@ -4,7 +4,6 @@ use std::{collections::BTreeMap, sync::Arc};
 
 use bytes::Bytes;
 use erasure::Sum;
-use futures::future::join_all;
 use protocol::{
     Axis, Code, NodeId, Shard, Stripe, StripeId,
     to_node::{Fetch, Fetched, Portion},
@@ -32,14 +31,18 @@ impl Node {
         }
         let _memory = self.healing.survivor.memory(bytes).await?;
 
-        let fetches = fetches(&recipes).into_iter().map(async |(node, fetch)| {
+        let fetch = async |node, fetch| {
             let peer = self.peer(node, addresses.get(&node)?);
             self.fetch_to_rebuild(node, &peer, fetch).await.ok()
-        });
-        let slivers = join_all(fetches).await.into_iter().flatten().flatten();
+        };
+        let fetches = fetches(&recipes);
+        let most = fetches.iter().map(|(_, it)| it.bytes(code)).max().unwrap_or(0);
+        let calls = fetches.into_iter().map(|(node, it)| (node, fetch(node, it))).collect();
+        let answers = self.healing.late_peers.gather(calls, self.reading.time_for(most), |_| false);
+        let slivers = answers.await.into_iter().filter_map(|(_, it)| it).flatten();
         let inputs: Inputs = slivers.map(|(stripe, shard, it)| ((stripe.id, shard), it)).collect();
         let sums = move || Vec::from_iter(recipes.iter().map(|recipe| sum(code, recipe, &inputs)));
-        let sums = self.threads.clone().run(sums).await;
+        let sums = self.run_for_repair(sums).await?;
         let lens = sums.iter().map(|sum| sum.as_ref().map(|bytes| bytes.len() as u32));
         Ok((Fetched(lens.collect()), sums.into_iter().flatten().collect()))
     }

@@ -39,9 +39,12 @@ async fn calls_if_the_adder_makes(most_sums: usize) -> Vec<(NodeId, usize)> {
     node.receiving.set_rate(1 << 30);
     node.state.lock().assignments.epoch = Epoch(1);
     let repair = RepairLog::default().begin(Volume(0), Epoch(1), &missing);
+    let pass = Pass::new(&node, node.joined().unwrap(), &repair, Duration::ZERO, false);
+    let availability = AvailabilityMap::new(Volume(0), StripeSet::new(), roster);
     let rebuild = Rebuild {
-        pass: &Pass::new(&node, node.joined().unwrap(), &repair, Duration::ZERO, false),
-        availability: &AvailabilityMap::new(Volume(0), StripeSet::new(), roster),
+        bypass: Bypass::new(&pass, &availability),
+        pass: &pass,
+        availability: &availability,
         missing: &missing,
         share: 1.0,
         window: Window::new(1.0),

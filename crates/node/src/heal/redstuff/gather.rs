@@ -152,8 +152,15 @@ impl Batch<'_> {
             else {
                 let waited = began.elapsed().saturating_sub(node.network.timeout_allowance());
                 let are_slow = self.usual.is_some_and(|usual| waited >= 2 * usual + SLOW_AFTER);
-                if are_slow && self.pass.is_overdue() && self.leave_out_if_spare(&awaited) {
-                    return;
+                if are_slow
+                    && (self.pass.is_overdue() || self.pass.patience_under(waited).is_some())
+                {
+                    for &place in &awaited {
+                        node.healing.slow_helpers.note(availability.sources()[place].node, waited);
+                    }
+                    if self.leave_out_if_spare(&awaited) {
+                        return;
+                    }
                 }
                 continue;
             };

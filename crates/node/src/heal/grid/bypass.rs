@@ -1,0 +1,272 @@
+//! Going round peers that answer, but far more slowly than the rest. `journal/slow-helpers.md` has why.
+//!
+//! A holder that is behind asks the survivors that keep it waiting whom they wait for. It plans without
+//! those helpers, as if they were dead. A survivor that is late and waits for nobody is slow itself,
+//! and gets no work that another can do.
+
+use std::{
+    collections::{BTreeMap, BTreeSet, VecDeque},
+    time::Duration,
+};
+
+use futures::future::join_all;
+use parking_lot::Mutex;
+use protocol::{
+    ClusterVersion, Epoch, NodeId, RpcError,
+    to_survivor::{GetLatePeers, LatePeer},
+};
+use tokio::{
+    sync::watch,
+    time::{Instant, sleep, timeout},
+};
+
+use crate::heal::{
+    availability::AvailabilityMap,
+    pass::Pass,
+    slow_peers::{SLOW_AFTER, SlowPeers, TIMES_THE_USUAL},
+};
+
+/// A survivor that takes longer to say whom it waits for is no judge of others.
+const LOOK_EVERY: Duration = Duration::from_millis(500);
+
+/// The usual time of a call is the median of so many.
+const CALLS_COMPARED: usize = 31;
+
+#[derive(Clone, Copy, PartialEq, Eq, PartialOrd, Ord)]
+pub enum Job {
+    Sums,
+    Decode,
+}
+
+/// What a node knows of the speed of the survivors that work for it.
+#[derive(Default)]
+pub struct SurvivorTimes {
+    pub slow: SlowPeers,
+    latest: Mutex<BTreeMap<(Epoch, Job), VecDeque<Duration>>>,
+}
+
+impl SurvivorTimes {
+    fn note(&self, epoch: Epoch, job: Job, took: Duration) {
+        let mut latest = self.latest.lock();
+        latest.retain(|of, _| of.0 >= epoch);
+        let times = latest.entry((epoch, job)).or_default();
+        times.push_front(took);
+        times.truncate(CALLS_COMPARED);
+    }
+
+    fn usual(&self, epoch: Epoch, job: Job) -> Option<Duration> {
+        let mut times = Vec::from(self.latest.lock().get(&(epoch, job))?.clone());
+        times.sort_unstable();
+        Some(times[(times.len() - 1) / 2])
+    }
+}
+
+#[derive(Clone, Copy, PartialEq)]
+struct Call {
+    survivor: NodeId,
+    job: Job,
+    began: Instant,
+    /// How long its bytes take at the repair rate.
+    at_rate: Duration,
+}
+
+#[derive(Clone, PartialEq)]
+pub struct Avoided {
+    /// Their slivers are done without, if others will do. The bound allows for the loss of f shards,
+    /// so they have no more.
+    pub helpers: BTreeSet<NodeId>,
+    /// Every slow helper is one too, since it may be short of processors.
+    pub survivors: BTreeSet<NodeId>,
+}
+
+impl Avoided {
+    fn now(pass: &Pass, availability: &AvailabilityMap) -> Avoided {
+        let healing = &pass.node.healing;
+        let (slow, mut room) = (healing.slow_helpers.slowest_first(), pass.code.tolerance());
+        let fits = |node: &NodeId| {
+            room.checked_sub(availability.shards_with(*node)).map(|rest| room = rest).is_some()
+        };
+        Avoided {
+            helpers: slow.iter().copied().filter(fits).collect(),
+            survivors: slow
+                .into_iter()
+                .chain(healing.survivor_times.slow.slowest_first())
+                .collect(),
+        }
+    }
+}
+
+/// One pass's calls to survivors.
+pub struct Bypass<'a> {
+    pass: &'a Pass<'a>,
+    availability: &'a AvailabilityMap,
+    calls: Mutex<Vec<Call>>,
+    /// If the pass calls on these all the same, it can't do without them.
+    at_first: Avoided,
+    avoided: watch::Sender<Avoided>,
+}
+
+impl<'a> Bypass<'a> {
+    pub fn new(pass: &'a Pass<'a>, availability: &'a AvailabilityMap) -> Self {
+        let at_first = Avoided::now(pass, availability);
+        let avoided = watch::Sender::new(at_first.clone());
+        Bypass { pass, availability, calls: Mutex::default(), at_first, avoided }
+    }
+
+    pub fn avoided(&self) -> Avoided {
+        self.avoided.borrow().clone()
+    }
+
+    /// Whether a call is left to the next pass, since one of its nodes has proved slow in this one.
+    pub fn puts_off(&self, survivor: NodeId, helpers: &BTreeSet<NodeId>) -> bool {
+        let (now, at_first) = (self.avoided.borrow(), &self.at_first);
+        let is_put_off = now.survivors.contains(&survivor)
+            && !at_first.survivors.contains(&survivor)
+            || now.helpers.difference(&at_first.helpers).any(|it| helpers.contains(it));
+        if is_put_off {
+            self.pass.note_put_off();
+        }
+        is_put_off
+    }
+
+    /// Waits for a call that is to bring these bytes, unless it is put off.
+    pub async fn call<T>(
+        &self,
+        (survivor, job): (NodeId, Job),
+        helpers: &BTreeSet<NodeId>,
+        bytes: usize,
+        answer: impl Future<Output = Result<T, RpcError>>,
+    ) -> Option<Result<T, RpcError>> {
+        let (node, mut avoided) = (self.pass.node, self.avoided.subscribe());
+        let call =
+            Call { survivor, job, began: Instant::now(), at_rate: node.receiving.time_for(bytes) };
+        self.calls.lock().push(call);
+        scopeguard::defer! {
+            let mut calls = self.calls.lock();
+            let place = calls.iter().position(|it| *it == call).expect("it was pushed");
+            calls.swap_remove(place);
+        }
+        let put_off = async {
+            while !self.puts_off(survivor, helpers) {
+                avoided.changed().await.expect("the sender is here");
+            }
+        };
+        let answer = tokio::select! {
+            biased;
+            () = put_off => return None,
+            answer = answer => answer,
+        };
+        if answer.is_ok() {
+            node.healing.survivor_times.note(self.pass.epoch(), job, call.began.elapsed());
+        }
+        Some(answer)
+    }
+
+    /// Runs beside the calls, and never ends.
+    pub async fn find_slow_peers(&self) {
+        let mut lateness = Lateness::default();
+        loop {
+            let ((), late) = tokio::join!(sleep(LOOK_EVERY), self.look());
+            for LatePeer { node, waited } in lateness.slow_of(late) {
+                self.pass.node.healing.slow_helpers.note(node, waited);
+            }
+            let avoided = Avoided::now(self.pass, self.availability);
+            let before = self.avoided();
+            for node in avoided.survivors.difference(&before.survivors) {
+                tracing::info!(node = node.0, "repair is going round a slow peer");
+            }
+            if avoided != before {
+                self.avoided.send_replace(avoided);
+            }
+        }
+    }
+
+    /// Notes the survivors that are slow, and gives the helpers that the others are waiting for.
+    async fn look(&self) -> Vec<LatePeer> {
+        let Bypass { pass, availability, .. } = self;
+        let mut calls = self.calls.lock().clone();
+        let longest = calls.iter().map(|it| it.began.elapsed()).max();
+        let Some(patience) = longest.and_then(|it| pass.patience_under(it)) else { return vec![] };
+        calls.retain(|it| it.began.elapsed() >= patience);
+        let survivors = BTreeSet::from_iter(calls.iter().map(|it| it.survivor));
+        let answers = join_all(survivors.iter().map(|&it| self.ask(it))).await;
+        let answers = BTreeMap::from_iter(survivors.into_iter().zip(answers));
+
+        let (times, epoch) = (&pass.node.healing.survivor_times, pass.epoch());
+        let allowed = |call: &Call| {
+            // With nothing to compare it with, it has half of the change's time.
+            let usual =
+                times.usual(epoch, call.job).or(pass.is_overdue().then_some(call.at_rate))?;
+            // A decoder may first have to find one of its own helpers slow.
+            Some(TIMES_THE_USUAL * usual.max(call.at_rate) + 2 * SLOW_AFTER + patience)
+        };
+        calls.retain(|it| answers[&it.survivor].is_empty() && self.calls.lock().contains(it));
+        let late = calls.iter().filter_map(|it| Some((it, allowed(it)?)));
+        let late = Vec::from_iter(late.filter(|(it, allowed)| it.began.elapsed() >= *allowed));
+        let slow = BTreeSet::from_iter(late.iter().map(|it| it.0.survivor));
+        let shards: usize = slow.iter().map(|&it| availability.shards_with(it)).sum();
+        let known = self.avoided().survivors;
+        for (call, allowed) in late {
+            if shards <= pass.code.tolerance() && !known.contains(&call.survivor) {
+                times.slow.note(call.survivor, allowed);
+                // So if it is all survivors that have become slow, the next get longer.
+                times.note(epoch, call.job, allowed);
+            }
+        }
+        let named = answers.into_values().flatten();
+        named.filter(|it| it.node != pass.me && availability.shards_with(it.node) > 0).collect()
+    }
+
+    async fn ask(&self, survivor: NodeId) -> Vec<LatePeer> {
+        let node = self.pass.node;
+        if node.store.cluster_version() < ClusterVersion::V12 {
+            return vec![];
+        }
+        let peer = node.known.peer(&node.survivors, survivor, self.availability.address(survivor));
+        let answer = timeout(LOOK_EVERY, peer.call(&GetLatePeers {})).await;
+        let mut late = answer.ok().and_then(Result::ok).unwrap_or_default();
+        late.truncate(self.pass.code.tolerance());
+        late
+    }
+}
+
+/// How much longer each helper has been late than not. One can set the pace though no call takes long.
+#[derive(Default)]
+struct Lateness(BTreeMap<NodeId, Duration>);
+
+impl Lateness {
+    /// Takes in those that are late at one look.
+    fn slow_of(&mut self, mut late: Vec<LatePeer>) -> Vec<LatePeer> {
+        for node in BTreeSet::from_iter(late.iter().map(|it| it.node)) {
+            *self.0.entry(node).or_default() += 2 * LOOK_EVERY;
+        }
+        self.0.values_mut().for_each(|it| *it = (*it - LOOK_EVERY).min(SLOW_AFTER));
+        self.0.retain(|_, it| !it.is_zero());
+        late.retain(|it| self.0[&it.node].max(it.waited) >= SLOW_AFTER);
+        late
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn a_helper_is_slow_after_one_long_wait_or_many_short_ones_but_not_for_a_few() {
+        // How many milliseconds it has been waited for at each look.
+        for (looks, is_slow) in [
+            (&[2000][..], true),
+            (&[300, 300, 300, 300], true),
+            (&[300, 300, 0, 300, 300, 300], true),
+            (&[300, 800, 1300], false),
+            (&[300, 0, 300, 0, 300, 0, 300, 0, 300], false),
+        ] {
+            let mut lateness = Lateness::default();
+            let mut look = |&ms: &u64| {
+                let late = LatePeer { node: NodeId(1), waited: Duration::from_millis(ms) };
+                !lateness.slow_of(Vec::from_iter((ms > 0).then_some(late))).is_empty()
+            };
+            assert_eq!(looks.iter().any(&mut look), is_slow, "{looks:?}");
+        }
+    }
+}

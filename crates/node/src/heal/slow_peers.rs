@@ -1,0 +1,37 @@
+//! The peers that repair has lately found much slower than the rest.
+
+use std::{cmp::Reverse, collections::BTreeMap, time::Duration};
+
+use parking_lot::Mutex;
+use protocol::NodeId;
+use tokio::time::Instant;
+
+/// A peer is late once it has taken this many times as long as most do. No fixed time would do,
+/// since every disk may be slow, or every processor busy.
+pub const TIMES_THE_USUAL: u32 = 4;
+
+/// And it is slow once it has been late for this long.
+pub const SLOW_AFTER: Duration = Duration::from_secs(2);
+
+/// Then it is tried again. That is longer than a pass, and far longer than finding it slow takes.
+const REMEMBERED: Duration = Duration::from_secs(60);
+
+/// How long each had been waited for, and when that was.
+#[derive(Default)]
+pub struct SlowPeers(Mutex<BTreeMap<NodeId, (Duration, Instant)>>);
+
+impl SlowPeers {
+    pub fn note(&self, node: NodeId, waited: Duration) {
+        let mut slow = self.0.lock();
+        let before = slow.get(&node).filter(|it| it.1.elapsed() < REMEMBERED).map(|it| it.0);
+        slow.insert(node, (waited.max(before.unwrap_or_default()), Instant::now()));
+    }
+
+    pub fn slowest_first(&self) -> Vec<NodeId> {
+        let mut slow = self.0.lock();
+        slow.retain(|_, it| it.1.elapsed() < REMEMBERED);
+        let mut nodes = Vec::from_iter(slow.keys().copied());
+        nodes.sort_by_key(|node| Reverse(slow[node].0));
+        nodes
+    }
+}
