@@ -5,10 +5,10 @@ use std::time::{Duration, SystemTime, UNIX_EPOCH};
 
 use ledger::{Result, Txn};
 use protocol::{
-    ClusterVersion, RequestId, RpcError, TokenHash,
+    ClusterVersion, ContentId, RequestId, RpcError, TokenHash,
     catalog::{
-        Edit, EditClass, Expect, Idempotent, Likeness, Name, Note, Order, Requester, Signed, Stamp,
-        Subjects,
+        CommittedBlob, Edit, EditClass, Expect, Idempotent, Likeness, Name, Note, Order, Requester,
+        Signed, Stamp, Subjects,
     },
 };
 use serde::{Deserialize, Serialize};
@@ -110,6 +110,8 @@ pub struct EditNotes {
     pub gives_way_to: Option<Note>,
     /// Its request may make other edits of the same subjects, which don't overtake it.
     pub is_one_of_several: bool,
+    /// The note of what an earlier try has [`Written`], if this one is to get its outcome.
+    pub earlier_write: Option<Note>,
 }
 
 impl EditNotes {
@@ -136,6 +138,7 @@ impl EditNotes {
             shares_version: false,
             gives_way_to: None,
             is_one_of_several: false,
+            earlier_write: None,
         }
     }
 
@@ -178,6 +181,7 @@ impl EditNotes {
         notes.extend(self.likenesses().map(|it| it.note));
         notes.extend(self.signed().map(|_| Note::of_rebuild()));
         notes.extend(self.refused_try().map(|it| it.0));
+        notes.extend(self.unsigned_write().map(|it| it.0));
         notes
     }
 
@@ -193,9 +197,28 @@ impl EditNotes {
         Some(self.requester.request.filter(|_| self.is_one_of_several)?.id)
     }
 
+    fn unsigned_write(&self) -> Option<(Note, Try)> {
+        let ((attempt, this), (name, _)) = Try::of(self.requester).zip(self.write.as_ref())?;
+        let note = Note::of_written_by(attempt, self.requester.token, name);
+        this.signed.is_none().then_some((note, this))
+    }
+
     fn refused_try(&self) -> Option<(Note, Try)> {
         let ((attempt, this), (name, _)) = Try::of(self.requester).zip(self.write.as_ref())?;
         Some((Note::of_refused_to(attempt, self.requester.token, name), this))
+    }
+
+    /// The HTTP API has three ways to give a key a blob: its bytes, its parts or its ID. A call's tries may
+    /// take any, and they have different [contents](protocol::catalog::About::content). S3's calls keep to one.
+    pub async fn find_earlier_write(&mut self, txn: &mut Txn, blob: ContentId) -> Result<()> {
+        if let Some((note, this)) = self.unsigned_write()
+            && let Some(Written { by, outcome }) = txn.noted::<Written<CommittedBlob>>(note).await?
+            && this.retries(by)
+            && outcome.object.is_some_and(|it| it.blob == blob)
+        {
+            self.earlier_write = Some(note);
+        }
+        Ok(())
     }
 
     /// Fails for as long as it has to [give way](right_of_way). Its gateway asks again.

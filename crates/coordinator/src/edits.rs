@@ -106,6 +106,7 @@ impl Decide for CommitBlob {
         let Reference::Name(naming) = &self.reference else { return Ok(()) };
         notes.makes_version = txn.versioning(&naming.name.bucket).await?.is_enabled();
         notes.shares_version = late_tries::has_own_id(txn, &naming.name).await?;
+        notes.find_earlier_write(txn, self.id).await?;
         if let Expect::Anything = naming.expect {
             return Ok(());
         }

@@ -14,7 +14,7 @@ use serde::{Serialize, de::DeserializeOwned};
 
 use crate::{
     Coordinator,
-    edit_notes::{EditNotes, Prospect, Standing},
+    edit_notes::{EditNotes, Prospect, Standing, Written},
     tries::{Outcome, Tries, Try, Verdict},
 };
 
@@ -167,6 +167,11 @@ impl Guard {
                 }
                 _ => return Err(CatalogError::Overtaken.into()),
             }
+        }
+        if let Some(note) = self.notes.earlier_write
+            && let Some(Written { outcome, .. }) = txn.noted(note).await?
+        {
+            return decide(txn, Task::Repeat(outcome)).await;
         }
         let outcome = match self.notes.standing(txn).await? {
             Standing::Overtaken => Err(CatalogError::Overtaken.into()),

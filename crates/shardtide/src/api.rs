@@ -1,6 +1,6 @@
 //! Calling the gateways' HTTP API: choosing one, noticing that it has gone, and trying again.
 
-use std::{cell::Cell, path::PathBuf, sync::Arc, time::Duration};
+use std::{path::PathBuf, sync::Arc, time::Duration};
 
 use anyhow::{Context, Result, anyhow};
 use futures::{FutureExt, future::select_ok};
@@ -19,11 +19,17 @@ use serde::{Deserialize, Serialize, de::DeserializeOwned};
 use tokio::time::{Instant, sleep, timeout};
 
 use crate::{
-    failure::{Failure, later, may_pass, retry_after, usage},
+    failure::{
+        Failure, is_conflict, is_forbidden, is_not_found, later, may_pass, retry_after, usage,
+    },
     progress::{PROBE_EVERY, PROBE_WITHIN, Progress},
-    retry::{FirstStamp, RetryDeadline},
+    retry::RetryDeadline,
     text,
+    tries::{TOO_LATE, Tries},
 };
+
+/// For this long, a stamp stands in for the time at which a try is sent.
+const STAMP_IS_RECENT_FOR: Duration = Duration::from_secs(60);
 
 /// Where the cluster is.
 #[derive(clap::Args)]
@@ -76,6 +82,8 @@ pub struct Api {
     /// If it keeps to one gateway: the URL of the last that it chose.
     chosen: Option<Arc<Mutex<Option<String>>>>,
     is_for_commands: bool,
+    /// Without these, each piece of work is an edit of its own.
+    tries: Option<Arc<Tries>>,
 }
 
 impl Api {
@@ -93,13 +101,14 @@ impl Api {
             progress: Progress::default(),
             last_stamp: Arc::default(),
             as_of: None,
-            first_stamp: Arc::default(),
+            tries: Tries::new().into(),
         };
         Ok(Api {
             gateways: urls.iter().map(gateway).collect(),
             time_limit: Duration::ZERO,
             chosen: None,
             is_for_commands: false,
+            tries: None,
         })
     }
 
@@ -114,16 +123,21 @@ impl Api {
         Api { chosen: Some(Arc::default()), ..self.clone() }
     }
 
+    /// For an edit that may be sent in several ways. All that is sent through this, or through what is
+    /// made of it, takes effect once between them.
+    pub fn for_one_edit(&self) -> Api {
+        Api { tries: Some(Tries::new().into()), ..self.clone() }
+    }
+
     /// For edits that rest on what is read from now on. One that would undo any later edit changes
     /// nothing, and fails as [`Failure::Overtaken`]. So do all after an hour.
     pub async fn as_of_now(&self) -> Result<Api> {
         let (as_of, mut api) = (self.attempt(async |to| to.stamp().await).await?, self.clone());
-        api.gateways.iter_mut().for_each(|it| it.as_of = Some(as_of));
+        api.gateways.iter_mut().for_each(|it| it.as_of = Some((as_of, Instant::now())));
         Ok(api)
     }
 
-    /// Sends each request once, to one gateway. A second would give it another idempotency key, so
-    /// it could be refused for what the first try has done, or be done again after a later command.
+    /// Sends each request once, to one gateway, so that an operator hears at once of an outage.
     pub async fn for_commands(&self) -> Result<Api> {
         let gateway = match &self.gateways[..] {
             [only] => only,
@@ -136,15 +150,21 @@ impl Api {
             }
         };
         let gateways = vec![gateway.clone()];
-        Ok(Api { gateways, time_limit: Duration::ZERO, chosen: None, is_for_commands: true })
+        Ok(Api {
+            gateways,
+            chosen: None,
+            is_for_commands: true,
+            ..self.retrying_for(Duration::ZERO)
+        })
     }
 
     /// Does the work on one gateway after another, for as long as it fails in a way that may pass.
     pub async fn attempt<T>(&self, mut work: impl AsyncFnMut(&Gateway) -> Result<T>) -> Result<T> {
         let mut retry_deadline = RetryDeadline::new(self.time_limit);
-        let (mut pause, first_stamp) = (Duration::from_millis(100), Arc::default());
+        let mut pause = Duration::from_millis(100);
+        let tries = self.tries.clone().unwrap_or_else(|| Tries::new().into());
         loop {
-            let error = match self.round(&mut work, &mut retry_deadline, &first_stamp).await {
+            let error = match self.round(&mut work, &mut retry_deadline, &tries).await {
                 Ok(done) => return Ok(done),
                 Err(error) => error,
             };
@@ -161,7 +181,7 @@ impl Api {
         &self,
         work: &mut impl AsyncFnMut(&Gateway) -> Result<T>,
         retry_deadline: &mut RetryDeadline,
-        first_stamp: &Arc<FirstStamp>,
+        tries: &Arc<Tries>,
     ) -> Result<T> {
         let mut untried: Vec<_> = self.gateways.iter().collect();
         let mut refusal = None;
@@ -169,7 +189,7 @@ impl Api {
             let gateway = match self.choose(&untried).await {
                 Ok(gateway) => &Gateway {
                     progress: gateway.progress.for_new_work(),
-                    first_stamp: first_stamp.clone(),
+                    tries: tries.clone(),
                     ..gateway.clone()
                 },
                 Err(silence) => return Err(refusal.unwrap_or(silence)),
@@ -251,10 +271,10 @@ pub struct Gateway {
     /// Of the one piece of work that this was handed to.
     pub progress: Progress,
     last_stamp: Arc<tokio::sync::Mutex<LastStamp>>,
-    /// The stamp of all its edits, if they don't each get their own.
-    as_of: Option<Since>,
-    /// Of the one piece of work that this was handed to.
-    first_stamp: Arc<FirstStamp>,
+    /// The stamp of all its edits, if they don't each get their own, and when it came.
+    as_of: Option<(Since, Instant)>,
+    /// Of the edit that its work belongs to.
+    tries: Arc<Tries>,
 }
 
 #[derive(Default)]
@@ -278,21 +298,27 @@ impl Gateway {
         let (http, request) = request.build_split();
         let request = request?;
         let is_edit = !request.method().is_safe() && !is_part(request.url());
-        let mut request = RequestBuilder::from_parts(http, request);
-        let mut is_too_late = false;
-        if is_edit {
-            let stamp = if let Some(as_of) = self.as_of { as_of } else { self.stamp().await? };
-            let since = self.first_stamp.or(stamp.since);
-            is_too_late = since != stamp.since;
-            request = request.header(Since::HEADER, since.to_string());
+        let request = RequestBuilder::from_parts(http, request);
+        if !is_edit {
+            return success(exchange(request).await?).await;
         }
-        success(exchange(request).await?).await.map_err(|error| {
+        let now = match self.as_of {
+            Some((stamp, came)) if came.elapsed() < STAMP_IS_RECENT_FOR => stamp.since,
+            _ => self.stamp().await?.since,
+        };
+        let wanted = self.as_of.map_or(now, |(stamp, _)| stamp.since);
+        let this = self.tries.next(wanted, now);
+        success(exchange(this.mark(request)).await?).await.map_err(|error| {
+            // One that is overtaken stays in doubt: a proxy may have sent it twice.
+            if is_not_found(&error) || is_forbidden(&error) || is_conflict(&error) {
+                self.tries.note_refusal(this);
+            }
             let why = error.to_string();
             let is_overtaken = why.contains(&CatalogError::Overtaken.to_string());
-            if is_overtaken && self.as_of.is_some() {
+            if is_overtaken && this.since != wanted {
+                anyhow!(TOO_LATE)
+            } else if is_overtaken && self.as_of.is_some() {
                 Failure::Overtaken(why).into()
-            } else if is_overtaken && is_too_late {
-                anyhow!(FirstStamp::TOO_LATE)
             } else {
                 error
             }
@@ -332,25 +358,6 @@ impl Gateway {
 
 fn is_part(url: &Url) -> bool {
     url.path().contains("/v1/uploads/") && url.path().contains("/parts/")
-}
-
-/// Numbers the tries of one edit as AWS's SDKs do, so that together they take effect once. Otherwise a
-/// lost answer would leave a second version of an object.
-pub struct Tries {
-    id: u128,
-    made: Cell<u32>,
-}
-
-impl Tries {
-    pub fn new() -> Tries {
-        Tries { id: rand::random(), made: Cell::new(0) }
-    }
-
-    pub fn next(&self, request: RequestBuilder) -> RequestBuilder {
-        self.made.update(|made| made + 1);
-        let request = request.header("amz-sdk-invocation-id", format!("{:x}", self.id));
-        request.header("amz-sdk-request", format!("attempt={}", self.made.get()))
-    }
 }
 
 /// The body of an error.

@@ -18,7 +18,7 @@ use protocol::{
 use reqwest::{Method, RequestBuilder};
 
 use crate::{
-    api::{Api, Gateway, Tries},
+    api::{Api, Gateway},
     failure::{is_conflict, is_not_found, usage},
     fsck::bucket_and_prefix,
     output::printable,
@@ -203,11 +203,11 @@ impl Bucket {
         parts: Option<u32>,
         began: Option<Since>,
     ) -> Result<ObjectSummary> {
-        let (body, tries) = (NameBlob { object: object.clone(), parts }, Tries::new());
+        let body = NameBlob { object: object.clone(), parts };
         // A gateway of release 0.2.0 doesn't say when.
         let began = began.filter(|since| since.began != 0);
         let request = |to: &Gateway| {
-            let request = tries.next(self.request(to, Method::POST, "/object").json(&body));
+            let request = self.request(to, Method::POST, "/object").json(&body);
             began.iter().fold(request, |it, since| it.header(Since::BEGAN_HEADER, since.began))
         };
         api.ask(request).await
@@ -217,7 +217,8 @@ impl Bucket {
     pub async fn confirm(&self, api: &Api, key: &str, id: ContentId) -> Result<bool> {
         let body = SavedObject { key: key.into(), id };
         let request = |to: &Gateway| self.request(to, Method::POST, "/object/confirm").json(&body);
-        match api.ask::<ObjectSummary>(request).await {
+        // It undoes nothing, so it is no try of a put.
+        match api.for_one_edit().ask::<ObjectSummary>(request).await {
             Err(error) if is_not_found(&error) || is_conflict(&error) => Ok(false),
             // A gateway of release 0.2.0 has only its lookup to offer.
             Err(error) if error.to_string() == gateway::NO_SUCH_REQUEST => Ok(true),
@@ -238,8 +239,7 @@ impl Bucket {
     }
 
     pub async fn delete(&self, api: &Api, key: &str, version: Option<VersionId>) -> Result<()> {
-        let tries = Tries::new();
-        let request = |to: &Gateway| tries.next(self.about(to, Method::DELETE, key, version));
+        let request = |to: &Gateway| self.about(to, Method::DELETE, key, version);
         api.attempt(async |to| to.send(request(to)).await.map(drop)).await
     }
 
@@ -271,7 +271,7 @@ async fn unless_edited(
     key: &str,
     request: impl Fn(&Gateway) -> RequestBuilder,
 ) -> Result<()> {
-    let (key, tries) = (utf8_percent_encode(key, NON_ALPHANUMERIC).to_string(), Tries::new());
-    let request = |to: &Gateway| tries.next(request(to).header(UNLESS_EDITED, &key));
+    let key = utf8_percent_encode(key, NON_ALPHANUMERIC).to_string();
+    let request = |to: &Gateway| request(to).header(UNLESS_EDITED, &key);
     api.attempt(async |to| to.send(request(to)).await.map(drop)).await
 }

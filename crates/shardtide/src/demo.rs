@@ -146,7 +146,7 @@ async fn edit(api: &Api) -> Result<Edit> {
 
     let began = Instant::now();
     let (window, content) = (&SendWindow::default(), Content::File(file.into()));
-    Upload { api, window, meter: Meter::hidden(), content, id, size, object: None }.save().await?;
+    Upload::new(api, window, Meter::hidden(), content, id, size).save().await?;
     let upload = began.elapsed();
     read(api, id).await?;
     Ok(Edit { id, upload, read: began.elapsed() - upload })

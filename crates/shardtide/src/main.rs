@@ -51,6 +51,7 @@ mod status;
 mod text;
 mod tokens;
 mod transfer;
+mod tries;
 mod undelete;
 mod upgrade;
 mod walk;

@@ -1,9 +1,8 @@
 //! Bearing with failures that may pass: for a while, and not in silence.
 
-use std::{sync::OnceLock, time::Duration};
+use std::time::Duration;
 
 use anyhow::{Error, Result};
-use protocol::IdempotencyKey;
 use tokio::time::Instant;
 
 use crate::failure::may_pass;
@@ -47,38 +46,10 @@ impl RetryDeadline {
     }
 }
 
-/// The ledger's time at an edit's first try.
-#[derive(Default)]
-pub struct FirstStamp(OnceLock<IdempotencyKey>);
-
-impl FirstStamp {
-    /// The ledger remembers for an hour what has come of a try, and the next may be long on its way.
-    const RENEWED_FOR: Duration = Duration::from_secs(1800);
-
-    pub const TOO_LATE: &str = "an earlier try may have taken effect, long ago or before the ledger was \
-        rebuilt, so another might undo a later edit; see what is there, and run this again if it is still wanted";
-
-    /// The stamp for a try. Once the ledger may have forgotten that an earlier one has taken effect, it is the
-    /// first again. So the try is refused if the key has been edited since then, or if nobody can tell.
-    pub fn or(&self, fresh: IdempotencyKey) -> IdempotencyKey {
-        let first = *self.0.get_or_init(|| fresh);
-        let is_remembered =
-            fresh.has_history_of(first) && fresh.issued() < first.issued() + Self::RENEWED_FOR;
-        if is_remembered { fresh } else { first }
-    }
-}
-
 #[cfg(test)]
 mod tests {
     use super::*;
     use crate::failure::later;
-
-    #[test]
-    fn a_try_that_comes_an_hour_after_the_first_has_its_stamp() {
-        let at = |minutes: u64| IdempotencyKey([0; 16]).reissue(Duration::from_secs(60 * minutes));
-        let (stamps, first) = ([5, 6, 65].map(at), FirstStamp::default());
-        assert_eq!(stamps.map(|it| first.or(it)), [stamps[0], stamps[1], stamps[0]]);
-    }
 
     #[tokio::test(start_paused = true)]
     async fn a_try_that_was_sending_starts_the_time_again_but_not_for_ever() {

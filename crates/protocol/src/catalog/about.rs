@@ -90,10 +90,11 @@ impl About for CommitBlob {
 
     fn content(&self) -> Option<Vec<u8>> {
         let mut content = match &self.reference {
+            // One try may complete an upload, and the next find that gone and ask only for the hold.
+            Reference::Hold(_) => return Some(vec![]),
             // A copy's source may have another value by its next try.
             _ if self.source.is_none() => vec![],
             Reference::Name(it) => hash_of(&[&self.id.0], None, &it.attributes).into(),
-            Reference::Hold(_) => vec![],
         };
         content.extend(self.upload().iter().flat_map(|it| it.0));
         Some(content)

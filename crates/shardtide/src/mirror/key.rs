@@ -475,9 +475,8 @@ impl KeyRun<'_> {
             ensure!(is_readable(api, id).await?, anyhow!(Lost));
             return bucket.name_blob(api, &object, None, None).await.map(drop);
         }
-        let (content, object) = (Content::Remote(from), Some((*bucket, object)));
-        let upload = Upload { api, window, meter: Meter::hidden(), content, id, size, object };
-        if upload.save().await?.was_sent {
+        let upload = Upload::new(api, window, Meter::hidden(), Content::Remote(from), id, size);
+        if upload.to(bucket, object).save().await?.was_sent {
             meters.sent_bytes.inc_by(size);
         }
         Ok(())

@@ -79,26 +79,24 @@ impl OpenDestination<'_> {
         key: &str,
         modified: Option<SystemTime>,
     ) -> Result<Uploaded> {
-        let Upload { api, id, .. } = upload;
-        let object = |attributes, etag| {
-            Some((self.bucket, NewObject { key: key.into(), id, attributes, etag, modified: None }))
-        };
+        let (api, id) = (upload.api(), upload.id);
+        let object =
+            |attributes, etag| NewObject { key: key.into(), id, attributes, etag, modified: None };
         let dated = |mut attributes| {
             modified.into_iter().for_each(|date| mtime::set(&mut attributes, date));
             object(attributes, None)
         };
         let began = upload.begin().await?;
         // Attributes are written back only if nothing has been edited since before they were read.
-        let mut as_of = None;
+        let mut as_of = None::<Upload>;
         for _ in 0..MOST_LOOKUPS {
             let found = if self.was_empty { None } else { self.bucket.object(api, key).await? };
             let same = match found {
                 Some(found) if found.summary.id == id => found,
                 Some(_) if !self.may_overwrite => bail!(CatalogError::MayNotOverwrite),
                 _ => {
-                    return Upload { object: dated(attributes_for(key)), ..upload }
-                        .save_begun(began)
-                        .await;
+                    let object = dated(attributes_for(key));
+                    return upload.to(self.bucket, object).save_begun(began).await;
                 }
             };
             let is_dated = modified.is_none() || mtime::get(&same.attributes) == modified;
@@ -107,18 +105,18 @@ impl OpenDestination<'_> {
                 if self.bucket.confirm(api, key, id).await? {
                     return Ok(Uploaded { certificate: known, was_sent: false });
                 }
-            } else if let Some(api) = &as_of {
+            } else if let Some(as_read) = as_of {
                 let object = match self.may_overwrite {
                     true => dated(same.attributes),
                     // Such a token can restore lost bytes only by putting the very value that the key has.
                     false => object(same.attributes, Some(same.summary.etag)),
                 };
-                match (Upload { api, object, ..upload.clone() }).save_given(known, began).await {
+                match as_read.to(self.bucket, object).save_given(known, began).await {
                     Err(error) if is_overtaken(&error) => {}
                     outcome => return outcome,
                 }
             }
-            as_of = Some(api.as_of_now().await?);
+            as_of = Some(upload.as_of_now().await?);
         }
         Err(later("its key is being edited all the time"))
     }

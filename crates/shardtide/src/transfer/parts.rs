@@ -26,7 +26,7 @@ fn part_len(file_size: u64, fills_a_stripe: NonZeroU64) -> u64 {
 pub async fn upload(upload: &Upload<'_>, began: Option<Since>) -> Result<Uploaded> {
     // However often it starts again, it is older than any upload of its key that begins from now on.
     let began = match upload.object {
-        Some(_) if began.is_none() => Some(upload.api.get("/v1/since").await?),
+        Some(_) if began.is_none() => Some(upload.api().get("/v1/since").await?),
         _ => began,
     };
     let outcome = match resume(upload, began).await {
@@ -39,7 +39,7 @@ pub async fn upload(upload: &Upload<'_>, began: Option<Since>) -> Result<Uploade
         return outcome;
     }
     // The upload is over: the same file was being put twice, or it has expired.
-    match upload.refer_to(safe_copy(upload.api, upload.id).await?, began).await? {
+    match upload.refer_to(safe_copy(upload.api(), upload.id).await?, began).await? {
         Some(uploaded) => Ok(uploaded),
         None => resume(upload, began).await.map_err(|error| match is_overtaken(&error) {
             true => later(format!("{error:#}")),
@@ -56,7 +56,7 @@ fn lacks_parts(error: &anyhow::Error) -> bool {
 async fn resume(upload: &Upload<'_>, began: Option<Since>) -> Result<Uploaded> {
     let path = format!("/v1/uploads/{}", upload.id);
     let (saved, fills_a_stripe) =
-        upload.api.attempt(async |to| saved_parts(to, &path).await).await?;
+        upload.api().attempt(async |to| saved_parts(to, &path).await).await?;
     // An empty blob has one empty part.
     let end = upload.size.max(1);
     let len = part_len(end, fills_a_stripe);

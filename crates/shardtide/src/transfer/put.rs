@@ -102,7 +102,7 @@ impl Put<'_> {
         let Source { file, snapshot, modified } = Source::open(input).await?;
         let (Snapshot { id, size, .. }, content) = (snapshot, Content::File(file.into()));
         meter.grow_to(size);
-        let upload = Upload { api, window, meter, content, id, size, object: None };
+        let upload = Upload::new(api, window, meter, content, id, size);
         let uploaded = match destination.zip(key.as_deref()) {
             Some((destination, key)) => destination.save(upload, key, modified).await,
             None => upload.save().await,

@@ -26,7 +26,7 @@ use serde_json::json;
 
 use super::{Meter, SendWindow, download::Remainder, parts};
 use crate::{
-    api::{Api, Gateway, Tries, cut_off},
+    api::{Api, Gateway, cut_off},
     bucket::Bucket,
     failure::{is_forbidden, is_not_found},
 };
@@ -52,10 +52,10 @@ pub enum Content<'a> {
     Remote(&'a Api),
 }
 
-/// Nothing is saved unless the content hashes to the ID.
+/// Nothing is saved unless the content hashes to the ID. It takes effect once, however often it starts again.
 #[derive(Clone)]
 pub struct Upload<'a> {
-    pub api: &'a Api,
+    api: Api,
     pub window: &'a SendWindow,
     pub meter: Meter,
     pub content: Content<'a>,
@@ -71,7 +71,31 @@ pub struct Uploaded {
     pub was_sent: bool,
 }
 
-impl Upload<'_> {
+impl<'a> Upload<'a> {
+    pub fn new(
+        api: &Api,
+        window: &'a SendWindow,
+        meter: Meter,
+        content: Content<'a>,
+        id: ContentId,
+        size: u64,
+    ) -> Upload<'a> {
+        Upload { api: api.for_one_edit(), window, meter, content, id, size, object: None }
+    }
+
+    pub fn to(self, bucket: &'a Bucket, object: NewObject) -> Upload<'a> {
+        Upload { object: Some((bucket, object)), ..self }
+    }
+
+    /// See [`Api::as_of_now`].
+    pub(super) async fn as_of_now(&self) -> Result<Upload<'a>> {
+        Ok(Upload { api: self.api.as_of_now().await?, ..self.clone() })
+    }
+
+    pub(super) fn api(&self) -> &Api {
+        &self.api
+    }
+
     pub async fn save(&self) -> Result<Uploaded> {
         self.save_begun(None).await
     }
@@ -92,7 +116,7 @@ impl Upload<'_> {
             size if size <= MOST_IN_ONE_REQUEST => {
                 safe_copy(&self.api.retrying_for(Duration::ZERO), self.id).await.unwrap_or(None)
             }
-            _ => safe_copy(self.api, self.id).await?,
+            _ => safe_copy(&self.api, self.id).await?,
         };
         self.save_given(known, began).await
     }
@@ -113,13 +137,12 @@ impl Upload<'_> {
             let path = format!("/v1/blobs/{}", self.id);
             return self.held(self.send_whole(|to| to.request(Method::PUT, &path)).await?);
         };
-        let (header, tries) = (BASE64_STANDARD.encode(serde_json::to_vec(object)?), Tries::new());
+        let header = BASE64_STANDARD.encode(serde_json::to_vec(object)?);
         if self.size > MOST_IN_ONE_REQUEST || header.len() > MOST_IN_A_HEADER {
             return parts::upload(self, began).await;
         }
         let request = |to: &Gateway| {
-            tries
-                .next(bucket.request(to, Method::PUT, "/object").header(NewObject::HEADER, &header))
+            bucket.request(to, Method::PUT, "/object").header(NewObject::HEADER, &header)
         };
         self.named(self.send_whole(request).await?)
     }
@@ -135,7 +158,7 @@ impl Upload<'_> {
             _ if known.is_none() => return Ok(None),
             None => self.api.tell::<BlobReferences>(Method::PUT, &hold, &()).await.map(drop),
             Some((bucket, object)) => {
-                bucket.name_blob(self.api, object, None, began).await.map(drop)
+                bucket.name_blob(&self.api, object, None, began).await.map(drop)
             }
         };
         Ok(unless_absent(outcome)?.map(|()| Uploaded { certificate: known, was_sent: false }))
@@ -147,7 +170,7 @@ impl Upload<'_> {
         match &self.object {
             None => self.held(self.api.post(&path, &json!({"parts": parts})).await?),
             Some((bucket, it)) => {
-                self.named(bucket.name_blob(self.api, it, Some(parts), began).await?)
+                self.named(bucket.name_blob(&self.api, it, Some(parts), began).await?)
             }
         }
     }

@@ -19,6 +19,7 @@ from pathlib import Path
 
 from every_pair import DRAFT, OLD, Key, answered, api, exchange, make_bucket, must, numbered, s3, tagging, versioning
 from every_pair import since as stamp_of_now
+from relay import relay
 from rig import CLUSTER, Signed, sha256, shardtide
 
 
@@ -356,7 +357,7 @@ class PutTo(unittest.TestCase):
         command = ["shardtide", "put", self.file, "--to", f"s3://{self.key.bucket}/{key or self.key.key}", *flags]
         return subprocess.run(command, check=False, capture_output=True, text=True)
 
-    def put_with(self, last_step):
+    def put_with(self, last_step, *flags):
         """`last_step` takes the first try of the request that makes the object, and gives its answer or None."""
         steps = [last_step]
 
@@ -375,7 +376,7 @@ class PutTo(unittest.TestCase):
 
         with ThreadingHTTPServer(("127.0.0.1", 0), Proxy) as proxy:
             threading.Thread(target=proxy.serve_forever, daemon=True).start()
-            done = self.put("--endpoint", f"http://127.0.0.1:{proxy.server_port}")
+            done = self.put("--endpoint", f"http://127.0.0.1:{proxy.server_port}", *flags)
             proxy.shutdown()
         self.assertEqual(steps, [], done.stderr)
         return done
@@ -428,6 +429,65 @@ class PutTo(unittest.TestCase):
             self.file.write_bytes(os.urandom(25_000_000))
             done = self.put_with(lambda send, edit=edit: must(send) and must(edit("master")) and None)
             self.assertEqual((done.returncode, read(self.key.path)), (0, left), done.stderr)
+
+    def test_a_retry_that_has_to_send_the_bytes_takes_effect_once(self):
+        """The blob leaves the token's scope, so only the first try can name it."""
+        token = shardtide("token", "create", uuid.uuid4().hex, "--scope", self.key.bucket)["token"]
+        for size, has_come in itertools.product((100_000, 25_000_000), (True, False)):
+            self.file.write_bytes(os.urandom(size))
+            self.assertEqual(self.put(key="elsewhere").returncode, 0)
+
+            def lose(send, has_come=has_come):
+                if has_come:
+                    must(send)
+                must(self.key.delete(""))
+                must(s3("DELETE", f"/{self.key.bucket}/elsewhere"))
+
+            done = self.put_with(lose, f"--token={token}")
+            found = answered(s3("HEAD", self.key.path)).status
+            self.assertEqual((done.returncode, found), (0, 404 if has_come else 200), done.stderr)
+
+    def test_the_retry_of_one_with_no_name_undoes_no_rm(self):
+        for size, last_request in (1000, "PUT /v1/blobs/"), (25_000_000, "POST /v1/uploads/"):
+            self.file.write_bytes(os.urandom(size))
+            blobs = []
+
+            def take_down(method, path, _, forward, last_request=last_request, blobs=blobs):
+                answer = forward()
+                if f"{method} {path}".startswith(last_request) and answer[0] < 300 and not blobs:
+                    blobs.append(path.rsplit("/", 1)[1])
+                    shardtide("rm", "--all", blobs[0])
+                    raise ConnectionResetError
+                return answer
+
+            shardtide("put", self.file, "--endpoint", relay(CLUSTER, take_down))
+            self.assertEqual(json.loads(must(api("GET", f"/v1/blobs/{blobs[0]}/references")).text)["holds"], [])
+
+    def test_an_argument_is_not_begun_again_when_the_files_before_it_fail(self):
+        failing = [self.file.with_name(it) for it in "abc"]
+        for file in *failing, self.file:
+            file.write_text(file.name)
+        refusals, is_saved = threading.Semaphore(0), threading.Event()
+
+        def gate(method, path, body, forward):
+            if method != "PUT" or not path.endswith("/object"):
+                return forward()
+            if len(body) == 1:
+                is_saved.wait(60)
+                refusals.release()
+                raise ConnectionResetError
+            answer = forward()
+            if not is_saved.is_set():
+                must(s3("PUT", f"/{self.key.bucket}/day/cut.mov", b"master"))
+                is_saved.set()
+                for _ in failing:
+                    refusals.acquire(timeout=60)
+                time.sleep(1)
+            return answer
+
+        flags = ["--to", f"s3://{self.key.bucket}/day/", "--retry-for", "0s", "--endpoint", relay(CLUSTER, gate)]
+        done = subprocess.run(["shardtide", "put", *failing, self.file, *flags], check=False, capture_output=True)
+        self.assertEqual((done.returncode, read(f"/{self.key.bucket}/day/cut.mov")), (75, "master"), done.stderr)
 
     def test_a_new_date_keeps_the_tags_that_are_set_meanwhile(self):
         self.file.write_bytes(OLD)
