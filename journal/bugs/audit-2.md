@@ -12,7 +12,7 @@ Only promises.toml limits it, to "within an hour" and by "A rebuild forgets the 
 **Cause.** The ledger keeps a call's note for an hour (`KEPT_FOR`, `ledger/src/idempotency_keys.rs`), and a rebuild drops it. It refuses what is older by `had_forgotten(since)`.
 But `Gateway::send` (`shardtide/src/api.rs`) fetches a new `Shardtide-Since` for each try, so a retry looks fresh however old its call is. `RetryDeadline` doesn't stop it either, since it starts at the first failure, which is seen only after waking.
 
-**Fix.** Every edit of a command keeps the stamp of its [first try](../../crates/shardtide/src/retry.rs). After half an hour of the ledger's time, or a rebuild, it sends that one again. While the ledger has the call's note, it gets the first answer. Otherwise it is refused, and the command exits with 1 and says that an earlier try may have taken effect. With 75 a script would run it again blindly.
+**Fix.** Every edit of a command keeps the stamp of its [first try](../../crates/shardtide/src/tries.rs). After half an hour of the ledger's time, or a rebuild, it sends that one again. While the ledger has the call's note, it gets the first answer. Otherwise it is refused, and the command exits with 1 and says that an earlier try may have taken effect. With 75 a script would run it again blindly.
 
 An AWS SDK's retry after so long still takes effect again. It is byte for byte that of a call whose first try never came.
 

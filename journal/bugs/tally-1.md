@@ -10,4 +10,6 @@ The retry writes the draft over the master, and the command exits with 0. If the
 **Cause.** The first try only names the cluster's copy. By the retry that blob has left the token's scope, so `name_blob` (`gateway/src/object_uploads.rs`) returns `for_blob`'s 403 before `earlier_or` can find the first try.
 `refer_to` (`shardtide/src/transfer/upload.rs`) takes a 403 to mean that the bytes have to be sent. It sends them as another call, with a new ID and a new first stamp.
 
-**Test.** [a-scoped-puts-retry-takes-effect-again-over-a-later-master.py](../../tests/regression/retries/a-scoped-puts-retry-takes-effect-again-over-a-later-master.py).
+**Fix.** All the requests for one file have [one ID and one first stamp](../one-call-for-a-file.md), and the ledger knows a retry whichever way it names the blob. So the one that sends the bytes gets the first answer.
+
+**Test.** `test_a_retry_that_has_to_send_the_bytes_takes_effect_once` in [late_tries.py](../../crates/shardtide/tests/s3/late_tries.py), and [a-scoped-puts-retry-takes-effect-again-over-a-later-master.py](../../tests/regression/retries/a-scoped-puts-retry-takes-effect-again-over-a-later-master.py).

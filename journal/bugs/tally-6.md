@@ -10,4 +10,6 @@ Over an hour later, or after a rebuild, the command wakes, writes the draft over
 **Cause.** That edit is sent `as_of` a stamp, so `Gateway::send` (`shardtide/src/api.rs`) reports its refusal as `Overtaken`, and never as too late.
 `OpenDestination::save` (`transfer/destination.rs`) takes that to mean that nothing was done. It looks the key up again, finds other bytes, and overwrites them in a new call.
 
-**Test.** [a-suspended-put-that-only-changed-a-date-replaces-a-later-master.py](../../tests/regression/retries/a-suspended-put-that-only-changed-a-date-replaces-a-later-master.py).
+**Fix.** All the requests for one file have [one ID and one first stamp](../one-call-for-a-file.md). So the new one is refused too, and the command exits with 1. That page has the cost.
+
+**Test.** [across_a_rebuild.py](../../crates/shardtide/tests/s3/across_a_rebuild.py), and [a-suspended-put-that-only-changed-a-date-replaces-a-later-master.py](../../tests/regression/retries/a-suspended-put-that-only-changed-a-date-replaces-a-later-master.py).

@@ -10,4 +10,6 @@ Over an hour later the command wakes, saves the draft again, and exits with 0. A
 **Cause.** The completion's retry has its first stamp, but the gateway finds the upload gone before any edit is judged by that. `earlier_or` (`gateway/src/object_uploads.rs`) has no note of the first try, and passes the refusal on.
 `parts::upload` (`shardtide/src/transfer/parts.rs`) takes it that the upload has expired, and names the blob in a new call, with a new first stamp.
 
-**Test.** [a-suspended-put-of-a-large-file-takes-effect-again.py](../../tests/regression/retries/a-suspended-put-of-a-large-file-takes-effect-again.py).
+**Fix.** All the requests for one file have [one ID and one first stamp](../one-call-for-a-file.md). So the new one is refused too, and the command exits with 1. That page has the cost.
+
+**Test.** [across_a_rebuild.py](../../crates/shardtide/tests/s3/across_a_rebuild.py), and [a-suspended-put-of-a-large-file-takes-effect-again.py](../../tests/regression/retries/a-suspended-put-of-a-large-file-takes-effect-again.py).

@@ -9,7 +9,7 @@ import sys
 from pathlib import Path
 
 sys.path.insert(0, str(Path(__file__).resolve().parent.parent / "lib"))
-from suspended_put import put_across_a_rebuild
+from rebuilt_put import put_across_a_rebuild
 from undo_rig import Rig, verdict
 
 rig = Rig()
