@@ -9,4 +9,8 @@ It gets 200, with the old version, which has no such lock and can be removed. A 
 
 **Cause.** `object_to_keep` (`coordinator/src/edits.rs`) asks `meets_default` only if the put has no retention. That was right until [a default became the least](tokens-also.md). By reading, `late_tries::written` has the same gap.
 
-**Test.** [an-add-tokens-repeated-put-avoids-the-default-lock.py](../../tests/regression/security/an-add-tokens-repeated-put-avoids-the-default-lock.py).
+**Fix.** One function, `default_for`, says which default a put is due. A new version, a repeated put and a late try all ask it.
+
+**Test.** `test_nor_by_putting_a_file_again_that_is_older_than_the_default`, and [an-add-tokens-repeated-put-avoids-the-default-lock.py](../../tests/regression/security/an-add-tokens-repeated-put-avoids-the-default-lock.py).
+
+**Cost.** Such a put makes a new version.

@@ -8,4 +8,8 @@
 
 **Cause.** A flag's year has 365.25 days. The cluster's `longest-lock` is rounded up for that, by `with_leap_day` (`ledger/src/locks.rs`), but the token's limit in `Grant::may_lock` (`protocol/src/catalog/lock.rs`) is not.
 
-**Test.** [a-tokens-limit-of-years-refuses-as-many-calendar-years.py](../../tests/regression/versions/a-tokens-limit-of-years-refuses-as-many-calendar-years.py).
+**Fix.** Both limits go through `with_leap_day`.
+
+**Test.** `test_a_tokens_limit_of_years_allows_as_many_with_a_leap_day`, and [a-tokens-limit-of-years-refuses-as-many-calendar-years.py](../../tests/regression/versions/a-tokens-limit-of-years-refuses-as-many-calendar-years.py).
+
+**Cost.** A limit of years allows up to 18 hours more.

@@ -9,4 +9,8 @@ Once the nodes are back it is listed rightly. An inventory that was taken meanwh
 
 **Cause.** `lost_in` (`s3/src/listing.rs`) refuses a page only for a current version, but marks every lost one as it would for a rescue.
 
-**Test.** [a-listing-of-versions-gives-a-false-size-while-nodes-are-away.py](../../tests/regression/s3/a-listing-of-versions-gives-a-false-size-while-nodes-are-away.py).
+**Fix.** Only a rescue is shown a false size. Anybody else gets a noncurrent version's true size and ETag. To refuse the page would leave no way to find the ID of a lost version, and remove it.
+
+**Test.** CI runs [a-listing-of-versions-gives-a-false-size-while-nodes-are-away.py](../../tests/regression/s3/a-listing-of-versions-gives-a-false-size-while-nodes-are-away.py).
+
+**Cost.** None.

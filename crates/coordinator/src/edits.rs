@@ -266,8 +266,8 @@ async fn object_to_keep(txn: &mut Txn, new: &Naming, blob: ContentId) -> Result<
                 && attributes.lock.satisfies(&new.attributes.lock) =>
         {
             // Otherwise the put needs a version of its own, for its bucket's default lock.
-            let is_locked = new.attributes.lock.retention.is_some()
-                || txn.meets_default(&new.name.bucket, attributes.lock).await?;
+            let is_locked =
+                txn.meets_default(&new.name.bucket, new.attributes.lock, attributes.lock).await?;
             Ok(is_locked.then_some(old))
         }
         Some(_) => Err(CatalogError::MayNotOverwrite.into()),

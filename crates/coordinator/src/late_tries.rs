@@ -7,15 +7,9 @@ use protocol::{ContentId, catalog::*};
 /// The key's object, if it has all that this write would give it.
 pub async fn written(txn: &mut Txn, new: &Naming, blob: ContentId) -> Result<Object> {
     let (object, attributes) = txn.object(&new.name).await?.ok_or(CatalogError::Overtaken)?;
-    let lock = txn.lock_for(&new.name.bucket, new.attributes.lock).await?;
-    // The bucket's default began with the retry, and so ends a little sooner.
-    let default = lock.retention.filter(|_| new.attributes.lock.retention.is_none());
-    let has_default = default.is_none_or(|wanted| {
-        attributes
-            .lock
-            .retention
-            .is_some_and(|it| it.mode >= wanted.mode && it.length() >= wanted.length())
-    });
+    txn.lock_for(&new.name.bucket, new.attributes.lock).await?;
+    let has_default =
+        txn.meets_default(&new.name.bucket, new.attributes.lock, attributes.lock).await?;
     let is_true = (object.blob, &object.etag) == (blob, &new.object.etag)
         && attributes.is_same_but_for_lock(&new.attributes)
         && attributes.lock.satisfies(&new.attributes.lock)

@@ -180,7 +180,9 @@ impl Drop for Entry {
             host: self.host.as_deref(),
             path: &self.path,
             key: self.context.key().map(|it| cut(&escaped(&it.replace('%', "%25")), LOGGED_PATH)),
-            copy_source: self.copy_source.as_deref(),
+            copy_source: self.copy_source.as_deref().filter(|_| {
+                matches!(self.context.operation(), Some("CopyObject" | "UploadPartCopy"))
+            }),
             operation: self.context.operation(),
             status: self.status,
             request_bytes: self.received,

@@ -1,29 +1,18 @@
 //! The edits of one version, and the locks that refuse them. Locks are checked only here, before an
 //! outcome is applied, since a replay must refuse nothing.
 
-use std::time::Duration;
-
 use protocol::{
     ClusterVersion, Grant, Right, RpcError,
     catalog::{
-        Attributes, Bucket, CatalogError, ChangeVersion, Clocks, DAY, Deletion, Expect,
-        FoundVersion, LockMode, LockRetention, Name, ObjectLock, Reason, Removal, Version,
-        VersionChange, VersionName, Versioning,
+        Attributes, Bucket, CatalogError, ChangeVersion, Clocks, DefaultRetention, Deletion,
+        Expect, FoundVersion, LockMode, LockRetention, Name, ObjectLock, Reason, Removal, Version,
+        VersionChange, VersionName, Versioning, with_leap_day,
     },
     edits::Outcome,
     fleet::Setting,
 };
 
 use crate::{Prefetch, Result, Txn};
-
-/// A setting's year has 365.25 days. A limit of whole years must allow as many of the calendar's.
-fn with_leap_day(limit: Duration) -> Duration {
-    let (seconds, day) = (limit.as_secs(), DAY.as_secs());
-    match seconds % (day * 1461 / 4) {
-        0 => limit.max(Duration::from_secs(seconds.div_ceil(day).saturating_mul(day))),
-        _ => limit,
-    }
-}
 
 impl Txn {
     pub(crate) fn clocks(&self) -> Clocks {
@@ -79,14 +68,28 @@ impl Txn {
         Ok(retention)
     }
 
+    /// The bucket's default, unless the lock that a put asks for takes its place.
+    async fn default_for(
+        &mut self,
+        bucket: &str,
+        asked: ObjectLock,
+    ) -> Result<Option<DefaultRetention>> {
+        let Versioning::Locking(default) = self.versioning(bucket).await? else { return Ok(None) };
+        let is_least = |it: &DefaultRetention| {
+            it.mode == LockMode::Compliance && self.limited_actor().is_some()
+        };
+        Ok(default.filter(|it| asked.retention.is_none() || is_least(it)))
+    }
+
     /// The lock of a new version, whose writer has asked for this one.
     pub async fn lock_for(&mut self, bucket: &str, asked: ObjectLock) -> Result<ObjectLock> {
         let retention = match (self.versioning(bucket).await?, asked.retention) {
-            (Versioning::Locking(default), Some(own)) => {
+            (Versioning::Locking(_), Some(own)) => {
                 let (own, now) = (self.begin_retention(own)?, self.clocks());
                 self.check_may_lock(bucket, own).await?;
-                let least = default
-                    .filter(|it| it.mode == LockMode::Compliance && self.limited_actor().is_some())
+                let least = self
+                    .default_for(bucket, asked)
+                    .await?
                     .map(|it| it.starting(now))
                     .filter(|&it| !own.meets(it));
                 let [own, least] =
@@ -105,9 +108,15 @@ impl Txn {
     }
 
     /// Whether it is as strong as the lock that the bucket would have given a put's first try.
-    pub async fn meets_default(&mut self, bucket: &str, lock: ObjectLock) -> Result<bool> {
-        let default = self.lock_for(bucket, ObjectLock::default()).await?.retention;
-        Ok(default.is_none_or(|due| lock.retention.is_some_and(|it| it.meets(due))))
+    pub async fn meets_default(
+        &mut self,
+        bucket: &str,
+        asked: ObjectLock,
+        lock: ObjectLock,
+    ) -> Result<bool> {
+        let Some(default) = self.default_for(bucket, asked).await? else { return Ok(true) };
+        self.check_clocks_agree()?;
+        Ok(lock.retention.is_some_and(|it| it.meets(default.starting(self.clocks()))))
     }
 
     /// A new bucket ends the settings of a deleted one, whose versions may yet be brought back.

@@ -152,6 +152,17 @@ mod tests {
         }
     }
 
+    #[tokio::test]
+    async fn a_standby_after_a_blank_is_tried_and_a_misspelt_one_is_refused() {
+        let listener = TcpListener::bind("127.0.0.1:0").await.unwrap();
+        let url =
+            format!("postgres://me:hunter2@127.0.0.1:0, {}/l", listener.local_addr().unwrap());
+        let heard = tokio::spawn(async move { impostor(&listener).await.unwrap() });
+        Database::new(&url).unwrap().connect().await.unwrap_err();
+        assert!(heard.is_finished() && heard.await.unwrap().contains("hunter2"));
+        assert!(Database::new("postgres://me@db1:5432,db2:5432 db3:5432/l").is_err());
+    }
+
     /// Declines TLS, asks for the password as it is, and gives the reply.
     async fn impostor(listener: &TcpListener) -> std::io::Result<String> {
         let ((mut caller, _), mut heard) = (listener.accept().await?, [0; 1024]);

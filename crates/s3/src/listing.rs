@@ -161,7 +161,7 @@ impl Archive {
         Ok(Page { entries, truncated: page.truncated })
     }
 
-    /// Fails if a current version is lost, unless the request is a rescue. `blob_of` also says whether one is current.
+    /// What to show a rescue as lost. Any other request fails if a current version is. `blob_of` also says whether one is current.
     async fn lost_in<T>(
         &self,
         listing: &Listing,
@@ -178,9 +178,11 @@ impl Archive {
         let blobs =
             || page.entries.iter().filter_map(|(key, it)| Some((key, blob_of(it.as_ref()?)?)));
         let lost = self.client.lost_blobs(blobs().map(|(_, (blob, _))| blob).collect()).await?;
-        if request.get::<Rescue>().is_none()
-            && let Some((key, _)) =
-                blobs().find(|(_, (blob, is_current))| *is_current && lost.contains(blob))
+        if request.get::<Rescue>().is_some() {
+            return Ok(lost);
+        }
+        if let Some((key, _)) =
+            blobs().find(|(_, (blob, is_current))| *is_current && lost.contains(blob))
         {
             let why = format!(
                 "too few nodes have the bytes of {key:?}; unless they come back, upload it again; \
@@ -188,7 +190,7 @@ impl Archive {
             );
             return Err(client::Error::unavailable(protocol::Cause::Nodes, why).into());
         }
-        Ok(lost)
+        Ok(BTreeSet::new())
     }
 
     /// rclone takes an object whose `HEAD` fails for a folder, and would mirror that as an empty one.

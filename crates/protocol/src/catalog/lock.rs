@@ -176,11 +176,13 @@ impl ObjectLock {
 
 impl fmt::Display for ObjectLock {
     fn fmt(&self, f: &mut fmt::Formatter) -> fmt::Result {
-        match self.retention {
-            Some(LockRetention { mode, until, .. }) => write!(f, "{mode} until {until}")?,
-            None => write!(f, "no retention")?,
+        for LockRetention { mode, until, .. } in self.retentions() {
+            write!(f, "{mode} until {until}, ")?;
         }
-        write!(f, ", legal hold {}", if self.legal_hold == Some(true) { "on" } else { "off" })
+        if self.retention.is_none() {
+            write!(f, "no retention, ")?;
+        }
+        write!(f, "legal hold {}", if self.legal_hold == Some(true) { "on" } else { "off" })
     }
 }
 
@@ -229,6 +231,15 @@ impl DefaultRetention {
     }
 }
 
+/// A setting's year has 365.25 days. A limit of whole years must allow as many of the calendar's.
+pub fn with_leap_day(limit: Duration) -> Duration {
+    let (seconds, day) = (limit.as_secs(), DAY.as_secs());
+    match seconds % (day * 1461 / 4) {
+        0 => limit.max(Duration::from_secs(seconds.div_ceil(day).saturating_mul(day))),
+        _ => limit,
+    }
+}
+
 impl Grant {
     /// Nobody can lift a lock for compliance, so only an admin chooses how long one may be.
     pub fn may_lock(&self, asked: LockRetention, default: Option<DefaultRetention>) -> bool {
@@ -241,7 +252,7 @@ impl Grant {
             LockMode::Compliance => it.starting(asked.set_at).length(),
             LockMode::Governance => Duration::ZERO,
         });
-        match of_bucket.max(self.longest_lock_seconds.map(Duration::from_secs)) {
+        match of_bucket.max(self.longest_lock_seconds.map(Duration::from_secs).map(with_leap_day)) {
             // It is from before tokens had a limit, and may be a tool's that sets its own retention.
             None => true,
             Some(longest) => !longest.is_zero() && asked.length().saturating_sub(SKEW) <= longest,

@@ -124,11 +124,12 @@ upload = s3.create_multipart_upload(**own)['UploadId']
 s3.upload_part_copy(**own, UploadId=upload, PartNumber=1, CopySource='reels/master')
 subprocess.run(['curl', '-XPUT', s3.generate_presigned_url('copy_object', dict(own, CopySource='reels/linked'))])
 subprocess.run(['curl', '-f', s3.generate_presigned_url('get_object', dict(own, Key='master')) + '&key=decoy'], check=True)
+subprocess.run(['curl', s3.generate_presigned_url('get_object', own) + '&x-amz-copy-source=a/decoy'])
 form = s3.generate_presigned_post('reels', '100%')
 for query in '?key=decoy', '':
     subprocess.run(['curl', *(f'-F{k}={v}' for k, v in form['fields'].items()), '-Ffile=@/dev/null', form['url'] + query])";
     crate::undelete::boto3(&cluster, code);
-    cluster.request(Method::GET, "/v1/status?key=decoy").send().unwrap();
+    cluster.request(Method::GET, "/v1/status?key=decoy&x-amz-copy-source=a/decoy").send().unwrap();
     cluster.request(Method::POST, "/v1/buckets/reels/object?key=decoy").send().unwrap();
     cluster.request(Method::GET, "/v1/buckets/reels/object?key=caf%C3%A9").send().unwrap();
     for field in [

@@ -63,6 +63,11 @@ class Locks(unittest.TestCase):
             self.assertEqual(self.statuses(tool, vault(default), days=30, minutes=1), {200})
             self.assertEqual(self.statuses(tool, vault(default), days=31), {403})
 
+    def test_a_tokens_limit_of_years_allows_as_many_with_a_leap_day(self):
+        tool = Holder("write", flags=["--longest-lock", "2y"])
+        self.assertEqual(self.statuses(tool, vault(), days=731), {200})
+        self.assertEqual(self.statuses(tool, vault(), days=732), {403})
+
     def test_a_writer_may_repeat_the_retention_that_a_version_has(self):
         ADMIN.put_object(**(at := vault()), **lock("COMPLIANCE", days=9))
         Holder("write").s3.put_object_retention(**at, Retention=ADMIN.get_object_retention(**at)["Retention"])
@@ -77,6 +82,15 @@ class Locks(unittest.TestCase):
         for writer, asked in (ingest.s3, lock("COMPLIANCE", days=2)), (ADMIN, lock("GOVERNANCE", minutes=5)):
             writer.put_object(**(at := vault("COMPLIANCE")), **asked)
             self.assertEqual(lock_of(at), asked)
+
+    def test_nor_by_putting_a_file_again_that_is_older_than_the_default(self):
+        ingest, at, asked = Holder("add"), vault(), lock("GOVERNANCE", days=9)
+        first = ingest.s3.put_object(**at, **asked)["VersionId"]
+        rule = {"DefaultRetention": {"Mode": "COMPLIANCE", "Days": 2}}
+        ADMIN.put_object_lock_configuration(Bucket=at["Bucket"], ObjectLockConfiguration={"ObjectLockEnabled": "Enabled", "Rule": rule})
+        self.assertNotEqual(ingest.s3.put_object(**at, **asked)["VersionId"], first)
+        self.assertEqual(lock_of(at)["ObjectLockMode"], "COMPLIANCE")
+        self.assertRegex(events(f"s3://{at['Bucket']}/master")[-1]["command"], "^COMPLIANCE until .*, GOVERNANCE until ")
 
     def test_governance_can_be_lengthened_beyond_a_default_for_compliance(self):
         ada, at = Holder("write"), vault("COMPLIANCE")
