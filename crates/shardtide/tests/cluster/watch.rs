@@ -50,7 +50,7 @@ fn the_margin_stays_on_the_screen_through_trouble_and_an_outage() {
     cluster.begin_held_change();
     cluster.kill(&[nodes(1..16), vec!["gateway-1".into()]].concat());
     let troubled = terminal.await_screen("1 of 2 gateways");
-    assert!(troubled.contains("Warning: "), "{troubled}");
+    assert!(troubled.contains("\n! "), "{troubled}");
     assert!(troubled.starts_with("Margin") && troubled.contains("more lines"), "{troubled}");
 
     cluster.kill(&["coordinator-0".into()]);
