@@ -124,7 +124,7 @@ impl Client {
     /// Asks the ledger whether the current request's token still stands. An edit needs no such call.
     pub async fn confirm_token(&self) -> Result<()> {
         self.refresh_view().await?;
-        match current_token().is_some_and(|token| self.is_revoked(token)) {
+        match RequestContext::current_token().is_some_and(|token| self.is_revoked(token)) {
             true => Err(CatalogError::Revoked.into()),
             false => Ok(()),
         }
@@ -135,10 +135,6 @@ impl Error {
     pub fn too_many_connections() -> Error {
         Error::unavailable(Cause::Overload, "the gateway has too many connections")
     }
-}
-
-fn current_token() -> Option<TokenHash> {
-    RequestContext::current()?.token()
 }
 
 fn lacks(view: &Option<View>, token: TokenHash) -> bool {

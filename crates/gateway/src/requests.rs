@@ -3,7 +3,7 @@
 use std::pin::pin;
 
 use axum::{
-    body::Body,
+    body::{Body, HttpBody},
     extract::{Request, State},
     http::{HeaderValue, Method, header},
     middleware::Next,
@@ -51,6 +51,7 @@ async fn serve(
     let parameters = request.uri().query().map_or(0, |query| query.split('&').count());
     let context = context.with_fields(request.headers().len() + parameters);
     let context = context.with_address(request.extensions().get().copied());
+    let context = context.with_body_len(body_len(&request));
     key.inspect(|key| context.set_key(key));
     let entry = gateway.access_log.begin(&context, &request);
     let request = origin::note(&gateway.client, &context, request);
@@ -69,6 +70,12 @@ async fn serve(
         context.span().in_scope(|| tracing::warn!("cut an answer short: {why}"));
     };
     entry.answer(response.map(|body| Body::new(body.inspect_err(log_cut))))
+}
+
+/// Over TLS, SDKs send a body in chunks, and give its length in a header of their own.
+fn body_len(request: &Request) -> Option<u64> {
+    let decoded = || request.headers().get("x-amz-decoded-content-length")?.to_str().ok();
+    request.body().size_hint().exact().or_else(|| decoded()?.parse().ok())
 }
 
 /// A client that hangs up cuts its body short, or has the server drop its handler.

@@ -79,6 +79,7 @@ pub struct RequestContext {
     retry_after: Arc<OnceLock<u64>>,
     hung_up: Arc<OnceLock<()>>,
     fields: usize,
+    body_len: Option<u64>,
     /// If it is an upload.
     refusals: Option<RefusedUploads>,
 }
@@ -102,6 +103,7 @@ impl RequestContext {
             retry_after: Arc::default(),
             hung_up: Arc::default(),
             fields: 0,
+            body_len: None,
             refusals,
         }
     }
@@ -123,9 +125,22 @@ impl RequestContext {
         self.fields
     }
 
+    pub fn with_body_len(self, body_len: Option<u64>) -> RequestContext {
+        RequestContext { body_len, ..self }
+    }
+
+    /// If the request gives it.
+    pub fn body_len(&self) -> Option<u64> {
+        self.body_len
+    }
+
     /// That of the request which this task is serving.
     pub fn current() -> Option<RequestContext> {
         CURRENT.try_with(Clone::clone).ok()
+    }
+
+    pub fn current_token() -> Option<TokenHash> {
+        CURRENT.try_with(RequestContext::token).ok()?
     }
 
     pub fn id(&self) -> &str {

@@ -8,6 +8,10 @@ pub const CROWD: usize = 32;
 /// The admitted work that may wait. That keeps the cluster busy while the next bodies arrive.
 const BACKLOG: f64 = 0.5;
 
+/// The work of one turn for each token, beyond which no more tokens join in. A part counts double, so
+/// that takes 12 s, and ten parts at a time all get a turn within the AWS CLI's three tries of 60 s.
+const ROTATION: f64 = 4.0;
+
 /// How long a transfer may wait at the door in an overload.
 const PATIENCE: Duration = Duration::from_millis(500);
 
@@ -17,6 +21,8 @@ const STALL: Duration = crate::LEDGER_TIMEOUT;
 #[derive(Clone, Copy, Debug, PartialEq)]
 pub enum Verdict {
     Admit,
+    /// The backlog is too long, but its token is owed a turn.
+    AdmitAsGuest,
     Wait,
     Refuse,
 }
@@ -35,6 +41,15 @@ pub struct Door {
     pub is_saturated: bool,
     /// One has lately hung up after a long wait, so what is admitted after such a wait may be wasted.
     pub has_lost_a_client: bool,
+    /// Some of the backlog is its own token's.
+    pub has_backlog: bool,
+    /// It will be over after one turn.
+    pub is_short: bool,
+    /// One turn for each token that has a backlog, and for each that has a new transfer in it.
+    pub rotation: f64,
+    pub rotation_of_new: f64,
+    /// The last long transfer that was admitted as a guest is still under way.
+    pub has_long_guest: bool,
 }
 
 impl Door {
@@ -48,8 +63,19 @@ impl Door {
             Verdict::Admit
         } else if is_crowded && self.waited > STALL {
             Verdict::Refuse
+        } else if self.ahead == 0.0 && (!self.has_backlog || self.waited > STALL) && self.fits() {
+            Verdict::AdmitAsGuest
         } else {
             Verdict::Wait
+        }
+    }
+
+    /// Transfers that have begun can keep the backlog long for hours, so a guest doesn't wait for it
+    /// to drain. But guests must not be so many that those transfers fail.
+    fn fits(self) -> bool {
+        match self.is_short {
+            true => self.rotation_of_new < ROTATION,
+            false => self.rotation < ROTATION || !self.has_long_guest,
         }
     }
 }
@@ -82,7 +108,32 @@ mod tests {
             ("but not for one that may have gone", (0.4, 0.0, 9), 3000, (true, false), Refuse),
         ] {
             let waited = Duration::from_secs(waited);
-            let door = Door { backlog, ahead, waited, clients, is_saturated, has_lost_a_client };
+            let door =
+                Door { backlog, ahead, waited, clients, has_backlog: true, ..Door::default() };
+            let door = Door { is_saturated, has_lost_a_client, ..door };
+            assert_eq!(door.verdict(), verdict, "{why}");
+        }
+    }
+
+    #[test]
+    fn a_backlog_that_never_drains_keeps_no_token_out() {
+        let shut = Door { backlog: 9.0, clients: 300, is_saturated: true, ..Door::default() };
+        let long = Door { rotation: 9.0, has_long_guest: true, ..shut };
+        let short = Door { is_short: true, ..long };
+        let behind_its_own = Door { has_backlog: true, ..short };
+        for (why, door, verdict) in [
+            ("a short one", short, AdmitAsGuest),
+            ("among too many", Door { rotation_of_new: 4.0, ..short }, Wait),
+            ("a long one", long, Wait),
+            ("beside few tokens", Door { rotation: 3.0, ..long }, AdmitAsGuest),
+            ("or one at a time", Door { has_long_guest: false, ..long }, AdmitAsGuest),
+            ("its token has its share", behind_its_own, Wait),
+            (
+                "few clients",
+                Door { clients: 29, waited: 2 * STALL, ..behind_its_own },
+                AdmitAsGuest,
+            ),
+        ] {
             assert_eq!(door.verdict(), verdict, "{why}");
         }
     }

@@ -3,25 +3,31 @@
 //! Every stripe that is saved, and every piece that is read, takes a [`Slot`]. A [limit](limit) that
 //! follows their delay keeps the queues at the nodes and the ledger short, so the excess waits here,
 //! where it costs nothing and goes when its client does. While that backlog is long, new transfers
-//! wait at the [door](door), or are refused. Those that have been admitted are only ever slowed.
+//! wait at the [door](door), or are refused. Those that have been admitted are only ever slowed, and
+//! take [turns](turns).
 
 mod door;
 mod limit;
+#[cfg(test)]
+mod multipart_tests;
+mod multiparts;
 mod queue;
 #[cfg(test)]
 mod tests;
+mod turns;
 
 use std::{
     pin::pin,
     sync::{
-        Arc,
+        Arc, OnceLock,
         atomic::{AtomicBool, Ordering::Relaxed},
     },
-    time::Duration,
+    time::{Duration, SystemTime},
 };
 
+use futures::future::OptionFuture;
 use parking_lot::{MappedMutexGuard, Mutex, MutexGuard};
-use protocol::{Bottleneck, Cause, TokenHash};
+use protocol::{Bottleneck, Cause, MultipartId, TokenHash};
 use scopeguard::defer;
 use telemetry::RequestContext;
 use tokio::{
@@ -32,7 +38,9 @@ use tokio::{
 pub use self::door::CROWD;
 use self::{
     limit::TARGET,
-    queue::{Id, Queue, Refusal, Started},
+    multiparts::{Multiparts, PartTry},
+    queue::{Id, Knock, Pass, Queue, Refusal, Started},
+    turns::{Place, Seniority, Turn},
 };
 use crate::{Error, Result};
 
@@ -44,6 +52,12 @@ const RECONSIDER: Duration = Duration::from_millis(100);
 
 /// While one kind of transfer floods the cluster, the other may have this part of its limit.
 const SHARE: usize = 2;
+
+/// A transfer of up to this many bytes takes about one turn. SDKs send longer ones in parts.
+const SHORT: u64 = 16 << 20;
+
+/// A client that gives up sooner has not timed out.
+const LONG_WAIT: Duration = Duration::from_secs(3);
 
 /// Whose work it is. The gateway's own has none.
 pub type Token = Option<TokenHash>;
@@ -74,13 +88,36 @@ pub struct Pressure {
 }
 
 #[derive(Clone, Default)]
-pub struct Admission(Arc<Mutex<[Queue; 2]>>);
+pub struct Admission {
+    queues: Arc<Mutex<[Queue; 2]>>,
+    multiparts: Multiparts,
+}
 
 impl Admission {
     /// That of the request which this task is serving.
     pub fn account(&self, transfer: Transfer) -> Account {
-        let token = RequestContext::current().and_then(|request| request.token());
-        Account { admission: self.clone(), transfer, token }
+        let id = self.queues.lock()[transfer as usize].next_id();
+        Account {
+            admission: self.clone(),
+            transfer,
+            token: RequestContext::current_token(),
+            seniority: Seniority::Began(host::now(), id.into()),
+            part: None,
+            pass: Arc::default(),
+        }
+    }
+
+    /// The same for a part of an upload.
+    pub fn account_for_part(&self, id: MultipartId, began: SystemTime, number: u32) -> Account {
+        let account = self.account(Transfer::Upload);
+        let part = Some(Arc::new(self.multiparts.enter(account.token, id, number)));
+        Account { seniority: Seniority::Began(began, u128::from_be_bytes(id.0)), part, ..account }
+    }
+
+    /// And for its completion.
+    pub fn account_for_completion(&self, id: MultipartId) -> Account {
+        let seniority = Seniority::Completing(u128::from_be_bytes(id.0));
+        Account { seniority, ..self.account(Transfer::Upload) }
     }
 
     /// For a request that has got no place at the coordinators.
@@ -92,7 +129,7 @@ impl Admission {
     }
 
     pub fn pressure(&self, transfer: Transfer) -> Pressure {
-        let queue = &self.0.lock()[transfer as usize];
+        let queue = &self.queues.lock()[transfer as usize];
         Pressure {
             limit_bytes: queue.limit.size,
             delay: queue.limit.delay,
@@ -101,17 +138,20 @@ impl Admission {
     }
 }
 
-/// One token's transfers of one kind.
+/// One request's transfer.
 #[derive(Clone)]
 pub struct Account {
     admission: Admission,
     transfer: Transfer,
     token: Token,
+    seniority: Seniority,
+    part: Option<Arc<PartTry>>,
+    pass: Arc<OnceLock<Pass>>,
 }
 
 impl Account {
     fn queue(&self) -> MappedMutexGuard<'_, Queue> {
-        MutexGuard::map(self.admission.0.lock(), |queues| &mut queues[self.transfer as usize])
+        MutexGuard::map(self.admission.queues.lock(), |queues| &mut queues[self.transfer as usize])
     }
 
     pub fn screen(&self) -> Result<()> {
@@ -119,13 +159,28 @@ impl Account {
         screened.map_err(|refusal| self.refusal(refusal))
     }
 
-    /// Lets a new transfer begin, or refuses it.
-    pub async fn admit(&self) -> Result<Admitted> {
+    /// Gives `None` for a part that comes in with the rest of its upload.
+    pub async fn admit_part(&self, has_begun: bool) -> Result<Option<Admitted>> {
+        let mut admitted = None;
+        let part = self.part.as_ref().expect("it is a part's account");
+        if !has_begun {
+            let enter = async || {
+                admitted = Some(self.admit(None).await?);
+                Ok::<_, Error>(self.pass.get().expect("it has been admitted").clone())
+            };
+            part.pass.get_or_try_init(enter).await?;
+        }
+        Ok(admitted)
+    }
+
+    /// Lets a new transfer of so many bytes begin, or refuses it.
+    pub async fn admit(&self, len: Option<u64>) -> Result<Admitted> {
+        let is_short = len.is_some_and(|len| len <= SHORT);
         let (answer, mut answered) = oneshot::channel();
         let (came, id) = (Instant::now(), self.queue().next_id());
         let (account, request) = (self.clone(), RequestContext::current());
         let mut admitted = Admitted { account, request, id: Some(id), came: Some(came) };
-        self.queue().knock(self.token, id, answer);
+        self.queue().knock(self.token, id, Knock { came, is_short, answer });
         let answer = loop {
             match timeout(RECONSIDER, &mut answered).await {
                 Ok(answer) => break answer.expect("the door answers all who wait"),
@@ -133,7 +188,8 @@ impl Account {
             }
         };
         admitted.came.take_if(|came| answer.is_err() || came.elapsed() <= TARGET);
-        answer.map(|()| admitted).map_err(|refusal| self.refusal(refusal))
+        self.pass.set(answer.map_err(|refusal| self.refusal(refusal))?).ok();
+        Ok(admitted)
     }
 
     fn refusal(&self, Refusal { bottleneck, retry_after }: Refusal) -> Error {
@@ -150,32 +206,47 @@ impl Account {
 
     /// Waits for its turn, which comes however long the line is. If it is the first work of a transfer
     /// that was expected, it takes that one's place in the backlog.
-    pub async fn slot(&self, first_of: Option<&mut Admitted>, cost: usize) -> Slot {
-        let (turn, mut started) = oneshot::channel();
-        let id = {
+    ///
+    /// It fails only for a part that has to wait, and has been sent again.
+    pub async fn slot(&self, first_of: Option<&mut Admitted>, cost: usize) -> Result<Slot> {
+        let (start, started) = oneshot::channel();
+        let expected = first_of.and_then(|it| it.id.take());
+        let (part, since) =
+            self.part.as_ref().map_or((0, Instant::now()), |it| (it.number, it.came));
+        let place = {
             let mut queue = self.queue();
-            let id = queue.next_id();
+            let place = Place { transfer: self.seniority, part, id: queue.next_id() };
+            let turn = Turn { cost, since, is_first: expected.is_some(), start };
             match queue.try_start(self.token, cost) {
-                Some(started) => drop(turn.send(started)),
-                None => queue.wait_for_turn(self.token, id, cost, turn),
+                Some(started) => drop(turn.start.send(started)),
+                None => queue.wait_for_turn(self.token, place, turn),
             }
-            first_of
-                .and_then(|it| it.id.take())
-                .into_iter()
-                .for_each(|it| queue.leave(self.token, it));
-            id
+            expected.into_iter().for_each(|it| queue.leave(self.token, it));
+            place
         };
-        let gone = scopeguard::guard((), |()| {
+        let mut waiting = scopeguard::guard(started, |mut started| {
             let mut queue = self.queue();
-            if !queue.stop_waiting(self.token, id) {
-                queue.release(self.token, cost);
+            if !queue.stop_waiting(self.token, place) {
+                queue.release(started.try_recv().expect("it has had its turn").payer, cost);
+            } else if since.elapsed() >= LONG_WAIT {
+                queue.note_giving_up(since.elapsed());
             }
         });
-        let started = (&mut started).await.expect("all who wait get a turn");
-        scopeguard::ScopeGuard::into_inner(gone);
+        let retried = OptionFuture::from(self.part.as_ref().map(|it| it.retried.cancelled()));
+        // Or a task that has used up its budget could miss a turn that it has.
+        let started = tokio::select! {
+            biased;
+            started = tokio::task::unconstrained(&mut *waiting) => {
+                started.expect("all who wait get a turn")
+            }
+            Some(()) = retried => {
+                return Err(Error::unavailable(Cause::Overload, "the part has been sent again"));
+            }
+        };
+        drop(scopeguard::ScopeGuard::into_inner(waiting));
         let slot = self.slot_for(cost, started);
         slot.note(Bottleneck::GatewayProcessors, started.at.elapsed());
-        slot
+        Ok(slot)
     }
 
     fn slot_for(&self, cost: usize, started: Started) -> Slot {
@@ -306,7 +377,7 @@ impl Slot {
     /// Gives its room back early.
     pub fn release(&self) {
         if let Some(cost) = self.cost.lock().take() {
-            self.account.queue().release(self.account.token, cost);
+            self.account.queue().release(self.started.payer, cost);
         }
     }
 }
@@ -316,7 +387,7 @@ impl Drop for Slot {
         let delays = *self.delays.get_mut();
         if *self.is_done.get_mut() || delays.total() > self.account.queue().limit.target {
             let (queues, at) =
-                (&mut *self.account.admission.0.lock(), self.account.transfer as usize);
+                (&mut *self.account.admission.queues.lock(), self.account.transfer as usize);
             let other = queues[1 - at].limit;
             let share = if other.is_congested() { other.size / SHARE } else { 0 };
             queues[at].note(self.started, delays, share);

@@ -3,6 +3,7 @@
 use std::{
     cmp::Reverse,
     collections::{BTreeMap, BinaryHeap, btree_map::Entry},
+    sync::{Arc, Weak},
     time::Duration,
 };
 
@@ -13,6 +14,7 @@ use super::{
     Delays, FIXED_COST, Token,
     door::{Door, Verdict, longest_retry_after},
     limit::{Limit, Round, TARGET},
+    turns::{Place, Turn, Turns},
 };
 
 /// A transfer whose work is on its way counts as backlog until that has come, or for this long.
@@ -25,8 +27,25 @@ const WAITED: Duration = Duration::from_millis(10);
 /// For how long a refusal shows in `status`, and saturation or a client that has given up counts.
 const REMEMBERED_FOR: Duration = Duration::from_secs(10);
 
+/// The eldest transfer goes first once it has waited this long. No SDK's default timeout is shorter.
+const OVERDUE: Duration = Duration::from_secs(20);
+
+/// For how long a client with a shorter timeout lowers that.
+const TIMEOUT_REMEMBERED_FOR: Duration = Duration::from_secs(60);
+
 /// They rise with time.
 pub type Id = u64;
+
+/// A transfer keeps it for as long as it is under way.
+#[derive(Clone, Default)]
+pub struct Pass(Arc<()>);
+
+/// A transfer at the door.
+pub struct Knock {
+    pub came: Instant,
+    pub is_short: bool,
+    pub answer: oneshot::Sender<Result<Pass, Refusal>>,
+}
 
 #[derive(Clone, Copy, Debug)]
 pub struct Refusal {
@@ -41,6 +60,14 @@ pub struct Queue {
     load: usize,
     tokens: BTreeMap<Token, Share>,
     backlogs: Backlogs,
+    /// The part of those that is new transfers' first work.
+    new_backlogs: Backlogs,
+    long_guest: Weak<()>,
+    /// Whose turn the last was, and whether the eldest transfer has had one out of order since.
+    served: Token,
+    has_served_eldest: bool,
+    /// When a transfer that had begun last gave up, and how long it had waited.
+    gave_up: Option<(Instant, Duration)>,
     /// At the door, or for their turn.
     waiting: usize,
     arriving: BTreeMap<Id, (Token, Instant)>,
@@ -64,8 +91,8 @@ pub struct Queue {
 #[derive(Default)]
 struct Share {
     load: usize,
-    turns: BTreeMap<Id, (usize, oneshot::Sender<Started>)>,
-    door: BTreeMap<Id, (Instant, oneshot::Sender<Result<(), Refusal>>)>,
+    turns: Turns,
+    door: BTreeMap<Id, Knock>,
 }
 
 /// The cost of each token's turns and arrivals, if it has any.
@@ -100,6 +127,8 @@ impl Backlogs {
 #[derive(Clone, Copy)]
 pub struct Started {
     id: Id,
+    /// Whose load it counts as.
+    pub payer: Token,
     load: usize,
     pub at: Instant,
 }
@@ -111,10 +140,10 @@ impl Queue {
     }
 
     /// Puts a new transfer at the door, which may answer at once.
-    pub fn knock(&mut self, token: Token, id: Id, answer: oneshot::Sender<Result<(), Refusal>>) {
+    pub fn knock(&mut self, token: Token, id: Id, knock: Knock) {
         let door = &mut self.tokens.entry(token).or_default().door;
         let ahead = door.len();
-        door.insert(id, (Instant::now(), answer));
+        door.insert(id, knock);
         self.waiting += 1;
         self.expire();
         self.judge(token, id, ahead);
@@ -124,7 +153,7 @@ impl Queue {
     pub fn screen(&mut self, token: Token) -> Result<(), Refusal> {
         self.expire();
         let ahead = self.tokens.get(&token).map_or(0, |share| share.door.len());
-        match self.door(token, ahead, Duration::ZERO).verdict() {
+        match self.door(token, ahead, Duration::ZERO, true).verdict() {
             Verdict::Refuse => Err(self.refuse()),
             _ => Ok(()),
         }
@@ -141,7 +170,7 @@ impl Queue {
         let left = self.tokens.get_mut(&token).and_then(|share| share.door.remove(&id));
         self.waiting -= usize::from(left.is_some());
         if self.arriving.remove(&id).is_some() {
-            self.backlogs.remove(token, FIXED_COST);
+            self.remove_backlog(token, FIXED_COST, true);
         }
         self.answer_door_for(token);
     }
@@ -150,12 +179,20 @@ impl Queue {
     pub fn expect(&mut self, token: Token, id: Id) {
         if let Entry::Vacant(arrival) = self.arriving.entry(id) {
             arrival.insert((token, Instant::now() + ARRIVAL));
-            self.backlogs.add(token, FIXED_COST);
+            self.add_backlog(token, FIXED_COST, true);
         }
     }
 
     pub fn note_lost_client(&mut self) {
         self.lost_a_client = Some(Instant::now());
+    }
+
+    /// A transfer that had begun has stopped waiting for its turn. That sheds load as a refusal does.
+    pub fn note_giving_up(&mut self, waited: Duration) {
+        self.gave_up = Some((Instant::now(), waited));
+        if self.is_congested() {
+            self.last_refusal = Some((Instant::now(), self.bottleneck()));
+        }
     }
 
     /// Only if nothing else is waiting.
@@ -166,27 +203,15 @@ impl Queue {
         has_room.then(|| self.start(token, cost))
     }
 
-    pub fn wait_for_turn(
-        &mut self,
-        token: Token,
-        id: Id,
-        cost: usize,
-        turn: oneshot::Sender<Started>,
-    ) {
-        let share = self.tokens.entry(token).or_default();
-        share.turns.insert(id, (cost, turn));
-        self.backlogs.add(token, cost);
+    pub fn wait_for_turn(&mut self, token: Token, place: Place, turn: Turn) {
+        self.add_backlog(token, turn.cost, turn.is_first);
+        self.tokens.entry(token).or_default().turns.insert(place, turn);
         self.waiting += 1;
     }
 
     /// Says whether it was still waiting.
-    pub fn stop_waiting(&mut self, token: Token, id: Id) -> bool {
-        let Some(share) = self.tokens.get_mut(&token) else { return false };
-        let Some((cost, _)) = share.turns.remove(&id) else { return false };
-        self.backlogs.remove(token, cost);
-        self.waiting -= 1;
-        self.answer_door_for(token);
-        true
+    pub fn stop_waiting(&mut self, token: Token, place: Place) -> bool {
+        self.remove_turn(token, place).inspect(|_| self.answer_door_for(token)).is_some()
     }
 
     /// Gives back the room of work that had started.
@@ -227,7 +252,8 @@ impl Queue {
 
     #[cfg(test)]
     pub fn is_empty(&self) -> bool {
-        self.tokens.is_empty() && self.backlogs.0.is_empty() && self.load + self.waiting == 0
+        let backlogs = self.backlogs.0.len() + self.new_backlogs.0.len();
+        self.tokens.is_empty() && backlogs + self.load + self.waiting == 0
     }
 
     fn load_with_arrivals(&self) -> usize {
@@ -237,21 +263,65 @@ impl Queue {
     fn start(&mut self, token: Token, cost: usize) -> Started {
         self.tokens.entry(token).or_default().load += cost;
         self.load += cost;
-        Started { id: self.next_id(), load: self.load_with_arrivals(), at: Instant::now() }
+        let load = self.load_with_arrivals();
+        Started { id: self.next_id(), payer: token, load, at: Instant::now() }
     }
 
-    /// Starts what there is room for, of the token that has least under way, and then lets more in.
+    fn add_backlog(&mut self, token: Token, cost: usize, is_new: bool) {
+        self.backlogs.add(token, cost);
+        if is_new {
+            self.new_backlogs.add(token, cost);
+        }
+    }
+
+    fn remove_backlog(&mut self, token: Token, cost: usize, is_new: bool) {
+        self.backlogs.remove(token, cost);
+        if is_new {
+            self.new_backlogs.remove(token, cost);
+        }
+    }
+
+    fn remove_turn(&mut self, token: Token, place: Place) -> Option<Turn> {
+        let turn = self.tokens.get_mut(&token)?.turns.remove(place)?;
+        self.remove_backlog(token, turn.cost, turn.is_first);
+        self.waiting -= 1;
+        Some(turn)
+    }
+
+    /// Of the token that has least under way. Equals go in a fixed circle, which a retry can't upset.
+    fn next_in_rotation(&mut self) -> Option<(Token, Place)> {
+        let waiting = self.tokens.iter_mut().filter(|(_, share)| !share.turns.is_empty());
+        let (&token, share) =
+            waiting.min_by_key(|(token, it)| (it.load, **token <= self.served))?;
+        self.served = token;
+        Some((token, share.turns.advance()?))
+    }
+
+    /// Equal shares can be too small for anybody to finish. So the eldest transfer gets what it needs
+    /// to keep its client, up to every other turn.
+    fn overdue_eldest(&self) -> Option<(Token, Place)> {
+        if self.has_served_eldest {
+            return None;
+        }
+        let eldest =
+            self.tokens.iter().filter_map(|(&token, it)| Some((it.turns.eldest()?, token)));
+        let (place, token) = eldest.min()?;
+        let timeout = self.gave_up.filter(|(at, _)| at.elapsed() < TIMEOUT_REMEMBERED_FOR);
+        let patience = timeout.map_or(OVERDUE, |(_, waited)| OVERDUE.min(waited / 3));
+        self.tokens[&token].turns.has_eldest_waited(patience).then_some((token, place))
+    }
+
+    /// Starts what there is room for, and then lets more in.
     fn advance(&mut self) {
         while self.load < self.limit.size {
-            let firsts = self.tokens.iter_mut().filter_map(|(&token, share)| {
-                Some(((share.load, *share.turns.first_key_value()?.0), token, share))
-            });
-            let Some((_, token, share)) = firsts.min_by_key(|&(rank, ..)| rank) else { break };
-            let (_, (cost, turn)) = share.turns.pop_first().expect("it has a first");
-            self.backlogs.remove(token, cost);
-            self.waiting -= 1;
+            let eldest = self.overdue_eldest();
+            let Some((token, place)) = eldest.or_else(|| self.next_in_rotation()) else { break };
+            self.has_served_eldest = eldest.is_some();
+            let turn = self.remove_turn(token, place).expect("it is waiting");
+            // A turn out of order costs the token's other transfers nothing.
+            let payer = token.filter(|_| eldest.is_none());
             // Whoever stops waiting takes the same lock first, and so finds this.
-            turn.send(self.start(token, cost)).ok();
+            turn.start.send(self.start(payer, turn.cost)).ok();
         }
         let firsts =
             self.tokens.iter().filter_map(|(&token, it)| Some((*it.door.keys().next()?, token)));
@@ -273,7 +343,7 @@ impl Queue {
         let now = Instant::now();
         while let Some(first) = self.arriving.first_entry().filter(|it| it.get().1 <= now) {
             let (token, _) = first.remove();
-            self.backlogs.remove(token, FIXED_COST);
+            self.remove_backlog(token, FIXED_COST, true);
         }
     }
 
@@ -285,7 +355,7 @@ impl Queue {
         }
     }
 
-    fn door(&self, token: Token, ahead: usize, waited: Duration) -> Door {
+    fn door(&self, token: Token, ahead: usize, waited: Duration, is_short: bool) -> Door {
         Door {
             backlog: self.in_targets(self.backlogs.before(token, self.limit.throughput())),
             ahead: self.in_targets(ahead * FIXED_COST),
@@ -293,6 +363,11 @@ impl Queue {
             clients: self.clients(),
             is_saturated: self.is_congested() || self.awaiting_memory > 0,
             has_lost_a_client: is_recent(self.lost_a_client),
+            has_backlog: self.backlogs.0.contains_key(&token),
+            is_short,
+            rotation: self.in_targets(self.backlogs.0.len() * FIXED_COST),
+            rotation_of_new: self.in_targets(self.new_backlogs.0.len() * FIXED_COST),
+            has_long_guest: self.long_guest.strong_count() > 0,
         }
     }
 
@@ -307,21 +382,26 @@ impl Queue {
 
     /// Says whether the transfer, which is at the door, has had its answer.
     fn judge(&mut self, token: Token, id: Id, ahead: usize) -> bool {
-        let waited = self.tokens[&token].door[&id].0.elapsed();
-        let verdict = self.door(token, ahead, waited).verdict();
+        let Knock { came, is_short, .. } = self.tokens[&token].door[&id];
+        let waited = came.elapsed();
+        let verdict = self.door(token, ahead, waited, is_short).verdict();
+        let (pass, is_guest) = (Pass::default(), verdict == Verdict::AdmitAsGuest);
+        if is_guest && !is_short {
+            self.long_guest = Arc::downgrade(&pass.0);
+        }
         self.was_limited |= verdict != Verdict::Admit;
         let answer = match verdict {
             Verdict::Wait => return false,
-            Verdict::Admit => Ok(()),
+            Verdict::Admit | Verdict::AdmitAsGuest => Ok(pass),
             Verdict::Refuse => Err(self.refuse()),
         };
         // Or all who were at the door would come in for one free place.
-        if answer.is_ok() && (waited > WAITED || self.is_congested()) {
+        if answer.is_ok() && (is_guest || waited > WAITED || self.is_congested()) {
             self.expect(token, id);
         }
         let share = self.tokens.get_mut(&token).expect("it is at the door");
         self.waiting -= 1;
-        share.door.remove(&id).expect("it is at the door").1.send(answer).ok();
+        share.door.remove(&id).expect("it is at the door").answer.send(answer).ok();
         true
     }
 
@@ -330,14 +410,17 @@ impl Queue {
     }
 
     fn refuse(&mut self) -> Refusal {
-        let bottleneck = match self.slowest {
+        self.refuse_for(self.bottleneck())
+    }
+
+    fn bottleneck(&self) -> Bottleneck {
+        match self.slowest {
             Some(slowest) if is_recent(self.congested) => slowest,
             // Nothing is ending, so what counts is where the work is stuck.
             _ if self.awaiting_ledger > 0 => Bottleneck::Ledger,
             _ if self.awaiting_memory > 0 => Bottleneck::GatewayMemory,
             _ => Bottleneck::Nodes,
-        };
-        self.refuse_for(bottleneck)
+        }
     }
 
     pub fn refuse_for(&mut self, bottleneck: Bottleneck) -> Refusal {

@@ -35,7 +35,7 @@ impl Cluster {
     }
 
     async fn work(&self, account: &Account, of: &mut Admitted) {
-        let slot = account.slot(Some(of), FIXED_COST).await;
+        let slot = account.slot(Some(of), FIXED_COST).await.unwrap();
         self.free_at.update(|at| at.max(Instant::now()) + SECOND / CAPACITY);
         // Once it has begun it can't be taken back.
         let done = sleep_until(self.free_at.get());
@@ -49,9 +49,13 @@ impl Cluster {
 
     /// Its editor takes `pause` over each stripe, and hangs up on one that takes 10 s.
     async fn transfer(&self, who: &'static str, account: &Account, stripes: u32, pause: Duration) {
+        let account =
+            &Account { token: account.token, ..account.admission.account(account.transfer) };
         let transfer = async {
             let mut deadline = Instant::now() + 10 * SECOND + pause;
-            let admitted = tokio::time::timeout_at(deadline, account.admit()).await;
+            let admitted =
+                tokio::time::timeout_at(deadline, account.admit(Some(u64::from(stripes) * SHORT)))
+                    .await;
             let mut admitted = admitted.or(Err(Outcome::HungUp))?.or(Err(Outcome::Refused))?;
             for _ in 0..stripes {
                 sleep(pause).await;
@@ -86,8 +90,9 @@ impl Cluster {
     }
 }
 
-fn assert_is_empty(gateway: &Admission) {
-    assert!(gateway.0.lock().iter().all(Queue::is_empty));
+pub fn assert_is_empty(gateway: &Admission) {
+    assert!(gateway.multiparts.is_empty());
+    assert!(gateway.queues.lock().iter().all(Queue::is_empty));
 }
 
 #[tokio::test(start_paused = true)]
@@ -180,8 +185,8 @@ async fn an_upload_that_fails_after_a_long_wait_has_others_refused_only_if_its_c
         let account = account(&Admission::default(), Transfer::Upload, "a");
         let client = async |_| {
             for _ in 0..10 {
-                let Ok(mut admitted) = account.admit().await else { return true };
-                let slot = account.slot(Some(&mut admitted), limit::FIRST).await;
+                let Ok(mut admitted) = account.admit(Some(1)).await else { return true };
+                let slot = account.slot(Some(&mut admitted), limit::FIRST).await.unwrap();
                 slot.time(Bottleneck::Disks, sleep(4 * SECOND)).await;
                 slot.done();
                 admitted.end();
@@ -192,7 +197,7 @@ async fn an_upload_that_fails_after_a_long_wait_has_others_refused_only_if_its_c
         let failing = request.scope(async {
             sleep(30 * SECOND).await;
             let came = Instant::now();
-            let _admitted = account.admit().await.unwrap();
+            let _admitted = account.admit(Some(1)).await.unwrap();
             assert!(came.elapsed() > TARGET);
             if hangs_up {
                 request.set_hung_up();
@@ -211,8 +216,8 @@ async fn a_stall_is_no_overload() {
     let resumes = Instant::now() + 8 * SECOND;
     let upload = async |nth| {
         sleep(nth * SECOND / 50).await;
-        let mut admitted = account.admit().await.unwrap();
-        let slot = account.slot(Some(&mut admitted), FIXED_COST).await;
+        let mut admitted = account.admit(Some(1)).await.unwrap();
+        let slot = account.slot(Some(&mut admitted), FIXED_COST).await.unwrap();
         slot.time(Bottleneck::Nodes, sleep_until(resumes.max(Instant::now()) + SECOND / 20)).await;
         slot.done();
         admitted.end();
@@ -226,7 +231,7 @@ async fn a_stall_is_no_overload() {
 async fn work_that_is_dropped_just_as_it_gets_its_turn_gives_the_room_back() {
     let gateway = Admission::default();
     let account = account(&gateway, Transfer::Upload, "a");
-    let all = account.slot(None, limit::FIRST).await;
+    let all = account.slot(None, limit::FIRST).await.unwrap();
     let [mut early, mut late] = [(); 2].map(|()| account.slot(None, 1).boxed());
     assert!((&mut early).now_or_never().is_none() && (&mut late).now_or_never().is_none());
     assert!(account.try_slot(1).is_none());
@@ -239,7 +244,7 @@ async fn work_that_is_dropped_just_as_it_gets_its_turn_gives_the_room_back() {
 #[tokio::test(start_paused = true)]
 async fn a_ledger_that_is_away_keeps_no_stripe_from_the_nodes() {
     let account = account(&Admission::default(), Transfer::Upload, "a");
-    let (first, began) = (account.slot(None, limit::FIRST).await, Instant::now());
+    let (first, began) = (account.slot(None, limit::FIRST).await.unwrap(), Instant::now());
     let second = account.slot(None, 1).map(|_| began.elapsed());
     assert_eq!(tokio::join!(first.await_ledger(sleep(15 * SECOND)), second).1, 2 * TARGET);
 }

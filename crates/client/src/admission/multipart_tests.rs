@@ -1,0 +1,161 @@
+//! Uploads in parts, as boto3 sends them, through a slow link and in virtual time.
+
+use std::{cell::Cell, time::UNIX_EPOCH};
+
+use futures::{StreamExt, TryStreamExt, future::join_all, stream};
+use tokio::time::{sleep, sleep_until};
+
+use super::{tests::assert_is_empty, *};
+
+const SECOND: Duration = Duration::from_secs(1);
+
+/// What a part of 8 MiB takes at 200 Mbit/s.
+const PART: Duration = Duration::from_millis(555);
+
+struct Link {
+    /// Each try of a request goes to the next.
+    gateways: Vec<Admission>,
+    timeout: Duration,
+    at_once: usize,
+    free_at: Cell<Instant>,
+    saved: Cell<u32>,
+}
+
+impl Link {
+    fn new(gateways: usize, timeout: u32, at_once: usize) -> Link {
+        Link {
+            gateways: (0..gateways).map(|_| Admission::default()).collect(),
+            timeout: timeout * SECOND,
+            at_once,
+            free_at: Instant::now().into(),
+            saved: 0.into(),
+        }
+    }
+
+    async fn save(&self, account: Account, mut admitted: Option<Admitted>) -> Result<()> {
+        let slot = account.slot(admitted.as_mut(), 2 * FIXED_COST).await?;
+        self.free_at.update(|at| at.max(Instant::now()) + PART);
+        let done = sleep_until(self.free_at.get());
+        let work = async move {
+            slot.time(Bottleneck::Network, done).await;
+            slot.done()
+        };
+        tokio::spawn(work).await.unwrap();
+        self.saved.update(|it| it + 1);
+        Ok(())
+    }
+
+    /// Makes five tries.
+    async fn request(
+        &self,
+        token: usize,
+        send: impl AsyncFn(&Admission) -> Result<()>,
+    ) -> Result<(), ()> {
+        for (nth, gateway) in (0..5).zip(self.gateways.iter().cycle().skip(token)) {
+            let request = RequestContext::new("PUT", "/", None);
+            request.set_token(TokenHash::of(&token.to_string()));
+            if let Ok(Ok(())) = timeout(self.timeout, request.scope(send(gateway))).await {
+                return Ok(());
+            }
+            sleep(SECOND / 2 * (1 << nth)).await;
+        }
+        Err(())
+    }
+
+    async fn put(&self, token: usize) -> bool {
+        let put = async |gateway: &Admission| {
+            let account = gateway.account(Transfer::Upload);
+            let admitted = account.admit(Some(1000)).await?;
+            self.save(account, Some(admitted)).await
+        };
+        self.request(token, put).await.is_ok()
+    }
+
+    /// It fails if any part does.
+    async fn upload(&self, token: usize, nth: usize, parts: u32, has_begun: bool) -> bool {
+        let (id, began) =
+            (MultipartId((nth as u128).to_be_bytes()), UNIX_EPOCH + nth as u32 * SECOND);
+        let has_begun = &Cell::new(has_begun);
+        let send = |number| {
+            self.request(token, async move |gateway: &Admission| {
+                let account = gateway.account_for_part(id, began, number);
+                let admitted = account.admit_part(has_begun.get()).await?;
+                self.save(account, admitted).await.inspect(|()| has_begun.set(true))
+            })
+        };
+        let complete = async |it: &Admission| self.save(it.account_for_completion(id), None).await;
+        stream::iter(1..=parts).map(Ok).try_for_each_concurrent(self.at_once, send).await.is_ok()
+            && self.request(token, complete).await.is_ok()
+    }
+
+    /// Gives how many of them finish.
+    async fn masters(&self, editors: usize, tokens: usize, parts: u32) -> usize {
+        let uploads = (0..editors).map(|nth| self.upload(nth % tokens, nth, parts, true));
+        join_all(uploads).await.into_iter().filter(|&it| it).count()
+    }
+}
+
+#[tokio::test(start_paused = true)]
+async fn however_many_uploads_in_parts_have_begun_some_finish_and_little_is_wasted() {
+    for case @ (editors, tokens, (gateways, timeout, at_once), least) in [
+        (24, 24, (1, 60, 10), 24),
+        (24, 1, (1, 60, 10), 24),
+        (24, 24, (3, 60, 10), 12),
+        (24, 24, (1, 15, 10), 2),
+        (200, 200, (1, 60, 1), 100),
+        (200, 1, (1, 60, 1), 100),
+        (300, 300, (1, 60, 10), 1),
+        (300, 1, (1, 60, 10), 1),
+    ] {
+        let (link, began) = (Link::new(gateways, timeout, at_once), Instant::now());
+        let finished = link.masters(editors, tokens, 30).await;
+        let used = (link.saved.get() * PART).div_duration_f64(began.elapsed());
+        println!("{case:?}: {finished} finished, with {used:.2} of the capacity");
+        assert!(finished >= least && used > 0.7);
+        sleep(10 * SECOND).await;
+        link.gateways.iter().for_each(assert_is_empty);
+    }
+}
+
+#[tokio::test(start_paused = true)]
+async fn uploads_in_parts_keep_no_other_token_out() {
+    for (editors, at_once) in [(7, 4), (24, 10)] {
+        let link = Link::new(1, 60, at_once);
+        let newcomers = async {
+            sleep(100 * SECOND).await;
+            assert!(link.put(1000).await && link.upload(1001, 1001, 12, false).await);
+            assert!(join_all((2000..2020).map(|token| link.put(token))).await.iter().all(|&it| it));
+        };
+        tokio::select! {
+            _ = link.masters(editors, editors, 10_000) => panic!("the masters ended first"),
+            () = newcomers => {}
+        }
+    }
+}
+
+#[tokio::test(start_paused = true)]
+async fn a_few_clients_with_one_token_keep_no_new_one_waiting_for_ever() {
+    let link = Link::new(1, 100_000, 4);
+    let newcomer = async {
+        sleep(100 * SECOND).await;
+        timeout(30 * SECOND, link.put(0)).await
+    };
+    assert_eq!(tokio::join!(link.masters(7, 1, 100), newcomer), (7, Ok(true)));
+}
+
+#[tokio::test(start_paused = true)]
+async fn a_rush_of_new_tokens_fails_no_upload_that_has_begun_and_is_reported() {
+    let link = Link::new(1, 60, 10);
+    let newcomer = async |nth| {
+        sleep(nth as u32 * SECOND).await;
+        link.upload(nth, nth, 60, false).await
+    };
+    assert_eq!(tokio::join!(link.masters(10, 10, 60), join_all((30..330).map(newcomer))).0, 10);
+
+    let link = Link::new(1, 60, 10);
+    let shedding = async {
+        sleep(62 * SECOND).await;
+        link.gateways[0].pressure(Transfer::Upload).shedding
+    };
+    assert_eq!(tokio::join!(link.masters(24, 24, 10), shedding).1, Some(Bottleneck::Network));
+}
