@@ -3,6 +3,7 @@
 //! A coordinator finishes a call whether or not anybody still wants the answer, and takes only 1,024
 //! at a time from one link. So each call first takes a place in the lane for its kind, and keeps it
 //! until it is answered. The lanes together don't fill the link, so no backlog delays another lane.
+//! Within a lane, tokens take turns.
 
 use std::sync::OnceLock;
 

@@ -59,7 +59,7 @@ impl Client {
 
     /// The current request has shown this token. Its edits and its connection last only as long.
     ///
-    /// Beyond the most connections only an admin is served, who may have come to revoke a token.
+    /// On a connection that gets no seat only an admin is served, who may have come to revoke a token.
     pub fn authenticate(
         &self,
         token: TokenHash,
@@ -82,7 +82,7 @@ impl Client {
         }
         if let Some(connection) = connection {
             let revoked = self.revocation_of(token);
-            connection.authenticate_until(async {
+            connection.authenticate_until(token, async {
                 revoked.await;
                 sleep(LAST_WORDS).await;
             });

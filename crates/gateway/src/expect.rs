@@ -24,6 +24,7 @@ use tokio::{
     io::{AsyncRead, AsyncWrite, ReadBuf},
     sync::oneshot,
 };
+use wire::Ticket;
 
 const CONTINUE: &[u8] = b"HTTP/1.1 100 Continue\r\n\r\n";
 
@@ -74,8 +75,8 @@ impl Interim {
         }
     }
 
-    pub fn on<S>(&self, stream: S, refusal: Refusal) -> WithInterim<S> {
-        WithInterim { stream, interim: self.clone(), refusal }
+    pub fn on<S>(&self, stream: S, refusal: Refusal, ticket: Arc<Ticket>) -> WithInterim<S> {
+        WithInterim { stream, interim: self.clone(), refusal, ticket }
     }
 }
 
@@ -88,6 +89,8 @@ pub struct WithInterim<S> {
     stream: S,
     interim: Interim,
     refusal: Refusal,
+    /// It is told when the last answer has been written whole.
+    ticket: Arc<Ticket>,
 }
 
 impl<S> WithInterim<S> {
@@ -116,7 +119,7 @@ impl<S> WithInterim<S> {
 
 impl<S: AsyncWrite + Unpin> AsyncWrite for WithInterim<S> {
     fn poll_flush(self: Pin<&mut Self>, cx: &mut Context) -> Poll<io::Result<()>> {
-        let WithInterim { stream, interim, .. } = self.get_mut();
+        let WithInterim { stream, interim, ticket, .. } = self.get_mut();
         let State { owed, requests, is_answering } = &mut *interim.0.lock();
         *is_answering = Arc::strong_count(requests) > 1;
         while let Some(Owed { unsent, .. }) = owed.as_mut().filter(|it| !it.unsent.is_empty()) {
@@ -126,7 +129,11 @@ impl<S: AsyncWrite + Unpin> AsyncWrite for WithInterim<S> {
             }
         }
         *owed = None;
-        Pin::new(stream).poll_flush(cx)
+        ready!(Pin::new(stream).poll_flush(cx))?;
+        if !*is_answering {
+            ticket.set_busy(false);
+        }
+        Poll::Ready(Ok(()))
     }
 
     fn poll_write(

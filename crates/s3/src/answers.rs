@@ -1,5 +1,7 @@
 //! Answers that are made whole, on either of a gateway's ports, and may then lie unread.
 
+use std::sync::{Arc, Weak};
+
 use axum::{
     body::{Body, HttpBody, to_bytes},
     response::Response,
@@ -7,6 +9,7 @@ use axum::{
 use bytes::Bytes;
 use client::{Client, MemoryPermit};
 use protocol::Cause;
+use tokio::time::sleep;
 
 /// An answer may take this much within its connection's own allowance. So no page of a listing
 /// waits for memory, whatever others hold.
@@ -14,7 +17,25 @@ const SMALL: u64 = 640 << 10;
 
 struct Charged {
     bytes: Bytes,
-    _permit: MemoryPermit,
+    _permit: Arc<MemoryPermit>,
+}
+
+/// Travels in the extensions of an answer that has been charged.
+#[derive(Clone)]
+pub struct LargeAnswer(Weak<MemoryPermit>);
+
+impl LargeAnswer {
+    /// Waits until it has been sent, or another token needs its memory. Says if that is why.
+    pub async fn is_recalled(self) -> bool {
+        loop {
+            sleep(MemoryPermit::CHECK_EVERY).await;
+            match self.0.upgrade() {
+                None => return false,
+                Some(permit) if permit.is_recalled() => return true,
+                Some(_) => {}
+            }
+        }
+    }
 }
 
 impl AsRef<[u8]> for Charged {
@@ -28,8 +49,9 @@ pub async fn charge_answer(client: &Client, answer: Response) -> client::Result<
     let Some(len) = answer.body().size_hint().exact().filter(|&len| len > SMALL) else {
         return Ok(answer);
     };
-    let _permit = client.reserve_for_answer(len as usize).await?;
-    let (head, body) = answer.into_parts();
+    let _permit = Arc::new(client.reserve_for_answer(len as usize).await?);
+    let (mut head, body) = answer.into_parts();
+    head.extensions.insert(LargeAnswer(Arc::downgrade(&_permit)));
     let bytes = to_bytes(body, usize::MAX).await;
     let bytes = bytes.map_err(|why| client::Error::unavailable(Cause::Other, why))?;
     Ok(Response::from_parts(head, Bytes::from_owner(Charged { bytes, _permit }).into()))

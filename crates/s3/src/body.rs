@@ -96,7 +96,8 @@ impl HeldBody {
             true => Some(reserve(most).await?),
             false => None,
         };
-        let xml = gather(body.into_data_stream(), most, short_entries).await?;
+        let xml = gather(body.into_data_stream(), most, short_entries);
+        let xml = MemoryPermit::unless_recalled(permit.as_ref(), xml).await??;
         if permit.is_none() && entries(&xml) > FEW_ENTRIES {
             permit = Some(reserve(xml.len()).await?);
         }

@@ -10,6 +10,7 @@
 
 use axum::http::HeaderMap;
 use bytes::Bytes;
+use client::MemoryPermit;
 use futures::{Stream, StreamExt, TryStreamExt, stream};
 use tokio::time::timeout;
 
@@ -40,7 +41,7 @@ pub fn are_in(headers: &HeaderMap) -> bool {
 }
 
 /// `reserve` waits for memory, which is held until that chunk has been taken. So uploads take turns.
-pub fn bounded<E: Into<Error>, Permit, Reserving: Future<Output = Option<Permit>>>(
+pub fn bounded<E: Into<Error>, Reserving: Future<Output = Option<MemoryPermit>>>(
     body: impl Stream<Item = Result<Bytes, E>> + Unpin,
     reserve: impl Fn(usize) -> Reserving,
 ) -> impl Stream<Item = Result<Bytes, Error>> {
@@ -52,30 +53,34 @@ pub fn bounded<E: Into<Error>, Permit, Reserving: Future<Output = Option<Permit>
     pieces.map_ok(|pieces| stream::iter(pieces).map(Ok)).try_flatten()
 }
 
-struct Reader<Body, Reserve, Permit> {
+struct Reader<Body, Reserve> {
     body: Body,
     unread: Bytes,
     state: State,
     reserve: Reserve,
-    permit: Option<Permit>,
+    permit: Option<MemoryPermit>,
 }
 
-impl<E, Body, Reserve, Reserving, Permit> Reader<Body, Reserve, Permit>
+impl<E, Body, Reserve, Reserving> Reader<Body, Reserve>
 where
     E: Into<Error>,
     Body: Stream<Item = Result<Bytes, E>> + Unpin,
     Reserve: Fn(usize) -> Reserving,
-    Reserving: Future<Output = Option<Permit>>,
+    Reserving: Future<Output = Option<MemoryPermit>>,
 {
     async fn next(&mut self) -> Result<Option<Vec<Bytes>>, Error> {
         self.permit = None;
-        if let State::Signed { size, .. } = self.state
-            && size > SMALL
-        {
-            self.permit = Some((self.reserve)(size).await.ok_or(NO_MEMORY)?);
-        }
+        let permit = match self.state {
+            State::Signed { size, .. } if size > SMALL => {
+                Some((self.reserve)(size).await.ok_or(NO_MEMORY)?)
+            }
+            _ => None,
+        };
         // For the whole of a signed chunk, or one that dribbles in would keep its memory for ever.
-        timeout(SILENCE, self.read()).await.map_err(|_| SILENT)?
+        let read = timeout(SILENCE, self.read());
+        let read = MemoryPermit::unless_recalled(permit.as_ref(), read).await.or(Err(NO_MEMORY))?;
+        self.permit = permit;
+        read.map_err(|_| SILENT)?
     }
 
     /// Until there is something to pass on. A signed chunk's first line is that.
@@ -173,6 +178,7 @@ impl State {
 mod tests {
     use std::time::Duration;
 
+    use client::Pool;
     use futures::FutureExt;
     use proptest::prelude::*;
     use tokio::{
@@ -191,9 +197,13 @@ mod tests {
             .block_on(work)
     }
 
+    fn permit() -> Option<MemoryPermit> {
+        Pool::new(1).try_take(1)
+    }
+
     /// With memory for a chunk of twice `SMALL`.
     fn pass(body: &str, step: usize) -> Result<String, String> {
-        let reserve = async |bytes| (bytes <= 2 * SMALL).then_some(());
+        let reserve = async |bytes| permit().filter(|_| bytes <= 2 * SMALL);
         let pieces = body.as_bytes().chunks(step).map(Bytes::copy_from_slice).map(Ok::<_, Error>);
         let passed = block_on(bounded(stream::iter(pieces), reserve).try_collect::<Vec<_>>());
         passed.map(|pieces| String::from_utf8(pieces.concat()).unwrap()).map_err(|e| e.to_string())
@@ -228,7 +238,7 @@ mod tests {
     #[test]
     fn a_signed_chunk_that_dribbles_in_is_passed_on_in_one_piece() {
         let bytes = b"3;s=1\r\nabc\r\n0\r\n".chunks(1).map(Bytes::from_static).map(Ok::<_, Error>);
-        let passed = bounded(stream::iter(bytes), async |_| Some(())).try_collect::<Vec<_>>();
+        let passed = bounded(stream::iter(bytes), async |_| permit()).try_collect::<Vec<_>>();
         assert_eq!(block_on(passed).unwrap(), ["3;s=1\r\n", "abc\r\n", "0\r\n"]);
     }
 
@@ -236,7 +246,7 @@ mod tests {
     fn a_chunk_has_two_minutes_to_arrive_once_it_has_its_memory() {
         // It waits an hour for that, and then comes in four pieces.
         let outcome = |seconds_apart| {
-            let reserve = async |_| sleep(Duration::from_secs(3600)).map(Some).await;
+            let reserve = async |_| sleep(Duration::from_secs(3600)).map(|()| permit()).await;
             let line = format!("{:x};s=1\r\n", 4 * SMALL - 2);
             let late = |piece| sleep(Duration::from_secs(seconds_apart)).map(|()| piece);
             let data = stream::repeat("a".repeat(SMALL)).take(4).then(late);
@@ -268,10 +278,10 @@ mod tests {
 
     #[test]
     fn uploads_with_large_signed_chunks_take_turns_for_memory() {
-        let memory = tokio::sync::Semaphore::new(1);
+        let memory = Pool::new(1);
         let longest_wait = std::cell::Cell::new(Duration::ZERO);
         let reserve = async |_| {
-            let (began, permit) = (Instant::now(), memory.acquire().await.ok());
+            let (began, permit) = (Instant::now(), memory.take_in_turn(1).await.ok());
             longest_wait.set(longest_wait.get().max(began.elapsed()));
             permit
         };

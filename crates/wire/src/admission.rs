@@ -10,11 +10,14 @@ use std::{
 use futures::{FutureExt, future::BoxFuture};
 use nix::sys::resource::{Resource, getrlimit};
 use parking_lot::Mutex;
+use protocol::TokenHash;
 use tokio::{
     sync::{OwnedSemaphorePermit, Semaphore},
     time::{Instant, timeout_at},
 };
 use tokio_util::sync::CancellationToken;
+
+use crate::seats::{Seat, Seats};
 
 /// Leaves time for a caller behind a congested link, who would only have to begin again.
 const TIMEOUT: Duration = Duration::from_secs(20);
@@ -27,7 +30,7 @@ const LEAST_AGE: Duration = Duration::from_secs(1);
 pub struct Admission {
     places: Arc<Semaphore>,
     /// For those that have authenticated.
-    seats: Arc<Semaphore>,
+    seats: Arc<Mutex<Seats>>,
     waiting: Arc<Mutex<Waiting>>,
 }
 
@@ -60,19 +63,20 @@ impl Admission {
     pub const MOST: usize = 4096;
 
     fn with_capacity(capacity: usize) -> Admission {
-        let [places, seats] = [capacity, Semaphore::MAX_PERMITS].map(Semaphore::new).map(Arc::new);
+        let places = Arc::new(Semaphore::new(capacity));
+        let seats = Arc::new(Seats::new(usize::MAX).into());
         Admission { places, seats, waiting: Arc::default() }
     }
 
     /// Lets only so many connections authenticate, and no more than half of the file descriptors. So
     /// there is always room for a newcomer to show who it is.
     pub fn seating(self, most: usize) -> Admission {
-        Admission { seats: Arc::new(Semaphore::new(most.min(most_files() / 2))), ..self }
+        Admission { seats: Arc::new(Seats::new(most.min(most_files() / 2)).into()), ..self }
     }
 
-    /// Whether one more connection could authenticate.
+    /// Whether a token's first connection could authenticate.
     pub fn has_seat(&self) -> bool {
-        self.seats.available_permits() > 0
+        self.seats.lock().has_room()
     }
 
     /// Makes room for a connection that has just been accepted. Accept no more until it returns.
@@ -122,8 +126,8 @@ pub struct Ticket {
     number: u64,
     deadline: Instant,
     evicted: CancellationToken,
-    seats: Arc<Semaphore>,
-    seat: Mutex<Option<OwnedSemaphorePermit>>,
+    seats: Arc<Mutex<Seats>>,
+    seat: Mutex<Option<Seat>>,
     /// That of the credential which the connection showed last.
     end: Mutex<Option<BoxFuture<'static, ()>>>,
 }
@@ -135,15 +139,40 @@ impl Ticket {
     }
 
     /// The same, but the connection is closed when `end` comes, unless it has authenticated anew.
-    /// Call it from within what [`Ticket::supervise`] serves. If all the [seats](Admission::seating)
-    /// are taken, the limits still apply.
-    pub fn authenticate_until(&self, end: impl Future<Output = ()> + Send + 'static) {
+    /// Call it from within what [`Ticket::supervise`] serves. If it gets no [seat](Admission::seating),
+    /// the limits still apply.
+    pub fn authenticate_until(
+        &self,
+        token: TokenHash,
+        end: impl Future<Output = ()> + Send + 'static,
+    ) {
         *self.end.lock() = Some(end.boxed());
-        let mut seat = self.seat.lock();
-        *seat = seat.take().or_else(|| self.seats.clone().try_acquire_owned().ok());
-        if seat.is_some() {
+        if self.sit(token, true) {
             self.leave();
         }
+    }
+
+    /// Says that a request has come, or that its answer has been sent.
+    pub fn set_busy(&self, is_busy: bool) {
+        let seat = *self.seat.lock();
+        if let Some(seat) = seat.filter(|seat| seat.is_busy != is_busy) {
+            self.sit(seat.token, is_busy);
+        }
+    }
+
+    /// Takes a seat, in place of any that it has. Says whether it has got one.
+    fn sit(&self, token: TokenHash, is_busy: bool) -> bool {
+        let (mut own, mut seats) = (self.seat.lock(), self.seats.lock());
+        own.take().and_then(|old| seats.leave(old));
+        let seat = Seat { token, is_busy, since: Instant::now(), connection: self.number };
+        let is_seated = !self.evicted.is_cancelled() && seats.take(seat, self.evicted.clone());
+        *own = is_seated.then_some(seat);
+        is_seated
+    }
+
+    /// Ends what [`Ticket::supervise`] serves.
+    pub fn close(&self) {
+        self.evicted.cancel();
     }
 
     pub fn is_authenticated(&self) -> bool {
@@ -151,13 +180,13 @@ impl Ticket {
         !waiting.by_arrival.contains_key(&self.number) && !self.evicted.is_cancelled()
     }
 
-    /// Serves the connection. Gives `None` if it was evicted, or ran out of time, unauthenticated,
+    /// Serves the connection. Gives `None` if it was evicted, or ran out of time unauthenticated,
     /// or if its credential has ended.
     pub async fn supervise<T>(&self, serve: impl Future<Output = T>) -> Option<T> {
         let expired = async {
             timeout_at(self.deadline, self.evicted.cancelled()).await.ok();
             if self.is_authenticated() {
-                std::future::pending().await
+                self.evicted.cancelled().await
             }
         };
         let ended =
@@ -178,6 +207,7 @@ impl Ticket {
 impl Drop for Ticket {
     fn drop(&mut self) {
         self.leave();
+        self.seat.get_mut().and_then(|seat| self.seats.lock().leave(seat));
     }
 }
 
@@ -230,9 +260,9 @@ mod tests {
     async fn a_connection_ends_with_the_credential_that_it_showed_last() {
         let ((ticket, _), began) = (admit(&Admission::with_capacity(1)).await, Instant::now());
         let serve = async {
-            ticket.authenticate_until(sleep(2 * TIMEOUT));
+            ticket.authenticate_until(TokenHash::of("a"), sleep(2 * TIMEOUT));
             sleep(TIMEOUT).await;
-            ticket.authenticate_until(sleep(2 * TIMEOUT));
+            ticket.authenticate_until(TokenHash::of("a"), sleep(2 * TIMEOUT));
             sleep(100 * TIMEOUT).await;
         };
         assert_eq!((ticket.supervise(serve).await, began.elapsed()), (None, 3 * TIMEOUT));
@@ -258,14 +288,14 @@ mod tests {
         let mut held = vec![];
         for _ in 0..2 {
             let (ticket, _) = admit(&admission).await;
-            (0..2).for_each(|_| ticket.authenticate_until(pending()));
+            (0..2).for_each(|_| ticket.authenticate_until(TokenHash::of("a"), pending()));
             held.push(ticket);
         }
         assert_eq!([&held[0], &held[1]].map(Ticket::is_authenticated), [true, false]);
         let (newcomer, _) = admit(&admission).await;
         assert_eq!([&held[0], &held[1]].map(is_closed), [false, true]);
         held.clear();
-        newcomer.authenticate_until(pending());
+        newcomer.authenticate_until(TokenHash::of("a"), pending());
         assert!(newcomer.is_authenticated());
     }
 }
