@@ -3,7 +3,7 @@
 Then the gateway's link to the nodes slows to 200 Mbit/s, which saves about 100 parts a minute. Once parts wait for a minute, each
 gets its turn just as its client gives up. The link stays full, and nothing is saved. Nobody gets 503.
 
-CONTROL=1 has them send three parts at a time, which fills the link too.
+CONTROL=1 has them send three parts at a time, which fills the link too. With MEMORY=512MB the parts don't fit in the gateway.
 """
 
 import itertools
@@ -31,7 +31,7 @@ from overload_rig import (
 
 isolate()
 in_memory()
-F = fleet(memory="4GB")
+F = fleet(memory=os.environ.get("MEMORY", "4GB"))
 s3_for(F).must("PUT", "/reels")
 part, saved, uploads = os.urandom(8 << 20), [], []
 for i in range(24):
@@ -61,7 +61,7 @@ time.sleep(began + 145 - time.time())
 count = lambda start, end: sum(start <= it < end for it in saved)
 say("parts saved in each 20 s:", [count(it, it + 20) for it in range(5, 145, 20)])
 say("the gateway says that it is shedding:", any(gauges(F, "shardtide_shedding").values()))
-early, late = count(25, 65), count(105, 145)
+early, late = count(25, 65), min(count(it, it + 40) for it in range(65, 106, 5))
 if early < 40:
     give_up("the link was not the bottleneck")
-verdict([] if late >= early / 2 else [f"{late} parts were saved in the last 40 s, of a capacity of {early}"])
+verdict([] if late >= early / 2 else [f"{late} parts were saved in the worst 40 s, of a capacity of {early}"])

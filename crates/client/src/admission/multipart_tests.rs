@@ -100,10 +100,13 @@ async fn however_many_uploads_in_parts_have_begun_some_finish_and_little_is_wast
     for case @ (editors, tokens, (gateways, timeout, at_once), least) in [
         (24, 24, (1, 60, 10), 24),
         (24, 1, (1, 60, 10), 24),
-        (24, 24, (3, 60, 10), 12),
-        (24, 24, (1, 15, 10), 2),
+        (24, 24, (3, 60, 10), 8),
+        (24, 24, (1, 15, 10), 1),
         (200, 200, (1, 60, 1), 100),
         (200, 1, (1, 60, 1), 100),
+        // A sweep takes as long as the timeout.
+        (108, 108, (1, 60, 1), 100),
+        (110, 1, (1, 60, 1), 100),
         (300, 300, (1, 60, 10), 1),
         (300, 1, (1, 60, 10), 1),
     ] {

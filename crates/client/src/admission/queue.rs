@@ -14,7 +14,7 @@ use super::{
     Delays, FIXED_COST, Token,
     door::{Door, Verdict, longest_retry_after},
     limit::{Limit, Round, TARGET},
-    turns::{Place, Turn, Turns},
+    turns::{Place, Rotation, Turn, Turns},
 };
 
 /// A transfer whose work is on its way counts as backlog until that has come, or for this long.
@@ -63,8 +63,8 @@ pub struct Queue {
     /// The part of those that is new transfers' first work.
     new_backlogs: Backlogs,
     long_guest: Weak<()>,
-    /// Whose turn the last was, and whether the eldest transfer has had one out of order since.
-    served: Token,
+    rotation: Rotation<Token>,
+    /// The last turn went to the eldest transfer, out of order.
     has_served_eldest: bool,
     /// When a transfer that had begun last gave up, and how long it had waited.
     gave_up: Option<(Instant, Duration)>,
@@ -288,13 +288,20 @@ impl Queue {
         Some(turn)
     }
 
-    /// Of the token that has least under way. Equals go in a fixed circle, which a retry can't upset.
+    /// Of the token that has least under way. Equals go in a fixed order, which a retry can't upset.
     fn next_in_rotation(&mut self) -> Option<(Token, Place)> {
-        let waiting = self.tokens.iter_mut().filter(|(_, share)| !share.turns.is_empty());
-        let (&token, share) =
-            waiting.min_by_key(|(token, it)| (it.load, **token <= self.served))?;
-        self.served = token;
-        Some((token, share.turns.advance()?))
+        let patience = self.patience();
+        let waiting = self.tokens.iter().filter(|(_, share)| !share.turns.is_empty());
+        let least = waiting.clone().map(|(_, share)| share.load).min()?;
+        let equals = waiting.filter(|(_, share)| share.load == least).map(|(&token, _)| token);
+        let token = self.rotation.advance(equals, patience)?;
+        Some((token, self.tokens.get_mut(&token)?.turns.advance(patience)?))
+    }
+
+    /// How long any client will wait, with time to spare.
+    fn patience(&self) -> Duration {
+        let timeout = self.gave_up.filter(|(at, _)| at.elapsed() < TIMEOUT_REMEMBERED_FOR);
+        timeout.map_or(OVERDUE, |(_, waited)| OVERDUE.min(waited / 3))
     }
 
     /// Equal shares can be too small for anybody to finish. So the eldest transfer gets what it needs
@@ -306,9 +313,7 @@ impl Queue {
         let eldest =
             self.tokens.iter().filter_map(|(&token, it)| Some((it.turns.eldest()?, token)));
         let (place, token) = eldest.min()?;
-        let timeout = self.gave_up.filter(|(at, _)| at.elapsed() < TIMEOUT_REMEMBERED_FOR);
-        let patience = timeout.map_or(OVERDUE, |(_, waited)| OVERDUE.min(waited / 3));
-        self.tokens[&token].turns.has_eldest_waited(patience).then_some((token, place))
+        self.tokens[&token].turns.has_eldest_waited(self.patience()).then_some((token, place))
     }
 
     /// Starts what there is room for, and then lets more in.
@@ -356,6 +361,8 @@ impl Queue {
     }
 
     fn door(&self, token: Token, ahead: usize, waited: Duration, is_short: bool) -> Door {
+        // At the least limit, work may take twice the target.
+        let lateness = self.limit.delay.div_duration_f64(self.limit.target).max(1.0);
         Door {
             backlog: self.in_targets(self.backlogs.before(token, self.limit.throughput())),
             ahead: self.in_targets(ahead * FIXED_COST),
@@ -365,7 +372,7 @@ impl Queue {
             has_lost_a_client: is_recent(self.lost_a_client),
             has_backlog: self.backlogs.0.contains_key(&token),
             is_short,
-            rotation: self.in_targets(self.backlogs.0.len() * FIXED_COST),
+            rotation: self.in_targets(self.backlogs.0.len() * FIXED_COST) * lateness,
             rotation_of_new: self.in_targets(self.new_backlogs.0.len() * FIXED_COST),
             has_long_guest: self.long_guest.strong_count() > 0,
         }

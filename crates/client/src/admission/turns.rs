@@ -6,7 +6,6 @@
 
 use std::{
     collections::BTreeMap,
-    ops::Bound::{Excluded, Unbounded},
     time::{Duration, SystemTime},
 };
 
@@ -41,14 +40,50 @@ pub struct Turn {
 #[derive(Default)]
 pub struct Turns {
     waiting: BTreeMap<Place, Turn>,
-    sweep: Option<Sweep>,
+    rotation: Rotation<Seniority>,
 }
 
-/// One turn for each transfer. Its end is fixed when it begins, or newcomers would prolong it for ever.
-#[derive(Clone, Copy)]
-struct Sweep {
-    served: Seniority,
-    end: Seniority,
+/// Goes through keys that come and go, in sweeps that give each one turn.
+pub struct Rotation<K>(Option<Sweep<K>>);
+
+struct Sweep<K> {
+    served: K,
+    /// It is fixed when the sweep begins, or newcomers would prolong that for ever.
+    end: K,
+    is_backwards: bool,
+    began: Instant,
+}
+
+impl<K> Default for Rotation<K> {
+    fn default() -> Self {
+        Rotation(None)
+    }
+}
+
+impl<K: Ord + Copy> Rotation<K> {
+    /// `keys` are in order. After a sweep that has outlasted `patience` it turns round, so that the
+    /// waits differ. If they were all the same, they might all be the clients' timeout.
+    pub fn advance(
+        &mut self,
+        mut keys: impl DoubleEndedIterator<Item = K> + Clone,
+        patience: Duration,
+    ) -> Option<K> {
+        if let Some(Sweep { served, end, is_backwards, .. }) = &mut self.0
+            && let Some(next) = match is_backwards {
+                false => keys.clone().find(|key| key > served).filter(|key| key <= end),
+                true => keys.clone().rfind(|key| key < served).filter(|key| key >= end),
+            }
+        {
+            *served = next;
+            return Some(next);
+        }
+        let (first, last) = (keys.clone().next()?, keys.next_back()?);
+        let is_backwards =
+            self.0.as_ref().is_some_and(|it| !it.is_backwards && it.began.elapsed() >= patience);
+        let (served, end) = if is_backwards { (last, first) } else { (first, last) };
+        self.0 = Some(Sweep { served, end, is_backwards, began: Instant::now() });
+        Some(served)
+    }
 }
 
 impl Turns {
@@ -65,16 +100,10 @@ impl Turns {
     }
 
     /// Moves on to the next transfer.
-    pub fn advance(&mut self) -> Option<Place> {
-        let in_this_sweep = self.sweep.and_then(|Sweep { served, end }| {
-            let after = Place { transfer: served, part: u32::MAX, id: Id::MAX };
-            let (&next, _) = self.waiting.range((Excluded(after), Unbounded)).next()?;
-            (next.transfer <= end).then_some((next, end))
-        });
-        let in_the_next = || Some((self.eldest()?, self.waiting.last_key_value()?.0.transfer));
-        let (next, end) = in_this_sweep.or_else(in_the_next)?;
-        self.sweep = Some(Sweep { served: next.transfer, end });
-        Some(next)
+    pub fn advance(&mut self, patience: Duration) -> Option<Place> {
+        let transfer =
+            self.rotation.advance(self.waiting.keys().map(|it| it.transfer), patience)?;
+        self.waiting.range(Place { transfer, part: 0, id: 0 }..).next().map(|(&place, _)| place)
     }
 
     /// The lowest part of the eldest transfer.

@@ -1,6 +1,6 @@
 #!/usr/bin/env python3
-"""Seven editors, each with a token, send a master in parts, four at a time, and fill the gateway's link to the nodes.
-An eighth token then puts 1 KB. With 29 clients it should be slowed, and get its share. It gets no answer for as long as the others go on.
+"""Twenty-eight editors, each with a token, send a master in parts, one at a time, and fill the gateway's link to the nodes.
+Another token then puts 1 KB. With 29 clients it should be slowed, and get its share. It gets no answer for as long as the others go on.
 
 CONTROL=1 sends the same 28 parts at a time with one token.
 """
@@ -18,7 +18,7 @@ isolate()
 in_memory()
 F = fleet()
 s3_for(F).must("PUT", "/reels")
-editors, eighth = [s3_for(F, f"editor{i}") for i in range(7)], s3_for(F, "eighth")
+editors, other = [s3_for(F, f"editor{i}") for i in range(28)], s3_for(F, "other")
 part, saved = os.urandom(8 << 20), []
 
 
@@ -31,22 +31,22 @@ def send(s3, key, id, numbers):
 
 
 uploads = []
-for i, s3 in enumerate([editors[0]] * 7 if CONTROL else editors):
+for i, s3 in enumerate([editors[0]] * 28 if CONTROL else editors):
     id = s3.must("POST", f"/reels/{i}", query={"uploads": ""}).tag("UploadId")
     s3.must("PUT", f"/reels/{i}", part, {"uploadId": id, "partNumber": 1})
     uploads.append((s3, f"/reels/{i}", id, itertools.count(2)))
 narrow_link("200mbit")
-for upload in uploads * 4:
+for upload in uploads:
     background(send, *upload)
 time.sleep(30)  # The limit settles.
 
 before, began = saved.count(200), time.time()
 try:
-    answer = eighth("PUT", "/reels/note", os.urandom(1000), timeout=60).status
+    answer = other("PUT", "/reels/note", os.urandom(1000), timeout=60).status
 except TimeoutError:
     answer = "no answer"
 others = saved.count(200) - before
-say(f"the eighth token's put: {answer} after {time.time() - began:.1f} s; meanwhile the others began and saved {others} parts of 8 MiB")
+say(f"the other token's put: {answer} after {time.time() - began:.1f} s; meanwhile the others began and saved {others} parts of 8 MiB")
 if answer != 200 and others < 28:
     give_up("the others were not served either")
 verdict([] if answer == 200 else ["a token got no share of the capacity"])
