@@ -17,11 +17,12 @@ pub fn refuse_huge_pages() {
 }
 
 /// Keeps freed memory through the pauses between uploads, which would otherwise fault it in anew.
-/// But while the process is larger than `most`, what is freed goes back at once.
+/// But while the process is near `most`, what is freed goes back at once. It grows by tens of
+/// megabytes between two looks, so at `most` that would be too late.
 pub fn keep_freed_memory(most: usize) -> io::Result<()> {
     let watch = move || {
         loop {
-            let is_over = resident_bytes().is_some_and(|bytes| bytes > most);
+            let is_over = resident_bytes().is_some_and(|bytes| bytes > most - most / 8);
             let milliseconds = if is_over { 0 } else { 10_000 };
             if is_over {
                 mimalloc::collect(true);
@@ -56,12 +57,12 @@ pub fn gateways_share() -> nix::Result<u64> {
 /// How many of the threads that a gateway wants it can have, and the memory that leaves for blobs.
 ///
 /// The allocator gives each thread pages of its own, where freed buffers wait for that thread to use
-/// them again. So threads take memory that no pool counts, and they may have a quarter of it.
+/// them again. So threads take memory that no pool counts, and more of them may have a quarter of it.
 pub fn afford_threads(wanted: usize, memory: usize) -> (usize, usize) {
-    /// These are part of the program's own size.
-    const FREE: usize = 4;
+    /// It has these however little memory it has, and sets up to an eighth of that aside for them.
+    const LEAST: usize = 4;
     /// Measured at 6 to 18 MB, for a worker and the two threads that compute beside it.
     const COST: usize = 20_000_000;
-    let paid = wanted.saturating_sub(FREE).min(memory / 4 / COST);
-    (wanted.min(FREE) + paid, memory - paid * COST)
+    let paid = wanted.saturating_sub(LEAST).min(memory / 4 / COST);
+    (wanted.min(LEAST) + paid, memory - paid * COST - (LEAST * COST).min(memory / 8))
 }
