@@ -8,7 +8,7 @@
 | F2: any `write` token deletes or overwrites any name or bucket, any `read` token reads everything, and an admin can set the grace to 0 | That is what those roles allow. A blob that somebody else holds stays, and the admin's command is logged. |
 | F2: a writer who knows an ID can undo `rm --all` within the grace | A deleted blob was promised to be restorable for that long. A writer who has the bytes can upload them again at any time. |
 | F2: no log has every request | None was promised. operating.md gave the setting that adds one. |
-| D7: one token can hold all of a gateway's connections, or its memory for XML | Stated in those words at 6b9345b. The promise is about connections that are slow or don't authenticate. A revocation now [ends all that a token has open](security-3.md). |
+| D7: one token can hold all of a gateway's connections, or its memory for XML | Since fixed: see [D7](D7.md) and [tokens-8](tokens-8.md). A revocation now [ends all that a token has open](security-3.md). |
 | D7: one token's `/health` calls slowed uploads 8 to 28 times | No upload failed, and no speed was promised. A gateway now runs 16 such checks at once. That hasn't been measured again. |
 | D7: thousands of dials a second delay everybody | A stated condition of the promise, to be filtered in the network. |
 | A version 2 link to a listing doesn't sign its `prefix` | That is version 2's design, on S3 too. Its signer could list the whole bucket. |

@@ -11,3 +11,5 @@
 **Test.** `a_gateway_with_every_connection_taken_is_not_ready`.
 
 **Cost.** One token can take every gateway out of a balancer that has no last resort, where before it had their answers refused. An admin who goes to a gateway directly is still served.
+
+Since [tokens-8](tokens-8.md), one token's connections make room for another's, and so leave the gateway ready.

@@ -12,7 +12,7 @@ import time
 from pathlib import Path
 
 sys.path.insert(0, str(Path(__file__).resolve().parent.parent / "lib"))
-from overload_rig import CONTROL, background, fleet, give_up, in_memory, isolate, narrow_link, s3_for, say, verdict
+from overload_rig import CONTROL, background, fleet, gauges, give_up, in_memory, isolate, narrow_link, s3_for, say, verdict
 
 isolate()
 in_memory()
@@ -38,7 +38,11 @@ for i, s3 in enumerate([editors[0]] * 28 if CONTROL else editors):
 narrow_link("200mbit")
 for upload in uploads:
     background(send, *upload)
-time.sleep(30)  # The limit settles.
+# The gateway lowers its limit only once that has held something back, so at first there are more.
+for s3, key, id, numbers in uploads:
+    background(send, s3, key, id, [next(numbers)])
+time.sleep(45)
+say(gauges(F, "admission_limit"))
 
 before, began = saved.count(200), time.time()
 try:

@@ -162,3 +162,16 @@ async fn a_rush_of_new_tokens_fails_no_upload_that_has_begun_and_is_reported() {
     };
     assert_eq!(tokio::join!(link.masters(24, 24, 10), shedding).1, Some(Bottleneck::Network));
 }
+
+#[tokio::test(start_paused = true)]
+async fn a_part_that_has_been_sent_again_gives_way_only_if_it_has_to_wait() {
+    let gateway = Admission::default();
+    let part = |number| gateway.account_for_part(MultipartId([0; 16]), UNIX_EPOCH, number);
+    let (first, other) = (part(1), part(2));
+    sleep(LONG_WAIT).await;
+    let again = part(1);
+    let all = first.slot(None, limit::FIRST).await.unwrap();
+    let waits = join_all([first, other, again].map(async |it| it.slot(None, 1).await.is_ok()));
+    assert_eq!(tokio::join!(biased; waits, async { drop(all) }).0, [false, true, true]);
+    assert_is_empty(&gateway);
+}

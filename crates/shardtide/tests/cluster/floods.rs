@@ -65,8 +65,7 @@ fn more_silent_connections_than_a_gateway_has_room_for_keep_nobody_out() {
     assert!(last_words(slow_editor).starts_with("HTTP/1.1 201"));
 }
 
-#[test]
-fn a_gateway_with_every_connection_taken_is_not_ready() {
+fn with_a_hundred_seats() -> Cluster {
     let cluster = Cluster::up(SMALL);
     let gateway = ["gateway-0".to_owned()];
     cluster.kill(&gateway);
@@ -74,21 +73,64 @@ fn a_gateway_with_every_connection_taken_is_not_ready() {
     let mut start = Command::new("prlimit");
     start.args(["--nofile=200", env!("CARGO_BIN_EXE_shardtide"), "local", "start", "gateway-0"]);
     Ran::of(start.arg("--dir").arg(cluster.path("cluster"))).ok();
+    let url = &cluster.listing().gateways[0];
+    eventually("it is ready", || is_served(url, "/readyz", "").0);
+    cluster
+}
+
+/// Also gives the connection, which stays open.
+fn is_served(gateway: &str, path: &str, token: &str) -> (bool, TcpStream) {
+    let head =
+        format!("GET {path} HTTP/1.1\r\nHost: reel\r\nAuthorization: Bearer {token}\r\n\r\n");
+    let (mut socket, mut line) = (connect(gateway, head.as_bytes()), [0; 12]);
+    socket.read_exact(&mut line).unwrap();
+    (line.ends_with(b"200"), socket)
+}
+
+#[test]
+fn a_gateway_with_every_connection_taken_is_not_ready() {
+    let cluster = with_a_hundred_seats();
     let listing = cluster.listing();
-    let answer = |path: &str, token: &str| {
-        let head =
-            format!("GET {path} HTTP/1.1\r\nHost: reel\r\nAuthorization: Bearer {token}\r\n\r\n");
-        let (mut socket, mut line) = (connect(&listing.gateways[0], head.as_bytes()), [0; 12]);
-        socket.read_exact(&mut line).unwrap();
-        (line.ends_with(b"200"), socket)
-    };
+    let answer = |path: &str, token: &str| is_served(&listing.gateways[0], path, token);
     let readiness = || ["/readyz", "/readyz/reads"].map(|path| answer(path, "").0);
     eventually("it is ready", || readiness() == [true; 2]);
-    let held = Vec::from_iter((0..100).map(|_| answer("/v1/whoami", &listing.token)));
-    assert!(held.iter().all(|(is_served, _)| *is_served));
+    let tokens = Vec::from_iter((0..100).map(|nth| {
+        let new = serde_json::json!({ "name": format!("editor-{nth}"), "role": "read" });
+        let request = cluster.request(Method::POST, "/v1/tokens").header("connection", "close");
+        let made: serde_json::Value = request.json(&new).send().unwrap().json().unwrap();
+        made["token"].as_str().unwrap().to_owned()
+    }));
+    let mut held = vec![];
+    for token in &tokens {
+        // The connection that made the last token may not have gone yet.
+        eventually("it gets a seat", || {
+            let (is_served, socket) = answer("/v1/whoami", token);
+            held.push(socket);
+            is_served
+        });
+    }
     assert_eq!(readiness(), [false; 2]);
     drop(held);
     eventually("it is ready again", || readiness() == [true; 2]);
+}
+
+#[test]
+fn one_token_may_have_every_connection_but_keeps_no_other_out() {
+    let cluster = with_a_hundred_seats();
+    let listing = cluster.listing();
+    let answer = |path: &str, token: &str| is_served(&listing.gateways[0], path, token);
+    let [leaking, other] =
+        ["leaking", "other"].map(|name| cluster.run(&format!("token create {name}")).ok());
+    let mut held = vec![];
+    eventually("one token has every seat", || {
+        let more = std::iter::repeat_with(|| answer("/v1/whoami", leaking.trim()));
+        held.extend(more.take(100 - held.len()).filter(|(is_served, _)| *is_served));
+        held.len() == 100
+    });
+    assert!(answer("/readyz/reads", "").0);
+    let others = Vec::from_iter((0..40).map(|_| answer("/v1/whoami", other.trim())));
+    assert!(others.iter().all(|(is_served, _)| *is_served));
+    last_words(held.swap_remove(0).1);
 }
 
 #[test]

@@ -3,7 +3,7 @@
 import http.client
 from urllib.parse import urlsplit
 
-from rig import MIB, Case, Signed
+from rig import MIB, Case, Signed, client, shardtide
 
 UNSIGNED = "UNSIGNED-PAYLOAD"
 
@@ -36,6 +36,15 @@ class Floods(Case):
         statuses = [connection.sock.recv(12)[-3:] for connection in connections]
         self.assertEqual(set(statuses), {b"100", b"503"})
         self.assertLessEqual(statuses.count(b"100"), 7)
+
+    def test_unfinished_xml_gives_its_memory_up_for_another_token(self):
+        token = shardtide("token", "create", self.bucket)["token"]
+        other = client(key=shardtide("token", "s3", SHARDTIDE_TOKEN=token))
+        post = Signed("POST", f"/{self.bucket}?delete=", UNSIGNED)
+        for _ in range(100):
+            self.addCleanup(begin(post, 300_000).close)
+        keys = [{"Key": f"{number:01000}"} for number in range(400)]
+        self.assertEqual(len(other.delete_objects(Bucket=self.bucket, Delete={"Objects": keys})["Deleted"]), 400)
 
     def test_a_page_of_long_keys_fits_in_a_connections_memory_and_the_pages_leave_none_out(self):
         self.put("z")
