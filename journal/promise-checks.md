@@ -192,6 +192,52 @@ These could be checked on one machine, and still have none: H4, H5, F3, C17, K10
 One older rule was changed. It wanted delete markers last in a page, as the manual said before [record-3](bugs/record-3.md). It now wants versions and markers in one order, the newest first, which is stricter. Nobody else has read that change yet.
 The owners' model has no self-test. With one confirmed write taken out of a history it objected in 187 of 265 cases. It can miss a value that is overwritten before anybody reads it.
 
+## 2838975a
+
+**Within f no certified blob was lost or denied, no wrong byte was sent, and no change was late. Eight new bugs showed,** of which three undo a confirmed edit and one lets a deleted master expire.
+All 168 scenarios ran on seed 31901, also those that the last check had left out: 506,304 requests, 1,996 faults and 441 changes, at a load of 60 to 220. Of the 218 rules that they exercised, 209 held.
+
+| promise | what happened | why |
+| --- | --- | --- |
+| 0.2/D6, undelete | a master's grace ran out while full disks refused `undelete` | [tally-8](bugs/tally-8.md), which 0.2.0 doesn't have |
+| 0.2/W1, once | ten retries of `put --to` undid a later put, copy or delete | [tally-1](bugs/tally-1.md), [tally-6](bugs/tally-6.md) and [tally-7](bugs/tally-7.md) |
+| 0.2/V5, locks | 66 repeated writes of `add` tokens didn't get the bucket's default | [tally-2](bugs/tally-2.md) |
+| 0.2/A7, listings | a version was listed a byte too long, while the fleet was starting | [tally-4](bugs/tally-4.md) |
+| 0.2/D12 | `undelete` said that it had left alone a key that it had replaced | [tally-5](bugs/tally-5.md) |
+| 0.2/O12, deletes on full disks | two batches got 503 | as on 6417779f |
+| S6 | 1,026 completions in 46 scenarios | All got the 400 of [tools-1](bugs/tools-1.md) |
+| N1, a sick node's fault | a flash node whose disk hung showed as `silent`, and not as failing its reads or writes. It counted against f, and was replaced | Not traced. It showed in both runs, with `strace` holding the calls. A hard disk's node is named rightly |
+| 0.2/H7, moved files | `meddled-disks-hdd` objected | The check's mistake: it looked for `log-*`, where a hard disk has `wal-*`, and so moved nothing. With that mended it held |
+
+[tally-3](bugs/tally-3.md), a lock that is wrongly refused, has only its script. `resume` ended incomplete, since the check's own relay met the gateway that it had killed. It held when it was played again.
+
+Random load found tally-4 and tally-5, and an older scenario tally-8. A new one found tally-6. The other four were first seen in the code.
+
+### More scenarios
+
+They are in [the same patch](patches/check-more.patch). Their rules have no self-test, but for `studio-*`.
+
+| scenarios | what they do |
+| --- | --- |
+| `studio-skews-*`, `studio-pauses-*`, `owners-pauses` | Clients' clocks are up to 500 s out, and servers' step by up to 400 days. Machines pause for up to 17 s, and the proxy holds tries for about 30 s |
+| `lost-answers-*`, `slow-completions` | Each way in which `put --to` saves a file loses its answer, before a put, a copy or a delete. Hours may pass, or a rebuild. A completion waits for paused nodes (A16) |
+| `lock-limits-*`, `one-wrong-clock` | Tokens' limits and buckets' defaults, through a rebuild. Expiries, locks and dates under one wrong clock |
+| `scopes-in-outages-*`, `hold-events` | A blob leaves a scope in seven ways, unseen by the reader's gateway. The events of holds must add up to the holders |
+| `two-ledgers-locks`, `missing-edits`, `records-heal`, `left-out` | What a rebuild makes of two histories' locks (V14), of missing edits (V16), and of a node that is left out (Q17) |
+| `bad-sectors-*`, `rotten-duplicates-*`, `handoff-ends`, `survivors` | H4, X4, F3 and C17. Sectors are garbled, and don't fail their reads. No survivor sends a wrong result |
+| `secrets`, `second-cluster` | Parts of Z13 and Z18, and K10 |
+
+`studio-skews-*` sends nothing to a gateway whose clock is over 10 minutes out, as a balancer would. Its first draft did, and got 403 `RequestTimeTooSkewed`, also for retries of calls that had taken effect. The guarantees except S3's signatures.
+
+E13, Z14 and Z15 still have no rule. Nor has H5, which is about one node's slivers. A first try at it flipped bits on over 2f shards, unseen, and sent the blob again.
+The HTTP API, S3, `put` and `put --to` all confirmed it, and it couldn't be read. Promise 8's claims admit that, since the nodes must "know what they lack", but promise 1 doesn't. Once a read has failed, all four restore it.
+
+Three things were changed in older scenarios, and nobody else has read them yet:
+
+- Tokens that lock for compliance now have `--longest-lock 2y`, as the manual asks.
+- `sick-nodes-processes` chose its faults by the cluster's code. With the default code it dealt the disks' faults, and no crash loop, freeze or cut. It has those again, and held but for S6. What it did meanwhile is now `sick-nodes-flash`, the 169th.
+- `meddled-disks-hdd` moves `wal-*` too.
+
 ## The referee
 
 One run of each on 792a0ca, with priority over other work on a machine whose load was 200 to 640. The figures are the change and its bound, in seconds. No request failed, and no stall passed 3.6 s.
