@@ -25,3 +25,5 @@ But a node that had seen the ledger go back called the forgotten stripes garbage
 A second check read the memory of dropped stripes, and found no fault: a stripe that is live again leaves it, and so does one whose extent closes.
 
 **What is left breaks no promise.** [The guarantees](../../docs/guarantees.md#deleting-and-s3) promise that blobs stay readable without the ledger, and name both cases as those in which a deleted one is served for longer. The bytes are the right ones for their ID.
+
+`a_blob_that_is_said_to_be_deleted_is_not_served` shows the first second, and is expected to fail. To end that, every ranged read would have to ask the ledger. That was not built.

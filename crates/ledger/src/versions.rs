@@ -199,8 +199,11 @@ impl Txn {
         {
             return Err(CatalogError::Unexpected.into());
         }
-        let undoing =
-            wanted.undoing.unwrap_or(Undoing { since: hidden.action.at, undeletes: false });
+        let undoing = wanted.undoing.unwrap_or(Undoing {
+            since: hidden.action.at,
+            undeletes: false,
+            was_in_doubt: false,
+        });
         let undoing = (self.fleet().version >= ClusterVersion::V12).then_some(undoing);
         let object = Box::new(self.copy_to_restore(&name, object).await?.with_undoing(undoing));
         let lock = self.lock_for(&name.bucket, ObjectLock::default()).await?;

@@ -191,6 +191,11 @@ impl Command {
                  the blob beyond its grace"
             ))));
         }
+        for it in wanted.iter().filter(|it| it.version.lost) {
+            let (key, why) = (printable(&it.version.key), Selection::IS_LOST);
+            failures
+                .note::<()>(Err(later(format!("{key}: only its name can come back, since {why}"))));
+        }
         if let count @ 1.. = keys.iter().filter(|it| !it.in_doubt.is_empty()).count() {
             failures.note::<()>(Err(anyhow!(
                 "it can't tell which version is wanted of {}, since several were removed by their IDs. \

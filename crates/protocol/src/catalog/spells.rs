@@ -58,6 +58,9 @@ pub struct Undoing {
     pub since: Date,
     /// Those were themselves undeletes.
     pub undeletes: bool,
+    /// The key may have been meant to get another version, which the date of its removal still selects.
+    #[serde(default)]
+    pub was_in_doubt: bool,
 }
 
 impl Comeback {

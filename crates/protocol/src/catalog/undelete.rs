@@ -178,7 +178,15 @@ impl Selection {
             // No undelete of the token's own keeps another's work away.
             false => self.covers_token_of(&version.written) || self.covers_token_of(&spell.began),
         };
-        is_alike && self.since.is_none_or(|since| since >= done.since)
+        is_alike
+            && self.since.is_none_or(|since| since >= done.since)
+            && !self.chooses_anew(version, spell)
+    }
+
+    /// Whether `since` is the very date that a run in doubt has offered, and not a window that has moved on.
+    fn chooses_anew(&self, version: &HiddenVersion, spell: &Spell) -> bool {
+        let done = version.current.as_ref().and_then(|it| it.undoing);
+        done.is_some_and(|it| it.was_in_doubt) && self.since == Some(spell.ended.at)
     }
 
     /// Why the key is to stay as it is, if it is.
@@ -210,11 +218,11 @@ impl Selection {
     }
 
     pub fn restoration(&self, Candidate { version, spell, in_doubt }: &Candidate) -> Restoration {
-        // The date of each alternative has to reach further back than this.
-        let undone = Date(spell.ended.at.0 + u64::from(!in_doubt.is_empty()));
-        let (since, undeletes) = (self.since.unwrap_or(undone), self.undeletes);
+        let (since, undeletes) = (self.since.unwrap_or(spell.ended.at), self.undeletes);
+        let was_in_doubt = !in_doubt.is_empty() || self.chooses_anew(version, spell);
         // A cluster that gives no state may have a gateway that would refuse this too.
-        let undoing = version.key_state.as_ref().map(|_| Undoing { since, undeletes });
+        let undoing =
+            version.key_state.as_ref().map(|_| Undoing { since, undeletes, was_in_doubt });
         Restoration { undoing, ..version.restoration() }
     }
 }
@@ -263,7 +271,11 @@ mod tests {
                 written,
                 is_same: value == it.id.0[0],
                 came_back: None,
-                undoing: is_undone.then_some(Undoing { since: Date(1), undeletes: false }),
+                undoing: is_undone.then_some(Undoing {
+                    since: Date(1),
+                    undeletes: false,
+                    was_in_doubt: false,
+                }),
             });
         }
         hidden

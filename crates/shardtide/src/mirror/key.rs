@@ -4,7 +4,7 @@
 //! edited since. So neither another mirror nor a slow line puts an old value over a newer one.
 
 use std::{
-    collections::BTreeSet,
+    collections::{BTreeMap, BTreeSet},
     mem,
     time::{Duration, SystemTime},
 };
@@ -160,13 +160,13 @@ impl KeyRun<'_> {
                         "a version has another date or ETag in the copy, which can't be mended";
                     eprintln!("{}: {why}", bucket.url(&key));
                 }
-                if !self.refusals.expired.is_empty() {
-                    meters.expired_keys.inc();
-                    eprintln!(
-                        "{}: a lifecycle rule of the copy has removed an old version",
-                        bucket.url(&key)
-                    );
-                }
+                self.job.history.has_expired = !self.refusals.expired.is_empty();
+                ensure!(
+                    !self.job.history.has_expired,
+                    later(
+                        "a lifecycle rule of the copy has removed a version that the original still has"
+                    )
+                );
                 ensure!(
                     !plan.is_in_doubt,
                     "only the copy has it, and the original's rebuild may have forgotten it; \
@@ -200,6 +200,7 @@ impl KeyRun<'_> {
     ) -> Result<Plan<'a>> {
         let Copier { buckets, rebuild, later_removals, known_since, .. } = *self.copier;
         let now = self.copier.copys_date().into();
+        self.refusals.expired.clear();
         let plan = |it: &Self| {
             let deletions = deletes.then_some(&it.job.history.deletions);
             Planner { deletions, refusals: &it.refusals, known_since, now }.plan(original, copy)
@@ -217,6 +218,9 @@ impl KeyRun<'_> {
         }
         if plan(self).copies() {
             self.note_expired(original, copy).await?;
+            if deletes {
+                self.note_expired_markers(original, copy).await?;
+            }
         }
         Ok(plan(self))
     }
@@ -236,6 +240,32 @@ impl KeyRun<'_> {
         let removed = self.sites.removed_by_rules(&self.job.key).await?;
         let expired = lacking.iter().filter(|it| removed.get(&it.id) >= Some(&it.modified));
         self.refusals.expired.extend(expired.map(|it| it.version));
+        Ok(())
+    }
+
+    /// The same for markers under the newest object that both have. A rule takes the oldest first.
+    async fn note_expired_markers(
+        &mut self,
+        original: &[KeyVersion],
+        copy: &[KeyVersion],
+    ) -> Result<()> {
+        let value = |it: &KeyVersion| summary(it).map(|it| (it.id, it.modified));
+        let markers = |all: &[KeyVersion]| {
+            Vec::from_iter(all.iter().filter(|it| it.object.is_none()).map(|it| it.version))
+        };
+        let places =
+            BTreeMap::from_iter(copy.iter().zip(0..).filter_map(|(it, at)| Some((value(it)?, at))));
+        let shared = original
+            .iter()
+            .enumerate()
+            .rev()
+            .find_map(|(at, it)| Some((at, *places.get(&value(it)?)?)));
+        let (ours, theirs) = shared.unwrap_or_default();
+        let (ours, theirs) = (markers(&original[..ours]), markers(&copy[..theirs]));
+        if let lacking @ 1.. = ours.len().saturating_sub(theirs.len()) {
+            let removed = self.sites.markers_removed_by_rules(&self.job.key).await?;
+            self.refusals.expired.extend(&ours[..lacking.min(removed)]);
+        }
         Ok(())
     }
 

@@ -21,7 +21,6 @@ pub struct Meters {
     /// The copy has all that the original had at this [`uptime`].
     pub in_step_at: Arc<Mutex<Option<Duration>>>,
     pub inexact_keys: Counter,
-    pub expired_keys: Counter,
     pub failed_keys: Gauge,
     pub changes: Counter,
     pub sent_bytes: Counter,

@@ -86,10 +86,10 @@ impl Command {
         while mirror.round(&mut place, &mut failures).await? {}
         failures.into_result()?;
         let (changes, bytes) = (meters.changes.get(), meters.sent_bytes.get());
-        let (is_exact, verdict) = match (meters.expired_keys.get(), meters.inexact_keys.get()) {
-            (0, 0) => (true, "The copy is in step."),
-            (0, _) => (false, "The copy has every version, but some with another date or ETag."),
-            _ => (false, "The copy lacks old versions that its lifecycle rules have removed."),
+        let is_exact = meters.inexact_keys.get() == 0;
+        let verdict = match is_exact {
+            true => "The copy is in step.",
+            false => "The copy has every version, but some with another date or ETag.",
         };
         let text = format!("{verdict} Changes: {changes}. Sent: {}.", output::size(bytes));
         output.show(&json!({"changes": changes, "sent_bytes": bytes, "exact": is_exact}), text)

@@ -24,7 +24,7 @@ pub struct Refusals {
     pub etags: BTreeSet<VersionId>,
     /// or to take these at all, since they are lost or invalid.
     pub skipped: BTreeSet<VersionId>,
-    /// It has had these, until its lifecycle rules removed them.
+    /// It has had these noncurrent ones, until its lifecycle rules removed them.
     pub expired: BTreeSet<VersionId>,
 }
 
@@ -69,10 +69,11 @@ impl Planner<'_> {
     /// Both lists have the oldest first.
     pub fn plan<'a>(&self, original: &'a [KeyVersion], copy: &[KeyVersion]) -> Plan<'a> {
         let is_wanted = |it: &&KeyVersion| match it.object {
+            _ if self.refusals.expired.contains(&it.version) => false,
             None => self.deletions.is_some(),
             Some(_) => !self.refusals.skipped.contains(&it.version),
         };
-        let wanted = self.unexpired(original, copy).filter(is_wanted).collect::<Vec<_>>();
+        let wanted = Vec::from_iter(original.iter().filter(is_wanted));
         let has_current = original.last().is_some_and(|it| is_wanted(&it));
         let twins = self.twins(&wanted, copy, has_current);
 
@@ -109,25 +110,6 @@ impl Planner<'_> {
         }
         plan.steps.extend(doomed.iter().map(|&at| Step::DeleteVersion(copy[at].version)));
         plan
-    }
-
-    /// Leaves out the noncurrent versions that the copy's rules have removed. A marker leaves no trace of that,
-    /// but one that is under all objects isn't worth adding those again.
-    fn unexpired<'a>(
-        &self,
-        original: &'a [KeyVersion],
-        copy: &[KeyVersion],
-    ) -> impl Iterator<Item = &'a KeyVersion> {
-        let current = original.last().map(|it| it.version);
-        let left = original.iter().filter(move |it| {
-            Some(it.version) == current || !self.refusals.expired.contains(&it.version)
-        });
-        let oldest = left.clone().enumerate().find(|(_, it)| it.object.is_some());
-        let gone = oldest.and_then(|(markers, oldest)| {
-            let under = &copy[..copy.iter().rposition(|it| has_value_of(it, oldest))?];
-            markers.checked_sub(under.iter().filter(|it| it.object.is_none()).count())
-        });
-        left.skip(gone.unwrap_or(0))
     }
 
     /// Where the copy has the first so many of these versions.

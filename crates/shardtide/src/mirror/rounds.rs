@@ -30,7 +30,7 @@ use crate::{failure::Failures, output::Output, transfer::SendWindow};
 
 const RETRY_KEYS_EVERY: Duration = Duration::from_secs(10);
 
-/// With so many keys waiting for a retry, it takes on no others.
+/// With so many keys waiting for a retry, it takes on no others. Those that wait for a rule don't count.
 const MOST_FAILED: usize = 10_000;
 
 /// A cluster refuses a call that has been held up for an hour. The rest is for the clocks.
@@ -90,7 +90,8 @@ impl Mirror<'_> {
 
         let mut round = Round { keys: Keys::new(), next: place.checkpoint.clone() };
         place.deferred.iter().for_each(|key| _ = round.examine(key));
-        let has_room = round.next.failed.len() < MOST_FAILED;
+        let has_room =
+            round.next.failed.values().filter(|it| !it.has_expired).count() < MOST_FAILED;
         let (is_retry, mut has_more) = (place.retry_at <= Instant::now(), false);
         if is_retry {
             round.keys.append(&mut round.next.failed);

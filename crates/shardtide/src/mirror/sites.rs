@@ -6,7 +6,7 @@ use anyhow::{Context, Result, ensure};
 use protocol::{
     ContentId, VersionId,
     catalog::Tags,
-    events::{EventPage, ListedEvent},
+    events::{EventKind, EventPage, ListedEvent},
     fixity::Date,
     objects::{BucketDetails, VersioningStatus},
 };
@@ -17,6 +17,9 @@ use crate::{
     failure::{is_forbidden, usage},
     transfer::unless_absent,
 };
+
+/// Two sites apply one rule after the same midnight, or the next.
+const RULES_APART_SECONDS: u64 = 2 * 24 * 3600;
 
 pub struct Sites<'a> {
     pub from: Api,
@@ -68,6 +71,26 @@ impl<'a> Sites<'a> {
             if after.is_none() {
                 return Ok(removed);
             }
+        }
+    }
+
+    /// Lately. Only the events tell of those.
+    pub async fn markers_removed_by_rules(&self, key: &str) -> Result<usize> {
+        let (mut count, mut after) = (0, None);
+        loop {
+            let page = self.bucket.events(&self.to, key, after, Some(RULES_APART_SECONDS)).await?;
+            let removals = page
+                .events
+                .iter()
+                .map(|it| &it.event)
+                .filter(|it| it.what == EventKind::DeleteVersion);
+            count += removals
+                .filter(|it| it.key.as_deref() == Some(key) && it.id.is_none() && it.by.is_none())
+                .count();
+            if !page.has_more {
+                return Ok(count);
+            }
+            after = Some(page.next);
         }
     }
 

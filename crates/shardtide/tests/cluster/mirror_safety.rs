@@ -128,17 +128,22 @@ fn what_the_same_rule_removes_at_the_copy_first_is_not_added_again() {
     let rule = "s3.create_bucket(Bucket='reels', ObjectLockEnabledForBucket=True)
 rule = {'Status': 'Enabled', 'Filter': {}, 'NoncurrentVersionExpiration': {'NoncurrentDays': 1}}
 s3.put_bucket_lifecycle_configuration(Bucket='reels', LifecycleConfiguration={'Rules': [rule]})";
-    let fill = "s3.put_object(Bucket='reels', Key='cut', Body='draft')
-s3.delete_object(Bucket='reels', Key='cut')
-s3.put_object(Bucket='reels', Key='cut', Body='master')";
+    let fill = "for key in 'cut', 'held':
+    s3.put_object(Bucket='reels', Key=key, Body='draft')
+    s3.delete_object(Bucket='reels', Key=key)
+    s3.put_object(Bucket='reels', Key=key, Body='master')";
     boto3(&to, rule);
     boto3(&from, &format!("{rule}\n{fill}"));
-    let run = || Ran::of(&mut mirror(&from, &to, "--delete")).ok();
-    run();
+    let run = || Ran::of(&mut mirror(&from, &to, "--delete"));
+    run().ok();
+    let hold = "oldest = s3.list_object_versions(Bucket='reels', Prefix='held')['Versions'][-1]['VersionId']
+s3.put_object_legal_hold(Bucket='reels', Key='held', VersionId=oldest, LegalHold={'Status': 'ON'})";
+    boto3(&to, hold);
     db.execute("UPDATE head SET clock_ms = clock_ms + 2 * 86400000");
     eventually("the copy's rule has been applied", || {
-        to.run("events s3://reels").stdout.matches("a lifecycle rule").count() == 2
+        to.run("events s3://reels").stdout.matches("a lifecycle rule").count() == 3
     });
-    let said = run();
-    assert!(said.contains("Changes: 0.") && !said.contains("in step"), "{said}");
+    let ran = run();
+    assert_eq!(ran.stdout, "");
+    ran.fails(75, "a lifecycle rule of the copy");
 }

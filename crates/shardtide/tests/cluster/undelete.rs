@@ -116,7 +116,9 @@ fn the_wait_for_a_rebuild_uses_up_no_grace() {
 fn a_lost_version_is_not_put_over_a_readable_one() {
     let cluster = Cluster::up(GRID);
     let save = "s3.create_bucket(Bucket='reels')
-s3.put_object(Bucket='reels', Key='cut', Body='draft' * 100_000)";
+s3.put_object(Bucket='reels', Key='cut', Body='draft' * 100_000)
+s3.copy_object(Bucket='reels', Key='gone', CopySource='reels/cut')
+s3.delete_object(Bucket='reels', Key='gone')";
     boto3(&cluster, save);
     cluster.wipe(&nodes(0..3));
     cluster.start(&nodes(0..3));
@@ -135,6 +137,7 @@ s3.put_object(Bucket='reels', Key='cut', Body='draft' * 100_000)";
         answer.map(|it| assert_eq!(it.json::<Value>().unwrap(), json!(["lost"]))).is_ok()
     });
     assert!(!cluster.operate("ls s3://reels").ok().contains("\"lost\":true"));
+    cluster.run("undelete s3://reels/gone --yes").fails(75, "");
 }
 
 #[test]

@@ -140,7 +140,7 @@ class Undelete(Case):
         self.turn("Enabled")
         for key in "ab":
             self.put_and_remove(key, b"draft", b"master")
-        ran = self.command("--yes", "--json")
+        ran = self.command("--yes", "--json", "--since", "1h")
         self.assertEqual((ran.returncode, self.read("a"), self.read("b")), (1, b"master", b"master"))
         self.assertEqual(self.undelete(), {})
         [_, draft] = json.loads(ran.stdout.splitlines()[0])["in_doubt"]
@@ -221,11 +221,9 @@ class Undelete(Case):
         for key in "ab":
             self.put(key, b"master")
         self.delete("a")
-        time.sleep(6)
-        between = time.monotonic() - 5
+        since = self.now()
         self.put("b", b"junk")
         self.delete("b")
-        since = f"{time.monotonic() - between:.3f}s"
         self.assertEqual((self.undelete("--since", since), self.read("b")), ({"b": "restore"}, b"master"))
 
     def test_a_deleted_bucket_comes_back_empty_or_not(self):

@@ -81,7 +81,6 @@ fn a_copy_gains_what_it_lacks_and_loses_only_what_events_name() {
         ("which can be passed on", "a-b-", "", Some(("", "")), "a-b-"),
         ("and is then not undone", "a-", "a-", None, "a-"),
         ("old versions have expired", "cd", "abc", None, "abcd"),
-        ("so has a marker, at the copy first", "-ab", "ab", Some(("", "")), "ab"),
         ("the newest was removed", "a", "ab", None, "aba"),
         ("and that is passed on", "a", "ab", Some(("", "b")), "a"),
         ("so is one of two with the same bytes", "ab", "aba", Some(("", "a")), "ab"),
@@ -125,10 +124,7 @@ fn from_any_state_one_pass_is_enough() {
                 "{original} {copy}"
             );
             let (mut rest, is_wanted) = (after.chars(), |it: &char| events.is_some() || *it != '-');
-            let covering = original.trim_start_matches('-');
-            let has_oldest = covering.chars().next().is_some_and(|it| copy.contains(it));
-            let due = if has_oldest { covering } else { original };
-            assert!(due.chars().filter(is_wanted).all(|it| rest.contains(&it)));
+            assert!(original.chars().filter(is_wanted).all(|it| rest.contains(&it)));
             assert!(original.chars().last().filter(is_wanted).is_none_or(|it| after.ends_with(it)));
             assert!(events.is_some() || !after.strip_prefix(copy).unwrap().contains('-'));
         }
