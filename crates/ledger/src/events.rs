@@ -9,7 +9,7 @@ use protocol::{
     edits::{Outcome, Row, RowId},
     events::{Event, EventKind, FoundEvents, KEPT_FOR, ListEvents},
 };
-use sqlx::{AssertSqlSafe, raw_sql};
+use sqlx::{AssertSqlSafe, query_as, raw_sql};
 
 use crate::{
     Reader, Result, Txn,
@@ -249,6 +249,34 @@ impl Reader {
         let _turn = self.turn_to_list().await?;
         self.read_since(since, move |db| search(db, EventCursor::end_of(newest), list).boxed())
             .await
+    }
+}
+
+/// By the date, of the bucket's last event before a time of the ledger's that is `at_least` so long ago. It may
+/// be far longer, since that clock stands still in an outage. Only dates have an index, so it bisects those.
+pub(crate) async fn age_of_last_before(
+    db: &mut SqlConnection,
+    bucket: &str,
+    ms: i64,
+    at_least: Duration,
+) -> Result<Option<Duration>> {
+    let now = host::now();
+    let (mut ages, mut age, mut found) = (at_least..KEPT_FOR, at_least, None);
+    loop {
+        let select = query_as(
+            "SELECT id, at_ms FROM events WHERE bucket = $1 AND id <= $2 ORDER BY id DESC LIMIT 1",
+        );
+        let select = select.bind(bucket.as_bytes().to_vec()).bind(cursor_ago(now, age).0.to_vec());
+        let last: Option<(Vec<u8>, i64)> = select.fetch_optional(&mut *db).await?;
+        match last {
+            Some((_, at_ms)) if at_ms >= ms => ages.start = age,
+            _ => (ages.end, found) = (age, last),
+        }
+        if ages.end.saturating_sub(ages.start) < Duration::from_millis(1) {
+            let cursor = found.map(|(id, _)| decode::<EventCursor>(&id)).transpose()?;
+            return Ok(cursor.map(|it| RowId::before(now).since(it.row())));
+        }
+        age = (ages.start + ages.end) / 2;
     }
 }
 

@@ -18,6 +18,7 @@ use crate::{
     connection::SqlConnection,
     decode,
     dialect::Dialect,
+    events::age_of_last_before,
     migrations::known_cluster_version,
     retention::Keeping,
     versions::{MOST_REMOVAL_BYTES, is_same, key_state, row_id},
@@ -85,6 +86,7 @@ async fn hidden(
         }
         (None, None) => return Ok(None),
     };
+    let reach = age_of_last_before(db, &bucket, oldest_ms, grace).await?;
     let (versions, has_more_for_admins, next) = Default::default();
     let now = host::now().into();
     let mut page = HiddenPage {
@@ -94,10 +96,7 @@ async fn hidden(
         has_more_for_admins,
         next,
         bucket_deleted_after,
-        reach_seconds: host::now()
-            .duration_since(created)
-            .is_ok_and(|age| age > grace)
-            .then_some(grace.as_secs()),
+        reach_seconds: reach.map(|it| it.as_secs()),
     };
     if prefix.contains('\0') {
         return Ok(Some(page));

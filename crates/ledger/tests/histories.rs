@@ -197,10 +197,15 @@ impl Model {
 
     /// The ETag that the manual promises.
     fn after_undelete(&self, selection: &Selection) -> Option<String> {
+        self.choice(selection).unwrap_or(etag(&self.shown()))
+    }
+
+    /// `None` if the key is in doubt.
+    fn choice(&self, selection: &Selection) -> Option<Option<String>> {
         let is_tokens = |it: &Action| selection.by.is_none() || it.by == selection.by;
         let is_chosen = |it: &Action| is_tokens(it) && Some(it.at) >= selection.since;
         if self.shown().is_some() && !self.is_work_of(self.0.last()?, is_tokens) {
-            return etag(&self.shown());
+            return Some(etag(&self.shown()));
         }
         let taken = self.0.array_windows().rev().filter(|[before, change]| {
             let is_edited_since = self
@@ -227,9 +232,9 @@ impl Model {
                     && id(gone) > id(&before.shown)
             })
         {
-            return etag(&self.shown());
+            return None;
         }
-        etag(&chosen.map_or(self.shown(), |[before, _]| before.shown.clone()))
+        Some(etag(&chosen.map_or(self.shown(), |[before, _]| before.shown.clone())))
     }
 }
 
@@ -269,6 +274,10 @@ async fn an_undelete_gives_what_the_key_showed_and_a_second_changes_nothing(db: 
                     if edit.is_none() && !model.shows_an_undeletes_work() {
                         let (due, shown) = (model.after_undelete(&selection), etag(&model.shown()));
                         assert_eq!(shown, due, "seed {seed}: {selection:?} after {edits:?}");
+                        if model.choice(&selection).is_none() {
+                            let listed = key.choose(&selection).await.unwrap().in_doubt;
+                            assert!(listed.len() > 1, "seed {seed}: {selection:?} after {edits:?}");
+                        }
                     }
                     edit
                 }

@@ -154,7 +154,7 @@ impl KeyRun<'_> {
             } else if self.fence().await? {
                 is_carried_out = false;
             } else {
-                if plan.is_inexact {
+                if plan.is_inexact || self.shows_earlier_date(&original).await? {
                     meters.inexact_keys.inc();
                     let why =
                         "a version has another date or ETag in the copy, which can't be mended";
@@ -182,13 +182,32 @@ impl KeyRun<'_> {
     async fn may_lack_newest(&self, original: &[KeyVersion], copy: &[KeyVersion]) -> Result<bool> {
         let is_old =
             |it: &KeyVersion| !it.is_null && copy.iter().any(|other| id_of(other) == id_of(it));
-        if self.copier.buckets.original.versioning == VersioningStatus::Off
+        let details = &self.copier.buckets.original;
+        let is_later_release = details.may_have_losses.is_some();
+        if is_later_release
+            || details.versioning == VersioningStatus::Off
             || !original.last().is_none_or(is_old)
         {
             return Ok(false);
         }
         let current = self.sites.bucket.object(&self.sites.from, &self.job.key).await?;
-        Ok(current.map(|it| it.summary.version) > original.last().map(|it| it.version))
+        let other = current.filter(|it| Some(it.summary.id) != original.last().and_then(id_of));
+        Ok(other.map(|it| it.summary.version) > original.last().map(|it| it.version))
+    }
+
+    /// A key's date rises when its current version is removed, which the copy may never have had.
+    async fn shows_earlier_date(&self, original: &[KeyVersion]) -> Result<bool> {
+        let (Sites { from, to, bucket, .. }, key) = (self.sites, &self.job.key);
+        let has_versions = self.copier.buckets.original.versioning != VersioningStatus::Off;
+        let Some(newest) = original.last().and_then(summary).filter(|_| has_versions) else {
+            return Ok(false);
+        };
+        Ok(match bucket.object(from, key).await?.map(|it| it.summary) {
+            Some(shown) if shown.version == newest.version && shown.modified > newest.modified => {
+                bucket.object(to, key).await?.is_some_and(|it| it.summary.modified < shown.modified)
+            }
+            _ => false,
+        })
     }
 
     /// Asks for more of either site's history if the plan depends on that.

@@ -221,16 +221,6 @@ fn nothing_is_overwritten_unasked_and_what_was_can_be_brought_back() {
         assert_eq!(stored(), "master\n");
 
         if has_versioning {
-            let withdraw = "made = [s3.put_object(Bucket='reels', Key='two', Body=it) for it in ('master', 'bad')]
-for it in made[::-1]:
-    s3.delete_object(Bucket='reels', Key='two', VersionId=it['VersionId'])";
-            boto3(&cluster, withdraw);
-            browser.click("#deleted");
-            browser.sees("#shown", "1 in all");
-            browser.click("#deleted");
-            browser.sees("#shown", "2 in all");
-            browser.click("#restore-all");
-            browser.sees("#problem", "several versions");
             cluster.operate("retention --grace 0s").ok();
             browser.click("#deleted");
             open(&browser, "cut");

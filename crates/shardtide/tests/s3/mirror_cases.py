@@ -304,6 +304,13 @@ class InStep(Sites):
         self.mirror()
         self.assertIn("another date or ETag. Changes: 0.", self.mirror())
 
+    def test_so_is_the_date_that_a_key_has_from_a_version_that_the_copy_never_saw(self):
+        self.set_versioning(ORIGINAL)
+        self.put("cut", b"master")
+        time.sleep(1.1)
+        ORIGINAL.delete_object(**self.at("cut"), VersionId=self.put("cut", b"withdrawn"))
+        self.assertIn("another date or ETag", self.mirror())
+
     def test_the_follower_mends_what_is_done_to_the_copy(self):
         for key in "ab":
             self.put(key, b"master")
