@@ -55,5 +55,5 @@ By reading:
 - Another machine whose nodes have several IP addresses has a vote for each. So has a host whose containers have.
 - In doubt, an upload that shows no clock gets the earlier date.
 - A stepped node's vote takes up to 10 s to change. A coordinator goes by its own clock for its first second, and while no gateway runs.
-- With no node up, an operator's token expires by the gateway's and the coordinators' clocks.
+- With too few nodes up, an operator's token expires by the clocks that are. It can then give commands and read through the HTTP API, but edit no object or hold.
 - The access log, backups' names and S3's 15 minutes for a signature go by the machine's own clock.

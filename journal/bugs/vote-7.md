@@ -1,13 +1,13 @@
-# vote-7: while nodes are silent, one slow machine revives an expired link or token
+# vote-7: while nodes were silent, one slow machine revived a token and a link
 
-**Found by** an independent test of the vote on the date. It is open.
+**Found by** an independent test of the [vote on the date](../date-vote.md).
 
-**How it showed.** A machine with the gateway, the coordinator and one of ten nodes was ten minutes slow. The gateway started while the other nodes were paused. An expired link and an expired token each sent a delete, and both got 204 once the nodes went on.
+**How it showed.** The machine had the gateway, the coordinator and one of ten nodes. The gateway started while the others were silent. An expired token and an expired link each deleted a master.
 
-**The promise.** No one machine's clock [decides a date](../../docs/operating.md#a-wrong-clock).
+**Cause.** Any one node's date passed for a check, also one on that machine. Links and forms needed none.
 
-**Cause.** `check_compared` in `crates/client/src/time/date.rs` passes if any machine with nodes has voted, even the gateway's own. For the expiry of a link or a form it isn't asked at all. The edit then waits for the nodes, and the expiry isn't looked at again.
+**Fix.** Tokens that expire, links and forms need the votes that [a new expiry does](vote-4.md). An operator's token gets in without them, so each edit checks the expiry again as it begins.
 
-**Suggested fix.** Ask `is_checked`, for links and forms too.
+**Test.** `scripts/repros vote-7`.
 
-**Test.** [The script](../../tests/regression/clocks/while-nodes-are-silent-one-slow-machine-revives-an-expired-link.py).
+**Cost.** They get 503 while only one machine with nodes has answered in the last minute, unless that has most of the nodes.

@@ -212,6 +212,7 @@ impl Client {
         retries: &mut ConflictRetries,
         edit: E,
     ) -> Result<Idempotent<E>> {
+        self.confirm_expiry().await?;
         let ask = || with_retries(|| self.stamp(Lane::Keys, false));
         let heard = if retries.needs_check(&self.clock, &edit) {
             let heard = self.check_by_nodes(ask().await?).await;

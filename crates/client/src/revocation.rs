@@ -121,6 +121,16 @@ impl Client {
         is_unknown || self.time_left_of(token) == Some(Duration::ZERO)
     }
 
+    /// An operator's token gets in though the date can't be checked, but not to edit the catalog.
+    pub(crate) async fn confirm_expiry(&self) -> Result<()> {
+        let Some(token) = current_token().filter(|&it| self.time_left_of(it).is_some()) else {
+            return Ok(());
+        };
+        self.hear_dates().await;
+        self.dates().check_compared()?;
+        if self.is_revoked(token) { Err(CatalogError::Revoked.into()) } else { Ok(()) }
+    }
+
     /// Asks the ledger whether the current request's token still stands. An edit needs no such call.
     pub async fn confirm_token(&self) -> Result<()> {
         self.refresh_view().await?;

@@ -488,21 +488,11 @@ impl EditNotes {
     }
 }
 
-/// A rebuild forgets the notes, so the client's clock has to be believed. While the date is in doubt, the
-/// machine that ran the rebuild can bear out most others.
+/// A rebuild has forgotten the notes, so the client's clock has to be believed.
 async fn is_from_before_a_rebuild(txn: &mut Txn, signed: Signed) -> Result<bool> {
-    let Some(rebuilt) = txn.noted::<Duration>(Note::of_rebuild()).await? else { return Ok(false) };
-    let since = txn.now().saturating_sub(rebuilt) + LATE_AFTER;
-    let is_older = |age: Duration| age.saturating_add(signed.taken) > since;
-    if !is_older(signed.age) {
-        return Ok(false);
-    }
-    let came = signed.came.filter(|_| txn.fleet().version >= ClusterVersion::V12);
-    if came.is_none_or(|it| is_older(it.duration_since(signed.date).unwrap_or_default())) {
-        return Ok(true);
-    }
-    let date = txn.noted::<SystemTime>(Note::of_rebuild_date()).await?;
-    Ok(date.is_none_or(|it| signed.date < it))
+    let age = signed.age.saturating_add(signed.taken);
+    let rebuilt = txn.noted::<Duration>(Note::of_rebuild()).await?;
+    Ok(rebuilt.is_some_and(|at| age > txn.now().saturating_sub(at) + LATE_AFTER))
 }
 
 fn with_condition(like: &Likeness, expect: &Expect) -> Option<Likeness> {

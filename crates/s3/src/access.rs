@@ -64,6 +64,13 @@ impl S3Access for Keys {
             .or(earlier.as_ref().map(|it| it.access_key.clone()));
         let signer = signer.ok_or(s3_error!(AccessDenied, "sign the request"))?;
         let (_, token, grant) = self.find(&signer).await?;
+        // Only a link or a form comes without the header.
+        if !request.headers().contains_key("authorization")
+            || earlier.is_some()
+            || grant.expires.is_some()
+        {
+            self.client.dates().check_compared().map_err(Error::from)?;
+        }
         crate::signing::check_link(request.uri(), self.client.dates().latest())?;
         let connection = request.extensions_mut().get::<Arc<Ticket>>().map(Arc::as_ref);
         self.client.authenticate(token, &grant, connection).map_err(Error::from)?;

@@ -65,10 +65,10 @@ impl Dates {
         self.count.machines >= wanted || self.count.unheard.is_empty()
     }
 
-    /// Fails if no node has voted, since all the other clocks may be one machine's.
+    /// Fails if all who have voted may be one machine of many.
     pub fn check_compared(&self) -> Result<()> {
-        let why = "no node has answered, so this gateway can't check the date";
-        (self.count.machines > 0).then_some(()).ok_or_else(|| Error::unavailable(Cause::Nodes, why))
+        let why = "too few nodes have answered, so this gateway can't check the date";
+        self.count.is_compared.then_some(()).ok_or_else(|| Error::unavailable(Cause::Nodes, why))
     }
 
     /// For whether a token or a link has expired, and for a signature's age.

@@ -419,11 +419,10 @@ async fn rebuild(db: &Scratch) {
     remains.finish(|_| fleet, None, None).await.unwrap();
 }
 
-/// Of a signed edit. Its ages are by the latest date, by most machines, and by the rebuild's clock.
-async fn refusal(desk: &Desk, ages: [u64; 3]) -> Option<CatalogError> {
-    let [age, by_most, by_rebuild] = ages.map(std::time::Duration::from_secs);
-    let (date, taken) = (host::now() - by_rebuild, Default::default());
-    let signed = Some(Signed { date, taken, signature: None, age, came: Some(date + by_most) });
+/// Of an edit that has just been signed, and is so many seconds old by the latest date.
+async fn refusal(desk: &Desk, age: u64) -> Option<CatalogError> {
+    let (date, [taken, age]) = (host::now(), [0, age].map(std::time::Duration::from_secs));
+    let signed = Some(Signed { date, taken, signature: None, age, came: Some(date) });
     let mut edit = begin(desk, ChangeSetting { setting: Setting::RepairRate(Some(8)) }).await;
     let order = Some(Order { signed, ..Order::since(edit.0) });
     edit.2 = Some(Requester { request: None, token: None, order });
@@ -446,12 +445,9 @@ async fn a_copy_that_comes_after_a_rebuild_is_refused(db: &Scratch) {
     assert!(matches!(&again, Err(RpcError::Unavailable(why)) if why.contains("late")), "{again:?}");
     desk.ask(&set_rate(desk.ask(&GetStamp { is_exact: false }).await.key)).await.unwrap();
 
-    for ages in [[800, 800, 0], [800, 800, 800]] {
-        assert_eq!(refusal(&desk, ages).await, Some(CatalogError::Overtaken));
-    }
-    let slow_nodes = refusal(&desk, [800, 0, 800]).await;
-    assert_eq!(slow_nodes, Some(CatalogError::Overtaken));
-    assert_eq!([refusal(&desk, [800, 0, 0]).await, refusal(&desk, [0; 3]).await], [None, None]);
+    // By the machine of its gateway and coordinator this one is new, but not by the nodes.
+    assert_eq!(refusal(&desk, 800).await, Some(CatalogError::Overtaken));
+    assert_eq!(refusal(&desk, 0).await, None);
 }
 
 mod known_bugs {
@@ -466,7 +462,7 @@ mod known_bugs {
         let db = Scratch::sqlite();
         Desk::open(&db, NEVER).await.pause().await;
         rebuild(&db).await;
-        let refusal = refusal(&Desk::open(&db, NEVER).await, [800, 0, 800]).await;
+        let refusal = refusal(&Desk::open(&db, NEVER).await, 800).await;
         expect_failure("fourth-3b", "refused", || assert!(refusal.is_none(), "it is refused"));
     }
 

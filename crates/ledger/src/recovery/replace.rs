@@ -248,7 +248,6 @@ impl Remains {
         txn.db.truncate(claims::TABLES);
         txn.db.write(sql!("DELETE FROM documents WHERE name = 'rebuild'"));
         txn.note(protocol::catalog::Note::of_rebuild(), &now);
-        txn.note(protocol::catalog::Note::of_rebuild_date(), &host::now());
         txn.head.restored = false;
         txn.changes();
         txn.commit().await.map(|(_, update)| (kept_for, update.view.access))

@@ -186,11 +186,6 @@ impl Note {
         Note::of("rebuild", &[])
     }
 
-    /// The same by the wall clock of the machine that ran it.
-    pub fn of_rebuild_date() -> Note {
-        Note::of("rebuild date", &[])
-    }
-
     /// The last value of a name that has been deleted.
     pub fn of_deleted(name: &Name) -> Note {
         Note::of("deleted", &[name.bucket.as_bytes(), name.key.as_bytes()])
