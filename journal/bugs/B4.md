@@ -11,3 +11,5 @@ Names, holds and tokens are [fixed](recovery-6.md). **The rest breaks no promise
 | Stripes that an older version's rebuild left with no owner stay. | They cost space, as that version said. The next rebuild lets them expire. |
 
 **An independent check** compared each row with `docs/ledger.md` at 6b9345b and the guarantees' assumption of a ledger that keeps what it has committed, and agrees.
+
+**Test.** `a_blob_that_was_deleted_since_the_backup_stays_deleted` is expected to fail.

@@ -11,3 +11,4 @@
 **Test.** `scripts/repros failover-12`.
 
 **Cost.** The margin falls sooner. For those 5 s a stopped node still looks well.
+`a_node_counts_against_f_from_the_moment_that_it_stops` shows that, and is expected to fail.

@@ -29,3 +29,5 @@ may kill. It found that a writer was killed when its transaction timed out. If i
 being reused, the next commit began that again: with two coordinators, for good. A writer that is given up on now finishes its statement and ends by itself
 (`a_slow_checkpoint_on_sqlite_is_let_finish`). It also found that the patched scenario could take a writer that was only finishing a commit for a
 coordinator caught in a transaction. The patch now has it look again after 0.2 s, as the script does.
+
+**The test of what remains,** `a_frozen_writer_keeps_sqlite_from_no_coordinator_in_another_container`, is expected to fail.

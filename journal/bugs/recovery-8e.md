@@ -9,3 +9,5 @@ All that is left is then the same as if there had been no overwrite, and a read 
 **The way out.** Reads [by ID](recovery-8c.md) go on. Names can be read again once the newcomers are back, or `epoch advance --supersede` has replaced them.
 
 **An independent check** agrees that it takes over 2f failures in one committee. It is a loss of availability against 6b9345b all the same.
+
+**Test.** `names_can_be_read_while_over_2f_shards_are_on_dead_newcomers` is expected to fail.

@@ -16,3 +16,4 @@ Turning only that node away would take a new field in the stored history, and an
 
 **Left.** If the nodes follow a ledger with lower numbers after the scan, this node no longer shows it, and the others must.
 A copy that really is newer than a sound disk that was scanned still takes a second rebuild, as documented.
+`a_disk_that_is_newer_than_the_copy_scanned_does_not_stop_the_rebuilt_ledger` shows that, and is expected to fail.

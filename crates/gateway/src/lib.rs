@@ -78,6 +78,7 @@ pub struct Gateway {
     s3_domains: s3::Domains,
     server: Server,
     is_for_loopback: bool,
+    heartbeat: heartbeat::Heartbeat,
     meters: metrics::Meters,
     access_log: access_log::AccessLog,
 }
@@ -100,6 +101,7 @@ impl Gateway {
             s3_domains: config.s3_domains,
             server: Server::new(config.tls.as_ref(), MOST_HEAD)?,
             is_for_loopback: config.is_for_loopback,
+            heartbeat: heartbeat::Heartbeat::default(),
             meters: metrics::Meters::default(),
             access_log: access_log::AccessLog::start()?,
         }))
@@ -131,7 +133,7 @@ impl Gateway {
         let serve = self
             .server
             .serve([(listener, routes, unparsed), (s3_listener, s3, s3::unparsed)], stop.clone());
-        tokio::join!(serve, heartbeat::run(&self.client, &self.name, &self.hosts, stop));
+        tokio::join!(serve, self.heartbeat.run(&self.client, &self.name, &self.hosts, stop));
         self.access_log.flush().await;
         Ok(())
     }

@@ -30,7 +30,8 @@ pub async fn ready_for_reads(State(guarded): State<Guarded>) -> Response {
 fn answer(gateway: &Gateway, service: Service) -> Response {
     let seat = || gateway.server.has_seat().then_some(()).ok_or_else(Error::too_many_connections);
     let awake = || if service == Service::Uploads { gateway.client.check_awake() } else { Ok(()) };
-    match gateway.client.check_ready(service).and_then(|()| seat()).and_then(|()| awake()) {
+    let ready = gateway.client.check_ready(service).and_then(|()| seat()).and_then(|()| awake());
+    match ready.and_then(|()| gateway.heartbeat.check_recorded()) {
         Ok(()) => "ready\n".into_response(),
         Err(why) => Problem::from(why).into_unlogged_response(),
     }

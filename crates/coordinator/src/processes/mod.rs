@@ -88,10 +88,9 @@ impl Coordinator {
     pub(crate) async fn announce(self: Arc<Self>, announce: Announce) -> Result<(), RpcError> {
         // Without the ledger it can't record the announcement, and the gateway should try another.
         self.with_cache(|_| ())?;
-        let is_new_blocker = announce.newest_version < protocol::ClusterVersion::newest()
-            && !self.processes.recorded_runs.lock().contains(&announce.run);
+        let is_new = !self.processes.recorded_runs.lock().contains(&announce.run);
         // A stop won't be announced again, and an upgrade's finish goes by the ledger alone.
-        if announce.stopping || is_new_blocker {
+        if announce.stopping || is_new {
             return Ok(self
                 .pool(just_heard(ProcessRole::Gateway, announce), Standbys::default())
                 .await?);

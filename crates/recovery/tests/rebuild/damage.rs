@@ -517,3 +517,24 @@ async fn but_it_does_if_only_the_manifest_of_that_copy_can_be_read() {
         assert!(why.contains("look at the nodes' disks"), "{why}");
     }
 }
+
+/// One node ran on an old copy of its disk in the rebuild. The real one has nothing that the others lack.
+#[tokio::test(flavor = "multi_thread")]
+async fn a_disk_that_is_newer_than_the_copy_scanned_does_not_stop_the_rebuilt_ledger() {
+    let (disks, db) = ([0; 4].map(MemoryDisk::new), Scratch::sqlite());
+    let before = Archive::start_on(|node| disks[node].clone()).await;
+    before.add(0..2, content).await;
+    before.set_commit_number(5);
+    let old_copy = disks[0].copy();
+    before.set_commit_number(9);
+    let mut disks = disks.each_ref().map(MemoryDisk::copy);
+    disks[0] = old_copy;
+    let archive = Archive::restart_on(|node| disks[node].clone()).await;
+    rebuild_with(&db, &archive.addresses, Consent::default()).await.unwrap();
+    let fleet = open(&db).await.cache().view().fleet.clone();
+    let stops = |name| fleet.history.has_strayed(fleet.find(name).unwrap(), CommitNumber(9));
+    assert!(!stops("node-1"));
+    expect_failure("ruin-3b", "stops the ledger", || {
+        assert!(!stops("node-0"), "it stops the ledger")
+    });
+}

@@ -718,3 +718,19 @@ async fn two_rebuilds_with_different_nodes_lease_different_numbers() {
     }
     assert_ne!(blocks[0], blocks[1]);
 }
+
+/// No node has failed. The ledger was lost in the cluster's first second, which cut an upload short.
+#[tokio::test(flavor = "multi_thread")]
+async fn an_upload_that_was_cut_short_before_the_first_memos_stops_no_rebuild() {
+    let archive = half_without_memos(Epoch(1)).await;
+    let slivers = made_up(stripe_id(5, 0), 0, 0..4);
+    archive.put(slivers.into_iter().filter(|it| it.shard >= Shard(2))).await;
+    let outcome = rebuild_without_backup(&archive.addresses).await;
+    expect_failure("first-memos", "lack 2 of the 4 shards of volume 10", || outcome.unwrap());
+
+    for (node, store) in archive.stores[..2].iter().enumerate() {
+        store.record_memo(Memo { epoch: Epoch(1), ..Memo::default() }).unwrap();
+        archive.remember(node, &[&format!("node-{node}")]);
+    }
+    rebuild_without_backup(&archive.addresses).await.unwrap();
+}

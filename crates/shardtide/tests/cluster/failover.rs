@@ -249,3 +249,64 @@ fn a_slow_checkpoint_on_sqlite_is_let_finish() {
     drop(slow);
     cluster.put(&Blob::random(1000));
 }
+
+mod known_bugs {
+    use testkit::known_bug::expect_failure;
+
+    use super::*;
+
+    /// The shortest that a packaged fleet was measured to be without a primary, once it had lost one.
+    const FAILOVER: Duration = Duration::from_secs(28);
+
+    #[test]
+    fn an_upload_waits_for_as_long_as_a_failover_takes() {
+        let db = Postgres::start();
+        let cluster = Cluster::up(&format!("--ledger {}", db.url()));
+        cluster.put(&Blob::random(1000));
+        let status = thread::scope(|scope| {
+            let mut upload = None;
+            db.while_crashed(|| {
+                let put = || cluster.try_put(&Blob::random(1000)).unwrap().status();
+                let (upload, began) = (upload.insert(scope.spawn(put)), Instant::now());
+                eventually("it is over", || upload.is_finished() || began.elapsed() > FAILOVER);
+            });
+            upload.unwrap().join().unwrap()
+        });
+        expect_failure("ledger-lost", "it got 503", || {
+            assert!(status.is_success(), "it got {status}")
+        });
+    }
+
+    #[test]
+    fn a_frozen_writer_keeps_sqlite_from_no_coordinator_in_another_container() {
+        if !isolated() {
+            return;
+        }
+        let cluster = Cluster::up("");
+        let (_frozen, holder) = wait_for("the writer is frozen with the lock", || {
+            let (frozen, holder) = catch_in_a_transaction(&cluster, "coordinator-0");
+            nix::sys::signal::kill(holder, Signal::SIGSTOP).ok()?;
+            let thaw = move || _ = nix::sys::signal::kill(holder, Signal::SIGCONT);
+            let frozen = (Fault(Box::new(thaw)), frozen);
+            let has_the_lock = || holder_for(holder).is_some();
+            eventually("it stops", || status_of(holder).contains("(stopped)") || !has_the_lock());
+            has_the_lock().then_some((frozen, holder))
+        });
+        fs::write(cluster.path("secret"), cluster.secret()).unwrap();
+        let other = cluster.command(
+            "coordinator --ledger sqlite://cluster/ledger/ledger.db --secret-file secret \
+             --listen 127.0.0.1:0",
+        );
+        let mut container = Command::new("unshare");
+        container.args(["--pid", "--fork", "--kill-child", "--mount-proc"]);
+        container.arg(other.get_program()).args(other.get_args()).current_dir(cluster.path(""));
+        let log = cluster.path("other.log");
+        let mut other = container.stderr(fs::File::create(&log).unwrap()).spawn().unwrap();
+        let _end = Fault(Box::new(move || _ = other.kill().and_then(|()| other.wait())));
+        let is_locked_out = || fs::read_to_string(&log).unwrap().contains("database is locked");
+        eventually("it has tried", || is_locked_out() || holder_for(holder).is_none());
+        expect_failure("recovery-10", "still has the lock", || {
+            assert!(holder_for(holder).is_none(), "the frozen writer still has the lock")
+        });
+    }
+}

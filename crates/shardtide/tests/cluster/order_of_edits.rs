@@ -5,7 +5,7 @@ use crate::harness::{Cluster, Ledger, choose_the_grid, shell};
 on_both_ledgers!(no_try_that_comes_late_or_twice_undoes_an_edit);
 
 /// The order is the ledger's matter. With more nodes and shards, most of the time goes to storing slivers.
-const SMALL: &str = "--nodes 4 --shards 20 --tolerate 2";
+const SMALL: &str = "--nodes 5 --shards 20 --tolerate 4 --dead-after 1h";
 
 fn run(ledger: Ledger, script: &str) -> String {
     run_with(ledger, SMALL, script)
@@ -84,22 +84,29 @@ mod known_bugs {
     #[test]
     fn an_upload_that_is_lost_just_before_its_commit_is_not_certified() {
         choose_the_grid();
-        let cluster = Cluster::up(&format!("{SMALL} --dead-after 10m"));
+        // On a busy machine the gateway may give up on the frozen coordinator, and that shows nothing.
+        let is_certified = (0..3).any(|_| certifies_a_lost_blob());
+        expect_failure("last-second", "was certified", || {
+            assert!(!is_certified, "a lost blob was certified")
+        });
+    }
+
+    fn certifies_a_lost_blob() -> bool {
+        let cluster = Cluster::up(SMALL);
         let (blob, all, coordinator) =
-            (Blob::random(1 << 20), nodes(0..4), ["coordinator-0".to_owned()]);
+            (Blob::random(1 << 20), nodes(0..5), ["coordinator-0".to_owned()]);
         cluster.put(&Blob::random(1));
         let answer = thread::scope(|scope| {
             cluster.freeze(&coordinator);
             let upload = scope.spawn(|| cluster.try_put(&blob).unwrap().status());
             let has_slivers = |name: &String| cluster.gauge(name, "stored_bytes", "") > 200_000;
-            eventually("every node has its slivers", || all.iter().all(has_slivers));
+            eventually("every node has its slivers", || {
+                upload.is_finished() || all.iter().all(has_slivers)
+            });
             all.iter().for_each(|name| cluster.rot(name));
             cluster.thaw(&coordinator);
             upload.join().unwrap()
         });
-        let is_lost = !cluster.get(&blob).bytes().is_ok_and(|it| it == blob.bytes());
-        expect_failure("last-second", "was certified", || {
-            assert!(!(answer.is_success() && is_lost), "a lost blob was certified")
-        });
+        answer.is_success() && !cluster.get(&blob).bytes().is_ok_and(|it| it == blob.bytes())
     }
 }

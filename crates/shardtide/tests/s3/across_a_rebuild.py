@@ -57,6 +57,6 @@ with ThreadPoolExecutor() as pool:
 assert found == [(1, True, "master"), (1, True, "master"), (1, True, 404)], str(found)[:2000]
 
 completion = skipped.api_complete("")
-found = answered(lambda: completion(None, began)).status, skipped.api_confirm("")().status
+found = answered(lambda: completion(None, began)).status, answered(skipped.api_confirm("")).status
 assert found == (400, 200), found
 assert read(skipped.path) == OLD.decode()

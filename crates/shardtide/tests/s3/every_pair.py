@@ -12,6 +12,7 @@ import json
 import os
 import re
 import sys
+import time
 import uuid
 from concurrent.futures import ThreadPoolExecutor
 from datetime import UTC, datetime, timedelta
@@ -64,6 +65,7 @@ def answered(request):
     for _ in range(20):
         if (answer := request()).status != 503:
             break
+        time.sleep(0.2)
     return answer
 
 

@@ -29,5 +29,7 @@ for first in 0, 10, 20:
     time.sleep(1.5)
     with ThreadPoolExecutor(len(gateways)) as pool:
         list(pool.map(write_twice, gateways))
+    give_up = time.monotonic() + 300
     while shardtide("status")["changing"]:
+        assert time.monotonic() < give_up, "the change never finished"
         time.sleep(0.5)

@@ -23,3 +23,16 @@ fn nodes_that_missed_a_switch_do_not_vouch_for_a_backup_that_lacks_uploads() {
         assert!(!(takes_uploads && is_believed), "a backup that lacks uploads is believed");
     });
 }
+
+/// Every node that has the data is up.
+#[test]
+fn names_can_be_read_while_over_2f_shards_are_on_dead_newcomers() {
+    let mut fleet = formed();
+    replace(&mut fleet, 0..6, 50);
+    kill(&mut fleet, 10..16);
+    let mut tally = fleet.mark_tally();
+    (0..10).for_each(|node| tally.count(NodeId(node)));
+    expect_failure("recovery-8e", "too few", || {
+        assert!(tally.meets_every_mark(), "too few nodes are heard for a read of a name");
+    });
+}

@@ -230,3 +230,17 @@ fn older_processes_reveal_that_a_newer_coordinators_ledger_has_come_up_empty() {
         advanced.unwrap_err().to_string().contains("this ledger is empty, but")
     });
 }
+
+#[test]
+fn a_gateway_is_listed_as_running_by_the_time_that_it_is_ready() {
+    let cluster = Cluster::up(&format!("{SMALL} --dead-after 60s"));
+    for path in ["/readyz", "/readyz/reads", "/readyz"] {
+        cluster.terminate(&["gateway-0".into()]);
+        cluster.local("start gateway-0").ok();
+        eventually("it is ready", || {
+            cluster.anonymous(reqwest::Method::GET, path).send().is_ok_and(|it| it.status() == 200)
+        });
+        let all = call_as_this_release(&cluster, &GetUpgrade {}).unwrap().processes;
+        assert!(all.iter().any(|it| it.name == "gateway-0" && it.running), "{all:?}");
+    }
+}

@@ -1,0 +1,10 @@
+# old-rows: what a merge of two ledgers still gets wrong (open)
+
+**Found by** the tests of [backup-5](backup-5.md)'s fix. Both tests below are expected to fail.
+
+| how it shows | cause | test |
+| --- | --- | --- |
+| Two copies of the ledger ran under 0.2.0. The stale copy's later put replaces a confirmed one. | That release attested no plain put. The rows are the same whichever copy confirmed, so no rebuild can tell, and they go by time. | `a_stale_put_of_0_2_0_displaces_no_confirmed_one` |
+| A rebuild from the stale copy itself lacks the delete markers, tags and settings that it had dropped. | [No table keeps those](../two-ledgers.md), so the edit can't be taken back. No fix was built. | `a_rebuild_from_the_stale_copy_has_the_marker_that_it_had_removed` |
+
+**The way round** the second is to rebuild from the copy that confirmed, or from a backup from before the fork.
