@@ -17,6 +17,7 @@ use wire::Ticket;
 use crate::{
     body::HeldBody,
     detour::Verified,
+    form::FormFile,
     old_rclone::{self, OldRclone},
     operations::{self, ONLY, Operation, in_any_place},
     signing,
@@ -64,14 +65,17 @@ impl S3Access for Keys {
             .or(earlier.as_ref().map(|it| it.access_key.clone()));
         let signer = signer.ok_or(s3_error!(AccessDenied, "sign the request"))?;
         let (_, token, grant) = self.find(&signer).await?;
-        // Only a link or a form comes without the header.
-        if !request.headers().contains_key("authorization")
-            || earlier.is_some()
-            || grant.expires.is_some()
-        {
-            self.client.dates().check_compared().map_err(Error::from)?;
+        let is_form = request.extensions_mut().get::<FormFile>().is_some();
+        // A second pass no longer has the link's signature.
+        let as_sent = earlier.as_ref().map_or(request.uri(), |it| &it.uri);
+        let (link_end, dates) = (signing::end_of_link(as_sent), self.client.dates());
+        // `s3s` judges a link by this machine's clock, which may be slow.
+        if link_end.is_some_and(|end| end < dates.latest()) {
+            fail!(AccessDenied, "Request has expired");
         }
-        crate::signing::check_link(request.uri(), self.client.dates().latest())?;
+        if link_end.is_some() || is_form || grant.expires.is_some() {
+            dates.check_compared().map_err(Error::from)?;
+        }
         let connection = request.extensions_mut().get::<Arc<Ticket>>().map(Arc::as_ref);
         self.client.authenticate(token, &grant, connection).map_err(Error::from)?;
         let (name, role) = (grant.name.clone(), grant.role);

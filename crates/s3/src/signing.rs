@@ -121,21 +121,17 @@ pub fn check_operation(operation: &str, headers: &HeaderMap, uri: &Uri) -> Resul
     Ok(())
 }
 
-/// `s3s` judges a link by this machine's clock, which may be slow.
-pub fn check_link(uri: &Uri, now: SystemTime) -> Result<()> {
+/// When it expires, if it is a link.
+pub fn end_of_link(uri: &Uri) -> Option<SystemTime> {
     let parameter = |wanted| parameters(uri).find(|(name, _)| name == wanted).map(|(_, v)| v);
     let after = |from: SystemTime, seconds| {
         from.checked_add(Duration::from_secs(parameter(seconds)?.parse().ok()?))
     };
-    let end = match parameter("Signature") {
+    match parameter("Signature") {
         Some(_) => after(UNIX_EPOCH, "Expires"),
         None => (parameter("X-Amz-Signature").and(parameter("X-Amz-Date")))
             .and_then(|date| after(dates::parse(&date)?, "X-Amz-Expires")),
-    };
-    if end.is_some_and(|end| end < now) {
-        fail!(AccessDenied, "Request has expired");
     }
-    Ok(())
 }
 
 fn check_expiry(seconds: Option<&str>, most: u64) -> Result<()> {
@@ -171,9 +167,9 @@ mod tests {
     fn a_link_expires_by_the_clusters_clock() {
         let version_4 = "/b/k?X-Amz-Signature=0&X-Amz-Date=19700101T000100Z&X-Amz-Expires=40";
         for link in [version_4, "/b/k?Signature=0&Expires=100"] {
-            let check =
-                |at| check_link(&link.parse().unwrap(), UNIX_EPOCH + Duration::from_secs(at));
-            assert!(check(99).is_ok() && check(101).is_err(), "{link}");
+            let end = end_of_link(&link.parse().unwrap());
+            assert_eq!(end, Some(UNIX_EPOCH + Duration::from_secs(100)), "{link}");
         }
+        assert_eq!(end_of_link(&"/b/k?Expires=100".parse().unwrap()), None);
     }
 }

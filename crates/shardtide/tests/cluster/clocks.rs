@@ -25,13 +25,14 @@ const HOUR: Duration = Duration::from_secs(3600);
 /// As faketime takes it, and as `status` says it.
 const STEPS: [(&str, &str); 2] = [("-5h", "5 h slow"), ("+30d", "30 days fast")];
 
-/// It prints a link that expires at once.
+/// It prints two links that expire at once. The second takes the gateway's detour.
 const SET_UP: &str = "s3.create_bucket(Bucket='reels')
 s3.create_bucket(Bucket='vault', ObjectLockEnabledForBucket=True)
 rule = {'DefaultRetention': {'Mode': 'COMPLIANCE', 'Days': 1}}
 s3.put_object_lock_configuration(Bucket='vault', ObjectLockConfiguration={'ObjectLockEnabled': 'Enabled', 'Rule': rule})
 s3.put_object(Bucket='reels', Key='master')
-print(s3.generate_presigned_url('get_object', {'Bucket': 'reels', 'Key': 'master'}, ExpiresIn=1))";
+for more in {}, {'ResponseContentDisposition': 'attachment'}:
+    print(s3.generate_presigned_url('get_object', {'Bucket': 'reels', 'Key': 'master'} | more, ExpiresIn=1))";
 
 /// Each object's date and the end of its lock, in hours from now.
 const DATES: &str = "import time
@@ -45,7 +46,7 @@ for bucket in 'reels', 'vault':
 struct Rig {
     cluster: Cluster,
     http: Client,
-    expired_link: String,
+    expired_links: String,
     expired_token: String,
     token_for_a_week: String,
 }
@@ -73,7 +74,7 @@ impl Rig {
         choose_the_grid();
         let cluster = Cluster::up(&format!("{SMALL} --gateways 2 --coordinators 2"));
         cluster.use_gateway(0);
-        let expired_link = boto3(&cluster, SET_UP).trim().into();
+        let expired_links = boto3(&cluster, SET_UP);
         let token = |args| cluster.run(&format!("token create {args}")).ok().trim().to_owned();
         let token_for_a_week = token("ada --expires 7d");
         for name in cluster.names() {
@@ -83,7 +84,7 @@ impl Rig {
         Rig {
             cluster,
             http: Client::new(),
-            expired_link,
+            expired_links,
             expired_token: String::new(),
             token_for_a_week,
         }
@@ -129,7 +130,8 @@ impl Rig {
 
     fn check_tokens_and_links(&self) {
         assert_eq!(self.answer_to(&self.expired_token), 401);
-        assert_eq!(self.http.get(&self.expired_link).send().unwrap().status(), 403);
+        let answer = |link| self.http.get(link).send().unwrap().status().as_u16();
+        assert_eq!(Vec::from_iter(self.expired_links.lines().map(answer)), [403; 2]);
     }
 
     /// An overwrite has an event and can be undone, by its date.
@@ -243,4 +245,48 @@ fn an_operator_needs_no_nodes_date_and_is_told_that_graces_stand_still() {
     eventually("status says so", is_told);
     cluster.start(&nodes(0..4));
     eventually("all is as before", || !is_told() && answer(&editor) == 200);
+}
+
+#[test]
+fn one_machine_of_many_judges_no_expiry() {
+    choose_the_grid();
+    let cluster = Cluster::up(&format!("{SMALL} --dead-after 1h"));
+    let sign = "import json
+s3.create_bucket(Bucket='reels')
+s3.put_object(Bucket='reels', Key='master')
+link = s3.generate_presigned_url('get_object', {'Bucket': 'reels', 'Key': 'master'})
+form = s3.generate_presigned_post('reels', 'posted')
+print(json.dumps([link, form['url'], list(form['fields'].items())]))";
+    let (link, url, fields): (String, String, Vec<(String, String)>) =
+        serde_json::from_str(&boto3(&cluster, sign)).unwrap();
+    let part = |name, value| {
+        format!("--cut\r\nContent-Disposition: form-data; name=\"{name}\"\r\n\r\n{value}\r\n")
+    };
+    let fields = fields.iter().map(|(name, value)| part(name.as_str(), value.as_str()));
+    let form = format!("{}{}--cut--\r\n", String::from_iter(fields), part("file", ""));
+    let editor = cluster.run("token create editor --expires 1h").ok();
+    let admin = cluster.run("token create ops --role admin --expires 1h").ok();
+    let answers = || {
+        let kind = "multipart/form-data; boundary=cut";
+        let requests = [
+            Client::new().get(&link),
+            Client::new().post(&url).header("content-type", kind).body(form.clone()),
+            cluster.anonymous(Method::GET, "/v1/whoami").bearer_auth(editor.trim()),
+            cluster
+                .anonymous(Method::DELETE, "/v1/buckets/reels/object?key=posted")
+                .bearer_auth(admin.trim()),
+        ];
+        requests.map(|it| it.send().unwrap())
+    };
+    cluster.kill(&[nodes(1..4), vec!["gateway-0".into()]].concat());
+    cluster.start(&["gateway-0".into()]);
+    eventually("a token with no expiry gets in", || {
+        cluster.request(Method::GET, "/v1/whoami").send().is_ok_and(|it| it.status() == 200)
+    });
+    for answer in answers() {
+        let (status, said) = (answer.status(), answer.text().unwrap());
+        assert!(status == 503 && said.contains("check the date"), "{status}: {said}");
+    }
+    cluster.start(&nodes(1..4));
+    eventually("they all work", || answers().iter().all(|it| it.status().is_success()));
 }
