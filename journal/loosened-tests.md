@@ -50,12 +50,12 @@ It read them and the code of 61a38547, and **ran nothing**, so no remedy here ha
 | `only_the_change_that_was_previewed_is_started` | Stricter. The rival command now comes after the page's own checks |
 | `a_lost_object_passes_for_no_empty_folder_under_another_name` | Stricter for rclone, which it now runs, in both ways. It no longer asks that any client's listing fail, and the fix goes by `User-Agent` |
 | `Browser::click` moves by WebDriver | The same |
-| `a_copy_that_comes_after_a_rebuild_is_refused` | The old case is still refused. **Weaker** in another: a held-up write [can pass](bugs/fourth-3b.md) if most nodes and the rebuild's machine are all slow |
+| `a_copy_that_comes_after_a_rebuild_is_refused` | It was **weaker** for a while: a held-up write could pass if most nodes and the rebuild's machine were all slow. That [is undone](bugs/fourth-3b.md), and its cases are those of 6417779f |
 | `events_expire_after_400_days_by_both_clocks` shifts every clock | As strict. One clock is now outvoted, and the assertions are the same |
 | `nodes_that_stay_silent_hold_no_edit_back_for_ever` is deleted | It demanded that a pause be overlooked. `nodes_that_have_long_been_silent_hide_no_pause` demands the safer opposite |
 | The tests in `skew.rs` and `s3/src/dates.rs` are deleted | They went with their code. The [vote](date-vote.md) has its own, and `clocks.rs` steps each kind of machine's clock both ways |
-| `histories.rs`: after two removals by ID a key may be left alone | The old model demanded a [wrong guess](bugs/back-1.md). A single key's purge now needs `--since`. **Looser** in that the random histories don't ask that the doubt be reported |
-| The mirror's `from_any_state_one_pass_is_enough` | Narrower, rightly. It excuses only markers under the oldest version, where the copy has that version. To add those would double the versions above them |
+| `histories.rs`: after two removals by ID a key may be left alone | The old model demanded a [wrong guess](bugs/back-1.md). A single key's purge now needs `--since`. It was **looser** until the random histories also asked that the doubt be reported |
+| The mirror's `from_any_state_one_pass_is_enough` | For a while it excused markers under the oldest version. Since the fix of [guess-3](bugs/guess-3.md) it excuses none |
 | `late_tries.py`: a late try has its retry's signature | As strict. One with another signature must now get 503, and still change nothing |
 | `versioning.py`: a version that comes back has a later date | Stricter. The assertion that went had let a key's date go back |
 | `test_links.py`: a changed link to create a bucket gets 403, not 409 | Stricter on the product, but that line was the control for the refusals above it |

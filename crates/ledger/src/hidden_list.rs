@@ -10,6 +10,7 @@ use protocol::{
         Object, PAGE, Reason, Removal, Spell, Versioning,
     },
     encoding::decode_each,
+    events,
 };
 use sqlx::{AssertSqlSafe, query_as};
 
@@ -86,7 +87,11 @@ async fn hidden(
         }
         (None, None) => return Ok(None),
     };
-    let reach = age_of_last_before(db, &bucket, oldest_ms, grace).await?;
+    // Of a bucket that is older than the events, nothing tells what was done before those.
+    let on_record = grace.max(events::KEPT_FOR);
+    let is_older = host::now().duration_since(created).is_ok_and(|age| age > on_record);
+    let last_expired = age_of_last_before(db, &bucket, oldest_ms, grace).await?;
+    let reach = last_expired.or(is_older.then_some(on_record));
     let (versions, has_more_for_admins, next) = Default::default();
     let now = host::now().into();
     let mut page = HiddenPage {

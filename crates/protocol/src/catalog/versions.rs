@@ -126,7 +126,7 @@ pub struct HiddenPage {
     /// The place of the bucket's deletion among the events: it follows this.
     #[serde(default)]
     pub bucket_deleted_after: Option<EventCursor>,
-    /// What was hidden longer ago has been forgotten. Null if the bucket isn't that old.
+    /// What was hidden longer ago may have been forgotten. Null if the bucket isn't that old.
     #[serde(default)]
     pub reach_seconds: Option<u64>,
 }

@@ -88,8 +88,10 @@ impl KeyJob {
 
 impl Copier<'_> {
     pub async fn run(&self, sites: &Sites<'_>, job: &mut KeyJob) -> Result<()> {
-        let (refusals, why_skipped, conflicts) = Default::default();
-        KeyRun { copier: self, sites, job, refusals, why_skipped, conflicts }.finish().await
+        let (refusals, why_skipped, conflicts, shown_before) = Default::default();
+        KeyRun { copier: self, sites, job, refusals, why_skipped, conflicts, shown_before }
+            .finish()
+            .await
     }
 
     fn copys_date(&self) -> SystemTime {
@@ -104,6 +106,8 @@ struct KeyRun<'a> {
     refusals: Refusals,
     why_skipped: Option<Error>,
     conflicts: usize,
+    /// The original's current version, if the last listing lacked it.
+    shown_before: Option<VersionId>,
 }
 
 impl KeyRun<'_> {
@@ -178,21 +182,24 @@ impl KeyRun<'_> {
     }
 
     /// Release 0.2.0 leaves out a version that is replaced while it is listed, and its successor too. So a key
-    /// that seems to have gone back is looked at once more.
-    async fn may_lack_newest(&self, original: &[KeyVersion], copy: &[KeyVersion]) -> Result<bool> {
+    /// that seems to have gone back is listed again, until the list has what the key showed just before.
+    async fn may_lack_newest(
+        &mut self,
+        original: &[KeyVersion],
+        copy: &[KeyVersion],
+    ) -> Result<bool> {
         let is_old =
             |it: &KeyVersion| !it.is_null && copy.iter().any(|other| id_of(other) == id_of(it));
-        let details = &self.copier.buckets.original;
-        let is_later_release = details.may_have_losses.is_some();
-        if is_later_release
-            || details.versioning == VersioningStatus::Off
+        let newest = original.last().map(|it| it.version);
+        if self.shown_before.take().is_some_and(|it| Some(it) <= newest)
+            || self.copier.buckets.original.versioning == VersioningStatus::Off
             || !original.last().is_none_or(is_old)
         {
             return Ok(false);
         }
         let current = self.sites.bucket.object(&self.sites.from, &self.job.key).await?;
-        let other = current.filter(|it| Some(it.summary.id) != original.last().and_then(id_of));
-        Ok(other.map(|it| it.summary.version) > original.last().map(|it| it.version))
+        self.shown_before = current.map(|it| it.summary.version).filter(|&it| Some(it) > newest);
+        Ok(self.shown_before.is_some())
     }
 
     /// A key's date rises when its current version is removed, which the copy may never have had.

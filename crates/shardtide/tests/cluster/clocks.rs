@@ -1,11 +1,12 @@
 //! Every use of a date, while the clock of each kind of machine is stepped back and forward.
 
 use std::{
-    fs,
+    fs, thread,
     time::{Duration, SystemTime},
 };
 
 use base64::prelude::*;
+use ledger::testing::Scratch;
 use protocol::{
     clocks::ms_ahead,
     events::ListedEvent,
@@ -289,4 +290,29 @@ print(json.dumps([link, form['url'], list(form['fields'].items())]))";
     }
     cluster.start(&nodes(1..4));
     eventually("they all work", || answers().iter().all(|it| it.status().is_success()));
+}
+
+#[test]
+fn an_outage_puts_no_date_out_of_undeletes_reach() {
+    choose_the_grid();
+    let db = Scratch::sqlite();
+    let cluster = Cluster::up(&format!("{SMALL} --ledger {}", db.url()));
+    cluster.run("retention --grace 1h").ok();
+    let put = |body| format!("s3.put_object(Bucket='reels', Key='cut', Body='{body}')\n");
+    boto3(&cluster, &format!("s3.create_bucket(Bucket='reels')\n{}", put("master")));
+    db.execute("UPDATE head SET clock_ms = clock_ms + 2 * 3600 * 1000");
+    // The reach has whole seconds.
+    thread::sleep(Duration::from_secs(2));
+    let before = Date::from(SystemTime::now());
+    boto3(&cluster, &(put("bad") + &put("worse")));
+    cluster.kill(&cluster.names());
+    for name in cluster.names() {
+        step(&cluster, &name, "+5h");
+        restart(&cluster, &name);
+    }
+    let undelete = |since| cluster.operate(&format!("undelete s3://reels --yes --since {since}"));
+    undelete(before.to_string()).ok();
+    undelete("6h".into()).fails(1, "give at most --since");
+    cluster.operate("get s3://reels/cut -o cut").ok();
+    assert_eq!(fs::read_to_string(cluster.path("cut")).unwrap(), "master");
 }

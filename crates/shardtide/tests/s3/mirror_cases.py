@@ -138,6 +138,20 @@ class Busy(Sites):
         self.mirror("--delete", "--endpoint", way)
         self.assertEqual(self.values(COPY), {"cut": b"master"})
 
+    def test_a_key_that_gets_the_same_bytes_after_every_listing_is_copied(self):
+        def gate(_, path, __, forward):
+            answer = forward()
+            if "/versions" in path:
+                self.put("alive", b"ok")
+            return answer
+
+        self.set_versioning(ORIGINAL)
+        self.put("alive", b"ok")
+        self.mirror()
+        self.put("alive", b"ok")
+        self.mirror("--endpoint", relay(CLUSTER, gate))
+        self.assertGreater(len(COPY.list_object_versions(Bucket=self.bucket)["Versions"]), 1)
+
     def test_frames_are_renumbered_across_the_end_of_a_page(self):
         def gate(_, path, __, forward):
             code, headers, body = forward()
