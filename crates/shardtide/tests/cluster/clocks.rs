@@ -63,6 +63,10 @@ fn step(cluster: &Cluster, name: &str, to: &str) {
 
 fn restart(cluster: &Cluster, name: &str) {
     cluster.kill(&[name.into()]);
+    start_with_its_clock(cluster, name);
+}
+
+fn start_with_its_clock(cluster: &Cluster, name: &str) {
     let mut start = cluster.command(&format!("local start --dir cluster {name}"));
     start.env("LD_PRELOAD", "/usr/$LIB/faketime/libfaketimeMT.so.1");
     start.env("FAKETIME_TIMESTAMP_FILE", cluster.path(&format!("clock-{name}")));
@@ -308,7 +312,7 @@ fn an_outage_puts_no_date_out_of_undeletes_reach() {
     cluster.kill(&cluster.names());
     for name in cluster.names() {
         step(&cluster, &name, "+5h");
-        restart(&cluster, &name);
+        start_with_its_clock(&cluster, &name);
     }
     let undelete = |since| cluster.operate(&format!("undelete s3://reels --yes --since {since}"));
     undelete(before.to_string()).ok();
