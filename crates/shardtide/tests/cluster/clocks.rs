@@ -304,7 +304,8 @@ fn an_outage_puts_no_date_out_of_undeletes_reach() {
     cluster.run("retention --grace 1h").ok();
     let put = |body| format!("s3.put_object(Bucket='reels', Key='cut', Body='{body}')\n");
     boto3(&cluster, &format!("s3.create_bucket(Bucket='reels')\n{}", put("master")));
-    db.execute("UPDATE head SET clock_ms = clock_ms + 2 * 3600 * 1000");
+    // The grace of those two edits is over.
+    db.execute("UPDATE events SET at_ms = at_ms - 2 * 3600 * 1000");
     // The reach has whole seconds.
     thread::sleep(Duration::from_secs(2));
     let before = Date::from(SystemTime::now());
