@@ -123,7 +123,9 @@ impl Client {
 
     /// An operator's token gets in though the date can't be checked, but not to edit the catalog.
     pub(crate) async fn confirm_expiry(&self) -> Result<()> {
-        let Some(token) = current_token().filter(|&it| self.time_left_of(it).is_some()) else {
+        let Some(token) =
+            RequestContext::current_token().filter(|&it| self.time_left_of(it).is_some())
+        else {
             return Ok(());
         };
         self.hear_dates().await;
