@@ -6,7 +6,7 @@
 
 **Cause.** The door waited for the backlog to drain, and parts, which pass the door, never let it. A new upload of the same token waited for ever too. And the first ten parts of a new upload were judged one by one, so nine could use up their tries while one was saved.
 
-**Fix.** A token with no backlog gets one transfer in as a guest, and so does any that has waited 15 s among few clients. Guests are [bounded](../turns.md), so that they don't fail the uploads that have begun. One part's admission covers its upload's other parts at that gateway.
+**Fix.** A token with no backlog gets one transfer in as a guest, and so does any that has waited 15 s among few clients. Guests are [bounded](../overload-order.md), so that they don't fail the uploads that have begun. One part's admission covers its upload's other parts at that gateway.
 
 **Test.** `uploads_in_parts_keep_no_other_token_out`, `a_few_clients_with_one_token_keep_no_new_one_waiting_for_ever`, `a_rush_of_new_tokens_fails_no_upload_that_has_begun_and_is_reported`.
 

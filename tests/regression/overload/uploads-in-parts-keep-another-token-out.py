@@ -12,7 +12,19 @@ import time
 from pathlib import Path
 
 sys.path.insert(0, str(Path(__file__).resolve().parent.parent / "lib"))
-from overload_rig import CONTROL, background, fleet, gauges, give_up, in_memory, isolate, narrow_link, s3_for, say, verdict
+from overload_rig import (
+    CONTROL,
+    background,
+    fleet,
+    gauges,
+    give_up,
+    in_memory,
+    isolate,
+    narrow_link,
+    s3_for,
+    say,
+    verdict,
+)
 
 isolate()
 in_memory()
