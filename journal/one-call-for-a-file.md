@@ -23,9 +23,14 @@ Reading found a fifth: once three files had failed, `Batch` dropped the work on 
 
 `mirror` plans again from both clusters after a refusal, and its edits have the stamp from before it read them. `rm`, `restore` and `undelete` send each request once.
 
+**Copies.** A proxy or Chromium may send one request twice ([tally-5](bugs/tally-5.md), [front-9](bugs/front-9.md)). The console's commands had no ID, so such a copy could undo a later command.
+The ledger [disputes](bugs/order-6.md) a second request with the number 1, since forked processes of an SDK draw the same IDs. Our own clients never do, so they count from 2. An unsigned request with the ID and the number of one that
+has succeeded gets its answer. A signed one, as the page's are, gets 503, and its retry gets the answer. A new header would say this more plainly, but it needs a new field in every edit, which release 0.2.0 would drop.
+
 **The cost.** It was not timed.
 
 - A write through the HTTP API reads one more note, among its prefetches. A hold or a command writes one more.
 - A file fails if one of its last requests got no answer, and it then had to send parts for over half an hour. The next run resumes it.
+- The page's first try passes for a retry. So if its key is taken after the page has looked, it is refused only once its bytes have been sent.
 - In an outage, an argument that is under way uses all its `--retry-for`.
 - A coordinator of release 0.2.0 doesn't know a call in another form. So tally-1, and front-6 for a large file, remain until all have been upgraded.

@@ -9,4 +9,6 @@ In truth it has replaced the key's object, and nobody else has touched it. Nothi
 
 **Cause.** By reading, the command sends no call's ID (`shardtide/src/undelete.rs`), so the second copy passes for another request, which the first has overtaken.
 
-**Test.** [an-undelete-that-a-proxy-repeats-says-that-it-left-the-key-alone.py](../../tests/regression/retries/an-undelete-that-a-proxy-repeats-says-that-it-left-the-key-alone.py).
+**Fix.** Every edit of a command, of the console and of the editors' page has an ID. The ledger gives [a copy of such a request](../one-call-for-a-file.md) the first answer.
+
+**Test.** `test_a_proxys_copy_of_a_command_gets_the_first_answer` in [late_tries.py](../../crates/shardtide/tests/s3/late_tries.py), and [an-undelete-that-a-proxy-repeats-says-that-it-left-the-key-alone.py](../../tests/regression/retries/an-undelete-that-a-proxy-repeats-says-that-it-left-the-key-alone.py).

@@ -93,9 +93,17 @@ impl Try {
         Some((attempt, Try { number, signed: order?.signed.map(|it| it.date), request }))
     }
 
-    /// Whether it is that request, or was sent because that one got no answer.
+    /// Whether it is that request or its copy, or was sent because that one got no answer.
     pub fn retries(self, that: Try) -> bool {
-        self == that || that.number > 0 && self.number > that.number && self.signed >= that.signed
+        self == that
+            || self.is_copy_of(that)
+            || that.number > 0 && self.number > that.number && self.signed >= that.signed
+    }
+
+    /// Whether a proxy or a browser has sent that request again. A first try, or one that an SDK has signed,
+    /// may as well be a forked process's.
+    fn is_copy_of(self, that: Try) -> bool {
+        self.number > 1 && self.number == that.number && self.signed.or(that.signed).is_none()
     }
 
     pub fn is_of_later_call(self, that: Try) -> bool {
@@ -208,6 +216,16 @@ mod tests {
             assert_eq!(found, verdicts, "{this:?} after {latest:?}");
             assert_eq!(judge(succeeded(), Left(None)), verdicts[2]);
             assert_eq!(judge(Outcome::Disputed, DRAFT) == Decide, verdicts[2] == Decide);
+        }
+    }
+
+    #[test]
+    fn only_an_unsigned_later_try_is_known_for_a_copy() {
+        for (number, signed, is_copy) in
+            [(0, None, false), (1, None, false), (2, Some(at(5)), false), (2, None, true)]
+        {
+            let [first, second] = [1, 2].map(|request| Try { number, signed, request });
+            assert_eq!(second.retries(first), is_copy);
         }
     }
 

@@ -19,12 +19,20 @@ addEventListener("pageshow", (event) => {
 // Without a limit, a frozen gateway would leave old figures looking current.
 const TIMEOUT_MS = 10_000;
 
+// Gives the headers for each try of one call, by which they take effect once. A browser may send a request
+// again by itself. The numbers begin at 2, since the ledger takes a second 1 for a forked process's new call.
+export function tries() {
+  const id = crypto.getRandomValues(new Uint32Array(4)).join("-");
+  let number = 2;
+  return () => ({ "amz-sdk-invocation-id": id, "amz-sdk-request": `attempt=${number++}` });
+}
+
 // Only a gateway's answer to this very request counts, and nothing that a proxy or a cache says.
 export async function call(method, path, body) {
-  const echo = String(Math.random());
+  const [echo, nextTry] = [String(Math.random()), tries()];
   const response = await fetch(`/v1/${path}`, {
     method,
-    headers: { Authorization: `Bearer ${token.get()}`, "Content-Type": "application/json", "Shardtide-Echo": echo },
+    headers: { Authorization: `Bearer ${token.get()}`, "Content-Type": "application/json", "Shardtide-Echo": echo, ...nextTry() },
     body: JSON.stringify(body),
     cache: "no-store",
     redirect: "error",

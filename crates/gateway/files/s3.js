@@ -1,6 +1,6 @@
 // Requests to S3, their retries, and their answers.
 
-import { get } from "../console/api.js";
+import { get, tries } from "../console/api.js";
 import { Signer } from "./sign.js";
 
 /**
@@ -152,9 +152,9 @@ async function explained(error, method, target) {
  * @returns {Promise<Answer>}
  */
 export async function s3(method, target, options = {}) {
-  const id = crypto.randomUUID();
+  const nextTry = tries();
   for (let attempt = 1; ; attempt++) {
-    const headers = { ...options.headers, "amz-sdk-invocation-id": id, "amz-sdk-request": `attempt=${attempt}` };
+    const headers = { ...options.headers, ...nextTry() };
     try {
       const answer = await send(method, target, { ...options, headers });
       options.onWait?.(null);

@@ -125,6 +125,24 @@ fn only_a_gateways_answer_counts_and_a_command_with_none_may_have_taken_effect()
 }
 
 #[test]
+fn a_command_that_the_browser_sends_again_undoes_no_later_one() {
+    let cluster = Cluster::up(SMALL);
+    let browser = Browser::open(&cluster.listing().gateways[0]);
+    browser.enter("#token", &cluster.listing().token);
+    browser.sees("#change", "No change is running");
+    browser.run(
+        "const real = fetch, later = new Promise(go => window.sendAgain = go);
+        fetch = async (path, it) => it.method == 'GET' ? real(path, it) : (await real(path, it), await later, real(path, {...it, signal: null}))",
+    );
+    browser.enter("#rate-mb", "7");
+    eventually("the first has taken effect", || cluster.status().repair_rate == 7_000_000);
+    cluster.run("repair-rate 9MB").ok();
+    browser.run("sendAgain()");
+    browser.sees("#outcome", "Each node repairs");
+    assert_eq!(cluster.status().repair_rate, 9_000_000);
+}
+
+#[test]
 fn a_token_with_curly_quotes_or_an_invisible_letter_is_just_wrong() {
     let cluster = Cluster::up(SMALL);
     let (gateway, token) = (&cluster.listing().gateways[0], cluster.listing().token);

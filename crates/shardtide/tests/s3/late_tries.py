@@ -347,6 +347,22 @@ class Tags(unittest.TestCase):
         return passed[-1]
 
 
+class Commands(unittest.TestCase):
+    def test_a_proxys_copy_of_a_command_gets_the_first_answer(self):
+        key = Key(make_bucket())
+        must(key.put("draft"))
+
+        def twice(method, _path, _body, forward):
+            if method == "POST":
+                forward()
+                must(key.put("master"))
+            return forward()
+
+        command = ["shardtide", "undelete", f"s3:/{key.path}", "--yes", "--endpoint", relay(CLUSTER, twice)]
+        self.assertIn("Brought back 1 object", subprocess.check_output(command, text=True))
+        self.assertEqual(read(key.path), "master")
+
+
 class PutTo(unittest.TestCase):
     def setUp(self):
         self.key, folder = Key(make_bucket()), tempfile.TemporaryDirectory()

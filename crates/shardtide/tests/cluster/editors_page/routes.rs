@@ -119,6 +119,32 @@ fn a_file_that_is_too_large_for_a_proxy_is_said_not_to_be_saved() {
 }
 
 #[test]
+fn one_lost_answer_stops_no_upload() {
+    let cluster = with_a_cut("");
+    let browser = Browser::open(&format!("{}/files", cluster.listing().gateways[0]));
+    sign_in(&browser, &cluster, "editor");
+    // The first try of each write is sent twice, as by Chromium when a connection closes with no answer.
+    browser.run(
+        "const seen = new Set();
+        window.XMLHttpRequest = class extends XMLHttpRequest {
+            open(method, url) { super.open(method, url); this.copy = {method, url, headers: {}}; }
+            setRequestHeader(name, value) { super.setRequestHeader(name, value); this.copy.headers[name] = value; }
+            async send(body) {
+                const id = this.copy.headers['amz-sdk-invocation-id'];
+                if (body && !seen.has(id)) await (await fetch(this.copy.url, {...this.copy, body})).text();
+                seen.add(id);
+                super.send(body);
+            }
+        }; null",
+    );
+    fs::write(cluster.path("take"), "take").unwrap();
+    browser.choose("#files", &cluster.path("cut.mxf"));
+    browser.choose("#files", &cluster.path("take"));
+    browser.sees("#progress", "2 of 2 files saved");
+    assert_eq!(cluster.run("events s3://reels/take --json").ok().lines().count(), 1);
+}
+
+#[test]
 fn a_completion_that_fails_after_its_200_is_tried_again() {
     let cluster = with_a_cut("");
     let dying = TcpListener::bind("127.0.0.1:0").unwrap();
