@@ -26,6 +26,17 @@ A client's clock is its signature's date, or the header `Shardtide-Date`. A link
 
 A gateway tells a coordinator whose clock is outvoted, so that lifecycle rules' removals and fixity's dates are right too. Graces, leases and rules keep the ledger's clock. [Pauses](pause-vote.md) are found by comparing each clock with its own past, in the same module.
 
+## When one machine will do
+
+An expiry takes the dates of two machines with nodes, since one may be the gateway's own. So does ruling out a pause. The exception is a machine that holds n − f shards of every volume: with the others down the cluster is within f, and has to work.
+Before the first committee, it is one that has all the nodes. Forgetting a token can wait, so for that the machine must hold every shard.
+
+| one machine will do if | why not |
+| --- | --- |
+| it has most of the nodes | It was built. Such a machine may hold only f shards: [deep-2](bugs/deep-2.md), [deep-3](bugs/deep-3.md) |
+| it holds n − 2f shards, as a read takes | where n is 3f + 1, that is a third of them |
+| no other holds a shard | the loss of one small machine would stop every link and expiring token, and every second edit of a key |
+
 ## Options
 
 | option | why not |
@@ -53,6 +64,7 @@ By reading:
 
 - In doubt, a client on the wrong machine sides with it, and so do its events and objects. With a second coordinator elsewhere there is no doubt.
 - Another machine whose nodes have several IP addresses has a vote for each. So has a host whose containers have.
+- A machine with n − f shards goes by its own clock while no other answers.
 - In doubt, an upload that shows no clock gets the earlier date.
 - A stepped node's vote takes up to 10 s to change. A coordinator goes by its own clock for its first second, and while no gateway runs.
 - With too few nodes up, an operator's token expires by the clocks that are. It can then give commands and read through the HTTP API, but edit no object or hold.

@@ -2,7 +2,7 @@
 
 A gateway finds a pause of its whole machine by the nodes' dates ([order-of-edits](order-of-edits.md)). It asked the nine nodes with the lowest IDs, and the first three answers decided. Those were as a rule one machine's, which could [hide a pause](bugs/commit-1.md) or [make one up](bugs/commit-3.md).
 
-Now it asks up to nine machines, and each has [one vote](../crates/client/src/time/pause_vote.rs). A node's date counts only if its run of dates reaches back to the last verdict. A check passes if more machines are steady than have leapt, and they are at least two, since one may be the gateway's own. One will do if it has most of the nodes.
+Now it asks up to nine machines, and each has [one vote](../crates/client/src/time/pause_vote.rs). A node's date counts only if its run of dates reaches back to the last verdict. A check passes if more machines are steady than have leapt, and they are at least two, since one may be the gateway's own. One will do if it [holds n − f shards](date-vote.md#when-one-machine-will-do).
 
 The voters were first chosen among the mark replicas. A switch could then replace them all, and [edits were refused](bugs/new-voters.md). Now five seats go to nodes that can already vote, and the rest to any member, also one that is only joining.
 

@@ -6,7 +6,7 @@
 
 **Cause.** Clocks that had been compared with no other passed for agreeing.
 
-**Fix.** An expiry takes the votes of two machines with nodes, or of one that has most of them. So does forgetting a token. A cluster that has no nodes yet goes by the clocks that it has.
+**Fix.** An expiry takes the votes of two machines with nodes, or of one that [holds nearly all the shards](deep-3.md). So does forgetting a token. A cluster that has no nodes yet goes by the clocks that it has.
 
 **Test.** `an_operator_needs_no_nodes_date_and_is_told_that_graces_stand_still`, and `scripts/repros vote-4`.
 

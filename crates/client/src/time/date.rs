@@ -97,7 +97,9 @@ impl Dates {
             return Err(Error::unavailable(Cause::Nodes, why));
         }
         let date = if new.expires_in_seconds.is_some() { self.agreed()? } else { self.likeliest() };
-        let now = if self.is_checked() { self.earliest() } else { UNIX_EPOCH }.into();
+        // Forgetting can't be undone, and can wait for a second machine.
+        let may_forget = self.is_checked() && self.count.is_certain;
+        let now = if may_forget { self.earliest() } else { UNIX_EPOCH }.into();
         Ok(GrantToken { token, grant: new.grant(date.into()), take_over_holds, now })
     }
 
@@ -292,8 +294,15 @@ mod tests {
         let mut votes = vec![vote(Voter::Nodes, nodes); 3];
         votes.push(vote(Voter::Coordinator(crate::time::machines::Machine::This), coordinator));
         let (outcome, unheard, wrong) = (count(votes), vec![], vec![]);
-        let count =
-            Count { own: Reading::own(), outcome, machines: 3, is_compared: true, unheard, wrong };
+        let count = Count {
+            own: Reading::own(),
+            outcome,
+            machines: 3,
+            is_compared: true,
+            is_certain: true,
+            unheard,
+            wrong,
+        };
         Dates { own: at(own), count: count.into() }
     }
 

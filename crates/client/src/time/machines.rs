@@ -2,7 +2,10 @@
 
 use std::{collections::BTreeMap, net::IpAddr};
 
-use protocol::fleet::Profile;
+use protocol::{
+    NodeId,
+    fleet::{Assignment, Fleet, Profile},
+};
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord)]
 pub enum Machine<'a> {
@@ -26,6 +29,22 @@ fn host_of(address: &str) -> &str {
 
 fn is_loopback(host: &str) -> bool {
     host == "localhost" || host.parse().is_ok_and(|it: IpAddr| it.is_loopback())
+}
+
+/// Whether these nodes hold all but so many shards of each volume, where the dead count as any others.
+/// Before the first committee they must be all the nodes.
+pub fn hold_all_but(shards: usize, fleet: &Fleet, is_one: impl Fn(NodeId) -> bool) -> bool {
+    let others = |volume: &[Assignment]| volume.iter().filter(|it| !is_one(it.holder)).count();
+    match fleet.committee.is_empty() {
+        true => fleet.nodes().all(|(node, member)| member.leaving || is_one(node)),
+        false => fleet.committee.iter().all(|volume| others(volume) <= shards),
+    }
+}
+
+/// Whether the cluster is within f with only these nodes. It has to work then, so their clock must do
+/// even if they are all one machine's.
+pub fn are_enough_alone(fleet: &Fleet, is_one: impl Fn(NodeId) -> bool) -> bool {
+    hold_all_but(fleet.code.tolerance(), fleet, is_one)
 }
 
 impl Machines {
@@ -68,8 +87,63 @@ impl Machines {
 }
 
 #[cfg(test)]
-mod tests {
+pub mod tests {
+    use protocol::{
+        ClusterId, Code, Epoch,
+        fleet::{Contents, Settings},
+    };
+
     use super::*;
+
+    /// Each machine has so many nodes, and so many of 45 shards. Nine may fail.
+    pub fn fleet(machines: &[(usize, usize)]) -> Fleet {
+        let settings = Settings {
+            repair_rate: None,
+            dead_after: Default::default(),
+            delete_after: Default::default(),
+            auto_epoch: None,
+            page_size: Default::default(),
+            least_grace: Default::default(),
+            longest_lock: Settings::LONGEST_LOCK,
+            read_back_turns: Default::default(),
+            scale_model: false,
+        };
+        let mut fleet = Fleet::new(ClusterId([1; 16]), Code::red_stuff(45, 9).unwrap(), settings);
+        let mut volume = vec![];
+        for (machine, &(nodes, shards)) in machines.iter().enumerate() {
+            let nodes = Vec::from_iter((0..nodes).map(|port| {
+                let name = format!("m{machine}:{port}");
+                let (domain, address) = (name.clone(), name.clone());
+                fleet.join(Profile { name, domain, address, capacity: 1 }).0
+            }));
+            volume.extend(nodes.into_iter().cycle().take(shards).map(|holder| Assignment {
+                holder,
+                since: Epoch(1),
+                contents: Contents::Complete,
+                reading: Default::default(),
+                previous_holders: vec![],
+            }));
+        }
+        fleet.committee.extend((!volume.is_empty()).then_some(volume));
+        fleet
+    }
+
+    /// With whether the first machine is enough alone.
+    pub fn layouts() -> [(Fleet, bool); 6] {
+        let uneven = fleet(&[(9, 9), (1, 9), (1, 9), (1, 9), (1, 9)]);
+        let mut leaving = uneven.clone();
+        leaving.members.iter_mut().skip(9).for_each(|it| it.leaving = true);
+        let mut two_volumes = uneven.clone();
+        two_volumes.committee.insert(0, fleet(&[(9, 45)]).committee.remove(0));
+        [
+            (uneven, false),
+            (leaving, false),
+            (two_volumes, false),
+            (fleet(&[(9, 35), (1, 10)]), false),
+            (fleet(&[(1, 36), (9, 9)]), true),
+            (fleet(&[(9, 45)]), true),
+        ]
+    }
 
     #[test]
     fn a_machine_is_one_by_whatever_name_or_address() {

@@ -4,14 +4,18 @@
 //! together, and no stamp shows it. So an edit may pass only what came before a stamp that has been
 //! *checked*: after it came, the nodes have [voted](super::pause_vote) that there was no pause.
 
-use std::{collections::HashMap, time::Duration};
+use std::{
+    collections::{BTreeMap, BTreeSet, HashMap},
+    time::Duration,
+};
 
 use futures::{Stream, StreamExt, stream::FuturesUnordered};
-use protocol::{IdempotencyKey, catalog::Subjects, to_node::GetFitness};
+use protocol::{IdempotencyKey, NodeId, catalog::Subjects, fleet::Fleet, to_node::GetFitness};
 use tokio::time::{Instant, sleep};
 
 use super::{
     ledger_clock::STOOD_STILL_AFTER,
+    machines::{Machine, are_enough_alone},
     pause_vote::{Candidate, Poll, Reading, Verdict, Voters},
     pauses::WAKING_TAKES,
 };
@@ -96,23 +100,37 @@ impl NodeClock {
     }
 }
 
+/// Takes each member's machine.
+fn poll_of(
+    fleet: &Fleet,
+    machines: &[Machine],
+    can_vote: &BTreeSet<NodeId>,
+    is_up: impl Fn(NodeId) -> bool,
+) -> Poll {
+    let mut shards = BTreeMap::<_, usize>::new();
+    for assignment in fleet.committee.first().into_iter().flatten() {
+        *shards.entry(machines[assignment.holder.index()]).or_default() += 1;
+    }
+    let largest = shards.into_iter().max_by_key(|it| it.1).map(|it| it.0);
+    let alone = largest.filter(|&it| are_enough_alone(fleet, |node| machines[node.index()] == it));
+    let replicas = fleet.mark_tally().replicas();
+    let nodes = fleet.nodes().filter_map(|(node, member)| {
+        let (machine, is_replica) = (machines[node.index()], replicas.contains(&node));
+        let candidate = Candidate { node, machine, is_replica, is_leaving: member.leaving };
+        (!member.is_dead() || is_replica && is_up(node)).then_some(candidate)
+    });
+    Poll::among(nodes.collect(), alone, can_vote, is_up)
+}
+
 impl Client {
     /// Gives whom it asks, and their answers as they come.
     pub(crate) fn ask_nodes_for_date(&self) -> Option<(Poll, impl Stream<Item = Reading> + Unpin)> {
         let view = self.view().ok()?;
         let fleet = &view.fleet;
         let is_up = |node| !self.writing.member(fleet.member(node)).is_down();
-        let replicas = fleet.mark_tally().replicas();
-        let nodes = fleet.nodes().filter_map(|(node, member)| {
-            let (machine, is_replica) = (
-                self.wall_clocks.lock().machines.of_node(&member.profile),
-                replicas.contains(&node),
-            );
-            let candidate = Candidate { node, machine, is_replica, is_leaving: member.leaving };
-            (!member.is_dead() || is_replica && is_up(node)).then_some(candidate)
-        });
-        let can_vote = self.clock.who_can_vote();
-        let poll = Poll::among(nodes.collect(), &can_vote, is_up);
+        let machines = fleet.members.iter();
+        let machines = machines.map(|it| self.wall_clocks.lock().machines.of_node(&it.profile));
+        let poll = poll_of(fleet, &Vec::from_iter(machines), &self.clock.who_can_vote(), is_up);
         let calls = FuturesUnordered::new();
         for node in poll.nodes() {
             let member = fleet.member(node);
@@ -135,7 +153,36 @@ impl Client {
 #[cfg(test)]
 mod tests {
     use super::*;
-    use crate::time::{ledger_clock::tests::stamp, pause_vote::tests::dates};
+    use crate::time::{
+        ledger_clock::tests::stamp,
+        machines::{Machines, tests::layouts},
+        pause_vote::tests::dates,
+    };
+
+    #[tokio::test(start_paused = true)]
+    async fn one_machine_rules_out_a_pause_only_if_the_others_are_within_f() {
+        for (nth, (fleet, is_enough)) in layouts().into_iter().enumerate() {
+            let machines = fleet.members.iter().map(|it| Machines::default().of_node(&it.profile));
+            let (machines, mut voters) = (Vec::from_iter(machines), Voters::default());
+            let is_own = |node: NodeId| machines[node.index()] == machines[0];
+            // The first machine is paused for 9 s after the second vote, and then cut off for 5 s.
+            for second in 0..8 {
+                let is_up = |node| is_own(node) || !(2..7).contains(&second);
+                let mut poll = poll_of(&fleet, &machines, &voters.who_can_vote(), is_up);
+                let date = |node| second + if second < 2 || is_own(node) { 100 } else { 109 };
+                let reading = |node| (node, date(node) * 1000, Instant::now()..Instant::now());
+                poll.readings = poll.nodes().into_iter().map(reading).collect();
+                let expected = match (second, is_enough) {
+                    (0, _) => Verdict::Unknown,
+                    (1, _) | (_, true) => Verdict::Steady,
+                    (7, _) => Verdict::Paused,
+                    _ => Verdict::TooFew,
+                };
+                assert_eq!(voters.judge(&poll), expected, "{nth}, after {second} s");
+                sleep(CHECK_EVERY).await;
+            }
+        }
+    }
 
     #[tokio::test(start_paused = true)]
     async fn most_nodes_show_a_pause_once_however_they_disagree_about_the_date() {

@@ -44,14 +44,14 @@ pub struct Poll {
     pub began: Instant,
     /// With a number for each one's machine.
     asked: BTreeMap<NodeId, usize>,
-    /// The machine that has most of the mark replicas, if one has. Its word has to do alone.
-    largest: Option<usize>,
+    /// The machine that is [enough alone](super::machines::are_enough_alone), if one is.
+    enough_alone: Option<usize>,
     pub readings: Vec<Reading>,
 }
 
 impl Default for Poll {
     fn default() -> Poll {
-        Poll { began: Instant::now(), asked: BTreeMap::new(), largest: None, readings: vec![] }
+        Poll { began: Instant::now(), asked: BTreeMap::new(), enough_alone: None, readings: vec![] }
     }
 }
 
@@ -59,6 +59,7 @@ impl Poll {
     /// Nodes that are joining are asked before they have shards, so they can vote when the others leave.
     pub fn among<M: Ord>(
         mut nodes: Vec<Candidate<M>>,
+        enough_alone: Option<M>,
         can_vote: &BTreeSet<NodeId>,
         is_up: impl Fn(NodeId) -> bool,
     ) -> Poll {
@@ -67,13 +68,11 @@ impl Poll {
         let (mut machines, mut kept, mut others) = (BTreeMap::new(), vec![], vec![]);
         for Candidate { node, machine, is_replica, is_leaving } in nodes {
             let next = machines.len();
-            let (number, replicas) = machines.entry(machine).or_insert((next, 0));
-            *replicas += usize::from(is_replica);
+            let number = machines.entry(machine).or_insert(next);
             kept.extend(can_vote.contains(&node).then_some((node, *number, is_replica)));
             others.extend((is_replica || !is_leaving).then_some((node, *number)));
         }
-        let replicas: usize = machines.values().map(|(_, replicas)| replicas).sum();
-        let largest = machines.into_values().find(|(_, its)| 2 * its > replicas);
+        let enough_alone = enough_alone.and_then(|it| machines.remove(&it));
 
         let mut asked = BTreeMap::new();
         let mut offer = |node, machine, in_all, on_its_machine| {
@@ -86,7 +85,7 @@ impl Poll {
         for most in 1..=ASKED {
             others.iter().for_each(|&(node, machine)| offer(node, machine, ASKED, most));
         }
-        Poll { asked, largest: largest.map(|(number, _)| number), ..Poll::default() }
+        Poll { asked, enough_alone, ..Poll::default() }
     }
 
     pub fn nodes(&self) -> Vec<NodeId> {
@@ -95,7 +94,7 @@ impl Poll {
 
     /// Whether one of these machines is not this one, or else has to do.
     fn suffice(&self, machines: &BTreeSet<usize>) -> bool {
-        machines.len() > 1 || self.largest.is_some_and(|it| machines.contains(&it))
+        machines.len() > 1 || self.enough_alone.is_some_and(|it| machines.contains(&it))
     }
 }
 
@@ -238,7 +237,8 @@ pub mod tests {
     /// Each machine gives its date in milliseconds, unless it is down. The first answer first.
     fn poll(machines: u32, disks: u32, date: impl Fn(u32) -> Option<u64>) -> Poll {
         let nodes = (0..machines * disks).map(|it| replica(it, disks)).collect();
-        let mut poll = Poll::among(nodes, &BTreeSet::new(), |node| date(node.0 / disks).is_some());
+        let is_up = |node: NodeId| date(node.0 / disks).is_some();
+        let mut poll = Poll::among(nodes, (machines == 1).then_some(0), &BTreeSet::new(), is_up);
         let call = || Instant::now()..Instant::now();
         let reading = |node: NodeId| (node, date(node.0 / disks).unwrap(), call());
         poll.readings = poll.nodes().into_iter().map(reading).collect();
@@ -310,7 +310,9 @@ pub mod tests {
                     ..replica(it, disks)
                 });
                 let is_up = |node: NodeId| node.0 >= old || !has_switched;
-                let mut poll = Poll::among(nodes.collect(), &voters.who_can_vote(), is_up);
+                let (first, holders) = if has_switched { (old, new) } else { (0, old) };
+                let alone = (holders == disks).then_some(first / disks);
+                let mut poll = Poll::among(nodes.collect(), alone, &voters.who_can_vote(), is_up);
                 sleep(Duration::from_millis(1)).await;
                 let (date, call) = (began.elapsed().as_millis() as u64, poll.began..Instant::now());
                 poll.readings = poll.nodes().iter().map(|&it| (it, date, call.clone())).collect();

@@ -1,7 +1,7 @@
 //! What the other machines' clocks have shown, and the [vote](super::date_vote) on that.
 
 use std::{
-    collections::BTreeMap,
+    collections::{BTreeMap, BTreeSet},
     ops::Range,
     sync::Arc,
     time::{Duration, SystemTime},
@@ -17,7 +17,7 @@ use tokio::time::Instant;
 
 use super::{
     date_vote::{self, Outcome, Vote, Voter},
-    machines::{Machine, Machines},
+    machines::{Machine, Machines, are_enough_alone, hold_all_but},
     pause_vote::Poll,
 };
 
@@ -60,8 +60,10 @@ pub struct Count {
     pub outcome: Outcome,
     /// How many machines with nodes have voted.
     pub machines: usize,
-    /// Those are several, or have most of the nodes. Or else all who voted may be one machine of many.
+    /// Those are several, or [enough alone](are_enough_alone). Or else all who voted may be one machine of many.
     pub is_compared: bool,
+    /// They are several, or the only one that holds shards.
+    pub is_certain: bool,
     /// The living nodes of the others.
     pub unheard: Vec<NodeId>,
     /// Other than this process's own.
@@ -117,12 +119,12 @@ impl WallClocks {
     }
 
     fn count_anew(&self, own: &Reading, fleet: Option<&Fleet>) -> Count {
-        let mut machines = BTreeMap::<_, (Vec<_>, Vec<_>, usize)>::new();
+        let mut machines = BTreeMap::<_, (Vec<_>, Vec<_>, Vec<_>)>::new();
         for (node, member) in fleet.into_iter().flat_map(Fleet::nodes) {
-            let (heard, living, staying) =
+            let (heard, living, all) =
                 machines.entry(self.machines.of_node(&member.profile)).or_default();
             heard.extend(self.nodes.get(&node).map(|it| (it.ahead_of(own), &member.profile.name)));
-            *staying += usize::from(!member.leaving);
+            all.push(node);
             living.extend((!member.is_dead()).then_some(node));
         }
         let vote = |voter, machine, ahead| Vote {
@@ -130,17 +132,21 @@ impl WallClocks {
             is_elsewhere: matches!(machine, Machine::Other(_)),
             ahead,
         };
-        let (mut votes, mut unheard, mut nodes) = (vec![], vec![], [0, 0]);
-        for (machine, (mut heard, living, staying)) in machines {
-            nodes[usize::from(heard.is_empty())] += staying;
+        let (mut votes, mut unheard, mut without_vote) = (vec![], vec![], BTreeSet::new());
+        for (machine, (mut heard, living, all)) in machines {
             heard.sort_unstable();
             match heard.get(heard.len() / 2) {
                 Some(&(ahead, name)) => votes.push((vote(Voter::Nodes, machine, ahead), name)),
-                None => unheard.extend(living),
+                None => {
+                    unheard.extend(living);
+                    without_vote.extend(all);
+                }
             }
         }
-        let (machines, [with_vote, without]) = (votes.len(), nodes);
-        let is_compared = machines > 1 || with_vote > without || fleet.is_some() && without == 0;
+        let (machines, has_vote) = (votes.len(), |node| !without_vote.contains(&node));
+        let is_compared = machines > 1 || fleet.is_some_and(|it| are_enough_alone(it, has_vote));
+        let is_only = machines == 1 && fleet.is_some_and(|it| hold_all_but(0, it, has_vote));
+        let is_certain = machines > 1 || is_only;
         for (address, reading) in &self.coordinators {
             let machine = self.machines.of_coordinator(address);
             votes
@@ -151,7 +157,8 @@ impl WallClocks {
             let role = if vote.voter == Voter::Nodes { "node" } else { "coordinator" };
             WrongClock::of(role, name, vote.ahead - outcome.likeliest)
         });
-        Count { own: own.clone(), outcome, machines, is_compared, unheard, wrong: wrong.collect() }
+        let (own, wrong) = (own.clone(), wrong.collect());
+        Count { own, outcome, machines, is_compared, is_certain, unheard, wrong }
     }
 }
 
@@ -160,6 +167,32 @@ mod tests {
     use std::time::UNIX_EPOCH;
 
     use super::*;
+    use crate::time::machines::tests::{fleet, layouts};
+
+    /// Whether the date is compared, and whether it is certain.
+    fn count(fleet: &Fleet, heard: &[usize]) -> [bool; 2] {
+        let mut clocks = WallClocks::default();
+        heard.iter().for_each(|&node| clocks.note_node(NodeId(node as u32), Reading::own()));
+        let count = clocks.count(&Reading::own(), Some(fleet));
+        [count.is_compared, count.is_certain]
+    }
+
+    #[test]
+    fn one_machine_gives_the_date_only_if_the_others_are_within_f() {
+        for (nth, (fleet, is_enough)) in layouts().into_iter().enumerate() {
+            let has_no_other = fleet.members.iter().all(|it| it.profile.name.starts_with("m0"));
+            assert_eq!(count(&fleet, &[]), [false; 2], "{nth}");
+            assert_eq!(count(&fleet, &[0]), [is_enough, has_no_other], "{nth}");
+            assert_eq!(count(&fleet, &[0, fleet.members.len() - 1]), [true; 2], "{nth}");
+        }
+    }
+
+    #[test]
+    fn before_the_first_committee_one_machine_gives_the_date_only_if_there_is_no_other() {
+        assert_eq!(count(&fleet(&[]), &[]), [true, false]);
+        assert_eq!(count(&fleet(&[(9, 0)]), &[0]), [true; 2]);
+        assert_eq!(count(&fleet(&[(9, 0), (1, 0)]), &[0]), [false; 2]);
+    }
 
     #[test]
     fn a_slow_answer_makes_no_clock_seem_wrong() {
