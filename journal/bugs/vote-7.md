@@ -12,4 +12,4 @@ A link with a `response-` override, or with headers in its query, was judged by 
 
 **Tests.** `one_machine_of_many_judges_no_expiry`, `an_outvoted_clock_is_named_and_changes_nothing` for the detour, and `scripts/repros vote-7`.
 
-**Cost.** They get 503 while only one machine with nodes has answered in the last minute, unless that has most of the nodes.
+**Cost.** They get 503 while only one machine with nodes has answered in the last minute, unless that [holds n − f shards](deep-3.md).
