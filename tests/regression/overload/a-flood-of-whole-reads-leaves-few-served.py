@@ -1,5 +1,5 @@
 #!/usr/bin/env python3
-"""A hundred nodes and their gateway share four cores. For 30 s they are offered 200 whole reads a second, of 20 MB each, by clients that
+"""Four hundred nodes and their gateway share four cores. For 30 s they are offered 200 whole reads a second, of 20 MB each, by clients that
 hang up after 10 s. At least half as many must be served as eight clients get by themselves.
 
 CONTROL=1 offers what the eight got. NODES can be set too.
@@ -19,7 +19,7 @@ SIZE = 20_000_000
 
 isolate()
 in_memory()
-F = fleet(nodes=int(os.environ.get("NODES", "100")), shards=1000, memory="4GB")
+F = fleet(nodes=int(os.environ.get("NODES", "400")), shards=1000, memory="4GB")
 s3 = s3_for(F)
 s3.must("PUT", "/reels")
 s3.must("PUT", "/reels/a", os.urandom(SIZE))
