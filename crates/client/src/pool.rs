@@ -5,6 +5,7 @@
 
 use std::{
     collections::{BTreeMap, BTreeSet},
+    fmt,
     pin::pin,
     sync::Arc,
     time::Duration,
@@ -179,6 +180,12 @@ impl MemoryPermit {
                 Err(_) => {}
             }
         }
+    }
+}
+
+impl fmt::Debug for MemoryPermit {
+    fn fmt(&self, to: &mut fmt::Formatter) -> fmt::Result {
+        to.debug_tuple("MemoryPermit").field(&self.bytes).finish()
     }
 }
 
