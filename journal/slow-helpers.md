@@ -10,7 +10,7 @@ Under Red Stuff the holder calls every helper, and sees who is slow. On the grid
 | Who is late? | A survivor notes the peers that take four times as long as half of a call's peers did, or as the repair rate needs. |
 | When does it matter? | When the volume is behind a straight line from an eighth of the change's time to seven eighths. A short change keeps 15 s in reserve, or half. Outside a change, when a call has taken 5 s. |
 | How does the holder know? | Twice a second it then asks the survivors that keep it waiting. A helper is slow after one wait of 2 s, or after being named 2 s longer than not. |
-| What if the survivor is slow? | It names nobody, and takes 4 s more than four times the median of the last 31 calls. It gets no work that another can do, which costs no reads. |
+| What if the survivor is slow? | It names nobody, and takes 4 s more than four times the median of the last 31 calls, or 2 s more than twice that if its sums alone fill the window. It gets no work that another can do, which costs no reads. |
 | What changes? | For a minute the holder plans as if the slowest helpers, up to f shards, were dead, unless a stripe needs them. Calls that involve them are left to the next pass. |
 | And decodes? | A decoder takes other primaries in place of a slow helper's, whatever the time, since that costs only that helper's part. |
 

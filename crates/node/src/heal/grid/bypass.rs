@@ -197,8 +197,13 @@ impl<'a> Bypass<'a> {
             // With nothing to compare it with, it has half of the change's time.
             let usual =
                 times.usual(epoch, call.job).or(pass.is_overdue().then_some(call.at_rate))?;
-            // A decoder may first have to find one of its own helpers slow.
-            Some(TIMES_THE_USUAL * usual.max(call.at_rate) + 2 * SLOW_AFTER + patience)
+            let time = match call.job {
+                // It alone fills the window. The usual may be its doing too, if it has a term of most sums.
+                Job::Sums if answers.len() == 1 => (2 * usual).max(TIMES_THE_USUAL * call.at_rate),
+                // A decoder may first have to find one of its own helpers slow.
+                _ => TIMES_THE_USUAL * usual.max(call.at_rate) + SLOW_AFTER,
+            };
+            Some(time + SLOW_AFTER + patience)
         };
         calls.retain(|it| answers[&it.survivor].is_empty() && self.calls.lock().contains(it));
         let late = calls.iter().filter_map(|it| Some((it, allowed(it)?)));
