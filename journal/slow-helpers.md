@@ -20,13 +20,16 @@ The bound allows for the loss of f shards, so a wrong guess costs no more than a
 
 Seconds until the sound successors were ready, in the simulator (`scripts/simulate 1 --slow-peer CASE`), on the grid:
 
-| case | bound | now |
-| --- | --- | --- |
-| `disk` | 24.7 | 8.4 |
-| `processor` | 24.7 | 9.5 |
-| `hung` | 24.7 | 8.3 |
-| `in-a-storm` | 24.7 | 8.7 |
-| `successor` | 52.2 | 38.6 |
+| case | bound | without | with |
+| --- | --- | --- | --- |
+| `disk` | 24.7 | over 600 | 8.4 |
+| `processor` | 24.7 | 45.9 | 9.5 |
+| `hung` | 24.7 | over 600 | 8.3 |
+| `in-a-storm` | 24.7 | over 600 | 8.7 |
+| `successor` | 52.5 | 59.0 | 39.0 |
+| `one-of-the-leavers` | 210.9 | 236.0 | 163.7 |
+
+In the last two only their own part was turned off: naming a late holder, and [giving up a trickle early](bugs/stripes-3.md).
 
 ## What was not built
 

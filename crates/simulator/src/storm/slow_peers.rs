@@ -57,7 +57,8 @@ impl SlowPeer {
             Successor => (50, 5, 4),
             _ => (20, 1, 15),
         };
-        let shape = Shape { nodes, leavers, blobs: 80, ..Storm::AtOnce.shape() };
+        let (blobs, blob_bytes) = if self == Successor { (160, 500_000) } else { (80, 1_000_000) };
+        let shape = Shape { nodes, leavers, blobs, blob_bytes, ..Storm::AtOnce.shape() };
         let mut scenario = shape.scenario(scheme);
         scenario.settings.repair_rate = Some(times_the_rate * shape.rate(scenario.code));
         if self == Leaver {
@@ -153,7 +154,7 @@ async fn slow_handoff(cluster: &Cluster, nodes: &[Rc<Server>]) -> Option<Failure
 async fn one_slow_leaver(scheme: Scheme) -> Option<Failure> {
     let shape = Shape {
         nodes: 10,
-        blobs: 40,
+        blobs: 80,
         blob_bytes: 4_000_000,
         stripe_size: 500_000,
         ..Storm::AtOnce.shape()
@@ -168,7 +169,8 @@ async fn one_slow_leaver(scheme: Scheme) -> Option<Failure> {
     await_status(&cluster, |it| it.nodes.len() == shape.nodes + 2).await;
     retire(&cluster, &nodes[..2]).await;
     let began = advance_once(&cluster, &mut None).await;
-    nodes[0].machine.condition().disk_turn = SLOWEST;
+    // Any slower, and with its other work between the reads it would often count as hung.
+    nodes[0].machine.condition().disk_turn = seconds(1.0);
     let status = await_status(&cluster, |it| it.changing).await;
     let bound = status.change.expect("it is running").bound_seconds;
     await_status(&cluster, |it| are_ready(it, &successors)).await;
