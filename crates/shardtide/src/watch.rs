@@ -109,3 +109,12 @@ fn clip(line: &str, width: usize) -> String {
     }
     line
 }
+
+#[cfg(test)]
+mod tests {
+    #[test]
+    fn a_long_warning_leaves_room_for_others() {
+        let lines = super::paragraph("! ", &"trouble ".repeat(300), 80);
+        assert!(lines.len() == 3 && lines[2].ends_with("..."), "{lines:?}");
+    }
+}
