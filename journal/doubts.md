@@ -43,6 +43,7 @@ Its script needs [a patch](patches/no-probes.patch) for this, as does disks-3's 
 | --- | --- | --- |
 | `Writer::remove` | slivers | the ledger has condemned them, or named another root for their number |
 | `Writer::forget_wrong` | one sliver | it passes its checksum, so it was read rightly, and is proved wrong against its stripe |
+| `Writer::forget_doubted` | doubted slivers | the disk is full, they have been doubted for `--delete-after`, and [others have n − f shards](bugs/ruin-4.md) of their stripes |
 | `Writer::write` | a doubted copy | its replacement is synced first |
 | `Reclaimer::reclaim` | a record's blocks | the header was read, and the index places none of those slivers there. It keeps what is doubted, set aside, wanted by a salvage, or known only by a guessed table |
 | `Writer::commit` | a slice file | a synced record has emptied it, or replaced it with its compaction |
@@ -61,7 +62,7 @@ Its script needs [a patch](patches/no-probes.patch) for this, as does disks-3's 
 | `Edits::forget` | a file of edits | it has no row from the oldest on, and any block that makes no sense has made none for `--delete-after` |
 | `Edits::add` | a block of edits | it has been read, and says that it is free, or its pages have been packed |
 | `Log::append` | the stale end of a `wal-N` | it lies beyond all that this run has written there, in a segment that was released |
-| `Reserve::spend`, `condemned::save` | the reserve, the collector's notes | they hold no sliver |
+| `Reserve::spend`, `Spare::spend`, `condemned::save` | the reserve, the spare file, the collector's notes | they hold no sliver |
 
 ## What is left
 

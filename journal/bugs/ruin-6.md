@@ -10,4 +10,4 @@
 
 **Test.** `a_lie_about_the_log_and_the_entries_that_outlasts_the_wait_costs_no_sliver`.
 
-**Cost.** ruin-4 is open again.
+**Cost.** ruin-4 was open again, until it got another fix.

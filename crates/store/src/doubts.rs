@@ -10,7 +10,7 @@ use std::{
     time::Duration,
 };
 
-use protocol::{CommitNumber, Purpose, StripeSet};
+use protocol::{CommitNumber, Purpose, Slice, StripeSet};
 use tokio::time::Instant;
 
 use crate::{
@@ -124,6 +124,21 @@ impl Store {
         has_found_any
     }
 
+    /// Removes the slivers of these stripes that have been doubted for `wait`. The caller must know
+    /// that the stripes are safe without them. Blocks.
+    pub fn remove_doubted(&self, slice: Slice, stripes: &StripeSet, wait: Duration) {
+        let shared = &self.0.shared;
+        let partitions = Vec::from_iter(shared.doubted.lock().keys().copied());
+        for partition in partitions.into_iter().filter(|it| it.slice == slice) {
+            let mut left = &shared.index.read().doubted(partition) & stripes;
+            while !left.is_empty() {
+                let step = StripeSet::from_iter(left.iter().take(shared.limits.step_stripes));
+                left -= &step;
+                shared.queue.ask(move |writer| writer.forget_doubted(partition, step, wait));
+            }
+        }
+    }
+
     /// Makes all of it due, since the disk has begun to work again.
     pub fn look_again_soon(&self) {
         self.0.shared.doubted.lock().values_mut().for_each(Backoff::hurry);
@@ -225,6 +240,21 @@ impl Writer {
             }
             let cleared = [(partition, sound)].into();
             self.record_doubts(Doubts { raised: Unwanted::new(), cleared }, false);
+        }
+    }
+
+    fn forget_doubted(&mut self, partition: Partition, mut numbers: StripeSet, wait: Duration) {
+        numbers &= &self.shared.index.read().doubted(partition);
+        let age = self.shared.doubted.lock().get(&partition).map(|it| it.since.elapsed());
+        if age < Some(wait) || !self.salvage.is_done() {
+            return;
+        }
+        let count = numbers.len();
+        match self.forget(&[(partition, numbers)].into(), true) {
+            Ok(()) => self.shared.warn(format_args!(
+                "gave up {count} doubted slivers of {partition:?}, since the disk is full"
+            )),
+            Err(error) => self.shared.warn(format_args!("can't remove doubted slivers: {error}")),
         }
     }
 

@@ -395,7 +395,9 @@ fn entries_in_log(shared: &Shared, partition: Partition) -> io::Result<Vec<Entry
     let Some(file) = index.file(partition) else { return Ok(entries) };
     drop(index);
     let (mut reader, mut left) = (Reader::new(shared, Purpose::Scrub), file.held.len());
-    for (piece, places) in file.cover(&reader.table(&file)?, &file.held).into_iter().rev() {
+    // A full disk may have no room to replace a table that it has lost, and no longer needs.
+    let table = if file.is_covered_by(&[]) { Arc::default() } else { reader.table(&file)? };
+    for (piece, places) in file.cover(&table, &file.held).into_iter().rev() {
         if piece.has_slivers {
             left -= places.len() as u64;
             continue;

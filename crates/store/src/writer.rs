@@ -323,7 +323,7 @@ impl Writer {
         }
     }
 
-    fn forget(&mut self, unwanted: &Unwanted, is_damage: bool) -> Result<(), Error> {
+    pub fn forget(&mut self, unwanted: &Unwanted, is_damage: bool) -> Result<(), Error> {
         let (removals, mut records, unplaced) = locate(&self.shared, unwanted)?;
         let is_short = Space::of(&self.shared)?.is_short(&self.shared.limits);
         // A segment that isn't kept will be used again, and is better without holes.

@@ -1,7 +1,7 @@
 #!/usr/bin/env python3
-"""One node's hard disk is 78% full, and its slice files are really ruined while it is stopped. Its index is spared. That is within f.
+"""One node's hard disk is 84% full, and its slice files are really ruined while it is stopped. Its index is spared. That is within f.
 
-This is aside-2 on the grid. It is a race: in about one run of four on busy processors, the disk fills and the node is left unhealed.
+This is aside-2 on the grid. The disk has room for a second copy of two slices, but not of its five in one volume, which a decode sends it.
 CONTROL=1   the same rot, on a disk that is 40% full
 INDEX=1     its index, checkpoint and log are ruined too, which is the worse fault
 """
@@ -28,7 +28,7 @@ data, is_whole = F.data("a"), lambda status: status["margin_shards"] == 5
 F.kill("a", signal.SIGTERM), F.wipe("a"), F.start("a"), time.sleep(3)
 F.until(is_whole, 40, "it did not heal an empty disk")
 F.kill("a", signal.SIGTERM)
-size = int(shutil.disk_usage(data).used / (0.4 if CONTROL else float(E("FILL", 0.78))))
+size = int(shutil.disk_usage(data).used / (0.4 if CONTROL else float(E("FILL", 0.84))))
 subprocess.run(["mount", "-o", f"remount,size={size}", data], check=True)
 for pattern in ["slice-*"] + ["index-*", "checkpoint-*", "wal-*"] * bool(E("INDEX")):
     for path in glob.glob(f"{data}/{pattern}"):

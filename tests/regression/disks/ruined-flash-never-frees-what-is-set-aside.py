@@ -3,6 +3,7 @@
 after `--delete-after`. It fills, and never does.
 
 CONTROL=1   the slice files are spared
+GRID=1      on the grid
 """
 import glob, os, shutil, signal, subprocess, sys, time
 sys.dont_write_bytecode = True
@@ -12,7 +13,8 @@ from change_rig import Fleet
 
 isolate()
 E = os.environ.get
-F = Fleet("--shards", 4, "--tolerate", 1, "--dead-after", "60s", "--auto-epoch", "never", "--delete-after", "3s")
+code = ["--code", "grid", "--shards", 20, "--tolerate", 5] if E("GRID") else ["--shards", 4, "--tolerate", 1]
+F = Fleet(*code, "--dead-after", "60s", "--auto-epoch", "never", "--delete-after", "3s")
 F.add("a", tmpfs="300m"), [F.add(name) for name in "bcd"]
 F.found()
 F.preload(80, 2_000_000)

@@ -570,6 +570,13 @@ impl AvailabilityMap {
         if self.roster.epoch != epoch || self.roster.healable >= code.quorum().to_write() {
             return Excused::default();
         }
+        let assignments = (0..).map(Shard).zip(&self.roster.assignments);
+        let settled = assignments.filter(|(_, assignment)| assignment.previous_holders.is_empty());
+        Excused { shards: settled.map(|(shard, _)| shard).collect(), stripes: self.safe(code) }
+    }
+
+    /// The stripes that the holders of n − f shards have, as if they had just been certified.
+    pub fn safe(&self, code: Code) -> StripeSet {
         let (assignments, stripes) = (&self.roster.assignments, &self.stripes);
         let mut lacks = vec![None; assignments.len()];
         for Source { node, holding, .. } in &self.sources {
@@ -587,14 +594,7 @@ impl AvailabilityMap {
             losses.add(shard, lacks.unwrap_or_else(|| stripes.clone()));
         }
         let tiers = losses.tiers(stripes.clone());
-        let settled = (0..)
-            .map(Shard)
-            .zip(assignments)
-            .filter(|(_, assignment)| assignment.previous_holders.is_empty());
-        Excused {
-            shards: settled.map(|(shard, _)| shard).collect(),
-            stripes: tiers.range(..=code.tolerance()).fold(StripeSet::new(), |all, it| all | it.1),
-        }
+        tiers.range(..=code.tolerance()).fold(StripeSet::new(), |all, it| all | it.1)
     }
 
     /// For each shard, the stripes whose sliver nobody has.

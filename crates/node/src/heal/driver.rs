@@ -155,9 +155,12 @@ impl Pass<'_> {
                 self.try_copies(late, &mut missing).await;
             }
         }
-        let excused = (asks_everyone && self.node.disk.condition().full)
-            .then(|| availability.excused(self.code, self.repair.epoch));
+        let is_full = asks_everyone && self.node.disk.condition().full;
+        let excused = is_full.then(|| availability.excused(self.code, self.repair.epoch));
         self.found(Finding::Excused(excused.unwrap_or_default()));
+        if is_full {
+            self.node.give_up_doubted(self.volume, availability.safe(self.code)).await;
+        }
 
         let mut no_copy = missing.clone();
         let mut copies = if self.actions(&availability).doubt_copies {

@@ -3,11 +3,27 @@
 
 use std::collections::BTreeMap;
 
-use protocol::{Shard, ShardSet, Volume};
+use parking_lot::Mutex;
+use protocol::{Shard, ShardSet, Slice, StripeSet, Volume};
 use store::Need;
 
 use super::missing::MissingSet;
-use crate::Node;
+use crate::{Node, serve::unblock};
+
+/// The shards of each volume that wait for their turn. A decoder sends a holder all that it lacks of a
+/// stripe, whatever it has asked for, so those have to be turned away.
+#[derive(Default)]
+pub(super) struct Postponed(Mutex<BTreeMap<Volume, ShardSet>>);
+
+impl Postponed {
+    pub fn set(&self, volume: Volume, shards: impl IntoIterator<Item = Shard>) {
+        self.0.lock().insert(volume, shards.into_iter().collect());
+    }
+
+    pub fn has(&self, Slice { volume, shard }: Slice) -> bool {
+        self.0.lock().get(&volume).is_some_and(|it| it.contains(shard))
+    }
+}
 
 impl Node {
     /// The part of this to heal first, while no other volume does the same. `None` if there is room
@@ -34,6 +50,20 @@ impl Node {
         let volumes = self.state.lock().volumes.len().max(1) as u64;
         let later = put_off(&needs, stuck, self.gc.space()?.free, volumes)?;
         Some(missing.within(&stripes, |shard| !later.contains(shard)))
+    }
+
+    /// For a disk that has no room for their replacements. Others have n − f shards of these stripes,
+    /// and a node that doubts a sliver doesn't count among those. So however many disks lie, at most f
+    /// shards of a stripe are given up.
+    pub(super) async fn give_up_doubted(&self, volume: Volume, safe: StripeSet) {
+        let wait = Some(self.state.lock()).filter(|it| it.may_delete()).map(|it| it.delete_after);
+        let Some(wait) = wait else { return };
+        let mut slices = self.store.slices();
+        slices.retain(|&it| it.volume == volume && self.store.doubts_any(it, &safe));
+        for slice in slices {
+            let (store, safe) = (self.store.clone(), safe.clone());
+            _ = unblock(move || store.remove_doubted(slice, &safe, wait)).await;
+        }
     }
 }
 

@@ -245,8 +245,12 @@ pub struct InMemoryNode {
 impl InMemory {
     /// Four, in their first epoch.
     pub async fn form(settings: Settings, limits: Limits) -> InMemory {
+        InMemory::form_with(Code::red_stuff(4, 1).unwrap(), settings, limits).await
+    }
+
+    pub async fn form_with(code: Code, settings: Settings, limits: Limits) -> InMemory {
         let (dir, stop) = (tempfile::tempdir().unwrap(), CancellationToken::new());
-        let (code, network) = (Code::red_stuff(4, 1).unwrap(), Network::new(&SECRET.into()));
+        let network = Network::new(&SECRET.into());
         let coordinators =
             start_coordinator_with(code, dir.path(), settings, &network, &stop).await;
         let client = Client::new(network, &coordinators, 1 << 28);

@@ -122,6 +122,23 @@ fn or_once_all_that_it_had_has_been_replaced() {
     assert_eq!(assert_truthful(&store, &all), all.len());
 }
 
+#[tokio::test(start_paused = true)]
+async fn only_slivers_that_have_been_doubted_for_the_wait_are_given_up() {
+    let (all, wait) = (of_length(100_000), Duration::from_secs(3600));
+    let disk = saved(Flash, all.chunks(1));
+    fill_with_garbage(&disk, "log");
+    let store = Stepped::open(&disk);
+    let numbers = store.stored(slice(0), Axis::Primary);
+    store.scrub(1 << 20);
+    store.put_now(&all[..4], Purpose::Copy);
+    store.finish_chores();
+    for left in [16, 4] {
+        store.remove_doubted(slice(0), &numbers, wait);
+        assert_eq!(store.stored(slice(0), Axis::Primary).len(), left);
+        tokio::time::advance(wait).await;
+    }
+}
+
 /// It may have struck every node.
 #[tokio::test(start_paused = true)]
 async fn a_lie_about_the_log_and_the_entries_that_outlasts_the_wait_costs_no_sliver() {

@@ -121,6 +121,7 @@ impl Node {
             stripe.verify(code, AXIS, shard, &bytes).map_err(RpcError::invalid)?;
             slivers.push(Sliver { stripe, shard, axis: AXIS, bytes });
         }
+        slivers.retain(|it| !self.healing.postponed.has(stripe.id.slice(it.shard)));
         // Whoever has the join secret could as well upload them.
         if from != Party::Cluster {
             slivers
