@@ -27,7 +27,7 @@ in one would each carry all 512.
 so the change waits and old copies stay, by the rule that slivers have. So each finish leaves the record on n − f shards, whatever has rotted or left. The exception is a holder with [no room](bugs/change-31.md), which counts against f. Between changes a holder fetches every 5 to 100 s.
 
 **On a disk.** A [write](../crates/store/src/edits.rs) takes a block of its own, so a torn one harms no other. That would be 70 GB a month, so small writes go to a file of 128 KB, and are packed when it is full.
-Up to 1 MB is taken ahead, so that some thousands of deletions can be acknowledged on a disk that has filled. After that the node refuses. Reusing the oldest space would let a full fleet eat the record.
+Up to 1 MB is taken ahead, and up to 256 MB [in a spare file](bugs/full-delete.md), so that deletions can be acknowledged on a disk that has filled. After that the node refuses. Reusing the oldest space would let a full fleet eat the record.
 Each free block says that it is, so that one which [can't be read](bugs/last-1.md) isn't taken for free.
 
 **Trust.** A coordinator signs each page with the certificates' key. Otherwise one node could make up a row that grants it an admin's token. A rebuild believes the keys of the backup and of the

@@ -38,6 +38,7 @@ pub enum Name {
     Edits(u32),
     Condemned,
     Marks,
+    Spare,
 }
 
 impl fmt::Display for Name {
@@ -52,6 +53,7 @@ impl fmt::Display for Name {
             }
             Name::Index(generation) => write!(f, "index-{generation}"),
             Name::Reserve => write!(f, "reserve"),
+            Name::Spare => write!(f, "spare"),
             Name::Marks => write!(f, "marks"),
             Name::Condemned => write!(f, "condemned"),
             Name::Edits(number) => write!(f, "edits-{number}"),
@@ -79,6 +81,7 @@ impl Name {
             }
             ["index", generation] => Name::Index(generation.parse().ok()?),
             ["reserve"] => Name::Reserve,
+            ["spare"] => Name::Spare,
             ["marks"] => Name::Marks,
             ["condemned"] => Name::Condemned,
             ["edits", number] => Name::Edits(number.parse().ok()?),

@@ -11,7 +11,7 @@ use std::{collections::BTreeMap, io, ops::Range, sync::Arc, time::Duration};
 
 use parking_lot::Mutex;
 use protocol::{
-    Purpose,
+    ClusterVersion, Purpose,
     edits::{ListedEdits, Place, RowId, RowPage},
 };
 use tokio::time::Instant;
@@ -19,7 +19,9 @@ use tokio::time::Instant;
 use crate::{
     BLOCK, Cache,
     data_dir::{DataDir, Name},
+    error::is_full,
     frame::{self, Seed},
+    spare::Spare,
 };
 
 const INTAKE: u32 = 0;
@@ -29,7 +31,7 @@ const INTAKE_BLOCKS: usize = 32;
 const FILE_BYTES: u64 = 8 << 20;
 
 /// Space that is taken ahead, so that deletions can be acknowledged on a disk that has filled. The
-/// most is for about 8,000 of them.
+/// most is for about a thousand of them. Beyond that the [spare](crate::spare) file makes room.
 const LEAST_ROOM: u64 = 64 << 10;
 const MOST_ROOM: u64 = 1 << 20;
 
@@ -54,6 +56,9 @@ struct Ends {
     /// The pages in the intake.
     unpacked: Vec<RowPage>,
     packed: Place,
+    /// How many files come before that one, not counting the intake.
+    full_files: u64,
+    spare: Spare,
 }
 
 /// What has been read of a file.
@@ -87,7 +92,12 @@ impl Edits {
     }
 
     /// After a failure the next write goes to the same place.
-    pub fn add(&self, pages: &[RowPage], stored_bytes: u64) -> io::Result<()> {
+    pub fn add(
+        &self,
+        pages: &[RowPage],
+        stored_bytes: u64,
+        version: ClusterVersion,
+    ) -> io::Result<()> {
         let mut ends = self.ends.lock();
         let ends = match &mut *ends {
             Some(ends) => ends,
@@ -104,7 +114,11 @@ impl Edits {
             ends.unpacked.extend_from_slice(pages);
         } else {
             let frame = self.frame(&Vec::from_iter(ends.unpacked.iter().chain(pages)));
-            self.write(ends.packed, &frame)?;
+            while let Err(error) = self.write(ends.packed, &frame) {
+                if !(is_full(&error) && ends.spare.spend(&self.data_dir, frame.len() as u64)?) {
+                    return Err(error);
+                }
+            }
             ends.packed.offset += frame.len() as u64;
             ends.free.append(&mut ends.used);
             ends.unpacked.clear();
@@ -115,10 +129,19 @@ impl Edits {
             && let Ok(room) = self.take_room(next, |size| size + room)
         {
             ends.packed = Place { file: next, offset: room.start };
+            ends.full_files = self.full_files().unwrap_or(ends.full_files);
         }
         let wanted = (ends.packed.offset + room).next_multiple_of(LEAST_ROOM);
         self.take_room(ends.packed.file, |_| wanted).ok();
+        if version >= ClusterVersion::V12 {
+            let record_bytes = ends.full_files * FILE_BYTES + ends.packed.offset;
+            ends.spare.grow(&self.data_dir, record_bytes, stored_bytes).ok();
+        }
         Ok(())
+    }
+
+    fn full_files(&self) -> io::Result<u64> {
+        Ok(self.files()?.filter(|&file| file != INTAKE).skip(1).count() as u64)
     }
 
     /// Whether every file can be read, and the two that are written to take a block.
@@ -196,7 +219,8 @@ impl Edits {
         let packed = Place { file, offset: self.whole(file)?.end() };
         // The last run may have made either, and been killed.
         self.data_dir.disk.sync_names()?;
-        Ok(Ends { free, used: used.collect(), unpacked, packed })
+        let (full_files, spare) = (self.full_files()?, Spare::default());
+        Ok(Ends { free, used: used.collect(), unpacked, packed, full_files, spare })
     }
 
     /// Adds some of the file to `found`. Gives where to go on, unless it has ended.

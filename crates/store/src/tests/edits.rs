@@ -62,6 +62,24 @@ fn a_disk_that_has_filled_still_stores_pages_and_gives_up_none_for_them() {
     assert_eq!(listed(&store), (0..refused).collect());
 }
 
+/// Each page is about that of a batch of 1,000 deletions.
+#[test]
+fn a_disk_that_has_filled_stores_as_much_again_as_its_record_has() {
+    for pages in [1, 30] {
+        let disk = disk_of(Flash, 0);
+        let store = open(&disk).unwrap();
+        let memo = protocol::Memo { version: protocol::ClusterVersion::V12, ..Default::default() };
+        store.record_memo(memo).unwrap();
+        (0..pages).for_each(|number| store.add_edits(page(number, 200_000)).unwrap());
+        drop(store);
+        let used = disk.state().blocks_used();
+        disk.state().room = used;
+        let store = open(&disk).unwrap();
+        (pages..2 * pages).for_each(|number| store.add_edits(page(number, 200_000)).unwrap());
+        assert_eq!(listed(&store), (0..2 * pages).collect());
+    }
+}
+
 #[test]
 fn a_bad_sector_costs_only_its_own_page() {
     let disk = disk_of(Flash, 0);
