@@ -14,6 +14,6 @@ It takes a fault far beyond f, and then the loss of the ledger. Nine other kinds
 
 **Fix.** A page of hidden versions is given only once the nodes have every edit so far. So is the answer to `PUT /v1/buckets/{bucket}`, with which each round of a mirror begins.
 
-**Cost.** A call to a coordinator for each of those, and a round of marks if an edit is unsaved. While the nodes can't store it, `--dry-run` and the page's deleted files get 503 too.
+**Cost.** A call to a coordinator for each of those, and a round of marks if an edit is unsaved. While the nodes couldn't store it, the listing got 503. That caused [tally-8](tally-8.md), so it now has a flag instead.
 
 **Test.** [undelete-run-again-exits-0-for-an-edit-that-no-node-has.py](../../tests/regression/versions/undelete-run-again-exits-0-for-an-edit-that-no-node-has.py).

@@ -49,8 +49,12 @@ pub async fn hidden(
     }
     let list = ListHidden { bucket, prefix, after: after_key.zip(after_version) };
     let mut page = page_for(gateway, &writer.grant, list).await?;
-    // An `undelete` that is run again takes this for proof that the first has worked.
-    gateway.client.confirm_every_edit().await?;
+    // An `undelete` that is run again takes this for proof that the first has worked. But a refusal
+    // would keep one from working while graces run on, as they do on full disks.
+    page.is_unconfirmed = match gateway.client.confirm_every_edit().await {
+        Err(client::Error::Unavailable(Cause::Nodes, _)) => true,
+        confirmed => confirmed.map(|()| false)?,
+    };
     let lost = gateway.client.lost_blobs(page.versions.iter().map(|it| it.id).collect()).await?;
     page.versions.iter_mut().for_each(|it| it.lost = lost.contains(&it.id));
     Ok(Json(HiddenPage { now: gateway.client.date().into(), ..page }))

@@ -99,6 +99,7 @@ async fn hidden(
         bucket_deleted,
         versions,
         has_more_for_admins,
+        is_unconfirmed: false,
         next,
         bucket_deleted_after,
         reach_seconds: reach.map(|it| it.as_secs()),

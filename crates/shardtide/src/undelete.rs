@@ -146,6 +146,7 @@ struct Plan {
     /// The noncurrent versions that the selected edits have removed.
     pruned: usize,
     since: Option<Date>,
+    is_unconfirmed: bool,
 }
 
 #[derive(Default, Serialize)]
@@ -162,12 +163,12 @@ impl Command {
     pub async fn run(self) -> Result<()> {
         let (bucket, prefix) = bucket_and_prefix(&self.url)?;
         let api = self.cluster.open()?.for_commands().await?;
-        let Plan { keys, bucket: deleted, has_more_for_admins, other_undelete, pruned, since } =
-            self.filter.plan(&api, bucket, prefix).await?;
+        let plan = self.filter.plan(&api, bucket, prefix).await?;
+        let Plan { keys, bucket: deleted, other_undelete, pruned, since, .. } = plan;
         for planned in &keys {
             self.output.show(planned, describe(planned))?;
         }
-        if has_more_for_admins {
+        if plan.has_more_for_admins {
             eprintln!(
                 "An earlier bucket of that name had more, which only an admin can bring back."
             );
@@ -205,6 +206,12 @@ impl Command {
             )));
         }
         if wanted.is_empty() && deleted.is_none() {
+            if plan.is_unconfirmed {
+                return Err(later(
+                    "nothing is left to bring back, but too few nodes have stored the last edits; \
+                     run this again when they can",
+                ));
+            }
             let text = if kept.is_empty() {
                 "There is nothing to bring back."
             } else {
@@ -280,6 +287,7 @@ impl Filter {
                 }
             }
             plan.has_more_for_admins |= page.has_more_for_admins;
+            plan.is_unconfirmed |= page.is_unconfirmed;
             after = page.next;
             if after.is_none() {
                 break page.bucket_deleted;

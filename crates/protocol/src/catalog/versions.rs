@@ -129,6 +129,9 @@ pub struct HiddenPage {
     /// What was hidden longer ago may have been forgotten. Null if the bucket isn't that old.
     #[serde(default)]
     pub reach_seconds: Option<u64>,
+    /// Too few nodes could store the latest edits, so those may not outlast a loss of the ledger.
+    #[serde(default)]
+    pub is_unconfirmed: bool,
 }
 
 #[derive(Clone, Debug, Serialize, Deserialize, ToSchema)]
