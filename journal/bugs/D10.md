@@ -11,6 +11,7 @@ A nearly empty store on a full XFS has refused them too, probably because the le
 
 **Fixes that were weighed.** A larger reserve only makes the rival win more races. A removal doubles what it takes at each try, so 1 MB for 64 KB is four more.
 A journal of removals that is written over in place would do, but is a second log to recover, and a mistake in it would lose data where this bug loses none.
+Allocating the log's next blocks beforehand doesn't do: the rival takes what each removal frees, so those run out as the reserve does.
 
 **A fix that was tried.** With no reserve left, a removal freed first and was recorded afterwards. A mark on the reserve had the next start audit every file, in case of a crash in between.
 It passed the test below and a crash at every step, but failed `soak_with_every_fault_together`, and was not kept. After such a crash the slivers that had gone count as rot, the count of stored bytes can be a little out,

@@ -36,11 +36,11 @@ By reading, unless a test is named.
 | an empty identity file answers for a disk | it doesn't (`an_empty_identity_file_does_not_answer_for_a_disk`) |
 | a short direct read passes for the file's end | `read_direct` reads on, and a sliver that comes short is only doubted |
 | a restart with no free inode can't delete | it became [disks-6](disks-6.md) |
-| a disk that has gone read-only can't be started | left. It counts against f, and a copy of its directory can be |
+| a disk that has gone read-only can't be started | [fixed](read-only-disk.md) since |
 | stale blocks of a recycled `wal-N` make a start slow | left. That is at most a minute, and no promise is broken |
 | a plain restart warns that "log-N begins with zeros" | deletions had emptied it since the last checkpoint. A start can't tell that from harm, so it still checks the entries, but warns only if a sliver is gone |
 | a node with no descriptors panics when it first needs its threads for repair | left; seen once. It counts against f until it is started again, and loses nothing |
-| after an early deletion `fill` takes the deleted bytes for still condemned, and can show 0% | left, and seen three times. By reading it ends with the next scan, which is a second later, or a minute on a full 20 TB disk |
+| after an early deletion `fill` takes the deleted bytes for still condemned, and can show 0% | [fixed](fill-zero.md) since |
 | a hard disk's restart sets a slice file with a torn append aside, and that gives no space back for `--delete-after` | left, as a cost of [filler-1](filler-1.md) |
 | on a full disk a lost checkpoint can't be written afresh, so a change finds the node's slices unread | left, and not run |
 | a compaction fails with "has lost its table" after files were zeroed | seen while a node healed, and not traced. It frees nothing |

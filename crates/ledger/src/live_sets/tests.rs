@@ -183,3 +183,23 @@ fn the_extents_are_estimated_by_leases_of_every_age() {
     }
     assert_eq!(sets.extents_of(VOLUME), 1600);
 }
+
+mod known_bugs {
+    use testkit::known_bug::expect_failure;
+
+    use super::*;
+
+    #[test]
+    fn a_node_that_starts_loads_no_row_for_each_lease_that_has_been_emptied() {
+        let (mut coordinator, size) = (Coordinator::default(), PageSize::default());
+        for block in 0..1000 {
+            let (lease, known) = (Lease { volume: VOLUME, block }, coordinator.known.next());
+            let counts = LeaseCounts { live: 0, dropped: 1, closed: Lease::EXTENTS };
+            let row = CachedLease { counts, ..LeaseRow::empty(lease, None, known).cached() };
+            coordinator.sets.change(lease, row, size);
+            coordinator.known = known;
+        }
+        let rows = coordinator.page(Cursor::default(), size, true).unwrap().updates.len();
+        expect_failure("D12", "empty rows", || assert!(rows < 100, "it loads {rows} empty rows"));
+    }
+}

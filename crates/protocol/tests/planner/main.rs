@@ -1,6 +1,7 @@
 //! What the planner promises.
 
 mod fleet;
+mod known_bugs;
 
 use std::collections::BTreeSet;
 
