@@ -6,7 +6,6 @@ use protocol::{
     Axis, Code, Scheme,
     catalog::{Bucket, CreateBucket},
     fleet::{Fault, Settings},
-    report::NodeStatus,
 };
 use store::{DiskKind, Limits, Store, memory::MemoryDisk};
 use tokio::time::{sleep, timeout};
