@@ -34,7 +34,7 @@ use std::{
     sync::Arc,
 };
 
-use anyhow::{Context, Result, anyhow, ensure};
+use anyhow::{Context, Result, anyhow, bail, ensure};
 use client::Client;
 use futures::future::try_join_all;
 use ledger::{DroppedTokens, Flawed, Found, FoundManifest, Remains, Replay};
@@ -449,9 +449,7 @@ impl Rebuild {
     /// The scan has read only their manifests.
     async fn can_read_a_copy(&mut self, root: Root) -> Result<bool> {
         let copies = self.remains.stripes_with_root(root).await?;
-        let (nodes, progress, given_up) = (&self.nodes, &self.progress, &self.consent.volumes);
-        let scanner =
-            Scanner { nodes, progress, given_up, client: self.client.clone(), page: self.page };
+        let scanner = self.scanner();
         let read = try_join_all(copies.chunks(1).map(|it| scanner.read_back(it))).await;
         Ok(read.context("run it again to go on")?.concat().iter().any(|it| it.is_readable))
     }
@@ -550,7 +548,9 @@ impl Rebuild {
             weak.partition(|it| is_given_up(it) && !needs_an_extra(it));
         progress.weak_volumes.extend(left.iter().map(|it| it.stripe.id.volume));
         let mended = mend::strengthen(&self.client, weak).await;
-        for it in mended.iter().filter(|it| !it.has_quorum(quorum)) {
+        let weak = Vec::from_iter(mended.iter().copied().filter(|it| !it.has_quorum(quorum)));
+        self.check_nodes_of(weak.clone()).await?;
+        for it in &weak {
             let id @ StripeId { volume, .. } = it.stripe.id;
             ensure!(
                 is_given_up(it) || !needs_an_extra(it),
@@ -566,6 +566,17 @@ impl Rebuild {
         }
         self.remains.note_mended(&mended, &progress).await?;
         Ok(progress)
+    }
+
+    fn scanner(&self) -> Scanner<'_> {
+        let (nodes, progress, given_up) = (&self.nodes, &self.progress, &self.consent.volumes);
+        Scanner { nodes, progress, given_up, client: self.client.clone(), page: self.page }
+    }
+
+    /// For stripes that mending has failed on. Fails if a node has, so that the page isn't saved.
+    fn check_nodes_of(&self, failed: Vec<CertifiedStripe>) -> impl Future<Output = Result<()>> {
+        let scanner = self.scanner();
+        async move { scanner.unreadable(failed).await.map(drop) }
     }
 
     /// This rebuild, or an earlier one, has gone without something. So what it can't read may be needed.
@@ -624,6 +635,9 @@ impl Rebuild {
         }
         let read = self.read_alternatives(&manifests).await?;
         let weak = self.renew(read).await?;
+        let mut incomplete = BTreeSet::from_iter(manifests.iter().map(|it| it.manifest.id));
+        let ruined = self.ruined_garbage(&manifests).await?;
+        manifests.retain(|it| !ruined.contains(&it.manifest.id));
         let is_readable = |id| weak.get(&id) != Some(&false);
         let (mut assembled, wanted) =
             blobs::assemble(&manifests, self.remains.candidates(&manifests).await?, is_readable);
@@ -655,7 +669,6 @@ impl Rebuild {
         }
         progress.blobs += assembled.blobs.len() as u64;
         progress.bytes += assembled.blobs.iter().map(|blob| blob.size).sum::<u64>();
-        let mut incomplete = BTreeSet::from_iter(manifests.iter().map(|it| it.manifest.id));
         assembled.blobs.iter().for_each(|blob| _ = incomplete.remove(&blob.id));
         for id in &incomplete {
             (self.consent.tell)(format!("Giving up blob {id}, which lacks a stripe"));
@@ -664,6 +677,35 @@ impl Rebuild {
         progress.abandoned.note(incomplete.into_iter());
         self.remains.add_blobs(assembled, &progress).await?;
         Ok(progress)
+    }
+
+    /// The blobs that nothing holds or names, and that have a weak stripe which has turned out to be a
+    /// fragment. Nobody hands garbage over or scrubs it, so that happens within f.
+    async fn ruined_garbage(&mut self, of: &[FoundManifest]) -> Result<BTreeSet<ContentId>> {
+        let knows_every_claim = self.progress.has_a_record && !self.may_lack_a_blob();
+        if self.progress.abandoned.weak_stripes == 0 || !knows_every_claim {
+            return Ok(BTreeSet::new());
+        }
+        let quorum = self.nodes.high_water_mark.code.quorum();
+        let mut stripes = self.remains.stripes_for(of).await?;
+        let weak = stripes.iter().copied().filter(|it| !it.has_quorum(quorum)).collect();
+        let unreadable = self.scanner().unreadable(weak).await?;
+        let listed = blobs::whole(of, stripes.clone());
+        stripes.retain(|it| !unreadable.contains(&it.stripe.id));
+        let mut ruined = &listed - &blobs::whole(of, stripes);
+        let ids = Vec::from_iter(ruined.clone());
+        let checked = self.remains.check_claims(&ids, |claims| {
+            claims.iter().for_each(|it| _ = ruined.remove(&it.blob));
+            &self.progress
+        });
+        checked.await?;
+        if let Some(id) = ruined.first().filter(|_| !self.consent.fragments) {
+            bail!(
+                "blob {id} has no hold or name, and too few sound slivers to be read. Look at the \
+                 nodes' disks and run it again. If they are well, --abandon-fragments goes on without it"
+            );
+        }
+        Ok(ruined)
     }
 
     /// A copy that had been dropped has had no scrub and no repair since, so what the nodes list of it
@@ -705,6 +747,7 @@ impl Rebuild {
             self.remains.note_mended(page, &self.progress).await?;
         }
         read.retain(|it| !it.found.has_quorum(quorum));
+        self.check_nodes_of(read.iter().map(|it| it.found).filter(is_due).collect()).await?;
         Ok(read.into_iter().map(|it| (it.found.stripe.id, it.is_readable)).collect())
     }
 
@@ -729,6 +772,9 @@ impl Rebuild {
                 let ids = Vec::from_iter(page.iter().map(|&(_, id)| id));
                 self.remains.reserve(&ids, &self.progress).await?;
                 let made = mend::duplicate(&self.client, page).await;
+                if made.len() < page.len() {
+                    self.check_nodes_of(vec![page[0].0]).await?;
+                }
                 self.uncopied.extend(made.is_empty().then_some(page[0].0.stripe.root));
                 self.remains.note_mended(&made, &self.progress).await?;
             }

@@ -1,6 +1,10 @@
 //! Asking the nodes for one page of a volume, and working out which stripes that adds up to.
 
-use std::{collections::BTreeMap, pin::pin, sync::Arc};
+use std::{
+    collections::{BTreeMap, BTreeSet},
+    pin::pin,
+    sync::Arc,
+};
 
 use anyhow::{Context, Result, ensure};
 use client::Client;
@@ -154,6 +158,19 @@ impl Scanner<'_> {
             }
         }
         Ok(counted)
+    }
+
+    /// Those of these stripes that can't be read any more. It fails if a node does, since the scan's
+    /// counts then have slivers that are gone, and only a run without that node counts them again.
+    pub async fn unreadable(
+        &self,
+        mut stripes: Vec<CertifiedStripe>,
+    ) -> Result<BTreeSet<StripeId>> {
+        stripes.sort_by_key(|it| it.stripe.id);
+        let volumes = stripes.chunk_by(|a, b| a.stripe.id.volume == b.stripe.id.volume);
+        let read = try_join_all(volumes.map(|it| self.read_back(it))).await;
+        let read = read.context("run it again to go on")?.into_iter().flatten();
+        Ok(read.filter(|it| !it.is_readable).map(|it| it.found.stripe.id).collect())
     }
 
     async fn ask(

@@ -35,7 +35,7 @@ async fn shards_on(db: &Scratch, stores: &[Store]) -> usize {
 
 /// Shards 0 and 1 have been handed over, but for a discarded copy, which has the lower number.
 async fn with_a_discarded_copy(capacity: u64) -> Archive {
-    let mut archive = Archive { stores: vec![], addresses: vec![] };
+    let mut archive = Archive::default();
     for node in 0..4 {
         archive.add_node(&format!("node-{node}"), MemoryDisk::new(0), capacity).await;
         archive.remember(node, &[&format!("node-{node}")]);
@@ -294,7 +294,7 @@ async fn nor_does_a_dead_one_that_the_backup_has_gone_on_without_get_any() {
 
 /// A rebuild has gone on without all but so many of the four nodes, which then have every shard in their memos.
 async fn having_gone_on_with(staying: usize, capacity: u64) -> (Archive, Scratch) {
-    let (mut archive, db) = (Archive { stores: vec![], addresses: vec![] }, Scratch::sqlite());
+    let (mut archive, db) = (Archive::default(), Scratch::sqlite());
     for node in 0..4 {
         archive.add_node(&format!("node-{node}"), MemoryDisk::new(node as u64), capacity).await;
         archive.remember(node, &[&format!("node-{node}")]);
