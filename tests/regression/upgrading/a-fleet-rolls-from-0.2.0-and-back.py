@@ -9,6 +9,8 @@ import signal
 import subprocess
 import sys
 import time
+from datetime import datetime
+from itertools import pairwise
 from pathlib import Path
 
 sys.path.insert(0, str(Path(__file__).resolve().parent.parent / "lib"))
@@ -125,9 +127,30 @@ def start_the_mirror(site):
     return s3, [follow(site, f"mirror-{it}", "mirror", f"s3://{it}", "--delete", "--to", copy["gateways"][0], "--to-token", copy["token"]) for it in BUCKETS]
 
 
+def plan(site, bucket):
+    done = site.cli("undelete", f"s3://{bucket}", "--dry-run", "--json", check=False)
+    if done.returncode and "which version is wanted" not in done.stderr:
+        raise SetUp(done.stderr)
+    return done.stdout.splitlines()
+
+
+def but_for_forgotten(before, after, old_until):
+    """A coordinator of 0.2.0 keeps only a version's last removal, and a rebuild replays the earlier ones too. Gives both lists
+    without the keys whose plan has gained such a one."""
+    def key(line):
+        return json.loads(line).get("key")
+
+    had, gained = {key(it): json.loads(it).get("spells", []) for it in before}, set()
+    for line in after:
+        for spell, later in pairwise(json.loads(line).get("spells", [])):
+            if spell not in had.get(key(line), []) and datetime.fromisoformat(later["ended"]["at"]).timestamp() < old_until:
+                gained.add(key(line))
+    return [[it for it in lines if key(it) not in gained] for lines in (before, after)]
+
+
 def shown(site):
     """What a rebuild must leave as it is, besides the keys."""
-    plans = {it: site.cli("undelete", f"s3://{it}", "--dry-run", "--json").stdout.splitlines() for it in BUCKETS}
+    plans = {it: plan(site, it) for it in BUCKETS}
     return plans | {f"events of {it}": site.cli("events", f"s3://{it}", "--json").stdout.splitlines() for it in BUCKETS}
 
 
@@ -152,6 +175,7 @@ def case(site):
     fleet.roll(PROGRAM, fleet.roll_ledgers, fleet.roll_nodes, fleet.roll_gateways)
     fleet.roll(OLD, fleet.roll_nodes, fleet.roll_ledgers, fleet.roll_gateways)
     fleet.roll(PROGRAM, fleet.roll_gateways, fleet.roll_nodes, fleet.roll_ledgers)
+    old_until = time.time()
     say(until("the finish", lambda: site.cli("upgrade", "--finish")).stdout)
     editors.phase = "finished"
     time.sleep(15)
@@ -180,7 +204,10 @@ def case(site):
     before, editors.phase = shown(site), "rebuilt"
     fleet.rebuild(fleet.dir / "backup")
     editors.check()
-    wrong += [f"the rebuild changed {name}: {sorted(set(lines) ^ set(before[name]))[:4]}" for name, lines in shown(site).items() if lines != before[name]]
+    for name, lines in shown(site).items():
+        old, new = but_for_forgotten(before[name], lines, old_until)
+        if old != new:
+            wrong.append(f"the rebuild changed {name} from {sorted({*old} - {*new})[:2]} to {sorted({*new} - {*old})[:2]}")
     site.whole(180)
     if (fsck := site.cli("fsck", check=False)).returncode:
         wrong.append(fsck.stdout + fsck.stderr)
