@@ -5,6 +5,10 @@
 **How it shows.** A switch is made while the holders of n − 2f shards are away, and uploads go on. Then the ledger is restored from before the switch, and only those nodes return. They vouch for it, and the newer blobs get 404.
 Nodes that did hear of the switch, and return wiped, do the same.
 
+Retired nodes count too, with no failure at all. A stale copy of the ledger believes them if they are wiped and pointed at its coordinator before any other node reaches it. It then gives 404 for a certified blob, and confirms uploads.
+An independent test showed that with only the 4f + 1 shards of the [narrow set](../mark-replicas.md), and a gateway of 0.2.0 still hears no others. With that set given up it takes n − 2f again:
+of 45 nodes with f = 2, all 45 showed it, and with 36 the copy gave 503, in one run each.
+
 **Cause.** Uploads don't wait for an old committee that is dead, so none of the nodes that the backup asks for has a later mark.
 
 **Test.** `nodes_that_missed_a_switch_do_not_vouch_for_a_backup_that_lacks_uploads`. It counts both quorums on a `Fleet`, and has no wiped nodes.
