@@ -14,7 +14,7 @@ from concurrent.futures import ThreadPoolExecutor
 from pathlib import Path
 
 sys.path.insert(0, str(Path(__file__).resolve().parent.parent / "lib"))
-from overload_rig import CONTROL, background, fleet, gauges, give_up, in_memory, isolate, narrow_link, s3_for, say, verdict
+from overload_rig import CONTROL, background, fleet, give_up, in_memory, isolate, narrow_link, s3_for, say, verdict
 
 isolate()
 in_memory()
@@ -57,7 +57,6 @@ for upload in others:
 for key, id, numbers in others:
     background(send, key, id, [next(numbers)])
 time.sleep(60)
-say(gauges(F, "admission_limit"))
 
 before, began = saved.count(200), time.time()
 seconds = list(ThreadPoolExecutor(10).map(try_thrice, masters, range(2, 12)))
