@@ -65,3 +65,7 @@ It read them and the code of 61a38547, and **ran nothing**, so no remedy here ha
 | check-more.patch: tokens that lock have `--longest-lock 2y` | As strict. It is their setup: the dates are a year ahead, and the judge is unchanged. `lock-limits` has the tokens with a shorter limit, or none |
 | check-more.patch: `sick-nodes-processes` goes by its name | Stricter. Four faults that it had stopped dealing are back, with the same deadlines, and what it dealt meanwhile stays as `sick-nodes-flash` |
 | check-more.patch: `meddled-disks-hdd` moves `wal-*` too | Stricter. It had moved no file, and it still fails if it moves none |
+| 724aaa54: the model's `marks.rs` | As strict, and wider. Its properties, faults and switches stay, and each copy now runs either release. `WidensEarly` replaces a lapse that no code can make now. It lacks one case: the finish of the upgrade after the switch that first narrows the set, which is `ROLLED` with `was_narrow` off |
+| 724aaa54: `narrow_marks.rs` | As strict on who stores and who is heard. **Looser** by two assertions: that the narrow set alone can't satisfy `Fleet::vouched`, which no test calls directly now, and that `trust_ledger` clears the witnesses too. The coordinator's `restored.rs` still tries that flag |
+| 724aaa54: `unannounced/narrow.rs` | As strict, with two more cases. The bounds of f and 2f are now among forty, and one foreign mark must still be noticed. It has moved from Red Stuff to the grid |
+| 724aaa54: `nor_in_a_large_fleet` | As strict. Only the assertion that the set is narrow went, with its code |
