@@ -35,6 +35,7 @@ fn marks_are_stored_on_the_narrow_set_and_collected_from_all() {
     let (fleet, set) = narrowed();
     assert_eq!((set.len(), fleet.mark_tally().replicas().len()), (5, 40));
     assert!(!is_enough(&fleet, |node| set.contains(&node.index())));
+    assert_eq!(fleet.vouched(|node| set.contains(&node.index())), Some(false));
     assert!(!Fleet { mark_shards: Some(4), ..fleet }.is_well_formed());
 }
 
@@ -89,6 +90,8 @@ fn a_narrow_set_that_cannot_write_is_awaited_like_a_dead_one() {
         sicken(&mut fleet, [node], Fault::WriteErrors);
     }
     assert!(fleet.awaits_dead_mark_replicas());
+    assert!(!fleet.witnesses.is_empty());
     fleet.trust_ledger();
+    assert!(fleet.witnesses.is_empty());
     assert!(fleet.outgoing.is_empty());
 }
