@@ -12,14 +12,14 @@ use protocol::{
 };
 use rand::seq::SliceRandom;
 use store::Sliver;
-use tokio::time::timeout;
+use tokio::time::{Instant, timeout};
 use wire::Peer;
 
 use super::{
     availability::{AvailabilityMap, Role, Source},
     contact::Contact,
     pass::Pass,
-    slow_peers::SLOW_AFTER,
+    slow_peers::{SLOW_AFTER, least_wait},
 };
 use crate::Node;
 
@@ -136,9 +136,11 @@ impl Node {
                 .or_else(|| choose(&failed))
                 .ok_or_else(|| RpcError::unavailable("too few nodes gave their primaries"))?;
             let mut awaited = BTreeSet::from_iter(chosen.keys().copied());
+            let began = Instant::now();
             // Congestion makes any peer late, and more calls would add to it.
             let are_spare = |late: &BTreeSet<_>| {
                 self.network.timeout_allowance().is_zero()
+                    && began.elapsed() >= least_wait(slow.union(late).count() - 1)
                     && choose(&(&(&failed | &slow) | late)).is_some()
             };
             for (node, gave_all) in

@@ -16,6 +16,15 @@ pub const SLOW_AFTER: Duration = Duration::from_secs(2);
 /// Then it is tried again. That is longer than a pass, and far longer than finding it slow takes.
 const REMEMBERED: Duration = Duration::from_secs(60);
 
+/// How long one more peer must have been waited for, if so many count as slow. Where all processors are
+/// full somebody is always late, and going round one after another would multiply the work.
+pub fn least_wait(already_slow: usize) -> Duration {
+    match already_slow {
+        0 | 1 => Duration::ZERO,
+        more => SLOW_AFTER * (1 << (more - 1).min(4)),
+    }
+}
+
 /// How long each had been waited for, and when that was.
 #[derive(Default)]
 pub struct SlowPeers(Mutex<BTreeMap<NodeId, (Duration, Instant)>>);

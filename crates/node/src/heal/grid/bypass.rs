@@ -15,6 +15,7 @@ use protocol::{
     ClusterVersion, Epoch, NodeId, RpcError,
     to_survivor::{GetLatePeers, LatePeer},
 };
+use rand::seq::IteratorRandom;
 use tokio::{
     sync::watch,
     time::{Instant, sleep, timeout},
@@ -23,11 +24,14 @@ use tokio::{
 use crate::heal::{
     availability::AvailabilityMap,
     pass::Pass,
-    slow_peers::{SLOW_AFTER, SlowPeers, TIMES_THE_USUAL},
+    slow_peers::{SLOW_AFTER, SlowPeers, TIMES_THE_USUAL, least_wait},
 };
 
 /// A survivor that takes longer to say whom it waits for is no judge of others.
 const LOOK_EVERY: Duration = Duration::from_millis(500);
+
+/// When a whole fleet is behind, more calls than this would take its clients' processors.
+const ASKED_A_LOOK: usize = 3;
 
 /// The usual time of a call is the median of so many.
 const CALLS_COMPARED: usize = 31;
@@ -42,6 +46,8 @@ pub enum Job {
 #[derive(Default)]
 pub struct SurvivorTimes {
     pub slow: SlowPeers,
+    /// Held for a look. A node's volumes take turns, and share what they find.
+    looking: tokio::sync::Mutex<()>,
     latest: Mutex<BTreeMap<(Epoch, Job), VecDeque<Duration>>>,
 }
 
@@ -164,12 +170,28 @@ impl<'a> Bypass<'a> {
 
     /// Runs beside the calls, and never ends.
     pub async fn find_slow_peers(&self) {
-        let mut lateness = Lateness::default();
-        loop {
-            let ((), late) = tokio::join!(sleep(LOOK_EVERY), self.look());
-            for LatePeer { node, waited } in lateness.slow_of(late) {
-                self.pass.node.healing.slow_helpers.note(node, waited);
+        let look = async {
+            let mut lateness = Lateness::default();
+            loop {
+                let ((), late) = tokio::join!(sleep(LOOK_EVERY), self.look());
+                for LatePeer { node, waited } in lateness.slow_of(late) {
+                    self.note_slow(&self.pass.node.healing.slow_helpers, node, waited);
+                }
             }
+        };
+        tokio::join!(look, self.follow_findings());
+    }
+
+    fn note_slow(&self, among: &SlowPeers, node: NodeId, waited: Duration) {
+        let slow = Avoided::now(self.pass, self.availability).survivors;
+        if waited >= least_wait(slow.iter().filter(|&&it| it != node).count()) {
+            among.note(node, waited);
+        }
+    }
+
+    async fn follow_findings(&self) {
+        loop {
+            sleep(LOOK_EVERY).await;
             let avoided = Avoided::now(self.pass, self.availability);
             let before = self.avoided();
             for node in avoided.survivors.difference(&before.survivors) {
@@ -184,12 +206,15 @@ impl<'a> Bypass<'a> {
     /// Notes the survivors that are slow, and gives the helpers that the others are waiting for.
     async fn look(&self) -> Vec<LatePeer> {
         let Bypass { pass, availability, .. } = self;
-        let mut calls = self.calls.lock().clone();
-        let longest = calls.iter().map(|it| it.began.elapsed()).max();
+        let longest = self.calls.lock().iter().map(|it| it.began.elapsed()).max();
         let Some(patience) = longest.and_then(|it| pass.patience_under(it)) else { return vec![] };
+        let _turn = pass.node.healing.survivor_times.looking.lock().await;
+        let mut calls = self.calls.lock().clone();
         calls.retain(|it| it.began.elapsed() >= patience);
         let survivors = BTreeSet::from_iter(calls.iter().map(|it| it.survivor));
-        let answers = join_all(survivors.iter().map(|&it| self.ask(it))).await;
+        let survivors = survivors.into_iter().sample(&mut rand::rng(), ASKED_A_LOOK);
+        let answers = join_all(survivors.iter().map(|&it| self.ask(it)));
+        let (answers, ()) = tokio::join!(answers, sleep(LOOK_EVERY));
         let answers = BTreeMap::from_iter(survivors.into_iter().zip(answers));
 
         let (times, epoch) = (&pass.node.healing.survivor_times, pass.epoch());
@@ -205,7 +230,9 @@ impl<'a> Bypass<'a> {
             };
             Some(time + SLOW_AFTER + patience)
         };
-        calls.retain(|it| answers[&it.survivor].is_empty() && self.calls.lock().contains(it));
+        calls.retain(|it| {
+            answers.get(&it.survivor).is_some_and(Vec::is_empty) && self.calls.lock().contains(it)
+        });
         let late = calls.iter().filter_map(|it| Some((it, allowed(it)?)));
         let late = Vec::from_iter(late.filter(|(it, allowed)| it.began.elapsed() >= *allowed));
         let slow = BTreeSet::from_iter(late.iter().map(|it| it.0.survivor));
@@ -213,9 +240,11 @@ impl<'a> Bypass<'a> {
         let known = self.avoided().survivors;
         for (call, allowed) in late {
             if shards <= pass.code.tolerance() && !known.contains(&call.survivor) {
-                times.slow.note(call.survivor, allowed);
+                self.note_slow(&times.slow, call.survivor, call.began.elapsed());
                 // So if it is all survivors that have become slow, the next get longer.
-                times.note(epoch, call.job, allowed);
+                if times.slow.slowest_first().contains(&call.survivor) {
+                    times.note(epoch, call.job, allowed);
+                }
             }
         }
         let named = answers.into_values().flatten();
