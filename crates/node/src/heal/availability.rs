@@ -18,6 +18,7 @@ use crate::{
     help::IDLE_AFTER,
     helper_schedule::HelperSchedule,
     volume::{Excused, Lost},
+    watchdog::hung,
 };
 
 /// Inventory queries are answered from memory, so when no answer has come for this long the rest
@@ -233,6 +234,9 @@ impl AvailabilityMap {
                 continue;
             };
             awaited.remove(&node);
+            if matches!(&answer, Err(wire::Error::Refused(why)) if *why == hung()) {
+                me.healing.stuck_peers.note(node, Duration::ZERO);
+            }
             let Ok(holdings) = answer else { continue };
             last = Instant::now();
             self.answered.insert(node);
