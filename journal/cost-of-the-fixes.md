@@ -140,3 +140,19 @@ Requests come one at a time, and a run's figure is the median of 40, or of 20 fo
 | a change | 2,322 (2,064 to 2,578) | 2,322 (2,077 to 2,573) | 4,815 (4,754 to 4,835) | 5,075 (5,074 to 5,333) |
 
 The fixes were timed together. By reading, most of S3's cost is the round that [attests](two-ledgers.md) each edit. It is synced, so real disks will add to it. The change's quarter of a second on 1,000 nodes was not traced.
+
+### With the vote on the date, and without the narrow set
+
+a807bacb against 3ddd0065, in the same way, by `scripts/measure-requests`. Its time for a plan includes the command's start.
+
+| | 20 nodes, before | after | 1,000 nodes, before | after |
+| --- | --- | --- | --- | --- |
+| upload of 1 MB by ID | 13.5 (12.2 to 14.8) | 12.2 (12.0 to 13.5) | 32.7 (31.4 to 34.6) | 46.8 (36.4 to 100.1) |
+| S3 put of 1 MB | 20.7 (19.3 to 21.5) | 21.3 (19.8 to 24.3) | 39.0 (35.4 to 44.7) | 60.1 (55.3 to 141.5) |
+| S3 overwrite of 16 MB | 82.4 (75.8 to 82.7) | 87.4 (78.2 to 129.2) | 90.2 (89.4 to 94.4) | 111.2 (109.4 to 200.3) |
+| S3 delete | 9.5 (8.2 to 9.5) | 14.5 (11.0 to 25.3) | 20.1 (16.5 to 20.7) | 43.8 (39.5 to 88.1) |
+| `epoch plan` | 12.0 (11.8 to 12.1) | 14.2 (10.3 to 20.5) | 35.0 (32.6 to 35.5) | 39.0 (33.7 to 50.6) |
+| a change | 2,580 (2,073 to 2,588) | 2,072 (2,061 to 2,189) | 4,819 (4,790 to 5,055) | 4,754 (4,740 to 5,290) |
+
+The machine was not quiet. Its processors waited 422 s for the host in the new program's first run, which has nearly all the worst figures, and 1 to 45 s in the others.
+A whole run took 227 to 320 s of processor, where it took 188 to 204. The fixes were timed together. By reading, what 1,000 nodes have lost since the table above is mostly the [narrow set](mark-replicas.md#given-up).
