@@ -12,4 +12,4 @@
 
 **Cost.** One token can take every gateway out of a balancer that has no last resort, where before it had their answers refused. An admin who goes to a gateway directly is still served.
 
-Since [tokens-8](tokens-8.md), one token's connections make room for another's, and so leave the gateway ready.
+Since [tokens-8](tokens-8.md), one token's idle connections make room for new ones, and so leave the gateway ready.

@@ -10,4 +10,4 @@
 
 **Test.** `one_token_may_have_every_connection_but_keeps_no_other_out`, `a_token_with_few_seats_takes_one_from_the_token_with_most`. `a_gateway_with_every_connection_taken_is_not_ready` asserted this bug, and now fills the seats with a hundred tokens.
 
-**Cost.** A full gateway may cut short a request of a token that has over 100 connections. One whose seats are all busy for one token stays ready, though that token's next connection gets 503.
+**Cost.** A full gateway may cut short a request of a token that has over 100 connections. One whose seats are all busy for one token still [fails `/readyz`](seats.md), though it would serve other tokens.

@@ -114,13 +114,16 @@ impl State {
         }
     }
 
-    /// Whether nothing moves, and this token holds more than the next would once it is served.
+    /// Whether nothing moves, and this token holds more than the next would once it is served. If
+    /// the two don't fit together, one that holds nothing is owed its turn too.
     fn is_hoarded_by(&self, token: Token) -> bool {
         let held = self.shares.get(&token).map_or(0, |share| share.held);
         self.next().is_some_and(|(next, theirs, waiter)| {
             next != token
                 && self.served.max(waiter.since).elapsed() >= RECALL_AFTER
-                && (held > theirs + waiter.bytes || held > self.size / 2)
+                && (held > theirs + waiter.bytes
+                    || held > self.size / 2
+                    || theirs == 0 && held + waiter.bytes > self.size)
         })
     }
 }
@@ -420,6 +423,7 @@ mod tests {
         for (why, holders, (token, bytes), recalled) in [
             ("a hoard", vec![("a", 10); 10], ("b", 20), 2),
             ("in one piece", vec![("a", 100)], ("b", 100), 1),
+            ("a little, in the way", vec![("a", 30)], ("b", 80), 1),
             ("of two tokens", vec![("a", 50), ("c", 50)], ("b", 20), 1),
             ("one token for everybody", vec![("a", 10); 10], ("a", 20), 0),
             ("equals", vec![("a", 50), ("c", 50)], ("b", 50), 0),

@@ -74,7 +74,7 @@ impl Admission {
         Admission { seats: Arc::new(Seats::new(most.min(most_files() / 2)).into()), ..self }
     }
 
-    /// Whether a token's first connection could authenticate.
+    /// Whether one more connection could authenticate.
     pub fn has_seat(&self) -> bool {
         self.seats.lock().has_room()
     }

@@ -37,9 +37,12 @@ impl Seats {
         Seats { most, taken: 0, tokens: BTreeMap::new() }
     }
 
-    /// Whether a token that has none would get one.
+    /// Whether a token that has none would get one, and so would the one with most, which all of a
+    /// site's editors may share.
     pub fn has_room(&self) -> bool {
-        self.taken < self.most || self.to_vacate_for(None).is_some()
+        let largest = || self.tokens.iter().max_by_key(|(_, seats)| seats.len()).map(|it| *it.0);
+        self.taken < self.most
+            || [None, largest()].iter().all(|&it| self.to_vacate_for(it).is_some())
     }
 
     /// Says whether it has got it.

@@ -110,7 +110,7 @@ impl Admission {
     /// The same for a part of an upload.
     pub fn account_for_part(&self, id: MultipartId, began: SystemTime, number: u32) -> Account {
         let account = self.account(Transfer::Upload);
-        let part = Some(Arc::new(self.multiparts.enter(account.token, id, number)));
+        let part = Some(Arc::new(PartTry::new(self, account.token, id, number)));
         Account { seniority: Seniority::Began(began, u128::from_be_bytes(id.0)), part, ..account }
     }
 

@@ -16,7 +16,7 @@ struct Link {
     /// Each try of a request goes to the next.
     gateways: Vec<Admission>,
     timeout: Duration,
-    at_once: usize,
+    at_once: Cell<usize>,
     free_at: Cell<Instant>,
     saved: Cell<u32>,
 }
@@ -26,7 +26,7 @@ impl Link {
         Link {
             gateways: (0..gateways).map(|_| Admission::default()).collect(),
             timeout: timeout * SECOND,
-            at_once,
+            at_once: at_once.into(),
             free_at: Instant::now().into(),
             saved: 0.into(),
         }
@@ -54,9 +54,13 @@ impl Link {
         for (nth, gateway) in (0..5).zip(self.gateways.iter().cycle().skip(token)) {
             let request = RequestContext::new("PUT", "/", None);
             request.set_token(TokenHash::of(&token.to_string()));
-            if let Ok(Ok(())) = timeout(self.timeout, request.scope(send(gateway))).await {
-                return Ok(());
+            let mut sending = Box::pin(request.scope(send(gateway)));
+            match timeout(self.timeout, &mut sending).await {
+                Ok(Ok(())) => return Ok(()),
+                Ok(Err(_)) => {}
+                Err(_) => request.set_hung_up(),
             }
+            drop(sending);
             sleep(SECOND / 2 * (1 << nth)).await;
         }
         Err(())
@@ -84,7 +88,11 @@ impl Link {
             })
         };
         let complete = async |it: &Admission| self.save(it.account_for_completion(id), None).await;
-        stream::iter(1..=parts).map(Ok).try_for_each_concurrent(self.at_once, send).await.is_ok()
+        stream::iter(1..=parts)
+            .map(Ok)
+            .try_for_each_concurrent(self.at_once.get(), send)
+            .await
+            .is_ok()
             && self.request(token, complete).await.is_ok()
     }
 
@@ -107,6 +115,7 @@ async fn however_many_uploads_in_parts_have_begun_some_finish_and_little_is_wast
         // A sweep takes as long as the timeout.
         (108, 108, (1, 60, 1), 100),
         (110, 1, (1, 60, 1), 100),
+        (28, 1, (1, 15, 1), 20),
         (300, 300, (1, 60, 10), 1),
         (300, 1, (1, 60, 10), 1),
     ] {
@@ -174,4 +183,20 @@ async fn a_part_that_has_been_sent_again_gives_way_only_if_it_has_to_wait() {
     let waits = join_all([first, other, again].map(async |it| it.slot(None, 1).await.is_ok()));
     assert_eq!(tokio::join!(biased; waits, async { drop(all) }).0, [false, true, true]);
     assert_is_empty(&gateway);
+}
+
+#[tokio::test(start_paused = true)]
+async fn ten_parts_at_a_time_are_not_starved_by_single_parts_of_their_token() {
+    for is_timing_out in [false, true] {
+        let link = Link::new(1, 60, 1);
+        let master = async {
+            sleep(30 * SECOND).await;
+            if is_timing_out {
+                link.gateways[0].account(Transfer::Upload).queue().note_giving_up(60 * SECOND);
+            }
+            link.at_once.set(10);
+            timeout(60 * SECOND, link.upload(0, 99, 10, true)).await
+        };
+        assert_eq!(tokio::join!(link.masters(20, 1, 30), master), (20, Ok(true)));
+    }
 }

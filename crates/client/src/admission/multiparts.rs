@@ -4,10 +4,11 @@ use std::{collections::BTreeMap, sync::Arc};
 
 use parking_lot::Mutex;
 use protocol::MultipartId;
+use telemetry::RequestContext;
 use tokio::{sync::OnceCell, time::Instant};
 use tokio_util::sync::CancellationToken;
 
-use super::{LONG_WAIT, Token, queue::Pass};
+use super::{Admission, LONG_WAIT, Token, Transfer, queue::Pass};
 
 #[derive(Clone, Default)]
 pub struct Multiparts(Arc<Mutex<BTreeMap<(Token, MultipartId), Shared>>>);
@@ -21,7 +22,8 @@ struct Shared {
 
 /// One request to save a part.
 pub struct PartTry {
-    all: Multiparts,
+    admission: Admission,
+    request: Option<RequestContext>,
     key: (Token, MultipartId),
     pub number: u32,
     pub came: Instant,
@@ -33,18 +35,21 @@ pub struct PartTry {
     pub retried: Arc<CancellationToken>,
 }
 
-impl Multiparts {
-    pub fn enter(&self, token: Token, id: MultipartId, number: u32) -> PartTry {
-        let mut all = self.0.lock();
+impl PartTry {
+    pub fn new(admission: &Admission, token: Token, id: MultipartId, number: u32) -> PartTry {
+        let mut all = admission.multiparts.0.lock();
         let Shared { pass, tries } = all.entry((token, id)).or_default();
         let earlier = tries.iter().filter(|it| it.0 == number && it.1.elapsed() >= LONG_WAIT);
         earlier.for_each(|(.., retried)| retried.cancel());
         let (came, retried) = (Instant::now(), Arc::new(CancellationToken::new()));
         tries.push((number, came, retried.clone()));
-        PartTry { all: self.clone(), key: (token, id), number, came, pass: pass.clone(), retried }
+        let (admission, request) = (admission.clone(), RequestContext::current());
+        PartTry { admission, request, key: (token, id), number, came, pass: pass.clone(), retried }
     }
+}
 
-    #[cfg(test)]
+#[cfg(test)]
+impl Multiparts {
     pub fn is_empty(&self) -> bool {
         self.0.lock().is_empty()
     }
@@ -52,7 +57,11 @@ impl Multiparts {
 
 impl Drop for PartTry {
     fn drop(&mut self) {
-        let mut all = self.all.0.lock();
+        let waited = self.came.elapsed();
+        if waited >= LONG_WAIT && self.request.as_ref().is_some_and(RequestContext::has_hung_up) {
+            self.admission.queues.lock()[Transfer::Upload as usize].note_giving_up(waited);
+        }
+        let mut all = self.admission.multiparts.0.lock();
         let tries = &mut all.get_mut(&self.key).expect("it has entered").tries;
         tries.retain(|(.., retried)| !Arc::ptr_eq(retried, &self.retried));
         if tries.is_empty() {

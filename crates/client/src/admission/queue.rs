@@ -30,8 +30,8 @@ const REMEMBERED_FOR: Duration = Duration::from_secs(10);
 /// The eldest transfer goes first once it has waited this long. No SDK's default timeout is shorter.
 const OVERDUE: Duration = Duration::from_secs(20);
 
-/// For how long a client with a shorter timeout lowers that.
-const TIMEOUT_REMEMBERED_FOR: Duration = Duration::from_secs(60);
+/// Clients count as timing out for this long after one has, which spans two usual timeouts.
+const TIMEOUT_REMEMBERED_FOR: Duration = Duration::from_secs(150);
 
 /// They rise with time.
 pub type Id = u64;
@@ -298,22 +298,20 @@ impl Queue {
         Some((token, self.tokens.get_mut(&token)?.turns.advance(patience)?))
     }
 
-    /// How long any client will wait, with time to spare.
-    fn patience(&self) -> Duration {
+    /// If clients are timing out, how long they will wait with time to spare.
+    fn patience(&self) -> Option<Duration> {
         let timeout = self.gave_up.filter(|(at, _)| at.elapsed() < TIMEOUT_REMEMBERED_FOR);
-        timeout.map_or(OVERDUE, |(_, waited)| OVERDUE.min(waited / 3))
+        timeout.map(|(_, waited)| OVERDUE.min(waited / 3))
     }
 
     /// Equal shares can be too small for anybody to finish. So the eldest transfer gets what it needs
     /// to keep its client, up to every other turn.
     fn overdue_eldest(&self) -> Option<(Token, Place)> {
-        if self.has_served_eldest {
-            return None;
-        }
+        let patience = self.patience().filter(|_| !self.has_served_eldest)?;
         let eldest =
             self.tokens.iter().filter_map(|(&token, it)| Some((it.turns.eldest()?, token)));
         let (place, token) = eldest.min()?;
-        self.tokens[&token].turns.has_eldest_waited(self.patience()).then_some((token, place))
+        self.tokens[&token].turns.has_eldest_waited(patience).then_some((token, place))
     }
 
     /// Starts what there is room for, and then lets more in.

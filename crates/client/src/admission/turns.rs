@@ -1,8 +1,8 @@
 //! The order in which one token's work is served.
 //!
-//! Its transfers take turns in a fixed order, and an upload's turn goes to its lowest part. So a part
-//! that is sent again has the place that it had before, on any gateway. In the order of arrival,
-//! a queue as long as the clients' timeout would serve each part just as its client hangs up.
+//! That is the order of arrival, until clients time out. A queue as long as their timeout would then
+//! serve each part just as its client hangs up. So transfers take turns in a fixed order instead, and
+//! an upload's turns go to its lowest parts. A part that is sent again keeps its place, on any gateway.
 
 use std::{
     collections::BTreeMap,
@@ -40,7 +40,7 @@ pub struct Turn {
 #[derive(Default)]
 pub struct Turns {
     waiting: BTreeMap<Place, Turn>,
-    rotation: Rotation<Seniority>,
+    rotation: Rotation<(usize, Seniority)>,
 }
 
 /// Goes through keys that come and go, in sweeps that give each one turn.
@@ -61,25 +61,25 @@ impl<K> Default for Rotation<K> {
 }
 
 impl<K: Ord + Copy> Rotation<K> {
-    /// `keys` are in order. After a sweep that has outlasted `patience` it turns round, so that the
+    /// After a sweep that has outlasted the clients' `patience` it turns round, so that the
     /// waits differ. If they were all the same, they might all be the clients' timeout.
     pub fn advance(
         &mut self,
-        mut keys: impl DoubleEndedIterator<Item = K> + Clone,
-        patience: Duration,
+        keys: impl Iterator<Item = K> + Clone,
+        patience: Option<Duration>,
     ) -> Option<K> {
         if let Some(Sweep { served, end, is_backwards, .. }) = &mut self.0
             && let Some(next) = match is_backwards {
-                false => keys.clone().find(|key| key > served).filter(|key| key <= end),
-                true => keys.clone().rfind(|key| key < served).filter(|key| key >= end),
+                false => keys.clone().filter(|key| key > served).min().filter(|key| key <= end),
+                true => keys.clone().filter(|key| key < served).max().filter(|key| key >= end),
             }
         {
             *served = next;
             return Some(next);
         }
-        let (first, last) = (keys.clone().next()?, keys.next_back()?);
-        let is_backwards =
-            self.0.as_ref().is_some_and(|it| !it.is_backwards && it.began.elapsed() >= patience);
+        let (first, last) = (keys.clone().min()?, keys.max()?);
+        let was_long = |it: &Sweep<K>| patience.is_some_and(|most| it.began.elapsed() >= most);
+        let is_backwards = self.0.as_ref().is_some_and(|it| !it.is_backwards && was_long(it));
         let (served, end) = if is_backwards { (last, first) } else { (first, last) };
         self.0 = Some(Sweep { served, end, is_backwards, began: Instant::now() });
         Some(served)
@@ -99,10 +99,18 @@ impl Turns {
         self.waiting.remove(&place)
     }
 
-    /// Moves on to the next transfer.
-    pub fn advance(&mut self, patience: Duration) -> Option<Place> {
-        let transfer =
-            self.rotation.advance(self.waiting.keys().map(|it| it.transfer), patience)?;
+    /// Moves on to the next work. There is a `patience` if clients are timing out.
+    pub fn advance(&mut self, patience: Option<Duration>) -> Option<Place> {
+        if patience.is_none() {
+            return self.waiting.keys().min_by_key(|place| place.id).copied();
+        }
+        // An upload has a turn in each sweep for each part that waits, or ten would wait ten times as long.
+        let keys =
+            self.waiting.keys().scan(None, |last: &mut Option<(usize, Seniority)>, place| {
+                let nth = last.filter(|it| it.1 == place.transfer).map_or(0, |it| it.0 + 1);
+                Some(*last.insert((nth, place.transfer)))
+            });
+        let (_, transfer) = self.rotation.advance(keys, patience)?;
         self.waiting.range(Place { transfer, part: 0, id: 0 }..).next().map(|(&place, _)| place)
     }
 

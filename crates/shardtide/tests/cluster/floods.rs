@@ -115,6 +115,27 @@ fn a_gateway_with_every_connection_taken_is_not_ready() {
 }
 
 #[test]
+fn a_gateway_with_every_connection_busy_for_one_token_is_not_ready() {
+    let cluster = with_a_hundred_seats();
+    let listing = cluster.listing();
+    let (url, token) = (&listing.gateways[0], &listing.token);
+    let readiness = || ["/readyz", "/readyz/reads"].map(|path| is_served(url, path, "").0);
+    let head = format!(
+        "PUT /v1/blobs HTTP/1.1\r\nHost: reel\r\nAuthorization: Bearer {token}\r\n\
+         Content-Length: 1000\r\nExpect: 100-continue\r\n\r\n"
+    );
+    let held = Vec::from_iter((0..100).map(|_| {
+        let (mut socket, mut line) = (connect(url, head.as_bytes()), [0; 12]);
+        socket.read_exact(&mut line).unwrap();
+        assert!(line.ends_with(b"100"));
+        socket
+    }));
+    assert_eq!(readiness(), [false; 2]);
+    drop(held);
+    eventually("it is ready again", || readiness() == [true; 2]);
+}
+
+#[test]
 fn one_token_may_have_every_connection_but_keeps_no_other_out() {
     let cluster = with_a_hundred_seats();
     let listing = cluster.listing();
@@ -127,7 +148,7 @@ fn one_token_may_have_every_connection_but_keeps_no_other_out() {
         held.extend(more.take(100 - held.len()).filter(|(is_served, _)| *is_served));
         held.len() == 100
     });
-    assert!(answer("/readyz/reads", "").0);
+    eventually("idle connections leave it ready", || answer("/readyz/reads", "").0);
     let others = Vec::from_iter((0..40).map(|_| answer("/v1/whoami", other.trim())));
     assert!(others.iter().all(|(is_served, _)| *is_served));
     last_words(held.swap_remove(0).1);
