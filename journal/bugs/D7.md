@@ -6,7 +6,7 @@
 
 **Cause.** The memory was kept for the 120 s that a body may take. So was that for signed chunks and unread answers.
 
-**Fix.** Tokens [take turns](stress-5.md) for it. If the queue stands still for 5 s, a token that holds more than the next one would, or over half, gives up requests until that one fits.
+**Fix.** Tokens [take turns](stress-5.md) for it. If the queue stands still for 5 s, a token that holds more than the next one would, or over half, or too much for another's only request to fit, gives up requests until that one fits.
 
 **Test.** `idle_clients_give_up_memory_only_for_a_token_that_has_less`, `test_unfinished_xml_gives_its_memory_up_for_another_token`.
 

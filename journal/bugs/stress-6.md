@@ -6,7 +6,7 @@
 
 **Cause.** Parts were served in the order of arrival. Once the queue was as long as the clients' timeout, each got its turn just as its client hung up, and the retry joined the back.
 
-**Fix.** A part's place follows from its token, its upload and its number, so a retry keeps it. The eldest upload goes first when it has waited long, in up to half of the turns. A try that is waiting when its part comes again gives way. A client that gives up counts as shedding. [The design](../overload-order.md) has the options and figures.
+**Fix.** Once a client has timed out, a part's place follows from its token, its upload and its number, so a retry keeps it. The eldest upload goes first when it has waited long, in up to half of the turns. A try that is waiting when its part comes again gives way. A client that gives up counts as shedding. [The design](../overload-order.md) has the options and figures.
 
 **Test.** `however_many_uploads_in_parts_have_begun_some_finish_and_little_is_wasted`, `a_part_that_has_been_sent_again_gives_way_only_if_it_has_to_wait`, and two scripts.
 

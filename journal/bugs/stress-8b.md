@@ -8,4 +8,4 @@
 
 **Tried.** Setting an eighth aside, and giving freed memory back sooner, brought it down from 347 MB. Shorter stripes would lower the largest blob's size, and wouldn't help to decode those that are stored.
 
-**Test.** `tests/regression/overload/a-small-gateway-exceeds-its-memory.py`.
+**Test.** `a_pool_lets_nothing_in_that_it_cannot_cover`, and in some runs `tests/regression/overload/a-small-gateway-exceeds-its-memory.py`.

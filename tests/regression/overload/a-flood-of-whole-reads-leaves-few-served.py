@@ -1,8 +1,8 @@
 #!/usr/bin/env python3
-"""Four hundred nodes and their gateway share four cores. For 30 s they are offered 200 whole reads a second, of 20 MB each, by clients that
+"""Thirty nodes and their gateway share one core. For 30 s they are offered 200 whole reads a second, of 20 MB each, by clients that
 hang up after 10 s. At least half as many must be served as eight clients get by themselves.
 
-CONTROL=1 offers what the eight got. NODES can be set too.
+CONTROL=1 offers what the eight got. NODES=400 CORES=4 shows it too.
 """
 
 import asyncio
@@ -16,16 +16,17 @@ sys.path.insert(0, str(Path(__file__).resolve().parent.parent / "lib"))
 from overload_rig import CONTROL, fleet, in_memory, isolate, pin, s3_for, say, verdict
 
 SIZE = 20_000_000
+CORES = int(os.environ.get("CORES", "1"))
 
 isolate()
 in_memory()
-F = fleet(nodes=int(os.environ.get("NODES", "400")), shards=1000, memory="4GB")
+F = fleet(nodes=int(os.environ.get("NODES", "30")), shards=1000, memory="4GB")
 s3 = s3_for(F)
 s3.must("PUT", "/reels")
 s3.must("PUT", "/reels/a", os.urandom(SIZE))
 cores = sorted(os.sched_getaffinity(0))
-pin(F, F.procs, cores[:4])
-os.sched_setaffinity(0, cores[4:] or cores)
+pin(F, F.procs, cores[:CORES])
+os.sched_setaffinity(0, cores[CORES:] or cores)
 
 
 async def get():

@@ -317,3 +317,17 @@ fn status(answer: &mut impl BufRead) -> String {
     let head: Vec<_> = lines.take_while(|line| !line.is_empty()).collect();
     head[0].split(' ').nth(1).unwrap().into()
 }
+
+mod known_bugs {
+    use testkit::known_bug::expect_failure;
+
+    /// With `--memory 256MB`, these are the pool for saving and a full stripe's needs.
+    #[test]
+    fn a_pool_lets_nothing_in_that_it_cannot_cover() {
+        let (pool, stripe) = (client::Pool::new(72_000_000), 94_000_000);
+        let permit = pool.try_take(stripe);
+        expect_failure("stress-8b", "is not covered", || {
+            assert!(permit.as_ref().is_none_or(|it| it.bytes() >= stripe), "it is not covered");
+        });
+    }
+}
