@@ -69,3 +69,9 @@ It read them and the code of 61a38547, and **ran nothing**, so no remedy here ha
 | 724aaa54: `narrow_marks.rs` | As strict on who stores and who is heard. **Looser** by two assertions: that the narrow set alone can't satisfy `Fleet::vouched`, which no test calls directly now, and that `trust_ledger` clears the witnesses too. The coordinator's `restored.rs` still tries that flag |
 | 724aaa54: `unannounced/narrow.rs` | As strict, with two more cases. The bounds of f and 2f are now among forty, and one foreign mark must still be noticed. It has moved from Red Stuff to the grid |
 | 724aaa54: `nor_in_a_large_fleet` | As strict. Only the assertion that the set is narrow went, with its code |
+| 90d8d951: guess-3's script takes exit 75 | As strict on the doubled master. **Looser** in that any passing failure of the mirror, before it plans, now counts as right. It should look for "a lifecycle rule of the copy", as the next test does for the same case |
+| ebf5bea2: `what_the_same_rule_removes_at_the_copy_first_is_not_added_again` demands exit 75 | Stricter. Every change prints a line, so an empty output is "Changes: 0" with no "in step". It demands the reason too, and has a second key, with a held draft |
+| ebf5bea2: `undelete.py`'s case of a purge first runs with `--since 1h` | The same assertions on the case that had failed, but **narrower**. Choosing a date after a run with no `--since` is now tried only by the control of guess-2's script, and that commit changed its code too. It should try both |
+| ebf5bea2: `test_only_recent_edits_are_undone` gives a date | As strict on what is chosen, and no longer depends on speed. **Narrower,** since it was that file's only case in which a duration falls between two edits. The others give `1h`, which covers all |
+| 57e5f5cb: the fleet that rolls from 0.2.0 | **Looser,** for a true reason. A key that gains an early spell is left out whole, so its `step` and later spells go unchecked, also if the new release took both steps. The new script demands exact spells for each pair of releases, but only prints `step` where 0.2.0 took the second. Events are compared as before |
+| dbb07191: `across_a_rebuild.py` | Stricter. The small put has the same exit code, message and value, and the skipped one the same answers. A put of a date and a large one are added, across the same rebuild |
