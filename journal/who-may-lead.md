@@ -18,7 +18,7 @@ All are from its source. The checks are in [shardtide_ha.py](../deploy/patroni/s
 | the first start | nothing | unchanged: `founding.rs` chooses |
 | `patronictl failover` | the operator | unchanged, as the way out when all refuse |
 
-A server is rewound only to the primary that `/sync` names.
+A server is rewound only to the primary that `/sync` names. A standby confirms no commit until it has joined the primary's timeline: see [lead-1](bugs/lead-1.md).
 
 ## Comparing positions
 
@@ -28,9 +28,8 @@ Each of the two waits for the other's answer: until 10 s after its own start, or
 
 ## What is left
 
-- **Two faults together can still lose commits:** one of the two that `/sync` names has lost under 1 MB of WAL, the other stays away, and the third server lacks those commits or doesn't answer. No server that runs has them then.
+- **Two faults together can still lose commits:** one of the two that `/sync` names has lost under 1 MB of WAL, the other stays away, and the third server lacks those commits or doesn't answer. No server that runs has them then. This is [short-wal](bugs/short-wal.md).
 - **A last primary that is behind the third server waits for its standby,** however long. `patronictl failover` is the way out.
-- **A deposed primary starts as a standby before it is rewound,** and its successor at first names it as the synchronous one. It might report a position from its own timeline, and so confirm a commit that only the successor has yet. That wasn't tried.
 
 ## Options
 

@@ -6,15 +6,18 @@ leader key, it has no lease.
 1. Only a server that /sync names gets the leader key, or is promoted.
 2. A server that has been down may have lost WAL. It first compares its position with the others'.
 3. A server is rewound only to the primary that /sync names.
+4. A standby confirms no commit until it has joined the primary's timeline.
 
 A primary that no standby can reach also gives way, since it can confirm nothing.
 """
 
 import logging
 import time
+from collections.abc import Collection
 from contextlib import suppress
 from typing import Any
 
+from patroni.collections import CaseInsensitiveSet
 from patroni.dcs import RemoteMember
 from patroni.dcs.etcd3 import base64_encode
 from patroni.exceptions import PostgresConnectionException
@@ -52,6 +55,9 @@ class GuardedHa(Ha):
         self._cut_off_since: float | None = None
         self._call_etcd = self.dcs._client.call_rpc
         self.dcs._client.call_rpc = self._call_etcd_fenced
+        standbys = self.state_handler.sync_handler
+        self._pick_standbys, self._name_standbys = standbys.current_state, standbys.set_synchronous_standby_names
+        standbys.current_state, standbys.set_synchronous_standby_names = self._pick_joined, self._name_joined
 
     # Rule 1.
 
@@ -224,3 +230,36 @@ class GuardedHa(Ha):
         ):
             return super()._handle_crash_recovery()
         return None
+
+    # Rule 4.
+
+    def _joined(self, names: Collection[str]) -> Any:
+        """Those of these standbys that stream on this primary's timeline.
+
+        One that has yet to be rewound can stream too, up to the fork. It reports the end of its own WAL, and PostgreSQL
+        compares positions without their timelines.
+        """
+        server = self.state_handler
+        if not names or not server.is_primary():
+            return CaseInsensitiveSet()
+        history = server.get_history(server.get_primary_timeline())
+        fork = history[-1][1] if history else 0
+        rows = server.query(
+            "SELECT application_name, replay_lsn - '0/0', sent_lsn - '0/0' FROM pg_catalog.pg_stat_replication"
+            " WHERE replay_lsn IS NOT NULL AND sent_lsn IS NOT NULL"
+        )
+        joined = CaseInsensitiveSet([name for name, replayed, sent in rows if fork < replayed <= sent])
+        return CaseInsensitiveSet([it for it in names if it in joined])
+
+    def _pick_joined(self, cluster: Any) -> Any:
+        state = self._pick_standbys(cluster)
+        picked = self._joined(state.active)
+        complete = state.sync_confirmed
+        if state.numsync and not state.sync:
+            # Every commit waits, so whoever /sync names lacks none. Patroni would take it out of /sync for 2 s.
+            complete = CaseInsensitiveSet(cluster.sync.voters)
+        return state._replace(active=picked, sync_confirmed=picked & complete)
+
+    def _name_joined(self, names: Collection[str], count: int | None = None) -> None:
+        """Given a count and no name, Patroni sets a placeholder, for which every commit waits."""
+        self._name_standbys(self._joined(names), count or len(names) or None)

@@ -14,8 +14,14 @@ It is a race with the rewind. It showed in 3 of 8 runs, on a busy machine. The c
 2. The old primary starts as a standby before it is rewound, and asks for its own timeline from the start of a file of WAL. That is before the fork, so the successor accepts, and logs "is now a synchronous standby" for a `START_REPLICATION` on the old timeline.
 3. It reports the end of its own WAL as flushed. That is beyond the fork, so the successor's commits up to there wait for nobody.
 
-**A second effect.** The old primary has fetched the new timeline's history by then. If its rewind doesn't happen, it can't start again: "requested timeline 3 does not contain minimum recovery point". If the successor returns with its disk, nothing is lost, but it waits the whole 60 s of `WAIT_FOR_STARTING` for that server.
+**Fix.** A primary names a standby in `synchronous_standby_names` only once that has replayed WAL beyond the fork, and none that it wasn't sent. Until then every commit waits. This also covers a third server that is ahead of the successor. `/sync` names the old primary all the while, so it can still take over.
 
-**A fix to try.** Give a server no `primary_conninfo` until it is known to need no rewind.
+**What failed.** In the first version Patroni took the rewound server out of `/sync` for the first 2 s in which it confirmed commits. The successor was lost then, nobody took the lead, and the forced failover lost the upload.
 
-**Test.** [The script](../../tests/regression/deploying/a-deposed-primary-acknowledges-commits-that-it-never-got.py). An `ANALYZE` that waits for no standby stands for autovacuum.
+We didn't try withholding `primary_conninfo` until the check for a rewind has passed. That check can pass before a server has replayed all its WAL, and some servers need the primary's WAL before they answer at all.
+
+**Cost.** COST
+
+**What is left.** The old primary still fetches the new timeline's history before its rewind. If the successor is lost just then, it can't start again: "requested timeline 3 does not contain minimum recovery point". The successor has confirmed nothing through it. If the successor returns with its disk, it waits the whole 60 s of `WAIT_FOR_STARTING` for that server.
+
+**Test.** `no_ledger_server_that_may_lack_commits_takes_the_lead`, and [the script](../../tests/regression/deploying/a-deposed-primary-acknowledges-commits-that-it-never-got.py). There an `ANALYZE` that waits for no standby stands for autovacuum.

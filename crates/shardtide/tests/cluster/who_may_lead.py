@@ -20,6 +20,7 @@ from patroni.ha import Ha, _MemberStatus
 from patroni.postgresql.misc import PostgresqlRole as Role
 from patroni.postgresql.misc import PostgresqlState as State
 from patroni.postgresql.mpp import Null
+from patroni.postgresql.sync import SYNC_STRICT_PLACEHOLDER, SyncHandler
 from shardtide_ha import GuardedHa
 
 PREFIX = "/service/shardtide/"
@@ -90,7 +91,7 @@ class WhoMayLead(unittest.TestCase):
         self.etcd["sync"] = {"leader": "primary", "sync_standby": "standby"}
 
     def other(self, name, position=None, timeline=2, role="replica"):
-        self.etcd[f"members/{name}"] = {"api_url": f"https://{name}", "conn_url": f"postgres://{name}", "role": role}
+        self.etcd[f"members/{name}"] = {"api_url": f"https://{name}", "conn_url": f"postgres://{name}", "role": role, "state": "running"}
         self.answers[name] = position and {"timeline": timeline, "xlog": {"replayed_location": position}}
 
     def start(self, name, position=END, role=Role.REPLICA):
@@ -106,6 +107,9 @@ class WhoMayLead(unittest.TestCase):
         server.controldata.return_value = {"Database cluster state": "in production"}
         server.config.check_recovery_conf.return_value = True, False
         server.promote.side_effect = lambda *_: server.set_role(Role.PRIMARY)
+        self.waits_for, server.sync_handler = "", SyncHandler(server)
+        server.config.set_synchronous_standby_names = lambda it: setattr(self, "waits_for", it or "")
+        server.synchronous_standby_names = lambda: self.waits_for
 
         with patch.object(Etcd3, "get_etcd_client", return_value=self.etcd):
             dcs = Etcd3({"name": name, "scope": "shardtide", "retry_timeout": 9}, Null())
@@ -278,6 +282,58 @@ class WhoMayLead(unittest.TestCase):
         self.etcd["failover"] = {"member": "third"}
         self.start("third", END - 1)
         self.assertTrue(self.leads_after(3))
+
+    # lead-1
+
+    def succeed(self):
+        """The standby takes over, and its timeline forks at END."""
+        self.start("standby")
+        self.assertTrue(self.leads_after(11))
+        del self.ha.process_sync_replication
+        self.server.get_history.return_value = [(1, END, "")]
+        self.server.last_operation.return_value = END + 100
+
+    def stream(self, name, reported, sent):
+        self.other(name, reported)
+        self.server.query.return_value = [(name, reported, sent)]
+        row = {"pid": 1, "application_name": name, "flush_lsn": reported}
+        self.server.pg_stat_replication = lambda: [row | {"sync_state": "sync" if self.waits_for == name else "async"}]
+        with patch("time.sleep"):
+            self.assertTrue(self.leads_after(3))
+
+    def test_a_standby_confirms_commits_only_once_it_has_joined_the_timeline(self):
+        for name in "primary", "third":
+            with self.subTest(name):
+                self.setUp()
+                self.succeed()
+                self.assertEqual(self.waits_for, SYNC_STRICT_PLACEHOLDER)
+                # The last was sent half a record before the promotion.
+                for reported, sent in (END, END), (END + 500, END - 100), (END + 500, END), (END + 500, END + 1):
+                    self.stream(name, reported, sent)
+                    self.assertEqual(self.waits_for, SYNC_STRICT_PLACEHOLDER)
+                    self.assertEqual(json.loads(self.etcd["sync"])["sync_standby"], "primary")
+                self.stream(name, END + 100, END + 100)
+                self.assertEqual(self.waits_for, name)
+                self.assertEqual(json.loads(self.etcd["sync"])["sync_standby"], name)
+
+    def test_a_rewound_primary_can_take_over_from_its_first_commit_on(self):
+        self.succeed()
+        before = self.etcd.keys[encode(PREFIX + "sync")]
+        self.stream("primary", END + 100, END + 100)
+        self.assertEqual(self.waits_for, "primary")
+        self.assertEqual(self.etcd.keys[encode(PREFIX + "sync")], before)
+
+    # short-wal, which is open: see journal/bugs/short-wal.md. When it is fixed, remove the assertRaisesRegex.
+
+    def test_known_bug_a_server_that_has_lost_a_little_wal_waits_for_the_other(self):
+        for name in "primary", "standby":
+            with self.subTest(name):
+                self.setUp()
+                self.other("third", END - 1)
+                self.start(name, END - 1)
+                leads = self.leads_after(100)
+                with self.assertRaisesRegex(AssertionError, "leads without the last commit", msg="short-wal is gone"):
+                    self.assertFalse(leads, "it leads without the last commit")
 
 
 if __name__ == "__main__":
