@@ -20,8 +20,12 @@ It is a race with the rewind. It showed in 3 of 8 runs, on a busy machine. The c
 
 We didn't try withholding `primary_conninfo` until the check for a rewind has passed. That check can pass before a server has replayed all its WAL, and some servers need the primary's WAL before they answer at all.
 
-**Cost.** COST
+**Cost.** After a change of primary, commits wait for up to one more of Patroni's loops, which take 1 s. With both versions side by side on a busy machine, the longest request in a switchover took 4.8, 5.2 and 5.8 s before, and 5.8, 4.9 and 6.1 s after. At a load average of up to 400 it took 8.7 to 10.2 s after, and wasn't measured before. No request failed.
+
+**Runs.** The script passed 10 of 10. With the old primary's Patroni paused for 8 s before the rewind, an upload was confirmed early in 3 of 3 runs before the fix, and in none of 3 after.
 
 **What is left.** The old primary still fetches the new timeline's history before its rewind. If the successor is lost just then, it can't start again: "requested timeline 3 does not contain minimum recovery point". The successor has confirmed nothing through it. If the successor returns with its disk, it waits the whole 60 s of `WAIT_FOR_STARTING` for that server.
+
+Whenever Patroni changes the synchronous standby, as in most failovers, `/sync` names none for about 2 s. If the primary is lost then, nobody takes the lead until it returns. A forced failover must go to the server that is furthest ahead.
 
 **Test.** `no_ledger_server_that_may_lack_commits_takes_the_lead`, and [the script](../../tests/regression/deploying/a-deposed-primary-acknowledges-commits-that-it-never-got.py). There an `ANALYZE` that waits for no standby stands for autovacuum.
