@@ -12,13 +12,16 @@ Under Red Stuff the holder calls every helper, and sees who is slow. On the grid
 | How does the holder know? | Twice a second it then asks three of the survivors that keep it waiting, for one volume at a time. A helper is slow after one wait of 2 s, or after being named 2 s longer than not. |
 | What if the survivor is slow? | It names nobody, and takes 4 s more than four times the median of the last 31 calls, or 2 s more than twice that if its sums alone fill the window. It gets no work that another can do, which costs no reads. |
 | What if many are late? | The third must have been waited for 4 s, and each further one twice as long, up to 32 s. |
-| What changes? | For a minute the holder plans as if the slowest helpers, up to f shards, were dead, unless a stripe needs them. Calls that involve them are left to the next pass. |
+| What changes? | For a minute the holder plans as if the slowest helpers were dead, as far as that stays within f, unless a stripe needs them. Calls that involve them are left to the next pass. |
 | And decodes? | A decoder takes other primaries in place of a slow helper's, whatever the time, since that costs only that helper's part. |
 
 ## What failed
 
 The first version asked every awaited survivor, for every volume, and took any number of nodes for slow on the same evidence. The guess was that a mistake costs no more than a fault that the bound has room for.
-That is false on full processors. With 400 nodes on four shared cores and 30 crashes, the successors logged over 3,000 slow peers in about a minute. In two runs 299 and 194 of the clients' requests gave up, where none had before. Hence the limits on both.
+That is false on full processors. With 400 nodes on four shared cores and 30 crashes, the successors logged over 3,000 slow peers in about a minute. Hence the limits on both.
+Clients' requests gave up in those runs, but they did in one of the old program's too, and other load on the cores differed too much to compare them.
+
+It also left out up to f slow shards besides those that had failed. A helper that is reading back gives repair a tenth of its rate, and so seems slow. With 2f shards rotten, going round those read more than the bound had time for: 166.3 s of 164.7 in one seed of 32.
 
 ## Measured
 

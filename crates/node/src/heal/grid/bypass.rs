@@ -76,10 +76,10 @@ struct Call {
     at_rate: Duration,
 }
 
+/// With the shards that have failed they have at most f, since the bound has no time to read for more.
 #[derive(Clone, PartialEq)]
 pub struct Avoided {
-    /// Their slivers are done without, if others will do. The bound allows for the loss of f shards,
-    /// so they have no more.
+    /// Their slivers are done without, if others will do.
     pub helpers: BTreeSet<NodeId>,
     /// Every slow helper is one too, since it may be short of processors.
     pub survivors: BTreeSet<NodeId>,
@@ -87,17 +87,20 @@ pub struct Avoided {
 
 impl Avoided {
     fn now(pass: &Pass, availability: &AvailabilityMap) -> Avoided {
-        let healing = &pass.node.healing;
-        let (slow, mut room) = (healing.slow_helpers.slowest_first(), pass.code.tolerance());
-        let fits = |node: &NodeId| {
-            room.checked_sub(availability.shards_with(*node)).map(|rest| room = rest).is_some()
+        let (healing, mut survivors) = (&pass.node.healing, BTreeSet::new());
+        let mut add = |slow: &SlowPeers| {
+            for node in slow.slowest_first() {
+                if survivors.insert(node)
+                    && availability.shards_out_of_reach_without(&survivors) > pass.code.tolerance()
+                {
+                    survivors.remove(&node);
+                }
+            }
+            survivors.clone()
         };
         Avoided {
-            helpers: slow.iter().copied().filter(fits).collect(),
-            survivors: slow
-                .into_iter()
-                .chain(healing.survivor_times.slow.slowest_first())
-                .collect(),
+            helpers: add(&healing.slow_helpers),
+            survivors: add(&healing.survivor_times.slow),
         }
     }
 }
@@ -183,7 +186,9 @@ impl<'a> Bypass<'a> {
     }
 
     fn note_slow(&self, among: &SlowPeers, node: NodeId, waited: Duration) {
-        let slow = Avoided::now(self.pass, self.availability).survivors;
+        let healing = &self.pass.node.healing;
+        let both = [&healing.slow_helpers, &healing.survivor_times.slow];
+        let slow = BTreeSet::from_iter(both.into_iter().flat_map(SlowPeers::slowest_first));
         if waited >= least_wait(slow.iter().filter(|&&it| it != node).count()) {
             among.note(node, waited);
         }
