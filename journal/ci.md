@@ -92,3 +92,13 @@ The record of times is from the second.
 
 That one is `uploading_flat_out_adds_nothing_to_what_a_change_moves`: 8,810,331 bytes moved, of 7,956,400 planned, or 1.107 where 1.1 is allowed. a2989d83 gave [the same ratio in one run of twelve](archive-profile.md).
 The two leavers held 4.5 and 4.3 MB at the end, which is what moved. So the plan seems to have left something out, perhaps uploads that were open at the switch. The causes are in [stress-7](bugs/stress-7.md).
+
+## After 0.2.0
+
+| commit | machine | time | failures |
+| --- | --- | --- | --- |
+| 6417779f | a host that gave it about half of its cores | 67 min | [new-voters](bugs/new-voters.md); a judged test that stalled beside the simulator; and the test of a hundred nodes, whose cause was not found |
+| 2838975a | a load of up to 440 | 34 min | a record that had grown past its limit; a test that raced two warnings; and fixed bugs that were listed as open |
+| 3ddd0065 | a load of up to 450 | 29 min | a simulated change that the first fix of [stripes-1](bugs/stripes-1.md) made late; and [sync-gap](bugs/sync-gap.md) |
+
+The record of times has the new tests from the last of these.

@@ -21,9 +21,9 @@ G7 is promise 7 of [guarantees.md](../docs/guarantees.md), and T7 its exact clai
 | 3.3 | A change refuses no upload; uploads stall and give up | **Product:** [C5](bugs/C5.md). |
 | 3.4 | `status` and `fsck` are true, and nodes heal; three known issues deny it | **Product:** [store-11](bugs/store-11.md) and [A6](bugs/A6.md). The third, [ruin-4](bugs/ruin-4.md), is fixed. |
 | 3.5 | Turns risk 4 in 100,000; T14 has a loss that begins with 4% | **Reworded.** They are different events, and guarantees.md now gives both. |
-| 3.6 | A begun transfer finishes, and each token keeps a share; it fails after 60 s, and one token can hold every connection | **Gone** for tokens, which now share connections. **To edit:** overload.md lacks T16's 60 s. |
+| 3.6 | A begun transfer finishes, and each token keeps a share; it fails after 60 s, and one token can hold every connection | **Gone** for tokens, which now share connections. overload.md now has the 60 s. |
 | 3.7 | A gateway keeps to `--memory`; large answers and one stripe lie outside it | **Product:** stress-8b. One stripe is the least with which it can save, and T16 has both limits. |
-| 3.8 | s3.md has three exceptions to "undoes no later request"; T20 has two more | **Product,** and not a known issue yet: a machine with n − f shards that is paused with its clocks, and a [reused call ID](bugs/keys-1.md). s3.md is **reworded** to point to them. |
+| 3.8 | s3.md has three exceptions to "undoes no later request"; T20 has two more | **Product:** a machine with n − f shards that is paused with its clocks, and a [reused call ID](bugs/keys-1.md). s3.md is **reworded** to point to them. |
 | 3.9 | Events outlast rebuilds; with no backup only 30 days do | **Product:** old-backup. events.md is **reworded** to name `--abandon-edits` too. |
 | 3.10 | Every write leaves an event; parts leave none, and `by` can be null | **Agree.** A part changes no object, and its completion has an event. The join secret's writes have events, and no token to name. |
 | 3.11 | No command removes a compliance lock; a rebuild that lacks edits does | **Product:** old-backup. versioning.md now points to that beside the promise. |
@@ -31,7 +31,7 @@ G7 is promise 7 of [guarantees.md](../docs/guarantees.md), and T7 its exact clai
 | 3.13 | `longest-lock` is the longest lock; an earlier default outlasts it | **To edit** †: the flag's help, in `parameters.rs`, lacks what versioning.md says. |
 | 3.14 | A rebuild stops until a loss is accepted; with no backup it went on | **Gone.** A cluster older than the nodes' record needs `--abandon-edits`. |
 | 3.15 | A rebuild works with f shards missing; it can be refused | **Product:** [recovery-2d](bugs/recovery-2d.md) and [blank-1b](bugs/blank-1.md). |
-| 3.16 | A ledger that has gone back deletes nothing; "stop the coordinators, so that nodes delete nothing" | **Agree,** in part. G22 is about the time after it is noticed, and T22's `delete-after` about a ledger that goes back unannounced. **To edit:** ledger.md doesn't give that deadline. |
+| 3.16 | A ledger that has gone back deletes nothing; "stop the coordinators, so that nodes delete nothing" | **Agree,** in part. G22 is about the time after it is noticed, and T22's `delete-after` about a ledger that goes back unannounced. ledger.md now gives that deadline. |
 | 3.17 | Clocks need not agree; fast ones get writes refused after a rebuild, and locks go by dates | **Product:** [fourth-3b](bugs/fourth-3b.md). **Gone** for dates, which the machines now [vote on](date-vote.md). |
 | 3.18 | A shard that comes back still counts; the margin recovers | **Reworded.** operating.md says that the margin recovers, and guarantees.md that `status` shows the present. The margin's promise is the stronger, and stays. |
 | 3.19 | Healthy nodes are not replaced; cut-off and rebooting ones are | **Agree.** The terms count a node that is cut off or silent as failed, and G13 gives the time. |
@@ -44,7 +44,7 @@ G7 is promise 7 of [guarantees.md](../docs/guarantees.md), and T7 its exact clai
 | 3.26 | A revocation takes seconds; not on a gateway that is cut off, or a ledger that has gone back | **Reworded** for the gateway, which can hear nothing: security.md has T24's condition. **Product** for the ledger: [recovery-8b](bugs/recovery-8b.md). |
 | 3.27 | No condition on a date passes for another value; two values can share a date | **Agree.** A shared date [proves nothing](s3.md#finer-points-in-release-02) for either value, which is why the ETag serves better. |
 | 3.28 | s3fs and s3cmd are tested on their defaults; they need settings | **Reworded** in s3.md. |
-| 3.29 | Keep an editor on one gateway; keep each upload on one | **To edit:** the changelog is to say "each upload". |
+| 3.29 | Keep an editor on one gateway; keep each upload on one | **Reworded:** the changelog says "each upload". |
 | 3.30 | A hard disk may hold 12 TB; its bound, 5.8 days, is over three quarters of a week | **Reworded.** operating.md says that disks which can't spare the rate get a longer bound. |
 | 3.31 | The grid is the default; the table for 40 PB is Red Stuff's | **Reworded.** sizing.md says so, and gives the grid's space. Nobody has worked out its other rows. |
 
@@ -66,5 +66,5 @@ G7 is promise 7 of [guarantees.md](../docs/guarantees.md), and T7 its exact clai
 | | the limit | verdict |
 | --- | --- | --- |
 | 2.23 | A rebuild can miss an ended secret, and believes the listed nodes. A node with no coordinator serves no peer † | **Reworded.** All three are back in security.md. |
-| 2.24 | After a rebuild a blob on under n − f shards gets 503 for its certificate. `--abandon-volumes` can delete an unreadable stripe at once † | **To edit:** both are [in the journal](ledger-rebuild.md#rare-cases-in-release-02), and belong in ledger.md. |
+| 2.24 | After a rebuild a blob on under n − f shards gets 503 for its certificate. `--abandon-volumes` can delete an unreadable stripe at once † | The second is back in ledger.md. **To edit:** the first is only [in the journal](ledger-rebuild.md#rare-cases-in-release-02), and was not found in the code. |
 | 2.25 | A repeated completion gets the same answer for 31 days. Unsigned `x-amz-` headers are refused | **Reworded** †. Both are back in s3.md. |

@@ -13,7 +13,7 @@ It read them and the code of 61a38547, and **ran nothing**, so no remedy here ha
 | 8fe1ca9b | The roll in mid-change restarts two nodes in each change, and only the first change replaces a node | The old test was wrong to await the margin while it held repair at 10 KB/s, so two at a time is right. But the later changes move no data, so most processes are no longer restarted during a handoff | In `roll_during_changes`, have every change replace a node. Start its newcomer with the release that is being rolled to, or the loop gains work as it goes. Assert that each plan has bytes to move |
 | 67d34bf8 | `local up` waits for the nodes' first memos | The test was right: a ledger that is lost in a cluster's first second can't be rebuilt unasked. A real fleet doesn't wait. That is the known issue first-memos, with no test | Certify nothing until holders of n − f shards have a memo, and delete `await_memos`. Until then, add an expected failure to `recovery/tests/rebuild/short_lists.rs`: a certified blob, over f holders with no memo, and a rebuild with no flags |
 | 690567b3 | Deleted [zeroes-2](bugs/zeroes-2.md)'s expected failure | That test demanded one design, and another was built, so it could go. But its successor tests only the probe, and CI runs nothing in which this partition meets a change. What the sample can miss is a known issue again, with no test | Make zeroes-2 `guarded` in `tests/regression/index.tsv`. Add an expected failure to `heal/reach.rs`: a large volume, just over f shards silent, and enough rounds that a sample misses them. change-5b is listed again, with its own expected failure |
-| f5730eed | Moved two known issues into the manual | The 503s in a switchover have since been fixed. `upgrade` still misses a restarted gateway. It is listed again, as upgrade-table, with no test | Record a gateway's first announcement before `/readyz` passes. Assert that `upgrade` lists it at the first 200, with no `eventually` |
+| f5730eed | Moved two known issues into the manual | The 503s in a switchover have since been fixed. So has [upgrade-table](bugs/upgrade-table.md) | Nothing more |
 | cf779b55 | Promise 17 gained "in the racks that `epoch plan` names" | A weaker promise, with no fix. It is the known issue racks-full, with no test. `tests/promises.toml` still has the old claim | Let a full fleet's plan use any new node, and take the words out. That can put a rack over f, so the limit may be the better choice. Then give it in `promises.toml` too, with an expected failure beside `nodes_in_half_of_the_racks_get_a_full_fleet_out` |
 | b4dbc1aa | After a pause a request may count as 2 s late, where it was 1 | A weaker promise, though stated in promise 20's conditions. No known issue has it | Find a gateway's pause within 1 s again, without bringing [sixth-6](bugs/sixth-6.md) back, and test that an edit made 1.5 s after a paused request's last byte stands. Otherwise list it, with that test as an expected failure |
 

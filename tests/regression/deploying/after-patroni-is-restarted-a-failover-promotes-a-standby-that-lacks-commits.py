@@ -24,9 +24,8 @@ def case(site):
     primary, standby, _ = fleet.settled()
     say(fleet.members(), "and synchronous_standby_names is", fleet.sql(primary, "SHOW synchronous_standby_names"))
 
-    # Patroni looks at the standbys once a second. This begins just after it has.
-    age = "SELECT extract(epoch FROM now() - max(query_start)) FROM pg_stat_activity WHERE application_name LIKE 'Patroni%'"
-    until("Patroni's round", lambda: float(fleet.sql(primary, age)) < 0.2)
+    # Both faults must come before Patroni next looks at the standbys, which it does once a second.
+    fleet.signal(primary, signal.SIGSTOP, "patroni")
     fleet.signal(standby, signal.SIGKILL, "postgres")
     status = fleet.write("/reels/master", data := os.urandom(1000), timeout=0.5)
     fleet.cut(primary)

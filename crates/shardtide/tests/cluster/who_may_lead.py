@@ -335,6 +335,16 @@ class WhoMayLead(unittest.TestCase):
                 with self.assertRaisesRegex(AssertionError, "leads without the last commit", msg="short-wal is gone"):
                     self.assertFalse(leads, "it leads without the last commit")
 
+    # sync-gap, likewise: see journal/bugs/sync-gap.md.
+
+    def test_known_bug_the_furthest_standby_leads_though_sync_names_none(self):
+        self.etcd["sync"] = {"leader": "primary", "sync_standby": None}
+        self.other("third", END - 1)
+        self.start("standby", END)
+        leads = self.leads_after(100)
+        with self.assertRaisesRegex(AssertionError, "nobody leads", msg="sync-gap is gone"):
+            self.assertTrue(leads, "nobody leads")
+
 
 if __name__ == "__main__":
     logging.disable()
