@@ -617,7 +617,7 @@ Each page has the tests and the cost. The [README](../../README.md#known-issues)
 | --- | --- | --- |
 | [audit-1](audit-1.md) | fixed | `get -r` leaves an empty file with its old date |
 | [audit-2](audit-2.md) | fixed | a suspended `put --to` takes effect again, over a later master |
-| [audit-3](audit-3.md) | fixed | `undelete`, run again, exits with 0 for an edit that no node has |
+| [audit-3](audit-3.md) | partly fixed | `undelete`, run again, exits with 0 for an edit that no node has |
 | [back-1](back-1.md) | fixed | after a purge, `undelete` brings back drafts |
 | [back-2](back-2.md) | fixed | `undelete` passes over a master that 0.2.0 has hidden |
 | [back-3](back-3.md) | fixed | `undelete --since` gives what the key didn't have then |
@@ -650,6 +650,15 @@ Each page has the tests and the cost. The [README](../../README.md#known-issues)
 | [copy-6](copy-6.md) | fixed | with scoped tokens, `mirror --delete` removes the last copy of a renamed file |
 | [copy-7](copy-7.md) | fixed | a loss under another prefix keeps a new master from the copy |
 | [csv-formula](csv-formula.md) | fixed | a spreadsheet could run a key of the fixity report |
+| [D7](D7.md) | fixed | one token held all the memory for XML |
+| [deep-1](deep-1.md) | fixed | a node that dies during a rebuild leaves a deleted blob lost, and the fleet beyond f |
+| [deep-2](deep-2.md) | partly fixed | a paused machine with most of the nodes deletes a later master |
+| [deep-3](deep-3.md) | fixed | a fast machine with most of the nodes ends others' tokens, and makes one for a month |
+| [door-1](door-1.md) | fixed | ten parts at a time starved beside single parts |
+| [door-2](door-2.md) | fixed | a gateway that refused a site's one token was ready |
+| [door-3](door-3.md) | fixed | one stalled request kept another token's XML out |
+| [echo-1](echo-1.md) | open | a deleted file that expires at the copy first is added again |
+| [echo-2](echo-2.md) | open | after a rebuild, `undelete --since` beyond the grace brings back another value |
 | [edges-1](edges-1.md) | fixed | a retry of AWS's SDK for PHP undoes a later write |
 | [edges-2](edges-2.md) | fixed | a confirmed event hold protects nothing |
 | [edges-3](edges-3.md) | fixed | a form with two files saves one, and succeeds |
@@ -671,9 +680,22 @@ Each page has the tests and the cost. The [README](../../README.md#known-issues)
 | [failover-11](failover-11.md) | fixed | no standby was promoted in a burst of WAL |
 | [failover-12](failover-12.md) | partly fixed | a rolling restart went on past a node that had not come back |
 | [failover-13](failover-13.md) | fixed | `status` was silent about a dead etcd |
+| [fill-zero](fill-zero.md) | fixed | after an early deletion `fill` showed 0% |
+| [first-memos](first-memos.md) | open | a ledger that is lost in a cluster's first second needs `--abandon-volumes` |
 | [folder-2](folder-2.md) | fixed | a name that is not UTF-8 hung the page, or was saved as another |
 | [form-filename](form-filename.md) | fixed | `${filename}` was read as XML in a form's tags, and filled in only once |
 | [form-unnamed](form-unnamed.md) | fixed | a form's second file was dropped if its name was empty |
+| [front-1](front-1.md) | fixed | a repeated put that asks for less avoids the default for compliance |
+| [front-2](front-2.md) | fixed | an event calls a lock for compliance governance |
+| [front-3](front-3.md) | fixed | any request can have the access log name a copy's source |
+| [front-4](front-4.md) | fixed | a suspended `put --to` of a saved draft replaces a later master |
+| [front-5](front-5.md) | fixed | a suspended `put --to` of a large file undoes a later deletion, or later tags |
+| [front-6](front-6.md) | fixed | the retry of a plain `put` undoes a later `rm` |
+| [front-7](front-7.md) | fixed | a blank in the ledger's URL hides its standbys |
+| [front-8](front-8.md) | fixed | a scoped token's retried `put --to` replaces a later master |
+| [front-9](front-9.md) | fixed | one lost answer stalls an upload of the editors' page |
+| [full-delete](full-delete.md) | partly fixed | batches of deletes got 503 on full disks |
+| [grid-2](grid-2.md) | fixed | on the grid, a rotten hard disk still filled up and didn't heal |
 | [guess-1](guess-1.md) | fixed | a follower never sends a held version again, and shows no lag |
 | [guess-2](guess-2.md) | fixed | `undelete` refuses the choice that it has offered |
 | [guess-3](guess-3.md) | fixed | a marker that expires at the copy first doubles its locked masters |
@@ -685,7 +707,10 @@ Each page has the tests and the cost. The [README](../../README.md#known-issues)
 | [history-3](history-3.md) | fixed | SQLite built on a commit whose sync had failed |
 | [last-second](last-second.md) | fixed | an upload is certified though its stripes were lost just before its commit |
 | [late-call](late-call.md) | open | a call that was never answered replaces a later master |
+| [lead-1](lead-1.md) | partly fixed | a deposed primary acknowledges commits that it never got |
+| [ledger-lost](ledger-lost.md) | partly fixed | a primary with only PostgreSQL's port cut off wasn't replaced |
 | [list-spelling](list-spelling.md) | fixed | a blank spoiled an address, and a capital split a rack |
+| [locked-lost](locked-lost.md) | open | a lost version that is locked forbids maintenance |
 | [log-decoy](log-decoy.md) | fixed | any request could have the access log name a key of its choice |
 | [lost-over-readable](lost-over-readable.md) | fixed | the HTTP API puts a lost version over a readable one |
 | [markers-count](markers-count.md) | fixed | a rule that keeps a version removes a key's only one |
@@ -709,6 +734,9 @@ Each page has the tests and the cost. The [README](../../README.md#known-issues)
 | [moving-11](moving-11.md) | fixed | one false ETag keeps the mirror out of step for good |
 | [new-voters](new-voters.md) | fixed | edits get 503 for 3 s after a change that replaces the fleet |
 | [node-reads-all](node-reads-all.md) | open | one working node's secret reads every blob |
+| [old-backup](old-backup.md) | open | with no recent backup a rebuild loses older names and locks |
+| [old-rows](old-rows.md) | open | what a merge of two ledgers still gets wrong |
+| [one-address](one-address.md) | open | asynchronous replication behind a single address isn't noticed |
 | [operator-1](operator-1.md) | fixed | a backup that turned up later lost its buckets' locks |
 | [operator-2](operator-2.md) | fixed | the fleet deleted the backup that a rebuild says to start over with |
 | [operator-3](operator-3.md) | fixed | after a rebuild, `undelete` sets a key's date back |
@@ -755,6 +783,9 @@ Each page has the tests and the cost. The [README](../../README.md#known-issues)
 | [r2-again-6](r2-again-6.md) | fixed | a batch delete that is retried across `upgrade --finish` deletes a later master |
 | [r2-again-7](r2-again-7.md) | fixed | changes of a key's tags keep `put --to` out |
 | [r2-plan-1](r2-plan-1.md) | fixed | a plan rebuilds more than it says that nodes send |
+| [racks-full](racks-full.md) | fixed | nodes that are added to one rack don't get a full fleet out |
+| [read-flood](read-flood.md) | fixed | a flood of whole reads on full processors leaves few served |
+| [read-only-disk](read-only-disk.md) | fixed | a node didn't start on a disk that had gone read-only |
 | [record-1](record-1.md) | fixed | `undelete` brings back tags that were replaced |
 | [record-2](record-2.md) | fixed | steps of two nodes' clocks added up to a pause |
 | [record-2b](record-2b.md) | fixed | a key's only writer was refused once half of the nodes' clocks had been stepped |
@@ -770,6 +801,7 @@ Each page has the tests and the cost. The [README](../../README.md#known-issues)
 | [S6](S6.md) | open | an upload whose parts are all saved gets 400, because a later one has passed it |
 | [shared-token](shared-token.md) | open | the slower of two clocks with one token gets 503 |
 | [short-pauses](short-pauses.md) | fixed | some pauses of a machine went unnoticed |
+| [short-wal](short-wal.md) | open | a ledger server that has lost a little WAL leads while the other is away |
 | [sites-1](sites-1.md) | fixed | a held-up delete removes a restored master from the copy |
 | [sites-2](sites-2.md) | fixed | a second run puts a draft over the copy's master |
 | [sites-3](sites-3.md) | fixed | `mirror --delete` passes on an earlier bucket's deletions |
@@ -784,11 +816,32 @@ Each page has the tests and the cost. The [README](../../README.md#known-issues)
 | [specs-3](specs-3.md) | fixed | `sslrootcert` didn't shut out other authorities |
 | [specs-4](specs-4.md) | fixed | with a stalled log, `fleet up` restarted nothing |
 | [specs-5](specs-5.md) | fixed | an upload with no length was certified as an empty blob |
+| [spindle-1](spindle-1.md) | open | a restart forgets rot that was found while writes failed |
+| [spindle-2](spindle-2.md) | open | full flash gives up sound slivers, frees nothing, and doesn't heal |
 | [standby-1](standby-1.md) | fixed | in an outage, a scoped token reads what has left its scope |
 | [standby-2](standby-2.md) | fixed | a standby with an old disk is promoted, and erases the others' commits |
+| [stress-1](stress-1.md) | fixed | some tokens' uploads in parts kept another token out |
+| [stress-2](stress-2.md) | fixed | one busy bystander made a change late |
+| [stress-3](stress-3.md) | fixed | a wait for a processor was called a hung disk |
 | [stress-4](stress-4.md) | fixed | a listing of uploads outgrew a frame, and got 400 |
+| [stress-5](stress-5.md) | fixed | one token's listings got another's refused |
+| [stress-6](stress-6.md) | fixed | uploads in parts that had begun collapsed to nothing |
 | [stress-7](stress-7.md) | fixed | a change of a small archive copied more than its plan said |
+| [stress-8](stress-8.md) | partly fixed | under a mixed load a gateway exceeded its memory |
+| [stress-8b](stress-8b.md) | fixed | a gateway with under about 400 MB exceeds its memory |
+| [stripes-1](stripes-1.md) | fixed | one slow disk set the pace of a rebuild on the grid |
+| [stripes-3](stripes-3.md) | fixed | slow disks were called hung, and a handoff became a rebuild |
 | [stripes-4](stripes-4.md) | fixed | a node that was out of file descriptors panicked |
+| [stripes-5](stripes-5.md) | fixed | uploads stayed down after 2f + 1 mark replicas were replaced |
+| [sync-gap](sync-gap.md) | open | nobody leads if the primary is lost while its synchronous standby changes |
+| [tally-1](tally-1.md) | fixed | a scoped token's `put --to` takes effect again, over a later master |
+| [tally-2](tally-2.md) | fixed | an `add` token's repeated put avoids a default for compliance |
+| [tally-3](tally-3.md) | fixed | a token's `--longest-lock 2y` refuses a lock of two years |
+| [tally-4](tally-4.md) | fixed | a listing of versions gives a false size while nodes are away |
+| [tally-5](tally-5.md) | fixed | an `undelete` that a proxy repeats says that it left the key alone |
+| [tally-6](tally-6.md) | fixed | a suspended `put --to` that only changed a date replaces a later master |
+| [tally-7](tally-7.md) | fixed | a suspended `put --to` of a large file takes effect again |
+| [tally-8](tally-8.md) | fixed | a grace runs out while full disks refuse `undelete` |
 | [third-look-1](third-look-1.md) | fixed | among old and new gateways, `put --to` fails as superseded |
 | [tokens-1](tokens-1.md) | fixed | one machine's slow clock revived an expired token |
 | [tokens-2](tokens-2.md) | fixed | one machine's fast clock locked an object for ten years |
@@ -797,6 +850,7 @@ Each page has the tests and the cost. The [README](../../README.md#known-issues)
 | [tokens-5](tokens-5.md) | partly fixed | a version 2 link for one folder listed the whole bucket |
 | [tokens-6](tokens-6.md) | fixed | after an upgrade an admin's token could delete for good |
 | [tokens-7](tokens-7.md) | fixed | an `add` token locked its upload, and another's blob, for 99 years |
+| [tokens-8](tokens-8.md) | fixed | one token held all of a gateway's connections |
 | [tokens-9](tokens-9.md) | fixed | a bare gateway took tokens over plain HTTP |
 | [tokens-10](tokens-10.md) | fixed | a coordinator's slow clock hid a deletion from `--since` |
 | [tokens-11](tokens-11.md) | fixed | one machine's fast clock ended others' tokens, and made one of an hour last a month |
@@ -833,6 +887,7 @@ Each page has the tests and the cost. The [README](../../README.md#known-issues)
 | [undo-21](undo-21.md) | fixed | `undelete` acts on a key that changed after its line was printed |
 | [undo-22](undo-22.md) | fixed | a copy's retry named a source version that it didn't copy |
 | [undo-table](undo-table.md) | open | a writer can grow the table of hidden versions without limit |
+| [upgrade-table](upgrade-table.md) | fixed | `upgrade` missed a gateway that had just started |
 | [usage-1](usage-1.md) | fixed | a rollback leaves the copy of a busy bucket out of step for good |
 | [usage-2](usage-2.md) | fixed | tagging a key's versions costs the mirror their square |
 | [usage-3](usage-3.md) | fixed | uploads to other keys stop an `undelete`, which blames the keys |
