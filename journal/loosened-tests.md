@@ -60,7 +60,8 @@ It read them and the code of 61a38547, and **ran nothing**, so no remedy here ha
 | `versioning.py`: a version that comes back has a later date | Stricter. The assertion that went had let a key's date go back |
 | `test_links.py`: a changed link to create a bucket gets 403, not 409 | Stricter on the product, but that line was the control for the refusals above it |
 | Two rigs pass `--allow-plain-http` | The same. It is their setup |
-| 59cd5e01: `a_gateway_with_every_connection_taken_is_not_ready` has a hundred tokens | As strict for idle connections. The old test demanded [tokens-8](bugs/tokens-8.md), and the assertions are the same. But it also stood for a site with one token, and there it is **looser**: with every seat busy, that token's next connection gets 503 while `/readyz` passes. No test has that case, nor asks a real gateway to serve a token whose own idle connections fill it |
+| 59cd5e01: `a_gateway_with_every_connection_taken_is_not_ready` has a hundred tokens | As strict, together with `a_gateway_with_every_connection_busy_for_one_token_is_not_ready`. The old test depended on [tokens-8](bugs/tokens-8.md). Alone, the new one was looser, and missed [door-2](bugs/door-2.md) |
+| failover-8's script stops the primary's Patroni | As strict, since the setting that it is about stays. The old script was a race, but what it met is [a real bug](bugs/sync-gap.md). The new one has not been run on a program without the fix |
 | 2fa7b280, 8c3d9d4b: `the_margin_stays_on_the_screen_through_trouble_and_an_outage` awaits "1 of 2 gateways" | As strict on the margin. The old wait was a race, and `cluster/processes.rs` still demands the words "Dead gateways". Any warning now passes, so `a_long_warning_leaves_room_for_others` was added for the cutting of long ones |
 | check-more.patch: tokens that lock have `--longest-lock 2y` | As strict. It is their setup: the dates are a year ahead, and the judge is unchanged. `lock-limits` has the tokens with a shorter limit, or none |
 | check-more.patch: `sick-nodes-processes` goes by its name | Stricter. Four faults that it had stopped dealing are back, with the same deadlines, and what it dealt meanwhile stays as `sick-nodes-flash` |

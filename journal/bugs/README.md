@@ -783,8 +783,8 @@ Each page has the tests and the cost. The [README](../../README.md#known-issues)
 | [r2-again-6](r2-again-6.md) | fixed | a batch delete that is retried across `upgrade --finish` deletes a later master |
 | [r2-again-7](r2-again-7.md) | fixed | changes of a key's tags keep `put --to` out |
 | [r2-plan-1](r2-plan-1.md) | fixed | a plan rebuilds more than it says that nodes send |
-| [racks-full](racks-full.md) | fixed | nodes that are added to one rack don't get a full fleet out |
-| [read-flood](read-flood.md) | fixed | a flood of whole reads on full processors leaves few served |
+| [racks-full](racks-full.md) | open | nodes that are added to one rack don't get a full fleet out |
+| [read-flood](read-flood.md) | open | a flood of whole reads on full processors leaves few served |
 | [read-only-disk](read-only-disk.md) | fixed | a node didn't start on a disk that had gone read-only |
 | [record-1](record-1.md) | fixed | `undelete` brings back tags that were replaced |
 | [record-2](record-2.md) | fixed | steps of two nodes' clocks added up to a pause |
@@ -828,8 +828,8 @@ Each page has the tests and the cost. The [README](../../README.md#known-issues)
 | [stress-6](stress-6.md) | fixed | uploads in parts that had begun collapsed to nothing |
 | [stress-7](stress-7.md) | fixed | a change of a small archive copied more than its plan said |
 | [stress-8](stress-8.md) | partly fixed | under a mixed load a gateway exceeded its memory |
-| [stress-8b](stress-8b.md) | fixed | a gateway with under about 400 MB exceeds its memory |
-| [stripes-1](stripes-1.md) | fixed | one slow disk set the pace of a rebuild on the grid |
+| [stress-8b](stress-8b.md) | open | a gateway with under about 400 MB exceeds its memory |
+| [stripes-1](stripes-1.md) | partly fixed | one slow disk set the pace of a rebuild on the grid |
 | [stripes-3](stripes-3.md) | fixed | slow disks were called hung, and a handoff became a rebuild |
 | [stripes-4](stripes-4.md) | fixed | a node that was out of file descriptors panicked |
 | [stripes-5](stripes-5.md) | fixed | uploads stayed down after 2f + 1 mark replicas were replaced |

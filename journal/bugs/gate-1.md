@@ -1,11 +1,13 @@
-# gate-1: ten parts at a time starve beside uploads that send one
+# gate-1: the completion of an upload that was run again replaced a later master
 
-**Found by** an independent test of the gateway's admission. **Open.** It came with the fix of [stress-6](stress-6.md).
+**Found by** an independent test of the fixes to the order of edits.
 
-**How it shows.** A site has one token and a link of 100 Mbit/s. Twenty editors send one part at a time, and one sends ten, with the AWS CLI's three tries of 60 s. Its parts are saved after 19 to 168 s, and two run out of tries, while the others save 158. On a807bacb all ten were saved within 29 and 58 s, in two runs.
+**How it showed.** It was held up before a gateway, while `aws s3 cp` was stopped and run again, and a master was put. That came of [detour-3](detour-3.md)'s fix.
 
-**Promise.** 16: an overloaded cluster finishes the transfers that it has begun.
+**Cause.** A completion was like no other request, so its retry under another upload left nothing to know it by.
 
-**Cause.** `Turns::advance` gives each upload one turn in a sweep, however many of its parts wait. So a part's wait is the sweep times its client's concurrency: 210 turns here, though only 30 parts are in the queue. Only the eldest upload goes first when it is overdue.
+**Fix.** It is known by its key and bytes, as a put is.
 
-**Script.** `tests/regression/overload/ten-parts-at-a-time-starve-beside-single-parts.py`
+**Test.** `test_a_completion_does_not_follow_that_of_a_second_run`.
+
+**Cost.** A row for each completion.

@@ -1,11 +1,13 @@
-# gate-2: a site with one token is refused by a gateway that is ready
+# gate-2: behind nginx, one call of boto3 took effect twice
 
-**Found by** an independent test of the gateway's admission. **Open.** It is a cost that the fix of [tokens-8](tokens-8.md) names.
+**Found by** an independent test of the fixes to the order of edits.
 
-**How it shows.** One token's slow uploads take every seat. Its next put gets 503, "too many connections", while `/readyz` answers 200, so a balancer goes on sending editors there. On a807bacb `/readyz` fails.
+**How it showed.** A gateway died after a delete's commit, and a master was put. nginx sent the same try to another gateway, which refused it, and boto3's retry deleted the master. That came of [keys-1](keys-1.md)'s first fix.
 
-**Promise.** 18: `/readyz` fails while a gateway can't save. `docs/overload.md` now has a weaker sentence.
+**Cause.** A second first try from the same second may be a new call, so its retry was carried out.
 
-**Cause.** `Seats::has_room` asks whether a token with no seat would get one. Such a site has no such token.
+**Fix.** Nothing tells the two apart, so neither is guessed. If the key is as the call left it, the answer is true for both. Otherwise that call's tries all get 503.
 
-**Script.** `tests/regression/overload/a-site-with-one-token-is-refused-by-a-ready-gateway.py`
+**Test.** `test_one_that_may_be_a_proxys_copy_of_a_try_is_neither_told_a_lie_nor_done_twice`.
+
+**Cost.** Such a call fails, though it has taken effect once. So does a conditional one that a proxy has sent twice.

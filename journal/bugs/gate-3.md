@@ -1,11 +1,13 @@
-# gate-3: one stalled request keeps another token's XML out
+# gate-3: a slow client's clock made other syncs skip its objects
 
-**Found by** an independent test of the gateway's admission. **Open.** It is what is left of [D7](D7.md).
+**Found by** an independent test of the fixes to the order of edits.
 
-**How it shows.** With `--memory 384MB`, one token's batch deletion of 780 long keys stalls after its head. Another token's deletion of 1,000 gets 503 after 20 s, each time. If the stalled one is larger, the other is served after 6 s.
+**How it showed.** An editor who was five minutes slow replaced a file with one of the same size, and a mirror never got it. That came of the first fix of [keys-5](keys-5.md) and [keys-13](keys-13.md).
 
-**Promise.** `docs/overload.md`: another token gets that memory after 5 s of standstill, from a token that holds more.
+**Cause.** An object was dated by its signature, however old.
 
-**Cause.** `is_hoarded_by` in `client/src/pool.rs` recalls only from a token that holds over half of the pool, or more than the waiter would. A request for over half of the pool is blocked by less than either. XML is charged six times, from a thirty-second of the memory, so by the code a completion of 2 MB meets this below about 850 MB.
+**Fix.** Only as far as its size can explain. [keys-13](keys-13.md) has had another fix since.
 
-**Script.** `tests/regression/overload/one-stalled-request-keeps-another-tokens-xml-out.py`
+**Test.** `test_a_put_is_dated_by_its_signature_only_if_a_proxy_may_have_buffered_it`. [The script](../patches/gate-3.patch) now has the editor upload with the draft's token, which [gate-11](gate-11.md) may refuse, and with one of his own. The mirrors must have what he was told.
+
+**Cost.** What keys-5 says of large puts.
