@@ -35,9 +35,10 @@ impl Cluster {
     /// Some line of the process's log must have all these words.
     #[track_caller]
     pub fn assert_logged(&self, name: &str, words: &[&str]) {
-        let log = self.log(name);
-        let found = log.lines().any(|line| words.iter().all(|word| line.contains(word)));
-        assert!(found, "no line has {words:?}:\n{log}");
+        // A thread writes the log, so a line can come after the answer that it is about.
+        super::eventually(&format!("a line of {name}'s log has {words:?}"), || {
+            self.log(name).lines().any(|line| words.iter().all(|word| line.contains(word)))
+        });
     }
 
     /// The blocks that these processes' directories take up.
