@@ -28,7 +28,7 @@ G7 is promise 7 of [guarantees.md](../docs/guarantees.md), and T7 its exact clai
 | 3.10 | Every write leaves an event; parts leave none, and `by` can be null | **Agree.** A part changes no object, and its completion has an event. The join secret's writes have events, and no token to name. |
 | 3.11 | No command removes a compliance lock; a rebuild that lacks edits does | **Product:** old-backup. versioning.md now points to that beside the promise. |
 | 3.12 | With Object Lock nobody can remove a version; the example sets governance | **Reworded.** versioning.md tells the two modes apart, as S3 does. |
-| 3.13 | `longest-lock` is the longest lock; an earlier default outlasts it | **To edit** †: the flag's help, in `parameters.rs`, lacks what versioning.md says. |
+| 3.13 | `longest-lock` is the longest lock; an earlier default outlasts it | **Reworded** †: the flag's help says what versioning.md does. |
 | 3.14 | A rebuild stops until a loss is accepted; with no backup it went on | **Gone.** A cluster older than the nodes' record needs `--abandon-edits`. |
 | 3.15 | A rebuild works with f shards missing; it can be refused | **Product:** [recovery-2d](bugs/recovery-2d.md) and [blank-1b](bugs/blank-1.md). |
 | 3.16 | A ledger that has gone back deletes nothing; "stop the coordinators, so that nodes delete nothing" | **Agree,** in part. G22 is about the time after it is noticed, and T22's `delete-after` about a ledger that goes back unannounced. ledger.md now gives that deadline. |

@@ -206,7 +206,7 @@ pub struct SettingsArgs {
     #[arg(long, value_name = "TIME", value_parser = protocol::parse_duration)]
     #[serde(default)]
     pub least_grace: Option<Duration>,
-    /// The longest that an object can be locked for compliance, which nobody can undo [default: 100years]
+    /// The longest new lock for compliance, which nobody can undo. Locks and defaults that are already set stay [default: 100years]
     #[arg(long, value_name = "TIME", value_parser = protocol::parse_duration)]
     #[serde(default)]
     pub longest_lock: Option<Duration>,
