@@ -134,6 +134,7 @@ The open ones are in the [known issues](../docs/known-issues.md). [patches](patc
 - [test-kit](test-kit.md): one driver and one judge in place of three and two, and where each old check went.
 - [promises](promises.md): where the documents contradicted each other or had grown weaker, and what became of each.
 - [contradictions](contradictions.md): a verdict on each contradiction, misleading sentence and missing limit in the manual of 0.2.0.
+- [weakenings](weakenings.md): a verdict on each weakened promise of 0.2.0, and on each exception that admits a loss, a wrong answer or a leak.
 - [new-operator](new-operator.md): the documents, followed from a fresh clone, and what got in the way.
 - [fuzzing](fuzzing.md): hostile input, late calls and hung disks.
 - [local-clusters](local-clusters.md): many clusters, and large ones, on one machine.

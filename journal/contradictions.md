@@ -10,7 +10,6 @@ G7 is promise 7 of [guarantees.md](../docs/guarantees.md), and T7 its exact clai
 - **Reworded:** a document was wrong or incomplete, and was changed.
 - **Product:** the product is at fault. The promise stays, and the bug is a [known issue](../README.md#known-issues).
 - **Agree:** both statements are true.
-- **To edit:** the change is named here, and had not been made when this was written.
 
 ## Contradictions
 
@@ -66,5 +65,5 @@ G7 is promise 7 of [guarantees.md](../docs/guarantees.md), and T7 its exact clai
 | | the limit | verdict |
 | --- | --- | --- |
 | 2.23 | A rebuild can miss an ended secret, and believes the listed nodes. A node with no coordinator serves no peer † | **Reworded.** All three are back in security.md. |
-| 2.24 | After a rebuild a blob on under n − f shards gets 503 for its certificate. `--abandon-volumes` can delete an unreadable stripe at once † | The second is back in ledger.md. **To edit:** the first is only [in the journal](ledger-rebuild.md#rare-cases-in-release-02), and was not found in the code. |
+| 2.24 | After a rebuild a blob on under n − f shards gets 503 for its certificate. `--abandon-volumes` can delete an unreadable stripe at once † | **Reworded.** Both are back in ledger.md. |
 | 2.25 | A repeated completion gets the same answer for 31 days. Unsigned `x-amz-` headers are refused | **Reworded** †. Both are back in s3.md. |
