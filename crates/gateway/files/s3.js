@@ -1,7 +1,7 @@
 // Requests to S3, their retries, and their answers.
 
-import { get, tries } from "../console/api.js";
-import { Signer } from "./sign.js";
+import { call, get, tries } from "../console/api.js";
+import { Signer, encode } from "./sign.js";
 
 /**
  * @typedef {import("./sign.js").Target} Target
@@ -144,6 +144,26 @@ async function explained(error, method, target) {
   return asked.status === 401 ? asked : error;
 }
 
+/** @type {<T>(once: () => Promise<T>, options: Options) => Promise<T>} */
+const withRetries = async (once, options) => {
+  for (let attempt = 1; ; attempt++) {
+    try {
+      options.signal?.throwIfAborted();
+      const answer = await once();
+      options.onWait?.(null);
+      return answer;
+    } catch (error) {
+      if (!(error instanceof Failure && error.isTransient && (options.onWait || attempt < TRIES))) throw error;
+      // A file that has changed or gone fails like the network. Reading it tells them apart.
+      if (options.body instanceof Blob) await options.body.slice(0, 1).arrayBuffer();
+      options.onSent?.(0);
+      options.onWait?.(error);
+      const pause = Math.max(error.retryMs, Math.min(250 * 2 ** attempt, LONGEST_PAUSE_MS) * Math.random());
+      await new Promise((resume) => setTimeout(resume, pause));
+    }
+  }
+};
+
 /**
  * The tries share an ID, so that they take effect once.
  * @param {string} method
@@ -153,22 +173,26 @@ async function explained(error, method, target) {
  */
 export async function s3(method, target, options = {}) {
   const nextTry = tries();
-  for (let attempt = 1; ; attempt++) {
-    const headers = { ...options.headers, ...nextTry() };
-    try {
-      const answer = await send(method, target, { ...options, headers });
-      options.onWait?.(null);
-      return answer;
-    } catch (error) {
-      if (!(error instanceof Failure && error.isTransient && (options.onWait || attempt < TRIES))) throw await explained(error, method, target);
-      // A file that has changed or gone fails like the network. Reading it tells them apart.
-      if (options.body instanceof Blob) await options.body.slice(0, 1).arrayBuffer();
-      options.onSent?.(0);
-      options.onWait?.(error);
-      const pause = Math.max(error.retryMs, Math.min(250 * 2 ** attempt, LONGEST_PAUSE_MS) * Math.random());
-      await new Promise((resume) => setTimeout(resume, pause));
-    }
+  try {
+    return await withRetries(() => send(method, target, { ...options, headers: { ...options.headers, ...nextTry() } }), options);
+  } catch (error) {
+    throw await explained(error, method, target);
   }
+}
+
+/**
+ * Whether the key has this blob. Unlike a HEAD, this keeps out any earlier edit that has been held up.
+ * @param {{bucket: string, key: string}} name
+ * @param {string} id
+ * @param {Options} options
+ */
+export function isConfirmed({ bucket, key }, id, options) {
+  /** @param {Error & {status?: number}} error */
+  const refused = ({ message, status = 0 }) => {
+    if (status === 404 || status === 409) return false;
+    throw new Failure(message, { status, isTransient: !status || status >= 500 });
+  };
+  return withRetries(() => call("POST", `buckets/${encode(bucket)}/object/confirm`, { key, id }).then(() => true, refused), options);
 }
 
 /**

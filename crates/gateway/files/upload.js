@@ -1,6 +1,6 @@
 // Uploading one file. All that a resumption needs is on the server, so any gateway and any tab can do it.
 
-import { Failure, all, decoded, pages, s3, text } from "./s3.js";
+import { Failure, all, decoded, isConfirmed, pages, s3, text } from "./s3.js";
 
 /**
  * @typedef {object} Upload
@@ -21,6 +21,7 @@ import { Failure, all, decoded, pages, s3, text } from "./s3.js";
 const MIB = 1 << 20;
 const LEAST_PART = 32 * MIB;
 const MOST_PARTS = 10_000;
+const MTIME = "x-amz-meta-mtime";
 /** Browsers open six connections to a host, and browsing needs some. This also bounds the parts in memory. */
 export const PARALLEL = 4;
 
@@ -97,7 +98,10 @@ class Transfer {
     return s3(method, { ...this.#upload, query }, { ...options, ...this.#observer });
   }
 
-  /** Whether the key has this very file. Throws if it has another, which may not be replaced. */
+  /**
+   * Whether the key has this very file. Throws if it has another, which may not be replaced.
+   * @returns {Promise<boolean>}
+   */
   async isThere() {
     const found = await this.#call("HEAD", {}, { headers: { "x-amz-checksum-mode": "ENABLED" } }).catch((error) => {
       if (error.status !== 404) throw error;
@@ -109,8 +113,8 @@ class Transfer {
     const [etag, checksum] = [found.header("etag") ?? "", found.header("x-amz-checksum-sha256")];
     if (etag === this.#upload.replaces) return false;
     const hasSize = Number(found.header("content-length")) === this.#upload.file.size;
-    if (hasSize && checksum && checksum === (await this.#checksum())) return true;
-    throw new Conflict(etag);
+    if (!(hasSize && checksum && checksum === (await this.#checksum()))) throw new Conflict(etag);
+    return (await isConfirmed(this.#upload, found.header("x-shardtide-content-id") ?? "", this.#observer)) || this.isThere();
   }
 
   async #checksum() {
@@ -144,15 +148,18 @@ class Transfer {
   }
 
   /**
-   * The parts of an upload by their index, or none if any of them is not this file's.
+   * The parts of an upload by their index, or none if any of them, or its date, is not this file's.
    * @param {string} uploadId
+   * @param {string} mtime
    */
-  async #matchingParts(uploadId) {
+  async #matchingParts(uploadId, mtime) {
     /** @type {Part[]} */
     const parts = [];
     let matched = 0;
     const listing = pages({ ...this.#upload, query: { uploadId } }, { "part-number-marker": "NextPartNumberMarker" }, this.#observer);
     try {
+      const begun = await this.#call("GET", { uploadId, "max-parts": "1" }, {});
+      if ((begun.header(MTIME) ?? mtime) !== mtime) return [];
       for await (const xml of listing) {
         for (const part of all(xml, "Part")) {
           this.#observer.signal.throwIfAborted();
@@ -182,7 +189,7 @@ class Transfer {
       newestFirst.unshift(found.id);
     }
     for (const uploadId of newestFirst) {
-      const parts = await this.#matchingParts(uploadId);
+      const parts = await this.#matchingParts(uploadId, attributes[MTIME]);
       this.hasResumed = parts.length > 0;
       if (this.hasResumed) return { uploadId, parts };
     }
@@ -192,7 +199,7 @@ class Transfer {
 
   async send() {
     const { file, replaces } = this.#upload;
-    const attributes = { "content-type": file.type || "application/octet-stream", "x-amz-meta-mtime": String(file.lastModified / 1000) };
+    const attributes = { "content-type": file.type || "application/octet-stream", [MTIME]: String(file.lastModified / 1000) };
     const condition = replaces ? { "if-match": replaces } : { "if-none-match": "*" };
     if (this.#slices.length === 1) return void (await this.#put(file, {}, { ...attributes, ...condition }));
 

@@ -9,6 +9,7 @@ import { encode, pathOf } from "./sign.js";
  * @typedef {object} Hidden
  * @property {string} key
  * @property {string} version
+ * @property {string} id
  * @property {number} size
  * @property {Action} written
  * @property {Action} hidden
@@ -112,10 +113,18 @@ export async function earlier({ bucket, key }, etag, mayWrite) {
     }
     if (decoded(xml, "NextKeyMarker") !== key) break;
   }
+  const kept = [];
   for await (const it of mayWrite ? hidden(bucket, key) : []) {
     if (it.key !== key) break;
+    kept.push(it);
+  }
+  // S3's `null` version has its own ID among the hidden ones. A lost one doesn't say which blob it is.
+  const head = found.has("null") && kept.length ? await s3("HEAD", { bucket, key, query: { versionId: "null" } }).catch(() => null) : null;
+  const asNull = kept.filter((it) => !found.has(it.version) && it.id === head?.header("x-shardtide-content-id")).at(-1);
+  for (const it of kept) {
     const restore = it.lost ? undefined : () => undelete(bucket, [it]);
-    found.set(it.version, { ...found.get(it.version), size: it.size, written: it.written, restore });
+    const versionId = it === asNull ? "null" : it.version;
+    found.set(versionId, { ...found.get(versionId), size: it.size, written: it.written, restore });
   }
   return [...found.values()].sort((a, b) => +new Date(b.written.at) - +new Date(a.written.at));
 }

@@ -202,7 +202,7 @@ impl Archive {
             checksum::fill(fields!(part &mut), found.checksum.as_ref());
             part
         });
-        Ok(S3Response::new(ListPartsOutput {
+        let mut response = S3Response::new(ListPartsOutput {
             bucket: Some(input.bucket),
             key: crate::xml::repeated(input.key),
             upload_id: Some(input.upload_id),
@@ -216,7 +216,13 @@ impl Archive {
             is_truncated: Some(truncated),
             parts: Some(parts.collect()),
             ..Default::default()
-        }))
+        });
+        // An upload's attributes are fixed, so whoever resumes it must know which date it will give the file.
+        let mtime = upload.attributes.metadata.get("mtime").and_then(|it| it.parse().ok());
+        if let Some(mtime) = mtime {
+            response.headers.insert("x-amz-meta-mtime", mtime);
+        }
+        Ok(response)
     }
 
     pub async fn abort_multipart_upload(

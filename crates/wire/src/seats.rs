@@ -67,7 +67,7 @@ impl Seats {
         Some(close)
     }
 
-    /// A token's own idle connections make room too, since many clients may share it.
+    /// Any idle connection makes room, but a token with over half of the seats gets only its own.
     fn to_vacate_for(&self, token: Option<TokenHash>) -> Option<Seat> {
         let own = token.and_then(|it| self.tokens.get(&it)).map_or(0, BTreeMap::len);
         let now = Instant::now();
@@ -75,7 +75,7 @@ impl Seats {
             let (&least, &greatest) = (seats.keys().next()?, seats.keys().next_back()?);
             let has_more = seats.len() > own + 1;
             let offer = match !least.is_busy && now - least.since >= IDLE_AFTER {
-                true => (has_more || Some(other) == token).then_some(least),
+                true => (own <= self.most / 2 || Some(other) == token).then_some(least),
                 false => (has_more && seats.len() > self.most / LARGE_SHARE)
                     .then_some(if least.is_busy { greatest } else { least }),
             };
@@ -100,6 +100,7 @@ mod tests {
             ("the newest request", &[(1, 0, BUSY), (1, 995, BUSY), (1, 5, !BUSY)], Ok(Some(994))),
             ("but none of its own", &[(1, 1000, BUSY)], Err(())),
             ("nor a lesser token's", &[(1, 900, BUSY), (1, 100, !BUSY)], Err(())),
+            ("unless it has few", &[(1, 20, BUSY), (1, 14, !BUSY), (69, 14, BUSY)], Ok(Some(20))),
             ("nor an equal's", &[(2, 500, BUSY)], Err(())),
             ("nor a usual editor's", &[(1, 0, BUSY), (100, 10, BUSY)], Err(())),
             ("unless it is idle", &[(1, 0, BUSY), (1, 10, !BUSY), (99, 10, BUSY)], Ok(Some(0))),

@@ -77,13 +77,20 @@ impl Batch<'_> {
         let hurried = self.api.retrying_for(Default::default());
         let mut put_off = self.put_off.subscribe();
         let api = if *put_off.borrow() == 0 { self.api } else { &hurried };
+        let mut has_begun = false;
         // Work is never begun again, since what was dropped may have taken effect.
         let outcome = tokio::select! {
             biased;
             _ = put_off.wait_for(|&in_a_row| in_a_row >= OUTAGE), if !job.is_tried_in_an_outage() => {
-                return Err(later("not tried, since the files before it failed"));
+                return Err(later(match has_begun {
+                    true => "stopped, since other files failed; it may have been saved",
+                    false => "not tried, since the files before it failed",
+                }));
             }
-            outcome = work(api, job) => outcome,
+            outcome = async {
+                has_begun = true;
+                work(api, job).await
+            } => outcome,
         };
         let is_put_off = outcome.as_ref().is_err_and(may_pass);
         self.put_off.send_if_modified(|in_a_row| {
