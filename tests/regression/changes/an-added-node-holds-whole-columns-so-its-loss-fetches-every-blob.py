@@ -10,6 +10,8 @@ sys.path.insert(0, os.path.join(os.path.dirname(os.path.abspath(__file__)), "../
 from base import CONTROL, isolate, say
 from change_rig import Fleet
 
+os.environ.setdefault("CODE", "redstuff")  # The figures below are that code's.
+
 isolate()
 F = Fleet("--dead-after", "3s", "--delete-after", "3s", "--auto-epoch", "never")
 first = int(os.environ.get("NODES", 20))

@@ -9,6 +9,8 @@ from by_hand import Fleet, request, until
 
 isolate()
 import re
+
+os.environ.setdefault("CODE", "redstuff")  # The figures below are that code's.
 fleet = Fleet(flags=["--shards", 100, "--tolerate", 10]).found()
 assert fleet.s3("PUT", "/reels")[0] == 200
 if not CONTROL:

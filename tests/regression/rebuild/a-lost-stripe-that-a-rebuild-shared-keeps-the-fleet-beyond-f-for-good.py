@@ -8,6 +8,8 @@ sys.path.insert(0, os.path.join(os.path.dirname(os.path.abspath(__file__)), "../
 from base import CONTROL, SetUp, say
 from rebuild_rig import Fleet, main, until
 
+os.environ.setdefault("CODE", "redstuff")  # The figures below are that code's.
+
 SETTINGS = ["--dead-after", "2s", "--auto-epoch", "never"]
 
 

@@ -10,6 +10,8 @@ sys.path.insert(0, os.path.join(os.path.dirname(os.path.abspath(__file__)), "../
 from base import CONTROL, give_up
 from change_rig import LARGE, fill_up, show, small_fleet
 
+os.environ.setdefault("CODE", "redstuff")  # The figures below are that code's.
+
 F = small_fleet()
 if not CONTROL:
     F.preload(600, 2_000)

@@ -9,6 +9,8 @@ sys.path.insert(0, os.path.join(os.path.dirname(os.path.abspath(__file__)), "../
 from base import CONTROL, give_up, say
 from change_rig import fill_up, show, small_fleet
 
+os.environ.setdefault("CODE", "redstuff")  # The figures below are that code's.
+
 F = small_fleet(11, "91MB")
 if not CONTROL:
     F.preload(600, 2_000)
