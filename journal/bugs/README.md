@@ -629,6 +629,8 @@ Each page has the tests and the cost. The [README](../../README.md#known-issues)
 | [backup-6](backup-6.md) | fixed | a second rebuild enabled the lifecycle rules again |
 | [backup-7](backup-7.md) | fixed | with no backup, a rebuild dropped names and locks unasked |
 | [backup-8](backup-8.md) | fixed | the upgrade locked a fleet of 6b9345b out of its ledger |
+| [cellar-1](cellar-1.md) | open | a rebuild with a fast clock dates every later check in the future |
+| [cellar-2](cellar-2.md) | open | one malformed certificate in the machine's bundle keeps a coordinator from its ledger |
 | [clicks-1](clicks-1.md) | fixed | Start the change gives a change another bound than its preview told |
 | [clicks-2](clicks-2.md) | fixed | a button stays dead for as long as an editor keeps clicking it |
 | [commit-1](commit-1.md) | fixed | a paused machine with the first nine nodes deleted a later master |
@@ -649,6 +651,15 @@ Each page has the tests and the cost. The [README](../../README.md#known-issues)
 | [copy-5](copy-5.md) | fixed | `get -r` takes an overwritten file for a moved one |
 | [copy-6](copy-6.md) | fixed | with scoped tokens, `mirror --delete` removes the last copy of a renamed file |
 | [copy-7](copy-7.md) | fixed | a loss under another prefix keeps a new master from the copy |
+| [courier-1](courier-1.md) | fixed | a held-up delete removes a file that the page has called saved |
+| [courier-2](courier-2.md) | fixed | one busy editor makes an idle gateway unready |
+| [courier-3](courier-3.md) | open | restoring a lost master changes its ETag, and drops its checksum |
+| [courier-4](courier-4.md) | fixed | `put -r` says "not tried" of files that it has overwritten |
+| [courier-5](courier-5.md) | fixed | the page lists a noncurrent `null` version twice |
+| [courier-6](courier-6.md) | fixed | the page gives a resumed file the date of an earlier cut |
+| [courier-7](courier-7.md) | open | `undelete` refuses a second choice by date |
+| [courier-8](courier-8.md) | open | one slow put keeps other tokens' large uploads out |
+| [courier-9](courier-9.md) | open | a large answer is cut while it is being read |
 | [csv-formula](csv-formula.md) | fixed | a spreadsheet could run a key of the fixity report |
 | [D7](D7.md) | fixed | one token held all the memory for XML |
 | [deep-1](deep-1.md) | fixed | a node that dies during a rebuild leaves a deleted blob lost, and the fleet beyond f |
