@@ -8,7 +8,7 @@
 
 **Cause.** `hidden` in `crates/ledger/src/hidden_list.rs` leaves out the spells that ended before the grace period. `Selection::rank` in `crates/protocol/src/catalog/undelete.rs` finds none from before the date, and takes the key to have had no value. `Filter::plan` in `crates/shardtide/src/undelete.rs` never compares the date with the grace.
 
-**Fix.** A page of hidden versions says how far back the grace reaches, with its pauses, if the bucket is older. The command refuses an earlier `--since`. It can't tell what was forgotten before the grace was made longer.
+**Fix.** A page of hidden versions says how far back the grace reaches, with its pauses, if the bucket is older. The command refuses an earlier `--since`. [echo-2](echo-2.md) extends that to a grace that has been made longer.
 
 **Cost.** A field in `HiddenPage`, and that refusal.
 

@@ -21,7 +21,7 @@ use crate::{
     dialect::Dialect,
     events::age_of_last_before,
     migrations::known_cluster_version,
-    retention::Keeping,
+    retention::{Forgotten, Keeping},
     versions::{MOST_REMOVAL_BYTES, is_same, key_state, row_id},
     walk::{beyond, path},
 };
@@ -90,7 +90,9 @@ async fn hidden(
     // Of a bucket that is older than the events, nothing tells what was done before those.
     let on_record = grace.max(events::KEPT_FOR);
     let is_older = host::now().duration_since(created).is_ok_and(|age| age > on_record);
-    let last_expired = age_of_last_before(db, &bucket, oldest_ms, grace).await?;
+    let kept_for = grace.min(now.saturating_sub(Forgotten::read(db).await?.before));
+    let kept_from_ms = now.saturating_sub(kept_for).as_millis() as i64;
+    let last_expired = age_of_last_before(db, &bucket, kept_from_ms, kept_for).await?;
     let reach = last_expired.or(is_older.then_some(on_record));
     let (versions, has_more_for_admins, next) = Default::default();
     let now = host::now().into();
@@ -128,6 +130,12 @@ async fn hidden(
             versioning: if newest.is_some() { versioning } else { Versioning::Off },
             has_versioning: versioning != Versioning::Off,
         };
+        let spells = past.spells(&removals, oldest_ms);
+        // A rebuild replays the hiding of versions whose blobs have expired since the backup.
+        if let Some(ended) = spells.iter().map(|it| it.ended.at).max().filter(|_| is_kept == 0) {
+            let age = now.0.saturating_sub(ended.0) / 1000;
+            page.reach_seconds = Some(page.reach_seconds.map_or(age, |it| it.min(age)));
+        }
         page.versions.extend((is_kept > 0).then(|| HiddenVersion {
             key: key.to_string(),
             version: object.version(),
@@ -146,7 +154,7 @@ async fn hidden(
                 came_back: it.0.comeback().map(|it| it.action.clone()),
                 undoing: it.0.undoing(),
             }),
-            spells: Some(past.spells(&removals, oldest_ms)),
+            spells: Some(spells),
             key_state: gives_state.then(|| key_state(newest.as_ref(), last_hidden.as_deref())),
         }));
         bytes += key.len() + removals.len();

@@ -14,7 +14,7 @@ use crate::{
     fscks::FsckRow,
     packed::{Order, StripeRow},
     recovery::found::{Flawed, FoundManifest},
-    retention::Keeping,
+    retention::{Forgotten, Keeping},
     view_log::ViewLog,
 };
 
@@ -23,6 +23,6 @@ fn stored_records_are_as_pinned() {
     pins::check! { "stored":
         Fleet, Access, ClusterVersion, ViewLog, FleetDelta, Keeping, Row, Event, StripeRow, Order,
         Bucket, BucketSetting, Object, Version, Attributes, Removal, Multipart, Part,
-        FsckRow, Finding, ScrubRecord, CertifiedStripe, Flawed, FoundManifest,
+        FsckRow, Finding, ScrubRecord, CertifiedStripe, Flawed, FoundManifest, Forgotten,
     }
 }

@@ -28,6 +28,22 @@ pub(crate) struct Keeping {
     upload_pauses: Vec<Range<Duration>>,
 }
 
+/// A rebuild, a pause and a longer grace all make a grace reach further back, and bring nothing back.
+/// It is not part of [`Keeping`], from which older programs would erase it.
+#[derive(Default, Serialize, Deserialize)]
+pub(crate) struct Forgotten {
+    /// What was hidden before this time of the ledger's may be gone.
+    pub before: Duration,
+}
+
+impl Forgotten {
+    const DOCUMENT: &str = "forgotten";
+
+    pub async fn read(db: &mut SqlConnection) -> Result<Forgotten> {
+        Ok(txn::document(db, Forgotten::DOCUMENT).await?.unwrap_or_default())
+    }
+}
+
 impl Default for Keeping {
     fn default() -> Keeping {
         let Retention { grace_seconds, abandon_seconds } = Retention::default();
@@ -97,6 +113,16 @@ impl Prefetch {
 impl Txn {
     pub(crate) async fn keeping(&mut self) -> Result<Keeping> {
         Ok(self.document(DOCUMENT).await?.unwrap_or_default())
+    }
+
+    /// Records that whatever was past its grace at that time may be gone.
+    pub(crate) async fn note_forgotten(&mut self, at: Duration) -> Result<()> {
+        let before = at.saturating_sub(self.keeping().await?.grace(at));
+        let known: Forgotten = self.document(Forgotten::DOCUMENT).await?.unwrap_or_default();
+        if before > known.before {
+            self.set_short_document(Forgotten::DOCUMENT, &Forgotten { before });
+        }
+        Ok(())
     }
 
     pub async fn retention(&mut self) -> Result<Retention> {

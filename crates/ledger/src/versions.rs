@@ -244,6 +244,7 @@ impl Txn {
     /// Forgets some of what is past its grace. None of it was hidden before `oldest_ms`, which spares
     /// the search all the dead entries at the head of the index.
     pub async fn forget_hidden(&mut self, oldest_ms: i64) -> Result<()> {
+        self.note_forgotten(self.now()).await?;
         let grace = self.keeping().await?.grace(self.now());
         for delete in [
             "DELETE FROM versions WHERE id IN (SELECT id FROM versions

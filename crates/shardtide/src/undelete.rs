@@ -270,7 +270,7 @@ impl Filter {
         let deleted = loop {
             let page = bucket.hidden(api, prefix, after).await?;
             // By the cluster's clock, since this machine's may be wrong.
-            if let Some(since) = self.since.filter(|_| selection.since.is_none()) {
+            if let Some(since) = selection.since.map(Since::Date).or(self.since) {
                 selection.since = Some(since.within_reach_of(&page)?);
             }
             for version in page.versions {

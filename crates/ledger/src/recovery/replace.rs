@@ -91,6 +91,10 @@ impl Remains {
     /// Every volume's leases will go on from above this block.
     pub async fn clear(&mut self, last_block: u32, progress: &impl Serialize) -> Result<()> {
         let mut txn = self.begin().await?;
+        // Release 0.2.0 didn't record what it forgot. The wait for this rebuild must not count.
+        let last_event = sql!("SELECT at_ms FROM events ORDER BY id DESC LIMIT 1");
+        let ms = txn.db.first(last_event).await?.map_or(0, |(ms,): (i64,)| ms as u64);
+        txn.note_forgotten(Duration::from_millis(ms)).await?;
         txn.db.truncate(CLEARED);
         txn.db.write(sql!("DELETE FROM documents WHERE name IN ('liveness', 'liveness_version')"));
         (txn.head.blobs, txn.head.bytes) = (0, 0);

@@ -74,6 +74,7 @@ mod surroundings;
 mod trouble;
 mod two_ledgers;
 mod undelete;
+mod undelete_reach;
 mod versioning;
 mod watch;
 mod who_may_lead;
