@@ -242,8 +242,8 @@ impl KeyRun<'_> {
                 .await?;
             self.job.history.deletions.removed.extend(removed);
         }
-        if plan(self).copies() {
-            self.note_expired(original, copy).await?;
+        if plan(self).copies() || copy.is_empty() {
+            self.note_expired(original, copy, deletes).await?;
             if deletes {
                 self.note_expired_markers(original, copy).await?;
             }
@@ -253,19 +253,34 @@ impl KeyRun<'_> {
 
     /// With the same rule at both sites, the copy's may come first. To add that version again would make it
     /// current for a moment, and double all later ones.
-    async fn note_expired(&mut self, original: &[KeyVersion], copy: &[KeyVersion]) -> Result<()> {
+    async fn note_expired(
+        &mut self,
+        original: &[KeyVersion],
+        copy: &[KeyVersion],
+        deletes: bool,
+    ) -> Result<()> {
         let present =
             BTreeSet::from_iter(copy.iter().filter_map(summary).map(|it| (it.id, it.modified)));
         let noncurrent = original.iter().rev().skip(1).filter_map(summary);
         let lacking = Vec::from_iter(noncurrent.filter(|it| {
             !present.contains(&(it.id, it.modified)) && !self.refusals.expired.contains(&it.version)
         }));
-        if lacking.is_empty() || copy.is_empty() {
+        let may_lack_markers =
+            deletes && copy.is_empty() && original.iter().any(|it| it.object.is_none());
+        if lacking.is_empty() && !may_lack_markers {
             return Ok(());
         }
         let removed = self.sites.removed_by_rules(&self.job.key).await?;
         let expired = lacking.iter().filter(|it| removed.get(&it.id) >= Some(&it.modified));
         self.refusals.expired.extend(expired.map(|it| it.version));
+        // A rule has emptied the key. Markers with nothing under them would only be removed again.
+        if may_lack_markers && !removed.is_empty() {
+            let expired = &mut self.refusals.expired;
+            let kept = original
+                .iter()
+                .position(|it| it.object.is_some() && !expired.contains(&it.version));
+            expired.extend(original[..kept.unwrap_or(original.len())].iter().map(|it| it.version));
+        }
         Ok(())
     }
 
