@@ -13,6 +13,6 @@ But a full node [stops no grace](../grace-pauses.md).
 **Fix.** The listing is given all the same, and says `is_unconfirmed`. So `undelete` makes its edit, which takes effect in spite of its 75. With nothing left to do it exits with 75 while that flag is set, so audit-3 stays fixed.
 To stop graces on full disks instead would keep such a fleet from ever freeing space. Nodes now also keep [far more room](full-delete.md) for edits.
 
-**Cost.** The command of 0.2.0 and the editors' page don't read the flag. On such disks a large `undelete` stops at its first refusal, and has to be run again for the rest.
+**Cost.** The command of 0.2.0 doesn't read the flag. On such disks a large `undelete` stops at its first refusal, and has to be run again for the rest.
 
 **Test.** [a-grace-runs-out-while-full-disks-refuse-undelete.py](../../tests/regression/versions/a-grace-runs-out-while-full-disks-refuse-undelete.py), and `scripts/repros tally-8b`, which waits for no grace.

@@ -1,16 +1,20 @@
 // The buckets, a folder, or its deleted files. Rows are fetched as they are asked for, so a folder's size doesn't matter.
 
+import { get } from "../console/api.js";
 import { $, make, number, row, size } from "../console/page.js";
 import { onPress } from "../console/press.js";
 import { openDetails } from "./details.js";
 import { folderOf, hrefOf } from "./place.js";
 import { all, decoded, pages, s3, text } from "./s3.js";
+import { encode } from "./sign.js";
 import { deleted, undelete } from "./versions.js";
 import { anchor, announceChange, attempt, button, date, take, viewButton } from "./widgets.js";
 
 /** @typedef {import("./place.js").Place} Place */
 
 const PAGE = 200;
+
+const UNCONFIRMED = "The latest changes are not saved yet, so files that seem to be back may still be deleted. Look again later.";
 
 /** @type {AsyncGenerator<HTMLElement>} The rows that are being shown. An answer for any others is late. */
 let current;
@@ -69,6 +73,14 @@ async function* deletedRows({ bucket, prefix }) {
   }
 }
 
+/**
+ * An undelete that was refused may have taken effect in the ledger alone, which takes its file off the list.
+ * @param {Place} place
+ */
+async function isUnconfirmed({ bucket, prefix, isDeleted }) {
+  return Boolean(bucket && isDeleted && (await get(`buckets/${encode(bucket)}/hidden?${new URLSearchParams({ prefix })}`)).is_unconfirmed);
+}
+
 /** @param {Place} place */
 function showPath(place) {
   const links = [anchor("Buckets", "#")];
@@ -91,15 +103,18 @@ export async function showListing(place, scopes) {
   const showMore = async () => {
     $("more").hidden = $("restore-all").hidden = true;
     $("shown").textContent = "Loading…";
-    const page = await take(rows, PAGE).catch((error) => {
+    const load = async () => ({ page: await take(rows, PAGE), isInDoubt: await isUnconfirmed(place) });
+    const loaded = await load().catch((error) => {
       if (rows === current) $("shown").replaceChildren(make("span.bad", `This could not be listed: ${error.message}`));
     });
-    if (!page || rows !== current) return;
+    if (!loaded || rows !== current) return;
+    const { page, isInDoubt } = loaded;
     table.append(...page);
     const [shown, hasMore] = [table.childElementCount, page.length === PAGE];
     $("more").hidden = !hasMore;
     $("restore-all").hidden = !(place.isDeleted && shown);
     $("shown").textContent = !shown ? none : hasMore ? `The first ${number(shown)}` : `${number(shown)} in all`;
+    if (isInDoubt) $("shown").replaceChildren(make("span.bad", UNCONFIRMED));
   };
   $("more").onclick = showMore;
   const restoreShown = async () => {

@@ -3,6 +3,7 @@
 mod clicks;
 mod routes;
 mod trouble;
+mod unconfirmed;
 mod words;
 
 use serde_json::json;
