@@ -15,3 +15,4 @@ More room in the record's own files was weighed. That can't be taken by another 
 **Cost.** Up to 256 MB on each holder of volume 0.
 
 **Left.** No amount is always enough, since a deletion frees nothing until its grace is over. Beyond it deletions take effect and get 503. A program that takes each block as it is freed uses it up sooner, as in [D10](D10.md).
+Its test, which is expected to fail, is `a_disk_that_has_filled_stores_the_rows_of_any_number_of_deletions`.
