@@ -3,6 +3,7 @@
 //! removed is collected again.
 
 use std::{
+    collections::BTreeMap,
     io,
     mem::take,
     ops::Range,
@@ -14,7 +15,7 @@ use protocol::{Purpose, StripeSet};
 use tokio::time::Instant;
 
 use crate::{
-    BLOCK, Cache, Shared, Sliver,
+    BLOCK, Cache, Error, Shared, Sliver,
     aside::{Remnant, Unread},
     audit::Depth,
     blank,
@@ -32,6 +33,9 @@ use crate::{
 };
 
 const READ_AT_ONCE: u64 = 2 << 20;
+
+/// About 10 MB of memory. The next search takes the rest.
+const MOST_IN_PLACE: usize = 1 << 16;
 
 /// Searches what is due, and frees what has been given its last chance.
 pub fn run(shared: &Arc<Shared>, free_after: Option<Duration>, goes_on: &dyn Fn() -> bool) {
@@ -124,13 +128,15 @@ struct Search<'a> {
     /// The records that it has read, whose space may have been kept only for its sake.
     records: Vec<Position>,
     found: Vec<Vec<Sliver>>,
+    /// Where this step has found them in the log.
+    places: Vec<(Key, Entry)>,
 }
 
 impl<'a> Search<'a> {
     fn new(shared: &'a Shared, goes_on: &'a dyn Fn() -> bool) -> Search<'a> {
         let window = Window::new(&shared.data_dir, Cache::Bypass, Purpose::Scrub);
-        let (unread, records, found) = Default::default();
-        Search { shared, goes_on, window, unread, records, found }
+        let (unread, records, found, places) = Default::default();
+        Search { shared, goes_on, window, unread, records, found, places }
     }
 
     /// True if it is still set aside as it was.
@@ -166,11 +172,12 @@ impl<'a> Search<'a> {
     }
 
     /// Each step is released once it has been copied, since the disk may have no room for all of it
-    /// twice. If there is none for one step, another may need none.
+    /// twice. If there is none for one step, its slivers are [taken back in place](crate::in_place).
     fn blocks(mut self, segment: Segment, range: Range<u64>) -> io::Result<bool> {
         let name = Name::Segment(segment);
         let file = self.shared.data_dir.open(name)?.ok_or(io::ErrorKind::NotFound)?;
         let (mut offset, mut is_same, mut failure) = (range.start, true, None);
+        let mut uncopied = BTreeMap::new();
         while offset < range.end {
             let start = offset;
             offset = file.next_data(start)?.unwrap_or(range.end).min(range.end) / BLOCK * BLOCK;
@@ -186,9 +193,16 @@ impl<'a> Search<'a> {
             }
             offset = offset.max(end);
             let (left, records) = (take(&mut self.unread.remnants), take(&mut self.records));
+            let places = take(&mut self.places);
             match self.put_found() {
                 Err(error) if error.kind() == io::ErrorKind::Interrupted => return Err(error),
-                Err(error) => failure = Some(error),
+                Err(error) => {
+                    let cause = error.get_ref().and_then(|it| it.downcast_ref());
+                    if matches!(cause, Some(Error::Full)) && uncopied.len() < MOST_IN_PLACE {
+                        uncopied.extend(places);
+                    }
+                    failure = Some(error);
+                }
                 Ok(()) if records.is_empty() && !left.is_empty() => {}
                 Ok(()) => {
                     is_same = false;
@@ -198,6 +212,10 @@ impl<'a> Search<'a> {
                     });
                 }
             }
+        }
+        if segment.is_kept && !uncopied.is_empty() {
+            let adopt = move |writer: &mut Writer| writer.adopt_in_place(segment, uncopied);
+            self.shared.queue.ask(adopt).ok_or_else(stopped)??;
         }
         failure.map_or(Ok(is_same), Err)
     }
@@ -215,9 +233,11 @@ impl<'a> Search<'a> {
         }
         let mut slivers = Vec::new();
         for (key, entry, range) in record.entries() {
+            let before = slivers.len();
             if is_wanted(&range) && !self.read(key, entry, None, &mut slivers)? {
                 self.unread.sliver(self.shared, record.position, range)?;
             }
+            self.places.extend((slivers.len() > before).then_some((key, entry)));
         }
         self.found.push(slivers);
         self.records.push(record.position);

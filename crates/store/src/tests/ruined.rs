@@ -164,3 +164,36 @@ async fn a_lie_about_the_log_and_the_entries_that_outlasts_the_wait_costs_no_sli
         assert!(disk.state().extents().contains(&(name, range)), "a block has been freed");
     }
 }
+
+#[test]
+fn full_flash_takes_back_what_it_gave_up_with_no_room_for_a_copy() {
+    for free_blocks in [8, 40] {
+        let all = of_length(300_000);
+        let disk = saved(Flash, all.chunks(1));
+        let store = Stepped::open(&disk);
+        let used = disk.state().blocks_used();
+        disk.state().room = used + free_blocks;
+        let mut log = disk.state().extents();
+        log.retain(|it| it.0.starts_with("log"));
+        let flip = || {
+            for (name, range) in &log {
+                range.clone().step_by(16).for_each(|at| disk.state().rot(name, at, 90));
+            }
+        };
+        flip();
+        store.scrub(1 << 20);
+        store.remove_doubted(slice(0), &store.stored(slice(0), Axis::Primary), Duration::ZERO);
+        store.finish_chores();
+        store.look_again(Some(Duration::ZERO), &|| false);
+        store.finish_chores();
+        assert!(store.has_set_aside() && store.stored(slice(0), Axis::Primary).is_empty());
+
+        flip();
+        store.look_again_now(None);
+        store.look_again_now(None);
+        assert_eq!(assert_truthful(&store, &all), all.len());
+        assert!(!store.has_set_aside());
+        drop(store);
+        assert_eq!(assert_truthful(&Stepped::open(&disk), &all), all.len());
+    }
+}
