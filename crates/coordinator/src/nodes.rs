@@ -222,6 +222,8 @@ impl Coordinator {
             let on_disk = call.high_water_mark.map(|seen| seen.commit_number);
             if incarnation > Incarnation(0) && liveness.evidence.disk_went_back(node, on_disk) {
                 txn.fleet_mut().note_lost_disk(node);
+            } else if liveness.evidence.may_have_forgotten_damage(node) {
+                txn.fleet_mut().require_read_back(node);
             }
             if is_unreachable {
                 txn.fleet_mut().note_unreachable(node, now);

@@ -265,6 +265,12 @@ impl Evidence {
         })
     }
 
+    /// Whether its last run may have found damage that its disk couldn't record.
+    pub fn may_have_forgotten_damage(&self, node: NodeId) -> bool {
+        self.of(node)
+            .is_some_and(|it| it.condition.disk.writes_fail && it.condition.failed_in.is_some())
+    }
+
     pub fn is_behind(&self, node: NodeId, volume: Volume) -> bool {
         self.of(node).is_some_and(|record| record.condition.behind.contains(&volume))
     }

@@ -215,7 +215,8 @@ pub enum Reading {
     Done,
     /// The running change waits for it.
     Due,
-    /// A change has finished without it, or it was of another disk. That counts against f.
+    /// A change has finished without it, it was of another disk, or a restart may have forgotten damage.
+    /// That counts against f.
     Overdue,
 }
 
@@ -524,6 +525,13 @@ impl Fleet {
             if assignment.nodes().any(|other| other == node) {
                 self.members[node.index()].lost_a_disk_in = Some(self.epoch);
             }
+        }
+    }
+
+    /// A node's slices count against f until it has read them back whole.
+    pub fn require_read_back(&mut self, node: NodeId) {
+        for assignment in self.committee.iter_mut().flatten().filter(|it| it.holder == node) {
+            assignment.reading = Reading::Overdue;
         }
     }
 
