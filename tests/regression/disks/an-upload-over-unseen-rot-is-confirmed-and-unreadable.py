@@ -12,24 +12,14 @@ from pathlib import Path
 
 sys.path.insert(0, str(Path(__file__).resolve().parent.parent / "lib"))
 from base import CONTROL, give_up, isolate, say, verdict
-from disk_rig import Cluster, wait
-
-
-def rot(file, master):
-    """Flips a bit in each sample of the master that the file has, and counts them."""
-    stored = file.read_bytes()
-    places = {stored.find(master[start:start + 16]) for start in range(0, len(master), 1000)} - {-1}
-    with file.open("r+b") as opened:
-        return sum(os.pwrite(opened.fileno(), bytes([stored[at] ^ 1]), at) for at in places)
-
+from disk_rig import Cluster, rot_everywhere, wait
 
 isolate()
 cluster = Cluster("--nodes", "10", "--shards", "100", "--tolerate", "10", "--code", "grid", "--disk-kind", "flash")
 master = os.urandom(300_000)
 blob = cluster.put(master) or give_up(f"the upload failed: {cluster.last}")
 time.sleep(3)
-files = [file for name in cluster.nodes() for file in Path(cluster.data(name)).glob("log-*")]
-say(sum(rot(file, master) for file in files) or give_up("no sliver was found"), "bits are flipped")
+say(rot_everywhere(cluster, master), "bits are flipped")
 if CONTROL:
     say("a read gets", cluster.get(blob)[0])
     time.sleep(3)
