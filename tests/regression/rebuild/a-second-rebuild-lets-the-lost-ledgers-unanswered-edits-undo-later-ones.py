@@ -6,16 +6,13 @@ both keys get 404.
 
 CONTROL=1 rebuilds from the first backup again."""
 
-import sqlite3
 import sys
-import time
-from concurrent.futures import ThreadPoolExecutor
 from pathlib import Path
 
 sys.path.insert(0, str(Path(__file__).resolve().parent.parent / "lib"))
 from base import CONTROL, SetUp, say
 from rebuild_rig import Fleet, main
-from two_ledgers_rig import GRID, ask, client, rebuild, serve, stop_and_restore
+from two_ledgers_rig import GRID, ask, client, cut_during, rebuild, serve, stop_and_restore
 
 
 def shown(s3):
@@ -33,19 +30,8 @@ def case(folder):
     marker = s3.delete_object(Bucket="versions", Key="master")["VersionId"]
     backup = fleet.backup()
 
-    # The lock stands for a slow commit. It only keeps both edits waiting until the nodes have gone.
-    ledger = sqlite3.connect(f"{fleet.dir}/ledger/ledger.db")
-    with ThreadPoolExecutor() as pool:
-        ledger.execute("BEGIN IMMEDIATE")
-        calls = [pool.submit(s3.delete_object, Bucket="plain", Key="master"),
-                 pool.submit(s3.delete_object, Bucket="versions", Key="master", VersionId=version)]
-        time.sleep(0.7)
-        fleet.stop(*fleet.nodes)
-        ledger.close()
-        time.sleep(1.5)
-        fleet.stop_all()
-    if not all(it.exception() for it in calls):
-        raise SetUp("an edit was confirmed")
+    cut_during(fleet, lambda: s3.delete_object(Bucket="plain", Key="master"),
+               lambda: s3.delete_object(Bucket="versions", Key="master", VersionId=version))
     remains = fleet.backup()
 
     stop_and_restore(fleet, backup)

@@ -5,16 +5,14 @@ skips the delete. Then the node's disk is swapped, and it heals. The next rebuil
 
 CONTROL=1 swaps another node's disk."""
 
-import sqlite3
 import sys
 import time
-from concurrent.futures import ThreadPoolExecutor
 from pathlib import Path
 
 sys.path.insert(0, str(Path(__file__).resolve().parent.parent / "lib"))
 from base import CONTROL, SetUp, say
 from rebuild_rig import Fleet, main
-from two_ledgers_rig import GRID, ask, client, rebuild, serve, stop_and_restore
+from two_ledgers_rig import GRID, ask, client, cut_during, rebuild, serve, serve_without, stop_and_restore
 
 KEY = {"Bucket": "reels", "Key": "master"}
 
@@ -26,26 +24,9 @@ def case(folder):
     s3.put_object(**KEY, Body=b"the master")
     backup = fleet.backup()
 
-    # The lock stands for a slow commit. It only keeps the delete waiting until the nodes have gone.
-    ledger = sqlite3.connect(f"{fleet.dir}/ledger/ledger.db")
-    with ThreadPoolExecutor() as pool:
-        ledger.execute("BEGIN IMMEDIATE")
-        call = pool.submit(s3.delete_object, **KEY)
-        time.sleep(0.7)
-        fleet.stop(*others)
-        ledger.close()
-        time.sleep(6)
-        fleet.stop_all()
-    if not call.exception():
-        raise SetUp("the delete was confirmed")
-
-    fleet.restore(backup)
-    fleet.start_nodes(others)
-    if fleet.rebuild_as_advised(others).returncode:
-        raise SetUp("the rebuild was refused")
-    serve(fleet)
+    cut_during(fleet, lambda: s3.delete_object(**KEY), witness=witness)
+    serve_without(fleet, backup, witness)
     s3.put_object_tagging(**KEY, Tagging={"TagSet": [{"Key": "approved", "Value": "yes"}]})
-    fleet.settle()
 
     stop_and_restore(fleet, backup)
     if "Skipping an edit" not in rebuild(fleet).stderr:
