@@ -2,6 +2,7 @@
 //!
 //! A power cut keeps or loses each unsynced sector, hole, size and name by itself. A failed fsync
 //! behaves as on Linux: the cache goes on showing the new bytes, and the next fsync ignores them.
+//! A block that has never reached the disk shows as a hole only once the cache has dropped it.
 
 use std::{
     collections::{BTreeMap, BTreeSet},
@@ -163,6 +164,11 @@ impl State {
         for image in [cache, platter] {
             image.block_mut(offset / BLOCK)[(offset % BLOCK) as usize] ^= mask;
         }
+    }
+
+    /// As if the sync of this block had failed: only the cache has it.
+    pub fn unwrite(&mut self, name: &str, block: u64) {
+        self.inodes[self.names[name]].platter.blocks.remove(&block);
     }
 
     pub fn sizes(&self) -> Vec<(String, u64)> {
@@ -462,8 +468,19 @@ impl File for MemoryFile {
     }
 
     fn advise(&self, range: Range<u64>, advice: Advice) {
-        if let (Advice::WillRead, Some(reads)) = (advice, &mut self.disk.state().cached_reads) {
-            reads.push((self.name.clone(), range));
+        let state = &mut *self.disk.state();
+        match (advice, &mut state.cached_reads) {
+            (Advice::WillRead, Some(reads)) => reads.push((self.name.clone(), range)),
+            // A file may be in one large page, which goes whole or not at all.
+            (Advice::WontRead, _) if range.start == 0 => {
+                let Inode { cache, platter, dirty, .. } = &mut state.inodes[self.inode];
+                if range.end >= cache.size {
+                    cache
+                        .blocks
+                        .retain(|it, _| dirty.contains(it) || platter.blocks.contains_key(it));
+                }
+            }
+            _ => {}
         }
     }
 

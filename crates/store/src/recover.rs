@@ -15,7 +15,7 @@ use bytes::Bytes;
 use protocol::Purpose;
 
 use crate::{
-    BLOCK, Cache,
+    Advice, BLOCK, Cache,
     DiskKind::Flash,
     Shared,
     aside::{Remnant, Unread},
@@ -313,6 +313,9 @@ impl Replay<'_> {
         let Some(file) = data_dir.open(name)? else { return Ok(()) };
         // A killed process leaves writes in the cache, and we vouch only for what is durable.
         file.sync()?;
+        // A block that a failed sync has left unwritten passes for data while it is cached, and is a
+        // hole after a power cut. We must find no record there that a later replay would pass over.
+        file.advise(0..i64::MAX as u64, Advice::WontRead);
         // The cache also goes on showing bytes whose sync has failed, and what a failing disk gave.
         let mut platter = Window::new(data_dir, Cache::Bypass, Purpose::Control);
         if !is_kept {

@@ -145,6 +145,24 @@ fn a_failed_sync_is_not_believed_by_the_next_process() {
     });
 }
 
+/// A failed sync has left out the first block of a record, but not its footer. After a power cut that
+/// block is a hole, where no replay looks for a record.
+#[test]
+fn a_record_whose_first_block_is_only_in_the_cache_is_not_claimed_and_then_lost() {
+    let of = |number| Sliver { bytes: vec![7; 20_000].into(), ..sliver(keys(&[number])[0]) };
+    let extent = Vec::from_iter((0..4).map(of));
+    for kind in KINDS {
+        let disk = disk_of(kind, 0);
+        make_lazy(&disk);
+        Stepped::open(&disk).put_now(&extent, Purpose::Upload);
+        let log = [names(&disk, "log"), names(&disk, "wal")].concat().remove(0);
+        disk.state().unwrite(&log, 0);
+        let claimed = assert_truthful(&Stepped::open(&disk), &extent);
+        disk.state().cut_power();
+        assert_eq!(assert_truthful(&Stepped::open(&disk), &extent), claimed, "{kind:?}");
+    }
+}
+
 /// A sync fails and so does cutting its record off, so the record may come back in a replay.
 /// Then the opposite call finds nothing to do, and must still not be undone.
 #[test]
