@@ -125,12 +125,26 @@ impl Faults {
 fn taken_for_theirs(nodes: &[Rc<Server>]) -> BTreeSet<Slice> {
     let (mut theirs, mut others) = (BTreeSet::new(), BTreeSet::new());
     let is_listed = |name: &String| nodes.iter().any(|it| it.name() == name);
-    for store in nodes.iter().filter_map(|it| it.store()) {
-        for (names, slices) in store.memo().slices.into_iter().filter(|it| !it.0.is_empty()) {
+    let (stores, mut newest) =
+        (Vec::from_iter(nodes.iter().filter_map(|it| it.store())), BTreeMap::new());
+    for memo in stores.iter().map(Store::memo) {
+        for (names, slices) in memo.slices.into_iter().filter(|it| !it.0.is_empty()) {
+            for &slice in &slices {
+                let epoch = newest.entry(slice).or_insert(memo.epoch);
+                *epoch = memo.epoch.max(*epoch);
+            }
             if names.iter().all(is_listed) { &mut theirs } else { &mut others }.extend(slices);
         }
-        let successors = store.successors().slices.into_iter();
-        others.extend(successors.filter(|it| !is_listed(&it.0)).flat_map(|it| it.1));
+    }
+    for successors in stores.iter().map(Store::successors) {
+        for (name, slices) in successors.slices.iter().filter(|it| !is_listed(it.0)) {
+            // A memo from after the switch leaves out a previous holder that has handed it all over.
+            let has_handed_over = |slice: &Slice| {
+                successors.replaced_in.contains_key(name)
+                    && newest.get(slice) >= Some(&successors.epoch)
+            };
+            others.extend(slices.iter().filter(|it| !has_handed_over(it)));
+        }
     }
     &theirs - &others
 }
