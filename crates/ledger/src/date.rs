@@ -12,15 +12,23 @@ const EDIT_TAKES: Duration = Duration::from_secs(60);
 
 /// The date by most machines' clocks, as a gateway has last reported it.
 #[derive(Clone, Copy, Default)]
-pub(crate) struct ReportedDate(Option<(SystemTime, Instant)>);
+pub(crate) struct ReportedDate {
+    report: Option<(SystemTime, Instant)>,
+    holds_for: Duration,
+}
 
 impl ReportedDate {
     pub fn of(date: SystemTime) -> ReportedDate {
-        ReportedDate(Some((date, Instant::now())))
+        ReportedDate { report: Some((date, Instant::now())), holds_for: HOLDS_FOR }
+    }
+
+    /// A rebuild asks the nodes once, and nobody repeats it.
+    pub fn of_rebuild(date: SystemTime) -> ReportedDate {
+        ReportedDate { holds_for: Duration::MAX, ..ReportedDate::of(date) }
     }
 
     pub fn now(self) -> SystemTime {
-        let recent = self.0.filter(|(_, at)| at.elapsed() < HOLDS_FOR);
+        let recent = self.report.filter(|(_, at)| at.elapsed() < self.holds_for);
         recent.map_or_else(host::now, |(date, at)| date + at.elapsed())
     }
 

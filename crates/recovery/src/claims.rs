@@ -29,7 +29,7 @@ pub async fn rows_after(
 ) -> Result<Vec<Row>> {
     let rows = remains.rows_after(after).await?.into_iter();
     let mut rows = Vec::from_iter(rows.map(|(row, is_own)| match &progress.verdicts {
-        Some(verdicts) => verdicts.apply_to(row, is_own, tell),
+        Some(verdicts) => verdicts.apply_to(row, is_own, remains.earliest_date().into(), tell),
         None => row,
     }));
     let is_bypassed = |id| is_within(&progress.bypassed, id);

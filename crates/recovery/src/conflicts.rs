@@ -15,6 +15,7 @@ use protocol::{
     delta::Digest,
     edits::{Outcome, Row, RowId},
     events::{Event, EventKind},
+    fixity::Date,
     fleet::Setting,
 };
 use serde::{Deserialize, Serialize};
@@ -41,14 +42,14 @@ pub struct Verdicts {
 
 impl Verdicts {
     /// Leaves only what is to be replayed.
-    pub fn apply_to(&self, mut row: Row, is_own: bool, tell: &dyn Fn(String)) -> Row {
+    pub fn apply_to(&self, mut row: Row, is_own: bool, date: Date, tell: &dyn Fn(String)) -> Row {
         for (place, mut outcome) in (0..).zip(std::mem::take(&mut row.outcomes)) {
             let edit = (row.id, place);
             let mut is_void = self.overruled.contains(&edit);
             if let Outcome::Locked { attributes, was, .. } = &mut outcome
                 && self.only_stronger.contains(&edit)
             {
-                let mut lock = attributes.lock.merge(*was, host::now().into());
+                let mut lock = attributes.lock.merge(*was, date);
                 lock.legal_hold = lock.legal_hold.filter(|&is_on| is_on).or(was.legal_hold);
                 (attributes.lock, is_void) = (lock, lock == *was);
             }

@@ -3,6 +3,7 @@
 use std::{
     collections::{BTreeMap, BTreeSet},
     ops::Range,
+    time::SystemTime,
 };
 
 use anyhow::{Result, ensure};
@@ -168,7 +169,7 @@ impl Record {
         }
         // Rows that can't be read have been passed over.
         record.version.check_known()?;
-        if let Some(first) = record.end_of_expired() {
+        if let Some(first) = record.end_of_expired(remains.earliest_date()) {
             record.rows = record.rows.split_off(&first);
             record.retirements.retain(|_, (row, _)| *row >= first);
             record.leavers.retain(|_, (row, _)| *row >= first);
@@ -180,10 +181,10 @@ impl Record {
 
     /// A node that has left the first volume keeps its last rows for ever, and what undid them may have
     /// expired. They would bring a backup nearer to the present, but with none they are only wrong.
-    fn end_of_expired(&self) -> Option<RowId> {
+    fn end_of_expired(&self, date: SystemTime) -> Option<RowId> {
         let newest = *self.rows.keys().next_back().filter(|_| self.vouched == RowId::default())?;
         // Rows expire in a quiet cluster too.
-        let now = newest.next(host::now());
+        let now = newest.next(date);
         let has_expired = |gap: &Gap| {
             gap.why.is_empty()
                 && !gap.after.is_origin()

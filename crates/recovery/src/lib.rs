@@ -17,6 +17,7 @@ mod branches;
 mod claims;
 mod conflicts;
 mod coverage;
+mod date;
 mod edits;
 mod fleet;
 mod mend;
@@ -205,6 +206,7 @@ impl Rebuild {
         let mut nodes = Nodes::at(&network, &config.nodes, named.unwrap_or_default()).await?;
         let cluster = Some(nodes.high_water_mark.cluster);
         let mut remains = Remains::open_unless_of_another(&config.ledger, cluster).await?;
+        remains.set_date(date::by_vote(&nodes, &config.consent.tell).await);
         if remains.was_migrated {
             let what = "The ledger's format has been upgraded, whatever follows, so earlier versions \
                         can no longer use it";

@@ -3,6 +3,7 @@
 use std::{
     cmp::Reverse,
     collections::{BTreeMap, BTreeSet},
+    net::IpAddr,
     time::Duration,
 };
 
@@ -85,6 +86,12 @@ impl Node {
     /// Whether it has the data directory that is meant, as far as either side says.
     pub fn is_on(&self, disk: Option<DiskId>) -> bool {
         self.disk.zip(disk).is_none_or(|(own, meant)| own == meant)
+    }
+
+    /// The same for all that share a clock. On loopback a domain stands for a machine.
+    pub fn machine(&self) -> (Option<IpAddr>, Option<String>) {
+        let ip = self.peer.ip().map(|it| it.to_canonical());
+        (ip, ip.is_none_or(|it| it.is_loopback()).then(|| self.profile.domain.clone()))
     }
 
     pub async fn call<C: Call>(&self, call: &C) -> Result<C::Reply> {

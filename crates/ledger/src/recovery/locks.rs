@@ -3,7 +3,7 @@
 use protocol::{
     VersionId,
     catalog::{
-        Attributes, Bucket, BucketSetting, BucketSettings, Name, ObjectLock, Removal, Rule,
+        Attributes, Bucket, BucketSetting, BucketSettings, Clocks, Name, ObjectLock, Removal, Rule,
         Version, VersionName, Versioning,
     },
     edits::Outcome,
@@ -84,6 +84,11 @@ impl Txn {
         Ok(())
     }
 
+    /// The nodes' clocks alone end no lock.
+    fn earliest_clocks_of_rebuild(&self) -> Clocks {
+        Clocks { date: self.reported_date.at_least().into(), ledger: self.now() }
+    }
+
     /// For an outcome that a ledger may have decided without knowing of a lock. Gives what is left of it.
     pub(super) async fn spare_locks(&mut self, mut outcome: Outcome) -> Result<Option<Outcome>> {
         if let Outcome::BucketConfigured { bucket, .. } = &outcome
@@ -92,7 +97,7 @@ impl Txn {
         {
             return Ok(None);
         }
-        let now = self.clocks();
+        let now = self.earliest_clocks_of_rebuild();
         match &mut outcome {
             Outcome::VersionRemoved { name, version, lock: seen, .. } => {
                 let lock = self.lock_of(name, *version).await?;
@@ -183,7 +188,7 @@ impl Txn {
         if replaced == VersionName::Null
             && let Some((Version::Object(object), attributes)) =
                 self.version(name, Some(replaced)).await?
-            && attributes.lock.forbids_removal(self.clocks(), false)
+            && attributes.lock.forbids_removal(self.earliest_clocks_of_rebuild(), false)
         {
             self.store_version(name, &(object.with_own_id().into(), attributes), None).await?;
         }

@@ -12,7 +12,7 @@ mod replace;
 mod replay;
 mod take_back;
 
-use std::time::Duration;
+use std::time::{Duration, SystemTime};
 
 use protocol::{ClusterId, CommitNumber, RpcError, Volume, fleet::Fleet, to_coordinator::View};
 use serde::{Serialize, de::DeserializeOwned};
@@ -28,6 +28,7 @@ use crate::{
     Result,
     connection::SqlConnection,
     database::Database,
+    date::ReportedDate,
     decode, encode, migrations,
     primary::fleet_of,
     sql::{Sql, sql},
@@ -52,6 +53,7 @@ pub struct Remains {
     progress: Option<Vec<u8>>,
     /// Once this run has begun to replace what the ledger had.
     view: Option<View>,
+    date: ReportedDate,
     /// It was of an earlier version until it was opened.
     pub was_migrated: bool,
     pub commit_number: CommitNumber,
@@ -100,6 +102,7 @@ impl Remains {
             was_migrated,
             progress: query_scalar(PROGRESS).fetch_optional(&mut db).await?,
             view: None,
+            date: ReportedDate::default(),
             commit_number: CommitNumber(commit_number as u64),
             now: Duration::from_millis(clock_ms as u64),
             fleet: txn::document(&mut db, "fleet").await?,
@@ -108,6 +111,16 @@ impl Remains {
             lacks_edits: txn::document(&mut db, LACKS_EDITS).await?,
             db: Some(db),
         })
+    }
+
+    /// From now on this dates what the rebuild writes, in place of this machine's clock.
+    pub fn set_date(&mut self, date: SystemTime) {
+        self.date = ReportedDate::of_rebuild(date);
+    }
+
+    /// For whether anything has ended, which neither this machine nor the nodes decide alone.
+    pub fn earliest_date(&self) -> SystemTime {
+        self.date.at_least()
     }
 
     /// What an unfinished rebuild last saved.

@@ -241,7 +241,7 @@ impl Remains {
             txn.access_mut().keep_only(&but);
             let newest = txn.newest_edit().await?.unwrap_or_default();
             // A row that follows none shows the gap to any later rebuild.
-            let previous = if is_gap_open { newest.next(host::now()) } else { newest };
+            let previous = if is_gap_open { newest.next(self.earliest_date()) } else { newest };
             txn.record_tokens(previous, may_lack_last_edits).await?;
         }
         // The spares wait from now, as the fragments do.
@@ -263,7 +263,7 @@ impl Remains {
         let mut txn =
             Txn::begin(&self.database, db, view, self.commit_number.into(), vec![]).await?;
         self.check_alone(&mut txn.db).await?;
-        txn.outcomes = None;
+        (txn.outcomes, txn.reported_date) = (None, self.date);
         Ok(txn)
     }
 
@@ -297,7 +297,7 @@ impl Txn {
         self.begin_multipart(&Multipart {
             id,
             name: None,
-            began: host::now(),
+            began: self.date(),
             attributes: Attributes::default(),
             algorithm: None,
             composite: false,

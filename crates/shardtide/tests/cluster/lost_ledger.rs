@@ -4,18 +4,21 @@ use std::{
     fs,
     net::TcpStream,
     thread::{self, sleep},
+    time::SystemTime,
 };
 
 use ledger::testing::Scratch;
 use protocol::{
-    Certificate,
+    Certificate, ContentId,
+    fixity::{Date, Fixity},
     report::{NodeState, Status},
 };
 use reqwest::Method;
 use serde_json::Value;
 
 use crate::harness::{
-    Blob, Cluster, DEAD_AFTER, Ledger, Ran, Running, assert_try_later, eventually, nodes, shell,
+    Blob, Cluster, DEAD_AFTER, Ledger, Ran, Running, SMALL, assert_try_later, eventually, nodes,
+    shell,
 };
 
 on_both_ledgers!(
@@ -336,10 +339,29 @@ fn a_ledger_lost_mid_change_is_rebuilt(ledger: Ledger) {
     carries_on(&cluster, &before, blobs);
 }
 
+/// An edit is confirmed once the holders of 2f + 1 shards have it, and until the others have fetched it
+/// a list without those lacks it. A node fetches every minute or so, and when it starts.
+fn have_it_fetch_every_hold(cluster: &Cluster, node: &[String], blobs: &[Blob]) {
+    cluster.kill(node);
+    cluster.start(node);
+    // A node that is in a cluster lists its edits to nobody.
+    eventually("the node has every hold", || {
+        let files = fs::read_dir(cluster.process(&node[0]).data_dir).unwrap().flatten();
+        let is_record = |name: &str| name == "marks" || name.starts_with("edits-");
+        let files = files.filter(|it| is_record(&it.file_name().to_string_lossy()));
+        let record = Vec::from_iter(files.flat_map(|it| fs::read(it.path()).unwrap_or_default()));
+        blobs.iter().all(|blob| {
+            let ContentId(id) = blob.id.parse().unwrap();
+            record.windows(id.len()).any(|it| it == id)
+        })
+    });
+}
+
 #[test]
 fn nothing_is_deleted_because_a_node_was_away() {
     let (db, cluster) = up(Ledger::Sqlite);
     let blobs = cluster.fill();
+    have_it_fetch_every_hold(&cluster, &nodes(19..20), &blobs);
     cluster.await_healed(&blobs);
     let before = cluster.status();
     let address = |name: &String| {
@@ -402,6 +424,44 @@ fn nothing_is_deleted_because_a_node_was_away() {
     cluster.run("ledger rebuild --dir cluster").ok();
     assert_eq!(cluster.status().nodes.len(), 20);
     carries_on(&cluster, &before, blobs);
+}
+
+#[test]
+fn a_rebuild_on_a_machine_with_a_wrong_clock_dates_blobs_by_the_nodes() {
+    for skew in ["+90d", "-90d"] {
+        let db = Scratch::sqlite();
+        let cluster = Cluster::up(&format!("{SMALL} --ledger {}", db.url()));
+        let blob = Blob::random(100_000);
+        db.back_up();
+        cluster.put(&blob);
+        cluster.await_healed(std::slice::from_ref(&blob));
+        let list = Vec::from_iter(cluster.status().nodes.into_iter().map(|node| node.address));
+        cluster.kill(&cluster.names());
+        db.restore();
+        cluster.start(&nodes(0..4));
+        for address in &list {
+            eventually("the node listens", || TcpStream::connect(address).is_ok());
+        }
+        let (ledger, list, began) = (db.url(), list.join(","), Date::from(SystemTime::now()));
+        let mut rebuild = cluster.command(&format!(
+            "ledger rebuild --ledger {ledger} --secret-file cluster/secret --nodes {list}"
+        ));
+        rebuild.env("LD_PRELOAD", "/usr/$LIB/faketime/libfaketimeMT.so.1").env("FAKETIME", skew);
+        let ran = Ran::of(rebuild.env("FAKETIME_DONT_FAKE_MONOTONIC", "1"));
+        let told = ran.stderr.clone();
+        ran.ok();
+        cluster.start(&["coordinator-0".into(), "gateway-0".into()]);
+        let ask =
+            || cluster.request(Method::GET, &format!("{}/fixity", blob.path())).send().unwrap();
+        let mut fixity = None::<Fixity>;
+        eventually("the blob has a date", || {
+            fixity = ask().error_for_status().ok().map(|it| it.json().unwrap());
+            fixity.is_some()
+        });
+        let certified = fixity.unwrap().certified;
+        assert!(certified.0.abs_diff(began.0) < 3_600_000, "{skew}: {certified}");
+        assert!(told.contains("clock differs"), "install faketime: {told}");
+    }
 }
 
 /// The list is as old as the backup. The nodes that have left still have their copies, so every shard
