@@ -238,6 +238,26 @@ Three things were changed in older scenarios, and nobody else has read them yet:
 - `sick-nodes-processes` chose its faults by the cluster's code. With the default code it dealt the disks' faults, and no crash loop, freeze or cut. It has those again, and held but for S6. What it did meanwhile is now `sick-nodes-flash`, the 169th.
 - `meddled-disks-hdd` moves `wal-*` too.
 
+## ac8b4ae7
+
+**No certified blob was lost or denied within f, and no wrong byte was sent.** 20 scenarios of [the patch](patches/check-more.patch) ran on seed 52001, at a load of 100 to 250: 55,378 requests, 366 faults and 66 changes.
+They were those on cuts during collection, failing syncs, 10,000 parts, very many versions, lifecycle rules and rebuilds. Only `unseen-rot` broke a promise, 0.2/H5: [herald-1](bugs/herald-1.md).
+
+An earlier run had called 0.2/E1 and E2 broken in `hold-events`. **That was the check's mistake.** 2fa7b280 took `holder` out of a `hold` event, in the manual too, and the check still read it there.
+It now takes a hold's holder from `by`, and also demands that `by` is set and `holder` is not. It held on the same seed, and on one more. Nobody else has read that change yet.
+
+| new scenarios | what they do | result |
+| --- | --- | --- |
+| `followers` | Six followers, with different roles and filters, are restarted from their cursors through a failover, a storm and two rebuilds. A lifecycle rule and `undelete` work meanwhile, and the feed must add up to the listing | held, on two seeds |
+| `long-feeds-*` | Searches through 42,000 events, across each limit of a page, before and after a rebuild | held |
+| `event-dates` | A gateway is cut off in the midst of deletes. No event may be dated before a listing that had its key | [herald-2](bugs/herald-2.md) |
+| `most-parts-*`, `most-versions-*` | 10,000 small parts through the HTTP API, and up to 100,000 versions of a key, through a rebuild | held |
+| `most-overwrites-*` | `undelete --since` among 2,400 values of a key, and a rule that keeps the newest 100 | held |
+| `log-limit`, `ended-secrets`, `unfinished-handshakes` | E13, Z14 and Z15 | held in an earlier run, and not run again |
+
+Their rules have no self-test. [herald-3](bugs/herald-3.md), [herald-4](bugs/herald-4.md) and [herald-5](bugs/herald-5.md) were first seen in the code, and have only their scripts.
+Still not checked: 10,000 parts through S3, which take 50 GB, and failing syncs under PostgreSQL.
+
 ## The referee
 
 One run of each on 792a0ca, with priority over other work on a machine whose load was 200 to 640. The figures are the change and its bound, in seconds. No request failed, and no stall passed 3.6 s.

@@ -10,7 +10,7 @@ Wrong. **Found by** an independent test of the events.
 
 **The promise.** No one machine's clock decides a date, and "an outvoted clock changes no date". `--since` is refused beyond the grace.
 
-**Cause.** Only gateways report the voted date to a coordinator. With no report, `ReportedDate` gives the machine's own, for the event and for its row of the record of edits. Rows' IDs never go back, so every later row has that date too, and both searches by time go by those IDs. By the code, a row for a node's new secret or its retirement does the same, and so does a row that `ledger rebuild` adds ([cellar-1](cellar-1.md)).
+**Cause.** Only gateways report the voted date to a coordinator. With no report, `ReportedDate` gives the machine's own, for the event and for its row of the record of edits. Rows' IDs never go back, so every later row has that date too, and both searches by time go by those IDs. By the code, a row for a node's new secret or its retirement does the same, and so does a row that `ledger rebuild` adds ([cellar-1](cellar-1.md)). The scrub takes its dates from there too (`SyncedScrubs::now`), so `last_checked` may then lie in the future. Those were not tried.
 
 **Fix.** None yet. A coordinator could make no row of its own until its clock has been checked, or date it by the ledger's clock from the row before.
 
