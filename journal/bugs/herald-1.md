@@ -8,6 +8,12 @@ Lost. **Found by** an independent check of the promises against a record of clie
 
 **Cause.** `Client::choose_copy` keeps a duplicate's old stripes if the nodes' indexes list them, and drops the fresh ones. It reads no byte of the old.
 
-**Fix.** None yet. The holders could verify the old slivers before the fresh ones are dropped, or the fresh ones could take their place.
+**Fix.** `choose_copy` has the holders read and verify the old slivers, with the call that `fsck` uses. The old copy stays only if n − f shards have done so within 5 s. Otherwise the fresh one takes its place if it is safe, and readers turn to it. So sound bytes are never dropped for bytes that nobody has read.
+
+Always keeping the fresh copy would be simpler. But every repeated upload would then move a blob under its readers, and after a restore of the ledger its backup would name stripes that are gone.
+
+**Cost.** An upload of bytes that the cluster has makes the nodes read as much as it made them write, for at most 5 s. A large one on hard disks usually replaces the old copy.
+
+**What is left.** `put`, a copy and an undelete send no bytes if the nodes' indexes list the blob, so they too can succeed over unseen rot. They drop nothing, and `fsck` reads the bytes. To read them first would make each rerun of `put` read all that it has saved; see [store-11](store-11.md).
 
 **Test.** [The script](../../tests/regression/disks/an-upload-over-unseen-rot-is-confirmed-and-unreadable.py).

@@ -1,4 +1,5 @@
-//! Asking nodes which slivers of a volume they lack. They answer from their indexes.
+//! Asking nodes which slivers of a volume they lack. They answer from their indexes, unless told
+//! to read.
 
 use std::{
     collections::{BTreeMap, BTreeSet},
@@ -10,13 +11,13 @@ use futures::{StreamExt, stream};
 use protocol::{
     Axis, NodeId, Shard, StripeSet, Volume,
     fleet::{Assignment, Fault, Fleet},
-    to_node::{Audit, Holding, InventoryQuery},
+    to_node::{Audit, Check, Holding, InventoryQuery, SliceCheck},
 };
 use tokio::time::timeout;
 
 use crate::Client;
 
-/// An upload may be waiting, and the answer comes from memory.
+/// An upload may be waiting.
 const AUDIT_WITHIN: Duration = Duration::from_secs(5);
 
 /// How long an audit goes on.
@@ -33,6 +34,9 @@ pub enum Age {
     /// An upload's. No rebuild has come since the nodes acknowledged its roots.
     Fresh,
     Stored,
+    /// A stored one for which an upload's would be dropped. Only what the nodes read now counts,
+    /// since their indexes know nothing of rot.
+    Rival,
 }
 
 /// What the nodes have said of some stripes of one volume.
@@ -77,6 +81,15 @@ impl Holdings {
     }
 }
 
+fn as_holding(check: SliceCheck) -> Holding {
+    Holding {
+        shards: vec![check.slice.shard],
+        lacks_primary: check.no_primary,
+        lacks_secondary: check.incomplete,
+        ..Holding::default()
+    }
+}
+
 impl Client {
     /// What each of these nodes has, of those that answer in time. One whose reads fail has
     /// nothing, and one that can't tell whose slivers it has is silent.
@@ -95,6 +108,12 @@ impl Client {
                 return Some((node, vec![Holding { reads_fail: true, ..Holding::default() }]));
             }
             let peer = self.reading.member(fleet.member(node));
+            if age == Age::Rival {
+                let stripes = vec![(volume, stripes.clone())];
+                let check = Check { node, stripes, read: true, since: None };
+                let answer = timeout(AUDIT_WITHIN, peer.call(&check)).await.ok()?.ok()?;
+                return Some((node, answer.into_iter().map(as_holding).collect()));
+            }
             let audit = Audit(InventoryQuery { node, volume, stripes: stripes.clone() });
             let answer = timeout(AUDIT_WITHIN, peer.call(&audit)).await.ok()?.ok()?;
             let can_tell = age == Age::Fresh || !answer.iter().any(|it| it.is_unchecked);

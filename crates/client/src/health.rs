@@ -86,10 +86,10 @@ impl Client {
     }
 
     /// Chooses between a blob's stripes and those of an upload that repeats it. The old ones stay
-    /// if the nodes show them to be safe, or if they can be read and the fresh ones are no safer.
+    /// if the nodes read enough of them to be safe, or if they can be read and the fresh ones are no safer.
     pub(crate) async fn choose_copy(&self, id: ContentId, fresh: &[StripeId]) -> Result<Duplicate> {
         let old = self.current_stripes(id).await?;
-        if self.unsafe_among(&old, Age::Stored, Silent::HasNothing).await?.is_empty() {
+        if self.unsafe_among(&old, Age::Rival, Silent::HasNothing).await?.is_empty() {
             return Ok(Duplicate::Readable);
         }
         // In an emergency no upload is committed unless it is safe.

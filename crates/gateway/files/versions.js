@@ -56,8 +56,10 @@ function rank({ spells, version }) {
  * @param {Hidden[]} versions Of one key, the oldest first.
  */
 function lastShown(versions) {
-  if (!versions.length || versions[0].current) return [];
-  const last = versions.reduce((best, it) => (rank(it) > rank(best) ? it : best));
+  // One with no spell has only been pruned. A cluster of 0.2.0 gives no list.
+  const shown = versions.filter((it) => it.spells?.length !== 0);
+  if (!shown.length || shown[0].current) return [];
+  const last = shown.reduce((best, it) => (rank(it) > rank(best) ? it : best));
   const spell = last.spells?.at(-1);
   const newer = versions.filter((it) => spell?.is_by_id && it.version > last.version && it.version < spell.place && it.hidden.by === spell.ended.by);
   return [...newer.reverse(), last].map((it) => ({ ...it, hasRivals: newer.length > 0 }));
@@ -120,7 +122,10 @@ export async function earlier({ bucket, key }, etag, mayWrite) {
   }
   // S3's `null` version has its own ID among the hidden ones. A lost one doesn't say which blob it is.
   const head = found.has("null") && kept.length ? await s3("HEAD", { bucket, key, query: { versionId: "null" } }).catch(() => null) : null;
-  const asNull = kept.filter((it) => !found.has(it.version) && it.id === head?.header("x-shardtide-content-id")).at(-1);
+  const alike = kept.filter((it) => !found.has(it.version) && it.id === head?.header("x-shardtide-content-id"));
+  /** @param {Hidden} it */
+  const distance = (it) => Math.abs(Date.parse(it.written.at) - Date.parse(found.get("null")?.written.at ?? ""));
+  const [asNull] = alike.sort((a, b) => distance(a) - distance(b));
   for (const it of kept) {
     const restore = it.lost ? undefined : () => undelete(bucket, [it]);
     const versionId = it === asNull ? "null" : it.version;

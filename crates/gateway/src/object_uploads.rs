@@ -27,7 +27,7 @@ use crate::{
     json::Json,
     objects::unless_edited,
     problem::Problem,
-    resumable,
+    resumable::{self, Assembled},
 };
 
 /// A request for an object, which has been checked and dated.
@@ -137,6 +137,17 @@ impl ObjectWrite {
         }
     }
 
+    /// If the key has these bytes already, only its attributes change. So it keeps its ETag, its
+    /// checksum and its parts, also when the bytes were lost and are sent again.
+    fn keep(&mut self, current: Option<(Object, Attributes)>) -> Option<Object> {
+        let (same, attributes) = current.filter(|(it, _)| {
+            it.blob == self.new.id && self.new.etag.as_ref().is_none_or(|etag| *etag == it.etag)
+        })?;
+        self.attributes.parts = attributes.parts;
+        let began_in = self.start.began_in;
+        Some(Object { modified: self.modified(), multipart: None, began_in, ..same })
+    }
+
     fn answer(self, object: Object) -> Answer<ObjectSummary> {
         Ok(Json(ObjectSummary::new(self.name.key, object, false)))
     }
@@ -177,7 +188,8 @@ pub async fn put_object(
         Problem::new(StatusCode::BAD_REQUEST, why)
     })?;
     gateway.client.screen(Transfer::Upload)?;
-    let write = ObjectWrite::begin(&adder, &bucket, new).await?;
+    let mut write = ObjectWrite::begin(&adder, &bucket, new).await?;
+    let kept = write.keep(write.current(&gateway.client).await?);
     let (mut upload, md5) = (gateway.client.upload().await?, BackgroundMd5::start());
     while let Some(bytes) = upload.wait_for(incoming.next()).await?? {
         md5.update(bytes.clone()).await;
@@ -187,7 +199,10 @@ pub async fn put_object(
     if staged.id != write.new.id {
         return Err(client::Error::WrongId { expected: write.new.id, actual: staged.id }.into());
     }
-    let object = write.object(&gateway.client, staged.size, Some(md5.finish().await)).await?;
+    let object = match kept {
+        Some(same) => same,
+        None => write.object(&gateway.client, staged.size, Some(md5.finish().await)).await?,
+    };
     let reference = write.reference(object);
     let object = object_in(staged.commit_blob(reference).await?);
     gateway.meters.uploaded.inc_by(object.size);
@@ -242,7 +257,7 @@ pub async fn name_blob(
         Some(parts) => {
             // For zero the ledger takes the upload's.
             write.start.began_in = began_in.unwrap_or_default();
-            name_parts(&adder, &write, parts).await
+            name_parts(&adder, &mut write, parts).await
         }
         None => {
             name_existing(&adder.for_blob(write.new.id).await?.client, &mut write, began_in).await
@@ -306,12 +321,19 @@ pub async fn confirm_object(
     Ok(Json(ObjectSummary::new(key, object, false)))
 }
 
-async fn name_parts(adder: &Adder, write: &ObjectWrite, parts: u32) -> client::Result<Object> {
+async fn name_parts(adder: &Adder, write: &mut ObjectWrite, parts: u32) -> client::Result<Object> {
     let (gateway, id) = (adder.any_scope(), write.new.id);
     let client = &gateway.client;
-    let (staged, md5) =
+    let current = write.current(client).await?;
+    let Assembled { staged, md5, began } =
         resumable::assemble(client, adder, id, parts, |size| write.wants_md5(size)).await?;
-    let reference = write.reference(write.object(client, staged.size, md5).await?);
+    // Or a file that was edited on the way would look older than the object with its earlier bytes.
+    write.start.date = write.start.date.min(began);
+    let kept = write.keep(current);
+    let reference = write.reference(match kept {
+        Some(same) => same,
+        None => write.object(client, staged.size, md5).await?,
+    });
     match staged.commit_blob(reference).await.map(object_in) {
         // Or every later upload of this file would resume it, and be refused too.
         Err(older @ Denied(CatalogError::Superseded)) => {
@@ -333,7 +355,6 @@ async fn name_existing(
         let why = "too few nodes have the blob's bytes; upload it again";
         return Err(client::Error::unavailable(protocol::Cause::Nodes, why));
     }
-    let is_as_asked = |it: &Object| write.new.etag.as_ref().is_none_or(|etag| *etag == it.etag);
     let current = write.current(client).await?;
     if let Some(began_in) = began_in {
         // This upload may have committed nothing, and then a later one has the same number.
@@ -343,13 +364,8 @@ async fn name_existing(
         }
         write.start.began_in = began_in;
     }
-    let object = match current.filter(|it| it.0.blob == id && is_as_asked(&it.0)) {
-        // Only its attributes change, so it keeps its ETag, its checksum and its parts.
-        Some((same, attributes)) => {
-            write.attributes.parts = attributes.parts;
-            let began_in = write.start.began_in;
-            Object { modified: write.modified(), multipart: None, began_in, ..same }
-        }
+    let object = match write.keep(current) {
+        Some(same) => same,
         None if !write.wants_md5(blob.size) => write.object(client, blob.size, None).await?,
         None => {
             let mut pieces = pin!(client.open(blob.clone(), 0..blob.size).await?);

@@ -22,11 +22,11 @@ fn an_admin_takes_a_change_through_a_crash() {
         cluster.add(2);
         browser.sees("#legend", "2 joining");
         browser.click(".domain > button");
-        browser.click("#retire");
+        browser.press("#retire");
         browser.sees("#unplug", "Wait for 2 nodes");
         browser.enter("#rate-mb", "0.1");
         browser.sees("#outcome", "100 kB/s");
-        browser.click("#preview");
+        browser.press("#preview");
         browser.sees("#forecast", "Leaving node-0, node-1");
         assert_eq!(cluster.status().epoch.0, 1);
         browser.click("#start");
@@ -174,7 +174,7 @@ fn only_the_change_that_was_previewed_is_started() {
     let cluster = Cluster::up("");
     let browser = Browser::open(&cluster.listing().gateways[0]);
     browser.enter("#token", &cluster.listing().token);
-    browser.click("#preview");
+    browser.press("#preview");
     browser.sees("#forecast", "Leaving none");
     // The command comes after all that the page could check for itself.
     browser.run(
@@ -190,7 +190,7 @@ fn only_the_change_that_was_previewed_is_started() {
     browser.run("release()");
     browser.sees("#outcome", "nothing was started");
     assert_eq!(cluster.status().epoch.0, 1);
-    browser.click("#preview");
+    browser.press("#preview");
     browser.sees("#forecast", "Leaving node-12");
     let told = || {
         let select = "SELECT hex(body) FROM documents WHERE name = 'told'";
@@ -204,7 +204,7 @@ fn only_the_change_that_was_previewed_is_started() {
     browser.sees("#outcome", "epoch 2 has begun");
     assert!(previewed.len() > 1 && told() == previewed, "it went by speeds that nobody was shown");
 
-    browser.click("#preview");
+    browser.press("#preview");
     browser.sees("#forecast", "Leaving");
     cluster.operate("epoch advance --supersede").ok();
     browser.click("#start");

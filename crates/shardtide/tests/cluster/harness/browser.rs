@@ -98,6 +98,12 @@ impl Browser {
         self.act(selector, "click", json!({}));
     }
 
+    /// By the keyboard. A click would miss a button that the page moves as it redraws itself.
+    #[track_caller]
+    pub fn press(&self, selector: &str) {
+        self.act(selector, "value", json!({"text": "\u{e007}"}));
+    }
+
     /// The middle of an element, once it can be seen.
     #[track_caller]
     pub fn spot_of(&self, selector: &str) -> [f64; 2] {
