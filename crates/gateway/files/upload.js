@@ -49,8 +49,15 @@ const inSlot = async (work) => {
   }
 };
 
+/** As Chromium's own, with which it refuses to read a file that has changed. */
+const changed = () => new DOMException("The file has changed.", "NotReadableError");
+
 /** @param {Blob} blob */
-const sha256 = async (blob) => crypto.subtle.digest("SHA-256", await blob.arrayBuffer());
+async function sha256(blob) {
+  const bytes = await blob.arrayBuffer();
+  if (bytes.byteLength !== blob.size) throw changed();
+  return crypto.subtle.digest("SHA-256", bytes);
+}
 
 /** @param {Blob} blob */
 const checksumOf = async (blob) => btoa(String.fromCharCode(...new Uint8Array(await sha256(blob))));
@@ -59,6 +66,34 @@ const checksumOf = async (blob) => btoa(String.fromCharCode(...new Uint8Array(aw
 function slicesOf(file) {
   const size = Math.max(LEAST_PART, Math.ceil(file.size / MOST_PARTS / MIB) * MIB);
   return Array.from({ length: Math.ceil(file.size / size) || 1 }, (_, nth) => file.slice(nth * size, (nth + 1) * size));
+}
+
+/**
+ * Throws unless the whole file is still these slices, with these checksums. Firefox reads whatever is there at the
+ * moment, and only a stream shows that the file has grown.
+ * @param {File} file
+ * @param {Blob[]} slices
+ * @param {string[]} checksums
+ */
+async function checkUnchanged(file, slices, checksums) {
+  // Only Chromium has this, and it needs no second reading.
+  if ("userAgentData" in navigator) return;
+  const reader = file.stream().getReader();
+  let rest = new Blob();
+  for (const [index, { size }] of slices.entries()) {
+    /** @type {BlobPart[]} */
+    const chunks = [rest];
+    for (let read = rest.size; read < size; ) {
+      const { value } = await reader.read();
+      if (!value) throw changed();
+      chunks.push(value);
+      read += value.length;
+    }
+    const held = new Blob(chunks);
+    if ((await checksumOf(held.slice(0, size))) !== checksums[index]) throw changed();
+    rest = new Blob([await held.slice(size).arrayBuffer()]);
+  }
+  if (rest.size || !(await reader.read()).done) throw changed();
 }
 
 /**
@@ -142,6 +177,7 @@ class Transfer {
     };
     return inSlot(async () => {
       const checksum = await checksumOf(body);
+      if (body === this.#upload.file) await checkUnchanged(this.#upload.file, [body], [checksum]);
       const answer = await this.#call("PUT", query, { body, onSent, headers: { ...more, "x-amz-checksum-sha256": checksum } });
       return { etag: answer.header("etag") ?? "", checksum };
     });
@@ -209,6 +245,7 @@ class Transfer {
     await Promise.all(Array.from({ length: PARALLEL }, async () => {
       for (const [index, slice] of left) parts[index] ??= await this.#put(slice, { uploadId, partNumber: String(index + 1) });
     }));
+    await checkUnchanged(file, this.#slices, parts.map((it) => it.checksum));
     const listed = parts.map(({ etag, checksum }, index) =>
       `<Part><PartNumber>${index + 1}</PartNumber><ETag>${etag}</ETag><ChecksumSHA256>${checksum}</ChecksumSHA256></Part>`);
     const body = `<CompleteMultipartUpload>${listed.join("")}</CompleteMultipartUpload>`;
