@@ -144,8 +144,19 @@ async function explained(error, method, target) {
   return asked.status === 401 ? asked : error;
 }
 
+/** As Chromium's own, with which it refuses to read a file that has changed. */
+export const changed = () => new DOMException("The file has changed.", "NotReadableError");
+
+/** @param {Blob} blob Part of a file. */
+export async function bytesOf(blob) {
+  const bytes = await blob.arrayBuffer();
+  if (bytes.byteLength !== blob.size) throw changed();
+  return bytes;
+}
+
 /** @type {<T>(once: () => Promise<T>, options: Options) => Promise<T>} */
 const withRetries = async (once, options) => {
+  let failedAlone = 0;
   for (let attempt = 1; ; attempt++) {
     try {
       options.signal?.throwIfAborted();
@@ -155,7 +166,13 @@ const withRetries = async (once, options) => {
     } catch (error) {
       if (!(error instanceof Failure && error.isTransient && (options.onWait || attempt < TRIES))) throw error;
       // A file that has changed or gone fails like the network. Reading it tells them apart.
-      if (options.body instanceof Blob) await options.body.slice(0, 1).arrayBuffer();
+      if (options.body instanceof Blob) {
+        await bytesOf(options.body.slice(-1));
+        // One that was empty can't be read, so it shows only by failing while the gateway answers.
+        const failsAlone = !options.body.size && !error.status && (await get("whoami").then(() => true, () => false));
+        failedAlone = failsAlone ? failedAlone + 1 : 0;
+        if (failedAlone === TRIES) throw changed();
+      }
       options.onSent?.(0);
       options.onWait?.(error);
       const pause = Math.max(error.retryMs, Math.min(250 * 2 ** attempt, LONGEST_PAUSE_MS) * Math.random());

@@ -1,6 +1,6 @@
 // Uploading one file. All that a resumption needs is on the server, so any gateway and any tab can do it.
 
-import { Failure, all, decoded, isConfirmed, pages, s3, text } from "./s3.js";
+import { Failure, all, bytesOf, changed, decoded, isConfirmed, pages, s3, text } from "./s3.js";
 
 /**
  * @typedef {object} Upload
@@ -49,15 +49,8 @@ const inSlot = async (work) => {
   }
 };
 
-/** As Chromium's own, with which it refuses to read a file that has changed. */
-const changed = () => new DOMException("The file has changed.", "NotReadableError");
-
 /** @param {Blob} blob */
-async function sha256(blob) {
-  const bytes = await blob.arrayBuffer();
-  if (bytes.byteLength !== blob.size) throw changed();
-  return crypto.subtle.digest("SHA-256", bytes);
-}
+const sha256 = async (blob) => crypto.subtle.digest("SHA-256", await bytesOf(blob));
 
 /** @param {Blob} blob */
 const checksumOf = async (blob) => btoa(String.fromCharCode(...new Uint8Array(await sha256(blob))));

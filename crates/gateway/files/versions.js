@@ -118,7 +118,7 @@ export async function earlier({ bucket, key }, etag, mayWrite) {
   const kept = [];
   for await (const it of mayWrite ? hidden(bucket, key) : []) {
     if (it.key !== key) break;
-    kept.push(it);
+    if (it.version !== it.current?.version) kept.push(it);
   }
   // S3's `null` version has its own ID among the hidden ones. A lost one doesn't say which blob it is.
   const head = found.has("null") && kept.length ? await s3("HEAD", { bucket, key, query: { versionId: "null" } }).catch(() => null) : null;
