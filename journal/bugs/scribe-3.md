@@ -8,8 +8,8 @@
 
 **Cause.** `name_parts` in `crates/gateway/src/object_uploads.rs` dates the object by the request that ends the upload. S3's completion takes the upload's `began`.
 
-**Fix.** The object gets the date of the upload's first part, as through S3.
+**Fix.** `GET /v1/since`, which `put` calls before it reads a large file, also gives the cluster's date. `put` sends that as the object's. The date of the upload's first part was tried first, and brought [scribe-8](scribe-8.md) and [scribe-9](scribe-9.md).
 
-**Cost.** An upload that is resumed days later is dated by its first try.
+**Cost.** None. Another client of the HTTP API has to send the date itself.
 
 **Test.** [The script](../../tests/regression/commands/put-to-dates-a-large-file-by-the-end-of-its-upload.py).

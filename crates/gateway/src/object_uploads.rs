@@ -27,7 +27,7 @@ use crate::{
     json::Json,
     objects::unless_edited,
     problem::Problem,
-    resumable::{self, Assembled},
+    resumable,
 };
 
 /// A request for an object, which has been checked and dated.
@@ -324,12 +324,9 @@ pub async fn confirm_object(
 async fn name_parts(adder: &Adder, write: &mut ObjectWrite, parts: u32) -> client::Result<Object> {
     let (gateway, id) = (adder.any_scope(), write.new.id);
     let client = &gateway.client;
-    let current = write.current(client).await?;
-    let Assembled { staged, md5, began } =
+    let kept = write.keep(write.current(client).await?);
+    let (staged, md5) =
         resumable::assemble(client, adder, id, parts, |size| write.wants_md5(size)).await?;
-    // Or a file that was edited on the way would look older than the object with its earlier bytes.
-    write.start.date = write.start.date.min(began);
-    let kept = write.keep(current);
     let reference = write.reference(match kept {
         Some(same) => same,
         None => write.object(client, staged.size, md5).await?,

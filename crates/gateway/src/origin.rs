@@ -56,7 +56,8 @@ impl Queued {
 pub async fn since(observer: Observer) -> Answer<Since> {
     let gateway = observer.any_scope();
     let stamp = gateway.client.exact_stamp(observer.grant.may(Right::Operate)).await?;
-    Ok(Json(Since { since: stamp.key, began: stamp.commit_number.next().0 }))
+    let date = Some(gateway.client.dates().of_object().into());
+    Ok(Json(Since { since: stamp.key, began: stamp.commit_number.next().0, date }))
 }
 
 /// Gives the request back, with a body that notes its bytes' arrival.

@@ -3,7 +3,7 @@
 //! One is named by its token and the blob's content ID. So a client needs to remember nothing:
 //! it hashes its file, and asks what has arrived.
 
-use std::{sync::Arc, time::SystemTime};
+use std::sync::Arc;
 
 use axum::{
     extract::Path,
@@ -122,8 +122,7 @@ pub async fn finish(
 ) -> Result<Response, Problem> {
     let gateway = adder.any_scope();
     let make_blob = async {
-        let Assembled { staged, .. } =
-            assemble(&gateway.client, &adder, id, finish.parts, |_| false).await?;
+        let (staged, _) = assemble(&gateway.client, &adder, id, finish.parts, |_| false).await?;
         staged.hold(adder.grant.name.clone()).await
     };
     let (certificate, created) = match make_blob.await {
@@ -148,13 +147,6 @@ pub async fn check_durable(client: &Client) -> client::Result<()> {
     why.map_or(Ok(()), |why| Err(client::Error::unavailable(Cause::Other, why)))
 }
 
-pub struct Assembled {
-    pub staged: Staged,
-    pub md5: Option<[u8; 16]>,
-    /// The date of the upload's first part.
-    pub began: SystemTime,
-}
-
 /// Also gives the MD5, if that is wanted of a blob of its size.
 pub async fn assemble(
     client: &Arc<Client>,
@@ -162,10 +154,9 @@ pub async fn assemble(
     id: ContentId,
     count: u32,
     wants_md5: impl Fn(u64) -> bool,
-) -> client::Result<Assembled> {
+) -> client::Result<(Staged, Option<[u8; 16]>)> {
     let upload = upload_of(adder, id);
-    let (Multipart { began, .. }, parts, _permit) =
-        client.chosen_parts(upload, |it| it <= count).await?;
+    let (_, parts, _permit) = client.chosen_parts(upload, |it| it <= count).await?;
     if parts.len() != count as usize {
         return Err(CatalogError::NoSuchPart.into());
     }
@@ -179,8 +170,7 @@ pub async fn assemble(
     if wants_md5(parts.iter().map(|part| part.size).sum()) {
         md5 = Some(client.read_back(&parts, Md5::new(), |md5, bytes| md5.update(bytes)).await?);
     }
-    let staged = client.assemble(upload, &parts, id).await?;
-    Ok(Assembled { staged, md5: md5.map(|it| it.finalize().into()), began })
+    Ok((client.assemble(upload, &parts, id).await?, md5.map(|it| it.finalize().into())))
 }
 
 /// Drop the parts that this token has saved of a blob

@@ -203,7 +203,8 @@ impl Bucket {
         parts: Option<u32>,
         began: Option<Since>,
     ) -> Result<ObjectSummary> {
-        let body = NameBlob { object: object.clone(), parts };
+        let modified = object.modified.or(began.and_then(|it| it.date));
+        let body = NameBlob { object: NewObject { modified, ..object.clone() }, parts };
         // A gateway of release 0.2.0 doesn't say when.
         let began = began.filter(|since| since.began != 0);
         let request = |to: &Gateway| {

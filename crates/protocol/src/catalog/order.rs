@@ -66,6 +66,9 @@ pub struct Since {
     /// For `Shardtide-Began`, if an upload in parts is about to begin or to be resumed.
     #[serde(default)]
     pub began: u64,
+    /// For that upload's `modified`. A file that is edited on the way is then newer than its object.
+    #[serde(default)]
+    pub date: Option<crate::fixity::Date>,
 }
 
 impl Since {
