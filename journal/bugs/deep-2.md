@@ -16,4 +16,4 @@ When they answered, their leaps didn't count, since their last dates were over 3
 
 **Cost.** None while the nodes that answer are on two machines, or the rest are within f. Otherwise an edit of something that has been edited since the last check gets 503.
 
-**What is left.** A machine with n − f shards still hides its own pause while no other answers. It can't tell that from the others' failure, through which it must work.
+**What is left.** A machine with n − f shards still hides its own pause while no other answers. It can't tell that from the others' failure, through which it must work. `a_machine_that_is_enough_alone_does_not_hide_its_own_pause` is expected to fail.

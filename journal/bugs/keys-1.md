@@ -9,7 +9,7 @@
 **Fix.** A try with a higher number, that was signed no earlier, is given the earlier outcome. One with the same number, that was signed later, is a new call. Any other is given the outcome only if nothing has been edited since,
 so that it is true either way, and otherwise gets 503. If it is a first try that may be a new call's or a proxy's copy of the old one's, [so do its retries](gate-2.md).
 
-**What no server can tell** is a new call whose first try never reached the ledger, or in a batch delete that hundred of its keys. Its second is then byte for byte a retry of the old call, whose answer may have been lost, and gets that outcome. It takes a reused ID, the same key and bytes within the hour, and a fault.
+**What no server can tell** is a new call whose first try never reached the ledger, or in a batch delete that hundred of its keys. Its second is then byte for byte a retry of the old call, whose answer may have been lost, and gets that outcome. It takes a reused ID, the same key and bytes within the hour, and a fault. `test_known_bug_so_is_one_whose_first_try_was_lost` is expected to fail.
 
 **Test.** `test_a_new_call_with_an_old_id_is_carried_out`. `test_the_tries_of_one_call_take_effect_once_in_any_order` now signs a call's tries in one second, expects 503 for an earlier try, and has a third order. The script [waits a second](../patches/keys-1.patch) between its jobs, to avoid the cost below.
 

@@ -327,4 +327,30 @@ pub mod tests {
     async fn a_fleet_of_one_machine_goes_by_that() {
         assert_eq!(verdicts(&["0", "0", "9"]).await, [Steady, Paused]);
     }
+
+    mod known_bugs {
+        use testkit::known_bug::expect_failure;
+
+        use super::*;
+
+        /// This machine is the first. The other's date would show the pause, but it answers late.
+        #[tokio::test(start_paused = true)]
+        async fn a_machine_that_is_enough_alone_does_not_hide_its_own_pause() {
+            let (mut voters, mut verdicts) = (Voters::default(), vec![]);
+            for (second, answering) in [(100, 2), (101, 2), (102, 1)] {
+                let nodes = vec![replica(0, 1), replica(1, 1)];
+                let mut poll = Poll::among(nodes, Some(0), &BTreeSet::new(), |_| true);
+                sleep(Duration::from_millis(1)).await;
+                let call = poll.began..Instant::now();
+                poll.readings =
+                    (0..answering).map(|it| (NodeId(it), second * 1000, call.clone())).collect();
+                verdicts.push(voters.judge(&poll));
+                sleep(Duration::from_millis(999)).await;
+            }
+            assert_eq!(verdicts[..2], [Unknown, Steady]);
+            expect_failure("deep-2", "ruled out", || {
+                assert_ne!(verdicts[2], Steady, "a pause is ruled out")
+            });
+        }
+    }
 }

@@ -55,6 +55,17 @@ class Tries(Case):
             self.assertEqual(self.attempt(call, 1, *request), status)
             self.assertEqual([self.read("a")] if "a" in self.keys() else [], [b"draft"] * (status == 200))
 
+    def test_known_bug_so_is_one_whose_first_try_was_lost(self):
+        """When journal/bugs/keys-1.md is all fixed, remove the assertRaisesRegex."""
+        call = uuid.uuid4().hex
+        self.assertEqual(self.attempt(call, 1, "DELETE"), 204)
+        self.put("a", b"between")
+        self.first_signed[call] += timedelta(seconds=1)
+        self.assertEqual(self.attempt(call, 2, "DELETE"), 204)
+        keys = self.keys()
+        with self.assertRaisesRegex(AssertionError, "not carried out", msg="keys-1 is gone"):
+            self.assertNotIn("a", keys, "it was not carried out")
+
     def test_one_that_may_be_a_proxys_copy_of_a_try_is_neither_told_a_lie_nor_done_twice(self):
         for request, status in self.requests():
             call = uuid.uuid4().hex
