@@ -29,7 +29,7 @@ A gateway tells a coordinator whose clock is outvoted, so that lifecycle rules' 
 ## When one machine will do
 
 An expiry takes the dates of two machines with nodes, since one may be the gateway's own. So does ruling out a pause. The exception is a machine that holds n − f shards of every volume: with the others down the cluster is within f, and has to work.
-Before the first committee, it is one that has all the nodes. Forgetting a token can wait, so for that the machine must hold every shard.
+Before the first committee, it is one that has all the nodes. Forgetting a token can wait, so for that the machine must hold every shard. For a read, [any second clock will do](bugs/deep-3b.md).
 
 | one machine will do if | why not |
 | --- | --- |

@@ -76,9 +76,9 @@ impl Client {
             request.set_token(token);
             request.set_token_name(&grant.name);
         }
-        // An operator may have come to bring the nodes back.
+        // An operator may have come to bring the nodes back. Edits also pass `confirm_expiry`.
         if grant.expires.is_some() && !grant.may(protocol::Right::Operate) {
-            self.dates().check_compared()?;
+            self.dates().check_compared_for_read()?;
         }
         if let Some(connection) = connection {
             let revoked = self.revocation_of(token);
@@ -121,7 +121,7 @@ impl Client {
         is_unknown || self.time_left_of(token) == Some(Duration::ZERO)
     }
 
-    /// An operator's token gets in though the date can't be checked, but not to edit the catalog.
+    /// A token may get in though the date has not been compared, but not to edit the catalog.
     pub(crate) async fn confirm_expiry(&self) -> Result<()> {
         let Some(token) =
             RequestContext::current_token().filter(|&it| self.time_left_of(it).is_some())

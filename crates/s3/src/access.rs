@@ -74,7 +74,10 @@ impl S3Access for Keys {
             fail!(AccessDenied, "Request has expired");
         }
         if link_end.is_some() || is_form || grant.expires.is_some() {
-            dates.check_compared().map_err(Error::from)?;
+            match request.method().is_safe() {
+                true => dates.check_compared_for_read().map_err(Error::from)?,
+                false => dates.check_compared().map_err(Error::from)?,
+            }
         }
         let connection = request.extensions_mut().get::<Arc<Ticket>>().map(Arc::as_ref);
         self.client.authenticate(token, &grant, connection).map_err(Error::from)?;

@@ -71,6 +71,12 @@ impl Dates {
         self.count.is_compared.then_some(()).ok_or_else(|| Error::unavailable(Cause::Nodes, why))
     }
 
+    /// The same for a read with a token or a link. Reads go on with 2f shards down, when one machine may
+    /// have all the nodes that are left, so any second clock will do.
+    pub fn check_compared_for_read(&self) -> Result<()> {
+        if self.count.has_second_clock { Ok(()) } else { self.check_compared() }
+    }
+
     /// For whether a token or a link has expired, and for a signature's age.
     pub fn latest(&self) -> SystemTime {
         self.at(|it| it.latest)
@@ -300,6 +306,7 @@ mod tests {
             machines: 3,
             is_compared: true,
             is_certain: true,
+            has_second_clock: true,
             unheard,
             wrong,
         };

@@ -64,6 +64,8 @@ pub struct Count {
     pub is_compared: bool,
     /// They are several, or the only one that holds shards.
     pub is_certain: bool,
+    /// A machine with nodes has voted, and another whose address differs, whatever that runs.
+    pub has_second_clock: bool,
     /// The living nodes of the others.
     pub unheard: Vec<NodeId>,
     /// Other than this process's own.
@@ -152,13 +154,15 @@ impl WallClocks {
             votes
                 .push((vote(Voter::Coordinator(machine), machine, reading.ahead_of(own)), address));
         }
-        let outcome = date_vote::count(votes.iter().map(|it| it.0).collect());
+        let cast = Vec::from_iter(votes.iter().map(|it| it.0));
+        let has_second_clock = machines > 0 && cast.iter().any(|it| it.is_elsewhere);
+        let outcome = date_vote::count(cast);
         let wrong = votes.into_iter().filter_map(|(vote, name)| {
             let role = if vote.voter == Voter::Nodes { "node" } else { "coordinator" };
             WrongClock::of(role, name, vote.ahead - outcome.likeliest)
         });
         let (own, wrong) = (own.clone(), wrong.collect());
-        Count { own, outcome, machines, is_compared, is_certain, unheard, wrong }
+        Count { own, outcome, machines, is_compared, is_certain, has_second_clock, unheard, wrong }
     }
 }
 
@@ -184,6 +188,42 @@ mod tests {
             assert_eq!(count(&fleet, &[]), [false; 2], "{nth}");
             assert_eq!(count(&fleet, &[0]), [is_enough, has_no_other], "{nth}");
             assert_eq!(count(&fleet, &[0, fleet.members.len() - 1]), [true; 2], "{nth}");
+        }
+    }
+
+    /// The count of a gateway on this host. Only the machine at 10.0.0.1 has nodes up, with n − 2f shards,
+    /// and its clock is ten minutes slow.
+    fn count_with_one_machine_left(gateway: &str, coordinator: &str) -> Arc<Count> {
+        let (mut clocks, now) = (WallClocks::default(), Reading::own());
+        let on = |host| {
+            let ahead = if host == "10.0.0.1" { -600_000 } else { 0 };
+            Reading { date: protocol::clocks::shifted(now.date, ahead), ..now.clone() }
+        };
+        clocks.machines.note_own(&[gateway.into()]);
+        clocks.machines.note_reached("m0:0", "10.0.0.1".parse().ok());
+        clocks.note_node(NodeId(0), on("10.0.0.1"));
+        clocks.note_coordinator(&format!("{coordinator}:1"), on(coordinator));
+        clocks.count(&on(gateway), Some(&fleet(&[(1, 27), (1, 18)])))
+    }
+
+    #[test]
+    fn a_gateway_or_a_coordinator_on_another_machine_is_a_second_clock_for_a_read() {
+        for (gateway, coordinator, behind) in
+            [("10.0.0.2", "10.0.0.1", 0), ("10.0.0.1", "10.0.0.2", 600_000)]
+        {
+            let count = count_with_one_machine_left(gateway, coordinator);
+            assert!(count.has_second_clock && !count.is_compared);
+            assert!(count.outcome.latest.abs_diff(behind) < 60_000, "the slow clock has decided");
+        }
+    }
+
+    mod known_bugs {
+        #[test]
+        fn a_machine_that_runs_all_that_is_left_serves_links() {
+            let count = super::count_with_one_machine_left("10.0.0.1", "10.0.0.1");
+            testkit::known_bug::expect_failure("deep-3b", "503", || {
+                assert!(count.is_compared || count.has_second_clock, "they get 503")
+            });
         }
     }
 
