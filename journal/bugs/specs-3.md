@@ -6,7 +6,7 @@
 
 **Cause.** sqlx adds the file to the machine's authorities, or to those of the crate `webpki-roots`. None of its features has neither, and it takes no TLS configuration of ours.
 
-**Fix.** sqlx is built with `webpki-roots`, which the workspace replaces with an [empty list](../../crates/ledger/no-roots/lib.rs). If neither the URL nor `PGSSLROOTCERT` names a file, the machine's bundle is named.
+**Fix.** sqlx is built with `webpki-roots`, which the workspace replaces with an [empty list](../../crates/ledger/no-roots/lib.rs). If neither the URL nor `PGSSLROOTCERT` names a file, the machine's authorities are [copied to one](cellar-2.md).
 
 | option | why not |
 | --- | --- |
@@ -17,4 +17,4 @@
 
 **Test.** `the_machines_authorities_count_only_if_no_other_is_named`.
 
-**Cost.** An authority that is only in `SSL_CERT_DIR`, and not in the bundle, has to be named. A later dependency that uses `webpki-roots` would trust nobody.
+**Cost.** A later dependency that uses `webpki-roots` would trust nobody.

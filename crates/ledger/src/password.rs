@@ -3,7 +3,7 @@
 //! A server can decline TLS, and then ask for the password as it is. Whoever has that can add an
 //! admin's token, or delete any blob.
 
-use std::{env, net::IpAddr};
+use std::net::IpAddr;
 
 use sqlx::{
     ConnectOptions,
@@ -62,19 +62,6 @@ pub fn protect(options: &mut AnyConnectOptions) -> Result<bool> {
     }
     url.query_pairs_mut().append_pair("sslmode", "verify-full");
     Ok(true)
-}
-
-/// The driver is built to trust only the authorities in `sslrootcert`. Without that, it gets the machine's.
-pub fn choose_authorities(options: &mut AnyConnectOptions) {
-    let url = &mut options.database_url;
-    let is_named = env::var_os("PGSSLROOTCERT").is_some()
-        || url.query_pairs().any(|it| matches!(&*it.0, "sslrootcert" | "ssl-root-cert" | "ssl-ca"));
-    if url.scheme().starts_with("postgres")
-        && !is_named
-        && let Some(file) = openssl_probe::probe().cert_file
-    {
-        url.query_pairs_mut().append_pair("sslrootcert", &file.to_string_lossy());
-    }
 }
 
 fn sends_password_away(options: PgConnectOptions) -> bool {
