@@ -17,10 +17,10 @@ def case(site):
     clock = Clock(monotonic=False)
     for name in "c1", *(f"s1-{it}" for it in range(5)):
         site.env[name] = dict(it.split("=", 1) for it in clock.wrap[1:])
+    site.start_postgres()
     site.machines["c1"] = site.machine("s1")
     site.names["c1"] = site.names["s1"]
-    site.start_postgres()
-    site.deploy(machines=2, disks=5, coordinators=1, flags=["--shards", "10", "--tolerate", "3"])
+    site.deploy(machines=2, disks=5, coordinators=1, flags=["--shards", "10", "--tolerate", "3", "--code", "redstuff", "--dead-after", "1h"])
     until("an upload", lambda: site.s3("PUT", "/reels")[0] == 200 and site.s3("PUT", "/reels/master", b"master")[0] == 200)
     admin = site.token
     lasting, brief = (site.cli("token", "create", f"for-{it}", "--expires", it).stdout.strip() for it in ("1d", "30s"))
