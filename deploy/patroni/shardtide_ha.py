@@ -7,22 +7,29 @@ leader key, it has no lease.
 2. A server that has been down may have lost WAL. It first compares its position with the others'.
 3. A server is rewound only to the primary that /sync names.
 4. A standby confirms no commit until it has joined the primary's timeline.
+5. /sync passes from one standby to the next in one write, while every commit waits.
+6. No server leads without the WAL that etcd records as being on both.
+7. A standby is set to wait for a standby of its own from its start, long before any promotion.
 
 A primary that no standby can reach also gives way, since it can confirm nothing.
 """
 
+import json
 import logging
 import time
 from collections.abc import Collection
 from contextlib import suppress
 from typing import Any
 
+from patroni import global_config
 from patroni.collections import CaseInsensitiveSet
 from patroni.dcs import RemoteMember
-from patroni.dcs.etcd3 import base64_encode
+from patroni.dcs.etcd3 import base64_decode, base64_encode
 from patroni.exceptions import PostgresConnectionException
 from patroni.ha import Ha
+from patroni.postgresql.config import ConfigHandler
 from patroni.postgresql.misc import PostgresqlRole
+from patroni.postgresql.sync import SYNC_STRICT_PLACEHOLDER
 
 logger = logging.getLogger(__name__)
 
@@ -33,11 +40,23 @@ WAIT_FOR_ABSENT, WAIT_FOR_STARTING = 10, 60
 STEADY_FOR = 1
 # With the 5 s in which PostgreSQL drops a silent standby, this is as long as a lease.
 GIVE_WAY_AFTER = 15
+# Commits wait for the next synchronous standby, so each loop looks at it several times, after these pauses in seconds.
+LOOK_AFTER = (0, 0.05, 0.1, 0.2, 0.4)
 
 LEADING = (PostgresqlRole.PRIMARY, PostgresqlRole.PROMOTED)
 
 # A timeline, and a place in the WAL.
 Position = tuple[int, int]
+
+
+class GuardedConfig(ConfigHandler):
+    """Rule 7. No commit waits until the checkpointer has read the setting, and a slow sync can hold that up."""
+
+    def write_postgresql_conf(self, configuration: Any = None) -> None:
+        if global_config.is_synchronous_mode_strict and self.recovery_conf_exists():
+            for settings in self._server_parameters, configuration or {}:
+                settings.setdefault("synchronous_standby_names", SYNC_STRICT_PLACEHOLDER)
+        super().write_postgresql_conf(configuration)
 
 
 class GuardedHa(Ha):
@@ -58,6 +77,9 @@ class GuardedHa(Ha):
         standbys = self.state_handler.sync_handler
         self._pick_standbys, self._name_standbys = standbys.current_state, standbys.set_synchronous_standby_names
         standbys.current_state, standbys.set_synchronous_standby_names = self._pick_joined, self._name_joined
+        # A process of PostgreSQL whose commits all wait, and a place in its WAL beyond every confirmed one.
+        self._barrier: tuple[Any, int] | None = None
+        self._recorded: Position | None = None
 
     # Rule 1.
 
@@ -157,12 +179,14 @@ class GuardedHa(Ha):
             return True
         if not self._is_named():
             return False
-        if self._caught_up and self._caught_up == self.state_handler.is_running():
-            return True
-        doubt = self._compare_positions()
+        has_run = self._caught_up and self._caught_up == self.state_handler.is_running()
+        doubt = (None if has_run else self._compare_positions()) or self._compare_with_record()
         if doubt:
             logger.info("This server doesn't take the lead, since %s", doubt)
         return not doubt
+
+    def _own_position(self) -> Position:
+        return self.state_handler.get_replica_timeline() or 0, self.state_handler.last_operation()
 
     def _compare_positions(self) -> str | None:
         """Gives the reason why this server may lack commits. It also chooses a standby to catch up with."""
@@ -178,7 +202,7 @@ class GuardedHa(Ha):
         if positions != self._positions:
             self._positions, self._positions_since = positions, now
 
-        own = (server.get_replica_timeline() or 0, server.last_operation())
+        own = self._own_position()
         furthest = max(positions, key=lambda it: positions[it], default=None)
         if furthest and positions[furthest] > own:
             # A sound primary is behind nobody. A sound standby may be, by what was never confirmed, but it looks just
@@ -233,33 +257,112 @@ class GuardedHa(Ha):
 
     # Rule 4.
 
-    def _joined(self, names: Collection[str]) -> Any:
-        """Those of these standbys that stream on this primary's timeline.
+    def _replayed(self, names: Collection[str]) -> dict[str, int]:
+        """How far each of these standbys has replayed, if it streams on this primary's timeline.
 
         One that has yet to be rewound can stream too, up to the fork. It reports the end of its own WAL, and PostgreSQL
         compares positions without their timelines.
         """
         server = self.state_handler
         if not names or not server.is_primary():
-            return CaseInsensitiveSet()
+            return {}
         history = server.get_history(server.get_primary_timeline())
         fork = history[-1][1] if history else 0
         rows = server.query(
             "SELECT application_name, replay_lsn - '0/0', sent_lsn - '0/0' FROM pg_catalog.pg_stat_replication"
             " WHERE replay_lsn IS NOT NULL AND sent_lsn IS NOT NULL"
         )
-        joined = CaseInsensitiveSet([name for name, replayed, sent in rows if fork < replayed <= sent])
-        return CaseInsensitiveSet([it for it in names if it in joined])
+        joined = {name.lower(): int(replayed) for name, replayed, sent in rows if fork < replayed <= sent}
+        return {it: joined[it.lower()] for it in names if it.lower() in joined}
+
+    def _joined(self, names: Collection[str]) -> Any:
+        return CaseInsensitiveSet(self._replayed(names))
 
     def _pick_joined(self, cluster: Any) -> Any:
         state = self._pick_standbys(cluster)
         picked = self._joined(state.active)
-        complete = state.sync_confirmed
-        if state.numsync and not state.sync:
-            # Every commit waits, so whoever /sync names lacks none. Patroni would take it out of /sync for 2 s.
-            complete = CaseInsensitiveSet(cluster.sync.voters)
-        return state._replace(active=picked, sync_confirmed=picked & complete)
+        return state._replace(active=picked, sync_confirmed=picked & state.sync_confirmed)
 
     def _name_joined(self, names: Collection[str], count: int | None = None) -> None:
         """Given a count and no name, Patroni sets a placeholder, for which every commit waits."""
         self._name_standbys(self._joined(names), count or len(names) or None)
+
+    # Rule 5.
+
+    def _process_multisync_replication(self) -> None:
+        """Patroni would empty /sync, let the next standby confirm commits, and name it only 2 s later."""
+        server, sync = self.state_handler, self.cluster.sync
+        named = CaseInsensitiveSet(sync.voters)
+        has_one_standby = len(named) == global_config.synchronous_node_count == global_config.min_synchronous_nodes
+        if not has_one_standby or not sync.leader_matches(server.name):
+            self._barrier = None
+            super()._process_multisync_replication()
+            return
+        state = self._pick_joined(self.cluster)
+        wanted = state.active or self._joined(named)
+        if state.sync == named and wanted <= named:
+            self._barrier = None
+            self._record_position()
+            return
+        if state.sync or not state.numsync:
+            self._barrier = None
+            self._name_joined([], 1)
+            # A Patroni that has just started takes this setting to be in force already.
+            server.config.write_postgresql_conf()
+            server.reload()
+        if not wanted or (wanted != named and not self._has_every_commit(*wanted)):
+            return
+        # Even if /sync seems to name it: an earlier write that got no answer may yet name the other.
+        if self.dcs.write_sync_state(server.name, wanted, 0, version=sync.version):
+            self._barrier = None
+            self._name_joined(wanted)
+
+    def _has_every_commit(self, name: str) -> bool:
+        """Each of PostgreSQL's senders goes on confirming commits until it has read the new setting."""
+        server = self.state_handler
+        for pause in LOOK_AFTER:
+            time.sleep(pause)
+            server.reset_cluster_info_state(None)
+            is_set = server.synchronous_standby_names() == SYNC_STRICT_PLACEHOLDER
+            senders = server.query(
+                "SELECT application_name, flush_lsn - '0/0', sync_priority FROM pg_catalog.pg_stat_replication"
+            )
+            if not is_set or any(priority for _, _, priority in senders):
+                self._barrier = None
+            elif not self._barrier or self._barrier[0] != server.is_running():
+                [(end,)] = server.query("SELECT pg_catalog.pg_current_wal_flush_lsn() - '0/0'")
+                self._barrier = server.is_running(), end
+            elif any(it.lower() == name.lower() and (flushed or 0) >= self._barrier[1] for it, flushed, _ in senders):
+                return True
+        return False
+
+    # Rule 6.
+
+    def _record_key(self) -> str:
+        return str(base64_encode(self.dcs.client_path("replicated")))
+
+    def _record_position(self) -> None:
+        """Patroni records the primary's position, which a sound standby may lack. None lacks what it has replayed."""
+        for place in self._replayed(self.cluster.sync.voters).values():
+            position = self.state_handler.get_primary_timeline(), place
+            if position == self._recorded:
+                return
+            sync_key = base64_encode(self.dcs.sync_path)
+            is_current = {"key": sync_key, "target": "MOD", "mod_revision": self.cluster.sync.version}
+            put = {"key": self._record_key(), "value": base64_encode(json.dumps(position))}
+            request = {"compare": [is_current], "success": [{"request_put": put}]}
+            try:
+                if self._call_etcd("/kv/txn", request).get("succeeded"):
+                    self._recorded = position
+            except Exception:
+                logger.exception("The replicated position isn't recorded")
+
+    def _compare_with_record(self) -> str | None:
+        try:
+            found = self._call_etcd("/kv/range", {"key": self._record_key()}).get("kvs", [])
+        except Exception:
+            logger.exception("The replicated position can't be read")
+            return "etcd hasn't answered"
+        if any(self._own_position() < tuple(json.loads(base64_decode(it["value"]))) for it in found):
+            return "it lacks WAL that it once had"
+        return None

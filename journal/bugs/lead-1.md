@@ -24,8 +24,6 @@ We didn't try withholding `primary_conninfo` until the check for a rewind has pa
 
 **Runs.** The script passed 10 of 10. With the old primary's Patroni paused for 8 s before the rewind, an upload was confirmed early in 3 of 3 runs before the fix, and in none of 3 after.
 
-**What is left.** The old primary still fetches the new timeline's history before its rewind. If the successor is lost just then, it can't start again: "requested timeline 3 does not contain minimum recovery point". The successor has confirmed nothing through it. If the successor returns with its disk, it waits the whole 60 s of `WAIT_FOR_STARTING` for that server.
-
-Whenever Patroni changes the synchronous standby, as in most failovers, `/sync` names none for about 2 s. If the primary is lost then, nobody takes the lead until it returns. A forced failover must go to the server that is furthest ahead.
+**What was left** is [sync-gap](sync-gap.md), which is fixed, and [lead-1b](lead-1b.md), which is open.
 
 **Test.** `no_ledger_server_that_may_lack_commits_takes_the_lead`, and [the script](../../tests/regression/deploying/a-deposed-primary-acknowledges-commits-that-it-never-got.py). There an `ANALYZE` that waits for no standby stands for autovacuum.

@@ -1,16 +1,23 @@
 # short-wal: a ledger server that has lost a little WAL leads while the other is away
 
-Lost. **Open.** **Found by** reading the fix for [roll-2](roll-2.md). It hasn't been shown on real servers.
+Lost. **Partly fixed.** **Found by** reading the fix for [roll-2](roll-2.md).
 
-**How it shows.** It takes three things together. The primary or its synchronous standby loses under 1 MB from the end of its WAL, to an old or damaged disk. The other of the two stays away. And the third server lacks those commits, or, if the standby has lost them, doesn't answer. The damaged server then takes the lead without them, and the other is rewound when it returns.
+**How it showed.** One ledger machine was off while five uploads were confirmed. The other two lost power 3 s later. The standby came back with a disk from before the uploads, and took the lead. The primary was rewound when it returned, and no server had any of the five.
 
 **The promise.** 21: a failover loses no certificate.
 
 **Cause.** No server that runs has the commits, so [comparing positions](../who-may-lead.md#comparing-positions) finds nothing. Patroni also compares with the position that the primary last wrote to etcd, but allows 1 MB.
 
-**Fixes, none of them tried.**
+**Fix.** Each second the primary writes to etcd how far its synchronous standby has *replayed*. Both have that much on disk, unless they have lost it, so no allowance is needed. A server that is short of it doesn't lead. The flushed position wouldn't do: it can lie inside a record, which a restarted server doesn't count.
 
-- Always waiting for both servers closes it. But then two machines of three no longer start the ledger after a power cut.
-- A lower limit only narrows it, since etcd's position is up to a second old. It also refuses a sound standby that lacks only what was never confirmed.
+**Tests.** `test_a_server_that_has_lost_a_little_wal_waits_for_the_other_and_a_sound_one_does_not` in [who_may_lead.py](../../crates/shardtide/tests/cluster/who_may_lead.py), and `scripts/repros short-wal`.
 
-**Test.** `test_known_bug_a_server_that_has_lost_a_little_wal_waits_for_the_other` in [who_may_lead.py](../../crates/shardtide/tests/cluster/who_may_lead.py) is expected to fail. `no_ledger_server_that_may_lack_commits_takes_the_lead` runs it.
+**Cost.** One more write to etcd a second, and a read before a promotion.
+
+**What is left.** A server that has lost only what came after the last such write, about a second's commits, still leads if the other stays away and the third lacks them. `test_known_bug_so_does_one_that_has_lost_only_the_last_second` is expected to fail. These ways to close it were not built:
+
+| | |
+| --- | --- |
+| always wait for both servers | two machines of three would no longer start the ledger, which is [failover-5](failover-5.md) |
+| have both standbys confirm each commit | no help while the third is off, as in the script |
+| compare with the nodes' high-water marks before a promotion | it would cover every confirmed edit, and is the one to try next. The ledger's start would then wait for nodes |

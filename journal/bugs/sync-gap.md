@@ -1,11 +1,17 @@
-# sync-gap: nobody leads if the primary is lost while its synchronous standby changes (open)
+# sync-gap: nobody leads if the primary is lost while its synchronous standby changes
 
 **Found by** a run of [failover-8](failover-8.md)'s script on a busy machine, and in the trials of [lead-1](lead-1.md)'s fix.
 
-**How it shows.** The synchronous standby's PostgreSQL crashes, and the primary's machine is lost a second later. No standby is promoted, so the ledger stays down until the primary returns, or an operator forces a failover to the server that is furthest ahead.
+**How it showed.** The synchronous standby's PostgreSQL crashed, and the primary's machine was lost a second later. No standby was promoted, so the ledger stayed down.
 
-**Cause.** Patroni takes the old standby out of etcd's `/sync` about 2 s before it names the new one, and only a server that `/sync` names may lead.
+**Cause.** Patroni takes the old standby out of etcd's `/sync`, lets the new one confirm commits, and names it 2 s later. Only a server that `/sync` names may lead.
 
-**No fix has been tried.** If both standbys answer, the furthest has every commit, unless it has [lost WAL](short-wal.md).
+**Fix.** The primary first makes every commit wait. Once no sender of WAL can confirm one, and the new standby has all the WAL up to then, one write passes `/sync` from the old standby to the new. Only then does the new one confirm commits. So `/sync` always names a standby that has them all.
 
-**Test.** `test_known_bug_the_furthest_standby_leads_though_sync_names_none`, in `who_may_lead.py`, is expected to fail.
+**Not chosen:** letting the furthest standby lead if both answer. A promotion fences a paused primary only if the promoted server was its only way to confirm. Here it could wake and confirm through the other.
+
+**Tests.** `test_sync_always_names_a_standby_that_has_every_commit` and the next, in `who_may_lead.py`. They replace the test that was expected to fail, which asked for the design that wasn't chosen. `scripts/repros sync-gap` showed the bug on real servers before the fix, and passes.
+
+**Cost.** Commits wait up to one more of Patroni's loops when the standby changes. In one run each, on a busy machine, the script's upload took 1.2 s before and 2.4 s after.
+
+**What is left.** Where `/sync` names no standby yet, at a ledger's first start and after a forced failover to the third server, the first is still chosen in Patroni's way.

@@ -10,6 +10,7 @@ import os
 import sys
 import unittest
 from pathlib import Path
+from tempfile import TemporaryDirectory
 from unittest.mock import MagicMock, patch
 
 sys.path[:0] = [str(Path(__file__).resolve().parents[4] / "deploy/patroni"), "/usr/lib/shardtide/python"]
@@ -17,11 +18,12 @@ import patroni.postgresql  # noqa: F401 - Patroni's modules load only in this or
 from patroni.dcs.etcd3 import Etcd3, PatroniEtcd3Client
 from patroni.exceptions import PostgresConnectionException
 from patroni.ha import Ha, _MemberStatus
+from patroni.postgresql.config import ConfigHandler
 from patroni.postgresql.misc import PostgresqlRole as Role
 from patroni.postgresql.misc import PostgresqlState as State
 from patroni.postgresql.mpp import Null
 from patroni.postgresql.sync import SYNC_STRICT_PLACEHOLDER, SyncHandler
-from shardtide_ha import GuardedHa
+from shardtide_ha import GuardedConfig, GuardedHa
 
 PREFIX = "/service/shardtide/"
 END = 5000  # Of the last confirmed commit.
@@ -40,6 +42,7 @@ class Etcd(PatroniEtcd3Client):
 
     def __init__(self):
         self.keys, self.revision, self.stale = {}, 0, None
+        self.named = []  # The standby in each write of /sync.
         self._kv_cache, self._reauthenticate, self.version_prefix, self.http = None, False, "", None
 
     def __setitem__(self, name, value):
@@ -61,6 +64,10 @@ class Etcd(PatroniEtcd3Client):
         answer = {}
         if kind == "request_put":
             self.keys[fields["key"]] = {**fields, "create_revision": "1", "mod_revision": str(self.revision)}
+            if decode(fields["key"]) == PREFIX + "sync":
+                self.named.append(json.loads(self["sync"])["sync_standby"])
+        elif kind == "request_range":
+            answer["kvs"] = [it for key, it in self.keys.items() if key == fields["key"]]
         elif kind == "request_delete_range":
             del self.keys[fields["key"]]
         else:
@@ -293,9 +300,14 @@ class WhoMayLead(unittest.TestCase):
         self.server.get_history.return_value = [(1, END, "")]
         self.server.last_operation.return_value = END + 100
 
-    def stream(self, name, reported, sent):
+    def stream(self, name, reported, sent, other_senders=()):
+        def query(sql):
+            if "sync_priority" in sql:
+                return [(name, reported, int(self.waits_for == name)), *other_senders]
+            return [(END + 100,)] if "pg_current_wal" in sql else [(name, reported, sent)]
+
         self.other(name, reported)
-        self.server.query.return_value = [(name, reported, sent)]
+        self.server.query = query
         row = {"pid": 1, "application_name": name, "flush_lsn": reported}
         self.server.pg_stat_replication = lambda: [row | {"sync_state": "sync" if self.waits_for == name else "async"}]
         with patch("time.sleep"):
@@ -318,32 +330,78 @@ class WhoMayLead(unittest.TestCase):
 
     def test_a_rewound_primary_can_take_over_from_its_first_commit_on(self):
         self.succeed()
-        before = self.etcd.keys[encode(PREFIX + "sync")]
+        self.etcd.named.clear()
         self.stream("primary", END + 100, END + 100)
         self.assertEqual(self.waits_for, "primary")
-        self.assertEqual(self.etcd.keys[encode(PREFIX + "sync")], before)
+        self.assertLessEqual(set(self.etcd.named), {"primary"})
 
-    # short-wal, which is open: see journal/bugs/short-wal.md. When it is fixed, remove the assertRaisesRegex.
+    # lone-commit
 
-    def test_known_bug_a_server_that_has_lost_a_little_wal_waits_for_the_other(self):
+    def test_a_standby_is_set_to_wait_before_it_is_promoted(self):
+        for is_strict, is_standby, expected in (True, True, True), (True, False, False), (False, True, False):
+            with self.subTest((is_strict, is_standby)):
+                self.etcd["config"] = {"synchronous_mode": is_strict, "synchronous_mode_strict": is_strict}
+                self.start("third")
+                self.leads_after(1)
+                folder = Path(self.enterContext(TemporaryDirectory()))
+                (folder / "postgresql.conf").touch()
+                if is_standby:
+                    (folder / "standby.signal").touch()
+                self.server.configure_mock(data_dir=str(folder), major_version=150000, available_gucs={"synchronous_standby_names"})
+                settings = {"listen": "localhost:7411", "parameters": {}, "authentication": {}, "pgpass": str(folder / "pgpass")}
+                with patch.object(ConfigHandler, "pg_version", 150000):
+                    config = (ConfigHandler if os.environ.get("PLAIN") else GuardedConfig)(self.server, settings)
+                    for configuration in config._server_parameters.copy(), None:  # For a start, and for a reload.
+                        config.set_synchronous_standby_names(None)
+                        config.write_postgresql_conf(configuration)
+                        self.assertEqual(SYNC_STRICT_PLACEHOLDER in (folder / "postgresql.conf").read_text(), expected)
+
+    # sync-gap
+
+    def test_sync_always_names_a_standby_that_has_every_commit(self):
+        self.succeed()
+        self.stream("primary", END + 100, END + 100)
+        self.stream("third", END + 50, END + 100)
+        self.assertEqual((self.waits_for, self.etcd.named[-1]), (SYNC_STRICT_PLACEHOLDER, "primary"))
+        self.stream("third", END + 100, END + 100)
+        self.assertEqual((self.waits_for, self.etcd.named[-1]), ("third", "third"))
+        self.assertNotIn(None, self.etcd.named)
+
+    def test_a_standby_stays_in_sync_for_as_long_as_its_sender_may_confirm_commits(self):
+        self.succeed()
+        self.stream("primary", END + 100, END + 100)
+        self.stream("third", END + 100, END + 100, other_senders=[("primary", END + 100, 1)])
+        self.assertEqual((self.waits_for, self.etcd.named[-1]), (SYNC_STRICT_PLACEHOLDER, "primary"))
+
+    # short-wal
+
+    def leads_after_a_power_cut(self, name, position, seen):
+        """The primary last saw its standby at `seen`. The other of the two stays away, and the third is behind."""
+        self.setUp()
+        self.start("primary", END + 100, Role.PRIMARY)
+        del self.ha.process_sync_replication
+        self.server.get_history.return_value = []
+        self.waits_for = "standby"
+        self.stream("standby", seen, END + 100)
+        del self.etcd["leader"], self.etcd["members/standby"], self.etcd.call_rpc
+        self.other("third", END - 10)
+        self.start(name, position)
+        return self.leads_after(100)
+
+    def test_a_server_that_has_lost_a_little_wal_waits_for_the_other_and_a_sound_one_does_not(self):
         for name in "primary", "standby":
             with self.subTest(name):
-                self.setUp()
-                self.other("third", END - 1)
-                self.start(name, END - 1)
-                leads = self.leads_after(100)
+                self.assertFalse(self.leads_after_a_power_cut(name, END - 1, seen=END))
+                self.assertTrue(self.leads_after_a_power_cut(name, END, seen=END))
+
+    # This much of it is open: see journal/bugs/short-wal.md. When it is fixed, remove the assertRaisesRegex.
+
+    def test_known_bug_so_does_one_that_has_lost_only_the_last_second(self):
+        for name in "primary", "standby":
+            with self.subTest(name):
+                leads = self.leads_after_a_power_cut(name, END - 1, seen=END - 1)
                 with self.assertRaisesRegex(AssertionError, "leads without the last commit", msg="short-wal is gone"):
                     self.assertFalse(leads, "it leads without the last commit")
-
-    # sync-gap, likewise: see journal/bugs/sync-gap.md.
-
-    def test_known_bug_the_furthest_standby_leads_though_sync_names_none(self):
-        self.etcd["sync"] = {"leader": "primary", "sync_standby": None}
-        self.other("third", END - 1)
-        self.start("standby", END)
-        leads = self.leads_after(100)
-        with self.assertRaisesRegex(AssertionError, "nobody leads", msg="sync-gap is gone"):
-            self.assertTrue(leads, "nobody leads")
 
 
 if __name__ == "__main__":
