@@ -60,7 +60,16 @@ The scripts of failover-1 to 13 and of standby-2 pass. So do all 32 [faults of o
 | etcd | 20, 1 | 8, 0 | 1, 0 | 0, 0 |
 | the machine | 28, 6 | 28, 6 | 25, 2 | 6, 1 |
 
-The cost is in the seconds that the ledger takes to return after a power cut. The two versions took turns, in `the-ledger-outlives-power-cuts-with-one-more-fault.py`.
+With the fixes of sync-gap, short-wal and lone-commit, the same 32 faults passed again, at a load average of up to 250. So did the scripts of failover-1 to 5, 8 to 11 and 13, standby-2, roll-1 to 4, ledger-lost and lead-1, with a roll from 0.2.0.
+
+| | paused | cut off | killed | stopped |
+| --- | --- | --- | --- | --- |
+| PostgreSQL | 27, 7 | 28, 6 | 6, 1 | 7, 1 |
+| Patroni | 4, 1 | 18, 1 | 1, 1 | 6, 0 |
+| etcd | 19, 1 | 17, 1 | 0, 0 | 0, 1 |
+| the machine | 30, 6 | 26, 6 | 25, 3 | 7, 1 |
+
+The cost of comparing positions is in the seconds that the ledger takes to return after a power cut. The two versions took turns, in `the-ledger-outlives-power-cuts-with-one-more-fault.py`.
 
 | who stays off | before | after |
 | --- | --- | --- |
