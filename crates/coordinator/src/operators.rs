@@ -163,9 +163,16 @@ impl Coordinator {
     }
 
     pub(crate) async fn maintain(self: Arc<Self>, call: Idempotent<Maintain>) -> Reply<()> {
+        let stopped = match call.1.seconds {
+            0 => Default::default(),
+            _ => self.find_the_stopped().await,
+        };
         let liveness = self.liveness();
-        self.apply_command(call, move |txn, command| maintain(txn, command, &liveness.evidence))
-            .await
+        let maintain = move |txn: &mut Txn, Maintain { names, seconds }| {
+            let (time, now) = (Duration::from_secs(seconds), txn.now());
+            txn.fleet_mut().set_maintenance(&names, time, &liveness.evidence, &stopped, now)
+        };
+        self.apply_command(call, maintain).await
     }
 
     pub(crate) async fn change_setting(
@@ -312,14 +319,4 @@ async fn grant(txn: &mut Txn, command: GrantToken) -> ledger::Result<()> {
         return Err(RpcError::Invalid(why).into());
     }
     Ok(txn.access_mut().grant(token, grant)?)
-}
-
-fn maintain(txn: &mut Txn, command: Maintain, evidence: &Evidence) -> Result<(), RpcError> {
-    let now = txn.now();
-    txn.fleet_mut().set_maintenance(
-        &command.names,
-        Duration::from_secs(command.seconds),
-        evidence,
-        now,
-    )
 }

@@ -2,10 +2,10 @@
 //! nothing more, and its silence starts no change. While it is away it counts against f like any
 //! other.
 
-use std::time::Duration;
+use std::{collections::BTreeSet, time::Duration};
 
 use super::{Evidence, Fleet, Member};
-use crate::RpcError;
+use crate::{NodeId, RpcError};
 
 /// So that maintenance which everybody has forgotten doesn't hide a dead node for long.
 const LONGEST: Duration = Duration::from_secs(24 * 3600);
@@ -24,6 +24,7 @@ impl Fleet {
         names: &[String],
         time: Duration,
         evidence: &Evidence,
+        stopped: &BTreeSet<NodeId>,
         now: Duration,
     ) -> Result<(), RpcError> {
         if time > LONGEST {
@@ -31,7 +32,9 @@ impl Fleet {
         }
         let nodes = self.find_all(names)?;
         let margin = self.margin_by(evidence, |node| {
-            nodes.contains(&node) || self.member(node).is_in_maintenance()
+            nodes.contains(&node)
+                || stopped.contains(&node)
+                || self.member(node).is_in_maintenance()
         });
         if margin < 0 && !time.is_zero() {
             let f = self.code.tolerance() as i64;

@@ -82,7 +82,7 @@ fn margins(fleet: &Fleet) -> (i64, usize) {
 
 fn set_maintenance(fleet: &mut Fleet, names: &[&str], time: Duration) -> Result<(), RpcError> {
     let names = Vec::from_iter(names.iter().map(|&name| name.to_owned()));
-    fleet.set_maintenance(&names, time, &Evidence::default(), NOW)
+    fleet.set_maintenance(&names, time, &Evidence::default(), &[].into(), NOW)
 }
 
 fn state(fleet: &Fleet, node: usize) -> NodeState {

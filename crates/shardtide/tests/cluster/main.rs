@@ -69,6 +69,7 @@ mod scopes_in_outages;
 mod sdks;
 mod security;
 mod settings;
+mod stopped_nodes;
 mod stored;
 mod surroundings;
 mod trouble;
