@@ -121,7 +121,7 @@ impl Desk {
             read_back_turns: Default::default(),
             scale_model: false,
         };
-        let config = Config { ledger, code: Code::red_stuff(NODES, 2).unwrap(), settings };
+        let config = Config { ledger, code: Code::grid(NODES, 2, 5).unwrap(), settings };
         let opened = Coordinator::open(config, &secrets, Network::new(&secrets)).await.unwrap();
         Desk::run(opened).await
     }

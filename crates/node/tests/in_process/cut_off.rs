@@ -161,7 +161,7 @@ async fn fleet_that_vouches() -> Fleet {
 }
 
 fn empty_fleet() -> Fleet {
-    let code = Code::red_stuff(4, 1).unwrap();
+    let code = Code::grid(4, 1, 2).unwrap();
     Fleet::new(ClusterId(rand::random()), code, settings(Duration::from_secs(3600)))
 }
 

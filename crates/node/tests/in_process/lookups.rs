@@ -6,7 +6,7 @@ use client::Client;
 use erasure::WorkerPool;
 use node::Node;
 use protocol::{
-    Axis, Code, NodeId, Purpose, RpcError, Sealed, Shard, Slice, Stripe, StripeSet, Volume,
+    NodeId, Purpose, RpcError, Sealed, Shard, Slice, Stripe, StripeSet, Volume,
     edits::CopyEdits,
     to_coordinator::{GetRoster, Heartbeat, Join, Retire},
     to_node::DescribeHeld,
@@ -17,7 +17,7 @@ use tokio_util::sync::CancellationToken;
 use wire::{Network, Router};
 
 use crate::{
-    rig::{ADVANCE, SECRET, await_status, place_node, save, serve, start_coordinator},
+    rig::{ADVANCE, SECRET, await_status, code, place_node, save, serve, start_coordinator},
     stalled::pass_on,
 };
 
@@ -69,11 +69,11 @@ impl Cluster {
         self.client.call(&ADVANCE).await.unwrap();
     }
 
-    /// Waits until these nodes have both slivers under the stripe's number, and checks their root.
+    /// Waits until these nodes have their slivers under the stripe's number, and checks their root.
     async fn await_stripe(&self, nodes: std::ops::Range<usize>, stripe: Stripe) {
         for (store, _) in &self.nodes[nodes] {
             let is_whole =
-                |&it: &_| Axis::BOTH.iter().all(|&on| store.holds(it, on, stripe.id.number));
+                |&it: &_| code().axes().iter().all(|&on| store.holds(it, on, stripe.id.number));
             await_status(&self.client, |_| store.slices().iter().any(is_whole)).await;
             assert_eq!(store.describe(store.slices()[0], stripe.id.number), Some(stripe));
         }
@@ -87,14 +87,15 @@ impl Cluster {
 }
 
 async fn plant_another_root(store: &Store, right: Stripe) {
-    let (slice, code) = (store.slices()[0], Code::red_stuff(4, 1).unwrap());
+    let (slice, code) = (store.slices()[0], code());
     let sealed = Sealed::new(vec![8; 1000], None);
     let (stripe, shard) = (sealed.named(right.id), slice.shard);
-    let lists = Axis::BOTH.map(|axis| vec![(axis, stripe.sliver_on(code, shard))]);
+    let lists =
+        Vec::from_iter(code.axes().iter().map(|&axis| vec![(axis, stripe.sliver_on(code, shard))]));
     let pool = WorkerPool::hurrying(0);
     let bodies = stripe.layout(code).encode(&stripe.root.0, sealed.payload(), &lists, pool);
     let stray = |(axis, body): (_, Vec<u8>)| Sliver { stripe, shard, axis, bytes: body.into() };
-    let strays = Vec::from_iter(Axis::BOTH.into_iter().zip(bodies).map(stray));
+    let strays = Vec::from_iter(code.axes().iter().copied().zip(bodies).map(stray));
     // The node may heal the gap before the stray fills it.
     loop {
         store.remove(slice, [right.id.number].into()).await.unwrap();

@@ -8,7 +8,7 @@ use protocol::{
     Axis, PageSize,
     fleet::Settings,
     report::{NodeState, Status},
-    to_coordinator::Retire,
+    to_coordinator::{GetStatus, Retire},
 };
 use store::{
     Disk, Limits,
@@ -16,7 +16,9 @@ use store::{
 };
 use tokio::time::sleep;
 
-use crate::rig::{ADVANCE, InMemory, await_retirement, await_status, change, save, settings};
+use crate::rig::{
+    ADVANCE, InMemory, await_retirement, await_status, change, code, losable_code, save, settings,
+};
 
 const NEVER: Duration = Duration::from_secs(3600);
 
@@ -32,9 +34,12 @@ fn lose(disk: &MemoryDisk, kind: &str) {
 async fn save_everywhere(fleet: &InMemory, bytes: Vec<u8>) -> protocol::ContentId {
     let id = save(&fleet.client, bytes).await;
     let blob = fleet.client.find(id).await.unwrap();
+    let on_each_node = fleet.client.call(&GetStatus).await.unwrap().shards / 4;
     let has_it = |store: &store::Store| {
-        let holds = |slice, number| Axis::BOTH.iter().all(|&it| store.holds(slice, it, number));
-        let has = |number| store.slices().into_iter().any(|slice| holds(slice, number));
+        let holds = |slice, number| code().axes().iter().all(|&it| store.holds(slice, it, number));
+        let has = |number| {
+            store.slices().into_iter().filter(|&it| holds(it, number)).count() >= on_each_node
+        };
         blob.stripes.iter().all(|it| has(it.stripe.id.number))
     };
     await_status(&fleet.client, |_| fleet.nodes.iter().all(|it| has_it(&it.store))).await;
@@ -48,7 +53,7 @@ async fn retire_the_first(client: &Arc<Client>) {
 #[tokio::test(flavor = "multi_thread", worker_threads = 2)]
 async fn a_leaver_that_is_still_salvaging_is_not_released_and_brings_a_lost_blob_back() {
     let limits = Limits { tail_slivers: 1, ..Limits::FLASH };
-    let mut fleet = InMemory::form(settings(NEVER), limits).await;
+    let mut fleet = InMemory::form_with(losable_code(), settings(NEVER), limits).await;
     let (client, bytes) = (fleet.client.clone(), vec![7; 100_000]);
     let id = save_everywhere(&fleet, bytes.clone()).await;
     // Until a start would find the entries nowhere but in the slice files.
@@ -87,7 +92,7 @@ async fn a_leaver_that_is_still_salvaging_is_not_released_and_brings_a_lost_blob
 
 #[tokio::test(flavor = "multi_thread", worker_threads = 2)]
 async fn a_leaver_that_doubts_a_stripe_is_not_released_and_brings_a_lost_blob_back() {
-    let mut fleet = InMemory::form(settings(NEVER), Limits::FLASH).await;
+    let mut fleet = InMemory::form_with(losable_code(), settings(NEVER), Limits::FLASH).await;
     let (client, bytes) = (fleet.client.clone(), vec![7; 100_000]);
     let id = save_everywhere(&fleet, bytes.clone()).await;
     let (leaver, disks) = (fleet.nodes[0].store.clone(), [1, 2].map(|nth| fleet.stop(nth)));

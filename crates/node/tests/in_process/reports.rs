@@ -18,7 +18,9 @@ use tokio::time::{sleep, timeout};
 use tokio_util::sync::{CancellationToken, DropGuard};
 use wire::{Network, Router};
 
-use crate::rig::{InMemory, SECRET, await_retirement, await_status, change, save, serve, settings};
+use crate::rig::{
+    InMemory, SECRET, await_retirement, await_status, change, losable_code, save, serve, settings,
+};
 
 async fn form(dead_after_seconds: u64) -> InMemory {
     let settings = settings(Duration::from_secs(dead_after_seconds));
@@ -49,7 +51,9 @@ async fn status_names_a_blob_whose_nodes_are_dead() {
 
 #[tokio::test(flavor = "multi_thread", worker_threads = 2)]
 async fn unfinished_uploads_hide_no_lost_blob() {
-    let mut fleet = form(3600).await;
+    let settings = settings(Duration::from_secs(3600));
+    let mut fleet =
+        InMemory::form_with(losable_code(), settings, Limits::of(DiskKind::Flash)).await;
     let client = fleet.client.clone();
     for nth in 0..40 {
         let (id, began, attributes) =

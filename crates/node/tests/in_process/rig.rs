@@ -12,7 +12,7 @@ use coordinator::Coordinator;
 use futures::future::join_all;
 use node::Node;
 use protocol::{
-    Code, ContentId, Secret,
+    Code, ContentId, Scheme, Secret,
     fleet::Settings,
     report::{NodeState, NodeStatus, Status},
     to_coordinator::{Advance, GetStatus},
@@ -39,13 +39,27 @@ pub const ADVANCE: Advance = Advance {
 };
 
 /// Gives its address, as the list that nodes and clients take.
+/// This suite is built once for each code.
+pub fn code() -> Code {
+    match env!("CARGO_CRATE_NAME").ends_with("on_red_stuff") {
+        true => Code::red_stuff(4, 1).unwrap(),
+        false => Code::grid(4, 1, 2).unwrap(),
+    }
+}
+
+/// With it no one of four nodes can give a blob back. On a grid of four shards each can, since a column of
+/// two is a mirror.
+pub fn losable_code() -> Code {
+    if code().scheme() == Scheme::RedStuff { code() } else { Code::grid(8, 2, 4).unwrap() }
+}
+
 pub async fn start_coordinator(
     dir: &Path,
     dead_after: Duration,
     network: &Network,
     stop: &CancellationToken,
 ) -> Vec<String> {
-    start_coordinator_of(Code::red_stuff(4, 1).unwrap(), dir, dead_after, network, stop).await
+    start_coordinator_of(code(), dir, dead_after, network, stop).await
 }
 
 pub async fn start_coordinator_of(
@@ -245,7 +259,7 @@ pub struct InMemoryNode {
 impl InMemory {
     /// Four, in their first epoch.
     pub async fn form(settings: Settings, limits: Limits) -> InMemory {
-        InMemory::form_with(Code::red_stuff(4, 1).unwrap(), settings, limits).await
+        InMemory::form_with(code(), settings, limits).await
     }
 
     pub async fn form_with(code: Code, settings: Settings, limits: Limits) -> InMemory {

@@ -6,13 +6,15 @@ use client::Client;
 use erasure::WorkerPool;
 use futures::future::join_all;
 use node::Node;
-use protocol::{Axis, Code, CommitNumber, Purpose, Sealed, Stripe};
+use protocol::{CommitNumber, Purpose, Sealed, Stripe};
 use store::{Sliver, Store};
 use tokio::runtime::Runtime;
 use tokio_util::sync::CancellationToken;
 use wire::Network;
 
-use crate::rig::{ADVANCE, SECRET, await_status, place_node, save, settings, start_coordinator};
+use crate::rig::{
+    ADVANCE, SECRET, await_status, code, place_node, save, settings, start_coordinator,
+};
 
 const DEAD_AFTER: Duration = Duration::from_secs(3600);
 
@@ -64,14 +66,15 @@ fn with_nodes<T>(
 }
 
 async fn plant_a_stray(store: &Store, right: Stripe) {
-    let (slice, code) = (store.slices()[0], Code::red_stuff(4, 1).unwrap());
+    let (slice, code) = (store.slices()[0], code());
     let sealed = Sealed::new(vec![8; 1000], None);
     let (stripe, shard) = (sealed.named(right.id), slice.shard);
-    let lists = Axis::BOTH.map(|axis| vec![(axis, stripe.sliver_on(code, shard))]);
+    let lists =
+        Vec::from_iter(code.axes().iter().map(|&axis| vec![(axis, stripe.sliver_on(code, shard))]));
     let pool = WorkerPool::hurrying(0);
     let bodies = stripe.layout(code).encode(&stripe.root.0, sealed.payload(), &lists, pool);
     let stray = |(axis, body): (_, Vec<u8>)| Sliver { stripe, shard, axis, bytes: body.into() };
-    let strays = Axis::BOTH.into_iter().zip(bodies).map(stray).collect();
+    let strays = code.axes().iter().copied().zip(bodies).map(stray).collect();
     store.remove(slice, [right.id.number].into()).await.unwrap();
     store.put(strays, Purpose::Upload).await.unwrap();
 }

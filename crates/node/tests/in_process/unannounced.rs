@@ -38,7 +38,7 @@ struct Coordinator(Arc<coordinator::Coordinator>);
 
 impl Coordinator {
     async fn open(db: &Scratch) -> Coordinator {
-        Coordinator::open_with(db, Code::red_stuff(4, 1).unwrap()).await
+        Coordinator::open_with(db, Code::grid(4, 1, 2).unwrap()).await
     }
 
     async fn open_with(db: &Scratch, code: Code) -> Coordinator {

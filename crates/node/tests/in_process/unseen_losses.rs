@@ -11,7 +11,7 @@ use futures::{
     future::{join_all, try_join_all},
 };
 use protocol::{
-    Axis, Code, Grant, MultipartId, Role, Slice, Stripe, StripeSet, TokenHash,
+    Axis, Grant, MultipartId, Role, Slice, Stripe, StripeSet, TokenHash,
     catalog::{BeginMultipart, Duplicate, Multipart},
     fleet::{Contents, Diagnosis, Fault},
     to_coordinator::{GrantToken, Lookup, View, Watch},
@@ -29,7 +29,7 @@ use tokio_util::sync::CancellationToken;
 use wire::{Network, Router};
 
 use crate::rig::{
-    ADVANCE, InMemory, SECRET, await_status, change, formed, save, serve, settings,
+    ADVANCE, InMemory, SECRET, await_status, change, code, formed, save, serve, settings,
     start_coordinator, start_node, with_stores,
 };
 
@@ -108,10 +108,11 @@ async fn save_the_beginning(
     stores: &[Store],
 ) -> (Upload, Vec<(Slice, StripeSet)>) {
     let mut upload = client.upload().await.unwrap();
-    let capacity = Stripe::capacity(Code::red_stuff(4, 1).unwrap());
+    let capacity = Stripe::capacity(code());
     upload.write(vec![7; capacity + 1000].into()).await.unwrap();
     let has_it = |store: &Store| {
-        let is_whole = |&slice| Axis::BOTH.iter().all(|&axis| !store.held(slice, axis).is_empty());
+        let is_whole =
+            |&slice| code().axes().iter().all(|&axis| !store.held(slice, axis).is_empty());
         store.slices().first().is_some_and(is_whole)
     };
     await_status(client, |_| stores.iter().all(has_it)).await;
@@ -186,7 +187,7 @@ async fn a_change_is_no_reason_to_refuse_an_upload_whose_holders_are_slow_to_say
     client.refresh_view().await.unwrap();
     let stage = async {
         let mut upload = client.upload().await.unwrap();
-        let capacity = Stripe::capacity(Code::red_stuff(4, 1).unwrap());
+        let capacity = Stripe::capacity(code());
         upload.write(vec![7; capacity + 1000].into()).await.unwrap();
         upload.stage(None).await.unwrap()
     };

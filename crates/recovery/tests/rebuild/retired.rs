@@ -26,9 +26,10 @@ async fn shards_on(db: &Scratch, stores: &[Store]) -> usize {
     let blob = open(db).await.reader().blob(blob_id(0)).await.unwrap().unwrap();
     let StripeId { volume, number } = blob.stripes[0].stripe.id;
     let is_held = |&shard: &Shard| {
-        let has =
-            |it: &Store| Axis::BOTH.map(|axis| it.holds(Slice { volume, shard }, axis, number));
-        stores.iter().any(|it| has(it) == [true; 2])
+        let has = |it: &Store| {
+            code().axes().iter().all(|&axis| it.holds(Slice { volume, shard }, axis, number))
+        };
+        stores.iter().any(has)
     };
     (0..code().shards() as u16).map(Shard).filter(is_held).count()
 }

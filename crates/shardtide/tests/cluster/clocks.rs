@@ -17,7 +17,7 @@ use reqwest::{Method, blocking::Client};
 use serde_json::json;
 
 use crate::{
-    harness::{Cluster, SMALL, choose_the_grid, eventually, nodes, wait_for},
+    harness::{Cluster, SMALL, eventually, nodes, wait_for},
     undelete::boto3,
 };
 
@@ -76,7 +76,6 @@ fn start_with_its_clock(cluster: &Cluster, name: &str) {
 
 impl Rig {
     fn new() -> Rig {
-        choose_the_grid();
         let cluster = Cluster::up(&format!("{SMALL} --gateways 2 --coordinators 2"));
         cluster.use_gateway(0);
         let expired_links = boto3(&cluster, SET_UP);
@@ -254,7 +253,6 @@ fn an_operator_needs_no_nodes_date_and_is_told_that_graces_stand_still() {
 
 #[test]
 fn one_machine_of_many_judges_no_expiry() {
-    choose_the_grid();
     let cluster = Cluster::up(&format!("{SMALL} --dead-after 1h"));
     let sign = "import json
 s3.create_bucket(Bucket='reels')
@@ -298,7 +296,6 @@ print(json.dumps([link, form['url'], list(form['fields'].items())]))";
 
 #[test]
 fn an_outage_puts_no_date_out_of_undeletes_reach() {
-    choose_the_grid();
     let db = Scratch::sqlite();
     let cluster = Cluster::up(&format!("{SMALL} --ledger {}", db.url()));
     cluster.run("retention --grace 1h").ok();

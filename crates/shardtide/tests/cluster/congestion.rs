@@ -4,7 +4,7 @@ use std::process::Command;
 
 use crate::harness::{Blob, Cluster, Ran, eventually, isolated, nodes};
 
-also_on_the_grid!(rebuilders_behind_one_narrow_link_all_heal);
+also_on_red_stuff!(rebuilders_behind_one_narrow_link_all_heal);
 
 /// Puts these nodes behind one queue, as if on one machine, for all that other nodes send them.
 fn bottleneck(cluster: &Cluster, names: &[String], packets_a_second: u32, queue: u32) {

@@ -6,7 +6,12 @@ use protocol::catalog::{BlobReferences, Listed};
 use reqwest::Method;
 use serde_json::Value;
 
-use crate::harness::{Blob, Cluster, Ledger, SMALL, eventually, nodes, shell};
+use crate::harness::{Blob, Cluster, Ledger, SMALL, eventually, is_on_the_grid, nodes, shell};
+
+also_on_red_stuff!(
+    a_blob_goes_once_nothing_keeps_it(Sqlite),
+    an_abandoned_upload_outlives_its_gateway_and_then_expires
+);
 
 on_both_ledgers!(a_blob_goes_once_nothing_keeps_it, deleting_never_loses_what_was_promised);
 
@@ -21,6 +26,11 @@ fn await_gone(cluster: &Cluster, blob: &Blob) {
 
 fn stored_bytes(cluster: &Cluster) -> u64 {
     cluster.status().nodes.iter().map(|node| node.stored_bytes).sum()
+}
+
+/// Of what these bytes take on the disks: 1.63 times their size on the grid, and 2.36 under Red Stuff.
+fn most_of_the_space(bytes: u64) -> u64 {
+    if is_on_the_grid() { bytes * 3 / 2 } else { 2 * bytes }
 }
 
 fn a_blob_goes_once_nothing_keeps_it(ledger: Ledger) {
@@ -65,7 +75,9 @@ fn a_blob_goes_once_nothing_keeps_it(ledger: Ledger) {
     cluster.run(&format!("rm {}", Blob::random(5).id)).fails(3, "certified");
     assert_eq!((cluster.status().blobs, cluster.status().bytes), (0, 0));
     eventually("the nodes have collected the garbage", || stored_bytes(&cluster) == 0);
-    eventually("the space is back", || cluster.disk_bytes(&all) + 2 * 40_000_000 < on_disk);
+    eventually("the space is back", || {
+        cluster.disk_bytes(&all) + most_of_the_space(40_000_000) < on_disk
+    });
 
     cluster.put(&blob);
     cluster.read_back(std::slice::from_ref(&blob));
@@ -148,7 +160,7 @@ fn an_abandoned_upload_outlives_its_gateway_and_then_expires() {
         id=$(aws s3api create-multipart-upload --bucket reels --key a --query UploadId --output text)
         aws s3api upload-part --bucket reels --key a --upload-id $id --part-number 1 --body part";
     shell(&cluster, begin);
-    eventually("the nodes have the part", || stored_bytes(&cluster) > 6_000_000);
+    eventually("the nodes have the part", || stored_bytes(&cluster) > most_of_the_space(3_000_000));
     let uploads = || {
         let listed = shell(&cluster, "aws s3api list-multipart-uploads --bucket reels");
         serde_json::from_str::<Value>(&listed).unwrap_or_default()["Uploads"]

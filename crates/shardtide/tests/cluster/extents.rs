@@ -6,7 +6,7 @@ use protocol::{Certificate, Extent, Places, StripeSet, Volume, report::Saved};
 use reqwest::blocking::Client;
 use serde_json::json;
 
-use crate::harness::{Blob, Cluster, eventually, nodes};
+use crate::harness::{Blob, Cluster, code_flags_beside, eventually, nodes};
 
 const SCALE: usize = 64;
 const MASTER: usize = 900_000_000 / SCALE;
@@ -19,7 +19,7 @@ fn scale_model(gateways: usize) -> Cluster {
     // However busy the machine is, no session expires, and no upload seems to have been abandoned.
     let shape =
         format!("--nodes 10 --shards 20 --tolerate 2 --gateways {gateways} --dead-after 5m");
-    let code = format!("--code redstuff --stripe-size {}", 23_040_000 / SCALE);
+    let code = format!("{} --stripe-size {}", code_flags_beside(&shape), 23_040_000 / SCALE);
     cluster.local(&format!("up --detach {shape} {code}")).ok();
     cluster
 }

@@ -8,6 +8,11 @@ use reqwest::Method;
 
 use crate::harness::{Blob, Cluster, Ledger, assert_try_later, eventually, nodes, wait_for};
 
+also_on_red_stuff!(
+    as_nodes_die_uploads_stop_past_f_and_reads_past_2f,
+    as_nodes_freeze_uploads_stop_past_f_and_reads_past_2f
+);
+
 on_both_ledgers!(
     killing_everything_under_load_loses_nothing,
     without_a_coordinator_nothing_is_denied

@@ -10,6 +10,8 @@ use serde_json::Value;
 
 use crate::harness::{Blob, Cluster, Ledger, SMALL, eventually, nodes, shell};
 
+also_on_red_stuff!(it_names_what_is_damaged_and_dates_only_what_it_found_whole(Sqlite));
+
 on_both_ledgers!(it_names_what_is_damaged_and_dates_only_what_it_found_whole);
 
 fn last_checked(cluster: &Cluster, id: &str) -> Option<String> {

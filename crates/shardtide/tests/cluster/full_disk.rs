@@ -12,8 +12,8 @@ use protocol::report::NodeState;
 use tempfile::TempDir;
 
 use crate::harness::{
-    Blob, Cluster, DEAD_AFTER, Running, SMALL, SmallDisk, assert_try_later, eventually, files,
-    isolated, nodes,
+    Blob, Cluster, DEAD_AFTER, Running, SMALL, SmallDisk, assert_try_later, code_flags_beside,
+    eventually, files, isolated, nodes,
 };
 
 const BLOCK: u64 = 4096;
@@ -30,10 +30,8 @@ impl Machine {
         let (cluster, mount_point) = (Cluster::unstarted(), TempDir::new().unwrap());
         let _disk = SmallDisk::mount(mount_point.path(), 256 << 20).unwrap();
         symlink(mount_point.path(), cluster.path("cluster")).unwrap();
-        let dead_after = DEAD_AFTER.as_secs();
-        cluster
-            .local(&format!("up --detach --code redstuff --dead-after {dead_after}s {flags}"))
-            .ok();
+        let (dead_after, code) = (DEAD_AFTER.as_secs(), code_flags_beside(flags));
+        cluster.local(&format!("up --detach {code} --dead-after {dead_after}s {flags}")).ok();
         Machine { cluster, _disk, mount_point }
     }
 

@@ -4,7 +4,7 @@ use erasure::SliverIndex;
 use protocol::{Code, report::BlobHealth};
 use reqwest::Method;
 
-use crate::harness::{Blob, Cluster, files, nodes};
+use crate::harness::{Blob, Cluster, eventually, files, nodes};
 
 const MB: usize = 1_000_000;
 
@@ -35,6 +35,20 @@ fn a_range_whose_holder_is_dead_reads_little_from_the_disks() {
         let read = read_from_disks() - before;
         assert!((8 * MB / 5..=5 * MB).contains(&read), "1 MB from {start} read {read} bytes");
     }
+}
+
+/// So the tests of lost blobs need more shards than this.
+#[test]
+fn with_columns_of_two_the_last_of_four_nodes_heals_the_others() {
+    let cluster = Cluster::up("--code grid --grid-column 2 --nodes 4 --shards 4 --tolerate 1");
+    let blobs = [Blob::random(100_000)];
+    cluster.put(&blobs[0]);
+    cluster.await_healed(&blobs);
+    cluster.wipe(&nodes(0..3));
+    cluster.start(&nodes(0..3));
+    eventually("it can be read", || cluster.fsck().unreadable == 0);
+    cluster.await_healed(&blobs);
+    cluster.read_back(&blobs);
 }
 
 #[test]

@@ -11,9 +11,15 @@ use crate::harness::{
 
 also_with_a_real_delay!(leavers_with_f_shards_crash_mid_handoff(Sqlite), slices_move_out_and_back);
 
-also_on_the_grid!(
+also_on_red_stuff!(
+    a_healthy_handoff_copies_and_refuses_nothing(Sqlite),
     leavers_with_f_shards_crash_mid_handoff(Sqlite),
-    a_handoff_resumes_after_everything_is_killed
+    a_handoff_resumes_after_everything_is_killed,
+    a_dead_incoming_node_holds_nothing_up,
+    a_stuck_change_says_why_and_can_be_superseded,
+    a_newcomer_outlasts_a_shortage_of_file_descriptors_at_its_first_repair,
+    slices_move_out_and_back,
+    the_data_outlives_every_original_node
 );
 
 on_both_ledgers!(

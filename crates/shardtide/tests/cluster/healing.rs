@@ -7,10 +7,14 @@ use reqwest::Method;
 
 use crate::harness::{Blob, Cluster, Ledger, cut_upload, eventually, nodes};
 
-also_on_the_grid!(
+also_on_red_stuff!(
     f_shards_miss_a_write_and_f_others_crash,
     an_old_disk_catches_up,
-    flipped_bits_are_never_served_or_handed_on
+    flipped_bits_are_never_served_or_handed_on,
+    a_node_wakes_several_epochs_late,
+    an_empty_disk_is_filled_again,
+    the_scrub_finds_rot_that_nobody_reads,
+    uploading_a_lost_blob_again_brings_it_back(Sqlite)
 );
 
 /// Without `fsck`, which would point the node at what it lacks.

@@ -6,7 +6,9 @@ use drill::faults::network::Firewall;
 use reqwest::Method;
 use serde_json::{Value, json};
 
-use crate::harness::{Blob, Cluster, SMALL, eventually, isolated, nodes, shell};
+use crate::harness::{Blob, Cluster, SMALL, eventually, is_on_the_grid, isolated, nodes, shell};
+
+also_on_red_stuff!(a_handoff_logs_what_each_successor_lacked_and_what_it_copied_or_rebuilt);
 
 /// Adds up a field over the lines that have these words.
 fn total(log: &str, words: &str, field: &str) -> u64 {
@@ -32,7 +34,8 @@ fn a_handoff_logs_what_each_successor_lacked_and_what_it_copied_or_rebuilt() {
         cluster.await_healed(&blobs);
         eventually("its end is logged", || cluster.log(successor).contains("complete=true"));
         let log = cluster.log(successor);
-        assert_eq!(total(&log, "repair began", "slivers"), 2 * 50, "{log}");
+        let on_each_shard = if is_on_the_grid() { 1 } else { 2 };
+        assert_eq!(total(&log, "repair began", "slivers"), on_each_shard * 50, "{log}");
         let logged = ["copied_bytes", "rebuilt_bytes"].map(|f| total(&log, "repair ended", f));
         let stored =
             ["copy", "rebuild"].map(|p| cluster.count(successor, "sliver_written_bytes", p));

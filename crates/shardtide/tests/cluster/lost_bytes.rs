@@ -17,7 +17,17 @@ use reqwest::{
 };
 use serde_json::json;
 
-use crate::harness::{Blob, Cluster, Running, SMALL, assert_try_later, eventually, nodes, shell};
+use crate::harness::{
+    Blob, Cluster, Running, assert_try_later, eventually, nodes, shell, small_and_losable,
+};
+
+also_on_red_stuff!(
+    a_completion_that_is_repeated_after_its_blob_was_lost_does_not_succeed,
+    put_sends_again_a_part_whose_holders_are_dead_and_replaced,
+    a_blob_that_status_names_as_lost_does_not_pass_for_saved,
+    a_reader_can_copy_out_all_the_rest_of_a_bucket_that_has_a_lost_object,
+    a_lost_object_passes_for_no_empty_folder_under_another_name
+);
 
 /// Empties the first nodes, and has them rejoin. Three leave every stripe readable, and eight none.
 fn empty(cluster: &Cluster, count: usize) {
@@ -279,7 +289,7 @@ fn s3_asks_again_for_parts_that_were_lost() {
 
 #[test]
 fn a_completion_that_is_repeated_after_its_blob_was_lost_does_not_succeed() {
-    let cluster = Cluster::up(SMALL);
+    let cluster = Cluster::up(small_and_losable());
     s3(&cluster, "aws s3 mb s3://reels; begin; send 1; send 2; finish; finish");
     cluster.wipe(&nodes(0..3));
     cluster.start(&nodes(0..3));
@@ -339,7 +349,8 @@ fn within_f_parts_and_copies_get_through_a_large_change() {
 
 #[test]
 fn put_sends_again_a_part_whose_holders_are_dead_and_replaced() {
-    let (cluster, blob, dead) = (Cluster::up(SMALL), Blob::random(3 * Blob::part()), nodes(0..3));
+    let (cluster, blob, dead) =
+        (Cluster::up(small_and_losable()), Blob::random(3 * Blob::part()), nodes(0..3));
     let (bytes, upload) = (blob.bytes(), format!("/v1/uploads/{}", blob.id));
     fs::write(cluster.path("master"), &bytes).unwrap();
     let part = cluster.request(Method::PUT, &format!("{upload}/parts/1"));
@@ -362,7 +373,7 @@ fn put_sends_again_a_part_whose_holders_are_dead_and_replaced() {
 
 #[test]
 fn a_blob_that_status_names_as_lost_does_not_pass_for_saved() {
-    let (cluster, blob) = (Cluster::up(SMALL), Blob::random(100_000));
+    let (cluster, blob) = (Cluster::up(small_and_losable()), Blob::random(100_000));
     fs::create_dir(cluster.path("tapes")).unwrap();
     fs::write(cluster.path("tapes/master"), blob.bytes()).unwrap();
     cluster.put(&blob);
@@ -422,7 +433,7 @@ fn a_blob_that_status_names_as_lost_does_not_pass_for_saved() {
 
 #[test]
 fn a_reader_can_copy_out_all_the_rest_of_a_bucket_that_has_a_lost_object() {
-    let cluster = Cluster::up(SMALL);
+    let cluster = Cluster::up(small_and_losable());
     s3(&cluster, "aws s3 mb s3://reels; echo last copy >b; aws s3 cp b s3://reels/b");
     cluster.wipe(&nodes(0..3));
     cluster.start(&nodes(0..3));
@@ -456,7 +467,7 @@ fn a_reader_can_copy_out_all_the_rest_of_a_bucket_that_has_a_lost_object() {
 /// It takes an rclone as old as Debian's to show the fault.
 #[test]
 fn a_lost_object_passes_for_no_empty_folder_under_another_name() {
-    let cluster = Cluster::up(SMALL);
+    let cluster = Cluster::up(small_and_losable());
     let each_way = |command: &str| {
         format!(
             "export RCLONE_S3_PROVIDER=Other RCLONE_S3_ENV_AUTH=true RCLONE_CRYPT_PASSWORD=$(rclone obscure a)

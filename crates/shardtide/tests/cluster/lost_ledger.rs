@@ -275,7 +275,7 @@ fn it_is_noticed_without_the_gateway_and_f_shards(ledger: Ledger) {
 #[test]
 fn nothing_is_certified_that_only_a_new_committee_has_heard_of() {
     let cluster = Cluster::unstarted();
-    cluster.local("up --detach --code redstuff --nodes 10 --dead-after 10m").ok();
+    cluster.local("up --detach --nodes 10 --dead-after 10m").ok();
     let (old, blob) = (nodes(0..10), Blob::random(1000));
     cluster.replace(&old);
     cluster.kill(&old);

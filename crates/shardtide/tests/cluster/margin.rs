@@ -11,6 +11,16 @@ use protocol::report::{NodeState, Status};
 
 use crate::harness::{Blob, Cluster, DEAD_AFTER, SMALL, eventually, files, nodes, wait_for};
 
+also_on_red_stuff!(
+    a_disk_that_is_only_a_little_old_counts_against_f_until_it_has_healed,
+    a_leaver_that_returns_with_an_old_disk_counts_against_f,
+    a_lost_blob_is_named_and_holds_up_no_change,
+    a_node_that_has_missed_uploads_counts_against_f_until_it_has_caught_up,
+    a_successor_that_returns_with_an_old_disk_counts_against_f,
+    a_successor_whose_disk_is_only_a_little_old_never_passes_for_sound,
+    nodes_that_were_replaced_while_away_keep_the_blobs_that_seemed_lost_without_them
+);
+
 #[test]
 fn a_node_that_has_missed_uploads_counts_against_f_until_it_has_caught_up() {
     let (cluster, dozer) = (Cluster::up(""), nodes(0..1));

@@ -1,6 +1,6 @@
 //! An edit takes effect once, and undoes no later one. The cases are in `tests/s3`.
 
-use crate::harness::{Cluster, Ledger, choose_the_grid, shell};
+use crate::harness::{Cluster, Ledger, shell};
 
 on_both_ledgers!(no_try_that_comes_late_or_twice_undoes_an_edit);
 
@@ -12,7 +12,6 @@ fn run(ledger: Ledger, script: &str) -> String {
 }
 
 fn run_with(ledger: Ledger, flags: &str, script: &str) -> String {
-    choose_the_grid();
     let tests = concat!(env!("CARGO_MANIFEST_DIR"), "/tests/s3");
     shell(&Cluster::up_on(ledger, flags), &format!("python3 -B '{tests}'/{script}"))
 }
@@ -83,7 +82,6 @@ mod known_bugs {
 
     #[test]
     fn an_upload_that_is_lost_just_before_its_commit_is_not_certified() {
-        choose_the_grid();
         // On a busy machine the gateway may give up on the frozen coordinator, and that shows nothing.
         let is_certified = (0..3).any(|_| certifies_a_lost_blob());
         expect_failure("last-second", "was certified", || {

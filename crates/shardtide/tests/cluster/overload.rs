@@ -11,14 +11,18 @@ use std::{
     time::{Duration, Instant},
 };
 
+use erasure::SliverIndex;
 use nix::sys::resource::{Resource, getrlimit, setrlimit};
 use parking_lot::Mutex;
 use protocol::Bottleneck;
 use reqwest::Method;
 
 use crate::harness::{
-    Blob, Cluster, FOREVER, Listing, Running, SMALL, assert_try_later, eventually, nodes,
+    Blob, Cluster, FOREVER, Listing, Running, SMALL, assert_try_later, code_for, eventually,
+    is_on_the_grid, nodes,
 };
+
+also_on_red_stuff!(a_small_read_goes_round_a_frozen_node_however_tight_memory_is);
 
 /// Takes the place of the cluster's own.
 struct SmallGateway {
@@ -264,13 +268,19 @@ fn a_silent_upload_gives_up_its_memory_and_loses_nothing() {
 fn a_small_read_goes_round_a_frozen_node_however_tight_memory_is() {
     let cluster = Cluster::up("");
     let blob = Blob::random(Blob::stripe());
-    cluster.put(&blob);
+    let stripe = cluster.put(&blob).certificate.stripes[0].stripe;
     cluster.await_healed(std::slice::from_ref(&blob));
+    // On the grid a node keeps to one band, so most have none of the range's rows. A new cluster deals its
+    // shards in the order of the domains' names.
+    let first_row = stripe.shard_of(code_for(1000, 100), SliverIndex(0));
+    let mut names = nodes(0..20);
+    names.sort();
+    let frozen = names.swap_remove(if is_on_the_grid() { first_row.index() / 50 } else { 0 });
     // The smallest piece of a download takes all the memory that there is for reading.
     let gateway = SmallGateway::start(&cluster, 2);
     let links = || gateway.measure("connections");
     eventually("it has two links to each node, and one to the coordinator", || links() == 41);
-    cluster.freeze(&nodes(0..1));
+    cluster.freeze(&[frozen]);
 
     let request = cluster.request(Method::GET, &blob.path()).header("range", "bytes=0-1499999");
     assert!(request.send().unwrap().bytes().unwrap() == blob.bytes()[..1_500_000]);
@@ -278,7 +288,9 @@ fn a_small_read_goes_round_a_frozen_node_however_tight_memory_is() {
     let fetched = gateway.measure("network_received_bytes_total{purpose=\"download\"}");
     assert!(fetched < 5_000_000, "{fetched} bytes were fetched");
     let read = cluster.count("node", "disk_read_bytes", "download");
-    assert!(read > 2 * fetched, "the range had no rows on the frozen node");
+    // Red Stuff goes round a row with symbols, which are small, and the grid with the rest of its column.
+    let went_round = if is_on_the_grid() { fetched > 2_000_000 } else { read > 2 * fetched };
+    assert!(went_round, "the range had no rows on the frozen node");
 }
 
 #[test]

@@ -4,9 +4,11 @@ use ledger::testing::Scratch;
 use reqwest::Method;
 
 use crate::{
-    harness::{Blob, Cluster, Ledger, SMALL, Servers, eventually, nodes, shell},
+    harness::{Blob, Cluster, Ledger, SMALL, Servers, eventually, nodes, shell, small_and_losable},
     undelete::boto3,
 };
+
+also_on_red_stuff!(a_scoped_token_is_told_that_blobs_are_lost_but_not_which);
 
 on_both_ledgers!(
     every_route_and_operation_takes_its_role_and_scope,
@@ -75,7 +77,7 @@ fn a_tokens_limits_outlast_a_failover() {
 
 #[test]
 fn a_scoped_token_is_told_that_blobs_are_lost_but_not_which() {
-    let (cluster, blob) = (Cluster::up(SMALL), Blob::random(100_000));
+    let (cluster, blob) = (Cluster::up(small_and_losable()), Blob::random(100_000));
     let token = cluster.run("token create ada --scope reels").ok();
     cluster.put(&blob);
     cluster.wipe(&nodes(0..3));

@@ -9,7 +9,9 @@ use protocol::{
 };
 use serde_json::Value;
 
-use crate::harness::{Blob, Cluster, eventually, files, nodes};
+use crate::harness::{Blob, Cluster, eventually, files, is_on_the_grid, nodes};
+
+also_on_red_stuff!(holders_read_back_at_the_repair_rate_with_the_margin_whole);
 
 const TEN_NODES: &str = "--nodes 10 --shards 10 --tolerate 1";
 
@@ -61,7 +63,9 @@ fn rot_in_the_log_is_gone_after_the_next_change() {
 #[test]
 fn holders_read_back_at_the_repair_rate_with_the_margin_whole() {
     let cluster = Cluster::up(TEN_NODES);
-    let blobs = Vec::from_iter((0..20).map(|_| Blob::random(1_000_000)));
+    // Either way a node stores 4.7 MB.
+    let count = if is_on_the_grid() { 30 } else { 20 };
+    let blobs = Vec::from_iter((0..count).map(|_| Blob::random(1_000_000)));
     blobs.iter().for_each(|blob| _ = cluster.put(blob));
     eventually("every node has all its slivers", || {
         nodes(0..10).iter().all(|it| cluster.count(it, "sliver_written_bytes", "") > 4_000_000)

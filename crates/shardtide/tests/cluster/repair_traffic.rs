@@ -10,7 +10,7 @@ use protocol::report::{Forecast, NodeState};
 
 use crate::harness::{Blob, Cluster, DEAD_AFTER, Over, eventually, nodes};
 
-also_on_the_grid!(
+also_on_red_stuff!(
     repair_keeps_to_a_rate_that_is_lowered_and_raised,
     a_handoff_of_a_few_small_blobs_copies_what_its_plan_said
 );

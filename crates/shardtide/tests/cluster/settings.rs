@@ -6,7 +6,9 @@ use protocol::report::NodeState;
 use reqwest::Method;
 use serde_json::json;
 
-use crate::harness::{Blob, Cluster, SMALL, eventually, nodes};
+use crate::harness::{Blob, Cluster, SMALL, eventually, is_on_the_grid, nodes};
+
+also_on_red_stuff!(a_coordinators_file_undoes_no_command_and_gets_a_warning_that_names_one);
 
 fn settings(cluster: &Cluster) -> BTreeMap<String, String> {
     cluster.operate("settings").json()
@@ -80,7 +82,8 @@ fn a_coordinators_file_undoes_no_command_and_gets_a_warning_that_names_one() {
 
     // No command could make this true.
     let flags = "--config cluster/config/coordinator-0.toml --listen 127.0.0.1:0";
-    cluster.run(&format!("coordinator {flags} --shards 999")).fails(2, "has shards = 4");
+    let shards = if is_on_the_grid() { 1000 } else { 999 };
+    cluster.run(&format!("coordinator {flags} --shards {shards}")).fails(2, "has shards = 4");
 }
 
 #[test]

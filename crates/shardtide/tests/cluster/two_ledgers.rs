@@ -58,7 +58,6 @@ async fn commit_stale_edits(txn: &mut Txn) -> ledger::Result<()> {
 
 #[test]
 fn a_rebuild_lets_no_edit_of_a_stale_copy_displace_a_confirmed_one() {
-    choose_the_grid();
     let cluster = Cluster::up(SMALL);
     let catalog = || (shell(&cluster, CATALOG), cluster.operate("retention").ok());
     shell(&cluster, BEFORE_THE_FORK);
@@ -81,7 +80,6 @@ fn a_rebuild_lets_no_edit_of_a_stale_copy_displace_a_confirmed_one() {
 
 #[test]
 fn a_restored_ledger_takes_no_change_of_the_least_grace() {
-    choose_the_grid();
     let cluster = Cluster::up(SMALL);
     copy_the_ledger(&cluster);
     cluster.operate("retention --grace 90d --abandon-after 60d").ok();

@@ -1,11 +1,13 @@
 //! Files that are lost or locked, and uploads that fail at their very end.
 
 use super::*;
-use crate::mirror_safety::GRID;
+use crate::{harness::small_and_losable, mirror_safety::GRID};
+
+also_on_red_stuff!(a_lost_file_is_named_and_never_passes_for_saved_or_absent);
 
 #[test]
 fn a_lost_file_is_named_and_never_passes_for_saved_or_absent() {
-    let cluster = Cluster::up(SMALL);
+    let cluster = Cluster::up(small_and_losable());
     boto3(&cluster, "s3.create_bucket(Bucket='reels')");
     shell(&cluster, "echo last copy >master");
     let browser = page(&cluster, "editor");

@@ -8,7 +8,7 @@ use std::{
     time::Duration,
 };
 
-use protocol::{Code, Stripe, report::Saved};
+use protocol::{Stripe, report::Saved};
 use reqwest::{
     Method,
     blocking::{RequestBuilder, Response},
@@ -39,7 +39,7 @@ impl Blob {
 
     /// The most that one stripe takes.
     pub fn stripe() -> usize {
-        Stripe::capacity(Code::red_stuff(1000, 100).unwrap())
+        Stripe::capacity(super::code_for(1000, 100))
     }
 
     /// The size of `put`'s parts.

@@ -26,7 +26,10 @@ use std::{
 };
 
 pub use browser::Browser;
-pub use codes::{choose_the_grid, is_on_the_grid};
+pub use codes::{
+    choose_red_stuff, code_for, flags_beside as code_flags_beside, is_on_the_grid,
+    small_and_losable,
+};
 pub use commands::{Ran, Running, shell};
 pub use delay::choose_a_real_delay;
 use drill::{Faults, Recorder};

@@ -24,13 +24,17 @@ use testkit::{
 };
 
 use super::eventually;
-use crate::harness::{Blob, Cluster, Judged, Ledger, Running, isolated, pause};
+use crate::harness::{Blob, Cluster, Judged, Ledger, Running, is_on_the_grid, isolated, pause};
 
 also_with_a_real_delay!(successors_die_and_freeze_and_return_in_the_next_change);
 
-also_on_the_grid!(
+also_on_red_stuff!(
     leavers_crash_at_the_switch_and_deep_into_a_long_handoff,
-    successors_die_and_freeze_and_return_in_the_next_change
+    successors_die_and_freeze_and_return_in_the_next_change,
+    between_any_two_readings_repair_keeps_to_its_rate,
+    everything_is_killed_twice_in_one_change,
+    leavers_that_return_empty_count_against_f,
+    nobody_can_call_two_nodes_during_a_change
 );
 
 on_both_ledgers!(what_a_gateway_has_looked_up_stays_readable_while_the_ledger_is_away);
@@ -331,21 +335,29 @@ fn silent_uploads_keep_nobody_out_and_end_well_after_a_change() {
 /// helpers have been idle. `repair_traffic` has a tighter limit, but counts only from the start.
 #[test]
 fn between_any_two_readings_repair_keeps_to_its_rate() {
-    /// What may be under way, and for how many seconds an idle helper may save up its reading.
-    const COUNTERS: [(&str, f64); 2] = [("network_received_bytes", 0.0), ("disk_read_bytes", 2.0)];
+    /// What may be under way.
     const BATCHES: f64 = (16 << 20) as f64;
 
     let cluster = Judged::up("");
     (0..12).for_each(|_| _ = cluster.save(32 << 20));
     cluster.start_load();
     let leavers = cluster.victims::<3>();
-    cluster.replace(&leavers);
+    let newcomers = cluster.replace(&leavers);
     let mut nodes = cluster.listing().names(Role::Node);
     nodes.retain(|name| !leavers[..2].contains(name));
+    // Each counter, for how many seconds it may be ahead, and on whom. An idle helper saves up its reading.
+    let mut counters = vec![("disk_read_bytes", 2.0, &nodes)];
+    if is_on_the_grid() {
+        // What a survivor fetches for others is limited where it is read. A holder has its window.
+        counters.push(("sliver_written_bytes", 0.0, &nodes));
+        counters.push(("network_received_bytes", 2.0, &newcomers));
+    } else {
+        counters.push(("network_received_bytes", 0.0, &nodes));
+    }
     // Each reading was true at some time between its two moments.
     let readings = Mutex::new(BTreeMap::<_, Vec<_>>::new());
     let read_meters = || {
-        for (name, (counter, _)) in nodes.iter().flat_map(|name| COUNTERS.map(|it| (name, it))) {
+        for (name, counter) in counters.iter().flat_map(|it| it.2.iter().map(|name| (name, it.0))) {
             let asked = now();
             let bytes =
                 cluster.count(name, counter, "copy") + cluster.count(name, counter, "rebuild");
@@ -361,7 +373,7 @@ fn between_any_two_readings_repair_keeps_to_its_rate() {
         });
         cluster.status().repair_rate as f64
     });
-    for (counter, saved_seconds) in COUNTERS {
+    for &(counter, saved_seconds, _) in &counters {
         let readings = readings.lock();
         let meters = || readings.iter().filter(|(key, _)| key.0 == counter);
         assert!(meters().any(|(_, it)| it[it.len() - 1].2 > 2.0 * BATCHES), "little was repaired");

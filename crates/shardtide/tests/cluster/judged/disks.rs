@@ -25,6 +25,16 @@ use testkit::{
 use super::eventually;
 use crate::harness::{Judged, Ran, Running, dice, files, isolated, pause, within};
 
+also_on_red_stuff!(
+    a_disk_whose_reads_hang_counts_against_f,
+    a_leaver_and_a_helper_rot_and_then_others_lose_files,
+    an_old_disk_and_an_empty_one_arrive_in_a_change,
+    ranges_are_exact_through_a_change_with_f_shards_harmed_and_then_with_2f,
+    when_everything_rots_no_wrong_byte_is_sent_and_no_process_dies,
+    wiped_nodes_count_against_f_under_load,
+    wiped_nodes_heal_through_a_narrow_network_that_loses_packets
+);
+
 #[derive(Clone, Copy)]
 enum Wreck {
     Delete,

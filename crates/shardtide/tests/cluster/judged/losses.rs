@@ -24,6 +24,11 @@ use testkit::{
 use super::eventually;
 use crate::harness::{self, Judged, MAX_STALL, Running, assert_try_later, signal, within};
 
+also_on_red_stuff!(
+    masters_that_were_lost_with_the_dead_come_back,
+    masters_that_were_lost_with_wiped_disks_come_back
+);
+
 /// Once uploads work again, how long a part, or the verdict on an upload's parts, may be put off.
 const PUT_OFF: Duration = Duration::from_secs(15);
 

@@ -1,0 +1,3 @@
+//! The tests of the rebuild again, with the other code.
+
+include!("rebuild/main.rs");
