@@ -27,9 +27,11 @@ def start(name):
 for name in names:
     shutil.copytree(c.data(name), f"{c.work}/disk/{name}/node")
     os.makedirs(point(name))
+joins = lambda name: c.log(name).count("joined cluster")
+before = {name: joins(name) for name in names}
 children = [start(it) for it in names]
 time.sleep(2)
-wait(c.is_whole, 20) or give_up("the nodes didn't join")
+wait(lambda: all(joins(it) > before[it] for it in names) and c.is_whole(), 20) or give_up("the nodes didn't join")
 for name in names:
     c.mount("--bind", f"{c.work}/disk/{name}", point(name))
 time.sleep(3)

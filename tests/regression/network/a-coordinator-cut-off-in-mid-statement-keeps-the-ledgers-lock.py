@@ -35,7 +35,7 @@ def case(site):
     site.spawn("relay", "c2", sys.executable, "-c", RELAY, site.dir, site.machines["db1"].ip, CONTROL)
     site.stop("c2", how=signal.SIGTERM)
     site.role("c2", "c2", "coordinator", "--ledger", site.ledger.replace("db1", "127.0.0.1"))
-    until("c2", lambda: site.log("c2").count("\nready") == 2)
+    until("c2", lambda: site.log("c2").splitlines().count("ready") == 2)
     site.put(b"before")
     open(f"{site.dir}/armed", "w").close()
     until("a statement with parameters", lambda: os.path.exists(f"{site.dir}/now"), 20)
