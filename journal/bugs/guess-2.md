@@ -8,7 +8,7 @@
 
 **Cause.** `Selection::restoration` in `crates/protocol/src/catalog/undelete.rs` marks a guess with a date after every alternative's only if the run has no `--since`. Otherwise `is_done` finds that the second run reaches no further back.
 
-**Fix.** The undelete's mark says that it was in doubt, and the very date of a removal then still selects. A later date in the mark would let a window that has moved on do so too.
+**Fix.** The undelete's mark says that it was in doubt, and the very date of a removal then still selects. A later date in the mark would let a window that has moved on do so too. [courier-7](courier-7.md) replaced this with a rule that needs no mark.
 
 **Cost.** A stored field in `Undoing`.
 

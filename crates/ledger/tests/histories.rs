@@ -21,6 +21,7 @@ on_both_databases!(
     a_token_cannot_bury_a_version_under_its_own_history,
     a_purge_in_any_order_is_undone_with_the_last_value,
     after_two_removals_by_id_no_version_is_chosen_in_silence,
+    a_versions_date_chooses_it_whatever_was_chosen_before,
     other_bytes_get_no_older_date_though_the_last_value_is_forgotten,
     an_overwrite_in_a_suspended_bucket_leaves_an_old_versions_days_alone,
 );
@@ -302,6 +303,8 @@ async fn an_undelete_gives_what_the_key_showed_and_a_second_changes_nothing(db: 
                     let again = key.to_restore(&Selection { since, ..selection.clone() }).await;
                     assert!(again.is_none(), "{case}, and again since {since:?}");
                 }
+                let with_its_date = Selection { since_is_exact: true, ..selection.clone() };
+                assert!(key.to_restore(&with_its_date).await.is_none(), "{case}, and by its date");
                 restored += 1;
             }
             let (action, left) = (Action { at, by: by.map(String::from) }, key.versions().await);
@@ -399,6 +402,23 @@ async fn after_two_removals_by_id_no_version_is_chosen_in_silence(db: &Scratch) 
             async { Ok(()) }.boxed()
         })
         .await;
+    }
+}
+
+async fn a_versions_date_chooses_it_whatever_was_chosen_before(db: &Scratch) {
+    let ledger = open(db, ClusterVersion::newest()).await;
+    // In the second, two of them were noncurrent when they were removed.
+    for (bucket, edits) in [("a", "E 0 1 2 3 ^0 ^0 ^0 ^0"), ("b", "E 0 1 2 3 ^1 ^1 ^0 ^0")] {
+        let key = Key::new(&ledger, bucket).await;
+        play(&key, "ada", edits).await;
+        let offered = key.choose(&all()).await.unwrap().in_doubt;
+        for value in [3, 0, 1, 2, 3, 2, 1, 0, 2, 0, 3, 1, 3] {
+            let since = offered[3 - value].current_until;
+            let selection = Selection { since, since_is_exact: true, ..all() };
+            let edit = key.to_restore(&selection).await.expect("the key stays as it is");
+            assert_eq!(etag(&key.edit(None, edit).await), Some(value.to_string()), "{edits}");
+            assert!(key.to_restore(&selection).await.is_none(), "{edits}: {value} again");
+        }
     }
 }
 

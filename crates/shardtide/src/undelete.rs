@@ -263,7 +263,8 @@ impl Command {
 impl Filter {
     async fn plan(&self, api: &Api, bucket: &str, prefix: &str) -> Result<Plan> {
         let (by, undeletes, may_overwrite) = (self.by.clone(), self.undo, !self.no_overwrite);
-        let mut selection = Selection { since: None, by, undeletes, may_overwrite };
+        let since_is_exact = matches!(self.since, Some(Since::Date(_)));
+        let mut selection = Selection { since: None, since_is_exact, by, undeletes, may_overwrite };
         let (bucket, mut plan) = (Bucket { name: bucket.into() }, Plan::default());
         let (mut after, mut last_key, mut choice) = (None, String::new(), Choice::default());
         let mut chosen = vec![];

@@ -58,7 +58,7 @@ pub struct Undoing {
     pub since: Date,
     /// Those were themselves undeletes.
     pub undeletes: bool,
-    /// The key may have been meant to get another version, which the date of its removal still selects.
+    /// The key may have been meant to get another version. This is only a record: no choice depends on it.
     #[serde(default)]
     pub was_in_doubt: bool,
 }

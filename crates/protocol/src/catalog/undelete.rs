@@ -13,6 +13,8 @@ use crate::{VersionId, fixity::Date};
 #[derive(Clone, Debug, Default)]
 pub struct Selection {
     pub since: Option<Date>,
+    /// `since` was given as a date, and is not the edge of a window that moves on between two runs.
+    pub since_is_exact: bool,
     pub by: Option<String>,
     /// Only those of earlier undeletes. They are otherwise left alone, so that a command can be
     /// repeated, unless the token `by` has thereby displaced another's work.
@@ -178,15 +180,12 @@ impl Selection {
             // No undelete of the token's own keeps another's work away.
             false => self.covers_token_of(&version.written) || self.covers_token_of(&spell.began),
         };
-        is_alike
-            && self.since.is_none_or(|since| since >= done.since)
-            && !self.chooses_anew(version, spell)
+        is_alike && self.since.is_none_or(|since| since >= done.since) && !self.names(spell)
     }
 
-    /// Whether `since` is the very date that a run in doubt has offered, and not a window that has moved on.
-    fn chooses_anew(&self, version: &HiddenVersion, spell: &Spell) -> bool {
-        let done = version.current.as_ref().and_then(|it| it.undoing);
-        done.is_some_and(|it| it.was_in_doubt) && self.since == Some(spell.ended.at)
+    /// The date until which a version was current chooses it, whatever was brought back before.
+    fn names(&self, spell: &Spell) -> bool {
+        self.since_is_exact && self.since == Some(spell.ended.at)
     }
 
     /// Why the key is to stay as it is, if it is.
@@ -219,7 +218,7 @@ impl Selection {
 
     pub fn restoration(&self, Candidate { version, spell, in_doubt }: &Candidate) -> Restoration {
         let (since, undeletes) = (self.since.unwrap_or(spell.ended.at), self.undeletes);
-        let was_in_doubt = !in_doubt.is_empty() || self.chooses_anew(version, spell);
+        let was_in_doubt = !in_doubt.is_empty();
         // A cluster that gives no state may have a gateway that would refuse this too.
         let undoing =
             version.key_state.as_ref().map(|_| Undoing { since, undeletes, was_in_doubt });
