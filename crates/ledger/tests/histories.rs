@@ -22,6 +22,7 @@ on_both_databases!(
     a_purge_in_any_order_is_undone_with_the_last_value,
     after_two_removals_by_id_no_version_is_chosen_in_silence,
     a_versions_date_chooses_it_whatever_was_chosen_before,
+    a_date_before_an_undelete_gives_what_that_displaced,
     other_bytes_get_no_older_date_though_the_last_value_is_forgotten,
     an_overwrite_in_a_suspended_bucket_leaves_an_old_versions_days_alone,
 );
@@ -209,13 +210,9 @@ impl Model {
             return Some(etag(&self.shown()));
         }
         let taken = self.0.array_windows().rev().filter(|[before, change]| {
-            let is_edited_since = self
-                .0
-                .last()
-                .is_some_and(|it| !it.is_undelete && (it.shown.is_none() || !it.is_by_id));
             let is_of_the_kind = match selection.undeletes {
                 true => change.is_undelete,
-                false if is_edited_since && Some(before.action.at) < selection.since => true,
+                false if Some(before.action.at) < selection.since => true,
                 false => !change.is_undelete || !self.is_work_of(before, is_tokens),
             };
             before.shown.is_some() && is_of_the_kind && is_chosen(&change.action)
@@ -320,8 +317,8 @@ async fn an_undelete_gives_what_the_key_showed_and_a_second_changes_nothing(db: 
     assert!(restored > 80, "only {restored} undeletes did anything");
 }
 
-/// A digit is put, `-` deletes, `^` with a digit removes the version that is so far down, and `E` and `S`
-/// enable and suspend versioning. Gives the versions that were put.
+/// A digit is put, `-` deletes, `!` undeletes, `^` with a digit removes the version that is so far down, and
+/// `E` and `S` enable and suspend versioning. Gives the versions that were put.
 async fn play(key: &Key<'_>, by: &str, edits: &str) -> Vec<VersionId> {
     let mut put = vec![];
     for word in edits.split(' ') {
@@ -330,6 +327,7 @@ async fn play(key: &Key<'_>, by: &str, edits: &str) -> Vec<VersionId> {
             b"E" => Edit::Turn(Versioning::Enabled),
             b"S" => Edit::Turn(Versioning::Suspended),
             b"-" => Edit::Delete,
+            b"!" => key.to_restore(&all()).await.unwrap(),
             [b'^', depth] => Edit::Remove(key.versions().await[usize::from(depth - b'0')]),
             _ => Edit::Put(word.into()),
         };
@@ -419,6 +417,20 @@ async fn a_versions_date_chooses_it_whatever_was_chosen_before(db: &Scratch) {
             assert_eq!(etag(&key.edit(None, edit).await), Some(value.to_string()), "{edits}");
             assert!(key.to_restore(&selection).await.is_none(), "{edits}: {value} again");
         }
+    }
+}
+
+async fn a_date_before_an_undelete_gives_what_that_displaced(db: &Scratch) {
+    let ledger = open(db, ClusterVersion::newest()).await;
+    for (nth, later) in ["^0", "2 ^1 ^0", "2 3 !", "2 - !"].into_iter().enumerate() {
+        let key = Key::new(&ledger, nth).await;
+        play(&key, "ada", "E 0 1").await;
+        next_date().await;
+        let since = Some(next_date().await);
+        play(&key, "ada", &format!("! {later}")).await;
+        let edit = key.to_restore(&Selection { since, ..all() }).await;
+        let shown = key.edit(None, edit.unwrap_or(Edit::Turn(Versioning::Enabled))).await;
+        assert_eq!(etag(&shown).as_deref(), Some("1"), "{later}");
     }
 }
 

@@ -150,16 +150,13 @@ impl Selection {
     fn rank(&self, version: &HiddenVersion, spell: &Spell) -> Option<Rank> {
         let (makers, ended) = ([&version.written, &spell.began], spell.ended.at);
         let is_from_before = !makers.iter().any(|it| self.covers(it));
-        // A cluster that gives no state doesn't mark an undelete's work either.
-        let is_a_later_put = |it: &CurrentVersion| {
-            version.key_state.is_some() && it.undoing.is_none() && it.came_back.is_none()
-        };
         let is_of_the_kind = match spell.reason {
             Reason::Displaced => {
-                let is_edited_since = version.current.as_ref().is_none_or(is_a_later_put);
+                // A cluster that gives no state marks no undelete's work, which `is_done` goes by.
+                let can_tell_a_repeat = version.key_state.is_some() || version.current.is_none();
                 self.undeletes
                     || !makers.iter().any(|it| self.covers_token_of(it))
-                    || self.since.is_some_and(|it| spell.began.at < it) && is_edited_since
+                    || self.since.is_some_and(|it| spell.began.at < it) && can_tell_a_repeat
             }
             _ => !self.undeletes,
         };
@@ -311,7 +308,7 @@ mod tests {
             ("a1 a2 a-", since(0), Some((2, Restore))),
             ("a1 a-", since(2), None),
             // An undelete's work is left alone only while the key has it.
-            ("a1 a2 a!1", since(2), None),
+            ("a1 a2 a!1", since(2), Some((2, Keep))),
             ("a1 a2 a!1 a-", since(2), Some((2, Restore))),
             ("a1 a2 a!1 a3", since(2), Some((2, Replace))),
             ("a1 a2 a!1 a-", since(1), Some((1, Restore))),
