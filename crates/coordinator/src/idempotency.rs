@@ -128,7 +128,7 @@ impl Guard {
             return Err(CatalogError::Forbidden.into());
         }
         self.notes.check_is_its_turn(txn).await?;
-        txn.act_for(self.requester);
+        txn.act_for_edit(self.requester, self.key);
         let outcome = self.decide_in_order(txn, decide).await;
         txn.act_for(Requester::default());
         // A catalog error is stored too, or a delayed copy of the request might yet succeed.

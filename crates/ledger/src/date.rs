@@ -34,8 +34,13 @@ impl ReportedDate {
 
     /// For an edit that a gateway has dated. A coordinator that has just started has had no report.
     pub fn soon_after(self, date: SystemTime) -> SystemTime {
+        self.after_wait(date, Duration::ZERO)
+    }
+
+    /// The same, if the ledger's clock shows that the edit has been on its way for this long.
+    pub fn after_wait(self, date: SystemTime, waited: Duration) -> SystemTime {
         let now = self.now();
-        if now.duration_since(date).is_ok_and(|it| it < EDIT_TAKES) { now } else { date }
+        if now.duration_since(date).is_ok_and(|it| it < waited + EDIT_TAKES) { now } else { date }
     }
 
     /// For what can't be taken back if it is too late.

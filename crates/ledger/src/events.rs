@@ -43,7 +43,7 @@ pub(crate) fn end_of_expired() -> EventCursor {
 impl Txn {
     fn event(&self, what: EventKind) -> Event {
         Event {
-            at: self.date().into(),
+            at: self.effect_date().into(),
             by: self.actor_name(),
             what,
             bucket: None,

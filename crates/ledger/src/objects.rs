@@ -147,8 +147,7 @@ impl Txn {
     pub async fn next_version(&mut self, name: &Name, object: Object) -> Result<Object> {
         let (last, newest) = (self.last_object(name).await?, self.newest_id(name).await?);
         let is_versioned = self.versioning(&name.bucket).await?.is_enabled();
-        let now = self.reported_date.soon_after(self.date());
-        let object = object.after(last.as_ref(), now, self.actor_name());
+        let object = object.after(last.as_ref(), self.effect_date(), self.actor_name());
         Ok(object.into_version_after(newest, is_versioned))
     }
 
@@ -205,7 +204,7 @@ impl Txn {
         let (versioning, newest) =
             (self.versioning(&name.bucket).await?, self.newest_id(name).await?);
         let marker = (versioning != Versioning::Off).then(|| {
-            DeleteMarker::after(newest, self.clocks().date.into(), !versioning.is_enabled())
+            DeleteMarker::after(newest, self.effect_date(), !versioning.is_enabled())
         });
         let removal = self.covering(name, Reason::Deleted, None).await?;
         self.apply(Outcome::Unnamed { name: name.clone(), premise: None, removal, marker }).await?;

@@ -67,7 +67,7 @@ impl Txn {
         reason: Reason,
     ) -> Result<Option<Removal>> {
         let bucket = self.bucket(bucket).await?.map_or(UNIX_EPOCH, |it| it.created);
-        let action = Action { at: self.clocks().date, by: self.actor_name() };
+        let action = Action { at: self.effect_date().into(), by: self.actor_name() };
         let effect = (self.fleet().version >= ClusterVersion::V12).then(Box::default);
         Ok(Some(Removal {
             action,
