@@ -1,6 +1,6 @@
 # herald-3: a coordinator's fast clock lets `undelete --since` reach beyond the grace
 
-Wrong. **Found by** an independent test of the events.
+Wrong. **Fixed. Found by** an independent test of the events.
 
 **How it shows.** The coordinator's clock is two hours fast, and the gateway and the nodes outvote it. A job overwrites a master, and again after the grace period. `undelete --since` a date before both should refuse. It brings back the job's first output instead, and exits with 0.
 
@@ -8,6 +8,8 @@ Wrong. **Found by** an independent test of the events.
 
 **Cause.** `age_of_last_before`, in `ledger/src/events.rs`, measures the age of the last expired event by the coordinator's own clock, though rows have the voted date. The command subtracts that `reach_seconds` from the gateway's date. `hidden` in `hidden_list.rs` reads the same clock.
 
-**Fix.** None yet. `ListHidden` could carry the voted date, as `ListEvents` does, or the page could give a date instead of an age.
+**Fix.** `ListHidden` carries the gateway's voted date, as `ListEvents` does, and the page reads no other.
+
+**Cost.** A field in that call.
 
 **Test.** [The script](../../tests/regression/clocks/a-coordinators-fast-clock-lets-undelete-since-reach-beyond-the-grace.py).

@@ -47,7 +47,7 @@ pub async fn hidden(
     if after_key.is_some() != after_version.is_some() {
         return Err(Problem::new(StatusCode::BAD_REQUEST, "after_key goes with after_version"));
     }
-    let list = ListHidden { bucket, prefix, after: after_key.zip(after_version) };
+    let list = ListHidden { bucket, prefix, after: after_key.zip(after_version), now: None };
     let mut page = page_for(gateway, &writer.grant, list).await?;
     // An `undelete` that is run again takes this for proof that the first has worked. But a refusal
     // would keep one from working while graces run on, as they do on full disks.
@@ -69,6 +69,7 @@ async fn page_for(
 ) -> client::Result<HiddenPage> {
     let mut has_more_for_admins = false;
     loop {
+        list.now = Some(gateway.client.date().into());
         let mut page: HiddenPage = gateway.client.ask(&list).await?;
         if page
             .bucket_deleted
@@ -163,6 +164,7 @@ async fn would_replace_with_lost(
         bucket: bucket.into(),
         prefix: key.clone(),
         after: Some((key.clone(), before)),
+        now: None,
     };
     let page = page_for(gateway, &writer.grant, list).await?;
     let wanted = page.versions.iter().filter(|it| (&it.key, it.version) == (key, *version));

@@ -259,8 +259,8 @@ pub(crate) async fn age_of_last_before(
     bucket: &str,
     ms: i64,
     at_least: Duration,
+    now: SystemTime,
 ) -> Result<Option<Duration>> {
-    let now = host::now();
     let (mut ages, mut age, mut found) = (at_least..KEPT_FOR, at_least, None);
     loop {
         let select = query_as(

@@ -68,7 +68,8 @@ async fn hidden(
     now: Duration,
     list: ListHidden,
 ) -> Result<Option<HiddenPage>> {
-    let ListHidden { bucket, prefix, after } = list;
+    let ListHidden { bucket, prefix, after, now: date } = list;
+    let date = date.map_or_else(host::now, Into::into);
     let grace = Keeping::read(db).await?.grace(now);
     let oldest_ms = now.saturating_sub(grace).as_millis() as i64;
     let select = query_as(
@@ -89,13 +90,13 @@ async fn hidden(
     };
     // Of a bucket that is older than the events, nothing tells what was done before those.
     let on_record = grace.max(events::KEPT_FOR);
-    let is_older = host::now().duration_since(created).is_ok_and(|age| age > on_record);
+    let is_older = date.duration_since(created).is_ok_and(|age| age > on_record);
     let kept_for = grace.min(now.saturating_sub(Forgotten::read(db).await?.before));
     let kept_from_ms = now.saturating_sub(kept_for).as_millis() as i64;
-    let last_expired = age_of_last_before(db, &bucket, kept_from_ms, kept_for).await?;
+    let last_expired = age_of_last_before(db, &bucket, kept_from_ms, kept_for, date).await?;
     let reach = last_expired.or(is_older.then_some(on_record));
     let (versions, has_more_for_admins, next) = Default::default();
-    let now = host::now().into();
+    let now = date.into();
     let mut page = HiddenPage {
         now,
         bucket_deleted,

@@ -109,6 +109,9 @@ pub struct ListHidden {
     pub bucket: String,
     pub prefix: String,
     pub after: Option<(String, VersionId)>,
+    /// The gateway's date, from which the page's reach counts. The coordinator's own may be wrong.
+    #[serde(default)]
+    pub now: Option<Date>,
 }
 
 #[derive(Clone, Debug, Serialize, Deserialize, ToSchema)]

@@ -114,7 +114,7 @@ async fn catalog(txn: &mut Txn) -> ledger::Result<BTreeMap<String, String>> {
 async fn hidden(db: &Scratch) -> String {
     let ledger = open(db).await;
     let (since, now) = (ledger.cache().commit_number(), Duration::ZERO);
-    let list = ListHidden { bucket: "reels".into(), prefix: String::new(), after: None };
+    let list = ListHidden { bucket: "reels".into(), prefix: String::new(), after: None, now: None };
     let page =
         ledger.reader().hidden(since, now, list).await.unwrap().expect("it has had a bucket");
     ledger.close().await;
