@@ -1,6 +1,6 @@
 # herald-4: a fast coordinator that starts before the gateways dates the feed
 
-Wrong. **Found by** an independent test of the events.
+Wrong. **Fixed. Found by** an independent test of the events.
 
 **How it shows.** A coordinator comes up a year fast, as after a power cut, and the gateways 20 s later. Every node's clock is right. Meanwhile a lifecycle rule removes a lone delete marker. The clock is then set right, but for the next year:
 
@@ -12,6 +12,17 @@ Wrong. **Found by** an independent test of the events.
 
 **Cause.** Only gateways report the voted date to a coordinator. With no report, `ReportedDate` gives the machine's own, for the event and for its row of the record of edits. Rows' IDs never go back, so every later row has that date too, and both searches by time go by those IDs. By the code, a row for a node's new secret or its retirement does the same, and so does a row that `ledger rebuild` adds ([cellar-1](cellar-1.md)). The scrub takes its dates from there too (`SyncedScrubs::now`), so `last_checked` may then lie in the future. Those were not tried.
 
-**Fix.** None yet. A coordinator could make no row of its own until its clock has been checked, or date it by the ledger's clock from the row before.
+**Fix.** A gateway now also tells a coordinator that its clock is right, and a rule removes no version until one has checked it.
 
-**Test.** [The script](../../tests/regression/clocks/a-fast-coordinator-that-starts-before-the-gateways-dates-the-feed.py).
+A change that starts by itself, or a node's new secret, can't wait for a gateway. So neither search trusts the rows' dates any more, which also mends a ledger that has such a row already:
+
+- `undelete`'s reach ends with the grace if the ledger's clock shows an event to be older than its row says.
+- `events --since` goes by an event's own date if its row's lies in the future.
+
+To date such a row by the ledger's clock from the row before was weighed. That clock stands still in an outage, so a search would miss the row afterwards, which is worse than to give too many.
+
+**Cost.** A small call each second from each gateway to each coordinator, and one more query for each page of hidden versions. Rules wait while no gateway runs.
+
+**Left.** The event of a change that a fast coordinator starts with no gateway running has that clock's date. Until that date `events --since` reads all later events to find the recent ones, and those don't expire. Before an upgrade from 0.2.0 is finished, rules don't wait.
+
+**Tests.** `a_row_from_a_fast_clock_misleads_no_search_by_time`, and [the script](../../tests/regression/clocks/a-fast-coordinator-that-starts-before-the-gateways-dates-the-feed.py).

@@ -5,6 +5,7 @@ use std::time::Duration;
 
 use futures::FutureExt;
 use ledger::{Due, Lifecycle, Prefetch, Result, STRIPES_AT_ONCE, first_with};
+use protocol::ClusterVersion;
 use tokio::time::{Instant, sleep};
 
 use crate::{Coordinator, idempotency::answer};
@@ -24,7 +25,7 @@ const VOUCHED_FOR: Duration = Duration::from_secs(2);
 #[derive(Default)]
 struct Pass {
     vouched_at: Option<Instant>,
-    /// For the nodes, which is no work to rest from.
+    /// For the nodes or a gateway, which is no work to rest from.
     waited: Duration,
 }
 
@@ -47,6 +48,17 @@ impl Coordinator {
         }
     }
 
+    /// A removal is dated by this machine, unless a gateway has corrected that. Gateways report from version 12.
+    async fn await_checked_clock(&self, pass: &mut Pass) {
+        let began = Instant::now();
+        while !self.clock_check.holds()
+            && self.ledger.cache().view().fleet.version >= ClusterVersion::V12
+        {
+            sleep(Duration::from_secs(1)).await;
+        }
+        pass.waited += began.elapsed();
+    }
+
     /// A ledger that has gone back may lack a lock, or have a rule that has been withdrawn (rule 6).
     async fn check_with_nodes(&self, pass: &mut Pass) -> Result<()> {
         if pass.vouched_at.is_none_or(|it| it.elapsed() > VOUCHED_FOR) {
@@ -67,6 +79,7 @@ impl Coordinator {
             let Due { found, next } = reader.due_versions(lifecycle, after).await?;
             for batch in found.chunks(VERSIONS_AT_ONCE) {
                 let (bucket, batch) = (lifecycle.bucket.clone(), batch.to_vec());
+                self.await_checked_clock(pass).await;
                 self.check_with_nodes(pass).await?;
                 gently(self.prove(prefetches(), |txn| txn.expire_versions(bucket, batch).boxed()))
                     .await?;

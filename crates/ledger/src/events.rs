@@ -9,7 +9,7 @@ use protocol::{
     edits::{Outcome, Row, RowId},
     events::{Event, EventKind, FoundEvents, KEPT_FOR, ListEvents},
 };
-use sqlx::{AssertSqlSafe, query_as, raw_sql};
+use sqlx::{AssertSqlSafe, query_as, query_scalar, raw_sql};
 
 use crate::{
     Reader, Result, Txn,
@@ -261,6 +261,12 @@ pub(crate) async fn age_of_last_before(
     at_least: Duration,
     now: SystemTime,
 ) -> Result<Option<Duration>> {
+    // A row's date may be far too late, since none is before that of an earlier row.
+    let select = query_scalar("SELECT at_ms FROM events WHERE bucket = $1 AND id > $2 ORDER BY id LIMIT 1");
+    let select = select.bind(bucket.as_bytes().to_vec()).bind(cursor_ago(now, at_least).0.to_vec());
+    if select.fetch_optional(&mut *db).await?.is_some_and(|at_ms: i64| at_ms < ms) {
+        return Ok(Some(at_least));
+    }
     let (mut ages, mut age, mut found) = (at_least..KEPT_FOR, at_least, None);
     loop {
         let select = query_as(
@@ -284,6 +290,11 @@ async fn search(db: &mut SqlConnection, end: EventCursor, list: ListEvents) -> R
     let ListEvents { after, within, by, under, now } = list;
     let now = now.map_or_else(host::now, Into::into);
     let after = after.max(within.map(|it| cursor_ago(now, it))).unwrap_or(EventCursor([0; 20]));
+    // Once a fast clock has dated a row, the later ones' dates say nothing of their events'.
+    let is_too_old = |cursor: EventCursor, event: &Event| {
+        let age = now.duration_since(event.at.into()).unwrap_or_default();
+        cursor > cursor_ago(now, Duration::ZERO) && within.is_some_and(|it| age > it)
+    };
     let indexed = match (&by, &under) {
         (Some(_), _) => "actor = $3 AND",
         (None, Some(_)) => "bucket = $4 AND",
@@ -312,7 +323,7 @@ async fn search(db: &mut SqlConnection, end: EventCursor, list: ListEvents) -> R
         let cursor = decode(&id)?;
         if let Some(body) = body {
             bytes += body.len();
-            events.push((cursor, decode(&body)?));
+            events.extend(Some((cursor, decode(&body)?)).filter(|(at, it)| !is_too_old(*at, it)));
         }
         if nth == searched || events.len() == PAGE || bytes > PAGE_BYTES {
             next = cursor;

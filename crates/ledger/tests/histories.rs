@@ -10,6 +10,8 @@ use ledger::{
 use protocol::{
     ClusterId, ClusterVersion, Code, ContentId, Grant, Role, TokenHash, VersionId,
     catalog::*,
+    edits::RowId,
+    events::ListEvents,
     fixity::Date,
     fleet::{Fleet, Settings},
 };
@@ -23,6 +25,7 @@ on_both_databases!(
     after_two_removals_by_id_no_version_is_chosen_in_silence,
     a_versions_date_chooses_it_whatever_was_chosen_before,
     a_date_before_an_undelete_gives_what_that_displaced,
+    a_row_from_a_fast_clock_misleads_no_search_by_time,
     other_bytes_get_no_older_date_though_the_last_value_is_forgotten,
     an_overwrite_in_a_suspended_bucket_leaves_an_old_versions_days_alone,
 );
@@ -505,4 +508,27 @@ async fn other_bytes_get_no_older_date_though_the_last_value_is_forgotten(db: &S
     let name = key.name.clone();
     let found = run(&ledger, |txn| async move { txn.object(&name).await }.boxed()).await;
     assert!(found.map(|(it, _)| it.modified.into()) >= since);
+}
+
+async fn a_row_from_a_fast_clock_misleads_no_search_by_time(db: &Scratch) {
+    let ledger = open(db, ClusterVersion::newest()).await;
+    ledger.note_date(host::now() + 365 * DAY);
+    Key::new(&ledger, "drafts").await;
+    ledger.note_date(host::now());
+    let key = Key::new(&ledger, "reels").await;
+    play(&key, "ada", "0 1").await;
+    let retention = Retention { grace_seconds: 0, ..Retention::default() };
+    run(&ledger, move |txn| txn.set_retention(retention).boxed()).await;
+    let (since, later) = (ledger.cache().commit_number(), ledger.cache().now() + DAY);
+    let (bucket, now) = (key.name.bucket, Some((host::now() + DAY).into()));
+
+    let list = ListHidden { bucket: bucket.clone(), prefix: "".into(), after: None, now };
+    let page = ledger.reader().hidden(since, later, list).await.unwrap().unwrap();
+    assert_eq!(page.reach_seconds, Some(0));
+    for (within, count) in [(DAY / 2, 0), (2 * DAY, 3)] {
+        let under = Some((bucket.clone(), String::new()));
+        let list = ListEvents { after: None, within: Some(within), by: None, under, now };
+        let found = ledger.reader().events(since, RowId::MAX, list).await.unwrap();
+        assert_eq!(found.events.len(), count, "within {within:?}");
+    }
 }

@@ -31,12 +31,12 @@ pub fn shifted(date: SystemTime, ms: i64) -> SystemTime {
     moved.unwrap_or(date).clamp(SystemTime::UNIX_EPOCH, Date(LAST_DATE).into())
 }
 
-/// A gateway sends this each second, while its own clock or this coordinator's is wrong.
+/// A gateway that has checked the date sends this each second.
 #[derive(Debug, Serialize, Deserialize)]
 pub struct ReportClocks {
     /// What the coordinator's clock has just shown.
     pub shown: SystemTime,
-    /// How far that was ahead of most machines'.
+    /// How far that was ahead of most machines'. Zero if neither its clock nor the gateway's is wrong.
     pub ahead_ms: i64,
     pub gateway: Option<WrongClock>,
 }

@@ -270,7 +270,7 @@ impl Client {
         }
     }
 
-    /// Tells a coordinator if its clock or this machine's is wrong.
+    /// Tells a coordinator whether its clock or this machine's is wrong.
     async fn compare_with(&self, name: &str, address: &str, peer: &Peer) -> Option<()> {
         let reading = self.ask_coordinator(address, peer).await?;
         let dates = self.dates();
@@ -278,7 +278,8 @@ impl Client {
         let ahead_ms = reading.ahead_of(&Reading::own()) - right;
         let gateway = WrongClock::of("gateway", name, -right);
         let is_news = gateway.is_some() || ahead_ms.abs() >= CLIENT_SETTLES_MS;
-        if is_news && dates.is_checked() && self.view().ok()?.fleet.version >= ClusterVersion::V12 {
+        let ahead_ms = if is_news { ahead_ms } else { 0 };
+        if dates.is_checked() && self.view().ok()?.fleet.version >= ClusterVersion::V12 {
             peer.call(&ReportClocks { shown: reading.date, ahead_ms, gateway }).await.ok()?;
         }
         Some(())
