@@ -1,6 +1,10 @@
 //! What gateways report of wrong clocks: this coordinator's, and their own.
 
-use std::{collections::BTreeMap, sync::Arc, time::{Duration, SystemTime}};
+use std::{
+    collections::BTreeMap,
+    sync::Arc,
+    time::{Duration, SystemTime},
+};
 
 use parking_lot::Mutex;
 use protocol::{

@@ -466,7 +466,12 @@ fn to_catalog() -> Vec<Vec<u8>> {
         }),
         spell(
             b'c',
-            ListHidden { bucket: bucket(), prefix: "a/".into(), after: Some((key(), version)), now: None },
+            ListHidden {
+                bucket: bucket(),
+                prefix: "a/".into(),
+                after: Some((key(), version)),
+                now: None,
+            },
         ),
         spell(
             b'c',

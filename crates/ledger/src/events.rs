@@ -262,7 +262,8 @@ pub(crate) async fn age_of_last_before(
     now: SystemTime,
 ) -> Result<Option<Duration>> {
     // A row's date may be far too late, since none is before that of an earlier row.
-    let select = query_scalar("SELECT at_ms FROM events WHERE bucket = $1 AND id > $2 ORDER BY id LIMIT 1");
+    let select =
+        query_scalar("SELECT at_ms FROM events WHERE bucket = $1 AND id > $2 ORDER BY id LIMIT 1");
     let select = select.bind(bucket.as_bytes().to_vec()).bind(cursor_ago(now, at_least).0.to_vec());
     if select.fetch_optional(&mut *db).await?.is_some_and(|at_ms: i64| at_ms < ms) {
         return Ok(Some(at_least));

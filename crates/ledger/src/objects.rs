@@ -203,9 +203,8 @@ impl Txn {
     pub async fn delete_object(&mut self, name: &Name) -> Result<Deletion> {
         let (versioning, newest) =
             (self.versioning(&name.bucket).await?, self.newest_id(name).await?);
-        let marker = (versioning != Versioning::Off).then(|| {
-            DeleteMarker::after(newest, self.effect_date(), !versioning.is_enabled())
-        });
+        let marker = (versioning != Versioning::Off)
+            .then(|| DeleteMarker::after(newest, self.effect_date(), !versioning.is_enabled()));
         let removal = self.covering(name, Reason::Deleted, None).await?;
         self.apply(Outcome::Unnamed { name: name.clone(), premise: None, removal, marker }).await?;
         Ok(Deletion { marker: marker.map(|marker| marker.name()) })

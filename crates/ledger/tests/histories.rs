@@ -142,7 +142,12 @@ impl<'a> Key<'a> {
     async fn choose(&self, selection: &Selection) -> Option<Candidate> {
         let since = self.ledger.cache().commit_number();
         let now = self.ledger.cache().now();
-        let list = ListHidden { bucket: self.name.bucket.clone(), prefix: "".into(), after: None, now: None };
+        let list = ListHidden {
+            bucket: self.name.bucket.clone(),
+            prefix: "".into(),
+            after: None,
+            now: None,
+        };
         let page = self.ledger.reader().hidden(since, now, list).await.unwrap().unwrap();
         let mut choice = Choice::default();
         page.versions.iter().for_each(|it| choice.consider(selection, it));

@@ -117,7 +117,8 @@ impl Names {
         if !self.perform(delete, Effort::Retried).await.is_success() {
             return;
         }
-        let list = ListHidden { bucket: BUCKET.into(), prefix: name.clone(), after: None, now: None };
+        let list =
+            ListHidden { bucket: BUCKET.into(), prefix: name.clone(), after: None, now: None };
         let Ok(page) = cluster.ask(async move |client| client.ask(&list).await).await else {
             return;
         };
