@@ -25,4 +25,5 @@ To date such a row by the ledger's clock from the row before was weighed. That c
 
 **Left.** The event of a change that a fast coordinator starts with no gateway running has that clock's date. Until that date `events --since` reads all later events to find the recent ones, and those don't expire. Before an upgrade from 0.2.0 is finished, rules don't wait.
 
-**Tests.** `a_row_from_a_fast_clock_misleads_no_search_by_time`, and [the script](../../tests/regression/clocks/a-fast-coordinator-that-starts-before-the-gateways-dates-the-feed.py).
+**Tests.** `a_row_from_a_fast_clock_misleads_no_search_by_time`, and [the script](../../tests/regression/clocks/a-fast-coordinator-that-starts-before-the-gateways-dates-the-feed.py), which now keeps the fast clock until the rule has run.
+`a_lifecycle_rule_whose_withdrawal_was_lost_removes_nothing` now reports the clock as a gateway would, or it would pass for the wrong reason.

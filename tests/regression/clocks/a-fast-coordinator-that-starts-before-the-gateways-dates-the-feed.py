@@ -29,6 +29,10 @@ for name in gateways:
     cluster.signal(name, signal.SIGKILL)
 threading.Timer(20, cluster.start, gateways).start()
 children = restart_at(cluster, coordinators, "+0" if CONTROL else "+365d")
+# The rule may have waited for the gateway.
+deadline = time.monotonic() + 60
+while time.monotonic() < deadline and s3.list_object_versions(Bucket="drafts").get("DeleteMarkers"):
+    time.sleep(0.5)
 cluster.set_right(children, coordinators)
 expiries = [it["at"] for it in cluster.events() if it["what"] == "delete_version"] or give_up("the marker was not removed")
 wrong = [f"a rule's event is dated {at}" for at in expiries if datetime.fromisoformat(at).timestamp() > time.time() + 60]

@@ -4,6 +4,7 @@ use protocol::catalog::{
     BucketSetting, ConfigureBucket, DeleteObjects, GetBucket, GetObject, Idempotent, ListObjects,
     RefuseWrite, Rule, Versioning, Walk,
 };
+use protocol::clocks::ReportClocks;
 
 use super::*;
 
@@ -71,10 +72,15 @@ async fn a_lifecycle_rule_whose_withdrawal_was_lost_removes_nothing() {
     let withdraw = async |it: &[String]| {
         gateway(it).await.edit(configure(BucketSetting::Lifecycle(vec![]))).await.unwrap()
     };
-    go_back_on(&db, keep, withdraw, async |_, ()| {
+    go_back_on(&db, keep, withdraw, async |coordinators, ()| {
         db.execute("UPDATE head SET clock_ms = clock_ms + 2 * 86400000");
-        // The first pass over the rules is due after ten.
-        sleep(Duration::from_secs(15)).await;
+        // The first pass over the rules is due after ten, and waits for a check of its clock.
+        let client = Client::new(network(), coordinators, 1 << 28);
+        for _ in 0..15 {
+            let right = ReportClocks { shown: host::now(), ahead_ms: 0, gateway: None };
+            client.call_with_retries(&right).await.unwrap();
+            sleep(Duration::from_secs(1)).await;
+        }
     })
     .await;
     assert!(!has_committed(&db, |it| matches!(it, Outcome::VersionRemoved { .. })).await);
