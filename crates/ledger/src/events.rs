@@ -5,7 +5,7 @@ use std::time::{Duration, SystemTime, UNIX_EPOCH};
 use futures::FutureExt;
 use protocol::{
     CommitNumber, ContentId, EventCursor,
-    catalog::{Name, Object, PAGE, Reason, Version, VersionName},
+    catalog::{Name, Object, PAGE, Reason, Version, VersionName, Versioning},
     edits::{Outcome, Row, RowId},
     events::{Event, EventKind, FoundEvents, KEPT_FOR, ListEvents},
 };
@@ -140,8 +140,13 @@ impl Txn {
                     .map(|it| self.event_of_version(EventKind::Delete, name, &Version::Marker(it))),
             },
             Outcome::VersionRemoved { name, version, .. } => {
+                // A reader of the event can't tell what versioning the bucket had then.
+                let what = match self.versioning(&name.bucket).await? {
+                    Versioning::Off => EventKind::Delete,
+                    _ => EventKind::DeleteVersion,
+                };
                 let found = self.version_by_id(name, *version).await?;
-                found.map(|(it, _)| self.event_of_version(EventKind::DeleteVersion, name, &it))
+                found.map(|(it, _)| self.event_of_version(what, name, &it))
             }
             Outcome::Tagged { name, version, .. } => {
                 let found = self.version_by_id(name, *version).await?;

@@ -72,7 +72,8 @@ pub enum EventKind {
     Revoke,
     /// Any other command of an operator.
     Command,
-    /// A version or a delete marker has been removed, by its ID or by a lifecycle rule.
+    /// A version or a delete marker has been removed, by its ID or by a lifecycle rule. In a bucket
+    /// without versioning that is a `delete`.
     DeleteVersion,
     /// A version's tags have changed.
     Tag,

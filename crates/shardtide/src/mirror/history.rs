@@ -37,7 +37,7 @@ pub struct Deletions {
 impl Deletions {
     pub fn note(&mut self, event: &Event, has_versions: bool) {
         self.displaced.extend(displaced_by(event));
-        // Without versioning, that is only another way to delete the key.
+        // Release 0.2.0 records this without versioning too, where it only deletes the key.
         if event.what == EventKind::DeleteVersion && has_versions {
             self.removed.insert(event.id);
         }
