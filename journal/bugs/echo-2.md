@@ -14,7 +14,7 @@ And a rebuild replays the hiding of versions whose blobs have expired since the 
 
 **Fix.** The ledger stores the time up to which it has forgotten versions, in the transaction that forgets them, and the reach never goes beyond that.
 A rebuild also sets it, by the last event, since 0.2.0 doesn't. The rebuild's own time was tried first, but the wait for a rebuild would then put kept versions out of reach.
-A hidden version whose blob is gone ends the reach of its page, and the command checks every page.
+A hidden version whose blob is gone ends the reach of its page, and the command checks every page. A gateway that skips pages for a scoped token gives the least of their reaches, which was found by reading and has no test.
 
 **Cost.** One small document, written with each batch that expires and read for each page. After a rebuild that didn't find a hidden version's blob, `--since` an earlier date is refused for any prefix that has its key.
 

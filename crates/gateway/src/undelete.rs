@@ -67,10 +67,13 @@ async fn page_for(
     grant: &Grant,
     mut list: ListHidden,
 ) -> client::Result<HiddenPage> {
-    let mut has_more_for_admins = false;
+    let (mut has_more_for_admins, mut reach_so_far) = (false, None);
     loop {
         list.now = Some(gateway.client.date().into());
         let mut page: HiddenPage = gateway.client.ask(&list).await?;
+        // A page that is skipped may have had a version whose blob is gone.
+        reach_so_far = page.reach_seconds.into_iter().chain(reach_so_far).min();
+        page.reach_seconds = reach_so_far;
         if page
             .bucket_deleted
             .take_if(|it| grant.is_later_than(it, page.bucket_deleted_after))
