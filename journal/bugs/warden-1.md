@@ -1,0 +1,13 @@
+# warden-1: a standby whose whole disk has gone back leads while the primary is away
+
+Lost. **Open.** **Found by** an independent test of the fix of [short-wal](short-wal.md).
+
+**How it shows.** One ledger machine is off while five uploads are confirmed. The other two lose power 10 s later. The standby comes back with an earlier `DATA/patroni`. The machine that was off starts with it. The standby leads, and neither has any of the five. After the primary's return, requests still get 503, and ask for a rebuild.
+
+**The promise.** 21: a failover loses no certificate. Also [ledger.md](../../docs/ledger.md#ledger-machines): a server compares its WAL with the position that the primary writes to etcd each second.
+
+**Cause.** etcd's data is on the same disk, and goes back with it. The two old members are a majority, so the recorded position is as old as the standby's WAL. short-wal's script takes only PostgreSQL's folder back. So what is left of that bug is not limited to the last second.
+
+**Fix.** None yet. The nodes' high-water marks show the loss, but only after the promotion.
+
+**Test.** `scripts/repros warden-1`.
