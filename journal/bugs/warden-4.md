@@ -1,0 +1,13 @@
+# warden-4: nobody leads if a successor is lost with over 1 MB of WAL that it never confirmed
+
+Outage. **Open.** **Found by** an independent test of who may lead the ledger.
+
+**How it shows.** The primary is stopped, and its standby takes over. No standby reaches it, so it confirms nothing, but a backup moves it to a new file of WAL. It is then lost. The old primary and the third server run, with every commit, and neither leads. The log says "My wal position exceeds maximum replication lag".
+
+**The promise.** [ledger.md](../../docs/ledger.md#ledger-machines): any two will do.
+
+**Cause.** Patroni promotes nobody who is over 1 MB short of the last primary's own position in etcd. `fleet up` [excuses](failover-11.md) only a standby that has run ever since it caught up. The position that [short-wal](short-wal.md)'s fix records shows that the old primary lacks nothing, but it can only forbid a promotion.
+
+**Fix.** None yet.
+
+**Test.** `scripts/repros warden-4`.
