@@ -14,6 +14,6 @@ Always keeping the fresh copy would be simpler. But every repeated upload would 
 
 **Cost.** An upload of bytes that the cluster has makes the nodes read as much as it made them write, for at most 5 s. A large one on hard disks usually replaces the old copy.
 
-**What is left.** `put`, a copy and an undelete send no bytes if the nodes' indexes list the blob, so they too can succeed over unseen rot. They drop nothing, and `fsck` reads the bytes. To read them first would make each rerun of `put` read all that it has saved; see [store-11](store-11.md).
+`put` had the same mistake by another route: [herald-1b](herald-1b.md).
 
 **Test.** [The script](../../tests/regression/disks/an-upload-over-unseen-rot-is-confirmed-and-unreadable.py).

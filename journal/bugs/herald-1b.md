@@ -10,6 +10,10 @@ Lost. **Found by** an independent test of the fix of [herald-1](herald-1.md).
 
 **Cause.** `put` skips the bytes of a blob whose health is good, and `Client::health` and `Client::examine` go by the nodes' indexes.
 
-**Fix.** None yet. The nodes could read the blob before a file is skipped.
+**Fix.** Before `put` skips a file, it asks for the blob's health with `read=true`. The nodes then read the blob for up to 5 s, so their indexes know of the rot, and `put` sends the bytes.
+
+**Cost.** The nodes read what `put` has just hashed, for at most 5 s a file.
+
+**What is left** is [store-11](store-11.md): rot in the part that they didn't reach, and under a copy, an undelete or the page's "already there". To wait for all of a large master on hard disks would take longer than a request may. To send it whenever that can't be done would send most masters again on every run.
 
 **Test.** [The script](../../tests/regression/disks/put-skips-a-file-whose-blob-has-rotted-unseen.py).

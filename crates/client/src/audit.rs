@@ -11,14 +11,18 @@ use futures::{StreamExt, stream};
 use protocol::{
     Axis, NodeId, Shard, StripeSet, Volume,
     fleet::{Assignment, Fault, Fleet},
-    to_node::{Audit, Check, Holding, InventoryQuery, SliceCheck},
+    to_node::{Audit, Check, Holding, InventoryQuery},
 };
 use tokio::time::timeout;
+use wire::Peer;
 
 use crate::Client;
 
 /// An upload may be waiting.
 const AUDIT_WITHIN: Duration = Duration::from_secs(5);
+
+/// Stripes. A node finishes a call that nobody waits for any longer.
+const READ_AT_ONCE: usize = 64;
 
 /// How long an audit goes on.
 #[derive(Clone, Copy, PartialEq)]
@@ -34,7 +38,7 @@ pub enum Age {
     /// An upload's. No rebuild has come since the nodes acknowledged its roots.
     Fresh,
     Stored,
-    /// A stored one for which an upload's would be dropped. Only what the nodes read now counts,
+    /// A stored one that would take the place of an editor's bytes. Only what the nodes read now counts,
     /// since their indexes know nothing of rot.
     Rival,
 }
@@ -81,13 +85,27 @@ impl Holdings {
     }
 }
 
-fn as_holding(check: SliceCheck) -> Holding {
-    Holding {
-        shards: vec![check.slice.shard],
-        lacks_primary: check.no_primary,
-        lacks_secondary: check.incomplete,
-        ..Holding::default()
+/// What a node has read and found sound.
+async fn read_back(
+    peer: &Peer,
+    node: NodeId,
+    volume: Volume,
+    stripes: &StripeSet,
+) -> Option<Vec<Holding>> {
+    let mut sound = BTreeMap::<Shard, StripeSet>::new();
+    for page in Vec::from_iter(stripes.iter()).chunks(READ_AT_ONCE) {
+        let page = StripeSet::from_iter(page.iter().copied());
+        let check = Check { node, stripes: vec![(volume, page.clone())], read: true, since: None };
+        for it in peer.call(&check).await.ok()? {
+            *sound.entry(it.slice.shard).or_default() |= &(&page - &it.no_primary);
+        }
     }
+    let holding = |(shard, sound): (Shard, StripeSet)| Holding {
+        shards: vec![shard],
+        lacks_primary: stripes - &sound,
+        ..Holding::default()
+    };
+    Some(sound.into_iter().map(holding).collect())
 }
 
 impl Client {
@@ -109,10 +127,8 @@ impl Client {
             }
             let peer = self.reading.member(fleet.member(node));
             if age == Age::Rival {
-                let stripes = vec![(volume, stripes.clone())];
-                let check = Check { node, stripes, read: true, since: None };
-                let answer = timeout(AUDIT_WITHIN, peer.call(&check)).await.ok()?.ok()?;
-                return Some((node, answer.into_iter().map(as_holding).collect()));
+                let read = timeout(AUDIT_WITHIN, read_back(&peer, node, volume, stripes));
+                return Some((node, read.await.ok()??));
             }
             let audit = Audit(InventoryQuery { node, volume, stripes: stripes.clone() });
             let answer = timeout(AUDIT_WITHIN, peer.call(&audit)).await.ok()?.ok()?;

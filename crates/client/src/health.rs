@@ -50,8 +50,17 @@ pub enum Silent {
 }
 
 impl Client {
-    /// Goes by the nodes' indexes. Only `fsck` and the scrub read the bytes.
+    /// Goes by the nodes' indexes.
     pub async fn health(self: &Arc<Self>, id: ContentId) -> Result<BlobHealth> {
+        self.health_after(id, false).await
+    }
+
+    /// If `is_read`, the nodes first read the blob for a few seconds, and so learn of any rot in that.
+    pub async fn health_after(
+        self: &Arc<Self>,
+        id: ContentId,
+        is_read: bool,
+    ) -> Result<BlobHealth> {
         let stripes = match self.find(id).await {
             // That is an answer, on which `put` sends the bytes again.
             Err(Error::Unavailable(_, why)) if why == Blob::GIVEN_UP => {
@@ -71,6 +80,10 @@ impl Client {
         // It keeps its place until the nodes have answered, even if nobody waits for it.
         let check = async move {
             let _place = place;
+            if is_read {
+                let until = Until::Whole(fleet.code.quorum().to_write());
+                client.findings(&fleet, stripes.clone(), Age::Rival, until).await;
+            }
             let findings =
                 client.findings(&fleet, stripes, Age::Stored, Until::AllHaveAnswered).await;
             let stripes = findings.stripes.iter().map(|&id| findings.health(id)).collect();

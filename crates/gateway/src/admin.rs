@@ -112,14 +112,26 @@ pub async fn maintain(operator: Operator, Json(call): Json<Maintain>) -> Answer<
     Ok(Json(call))
 }
 
+#[derive(Deserialize, IntoParams)]
+#[into_params(parameter_in = Query)]
+pub struct HowToCheck {
+    /// Has the nodes read the blob first, for up to 5 s. Otherwise they know only of rot that they have met.
+    #[serde(default)]
+    read: bool,
+}
+
 /// See how many shards have each of a blob's stripes
 #[utoipa::path(
-    get, path = "/v1/blobs/{id}/health", params(("id" = ContentId, Path)),
+    get, path = "/v1/blobs/{id}/health", params(("id" = ContentId, Path), HowToCheck),
     responses((status = 200, body = BlobHealth)),
 )]
-pub async fn health(inspector: Inspector, Path(id): Path<ContentId>) -> Answer<BlobHealth> {
+pub async fn health(
+    inspector: Inspector,
+    Path(id): Path<ContentId>,
+    Query(how): Query<HowToCheck>,
+) -> Answer<BlobHealth> {
     let gateway = inspector.for_blob(id).await?;
-    Ok(Json(gateway.client.health(id).await?))
+    Ok(Json(gateway.client.health_after(id, how.read).await?))
 }
 
 /// See this token's name, role, scopes and expiry

@@ -264,7 +264,8 @@ type Reader = Arc<dyn Fn(u64, usize) -> io::Result<Bytes> + Send + Sync>;
 
 /// The blob's certificate, if the cluster already has it and has no need of a fresh copy.
 pub async fn safe_copy(api: &Api, id: ContentId) -> Result<Option<Certificate>> {
-    let [health, certificate] = ["health", "certificate"].map(|it| format!("/v1/blobs/{id}/{it}"));
+    let [health, certificate] =
+        ["health?read=true", "certificate"].map(|it| format!("/v1/blobs/{id}/{it}"));
     if !unless_absent(api.get::<BlobHealth>(&health).await)?.is_some_and(|it| it.is_safe()) {
         return Ok(None);
     }
