@@ -212,7 +212,8 @@ fn the_alerts_fire_when_they_should_and_on_metrics_that_exist() {
         Ran::of(Command::new("promtool").args(args.split(' ')).current_dir(&installed)).ok();
     }
     let cluster = Cluster::up(TIGHT);
-    cluster.fill();
+    // On ten shards a larger blob's sliver would take minutes to copy in a change that is held up.
+    (0..40).for_each(|_| _ = cluster.put(&Blob::random(200_000)));
     cluster.replace(&nodes(0..1));
     cluster.begin_held_change();
     let pages = ["coordinator", "gateway", "node-1"].map(|who| cluster.metrics(who)).concat();
