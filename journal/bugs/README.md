@@ -629,8 +629,10 @@ Each page has the tests and the cost. The [README](../../README.md#known-issues)
 | [backup-6](backup-6.md) | fixed | a second rebuild enabled the lifecycle rules again |
 | [backup-7](backup-7.md) | fixed | with no backup, a rebuild dropped names and locks unasked |
 | [backup-8](backup-8.md) | fixed | the upgrade locked a fleet of 6b9345b out of its ledger |
-| [cellar-1](cellar-1.md) | open | a rebuild with a fast clock dates every later check in the future |
-| [cellar-2](cellar-2.md) | open | one malformed certificate in the machine's bundle keeps a coordinator from its ledger |
+| [book-2](book-2.md) | no bug | a gateway whose clock is an hour out refuses a retry with 403 |
+| [cellar-1](cellar-1.md) | fixed | a rebuild with a fast clock dates every later check in the future |
+| [cellar-2](cellar-2.md) | fixed | one malformed certificate in the machine's bundle keeps a coordinator from its ledger |
+| [ci-1](ci-1.md) | fixed | a sliver that was claimed after a failed sync was gone after a power cut |
 | [clicks-1](clicks-1.md) | fixed | Start the change gives a change another bound than its preview told |
 | [clicks-2](clicks-2.md) | fixed | a button stays dead for as long as an editor keeps clicking it |
 | [commit-1](commit-1.md) | fixed | a paused machine with the first nine nodes deleted a later master |
@@ -653,11 +655,11 @@ Each page has the tests and the cost. The [README](../../README.md#known-issues)
 | [copy-7](copy-7.md) | fixed | a loss under another prefix keeps a new master from the copy |
 | [courier-1](courier-1.md) | fixed | a held-up delete removes a file that the page has called saved |
 | [courier-2](courier-2.md) | fixed | one busy editor makes an idle gateway unready |
-| [courier-3](courier-3.md) | open | restoring a lost master changes its ETag, and drops its checksum |
+| [courier-3](courier-3.md) | fixed | restoring a lost master changes its ETag, and drops its checksum |
 | [courier-4](courier-4.md) | fixed | `put -r` says "not tried" of files that it has overwritten |
 | [courier-5](courier-5.md) | fixed | the page lists a noncurrent `null` version twice |
 | [courier-6](courier-6.md) | fixed | the page gives a resumed file the date of an earlier cut |
-| [courier-7](courier-7.md) | open | `undelete` refuses a second choice by date |
+| [courier-7](courier-7.md) | fixed | `undelete` refuses a second choice by date |
 | [courier-8](courier-8.md) | open | one slow put keeps other tokens' large uploads out |
 | [courier-9](courier-9.md) | open | a large answer is cut while it is being read |
 | [csv-formula](csv-formula.md) | fixed | a spreadsheet could run a key of the fixity report |
@@ -665,11 +667,12 @@ Each page has the tests and the cost. The [README](../../README.md#known-issues)
 | [deep-1](deep-1.md) | fixed | a node that dies during a rebuild leaves a deleted blob lost, and the fleet beyond f |
 | [deep-2](deep-2.md) | partly fixed | a paused machine with most of the nodes deletes a later master |
 | [deep-3](deep-3.md) | fixed | a fast machine with most of the nodes ends others' tokens, and makes one for a month |
+| [deep-3b](deep-3b.md) | fixed in part | links and expiring tokens get 503, though one machine has the shards for a read |
 | [door-1](door-1.md) | fixed | ten parts at a time starved beside single parts |
 | [door-2](door-2.md) | fixed | a gateway that refused a site's one token was ready |
 | [door-3](door-3.md) | fixed | one stalled request kept another token's XML out |
-| [echo-1](echo-1.md) | open | a deleted file that expires at the copy first is added again |
-| [echo-2](echo-2.md) | open | after a rebuild, `undelete --since` beyond the grace brings back another value |
+| [echo-1](echo-1.md) | fixed | a deleted file that expires at the copy first is added again |
+| [echo-2](echo-2.md) | fixed | after a rebuild, `undelete --since` beyond the grace brings back another value |
 | [edges-1](edges-1.md) | fixed | a retry of AWS's SDK for PHP undoes a later write |
 | [edges-2](edges-2.md) | fixed | a confirmed event hold protects nothing |
 | [edges-3](edges-3.md) | fixed | a form with two files saves one, and succeeds |
@@ -713,16 +716,25 @@ Each page has the tests and the cost. The [README](../../README.md#known-issues)
 | [guess-4](guess-4.md) | fixed | after a rollback, `mirror` says "in step" though the dates differ |
 | [guess-5](guess-5.md) | fixed | after an outage, `undelete` refuses a date within the grace period |
 | [guess-6](guess-6.md) | fixed | a heartbeat file stalls the mirror |
+| [herald-1](herald-1.md) | fixed | an upload over unseen rot is confirmed, and can't be read |
+| [herald-1b](herald-1b.md) | fixed in part | `put` skips a file whose blob has rotted unseen |
+| [herald-2](herald-2.md) | fixed | `undelete --since` and `events --since` miss a delete that waited for the ledger |
+| [herald-3](herald-3.md) | fixed | a coordinator's fast clock lets `undelete --since` reach beyond the grace |
+| [herald-4](herald-4.md) | fixed | a fast coordinator that starts before the gateways dates the feed |
+| [herald-5](herald-5.md) | open | `ledger rebuild` leaves no event |
 | [history-1](history-1.md) | fixed | a grace runs out while no gateway reaches the nodes |
 | [history-2](history-2.md) | fixed | a hidden version expires while its nodes are away |
 | [history-3](history-3.md) | fixed | SQLite built on a commit whose sync had failed |
 | [last-second](last-second.md) | fixed | an upload is certified though its stripes were lost just before its commit |
 | [late-call](late-call.md) | open | a call that was never answered replaces a later master |
+| [late-retry](late-retry.md) | open | a retry that comes an hour later, or after a rebuild, takes effect again |
 | [lead-1](lead-1.md) | partly fixed | a deposed primary acknowledges commits that it never got |
+| [lead-1b](lead-1b.md) | open | a deposed primary can't start if its successor is lost before the rewind ends |
 | [ledger-lost](ledger-lost.md) | partly fixed | a primary with only PostgreSQL's port cut off wasn't replaced |
 | [list-spelling](list-spelling.md) | fixed | a blank spoiled an address, and a capital split a rack |
 | [locked-lost](locked-lost.md) | open | a lost version that is locked forbids maintenance |
 | [log-decoy](log-decoy.md) | fixed | any request could have the access log name a key of its choice |
+| [lone-commit](lone-commit.md) | fixed | a new primary confirms commits alone while its checkpointer is held up |
 | [lost-over-readable](lost-over-readable.md) | fixed | the HTTP API puts a lost version over a readable one |
 | [markers-count](markers-count.md) | fixed | a rule that keeps a version removes a key's only one |
 | [merge-1](merge-1.md) | fixed | a rebuild undoes a least grace that was lowered during an upgrade |
@@ -775,6 +787,12 @@ Each page has the tests and the cost. The [README](../../README.md#known-issues)
 | [page-late](page-late.md) | fixed | the page called a file saved whose completion had failed after its 200 |
 | [page-replace](page-replace.md) | fixed | Replace failed for a file whose upload had been overtaken |
 | [page-words](page-words.md) | fixed | the page waited for ever, and showed only a number |
+| [parcel-1](parcel-1.md) | fixed | the page asks a gateway of 0.2.0 to confirm a file for ever |
+| [parcel-2](parcel-2.md) | fixed | the page takes a removed version for the `null` one |
+| [porter-1](porter-1.md) | open | a second rebuild lets the lost ledger's unanswered edits undo later ones |
+| [porter-2](porter-2.md) | open | an edit that one rebuild has skipped takes effect in the next |
+| [porter-3](porter-3.md) | open | a rebuild drops an object that `put` has found saved since the last one |
+| [porter-4](porter-4.md) | open | after a rebuild, `status` has nothing to go while shards are rebuilt |
 | [public-1](public-1.md) | fixed | forms with accented file names overwrote each other |
 | [public-2](public-2.md) | fixed | Terraform can't set a lifecycle rule |
 | [public-3](public-3.md) | fixed | a form whose size limit was text was refused |
@@ -810,6 +828,15 @@ Each page has the tests and the cost. The [README](../../README.md#known-issues)
 | [roll-3](roll-3.md) | fixed | a new standby waits for minutes for its copy from a lost primary |
 | [roll-4](roll-4.md) | fixed | a paused primary that led etcd takes the lead back, and erases commits |
 | [S6](S6.md) | open | an upload whose parts are all saved gets 400, because a later one has passed it |
+| [scribe-1](scribe-1.md) | fixed | the page brings a pruned draft back for a deleted master |
+| [scribe-2](scribe-2.md) | fixed | `undelete --since` brings back an undelete that was withdrawn |
+| [scribe-3](scribe-3.md) | fixed | `put --to` dates a large file by the end of its upload |
+| [scribe-4](scribe-4.md) | fixed | in Firefox the page saves a mix of a file's old and new bytes |
+| [scribe-5](scribe-5.md) | fixed | an empty file that is filled stalls the page's uploads |
+| [scribe-6](scribe-6.md) | fixed | the page lists the current version as an earlier one |
+| [scribe-7](scribe-7.md) | fixed | enabling versioning makes `mirror --delete` remove the copy's old values |
+| [scribe-8](scribe-8.md) | fixed | a resumed `put --to` gives new bytes the date of the old |
+| [scribe-9](scribe-9.md) | fixed | a resumed copy gets the date of its first try |
 | [shared-token](shared-token.md) | open | the slower of two clocks with one token gets 503 |
 | [short-pauses](short-pauses.md) | fixed | some pauses of a machine went unnoticed |
 | [short-wal](short-wal.md) | open | a ledger server that has lost a little WAL leads while the other is away |
@@ -827,8 +854,8 @@ Each page has the tests and the cost. The [README](../../README.md#known-issues)
 | [specs-3](specs-3.md) | fixed | `sslrootcert` didn't shut out other authorities |
 | [specs-4](specs-4.md) | fixed | with a stalled log, `fleet up` restarted nothing |
 | [specs-5](specs-5.md) | fixed | an upload with no length was certified as an empty blob |
-| [spindle-1](spindle-1.md) | open | a restart forgets rot that was found while writes failed |
-| [spindle-2](spindle-2.md) | open | full flash gives up sound slivers, frees nothing, and doesn't heal |
+| [spindle-1](spindle-1.md) | fixed | a restart forgets rot that was found while writes failed |
+| [spindle-2](spindle-2.md) | fixed | full flash gives up sound slivers, frees nothing, and doesn't heal |
 | [standby-1](standby-1.md) | fixed | in an outage, a scoped token reads what has left its scope |
 | [standby-2](standby-2.md) | fixed | a standby with an old disk is promoted, and erases the others' commits |
 | [stress-1](stress-1.md) | fixed | some tokens' uploads in parts kept another token out |
@@ -844,7 +871,8 @@ Each page has the tests and the cost. The [README](../../README.md#known-issues)
 | [stripes-3](stripes-3.md) | fixed | slow disks were called hung, and a handoff became a rebuild |
 | [stripes-4](stripes-4.md) | fixed | a node that was out of file descriptors panicked |
 | [stripes-5](stripes-5.md) | fixed | uploads stayed down after 2f + 1 mark replicas were replaced |
-| [sync-gap](sync-gap.md) | open | nobody leads if the primary is lost while its synchronous standby changes |
+| [switchover-503](switchover-503.md) | fixed | a planned switchover gave reads 503 |
+| [sync-gap](sync-gap.md) | fixed | nobody leads if the primary is lost while its synchronous standby changes |
 | [tally-1](tally-1.md) | fixed | a scoped token's `put --to` takes effect again, over a later master |
 | [tally-2](tally-2.md) | fixed | an `add` token's repeated put avoids a default for compliance |
 | [tally-3](tally-3.md) | fixed | a token's `--longest-lock 2y` refuses a lock of two years |
@@ -915,5 +943,9 @@ Each page has the tests and the cost. The [README](../../README.md#known-issues)
 | [vote-5](vote-5.md) | fixed | an old link sided with one slow machine, and hid an overwrite |
 | [vote-6](vote-6.md) | fixed | a coordinator refused a self-signed ledger that it used to take |
 | [vote-7](vote-7.md) | fixed | while nodes are silent, one slow machine revives an expired link or token |
+| [warden-1](warden-1.md) | open | a standby whose whole disk has gone back leads while the primary is away |
+| [warden-2](warden-2.md) | open | two servers give their timelines the same number, and one never follows the other |
+| [warden-3](warden-3.md) | open | a standby fetches WAL from another timeline with the same number, and loses commits |
+| [warden-4](warden-4.md) | open | nobody leads if a successor is lost with over 1 MB of WAL that it never confirmed |
 | [week-1](week-1.md) | fixed | a dead node that was newer than the backup couldn't be retired after a rebuild |
 | [week-2](week-2.md) | fixed | a node stayed sick after its dead disk was swapped |
