@@ -56,7 +56,7 @@ The aim was 15%. A small hard disk missed it, because every change passed over t
 - **Flushing it** leaves nothing there that matters. Memory has those slivers, and would soon have written them anyway. They then take their turns in their files. Chosen.
 
 With that, the processes of the same cluster read **11.0 to 14.2%** of what is stored in each of eight changes, and 103% in all, by `rchar`, once.
-It cuts each open extent in two, once in a change. If the flush fails, the log is read as before. With one turn nothing has changed, since every sliver must be read anyway, nor on flash, whose slivers stay in the log.
+It cuts each open extent in two, once in a change. If the flush fails, the log is read as before. With one turn it [now does the same](bugs/stripes-2.md). Nothing has changed on flash, whose slivers stay in the log.
 
 ## In the simulator
 

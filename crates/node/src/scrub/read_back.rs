@@ -300,6 +300,7 @@ pub(crate) mod tests {
         for is_rotten in [false, true] {
             let (node, disk) = on_a_disk(Limits::HDD, Purpose::Upload, 2).await;
             let all = node.state.lock().unread.slivers();
+            disk.state().fails_writes = true;
             if is_rotten {
                 let files = disk.state().extents();
                 let (log, bytes) = files.into_iter().find(|it| it.0.starts_with("wal")).unwrap();
@@ -308,10 +309,23 @@ pub(crate) mod tests {
             node.state.lock().assignments.unread = vec![slice(0, 0)];
             tokio::select! { () = node.verify_for_a_restart() => {}, () = node.news.notified() => {} }
             assert_eq!(node.state.lock().unread.slivers(), u64::from(is_rotten), "of {all}");
+            disk.state().fails_writes = false;
             read_all_back(&node).await;
             let held = Axis::BOTH.map(|axis| node.store.held(slice(0, 0), axis).len());
             assert_eq!(held[0] + held[1], all - u64::from(is_rotten));
         }
+    }
+
+    #[tokio::test]
+    async fn with_one_turn_the_slivers_in_a_hard_disks_log_are_left_to_be_read_at_the_rate() {
+        let (node, disk) = on_a_disk(Limits::HDD, Purpose::Upload, 4).await;
+        let (stored, before) = (node.store.stats().stored_bytes, disk.state().direct_bytes);
+        let read = || (disk.state().direct_bytes - before) as u64;
+        node.state.lock().assignments.unread = vec![slice(0, 0)];
+        tokio::select! { () = node.verify_for_a_restart() => {}, () = node.news.notified() => {} }
+        assert!(read() < stored / 50, "it read {} of {stored} bytes unpaid", read());
+        read_all_back(&node).await;
+        assert!(read() >= stored, "it read back {} of {stored} bytes", read());
     }
 
     #[tokio::test]
@@ -343,7 +357,7 @@ pub(crate) mod tests {
 
     #[tokio::test]
     async fn the_pass_over_the_log_leaves_unread_a_sliver_that_its_gateway_did_not_make() {
-        let (node, _) = on_a_disk(Limits::HDD, Purpose::Upload, 1).await;
+        let (node, disk) = on_a_disk(Limits::HDD, Purpose::Upload, 1).await;
         let (axis, wrong) = (Axis::Primary, slice(0, 1));
         let stripe = node.store.describe(slice(0, 0), Extent(0).stripe(0)).unwrap();
         let bytes = vec![1; stripe.bytes_on(node.code().unwrap(), axis, &[wrong.shard])].into();
@@ -351,6 +365,7 @@ pub(crate) mod tests {
         node.store.put(vec![sliver], Purpose::Upload).await.unwrap();
         node.state.lock().unread.list(wrong, |axis| node.store.held(wrong, axis));
         node.state.lock().assignments.unread = vec![slice(0, 0), wrong];
+        disk.state().fails_writes = true;
         tokio::select! { () = node.verify_for_a_restart() => {}, () = node.news.notified() => {} }
         let unread = &node.state.lock().unread;
         assert!(unread.slivers() == 1 && unread.has(axis, (stripe.id, wrong.shard)));

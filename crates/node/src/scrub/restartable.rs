@@ -40,10 +40,9 @@ impl Node {
                 (store.verify_log_and_index(note), sound)
             };
             let turn = self.scrubber.log_first.lock().await;
-            // With one turn all that is in the log has to be read anyway.
-            if self.state.lock().unread.reads_a_turn() {
-                self.store.flush_gathered().await;
-            }
+            // A pass over a hard disk's log keeps to no rate. In their files its slivers are read
+            // back like any others.
+            self.store.flush_gathered().await;
             let (is_sound, slivers) = self.run_read_back(verify).await.unwrap_or_default();
             for (axis, slivers) in Axis::BOTH.into_iter().zip(slivers) {
                 self.note_read_back(switches, axis, &slivers);

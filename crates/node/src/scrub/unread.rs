@@ -107,10 +107,6 @@ impl Unread {
         self.scope.as_ref().map_or(0, |scope| scope.revision)
     }
 
-    pub fn reads_a_turn(&self) -> bool {
-        self.turn_began.is_some()
-    }
-
     pub fn is_listed(&self) -> bool {
         !self.parts.is_empty()
     }

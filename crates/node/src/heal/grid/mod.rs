@@ -92,12 +92,12 @@ impl Pass<'_> {
         let requests = requests.take_while(|_| std::future::ready(!self.is_over())).boxed();
         let holders = availability.holders();
         let admitted = requests.then(async |request: Request| {
-            let limit = match request {
-                Request::AddUp(_) => Window::bytes_for_sums,
-                Request::Decode { .. } => Window::bytes,
+            let (fewest, limit): (_, fn(&_, _) -> _) = match request {
+                Request::AddUp(_) => (1, Window::bytes_for_sums),
+                Request::Decode { .. } => (window::FEWEST_DECODES, Window::bytes),
             };
             let limit = || limit(&rebuild.window, self.node.receiving.rate());
-            (rebuild.window.admit(request.weight(self.code, holders), limit).await, request)
+            (rebuild.window.admit(request.weight(self.code, holders), fewest, limit).await, request)
         });
         let run = async |(_slot, request)| rebuild.run(request).await;
         tokio::select! {

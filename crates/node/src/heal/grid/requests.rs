@@ -73,6 +73,9 @@ pub fn helpers(recipes: &[Recipe]) -> BTreeSet<NodeId> {
 }
 
 /// An extent's sums, in a call for each survivor. One that is over `least` bytes is cut.
+///
+/// The sums for one shard all have the same helpers, and a window may hold only a few calls. So the
+/// shards take turns, and within a turn the survivors do, or most helpers' rate would go unused.
 pub fn calls(
     code: Code,
     sums: BTreeMap<NodeId, Vec<Recipe>>,
@@ -81,11 +84,22 @@ pub fn calls(
     let weight = move |it: &Recipe| {
         it.stripe.bytes_on(code, AXIS, &[it.target]) * it.terms.len().div_ceil(TERMS_A_SUM)
     };
-    sums.into_iter().flat_map(move |(survivor, mut recipes)| {
+    let calls = sums.into_iter().flat_map(move |(survivor, mut recipes)| {
         recipes.sort_by_key(|recipe| recipe.target);
-        let calls = batches(recipes, least, weight).into_iter();
-        calls.map(move |recipes| Request::AddUp(vec![(survivor, recipes)]))
-    })
+        batches(recipes, least, weight).into_iter().map(move |recipes| (survivor, recipes))
+    });
+    let calls = in_turns(calls.collect(), |(survivor, _)| *survivor);
+    let calls = in_turns(calls, |(_, recipes)| recipes[0].target);
+    calls.into_iter().map(|call| Request::AddUp(vec![call]))
+}
+
+/// The first with each key, then the second with each, and so on.
+fn in_turns<T, K: Ord>(items: Vec<T>, key: impl Fn(&T) -> K) -> Vec<T> {
+    let mut seen = BTreeMap::<K, usize>::new();
+    let turn = |item| (*seen.entry(key(&item)).and_modify(|it| *it += 1).or_default(), item);
+    let mut items = Vec::from_iter(items.into_iter().map(turn));
+    items.sort_by_key(|(turn, _)| *turn);
+    items.into_iter().map(|(_, item)| item).collect()
 }
 
 /// Merges requests for sums until they bring `least` bytes. Decodes are not held back.
@@ -183,6 +197,25 @@ mod tests {
         let merged =
             Vec::from_iter(merge(code, requests.into_iter().flatten(), 3 << 20).map(shape));
         assert_eq!(merged, [vec![], vec![32, 32, 32], vec![21, 11]]);
+    }
+
+    #[test]
+    fn the_calls_for_a_long_extent_go_to_every_shard_in_turn() {
+        let (code, term) = (Code::grid(1000, 75, 10).unwrap(), (Shard(9), NodeId(9)));
+        let recipes = |shards: [u16; 2]| {
+            let recipe = |place, shard| {
+                let id = StripeId { volume: Volume(0), number: Extent(0).stripe(place) };
+                let stripe =
+                    Stripe { id, root: Root([0; 32]), data_len: 23_000_000, manifest_len: 0 };
+                Recipe { stripe, target: Shard(shard), terms: vec![term; 9], checksums_from: term }
+            };
+            Vec::from_iter((0..32).flat_map(|place| shards.map(|shard| recipe(place, shard))))
+        };
+        let sums = [(NodeId(1), recipes([0, 1])), (NodeId(2), recipes([2, 3]))];
+        let calls = Vec::from_iter(calls(code, sums.into(), 128 << 10).map(|it| it.slivers()));
+        assert_eq!(Vec::from_iter(calls[..4].iter().map(|it| it[0].1[0].0)), [0, 2, 1, 3]);
+        let asked = BTreeSet::from_iter(calls.iter().flatten().map(|it| (it.0.id, it.1[0])));
+        assert_eq!((asked.len(), calls.concat().len()), (128, 128));
     }
 
     #[test]
