@@ -241,12 +241,12 @@ impl Fleet {
         }
         let fullest = before.iter().chain(&after).flatten().max().copied().unwrap_or(0);
         let disk_rate = self.disk_rate(&usage.disk_rates, &holders);
-        let (blobs, for_edits) =
-            (most_blobs(usage, &holders), self.time_for_edits(usage, &holders));
+        let (for_blobs, for_edits) =
+            (Pace::time_for_blobs(usage, &holders), self.time_for_edits(usage, &holders));
         let for_seeks = self.time_for_seeks(usage, &holders);
         let (follow_up, beyond_turn) = self.plan_follow_up(&holders, &bytes, fullest);
         let work = self.scans(follow_up.turns) * fullest as f64 + beyond_turn as f64;
-        let (pace, bound_seconds) = self.pace(work, blobs, for_seeks, for_edits, disk_rate);
+        let (pace, bound_seconds) = self.pace(work, for_blobs, for_seeks, for_edits, disk_rate);
         let for_rot = follow_up.most_seconds(pace.speed(self.settings.repair_rate));
         let mut forecast = Forecast {
             bound_seconds,
@@ -521,17 +521,6 @@ impl Fleet {
         change.confirming_since = None;
         self.end_turn();
     }
-}
-
-/// The most blobs of which any node is to have slivers.
-fn most_blobs(usage: &Usage, holders: &[Vec<NodeId>]) -> u64 {
-    let mut of_node = BTreeMap::<NodeId, u64>::new();
-    for (holders, blobs) in holders.iter().zip(&usage.blobs) {
-        distinct(holders.clone())
-            .into_iter()
-            .for_each(|it| *of_node.entry(it).or_default() += blobs);
-    }
-    of_node.into_values().max().unwrap_or(0)
 }
 
 fn distinct(mut nodes: Vec<NodeId>) -> Vec<NodeId> {

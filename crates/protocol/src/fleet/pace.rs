@@ -20,6 +20,10 @@ const SHARE_OF_EPOCH: f64 = 0.75;
 /// the measurements.
 const TIME_PER_BLOB: Duration = Duration::from_millis(3);
 
+/// However small a sliver is, it has an entry of its own, and repair reads one thing at a time. This is
+/// for each of a blob's slivers on a node beyond the first. `journal/bugs/grid-1.md` has the measurements.
+const TIME_PER_SLIVER: Duration = Duration::from_micros(100);
+
 /// Sums ask a survivor for at most this part of its extents, each by itself. With more losses stripes
 /// are decoded, which reads on through the files.
 const SEEKS_PER_EXTENT: f64 = 0.53;
@@ -69,6 +73,22 @@ impl Pace {
         (STAGGER_PER_HOLDER * holders as u32).min(bound / STAGGER_PARTS)
     }
 
+    /// For the node whose blobs and slivers take the longest, whatever their size.
+    pub(super) fn time_for_blobs(usage: &Usage, planned: &[Vec<NodeId>]) -> Duration {
+        let mut of_node = BTreeMap::<NodeId, Duration>::new();
+        for (holders, &blobs) in planned.iter().zip(&usage.blobs) {
+            let [first, further] =
+                [TIME_PER_BLOB, TIME_PER_SLIVER].map(|it| it.mul_f64(blobs as f64));
+            let mut holders = holders.clone();
+            holders.sort_unstable();
+            for slices in holders.chunk_by(|a, b| a == b) {
+                *of_node.entry(slices[0]).or_default() +=
+                    first + further * (slices.len() as u32 - 1);
+            }
+        }
+        of_node.into_values().max().unwrap_or_default()
+    }
+
     /// `fixed` is the operator's rate, if there is one.
     pub(super) fn repair_rate(self, fixed: Option<u64>) -> u64 {
         fixed.unwrap_or(self.needed.max(LEAST_DERIVED_RATE))
@@ -101,18 +121,18 @@ impl Fleet {
         self.settings.auto_epoch.unwrap_or(WEEK)
     }
 
-    /// The pace of a change in which no node reads more bytes than `work`, and none has slivers of
-    /// more blobs than these. Also its bound in seconds.
+    /// The pace of a change in which no node reads more bytes than `work`, and none needs longer
+    /// for its blobs. Also its bound in seconds.
     pub(super) fn pace(
         &self,
         work: f64,
-        blobs: u64,
+        for_blobs: Duration,
         for_seeks: Duration,
         for_edits: Duration,
         disk_rate: Option<u64>,
     ) -> (Pace, f64) {
         // The processor works while the disk seeks.
-        let for_blobs = TIME_PER_BLOB.mul_f64(blobs as f64).max(for_seeks);
+        let for_blobs = for_blobs.max(for_seeks);
         let fixed = (self.fixed_time() + for_blobs).as_secs_f64();
         let room = self.epoch_length().mul_f64(SHARE_OF_EPOCH).saturating_sub(self.fixed_time());
         // Blobs take half of it at most, or enough of them would leave repair with no limit.
@@ -422,13 +442,25 @@ mod tests {
         let (mut fleet, mut usage) = archive(16, None);
         // Each node is in every volume.
         usage.blobs = vec![1_000_000; fleet.committee.len()];
-        let for_blobs = TIME_PER_BLOB * 1_000_000 * fleet.committee.len() as u32;
+        let volumes = fleet.committee.len() as u32;
+        let for_blobs = (TIME_PER_BLOB * volumes + TIME_PER_SLIVER * (16 - volumes)) * 1_000_000;
         let plan = fleet.plan_to_fit(&usage, NOW).unwrap();
         assert!((5.24..5.26).contains(&(plan.forecast.bound_seconds / DAY)));
         fleet.switch(&plan, NOW);
         fleet.set_repair_rate(Some(u64::MAX), NOW);
         let left = fleet.change().unwrap().due - NOW;
         assert_eq!(left.as_secs(), (fleet.fixed_time() + for_blobs).as_secs());
+    }
+
+    /// Rebuilding an eleventh node's part of these has taken 47 to 57 s.
+    #[test]
+    fn the_bound_has_time_for_each_of_a_nodes_slivers_of_a_small_blob() {
+        let usage = Usage { blobs: vec![4000], ..Usage::default() };
+        let seconds = |nodes: u32| {
+            let holders = Vec::from_iter((0..1000).map(|shard| NodeId(shard % nodes)));
+            Pace::time_for_blobs(&usage, &[holders]).as_secs_f64().round()
+        };
+        assert_eq!([seconds(1000), seconds(10)], [12.0, 52.0]);
     }
 
     /// The archive has so many if its blobs are of 130 MB.
