@@ -76,3 +76,4 @@ It read them and the code of 61a38547, and **ran nothing**, so no remedy here ha
 | ebf5bea2: `test_only_recent_edits_are_undone` gives a date | As strict on what is chosen, and no longer depends on speed. **Narrower,** since it was that file's only case in which a duration falls between two edits. The others give `1h`, which covers all |
 | 57e5f5cb: the fleet that rolls from 0.2.0 | **Looser,** for a true reason. A key that gains an early spell is left out whole, so its `step` and later spells go unchecked, also if the new release took both steps. The new script demands exact spells for each pair of releases, but only prints `step` where 0.2.0 took the second. Events are compared as before |
 | dbb07191: `across_a_rebuild.py` | Stricter. The small put has the same exit code, message and value, and the skipped one the same answers. A put of a date and a large one are added, across the same rebuild |
+| the simulator's `volumes_counted_twice` | **Looser,** for an [open bug](bugs/recovery-2d.md#a-wiped-node-at-both-ends-of-handoffs). A rebuild may ask for `--abandon-volumes` where a node that has lost data is handing one shard over and receiving another. That is within f, so the refusal is wrong, and a test of its own is expected to fail. Every blob must still survive, and no seed's history changes before the refusal |

@@ -53,7 +53,7 @@ That is the likely cause of one refusal on real processes, of e9fb29c7: a cluste
 Of its 300 `short-lists` seeds, one was refused, and with no new volume: seed 321 lost the ledger again 0.5 s after a rebuild that had lacked 7 shards. The next found 16 of 31 missing, of 10 allowed, in one
 volume that had seen little use. Probably that volume's new holders hadn't heard of it, as above. **The cause is not proved, and this case has no test of its own.**
 
-Two more such refusals follow superseded changes, and have no test either: what [recovery-2g](recovery-2g.md) leaves, and a wiped node that [counts for two shards](../simulation.md#on-e345fdc), one of them as a previous holder.
+Two more such refusals follow superseded changes: what [recovery-2g](recovery-2g.md) leaves, which has no test either, and a wiped node that [counts for two shards](#a-wiped-node-at-both-ends-of-handoffs).
 
 ## The simulator's limits, read independently
 
@@ -117,3 +117,14 @@ A memo that said how many volumes have live stripes would close that. What [reco
 
 With faster uploads, `small_stripes_do_not_wait_for_each_other_and_stay_small_when_the_ledger_is_rebuilt` lost its ledger under a second after the founding, and was refused in 13 of 48 runs.
 Only some nodes have their first memos by then. `local up` now waits up to 2 s for them. A fleet that is founded another way still has that second, and the rebuild's rule is unchanged.
+
+## A wiped node at both ends of handoffs
+
+**Open.** The fix of [stripes-2](stripes-2.md) changed the history of the fixed seed 94, which then met a refusal that [one seed had met before](../simulation.md#on-e345fdc).
+A node was wiped, and two switches followed within a second. It was then the previous holder of shard 0 of a volume, since the first, and the holder of its shard 2, since the second. f was 1.
+No stripe can lack both, so that is within f. But a slice counts as missing if any node that its memo names is away, whatever committee that node was in.
+
+To count for each committee takes the epochs in which each of those nodes held the slice. Memos have only names, and even the ledger has no epoch for a previous holder.
+A count that guessed would let a rebuild go on without over f shards, so none was built. With only one switch since the last finish, the order of the names might do, but that is not the seed's case.
+
+`a_wiped_node_that_gives_one_shard_and_gets_another_counts_for_one` is expected to fail. In just this case the simulator's operator follows the refusal, and adds `--abandon-volumes`. Every blob must still survive, and in seed 94 each does.

@@ -640,6 +640,19 @@ async fn an_empty_mount_point_does_not_stand_for_its_end_of_a_handoff() {
     handoff_with_leavers(memo, |it| Some(it.disk_id())).await.unwrap();
 }
 
+/// It had shard 0 before the switch, and has shard 2 since. So each committee lacks one, which is f.
+#[tokio::test(flavor = "multi_thread")]
+async fn a_wiped_node_that_gives_one_shard_and_gets_another_counts_for_one() {
+    let mut archive = Archive::start().await;
+    archive.add(0..1, content).await;
+    archive.add_node("wiped", store::memory::MemoryDisk::new(0), 1 << 40).await;
+    archive.remember(0, &["node-0", "wiped"]);
+    archive.remember(2, &["wiped", "node-2"]);
+    archive.set_commit_number(2);
+    let outcome = rebuild_without_backup(&archive.addresses).await;
+    expect_failure("recovery-2d", "lack 2 of the 4 shards", || outcome.unwrap());
+}
+
 /// They had joined two changes ago, before their disks were mounted.
 #[tokio::test(flavor = "multi_thread")]
 async fn a_backup_does_not_answer_for_mount_points_that_once_joined() {

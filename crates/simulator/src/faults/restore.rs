@@ -4,8 +4,8 @@
 use std::{rc::Rc, sync::Arc, time::Duration};
 
 use protocol::{
-    StripeId, Volume,
-    fleet::{Assignment, Fleet},
+    NodeId, StripeId, Volume,
+    fleet::{Assignment, Contents, Fleet},
     to_coordinator::GetStatus,
 };
 use rand::{random, random_bool, random_range};
@@ -125,14 +125,34 @@ impl Faults {
     /// Those in which the holders of over f shards have lost data, too lately to heal it. Faults are
     /// dealt within f, but a switch may then give shards to a newcomer that has been wiped.
     fn volumes_beyond_f(&self, fleet: &Fleet, restored: Moment) -> Vec<Volume> {
-        let has_lost = |it: &&Assignment| {
-            let holder = self.cluster.server(&fleet.member(it.holder).profile.name);
-            holder.is_some_and(|it| {
-                self.losses.includes(&it) && it.was_impaired_after(restored - RECOVERY)
-            })
-        };
+        let has_lost = |it: &&Assignment| self.has_lost_data(fleet, it.holder, restored);
         let lost_in = |volume| fleet.assignments(volume).iter().filter(has_lost).count();
         fleet.volumes().filter(|&it| lost_in(it) > self.tolerance()).collect()
+    }
+
+    /// The open bug recovery-2d. A node that has lost data is handing one shard over and receiving
+    /// another. That is within f in each committee, but a rebuild adds the two up, and refuses.
+    fn volumes_counted_twice(&self, fleet: &Fleet, restored: Moment) -> Vec<Volume> {
+        let is_counted_twice = |&volume: &Volume| {
+            let assignments = fleet.assignments(volume);
+            let has_lost = |node| self.has_lost_data(fleet, node, restored);
+            let also_receives =
+                |&node: &NodeId| assignments.iter().any(|it| it.holder == node) && has_lost(node);
+            let is_counted = |it: &&Assignment| {
+                has_lost(it.holder)
+                    || it.contents == Contents::Arriving
+                        && it.previous_holders.iter().any(also_receives)
+            };
+            assignments.iter().filter(is_counted).count() > self.tolerance()
+        };
+        fleet.volumes().filter(is_counted_twice).collect()
+    }
+
+    fn has_lost_data(&self, fleet: &Fleet, node: NodeId, restored: Moment) -> bool {
+        let server = self.cluster.server(&fleet.member(node).profile.name);
+        server.is_some_and(|it| {
+            self.losses.includes(&it) && it.was_impaired_after(restored - RECOVERY)
+        })
     }
 
     async fn recover(
@@ -145,6 +165,8 @@ impl Faults {
         let _no_faults = self.dealing.lock().await;
         tokio::join!(self.passing.heal(), self.lasting.heal());
         let beyond_f = lost_fleet.as_ref().map_or(vec![], |it| self.volumes_beyond_f(it, restored));
+        let counted_twice =
+            lost_fleet.as_ref().map_or(vec![], |it| self.volumes_counted_twice(it, restored));
         let fleets = Vec::from_iter(
             lost_fleet.into_iter().flat_map(|it| [Some(it), cluster.fleet()]).flatten(),
         );
@@ -191,9 +213,10 @@ impl Faults {
                     .find(is_named)
                     .map(|it| it.volume),
             );
-            // And if over f shards have really failed. To give up a blob would take another flag.
+            // And if over f shards have really failed, or for recovery-2d. To give up a blob would take
+            // another flag.
             if why.contains("may be missing") {
-                volumes.extend(&beyond_f);
+                volumes.extend(beyond_f.iter().chain(&counted_twice));
             }
             Err(why)
         })
