@@ -144,12 +144,15 @@ pub async fn all_leave(shape: Shape, scheme: Scheme, slower: u64) -> Option<Fail
     let mut scenario = shape.scenario(scheme);
     scenario.settings.repair_rate = Some(shape.rate(scenario.code) / slower);
     let change = Change::prepare(&shape, scenario).await;
-    advance_once(&change.cluster, &mut None).await;
+    let began = advance_once(&change.cluster, &mut None).await;
     change.leavers[..5].iter().for_each(|leaver| leaver.stop());
-    change.finish().await;
+    let finished = change.finish().await.changes.pop().expect("it was made");
     let new = Counters::of(&change.newcomers);
     let ratio = (new.received + new.received_copies) / (new.rebuilt + new.copied);
-    judge(&[("bytes received by new holders for each stored", ratio, 1.15)])
+    judge(&[
+        ("bytes received by new holders for each stored", ratio, 1.15),
+        ("seconds until the change finished", now() - began, finished.bound_seconds),
+    ])
 }
 
 struct Change {

@@ -44,7 +44,7 @@ use super::{
     availability::{AvailabilityMap, Role},
     missing::MissingSet,
     pass::Pass,
-    strategy,
+    strategy::{self, Actions},
 };
 
 /// Requests in flight for a volume, however small they are. A window at full size has about 170.
@@ -62,6 +62,8 @@ struct Rebuild<'a> {
     /// The one of the volume's [adders] that this node asks.
     adder: Option<NodeId>,
     bypass: Bypass<'a>,
+    /// Until the pass has asked every node what it has, a failure may only show a wrong presumption.
+    may_decode_here: bool,
 }
 
 impl Pass<'_> {
@@ -81,8 +83,18 @@ impl Pass<'_> {
         let (window, decoders) = (Window::new(share), &outlook.decoders);
         let adder = self.adder(availability, missing);
         let bypass = Bypass::new(self, availability);
-        let rebuild =
-            Rebuild { pass: self, availability, missing, share, window, decoders, adder, bypass };
+        let Actions { full_decode, ask_everyone, .. } = self.actions(availability);
+        let rebuild = Rebuild {
+            pass: self,
+            availability,
+            missing,
+            share,
+            window,
+            decoders,
+            adder,
+            bypass,
+            may_decode_here: full_decode && ask_everyone,
+        };
         let (f, all) = (self.code.tolerance(), missing.stripes());
         let tiers = availability.losses(AXIS).tiers(all.clone());
         let urgent = tiers.range(f + 1..=2 * f).fold(StripeSet::new(), |all, it| all | it.1);
@@ -210,7 +222,7 @@ impl Rebuild<'_> {
                 self.decode(stripe, wanted, lost, left_out).await
             }
         };
-        if outcome.is_err() && pass.actions(self.availability).full_decode {
+        if outcome.is_err() && self.may_decode_here {
             outcome = self.decode_here(slivers).await;
         }
         if outcome.is_err() {

@@ -50,6 +50,7 @@ async fn calls_if_the_adder_makes(most_sums: usize) -> Vec<(NodeId, usize)> {
         window: Window::new(1.0),
         decoders: &DecoderPool::new(1, 50),
         adder: Some(ADDER),
+        may_decode_here: false,
     };
     let id =
         |survivor: NodeId| StripeId { volume: Volume(0), number: StripeNumber(survivor.0.into()) };
