@@ -11,7 +11,7 @@ Under Red Stuff the holder calls every helper, and sees who is slow. On the grid
 | When does it matter? | When the volume is behind a straight line from an eighth of the change's time to seven eighths. A short change keeps 15 s in reserve, or half. Outside a change, when a call has taken 5 s. |
 | How does the holder know? | Twice a second it then asks three of the survivors that keep it waiting, for one volume at a time. A helper is slow after one wait of 2 s, or after being named 2 s longer than not. |
 | What if the survivor is slow? | It names nobody, and takes 4 s more than four times the median of the last 31 calls, or 2 s more than twice that if its sums alone fill the window. It gets no work that another can do, which costs no reads. |
-| What if many are late? | The third must have been waited for 4 s, and each further one twice as long, up to 32 s. |
+| What if many are late? | The third must have been waited for 4 s, and each further one twice as long, up to 32 s. But 2 s will do if that is 32 times the usual, as [for a rack](bugs/stripes-1.md#a-rack-of-slow-helpers). |
 | What changes? | For a minute the holder plans as if the slowest helpers were dead, as far as that stays within f, unless a stripe needs them. Calls that involve them are left to the next pass. |
 | And decodes? | A decoder takes other primaries in place of a slow helper's, whatever the time, since that costs only that helper's part. |
 
@@ -50,6 +50,6 @@ These were ruled out by reasoning, and not measured.
 
 ## What is left
 
-Many slow nodes at once, such as a rack, are gone round only if each keeps a call waiting for 32 s. So they can still make a change late, within f.
+Where the usual call is slow too, many slow nodes are gone round only if each keeps a call waiting for up to 32 s.
 A call can't be cancelled, so a survivor finishes the sums that were put off. A stripe whose three decoders are all slow waits for the first.
 A survivor can lie about who is late. That costs reads, and no data.

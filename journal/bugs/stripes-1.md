@@ -13,3 +13,18 @@ Its tests found two more of the kind. A survivor whose hung disk held every thre
 **Tests.** `a_helper_with_a_slow_disk_makes_no_successor_late`, `a_helper_whose_disk_hangs_makes_no_successor_late`, `slow_helpers_hold_up_no_decode`, `a_slow_successor_holds_up_no_other`, and `scripts/repros stripes-1`, in which the successor is now ready after 6 s.
 
 **Cost.** Going round a node reads as much as if it were dead. The slow node must still read back what it holds, and the change waits for that until twice its bound, as promise 11 says.
+
+## A rack of slow helpers
+
+**How it showed.** In the simulator, two of 100 nodes were dead, and eight more took 1 s for each piece of disk work. The successors were ready after 29 to 45 s in five seeds, of a bound of 24.7.
+
+**Cause.** From the third on, a slow peer had to keep one call waiting for 4 s, then 8, and up to 32. That is to keep repair from going round one node after another where all processors are full.
+
+**Fix.** A wait of 2 s is enough if it is also 32 times the usual, which is the median of the latest calls, or for a decoder the time of half its helpers. The same seeds then take 8 to 14 s.
+Dropping the longer waits altogether was no quicker in the two runs of an easier case that compared them, and would bring back [what failed](../slow-helpers.md#what-failed).
+
+**Test.** `a_rack_of_slow_helpers_makes_no_successor_late`.
+
+**Cost.** Where processors are so full that a few calls take 2 s while most take under 60 ms, more peers are gone round, within f. In three of the simulator's crowded cases nobody was, before or after.
+
+**Still open under Red Stuff,** where that case takes 102 s of a bound of 30: `nor_does_such_a_rack_under_red_stuff` is expected to fail.

@@ -34,3 +34,19 @@ tests! {
 fn a_leaver_that_trickles_is_gone_round_in_time_though_over_f_shards_move() {
     simulate("one-of-the-leavers", &[]);
 }
+
+#[test]
+fn a_rack_of_slow_helpers_makes_no_successor_late() {
+    simulate("rack", &[]);
+}
+
+mod known_bugs {
+    use testkit::known_bug::expect_failure;
+
+    use super::simulate;
+
+    #[test]
+    fn nor_does_such_a_rack_under_red_stuff() {
+        expect_failure("stripes-1", "successors were ready", || simulate("rack", &["--red-stuff"]));
+    }
+}

@@ -1,7 +1,10 @@
 //! Fetching a whole stripe to get a few slivers of it. A survivor of the grid does that for all the
 //! stripe's holders. For a holder to do it alone is the last resort of either code.
 
-use std::collections::{BTreeMap, BTreeSet};
+use std::{
+    collections::{BTreeMap, BTreeSet},
+    time::Duration,
+};
 
 use bytes::Bytes;
 use erasure::{SliverIndex, WorkerPool};
@@ -65,7 +68,7 @@ impl Node {
         // One was wrong before its checksum was made, and every later try would choose it again.
         tracing::error!("stripe {}: its primaries don't give its root", stripe.id);
         let spare = offers(code, availability, stripe, &primaries, &BTreeSet::new());
-        self.fetch_more(code, stripe, by_node(&spare), &mut primaries, |_| false).await;
+        self.fetch_more(code, stripe, by_node(&spare), &mut primaries, |_, _| false).await;
         let slivers = self.make(code, stripe, primaries.clone(), axis, &targets).await?;
         // It decodes again, and may not guess the wrong ones a second time.
         self.report_wrong(code, availability, stripe, primaries).await.ok();
@@ -138,9 +141,9 @@ impl Node {
             let mut awaited = BTreeSet::from_iter(chosen.keys().copied());
             let began = Instant::now();
             // Congestion makes any peer late, and more calls would add to it.
-            let are_spare = |late: &BTreeSet<_>| {
+            let are_spare = |late: &BTreeSet<_>, usual| {
                 self.network.timeout_allowance().is_zero()
-                    && began.elapsed() >= least_wait(slow.union(late).count() - 1)
+                    && began.elapsed() >= least_wait(slow.union(late).count() - 1, Some(usual))
                     && choose(&(&(&failed | &slow) | late)).is_some()
             };
             for (node, gave_all) in
@@ -162,7 +165,7 @@ impl Node {
         stripe: Stripe,
         requests: Requests,
         primaries: &mut Primaries,
-        are_spare: impl Fn(&BTreeSet<NodeId>) -> bool,
+        are_spare: impl Fn(&BTreeSet<NodeId>, Duration) -> bool,
     ) -> Vec<(NodeId, bool)> {
         let bytes = requests.values().map(|(_, it)| stripe.bytes_on(code, Axis::Primary, it));
         let at_rate = self.reading.time_for(bytes.max().unwrap_or(0));

@@ -26,12 +26,12 @@ pub struct LatePeers(Mutex<BTreeMap<NodeId, (Duration, Instant)>>);
 
 impl LatePeers {
     /// Gives the answers, for which a sound peer may need `at_rate`. It stops waiting for peers that
-    /// are slow if they `are_spare`.
+    /// are slow if they `are_spare`, which is told how long half of the peers took.
     pub async fn gather<T>(
         &self,
         calls: Vec<(NodeId, impl Future<Output = T>)>,
         at_rate: Duration,
-        are_spare: impl Fn(&BTreeSet<NodeId>) -> bool,
+        are_spare: impl Fn(&BTreeSet<NodeId>, Duration) -> bool,
     ) -> Vec<(NodeId, T)> {
         let mut awaited = BTreeSet::from_iter(calls.iter().map(|it| it.0));
         let calls = calls.into_iter().map(|(node, call)| call.map(move |it| (node, it)));
@@ -49,7 +49,9 @@ impl LatePeers {
                 }
             } else if let Some(late_by) = allowed.and_then(|it| waited.checked_sub(it)) {
                 self.note(&awaited, waited);
-                if late_by >= SLOW_AFTER && are_spare(&awaited) {
+                if late_by >= SLOW_AFTER
+                    && are_spare(&awaited, (waited - late_by) / TIMES_THE_USUAL)
+                {
                     break;
                 }
             }
@@ -106,7 +108,7 @@ mod tests {
             let peers = LatePeers::default();
             let calls = (0..).map(NodeId).zip(takes.map(Duration::from_secs).map(sleep)).collect();
             let (given, named) = tokio::join!(
-                peers.gather(calls, Duration::from_secs(at_rate), |_| are_spare),
+                peers.gather(calls, Duration::from_secs(at_rate), |_, _| are_spare),
                 sleep(Duration::from_secs(6)).map(|()| peers.current())
             );
             let named = Vec::from_iter(named.iter().map(|it| it.node.0));

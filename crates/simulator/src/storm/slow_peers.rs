@@ -39,6 +39,8 @@ pub enum SlowPeer {
     Successor,
     /// A leaver is dead, and helpers with too many shards to do without are slow
     BeyondF,
+    /// Two leavers are dead, and the disks of as many helpers are slow as f allows
+    Rack,
     /// Nothing fails, but a leaver's disk is slower than the repair rate, so its reads queue
     Leaver,
     /// Over f shards move, the bound is the short one of read-back turns, and one leaver's disk is slow
@@ -51,10 +53,11 @@ impl SlowPeer {
         if self == OneOfTheLeavers {
             return one_slow_leaver(scheme).await;
         }
-        let is_storm = matches!(self, InAStorm | Successor);
+        let is_storm = matches!(self, InAStorm | Successor | Rack);
         let (nodes, leavers, times_the_rate) = match self {
             InAStorm => (50, 3, 15),
             Successor => (50, 5, 4),
+            Rack => (100, 2, 15),
             _ => (20, 1, 15),
         };
         let (blobs, blob_bytes) = if self == Successor { (160, 500_000) } else { (80, 1_000_000) };
@@ -91,10 +94,13 @@ impl SlowPeer {
         let slow_disks = match self {
             Disk | InAStorm => stayers[..1].to_vec(),
             BeyondF => stayers[..5].to_vec(),
+            Rack => stayers[..8].to_vec(),
             Successor => successors.split_off(leavers - 1),
             _ => vec![],
         };
-        slow_disks.iter().for_each(|it| it.machine.condition().disk_turn = SLOWEST);
+        // So many at the slowest would often count as hung, which is the easier case.
+        let turn = if self == Rack { SLOWEST / 3 } else { SLOWEST };
+        slow_disks.iter().for_each(|it| it.machine.condition().disk_turn = turn);
         stayers[0].machine.condition().disk_hangs = self == Hung;
 
         let outcome = async {
@@ -113,7 +119,7 @@ impl SlowPeer {
     }
 }
 
-fn column_mates(fleet: &Fleet, stripe: &Stripe, name: &str) -> Vec<NodeId> {
+pub(super) fn column_mates(fleet: &Fleet, stripe: &Stripe, name: &str) -> Vec<NodeId> {
     let (code, assignments) = (fleet.code, fleet.assignments(stripe.id.volume));
     let holder = |index| assignments[stripe.shard_of(code, index).index()].holder;
     let its = code.indices().filter(|&index| Some(holder(index)) == fleet.find(name));

@@ -189,7 +189,9 @@ impl<'a> Bypass<'a> {
         let healing = &self.pass.node.healing;
         let both = [&healing.slow_helpers, &healing.survivor_times.slow];
         let slow = BTreeSet::from_iter(both.into_iter().flat_map(SlowPeers::slowest_first));
-        if waited >= least_wait(slow.iter().filter(|&&it| it != node).count()) {
+        let usual = |job| healing.survivor_times.usual(self.pass.epoch(), job);
+        let usual = [Job::Sums, Job::Decode].into_iter().filter_map(usual).min();
+        if waited >= least_wait(slow.iter().filter(|&&it| it != node).count(), usual) {
             among.note(node, waited);
         }
     }

@@ -187,7 +187,7 @@ impl Node {
                 })
             }));
         // Of fewer than ten it waits for all. So callers that fall behind must be able to leave one out.
-        let note_late = self.healing.late_peers.gather(tries, at_rate, |_| false);
+        let note_late = self.healing.late_peers.gather(tries, at_rate, |_, _| false);
         tokio::join!(deliveries.count(), async {
             let mut awaited = awaited.subscribe();
             tokio::select! {

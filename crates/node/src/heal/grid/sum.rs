@@ -38,7 +38,8 @@ impl Node {
         let fetches = fetches(&recipes);
         let most = fetches.iter().map(|(_, it)| it.bytes(code)).max().unwrap_or(0);
         let calls = fetches.into_iter().map(|(node, it)| (node, fetch(node, it))).collect();
-        let answers = self.healing.late_peers.gather(calls, self.reading.time_for(most), |_| false);
+        let answers =
+            self.healing.late_peers.gather(calls, self.reading.time_for(most), |_, _| false);
         let slivers = answers.await.into_iter().filter_map(|(_, it)| it).flatten();
         let inputs: Inputs = slivers.map(|(stripe, shard, it)| ((stripe.id, shard), it)).collect();
         let sums = move || Vec::from_iter(recipes.iter().map(|recipe| sum(code, recipe, &inputs)));
