@@ -1,6 +1,6 @@
 # change-5b: the bound had no time for each blob
 
-**Partly fixed.** It is open where nodes share their cores and blobs have to be decoded.
+**Partly fixed.** It is open where nodes share their cores, and small blobs have lost slivers for which there are no short sums.
 
 **How it showed.** On the grid, on four busy cores, rebuilding 4,000 small blobs took about 30 s, of a bound of 15 s.
 
@@ -26,7 +26,13 @@ Now blobs take half of that time at most, and the plan says when they are why a 
 
 **The second fix** joins the calls for one survivor, up to 64 sums, so that its fetches are joined too. That test now passes. The bound keeps its 3 ms.
 
-**What is left** is decodes. With 1,000 shards on eleven nodes, one node is 9% of them, and many blobs are decoded, each with calls of its own. 600 such blobs took 19 CPU s before that fix and 21 after,
-and on a very busy machine both changes gave up, at twice their bound.
-`small_blobs_on_a_crowded_machine_are_decoded_within_the_bound` is expected to fail. With 500 shards and 300 blobs, all ten holders are unready at the bound.
+**That left** decodes. With 1,000 shards on eleven nodes, one node is 9% of them, and many blobs were decoded, each with calls of its own. 600 such blobs took 19 CPU s before that fix and 21 after,
+and on a very busy machine both changes gave up, at twice their bound. In the simulator, with 500 shards and 300 blobs, all ten holders were unready at the bound.
 With 1,000 shards none is for 10 blobs, two are for 200, and ten for 500.
+
+**The third fix.** Those blobs had short sums. They were decoded because that moves fewer bytes where a sliver is mostly checksums, and the plan took no account of calls.
+A holder now asks for sums if all of a stripe's together take at most 256 KB, and have at most ten terms on average. A decoder goes by the old rule, so it still serves holders of 0.2.0.
+That case now decodes nothing, and keeps the bound: `so_are_those_whose_decodes_would_move_fewer_bytes`. It costs up to 256 KB of traffic for each such stripe, within the 11 times that are promised.
+
+**What is left** are the decodes that can't be avoided, as when two dead nodes share columns. With 21 nodes and 500 shards, 10 blobs keep the bound. Of 300, 124 are decoded by then, and 15 holders are unready.
+`small_blobs_on_a_crowded_machine_are_decoded_within_the_bound` has that case, and is expected to fail. The cure is to join the calls of many stripes' decodes, which takes new calls for decoding and delivering, and has not been built.

@@ -33,6 +33,11 @@ fn small_blobs_on_a_crowded_machine_are_rebuilt_within_the_bound() {
     simulate(&["small-blobs"]);
 }
 
+#[test]
+fn so_are_those_whose_decodes_would_move_fewer_bytes() {
+    simulate(&["small-blobs-on-many-shards"]);
+}
+
 mod known_bugs {
     use testkit::known_bug::expect_failure;
 

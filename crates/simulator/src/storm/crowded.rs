@@ -13,7 +13,7 @@ use protocol::{
 use testkit::fault::Role;
 use tokio::time::sleep;
 
-use super::{Counters, Shape, Storm, advance_once, await_status, judge};
+use super::{Counters, Shape, Storm, advance_once, await_status, judge, slow_peers::column_mates};
 use crate::{cluster::Cluster, flood::Editors, report::Failure, server::Server, world::seconds};
 
 const NODES: usize = 50;
@@ -33,7 +33,9 @@ pub enum Crowd {
     Rebuilders,
     /// A few nodes share a machine, and rebuild one's slivers of many small blobs
     SmallBlobs,
-    /// change-5b: the same with so many shards that many of the blobs are decoded
+    /// The same with so many shards that a decode would move fewer bytes than the sums do
+    SmallBlobsOnManyShards,
+    /// change-5b: the same with two dead nodes whose shards have no sums, so that the blobs are decoded
     SmallBlobsDecoded,
     /// E8: each of many helpers has little to give. That takes no crowd
     SmallNodes,
@@ -43,7 +45,8 @@ impl Crowd {
     pub async fn run(self, scheme: Scheme) -> Option<Failure> {
         let (nodes, shards, blobs, rate) = match self {
             Crowd::SmallBlobs => (11, 100, 400, 50 << 20),
-            Crowd::SmallBlobsDecoded => (11, 500, 300, 50 << 20),
+            Crowd::SmallBlobsOnManyShards => (11, 500, 300, 50 << 20),
+            Crowd::SmallBlobsDecoded => (21, 500, 300, 50 << 20),
             Crowd::SmallNodes => (100, 100, 1, 1 << 20),
             Crowd::Flood | Crowd::FloodInAChange => (20, 20, 10, 1 << 20),
             _ => (NODES, NODES, 10, 1 << 20),
@@ -81,7 +84,18 @@ impl Crowd {
             Crowd::Flood => flood(&cluster, &[]).await,
             Crowd::FloodInAChange => flood(&cluster, &nodes[..f]).await,
             Crowd::Rebuilders => rebuilders(&cluster, &nodes[..f]).await,
-            Crowd::SmallBlobs | Crowd::SmallBlobsDecoded => small_blobs(&cluster, &nodes).await,
+            Crowd::SmallBlobs | Crowd::SmallBlobsOnManyShards => {
+                small_blobs(&cluster, &nodes[..1]).await
+            }
+            Crowd::SmallBlobsDecoded => {
+                let fleet = cluster.fleet().expect("it has uploaded");
+                let in_columns = |other: &&Rc<Server>| {
+                    let mates = column_mates(&fleet, &stripes[0], nodes[0].name());
+                    mates.iter().filter(|&&it| Some(it) == fleet.find(other.name())).count()
+                };
+                let other = nodes[1..].iter().max_by_key(in_columns).expect("there are more");
+                small_blobs(&cluster, &[nodes[0].clone(), other.clone()]).await
+            }
             Crowd::SmallNodes => small_nodes(&cluster, &nodes[..f]).await,
         }
     }
@@ -170,12 +184,14 @@ async fn rebuilders(cluster: &Rc<Cluster>, leavers: &[Rc<Server>]) -> Option<Fai
     judge(&[("successors that were not ready at the bound", unready as f64, 0.0)])
 }
 
-async fn small_blobs(cluster: &Cluster, nodes: &[Rc<Server>]) -> Option<Failure> {
-    nodes[0].stop();
-    await_status(cluster, |it| it.nodes.iter().any(|it| it.state == NodeState::Dead)).await;
+async fn small_blobs(cluster: &Cluster, dead: &[Rc<Server>]) -> Option<Failure> {
+    let nodes = cluster.all(Role::Node);
+    dead.iter().for_each(|it| it.stop());
+    let is_dead = |it: &&NodeStatus| it.state == NodeState::Dead;
+    await_status(cluster, |it| it.nodes.iter().filter(is_dead).count() >= dead.len()).await;
     let names = nodes.iter().map(|it| it.name().to_owned()).collect();
     // With ten blobs, this machine keeps the bound.
-    cluster.world.network.share_machine(names, seconds(0.0015));
+    cluster.world.network.share_machine(names, seconds(0.0015 * (11.0 / nodes.len() as f64)));
     advance_once(cluster, &mut None).await;
     let status = await_status(cluster, |it| it.changes.len() > 1).await;
     sleep(seconds(status.changes[1].bound_seconds)).await;

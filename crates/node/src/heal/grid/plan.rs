@@ -23,6 +23,13 @@ pub const DECODERS_TRIED: usize = 3;
 /// about a quarter more than they hand over, which the bound allows for.
 const SHARDS_A_TERM: usize = 4;
 
+/// Each decode calls every holder, while the sums of many stripes share their calls. Those calls cost
+/// more than moving this much does.
+const SMALL_SUMS_BYTES: usize = 256 << 10;
+
+/// On average. More would break the promise of about 11 bytes of traffic for each that is rebuilt.
+const SMALL_SUMS_TERMS: usize = 10;
+
 #[derive(Clone, Copy, Debug, PartialEq)]
 pub struct Giver {
     pub node: NodeId,
@@ -58,7 +65,11 @@ pub fn next(
     shunned: &BTreeSet<NodeId>,
     ask_leavers: bool,
 ) -> Action {
-    match state.plan(code, stripe) {
+    let plan = match state.plan(code, stripe) {
+        Plan::Decode => state.small_sums(code, stripe).map_or(Plan::Decode, Plan::Sums),
+        plan => plan,
+    };
+    match plan {
         plan if !ask_leavers && state.burdens_leavers(code, stripe, &plan) => Action::Wait,
         Plan::Sums(sums) => {
             let ours = sums.iter().filter(|sum| mine.contains(&stripe.shard_of(code, sum.target)));
@@ -114,6 +125,17 @@ impl State {
         let wanted = Vec::from_iter(self.wanted.iter().map(|shard| stripe.sliver_on(code, shard)));
         let has = |_, index| self.giver(stripe.shard_of(code, index)).is_some();
         stripe.layout(code).plan(Axis::Primary, &wanted, has)
+    }
+
+    /// Sums that cost less than a decode's calls, though they move more bytes. A decoder doesn't go by
+    /// this, since a holder of an earlier release would wait for it in vain.
+    fn small_sums(&self, code: Code, stripe: Stripe) -> Option<Vec<Sum>> {
+        let wanted = Vec::from_iter(self.wanted.iter().map(|shard| stripe.sliver_on(code, shard)));
+        let is_given = |index| self.giver(stripe.shard_of(code, index)).is_some();
+        let sums = code.sums(&wanted, is_given)?;
+        let terms: usize = sums.iter().map(|sum| sum.terms.len()).sum();
+        let bytes = terms * stripe.layout(code).sliver_len(AXIS, SliverIndex(0));
+        (bytes <= SMALL_SUMS_BYTES && terms <= SMALL_SUMS_TERMS * sums.len()).then_some(sums)
     }
 
     pub fn can_decode(&self, code: Code, stripe: Stripe) -> bool {
@@ -285,6 +307,24 @@ mod tests {
                 other => Does::Other(other),
             }
         }
+    }
+
+    #[test]
+    fn a_small_stripe_is_added_up_if_its_sums_are_short_but_a_decoder_still_serves_it() {
+        let is_decoded = |data_len, lost: &[u16]| {
+            let stripe = Stripe { data_len, ..stripe(0) };
+            let lost = lost.iter().map(|&place| stripe.shard_of(code(), SliverIndex(place)));
+            let giver = Giver { node: NodeId(0), role: Role::Staying, stand_in: None };
+            let state = State { givers: vec![Some(giver); 1000], wanted: lost.collect() };
+            assert_eq!(state.plan(code(), stripe), Plan::Decode);
+            let mine = Vec::from_iter(state.wanted.iter().take(1));
+            next(code(), stripe, &state, &mine, &BTreeSet::new(), true) == Action::Decode
+        };
+        assert!(!is_decoded(10_000, &Vec::from_iter(0..90)));
+        assert!(is_decoded(100, &[7, 207]), "each of those sums has 24 terms");
+        assert!(is_decoded(100, &[7, 8, 207, 208]), "a rectangle has no sums");
+        let mostly_short = Vec::from_iter((0..200).chain([200, 225, 250]));
+        assert!(is_decoded(FULL, &mostly_short[3..]), "those sums are large");
     }
 
     #[test]
