@@ -20,7 +20,11 @@ came short of a block. Headers of the log that lie within 32 KB of each other sh
 
 **Cost.** Up to 128 KB more are read with a trailer, which is read again for every 1,024 stripes of its file. A file that has nothing but garbage is no longer verified.
 
-**What remains.** The bound has no term for the number of files, as it had none in d0dc5ecb.
+**The bound had no term for the number of files.** A slice has a file for each lease, and a gateway takes a new lease whenever it starts. So a hard disk can have as many files as slivers, and the bound allowed 0.53 seeks for each on the grid, and none under Red Stuff.
+It now has two seeks for each file of a hard disk, at the rate that the disks have measured. `each_file_of_a_hard_disk_takes_two_requests_however_little_it_has` counts that work,
+and `the_bound_has_time_for_a_hard_disk_to_seek_twice_for_each_small_file` checks the bound. No late change was shown on a real hard disk. A full disk of 16 TB has about 16,000 files, which adds about five minutes.
+
+On flash a file has at least one sliver, and [grid-1](grid-1.md) allows 0.1 ms for each. That is for a disk of the node's own. The ten nodes of these tests had under 400 requests a second each, which can't sustain their repair rate, as the next section says.
 
 Drill 6 of `six_drills_keep_every_promise` was late for a [like reason](small-reads.md), and drill 4 [for one of its own](replanned.md).
 

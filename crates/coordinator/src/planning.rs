@@ -42,7 +42,8 @@ pub struct Snapshot {
 impl Snapshot {
     fn of(cache: &LedgerCache, liveness: &Liveness) -> Snapshot {
         let fleet = cache.view().fleet.clone();
-        let usage = Usage { extents: cache.volume_extents(), ..usage(&cache.summary(), liveness) };
+        let (extents, leases) = (cache.volume_extents(), cache.volume_leases());
+        let usage = Usage { extents, leases, ..usage(&cache.summary(), liveness) };
         let has_few_stripes = cache.live_stripes() <= Plan::MOST_COUNTED as u64;
         Snapshot { fleet, usage, has_few_stripes, now: cache.now() }
     }

@@ -28,6 +28,7 @@ pub fn usage(summary: &LedgerSummary, liveness: &Liveness) -> Usage {
         seek_rates: liveness.vitals.iter().map(|vitals| vitals.seek_rate).collect(),
         // Only a plan needs them.
         extents: vec![],
+        leases: vec![],
         blobs: summary.volume_blobs(),
         edits_bytes: liveness.vitals.iter().map(|vitals| vitals.edits_bytes).collect(),
     }

@@ -141,6 +141,10 @@ impl LedgerCache {
         self.view.fleet.volumes().map(|volume| self.live_sets.extents_of(volume)).collect()
     }
 
+    pub fn volume_leases(&self) -> Vec<u64> {
+        self.view.fleet.volumes().map(|volume| self.live_sets.leases_of(volume)).collect()
+    }
+
     pub fn live_stripes(&self) -> u64 {
         self.live_sets.stripes()
     }

@@ -90,6 +90,12 @@ impl LiveSets {
         self.0.get(&volume).map_or(0, |volume| volume.stripes)
     }
 
+    /// Those that have live stripes.
+    pub fn leases_of(&self, volume: Volume) -> u64 {
+        let leases = self.0.get(&volume).into_iter().flat_map(|it| it.leases.values());
+        leases.filter(|it| it.counts.live > 0).count() as u64
+    }
+
     /// An estimate, by leases of every age.
     pub fn extents_of(&self, volume: Volume) -> u64 {
         let Some(CachedVolume { leases, stripes, .. }) = self.0.get(&volume) else { return 0 };

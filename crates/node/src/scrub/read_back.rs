@@ -235,6 +235,15 @@ pub(crate) mod tests {
     }
 
     async fn on_a_disk(limits: Limits, purpose: Purpose, extents: u64) -> (Arc<Node>, MemoryDisk) {
+        with_extents(limits, purpose, (0..extents).map(Extent), 32).await
+    }
+
+    async fn with_extents(
+        limits: Limits,
+        purpose: Purpose,
+        extents: impl Iterator<Item = Extent>,
+        stripes_each: u8,
+    ) -> (Arc<Node>, MemoryDisk) {
         let (disk, secrets) = (MemoryDisk::new(0), Secret([1; 32]).into());
         disk.state().limits = Limits { commit_interval: Duration::ZERO, ..limits };
         let config = Config {
@@ -268,9 +277,9 @@ pub(crate) mod tests {
             let made = layout.encode(root, sealed.payload(), &list, WorkerPool::ALONE);
             Sliver { stripe, shard: held.shard, axis, bytes: made.concat().into() }
         };
-        for extent in (0..extents).map(Extent) {
+        for extent in extents {
             let both = |place| Axis::BOTH.map(|axis| sliver(extent.stripe(place), axis));
-            node.store.put((0..32).flat_map(both).collect(), purpose).await.unwrap();
+            node.store.put((0..stripes_each).flat_map(both).collect(), purpose).await.unwrap();
         }
         node.state.lock().unread.list(held, |axis| node.store.held(held, axis));
         (node, disk)
@@ -279,6 +288,17 @@ pub(crate) mod tests {
     async fn read_all_back(node: &Node) {
         tokio::select! { () = node.read_back() => {}, () = node.news.notified() => {} }
         assert!(node.state.lock().unread.is_read(slice(0, 0)));
+    }
+
+    /// The bound has time for that many.
+    #[tokio::test]
+    async fn each_file_of_a_hard_disk_takes_two_requests_however_little_it_has() {
+        let extents = (0..20).map(|lease| Extent(1024 * lease));
+        let (node, disk) = with_extents(Limits::HDD, Purpose::Upload, extents, 1).await;
+        node.store.flush_gathered().await;
+        let before = disk.state().direct_reads;
+        read_all_back(&node).await;
+        assert_eq!(disk.state().direct_reads - before, 2 * 20 * Axis::BOTH.len());
     }
 
     #[tokio::test]

@@ -28,6 +28,10 @@ const TIME_PER_SLIVER: Duration = Duration::from_micros(100);
 /// are decoded, which reads on through the files.
 const SEEKS_PER_EXTENT: f64 = 0.53;
 
+/// Each slice has a file for each lease, and under Red Stuff two. Reading one back takes a seek for its
+/// table and one for its slivers, however few they are.
+const SEEKS_PER_FILE: f64 = 2.0;
+
 /// Bytes a second of the record of edits that one holder can read back or fetch, and that the ledger
 /// can give to all together. `journal/bugs/recovery-6.md` has the one measurement.
 const EDITS_RATE: f64 = 5e6;
@@ -151,17 +155,20 @@ impl Fleet {
         (pace, fixed + for_bytes.max(for_edits.as_secs_f64()))
     }
 
-    /// For the sums that may be asked of the hard disk that is to have the most extents.
+    /// For the hard disk that is to seek the most: for its files, and for the sums that may be asked of it.
     pub(super) fn time_for_seeks(&self, usage: &Usage, planned: &[Vec<NodeId>]) -> Duration {
-        let rate = self.disk_rate(&usage.seek_rates, planned);
-        let Some(rate) = rate.filter(|_| self.code.scheme() != Scheme::RedStuff) else {
-            return Duration::ZERO;
+        let Some(rate) = self.disk_rate(&usage.seek_rates, planned) else { return Duration::ZERO };
+        let (per_lease, per_extent) = match self.code.scheme() {
+            Scheme::RedStuff => (2.0 * SEEKS_PER_FILE, 0.0),
+            Scheme::Grid { .. } => (SEEKS_PER_FILE, SEEKS_PER_EXTENT),
         };
-        let mut of_node = BTreeMap::<NodeId, u64>::new();
-        for (holders, extents) in planned.iter().zip(&usage.extents) {
-            holders.iter().for_each(|&it| *of_node.entry(it).or_default() += extents);
+        let mut of_node = BTreeMap::<NodeId, f64>::new();
+        for (volume, holders) in planned.iter().enumerate() {
+            let count = |of: &[u64]| of.get(volume).map_or(0.0, |&it| it as f64);
+            let seeks = per_lease * count(&usage.leases) + per_extent * count(&usage.extents);
+            holders.iter().for_each(|&it| *of_node.entry(it).or_default() += seeks);
         }
-        let seeks = of_node.into_values().max().unwrap_or(0) as f64 * SEEKS_PER_EXTENT;
+        let seeks = of_node.into_values().fold(0.0, f64::max);
         Duration::from_secs_f64((seeks / rate.max(1) as f64).min(LONGEST_BOUND_SECONDS))
     }
 
@@ -461,6 +468,22 @@ mod tests {
             Pace::time_for_blobs(&usage, &[holders]).as_secs_f64().round()
         };
         assert_eq!([seconds(1000), seconds(10)], [12.0, 52.0]);
+    }
+
+    #[test]
+    fn the_bound_has_time_for_a_hard_disk_to_seek_twice_for_each_small_file() {
+        let (mut fleet, mut usage) = archive(16, None);
+        let (volumes, leases, seeks_a_second) = (fleet.committee.len(), 500, 100);
+        (usage.slice_bytes, usage.seek_rates) = (vec![1; volumes], vec![Some(seeks_a_second); 10]);
+        [usage.blobs, usage.extents, usage.leases] = [(); 3].map(|()| vec![leases; volumes]);
+        let (n, f) = (fleet.code.shards() as _, fleet.code.tolerance() as _);
+        for (code, axes) in [(Code::grid(n, f, 5), 1), (Code::red_stuff(n, f), 2)] {
+            fleet.code = code.unwrap();
+            let needed = (2 * 16 * axes * leases / seeks_a_second) as f64;
+            let bound = fleet.plan_to_fit(&usage, NOW).unwrap().forecast.bound_seconds;
+            let left = bound - fleet.fixed_time().as_secs_f64();
+            assert!((needed..1.5 * needed).contains(&left), "{left} s for {needed} s of seeks");
+        }
     }
 
     /// The archive has so many if its blobs are of 130 MB.
