@@ -10,15 +10,18 @@ leader key, it has no lease.
 5. /sync passes from one standby to the next in one write, while every commit waits.
 6. No server leads without the WAL that etcd records as being on both.
 7. A standby is set to wait for a standby of its own from its start, long before any promotion.
+8. No two promotions give their timelines the same number.
 
 A primary that no standby can reach also gives way, since it can confirm nothing.
 """
 
 import json
 import logging
+import os
 import time
 from collections.abc import Collection
 from contextlib import suppress
+from pathlib import Path
 from typing import Any
 
 from patroni import global_config
@@ -42,6 +45,8 @@ STEADY_FOR = 1
 GIVE_WAY_AFTER = 15
 # Commits wait for the next synchronous standby, so each loop looks at it several times, after these pauses in seconds.
 LOOK_AFTER = (0, 0.05, 0.1, 0.2, 0.4)
+# The history file of a timeline that is skipped.
+SKIPPED = "# Another server may have taken this number.\n"
 
 LEADING = (PostgresqlRole.PRIMARY, PostgresqlRole.PROMOTED)
 
@@ -77,9 +82,12 @@ class GuardedHa(Ha):
         standbys = self.state_handler.sync_handler
         self._pick_standbys, self._name_standbys = standbys.current_state, standbys.set_synchronous_standby_names
         standbys.current_state, standbys.set_synchronous_standby_names = self._pick_joined, self._name_joined
+        self._pg_rewind, self._rewind.pg_rewind = self._rewind.pg_rewind, self._rewind_if_sound
         # A process of PostgreSQL whose commits all wait, and a place in its WAL beyond every confirmed one.
         self._barrier: tuple[Any, int] | None = None
         self._recorded: Position | None = None
+        # The primary's timeline, if this standby has been restarted to follow it.
+        self._restarted_for: int | None = None
 
     # Rule 1.
 
@@ -152,6 +160,7 @@ class GuardedHa(Ha):
     def recover(self) -> Any:
         """PostgreSQL is down. It starts as a standby, without the key."""
         self._started_at, self._source = time.monotonic(), None
+        self._forget_skipped_timelines()
         if not self.cluster.sync.is_empty:
             if self.state_handler.role in LEADING:
                 self.state_handler.set_role(PostgresqlRole.DEMOTED)
@@ -236,7 +245,8 @@ class GuardedHa(Ha):
                 if follows_leader and server.last_operation() >= self.cluster.status.last_lsn:
                     self._caught_up = server.is_running()
             self._source = None
-        return super().follow(demote_reason, follow_reason, refresh)
+        message = super().follow(demote_reason, follow_reason, refresh)
+        return self._leave_lost_timeline() or message
 
     # Rule 3.
 
@@ -254,6 +264,18 @@ class GuardedHa(Ha):
         ):
             return super()._handle_crash_recovery()
         return None
+
+    def _rewind_if_sound(self, primary: dict[str, Any]) -> bool:
+        """Before PostgreSQL 16, pg_rewind takes a server to be on the timeline of its last checkpoint.
+
+        It may then find nothing to undo in one that has gone on to another. After a failure Patroni copies it anew.
+        """
+        control = self.state_handler.controldata()
+        timeline = int(control.get("Min recovery ending loc's timeline", 0))
+        if timeline > int(control.get("Latest checkpoint's TimeLineID", 0)):
+            logger.warning("This server can't be rewound, since it has no checkpoint on its timeline")
+            return False
+        return bool(self._pg_rewind(primary))
 
     # Rule 4.
 
@@ -365,4 +387,72 @@ class GuardedHa(Ha):
             return "etcd hasn't answered"
         if any(self._own_position() < tuple(json.loads(base64_decode(it["value"]))) for it in found):
             return "it lacks WAL that it once had"
+        return None
+
+    # Rule 8.
+
+    def process_sync_replication_prepromote(self) -> bool:
+        """Patroni promotes only if this succeeds."""
+        if not super().process_sync_replication_prepromote():
+            return False
+        try:
+            return self._claim_timeline()
+        except Exception:
+            logger.exception("No number has been claimed for the next timeline")
+            return False
+
+    def _history_file(self, timeline: int) -> Path:
+        return Path(self.state_handler.wal_dir, f"{timeline:08X}.history")
+
+    def _claim_timeline(self) -> bool:
+        """PostgreSQL takes the first number that has no history file, and a lost server's may have reached nobody."""
+        own = self.state_handler.get_replica_timeline()
+        if not own:
+            return False
+        while self._history_file(own + 1).exists():
+            own += 1
+        key = base64_encode(self.dcs.client_path("timeline"))
+        found = self._call_etcd("/kv/range", {"key": key}).get("kvs", [])
+        taken, revision = (int(base64_decode(found[0]["value"])), found[0]["mod_revision"]) if found else (0, 0)
+        claim = {"key": key, "value": base64_encode(str(max(own, taken) + 1))}
+        is_unchanged = {"key": key, "target": "MOD", "mod_revision": revision}
+        request = {"compare": [is_unchanged], "success": [{"request_put": claim}]}
+        if not self._call_etcd("/kv/txn", request).get("succeeded"):
+            return False
+        for timeline in range(own + 1, taken + 1):
+            if not self._history_file(timeline).exists():
+                self._skip_timeline(timeline)
+        return True
+
+    def _skip_timeline(self, timeline: int) -> None:
+        """PostgreSQL syncs the folder when it adds the next history file."""
+        draft = Path(self.state_handler.wal_dir, "skipped.tmp")
+        with draft.open("w") as file:
+            file.write(SKIPPED)
+            file.flush()
+            os.fsync(file.fileno())
+        draft.rename(self._history_file(timeline))
+
+    def _forget_skipped_timelines(self) -> None:
+        """A crash may leave one as the latest, for which PostgreSQL wouldn't start."""
+        with suppress(OSError):
+            for file in sorted(Path(self.state_handler.wal_dir).glob("*.history"), reverse=True):
+                if file.read_bytes() != SKIPPED.encode():
+                    return
+                file.unlink()
+
+    def _leave_lost_timeline(self) -> str | None:
+        """A standby that has heard of a timeline follows only that one's heirs, until it is restarted."""
+        server, wanted = self.state_handler, self._leader_timeline
+        if not wanted or wanted == self._restarted_for or self._async_executor.busy or self.is_paused():
+            return None
+        with suppress(PostgresConnectionException, OSError):
+            if server.is_primary() or server.replication_state() == "streaming":
+                return None
+            ancestors = {it[0] for it in server.get_history(wanted)}
+            others = set(range((server.get_replica_timeline() or wanted) + 1, wanted)) - ancestors
+            if ancestors and any(self._history_file(it).read_bytes() != SKIPPED.encode() for it in others):
+                self._restarted_for, message = wanted, "restarting, to leave a timeline that the primary isn't on"
+                source = self._get_node_to_follow(self.cluster)
+                return self._async_executor.try_run_async(message, server.follow, args=(source,)) or message
         return None

@@ -14,7 +14,7 @@ Lost. **Partly fixed.** **Found by** reading the fix for [roll-2](roll-2.md).
 
 **Cost.** One more write to etcd a second, and a read before a promotion.
 
-**What is left.** A server that has lost only what came after the last such write, about a second's commits, still leads if the other stays away and the third lacks them. `test_known_bug_so_does_one_that_has_lost_only_the_last_second` is expected to fail. These ways to close it were not built:
+**What is left.** A server that has lost only what came after the last such write, about a second's commits, still leads if the other stays away and the third lacks them. So does one that has lost more, if etcd has gone back with it: [warden-1](warden-1.md). `test_known_bug_so_does_one_that_has_lost_only_the_last_second` is expected to fail. These ways to close it were not built:
 
 | | |
 | --- | --- |

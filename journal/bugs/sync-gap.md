@@ -10,8 +10,8 @@
 
 **Not chosen:** letting the furthest standby lead if both answer. A promotion fences a paused primary only if the promoted server was its only way to confirm. Here it could wake and confirm through the other.
 
-**Tests.** `test_sync_always_names_a_standby_that_has_every_commit` and the next, in `who_may_lead.py`. They replace the test that was expected to fail, which asked for the design that wasn't chosen. `scripts/repros sync-gap` showed the bug on real servers before the fix, and passes.
+**Tests.** `test_sync_always_names_a_standby_that_has_every_commit` and the next five, in `who_may_lead.py`. `scripts/repros sync-gap` showed the bug on real servers before the fix, and passes.
 
 **Cost.** Commits wait up to one more of Patroni's loops when the standby changes. In one run each, on a busy machine, the script's upload took 1.2 s before and 2.4 s after.
 
-**What is left.** Where `/sync` names no standby yet, at a ledger's first start and after a forced failover to the third server, the first is still chosen in Patroni's way.
+**What is left.** Where `/sync` names no standby yet, at a ledger's first start and after a forced failover to the third server, the first is still chosen in Patroni's way. `test_known_bug_the_furthest_standby_leads_though_sync_has_yet_to_name_one` is expected to fail.

@@ -8,6 +8,6 @@ Lost. **Open.** **Found by** an independent test of the fix of [short-wal](short
 
 **Cause.** etcd's data is on the same disk, and goes back with it. The two old members are a majority, so the recorded position is as old as the standby's WAL. short-wal's script takes only PostgreSQL's folder back. So what is left of that bug is not limited to the last second.
 
-**Fix.** None yet. The nodes' high-water marks show the loss, but only after the promotion.
+**No fix within the ledger's machines.** The two that run hold just what they would after a power cut at the time of the snapshot. Then they must start the ledger without the primary: see [failover-5](failover-5.md). Only the nodes' high-water marks tell the two apart, and they do so after the promotion. Asking the nodes before it wasn't built.
 
-**Test.** `scripts/repros warden-1`.
+**Tests.** `scripts/repros warden-1`. In CI, `test_known_bug_so_does_one_that_has_lost_only_the_last_second` has the same state: a record that is as old as the standby's WAL.

@@ -8,6 +8,6 @@ Outage. **Open.** **Found by** an independent test of who may lead the ledger.
 
 **Cause.** Patroni promotes nobody who is over 1 MB short of the last primary's own position in etcd. `fleet up` [excuses](failover-11.md) only a standby that has run ever since it caught up. The position that [short-wal](short-wal.md)'s fix records shows that the old primary lacks nothing, but it can only forbid a promotion.
 
-**Fix.** None yet.
+**Considered, and not built:** dropping Patroni's limit whenever there is a record. A primary of 0.2.0 doesn't keep the record, so after a roll back it can be of any age, and a server with an old disk would pass. `patronictl failover` to the old primary is the way out.
 
-**Test.** `scripts/repros warden-4`.
+**Tests.** `scripts/repros warden-4`, and `test_known_bug_a_complete_server_leads_however_much_its_successor_never_confirmed`, which is expected to fail.

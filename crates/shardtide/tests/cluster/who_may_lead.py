@@ -23,7 +23,7 @@ from patroni.postgresql.misc import PostgresqlRole as Role
 from patroni.postgresql.misc import PostgresqlState as State
 from patroni.postgresql.mpp import Null
 from patroni.postgresql.sync import SYNC_STRICT_PLACEHOLDER, SyncHandler
-from shardtide_ha import GuardedConfig, GuardedHa
+from shardtide_ha import SKIPPED, GuardedConfig, GuardedHa
 
 PREFIX = "/service/shardtide/"
 END = 5000  # Of the last confirmed commit.
@@ -42,6 +42,7 @@ class Etcd(PatroniEtcd3Client):
 
     def __init__(self):
         self.keys, self.revision, self.stale = {}, 0, None
+        self.is_unreadable = False
         self.named = []  # The standby in each write of /sync.
         self._kv_cache, self._reauthenticate, self.version_prefix, self.http = None, False, "", None
 
@@ -67,6 +68,8 @@ class Etcd(PatroniEtcd3Client):
             if decode(fields["key"]) == PREFIX + "sync":
                 self.named.append(json.loads(self["sync"])["sync_standby"])
         elif kind == "request_range":
+            if self.is_unreadable:
+                raise TimeoutError
             answer["kvs"] = [it for key, it in self.keys.items() if key == fields["key"]]
         elif kind == "request_delete_range":
             del self.keys[fields["key"]]
@@ -103,7 +106,7 @@ class WhoMayLead(unittest.TestCase):
 
     def start(self, name, position=END, role=Role.REPLICA):
         server = self.server = MagicMock(role=role, state=State.RUNNING, sysid="1234567890")
-        server.name, server.bootstrapping = name, False
+        server.name, server.bootstrapping, server.wal_dir = name, False, self.enterContext(TemporaryDirectory())
         server.set_role = lambda it: setattr(server, "role", it)
         server.set_state = lambda it: setattr(server, "state", it)
         server.is_primary = lambda: server.role == Role.PRIMARY
@@ -300,11 +303,11 @@ class WhoMayLead(unittest.TestCase):
         self.server.get_history.return_value = [(1, END, "")]
         self.server.last_operation.return_value = END + 100
 
-    def stream(self, name, reported, sent, other_senders=()):
+    def stream(self, name, reported, sent, other_senders=(), end=END + 100):
         def query(sql):
             if "sync_priority" in sql:
                 return [(name, reported, int(self.waits_for == name)), *other_senders]
-            return [(END + 100,)] if "pg_current_wal" in sql else [(name, reported, sent)]
+            return [(end,)] if "pg_current_wal" in sql else [(name, reported, sent)]
 
         self.other(name, reported)
         self.server.query = query
@@ -334,6 +337,67 @@ class WhoMayLead(unittest.TestCase):
         self.stream("primary", END + 100, END + 100)
         self.assertEqual(self.waits_for, "primary")
         self.assertLessEqual(set(self.etcd.named), {"primary"})
+
+    # warden-2
+
+    def histories(self):
+        return sorted(int(it.stem, 16) for it in Path(self.server.wal_dir).glob("*.history"))
+
+    def test_no_promotion_takes_the_number_of_a_timeline_that_it_has_not_heard_of(self):
+        for name, other, skipped in ("standby", "primary", []), ("primary", "standby", [3]), ("standby", "primary", [3, 4]):
+            self.other(other, END)
+            self.start(name)
+            self.assertTrue(self.leads_after(15))
+            self.assertEqual(self.histories(), skipped)
+            del self.etcd["leader"], self.etcd.call_rpc
+
+    def test_a_server_that_crashes_before_its_promotion_can_start(self):
+        self.start("standby")
+        for timeline, text in (3, SKIPPED), (4, "2\t0/500\tno recovery target specified\n"), (5, SKIPPED), (6, SKIPPED):
+            Path(self.server.wal_dir, f"{timeline:08X}.history").write_text(text)
+        self.server.is_running.return_value = None
+        self.leads_after(1)
+        self.assertEqual(self.histories(), [3, 4])
+
+    def test_a_server_with_no_checkpoint_on_its_timeline_is_not_left_to_pg_rewind(self):
+        for timeline, is_rewound in (0, True), (2, True), (3, False):
+            self.setUp()
+            with patch("patroni.ha.Rewind") as rewind:
+                pg_rewind = rewind().pg_rewind
+                self.start("standby")
+            self.server.controldata.return_value = {"Latest checkpoint's TimeLineID": "2", "Min recovery ending loc's timeline": str(timeline)}
+            self.assertEqual((bool(rewind().pg_rewind({})), pg_rewind.called), (is_rewound, is_rewound))
+
+    # warden-4, which is open: see journal/bugs/warden-4.md. When it is fixed, remove the assertRaisesRegex.
+
+    def test_known_bug_a_complete_server_leads_however_much_its_successor_never_confirmed(self):
+        def leads(unconfirmed):
+            self.setUp()
+            self.etcd["sync"] = {"leader": "standby", "sync_standby": "primary"}
+            self.etcd["status"], self.etcd["replicated"] = {"optime": END + unconfirmed}, [2, END]
+            self.other("third", END)
+            self.start("primary")
+            return self.leads_after(100)
+
+        self.assertTrue(leads(1000))
+        does = leads(16 << 20)
+        with self.assertRaisesRegex(AssertionError, "nobody leads", msg="warden-4 is gone"):
+            self.assertTrue(does, "nobody leads")
+
+    # warden-5
+
+    def test_a_standby_that_has_heard_of_a_lost_timeline_is_restarted_once(self):
+        fork = "2\t0/500\tno recovery target specified\n"
+        for text, ancestors, restarts in (fork, [1, 2], 1), (SKIPPED, [1, 2], 0), (fork, [1, 2, 3], 0), (fork, [], 0):
+            with self.subTest((text, ancestors)):
+                self.etcd["leader"] = "primary"
+                self.etcd["members/primary"] = {"conn_url": "postgres://primary", "role": "primary", "state": "running", "timeline": 4}
+                self.start("third")
+                self.server.config.check_recovery_conf.return_value = False, False
+                self.server.get_history.return_value = [(it, END, "") for it in ancestors]
+                Path(self.server.wal_dir, "00000003.history").write_text(text)
+                self.leads_after(5)
+                self.assertEqual(self.server.follow.call_count, restarts)
 
     # lone-commit
 
@@ -373,7 +437,69 @@ class WhoMayLead(unittest.TestCase):
         self.stream("third", END + 100, END + 100, other_senders=[("primary", END + 100, 1)])
         self.assertEqual((self.waits_for, self.etcd.named[-1]), (SYNC_STRICT_PLACEHOLDER, "primary"))
 
+    def test_the_next_standby_takes_over_from_its_first_commit_on(self):
+        self.succeed()
+        self.stream("primary", END + 100, END + 100)
+        self.stream("third", END + 100, END + 100)
+        del self.etcd["leader"], self.etcd.call_rpc
+        self.start("third", END + 100)
+        self.assertTrue(self.leads_after(15))
+
+    def test_a_primary_that_has_not_heard_of_its_successor_names_and_records_nothing(self):
+        self.succeed()
+        self.stream("primary", END + 100, END + 100)
+        self.other("third", END + 200)
+        self.etcd.stale, record = dict(self.etcd.keys), self.etcd["replicated"]
+        self.etcd["sync"] = {"leader": "primary", "sync_standby": "standby"}
+        self.stream("primary", END + 200, END + 200)
+        self.stream("third", END + 200, END + 200)
+        self.assertEqual((self.waits_for, self.etcd.named[-1], self.etcd["replicated"]), (SYNC_STRICT_PLACEHOLDER, "standby", record))
+
+    def test_sync_stays_until_postgresql_has_read_its_new_setting(self):
+        self.succeed()
+        self.stream("primary", END + 100, END + 100)
+        self.server.config.set_synchronous_standby_names = lambda _: None
+        self.stream("third", END + 100, END + 100)
+        self.assertEqual(self.etcd.named[-1], "primary")
+
+    def test_a_standby_needs_what_was_confirmed_since_it_was_last_considered(self):
+        self.succeed()
+        self.stream("primary", END + 100, END + 100)
+        self.stream("third", END + 50, END + 100)
+        self.stream("primary", END + 200, END + 200, end=END + 200)
+        self.stream("third", END + 100, END + 200, end=END + 200)
+        self.assertEqual(self.etcd.named[-1], "primary")
+
+    # This much of it is open: see journal/bugs/sync-gap.md. When it is fixed, remove the assertRaisesRegex.
+
+    def test_known_bug_the_furthest_standby_leads_though_sync_has_yet_to_name_one(self):
+        self.etcd["sync"] = {"leader": "primary", "sync_standby": None}
+        self.other("third", END - 1)
+        self.start("standby", END)
+        leads = self.leads_after(100)
+        with self.assertRaisesRegex(AssertionError, "nobody leads", msg="sync-gap is gone"):
+            self.assertTrue(leads, "nobody leads")
+
     # short-wal
+
+    def test_the_record_has_the_timeline(self):
+        self.succeed()
+        self.server.get_primary_timeline = lambda: 3
+        self.stream("primary", END + 100, END + 100)
+        self.assertEqual(json.loads(self.etcd["replicated"]), [3, END + 100])
+
+    def test_even_a_standby_that_has_run_all_along_reads_the_record_before_it_leads(self):
+        for record, leads in ([2, END], True), ([2, END + 1], False), (None, False):
+            with self.subTest(record):
+                self.setUp()
+                self.etcd["leader"], self.etcd["replicated"] = "primary", record or [2, END]
+                self.start("standby")
+                self.server.replication_state.return_value = "streaming"
+                self.leads_after(1)
+                del self.etcd["leader"]
+                self.etcd.is_unreadable = not record
+                self.assertEqual(self.leads_after(3), leads)
+                self.assertEqual(self.etcd["leader"], "standby" if leads else "")
 
     def leads_after_a_power_cut(self, name, position, seen):
         """The primary last saw its standby at `seen`. The other of the two stays away, and the third is behind."""
