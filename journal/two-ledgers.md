@@ -41,6 +41,22 @@ Replaying one history over its own result changes nothing. A merge is different:
 | Make each rule of the merge repeatable | Each new rule would need the same care. |
 | **Don't replay what the ledger has applied** | Its own edit of a key or a bucket is repeated only after an edit of that which it lacked. |
 
+## Rows that are found late
+
+One rebuild may miss an unconfirmed row, and a later one find it. Edits between the two didn't know of it, so it gives way to them. Edits after both may rest on it. At first a row was only "bypassed" or not, and only the nodes' pages showed which.
+That missed a row that no node had ([porter-1](bugs/porter-1.md)), forgot one when its node was replaced ([porter-2](bugs/porter-2.md)), and let an edit defeat the row that it rested on ([porter-3](bugs/porter-3.md)).
+
+| option | |
+| --- | --- |
+| Begin with the row's own history, and change nothing else | It mends the first two only while the pages last, and widens the third. |
+| Record each skipped edit | It says nothing of those that were carried out, and a rebuild with more disks may have the proof that this one lacked. |
+| Have every rebuild record the ends of all the branches that it has, as a merge does in git | Exact, but a rebuild reads nothing before its backup's last vouched row, and earlier releases recorded nothing. The pages would still be needed. |
+| **Keep the pages as evidence, and have the rebuild that finds such rows record that** | The evidence is needed once. Each later rebuild judges again, from the same facts. |
+
+None of the others was built. A row is [taken to be unknown](../crates/recovery/src/histories.rs) to every history before the one that is shown to have found it.
+
+A rebuild by release 0.2.0 records nothing, so what it has found late is known only while its pages and an earlier one's last.
+
 ## Cost
 
 Each S3 put, copy and deletion, and each change of a bucket, a token or retention, takes one more synced round to the nodes and two more transactions, shared under load, and adds a short row to the record.

@@ -9,6 +9,8 @@ The same goes for the removal of a version, after the editor has taken its delet
 
 **Cause.** `Branches::are_apart` takes a row to be apart from those after a later rebuild only if it is among `Record::bypassed`. That looks for the first history on the nodes that has the row. A row that only the ledger has is in none, so it is never bypassed, though the later pages cover its place without it. So it is not taken back.
 
-**Fix.** None yet. A row's own `rebuilt` says which histories came after it. See also [porter-2](porter-2.md).
+**Fix.** A row counts as had by the history that its own `rebuilt` names, whether or not a node has a page of that. So the later pages now show that it was missed. This was mended together with [porter-2](porter-2.md) and [porter-3](porter-3.md): see [rows that are found late](../two-ledgers.md#rows-that-are-found-late).
 
-**Test.** [The script](../../tests/regression/rebuild/a-second-rebuild-lets-the-lost-ledgers-unanswered-edits-undo-later-ones.py).
+**Test.** `one_that_only_the_lost_ledger_has_undoes_no_later_edit`, and [the script](../../tests/regression/rebuild/a-second-rebuild-lets-the-lost-ledgers-unanswered-edits-undo-later-ones.py).
+
+**Cost.** None.

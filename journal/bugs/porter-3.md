@@ -8,6 +8,8 @@ Lost. **Found by** an independent test of the operator's tools, by reading.
 
 **Cause.** `Record::bypassed` says only that some later history went without a row. `Branches::are_apart` then takes it to be apart from the rows of every later history, also of one that had it.
 
-**Fix.** None yet. It has to ask whether the later row's own history had the earlier row, and carried it out. A fix of [porter-1](porter-1.md) or [porter-2](porter-2.md) alone would widen this.
+**Fix.** Each bypassed row now comes with the history that took it in, and is apart only from the edits of histories before that. See [rows that are found late](../two-ledgers.md#rows-that-are-found-late).
 
-**Test.** [The script](../../tests/regression/rebuild/a-rebuild-drops-an-object-that-put-has-found-saved-since-the-last.py).
+**Test.** `what_became_of_each_stands_in_every_later_rebuild_whichever_nodes_are_left`, and [the script](../../tests/regression/rebuild/a-rebuild-drops-an-object-that-put-has-found-saved-since-the-last.py).
+
+**Cost.** None.

@@ -76,6 +76,7 @@ fn row_after(previous: RowId, date: std::time::SystemTime) -> Row {
         commit_number: None,
         enrolled: vec![],
         follows_a_loss: false,
+        found_late: vec![],
     }
 }
 
@@ -162,6 +163,17 @@ impl Txn {
                 ..row_after(previous, self.date_of_rows())
             })
             .await?;
+        }
+        Ok(())
+    }
+
+    pub(crate) async fn record_found_late(
+        &mut self,
+        rows: &[std::ops::Range<RowId>],
+    ) -> Result<()> {
+        for found_late in rows.chunks(256) {
+            let row = row_after(self.newest_edit().await?.unwrap_or_default(), self.date_of_rows());
+            self.insert_row(Row { found_late: found_late.into(), ..row }).await?;
         }
         Ok(())
     }

@@ -7,7 +7,7 @@
 use std::{
     collections::BTreeSet,
     fmt,
-    ops::RangeInclusive,
+    ops::{Range, RangeInclusive},
     time::{Duration, SystemTime, UNIX_EPOCH},
 };
 
@@ -64,6 +64,11 @@ impl RowId {
     pub fn before(time: SystemTime) -> RowId {
         let nanos = time.duration_since(UNIX_EPOCH).unwrap_or_default().as_nanos() as u64;
         RowId::new(nanos.saturating_sub(1), u64::MAX)
+    }
+
+    /// The end of a range that has nothing after this row.
+    pub fn just_after(self) -> RowId {
+        RowId(u128::from_be_bytes(self.0).saturating_add(1).to_be_bytes())
     }
 
     pub fn is_origin(self) -> bool {
@@ -134,6 +139,10 @@ pub struct Row {
     /// So that a secret can be ended though a rebuild has left its node out, and no backup has it.
     #[serde(default)]
     pub enrolled: Vec<Enrolled>,
+    /// The rebuild that made it was the first to find these rows, which an earlier one had gone on
+    /// without. The pages that showed that go as their nodes are replaced.
+    #[serde(default)]
+    pub found_late: Vec<Range<RowId>>,
 }
 
 /// A node that has joined with a secret of its own.

@@ -14,6 +14,8 @@ use protocol::{
     edits::{Outcome, Row, RowId},
 };
 
+use crate::histories::{Bypassed, was_lacked_by};
+
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord)]
 pub enum Proof {
     None,
@@ -44,7 +46,7 @@ pub struct Links {
 
 pub struct Branches {
     links: BTreeMap<RowId, Link>,
-    bypassed: Vec<Range<RowId>>,
+    bypassed: Vec<Bypassed>,
 }
 
 /// The spans are in order.
@@ -69,8 +71,7 @@ impl Links {
         self.attestations.extend(row.attests.clone().map(|commits| (row.id, commits, proof)));
     }
 
-    /// `bypassed` are the rows that some later rebuild didn't find.
-    pub fn into_branches(mut self, bypassed: Vec<Range<RowId>>) -> Branches {
+    pub fn into_branches(mut self, bypassed: Vec<Bypassed>) -> Branches {
         self.prove(Proof::New);
         self.prove(Proof::Known);
         let mut ends = BTreeMap::new();
@@ -130,7 +131,7 @@ impl Branches {
         let (of_earlier, mut link) = (&self.links[&earlier], &self.links[&later]);
         match link.rebuilt.cmp(&of_earlier.rebuilt) {
             // A rebuild has all the rows that it finds, though its next row follows only one.
-            Ordering::Greater => return is_within(&self.bypassed, earlier),
+            Ordering::Greater => return was_lacked_by(&self.bypassed, earlier, link.rebuilt),
             Ordering::Less => return true,
             Ordering::Equal => {}
         }

@@ -22,6 +22,7 @@ use serde::{Deserialize, Serialize};
 
 use crate::{
     branches::{Branches, Links, Proof},
+    histories::Bypassed,
     progress::Progress,
 };
 
@@ -241,7 +242,7 @@ fn is_hold(row: &Row, outcome: &Outcome) -> bool {
 }
 
 impl Survey {
-    async fn of(remains: &mut Remains, progress: &Progress) -> Result<Survey> {
+    async fn of(remains: &mut Remains, bypassed: &[Bypassed]) -> Result<Survey> {
         let (vouched, mut links) = (remains.edits_vouched().await?, Links::default());
         let (mut with_edits, mut older_forks) = (vec![], vec![]);
         let mut add = |row: &Row, is_own| {
@@ -268,7 +269,7 @@ impl Survey {
             let older = |row: Row, _| _ = (row.id <= vouched).then(|| add(&row, true));
             each_row(remains, start, older).await?;
         }
-        let branches = links.into_branches(progress.bypassed.clone());
+        let branches = links.into_branches(bypassed.into());
         with_edits.retain(|&(id, has_a_hold)| has_a_hold || branches.proof(id) > Proof::None);
         let rivals = branches.last_in_each(with_edits.into_iter().map(|(id, _)| id));
         Ok(Survey { start, vouched, branches, rivals })
@@ -352,6 +353,7 @@ impl Survey {
 pub async fn judge(
     remains: &mut Remains,
     progress: &mut Progress,
+    bypassed: &[Bypassed],
     tell: &(dyn Fn(String) + Sync),
 ) -> Result<()> {
     // What an interrupted run had yet to repeat. One that had no verdicts was repeating everything.
@@ -361,7 +363,7 @@ pub async fn judge(
     }
     let is_unfinished =
         |edit| unfinished.as_ref().map_or(progress.had_replaced, |it| it.contains(&edit));
-    let survey = Survey::of(remains, progress).await?;
+    let survey = Survey::of(remains, bypassed).await?;
     survey.tell_of_ties(remains, tell).await?;
     let (losers, mut verdicts) = (survey.losers(remains).await?, Verdicts::default());
     let (mut changed, mut void_versions) = (BTreeSet::new(), BTreeSet::new());

@@ -2,7 +2,6 @@
 
 use std::{
     collections::{BTreeMap, BTreeSet},
-    ops::Range,
     time::SystemTime,
 };
 
@@ -17,6 +16,7 @@ use protocol::{
 
 use crate::{
     Consent,
+    histories::{Bypassed, Histories},
     nodes::{Node, Nodes},
     progress::{Progress, Undone},
     settings::RecordedSettings,
@@ -51,8 +51,8 @@ pub struct Record {
     enrolled: BTreeMap<String, (RowId, Enrolled)>,
     /// The highest in any row.
     version: ClusterVersion,
-    /// By the commit number at which the ledger had last been rebuilt.
-    histories: BTreeMap<CommitNumber, Pages>,
+    histories: Histories,
+    pub bypassed: Vec<Bypassed>,
     /// An earlier rebuild has dropped the tokens that are older.
     tokens_from: Option<RowId>,
     /// The last row that lists the tokens which an earlier rebuild has left.
@@ -69,30 +69,6 @@ pub struct Record {
     last_loss: Option<RowId>,
     /// The rows that no node has, with a hold that was made on a ledger that none had vouched for.
     unanswered: BTreeSet<RowId>,
-}
-
-/// What the ledger had between two rebuilds, as far as the nodes' pages show.
-#[derive(Default)]
-struct Pages {
-    rows: BTreeSet<RowId>,
-    /// It had no other rows after each key, and up to its value. No two touch.
-    spans: BTreeMap<RowId, RowId>,
-}
-
-impl Pages {
-    fn add(&mut self, mut after: RowId, mut through: RowId) {
-        while let Some((&start, &end)) = self.spans.range(..=through).next_back()
-            && end >= after
-        {
-            self.spans.remove(&start);
-            (after, through) = (after.min(start), through.max(end));
-        }
-        self.spans.insert(after, through);
-    }
-
-    fn covers(&self, id: RowId) -> bool {
-        self.spans.range(..id).next_back().is_some_and(|(_, &through)| id <= through)
-    }
 }
 
 /// Those whose last retirement has not been undone.
@@ -131,7 +107,8 @@ impl Record {
             settings: RecordedSettings::default(),
             enrolled: BTreeMap::new(),
             version: ClusterVersion::default(),
-            histories: BTreeMap::new(),
+            histories: Histories::default(),
+            bypassed: vec![],
             tokens_from: None,
             tokens_listed: None,
             grants: BTreeMap::new(),
@@ -176,6 +153,7 @@ impl Record {
             record.settings.forget_before(first);
             remains.forget_edits_before(first, progress).await?;
         }
+        record.bypassed = record.histories.bypassed(record.rows.keys().copied());
         Ok(record)
     }
 
@@ -217,16 +195,15 @@ impl Record {
             self.unsigned.extend(rows.iter().map(|(row, _)| (row.id, node.to_owned())));
             return vec![];
         }
-        let history = self.histories.entry(page.rebuilt).or_default();
         self.firsts.extend(first.filter(|_| page.after == RowId::default()));
-        history.rows.extend(ids);
-        history.add(page.after, page.through);
+        self.histories.add_page(page.rebuilt, page.after, page.through, ids);
         rows.iter().for_each(|(row, _)| self.note(row));
         rows.into_iter().map(|(row, bytes)| (row, bytes.clone())).collect()
     }
 
     fn note(&mut self, row: &Row) {
         self.rows.insert(row.id, row.previous);
+        self.histories.add_row(row);
         self.version = self.version.max(row.version);
         self.tokens_from = self.tokens_from.max(row.tokens_from);
         self.tokens_listed = self.tokens_listed.max(row.tokens.as_ref().map(|_| row.id));
@@ -263,23 +240,6 @@ impl Record {
     ) -> BTreeMap<T, CommitNumber> {
         let last = retirements.iter().filter(|&(_, &(row, undone))| undone && Some(row) >= gap);
         last.filter_map(|(&it, (row, _))| Some((it, *self.retired_in.get(row)?))).collect()
-    }
-
-    /// The rows that a later rebuild didn't find, and that its ledger has gone on without. That a row
-    /// branches off shows nothing: so do all the real ones, from a ledger that had gone back.
-    fn bypassed(&self) -> Vec<Range<RowId>> {
-        let is_bypassed = |id: RowId| {
-            let mut since = self.histories.values().skip_while(|it| !it.rows.contains(&id));
-            since.any(|it| it.covers(id) && !it.rows.contains(&id))
-        };
-        let (mut spans, mut start) = (vec![], None);
-        for id in self.rows.keys().copied().chain([RowId::MAX]) {
-            match is_bypassed(id) {
-                true => _ = start.get_or_insert(id),
-                false => spans.extend(start.take().map(|start| start..id)),
-            }
-        }
-        spans
     }
 
     fn gaps(&self) -> Vec<Gap> {
@@ -345,7 +305,10 @@ impl Record {
         progress.has_every_edit = gaps.is_empty();
         let end = "of the last moments, which only the missing nodes may have";
         progress.lacks_edits = progress.may_lack_last_edits.then(|| end.into());
-        (progress.retired, progress.bypassed) = (standing(&self.retirements), self.bypassed());
+        progress.bypassed = self.bypassed.iter().map(|it| it.rows.clone()).collect();
+        let found_now = self.bypassed.iter().filter(|it| it.found_by.is_none());
+        progress.found_late = found_now.map(|it| it.rows.clone()).collect();
+        progress.retired = standing(&self.retirements);
         progress.retired_disks = standing(&self.leavers);
         let gap = progress.gap.max(all);
         progress.undone = Undone {

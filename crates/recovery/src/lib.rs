@@ -20,6 +20,7 @@ mod coverage;
 mod date;
 mod edits;
 mod fleet;
+mod histories;
 mod mend;
 mod nodes;
 #[cfg(test)]
@@ -280,7 +281,8 @@ impl Rebuild {
             // A confirmed row is on the holders of over 2f shards of that volume.
             progress.may_lack_last_edits = absent.get(&Volume(0)) > Some(&(2 * code.tolerance()));
             record.check(has_backup, &config.consent, &mut progress)?;
-            conflicts::judge(&mut remains, &mut progress, &config.consent.tell).await?;
+            conflicts::judge(&mut remains, &mut progress, &record.bypassed, &config.consent.tell)
+                .await?;
             progress.settings = record.settings.last(has_backup, progress.verdicts.as_ref());
             (progress.has_edits, progress.keys) = (true, keys);
             let presumed = retired::presumed(&nodes, fleet::backup(&nodes, &remains)?, &progress);
@@ -848,6 +850,7 @@ impl Rebuild {
     /// The change begins only now, or the rebuild would have used up its time.
     async fn finish(mut self) -> Result<Report> {
         self.take_over().await?;
+        self.remains.record_found_late(&self.progress.found_late, &self.progress).await?;
         let disks = LastRebuild::sum(self.nodes.members().iter().map(|it| it.disk));
         let rebuild = LastRebuild {
             commit_number: self.fleet.commit_number,

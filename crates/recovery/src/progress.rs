@@ -86,7 +86,7 @@ pub struct Progress {
     /// The record has no gap, and no volume lacks more than f shards. So it has every confirmed edit.
     #[serde(default)]
     pub has_every_edit: bool,
-    /// Rows that a later rebuild has [bypassed](crate::edits::Record::bypassed).
+    /// Rows that a later rebuild has [bypassed](crate::histories::Bypassed).
     #[serde(default)]
     pub bypassed: Vec<Range<RowId>>,
     /// Those by which the record was believed.
@@ -155,6 +155,9 @@ pub struct Progress {
     /// The nodes' secrets that the record of edits has.
     #[serde(default)]
     pub enrolled: Vec<Enrolled>,
+    /// Those of the `bypassed` rows that this rebuild is the first to find.
+    #[serde(default)]
+    pub found_late: Vec<Range<RowId>>,
 }
 
 /// The retirements that the record of edits has as undone, each with the commit of that.
@@ -265,6 +268,7 @@ impl Progress {
             has_a_record: false,
             has_every_edit: false,
             bypassed: vec![],
+            found_late: vec![],
             keys: vec![],
             may_lack_last_edits: false,
             tokens_from: None,
@@ -348,6 +352,7 @@ impl Progress {
             has_a_record: self.has_a_record,
             has_every_edit: self.has_every_edit,
             bypassed: self.bypassed,
+            found_late: self.found_late,
             keys: self.keys,
             may_lack_last_edits: self.may_lack_last_edits,
             tokens_from: self.tokens_from,

@@ -3,7 +3,7 @@
 //! It begins after the last row that the nodes had vouched for. The ledger's own later rows are
 //! replayed too, since it may have gone back, and so lack rows that belong between them.
 
-use std::{collections::BTreeMap, iter::repeat, time::Duration};
+use std::{collections::BTreeMap, iter::repeat, ops::Range, time::Duration};
 
 use protocol::{
     CommitNumber, ContentId,
@@ -155,6 +155,20 @@ impl Remains {
             txn.tell_of_lost_locks(&tell).await?;
             txn.disable_lifecycle_rules(&tell).await?;
         }
+        self.commit(txn, progress).await
+    }
+
+    /// Adds [`Row::found_late`] to the record, once those rows have been replayed.
+    pub async fn record_found_late(
+        &mut self,
+        rows: &[Range<RowId>],
+        progress: &impl Serialize,
+    ) -> Result<()> {
+        if rows.is_empty() {
+            return Ok(());
+        }
+        let mut txn = self.begin().await?;
+        txn.record_found_late(rows).await?;
         self.commit(txn, progress).await
     }
 }

@@ -1,6 +1,7 @@
 //! What a rebuild makes of the record of edits. The tests play the gateway, which takes the
 //! ledger's rows to the nodes.
 
+mod late_rows;
 mod locks;
 mod losses;
 mod random;

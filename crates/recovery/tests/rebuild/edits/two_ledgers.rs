@@ -41,7 +41,7 @@ const SOURCES: [Source; 4] = [
 /// Each thing that an edit can change. A version's lock is apart from the rest of it.
 type Catalog = BTreeMap<String, String>;
 
-async fn catalog(rig: &Rig<'_>) -> Catalog {
+pub(super) async fn catalog(rig: &Rig<'_>) -> Catalog {
     let mut all = rig.ask(|txn| all_but_keys(txn).boxed()).await;
     all.extend(KEYS.map(|key| (format!("key {key}"), String::new())));
     for (key, version, Attributes { tags, lock, .. }) in versions(rig).await {
@@ -79,13 +79,13 @@ async fn all_but_keys(txn: &mut Txn) -> ledger::Result<Catalog> {
 }
 
 impl Rig<'_> {
-    async fn start_upgraded(db: &Scratch) -> Rig<'_> {
+    pub(super) async fn start_upgraded(db: &Scratch) -> Rig<'_> {
         let rig = Rig::start(db).await;
         secrets::decide(db, |fleet| fleet.version = ClusterVersion::newest()).await;
         rig
     }
 
-    async fn confirm(&self, edits: &[Edit]) {
+    pub(super) async fn confirm(&self, edits: &[Edit]) {
         self.edit(edits).await;
         self.edit(&[Attest]).await;
     }
@@ -272,7 +272,7 @@ async fn a_second_rebuild_gives_a_plain_bucket_no_lock(db: &Scratch) {
     assert_eq!(rebuilt, confirmed);
 }
 
-fn draw(random: &mut StdRng) -> Vec<Edit> {
+pub(super) fn draw(random: &mut StdRng) -> Vec<Edit> {
     use Versioning::*;
     let (key, editor) =
         (KEYS[random.random_range(..3usize)], EDITORS[random.random_range(..2usize)]);
