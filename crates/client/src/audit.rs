@@ -4,16 +4,18 @@
 use std::{
     collections::{BTreeMap, BTreeSet},
     future::ready,
+    sync::Arc,
     time::Duration,
 };
 
 use futures::{StreamExt, stream};
+use parking_lot::Mutex;
 use protocol::{
     Axis, NodeId, Shard, StripeSet, Volume,
     fleet::{Assignment, Fault, Fleet},
     to_node::{Audit, Check, Holding, InventoryQuery},
 };
-use tokio::time::timeout;
+use tokio::{sync::Semaphore, time::timeout};
 use wire::Peer;
 
 use crate::Client;
@@ -21,7 +23,7 @@ use crate::Client;
 /// An upload may be waiting.
 const AUDIT_WITHIN: Duration = Duration::from_secs(5);
 
-/// Stripes. A node finishes a call that nobody waits for any longer.
+/// Stripes, so that little is left to read when the time is up.
 const READ_AT_ONCE: usize = 64;
 
 /// How long an audit goes on.
@@ -85,27 +87,44 @@ impl Holdings {
     }
 }
 
-/// What a node has read and found sound.
-async fn read_back(
-    peer: &Peer,
-    node: NodeId,
-    volume: Volume,
-    stripes: &StripeSet,
-) -> Option<Vec<Holding>> {
-    let mut sound = BTreeMap::<Shard, StripeSet>::new();
-    for page in Vec::from_iter(stripes.iter()).chunks(READ_AT_ONCE) {
-        let page = StripeSet::from_iter(page.iter().copied());
-        let check = Check { node, stripes: vec![(volume, page.clone())], read: true, since: None };
-        for it in peer.call(&check).await.ok()? {
-            *sound.entry(it.slice.shard).or_default() |= &(&page - &it.no_primary);
+/// Places for the calls that have a node read. It finishes one that nobody waits for any longer, so
+/// each keeps its place until it is answered. Or they would fill the link that downloads use.
+#[derive(Default)]
+pub struct ReadBacks(Mutex<BTreeMap<NodeId, Arc<Semaphore>>>);
+
+impl ReadBacks {
+    const PLACES: usize = 8;
+
+    /// What a node has read and found sound.
+    async fn ask(
+        &self,
+        peer: &Peer,
+        node: NodeId,
+        volume: Volume,
+        stripes: &StripeSet,
+    ) -> Option<Vec<Holding>> {
+        let new = || Arc::new(Semaphore::new(Self::PLACES));
+        let places = self.0.lock().entry(node).or_insert_with(new).clone();
+        let mut sound = BTreeMap::<Shard, StripeSet>::new();
+        for page in Vec::from_iter(stripes.iter()).chunks(READ_AT_ONCE) {
+            let page = StripeSet::from_iter(page.iter().copied());
+            let stripes = vec![(volume, page.clone())];
+            let (peer, place) = (peer.clone(), places.clone().acquire_owned().await.ok()?);
+            let check = async move {
+                let _place = place;
+                peer.call(&Check { node, stripes, read: true, since: None }).await
+            };
+            for it in host::spawn(check).await.ok()?.ok()? {
+                *sound.entry(it.slice.shard).or_default() |= &(&page - &it.no_primary);
+            }
         }
+        let holding = |(shard, sound): (Shard, StripeSet)| Holding {
+            shards: vec![shard],
+            lacks_primary: stripes - &sound,
+            ..Holding::default()
+        };
+        Some(sound.into_iter().map(holding).collect())
     }
-    let holding = |(shard, sound): (Shard, StripeSet)| Holding {
-        shards: vec![shard],
-        lacks_primary: stripes - &sound,
-        ..Holding::default()
-    };
-    Some(sound.into_iter().map(holding).collect())
 }
 
 impl Client {
@@ -127,7 +146,7 @@ impl Client {
             }
             let peer = self.reading.member(fleet.member(node));
             if age == Age::Rival {
-                let read = timeout(AUDIT_WITHIN, read_back(&peer, node, volume, stripes));
+                let read = timeout(AUDIT_WITHIN, self.read_backs.ask(&peer, node, volume, stripes));
                 return Some((node, read.await.ok()??));
             }
             let audit = Audit(InventoryQuery { node, volume, stripes: stripes.clone() });
