@@ -9,9 +9,9 @@ use std::{
 use bytes::Bytes;
 use client::Client;
 use futures::TryStreamExt;
-use protocol::ContentId;
+use protocol::{ContentId, catalog::DropHolds};
 use rand::{Rng, random_range, seq::IndexedRandom};
-use testkit::fault::Role;
+use testkit::{fault::Role, history::Moment};
 use tokio::{
     task::spawn_local,
     time::{sleep, timeout},
@@ -50,13 +50,14 @@ where
 
 /// The fault that a seed may draw: now and then a burst of uploads, each of which is abandoned at some
 /// stage before its commit. So the history has none of them, and all their stripes must go.
-pub async fn deal_bursts(cluster: &Rc<Cluster>) {
+pub async fn deal_bursts(cluster: &Rc<Cluster>, abandoned: &mut Vec<(ContentId, Moment)>) {
     loop {
         sleep(seconds(random_range(0.0..2.0) * 40.0)).await;
         tracing::info!("a flood");
         for _ in 0..BURST {
             let cluster = cluster.clone();
             let (bytes, patience) = (random_bytes(100), seconds(random_range(0.0..1.0f64).powi(4)));
+            abandoned.push((ContentId(blake3::hash(&bytes).into()), now()));
             spawn_local(async move {
                 let stage = async |client: std::sync::Arc<Client>| {
                     let mut upload = client.upload().await?;
@@ -66,6 +67,16 @@ pub async fn deal_bursts(cluster: &Rc<Cluster>) {
                 request(&cluster, patience, stage).await
             });
         }
+    }
+}
+
+/// A rebuild puts a hold on every whole upload that it finds, certified or not (journal/bugs/B4.md).
+pub async fn drop_recovered(cluster: &Cluster, abandoned: &[(ContentId, Moment)]) {
+    for burst in abandoned.chunks(BURST) {
+        let found = burst.iter().filter(|&&(_, began)| cluster.ledger.was_restored_after(began));
+        let drop_holds =
+            |id| cluster.ask(async move |client| client.edit(DropHolds(id, None)).await);
+        futures::future::join_all(found.map(|&(id, _)| drop_holds(id))).await;
     }
 }
 

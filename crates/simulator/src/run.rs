@@ -37,8 +37,7 @@ pub async fn run(scenario: Scenario) -> Option<Failure> {
     set_grace(&cluster).await;
 
     let workload = Workload::begin(&cluster).await;
-    // A rebuild would bring back whole uploads that the history doesn't know of.
-    let has_floods = cluster.scenario.faults.floods && cluster.scenario.faults.restores == 0;
+    let mut abandoned = vec![];
     let changes = async {
         tokio::join!(operator.make_changes(&faults), restore(&cluster, &monitor, &faults));
         faults.await_the_long().await;
@@ -47,10 +46,12 @@ pub async fn run(scenario: Scenario) -> Option<Failure> {
         () = changes => {}
         () = workload.run() => {}
         () = faults.deal() => {}
-        () = flood::deal_bursts(&cluster), if has_floods => {}
+        () = flood::deal_bursts(&cluster, &mut abandoned), if cluster.scenario.faults.floods => {}
     }
     faults.stop().await;
-    ending::check(&cluster, &operator, workload.finish().await).await;
+    let blobs = workload.finish().await;
+    flood::drop_recovered(&cluster, &abandoned).await;
+    ending::check(&cluster, &operator, blobs).await;
     monitor.finish();
     cluster.record(Event::Ended);
 
