@@ -10,7 +10,7 @@ use ledger::testing::Postgres;
 use protocol::{
     ClusterVersion,
     processes::Announce,
-    report::NodeState,
+    report::{Forecast, NodeState},
     to_coordinator::Advance,
     upgrade::{GetUpgrade, Upgrade},
 };
@@ -96,12 +96,17 @@ fn roll(cluster: &Judged, release: Release, names: impl IntoIterator<Item = Stri
     }
 }
 
-/// Restarts every process in the middle of a change. Nodes can't catch up while that is held up, so
+/// Restarts every process in the middle of a handoff. Nodes can't catch up while that is held up, so
 /// each change takes only two, which hold f shards.
 fn roll_during_changes(cluster: &Judged, release: Release) {
-    cluster.replace(&cluster.victims::<1>());
     while let due @ [_, ..] = &due_for(cluster, release)[..] {
         let (nodes, others): (Vec<_>, Vec<_>) = due.iter().partition(|it| it.starts_with("node-"));
+        // The newcomer is not due, and the leaver is restarted while it hands over.
+        release.run(cluster, "local add 1 --dir cluster").ok();
+        let [anyone] = &cluster.victims();
+        cluster.operate(&format!("retire {}", nodes.last().unwrap_or(&anyone))).ok();
+        let plan: Forecast = cluster.operate("epoch plan").json();
+        assert!(plan.move_bytes > 0, "{plan:?}");
         cluster.during_a_change_held_up(|| {
             let batch = others.iter().take(1).chain(nodes.iter().rev().take(2));
             batch.for_each(|name| restart(cluster, release, name));
