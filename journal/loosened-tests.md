@@ -1,21 +1,19 @@
 # Tests and promises that were loosened
 
 A fault test may be replaced only if it was wrong, and only by one as strict. These verdicts are a model's, which wrote none of the changes.
-It read them and the code of 61a38547, and **ran nothing**, so no remedy here has been tried. [changed-tests](changed-tests.md) has eight more verdicts.
+It read them and the code of 61a38547, and **ran nothing**, so the remedies were untried. The rows that say **Restored** were written later, by the model that restored them. [changed-tests](changed-tests.md) has eight more verdicts.
 
 ## Up to 0.2.0
 
-### Not justified, and not yet restored
+### Not justified, and not restored in full
 
-| commit | what it did | why it is looser | what restores it |
+| commit | what it did | why it is looser | where it stands |
 | --- | --- | --- | --- |
-| 9c0fd6e2 | No simulated flood in a seed that restores its ledger | The judge was wrong: a rebuild [may bring back](bugs/B4.md) a whole upload that was never certified. But the fault was taken out, so floods and rebuilds never meet | Drop `restores == 0` from `has_floods` in `simulator/src/run.rs`. Have `deal_bursts` record each upload's ID. In `ending::tidy`, send `DropHolds` for those that predate a rebuild, as it does for the workload's. Their stripes must then go, as before |
-| 8fe1ca9b | The roll in mid-change restarts two nodes in each change, and only the first change replaces a node | The old test was wrong to await the margin while it held repair at 10 KB/s, so two at a time is right. But the later changes move no data, so most processes are no longer restarted during a handoff | In `roll_during_changes`, have every change replace a node. Start its newcomer with the release that is being rolled to, or the loop gains work as it goes. Assert that each plan has bytes to move |
-| 67d34bf8 | `local up` waits for the nodes' first memos | The test was right: a ledger that is lost in a cluster's first second can't be rebuilt unasked. A real fleet doesn't wait. That is the known issue first-memos, with no test | Certify nothing until holders of n − f shards have a memo, and delete `await_memos`. Until then, add an expected failure to `recovery/tests/rebuild/short_lists.rs`: a certified blob, over f holders with no memo, and a rebuild with no flags |
-| 690567b3 | Deleted [zeroes-2](bugs/zeroes-2.md)'s expected failure | That test demanded one design, and another was built, so it could go. But its successor tests only the probe, and CI runs nothing in which this partition meets a change. What the sample can miss is a known issue again, with no test | Make zeroes-2 `guarded` in `tests/regression/index.tsv`. Add an expected failure to `heal/reach.rs`: a large volume, just over f shards silent, and enough rounds that a sample misses them. change-5b is listed again, with its own expected failure |
+| 67d34bf8 | `local up` waits for the nodes' first memos | The test was right: a ledger that is lost in a cluster's first second can't be rebuilt unasked. A real fleet doesn't wait. | It is the open bug [first-memos](bugs/first-memos.md), with an expected failure. A fix would certify nothing until holders of n − f shards have a memo, and delete `await_memos` |
+| 690567b3 | Deleted [zeroes-2](bugs/zeroes-2.md)'s expected failure | That test demanded one design, and another was built, so it could go. But its successor tests only the probe, and CI runs nothing in which this partition meets a change. | What the sample could miss [is fixed](bugs/zeroes-2.md), with a test. The script passed four runs of four on a busy machine, but times a change to within 2 s, so CI still leaves it out. change-5b has its own expected failure |
 | f5730eed | Moved two known issues into the manual | The 503s in a switchover have since been fixed. So has [upgrade-table](bugs/upgrade-table.md) | Nothing more |
-| cf779b55 | Promise 17 gained "in the racks that `epoch plan` names" | A weaker promise, with no fix. It is the known issue racks-full, with no test. `tests/promises.toml` still has the old claim | Let a full fleet's plan use any new node, and take the words out. That can put a rack over f, so the limit may be the better choice. Then give it in `promises.toml` too, with an expected failure beside `nodes_in_half_of_the_racks_get_a_full_fleet_out` |
-| b4dbc1aa | After a pause a request may count as 2 s late, where it was 1 | A weaker promise, though stated in promise 20's conditions. No known issue has it | Find a gateway's pause within 1 s again, without bringing [sixth-6](bugs/sixth-6.md) back, and test that an edit made 1.5 s after a paused request's last byte stands. Otherwise list it, with that test as an expected failure |
+| cf779b55 | Promise 17 gained "in the racks that `epoch plan` names" | A weaker promise, with no fix. | It is the open bug [racks-full](bugs/racks-full.md), with an expected failure, and `promises.toml` gives the limit. A plan that did better would put a rack over f |
+| b4dbc1aa | After a pause a request may count as 2 s late, where it was 1 | A weaker promise, though stated in promise 20's conditions. No known issue has it | Find a gateway's pause within 1 s again, without bringing [sixth-6](bugs/sixth-6.md) back, and test that an edit made 1.5 s after a paused request's last byte stands. Otherwise list it, with that test as an expected failure. Neither has been done |
 
 ### Justified
 
@@ -35,14 +33,16 @@ It read them and the code of 61a38547, and **ran nothing**, so no remedy here ha
 | commit | what it did | now |
 | --- | --- | --- |
 | 41c75739 | Took the ledger out of promise 18 | Promise 18 covers it again, after a handover, and reads wait 10 s. Only the scripts `a-fleet-rolls-from-*` hand a primary over, and `promises.toml` names neither |
+| 9c0fd6e2 | No simulated flood in a seed that restores its ledger. The judge was wrong, since a rebuild [may bring back](bugs/B4.md) a whole upload, but the fault was taken out | Floods and rebuilds meet again. At the end an admin drops the rebuild's holds on the flood's uploads, and all their stripes must go. Six of the first hundred seeds draw both, and all 70 such seeds up to 900 passed |
+| 8fe1ca9b | The roll in mid-change moved data only in its first change, so most processes weren't restarted during a handoff | Each change replaces a node, and its plan must have bytes to move. The leaver is one of the nodes that are restarted. It still takes two at a time, since the margin can't return while repair is held up |
 | 5051c3c5 | Expected two seeds to fail | cb7b4c48 fixed the rebuild. `seeds.rs` demands 100 of 100 |
 
 ## Since 0.2.0
 
 | change | verdict |
 | --- | --- |
-| 7bdd92df: `scripts/repros` tries a script again if it reached no verdict | **Looser.** That takes in the timeout of 400 s and every uncaught exception, also after the trigger. So a hang or an unexpected answer is run again until it passes. A fixed bug's script should get another try only if it has itself said that it couldn't set up |
-| 9046f9a7: CI leaves failover-3's script out | **Looser.** It is that fix's only test. Make its setup wait for what it needs, and mark it `guarded` again |
+| 7bdd92df: `scripts/repros` tries a script again if it reached no verdict | **Looser.** That takes in the timeout of 400 s and every uncaught exception, also after the trigger. So a hang or an unexpected answer is run again until it passes. A fixed bug's script should get another try only if it has itself said that it couldn't set up. **Restored:** that is now so |
+| 9046f9a7: CI leaves failover-3's script out | **Looser.** It is that fix's only test. Make its setup wait for what it needs, and mark it `guarded` again. **Replaced** by `the_ledger_starts_and_commits_while_the_storage_for_backups_is_stalled`. CI still leaves the script out |
 | aa4a34d9: judged tests wait for the simulator | As strict. No limit, load or seed changes, and the simulator was never part of their load. They will meet starved processors less often, and that [is still a bug](bugs/C5.md) |
 | d5292b17: the order of edits on a small cluster | As strict. Every pair remains, and locks are still compared wherever there can be any |
 | The checker's rule A7, in [check-more.patch](patches/check-more.patch) | Stricter. It used to sort markers last before it compared, and now compares the whole order. Its self-test has the opposite case |
@@ -67,13 +67,34 @@ It read them and the code of 61a38547, and **ran nothing**, so no remedy here ha
 | check-more.patch: `sick-nodes-processes` goes by its name | Stricter. Four faults that it had stopped dealing are back, with the same deadlines, and what it dealt meanwhile stays as `sick-nodes-flash` |
 | check-more.patch: `meddled-disks-hdd` moves `wal-*` too | Stricter. It had moved no file, and it still fails if it moves none |
 | 724aaa54: the model's `marks.rs` | As strict, and wider. Its properties, faults and switches stay, and each copy now runs either release. `WidensEarly` replaces a lapse that no code can make now. It lacks one case: the finish of the upgrade after the switch that first narrows the set, which is `ROLLED` with `was_narrow` off |
-| 724aaa54: `narrow_marks.rs` | As strict on who stores and who is heard. **Looser** by two assertions: that the narrow set alone can't satisfy `Fleet::vouched`, which no test calls directly now, and that `trust_ledger` clears the witnesses too. The coordinator's `restored.rs` still tries that flag |
+| 724aaa54: `narrow_marks.rs` | As strict on who stores and who is heard. **Looser** by two assertions: that the narrow set alone can't satisfy `Fleet::vouched`, which no test calls directly now, and that `trust_ledger` clears the witnesses too. The coordinator's `restored.rs` still tries that flag. **Restored:** both are back |
 | 724aaa54: `unannounced/narrow.rs` | As strict, with two more cases. The bounds of f and 2f are now among forty, and one foreign mark must still be noticed. It has moved from Red Stuff to the grid |
 | 724aaa54: `nor_in_a_large_fleet` | As strict. Only the assertion that the set is narrow went, with its code |
-| 90d8d951: guess-3's script takes exit 75 | As strict on the doubled master. **Looser** in that any passing failure of the mirror, before it plans, now counts as right. It should look for "a lifecycle rule of the copy", as the next test does for the same case |
+| 90d8d951: guess-3's script takes exit 75 | As strict on the doubled master. **Looser** in that any passing failure of the mirror, before it plans, now counts as right. It should look for "a lifecycle rule of the copy", as the next test does for the same case. **Restored:** it does |
 | ebf5bea2: `what_the_same_rule_removes_at_the_copy_first_is_not_added_again` demands exit 75 | Stricter. Every change prints a line, so an empty output is "Changes: 0" with no "in step". It demands the reason too, and has a second key, with a held draft |
-| ebf5bea2: `undelete.py`'s case of a purge first runs with `--since 1h` | The same assertions on the case that had failed, but **narrower**. Choosing a date after a run with no `--since` is now tried only by the control of guess-2's script, and that commit changed its code too. It should try both |
-| ebf5bea2: `test_only_recent_edits_are_undone` gives a date | As strict on what is chosen, and no longer depends on speed. **Narrower,** since it was that file's only case in which a duration falls between two edits. The others give `1h`, which covers all |
-| 57e5f5cb: the fleet that rolls from 0.2.0 | **Looser,** for a true reason. A key that gains an early spell is left out whole, so its `step` and later spells go unchecked, also if the new release took both steps. The new script demands exact spells for each pair of releases, but only prints `step` where 0.2.0 took the second. Events are compared as before |
+| ebf5bea2: `undelete.py`'s case of a purge first runs with `--since 1h` | The same assertions on the case that had failed, but **narrower**. Choosing a date after a run with no `--since` is now tried only by the control of guess-2's script, and that commit changed its code too. It should try both. **Restored:** it does |
+| ebf5bea2: `test_only_recent_edits_are_undone` gives a date | As strict on what is chosen, and no longer depends on speed. **Narrower,** since it was that file's only case in which a duration falls between two edits. The others give `1h`, which covers all. **Restored** as `test_a_duration_may_fall_between_two_edits` |
+| 57e5f5cb: the fleet that rolls from 0.2.0 | **Looser,** for a true reason. A key that gains an early spell is left out whole, so its `step` and later spells go unchecked, also if the new release took both steps. The new script demands exact spells for each pair of releases, but only prints `step` where 0.2.0 took the second. Events are compared as before. **Restored in part:** the script now demands the same `step` there as where this release took both. It needs 0.2.0's program, and CI doesn't run it |
 | dbb07191: `across_a_rebuild.py` | Stricter. The small put has the same exit code, message and value, and the skipped one the same answers. A put of a date and a large one are added, across the same rebuild |
 | the simulator's `volumes_counted_twice` | **Looser,** for an [open bug](bugs/recovery-2d.md#a-wiped-node-at-both-ends-of-handoffs). A rebuild may ask for `--abandon-volumes` where a node that has lost data is handing one shard over and receiving another. That is within f, so the refusal is wrong, and a test of its own is expected to fail. Every blob must still survive, and no seed's history changes before the refusal |
+
+## The grid as the tests' default
+
+The Rust tests ran Red Stuff, though the product's default is the grid. They now run the grid, and `red_stuff::` and the suites `*_on_red_stuff` repeat those about repair and the rebuild.
+Fourteen cluster tests failed at first, and most of the rebuild's. None showed a fault of the product. These notes are by the model that made the change. Each test below also runs on Red Stuff, with its old set-up and figures.
+
+| test | why it failed | on the grid |
+| --- | --- | --- |
+| four of `lost_bytes`, one each of `privileges` and `editors_page` | They wipe three of four nodes. With four shards a column of two is a mirror, so the last node healed the others (`with_columns_of_two_the_last_of_four_nodes_heals_the_others`) | Eight shards, with f = 2, and the same assertions. So has `put_sends_again_a_part_whose_holders_are_dead_and_replaced`, which may have passed with nothing lost |
+| two of `previous_holders`, `unfinished_uploads_hide_no_lost_blob` | The same | The same |
+| three of `deletion` | They await twice a blob's size on the disks, of Red Stuff's 2.36 | 1.5 times, of 1.63 |
+| `holders_read_back_at_the_repair_rate_with_the_margin_whole` | It awaits 4 MB on each node | 30 blobs for 20, which is as much on disk |
+| `a_handoff_logs_what_each_successor_lacked…` | It counts two slivers a shard | One |
+| `a_small_read_goes_round_a_frozen_node…` | It knew by Red Stuff's small symbols that the read had met the frozen node | It freezes the holder of the first row, and over 2 MB must be fetched for 1.5. The limit of 5 MB stays |
+| `a_coordinators_file_undoes_no_command…` | 999 shards make no grid, so the refusal was another | 1,000 shards |
+| `between_any_two_readings_repair_keeps_to_its_rate` | A node that stays received 17.0 MB ahead of the rate, where 16.8 is allowed. The conditions of promise 15 limit what a survivor fetches for others only where it is read | Every node's reads, with the same limit, and what it stores, with the limit that Red Stuff has for what it receives. A newcomer may receive 2 s' worth ahead. **Looser** in that nothing limits what a survivor receives |
+| the rigs of `recovery` and `node` | They made and awaited slivers on both axes | The code's own axes |
+
+`the_alerts_fire_when_they_should_and_on_metrics_that_exist` then failed two runs of twelve. It holds a change at 20 KB/s and waits 120 s for the first copy, but a sliver of 1.3 MB is paid for at both ends in turn. It now has small blobs, on the grid only.
+
+Tests that aren't about repair no longer run on Red Stuff. Nor does `a_leaver_and_a_helper_lose_index_files`, for want of time on the disk. `SHARDTIDE_TEST_CODE=redstuff` runs them so.

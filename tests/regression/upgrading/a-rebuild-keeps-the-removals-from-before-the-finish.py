@@ -1,7 +1,7 @@
 #!/usr/bin/env python3
 """Before an upgrade from 0.2.0 ($OLD_SHARDTIDE) is finished, masters are overwritten and then removed, each step by a coordinator of either release.
 The ledger is rebuilt from a backup from before that. `undelete` must then know of both steps for every key, and its plan must be as it was, except
-where 0.2.0 took the second step and so forgot the first."""
+where 0.2.0 took the second step and so forgot the first. There it must now do what it does where this release took both."""
 
 import itertools
 import sys
@@ -13,6 +13,7 @@ from rebuild_rig import Fleet, main, until
 from two_ledgers_rig import GRID, client, rebuild, serve, stop_and_restore
 
 RELEASES = [OLD, PROGRAM, OLD, PROGRAM]
+NEW_TURN = 1
 # The turns of the two steps, and whether the master is removed by its ID, or else uncovered and deleted.
 CASES = [(*turns, by_id) for turns in itertools.combinations_with_replacement(range(len(RELEASES)), 2) for by_id in (False, True)]
 
@@ -53,6 +54,8 @@ def case(folder):
         say(it, f"had {len(old['spells'])} spells and {old['step']}, and has {len(new['spells'])} and {new['step']}")
         if len(new["spells"]) != 2 or (new["spells"][1:] != old["spells"] if RELEASES[it[1]] == OLD else new != old):
             wrong.append(it)
+        elif new["step"] != before[str((NEW_TURN, NEW_TURN, it[2]))]["step"]:
+            wrong.append((it, new["step"]))
     return wrong
 
 

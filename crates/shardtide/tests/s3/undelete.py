@@ -137,10 +137,16 @@ class Undelete(Case):
         self.assertEqual((self.undelete(), self.read("a")), ({"a": "keep"}, b"master"))
 
     def test_after_a_purge_the_newest_come_back_and_it_says_that_there_were_others(self):
+        self.undo_a_purge_and_then_choose_a_date()
+
+    def test_a_purge_is_undone_alike_with_a_duration(self):
+        self.undo_a_purge_and_then_choose_a_date("--since", "1h")
+
+    def undo_a_purge_and_then_choose_a_date(self, *flags):
         self.turn("Enabled")
         for key in "ab":
             self.put_and_remove(key, b"draft", b"master")
-        ran = self.command("--yes", "--json", "--since", "1h")
+        ran = self.command("--yes", "--json", *flags)
         self.assertEqual((ran.returncode, self.read("a"), self.read("b")), (1, b"master", b"master"))
         self.assertEqual(self.undelete(), {})
         [_, draft] = json.loads(ran.stdout.splitlines()[0])["in_doubt"]
@@ -224,6 +230,18 @@ class Undelete(Case):
         since = self.now()
         self.put("b", b"junk")
         self.delete("b")
+        self.assertEqual((self.undelete("--since", since), self.read("b")), ({"b": "restore"}, b"master"))
+
+    def test_a_duration_may_fall_between_two_edits(self):
+        for key in "ab":
+            self.put(key, b"master")
+        self.delete("a")
+        between = time.monotonic() + 1
+        # The duration counts from when the command asks, so the gap must outlast its start.
+        time.sleep(15)
+        self.put("b", b"junk")
+        self.delete("b")
+        since = f"{time.monotonic() - between:.3f}s"
         self.assertEqual((self.undelete("--since", since), self.read("b")), ({"b": "restore"}, b"master"))
 
     def test_a_deleted_bucket_comes_back_empty_or_not(self):
