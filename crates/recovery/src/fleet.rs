@@ -112,7 +112,18 @@ impl NewFleet {
         let per_stripe = blobs as f64 / self.stripes.iter().sum::<u64>().max(1) as f64;
         let blobs = self.stripes.iter().map(|&it| (it as f64 * per_stripe).round() as u64);
         let usage = Usage { blobs: blobs.collect(), ..self.usage.clone() };
-        fleet.switch(&fleet.plan_for(self.holders.clone(), &usage), now);
+        let mut plan = fleet.plan_for(self.holders.clone(), &usage);
+        // A plan counts only what moves or is owed, but a slice that no node has is rebuilt wherever it is.
+        for ((assignments, holders), bytes) in
+            fleet.committee.iter().zip(&self.holders).zip(&usage.slice_bytes)
+        {
+            let is_uncounted = |&(it, &holder): &(&Assignment, &NodeId)| {
+                it.contents == Contents::Lacking && it.holder == holder && it.owing().is_empty()
+            };
+            let slices = assignments.iter().zip(holders).filter(is_uncounted).count();
+            plan.forecast.rebuild_bytes += slices as u64 * bytes;
+        }
+        fleet.switch(&plan, now);
         fleet.allow_for_fetching_edits(self.edits_bytes);
         fleet
     }
