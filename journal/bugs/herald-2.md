@@ -9,7 +9,7 @@ Wrong. **Fixed. Found by** an independent test of the events.
 **Cause.** A gateway dates an edit before it sends it (`Dates::date_order`), and the ledger takes that for the date of the removal and of the event (`Txn::date`), however long ago it was. A new version's own date is already brought forward, by `ReportedDate::soon_after`, but only by up to a minute.
 
 **Fix.** An edit has one date for when it takes effect, which its removals, new versions, markers and events all get. That is the coordinator's date, as gateways have corrected it.
-The gateway's stands if the coordinator's is earlier, or later by a minute more than the ledger's clock has run since the edit's key was issued. Locks keep the gateway's.
+The gateway's stands if the coordinator's is earlier, or later by a minute more than the ledger's clock has run since the edit's key was issued. Locks keep the gateway's. [sexton-1](sexton-1.md) took that minute from a clock that no gateway has checked.
 
 To add the ledger's time to the gateway's date was weighed. That clock stands still in a failover, and a key can be older than its edit, which would date a removal after its own answer.
 

@@ -59,6 +59,7 @@ impl Coordinator {
             if call.ahead_ms != 0 || call.gateway.is_some() {
                 self.ledger.note_date(shifted(now, call.ahead_ms.saturating_neg()));
             }
+            self.ledger.note_clock_checked();
             *self.clock_check.0.lock() = Some((Instant::now(), now));
         }
         call.gateway.into_iter().for_each(|it| self.gateway_clocks.note(it));

@@ -15,11 +15,14 @@ const EDIT_TAKES: Duration = Duration::from_secs(60);
 pub(crate) struct ReportedDate {
     report: Option<(SystemTime, Instant)>,
     holds_for: Duration,
+    /// When a gateway last compared this machine's clock, whether that was right or wrong.
+    pub checked: Option<Instant>,
 }
 
 impl ReportedDate {
     pub fn of(date: SystemTime) -> ReportedDate {
-        ReportedDate { report: Some((date, Instant::now())), holds_for: HOLDS_FOR }
+        let now = Instant::now();
+        ReportedDate { report: Some((date, now)), holds_for: HOLDS_FOR, checked: Some(now) }
     }
 
     /// A rebuild asks the nodes once, and nobody repeats it.
@@ -34,17 +37,34 @@ impl ReportedDate {
 
     /// For an edit that a gateway has dated. A coordinator that has just started has had no report.
     pub fn soon_after(self, date: SystemTime) -> SystemTime {
-        self.after_wait(date, Duration::ZERO)
+        let now = self.now();
+        if now.duration_since(date).is_ok_and(|it| it < EDIT_TAKES) { now } else { date }
     }
 
-    /// The same, if the ledger's clock shows that the edit has been on its way for this long.
+    /// For an edit that has been on its way for this long by the ledger's clock. That stands still in a
+    /// failover, but only a clock that has been checked may show a longer wait.
     pub fn after_wait(self, date: SystemTime, waited: Duration) -> SystemTime {
-        let now = self.now();
-        if now.duration_since(date).is_ok_and(|it| it < waited + EDIT_TAKES) { now } else { date }
+        let least = self.now().clamp(date, date + waited);
+        let is_checked = self.checked.is_some_and(|at| at.elapsed() < HOLDS_FOR);
+        if is_checked { self.soon_after(least) } else { least }
     }
 
     /// For what can't be taken back if it is too late.
     pub fn at_least(self) -> SystemTime {
         self.now().min(host::now())
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn only_a_checked_clock_dates_an_edit_later_than_its_wait_explains() {
+        let (sent, waited) = (host::now() - Duration::from_secs(40), Duration::from_secs(1));
+        let unchecked = ReportedDate::default();
+        assert_eq!(unchecked.after_wait(sent, waited), sent + waited);
+        let checked = ReportedDate { checked: Some(Instant::now()), ..unchecked };
+        assert!(checked.after_wait(sent, waited) > sent + 30 * waited);
     }
 }
