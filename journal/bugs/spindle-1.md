@@ -10,11 +10,11 @@
 **Cause.** By reading: if its commit fails, `Writer::record_doubts` keeps the doubts only in memory. After a restart the index has every sliver, and the coordinator believes the node's report.
 [change-4](change-4.md) closed this for a change's own reading, but not for `fsck`, the scrub or a download.
 
-**Fix.** The disk can't remember, so the ledger does. If a node's last heartbeat said that its writes fail and that it had found damage, its slices are overdue for reading back when it joins again. They count against f until it has read them, which finds the rot again.
-To take only the slices that it had reported as behind would miss rot from its last seconds.
+**Fix.** The disk can't remember, so the ledger does. If a node's last heartbeat said that its writes fail, its slices are overdue for reading back when it joins again. They count against f until it has read them, which finds the rot again.
+The first fix also asked that the heartbeat had told of damage. The script then showed the bug in a full test run, since it stops the node as soon as `fsck` has answered.
 
-**Cost.** Such a node reads all that it holds, and lowers the margin meanwhile. So does one whose writes fail after a call to its disk has hung, since a heartbeat doesn't tell that from damage.
+**Cost.** Such a node reads all that it holds, and lowers the margin meanwhile. That goes for any node that restarts while its writes fail or hang, with or without rot.
 
-**Left.** Rot that no heartbeat has told of is still forgotten. By reading, so is rot on a disk that takes writes again, if its node is killed before it has healed or made a checkpoint.
+**Left.** Rot is still forgotten if the node stops before a heartbeat has told that its writes fail. By reading, so is rot on a disk that takes writes again, if its node is killed before it has healed or made a checkpoint.
 
 **Test.** [a-restart-forgets-rot-that-was-found-while-writes-failed.py](../../tests/regression/disks/a-restart-forgets-rot-that-was-found-while-writes-failed.py).

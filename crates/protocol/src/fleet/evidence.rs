@@ -265,10 +265,10 @@ impl Evidence {
         })
     }
 
-    /// Whether its last run may have found damage that its disk couldn't record.
+    /// Whether its last run may have found damage that its disk couldn't record. It may have stopped
+    /// before a heartbeat told of any.
     pub fn may_have_forgotten_damage(&self, node: NodeId) -> bool {
-        self.of(node)
-            .is_some_and(|it| it.condition.disk.writes_fail && it.condition.failed_in.is_some())
+        self.of(node).is_some_and(|it| it.condition.disk.writes_fail)
     }
 
     pub fn is_behind(&self, node: NodeId, volume: Volume) -> bool {
