@@ -98,3 +98,14 @@ Fourteen cluster tests failed at first, and most of the rebuild's. None showed a
 `the_alerts_fire_when_they_should_and_on_metrics_that_exist` then failed two runs of twelve. It holds a change at 20 KB/s and waits 120 s for the first copy, but a sliver of 1.3 MB is paid for at both ends in turn. It now has small blobs, on the grid only.
 
 Tests that aren't about repair no longer run on Red Stuff. Nor does `a_leaver_and_a_helper_lose_index_files`, for want of time on the disk. `SHARDTIDE_TEST_CODE=redstuff` runs them so.
+## The last changes
+
+These were judged by reading them beside the product's code, and were not run again for it.
+
+| change | verdict |
+| --- | --- |
+| 56295534: `holder_in`, in check-more.patch | Stricter, and the old one was out of date. Since 2fa7b280 only a drop's event has a `holder`, as the manual says, and 0.2.0 had none. A hold must now have `by` and no `holder`, and the replay is still compared with `stat` |
+| 5666e67e: `taken_for_theirs`, in the simulator's `left_out.rs` | **Looser** by one case, in which the old one was wrong. It demanded a refusal for a sliver that a fault took from a successor after its handoff, which it excused everywhere else. Slivers that no fault has touched count as before, and it leaves out more nodes in place of skipping the check. The condition is now the product's own `is_behind`, so for those slivers it is no independent check |
+| a2aae161: `nothing_is_deleted_because_a_node_was_away` | As strict. Only its setup has changed, on a node that every list has. The refusal that it used to meet by chance was right, and `edits/losses.rs` demands one for a gap |
+| e917d377: the disk in memory | As strict. It forgets only unwritten blocks, and only when the store asks for the whole file to be dropped. It always takes that advice, which Linux need not, so no test has a page that stays |
+| 265d62ff: `press`, in `console.rs` | The same assertions, but **narrower,** and the cause of the lost click is a guess. No test now reaches Retire or Preview with a mouse, so one that is covered would pass. Neither has the guard of `press.js`, and Start, which has, is still clicked. `press` should also demand that `elementFromPoint` finds the button, in one script, which no redraw can upset |
