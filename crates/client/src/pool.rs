@@ -34,9 +34,6 @@ const BEHIND_AFTER: Duration = Duration::from_secs(2);
 /// a stripe that waits for both the nodes and the ledger, so it takes clients that hold the pool idle.
 const STANDSTILL: Duration = Duration::from_secs(60);
 
-/// For how long one token's idle clients may keep another's waiting.
-const RECALL_AFTER: Duration = Duration::from_secs(5);
-
 pub struct Pool {
     size: usize,
     state: Arc<Mutex<State>>,
@@ -120,7 +117,7 @@ impl State {
         let held = self.shares.get(&token).map_or(0, |share| share.held);
         self.next().is_some_and(|(next, theirs, waiter)| {
             next != token
-                && self.served.max(waiter.since).elapsed() >= RECALL_AFTER
+                && self.served.max(waiter.since).elapsed() >= MemoryPermit::RECALL_AFTER
                 && (held > theirs + waiter.bytes
                     || held > self.size / 2
                     || theirs == 0 && held + waiter.bytes > self.size)
@@ -136,6 +133,9 @@ pub struct MemoryPermit {
 }
 
 impl MemoryPermit {
+    /// For how long one token's idle clients may keep another's waiting.
+    pub const RECALL_AFTER: Duration = Duration::from_secs(5);
+
     /// How often a holder should look whether it [is recalled](Self::is_recalled).
     pub const CHECK_EVERY: Duration = Duration::from_secs(1);
 

@@ -11,6 +11,7 @@ import hashlib
 import http.client
 import socket
 import sys
+import threading
 import time
 from concurrent.futures import ThreadPoolExecutor
 from pathlib import Path
@@ -18,17 +19,22 @@ from pathlib import Path
 sys.path.insert(0, str(Path(__file__).resolve().parent.parent / "lib"))
 from overload_rig import CONTROL, fleet, give_up, in_memory, isolate, s3_for, say, verdict
 
-XML = ("<Delete>" + "".join(f"<Object><Key>{nth:01020}</Key></Object>" for nth in range(1000)) + "</Delete>").encode()
-DELETION = "POST", "/reels", XML, {"delete": ""}, {"content-md5": base64.b64encode(hashlib.md5(XML).digest()).decode()}
+
+def deletion(batch):
+    """Each has keys of its own, since one that is overtaken by a deletion of the same keys gets 503."""
+    xml = ("<Delete>" + "".join(f"<Object><Key>{batch}{nth:01019}</Key></Object>" for nth in range(1000)) + "</Delete>").encode()
+    return "POST", "/reels", xml, {"delete": ""}, {"content-md5": base64.b64encode(hashlib.md5(xml).digest()).decode()}
 
 
-def read_slowly():
+def read_slowly(batch):
     with socket.socket() as link:
         link.setsockopt(socket.SOL_SOCKET, socket.SO_RCVBUF, 65536)
-        link.connect(("127.0.0.1", F.ports[0] + 1))
-        link.sendall(slow.message(*DELETION))
-        answer, got = http.client.HTTPResponse(link), 0
-        answer.begin()
+        with one_at_a_time:
+            link.connect(("127.0.0.1", F.ports[0] + 1))
+            link.sendall(slow.message(*deletion(batch)))
+            answer, got = http.client.HTTPResponse(link), 0
+            answer.begin()
+        all_answered.wait()
         with contextlib.suppress(OSError):
             while piece := answer.read(4000):
                 got += len(piece)
@@ -41,10 +47,12 @@ in_memory()
 F = fleet(memory="384MB")
 s3_for(F).must("PUT", "/reels")
 slow, other, pool = s3_for(F, "slow"), s3_for(F, "other"), ThreadPoolExecutor(16)
-reads = [pool.submit(read_slowly) for _ in range(9)]
+one_at_a_time, all_answered = threading.Lock(), threading.Barrier(10, timeout=100)
+reads = [pool.submit(read_slowly, batch) for batch in range(9)]
+all_answered.wait()
 time.sleep(6)
 if not CONTROL:
-    say("the other token's deletion:", other(*DELETION))
+    say("the other token's deletion:", other(*deletion(9)))
 sizes = [it.result() for it in reads]
 say("read, and announced:", sizes)
 all(length > 1_000_000 for _, length in sizes) or give_up("a deletion was refused")
