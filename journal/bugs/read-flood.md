@@ -14,4 +14,6 @@
 
 **Tried.** Counting such a slot only if it is late kept the limit under 3.5 GB, and served 38 MB/s of 318. Also scaling its delay to the whole stripe served 45 of 326. So something else still hides the delay. [The patch](../patches/read-flood.patch) applies to a95707a0.
 
-**Test.** `tests/regression/overload/a-flood-of-whole-reads-leaves-few-served.py`.
+The door has a part in it too. It counts a read by its next piece only, so it lets in as many reads as pieces fit, and each then waits the target time for every piece. In virtual time, with ten times the capacity offered, 659 reads were served with one turn each, and none with 64.
+
+**Test.** `a_flood_of_reads_in_small_pieces_leaves_half_of_the_capacity` is expected to fail. It runs the real door and limit, but stands in for the download, so a fix there must change its pieces too. On the real program it shows in some runs of `tests/regression/overload/a-flood-of-whole-reads-leaves-few-served.py`.

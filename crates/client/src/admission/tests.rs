@@ -248,3 +248,45 @@ async fn a_ledger_that_is_away_keeps_no_stripe_from_the_nodes() {
     let second = account.slot(None, 1).map(|_| began.elapsed());
     assert_eq!(tokio::join!(first.await_ledger(sleep(15 * SECOND)), second).1, 2 * TARGET);
 }
+
+mod known_bugs {
+    use testkit::known_bug::expect_failure;
+
+    use super::*;
+
+    /// Offers ten times the capacity in reads of one stripe, each of which takes a turn for each of
+    /// its pieces. Gives how many end before their clients hang up.
+    async fn served_of_a_flood(pieces: u32) -> u32 {
+        let (gateway, free_at) = (Admission::default(), Cell::new(Instant::now()));
+        let read = async || {
+            let account = account(&gateway, Transfer::Read, "a");
+            let mut admitted = account.admit(Some(2 * SHORT)).await?;
+            admitted.announce();
+            for _ in 0..pieces {
+                let slot =
+                    account.slot(Some(&mut admitted), 4 * FIXED_COST / pieces as usize).await?;
+                free_at.update(|at| at.max(Instant::now()) + SECOND / CAPACITY / pieces);
+                slot.time(Bottleneck::GatewayProcessors, sleep_until(free_at.get())).await;
+                slot.done();
+            }
+            Ok::<_, Error>(())
+        };
+        let offer = async |nth| {
+            sleep(nth * SECOND / (10 * CAPACITY)).await;
+            timeout(10 * SECOND, read()).await.is_ok_and(|it| it.is_ok())
+        };
+        let outcomes = FuturesUnordered::from_iter((0..30 * 10 * CAPACITY).map(offer));
+        outcomes.fold(0, async |sum, is_served| sum + u32::from(is_served)).await
+    }
+
+    /// On a starved gateway every reader looks slow, and so is served in small pieces.
+    #[tokio::test(start_paused = true)]
+    async fn a_flood_of_reads_in_small_pieces_leaves_half_of_the_capacity() {
+        let (whole, in_pieces) = (served_of_a_flood(1).await, served_of_a_flood(64).await);
+        assert!(whole >= 28 * CAPACITY, "{whole} were served");
+        println!("{whole} were served in one turn, and {in_pieces} in pieces");
+        expect_failure("read-flood", "under half", || {
+            assert!(in_pieces >= whole / 2, "{in_pieces} is under half of {whole}");
+        });
+    }
+}
