@@ -10,7 +10,7 @@ A token's work is served in the order of arrival, unless a client has given up i
 1. **A place follows from identity.** Tokens are swept in the order of their hashes, a token's transfers in the order that they began, and an upload's turns, one for each part that waits, go to its lowest parts.
 2. **A long sweep turns round,** so that the waits differ. In a circle that takes just the timeout, every part would again be served as its client leaves.
 3. **The eldest transfer gets up to every other turn,** once it has waited 20 s, or a third of the timeout last seen. Equal shares alone can fail every upload at the same moment.
-4. **A token with no backlog is let in as a guest.** Short guests are bounded by the new work that waits. Long ones come freely until a sweep takes about 12 s, and then one at a time.
+4. **A token with no backlog is let in as a guest.** Short guests are bounded by the new work that waits. Long ones come freely until a sweep takes about 12 s, and then one at a time, [not counting idle ones](bugs/courier-8.md).
 
 | weighed, and not built | why not |
 | --- | --- |

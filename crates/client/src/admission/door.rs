@@ -48,7 +48,7 @@ pub struct Door {
     /// One turn for each token that has a backlog, and for each that has a new transfer in it.
     pub rotation: f64,
     pub rotation_of_new: f64,
-    /// The last long transfer that was admitted as a guest is still under way.
+    /// A long transfer that was admitted as a guest is using its turns.
     pub has_long_guest: bool,
 }
 

@@ -7,6 +7,7 @@
 //! take [turns](turns).
 
 mod door;
+mod guests;
 mod limit;
 #[cfg(test)]
 mod multipart_tests;
@@ -37,9 +38,10 @@ use tokio::{
 
 pub use self::door::CROWD;
 use self::{
+    guests::{Pass, Working},
     limit::TARGET,
     multiparts::{Multiparts, PartTry},
-    queue::{Id, Knock, Pass, Queue, Refusal, Started},
+    queue::{Id, Knock, Queue, Refusal, Started},
     turns::{Place, Seniority, Turn},
 };
 use crate::{Error, Result};
@@ -154,6 +156,11 @@ impl Account {
         MutexGuard::map(self.admission.queues.lock(), |queues| &mut queues[self.transfer as usize])
     }
 
+    /// A part has its upload's pass, if that has come through the door.
+    fn working(&self) -> Option<Working> {
+        self.pass.get().or_else(|| self.part.as_ref()?.pass.get()).map(Pass::working)
+    }
+
     pub fn screen(&self) -> Result<()> {
         let screened = self.queue().screen(self.token);
         screened.map_err(|refusal| self.refusal(refusal))
@@ -209,7 +216,7 @@ impl Account {
     ///
     /// It fails only for a part that has to wait, and has been sent again.
     pub async fn slot(&self, first_of: Option<&mut Admitted>, cost: usize) -> Result<Slot> {
-        let (start, started) = oneshot::channel();
+        let ((start, started), _working) = (oneshot::channel(), self.working());
         let expected = first_of.and_then(|it| it.id.take());
         let (part, since) =
             self.part.as_ref().map_or((0, Instant::now()), |it| (it.number, it.came));
@@ -256,6 +263,7 @@ impl Account {
             cost: Mutex::new(Some(cost)),
             delays: Mutex::default(),
             is_done: AtomicBool::new(false),
+            _working: self.working(),
         }
     }
 }
@@ -321,6 +329,7 @@ pub struct Slot {
     cost: Mutex<Option<usize>>,
     delays: Mutex<Delays>,
     is_done: AtomicBool,
+    _working: Option<Working>,
 }
 
 impl Slot {

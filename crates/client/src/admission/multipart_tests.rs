@@ -2,7 +2,7 @@
 
 use std::{cell::Cell, time::UNIX_EPOCH};
 
-use futures::{StreamExt, TryStreamExt, future::join_all, stream};
+use futures::{FutureExt, StreamExt, TryStreamExt, future::join_all, stream};
 use tokio::time::{sleep, sleep_until};
 
 use super::{tests::assert_is_empty, *};
@@ -75,6 +75,27 @@ impl Link {
         self.request(token, put).await.is_ok()
     }
 
+    /// One request of many stripes, each of which takes its editor so long to send.
+    async fn long_put(&self, token: usize, stripes: u32, pause: Duration, let_in: &Cell<usize>) {
+        let request = RequestContext::new("PUT", "/", None);
+        request.set_token(TokenHash::of(&token.to_string()));
+        let put = async {
+            let account = self.gateways[0].account(Transfer::Upload);
+            let mut admitted = loop {
+                match account.admit(Some(u64::from(stripes) * SHORT)).await {
+                    Ok(admitted) => break Some(admitted),
+                    Err(_) => sleep(SECOND).await,
+                }
+            };
+            let_in.update(|it| it + 1);
+            for _ in 0..stripes {
+                sleep(pause).await;
+                self.save(account.clone(), admitted.take()).await.unwrap();
+            }
+        };
+        request.scope(put).await
+    }
+
     /// It fails if any part does.
     async fn upload(&self, token: usize, nth: usize, parts: u32, has_begun: bool) -> bool {
         let (id, began) =
@@ -142,6 +163,33 @@ async fn uploads_in_parts_keep_no_other_token_out() {
             _ = link.masters(editors, editors, 10_000) => panic!("the masters ended first"),
             () = newcomers => {}
         }
+    }
+}
+
+#[tokio::test(start_paused = true)]
+async fn a_slow_put_keeps_no_other_tokens_upload_in_parts_out() {
+    // It has yet to bring its first stripe, or is between two.
+    for pause in [3000 * SECOND, 150 * SECOND] {
+        let (link, let_in) = (Link::new(1, 60, 2), Cell::new(0));
+        let slow = sleep(100 * SECOND).then(|()| link.long_put(1000, 100, pause, &let_in));
+        let newcomer = sleep(300 * SECOND).then(|()| link.upload(1001, 1001, 3, false));
+        tokio::select! {
+            _ = link.masters(40, 40, 10_000) => panic!("the masters ended first"),
+            () = slow => panic!("the slow put ended first"),
+            is_saved = newcomer => assert!(is_saved && let_in.get() == 1, "{pause:?}"),
+        }
+    }
+}
+
+#[tokio::test(start_paused = true)]
+async fn slow_puts_come_in_only_until_they_add_up_to_a_fast_one() {
+    for (pause, expected) in [(0, 1..=1), (5, 1..=1), (30, 2..=10)] {
+        let (link, let_in) = (Link::new(1, 60, 2), Cell::new(0));
+        let put = |token| link.long_put(token, 1000, pause * SECOND, &let_in);
+        let puts = sleep(100 * SECOND).then(|()| join_all((1000..1050).map(put)));
+        let both = async { tokio::join!(link.masters(40, 40, 10_000), puts) };
+        timeout(600 * SECOND, both).await.unwrap_err();
+        assert!(expected.contains(&let_in.get()), "{let_in:?} with pauses of {pause} s");
     }
 }
 

@@ -8,7 +8,7 @@ use telemetry::RequestContext;
 use tokio::{sync::OnceCell, time::Instant};
 use tokio_util::sync::CancellationToken;
 
-use super::{Admission, LONG_WAIT, Token, Transfer, queue::Pass};
+use super::{Admission, LONG_WAIT, Token, Transfer, guests::Pass};
 
 #[derive(Clone, Default)]
 pub struct Multiparts(Arc<Mutex<BTreeMap<(Token, MultipartId), Shared>>>);

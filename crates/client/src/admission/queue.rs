@@ -3,7 +3,6 @@
 use std::{
     cmp::Reverse,
     collections::{BTreeMap, BinaryHeap, btree_map::Entry},
-    sync::{Arc, Weak},
     time::Duration,
 };
 
@@ -13,6 +12,7 @@ use tokio::{sync::oneshot, time::Instant};
 use super::{
     Delays, FIXED_COST, Token,
     door::{Door, Verdict, longest_retry_after},
+    guests::{LongGuests, Pass},
     limit::{Limit, Round, TARGET},
     turns::{Place, Rotation, Turn, Turns},
 };
@@ -36,10 +36,6 @@ const TIMEOUT_REMEMBERED_FOR: Duration = Duration::from_secs(150);
 /// They rise with time.
 pub type Id = u64;
 
-/// A transfer keeps it for as long as it is under way.
-#[derive(Clone, Default)]
-pub struct Pass(Arc<()>);
-
 /// A transfer at the door.
 pub struct Knock {
     pub came: Instant,
@@ -62,7 +58,7 @@ pub struct Queue {
     backlogs: Backlogs,
     /// The part of those that is new transfers' first work.
     new_backlogs: Backlogs,
-    long_guest: Weak<()>,
+    long_guests: LongGuests,
     rotation: Rotation<Token>,
     /// The last turn went to the eldest transfer, out of order.
     has_served_eldest: bool,
@@ -372,7 +368,7 @@ impl Queue {
             is_short,
             rotation: self.in_targets(self.backlogs.0.len() * FIXED_COST) * lateness,
             rotation_of_new: self.in_targets(self.new_backlogs.0.len() * FIXED_COST),
-            has_long_guest: self.long_guest.strong_count() > 0,
+            has_long_guest: !is_short && self.long_guests.is_any_busy(),
         }
     }
 
@@ -390,9 +386,9 @@ impl Queue {
         let Knock { came, is_short, .. } = self.tokens[&token].door[&id];
         let waited = came.elapsed();
         let verdict = self.door(token, ahead, waited, is_short).verdict();
-        let (pass, is_guest) = (Pass::default(), verdict == Verdict::AdmitAsGuest);
+        let (pass, is_guest) = (Pass::new(), verdict == Verdict::AdmitAsGuest);
         if is_guest && !is_short {
-            self.long_guest = Arc::downgrade(&pass.0);
+            self.long_guests.add(&pass);
         }
         self.was_limited |= verdict != Verdict::Admit;
         let answer = match verdict {
