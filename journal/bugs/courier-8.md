@@ -14,4 +14,4 @@ An idle guest is remembered, and counts again when it brings work. If it were fo
 
 **Cost.** Several slow guests that all speed up each get a share. A guest that uses its turns still keeps the next one waiting until it ends, as the manual says.
 
-**Test.** `a_slow_put_keeps_no_other_tokens_upload_in_parts_out`, `slow_puts_come_in_only_until_they_add_up_to_a_fast_one`, and [the script](../../tests/regression/overload/one-slow-put-keeps-other-tokens-large-uploads-out.py).
+**Test.** `a_slow_put_keeps_no_other_tokens_upload_in_parts_out`, `slow_puts_come_in_only_until_they_add_up_to_a_fast_one`, and [the script](../../tests/regression/overload/one-slow-put-keeps-other-tokens-large-uploads-out.py). The first fails without the fix. The script passed with it, but on a busy machine also in three runs without it, so it is no evidence for the fix.

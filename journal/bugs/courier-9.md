@@ -16,4 +16,4 @@ XML and signed chunks that arrive slowly still give way, with a 503 and before t
 
 **What is left.** The gateway sees a reader only when its socket takes more, which it does in steps of 128 KB or more. So one that reads less than a step in 5 s still seems to stand still.
 
-**Test.** `only_an_answer_that_lies_unread_is_cut_for_another_token`, and [the script](../../tests/regression/overload/an-answer-is-cut-while-it-is-being-read.py).
+**Test.** `only_an_answer_that_lies_unread_is_cut_for_another_token`, and [the script](../../tests/regression/overload/an-answer-is-cut-while-it-is-being-read.py). Its deletions now have keys of their own and are all answered before any is read, since on a busy machine they overtook each other. An answer was then cut in two runs of two without the fix, and in neither of two with it.

@@ -55,5 +55,6 @@ if not CONTROL:
     say("the other token's deletion:", other(*deletion(9)))
 sizes = [it.result() for it in reads]
 say("read, and announced:", sizes)
-all(length > 1_000_000 for _, length in sizes) or give_up("a deletion was refused")
-verdict([f"an answer that was being read ended after {got} of {length} bytes" for got, length in sizes if got < length])
+cuts = [f"an answer that was being read ended after {got} of {length} bytes" for got, length in sizes if got < length]
+cuts or all(length > 1_000_000 for _, length in sizes) or give_up("a deletion was refused")
+verdict(cuts)
