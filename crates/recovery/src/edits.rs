@@ -92,6 +92,27 @@ impl Record {
         trusted: Vec<PublicKey>,
         progress: &Progress,
     ) -> Result<Record> {
+        'collecting: loop {
+            let record = Record::after_vouched(nodes, remains, trusted.clone(), progress).await?;
+            // Such rows keep their IDs, so a backup from before they were found lacks them though it
+            // has later ones. Confirmed edits may rest on them.
+            for &first in record.histories.first_rows_found_late().range(..=record.vouched) {
+                if remains.edit(first).await?.is_none()
+                    && remains.vouch_only_before(first, progress).await?
+                {
+                    continue 'collecting;
+                }
+            }
+            return Ok(record);
+        }
+    }
+
+    async fn after_vouched(
+        nodes: &Nodes,
+        remains: &mut Remains,
+        trusted: Vec<PublicKey>,
+        progress: &Progress,
+    ) -> Result<Record> {
         let (cluster, vouched) = (nodes.high_water_mark.cluster, remains.edits_vouched().await?);
         let (rows, unsigned, retirements) = Default::default();
         let mut record = Record {

@@ -70,6 +70,10 @@ impl Histories {
         }
     }
 
+    pub fn first_rows_found_late(&self) -> BTreeSet<RowId> {
+        self.0.values().flat_map(|it| &it.found_late).map(|rows| rows.start).collect()
+    }
+
     /// Takes all the rows, in order.
     pub fn bypassed(&self, rows: impl Iterator<Item = RowId>) -> Vec<Bypassed> {
         let (mut all, mut is_in_run) = (Vec::<Bypassed>::new(), false);

@@ -38,6 +38,21 @@ impl Remains {
         Ok(id_or_first(vouched)?.max(RowId::origin(CommitNumber(began as u64))))
     }
 
+    /// Has the replay begin before this row, as if the nodes had vouched for no later one. False if the
+    /// ledger's record doesn't reach back so far.
+    pub async fn vouch_only_before(
+        &mut self,
+        row: RowId,
+        progress: &impl Serialize,
+    ) -> Result<bool> {
+        let select = query_scalar("SELECT id FROM edits WHERE id < $1 ORDER BY id DESC LIMIT 1");
+        let last: Option<Vec<u8>> = select.bind(row.0.to_vec()).fetch_optional(self.db()).await?;
+        let Some(last) = last else { return Ok(false) };
+        let mut db = self.begin_collecting().await?;
+        db.write(sql!("UPDATE edits_head SET vouched = $1 WHERE vouched > $1", last));
+        self.commit_collected(db, progress).await.map(|()| true)
+    }
+
     /// The next of the ledger's own rows.
     pub async fn edits_after(&mut self, after: RowId) -> Result<Vec<Row>> {
         let select = query_as(page_of!("edits")).bind(after.0.to_vec());

@@ -88,6 +88,30 @@ async fn what_became_of_each_stands_in_every_later_rebuild_whichever_nodes_are_l
     }
 }
 
+#[tokio::test(flavor = "multi_thread")]
+async fn a_backup_from_between_the_two_rebuilds_gets_what_the_second_found() {
+    for db in [Scratch::sqlite(), Scratch::postgres()] {
+        let rig = Rig::start_with_a_backup(&db).await;
+        let late = rig.pages_of(&[Delete("a"), Put("b", 1)], SECRET).await;
+        rig.rebuild_from_backup().await;
+        rig.confirm(&[Tag("a", 1), Create("ada", "kept")]).await;
+        rig.store(late);
+        // Until the nodes vouch for its last rows, a rebuild from it looks before those.
+        db.back_up();
+        rig.rebuild_from_backup().await;
+        rig.confirm(&[Tag("b", 1)]).await;
+        let confirmed = catalog(&rig).await;
+
+        db.restore();
+        rig.back_up().await;
+        rig.rebuild_from_backup().await;
+        assert_eq!(catalog(&rig).await, confirmed);
+        db.restore();
+        while rebuild(&db, &rig.archive.addresses, 1).await.is_err() {}
+        assert_eq!(catalog(&rig).await, confirmed, "an interrupted rebuild");
+    }
+}
+
 /// With `SHARDTIDE_TEST_SEEDS=N` it takes the seeds just below N.
 #[tokio::test(flavor = "multi_thread")]
 async fn after_any_such_edits_a_later_rebuild_gives_what_was_served() {
@@ -101,10 +125,18 @@ async fn after_any_such_edits_a_later_rebuild_gives_what_was_served() {
         rig.rebuild_from_backup().await;
         rig.confirm(&[&between[..], &[Hold(2, "cy")]].concat()).await;
         rig.store(pages);
+        let is_backup_between = seed % 2 == 1;
+        if is_backup_between {
+            db.back_up();
+        }
         rig.rebuild_from_backup().await;
         rig.confirm(&after).await;
         let served = catalog(&rig).await;
         rig.replace_every_copy_of_the_record().await;
+        if is_backup_between {
+            db.restore();
+            rig.back_up().await;
+        }
         rig.rebuild_from_backup().await;
         let edits = format!("late: {late:?}\nbetween: {between:?}\nafter: {after:?}");
         assert_eq!(catalog(&rig).await, served, "seed {seed}\n{edits}");
