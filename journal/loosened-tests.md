@@ -109,3 +109,24 @@ These were judged by reading them beside the product's code, and were not run ag
 | a2aae161: `nothing_is_deleted_because_a_node_was_away` | As strict. Only its setup has changed, on a node that every list has. The refusal that it used to meet by chance was right, and `edits/losses.rs` demands one for a gap |
 | e917d377: the disk in memory | As strict. It forgets only unwritten blocks, and only when the store asks for the whole file to be dropped. It always takes that advice, which Linux need not, so no test has a page that stays |
 | 265d62ff: `press`, in `console.rs` | The same assertions, but **narrower,** and the cause of the lost click is a guess. No test now reaches Retire or Preview with a mouse, so one that is covered would pass. Neither has the guard of `press.js`, and Start, which has, is still clicked. `press` should also demand that `elementFromPoint` finds the button, in one script, which no redraw can upset |
+
+## The grid, the bound and slow readers
+
+These were judged by someone who didn't write them, by reading each change. Only courier-9's script was run for it.
+
+| change | verdict |
+| --- | --- |
+| 754802e7: eight shards in the tests of lost blobs | As strict. The old set-up loses nothing on a grid of four. They keep their assertions, and still run on Red Stuff as they were |
+| 754802e7: the figures in `deletion`, `reading_back`, `logs`, `overload` and `settings`, and the rigs' axes | As strict. Each follows from the code's shape. `deletion` now awaits 92% of the space, where it awaited 85% |
+| 754802e7: `between_any_two_readings_repair_keeps_to_its_rate` | Unchanged on Red Stuff. **Looser** on the grid, as far as promise 15's claim in `promises.toml` already allowed. The promise itself says only "give or take short bursts", and no test limits what a survivor receives |
+| 754802e7: `a_leaver_and_a_helper_lose_index_files`, on the grid only | **Fails this reading.** Its copy on Red Stuff had failed once, with stalls and a late change on the real disk, and was dropped with no diagnosis. [The disk](bugs/busy-disk.md) is the likely cause, but nothing shows that the test was wrong |
+| 2e55ec9e: the alerts, with small blobs | As strict. The old set-up could need longer than the test waited, at the rate that it had set itself |
+| 0a201559, 400adb51, 0a83a92c: floods with rebuilds, the roll, `undelete.py` and `step` | All stricter. The only holds that are dropped are those of a flood that began before a restore |
+| abb519af: the scripts of net-4, slivers-6 and doubt-5 | The same verdicts, and doubt-5's set-up is stricter. Nobody has seen them show their bugs since |
+| af083f04: `volumes_counted_twice` | **Looser, and the old one was right.** It excuses an open bug, which has a test that is expected to fail. The excuse is narrow, and gives up no blob. It must go with that bug |
+| 2d82f1ba: the small blobs on a crowded machine | Stricter. The old scenario has the same figures and must now pass, and the new one shows what is left |
+| 66b85568: two tests in `read_back.rs` | As strict. The log is now flushed first, so only a disk that takes no writes leaves slivers for that pass. A new test has the sound disk |
+| d479087f: `all-leave-in-order` and `all-leave-slowly` | Stricter, by the bound |
+| 645e7912: `large_answers_keep_their_memory…` | As strict. It holds the answer's own pieces, where `to_bytes` would copy and drop them |
+| 645e7912, d0635879: courier-9's script | As strict. A cut always counts, and a refusal with no cut is still no pass. It showed the bug on a program without the fix |
+| 8772bf98: 510 bytes for an upload's row, in `rows.rs` | **Looser** by 2%, which is the [recorded cost](bugs/porter-2.md) of a fix. It is no fault test, and the manual has no such figure |
