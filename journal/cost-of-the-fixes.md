@@ -156,3 +156,18 @@ a807bacb against 3ddd0065, in the same way, by `scripts/measure-requests`. Its t
 
 The machine was not quiet. Its processors waited 422 s for the host in the new program's first run, which has nearly all the worst figures, and 1 to 45 s in the others.
 A whole run took 227 to 320 s of processor, where it took 188 to 204. The fixes were timed together. By reading, what 1,000 nodes have lost since the table above is mostly the [narrow set](mark-replicas.md#given-up).
+
+### With all the fixes
+
+a807bacb against d0635879, in the same way. The processors waited 1 to 10 s for the host.
+
+| | 20 nodes, before | after | 1,000 nodes, before | after |
+| --- | --- | --- | --- | --- |
+| upload of 1 MB by ID | 15.8 (13.6 to 16.9) | 16.1 (13.9 to 17.0) | 34.1 (33.0 to 34.3) | **42.3** (42.0 to 44.1) |
+| S3 put of 1 MB | 23.1 (21.2 to 23.6) | **26.9** (25.8 to 27.7) | 42.9 (41.8 to 44.9) | **60.5** (56.9 to 65.1) |
+| S3 overwrite of 16 MB | 82.9 (77.5 to 91.5) | **92.4** (92.1 to 93.0) | 97.4 (89.2 to 101.4) | **112.1** (106.1 to 123.5) |
+| S3 delete | 8.1 (7.5 to 8.7) | **16.4** (15.2 to 16.7) | 21.3 (20.3 to 22.3) | **46.0** (43.1 to 49.0) |
+| `epoch plan` | 9.7 (9.5 to 11.0) | **16.1** (13.1 to 16.3) | 39.1 (37.7 to 40.6) | **48.0** (43.1 to 50.3) |
+| a change | 2,074 (2,068 to 2,325) | 1,830 (1,829 to 2,842) | 4,818 (4,551 to 4,858) | 4,866 (4,582 to 5,392) |
+
+A whole run took 251 to 276 s of processor, where it took 200 to 228. The fixes were timed together. Neither `put --to` nor a repeated upload was timed.

@@ -660,8 +660,8 @@ Each page has the tests and the cost. The [README](../../README.md#known-issues)
 | [courier-5](courier-5.md) | fixed | the page lists a noncurrent `null` version twice |
 | [courier-6](courier-6.md) | fixed | the page gives a resumed file the date of an earlier cut |
 | [courier-7](courier-7.md) | fixed | `undelete` refuses a second choice by date |
-| [courier-8](courier-8.md) | open | one slow put keeps other tokens' large uploads out |
-| [courier-9](courier-9.md) | open | a large answer is cut while it is being read |
+| [courier-8](courier-8.md) | fixed | one slow put keeps other tokens' large uploads out |
+| [courier-9](courier-9.md) | fixed | a large answer is cut while it is being read |
 | [csv-formula](csv-formula.md) | fixed | a spreadsheet could run a key of the fixity report |
 | [D7](D7.md) | fixed | one token held all the memory for XML |
 | [deep-1](deep-1.md) | fixed | a node that dies during a rebuild leaves a deleted blob lost, and the fleet beyond f |
@@ -709,6 +709,7 @@ Each page has the tests and the cost. The [README](../../README.md#known-issues)
 | [front-8](front-8.md) | fixed | a scoped token's retried `put --to` replaces a later master |
 | [front-9](front-9.md) | fixed | one lost answer stalls an upload of the editors' page |
 | [full-delete](full-delete.md) | partly fixed | batches of deletes got 503 on full disks |
+| [grid-1](grid-1.md) | fixed | the bound had no time for a node's many slivers of a small blob |
 | [grid-2](grid-2.md) | fixed | on the grid, a rotten hard disk still filled up and didn't heal |
 | [guess-1](guess-1.md) | fixed | a follower never sends a held version again, and shows no lag |
 | [guess-2](guess-2.md) | fixed | `undelete` refuses the choice that it has offered |
@@ -789,10 +790,11 @@ Each page has the tests and the cost. The [README](../../README.md#known-issues)
 | [page-words](page-words.md) | fixed | the page waited for ever, and showed only a number |
 | [parcel-1](parcel-1.md) | fixed | the page asks a gateway of 0.2.0 to confirm a file for ever |
 | [parcel-2](parcel-2.md) | fixed | the page takes a removed version for the `null` one |
-| [porter-1](porter-1.md) | open | a second rebuild lets the lost ledger's unanswered edits undo later ones |
-| [porter-2](porter-2.md) | open | an edit that one rebuild has skipped takes effect in the next |
-| [porter-3](porter-3.md) | open | a rebuild drops an object that `put` has found saved since the last one |
-| [porter-4](porter-4.md) | open | after a rebuild, `status` has nothing to go while shards are rebuilt |
+| [porter-1](porter-1.md) | fixed | a second rebuild lets the lost ledger's unanswered edits undo later ones |
+| [porter-2](porter-2.md) | fixed | an edit that one rebuild has skipped takes effect in the next |
+| [porter-3](porter-3.md) | fixed | a rebuild drops an object that `put` has found saved since the last one |
+| [porter-4](porter-4.md) | fixed | after a rebuild, `status` has nothing to go while shards are rebuilt |
+| [presumed-decode](presumed-decode.md) | fixed | one refused decode made a holder fetch whole stripes, and its change late |
 | [public-1](public-1.md) | fixed | forms with accented file names overwrote each other |
 | [public-2](public-2.md) | fixed | Terraform can't set a lifecycle rule |
 | [public-3](public-3.md) | fixed | a form whose size limit was text was refused |
@@ -837,6 +839,10 @@ Each page has the tests and the cost. The [README](../../README.md#known-issues)
 | [scribe-7](scribe-7.md) | fixed | enabling versioning makes `mirror --delete` remove the copy's old values |
 | [scribe-8](scribe-8.md) | fixed | a resumed `put --to` gives new bytes the date of the old |
 | [scribe-9](scribe-9.md) | fixed | a resumed copy gets the date of its first try |
+| [sexton-1](sexton-1.md) | fixed | before an upgrade is finished, a fast coordinator dates deletions |
+| [sexton-2](sexton-2.md) | open | after a repeated upload, a gateway can't serve a known blob in an outage |
+| [sexton-3](sexton-3.md) | fixed | repeated uploads of small files shut out a gateway's reads |
+| [sexton-4](sexton-4.md) | fixed | a backup from between two rebuilds loses what the second found |
 | [shared-token](shared-token.md) | open | the slower of two clocks with one token gets 503 |
 | [short-pauses](short-pauses.md) | fixed | some pauses of a machine went unnoticed |
 | [short-wal](short-wal.md) | open | a ledger server that has lost a little WAL leads while the other is away |
@@ -868,11 +874,14 @@ Each page has the tests and the cost. The [README](../../README.md#known-issues)
 | [stress-8](stress-8.md) | partly fixed | under a mixed load a gateway exceeded its memory |
 | [stress-8b](stress-8b.md) | open | a gateway with under about 400 MB exceeds its memory |
 | [stripes-1](stripes-1.md) | partly fixed | one slow disk set the pace of a rebuild on the grid |
+| [stripes-2](stripes-2.md) | fixed | reading a hard disk's log ignored the repair rate |
 | [stripes-3](stripes-3.md) | fixed | slow disks were called hung, and a handoff became a rebuild |
 | [stripes-4](stripes-4.md) | fixed | a node that was out of file descriptors panicked |
 | [stripes-5](stripes-5.md) | fixed | uploads stayed down after 2f + 1 mark replicas were replaced |
+| [stripes-6](stripes-6.md) | fixed | a change was late when a few large stripes were decoded |
+| [stripes-7](stripes-7.md) | fixed | a change was late when one large master was rebuilt |
 | [switchover-503](switchover-503.md) | fixed | a planned switchover gave reads 503 |
-| [sync-gap](sync-gap.md) | fixed | nobody leads if the primary is lost while its synchronous standby changes |
+| [sync-gap](sync-gap.md) | fixed in part | nobody leads if the primary is lost while its synchronous standby changes |
 | [tally-1](tally-1.md) | fixed | a scoped token's `put --to` takes effect again, over a later master |
 | [tally-2](tally-2.md) | fixed | an `add` token's repeated put avoids a default for compliance |
 | [tally-3](tally-3.md) | fixed | a token's `--longest-lock 2y` refuses a lock of two years |
@@ -944,8 +953,9 @@ Each page has the tests and the cost. The [README](../../README.md#known-issues)
 | [vote-6](vote-6.md) | fixed | a coordinator refused a self-signed ledger that it used to take |
 | [vote-7](vote-7.md) | fixed | while nodes are silent, one slow machine revives an expired link or token |
 | [warden-1](warden-1.md) | open | a standby whose whole disk has gone back leads while the primary is away |
-| [warden-2](warden-2.md) | open | two servers give their timelines the same number, and one never follows the other |
-| [warden-3](warden-3.md) | open | a standby fetches WAL from another timeline with the same number, and loses commits |
+| [warden-2](warden-2.md) | fixed | two servers give their timelines the same number, and one never follows the other |
+| [warden-3](warden-3.md) | fixed | a standby fetches WAL from another timeline with the same number, and loses commits |
 | [warden-4](warden-4.md) | open | nobody leads if a successor is lost with over 1 MB of WAL that it never confirmed |
+| [warden-5](warden-5.md) | fixed | a standby that has heard of a lost timeline never follows the next primary |
 | [week-1](week-1.md) | fixed | a dead node that was newer than the backup couldn't be retired after a rebuild |
 | [week-2](week-2.md) | fixed | a node stayed sick after its dead disk was swapped |
