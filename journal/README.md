@@ -79,6 +79,7 @@ The open ones are in the [known issues](../docs/known-issues.md). [patches](patc
 - [date-vote](date-vote.md): how machines vote on the date, and what each use of it does in doubt.
 - [operators-trials](operators-trials.md): those faults again, a rolling upgrade from 0.2.0 and back, and nodes that fail in a rebuild.
 - [pause-vote](pause-vote.md): how machines vote on whether a gateway was paused.
+- [who-may-lead](who-may-lead.md): which of the ledger's servers may take the lead, and the table of faults.
 - [two-ledgers](two-ledgers.md): how a rebuild knows which of two copies of the ledger confirmed an edit.
 - [deletion](deletion.md): deleting blobs that several editors may share.
 - [delayed-deletion](delayed-deletion.md): three days in which to notice a ledger that has gone back.
@@ -120,6 +121,7 @@ The open ones are in the [known issues](../docs/known-issues.md). [patches](patc
 - [promise-check-additions](promise-check-additions.md): failing syncs, cuts during collection and releases, and what they found.
 - [changed-tests](changed-tests.md): whether eight tests that fixes changed were wrong before, and are as strict now.
 - [loosened-tests](loosened-tests.md): a verdict on each test and promise that was loosened, and what restores it.
+- [space-after-deleting](space-after-deleting.md): why nearly empty hard disks keep about 200 MB each.
 - [cost-of-the-fixes](cost-of-the-fixes.md): what the fixes since 6b9345b cost, as measured.
 - [change-figures](change-figures.md): an earlier timing of changes, lone requests, hard disks and the peak beside MinIO, and the bars that they miss.
 - [release-figures](release-figures.md): the timing of 0.2.0 beside b7cba580, Ceph and MinIO, and the bars that it misses.

@@ -97,7 +97,7 @@ Fourteen cluster tests failed at first, and most of the rebuild's. None showed a
 
 `the_alerts_fire_when_they_should_and_on_metrics_that_exist` then failed two runs of twelve. It holds a change at 20 KB/s and waits 120 s for the first copy, but a sliver of 1.3 MB is paid for at both ends in turn. It now has small blobs, on the grid only.
 
-Tests that aren't about repair no longer run on Red Stuff. Nor does `a_leaver_and_a_helper_lose_index_files`, for want of time on the disk. `SHARDTIDE_TEST_CODE=redstuff` runs them so.
+Tests that aren't about repair no longer run on Red Stuff. `SHARDTIDE_TEST_CODE=redstuff` runs them so.
 ## The last changes
 
 These were judged by reading them beside the product's code, and were not run again for it.
@@ -119,7 +119,7 @@ These were judged by someone who didn't write them, by reading each change. Only
 | 754802e7: eight shards in the tests of lost blobs | As strict. The old set-up loses nothing on a grid of four. They keep their assertions, and still run on Red Stuff as they were |
 | 754802e7: the figures in `deletion`, `reading_back`, `logs`, `overload` and `settings`, and the rigs' axes | As strict. Each follows from the code's shape. `deletion` now awaits 92% of the space, where it awaited 85% |
 | 754802e7: `between_any_two_readings_repair_keeps_to_its_rate` | Unchanged on Red Stuff. **Looser** on the grid, as far as promise 15's claim in `promises.toml` already allowed. The promise itself says only "give or take short bursts", and no test limits what a survivor receives |
-| 754802e7: `a_leaver_and_a_helper_lose_index_files`, on the grid only | **Fails this reading.** Its copy on Red Stuff had failed once, with stalls and a late change on the real disk, and was dropped with no diagnosis. [The disk](bugs/busy-disk.md) is the likely cause, but nothing shows that the test was wrong |
+| 754802e7: `a_leaver_and_a_helper_lose_index_files`, on the grid only | **Fails this reading.** Its copy on Red Stuff had failed once, with stalls and a late change on the real disk, and was dropped with no diagnosis. [The disk](bugs/busy-disk.md) is the likely cause, but nothing shows that the test was wrong. **It runs on Red Stuff again.** At a load of about 200 that copy is late with or without these fixes, which is [C5](bugs/C5.md) or [change-5b](bugs/change-5b.md) |
 | 2e55ec9e: the alerts, with small blobs | As strict. The old set-up could need longer than the test waited, at the rate that it had set itself |
 | 0a201559, 400adb51, 0a83a92c: floods with rebuilds, the roll, `undelete.py` and `step` | All stricter. The only holds that are dropped are those of a flood that began before a restore |
 | abb519af: the scripts of net-4, slivers-6 and doubt-5 | The same verdicts, and doubt-5's set-up is stricter. Nobody has seen them show their bugs since |

@@ -27,6 +27,7 @@ use crate::harness::{Judged, Ran, Running, dice, files, isolated, pause, within}
 
 also_on_red_stuff!(
     a_disk_whose_reads_hang_counts_against_f,
+    a_leaver_and_a_helper_lose_index_files,
     a_leaver_and_a_helper_rot_and_then_others_lose_files,
     an_old_disk_and_an_empty_one_arrive_in_a_change,
     ranges_are_exact_through_a_change_with_f_shards_harmed_and_then_with_2f,
