@@ -28,3 +28,5 @@ Dropping the longer waits altogether was no quicker in the two runs of an easier
 **Cost.** Where processors are so full that a few calls take 2 s while most take under 60 ms, more peers are gone round, within f. In three of the simulator's crowded cases nobody was, before or after.
 
 **Still open under Red Stuff,** where that case takes 102 s of a bound of 30: `nor_does_such_a_rack_under_red_stuff` is expected to fail.
+The guess was that such a helper answers each batch within the 2 s that [sweep-2](sweep-2.md) allows. But with 0.5 s allowed, and a look every 125 ms, three seeds took 102, 180 and 130 s.
+So that is not the cause, or not all of it, and the cause has not been traced. That trial changed only those two constants of `heal/redstuff/gather.rs`, on 63d20e8c.
