@@ -258,6 +258,25 @@ It now takes a hold's holder from `by`, and also demands that `by` is set and `h
 Their rules have no self-test. [herald-3](bugs/herald-3.md), [herald-4](bugs/herald-4.md) and [herald-5](bugs/herald-5.md) were first seen in the code, and have only their scripts.
 Still not checked: 10,000 parts through S3, which take 50 GB, and failing syncs under PostgreSQL.
 
+## d0635879
+
+**No certified blob was lost or denied within f, no wrong byte was sent, and no change was late.** 95 of the 183 scenarios ran on seed 63001, at a load of 25 to 260: 342,178 requests, 1,074 faults and 196 changes.
+Those on the order of edits, failovers, rebuilds and events came first, and each was played to its end. Of the 137 rules that they exercised, 134 held.
+
+| promise | what happened | why |
+| --- | --- | --- |
+| 0.2/W9, overlapping uploads | Once, in `studio-storm-sqlite`, a completion got 200 over a confirmed `put --to` that had begun 0.1 s after its upload | The product. The put came 2.2 s after its gateway had thawed, and `start_of_put` gives no commit number to a put that may have waited. [tools-1](bugs/tools-1.md) has that limit, and so has 0.2.0's code, but the manual promised the 400 with no exception. This was traced in the logs and the code, and has no script |
+| S6 | 424 completions in 16 scenarios | Every example in the reports got the 400 of tools-1 |
+| 0.2/V11, a rule that aborts uploads | In `days` an upload was still listed just after it fell due | The check, which waits only for versions. 0.2.0 fails it too. With a wait added the upload went 8 s later. The patch doesn't have that wait |
+
+**The [roll from a807bacb and back](../tests/regression/upgrading/a-fleet-rolls-from-0.2.0-and-back.py) passed,** with its two failovers and its rebuild. Its editors made 2,980 steps on 343 keys, and no answer was wrong.
+
+`a_leaver_and_a_helper_lose_index_files` also ran on Red Stuff, on a disk in memory. At a load of 110 to over 200 it failed all five runs, with a late change or stalls. One was of a program from before these fixes.
+At a load of 40 it passed both runs, and the grid passed its one at about 200. That points to [full processors](bugs/C5.md).
+
+**Not run:** the other 88 scenarios. Among them are those on power cuts, partial partitions, cuts during collection, long handoffs, failing newcomers, sick nodes, frozen coordinators, stale gateways, over f failures, full fleets, roles, secrets and the largest counts.
+Nor were the workloads or the regression scripts, and no later commit was checked.
+
 ## The referee
 
 One run of each on 792a0ca, with priority over other work on a machine whose load was 200 to 640. The figures are the change and its bound, in seconds. No request failed, and no stall passed 3.6 s.
