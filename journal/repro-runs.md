@@ -22,7 +22,7 @@ The load is the likely cause, since the warning also named a second slow node. T
 
 - The other 323 `fixed` scripts, among them core-7's and the longer ones of lost data and wrong answers. About 110 of them are copies of those in the first row.
 - The 64 `guarded` ones, which are left to `scripts/test`, and those outside the index, which need an earlier release.
-- The 145 for d0dc5ecb, and the rest of those for 6b9345b.
+- The 145 for d0dc5ecb, and the rest of those for 6b9345b. One of those, `deleting-many-blobs-holds-the-lock-for-seconds`, was stopped after two minutes, with no verdict.
 - The 16 bugs of a807bacb's pages, which have steps and no script there, and stress-7.
 - The controls.
 
