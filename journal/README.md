@@ -122,6 +122,7 @@ The open ones are in the [known issues](../docs/known-issues.md). [patches](patc
 - [changed-tests](changed-tests.md): whether eight tests that fixes changed were wrong before, and are as strict now.
 - [loosened-tests](loosened-tests.md): a verdict on each test and promise that was loosened, and what restores it.
 - [space-after-deleting](space-after-deleting.md): why nearly empty hard disks keep about 200 MB each.
+- [repro-runs](repro-runs.md): each run of the old bugs' scripts after later fixes, and what was not run.
 - [cost-of-the-fixes](cost-of-the-fixes.md): what the fixes since 6b9345b cost, as measured.
 - [change-figures](change-figures.md): an earlier timing of changes, lone requests, hard disks and the peak beside MinIO, and the bars that they miss.
 - [release-figures](release-figures.md): the timing of 0.2.0 beside b7cba580, Ceph and MinIO, and the bars that it misses.

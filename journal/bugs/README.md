@@ -911,6 +911,7 @@ Each page has the tests and the cost. The [README](../../README.md#known-issues)
 | [tokens-17](tokens-17.md) | fixed | after one `put --to` through a fast machine, `aws s3 sync` skipped that file for a year |
 | [tokens-18](tokens-18.md) | fixed | a copied part read an object that no log named |
 | [tokens-also](tokens-also.md) | fixed | four ways round a lock, a scope or the log |
+| [tools-1b](tools-1b.md) | open | an earlier upload in parts replaces a put that came just after a pause |
 | [turn-flush](turn-flush.md) | fixed | the simulator demanded the follow-up of rot that was never there to find |
 | [turn-share](turn-share.md) | fixed | a test took a turn's share of a small archive for an exact eighth |
 | [undo-1](undo-1.md) | fixed | `mc undo -r` deletes the files that it should bring back |

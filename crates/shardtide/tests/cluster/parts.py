@@ -13,7 +13,7 @@ class Gateway(BaseHTTPRequestHandler):
         self.server.asked.append((self.command, self.path))
         self.rfile.read(int(self.headers["content-length"] or 0))
         status, body = 200, {"since": "0" * 32}
-        if self.command == "POST" or self.path.endswith("/health"):
+        if self.command == "POST" or self.path.partition("?")[0].endswith("/health"):
             status, body = 409 if self.command == "POST" else 404, {"detail": "no", "request_id": "1"}
         elif self.command == "GET" and "/uploads/" in self.path:
             body = []
