@@ -130,3 +130,5 @@ These were judged by someone who didn't write them, by reading each change. Only
 | 645e7912: `large_answers_keep_their_memory…` | As strict. It holds the answer's own pieces, where `to_bytes` would copy and drop them |
 | 645e7912, d0635879: courier-9's script | As strict. A cut always counts, and a refusal with no cut is still no pass. It showed the bug on a program without the fix |
 | 8772bf98: 510 bytes for an upload's row, in `rows.rs` | **Looser** by 2%, which is the [recorded cost](bugs/porter-2.md) of a fix. It is no fault test, and the manual has no such figure |
+
+`a_coordinator_freezes_while_it_holds_the_lock` once never caught its coordinator in 120 s, so that its fault was not injected. Its tries came at a fixed rhythm, and each now begins after a random delay, as a second reader proposed. Its victims, statements, limits and assertions are the same. To try the two coordinators in turn was looser, and stuck more often.

@@ -118,6 +118,8 @@ fn a_coordinator_freezes_while_it_holds_the_lock() {
             let pids = [Pid::from_raw(cluster.process(name).pid)];
             let holding = format!("{holding} AND query LIKE '%{statement}%'");
             let _frozen = wait_for("it is caught with the lock", || {
+                // At a fixed rhythm the other's heartbeat may come first every time.
+                thread::sleep(Duration::from_millis(rand::random_range(0..1000)));
                 // It queues behind this transaction, so it is frozen at that very statement.
                 let block = format!("{block}; SELECT pg_sleep(1)");
                 let frozen = thread::scope(|scope| {
