@@ -24,7 +24,7 @@ calls! {
 }
 
 /// Rises with each release that changes a message, a stored record or the ledger's tables.
-const NEWEST: u16 = 12;
+const NEWEST: u16 = 13;
 /// An older cluster has to be stopped as a whole, and is then raised to this.
 const OLDEST: u16 = 11;
 
@@ -65,6 +65,8 @@ impl fmt::Display for ClusterVersion {
 impl ClusterVersion {
     /// The first that release 0.2.0 can't join. Below it, use nothing that 0.2.0 doesn't know.
     pub const V12: ClusterVersion = ClusterVersion(12);
+    /// Below it, use nothing that a program of version 12 doesn't know.
+    pub const V13: ClusterVersion = ClusterVersion(13);
 
     /// The newest that this program knows.
     pub fn newest() -> ClusterVersion {
