@@ -78,6 +78,7 @@ impl Client {
     }
 
     /// Like [`Client::confirm_every_edit`], but it also attests rows that others have had stored.
+    #[crate::boxed]
     pub async fn attest_every_edit(&self) -> Result<()> {
         let asked = Instant::now();
         let unsaved = self.coordinators.call(Lane::Other, &GetUnsaved {}).await?;
@@ -86,6 +87,7 @@ impl Client {
     }
 
     /// Has the nodes store whatever the ledger has committed so far, for an answer that rests on it.
+    #[crate::boxed]
     pub async fn confirm_every_edit(&self) -> Result<()> {
         let asked = Instant::now();
         // With no retry, since a ledger that comes back may have lost what the answer rests on.

@@ -167,6 +167,7 @@ impl Client {
     }
 
     /// Gives a blob a hold or a name, on which the editor can rely from then on.
+    #[crate::boxed]
     pub async fn commit_blob(&self, commit_blob: CommitBlob) -> Result<CommittedBlob> {
         let mut retries = ConflictRetries::new();
         loop {
@@ -224,6 +225,7 @@ impl Client {
         Ok(Some(self.certificate(id).await?))
     }
 
+    #[crate::boxed]
     pub async fn certificate(&self, id: ContentId) -> Result<Certificate> {
         let get = async {
             let Some((certificate, moment)) = self.call(&GetCertificate(id)).await? else {
@@ -256,6 +258,7 @@ pub struct Staged {
 }
 
 impl Staged {
+    #[crate::boxed]
     pub async fn commit_blob(mut self, reference: Reference) -> Result<CommittedBlob> {
         let Staged { id, multipart, .. } = self;
         let (mut duplicate, mut retries) = (Duplicate::Unexamined, ConflictRetries::new());

@@ -196,6 +196,7 @@ impl Client {
     }
 
     /// Says whether there was any committee to ask.
+    #[crate::boxed]
     async fn check_ledger(&self, quorum: MarkQuorum) -> Result<bool> {
         let fleet = self.refresh_view().await?.fleet;
         match fleet.founded() {
@@ -217,6 +218,7 @@ impl Client {
     }
 
     /// From a round that begins after this call.
+    #[crate::boxed]
     pub(crate) async fn collect_marks(&self, quorum: MarkQuorum) -> Result<CollectedMarks> {
         let Queue { begun, next_at, rounds } = &self.mark_rounds.queues[quorum as usize];
         let too_early = begun.load(SeqCst);

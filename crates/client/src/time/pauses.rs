@@ -247,6 +247,7 @@ impl Client {
         self.clock.is_client_waiting(arrival)
     }
 
+    #[crate::boxed]
     pub(crate) async fn stamp(&self, lane: Lane, is_exact: bool) -> Result<ReceivedStamp> {
         let asked = Instant::now();
         let stamp = self.coordinators.call(lane, &GetStamp { is_exact }).await?;
@@ -264,6 +265,7 @@ impl Client {
     }
 
     /// After the verdict it lingers for the slower nodes, so that they can vote when others stop.
+    #[crate::boxed]
     async fn poll_nodes(&self, heard: ReceivedStamp, linger: Duration) -> ReceivedStamp {
         let Some((mut poll, mut answers)) = self.ask_nodes_for_date() else {
             return self.clock.check_by_nodes(heard, &Poll::default());
