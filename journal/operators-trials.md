@@ -28,7 +28,7 @@ These also ended with every blob, and with no operator. Their script wasn't kept
 
 ## The rolling upgrade
 
-[The script](../tests/regression/upgrading/a-fleet-rolls-from-0.2.0-and-back.py) rolled three ledger machines, two gateways and 14 nodes from a807bacb, back, and forward again. Every step was in a change. It then finished the upgrade, killed one primary, paused the next, and rebuilt from a backup that a807bacb had taken.
+[The script](../tests/regression/upgrading/a-fleet-rolls-from-the-last-release-and-back.py) rolled three ledger machines, two gateways and 14 nodes from a807bacb, back, and forward again. Every step was in a change. It then finished the upgrade, killed one primary, paused the next, and rebuilt from a backup that a807bacb had taken.
 
 Its editors made 1,494 steps on 146 keys, with versions, locks and `undelete`, and 300 answers were lost and retried. No answer was wrong, and no call failed after its retries. A mirror had every current value, and a follower every event once. The rebuild changed no version, tag, lock, bucket's event or plan of `undelete`, and `fsck` was clean.
 

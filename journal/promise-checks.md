@@ -269,7 +269,7 @@ Those on the order of edits, failovers, rebuilds and events came first, and each
 | S6 | 424 completions in 16 scenarios | Every example in the reports got the 400 of tools-1 |
 | 0.2/V11, a rule that aborts uploads | In `days` an upload was still listed just after it fell due | The check, which waits only for versions. 0.2.0 fails it too. With a wait added the upload went 8 s later. The patch doesn't have that wait |
 
-**The [roll from a807bacb and back](../tests/regression/upgrading/a-fleet-rolls-from-0.2.0-and-back.py) passed,** with its two failovers and its rebuild. Its editors made 2,980 steps on 343 keys, and no answer was wrong.
+**The [roll from a807bacb and back](../tests/regression/upgrading/a-fleet-rolls-from-the-last-release-and-back.py) passed,** with its two failovers and its rebuild. Its editors made 2,980 steps on 343 keys, and no answer was wrong.
 
 `a_leaver_and_a_helper_lose_index_files` also ran on Red Stuff, on a disk in memory. At a load of 110 to over 200 it failed all five runs, with a late change or stalls. One was of a program from before these fixes.
 At a load of 40 it passed both runs, and the grid passed its one at about 200. That points to [full processors](bugs/C5.md).

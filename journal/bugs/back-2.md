@@ -19,5 +19,5 @@ If 0.2.0 has emptied the key, the dates of the removals show whether a newer ver
 **Script.** [undelete-passes-over-a-master-that-0.2.0-has-hidden.py](../../tests/regression/upgrading/undelete-passes-over-a-master-that-0.2.0-has-hidden.py).
 
 **A rebuild may settle the doubt.** A trial of a fleet's upgrade found that one had changed two keys' plans, one of them from `keep` to `replace`. The record of edits has the overwrite that 0.2.0 erased, and the replay keeps it.
-[A script](../../tests/regression/upgrading/a-rebuild-keeps-the-removals-from-before-the-finish.py) has each release take each step, on 20 keys. The ten whose second removal 0.2.0 had made gained the first one's spell, and then had the same steps as the other ten, which were unchanged.
+A script (last in 8a78b3d5) has each release take each step, on 20 keys. The ten whose second removal 0.2.0 had made gained the first one's spell, and then had the same steps as the other ten, which were unchanged.
 So the rebuild is right, and the trial now allows for that.

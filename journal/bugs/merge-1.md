@@ -8,4 +8,4 @@ Found by an independent test of the rebuild's fixes. The fix of [tokens-6](token
 
 **Fix.** The replay writes the document when it meets a row that chooses a least grace. A row that only repeats the settings doesn't count.
 
-**Tests.** `an_upgrade_leaves_alone_a_least_grace_of_zero_that_a_rebuild_has_replayed`. [The script](../../tests/regression/upgrading/a-rebuild-undoes-a-least-grace-that-was-lowered-during-the-upgrade.py), which needs release 0.2.0.
+**Tests.** `an_upgrade_leaves_alone_a_least_grace_of_zero_that_a_rebuild_has_replayed`. The script (last in 8a78b3d5), which needs release 0.2.0.

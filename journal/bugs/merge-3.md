@@ -11,4 +11,4 @@ That breaks promise 23. The manual excepts only the edits that release 0.2.0 mad
 
 **Still open for keys.** `put --to` finds its bytes there, and the call that would record that, `ConfirmObject`, takes version 12. To write the name again would give every unchanged file another version.
 
-**Tests.** `nor_does_it_remove_a_file_that_was_called_saved_or_a_hold_that_nothing_attests` runs at both versions. [The script](../../tests/regression/upgrading/before-the-finish-a-stale-copys-delete-removes-what-put-has-confirmed.py), which needs release 0.2.0.
+**Tests.** `nor_does_it_remove_a_file_that_was_called_saved_or_a_hold_that_nothing_attests` runs at both versions. The script (last in 8a78b3d5), which needs release 0.2.0.

@@ -12,4 +12,4 @@
 
 **Cost.** None.
 
-**Test.** [The script](../../tests/regression/upgrading/the-page-asks-a-gateway-of-0.2.0-to-confirm-for-ever.py).
+**Test.** The script (last in 8a78b3d5).

@@ -11,6 +11,6 @@
 **Fix.** Keys are grouped as in 0.2.0 again, at every version. For [edges-8](edges-8.md) only the order of the groups changes, which no note depends on.
 That left a list that deletes one key by name in two of its hundreds to overtake itself. So a deletion's note now names its request, and keeps the time of the last edit by any other. Only that time counts for the request's later batches.
 
-**Test.** `a_batch_delete_is_grouped_as_every_release_groups_it`, in [write.rs](../../crates/s3/src/write.rs), and [a-batch-delete-that-is-retried-across-the-finish-deletes-a-later-master.py](../../tests/regression/upgrading/a-batch-delete-that-is-retried-across-the-finish-deletes-a-later-master.py). It needs a807bacb in `$OLD_SHARDTIDE`. The second part has `test_nor_is_one_that_names_a_key_in_each_hundred_unless_another_has_edited_it`, in [late_tries.py](../../crates/shardtide/tests/s3/late_tries.py).
+**Test.** `a_batch_delete_is_grouped_as_every_release_groups_it`, in [write.rs](../../crates/s3/src/write.rs), and a-batch-delete-that-is-retried-across-the-finish-deletes-a-later-master.py (last in 8a78b3d5). It needs a807bacb in `$OLD_SHARDTIDE`. The second part has `test_nor_is_one_that_names_a_key_in_each_hundred_unless_another_has_edited_it`, in [late_tries.py](../../crates/shardtide/tests/s3/late_tries.py).
 
 **Cost.** About 20 more bytes in a deletion's notes.

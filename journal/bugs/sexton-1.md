@@ -12,4 +12,4 @@ Wrong. **Fixed. Found by** an independent test of the fix of [herald-2](herald-2
 
 **Cost.** Until an upgrade is finished, or a new coordinator has been checked, an edit that has waited through an outage of the ledger is dated early by that outage.
 
-**Tests.** `only_a_checked_clock_dates_an_edit_later_than_its_wait_explains`, and [the script](../../tests/regression/upgrading/before-the-finish-a-fast-coordinator-dates-deletions.py).
+**Tests.** `only_a_checked_clock_dates_an_edit_later_than_its_wait_explains`, and the script (last in 8a78b3d5).

@@ -10,4 +10,4 @@
 
 **Fix.** The command leaves the header out if `began` is 0. That costs nothing. Its only test is the script, which needs 0.2.0's program.
 
-**Script.** [among-old-and-new-gateways-put-to-fails-as-superseded.py](../../tests/regression/upgrading/among-old-and-new-gateways-put-to-fails-as-superseded.py).
+**Script.** among-old-and-new-gateways-put-to-fails-as-superseded.py (last in 8a78b3d5).

@@ -18,10 +18,7 @@ impl Client {
     /// To be asked before a write is refused for what the ledger has. Another of its tries may have taken
     /// effect, or be on its way.
     pub async fn refuse_write(&self, write: RefuseWrite) -> Result<Refusal> {
-        match self.has_version(ClusterVersion::V12)? {
-            true => self.edit(write).await,
-            false => self.confirm_every_edit().await.map(|()| Refusal::Stands),
-        }
+        self.edit(write).await
     }
 
     /// The same for a part whose source can't be copied. An earlier try must not replace a later part.
@@ -31,9 +28,6 @@ impl Client {
         number: u32,
         source: Name,
     ) -> Result<()> {
-        if !self.has_version(ClusterVersion::V12)? {
-            return Ok(());
-        }
         match self.edit(AddPart::refused_copy(upload, number, source)).await {
             Err(Error::Denied(why)) if why != CatalogError::Overtaken => Ok(()),
             outcome => outcome,
@@ -42,9 +36,7 @@ impl Client {
 
     /// Gives a name's object if it has these bytes. No edit that has been held up will remove it.
     pub async fn confirm_object(&self, name: Name, blob: ContentId) -> Result<Object> {
-        if self.has_version(ClusterVersion::V12)? {
-            self.edit(ConfirmObject { name: name.clone(), blob }).await?;
-        }
+        self.edit(ConfirmObject { name: name.clone(), blob }).await?;
         // This has the nodes vouch for the answer, and store the edit that it shows.
         let (object, _) = self.ask_with_retries(&GetObject(name)).await?;
         (object.blob == blob).then_some(object).ok_or(CatalogError::Unexpected.into())

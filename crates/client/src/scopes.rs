@@ -15,7 +15,7 @@ use std::{
 use futures::{StreamExt, stream::FuturesUnordered};
 use parking_lot::Mutex;
 use protocol::{
-    Cause, ClusterVersion, ContentId, Moment, NodeId, TokenHash,
+    Cause, ContentId, Moment, NodeId, TokenHash,
     catalog::FindInScope,
     fleet::Fleet,
     removals::{GetRemovals, Removals},
@@ -145,8 +145,7 @@ impl Client {
         let commit_number = view.commit_number.max(self.mark_rounds.newest_checked());
         let answer = self.ask(find).await;
         match answer {
-            // Earlier versions removed some versions with no event.
-            Ok(()) if view.fleet.version >= ClusterVersion::V12 => {
+            Ok(()) => {
                 let since = Moment { commit_number, epoch: view.fleet.epoch };
                 self.scopes.allowed.insert((token, find.id), since);
             }

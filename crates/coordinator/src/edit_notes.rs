@@ -5,7 +5,7 @@ use std::time::{Duration, SystemTime, UNIX_EPOCH};
 
 use ledger::{Result, Txn};
 use protocol::{
-    ClusterVersion, ContentId, RequestId, RpcError, TokenHash,
+    ContentId, RequestId, RpcError, TokenHash,
     catalog::{
         CommittedBlob, Edit, EditClass, Expect, Idempotent, Likeness, Name, Note, Order, Requester,
         Signed, Stamp, Subjects,
@@ -442,7 +442,7 @@ impl EditNotes {
                 subjects.push(Note::of_found(&name.bucket, &name.key));
             }
         }
-        if self.write.is_none() || txn.fleet().version < ClusterVersion::V12 {
+        if self.write.is_none() {
             subjects.extend(self.subjects.all_edited());
         }
         self.note_subjects(txn, &subjects).await?;

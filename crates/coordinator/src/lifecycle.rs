@@ -5,7 +5,6 @@ use std::time::Duration;
 
 use futures::FutureExt;
 use ledger::{Due, Lifecycle, Prefetch, Result, STRIPES_AT_ONCE, first_with};
-use protocol::ClusterVersion;
 use tokio::time::{Instant, sleep};
 
 use crate::{Coordinator, idempotency::answer};
@@ -48,12 +47,10 @@ impl Coordinator {
         }
     }
 
-    /// A removal is dated by this machine, unless a gateway has corrected that. Gateways report from version 12.
+    /// A removal is dated by this machine, unless a gateway has corrected that.
     async fn await_checked_clock(&self, pass: &mut Pass) {
         let began = Instant::now();
-        while !self.clock_check.holds()
-            && self.ledger.cache().view().fleet.version >= ClusterVersion::V12
-        {
+        while !self.clock_check.holds() {
             sleep(Duration::from_secs(1)).await;
         }
         pass.waited += began.elapsed();

@@ -7,10 +7,7 @@ use std::{sync::Arc, time::Duration};
 
 use futures::FutureExt;
 use ledger::{Expired, Prefetch, STRIPES_AT_ONCE};
-use protocol::{
-    ClusterVersion,
-    catalog::{ChangeRetention, Idempotent, Retention},
-};
+use protocol::catalog::{ChangeRetention, Idempotent, Retention};
 use tokio::time::{Instant, sleep};
 
 use crate::{Coordinator, catalog::Reply};
@@ -30,7 +27,7 @@ impl Coordinator {
     /// waits for the nodes, since a restored backup would put this in the place of a later setting.
     pub(crate) async fn adopt_least_grace(&self) -> ledger::Result<()> {
         let (fleet, wanted) = (self.fleet(), *self.least_grace.lock());
-        let lacks_it = fleet.version < ClusterVersion::V12 && fleet.settings.least_grace.is_zero();
+        let lacks_it = fleet.settings.least_grace.is_zero();
         if let Some(wanted) = wanted.filter(|_| lacks_it && fleet.founded().is_some()) {
             self.prove(vec![], move |txn| txn.adopt_least_grace(wanted).boxed()).await?;
             *self.least_grace.lock() = None;

@@ -246,11 +246,6 @@ fn short(host: &str) -> &str {
 fn waiting_for(fleet: &Fleet, blocker: Option<Blocker>) -> String {
     let uninformed = Vec::from_iter(fleet.uninformed());
     match blocker {
-        _ if fleet.awaits_dead_mark_replicas() => format!(
-            "enough of {} to hear of the change, and so do uploads; bring them back, or upgrade \
-             the rest and run `shardtide upgrade --finish`",
-            names(fleet, &uninformed)
-        ),
         None if uninformed.is_empty() => "its holders to confirm that they are still ready".into(),
         None => format!("enough of {} to hear of the change", names(fleet, &uninformed)),
         Some(Blocker::Healing(nodes)) => format!("{} to report ready", names(fleet, &nodes)),

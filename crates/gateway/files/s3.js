@@ -206,8 +206,6 @@ export async function s3(method, target, options = {}) {
 export function isConfirmed({ bucket, key }, id, options) {
   /** @param {Error & {status?: number}} error */
   const refused = ({ message, status = 0 }) => {
-    // A gateway of 0.2.0 has no such call.
-    if (message.startsWith("the API has no such request")) return true;
     if (status === 404 || status === 409) return false;
     throw new Failure(message, { status, isTransient: !status || status >= 500 });
   };

@@ -7,7 +7,7 @@ use axum::{
     http::{HeaderMap, StatusCode},
 };
 use protocol::{
-    AccessKey, ClusterVersion, ContentId, Grant, Right, TokenHash, new_token,
+    AccessKey, ContentId, Grant, Right, TokenHash, new_token,
     processes::{GetTargets, TargetGroup},
     report::{Advanced, BlobHealth, Created, Forecast, NewToken, Retired, Revoked, Status},
     to_coordinator::{
@@ -73,14 +73,6 @@ pub async fn advance(operator: Operator, Json(mut call): Json<Advance>) -> Answe
         // The call may go to a second coordinator after the first has carried it out.
         call.from = Some(gateway.client.call(&GetStatus).await?.epoch);
         gateway.client.check_not_held_up().await?;
-    }
-    // An older coordinator would ignore the field.
-    if let Some(previewed) = &call.previewed
-        && !gateway.client.has_version(ClusterVersion::V12)?
-    {
-        previewed
-            .check(&gateway.client.call(&PreviewEpoch {}).await?)
-            .map_err(client::Error::from)?;
     }
     // The coordinator checks it too, but its refusal would be a 400.
     gateway.client.confirm_token().await?;
@@ -173,11 +165,7 @@ pub async fn create_token(
     let token = new_token();
     let mut command = gateway.client.dates().grant(new, TokenHash::of(&token), take_over_holds)?;
     let grant = &mut command.grant;
-    if grant.longest_lock_seconds.is_some() {
-        // An earlier coordinator would drop it without a word.
-        let limited = grant.limit_locks(gateway.client.refresh_view().await?.fleet.version);
-        limited.map_err(|why| Problem::new(StatusCode::BAD_REQUEST, why))?;
-    }
+    grant.limit_locks().map_err(|why| Problem::new(StatusCode::BAD_REQUEST, why))?;
     let (scopes, expires) = (grant.scopes.clone(), grant.expires);
     gateway.client.command(command).await?;
     Ok(Json(Created { token, scopes, expires }))

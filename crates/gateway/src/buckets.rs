@@ -51,7 +51,7 @@ async fn details(Gateway { client, .. }: &Gateway, name: &str) -> client::Result
             Versioning::Suspended => VersioningStatus::Suspended,
             Versioning::Enabled | Versioning::Locking(_) => VersioningStatus::Enabled,
         },
-        may_have_losses: Some(client.may_have_losses()?),
+        may_have_losses: client.may_have_losses()?,
         generation: format!(
             "{}-{:x}-{:x}",
             fleet.cluster,

@@ -4,7 +4,7 @@ use std::{collections::BTreeMap, time::Duration};
 
 use futures::FutureExt;
 use protocol::{
-    ClusterVersion, CommitNumber, VersionId,
+    CommitNumber, VersionId,
     catalog::{
         Attributes, Bucket, BucketSetting, CurrentVersion, HiddenPage, HiddenVersion, ListHidden,
         Object, PAGE, Reason, Removal, Spell, Versioning,
@@ -20,7 +20,6 @@ use crate::{
     decode,
     dialect::Dialect,
     events::age_of_last_before,
-    migrations::known_cluster_version,
     retention::{Forgotten, Keeping},
     versions::{MOST_REMOVAL_BYTES, is_same, key_state, row_id},
     walk::{beyond, path},
@@ -110,7 +109,6 @@ async fn hidden(
     if prefix.contains('\0') {
         return Ok(Some(page));
     }
-    let gives_state = known_cluster_version(db).await? >= ClusterVersion::V12;
     let prefix = path(&bucket, &prefix);
     let after = after.map_or(vec![], |(key, version)| row_id(&bucket, &key, version));
     let select = query_as(AssertSqlSafe(Dialect::of(db).translate(PAGE_OF_VERSIONS)));
@@ -156,7 +154,7 @@ async fn hidden(
                 undoing: it.0.undoing(),
             }),
             spells: Some(spells),
-            key_state: gives_state.then(|| key_state(newest.as_ref(), last_hidden.as_deref())),
+            key_state: Some(key_state(newest.as_ref(), last_hidden.as_deref())),
         }));
         bytes += key.len() + removals.len();
         if nth == PAGE || bytes > MOST_BYTES {

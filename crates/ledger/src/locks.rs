@@ -2,7 +2,7 @@
 //! outcome is applied, since a replay must refuse nothing.
 
 use protocol::{
-    ClusterVersion, Grant, Right, RpcError,
+    Grant, Right, RpcError,
     catalog::{
         Attributes, Bucket, CatalogError, ChangeVersion, Clocks, DefaultRetention, Deletion,
         Expect, FoundVersion, LockMode, LockRetention, Name, ObjectLock, Reason, Removal, Version,
@@ -39,9 +39,7 @@ impl Txn {
 
     /// The token that is asking, if it has to keep to the locks that an admin has chosen.
     fn limited_actor(&self) -> Option<&Grant> {
-        // Until then no token could be given a longer limit.
-        let has_limits = self.fleet().version >= ClusterVersion::V12;
-        self.actor.as_ref().filter(|it| has_limits && !it.may(Right::Administer))
+        self.actor.as_ref().filter(|it| !it.may(Right::Administer))
     }
 
     async fn check_may_lock(&mut self, bucket: &str, asked: LockRetention) -> Result<()> {

@@ -78,7 +78,7 @@ pub async fn migrate(db: &mut SqlConnection, time_limit: Duration) -> Result<boo
         None => Ok(true),
         Some(_) => Err(Error::Unreachable(format!(
             "a coordinator of an earlier version is using it; stop them all, so that it can be \
-             migrated to version {}",
+             migrated to version {}, or finish the upgrade to that first",
             ClusterVersion::oldest()
         ))),
     }

@@ -125,6 +125,10 @@ impl Txn {
         Ok(())
     }
 
+    pub(crate) async fn has_noted_forgotten(&mut self) -> Result<bool> {
+        Ok(self.document::<Forgotten>(Forgotten::DOCUMENT).await?.is_some())
+    }
+
     pub async fn retention(&mut self) -> Result<Retention> {
         Ok(self.keeping().await?.retention())
     }

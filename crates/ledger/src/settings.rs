@@ -9,15 +9,23 @@ use protocol::{
 
 use crate::{Result, Txn};
 
-/// A document that says that the least grace is somebody's choice, even if it is zero.
+/// A document that is true if the least grace is somebody's choice, even if it is zero, and false if the
+/// cluster is from before there was one.
 const LEAST_GRACE_IS_SET: &str = "least_grace_is_set";
 
 impl Txn {
-    /// For a cluster that is being upgraded, and may be from before there was a least grace. It gets this
-    /// one, or its grace if that is shorter, and only once.
+    /// For a cluster that may be from before there was a least grace.
+    pub(crate) async fn ask_for_least_grace(&mut self) -> Result<()> {
+        if self.document::<bool>(LEAST_GRACE_IS_SET).await?.is_none() {
+            self.set_short_document(LEAST_GRACE_IS_SET, &false);
+        }
+        Ok(())
+    }
+
+    /// Such a cluster gets this one, or its grace if that is shorter, and only once.
     pub async fn adopt_least_grace(&mut self, wanted: Duration) -> Result<()> {
         if self.fleet().settings.least_grace.is_zero()
-            && self.document::<bool>(LEAST_GRACE_IS_SET).await?.is_none()
+            && self.document(LEAST_GRACE_IS_SET).await? == Some(false)
         {
             let least = wanted.min(self.retention().await?.grace());
             self.change_setting(Setting::LeastGrace(least)).await?;

@@ -4,7 +4,7 @@ use std::time::{Duration, UNIX_EPOCH};
 
 use futures::FutureExt;
 use protocol::{
-    ClusterVersion, Role, VersionId,
+    Role, VersionId,
     catalog::{
         Action, Attributes, Bucket, CatalogError, Name, Object, ObjectLock, Reason, Removal,
         Restoration, Undelete, Undoing, Version, VersionName, Versioning,
@@ -68,7 +68,9 @@ impl Txn {
     ) -> Result<Option<Removal>> {
         let bucket = self.bucket(bucket).await?.map_or(UNIX_EPOCH, |it| it.created);
         let action = Action { at: self.effect_date().into(), by: self.actor_name() };
-        let effect = (self.fleet().version >= ClusterVersion::V12).then(Box::default);
+        let effect = Some(Box::default());
+        #[cfg(feature = "testing")]
+        let effect = effect.filter(|_| !self.omits_effects);
         Ok(Some(Removal {
             action,
             reason,
@@ -204,8 +206,8 @@ impl Txn {
             undeletes: false,
             was_in_doubt: false,
         });
-        let undoing = (self.fleet().version >= ClusterVersion::V12).then_some(undoing);
-        let object = Box::new(self.copy_to_restore(&name, object).await?.with_undoing(undoing));
+        let object =
+            Box::new(self.copy_to_restore(&name, object).await?.with_undoing(Some(undoing)));
         let lock = self.lock_for(&name.bucket, ObjectLock::default()).await?;
         let attributes = Attributes { lock, ..attributes };
         self.recommit_blob(object.blob);

@@ -8,7 +8,7 @@ use ledger::{
     testing::{Scratch, add_blob},
 };
 use protocol::{
-    ClusterId, ClusterVersion, Code, ContentId, Grant, Role, TokenHash, VersionId,
+    ClusterId, Code, ContentId, Grant, Role, TokenHash, VersionId,
     catalog::*,
     edits::RowId,
     events::ListEvents,
@@ -19,7 +19,8 @@ use rand::{RngExt, SeedableRng, rngs::StdRng, seq::IndexedRandom};
 
 on_both_databases!(
     an_undelete_gives_what_the_key_showed_and_a_second_changes_nothing,
-    a_removal_by_the_last_release_is_undone_unless_it_may_have_been_a_pruning,
+    a_removal_by_0_2_0_is_undone_unless_it_may_have_been_a_pruning,
+    an_upgrade_knows_that_0_2_0_has_forgotten_what_was_beyond_the_grace,
     a_token_cannot_bury_a_version_under_its_own_history,
     a_purge_in_any_order_is_undone_with_the_last_value,
     after_two_removals_by_id_no_version_is_chosen_in_silence,
@@ -49,6 +50,7 @@ type Shown = Option<(String, VersionId)>;
 struct Key<'a> {
     ledger: &'a Ledger,
     name: Name,
+    is_edited_by_0_2_0: bool,
 }
 
 async fn run<T: Send + 'static>(
@@ -58,7 +60,7 @@ async fn run<T: Send + 'static>(
     ledger.transact(vec![], decide).await.unwrap()
 }
 
-async fn open(db: &Scratch, version: ClusterVersion) -> Ledger {
+async fn open(db: &Scratch) -> Ledger {
     let settings = Settings {
         repair_rate: None,
         dead_after: Duration::MAX,
@@ -70,14 +72,14 @@ async fn open(db: &Scratch, version: ClusterVersion) -> Ledger {
         read_back_turns: Default::default(),
         scale_model: false,
     };
-    let mut fleet = Fleet::new(ClusterId([0; 16]), Code::red_stuff(1000, 100).unwrap(), settings);
-    fleet.version = version;
+    let fleet = Fleet::new(ClusterId([0; 16]), Code::red_stuff(1000, 100).unwrap(), settings);
     let ledger = Ledger::open(&db.url(), fleet).await.unwrap();
     run(&ledger, |txn| {
         for name in TOKENS {
             txn.access_mut().replay_grant(TokenHash::of(name), Grant::new(name, Role::Write));
         }
-        add_blob(txn, BLOB).boxed()
+        let is_new = txn.blob_count() == 0;
+        async move { if is_new { add_blob(txn, BLOB).await.map(drop) } else { Ok(()) } }.boxed()
     })
     .await;
     ledger
@@ -116,13 +118,19 @@ impl<'a> Key<'a> {
         let name = Name { bucket: bucket.to_string(), key: "master".into() };
         let bucket = Bucket { name: name.bucket.clone(), created: host::now() };
         run(ledger, |txn| async move { txn.create_bucket(&bucket).await }.boxed()).await;
-        Key { ledger, name }
+        Key { ledger, name, is_edited_by_0_2_0: false }
+    }
+
+    fn edited_by_0_2_0(self) -> Key<'a> {
+        Key { is_edited_by_0_2_0: true, ..self }
     }
 
     /// With no token it is the cluster's own edit, as a lifecycle rule's is.
     async fn edit(&self, by: Option<&str>, edit: Edit) -> Shown {
         let (name, token) = (self.name.clone(), by.map(TokenHash::of));
+        let omits_effects = self.is_edited_by_0_2_0;
         run(self.ledger, move |txn| {
+            txn.omits_effects = omits_effects;
             txn.act_for(Requester { token, ..Requester::default() });
             make(txn, name, edit).boxed()
         })
@@ -249,7 +257,7 @@ fn all() -> Selection {
 }
 
 async fn an_undelete_gives_what_the_key_showed_and_a_second_changes_nothing(db: &Scratch) {
-    let (ledger, mut restored) = (open(db, ClusterVersion::newest()).await, 0);
+    let (ledger, mut restored) = (open(db).await, 0);
     for seed in 0..60 {
         let (key, mut random) = (Key::new(&ledger, seed).await, StdRng::seed_from_u64(seed));
         let (mut model, mut dates, mut edits) = (Model::default(), vec![], vec![]);
@@ -345,8 +353,8 @@ async fn play(key: &Key<'_>, by: &str, edits: &str) -> Vec<VersionId> {
     put
 }
 
-async fn a_removal_by_the_last_release_is_undone_unless_it_may_have_been_a_pruning(db: &Scratch) {
-    let ledger = open(db, ClusterVersion::oldest()).await;
+async fn a_removal_by_0_2_0_is_undone_unless_it_may_have_been_a_pruning(db: &Scratch) {
+    let ledger = open(db).await;
     for (nth, (edits, step, value)) in (0..).zip([
         ("0 1", Step::Replace, 0),
         ("0 - 1", Step::Replace, 0),
@@ -360,14 +368,14 @@ async fn a_removal_by_the_last_release_is_undone_unless_it_may_have_been_a_pruni
         ("E 0 1 ^1 ^0", Step::Restore, 1),
         ("E 0 1 ^0", Step::Keep, 1),
     ]) {
-        let key = Key::new(&ledger, nth).await;
+        let key = Key::new(&ledger, nth).await.edited_by_0_2_0();
         let put = play(&key, "ada", edits).await;
         let planned = key.plan(&all()).await.map(|(step, it)| (step, it.version));
         assert_eq!(planned, Some((step, put[value])), "{edits}");
     }
     // A doubt about the token's own work doesn't keep another's away.
     for (bucket, edits, step) in [("y", "2", Step::Keep), ("z", "2 3", Step::Replace)] {
-        let key = Key::new(&ledger, bucket).await;
+        let key = Key::new(&ledger, bucket).await.edited_by_0_2_0();
         let master = play(&key, "ada", "E 0 1").await[1];
         play(&key, "bob", edits).await;
         // That release's pruning erased the record of the overwrite.
@@ -380,6 +388,39 @@ async fn a_removal_by_the_last_release_is_undone_unless_it_may_have_been_a_pruni
     }
 }
 
+async fn an_upgrade_knows_that_0_2_0_has_forgotten_what_was_beyond_the_grace(db: &Scratch) {
+    let set_grace = async |ledger: &Ledger, grace_seconds| {
+        let retention = Retention { grace_seconds, ..Retention::default() };
+        run(ledger, move |txn| txn.set_retention(retention).boxed()).await;
+    };
+    // At 12, the last release had finished the upgrade.
+    for version in [11, 12] {
+        let ledger = open(db).await;
+        let bucket = format!("reels-{version}");
+        play(&Key::new(&ledger, &bucket).await, "ada", "0 1").await;
+        next_date().await;
+        next_date().await;
+        set_grace(&ledger, 0).await;
+        ledger
+            .decide(move |txn| {
+                txn.fleet_mut().version = protocol::ClusterVersion(version);
+                Ok(())
+            })
+            .await
+            .unwrap();
+        ledger.close().await;
+        db.execute("DELETE FROM versions; DELETE FROM documents WHERE name = 'forgotten'");
+
+        let ledger = open(db).await;
+        set_grace(&ledger, 3600).await;
+        let (since, now) = (ledger.cache().commit_number(), ledger.cache().now());
+        let list = ListHidden { bucket, prefix: "".into(), after: None, now: None };
+        let page = ledger.reader().hidden(since, now, list).await.unwrap().unwrap();
+        assert!(page.reach_seconds.is_some_and(|it| it < 3600), "{version}: {page:?}");
+        ledger.close().await;
+    }
+}
+
 /// For a key that was emptied along with another.
 fn step_in_a_purge(selection: &Selection, chosen: &Candidate) -> Step {
     let mut other = chosen.clone();
@@ -388,9 +429,9 @@ fn step_in_a_purge(selection: &Selection, chosen: &Candidate) -> Step {
 }
 
 async fn after_two_removals_by_id_no_version_is_chosen_in_silence(db: &Scratch) {
-    let ledger = open(db, ClusterVersion::oldest()).await;
-    for bucket in ["before-the-upgrade", "after"] {
-        let key = Key::new(&ledger, bucket).await;
+    let ledger = open(db).await;
+    for (bucket, is_edited_by_0_2_0) in [("before-the-upgrade", true), ("after", false)] {
+        let key = Key { is_edited_by_0_2_0, ..Key::new(&ledger, bucket).await };
         let put = play(&key, "ada", "E 0 1 2 ^0 ^0 ^0").await;
         let mut chosen = key.choose(&all()).await.unwrap();
         assert!(chosen.in_doubt.iter().map(|it| &it.version).eq(put.iter().rev()), "{bucket}");
@@ -403,16 +444,11 @@ async fn after_two_removals_by_id_no_version_is_chosen_in_silence(db: &Scratch) 
         // The purge has stalled, or the newest was withdrawn long before it.
         chosen.spell.ended.at.0 += 61_000;
         assert_eq!(step_in_a_purge(&all(), &chosen), Step::Keep);
-        run(&ledger, |txn| {
-            txn.fleet_mut().version = ClusterVersion::newest();
-            async { Ok(()) }.boxed()
-        })
-        .await;
     }
 }
 
 async fn a_versions_date_chooses_it_whatever_was_chosen_before(db: &Scratch) {
-    let ledger = open(db, ClusterVersion::newest()).await;
+    let ledger = open(db).await;
     // In the second, two of them were noncurrent when they were removed.
     for (bucket, edits) in [("a", "E 0 1 2 3 ^0 ^0 ^0 ^0"), ("b", "E 0 1 2 3 ^1 ^1 ^0 ^0")] {
         let key = Key::new(&ledger, bucket).await;
@@ -429,7 +465,7 @@ async fn a_versions_date_chooses_it_whatever_was_chosen_before(db: &Scratch) {
 }
 
 async fn a_date_before_an_undelete_gives_what_that_displaced(db: &Scratch) {
-    let ledger = open(db, ClusterVersion::newest()).await;
+    let ledger = open(db).await;
     for (nth, later) in ["^0", "2 ^1 ^0", "2 3 !", "2 - !"].into_iter().enumerate() {
         let key = Key::new(&ledger, nth).await;
         play(&key, "ada", "E 0 1").await;
@@ -443,7 +479,7 @@ async fn a_date_before_an_undelete_gives_what_that_displaced(db: &Scratch) {
 }
 
 async fn a_purge_in_any_order_is_undone_with_the_last_value(db: &Scratch) {
-    let ledger = open(db, ClusterVersion::newest()).await;
+    let ledger = open(db).await;
     for (nth, edits) in ["E 0 1 2 3", "E 0 1 2 -", "E 0 1 - 2"].into_iter().enumerate() {
         for order in 0..24 {
             let key = Key::new(&ledger, format!("{nth}-{order}")).await;
@@ -475,7 +511,7 @@ async fn a_purge_in_any_order_is_undone_with_the_last_value(db: &Scratch) {
 }
 
 async fn a_token_cannot_bury_a_version_under_its_own_history(db: &Scratch) {
-    let ledger = open(db, ClusterVersion::newest()).await;
+    let ledger = open(db).await;
     let key = Key::new(&ledger, "reels").await;
     let master = play(&key, "ada", "E 0").await[0];
     play(&key, "bob", &("- ^0 ".repeat(150) + "1 -")).await;
@@ -484,7 +520,7 @@ async fn a_token_cannot_bury_a_version_under_its_own_history(db: &Scratch) {
 }
 
 async fn an_overwrite_in_a_suspended_bucket_leaves_an_old_versions_days_alone(db: &Scratch) {
-    let ledger = open(db, ClusterVersion::newest()).await;
+    let ledger = open(db).await;
     for (bucket, edits, noncurrent) in [("b", "E 0 S 1", 1), ("a", "E 0 - S 1", 2)] {
         let key = Key::new(&ledger, bucket).await;
         let rule = Rule { is_enabled: true, noncurrent_days: Some(1), ..Rule::default() };
@@ -503,7 +539,7 @@ async fn an_overwrite_in_a_suspended_bucket_leaves_an_old_versions_days_alone(db
 }
 
 async fn other_bytes_get_no_older_date_though_the_last_value_is_forgotten(db: &Scratch) {
-    let ledger = open(db, ClusterVersion::newest()).await;
+    let ledger = open(db).await;
     let key = Key::new(&ledger, "reels").await;
     play(&key, "ada", "0").await;
     let since = Some(next_date().await);
@@ -516,7 +552,7 @@ async fn other_bytes_get_no_older_date_though_the_last_value_is_forgotten(db: &S
 }
 
 async fn a_row_from_a_fast_clock_misleads_no_search_by_time(db: &Scratch) {
-    let ledger = open(db, ClusterVersion::newest()).await;
+    let ledger = open(db).await;
     ledger.note_date(host::now() + 365 * DAY);
     Key::new(&ledger, "drafts").await;
     ledger.note_date(host::now());

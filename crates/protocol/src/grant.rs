@@ -5,7 +5,7 @@ use std::{fmt, str::FromStr};
 use serde::{Deserialize, Deserializer, Serialize, Serializer};
 use utoipa::ToSchema;
 
-use crate::{ClusterVersion, EventCursor, RpcError, fixity::Date};
+use crate::{EventCursor, RpcError, fixity::Date};
 
 /// Each request compares its name with them all.
 const MOST_SCOPES: usize = 100;
@@ -140,21 +140,12 @@ impl Grant {
         self.may(Right::Add) && !self.may(Right::Administer)
     }
 
-    /// For a token that is being made. Earlier programs would drop its limit.
-    pub fn limit_locks(&mut self, version: ClusterVersion) -> Result<(), RpcError> {
-        match (self.has_limited_locks(), version >= ClusterVersion::V12) {
-            (true, true) => _ = self.longest_lock_seconds.get_or_insert(0),
-            _ if self.longest_lock_seconds.is_none() => {}
-            (false, _) => {
-                return Err(RpcError::invalid(
-                    "only the roles add and write can have a longest lock",
-                ));
-            }
-            (true, false) => {
-                return Err(RpcError::invalid(
-                    "a token can have a longest lock only after `upgrade --finish`",
-                ));
-            }
+    /// For a token that is being made.
+    pub fn limit_locks(&mut self) -> Result<(), RpcError> {
+        if self.has_limited_locks() {
+            self.longest_lock_seconds.get_or_insert(0);
+        } else if self.longest_lock_seconds.is_some() {
+            return Err(RpcError::invalid("only the roles add and write can have a longest lock"));
         }
         Ok(())
     }

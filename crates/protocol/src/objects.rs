@@ -25,9 +25,8 @@ pub struct BucketDetails {
     pub versioning: VersioningStatus,
     /// Changes if the bucket is made anew or the ledger is rebuilt. Objects may then have gone with no event.
     pub generation: String,
-    /// Some blob of the cluster's may be unreadable, in this bucket or not. Release 0.2.0 doesn't say.
-    #[serde(default)]
-    pub may_have_losses: Option<bool>,
+    /// Some blob of the cluster's may be unreadable, in this bucket or not.
+    pub may_have_losses: bool,
 }
 
 impl BucketDetails {

@@ -104,7 +104,7 @@ pub struct Put {
 pub struct PutQuery {
     /// The blob's earlier stripes in the same volume.
     pub earlier: StripeSet,
-    /// Release 0.2.0 asks for the node's marks with it, and collects them anew if it gets none.
+    /// It keeps the place of a field of release 0.2.0.
     pub unused_1: bool,
 }
 

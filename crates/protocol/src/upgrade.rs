@@ -26,7 +26,7 @@ calls! {
 /// Rises with each release that changes a message, a stored record or the ledger's tables.
 const NEWEST: u16 = 13;
 /// An older cluster has to be stopped as a whole, and is then raised to this.
-const OLDEST: u16 = 11;
+const OLDEST: u16 = 12;
 
 static POSES_AS_NEXT: AtomicBool = AtomicBool::new(false);
 
@@ -63,8 +63,6 @@ impl fmt::Display for ClusterVersion {
 }
 
 impl ClusterVersion {
-    /// The first that release 0.2.0 can't join. Below it, use nothing that 0.2.0 doesn't know.
-    pub const V12: ClusterVersion = ClusterVersion(12);
     /// Below it, use nothing that a program of version 12 doesn't know.
     pub const V13: ClusterVersion = ClusterVersion(13);
 
@@ -169,13 +167,10 @@ impl Upgrade {
             let is_running = it.state == ProcessState::Running;
             Some((it.role.service()?, &it.name, it.newest_version, is_running, false))
         });
-        // That change releases nobody until the upgrade is finished.
-        let is_stalled = fleet.awaits_dead_mark_replicas();
         let members = fleet.members.iter().zip(fleet.shares());
         let nodes = members.filter(|(it, share)| it.state(*share) != NodeState::Retired).map(
             |(it, share)| {
-                let holds_shards =
-                    share.held > 0 || share.kept > 0 && !(is_stalled && it.has_failed());
+                let holds_shards = share.held > 0 || share.kept > 0;
                 (Service::Node, &it.profile.name, it.newest_version, !it.is_dead(), holds_shards)
             },
         );

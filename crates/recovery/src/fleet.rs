@@ -8,8 +8,8 @@ use std::{
 use anyhow::{Result, bail};
 use ledger::Remains;
 use protocol::{
-    ClusterVersion, CommitNumber, Epoch, History, NodeId, Notary, PublicKey, RebuildId, Scanned,
-    Secrets, Serial, Shard, Slice, Volume,
+    CommitNumber, Epoch, History, NodeId, Notary, PublicKey, RebuildId, Scanned, Secrets, Serial,
+    Shard, Slice, Volume,
     edits::Enrolled,
     fleet::{Assignment, Contents, Fleet, Profile, Reading, Setting, Settings, Usage},
 };
@@ -216,7 +216,7 @@ pub fn recover(
     let mut fleet = Fleet::new(seen.cluster, seen.code, settings);
     // A rebuild neither finishes an upgrade nor undoes one.
     let versions = nodes.all.iter().map(|it| it.memo.version).chain(backup.map(|it| it.version));
-    fleet.version = versions.fold(progress.version, Ord::max).max(ClusterVersion::oldest());
+    fleet.version = versions.fold(progress.version, Ord::max);
     fleet.version.check_known()?;
     fleet.spared = backup.map(|old| old.spared.clone()).unwrap_or_default();
     for node in nodes.members() {

@@ -11,7 +11,7 @@ use protocol::catalog::{
     Duplicate, Expect, FoundVersion, GetVersion, KeyToDelete, Name, Naming, Original, PAGE,
     Reference, RefuseWrite, VersionName, Versioning,
 };
-use protocol::{ClusterVersion, CommitNumber, ContentId};
+use protocol::{CommitNumber, ContentId};
 use s3s::{S3Request, S3Response, dto::*};
 
 use crate::{
@@ -210,9 +210,13 @@ impl Archive {
             expect = Expect::Etag(source.etag.clone());
         }
         let must_stand = may_reread || onto_itself;
-        let original =
-            Original { asked: version, found: source.version(), shown, keeps_tags, must_stand };
-        let original = self.client.has_version(ClusterVersion::V12)?.then_some(original);
+        let original = Some(Original {
+            asked: version,
+            found: source.version(),
+            shown,
+            keeps_tags,
+            must_stand,
+        });
 
         let (modified, began_in) = (self.date_of(headers).await?, CommitNumber(0));
         let (id, mut object) =

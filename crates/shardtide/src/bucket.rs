@@ -205,8 +205,6 @@ impl Bucket {
     ) -> Result<ObjectSummary> {
         let modified = object.modified.or(began.and_then(|it| it.date));
         let body = NameBlob { object: NewObject { modified, ..object.clone() }, parts };
-        // A gateway of release 0.2.0 doesn't say when.
-        let began = began.filter(|since| since.began != 0);
         let request = |to: &Gateway| {
             let request = self.request(to, Method::POST, "/object").json(&body);
             began.iter().fold(request, |it, since| it.header(Since::BEGAN_HEADER, since.began))
@@ -221,8 +219,6 @@ impl Bucket {
         // It undoes nothing, so it is no try of a put.
         match api.for_one_edit().ask::<ObjectSummary>(request).await {
             Err(error) if is_not_found(&error) || is_conflict(&error) => Ok(false),
-            // A gateway of release 0.2.0 has only its lookup to offer.
-            Err(error) if error.to_string() == gateway::NO_SUCH_REQUEST => Ok(true),
             found => found.map(|_| true),
         }
     }
@@ -266,7 +262,6 @@ impl Bucket {
     }
 }
 
-/// A gateway of release 0.2.0 ignores the condition.
 async fn unless_edited(
     api: &Api,
     key: &str,

@@ -71,7 +71,7 @@ impl Choice {
     }
 
     async fn split(
-        mut self,
+        self,
         api: &Api,
         takes_left_out: bool,
         takes_name: fn(&NodeStatus) -> bool,
@@ -80,13 +80,11 @@ impl Choice {
             return Err(usage("name some nodes, or give --machine or --rack"));
         }
         let status = api.status().await?;
-        // Release 0.2.0 gives only the names of those that a rebuild has left out.
-        let mut left_out =
-            BTreeSet::from_iter(self.names.extract_if(.., |it| status.left_out.contains(it)));
         let places = status.nodes.iter().map(place_of).chain(status.left_out_at);
         let chosen = self.names_among(places.collect())?;
-        left_out
-            .extend(status.left_out.into_iter().filter(|it| takes_left_out && chosen.contains(it)));
+        let is_taken =
+            |it: &String| self.names.contains(it) || takes_left_out && chosen.contains(it);
+        let left_out = BTreeSet::from_iter(status.left_out.into_iter().filter(is_taken));
         let members = status.nodes.iter().filter(|node| chosen.contains(&node.name));
         let members = in_order(members.collect()).into_iter();
         let (chosen, passed_over): (Vec<_>, Vec<_>) =

@@ -11,7 +11,7 @@ use std::{collections::BTreeMap, io, ops::Range, sync::Arc, time::Duration};
 
 use parking_lot::Mutex;
 use protocol::{
-    ClusterVersion, Purpose,
+    Purpose,
     edits::{ListedEdits, Place, RowId, RowPage},
 };
 use tokio::time::Instant;
@@ -92,12 +92,7 @@ impl Edits {
     }
 
     /// After a failure the next write goes to the same place.
-    pub fn add(
-        &self,
-        pages: &[RowPage],
-        stored_bytes: u64,
-        version: ClusterVersion,
-    ) -> io::Result<()> {
+    pub fn add(&self, pages: &[RowPage], stored_bytes: u64) -> io::Result<()> {
         let mut ends = self.ends.lock();
         let ends = match &mut *ends {
             Some(ends) => ends,
@@ -133,10 +128,8 @@ impl Edits {
         }
         let wanted = (ends.packed.offset + room).next_multiple_of(LEAST_ROOM);
         self.take_room(ends.packed.file, |_| wanted).ok();
-        if version >= ClusterVersion::V12 {
-            let record_bytes = ends.full_files * FILE_BYTES + ends.packed.offset;
-            ends.spare.grow(&self.data_dir, record_bytes, stored_bytes).ok();
-        }
+        let record_bytes = ends.full_files * FILE_BYTES + ends.packed.offset;
+        ends.spare.grow(&self.data_dir, record_bytes, stored_bytes).ok();
         Ok(())
     }
 

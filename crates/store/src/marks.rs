@@ -171,7 +171,7 @@ impl Store {
 
     fn pack_pages(&self, recent: &mut RecentMarks, stored_bytes: u64) -> Result<(), Error> {
         if !recent.pages.is_empty() {
-            self.0.edits.add(&recent.pages, stored_bytes, self.cluster_version())?;
+            self.0.edits.add(&recent.pages, stored_bytes)?;
             recent.pages.clear();
         }
         Ok(())

@@ -8,7 +8,7 @@ use std::{
 
 use futures::{FutureExt, StreamExt, future::join_all, stream::FuturesUnordered};
 use protocol::{
-    Cause, ClusterVersion, NodeId, TokenHash,
+    Cause, NodeId, TokenHash,
     catalog::{GetStamp, Order, Signed},
     clocks::{DISAGREE, ReportClocks, WrongClock, ms_ahead, shifted},
     fleet::Fleet,
@@ -279,7 +279,7 @@ impl Client {
         let gateway = WrongClock::of("gateway", name, -right);
         let is_news = gateway.is_some() || ahead_ms.abs() >= CLIENT_SETTLES_MS;
         let ahead_ms = if is_news { ahead_ms } else { 0 };
-        if dates.is_checked() && self.view().ok()?.fleet.version >= ClusterVersion::V12 {
+        if dates.is_checked() {
             peer.call(&ReportClocks { shown: reading.date, ahead_ms, gateway }).await.ok()?;
         }
         Some(())

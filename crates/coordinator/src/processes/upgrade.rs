@@ -1,6 +1,6 @@
 //! Which versions the processes know, and raising the cluster's.
 
-use std::{sync::Arc, time::Duration};
+use std::sync::Arc;
 
 use futures::FutureExt;
 use ledger::{Prefetch, Txn};
@@ -9,7 +9,6 @@ use protocol::{
     catalog::Idempotent,
     upgrade::{FinishUpgrade, GetUpgrade, Upgrade, VersionRange},
 };
-use tokio::time::sleep;
 
 use super::{DOCUMENT, report_of};
 use crate::{
@@ -18,10 +17,6 @@ use crate::{
     idempotency::{Guard, answer},
     warnings::list,
 };
-
-/// A gateway of 0.2.0 is ready before it has announced itself. It does that after half a second, and
-/// again within two more.
-const OLD_GATEWAYS_ANNOUNCE_WITHIN: Duration = Duration::from_secs(3);
 
 impl Coordinator {
     /// A caller has to work with the cluster's version. But an empty ledger may be in the place of an
@@ -48,10 +43,6 @@ impl Coordinator {
         self: Arc<Self>,
         call: Idempotent<FinishUpgrade>,
     ) -> Reply<()> {
-        if self.fleet().version < ClusterVersion::V12 {
-            sleep(OLD_GATEWAYS_ANNOUNCE_WITHIN).await;
-        }
-        self.adopt_least_grace().await?;
         let (guard, version) = (Guard::of(&call), call.1.version);
         let finished = self.ledger.transact(guard.prefetches(), move |txn| {
             guard.apply_once(txn, move |txn| raise(txn, version).boxed()).boxed()

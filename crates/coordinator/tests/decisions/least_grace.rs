@@ -26,7 +26,7 @@ async fn older_cluster(grace_days: u32) -> (Scratch, Config) {
     let fleet = desk.fleet().await;
     let ledger = Ledger::open(&db.url(), fleet.clone()).await.unwrap();
     let lower = ledger.decide(|txn| {
-        txn.fleet_mut().version = ClusterVersion::oldest();
+        txn.fleet_mut().version = ClusterVersion(11);
         Ok(())
     });
     lower.await.unwrap();

@@ -84,6 +84,7 @@ impl Remains {
         // So that the marks of the history that was lost are too old to tell, and raise no alarm.
         txn.db.truncate(&["commits"]);
         *txn.fleet_mut() = fleet;
+        txn.raise_to_oldest_version().await?;
         txn.changes();
         self.commit(txn, progress).await
     }
@@ -233,6 +234,7 @@ impl Remains {
         let lost = txn.db.first(sql!("SELECT count(*) FROM lost_blobs")).await?;
         let (lost_blobs, now) = (lost.map_or(0, |(count,): (i64,)| count as u64), txn.now());
         *txn.fleet_mut() = Fleet { lost_blobs, spared_since: now, ..fleet(now) };
+        txn.raise_to_oldest_version().await?;
         txn.raise_grace_to_least().await?;
         if let Some(times) = lacks_edits {
             txn.set_document(LACKS_EDITS, times).await?;

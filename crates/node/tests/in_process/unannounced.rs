@@ -1,8 +1,8 @@
 //! A gateway brings the nodes' marks to a ledger that has gone back, and that no node calls.
 
 mod marks;
-mod narrow;
 mod revocations;
+mod wide;
 
 use std::{sync::Arc, time::Duration};
 

@@ -360,7 +360,7 @@ pub struct Naming {
     /// The name from which it is copied.
     #[serde(default)]
     pub copy_of: Option<Name>,
-    /// What was read there. From version 12.
+    /// What was read there.
     #[serde(default)]
     pub original: Option<Original>,
 }

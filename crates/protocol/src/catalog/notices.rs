@@ -1,5 +1,5 @@
 //! Edits that change nothing, and only leave notes of what a client is about to be told. Without those,
-//! a request that has been held up could make the answer false. They take version 12.
+//! a request that has been held up could make the answer false.
 
 use serde::{Deserialize, Serialize};
 

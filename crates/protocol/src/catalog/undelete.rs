@@ -152,11 +152,9 @@ impl Selection {
         let is_from_before = !makers.iter().any(|it| self.covers(it));
         let is_of_the_kind = match spell.reason {
             Reason::Displaced => {
-                // A cluster that gives no state marks no undelete's work, which `is_done` goes by.
-                let can_tell_a_repeat = version.key_state.is_some() || version.current.is_none();
                 self.undeletes
                     || !makers.iter().any(|it| self.covers_token_of(it))
-                    || self.since.is_some_and(|it| spell.began.at < it) && can_tell_a_repeat
+                    || self.since.is_some_and(|it| spell.began.at < it)
             }
             _ => !self.undeletes,
         };
@@ -216,9 +214,7 @@ impl Selection {
     pub fn restoration(&self, Candidate { version, spell, in_doubt }: &Candidate) -> Restoration {
         let (since, undeletes) = (self.since.unwrap_or(spell.ended.at), self.undeletes);
         let was_in_doubt = !in_doubt.is_empty();
-        // A cluster that gives no state may have a gateway that would refuse this too.
-        let undoing =
-            version.key_state.as_ref().map(|_| Undoing { since, undeletes, was_in_doubt });
+        let undoing = Some(Undoing { since, undeletes, was_in_doubt });
         Restoration { undoing, ..version.restoration() }
     }
 }

@@ -7,7 +7,7 @@
 //! That count holds within one committee, and a backup from before a switch waits for the old one.
 //! So the old one is asked too, until enough of its nodes have stored the switch's commit number.
 
-mod narrow;
+mod widen;
 
 use std::{
     cmp::Reverse,
@@ -31,7 +31,7 @@ pub struct Outgoing {
     switched_at: Duration,
     /// The replicas that have that commit number on their disks, or a later one.
     informed: BTreeSet<NodeId>,
-    /// It or its successor is [narrow]. It then stays until all but 2f of its shards know, dead or not.
+    /// Only release 0.2.0 set it, for a set that has to be [widened](Fleet::widen_narrow_sets).
     #[serde(default)]
     is_essential: bool,
 }
@@ -87,7 +87,7 @@ impl Fleet {
     /// Where a gateway replicates the high-water mark. It needs a quorum of every replica set.
     pub fn mark_replicas(&self) -> Vec<ReplicaSet> {
         let outgoing = self.outgoing.iter().map(|outgoing| outgoing.replica_set.clone());
-        let replica_sets = Vec::from_iter(outgoing.chain([self.storing_set()]));
+        let replica_sets = Vec::from_iter(outgoing.chain([self.replica_set()]));
         // Those who are in them all will do alone, if there are enough with f to spare.
         let fewest = |node| {
             replica_sets.iter().map(|replica_set| replica_set.get(node).copied()).min().flatten()
@@ -105,22 +105,16 @@ impl Fleet {
         let holders = self.committee.iter().flatten().flat_map(|assignment| assignment.nodes());
         let outgoing = self.outgoing.iter().chain(&self.witnesses);
         let outgoing = outgoing.flat_map(|it| it.replica_set.keys().copied());
-        let allowed = 2 * self.mark_quorum() - 1..=self.code.shards();
         self.committee.iter().all(|volume| volume.len() == self.code.shards())
-            && self.mark_shards.is_none_or(|shards| allowed.contains(&shards))
             && holders
                 .chain(outgoing)
                 .chain(self.cut_off.iter().copied())
                 .all(|node| node.index() < self.members.len())
     }
 
-    fn replica_set(&self) -> ReplicaSet {
-        self.holders_of_first(self.code.shards())
-    }
-
     /// Of the first volume, which every backup has.
-    fn holders_of_first(&self, shards: usize) -> ReplicaSet {
-        count_shards(self.committee.first().into_iter().flatten().take(shards).map(|it| it.holder))
+    fn replica_set(&self) -> ReplicaSet {
+        count_shards(self.committee.first().into_iter().flatten().map(|it| it.holder))
     }
 
     /// Each volume's holders, and those that they are taking over from. A revocation is stored on a
@@ -165,9 +159,8 @@ impl Fleet {
             informed: BTreeSet::new(),
             is_essential: false,
         };
-        let (replica_set, is_essential) = (self.storing_set(), self.mark_shards.take().is_some());
-        self.outgoing.push(Outgoing { replica_set, is_essential, ..whole.clone() });
-        self.dismiss_told_or_lost(now);
+        self.outgoing.push(whole.clone());
+        self.dismiss_mark_replicas(now);
         self.witnesses.push(whole);
     }
 
@@ -175,7 +168,6 @@ impl Fleet {
     /// could show it.
     pub fn trust_ledger(&mut self) {
         self.witnesses.clear();
-        self.outgoing.retain(|it| !it.is_essential);
     }
 
     /// Records the high-water mark that each of these nodes has on its disk.
@@ -201,16 +193,8 @@ impl Fleet {
     /// Drops each old committee once it would detect a backup from its own epoch. One that can't
     /// has lost n − 2f shards, and uploads must not wait for it.
     pub fn dismiss_mark_replicas(&mut self, now: Duration) {
-        self.widen_narrow_sets();
-        self.dismiss_told_or_lost(now);
-    }
-
-    fn dismiss_told_or_lost(&mut self, now: Duration) {
         let (needed, mut outgoing) = (self.mark_quorum(), std::mem::take(&mut self.outgoing));
-        outgoing.retain(|it @ Outgoing { replica_set, switched_at, informed, .. }| {
-            if it.is_essential {
-                return self.all_but_2f(replica_set, informed).1 > 0;
-            }
+        outgoing.retain(|Outgoing { replica_set, switched_at, informed, .. }| {
             shards_of(replica_set, |node| informed.contains(&node)) < needed
                 && self.living(replica_set) >= needed
                 && now.saturating_sub(*switched_at) <= self.settings.dead_after

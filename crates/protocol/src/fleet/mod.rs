@@ -114,7 +114,7 @@ pub struct Fleet {
     pub unused_4: bool,
     #[serde(default)]
     pub dead_after_change: DeadAfterChange,
-    /// How many of the first volume's shards store the marks, if not all. Only release 0.2.0 sets it.
+    /// Only release 0.2.0 set it, and it is [cleared](Fleet::widen_narrow_sets) when a ledger is opened.
     #[serde(default)]
     pub mark_shards: Option<usize>,
     #[serde(default)]

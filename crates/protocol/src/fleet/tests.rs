@@ -1,7 +1,6 @@
 //! Each case of a handoff, on a fleet of ten nodes that hold two of twenty shards each, with f = 4.
 
 mod known_bugs;
-mod narrow_marks;
 
 use std::ops::Range;
 

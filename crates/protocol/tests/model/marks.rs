@@ -12,7 +12,7 @@ use std::{
 };
 
 use protocol::{
-    ClusterId, ClusterVersion, Code, CommitNumber, NodeId,
+    ClusterId, Code, CommitNumber, NodeId,
     fleet::{Diagnosis, Fault, Fleet, MarkTally, Plan, Profile, Settings},
 };
 use stateright::{Checker, Model, Property};
@@ -39,29 +39,22 @@ const ONE_CONFIRMS: &str = "at most one copy confirms";
 const NONE_DENIES: &str = "neither denies what the other has confirmed";
 const CONFIRMS: &str = "the first copy can confirm";
 
-/// Which programs a copy runs. The old ones are of release 0.2.0.
+/// Who has made a copy's switch.
 #[derive(Clone, Copy, Debug, PartialEq)]
 enum Stage {
-    Old,
-    OldGateway,
-    OldCoordinator,
-    Unfinished,
-    FinishedAfterOldSwitch,
-    FinishedAfterSwitch,
-    Finished,
+    Current,
+    /// Release 0.2.0, in a fleet that had a narrow set or got it then. The fleet has since been widened.
+    Widened {
+        was_narrow: bool,
+    },
 }
 
 use Stage::*;
 
-const ROLLING: &[Stage] = &[Old, OldGateway, OldCoordinator, Unfinished];
-
-/// No old program runs once a copy has finished the upgrade, though the other may be from before.
-const ROLLED: &[Stage] = &[Unfinished, FinishedAfterOldSwitch, FinishedAfterSwitch, Finished];
+const STAGES: &[Stage] = &[Current, Widened { was_narrow: true }, Widened { was_narrow: false }];
 
 #[derive(Clone, Copy, Debug)]
 struct History {
-    /// Whether the fleet had a narrow set when the copies parted.
-    was_narrow: bool,
     stage: Stage,
     switch: Option<Committee>,
 }
@@ -106,10 +99,6 @@ enum Lapse {
     HearsBeforeStoring,
     /// A copy does without hearing the old committee.
     SkipsWitnesses,
-    /// A new gateway stores its mark outside the narrow set before the upgrade is finished.
-    WidensEarly,
-    /// A switch forgets a narrow set that it takes for dead, before the upgrade is finished.
-    DismissesUntold,
 }
 
 /// What a copy's real `Fleet` takes to be enough, by set of nodes.
@@ -136,7 +125,7 @@ fn take_for_dead(fleet: &mut Fleet, dead: Nodes) {
     }
 }
 
-fn founded(is_narrow: bool) -> Fleet {
+fn founded() -> Fleet {
     let settings = Settings {
         repair_rate: Some(1),
         dead_after: Duration::from_secs(1),
@@ -154,36 +143,27 @@ fn founded(is_narrow: bool) -> Fleet {
         fleet.join(Profile { address: name.clone(), domain: name.clone(), name, capacity: 1 });
     }
     switch(&mut fleet, FIRST);
-    fleet.version = ClusterVersion(11);
-    fleet.mark_shards = is_narrow.then_some(old_release::NARROW);
     fleet
-}
-
-fn finish_upgrade(fleet: &mut Fleet) {
-    fleet.version = ClusterVersion::V12;
-    fleet.dismiss_mark_replicas(NOW);
 }
 
 impl History {
     fn fleet(self, faults: Faults) -> Fleet {
-        let mut fleet = founded(self.was_narrow);
-        if self.stage == Finished {
-            finish_upgrade(&mut fleet);
-        }
+        let mut fleet = founded();
         take_for_dead(&mut fleet, if faults.die_later { 0 } else { faults.dead });
         match (self.switch, self.stage) {
             (None, _) => {}
-            (Some(committee), Old | OldCoordinator | FinishedAfterOldSwitch) => {
-                old_release::switch(&mut fleet, committee);
+            (Some(committee), Widened { was_narrow }) => {
+                old_release::switch(&mut fleet, committee, was_narrow);
             }
-            (Some(committee), _) => {
+            (Some(committee), Current) => {
                 fleet.retain_mark_replicas(SWITCHED, NOW);
                 switch(&mut fleet, committee);
             }
         }
         take_for_dead(&mut fleet, faults.dead);
-        if matches!(self.stage, FinishedAfterOldSwitch | FinishedAfterSwitch) {
-            finish_upgrade(&mut fleet);
+        if self.stage != Current {
+            fleet.widen_narrow_sets();
+            fleet.dismiss_mark_replicas(NOW);
         }
         fleet
     }
@@ -191,15 +171,9 @@ impl History {
 
 impl Quorums {
     fn of(history: History, copy: usize, faults: Faults, lapse: Option<Lapse>) -> Quorums {
-        let is_old = matches!(history.stage, Old | OldGateway);
         let mut fleet = history.fleet(if copy == 0 { faults } else { NO_FAULT });
-        match lapse {
-            Some(Lapse::SkipsWitnesses) => fleet.witnesses.clear(),
-            Some(Lapse::WidensEarly) if !is_old => fleet.mark_shards = None,
-            Some(Lapse::DismissesUntold) if fleet.awaits_dead_mark_replicas() => {
-                fleet.outgoing.clear();
-            }
-            _ => {}
+        if lapse == Some(Lapse::SkipsWitnesses) {
+            fleet.witnesses.clear();
         }
         let after = |mut tally: MarkTally, nodes| {
             let answers = tally.replicas().into_iter().filter(|&node| has(nodes, node));
@@ -211,15 +185,9 @@ impl Quorums {
                 set.keys().filter(|&&node| has(nodes, node)).count() >= fleet.mark_quorum()
             })
         };
-        let hears_by_storing = |fleet: &Fleet, nodes| {
-            stores(fleet, nodes)
-                && (lapse == Some(Lapse::QuorumHears)
-                    || is_old && old_release::hears_by_storing(fleet, nodes))
-        };
+        let hears_by_storing =
+            |fleet: &Fleet, nodes| stores(fleet, nodes) && lapse == Some(Lapse::QuorumHears);
         let hears = |fleet: &Fleet, nodes| {
-            if is_old {
-                return old_release::hears(fleet, nodes, faults.are_impatient);
-            }
             let tally = after(fleet.mark_tally(), nodes);
             tally.is_enough() || faults.are_impatient && tally.meets_every_mark()
         };
@@ -351,9 +319,9 @@ impl Model for Fork {
 }
 
 /// Every pair of histories in these stages, but only one of those that have the same quorums.
-fn pairs(was_narrow: bool, stages: &[Stage], faults: Faults) -> Vec<[History; 2]> {
+fn pairs(stages: &[Stage], faults: Faults) -> Vec<[History; 2]> {
     let [firsts, seconds] = [0, 1].map(|copy| {
-        let each = |&stage| SWITCHES.map(|switch| History { was_narrow, stage, switch });
+        let each = |&stage| SWITCHES.map(|switch| History { stage, switch });
         let (all, mut seen) = (stages.iter().flat_map(each), HashSet::new());
         Vec::from_iter(
             all.filter(|&it| seen.insert((it.switch, Quorums::of(it, copy, faults, None)))),
@@ -362,9 +330,9 @@ fn pairs(was_narrow: bool, stages: &[Stage], faults: Faults) -> Vec<[History; 2]
     firsts.iter().flat_map(|&first| seconds.iter().map(move |&second| [first, second])).collect()
 }
 
-fn assert_holds_within_f(was_narrow: bool, stages: &[Stage]) {
+fn assert_holds_within_f(stages: &[Stage]) {
     for faults in WITHIN_F {
-        for histories in pairs(was_narrow, stages, faults) {
+        for histories in pairs(stages, faults) {
             let found = Fork::new(histories, faults, None).discoveries();
             assert!(found.keys().eq([&CONFIRMS]), "{histories:?}, {faults:?}: {found:?}");
         }
@@ -373,91 +341,47 @@ fn assert_holds_within_f(was_narrow: bool, stages: &[Stage]) {
 
 #[test]
 fn marks_on_a_whole_committee_show_every_fork_within_f() {
-    assert_holds_within_f(false, &[Finished]);
+    assert_holds_within_f(&[Current]);
 }
 
 #[test]
-fn so_do_marks_on_a_narrow_set() {
-    assert_holds_within_f(true, ROLLING);
+fn so_do_marks_on_a_set_that_has_been_widened() {
+    assert_holds_within_f(STAGES);
 }
 
 #[test]
-fn so_do_marks_across_the_switch_that_first_narrows_it() {
-    assert_holds_within_f(false, ROLLING);
-}
-
-#[test]
-fn so_do_marks_across_the_finish_of_the_upgrade() {
-    assert_holds_within_f(true, ROLLED);
-}
-
-/// The first case beyond f in which a fork goes unnoticed, though a whole committee would show it.
-fn worse_than_whole(was_narrow: bool, stages: &[Stage], lapse: Option<Lapse>) -> Option<String> {
-    BEYOND_F.into_iter().find_map(|faults| {
+fn beyond_f_a_widened_set_shows_every_fork_that_a_whole_committee_does() {
+    for faults in BEYOND_F {
         let mut wholes = BTreeMap::new();
-        pairs(was_narrow, stages, faults).into_iter().find_map(|histories| {
+        for histories in pairs(STAGES, faults) {
             let whole = wholes.entry(histories.map(|it| it.switch)).or_insert_with(|| {
-                let whole =
-                    histories.map(|it| History { was_narrow: false, stage: Finished, ..it });
+                let whole = histories.map(|it| History { stage: Current, ..it });
                 Fork::new(whole, faults, None).discoveries()
             });
-            let mut found = Fork::new(histories, faults, lapse).discoveries();
+            let mut found = Fork::new(histories, faults, None).discoveries();
             found.retain(|&property, _| property != CONFIRMS && !whole.contains_key(property));
-            (!found.is_empty()).then(|| format!("{histories:?}, {faults:?}: {found:?}"))
-        })
-    })
-}
-
-#[test]
-fn beyond_f_a_narrow_set_shows_every_fork_that_a_whole_committee_does() {
-    assert_eq!(worse_than_whole(true, ROLLING, None), None);
-}
-
-#[test]
-fn and_so_it_does_across_the_switch_that_first_narrows_it() {
-    assert_eq!(worse_than_whole(false, ROLLING, None), None);
-}
-
-#[test]
-fn and_so_it_does_across_the_finish_of_the_upgrade() {
-    assert_eq!(worse_than_whole(true, ROLLED, None), None);
-}
-
-#[test]
-fn but_not_if_a_switch_dismisses_it_untold() {
-    let case = worse_than_whole(true, ROLLING, Some(Lapse::DismissesUntold));
-    println!("{}", case.expect("a counterexample"));
-}
-
-#[test]
-fn with_2f_shards_down_a_narrow_set_stores_and_is_heard() {
-    let history = History { was_narrow: true, stage: Unfinished, switch: None };
-    let quorums = Quorums::of(history, 0, BEYOND_F[0], None);
-    for up in (0..=usize::from(ALL)).filter(|up| up.count_ones() == SHARED - 2) {
-        assert!(quorums.stores[up] && quorums.hears[up][up], "{up:b}");
+            assert!(found.is_empty(), "{histories:?}, {faults:?}: {found:?}");
+        }
     }
 }
 
 #[test]
-fn after_the_upgrade_a_copy_confirms_without_the_2f_and_one_that_it_has_replaced() {
+fn a_copy_confirms_without_the_2f_and_one_that_it_has_replaced() {
     let (faults, up) = (Faults { dead: 0b111, ..NO_FAULT }, 0b111000);
-    for stage in [FinishedAfterOldSwitch, FinishedAfterSwitch, Finished] {
-        let history = History { was_narrow: true, stage, switch: SWITCHES[2] };
-        let quorums = Quorums::of(history, 0, faults, None);
+    for &stage in STAGES {
+        let quorums = Quorums::of(History { stage, switch: SWITCHES[2] }, 0, faults, None);
         assert!(quorums.stores[up] && quorums.hears[up][up], "{stage:?}");
     }
 }
 
 #[test]
 fn each_lapse_lets_both_copies_confirm() {
-    for (lapse, stages, switch) in [
-        (Lapse::QuorumHears, [Finished; 2], None),
-        (Lapse::HearsBeforeStoring, [Finished; 2], None),
-        (Lapse::SkipsWitnesses, [Finished; 2], SWITCHES[3]),
-        (Lapse::WidensEarly, [Unfinished, Old], None),
+    for (lapse, switch) in [
+        (Lapse::QuorumHears, None),
+        (Lapse::HearsBeforeStoring, None),
+        (Lapse::SkipsWitnesses, SWITCHES[3]),
     ] {
-        let history = |stage, switch| History { was_narrow: true, stage, switch };
-        let histories = [history(stages[0], switch), history(stages[1], None)];
+        let histories = [switch, None].map(|switch| History { stage: Current, switch });
         let found = Fork::new(histories, WITHIN_F[0], Some(lapse)).discoveries();
         println!("{lapse:?}: {:?}", found.get(ONE_CONFIRMS).expect("a counterexample"));
     }

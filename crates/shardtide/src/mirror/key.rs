@@ -88,10 +88,8 @@ impl KeyJob {
 
 impl Copier<'_> {
     pub async fn run(&self, sites: &Sites<'_>, job: &mut KeyJob) -> Result<()> {
-        let (refusals, why_skipped, conflicts, shown_before) = Default::default();
-        KeyRun { copier: self, sites, job, refusals, why_skipped, conflicts, shown_before }
-            .finish()
-            .await
+        let (refusals, why_skipped, conflicts) = Default::default();
+        KeyRun { copier: self, sites, job, refusals, why_skipped, conflicts }.finish().await
     }
 
     fn copys_date(&self) -> SystemTime {
@@ -106,8 +104,6 @@ struct KeyRun<'a> {
     refusals: Refusals,
     why_skipped: Option<Error>,
     conflicts: usize,
-    /// The original's current version, if the last listing lacked it.
-    shown_before: Option<VersionId>,
 }
 
 impl KeyRun<'_> {
@@ -139,11 +135,6 @@ impl KeyRun<'_> {
             planned_from = versions;
             // Whatever has happened since a whole plan was carried out has an event to come.
             if !plan.steps.is_empty() && !is_carried_out {
-                if self.may_lack_newest(&original, &copy).await? {
-                    self.conflicts += 1;
-                    ensure!(self.conflicts < MOST_CONFLICTS, later("the key keeps being edited"));
-                    continue;
-                }
                 if self.must_stay_shown(&original, &copy, &plan.steps).await? {
                     return Ok(());
                 }
@@ -179,27 +170,6 @@ impl KeyRun<'_> {
                 return self.find_what_has_moved_on(&copy).await;
             }
         }
-    }
-
-    /// Release 0.2.0 leaves out a version that is replaced while it is listed, and its successor too. So a key
-    /// that seems to have gone back is listed again, until the list has what the key showed just before.
-    async fn may_lack_newest(
-        &mut self,
-        original: &[KeyVersion],
-        copy: &[KeyVersion],
-    ) -> Result<bool> {
-        let is_old =
-            |it: &KeyVersion| !it.is_null && copy.iter().any(|other| id_of(other) == id_of(it));
-        let newest = original.last().map(|it| it.version);
-        if self.shown_before.take().is_some_and(|it| Some(it) <= newest)
-            || self.copier.buckets.original.versioning == VersioningStatus::Off
-            || !original.last().is_none_or(is_old)
-        {
-            return Ok(false);
-        }
-        let current = self.sites.bucket.object(&self.sites.from, &self.job.key).await?;
-        self.shown_before = current.map(|it| it.summary.version).filter(|&it| Some(it) > newest);
-        Ok(self.shown_before.is_some())
     }
 
     /// A key's date rises when its current version is removed, which the copy may never have had.

@@ -3,7 +3,6 @@
 
 use anyhow::Result;
 use protocol::{ContentId, catalog::BlobReferences, report::BlobHealth};
-use serde::Deserialize;
 
 use super::{history::History, plan::id_of, sites::Sites};
 use crate::{
@@ -59,17 +58,7 @@ pub async fn fate_without(sites: &Sites<'_>, key: &str, id: ContentId) -> Result
 }
 
 async fn may_have_losses(Sites { from, bucket, .. }: &Sites<'_>) -> Result<bool> {
-    /// Release 0.2.0 tells a scoped token of losses only here, and warns it of nothing else.
-    #[derive(Deserialize)]
-    struct Status {
-        margin_shards: i64,
-        warnings: Vec<String>,
-    }
-    if let Some(answer) = bucket.details(from).await?.may_have_losses {
-        return Ok(answer);
-    }
-    let status: Status = from.get("/v1/status").await?;
-    Ok(status.margin_shards < 0 || !status.warnings.is_empty())
+    Ok(bucket.details(from).await?.may_have_losses)
 }
 
 /// The keys of which one has to show these bytes at the copy before this one may cease to.

@@ -5,7 +5,7 @@ use std::num::NonZeroU64;
 
 use anyhow::{Context, Result};
 use futures::{StreamExt, TryStreamExt, stream};
-use protocol::catalog::{CatalogError, Multipart, SavedPart, Since};
+use protocol::catalog::{Multipart, SavedPart, Since};
 use reqwest::Method;
 
 use super::upload::{Upload, Uploaded, safe_copy};
@@ -31,10 +31,10 @@ pub async fn upload(upload: &Upload<'_>, began: Option<Since>) -> Result<Uploade
     };
     let outcome = match resume(upload, began).await {
         // Some parts were lost while the others were being sent.
-        Err(error) if lacks_parts(&error) => resume(upload, began).await,
+        Err(error) if is_conflict(&error) => resume(upload, began).await,
         outcome => outcome,
     };
-    let is_overtaken = |error: &anyhow::Error| is_not_found(error) || lacks_parts(error);
+    let is_overtaken = |error: &anyhow::Error| is_not_found(error) || is_conflict(error);
     if !outcome.as_ref().is_err_and(is_overtaken) {
         return outcome;
     }
@@ -46,11 +46,6 @@ pub async fn upload(upload: &Upload<'_>, began: Option<Since>) -> Result<Uploade
             false => error,
         }),
     }
-}
-
-/// Release 0.2.0 answers 409 to an upload that a later one has superseded, too.
-fn lacks_parts(error: &anyhow::Error) -> bool {
-    is_conflict(error) && error.to_string() != CatalogError::Superseded.to_string()
 }
 
 async fn resume(upload: &Upload<'_>, began: Option<Since>) -> Result<Uploaded> {

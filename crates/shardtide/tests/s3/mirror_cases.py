@@ -51,24 +51,22 @@ class Deletions(Sites):
         self.mirror("--delete", to=refusing(400, "no", lambda body: b"renamed" in body), code=75)
         self.assertEqual(self.values(COPY), {"inbox": b"renamed"})
 
-    def test_an_original_of_the_last_release_is_asked_for_its_status(self):
-        """Its buckets don't tell of losses, and a scoped token is shown no bytes outside its scope."""
+    def test_a_scoped_token_passes_no_deletion_on_while_the_original_has_losses(self):
+        """It is shown no bytes outside its scope."""
 
-        def gate(_, path, __, forward):
+        def gate(_, __, ___, forward):
             code, headers, body = forward()
-            if path == "/v1/status":
-                body = json.dumps(json.loads(body) | status).encode()
-            body = body.replace(b"may_have_losses", b"unknown")
-            return code, [it for it in headers if it[0] != "content-length"], body
+            body = body.replace(b'"may_have_losses":false', b'"may_have_losses":true ') if has_losses else body
+            return code, headers, body
 
         self.put("inbox/cut", self.bucket.encode())
         self.mirror()
         self.rename("inbox/cut", "final/cut")
         token = shardtide("token", "create", self.bucket, "--role", "read", "--scope", f"{self.bucket}/inbox/")
         flags = "--delete", "--token", token["token"], "--endpoint", relay(CLUSTER, gate)
-        for status in {"warnings": ["Some blobs are lost."]}, {"margin_shards": -1}, {}:
-            self.mirror(*flags, prefix="inbox/", code=75 if status else 0)
-            self.assertEqual(list(self.values(COPY)), ["inbox/cut"] if status else [])
+        for has_losses in True, False:
+            self.mirror(*flags, prefix="inbox/", code=75 if has_losses else 0)
+            self.assertEqual(list(self.values(COPY)), ["inbox/cut"] if has_losses else [])
 
     def test_keys_swap_values_and_each_always_has_a_name(self):
         values = {b"first", b"second", b"third"}
@@ -127,16 +125,6 @@ class Busy(Sites):
         while not counts.done():
             self.put("cut", b"")
         self.assertEqual(counts.result(), {1})
-
-    def test_nor_is_the_last_release_believed_if_it_lists_one_so(self):
-        torn = [(200, [("content-type", "application/json")], b'{"versions": [], "next": null}')]
-        self.set_versioning(ORIGINAL, status="Suspended")
-        self.put("cut", b"draft")
-        self.mirror()
-        self.put("cut", b"master")
-        way = relay(CLUSTER, lambda _, path, __, forward: torn.pop() if torn and "/versions" in path else forward())
-        self.mirror("--delete", "--endpoint", way)
-        self.assertEqual(self.values(COPY), {"cut": b"master"})
 
     def test_a_key_that_gets_the_same_bytes_after_every_listing_is_copied(self):
         def gate(_, path, __, forward):

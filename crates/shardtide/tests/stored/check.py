@@ -21,6 +21,7 @@ top = Path(top, "unpacked")
 cluster = Cluster(program, top / "cluster")
 # That release kept no record of edits or retirements on the nodes, so its backups are all that a rebuild has.
 RECORDS_EDITS = not Path(archive).name.startswith("6b9345b")
+OLDEST_VERSION = 12
 WITHOUT_A_RECORD = ["--abandon-edits", "--retired", "node-0"]
 
 
@@ -33,6 +34,12 @@ def unpack(ledger):
         state = json.loads((cluster.home / "local.json").read_text())
         state["shape"]["ledger"] = postgres[0]
         (cluster.home / "local.json").write_text(json.dumps(state))
+    put_in_place(ledger)
+    return json.loads((top / "saved.json").read_text())
+
+
+def put_in_place(ledger):
+    if postgres:
         psql = ["psql", "--quiet", "--set=ON_ERROR_STOP=1", "--command=DROP SCHEMA public CASCADE; CREATE SCHEMA public"]
         subprocess.run([*psql, *([f"--file={top / ledger}.sql"] if ledger else []), *postgres], check=True, stdout=subprocess.DEVNULL)
     elif ledger != "ledger":
@@ -40,7 +47,6 @@ def unpack(ledger):
             file.unlink()
         if ledger:
             shutil.copy(top / "backup.db", cluster.home / "ledger/ledger.db")
-    return json.loads((top / "saved.json").read_text())
 
 
 def check_bytes(saved):
@@ -54,10 +60,10 @@ def check_bytes(saved):
             cluster.run("verify", top / "certificate.json", "--key", saved["status"]["public_keys"][-1])
 
 
-def check_names(*fills):
+def check_names(*fills, others=()):
     s3, buckets = cluster.s3(), {name: objects for fill in fills for name, objects in fill["buckets"].items()}
     versioned = {name: was for fill in fills for name, was in fill.get("versioned", {}).items()}
-    assert {it["Name"] for it in s3.list_buckets()["Buckets"]} == set(buckets) | set(versioned)
+    assert {it["Name"] for it in s3.list_buckets()["Buckets"]} == {*buckets, *versioned, *others}
     for bucket, was in versioned.items():
         # 0.2.0 left S3's default out of its answer.
         was["bucket_lifecycle_configuration"].setdefault("TransitionDefaultMinimumObjectSize", "all_storage_classes_128K")
@@ -74,9 +80,21 @@ def check_names(*fills):
         assert set(holds) - {"(rebuilt)"} == set(blob["holds"]), blob["id"]
 
 
+def has_all_of(old, new):
+    """Whether they are the same, but for fields that have been added since."""
+    if isinstance(old, dict) and isinstance(new, dict):
+        return all(name in new and has_all_of(it, new[name]) for name, it in old.items())
+    if isinstance(old, list) and isinstance(new, list):
+        return len(old) == len(new) and all(map(has_all_of, old, new))
+    return old == new
+
+
 def check_all(saved):
     check_bytes(saved)
-    check_names(saved["backed_up"], saved["later"])
+    hidden = saved.get("hidden", {})
+    check_names(saved["backed_up"], saved["later"], others=[name for name, it in hidden.items() if it["exists"]])
+    for bucket, was in hidden.items():
+        assert has_all_of(was["versions"], now := cluster.hidden(bucket)), (now, was)
     assert json.loads(cluster.run("retention", "--json")) == saved["retention"]
     for fill in saved["backed_up"], saved["later"]:
         cluster.ok("GET", "/v1/whoami", token=fill["token"])
@@ -123,6 +141,23 @@ def finish_uploads(uploads):
     assert cluster.ok("GET", f"/v1/blobs/{blob}") == joined(pieces)
 
 
+def undelete_all(saved):
+    for bucket, was in saved.get("hidden", {}).items():
+        cluster.run("undelete", "--yes", f"s3://{bucket}")
+        for key in was["keys"]:
+            got = cluster.s3().get_object(Bucket=bucket, Key=key)
+            assert (got["Body"].read(), got["Metadata"]) == (content(f"{bucket} {key} master", 60), {"cut": "master"}), (bucket, key)
+
+
+def finish_upgrade(saved):
+    """Nothing else raises the version beyond the oldest that this program works with, not even a rebuild."""
+    before = json.loads(cluster.run("upgrade", "--json"))
+    assert before["version"] == max(saved.get("version", 0), OLDEST_VERSION)
+    newest = max(it["version"] for it in before["processes"])
+    assert json.loads(cluster.run("upgrade", "--finish", "--json"))["version"] == newest
+    return newest
+
+
 def check_nothing_was_mended():
     """Repair would hide the slivers that today's program can't read."""
     for process in cluster.listing()["processes"]:
@@ -143,35 +178,48 @@ def goes_on():
     cluster.run("fsck")
     check_nothing_was_mended()
     finish_uploads(saved["uploads"])
+    version = finish_upgrade(saved)
+    if "later_uploads" in saved:
+        finish_uploads(saved["later_uploads"])
     # Its slivers are then rebuilt from the others' old parity, and checked against their old checksums.
     os.kill(next(it["pid"] for it in cluster.listing()["processes"] if it["name"] == "node-2"), signal.SIGKILL)
     cluster.begin_change("node-2")
     cluster.finish_change()
     cluster.run("fsck")
     check_all(saved)
+    if "hidden" in saved:
+        # The record then has rows of both versions, and the backup is from before the upgrade.
+        cluster.local("down")
+        put_in_place("backup")
+        cluster.run("ledger", "rebuild", "--dir", cluster.home)
+        assert json.loads(cluster.run("upgrade", "--json"))["version"] == version
+        check_all(saved)
+        undelete_all(saved)
+
+
+def is_rebuilt(ledger):
+    saved = unpack(ledger)
+    cluster.run("ledger", "rebuild", "--dir", cluster.home, *([] if RECORDS_EDITS else WITHOUT_A_RECORD))
+    if RECORDS_EDITS:
+        check_all(saved)
+        # A rebuild ends unfinished uploads.
+        assert not any(cluster.s3().list_multipart_uploads(Bucket=it).get("Uploads") for it in ("reels-first", "reels-second"))
+    else:
+        check_bytes(saved)
+        if ledger:
+            check_names(saved["backed_up"])
+    if "hidden" in saved:
+        finish_upgrade(saved)
+        check_all(saved)
+        undelete_all(saved)
 
 
 def is_rebuilt_from_its_backup():
-    saved = unpack("backup")
-    rebuild = ["ledger", "rebuild", "--dir", cluster.home]
-    if RECORDS_EDITS:
-        cluster.run(*rebuild)
-        check_all(saved)
-    else:
-        cluster.run(*rebuild, *WITHOUT_A_RECORD)
-        check_bytes(saved)
-        check_names(saved["backed_up"])
+    is_rebuilt("backup")
 
 
 def is_rebuilt_from_its_nodes():
-    saved = unpack(None)
-    rebuild = ["ledger", "rebuild", "--dir", cluster.home]
-    if RECORDS_EDITS:
-        cluster.run(*rebuild)
-        check_all(saved)
-    else:
-        cluster.run(*rebuild, *WITHOUT_A_RECORD)
-        check_bytes(saved)
+    is_rebuilt(None)
 
 
 for case in goes_on, is_rebuilt_from_its_backup, is_rebuilt_from_its_nodes:

@@ -88,6 +88,9 @@ class Cluster:
     def grants(self):
         return {it["name"]: it for it in json.loads(self.run("token", "list", "--json"))}
 
+    def hidden(self, bucket):
+        return json.loads(self.ok("GET", f"/v1/buckets/{bucket}/hidden"))["versions"]
+
     def versioned_bucket(self, bucket):
         """All that can be seen of it, as JSON."""
         s3 = self.s3()

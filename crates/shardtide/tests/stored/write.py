@@ -89,8 +89,32 @@ def fill_versions(cluster, tag):
     return {name: cluster.versioned_bucket(name) for name in names}
 
 
+def hide_versions(cluster, tag):
+    """In each way there is. Gives each bucket's hidden versions, and what its keys have once `undelete` has run."""
+    s3, plain, versioned, deleted = cluster.s3(), f"bin-{tag}", f"bin-versioned-{tag}", f"bin-deleted-{tag}"
+
+    def put(bucket, key, cut):
+        where = {"Bucket": bucket, "Key": key}
+        return where | {"VersionId": s3.put_object(**where, Body=content(f"{bucket} {key} {cut}", 60), Metadata={"cut": cut}).get("VersionId")}
+
+    keys = {plain: ["overwritten", "deleted"], versioned: ["overwritten", "deleted", "removed"], deleted: ["deleted"]}
+    for bucket in keys:
+        s3.create_bucket(Bucket=bucket)
+    s3.put_bucket_versioning(Bucket=versioned, VersioningConfiguration={"Status": "Enabled"})
+    for bucket in plain, versioned:
+        put(bucket, "overwritten", "master")
+        put(bucket, "overwritten", "rubbish")
+    for bucket in keys:
+        put(bucket, "deleted", "master")
+        s3.delete_object(Bucket=bucket, Key="deleted")
+    s3.delete_object(**put(versioned, "removed", "master"))
+    s3.delete_bucket(Bucket=deleted)
+    return {it: {"versions": cluster.hidden(it), "keys": keys[it], "exists": it != deleted} for it in keys}
+
+
 def limit_tokens(cluster, tag):
-    limits = {"scoped": f"--role add --scope reels-{tag}/a/ --expires 90y", "operator": "--role operator", "expired": "--expires 5s"}
+    limits = {"scoped": f"--role add --scope reels-{tag}/a/ --expires 90y", "operator": "--role operator", "expired": "--expires 5s",
+              "locking": "--longest-lock 30d"}
     tokens = {name: cluster.run("token", "create", f"{name}-{tag}", *flags.split()).strip() for name, flags in limits.items()}
     wait_until("the expiry", lambda: cluster.http("GET", "/v1/whoami", token=tokens["expired"])[0] == 401)
     return tokens
@@ -114,13 +138,13 @@ def save_in_parts(cluster, bucket, key):
     return describe(s3, bucket, key, pieces)
 
 
-def begin_uploads(cluster, bucket):
+def begin_uploads(cluster, bucket, key):
     """One of S3, which lacks its first part, and one of the HTTP API, which lacks its last."""
-    s3, where = cluster.s3(), {"Bucket": bucket, "Key": "unfinished"}
+    s3, where = cluster.s3(), {"Bucket": bucket, "Key": key}
     where["UploadId"] = s3.create_multipart_upload(**where, Metadata={"reel": "open"})["UploadId"]
     pieces = [["S3 part 1", SMALLEST_S3_PART], ["S3 part 2", 900]]
     etag = s3.upload_part(**where, PartNumber=2, Body=content(*pieces[1]))["ETag"]
-    own = [["part 1", 4096], ["part 2", 800]]
+    own = [[f"{key} 1", 4096], [f"{key} 2", 800]]
     blob = subprocess.run(["b3sum", "--no-names"], input=joined(own), capture_output=True, check=True).stdout.decode().strip()
     cluster.ok("PUT", f"/v1/uploads/{blob}/parts/1", content(*own[0]))
     return {"s3": {"where": where, "pieces": pieces, "etag": etag}, "http": {"id": blob, "pieces": own}}
@@ -151,7 +175,8 @@ def write(cluster, shape, postgres):
     cluster.ok("DELETE", f"/v1/blobs/{saved['in_grace']['id']}")
     cluster.begin_change("node-0")
     cluster.finish_change()
-    saved["uploads"] = begin_uploads(cluster, "reels-first")
+    saved["uploads"] = begin_uploads(cluster, "reels-first", "unfinished")
+    saved["hidden"] = hide_versions(cluster, "first")
     if postgres:
         dump(postgres, top / "backup.sql")
     else:
@@ -160,6 +185,9 @@ def write(cluster, shape, postgres):
         cluster.run("repair-rate", "10KB")
         cluster.begin_change("node-1")
     saved["later"] = fill(cluster, "second", [5000])
+    saved["later_uploads"] = begin_uploads(cluster, "reels-second", "later")
+    saved["hidden"] |= hide_versions(cluster, "second")
+    saved["version"] = json.loads(cluster.run("upgrade", "--json"))["version"]
     saved["settings"] = {name: cluster.run("settings", name, value) for name, value in (("least-grace", "2d"), ("longest-lock", "99y"))}
     saved["events"], saved["grants"] = cluster.events(), cluster.grants()
     status = cluster.status()

@@ -68,8 +68,6 @@ fn a_disk_that_has_filled_stores_as_much_again_as_its_record_has() {
     for pages in [1, 30] {
         let disk = disk_of(Flash, 0);
         let store = open(&disk).unwrap();
-        let memo = protocol::Memo { version: protocol::ClusterVersion::V12, ..Default::default() };
-        store.record_memo(memo).unwrap();
         (0..pages).for_each(|number| store.add_edits(page(number, 200_000)).unwrap());
         drop(store);
         let used = disk.state().blocks_used();

@@ -26,8 +26,6 @@ fn a_full_disk_whose_reserve_has_been_drained_can_still_be_emptied() {
 fn a_disk_that_has_filled_stores_the_rows_of_any_number_of_deletions() {
     let disk = disk_of(Flash, 0);
     let store = open(&disk).unwrap();
-    let memo = protocol::Memo { version: protocol::ClusterVersion::V12, ..Default::default() };
-    store.record_memo(memo).unwrap();
     let add = |number| store.add_edits(super::edits::page(number, 200_000));
     add(0).unwrap();
     let used = disk.state().blocks_used();

@@ -12,7 +12,7 @@ use std::{
 use futures::future::join_all;
 use parking_lot::Mutex;
 use protocol::{
-    ClusterVersion, Epoch, NodeId, RpcError,
+    Epoch, NodeId, RpcError,
     to_survivor::{GetLatePeers, LatePeer},
 };
 use rand::seq::IteratorRandom;
@@ -260,9 +260,6 @@ impl<'a> Bypass<'a> {
 
     async fn ask(&self, survivor: NodeId) -> Vec<LatePeer> {
         let node = self.pass.node;
-        if node.store.cluster_version() < ClusterVersion::V12 {
-            return vec![];
-        }
         let peer = node.known.peer(&node.survivors, survivor, self.availability.address(survivor));
         let answer = timeout(LOOK_EVERY, peer.call(&GetLatePeers {})).await;
         let mut late = answer.ok().and_then(Result::ok).unwrap_or_default();

@@ -1,21 +1,21 @@
-//! The rules of release 0.2.0 for its narrow set of mark replicas, where this program's differ.
+//! What a switch of release 0.2.0 left in a fleet, which confined its marks to a narrow set.
 
 use std::{collections::BTreeSet, time::Duration};
 
 use protocol::{
     CommitNumber, NodeId,
     encoding::{decode, encode},
-    fleet::{Fleet, Outgoing, ReplicaSet},
+    fleet::{Fleet, ReplicaSet},
 };
-use serde::{Deserialize, Serialize};
+use serde::Serialize;
 
-use super::{Committee, NOW, Nodes, SWITCHED, has};
+use super::{Committee, NOW, SWITCHED};
 
 /// 4f + 1.
-pub const NARROW: usize = 5;
+const NARROW: usize = 5;
 
 /// An [`Outgoing`], as it is stored.
-#[derive(Serialize, Deserialize)]
+#[derive(Serialize)]
 struct Stored {
     replica_set: ReplicaSet,
     switched: CommitNumber,
@@ -24,44 +24,23 @@ struct Stored {
     is_essential: bool,
 }
 
-impl Stored {
-    fn of(outgoing: &Outgoing) -> Stored {
-        decode(&encode(outgoing)).unwrap()
-    }
-
-    fn uninformed(self) -> Vec<NodeId> {
-        self.replica_set.into_keys().filter(|it| !self.informed.contains(it)).collect()
-    }
-}
-
 /// It keeps a narrow set, and narrows a whole committee of which all but f are alive.
-pub fn switch(fleet: &mut Fleet, committee: Committee) {
-    let was_narrow = fleet.mark_shards.is_some();
+pub fn switch(fleet: &mut Fleet, committee: Committee, was_narrow: bool) {
+    let holders = fleet.committee[0].iter().map(|it| (it.holder, 1));
+    let essential = Stored {
+        replica_set: holders.take(if was_narrow { NARROW } else { usize::MAX }).collect(),
+        switched: SWITCHED,
+        switched_at: NOW,
+        informed: BTreeSet::new(),
+        is_essential: true,
+    };
     fleet.retain_mark_replicas(SWITCHED, NOW);
     super::switch(fleet, committee);
-    if was_narrow {
-        (fleet.witnesses, fleet.mark_shards) = (fleet.outgoing.clone(), Some(NARROW));
-    } else if fleet.members.iter().filter(|it| it.is_dead()).count() <= 1 {
-        let essential = Stored { is_essential: true, ..Stored::of(&fleet.outgoing[0]) };
+    if was_narrow || fleet.members.iter().filter(|it| it.is_dead()).count() <= 1 {
         fleet.outgoing = vec![decode(&encode(&essential)).unwrap()];
         fleet.mark_shards = Some(NARROW);
     }
-}
-
-/// Whether the answers of these nodes are a collection of marks.
-pub fn hears(fleet: &Fleet, nodes: Nodes, is_impatient: bool) -> bool {
-    let holders = fleet.committee[0].iter().map(|it| it.holder);
-    let set = Vec::from_iter(holders.take(fleet.mark_shards.unwrap_or(usize::MAX)));
-    let unheard = |set: Vec<NodeId>| set.into_iter().filter(move |&it| !has(nodes, it));
-    let essential = fleet.outgoing.iter().map(Stored::of).filter(|it| it.is_essential);
-    let mut needed = essential.map(Stored::uninformed).chain([set.clone()]);
-    let mut wanted = fleet.witnesses.iter().map(|it| Stored::of(it).uninformed()).chain([set]);
-    let all_but_f_alive = |set| unheard(set).filter(|&it| !fleet.member(it).is_dead()).count() <= 1;
-    needed.all(|set| unheard(set).count() <= 2) && (is_impatient || wanted.all(all_but_f_alive))
-}
-
-/// Whether their answers to a mark that they store are one.
-pub fn hears_by_storing(fleet: &Fleet, nodes: Nodes) -> bool {
-    let is_alone = fleet.outgoing.is_empty() && fleet.witnesses.is_empty();
-    fleet.mark_shards.is_some() && is_alone && hears(fleet, nodes, false)
+    if was_narrow {
+        fleet.witnesses = fleet.outgoing.clone();
+    }
 }

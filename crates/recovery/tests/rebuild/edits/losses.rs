@@ -106,19 +106,23 @@ async fn a_ledger_that_lacked_a_setting_does_not_undo_it_by_recording_its_own() 
 
 #[tokio::test(flavor = "multi_thread")]
 async fn an_upgrade_leaves_alone_a_least_grace_of_zero_that_a_rebuild_has_replayed() {
-    let db = Scratch::sqlite();
-    let rig = Rig::start(&db).await;
-    rig.back_up().await;
-    rig.edit(&[LeastGrace(0)]).await;
-    db.restore();
-    rig.rebuild(Consent::default()).await.unwrap();
-    let least = rig.ask(|txn| {
-        Box::pin(async move {
-            txn.adopt_least_grace(protocol::catalog::DAY).await?;
-            Ok(txn.fleet().settings.least_grace)
-        })
-    });
-    assert!(least.await.is_zero());
+    use protocol::catalog::DAY;
+    for (edits, expected) in [(&[LeastGrace(0)][..], Duration::ZERO), (&[], DAY)] {
+        let db = Scratch::sqlite();
+        let rig = Rig::start(&db).await;
+        secrets::decide(&db, |it| it.version = protocol::ClusterVersion(11)).await;
+        rig.back_up().await;
+        rig.edit(edits).await;
+        db.restore();
+        rig.rebuild(Consent::default()).await.unwrap();
+        let least = rig.ask(|txn| {
+            Box::pin(async move {
+                txn.adopt_least_grace(DAY).await?;
+                Ok(txn.fleet().settings.least_grace)
+            })
+        });
+        assert_eq!(least.await, expected);
+    }
 }
 
 mod known_bugs {

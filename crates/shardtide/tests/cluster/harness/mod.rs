@@ -115,7 +115,9 @@ impl Cluster {
     /// Only the directory.
     pub fn unstarted() -> Cluster {
         let root = TempDir::with_prefix("shardtide-test-").unwrap();
-        let (program, dir) = (env!("CARGO_BIN_EXE_shardtide").into(), root.path().join("cluster"));
+        let program = std::env::var_os("SHARDTIDE_TEST_PROGRAM");
+        let program = program.unwrap_or(env!("CARGO_BIN_EXE_shardtide").into()).into();
+        let dir = root.path().join("cluster");
         let driver = Arc::new(drill::Cluster::new(program, dir, Arc::new(Recorder::default())));
         Cluster {
             faults: Faults::new(driver.clone(), root.path().join("attic")),

@@ -3,6 +3,7 @@
 //! The next release is the program in `SHARDTIDE_TEST_NEXT_PROGRAM`, which `scripts/rolling-trial`
 //! builds. Without that it is this program, posing as the next version. That has another version, a
 //! migration more, and the other encoding towards its older peers, but its structs are the same.
+//! With `--from`, that script puts the last release in this one's place, and this one in the next's.
 
 use std::{env, process::Command, slice::from_ref, thread::sleep, time::Duration};
 
@@ -33,7 +34,9 @@ enum Release {
 
 impl Release {
     fn version(self) -> ClusterVersion {
-        ClusterVersion(ClusterVersion::newest().0 + u16::from(self == Release::Next))
+        let is_older = env::var_os("SHARDTIDE_TEST_PROGRAM").is_some();
+        let this = if is_older { ClusterVersion::oldest() } else { ClusterVersion::newest() };
+        ClusterVersion(this.0 + u16::from(self == Release::Next))
     }
 
     fn run(self, cluster: &Cluster, args: &str) -> Ran {

@@ -1,7 +1,7 @@
 #!/usr/bin/env python3
-"""A fleet of 0.2.0 ($OLD_SHARDTIDE) rolls to this program, back, and forward again, by the manual's steps, each time in a change and in another order.
-It finishes the upgrade, loses its primary twice, and is rebuilt from a backup that 0.2.0 took. Editors, a mirror and a follower of the events run until
-the rebuild. A wrong answer counts unless a process of 0.2.0 was running, which has bugs of its own. It takes a quarter of an hour."""
+"""A fleet of 8a78b3d5 ($OLD_SHARDTIDE) rolls to this program, back, and forward again, by the manual's steps, each time in a change and in another order.
+It finishes the upgrade, loses its primary twice, and is rebuilt from a backup that 8a78b3d5 took. Editors, a mirror and a follower of the events run until
+the rebuild. A wrong answer counts unless a process of 8a78b3d5 was running, which has bugs of its own. It takes a quarter of an hour."""
 
 import json
 import os
@@ -9,8 +9,6 @@ import signal
 import subprocess
 import sys
 import time
-from datetime import datetime
-from itertools import pairwise
 from pathlib import Path
 
 sys.path.insert(0, str(Path(__file__).resolve().parent.parent / "lib"))
@@ -21,7 +19,7 @@ from machines import main, sh, until
 from modelled_load import BUCKETS, Editors, client, read
 from packaged_rig import LEDGERS, Fleet, within
 
-GATEWAYS, MIXED = ["g1", "g2"], "with 0.2.0"
+GATEWAYS, MIXED = ["g1", "g2"], "with 8a78b3d5"
 
 
 class Rolled(Fleet):
@@ -134,20 +132,6 @@ def plan(site, bucket):
     return done.stdout.splitlines()
 
 
-def but_for_forgotten(before, after, old_until):
-    """A coordinator of 0.2.0 keeps only a version's last removal, and a rebuild replays the earlier ones too. Gives both lists
-    without the keys whose plan has gained such a one."""
-    def key(line):
-        return json.loads(line).get("key")
-
-    had, gained = {key(it): json.loads(it).get("spells", []) for it in before}, set()
-    for line in after:
-        for spell, later in pairwise(json.loads(line).get("spells", [])):
-            if spell not in had.get(key(line), []) and datetime.fromisoformat(later["ended"]["at"]).timestamp() < old_until:
-                gained.add(key(line))
-    return [[it for it in lines if key(it) not in gained] for lines in (before, after)]
-
-
 def shown(site):
     """What a rebuild must leave as it is, besides the keys."""
     plans = {it: plan(site, it) for it in BUCKETS}
@@ -170,12 +154,11 @@ def case(site):
     followers.append(follow(site, "events", "events", "--json"))
     earlier = set(fleet.data("db3").glob("backups/*/2*"))
     sh("cp", "-a", until("a backup", lambda: set(fleet.data("db3").glob("backups/*/2*")) - earlier, 90).pop(), fleet.dir / "backup")
-    say("0.2.0 has taken a backup")
+    say("8a78b3d5 has taken a backup")
 
     fleet.roll(PROGRAM, fleet.roll_ledgers, fleet.roll_nodes, fleet.roll_gateways)
     fleet.roll(OLD, fleet.roll_nodes, fleet.roll_ledgers, fleet.roll_gateways)
     fleet.roll(PROGRAM, fleet.roll_gateways, fleet.roll_nodes, fleet.roll_ledgers)
-    old_until = time.time()
     say(until("the finish", lambda: site.cli("upgrade", "--finish")).stdout)
     editors.phase = "finished"
     time.sleep(15)
@@ -204,15 +187,14 @@ def case(site):
     before, editors.phase = shown(site), "rebuilt"
     fleet.rebuild(fleet.dir / "backup")
     editors.check()
-    for name, lines in shown(site).items():
-        old, new = but_for_forgotten(before[name], lines, old_until)
-        if old != new:
+    for name, new in shown(site).items():
+        if (old := before[name]) != new:
             wrong.append(f"the rebuild changed {name} from {sorted({*old} - {*new})[:2]} to {sorted({*new} - {*old})[:2]}")
     site.whole(180)
     if (fsck := site.cli("fsck", check=False)).returncode:
         wrong.append(fsck.stdout + fsck.stderr)
     wrong += [it for phase, it in editors.wrong if phase != MIXED]
-    say(sum(phase == MIXED for phase, _ in editors.wrong), "answers were wrong while 0.2.0 ran. Otherwise:", wrong)
+    say(sum(phase == MIXED for phase, _ in editors.wrong), "answers were wrong while 8a78b3d5 ran. Otherwise:", wrong)
     return wrong
 
 

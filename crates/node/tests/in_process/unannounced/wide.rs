@@ -1,4 +1,4 @@
-//! The same in a fleet whose marks release 0.2.0 has confined to 4f + 1 shards: five of forty.
+//! The same in a fleet of forty with f = 1, whose ledger release 0.2.0 left with five mark replicas.
 
 use ledger::Ledger;
 use protocol::ClusterVersion;
@@ -77,18 +77,13 @@ async fn a_denial_needs_all_but_f_of_the_whole_committee_and_an_edit_all_but_2f(
     gateway.edit(create_bucket()).await.unwrap();
 }
 
-/// A gateway of 0.2.0 would hear no other.
 #[tokio::test(flavor = "multi_thread", worker_threads = 4)]
-async fn a_mark_is_stored_on_a_quorum_of_the_narrow_set() {
-    let fleet = Fleet::start().await;
-    let gateway = fleet.gateway(40).await;
-    let before = gateway.view().unwrap().commit_number;
-    gateway.edit(create_bucket()).await.unwrap();
-    let marks = fleet.stores[..5].iter().map(|(_, store)| store.high_water_mark().unwrap());
-    assert!(marks.filter(|it| it.commit_number > before).count() >= 3);
+async fn opening_the_ledger_widens_the_set() {
+    let fleet = Fleet::start().await.gateway(40).await.view().unwrap().fleet;
+    assert_eq!((fleet.version, fleet.mark_shards), (ClusterVersion::oldest(), None));
+    assert!(matches!(&fleet.mark_replicas()[..], [all] if all.len() == 40));
 }
 
-/// The other ledger has finished the upgrade, and done without the narrow set.
 #[tokio::test(flavor = "multi_thread", worker_threads = 4)]
 async fn marks_outside_the_narrow_set_are_noticed() {
     let fleet = Fleet::start().await;
