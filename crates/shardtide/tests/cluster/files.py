@@ -51,7 +51,7 @@ class Files(unittest.TestCase):
         try:
             card = subprocess.check_output(["losetup", "--find", "--show", "image"], text=True).strip()
         except (OSError, subprocess.CalledProcessError):
-            self.skipTest("it needs a loop device")
+            self.fail("it needs root, and a loop device")
         self.addCleanup(subprocess.run, ["losetup", "--detach", card])
         return card
 
@@ -61,7 +61,7 @@ class Files(unittest.TestCase):
     def test_a_card_that_is_swapped_before_its_turn(self):
         card = self.card(4096)
         if not Path(card.replace("/dev/", "/sys/block/")).exists():
-            self.skipTest("it needs /sys")
+            self.fail("it needs /sys")
         os.mkfifo("before")
         put = start("put", "before", card)
         with open("before", "w"):

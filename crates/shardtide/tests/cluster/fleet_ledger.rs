@@ -232,9 +232,7 @@ fn backups_are_taken_and_pruned_and_one_restores_the_ledger() {
 
 #[test]
 fn the_ledger_starts_and_commits_while_the_storage_for_backups_is_stalled() {
-    if !rustix::process::geteuid().is_root() {
-        return eprintln!("skipped: it needs root");
-    }
+    assert!(rustix::process::geteuid().is_root(), "this test needs root");
     if !isolated() {
         return;
     }

@@ -10,10 +10,8 @@ use crate::{
 
 #[test]
 fn on_a_card_that_ignores_case_no_file_of_another_name_is_replaced() {
+    assert!(rustix::process::geteuid().is_root(), "only root can mount a card");
     let cluster = Cluster::up(GRID);
-    if shell(&cluster, "id -u").trim() != "0" {
-        return eprintln!("only root can mount a card");
-    }
     let fill = "s3.create_bucket(Bucket='reels')
 for key in 'a/CLIP', 'a/DAY/take', 'b/clip', 'b/day/take', 'b/day/other':
     s3.put_object(Bucket='reels', Key=key, Body=key)";
