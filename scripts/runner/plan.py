@@ -1,13 +1,13 @@
-"""Which jobs may run together, and in what order. journal/ci.md has the reasons and the figures."""
+"""Which jobs may run together, and in what order. It does no I/O. journal/ci.md has the reasons and the figures."""
 
-from collections.abc import Iterable
+import math
+from collections.abc import Iterable, Mapping
 from dataclasses import dataclass
 from enum import Enum, auto
 from pathlib import Path
 
-from jobs import Job
-
-RECORD = Path(".config/test-times.tsv")
+from jobs import Job, Launch
+from record import Cost
 
 # Each of these keeps a whole disk busy, and is judged by bounds that take the disk to be its own.
 DISK_BOUND = (
@@ -17,120 +17,182 @@ DISK_BOUND = (
     "what_nodes_acknowledge_after_their_files_were_deleted_survives_a_restart",
     "a_lost_index_costs_no_space",
 )
-# Its hundred nodes need the processors to themselves.
+# Its hundred nodes all work at once in a change, so it is charged far more than its average.
 HUNDRED_NODES = "ten_changes_in_a_row_replace_nodes_with_every_sickness_and_refuse_nothing"
 # It gives a plan for 3,800 nodes two minutes, so it needs a core at its full speed.
 SLOW_PLAN = "dead_nodes_are_replaced_in_a_fleet_that_is_nearly_full"
-# The checks that run black-box scripts, and the state of those in the index.
-REPROS = {"open-repros": "open", "guarded-repros": "guarded"}
+
+# The share of the time in which processes may wait for a core, for the machine to count as calm.
+LOW_PRESSURE = 0.4
+# And for it to count as having cores to spare.
+SLIGHT_PRESSURE = 0.15
+# A cluster's start is a burst, which has to show in the pressure before many more follow.
+CORES_PER_START_A_SECOND = 8
+SCRIPTS = Path(__file__).resolve().parents[1]
 
 
 class Lane(Enum):
+    """In the order in which they get free cores."""
+
     DISK = auto()
     """On the machine's own disk, one at a time."""
     TIMED = auto()
     """Has timeouts or bounds in real time, so it must get a core whenever it wants one."""
     COMPUTING = auto()
-    """Only computes, at a low priority, on whatever the others leave."""
-    QUIET = auto()
-    """Once the timed and computing jobs have ended."""
-    ALONE = auto()
-    """Once everything else has ended."""
-
-
-@dataclass
-class Cost:
-    seconds: float
-    cpu_seconds: float
+    """Only computes, at a low priority."""
 
 
 @dataclass
 class Machine:
     cores: int
-    has_fast_disk: bool
-    has_namespaces: bool
+    """As many as the run may use."""
+    has_fast_disk: bool = True
+    has_namespaces: bool = True
+
+
+@dataclass
+class Conditions:
+    now: float
+    is_building: bool = False
+    pressure: float = 0
+    """Over the last moments."""
+    lasting_pressure: float = 0
+    """Over the last minute."""
+
+
+def is_computing(job: Job) -> bool:
+    return job.suite == "check" or job.suite.startswith(("simulator/", "protocol/model"))
+
+
+def has_cluster(job: Job) -> bool:
+    return job.suite == "regression" or job.suite.startswith("shardtide/")
+
+
+def is_judged(job: Job) -> bool:
+    """Such a job waits for the computing ones. A busy host slows all of a virtual machine, whatever `nice` says."""
+    return "judged::" in job.name or SLOW_PLAN in job.name or job.suite in ("shardtide/drills", "regression")
 
 
 class Plan:
-    def __init__(self, machine: Machine) -> None:
-        self.machine = machine
-        rows = (line.split("\t") for line in RECORD.read_text().splitlines()[1:])
-        self.recorded = {f"{suite} {name}": Cost(float(wall), float(cpu)) for suite, name, wall, cpu in rows}
+    def __init__(self, machine: Machine, recorded: Mapping[tuple[str, str], Cost]) -> None:
+        self.machine, self.recorded = machine, recorded
 
     def cost(self, job: Job) -> Cost:
         """A test that is newer than the record is taken to be among the heavier of its kind."""
-        guess = Cost(30, 60) if job.suite.startswith(("shardtide/", "simulator/")) else Cost(5, 5)
-        return self.recorded.get(str(job), guess)
+        guess = Cost(40, 40) if has_cluster(job) or is_computing(job) else Cost(5, 3)
+        return self.recorded.get((job.suite, job.name), guess)
 
     def lane(self, job: Job) -> Lane:
-        if job.suite == "check":
-            return Lane.QUIET if job.name in REPROS else Lane.COMPUTING
-        if job.suite.startswith(("simulator/", "protocol/model")):
+        if is_computing(job):
             return Lane.COMPUTING
-        if job.suite.startswith("store/") or any(it in job.name for it in DISK_BOUND):
-            return Lane.DISK if self.machine.has_fast_disk else Lane.ALONE
-        if SLOW_PLAN in job.name:
-            return Lane.QUIET
-        return Lane.ALONE if HUNDRED_NODES in job.name else Lane.TIMED
+        return Lane.DISK if job.suite.startswith("store/") or any(it in job.name for it in DISK_BOUND) else Lane.TIMED
 
     def weight(self, job: Job) -> float:
-        """How much of its lane a job takes, where the lane has room for 1."""
-        lane, cost, cores = self.lane(job), self.cost(job), max(self.machine.cores, 4)
-        if lane == Lane.COMPUTING:
-            # A range of seeds has a process for each core, and a process may take a gigabyte.
-            return 1 / 3 if job.suite == "simulator/seeds" else 1 / cores
-        if lane == Lane.TIMED:
-            wanted = max(cost.cpu_seconds / max(cost.seconds, 1), 0.5)
-            if job.suite.startswith("shardtide/"):
-                # A cluster works in bursts, which its average hides, and more so the longer it runs.
-                wanted = max(wanted, 1, min(cost.cpu_seconds / 30, 3))
-            # What is left over is the margin for a slower machine. A shared disk bears less.
-            share = 1 / 2 if self.machine.has_fast_disk else 1 / 4
-            return wanted / max(cores * share, 2)
-        return 8 / cores if lane == Lane.QUIET else 1
+        """The cores that a job is charged."""
+        cost, half = self.cost(job), max(self.machine.cores // 2, 1)
+        if job.suite.startswith("simulator/"):
+            # It is told to run so many seeds at once.
+            return min(max(math.ceil(cost.cpu_seconds / 120), 1), half)
+        if HUNDRED_NODES in job.name:
+            return 12
+        used = cost.cpu_seconds / max(cost.seconds, 0.1)
+        if is_computing(job):
+            return min(max(used, 1), half)
+        # A crowded machine stretches the recorded time, but hardly the processor time. So that alone counts too.
+        return max(used, min(cost.cpu_seconds / 60, 1), 0.3 if has_cluster(job) else 0.15)
 
-    def is_judged(self, job: Job) -> bool:
-        """Such a job waits for the computing ones. A busy host slows all of a virtual machine, whatever `nice` says."""
-        return "judged::" in job.name or job.suite == "shardtide/drills"
+    def seconds(self, job: Job) -> float:
+        cost = self.cost(job)
+        return cost.cpu_seconds / self.weight(job) if is_computing(job) else cost.seconds
 
-    def prefix(self, job: Job) -> list[str]:
-        """What the job's command runs under."""
-        lane = self.lane(job)
-        if lane == Lane.COMPUTING:
+    def launch(self, job: Job) -> Launch:
+        # It tells "never" from "not yet", on a crowded machine too.
+        deadline = 600 + min(10 * self.seconds(job), 1800)
+        if is_computing(job):
             # No lower, since the simulator takes 30 s without a step for a hang.
-            return ["nice", "-n", "15"]
-        scripts = Path("scripts").resolve()
-        own_pids = [f"{scripts}/runner/own-pids"] if self.machine.has_namespaces else []
-        if lane == Lane.DISK or not self.machine.has_fast_disk:
-            return own_pids
-        return [f"{scripts}/fast-disk", "--unchecked", *own_pids]
+            seeds_at_once = {"SIMULATOR_JOBS": str(round(self.weight(job)))}
+            return Launch(["nice", "-n", "15"], seeds_at_once, deadline, has_own_session=False)
+        prefix = []
+        if self.lane(job) == Lane.TIMED and self.machine.has_fast_disk:
+            prefix += [f"{SCRIPTS}/fast-disk", "--unchecked"]
+        if self.machine.has_namespaces:
+            prefix += [f"{SCRIPTS}/runner/own-pids"]
+        return Launch(prefix, {}, deadline, has_own_session=True)
 
     def is_quick(self, job: Job) -> bool:
-        if job.suite == "check":
-            return job.name not in REPROS
-        if cost := self.recorded.get(str(job)):
+        if job.suite in ("check", "regression"):
+            return job.suite == "check"
+        if cost := self.recorded.get((job.suite, job.name)):
             return cost.seconds <= 10 and cost.cpu_seconds <= 10
         # A test that is newer than the record is likely to be about the change at hand.
-        return self.lane(job) in (Lane.TIMED, Lane.COMPUTING)
+        return self.lane(job) != Lane.DISK
 
-    def queues(self, jobs: Iterable[Job]) -> dict[Lane, list[Job]]:
+
+class Schedule:
+    """A run has two phases. The first lasts while anything computes, and the judged jobs are kept for the second."""
+
+    def __init__(self, plan: Plan) -> None:
+        self.plan = plan
+        self.queues: dict[Lane, list[Job]] = {lane: [] for lane in Lane}
+        self.running: dict[Lane, dict[Job, float]] = {lane: {} for lane in Lane}
+        self.next_cluster_at = -math.inf
+
+    def add(self, jobs: Iterable[Job]) -> None:
         """The longest first, so that none is left to run by itself at the end."""
-        queues: dict[Lane, list[Job]] = {lane: [] for lane in Lane}
-        for job in sorted(jobs, key=lambda job: (job.suite != "check", -self.cost(job).seconds)):
-            queues[self.lane(job)].append(job)
-        return queues
+        for job in jobs:
+            self.queues[self.plan.lane(job)].append(job)
+        for lane in Lane.DISK, Lane.TIMED:
+            self.queues[lane].sort(key=lambda job: (not is_judged(job), -self.plan.cost(job).seconds))
+        self.queues[Lane.COMPUTING].sort(key=lambda job: (job.suite != "check", -self.plan.cost(job).cpu_seconds))
 
-    def next(self, queues: dict[Lane, list[Job]], running: list[Job]) -> Job | None:
-        """Takes a job that may start now out of its queue."""
-        busy = {lane for lane in Lane if queues[lane]} | {self.lane(job) for job in running}
-        waits_for = {Lane.QUIET: {Lane.TIMED, Lane.COMPUTING}, Lane.ALONE: set(Lane) - {Lane.ALONE}}
-        for lane, queue in queues.items():
-            if not busy.isdisjoint(waits_for.get(lane, ())):
-                continue
-            ready = (job for job in queue if not (Lane.COMPUTING in busy and self.is_judged(job)))
-            if first := next(ready, None):
-                taken = sum(self.weight(job) for job in running if self.lane(job) == lane)
-                if taken == 0 or taken + self.weight(first) <= 1.001:
-                    queue.remove(first)
-                    return first
+    def is_done(self) -> bool:
+        return not any(self.queues.values()) and not any(self.running.values())
+
+    def is_first_phase(self) -> bool:
+        return bool(self.queues[Lane.COMPUTING] or self.running[Lane.COMPUTING])
+
+    def end(self, job: Job) -> None:
+        del self.running[self.plan.lane(job)][job]
+
+    def taken(self, *lanes: Lane) -> float:
+        return sum(sum(self.running[lane].values()) for lane in lanes)
+
+    def start(self, conditions: Conditions) -> Job | None:
+        """A job that may start now. It counts as running until `end`."""
+        is_first_phase = self.is_first_phase()
+        for lane, queue in self.queues.items():
+            job = next((it for it in queue if not (is_first_phase and is_judged(it))), None)
+            if job and self.has_room(job, lane, conditions):
+                queue.remove(job)
+                self.running[lane][job] = self.plan.weight(job)
+                if has_cluster(job):
+                    self.next_cluster_at = conditions.now + CORES_PER_START_A_SECOND / self.plan.machine.cores
+                return job
         return None
+
+    def has_room(self, job: Job, lane: Lane, conditions: Conditions) -> bool:
+        """An empty lane has room for any job, however heavy."""
+        machine, weight = self.plan.machine, self.plan.weight(job)
+        # What is left over is the margin for bursts, and for a slower machine. A shared disk bears less.
+        real_time_room = machine.cores / (2 if machine.has_fast_disk else 4)
+        if lane == Lane.COMPUTING:
+            has_real_time = any(not is_judged(it) for it in self.queues[Lane.TIMED])
+            kept = real_time_room if has_real_time or conditions.is_building else self.taken(Lane.DISK, Lane.TIMED)
+            return not self.running[lane] or self.taken(lane) + weight <= machine.cores - kept
+        if conditions.is_building:
+            return False
+        if has_cluster(job) and conditions.now < self.next_cluster_at:
+            return False
+        if conditions.pressure > LOW_PRESSURE:
+            if conditions.lasting_pressure > LOW_PRESSURE:
+                # Other work keeps the machine busy, and waiting won't end that.
+                real_time_room /= 2
+            elif has_cluster(job):
+                return False
+        elif conditions.pressure < SLIGHT_PRESSURE and not self.is_first_phase():
+            real_time_room *= 4 / 3
+        if lane == Lane.DISK:
+            if machine.has_fast_disk:
+                return not self.running[lane]
+            return not self.queues[Lane.TIMED] and self.taken(Lane.DISK, Lane.TIMED) == 0
+        return not self.running[lane] or self.taken(Lane.DISK, Lane.TIMED) + weight <= real_time_room

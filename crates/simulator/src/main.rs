@@ -65,7 +65,7 @@ struct Options {
     #[arg(long, value_name = "FILTER", num_args = 0..=1, default_missing_value = "info")]
     log: Option<String>,
     /// How many seeds to run at once [default: one for each core]
-    #[arg(long)]
+    #[arg(long, env = "SIMULATOR_JOBS")]
     jobs: Option<NonZero<usize>>,
     /// Begin no more seeds once one has failed
     #[arg(long)]

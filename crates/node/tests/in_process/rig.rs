@@ -39,9 +39,9 @@ pub const ADVANCE: Advance = Advance {
 };
 
 /// Gives its address, as the list that nodes and clients take.
-/// This suite is built once for each code.
+/// `scripts/test` runs this suite once for each code.
 pub fn code() -> Code {
-    match env!("CARGO_CRATE_NAME").ends_with("on_red_stuff") {
+    match std::env::var("SHARDTIDE_TEST_CODE").is_ok_and(|it| it == "redstuff") {
         true => Code::red_stuff(4, 1).unwrap(),
         false => Code::grid(4, 1, 2).unwrap(),
     }
