@@ -91,6 +91,7 @@ The open ones are in the [known issues](../docs/known-issues.md). [patches](patc
 - [folders](folders.md): names for the command line, and sending many files at once.
 - [mirror](mirror.md): a second site that follows events, and deletes only on their evidence.
 - [s3-hosts](s3-hosts.md): buckets by host name, and why an unknown host is refused.
+- [request-xml](request-xml.md): one schema for the XML of requests, and the SDKs that were tried.
 - [extents](extents.md): keeping an upload's stripes together, sets of them at a byte an extent, and slow editors.
 - [stripe-size](stripe-size.md): 6, 12, 24 or 48 MB.
 - [hedging](hedging.md): when a read stops waiting for a holder.

@@ -109,7 +109,8 @@ IDs in one row are the same bug. Those like `store-2` come from the reviews of t
 | [tools-3](tools-3.md) | fixed | MinIO's first try followed its retry and a master, within 2 s of that retry | `test_nor_does_one_that_comes_just_after_a_retry_with_its_own_signature` | none, since order-2 |
 | [tools-4](tools-4.md) | fixed | Behind HAProxy, a refused put spoiled the next request of Debian's rclone | `whoever_asks_to_continue_is_told_to_or_is_told_that_the_connection_ends` | keys-10 is left for older Go clients |
 | [tools-5](tools-5.md) | fixed | A lost object's false size had rclone overwrite the last good copy | `a_reader_can_copy_out_all_the_rest_of_a_bucket_that_has_a_lost_object` | only a rescue lists a page with a lost object |
-| [tools-6](tools-6.md) | no promise broken | `s5cmd sync --delete` deletes its copies whenever a listing fails | – | – |
+| [tools-6](tools-6.md) | fixed while a gateway answers | `s5cmd sync --delete` deleted its copies whenever a listing failed | `it_keeps_its_copies_while_listings_fail_and_then_goes_on` | s5cmd waits out an outage in silence |
+| [public-12](public-12.md) | fixed | A rule for `1,000` days removed versions after one | `every_number_boolean_and_date_is_read_whole` | every document passes `s3s` twice |
 | [tools-7](tools-7.md) | fixed | A small put that had waited in a paused gateway was dated by the waking | `a_put_that_has_waited_in_a_paused_gateway_is_dated_by_its_signature` | just after a pause a slow client's clock dates its objects |
 | [tools-10](tools-10.md) | fixed | An upload by a presigned link was dated by the slower of two servers | `clocks_that_are_not_outvoted_revive_nothing_and_date_no_lock_or_expiry` | none |
 | [tools-12](tools-12.md) | fixed | A connection that was accepted 3 to 8 s after a pause passed for fresh | `so_is_a_connection_that_is_accepted_later_from_a_queue_that_has_not_been_empty` | none |
@@ -896,7 +897,12 @@ Each page has the tests and the cost. The [README](../../README.md#known-issues)
 | [tokens-2](tokens-2.md) | fixed | one machine's fast clock locked an object for ten years |
 | [tokens-3](tokens-3.md) | fixed | a namesake token read an earlier token's upload |
 | [tokens-4](tokens-4.md) | fixed | refused puts of an `add` token stop an `undelete` |
-| [tokens-5](tokens-5.md) | partly fixed | a version 2 link for one folder listed the whole bucket |
+| [tokens-5](tokens-5.md) | fixed | a version 2 link for one folder listed the whole bucket |
+| [public-14](public-14.md) | fixed | MinIO's SDKs couldn't read a listing of uploads |
+| [public-15](public-15.md) | fixed | behind nginx, every retry of s5cmd got 403 |
+| [public-20](public-20.md) | fixed | an early SDK couldn't complete an upload |
+| [streamed-put](streamed-put.md) | fixed | ffmpeg's `-method PUT` exited with 0, and nothing was saved |
+| [users-7](users-7.md) | fixed | some of S3's errors had no message |
 | [tokens-6](tokens-6.md) | fixed | after an upgrade an admin's token could delete for good |
 | [tokens-7](tokens-7.md) | fixed | an `add` token locked its upload, and another's blob, for 99 years |
 | [tokens-8](tokens-8.md) | fixed | one token held all of a gateway's connections |

@@ -6,10 +6,13 @@
 
 **Cause.** Version 2 signs only a fixed list of parameters. The gateway refused unsigned subresources that were added, but nothing shows that one was removed.
 
-**Fix.** `signing::check_operation` refuses version 2 for what such a link turns into: every listing, `CreateBucket`, `DeleteBucket`, a read that has the signed header `x-amz-object-attributes`, and a put with that of a rename or a bypass. That list comes from going through all of botocore's operations.
+**The first fix** refused version 2 for what such a link turns into: every listing, `CreateBucket`, `DeleteBucket`, and requests with three telling headers. Two cases were left. boto3 drops `IfNoneMatch` and `ContentLength` before it signs, so that link is byte for byte a plain one. And its links for a key's `retention` or `legal-hold` have the signature of a plain get or put.
+Refusing every default link of boto3's seemed the only way to stop those.
 
-Two cases can't be fixed here. boto3 drops `IfNoneMatch` and `ContentLength` before it signs, so that link is byte for byte a plain one. And its links for a key's `retention` or `legal-hold`, which never worked, have the signature of a plain get or put. So do those for a key's annotations and encryption, which we don't serve. Only refusing every default link of boto3's would stop those, and that would break the commonest use of links to guard some that never worked.
+**The fix.** That was a wrong guess: boto3 and the AWS CLI default to version 2 only in regions that they know. So the region is now `shardtide`, which `shardtide token s3` exports, and their links and forms are version 4 with no setting. Version 2 is deleted. It gets a 403 that names the cure.
 
-**Test.** `test_taking_a_parameter_out_of_a_link_widens_it_in_neither_version`. For what is left, `a_default_link_for_a_retention_gives_no_bytes` is expected to fail.
+Clients that sign for `us-east-1` with version 4 go on as before. Some check that a bucket is in their own region, so a request is told the name that it has signed for, and either name makes a bucket.
 
-**Cost.** A version 2 link for a whole bucket's listing is refused too, since it has the same signature. That takes back a part of [wire-7](wire-7.md), whose tests now sign their listings with version 4.
+**Tests.** `test_a_link_of_version_2_is_refused_with_its_cure`, `test_a_form_of_version_2_is_refused_with_its_cure`, `test_a_default_link_keeps_its_condition`, `test_taking_a_parameter_out_of_a_link_widens_it_in_neither_version`, `test_a_bucket_is_in_the_region_of_either_name` and `a_default_link_for_a_retention_gives_no_bytes`.
+
+**Cost.** Links and forms of version 2 that have been handed out stop, and `s3cmd signurl` makes no others. A link of version 4 works only at the host that it names, and its user has to send the headers that it signs, such as a content type.

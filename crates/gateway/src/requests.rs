@@ -27,7 +27,16 @@ pub async fn identify(State(gateway): Via, request: Request, next: Next) -> Resp
     let query = request.uri().query().filter(|_| has_key).unwrap_or_default();
     let key = form_urlencoded::parse(query.as_bytes()).find(|(name, _)| name == "key");
     let key = key.map(|(_, key)| key.into_owned());
-    serve(&gateway, is_upload, key, &["x-request-id"], request, next).await
+    // ffmpeg hangs up after its last chunk, and reports success. That chunk shows that the body is
+    // whole, so the blob is saved all the same. The server would drop the handler.
+    let is_streamed_blob =
+        is_upload && path == ["blobs"] && request.headers().contains_key(header::TRANSFER_ENCODING);
+    let answer =
+        async move { serve(&gateway, is_upload, key, &["x-request-id"], request, next).await };
+    match is_streamed_blob {
+        true => host::spawn(answer).await.expect("a handler doesn't panic"),
+        false => answer.await,
+    }
 }
 
 pub async fn identify_s3(State(gateway): Via, request: Request, next: Next) -> Response {

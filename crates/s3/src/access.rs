@@ -20,7 +20,8 @@ use crate::{
     form::FormFile,
     old_rclone::{self, OldRclone},
     operations::{self, ONLY, Operation, in_any_place},
-    signing,
+    s5cmd::S5cmd,
+    scalars, signing,
     terms::{Error, Result, fail, header, parameters},
 };
 
@@ -89,6 +90,9 @@ impl S3Access for Keys {
         if old_rclone::is_sender(request.headers()) {
             request.extensions_mut().insert(OldRclone);
         }
+        if let Some(release) = S5cmd::of(request.headers()) {
+            request.extensions_mut().insert(release);
+        }
         let body = request.extensions_mut().get::<HeldBody>().cloned();
         let asked = request.s3_op().name();
         RequestContext::current().inspect(|context| context.set_operation(asked));
@@ -102,13 +106,12 @@ impl S3Access for Keys {
             Some(as_sent) => (&as_sent.headers, &as_sent.uri),
             None => (request.headers(), request.uri()),
         };
-        signing::check_operation(asked, headers, uri)?;
         require_supported(&operation, headers, uri)?;
         let carries_object = matches!(asked, "PutObject" | "UploadPart");
         let body = body.expect("`front` holds every body");
         match carries_object {
             true => body.release_stream(),
-            false => body.release_xml(asked, &self.client).await?,
+            false => body.release_xml(asked, request.headers(), &self.client).await?,
         }
         Ok(())
     }
@@ -127,6 +130,7 @@ fn require_supported(operation: &Operation, headers: &HeaderMap, uri: &Uri) -> R
     let headers = headers.filter(|(name, _)| name.starts_with("x-amz-") || name.starts_with("if-"));
     let parameters = parameters(uri).map(|(name, v)| (format!("?{name}"), v.as_bytes().to_vec()));
     for (word, value) in headers.chain(parameters) {
+        scalars::check_header(&word, &value)?;
         if !operation.knows(&word) {
             if operation.ignores(&word) {
                 continue;

@@ -1,11 +1,15 @@
 //! A request's body is held back until the request has been authorised.
 //!
 //! `s3s` would gather an XML body itself: with no deadline, outside the gateway's memory, and in
-//! pieces that each keep a whole read buffer alive. So it is gathered here, and `s3s` gets it whole.
+//! pieces that each keep a whole read buffer alive. So it is gathered here, and `s3s` gets it whole, as a
+//! plain [`document`].
 
 use std::{sync::Arc, time::Duration};
 
-use axum::body::{Body, BodyDataStream, HttpBody};
+use axum::{
+    body::{Body, BodyDataStream, HttpBody},
+    http::{HeaderMap, header::CONTENT_LENGTH},
+};
 use bytes::Bytes;
 use client::{Client, MemoryPermit};
 use futures::{StreamExt, TryStreamExt, stream};
@@ -13,7 +17,12 @@ use parking_lot::Mutex;
 use s3s::s3_error;
 use tokio::time::timeout;
 
-use crate::terms::{Result, fail};
+use crate::{
+    document,
+    incoming::explain,
+    schema,
+    terms::{Result, fail, header},
+};
 
 /// Completing 10,000 parts, each with a SHA-256, takes 2 MB.
 const MOST_XML: usize = 4 << 20;
@@ -54,6 +63,7 @@ struct State {
     held: Option<Body>,
     released: Option<Body>,
     xml: Bytes,
+    plain: Bytes,
     _permit: Option<MemoryPermit>,
 }
 
@@ -79,9 +89,14 @@ impl HeldBody {
     }
 
     /// For any other body, once all of it has arrived.
-    pub async fn release_xml(&self, operation: &str, client: &Client) -> Result<()> {
+    pub async fn release_xml(
+        &self,
+        operation: &str,
+        headers: &HeaderMap,
+        client: &Client,
+    ) -> Result<()> {
         let body = self.0.lock().held.take().unwrap_or_default();
-        let most = body.size_hint().exact().map_or(SMALL, |len| len as usize);
+        let most = header(headers, CONTENT_LENGTH).and_then(|it| it.parse().ok()).unwrap_or(SMALL);
         if most > MOST_XML {
             fail!(MaxMessageLengthExceeded, "a request has at most 4 MiB of XML");
         }
@@ -101,14 +116,24 @@ impl HeldBody {
         if permit.is_none() && entries(&xml) > FEW_ENTRIES {
             permit = Some(reserve(xml.len()).await?);
         }
-        let released = Some(xml.clone().into());
-        *self.0.lock() = State { held: None, released, xml, _permit: permit };
+        let plain = schema::root_of(operation).map(|root| document::plain(&xml, root));
+        let mut plain = plain.transpose()?.unwrap_or_default();
+        // `s3s` compares it with the request's length.
+        plain.resize(xml.len(), b' ');
+        let plain = Bytes::from(plain);
+        let released = Some(plain.clone().into());
+        *self.0.lock() = State { held: None, released, xml, plain, _permit: permit };
         Ok(())
     }
 
-    /// `s3s` parses it, but checks neither its `Content-MD5` nor its checksum.
+    /// As it was sent. `s3s` checks neither its `Content-MD5` nor its checksum.
     pub fn xml(&self) -> Bytes {
         self.0.lock().xml.clone()
+    }
+
+    /// As `s3s` has parsed it.
+    pub fn plain_xml(&self) -> Bytes {
+        self.0.lock().plain.clone()
     }
 }
 
@@ -125,7 +150,7 @@ async fn gather(mut pieces: BodyDataStream, most: usize, short_entries: usize) -
     let read = async {
         let mut xml = Vec::with_capacity(most);
         while let Some(piece) = pieces.next().await {
-            let piece = piece.map_err(|_| s3_error!(IncompleteBody, "the body is cut short"))?;
+            let piece = piece.map_err(|why| explain(why.into()))?;
             if xml.len() + piece.len() > most {
                 fail!(MissingContentLength, "the request gives no length");
             }
@@ -135,10 +160,6 @@ async fn gather(mut pieces: BodyDataStream, most: usize, short_entries: usize) -
             || entries(&xml) > short_entries.max(xml.len() / LEAST_ENTRY)
         {
             fail!(MalformedXML, "the XML has more elements than any request needs");
-        }
-        // `s3s` would skip it, and so delete another key than the one that is named.
-        if xml.array_windows().any(|bytes| bytes == b"<![") {
-            fail!(MalformedXML, "CDATA is not supported; escape the text");
         }
         Ok(xml.into())
     };

@@ -1,5 +1,6 @@
 //! Buckets.
 
+use axum::http::Extensions;
 use protocol::{
     Right,
     catalog::{
@@ -12,25 +13,53 @@ use s3s::{S3Request, S3Response, dto::*};
 use crate::{
     Archive, REGION,
     body::HeldBody,
-    document, tagging,
+    tagging,
     terms::{Reply, fail, owner},
     xml,
 };
+
+/// S3's first region, which clients use unless they are given another.
+const DEFAULT_REGION: &str = "us-east-1";
+
+/// Two names for the one region.
+pub const REGIONS: [&str; 2] = [REGION, DEFAULT_REGION];
+
+/// Where a request is told that the buckets are. Some clients refuse a bucket that is not in their own region.
+#[derive(Clone, Copy)]
+pub struct BucketRegion(&'static str);
+
+impl BucketRegion {
+    pub fn asked_in(credential: &str) -> BucketRegion {
+        BucketRegion(if credential.split('/').nth(2) == Some(REGION) {
+            REGION
+        } else {
+            DEFAULT_REGION
+        })
+    }
+
+    fn of(request: &Extensions) -> &'static str {
+        request.get().map_or(DEFAULT_REGION, |&BucketRegion(it)| it)
+    }
+}
 
 impl Archive {
     pub async fn create_bucket(
         &self,
         S3Request { input, extensions, .. }: S3Request<CreateBucketInput>,
     ) -> Reply<CreateBucketOutput> {
-        let body = extensions.get().map(HeldBody::xml).unwrap_or_default();
-        document::check(&body)?;
+        let body = extensions.get().map(HeldBody::plain_xml).unwrap_or_default();
         let CreateBucketConfiguration { bucket, location, location_constraint } =
             input.create_bucket_configuration.unwrap_or_default();
         if bucket.is_some() || location.is_some() {
             fail!(NotImplemented, "directory buckets are not supported");
         }
-        if location_constraint.is_some_and(|region| !["", REGION].contains(&region.as_str())) {
-            fail!(InvalidLocationConstraint, "the only region is {REGION}");
+        if location_constraint
+            .is_some_and(|region| !["", REGION, DEFAULT_REGION].contains(&region.as_str()))
+        {
+            fail!(
+                InvalidLocationConstraint,
+                "the only region is {REGION}, also called {DEFAULT_REGION}"
+            );
         }
         let has_lock = input.object_lock_enabled_for_bucket == Some(true);
         // Tools make a bucket before they upload, just in case, and go on if it exists.
@@ -71,22 +100,24 @@ impl Archive {
         request: S3Request<HeadBucketInput>,
     ) -> Reply<HeadBucketOutput> {
         self.client.ask(&GetBucket(request.input.bucket)).await?;
-        let bucket_region = Some(REGION.into());
+        let bucket_region = Some(BucketRegion::of(&request.extensions).into());
         Ok(S3Response::new(HeadBucketOutput { bucket_region, ..Default::default() }))
     }
 
-    /// S3 names this region by leaving it out.
+    /// S3 names its default region by leaving it out.
     pub async fn get_bucket_location(
         &self,
         request: S3Request<GetBucketLocationInput>,
     ) -> Reply<GetBucketLocationOutput> {
         self.client.ask(&GetBucket(request.input.bucket)).await?;
-        Ok(S3Response::new(Default::default()))
+        let region = Some(BucketRegion::of(&request.extensions)).filter(|&it| it != DEFAULT_REGION);
+        let location_constraint = region.map(BucketLocationConstraint::from_static);
+        Ok(S3Response::new(GetBucketLocationOutput { location_constraint }))
     }
 
     pub async fn list_buckets(
         &self,
-        S3Request { input, .. }: S3Request<ListBucketsInput>,
+        S3Request { input, extensions, .. }: S3Request<ListBucketsInput>,
     ) -> Reply<ListBucketsOutput> {
         let limit = match input.max_buckets {
             None => usize::MAX,
@@ -101,7 +132,7 @@ impl Archive {
         let buckets = buckets.into_iter().take(limit).map(|bucket| Bucket {
             name: Some(bucket.name),
             creation_date: Some(bucket.created.into()),
-            bucket_region: Some(REGION.into()),
+            bucket_region: Some(BucketRegion::of(&extensions).into()),
         });
         let (buckets, prefix) = (Some(buckets.collect()), input.prefix.and_then(xml::repeated));
         Ok(S3Response::new(ListBucketsOutput {

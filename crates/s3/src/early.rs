@@ -23,7 +23,7 @@ use tokio::{
 
 use crate::{
     terms::{Reply, set},
-    xml::with_references,
+    xml::{with_namespace, with_references},
 };
 
 /// Of moving bytes. Every other wait is short, and ends in a real status.
@@ -91,7 +91,7 @@ where
     let work = async move {
         let (output, mut xml) = (operation.await?.output, vec![]);
         match document(output).serialize(&mut Serializer::new(&mut xml)) {
-            Ok(()) => Ok(with_references(xml.into())),
+            Ok(()) => Ok(with_references(with_namespace(xml.into()))),
             Err(_) => Err(s3_error!(InternalError, "the answer could not be put into XML")),
         }
     };

@@ -10,7 +10,7 @@ use axum::http::{HeaderMap, HeaderName, HeaderValue, Uri, request::Parts};
 
 use crate::terms::{Result, fail, header, parameters, set};
 
-/// A version 2 URL has one for each field of metadata, and 2 KiB of that can be a thousand.
+/// A link has one for each field of metadata, and 2 KiB of that can be a thousand.
 const MOST_PARAMETERS: usize = 1200;
 
 /// Leaves every header with one value, which is text, and refuses a repeated parameter.
@@ -25,7 +25,7 @@ pub fn normalise(head: &mut Parts) -> Result<()> {
     }
     let mut headers = HeaderMap::with_capacity(head.headers.keys_len());
     for name in head.headers.keys() {
-        // As HTTP reads a repeated header, and as both versions sign it.
+        // As HTTP reads a repeated header, and as it is signed.
         let values = head.headers.get_all(name).iter().map(HeaderValue::as_bytes);
         let value = Vec::from_iter(values).join(&b',');
         if str::from_utf8(&value).is_ok() {
@@ -35,15 +35,11 @@ pub fn normalise(head: &mut Parts) -> Result<()> {
         }
     }
     head.headers = headers;
-    let is_version_2 = seen.contains("Signature");
-    if is_version_2 {
-        move_parameters_to_headers(head)?;
-    }
-    show_payload_hash(head, is_version_2)
+    show_payload_hash(head)
 }
 
-/// `s3s` checks a body against its SHA-256 only if that is in a header, and only in version 4.
-fn show_payload_hash(Parts { uri, headers, .. }: &mut Parts, is_version_2: bool) -> Result<()> {
+/// `s3s` checks a body against its SHA-256 only if that is in a header.
+fn show_payload_hash(Parts { uri, headers, .. }: &mut Parts) -> Result<()> {
     let (name, claims) = ("x-amz-content-sha256", |hash: &str| hash != "UNSIGNED-PAYLOAD");
     let mut in_url =
         parameters(uri).filter(|(it, hash)| it == "X-Amz-Content-Sha256" && claims(hash));
@@ -54,21 +50,6 @@ fn show_payload_hash(Parts { uri, headers, .. }: &mut Parts, is_version_2: bool)
         }
         set(headers, name, &hash);
     }
-    if is_version_2 && header(headers, name).is_some_and(claims) {
-        fail!(NotImplemented, "a version 2 URL can't sign {name}; use Content-MD5, or version 4");
-    }
-    Ok(())
-}
-
-/// boto3 copies the headers that a version 2 URL signs into its query, where nothing signs them. As
-/// headers they are checked, and obeyed, whether or not the sender repeats them.
-fn move_parameters_to_headers(Parts { uri, headers, .. }: &mut Parts) -> Result<()> {
-    let is_header =
-        |name: &str| name.starts_with("x-amz-") || ["content-md5", "content-type"].contains(&name);
-    for (name, value) in parameters(uri).filter(|(name, _)| is_header(name)) {
-        add_from_url(headers, &name, &value)?;
-    }
-    drop_parameters(uri, is_header);
     Ok(())
 }
 
@@ -128,19 +109,5 @@ mod tests {
             assert_eq!(normalised("/", &[(name, b"text"), (name, b"\xff")]), None);
         }
         assert_eq!(normalised("/?a=1&%61=2", &[]), None);
-    }
-
-    #[test]
-    fn only_in_a_version_2_url_does_a_parameter_stand_for_a_header() {
-        let (url, typed) = ("/?Signature=x&content-type=a%2Fb", r#"{"content-type": "a/b"}"#);
-        assert_eq!(normalised(url, &[]).unwrap(), typed);
-        assert_eq!(normalised(url, &[("content-type", b"a/b")]).unwrap(), typed);
-        assert_eq!(normalised(url, &[("content-type", b"a/c")]), None);
-        assert_eq!(normalised("/?X-Amz-Signature=x&content-type=a", &[]).unwrap(), "{}");
-        assert_eq!(normalised("/?Signature=x&&=&range=a", &[]).unwrap(), "{}");
-        // Or one parameter could pass for two headers in what is signed.
-        for more in ["x-amz-a=1%0Ax-amz-b:2", "x-amz-a:1=2", "x-amz-a=1&x-amz-A=2"] {
-            assert_eq!(normalised(&format!("/?Signature=x&{more}"), &[]), None);
-        }
     }
 }

@@ -70,15 +70,14 @@ impl Incoming {
         Ok(Incoming { claims, trailers, hasher, ..incoming })
     }
 
-    /// Checks a request's XML against what these headers claim of it, and that `s3s` has skipped none of it.
+    /// Checks a request's XML against what these headers claim of it.
     pub async fn verify_xml(extensions: &Extensions, mut claims: HeaderMap) -> Result<()> {
         let xml = extensions.get().map(HeldBody::xml).unwrap_or_default();
         claims.insert(CONTENT_LENGTH, xml.len().into());
-        let body = StreamingBlob::wrap(stream::iter([Ok::<_, std::io::Error>(xml.clone())]));
+        let body = StreamingBlob::wrap(stream::iter([Ok::<_, std::io::Error>(xml)]));
         let mut incoming = Incoming::sent(Some(body), &claims, None)?;
         while incoming.next().await?.is_some() {}
-        incoming.verify().await?;
-        crate::document::check(&xml)
+        incoming.verify().await.map(drop)
     }
 
     /// Bytes of which nothing is claimed.
@@ -183,7 +182,7 @@ fn timed<E: Into<StdError>>(
 }
 
 /// The errors of `s3s`'s streams are private types, so only their words tell them apart.
-fn explain(error: StdError) -> Error {
+pub fn explain(error: StdError) -> Error {
     let why = error.to_string();
     let (code, why) = if why.contains("SignatureMismatch") {
         (S3ErrorCode::SignatureDoesNotMatch, "a chunk doesn't match its signature".into())

@@ -1,6 +1,9 @@
 //! The four lists of a bucket, which are one walk in different words.
 
-use std::{collections::BTreeSet, time::SystemTime};
+use std::{
+    collections::BTreeSet,
+    time::{SystemTime, UNIX_EPOCH},
+};
 
 use axum::http::Extensions;
 use percent_encoding::{AsciiSet, NON_ALPHANUMERIC, utf8_percent_encode};
@@ -17,7 +20,8 @@ use crate::{
     Archive, checksum,
     old_rclone::OldRclone,
     read::to_the_second,
-    terms::{self, Reply, Result, etag, fail, owner},
+    s5cmd::{Bookmark, S5cmd},
+    terms::{self, Reply, Result, etag, fail, initiator, owner},
     version_page::{Entry, VersionPage},
     versioning, xml,
 };
@@ -29,6 +33,8 @@ struct Listing {
     walk: Walk,
     /// XML can't carry every key, so clients may ask for them as in a URL.
     escape: bool,
+    /// Its [`Bookmark`]'s, if it has had to wait.
+    began: Option<SystemTime>,
 }
 
 /// A page in S3's terms.
@@ -63,7 +69,18 @@ impl Listing {
         if encoding.is_some_and(|encoding| encoding.as_str() != EncodingType::URL) {
             fail!(InvalidArgument, "the only encoding-type is url");
         }
-        Ok(Listing { walk, escape: encoding.is_some() })
+        Ok(Listing { walk, escape: encoding.is_some(), began: None })
+    }
+
+    fn resume(&mut self, bookmark: Option<Bookmark>) {
+        if let Some(Bookmark { began, after }) = bookmark {
+            (self.began, self.walk.after) = (Some(began), after);
+        }
+    }
+
+    /// For the page after `last`, if this one has come by a bookmark.
+    fn bookmark(&self, last: Option<&String>) -> Option<String> {
+        Some(Bookmark { began: self.began?, after: last?.clone() }.write())
     }
 
     fn write(&self, key: &str) -> String {
@@ -112,19 +129,40 @@ struct Listed {
 
 /// `GLACIER` is S3's word for an object that exists and can't be read. A lost one has no ETag and is a
 /// byte too long, so that no copy of it compares as equal, even by size alone.
-fn object(key: Option<String>, Listed { object, is_lost }: Listed, owner: Option<Owner>) -> Object {
-    let class = if is_lost { ObjectStorageClass::GLACIER } else { ObjectStorageClass::STANDARD };
+fn object(
+    key: Option<String>,
+    Listed { object, is_lost }: &Listed,
+    owner: Option<Owner>,
+) -> Object {
+    let class = if *is_lost { ObjectStorageClass::GLACIER } else { ObjectStorageClass::STANDARD };
     Object {
         key,
-        size: Some(object.size as i64 + i64::from(is_lost)),
+        size: Some(object.size as i64 + i64::from(*is_lost)),
         e_tag: etag(&object.etag).filter(|_| !is_lost),
         last_modified: Some(to_the_second(object.date()).into()),
         checksum_algorithm: object.checksum.as_ref().map(|c| vec![checksum::name_of(c.algorithm)]),
-        checksum_type: object.checksum.map(|c| checksum::kind(c.parts.is_some())),
+        checksum_type: object.checksum.as_ref().map(|c| checksum::kind(c.parts.is_some())),
         storage_class: Some(ObjectStorageClass::from_static(class)),
         owner,
         restore_status: None,
     }
+}
+
+/// s5cmd deletes its copy of what is `GLACIER`, and of what is dated after its listing `began`.
+fn for_s5cmd(
+    mut shown: Object,
+    found: &Listed,
+    release: S5cmd,
+    began: Option<SystemTime>,
+) -> Object {
+    let mut date = to_the_second(found.object.date());
+    // It must not try to fetch it over a good copy, but should upload that.
+    if found.is_lost && release == S5cmd::Older {
+        (shown.size, date) = (Some(found.object.size as i64), UNIX_EPOCH);
+    }
+    shown.last_modified = Some(date.min(began.unwrap_or(date)).into());
+    shown.storage_class = Some(ObjectStorageClass::from_static(ObjectStorageClass::STANDARD));
+    shown
 }
 
 fn object_version(
@@ -151,14 +189,30 @@ impl Archive {
     /// A page with a lost object is refused, since any answer would mislead a tool that syncs by it. It
     /// would skip the object if that were listed, delete its own copy if it were left out, and overwrite
     /// that if it were shown as different. So only a rescue, which has no copy yet, gets the last.
-    async fn objects(&self, listing: &Listing, request: &Extensions) -> Result<Page<Listed>> {
+    /// s5cmd does the most harm when it is refused, so it gets the last too.
+    async fn objects(
+        &self,
+        listing: &Listing,
+        request: &Extensions,
+        owner: Option<Owner>,
+    ) -> Result<Shown<Object>> {
         let page = listing.fit(self.client.ask(&ListObjects(listing.walk.clone())).await?);
-        let lost =
-            self.lost_in(listing, &page, |object| Some((object.blob, true)), request).await?;
-        let listed =
-            |object: catalog::Object| Listed { is_lost: lost.contains(&object.blob), object };
-        let entries = page.entries.into_iter().map(|(key, it)| (key, it.map(listed))).collect();
-        Ok(Page { entries, truncated: page.truncated })
+        let s5cmd = request.get::<S5cmd>();
+        let blobs = page.entries.iter().filter_map(|(_, it)| Some(it.as_ref()?.blob));
+        let lost = match s5cmd {
+            Some(_) => self.client.lost_blobs(blobs.collect()).await?,
+            None => {
+                self.lost_in(listing, &page, |object| Some((object.blob, true)), request).await?
+            }
+        };
+        Ok(listing.show(page, |key, found| {
+            let found = Listed { is_lost: lost.contains(&found.blob), object: found };
+            let shown = object(key, &found, owner.clone());
+            match s5cmd {
+                Some(&release) => for_s5cmd(shown, &found, release, listing.began),
+                None => shown,
+            }
+        }))
     }
 
     /// What to show a rescue as lost. Any other request fails if a current version is. `blob_of` also says whether one is current.
@@ -208,9 +262,9 @@ impl Archive {
         &self,
         S3Request { input, extensions, .. }: S3Request<ListObjectsInput>,
     ) -> Reply<ListObjectsOutput> {
-        let listing = listing!(input, after: input.marker, limit: input.max_keys);
-        let page = self.objects(&listing, &extensions).await?;
-        let shown = listing.show(page, |key, found| object(key, found, owner()));
+        let mut listing = listing!(input, after: input.marker, limit: input.max_keys);
+        listing.resume(input.marker.as_deref().and_then(Bookmark::parse));
+        let shown = self.objects(&listing, &extensions, owner()).await?;
         Ok(S3Response::new(ListObjectsOutput {
             name: Some(input.bucket),
             prefix: listing.prefix(),
@@ -219,7 +273,9 @@ impl Archive {
             max_keys: Some(listing.walk.limit as i32),
             encoding_type: input.encoding_type,
             is_truncated: Some(shown.last.is_some()),
-            next_marker: listing.maybe(shown.last.as_ref()),
+            next_marker: listing
+                .bookmark(shown.last.as_ref())
+                .or(listing.maybe(shown.last.as_ref())),
             contents: shown.entries,
             common_prefixes: shown.folders,
             ..Default::default()
@@ -230,18 +286,20 @@ impl Archive {
         &self,
         S3Request { input, extensions, .. }: S3Request<ListObjectsV2Input>,
     ) -> Reply<ListObjectsV2Output> {
-        let after = match input.continuation_token.as_ref().filter(|token| !token.is_empty()) {
+        let bookmark = input.continuation_token.as_deref().and_then(Bookmark::parse);
+        let token = input.continuation_token.as_ref().filter(|token| !token.is_empty());
+        let after = match token.filter(|_| bookmark.is_none()) {
             None => input.start_after.clone(),
             Some(token) => match hex::decode(token).map(String::from_utf8) {
                 Ok(Ok(key)) => Some(key),
                 _ => fail!(InvalidArgument, "the continuation token is not one of ours"),
             },
         };
-        let listing = listing!(input, after: after, limit: input.max_keys);
-        let page = self.objects(&listing, &extensions).await?;
-        let (count, owner) =
-            (page.entries.len(), owner().filter(|_| input.fetch_owner == Some(true)));
-        let shown = listing.show(page, |key, found| object(key, found, owner.clone()));
+        let mut listing = listing!(input, after: after, limit: input.max_keys);
+        listing.resume(bookmark);
+        let owner = owner().filter(|_| input.fetch_owner == Some(true));
+        let shown = self.objects(&listing, &extensions, owner).await?;
+        let count = shown.entries.iter().flatten().count() + shown.folders.iter().flatten().count();
         Ok(S3Response::new(ListObjectsV2Output {
             name: Some(input.bucket),
             prefix: listing.prefix(),
@@ -252,7 +310,9 @@ impl Archive {
             key_count: Some(count as i32),
             encoding_type: input.encoding_type,
             is_truncated: Some(shown.last.is_some()),
-            next_continuation_token: shown.last.map(hex::encode),
+            next_continuation_token: listing
+                .bookmark(shown.last.as_ref())
+                .or(shown.last.map(hex::encode)),
             contents: shown.entries,
             common_prefixes: shown.folders,
             ..Default::default()
@@ -280,7 +340,7 @@ impl Archive {
             match version {
                 Version::Object(found) => {
                     let listed = Listed { is_lost: lost.contains(&found.blob), object: *found };
-                    let object = object(key, listed, owner());
+                    let object = object(key, &listed, owner());
                     Entry::Version(object_version(object, version_id, is_latest).into())
                 }
                 Version::Marker(_) => Entry::Marker(DeleteMarkerEntry {
@@ -330,7 +390,7 @@ impl Archive {
             checksum_type: upload.algorithm.map(|_| checksum::kind(upload.composite)),
             storage_class: Some(StorageClass::from_static(StorageClass::STANDARD)),
             owner: owner(),
-            initiator: None,
+            initiator: initiator(),
         });
         Ok(S3Response::new(ListMultipartUploadsOutput {
             bucket: Some(input.bucket),

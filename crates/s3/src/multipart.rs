@@ -210,6 +210,7 @@ impl Archive {
             checksum_type: upload.algorithm.map(|_| checksum::kind(upload.composite)),
             storage_class: Some(StorageClass::from_static(StorageClass::STANDARD)),
             owner: owner(),
+            initiator: terms::initiator(),
             max_parts: Some(limit as i32),
             part_number_marker: Some(after as i32),
             next_part_number_marker: Some(last as i32),

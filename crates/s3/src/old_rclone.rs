@@ -28,11 +28,11 @@ pub fn is_sender(headers: &HeaderMap) -> bool {
 }
 
 impl Archive {
-    /// Fails if the folder's parent has a lost object.
+    /// Fails if the folder's parent has a lost object, even outside the token's scope. That names no key.
     pub async fn check_none_lost_beside(&self, Walk { bucket, prefix, .. }: &Walk) -> Result<()> {
         let Some(folder) = prefix.strip_suffix('/') else { return Ok(()) };
         let parent = folder.trim_end_matches(|it| it != '/');
-        if !self.grant.covers(bucket, parent) || !self.client.may_have_losses()? {
+        if !self.client.may_have_losses()? {
             return Ok(());
         }
         let (bucket, prefix, delimiter) = (bucket.clone(), parent.into(), "/".into());

@@ -14,7 +14,7 @@ use protocol::{
 };
 use s3s::{S3Request, S3Response, S3Result, dto::*, s3_error};
 
-use crate::{Archive, REGION, detour, read::source_name, terms::OWNER};
+use crate::{Archive, buckets::REGIONS, detour, read::source_name, terms::OWNER};
 
 pub struct Operation {
     pub right: Right,
@@ -25,7 +25,7 @@ pub struct Operation {
 /// What signs a request.
 const ANY: &str = "x-amz-date x-amz-content-sha256 \
     ?X-Amz-Algorithm ?X-Amz-Credential ?X-Amz-Date ?X-Amz-Expires ?X-Amz-SignedHeaders \
-    ?X-Amz-Signature ?X-Amz-Content-Sha256 ?AWSAccessKeyId ?Expires ?Signature";
+    ?X-Amz-Signature ?X-Amz-Content-Sha256";
 
 /// What changes nothing here, or only in the operations that it is for. So any write may say it, in a
 /// header or in its URL. Those in [`ONLY`] are held to their values.
@@ -95,7 +95,7 @@ pub const ONLY: [(&str, &[&str]); 11] = [
     // Outside a link, only their headers are obeyed.
     ("?x-amz-tagging", &[""]),
     ("?x-amz-object-lock-legal-hold", &["OFF"]),
-    ("?bucket-region", &[REGION]),
+    ("?bucket-region", &REGIONS),
 ];
 
 /// A parameter's name is given with a `?` before it.

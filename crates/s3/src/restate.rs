@@ -1,5 +1,6 @@
 //! Sound version 4 signatures that `s3s` would refuse. It takes the date only from `x-amz-date` and
-//! only in ISO 8601, the region only in lower case, and any white space in a header for a blank.
+//! only in ISO 8601, the region only in lower case, and any white space in a header for a blank. And it
+//! misses the [headers](crate::hop_headers) that a proxy has consumed.
 //!
 //! Such a signature is verified here, and replaced by the one that `s3s` expects of the same
 //! request. So `s3s` still checks its age and its body. Signed chunks go on from the signature as it
@@ -18,6 +19,7 @@ use crate::{
     access::Keys,
     dates,
     head::set_query,
+    hop_headers::Guess,
     signing::Fields,
     terms::{Result, header, parameters, set},
 };
@@ -39,10 +41,11 @@ struct Terms<'a> {
     signed: &'a BTreeSet<&'a str>,
     path: &'a str,
     is_blank: IsBlank,
+    guess: &'a Guess,
 }
 
 /// Leaves alone any signature that `s3s` can judge, and any that is malformed.
-pub async fn restate(head: &mut Parts, fields: &Fields, keys: &Keys) -> Result<()> {
+pub async fn restate(head: &mut Parts, has_body: bool, fields: &Fields, keys: &Keys) -> Result<()> {
     let [key, day, sent_region, service, "aws4_request"] =
         Vec::from_iter(fields.credential.split('/'))[..]
     else {
@@ -60,7 +63,9 @@ pub async fn restate(head: &mut Parts, fields: &Fields, keys: &Keys) -> Result<(
         header(&head.headers, *name).is_some_and(|value| value.contains(is_odd))
     };
     let region = if Region::new(sent_region.into()).is_ok() { sent_region } else { REGION };
+    let guesses = Guess::all(&head.headers, &signed, has_body);
     if region == sent_region
+        && guesses.len() == 1
         && (is_link || header(&head.headers, "x-amz-date") == Some(&date))
         && !signed.iter().any(has_odd_space)
     {
@@ -71,9 +76,10 @@ pub async fn restate(head: &mut Parts, fields: &Fields, keys: &Keys) -> Result<(
     let raw_path = head.uri.path().to_owned();
     let path = percent_encode(&Cow::from(percent_decode_str(&raw_path)), IN_PATH).to_string();
     let sent = hex::decode(&fields.signature).unwrap_or_default();
-    let mut readings = [&path, &raw_path].into_iter().flat_map(|path| BLANKS.map(|it| (path, it)));
-    let (path, _) = readings
-        .find(|&(path, is_blank)| {
+    let readings = [&path, &raw_path].map(|path| BLANKS.map(|it| (path, it)));
+    let (&(path, _), guess) = (readings.iter().flatten())
+        .flat_map(|reading| guesses.iter().map(move |guess| (reading, guess)))
+        .find(|&(&(path, is_blank), guess)| {
             let terms = Terms {
                 date: &date,
                 region: sent_region,
@@ -81,11 +87,13 @@ pub async fn restate(head: &mut Parts, fields: &Fields, keys: &Keys) -> Result<(
                 signed: &signed,
                 path,
                 is_blank,
+                guess,
             };
             terms.sign(head, secret.expose()).verify_slice(&sent).is_ok()
         })
         .ok_or(s3_error!(SignatureDoesNotMatch))?;
 
+    guess.put_back(&mut head.headers);
     let credential = format!("{key}/{day}/{region}/{service}/aws4_request");
     if is_link {
         set_parameter(head, "X-Amz-Credential", &credential);
@@ -100,6 +108,7 @@ pub async fn restate(head: &mut Parts, fields: &Fields, keys: &Keys) -> Result<(
         signed: &signed,
         path,
         is_blank: char::is_whitespace,
+        guess,
     };
     let signature = hex::encode(terms.sign(head, secret.expose()).finalize().into_bytes());
     if is_link {
@@ -128,7 +137,10 @@ impl Terms<'_> {
         let query = parameters(uri).filter(|(name, _)| name != "X-Amz-Signature");
         let query = BTreeSet::from_iter(query.map(|(name, it)| (escape(&name), escape(&it))));
         let query = Vec::from_iter(query.iter().map(|(name, it)| format!("{name}={it}"))).join("&");
-        let present = self.signed.iter().filter_map(|&name| Some((name, header(headers, name)?)));
+        let present = self
+            .signed
+            .iter()
+            .filter_map(|&name| Some((name, self.guess.value_of(name).or(header(headers, name))?)));
         let (names, lines): (Vec<_>, String) = present
             .map(|(name, value)| {
                 let words = value.split(self.is_blank).filter(|word| !word.is_empty());

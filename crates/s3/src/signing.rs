@@ -3,31 +3,32 @@
 
 use std::{
     collections::BTreeSet,
-    time::{Duration, SystemTime, UNIX_EPOCH},
+    time::{Duration, SystemTime},
 };
 
-use axum::http::{HeaderMap, Uri, header::AUTHORIZATION, request::Parts};
+use axum::http::{Uri, header::AUTHORIZATION, request::Parts};
+use s3s::{S3Error, s3_error};
 
 use crate::{
-    dates,
-    operations::is_subresource,
+    REGION, dates,
     terms::{Result, fail, header, parameters},
 };
 
 /// The most seconds that a URL lasts, as in S3.
 const WEEK: u64 = 7 * 24 * 3600;
 
-/// The seconds by which a signer's clock may be ahead.
-const SKEW: u64 = 15 * 60;
-
 /// CloudFront adds these to a request that has been signed already. They mean nothing to us.
 pub const FROM_PROXIES: [&str; 2] = ["x-amz-cf-id", "x-amz-cf-pop"];
 
-/// The parameters that a version 2 signature covers. Whoever has a link could add any other.
-const SIGNED_IN_VERSION_2: &str = "accelerate acl cors delete lifecycle location logging notification \
-    object-lock partNumber policy replication requestPayment tagging uploadId uploads versionId \
-    versioning versions website response-cache-control response-content-disposition \
-    response-content-encoding response-content-language response-content-type response-expires";
+/// Version 2 signs so little that whoever has a link can make it do more than it was made for.
+pub fn refuse_version_2() -> S3Error {
+    s3_error!(
+        AccessDenied,
+        "signature version 2 is not accepted; sign with version 4 (AWS4-HMAC-SHA256). boto3 and the \
+         AWS CLI do so with AWS_DEFAULT_REGION={REGION}, or with signature_version set to s3v4; \
+         the SDK for JavaScript 2 needs signatureVersion set to v4"
+    )
+}
 
 /// Of a version 4 signature, in a header or a URL.
 pub struct Fields {
@@ -37,29 +38,27 @@ pub struct Fields {
 }
 
 /// For a head that has been [normalised](crate::head::normalise). Drops what proxies have added.
-pub fn check(Parts { headers, uri, .. }: &mut Parts) -> Result<Option<Fields>> {
+pub fn check(Parts { headers, uri, .. }: &mut Parts) -> Result<Fields> {
     let parameter = |wanted| parameters(uri).find(|(name, _)| name == wanted).map(|(_, v)| v);
+    if parameter("Signature").is_some() {
+        return Err(refuse_version_2().into());
+    }
     // Any part of a URL's signature counts, or that could be moved to the header, and last longer.
-    let is_version_4_url = parameter("X-Amz-Signature").or(parameter("X-Amz-Credential")).is_some();
-    let fields = match (header(headers, AUTHORIZATION), is_version_4_url, parameter("Signature")) {
-        (None, false, None) => fail!(AccessDenied, "sign the request"),
-        (Some(authorization), false, None) => fields_in(authorization)?,
-        (None, true, None) => {
-            check_expiry(parameter("X-Amz-Expires").as_deref(), WEEK)?;
+    let is_link = parameter("X-Amz-Signature").or(parameter("X-Amz-Credential")).is_some();
+    let fields = match (header(headers, AUTHORIZATION), is_link) {
+        (None, false) => fail!(AccessDenied, "sign the request"),
+        (Some(authorization), false) => fields_in(authorization)?,
+        (None, true) => {
+            let seconds = parameter("X-Amz-Expires").and_then(|it| it.parse::<u64>().ok());
+            if seconds.is_none_or(|it| it > WEEK) {
+                fail!(AccessDenied, "a URL must expire within 7 days");
+            }
             let field = |name| parameter(name).unwrap_or_default().into();
             Fields {
                 credential: field("X-Amz-Credential"),
                 signed_headers: field("X-Amz-SignedHeaders"),
                 signature: field("X-Amz-Signature"),
             }
-        }
-        // A version 2 URL, which boto3 makes unless told otherwise, signs every `x-amz-` header.
-        (None, false, Some(_)) => {
-            let now = host::now().duration_since(UNIX_EPOCH).unwrap_or_default().as_secs();
-            check_expiry(parameter("Expires").as_deref(), now + WEEK + SKEW)?;
-            check_query_of_version_2(uri)?;
-            FROM_PROXIES.into_iter().for_each(|name| _ = headers.remove(name));
-            return Ok(None);
         }
         _ => fail!(InvalidArgument, "a request may be signed in only one way"),
     };
@@ -85,66 +84,20 @@ pub fn check(Parts { headers, uri, .. }: &mut Parts) -> Result<Option<Fields>> {
     if fields.signed_headers.contains(|it: char| it.is_ascii_uppercase()) {
         fail!(InvalidArgument, "signed headers are listed in lower case");
     }
-    Ok(Some(fields))
-}
-
-fn check_query_of_version_2(uri: &Uri) -> Result<()> {
-    let is_signed = |name: &str| SIGNED_IN_VERSION_2.split(' ').any(|it| it == name);
-    for (name, value) in parameters(uri) {
-        if is_subresource(&name) && !is_signed(&name) {
-            fail!(AccessDenied, "a version 2 URL can't sign ?{name}; use version 4");
-        }
-        // Values are signed unescaped, so `a=1%26versionId=2` has the signature of `a=1&versionId=2`.
-        let mut swallowed = value.split('&').skip(1).filter_map(|it| it.split('=').next());
-        if is_signed(&name) && swallowed.any(is_signed) {
-            fail!(AccessDenied, "a version 2 URL can't sign that value of ?{name}; use version 4");
-        }
-    }
-    Ok(())
-}
-
-/// Refuses what a version 2 URL for something narrower becomes, once its holder has taken out what it
-/// doesn't sign. One for a folder has the signature of one for the whole bucket, and one that deletes a
-/// bucket's `?encryption` that of one which deletes the bucket.
-pub fn check_operation(operation: &str, headers: &HeaderMap, uri: &Uri) -> Result<()> {
-    let has = |name| headers.contains_key(name);
-    let may_be_widened = match operation {
-        "ListObjects" | "ListObjectsV2" | "ListObjectVersions" | "ListMultipartUploads" => true,
-        "ListBuckets" | "CreateBucket" | "DeleteBucket" => true,
-        // Only these are signed of a link to an object's `?retention`, `?renameObject` or `?attributes`.
-        "PutObject" => has("x-amz-bypass-governance-retention") || has("x-amz-rename-source"),
-        _ => has("x-amz-object-attributes"),
-    };
-    if may_be_widened && parameters(uri).any(|(name, _)| name == "Signature") {
-        fail!(AccessDenied, "a version 2 URL can't sign all of this request; use version 4");
-    }
-    Ok(())
+    Ok(fields)
 }
 
 /// When it expires, if it is a link.
 pub fn end_of_link(uri: &Uri) -> Option<SystemTime> {
     let parameter = |wanted| parameters(uri).find(|(name, _)| name == wanted).map(|(_, v)| v);
-    let after = |from: SystemTime, seconds| {
-        from.checked_add(Duration::from_secs(parameter(seconds)?.parse().ok()?))
-    };
-    match parameter("Signature") {
-        Some(_) => after(UNIX_EPOCH, "Expires"),
-        None => (parameter("X-Amz-Signature").and(parameter("X-Amz-Date")))
-            .and_then(|date| after(dates::parse(&date)?, "X-Amz-Expires")),
-    }
-}
-
-fn check_expiry(seconds: Option<&str>, most: u64) -> Result<()> {
-    match seconds.and_then(|seconds| seconds.parse::<u64>().ok()) {
-        Some(seconds) if seconds <= most => Ok(()),
-        _ => fail!(AccessDenied, "a URL must expire within 7 days"),
-    }
+    let date = dates::parse(&parameter("X-Amz-Signature").and(parameter("X-Amz-Date"))?)?;
+    date.checked_add(Duration::from_secs(parameter("X-Amz-Expires")?.parse().ok()?))
 }
 
 /// Takes only `AWS4-HMAC-SHA256 Credential=…, SignedHeaders=…, Signature=…`. With just those two
 /// commas, no parser can find another list in it.
 fn fields_in(authorization: &str) -> Result<Fields> {
-    // `s3s` would take a version 2 header of any age, and an expired URL's signature makes one.
+    // `s3s` would take a version 2 header of any age. Clients that try it go on to version 4 on this code.
     let Some(fields) = authorization.strip_prefix("AWS4-HMAC-SHA256 ") else {
         fail!(InvalidRequest, "sign the request with AWS4-HMAC-SHA256");
     };
@@ -165,11 +118,9 @@ mod tests {
 
     #[test]
     fn a_link_expires_by_the_clusters_clock() {
-        let version_4 = "/b/k?X-Amz-Signature=0&X-Amz-Date=19700101T000100Z&X-Amz-Expires=40";
-        for link in [version_4, "/b/k?Signature=0&Expires=100"] {
-            let end = end_of_link(&link.parse().unwrap());
-            assert_eq!(end, Some(UNIX_EPOCH + Duration::from_secs(100)), "{link}");
-        }
-        assert_eq!(end_of_link(&"/b/k?Expires=100".parse().unwrap()), None);
+        let link = "/b/k?X-Amz-Signature=0&X-Amz-Date=19700101T000100Z&X-Amz-Expires=40";
+        let end = SystemTime::UNIX_EPOCH + Duration::from_secs(100);
+        assert_eq!(end_of_link(&link.parse().unwrap()), Some(end));
+        assert_eq!(end_of_link(&"/b/k?X-Amz-Expires=100".parse().unwrap()), None);
     }
 }

@@ -9,7 +9,7 @@ use protocol::{
 };
 use s3s::{
     S3Error, S3ErrorCode, S3Response,
-    dto::{ETag, Metadata, Owner},
+    dto::{ETag, Initiator, Metadata, Owner},
 };
 use telemetry::RequestContext;
 
@@ -123,6 +123,11 @@ pub const OWNER: &str = "shardtide";
 
 pub fn owner() -> Option<Owner> {
     Some(Owner { id: Some(OWNER.into()), display_name: Some(OWNER.into()) })
+}
+
+/// S3's reference calls it optional, but MinIO's SDKs can't read an upload without it.
+pub fn initiator() -> Option<Initiator> {
+    Some(Initiator { id: Some(OWNER.into()), display_name: Some(OWNER.into()) })
 }
 
 pub fn etag(value: &str) -> Option<ETag> {

@@ -17,9 +17,11 @@ fn require(is_valid: bool, why: &str) -> client::Result<()> {
     is_valid.then_some(()).ok_or_else(|| client::Error::Invalid(why.into()))
 }
 
+pub(crate) const BUCKET_NAMES: &str =
+    "a bucket's name has 3 to 63 lower-case letters, digits, hyphens and dots";
+
 pub fn bucket(name: &str) -> client::Result<()> {
-    let why = "a bucket's name has 3 to 63 lower-case letters, digits, hyphens and dots";
-    require(s3s::path::check_bucket_name(name), why)
+    require(s3s::path::check_bucket_name(name), BUCKET_NAMES)
 }
 
 pub fn name(in_bucket: &str, key: &str) -> client::Result<Name> {

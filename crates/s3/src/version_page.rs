@@ -7,7 +7,7 @@ use s3s::{
     xml::{SerializeContent, Serializer},
 };
 
-const NAMESPACE: &str = "http://s3.amazonaws.com/doc/2006-03-01/";
+use crate::xml::NAMESPACE;
 
 pub enum Entry {
     Version(Box<ObjectVersion>),

@@ -1,7 +1,31 @@
-//! Text that XML can't carry as it is. A key may have any character but NUL, and `s3s` writes them
-//! all unchanged.
+//! Mending the XML that `s3s` writes. A key may have any character but NUL, and it writes them all
+//! unchanged.
 
 use bytes::Bytes;
+use quick_xml::{Reader, events::Event};
+
+pub const NAMESPACE: &str = "http://s3.amazonaws.com/doc/2006-03-01/";
+
+/// S3 gives it to every root but these. `s3s` leaves it off six more, in which MinIO's older SDK for
+/// Python then finds nothing.
+pub fn with_namespace(xml: Bytes) -> Bytes {
+    const BARE_ROOTS: [&[u8]; 2] = [b"Error", b"PostResponse"];
+    let mut reader = Reader::from_reader(&xml[..]);
+    let end_of_name = loop {
+        let start = reader.buffer_position() as usize;
+        match reader.read_event() {
+            Ok(Event::Decl(_)) => {}
+            Ok(Event::Start(root) | Event::Empty(root))
+                if root.attributes_raw().is_empty() && !BARE_ROOTS.contains(&&*root) =>
+            {
+                break start + "<".len() + root.len();
+            }
+            _ => return xml.clone(),
+        }
+    };
+    let (before, after) = xml.split_at(end_of_name);
+    [before, format!(" xmlns=\"{NAMESPACE}\"").as_bytes(), after].concat().into()
+}
 
 pub fn is_legal(character: char) -> bool {
     matches!(character, '\t' | '\n' | '\r' | ' '..='\u{fffd}' | '\u{10000}'..)

@@ -10,7 +10,7 @@ from s3_rig import Cluster, isolate
 
 APPLICATION = """
 import boto3, time, urllib.request
-s3 = boto3.client("s3")
+s3 = boto3.client("s3", region_name="shardtide")
 link = s3.generate_presigned_url("put_object", {"Bucket": "reels", "Key": "incoming", "ContentType": "video/mp4"})
 urllib.request.urlopen(urllib.request.Request(link, b"frames", {"Content-Type": "video/mp4"}, method="PUT"))
 time.sleep(10)

@@ -35,9 +35,8 @@ def status(url, **headers):
 
 while status(cluster.gateways[1] + "/healthz") != 200:
     time.sleep(0.2)
-clients = [boto3.client("s3", endpoint_url=url, aws_access_key_id=cluster.key[0], aws_secret_access_key=cluster.key[1], region_name="us-east-1") for url in cluster.s3]
-# Version 2 links don't sign the host, so the same link goes to either gateway, as behind a balancer.
-link = clients[0].generate_presigned_url("get_object", {"Bucket": "reels", "Key": "master"}, ExpiresIn=1)
+clients = [boto3.client("s3", endpoint_url=url, aws_access_key_id=cluster.key[0], aws_secret_access_key=cluster.key[1], region_name="shardtide") for url in cluster.s3]
+links = [it.generate_presigned_url("get_object", {"Bucket": "reels", "Key": "master"}, ExpiresIn=1) for it in clients]
 time.sleep(5)
 wrong = []
 for name, call in [("get", lambda: clients[1].get_object(Bucket="reels", Key="master")), ("put", lambda: clients[1].put_object(Bucket="reels", Key="new", Body=b"x"))]:
@@ -47,7 +46,7 @@ for name, call in [("get", lambda: clients[1].get_object(Bucket="reels", Key="ma
         meta, ready = error.response["ResponseMetadata"], status(cluster.gateways[1] + "/readyz")
         if meta["HTTPStatusCode"] != 503 and ready == 200:
             wrong.append(f"{name}: {meta['HTTPStatusCode']} {error.response['Error']['Code']} after {meta['RetryAttempts']} retries, while /readyz is 200")
-expired = [status(link.replace(cluster.s3[0], url)) for url in cluster.s3]
+expired = [status(link) for link in links]
 200 in expired and wrong.append(f"a link that has expired gets {expired} from the two gateways")
 print("status speaks of a clock:", "clock" in cluster.run("status").stdout.lower())
 verdict(wrong)

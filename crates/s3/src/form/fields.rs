@@ -18,8 +18,9 @@ use tokio::time::timeout;
 
 use super::file::{Allowance, File};
 use crate::{
+    document,
     restate::escape,
-    tagging,
+    schema, tagging,
     terms::{Result, STORED, fail, header},
 };
 
@@ -178,11 +179,11 @@ impl Fields {
 }
 
 fn tags_as_in_header(xml: &str) -> Result<String> {
-    let Ok(Tagging { tag_set }) = Tagging::deserialize(&mut Deserializer::new(xml.as_bytes()))
-    else {
+    let root = schema::root_of("PutObjectTagging").expect("it has a document");
+    let xml = document::plain(xml.as_bytes(), root)?;
+    let Ok(Tagging { tag_set }) = Tagging::deserialize(&mut Deserializer::new(&xml)) else {
         fail!(MalformedXML, "the field tagging is not a Tagging document");
     };
-    crate::document::check(xml.as_bytes())?;
     let tags = tagging::parse(tag_set, tagging::MOST_OF_OBJECT)?;
     Ok(form_urlencoded::Serializer::new(String::new()).extend_pairs(tags).finish())
 }

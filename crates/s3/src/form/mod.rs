@@ -19,7 +19,6 @@ use s3s::{S3Error, s3_error, xml::Serializer};
 
 use self::{fields::Fields, file::File};
 use crate::{
-    body::HeldBody,
     front::Front,
     location,
     restate::escape,
@@ -55,9 +54,7 @@ pub async fn upload(front: &Front, mut head: Parts, body: Body) -> Result<Respon
     head.extensions.insert(FormFile);
 
     let failure = Arc::default();
-    let (held, body) = HeldBody::hold(bytes_of(file, sizes, Arc::clone(&failure)));
-    head.extensions.insert(held);
-    let body = s3s::Body::http_body_unsync(body);
+    let body = bytes_of(file, sizes, Arc::clone(&failure));
     let answer = front.detour.second_pass(head, body, access_key, None).await?.into_response();
     match failure.lock().take() {
         Some(why) => Err(why.into()),

@@ -3,7 +3,7 @@
 use std::{error::Error, ops::RangeInclusive, time::SystemTime};
 
 use base64::{Engine, prelude::BASE64_STANDARD};
-use hmac::{Hmac, KeyInit, Mac};
+use hmac::Mac;
 use protocol::catalog::Multipart;
 use s3s::{
     auth::S3Auth,
@@ -11,42 +11,33 @@ use s3s::{
     s3_error,
 };
 use serde_json::Value;
-use sha1::Sha1;
 use time::OffsetDateTime;
 
 use super::fields::Fields;
 use crate::{
     access::Keys,
-    restate,
+    restate, signing,
     terms::{Result, fail},
 };
 
 /// The fields that need no condition.
-const EXEMPT: [&str; 4] = ["policy", "signature", "awsaccesskeyid", "x-amz-signature"];
+const EXEMPT: [&str; 2] = ["policy", "x-amz-signature"];
 
 /// Gives the access key that has signed the policy.
 pub async fn verify_signature(fields: &Fields, keys: &Keys) -> Result<String> {
     let policy = fields.get("policy").ok_or(s3_error!(AccessDenied, "sign the form"))?;
-    let (key, verdict) = match fields.get("awsaccesskeyid") {
-        // Version 2, which boto3 makes by default.
-        Some(key) => {
-            let sent = BASE64_STANDARD.decode(fields.require("signature")?).unwrap_or_default();
-            let secret = keys.get_secret_key(key).await?;
-            let hmac = Hmac::<Sha1>::new_from_slice(secret.expose().as_bytes());
-            (key, hmac.expect("any length will do").chain_update(policy).verify_slice(&sent))
-        }
-        None => {
-            let sent = hex::decode(fields.require("x-amz-signature")?).unwrap_or_default();
-            let credential = Vec::from_iter(fields.require("x-amz-credential")?.split('/'));
-            let ("AWS4-HMAC-SHA256", &[key, _, _, "s3", "aws4_request"]) =
-                (fields.require("x-amz-algorithm")?, &credential[..])
-            else {
-                fail!(InvalidArgument, "sign the form with AWS4-HMAC-SHA256, for the service s3");
-            };
-            let secret = keys.get_secret_key(key).await?;
-            (key, restate::sign(secret.expose(), &credential[1..], policy).verify_slice(&sent))
-        }
+    if fields.get("awsaccesskeyid").is_some() {
+        return Err(signing::refuse_version_2().into());
+    }
+    let sent = hex::decode(fields.require("x-amz-signature")?).unwrap_or_default();
+    let credential = Vec::from_iter(fields.require("x-amz-credential")?.split('/'));
+    let ("AWS4-HMAC-SHA256", &[key, _, _, "s3", "aws4_request"]) =
+        (fields.require("x-amz-algorithm")?, &credential[..])
+    else {
+        fail!(InvalidArgument, "sign the form with AWS4-HMAC-SHA256, for the service s3");
     };
+    let secret = keys.get_secret_key(key).await?;
+    let verdict = restate::sign(secret.expose(), &credential[1..], policy).verify_slice(&sent);
     verdict.map_err(|_| s3_error!(SignatureDoesNotMatch, "the policy is not what was signed"))?;
     Ok(key.into())
 }

@@ -274,7 +274,6 @@ fn ffmpeg_seeks_in_a_video_and_fetches_little_of_it() {
                 -c:v mpeg4 -q:v 4 -g 10 film.mp4
             aws s3 mb s3://films
             aws s3 cp film.mp4 s3://films/
-            aws configure set s3.signature_version s3v4
             aws s3 presign s3://films/film.mp4 | tee url | grep X-Amz-Signature";
         shell(cluster, upload);
         let size = fs::metadata(cluster.path("film.mp4")).unwrap().len();
@@ -396,22 +395,6 @@ except ParseError as why: print(why)";
         let listed = crate::undelete::boto3(&Cluster::up(SMALL), code);
         expect_failure("control-key", "invalid character number", || {
             assert_eq!(listed, "take\u{1}\n");
-        });
-    }
-
-    #[test]
-    fn s5cmd_keeps_its_copies_when_a_listing_fails() {
-        let cluster = Cluster::up(SMALL);
-        shell(
-            &cluster,
-            "mkdir copies; echo take >copies/cut; shardtide put -r copies --to s3://reels",
-        );
-        cluster.kill(&["coordinator-0".into()]);
-        let sync =
-            "s5cmd -r 0 --endpoint-url $AWS_ENDPOINT_URL sync --delete 's3://reels/*' copies/";
-        shell(&cluster, &format!("AWS_REGION=us-east-1 {sync} || true"));
-        expect_failure("tools-6", "it is deleted", || {
-            assert!(cluster.path("copies/cut").exists(), "it is deleted");
         });
     }
 }

@@ -178,7 +178,7 @@ fn few_strangers_with_thousands_of_fields_are_kept_waiting() {
     let cluster = Cluster::up(SMALL);
     let [api, s3, _] = ports(&cluster);
     let fields = |count, each: fn(usize) -> String| String::from_iter((0..count).map(each));
-    let link = format!("AWSAccessKeyId={}&Expires=1&Signature=x", "0".repeat(24));
+    let link = format!("X-Amz-Credential={}&X-Amz-Expires=1&X-Amz-Signature=x", "0".repeat(24));
     let query = fields(4000, |nth| format!("&{nth:x}"));
     let request = format!("GET /reels/a?{link}{query} HTTP/1.1\r\nHost: localhost\r\n\r\n");
     assert!(last_words(connect(&s3, request.as_bytes())).contains("at most 1200 parameters"));

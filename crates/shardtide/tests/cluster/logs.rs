@@ -125,9 +125,14 @@ s3.put_object(Bucket='reels', Key='master', Body='film')
 own = dict(Bucket='reels', Key='notes')
 upload = s3.create_multipart_upload(**own)['UploadId']
 s3.upload_part_copy(**own, UploadId=upload, PartNumber=1, CopySource='reels/master')
-subprocess.run(['curl', '-XPUT', s3.generate_presigned_url('copy_object', dict(own, CopySource='reels/linked'))])
-subprocess.run(['curl', '-f', s3.generate_presigned_url('get_object', dict(own, Key='master')) + '&key=decoy'], check=True)
-subprocess.run(['curl', s3.generate_presigned_url('get_object', own) + '&x-amz-copy-source=a/decoy'])
+from botocore import auth, awsrequest
+def link(method, target):
+    request = awsrequest.AWSRequest(method, f'{s3.meta.endpoint_url}/reels/{target}')
+    auth.S3SigV4QueryAuth(boto3.Session().get_credentials(), 's3', 'shardtide').add_auth(request)
+    return request.url
+subprocess.run(['curl', '-XPUT', link('PUT', 'notes?x-amz-copy-source=reels/linked')])
+subprocess.run(['curl', '-f', link('GET', 'master?key=decoy')], check=True)
+subprocess.run(['curl', link('GET', 'notes?x-amz-copy-source=a/decoy')])
 form = s3.generate_presigned_post('reels', '100%')
 for query in '?key=decoy', '':
     subprocess.run(['curl', *(f'-F{k}={v}' for k, v in form['fields'].items()), '-Ffile=@/dev/null', form['url'] + query])";

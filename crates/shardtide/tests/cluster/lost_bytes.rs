@@ -489,6 +489,13 @@ fn a_lost_object_passes_for_no_empty_folder_under_another_name() {
     });
     let sync = "$crypt --retries 1 --low-level-retries 1 sync :crypt:master copies && exit 1";
     s3(&cluster, &each_way(&format!("{sync}; grep last copies/master")));
+    // Nor with a token that covers only that name.
+    let scoped = r#"token=$(shardtide token create $RANDOM$RANDOM --role read --scope reels/$way/master)
+        key=$(SHARDTIDE_TOKEN=$token shardtide token s3)"#;
+    s3(
+        &cluster,
+        &each_way(&format!("{scoped}; (eval $key; {sync}; true); grep last copies/master")),
+    );
     // Other clients can still begin a folder beside it, and this one can elsewhere.
     let begin = "AWS_MAX_ATTEMPTS=20 aws s3 sync copies s3://reels/$way/new
         rclone sync copies :s3:reels/new-$way";

@@ -63,6 +63,7 @@ mod reading_back;
 mod refusals;
 mod repair_traffic;
 mod resuming;
+mod s5cmd;
 mod safe_defaults;
 mod saved_on_windows;
 mod scopes_in_outages;

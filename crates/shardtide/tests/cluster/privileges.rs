@@ -88,27 +88,24 @@ fn a_scoped_token_is_told_that_blobs_are_lost_but_not_which() {
     assert!(status.contains("Some blobs are lost") && !status.contains(&blob.id), "{status}");
 }
 
+#[test]
+fn a_default_link_for_a_retention_gives_no_bytes() {
+    let widen = "from urllib.request import urlopen, HTTPError
+s3.create_bucket(Bucket='reels')
+s3.put_object(Bucket='reels', Key='a', Body='master')
+link = s3.generate_presigned_url('get_object_retention', {'Bucket': 'reels', 'Key': 'a'})
+try:
+    print(urlopen(link.replace('retention=&', '').replace('retention&', '')).read())
+except HTTPError as refusal:
+    print(refusal.code)";
+    assert_eq!(boto3(&Cluster::up(SMALL), widen), "403\n");
+}
+
 mod known_bugs {
     use protocol::report::Saved;
     use testkit::known_bug::expect_failure;
 
     use super::*;
-
-    #[test]
-    fn a_default_link_for_a_retention_gives_no_bytes() {
-        let widen = "from urllib.request import urlopen, HTTPError
-s3.create_bucket(Bucket='reels')
-s3.put_object(Bucket='reels', Key='a', Body='master')
-link = s3.generate_presigned_url('get_object_retention', {'Bucket': 'reels', 'Key': 'a'})
-try:
-    print(urlopen(link.replace('retention&', '')).read())
-except HTTPError as refusal:
-    print(refusal)";
-        let answer = boto3(&Cluster::up(SMALL), widen);
-        expect_failure("tokens-5", "the bytes", || {
-            assert!(!answer.contains("master"), "the bytes")
-        });
-    }
 
     #[test]
     fn no_writer_undoes_an_admins_rm_of_all_holds() {

@@ -8,9 +8,11 @@ use std::{
     thread,
 };
 
+use reqwest::Method;
+
 use crate::{
     floods::{connect, last_words},
-    harness::{Blob, Cluster, Line, SMALL, shell},
+    harness::{Blob, Cluster, Line, SMALL, eventually, shell},
 };
 
 /// The URL of something that gives one answer to every request.
@@ -108,4 +110,16 @@ END
         let said = last_words(connect(&listing.gateways[0], head.as_bytes()));
         assert!(said[9..].starts_with(status) && said.contains(has), "{said}");
     }
+}
+
+#[test]
+fn a_stream_is_saved_though_its_sender_hangs_up_after_the_last_chunk() {
+    let cluster = Cluster::up(SMALL);
+    let script = r#"film() { ffmpeg -v error -f lavfi -i testsrc2=d=1 -fflags +bitexact -f mpegts "$@"; }
+        film -method PUT -headers "Authorization: Bearer $SHARDTIDE_TOKEN"$'\r\n' $SHARDTIDE_ENDPOINT/v1/blobs
+        film - | b3sum --no-names"#;
+    let path = format!("/v1/blobs/{}", shell(&cluster, script).trim());
+    eventually("it is saved", || {
+        cluster.request(Method::HEAD, &path).send().unwrap().status() == 200
+    });
 }

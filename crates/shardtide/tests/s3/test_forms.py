@@ -6,7 +6,7 @@ from urllib.parse import quote
 from xml.etree import ElementTree
 
 from botocore import auth, awsrequest, credentials
-from rig import S3, Case, Signed, b3sum, client, send, sha256
+from rig import S3, Case, Signed, b3sum, send, sha256
 from test_meanings import API, BEARER, ask
 
 DATES = [
@@ -86,12 +86,11 @@ class Forms(Case):
 
     def test_only_a_proxys_headers_need_no_signature(self):
         added = {"X-Amz-Cf-Id": "example"}
-        for s3 in self.s3, client(signature_version="s3v4"):
-            for method, call in ("PUT", "put_object"), ("GET", "get_object"):
-                link = s3.generate_presigned_url(call, self.at("b"))
-                self.assertEqual(send(method, link, headers=added), (200, None))
-                for other in self.source, {"x-amz-new": "1"}, {"x-amz-request-payer": "requester"}:
-                    self.assertEqual(send(method, link, headers=added | other)[0], 403)
+        for method, call in ("PUT", "put_object"), ("GET", "get_object"):
+            link = self.s3.generate_presigned_url(call, self.at("b"))
+            self.assertEqual(send(method, link, headers=added), (200, None))
+            for other in self.source, {"x-amz-new": "1"}, {"x-amz-request-payer": "requester"}:
+                self.assertEqual(send(method, link, headers=added | other)[0], 403)
         self.assertEqual(self.ask("PUT", "/b", unsigned=added).status, 200)
         self.assertEqual(self.ask("PUT", "/b", {"x-amz-cf-id": "signed by the proxy"}).status, 200)
 

@@ -35,7 +35,7 @@ class Heads(Case):
 
     def test_an_expired_link_makes_no_header(self):
         for method, call in ("GET", "get_object"), ("PUT", "put_object"):
-            link = dict(parse_qsl(urlsplit(self.s3.generate_presigned_url(call, self.at("a"), -60)).query))
+            link = dict(parse_qsl(urlsplit(client(signature_version="s3").generate_presigned_url(call, self.at("a"), -60)).query))
             old = ("authorization", f"AWS {link['AWSAccessKeyId']}:{link['Signature']}")
             odd, sound = ("authorization", b"\xff"), ("authorization", Signed(method, self.path, UNSIGNED).headers["authorization"])
             for headers in [old], [odd, old], [old, odd], [sound, old], [old, sound]:
@@ -47,7 +47,7 @@ class Heads(Case):
         request = Signed("GET", self.path, UNSIGNED)
         request.headers["authorization"] = request.headers["authorization"].replace("=host;", "=host;host;")
         self.assertEqual(request.send(), (400, "InvalidArgument"))
-        link = client(signature_version="s3v4").generate_presigned_url("get_object", self.at("a"))
+        link = self.s3.generate_presigned_url("get_object", self.at("a"))
         self.assertEqual(send_pairs("GET", link.replace("=host", "=host%3Bhost"), []), (400, "InvalidArgument", True))
 
     def test_or_in_two_spellings(self):
@@ -72,6 +72,33 @@ class Heads(Case):
         pairs = [*headers.items(), ("via", "a"), ("via", "b"), ("cookie", b"caf\xe9")]
         self.assertEqual(send_pairs("GET", self.url, pairs), (200, None, False))
 
+    def test_signed_headers_that_a_proxy_consumes_are_put_back(self):
+        def through_proxy(request, name, body, instead=None):
+            headers = {other: it for other, it in request.headers.items() if other != name}
+            return request.method, request.url, [*headers.items(), *(instead or {}).items()], body
+
+        signed = {"x-amz-decoded-content-length": "6"}
+        for name, value, instead in [
+            ("expect", "100-continue", None),
+            ("expect", "100-Continue", None),
+            ("transfer-encoding", "chunked", None),
+            ("connection", "keep-alive", {"connection": "close"}),
+            ("accept-encoding", "identity", {"accept-encoding": "br"}),
+        ]:
+            request = Signed("PUT", self.path, "STREAMING-AWS4-HMAC-SHA256-PAYLOAD", signed | {name: value})
+            body = request.chunk(b"master") + request.chunk(b"")
+            self.assertEqual(send_pairs(*through_proxy(request, name, body, instead))[:2], (200, None), name)
+        for name, value in ("expect", "other"), ("if-match", "other"):
+            request = Signed("PUT", self.path, UNSIGNED, {name: value})
+            self.assertEqual(send_pairs(*through_proxy(request, name, b"fake"))[0], 403)
+
+        empty = Signed("GET", self.path, UNSIGNED, {"content-length": "0"})
+        del empty.headers["content-length"]
+        self.assertEqual(empty.send(None), (200, None))
+        empty = Signed("PUT", self.path, UNSIGNED, {"content-length": "0"})
+        del empty.headers["content-length"]
+        self.assertEqual([empty.send(it)[0] for it in (b"fake", iter([b"fake"]))], [403, 403])
+
     def test_the_tail_of_a_file_is_not_taken_for_the_whole(self):
         tail = [("content-range", "bytes 2-5/6")]
         part = self.at("a") | {"UploadId": self.s3.create_multipart_upload(**self.at("a"))["UploadId"]}
@@ -92,10 +119,9 @@ class Heads(Case):
         self.put("b", Metadata={"note": "a =?= b"})
 
     def test_a_link_lasts_at_most_a_week(self):
-        for s3 in self.s3, client(signature_version="s3v4"):
-            for days, answer in (7, (200, None)), (8, (403, "AccessDenied")), (36500, (403, "AccessDenied")):
-                link = s3.generate_presigned_url("get_object", self.at("a"), days * 86400)
-                self.assertEqual(send_pairs("GET", link, [])[:2], answer)
+        for days, answer in (7, (200, None)), (8, (403, "AccessDenied")), (36500, (403, "AccessDenied")):
+            link = self.s3.generate_presigned_url("get_object", self.at("a"), days * 86400)
+            self.assertEqual(send_pairs("GET", link, [])[:2], answer)
 
     def test_a_stored_page_is_served_in_a_sandbox(self):
         self.put("page", b"<script></script>", ContentType="text/html")

@@ -75,12 +75,11 @@ class Hosts(Case):
         self.assertEqual((len(listed), self.keys()), (2, []))
 
     def test_a_presigned_url_works_only_at_its_own_host(self):
-        for version in "s3v4", "s3":
-            s3, data = at_host("s3.reel.test", "virtual", signature_version=version), os.urandom(100)
-            put, get = (s3.generate_presigned_url(call, self.at(self.key)) for call in ("put_object", "get_object"))
-            self.assertEqual(send("PUT", put, data), (200, None))
-            with urlopen(get) as answer:
-                self.assertEqual(answer.read(), data)
-            for host in f"{self.masters}.s3.reel.test", "s3.reel.test", "127.0.0.1":
-                moved = put.replace(f"{self.bucket}.s3.reel.test", host)
-                self.assertEqual(send("PUT", moved, data), (403, "SignatureDoesNotMatch"), (version, host))
+        s3, data = at_host("s3.reel.test", "virtual"), os.urandom(100)
+        put, get = (s3.generate_presigned_url(call, self.at(self.key)) for call in ("put_object", "get_object"))
+        self.assertEqual(send("PUT", put, data), (200, None))
+        with urlopen(get) as answer:
+            self.assertEqual(answer.read(), data)
+        for host in f"{self.masters}.s3.reel.test", "s3.reel.test", "127.0.0.1":
+            moved = put.replace(f"{self.bucket}.s3.reel.test", host)
+            self.assertEqual(send("PUT", moved, data), (403, "SignatureDoesNotMatch"), host)

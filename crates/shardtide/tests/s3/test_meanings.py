@@ -7,7 +7,7 @@ import time
 from urllib.parse import urlsplit
 
 from botocore import auth, awsrequest, credentials
-from rig import CLUSTER, S3, Case, Signed, b3sum, client, crc32, send, sha256
+from rig import CLUSTER, S3, Case, Signed, b3sum, crc32, send, sha256
 
 API = CLUSTER["gateways"][0]
 BEARER = {"authorization": f"Bearer {CLUSTER['token']}"}
@@ -85,10 +85,9 @@ class Meanings(Case):
 
     def test_a_link_may_name_its_download_in_any_language(self):
         self.put("a", b"take")
-        for s3 in self.s3, client(signature_version="s3v4"):
-            link = lambda name: s3.generate_presigned_url("get_object", self.at("a") | {"ResponseContentDisposition": name})
-            self.assertEqual(ask("GET", link("Amélie")).getheader("content-disposition").encode("latin-1").decode(), "Amélie")
-            self.assertEqual(ask("GET", link("a\nb")).status, 400)
+        link = lambda name: self.s3.generate_presigned_url("get_object", self.at("a") | {"ResponseContentDisposition": name})
+        self.assertEqual(ask("GET", link("Amélie")).getheader("content-disposition").encode("latin-1").decode(), "Amélie")
+        self.assertEqual(ask("GET", link("a\nb")).status, 400)
 
     def test_a_range_of_an_empty_object_is_told_its_size(self):
         self.put("a")
@@ -98,9 +97,8 @@ class Meanings(Case):
         self.assertEqual(self.read("a", PartNumber=1), b"")
 
     def test_a_link_may_be_for_a_bucket(self):
-        v4 = client(signature_version="s3v4")
-        for s3, method, call in (v4, "GET", "list_objects"), (v4, "GET", "list_objects_v2"), (self.s3, "HEAD", "head_bucket"):
-            link = s3.generate_presigned_url(call, {"Bucket": self.bucket})
+        for method, call in ("GET", "list_objects"), ("GET", "list_objects_v2"), ("HEAD", "head_bucket"):
+            link = self.s3.generate_presigned_url(call, {"Bucket": self.bucket})
             self.assertEqual(ask(method, link).status, 200, call)
             self.assertEqual(ask(method, link.replace(self.bucket, "other")).status, 403)
 
@@ -120,14 +118,13 @@ class Meanings(Case):
         other = Signed("POST", f"/{self.bucket}?delete=", sha256(b"other"))
         self.assertEqual(other.send(b"<Delete><Object><Key>a</Key></Object></Delete>")[0], 400)
         self.assertEqual(self.read("a"), b"take")
-        for s3 in self.s3, client(signature_version="s3v4"):
-            self.assertEqual(send("PUT", s3.generate_presigned_url("put_object", self.at("a")), b"", odd), (200, None))
+        self.assertEqual(send("PUT", self.s3.generate_presigned_url("put_object", self.at("a")), b"", odd), (200, None))
 
     def test_a_hash_that_a_link_signs_is_checked_or_refused(self):
         key, url = credentials.Credentials(S3["access_key"], S3["secret_key"]), f"{S3['endpoints'][0]}/{self.bucket}/a"
         old = awsrequest.AWSRequest("PUT", url, headers={"x-amz-content-sha256": sha256(b"take")})
         auth.HmacV1QueryAuth(key).add_auth(old)
-        self.assertEqual(send("PUT", old.url, b"fake")[0], 501)
+        self.assertEqual(send("PUT", old.url, b"fake")[0], 403)
         new = awsrequest.AWSRequest("PUT", f"{url}?X-Amz-Content-Sha256={sha256(b'take')}")
         auth.S3SigV4QueryAuth(key, "s3", S3["region"]).add_auth(new)
         for header in {}, {"x-amz-content-sha256": "UNSIGNED-PAYLOAD"}, {"x-amz-content-sha256": sha256(b"fake")}:

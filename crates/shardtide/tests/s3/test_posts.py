@@ -39,15 +39,14 @@ class Posts(Case):
 
     def test_a_file_of_any_size_arrives_with_all_that_its_fields_say(self):
         tagging = "<Tagging><TagSet><Tag><Key>cut</Key><Value>a&amp;b</Value></Tag></TagSet></Tagging>"
-        for s3 in self.s3, client(signature_version="s3v4"):
-            for data in b"", b"\r\n--edg\r\n", os.urandom(24_000), os.urandom(9 * MIB):
-                fields = {"Content-Type": "video/mp4", "x-amz-meta-reel": "7", "acl": "private", "tagging": tagging}
-                form = self.form("day/${filename}", fields | {"x-amz-checksum-crc32": crc32(data)}, s3=s3)
-                answer = post(form, data, {"x-ignore-me": "1"}, name="folder/ü +%2F?.mov")
-                self.assertEqual((answer.status, answer.body), (204, b""))
-                got = self.other.get_object(**self.at("day/ü +%2F?.mov"))
-                self.assertEqual((got["Body"].read(), got["ETag"]), (data, answer.getheader("etag")))
-                self.assertEqual((got["ContentType"], got["Metadata"], got["TagCount"]), ("video/mp4", {"reel": "7"}, 1))
+        for data in b"", b"\r\n--edg\r\n", os.urandom(24_000), os.urandom(9 * MIB):
+            fields = {"Content-Type": "video/mp4", "x-amz-meta-reel": "7", "acl": "private", "tagging": tagging}
+            form = self.form("day/${filename}", fields | {"x-amz-checksum-crc32": crc32(data)})
+            answer = post(form, data, {"x-ignore-me": "1"}, name="folder/ü +%2F?.mov")
+            self.assertEqual((answer.status, answer.body), (204, b""))
+            got = self.other.get_object(**self.at("day/ü +%2F?.mov"))
+            self.assertEqual((got["Body"].read(), got["ETag"]), (data, answer.getheader("etag")))
+            self.assertEqual((got["ContentType"], got["Metadata"], got["TagCount"]), ("video/mp4", {"reel": "7"}, 1))
 
     def test_a_field_may_have_any_letters(self):
         saved_as = 'attachment; filename="Zoë.mov"'
@@ -89,11 +88,18 @@ class Posts(Case):
         for most in "4", 4.0:
             form = self.form(conditions=[["content-length-range", "0", most]])
             lines = base64.encodebytes(base64.b64decode(form["fields"]["policy"]))
-            signature = base64.b64encode(hmac.digest(S3["secret_key"].encode(), lines, "sha1"))
-            for more in {}, {"policy": lines.decode(), "signature": signature.decode()}:
+            signature = b"AWS4" + S3["secret_key"].encode()
+            for text in *form["fields"]["x-amz-credential"].split("/")[1:], lines.decode():
+                signature = hmac.digest(signature, text.encode(), "sha256")
+            for more in {}, {"policy": lines.decode(), "x-amz-signature": signature.hex()}:
                 self.fails(400, "EntityTooLarge", post(form, b"takes", more))
                 self.assertEqual(post(form, b"take", more).status, 204)
                 self.s3.delete_object(**self.at("a"))
+
+    def test_a_form_of_version_2_is_refused_with_its_cure(self):
+        answer = post(self.form(s3=client(signature_version="s3")), b"take")
+        self.fails(403, "AccessDenied", answer)
+        self.assertIn(b"AWS_DEFAULT_REGION=shardtide", answer.body)
 
     def test_the_form_chooses_its_answer(self):
         for asked, status in ("200", 200), ("404", 204), ("201", 201):
@@ -106,21 +112,20 @@ class Posts(Case):
         self.assertEqual((answer.status, answer.getheader("location")), (303, location))
 
     def test_a_form_does_only_what_its_policy_allows(self):
-        for s3 in self.s3, client(signature_version="s3v4"):
-            form = self.form("day/${filename}", conditions=[["starts-with", "$Content-Type", "video/"]], s3=s3)
-            form["fields"]["Content-Type"] = "video/mp4"
-            types = [{"Content-Type": it} for it in (None, "text/html", "video/mp4,text/html")]
-            for more in {"key": "night/a"}, {"x-amz-meta-a": "b"}, {"bucket": "other"}, {"policy": None}, *types:
-                self.fails(403, "AccessDenied", post(form, b"take", more))
-            self.fails(403, "AccessDenied", post(form | {"url": form["url"] + "-2"}, b"take"))
-            self.fails(400, "InvalidArgument", post(form, b"take", {"Key": "night/a"}))
-            self.fails(400, "InvalidArgument", post(form, b"take", {"key": None}))
-            self.fails(400, "InvalidRequest", post(form | {"url": form["url"] + "?tagging"}, b"take"))
-            self.fails(400, "InvalidRequest", post(form, b"take", headers={"x-amz-date": "20900101T000000Z"}))
-            policy = json.loads(base64.b64decode(form["fields"]["policy"])) | {"expiration": "2090-01-01T00:00:00Z"}
-            changed = {"policy": base64.b64encode(json.dumps(policy).encode()).decode()}
-            self.fails(403, "SignatureDoesNotMatch", post(form, b"take", changed))
-            self.fails(403, "AccessDenied", post(self.form(s3=s3, ExpiresIn=-5), b"take"))
+        form = self.form("day/${filename}", conditions=[["starts-with", "$Content-Type", "video/"]])
+        form["fields"]["Content-Type"] = "video/mp4"
+        types = [{"Content-Type": it} for it in (None, "text/html", "video/mp4,text/html")]
+        for more in {"key": "night/a"}, {"x-amz-meta-a": "b"}, {"bucket": "other"}, {"policy": None}, *types:
+            self.fails(403, "AccessDenied", post(form, b"take", more))
+        self.fails(403, "AccessDenied", post(form | {"url": form["url"] + "-2"}, b"take"))
+        self.fails(400, "InvalidArgument", post(form, b"take", {"Key": "night/a"}))
+        self.fails(400, "InvalidArgument", post(form, b"take", {"key": None}))
+        self.fails(400, "InvalidRequest", post(form | {"url": form["url"] + "?tagging"}, b"take"))
+        self.fails(400, "InvalidRequest", post(form, b"take", headers={"x-amz-date": "20900101T000000Z"}))
+        policy = json.loads(base64.b64decode(form["fields"]["policy"])) | {"expiration": "2090-01-01T00:00:00Z"}
+        changed = {"policy": base64.b64encode(json.dumps(policy).encode()).decode()}
+        self.fails(403, "SignatureDoesNotMatch", post(form, b"take", changed))
+        self.fails(403, "AccessDenied", post(self.form(ExpiresIn=-5), b"take"))
         self.fails(403, "InvalidAccessKeyId", post(self.form(s3=client(key=S3 | {"access_key": "0" * 24})), b""))
         for fields in {"acl": "public-read"}, {"x-amz-server-side-encryption": "AES256"}, {"x-amz-copy-source": "b/k"}:
             self.fails(501, "NotImplemented", post(self.form(fields=fields), b"take"))

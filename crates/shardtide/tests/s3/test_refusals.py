@@ -47,19 +47,15 @@ class Refusals(Case):
 
     def test_a_presigned_url_does_only_what_was_signed_and_only_in_time(self):
         copy = {"x-amz-copy-source": f"{self.bucket}/secret"}
-        signers = {"AccessDenied": client(signature_version="s3v4"), "SignatureDoesNotMatch": client()}
-        brief = [s3.generate_presigned_url("put_object", self.at("a"), 1) for s3 in signers.values()]
-        lasting = [s3.generate_presigned_url("put_object", self.at("a")) for s3 in signers.values()]
+        expired, url = (self.s3.generate_presigned_url("put_object", self.at("a"), seconds) for seconds in (1, 3600))
         time.sleep(2.1)
-        for code, expired, url in zip(signers, brief, lasting):
-            self.assertEqual(send("PUT", expired, self.data), (403, "AccessDenied"))
-            self.assertEqual(send("PUT", url, headers=copy), (403, code))
-            self.assertEqual(send("PUT", url, self.data, {"x-amz-meta-by": "me"}), (403, code))
-            self.assertEqual(send("PUT", url.replace("/a?", "/b?"), self.data), (403, "SignatureDoesNotMatch"))
+        self.assertEqual(send("PUT", expired, self.data), (403, "AccessDenied"))
+        self.assertEqual(send("PUT", url, headers=copy), (403, "AccessDenied"))
+        self.assertEqual(send("PUT", url, self.data, {"x-amz-meta-by": "me"}), (403, "AccessDenied"))
+        self.assertEqual(send("PUT", url.replace("/a?", "/b?"), self.data), (403, "SignatureDoesNotMatch"))
         self.assertEqual(Signed("PUT", self.path, UNSIGNED).send(unsigned=copy), (403, "AccessDenied"))
         self.stored_nothing()
-        for url in lasting:
-            self.assertEqual(send("PUT", url, self.data), (200, None))
+        self.assertEqual(send("PUT", url, self.data), (200, None))
         self.assertEqual(self.read("a"), self.data)
 
     def test_wrong_checksums(self):
@@ -71,8 +67,9 @@ class Refusals(Case):
         self.refused("BadDigest", self.s3.upload_part, **upload, PartNumber=1, Body=self.data, ContentMD5=md5)
         self.assertNotIn("Parts", self.s3.list_parts(**upload))
         xml = b"<Delete><Object><Key>secret</Key></Object></Delete>"
-        for payload, headers in (sha256(xml), {"content-md5": md5}), (sha256(b"other"), {}):
-            self.assertEqual(Signed("POST", f"/{self.bucket}?delete=", payload, headers).send(xml), (400, "BadDigest"))
+        delete = lambda payload, headers: Signed("POST", f"/{self.bucket}?delete=", payload, headers).send(xml)
+        self.assertEqual(delete(sha256(xml), {"content-md5": md5}), (400, "BadDigest"))
+        self.assertEqual(delete(sha256(b"other"), {}), (400, "XAmzContentSHA256Mismatch"))
         self.stored_nothing()
 
     def chunked(self, payload, size):
