@@ -65,7 +65,7 @@ Deleting, and changing buckets, tokens or retention, now get 503 unless the hold
 - **With more than 2f shards of volume 0 given up,** the last rows may be missing with no gap to show it.
 - **Two histories are ordered by their coordinators' clocks** in the [few cases](bugs/recovery-8d.md) in which both confirm edits.
 - **`status` doesn't show how far back the record reaches.**
-- Blobs come back with the hold `(rebuilt)`, which no replay drops. Unfinished multipart uploads are lost.
+- If edits are missing, blobs come back with [the hold `(rebuilt)`](bugs/rebuilt-hold.md), which no replay drops. Unfinished multipart uploads are lost.
 
 ## When edits are refused in release 0.2
 

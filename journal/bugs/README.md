@@ -606,7 +606,8 @@ IDs in one row are the same bug. Those like `store-2` come from the reviews of t
 | [D12](D12.md) | no promise broken | A node's live sets grow for ever, and the margin is negative while a whole fleet loads them | – | – |
 | [D13](D13.md) | no fault found | A coordinator vanished, connections were refused after a restore, and a failure's record was lost. Each likely cause has been mended | `a_gateway_keeps_its_port_or_says_that_it_has_moved` | – |
 | [read-all](read-all.md) | the test was wrong | A test read a blob that its own load had deleted | – | – |
-| [B4](B4.md) | no promise broken | A rebuild brings back deleted and uncertified blobs, gives every blob a hold, and loses unfinished uploads | – | – |
+| [B4](B4.md) | fixed | A rebuild brought back deleted blobs | – | – |
+| [rebuilt-hold](rebuilt-hold.md) | fixed | After any rebuild, deleting an older object freed nothing | – | – |
 | [B5](B5.md) | no promise broken | A rebuild stops the whole fleet, for days at 40 PB by arithmetic | – | – |
 | [recovery-8e](recovery-8e.md) | no promise broken | S3 reads get 503 while over 2f shards of volume 0 are on dead newcomers | – | – |
 
@@ -724,7 +725,7 @@ Each page has the tests and the cost. The [README](../../README.md#known-issues)
 | [herald-2](herald-2.md) | fixed | `undelete --since` and `events --since` miss a delete that waited for the ledger |
 | [herald-3](herald-3.md) | fixed | a coordinator's fast clock lets `undelete --since` reach beyond the grace |
 | [herald-4](herald-4.md) | fixed | a fast coordinator that starts before the gateways dates the feed |
-| [herald-5](herald-5.md) | open | `ledger rebuild` leaves no event |
+| [herald-5](herald-5.md) | fixed | `ledger rebuild` leaves no event |
 | [history-1](history-1.md) | fixed | a grace runs out while no gateway reaches the nodes |
 | [history-2](history-2.md) | fixed | a hidden version expires while its nodes are away |
 | [history-3](history-3.md) | fixed | SQLite built on a commit whose sync had failed |

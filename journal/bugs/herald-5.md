@@ -8,6 +8,6 @@ Promise. **Found by** an independent test of the events.
 
 **Cause.** A rebuild's transactions have no `outcomes`, since they only replay, and `Txn::record_event` then records nothing.
 
-**Fix.** None yet. `Remains::finish` could add a row with one `command` event that has the rebuild's flags. That row needs a checked date: see [herald-4](herald-4.md).
+**Fix.** `Remains::finish` adds a row with one `command` event that has the rebuild's `--abandon` flags. It is dated by the nodes' vote, as all that a rebuild writes is. Older programs can read it, so it doesn't wait for an upgrade.
 
-**Test.** [The script](../../tests/regression/events/a-rebuild-leaves-no-event.py).
+**Tests.** `a_rebuild_leaves_an_event_that_outlasts_the_next`, and [the script](../../tests/regression/events/a-rebuild-leaves-no-event.py).

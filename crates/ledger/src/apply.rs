@@ -5,7 +5,7 @@
 //! the record of edits, with its event, so no change can be left out of that.
 
 use protocol::{
-    CommitNumber, ContentId,
+    ClusterVersion, CommitNumber, ContentId,
     catalog::{Attributes, Name, Note, Object, Version},
     edits::Outcome,
 };
@@ -81,6 +81,12 @@ impl Txn {
             }
             Outcome::Dropped { blob, holder } => {
                 self.remove_holds(*blob, holder.as_deref()).await?
+            }
+            Outcome::Purged { blob } => {
+                self.note_as_deleted(*blob);
+                if self.fleet().version < ClusterVersion::V13 {
+                    return Ok(());
+                }
             }
             Outcome::Retention { retention } => self.store_retention(*retention).await?,
             Outcome::Setting { setting } => {

@@ -7,6 +7,7 @@ use protocol::{
     CommitNumber, ContentId,
     catalog::{Attributes, Name, Shown},
     edits::{Enrolled, Outcome, PROMISED_FOR, Premise, Row, RowId},
+    events::{Event, EventKind},
     fleet::Fleet,
 };
 use sqlx::{AssertSqlSafe, query, query_as, query_scalar, raw_sql};
@@ -143,9 +144,25 @@ impl Txn {
         if self.head.restored || self.newest_edit().await?.is_some() {
             return Ok(());
         }
+        let origin = self.origin().await?;
+        self.add_row(origin, vec![]).await.map(drop)
+    }
+
+    async fn origin(&mut self) -> Result<RowId> {
         let began = self.db.first(sql!("SELECT began FROM edits_head")).await?;
         let (began,): (i64,) = began.ok_or(sqlx::Error::RowNotFound)?;
-        self.add_row(RowId::origin(CommitNumber(began as u64)), vec![]).await.map(drop)
+        Ok(RowId::origin(CommitNumber(began as u64)))
+    }
+
+    /// A rebuild's other transactions only replay, and leave no event.
+    pub(crate) async fn record_rebuild(&mut self, command: String) -> Result<()> {
+        let previous = match self.newest_edit().await? {
+            Some(newest) => newest,
+            None => self.origin().await?,
+        };
+        let events = vec![Event { command: Some(command), ..self.event(EventKind::Command) }];
+        let (version, date) = (self.fleet().version, self.effect_date());
+        self.insert_row(Row { events, version, ..row_after(previous, date) }).await.map(drop)
     }
 
     /// For a rebuild with no backup, which has only the rows that haven't expired.

@@ -41,7 +41,7 @@ pub(crate) fn end_of_expired() -> EventCursor {
 }
 
 impl Txn {
-    fn event(&self, what: EventKind) -> Event {
+    pub(crate) fn event(&self, what: EventKind) -> Event {
         Event {
             at: self.effect_date().into(),
             by: self.actor_name(),
@@ -165,6 +165,8 @@ impl Txn {
             }
             // See `record_drops`.
             Outcome::Dropped { .. } => None,
+            // Nobody has asked for it.
+            Outcome::Purged { .. } => None,
             // Their commands are the events.
             Outcome::Granted { .. }
             | Outcome::Revoked { .. }

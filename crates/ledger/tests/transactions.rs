@@ -261,10 +261,10 @@ async fn a_recovery_replaces_the_blobs_and_a_shared_stripe_outlives_either(db: &
         for (page, &id) in ids.iter().rev().enumerate() {
             let shared = (page > 0).then_some((stripe.id, shared)).into_iter().collect();
             let assembled = Assembled { blobs: vec![blob(id)], shared, chosen: vec![] };
-            remains.add_blobs(assembled, &()).await.unwrap();
+            remains.add_blobs(assembled, true, &()).await.unwrap();
         }
-        remains.prune(commit_number, true, None, 100, |_, _| ()).await.unwrap();
-        remains.finish(|_| fleet, None, None).await.unwrap();
+        remains.prune(commit_number, true, None, 100, |_, _, _| ()).await.unwrap();
+        remains.finish(|_| fleet, None, None, "ledger rebuild".into()).await.unwrap();
         open(db).await
     };
     let drop_holds = async |ledger: &Ledger, id| {

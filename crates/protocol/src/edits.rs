@@ -38,6 +38,9 @@ calls! {
 /// The age of the oldest backup that is promised to do.
 pub const PROMISED_FOR: Duration = Duration::from_secs(30 * 24 * 3600);
 
+/// The holder for which a rebuild keeps a blob whose own holds and names may be lost.
+pub const REBUILT: &str = "(rebuilt)";
+
 /// Nanoseconds since 1970, and random bits. Each row's is above that of the row before it, whatever
 /// the clocks say. So they order one history exactly, and two by the time.
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
@@ -264,6 +267,10 @@ pub enum Outcome {
         was: ObjectLock,
         removal: Option<Removal>,
     },
+    /// Its grace has ended. The nodes keep its slivers for a while yet, and a rebuild would find them.
+    Purged {
+        blob: ContentId,
+    },
 }
 
 impl Outcome {
@@ -281,6 +288,7 @@ impl Outcome {
             | Outcome::Held { .. }
             | Outcome::Dropped { .. }
             | Outcome::Granted { .. }
+            | Outcome::Purged { .. }
             | Outcome::Revoked { .. }
             | Outcome::Retention { .. }
             | Outcome::Setting { .. } => None,
@@ -309,6 +317,7 @@ impl Outcome {
             | Outcome::Held { .. }
             | Outcome::Dropped { .. }
             | Outcome::Granted { .. }
+            | Outcome::Purged { .. }
             | Outcome::Revoked { .. }
             | Outcome::Retention { .. }
             | Outcome::Setting { .. }
@@ -329,6 +338,7 @@ impl Outcome {
             | Outcome::Unnamed { .. }
             | Outcome::Dropped { .. }
             | Outcome::Granted { .. }
+            | Outcome::Purged { .. }
             | Outcome::Revoked { .. }
             | Outcome::Retention { .. }
             | Outcome::Setting { .. }

@@ -54,7 +54,9 @@ impl Verdicts {
                 lock.legal_hold = lock.legal_hold.filter(|&is_on| is_on).or(was.legal_hold);
                 (attributes.lock, is_void) = (lock, lock == *was);
             }
-            if is_void {
+            if is_void && matches!(outcome, Outcome::Purged { .. }) {
+                continue;
+            } else if is_void {
                 tell(format!(
                     "Skipping an edit of {} at {}, which was never confirmed: it would undo one that \
                      another copy of the ledger has confirmed",
@@ -134,7 +136,7 @@ fn subject(outcome: &Outcome) -> Option<Subject> {
         Outcome::Setting { setting: it @ (Setting::DeleteAfter(_) | Setting::LongestLock(_)) } => {
             (Whole::Setting(it.name()), None)
         }
-        Outcome::Setting { .. } | Outcome::Revoked { .. } => return None,
+        Outcome::Setting { .. } | Outcome::Revoked { .. } | Outcome::Purged { .. } => return None,
     })
 }
 
@@ -372,6 +374,8 @@ pub async fn judge(
             let is_taken_back = is_own && losers.get(&edit).is_some_and(|it| !it.was_known);
             verdicts.to_take_back.extend(is_taken_back.then_some(edit));
             let stands = match outcome {
+                // Its grace may have begun anew in the copy that served.
+                Outcome::Purged { .. } => !survey.may_give_way(&row),
                 _ if !losers.contains_key(&edit) => true,
                 Outcome::Locked { object, .. }
                     if !losers[&edit].is_removed && !void_versions.contains(&object.version()) =>

@@ -69,6 +69,8 @@ pub struct Record {
     last_loss: Option<RowId>,
     /// The rows that no node has, with a hold that was made on a ledger that none had vouched for.
     unanswered: BTreeSet<RowId>,
+    /// A rebuild has made the first row of all.
+    begins_after_a_loss: bool,
 }
 
 /// Those whose last retirement has not been undone.
@@ -138,6 +140,7 @@ impl Record {
             conditional: BTreeSet::new(),
             last_loss: None,
             unanswered: BTreeSet::new(),
+            begins_after_a_loss: false,
         };
         let mut places = Vec::from_iter(nodes.all.iter().map(|node| (node, Place::default())));
         while !places.is_empty() {
@@ -225,6 +228,7 @@ impl Record {
     fn note(&mut self, row: &Row) {
         self.rows.insert(row.id, row.previous);
         self.histories.add_row(row);
+        self.begins_after_a_loss |= row.previous.is_origin() && row.rebuilt > Some(CommitNumber(0));
         self.version = self.version.max(row.version);
         self.tokens_from = self.tokens_from.max(row.tokens_from);
         self.tokens_listed = self.tokens_listed.max(row.tokens.as_ref().map(|_| row.id));
@@ -324,6 +328,7 @@ impl Record {
         progress.unanswered = self.unanswered.clone();
         progress.has_a_record = has_backup || self.collected > 0;
         progress.has_every_edit = gaps.is_empty();
+        progress.begins_after_a_loss = self.begins_after_a_loss;
         let end = "of the last moments, which only the missing nodes may have";
         progress.lacks_edits = progress.may_lack_last_edits.then(|| end.into());
         progress.bypassed = self.bypassed.iter().map(|it| it.rows.clone()).collect();

@@ -118,6 +118,21 @@ impl Default for Consent {
     }
 }
 
+impl Consent {
+    /// Much as it would be typed.
+    fn command(&self) -> String {
+        let volumes = Vec::from_iter(self.volumes.iter().map(Volume::to_string)).join(",");
+        let flags = [
+            (self.fragments, " --abandon-fragments".into()),
+            (self.blobs, " --abandon-blobs".into()),
+            (!volumes.is_empty(), format!(" --abandon-volumes {volumes}")),
+            (self.edits, " --abandon-edits".into()),
+        ];
+        let given = flags.into_iter().filter_map(|(is_given, flag)| is_given.then_some(flag));
+        format!("ledger rebuild{}", String::from_iter(given))
+    }
+}
+
 #[derive(Debug, Serialize)]
 pub struct Report {
     pub nodes: usize,
@@ -679,7 +694,7 @@ impl Rebuild {
         }
         progress.abandoned.incomplete_blobs += incomplete.len() as u64;
         progress.abandoned.note(incomplete.into_iter());
-        self.remains.add_blobs(assembled, &progress).await?;
+        self.remains.add_blobs(assembled, progress.holds_all(), &progress).await?;
         Ok(progress)
     }
 
@@ -809,8 +824,9 @@ impl Rebuild {
 
     async fn replay(&mut self, after: Option<RowId>) -> Result<Progress> {
         let Progress { cleared, is_one_history, .. } = self.progress;
-        let how =
-            Replay { cleared, is_one_history, lacks_edits: self.progress.lacks_edits.is_some() };
+        let (lacks_edits, holds_all) =
+            (self.progress.lacks_edits.is_some(), self.progress.holds_all());
+        let how = Replay { cleared, is_one_history, lacks_edits, holds_all };
         let rows = claims::rows_after(&mut self.remains, &self.progress, after, &self.consent.tell)
             .await?;
         let same = rows.last().map(|last| Stage::Replaying(Some(last.id)));
@@ -826,9 +842,13 @@ impl Rebuild {
 
     async fn prune(&mut self, after: Option<ContentId>) -> Result<Progress> {
         let (cleared, lacks_nothing) = (self.progress.cleared, self.progress.lacks_nothing());
-        let pruned = self.remains.prune(cleared, lacks_nothing, after, self.page, |ids, gone| {
+        let pruned = self.remains.prune(cleared, lacks_nothing, after, self.page, |ids, gone, purged| {
             let same = ids.last().map(|&last| Stage::Pruning(Some(last)));
             let mut progress = self.progress.advanced(ids.len(), same, Stage::Finishing);
+            for (id, size) in purged {
+                (self.consent.tell)(format!("Leaving out blob {id}, which had been deleted"));
+                (progress.blobs, progress.bytes) = (progress.blobs - 1, progress.bytes - size);
+            }
             for BlobReferences { id, holds, names, more_holds, more_names, .. } in gone {
                 if holds.is_empty() && names.is_empty() {
                     (self.consent.tell)(format!("Forgetting blob {id}, which had been deleted"));
@@ -907,8 +927,9 @@ impl Rebuild {
             may_lack_last_edits: false,
         };
         let dropped = dropped.or_else(|| (!progress.has_a_record && !has_all).then(none));
-        let (kept_for, access) =
-            remains.finish(fleet, progress.lacks_edits.as_ref(), dropped).await?;
+        let (kept_for, access) = remains
+            .finish(fleet, progress.lacks_edits.as_ref(), dropped, consent.command())
+            .await?;
         Ok(Report {
             nodes: nodes.members().len(),
             blobs,

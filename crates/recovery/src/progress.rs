@@ -158,6 +158,9 @@ pub struct Progress {
     /// Those of the `bypassed` rows that this rebuild is the first to find.
     #[serde(default)]
     pub found_late: Vec<Range<RowId>>,
+    /// The record was begun by a rebuild that had neither a backup nor a record.
+    #[serde(default)]
+    pub begins_after_a_loss: bool,
 }
 
 /// The retirements that the record of edits has as undone, each with the commit of that.
@@ -269,6 +272,7 @@ impl Progress {
             has_every_edit: false,
             bypassed: vec![],
             found_late: vec![],
+            begins_after_a_loss: false,
             keys: vec![],
             may_lack_last_edits: false,
             tokens_from: None,
@@ -316,6 +320,14 @@ impl Progress {
         self.has_every_edit && !self.is_short
     }
 
+    /// Any blob may have had a hold or a name that it knows nothing of. No row has the holds that an
+    /// earlier rebuild gave for that reason.
+    pub fn holds_all(&self) -> bool {
+        !(self.has_a_record && self.has_every_edit)
+            || self.lacked_edits.is_some()
+            || self.begins_after_a_loss
+    }
+
     /// Whether none of these nodes may have stripes that the pages so far lack. Fewer will do, since
     /// one disk among thousands may well fail during a rebuild.
     pub fn has_included(&self, nodes: &Nodes) -> bool {
@@ -353,6 +365,7 @@ impl Progress {
             has_every_edit: self.has_every_edit,
             bypassed: self.bypassed,
             found_late: self.found_late,
+            begins_after_a_loss: self.begins_after_a_loss,
             keys: self.keys,
             may_lack_last_edits: self.may_lack_last_edits,
             tokens_from: self.tokens_from,

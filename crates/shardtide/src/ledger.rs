@@ -16,6 +16,7 @@ use crate::{
     local,
     output::{self, Output, percent, size, time},
     parameters::SettingsArgs,
+    rebuilt_holds::DropHolds,
     roles::secret,
 };
 
@@ -26,6 +27,10 @@ pub enum Command {
     /// Stop every process first, then start only the nodes. Afterwards start the rest.
     /// If it is interrupted, run it again, and it goes on from where it was.
     Rebuild(Box<Rebuild>),
+    /// Drop the hold `(rebuilt)`, which rebuilds have added, from each blob that has a name or another hold
+    ///
+    /// It takes an admin's token. If it is interrupted, run it again.
+    DropHolds(DropHolds),
     /// What a coordinator starts, to write to SQLite for it
     #[command(hide = true)]
     Writer,
@@ -73,11 +78,15 @@ pub struct Rebuild {
 
 impl Command {
     pub async fn run(self) -> Result<()> {
-        let Command::Rebuild(flags) = self else {
-            // It ends with its coordinator, which has a last transaction to make when both are told
-            // to stop.
-            let _ignored = crate::process::interruption()?;
-            return Ok(::ledger::serve_as_writer().await?);
+        let flags = match self {
+            Command::Rebuild(flags) => flags,
+            Command::DropHolds(command) => return command.run().await,
+            Command::Writer => {
+                // It ends with its coordinator, which has a last transaction to make when both are told
+                // to stop.
+                let _ignored = crate::process::interruption()?;
+                return Ok(::ledger::serve_as_writer().await?);
+            }
         };
         let (nodes, line) = (flags.nodes, output::line());
         let show = progress(line.clone());

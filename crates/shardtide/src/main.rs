@@ -44,6 +44,7 @@ mod parameters;
 mod privacy;
 mod process;
 mod progress;
+mod rebuilt_holds;
 mod retry;
 mod roles;
 mod settings;

@@ -416,7 +416,7 @@ async fn rebuild(db: &Scratch) {
     fleet.history = History::recovered(commit_number, vec![]);
     remains.take_over(fleet.clone(), commit_number, &()).await.unwrap();
     remains.clear(0, &()).await.unwrap();
-    remains.finish(|_| fleet, None, None).await.unwrap();
+    remains.finish(|_| fleet, None, None, "ledger rebuild".into()).await.unwrap();
 }
 
 /// Of an edit that has just been signed, and is so many seconds old by the latest date.

@@ -141,6 +141,7 @@ impl Txn {
             | Outcome::Held { .. }
             | Outcome::Dropped { .. }
             | Outcome::Granted { .. }
+            | Outcome::Purged { .. }
             | Outcome::Revoked { .. }
             | Outcome::Retention { .. }
             | Outcome::Setting { .. } => {}

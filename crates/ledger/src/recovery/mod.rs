@@ -10,6 +10,7 @@ pub(crate) mod found;
 mod locks;
 mod replace;
 mod replay;
+mod settle;
 mod take_back;
 
 use std::time::{Duration, SystemTime};

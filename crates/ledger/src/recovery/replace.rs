@@ -11,6 +11,7 @@ use protocol::{
     Access, Blob, CertifiedStripe, CommitNumber, ContentId, Lease, MultipartId, StripeId,
     TokenHash,
     catalog::{Attributes, BlobReferences, Multipart},
+    edits::REBUILT,
     fleet::Fleet,
     to_coordinator::View,
 };
@@ -24,9 +25,6 @@ use crate::{
     Owner, Result, Text, Txn, blobs::no_stripes, decode, holds::DELETED, leases::LeaseRow,
     sql::sql, statement_batch::parse, txn::Connection,
 };
-
-/// Who else had asked for a blob to be kept is not known, so this holds it for them.
-pub(super) const HOLDER: &str = "(rebuilt)";
 
 /// An upload expires in one transaction, and editors wait for its lock.
 const SPARES_AN_UPLOAD: usize = 1024;
@@ -121,9 +119,15 @@ impl Remains {
         Ok(candidates)
     }
 
-    pub async fn add_blobs(&mut self, blobs: Assembled, progress: &impl Serialize) -> Result<()> {
+    /// A rebuild that may lack anybody's hold or name `holds_all`, for them.
+    pub async fn add_blobs(
+        &mut self,
+        blobs: Assembled,
+        holds_all: bool,
+        progress: &impl Serialize,
+    ) -> Result<()> {
         let mut txn = self.begin().await?;
-        txn.add_assembled(blobs).await?;
+        txn.add_assembled(blobs, holds_all).await?;
         self.commit(txn, progress).await
     }
 
@@ -176,23 +180,26 @@ impl Remains {
     /// Of the next blobs, deals with those that have not been recorded since the ledger was cleared:
     /// the nodes no longer have them. One that has a hold or a name is given up, and any other had
     /// been deleted, or was in its grace. Unless the rebuild `lacks_nothing`, a later one may yet find
-    /// it. `progress` gets the blobs that were looked at, and those.
+    /// it. The others are [settled](Txn::settle). `progress` gets the blobs that were looked at, those that
+    /// the nodes don't have, and those that they have, but that had been purged.
     pub async fn prune<P: Serialize>(
         &mut self,
         cleared: CommitNumber,
         lacks_nothing: bool,
         after: Option<ContentId>,
         limit: usize,
-        progress: impl FnOnce(&[ContentId], &[BlobReferences]) -> P,
+        progress: impl FnOnce(&[ContentId], &[BlobReferences], &[(ContentId, u64)]) -> P,
     ) -> Result<P> {
         let mut txn = self.begin().await?;
         let (after, mut ids, mut gone) = (after.map_or(vec![], |id| id.0.into()), vec![], vec![]);
+        let mut found = vec![];
         let select = "SELECT id, certified FROM blobs WHERE id > $1 ORDER BY id LIMIT $2";
         for (id, certified) in
             txn.db.query::<(Vec<u8>, i64)>(sql!(select, after, limit as i64)).await?
         {
             ids.push(decode(&id)?);
             if CommitNumber(certified as u64) > cleared {
+                found.push(decode(&id)?);
                 continue;
             }
             let references = txn.references(decode(&id)?).await?;
@@ -217,18 +224,20 @@ impl Remains {
             gone.push(references);
             txn.db.send_if_long().await?;
         }
-        let progress = progress(&ids, &gone);
+        let purged = txn.settle(&found).await?;
+        let progress = progress(&ids, &gone, &purged);
         self.commit(txn, &progress).await?;
         Ok(progress)
     }
 
     /// Lets coordinators serve the ledger, with the fleet that is made for the ledger's time now.
-    /// Gives for how long it keeps what no blob needs, and its tokens.
+    /// The `command` becomes its event. Gives for how long it keeps what no blob needs, and its tokens.
     pub async fn finish(
         mut self,
         fleet: impl FnOnce(Duration) -> Fleet,
         lacks_edits: Option<&String>,
         dropped: Option<DroppedTokens>,
+        command: String,
     ) -> Result<(Duration, Arc<Access>)> {
         let mut txn = self.begin().await?;
         let lost = txn.db.first(sql!("SELECT count(*) FROM lost_blobs")).await?;
@@ -246,6 +255,7 @@ impl Remains {
             let previous = if is_gap_open { newest.next(self.earliest_date()) } else { newest };
             txn.record_tokens(previous, may_lack_last_edits).await?;
         }
+        txn.record_rebuild(command).await?;
         // The spares wait from now, as the fragments do.
         txn.db.write(sql!("UPDATE multiparts SET touched_ms = $1", txn.ms_ago(Duration::ZERO)));
         let kept_for = txn.retention().await?.abandon_after();
@@ -315,6 +325,7 @@ impl Txn {
     async fn add_assembled(
         &mut self,
         Assembled { blobs, shared, chosen }: Assembled,
+        holds_all: bool,
     ) -> Result<()> {
         let delete = "DELETE FROM blobs WHERE id = $1 RETURNING certified_ms";
         let old_rows =
@@ -328,7 +339,9 @@ impl Txn {
                     ms
                 ));
             }
-            self.add_hold(blob.id, Text::new(HOLDER)?).await?;
+            if holds_all {
+                self.add_hold(blob.id, Text::new(REBUILT)?).await?;
+            }
         }
         let stripes = blobs.iter().flat_map(|blob| &blob.stripes);
         self.add_closed_leases(stripes.map(|it| Lease::of(it.stripe.id)).collect()).await?;

@@ -8,12 +8,12 @@ use std::{collections::BTreeMap, iter::repeat, ops::Range, time::Duration};
 use protocol::{
     CommitNumber, ContentId,
     catalog::{Bucket, VersionName, Versioning},
-    edits::{Outcome, Row, RowId},
+    edits::{Outcome, REBUILT, Row, RowId},
 };
 use serde::Serialize;
 use sqlx::{query, query_as, query_scalar};
 
-use super::{Remains, claims::VOID, replace::HOLDER};
+use super::{Remains, claims::VOID};
 use crate::{
     Prefetch, Result, Text, Txn, decode,
     edits::{has_a_token, id_or_first, page_of},
@@ -28,6 +28,8 @@ pub struct Replay {
     pub cleared: CommitNumber,
     pub is_one_history: bool,
     pub lacks_edits: bool,
+    /// This rebuild has given every blob its hold.
+    pub holds_all: bool,
 }
 
 impl Remains {
@@ -232,7 +234,7 @@ impl Txn {
 
     /// Applies an outcome, once it has made up for what the backup or the nodes lack.
     pub(super) async fn replay(&mut self, outcome: Outcome, how: Replay) -> Result<()> {
-        let Replay { cleared, is_one_history, .. } = how;
+        let Replay { cleared, is_one_history, holds_all, .. } = how;
         let outcome =
             if is_one_history { Some(outcome) } else { self.spare_locks(outcome).await? };
         let Some(mut outcome) = outcome else { return Ok(()) };
@@ -275,14 +277,20 @@ impl Txn {
                 self.expect_bucket(bucket.clone(), Versioning::Off).await?
             }
             Outcome::Held { blob, .. } => self.expect_blob(*blob, 0),
+            // No row has added that hold, so the ledger may lack it. The blob was let go all the same.
+            Outcome::Dropped { blob, holder: Some(holder) } if holder == REBUILT && !holds_all => {
+                self.reconsider(*blob)
+            }
             // This rebuild's own hold stays. That of an earlier one goes, or the blob would be missed.
-            Outcome::Dropped { blob, holder } if holder.as_ref().is_none_or(|it| it == HOLDER) => {
+            Outcome::Dropped { blob, holder }
+                if holds_all && holder.as_ref().is_none_or(|it| it == REBUILT) =>
+            {
                 let select = sql!(
                     "SELECT holder FROM holds WHERE blob = $1 AND holder = coalesce($2, holder)
                        AND (holder <> $3 OR (SELECT certified FROM blobs WHERE id = $1) <= $4)",
                     blob.0,
                     holder.as_deref().map(Text::new).transpose()?,
-                    HOLDER,
+                    REBUILT,
                     cleared.0 as i64,
                 );
                 for (holder,) in self.db.query(select).await? {

@@ -1,6 +1,7 @@
 //! What a rebuild makes of the record of edits. The tests play the gateway, which takes the
 //! ledger's rows to the nodes.
 
+mod holds;
 mod late_rows;
 mod locks;
 mod losses;
@@ -301,6 +302,17 @@ impl Rig<'_> {
         };
         patiently(note).await;
         ledger.close().await;
+    }
+
+    async fn set_version(&self, version: protocol::ClusterVersion) {
+        self.ask(move |txn| {
+            async move {
+                txn.fleet_mut().version = version;
+                Ok(())
+            }
+            .boxed()
+        })
+        .await
     }
 
     async fn back_up(&self) {

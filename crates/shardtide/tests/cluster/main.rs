@@ -60,6 +60,7 @@ mod privileges;
 mod processes;
 mod proxies;
 mod reading_back;
+mod rebuilt_holds;
 mod refusals;
 mod repair_traffic;
 mod resuming;

@@ -138,22 +138,4 @@ mod known_bugs {
         let has_it = rig.has_bucket().await && !versions(&rig).await.is_empty();
         expect_failure("old-backup", "has no name", || assert!(has_it, "the master has no name"));
     }
-
-    #[tokio::test(flavor = "multi_thread")]
-    async fn a_blob_that_was_deleted_since_the_backup_stays_deleted() {
-        let db = Scratch::sqlite();
-        let rig = Rig::start(&db).await;
-        let has_it = async || rig.ask(|txn| txn.blob(blob_id(0)).boxed()).await.is_some();
-        rig.edit(&[Grace(0)]).await;
-        rig.back_up().await;
-        rig.edit(&[ReleaseAll(0)]).await;
-        sleep(Duration::from_millis(20)).await;
-        rig.ask(|txn| txn.delete_blobs(vec![blob_id(0)]).boxed()).await;
-        rig.edit(&[Attest]).await;
-        assert!(!has_it().await);
-        db.restore();
-        rig.rebuild(Consent::default()).await.unwrap();
-        let is_back = has_it().await;
-        expect_failure("B4", "is back", || assert!(!is_back, "the blob is back"));
-    }
 }
