@@ -148,6 +148,7 @@ The open ones are in the [known issues](../docs/known-issues.md). [patches](patc
 - [First use](first-use.md): the manual and the package, tried by a model that had not seen the project.
 - [real-machines](real-machines.md): what broke under power cuts, silent peers and a real network.
 - [separate-machines](separate-machines.md): the questions about 0.2 that one machine can't answer, and the runs that did.
+- [where-time-goes](where-time-goes.md): a change on 500 machines, phase by phase, beside its limit.
 
 ## Old words
 
