@@ -833,6 +833,7 @@ Each page has the tests and the cost. The [README](../../README.md#known-issues)
 | [roll-3](roll-3.md) | fixed | a new standby waits for minutes for its copy from a lost primary |
 | [roll-4](roll-4.md) | fixed | a paused primary that led etcd takes the lead back, and erases commits |
 | [S6](S6.md) | open | an upload whose parts are all saved gets 400, because a later one has passed it |
+| [same-part](same-part.md) | fixed | after a gateway's pause, `put` sent parts that were already saved three times |
 | [scribe-1](scribe-1.md) | fixed | the page brings a pruned draft back for a deleted master |
 | [scribe-2](scribe-2.md) | fixed | `undelete --since` brings back an undelete that was withdrawn |
 | [scribe-3](scribe-3.md) | fixed | `put --to` dates a large file by the end of its upload |

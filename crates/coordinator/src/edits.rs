@@ -618,7 +618,15 @@ impl Decide for AddPart {
         }
     }
 
-    async fn survey(&self, _: &mut Txn, notes: &mut EditNotes) -> Result<()> {
+    /// A part undoes none that has the same bytes, however late it may be.
+    async fn survey(&self, txn: &mut Txn, notes: &mut EditNotes) -> Result<()> {
+        let Part { number, subtrees, md5, checksum, is_copy, .. } = &self.part;
+        if let Some(it) = txn.part(self.multipart, *number).await?
+            && (&it.subtrees, &it.md5, &it.checksum, &it.is_copy)
+                == (subtrees, md5, checksum, is_copy)
+        {
+            self.subjects().edited.into_iter().for_each(|it| notes.pass_unless_changed(it, None));
+        }
         moot_if(self.is_refused_copy(), notes)
     }
 

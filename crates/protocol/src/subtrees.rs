@@ -14,7 +14,7 @@ use crate::ContentId;
 const CHUNK: u64 = CHUNK_LEN as u64;
 
 /// What a stretch of a blob adds to its content ID.
-#[derive(Clone, Debug, Serialize, Deserialize)]
+#[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
 pub struct Subtrees {
     offset: u64,
     /// Their lengths and hashes, in order.

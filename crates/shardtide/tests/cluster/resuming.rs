@@ -4,7 +4,7 @@ use std::{fs, process::Stdio, thread};
 
 use protocol::catalog::SavedPart;
 use reqwest::Method;
-use serde_json::json;
+use serde_json::{Value, json};
 
 use crate::harness::{
     Blob, Cluster, Line, Ran, Running, SMALL, eventually, pause, shell, wait_for,
@@ -107,6 +107,29 @@ fn put_goes_on_through_another_gateway() {
     cluster.thaw(&["gateway-0".into()]);
     assert_eq!(put.join().unwrap().ok().trim(), blob.id);
     assert!(spare.passed() < 7 * part + (1 << 20), "{}", spare.passed());
+    cluster.read_back(&[blob]);
+}
+
+/// As when its answer was lost, and the next gateway has just been paused.
+#[test]
+fn a_part_that_may_be_late_is_refused_only_if_it_has_other_bytes_than_the_saved_one() {
+    let (cluster, blob) = (Cluster::up(SMALL), Blob::random(5000));
+    let path = format!("/v1/uploads/{}", blob.id);
+    let since = || {
+        let stamp = cluster.request(Method::GET, "/v1/since").send().unwrap();
+        stamp.json::<Value>().unwrap()["since"].as_str().unwrap().to_owned()
+    };
+    let send = |bytes: Vec<u8>, since: &str| {
+        let part = cluster.request(Method::PUT, &format!("{path}/parts/1"));
+        part.header("shardtide-since", since).body(bytes).send().unwrap().status()
+    };
+    let early = since();
+    eventually("the ledger's clock has moved", || since()[..12] != early[..12]);
+    assert_eq!(send(blob.bytes(), &since()), 204);
+    assert_eq!(send(Blob::random(5000).bytes(), &early), 503);
+    assert_eq!(send(blob.bytes(), &early), 204);
+    let finished = cluster.request(Method::POST, &path).json(&json!({"parts": 1})).send().unwrap();
+    assert_eq!(finished.status(), 201);
     cluster.read_back(&[blob]);
 }
 
