@@ -25,6 +25,9 @@ NO_HEADERS = MappingProxyType({})
 DRAFT, OLD = b"a draft", b"the first cut"
 DRAFT_ID, OLD_ID = b3sum(DRAFT), b3sum(OLD)
 UNTIL = (datetime.now(UTC) + timedelta(days=9)).strftime("%Y-%m-%dT%H:%M:%SZ")
+UNJUDGED = object()
+# The held-up edits that could undo the second.
+JUDGED_AT_LEAST = {"plain": 365, "versioned": 339, "suspended": 365, "locked": 68}
 
 
 def exchange(url, method, body, headers):
@@ -230,14 +233,17 @@ def check_held_up(bucket, first, second):
     # The ledger's clock counts milliseconds.
     while since()["shardtide-since"][:12] == stamp["shardtide-since"][:12]:
         pass
-    if answered(later).status >= 300:
-        return None
+    if (status := answered(later).status) >= 300:
+        # The key has an object, so these alone must be refused. That leaves the first nothing to undo.
+        return UNJUDGED if "absent" in second and status == 412 else f"the second got {status}"
     before, status = key.state(), request(None, stamp).status
     parts = [next((part for part in ("tag", "hold", "retain") if part in it), None) for it in (first, second)]
     is_by_id = first == "api_remove_version" or "version" in first and key.version != "null"
     is_of_other_version = is_by_id and not parts[1] and second not in ("api_confirm", "api_undelete")
     is_of_other_part = all(parts) and parts[0] != parts[1]
-    if key.state() != before and not is_of_other_version and not is_of_other_part:
+    if is_of_other_version or is_of_other_part:
+        return UNJUDGED
+    if key.state() != before:
         return f"it was held up, got {status}, and took effect"
 
 
@@ -251,8 +257,11 @@ def main(kinds):
     # Requests that come together share their transactions, and their rounds of the nodes.
     with ThreadPoolExecutor(40) as pool:
         outcomes = list(pool.map(lambda case: case[0](*case[1:]), cases))
-    wrong = [f"{bucket}: {first}, then {second}: {why}" for (_, bucket, first, second), why in zip(cases, outcomes, strict=True) if why]
-    assert not wrong, "\n".join([*wrong, f"{len(wrong)} of {len(cases)} cases"])
+    judged = [(case, why) for case, why in zip(cases, outcomes, strict=True) if why is not UNJUDGED]
+    wrong = [f"{bucket}: {first}, then {second}: {why}" for (_, bucket, first, second), why in judged if why]
+    assert not wrong, "\n".join([*wrong, f"{len(wrong)} of {len(judged)} cases"])
+    held_up = sum(case[0] is check_held_up for case, _ in judged)
+    assert held_up >= sum(JUDGED_AT_LEAST[kind] for kind in kinds), f"only {held_up} held-up edits were judged"
 
 
 if __name__ == "__main__":
