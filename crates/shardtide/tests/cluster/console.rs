@@ -2,6 +2,21 @@
 
 use crate::harness::{Blob, Browser, Cluster, SMALL, eventually, nodes, pause, shell};
 
+/// Clicks with the mouse while the page's next refresh is held. WebDriver aims first and clicks later,
+/// so it would miss, and say nothing, if a warning came or went in between and moved the page.
+#[track_caller]
+fn press(browser: &Browser, selector: &str) {
+    browser.spot_of(selector);
+    browser.run(
+        "window.held = {setTimeout};
+        window.setTimeout = (work, ms) =>
+            ms !== 1000 ? held.setTimeout.call(window, work, ms) : (held.refresh = work)",
+    );
+    eventually("the refresh is held", || browser.eval("'refresh' in held") == true);
+    browser.click(selector);
+    browser.run("window.setTimeout = held.setTimeout; held.refresh()");
+}
+
 #[test]
 fn an_admin_takes_a_change_through_a_crash() {
     let cluster = Cluster::up("--rack-size 2");
@@ -21,12 +36,12 @@ fn an_admin_takes_a_change_through_a_crash() {
     cluster.under_load(&mut blobs, |_| {
         cluster.add(2);
         browser.sees("#legend", "2 joining");
-        browser.click(".domain > button");
-        browser.press("#retire");
+        press(&browser, ".domain > button");
+        press(&browser, "#retire");
         browser.sees("#unplug", "Wait for 2 nodes");
         browser.enter("#rate-mb", "0.1");
         browser.sees("#outcome", "100 kB/s");
-        browser.press("#preview");
+        press(&browser, "#preview");
         browser.sees("#forecast", "Leaving node-0, node-1");
         assert_eq!(cluster.status().epoch.0, 1);
         browser.click("#start");
@@ -49,7 +64,7 @@ fn an_admin_takes_a_change_through_a_crash() {
     browser.sees("#safety", "Yes: 2 more nodes can fail");
     browser.enter("#blob-id", &old);
     browser.sees("#blob", "Healthy");
-    browser.click("#blob summary");
+    press(&browser, "#blob summary");
     browser.sees("#blob pre", "signature");
     browser.sees("#epochs tr:nth-child(2) td", "2");
     browser.sees("#charts", "To a certificate");
@@ -174,7 +189,7 @@ fn only_the_change_that_was_previewed_is_started() {
     let cluster = Cluster::up("");
     let browser = Browser::open(&cluster.listing().gateways[0]);
     browser.enter("#token", &cluster.listing().token);
-    browser.press("#preview");
+    press(&browser, "#preview");
     browser.sees("#forecast", "Leaving none");
     // The command comes after all that the page could check for itself.
     browser.run(
@@ -190,7 +205,7 @@ fn only_the_change_that_was_previewed_is_started() {
     browser.run("release()");
     browser.sees("#outcome", "nothing was started");
     assert_eq!(cluster.status().epoch.0, 1);
-    browser.press("#preview");
+    press(&browser, "#preview");
     browser.sees("#forecast", "Leaving node-12");
     let told = || {
         let select = "SELECT hex(body) FROM documents WHERE name = 'told'";
@@ -204,7 +219,7 @@ fn only_the_change_that_was_previewed_is_started() {
     browser.sees("#outcome", "epoch 2 has begun");
     assert!(previewed.len() > 1 && told() == previewed, "it went by speeds that nobody was shown");
 
-    browser.press("#preview");
+    press(&browser, "#preview");
     browser.sees("#forecast", "Leaving");
     cluster.operate("epoch advance --supersede").ok();
     browser.click("#start");

@@ -98,21 +98,6 @@ impl Browser {
         self.act(selector, "click", json!({}));
     }
 
-    /// By the keyboard. A click would miss a button that the page moves as it redraws itself.
-    #[track_caller]
-    pub fn press(&self, selector: &str) {
-        let is_uncovered = format!(
-            "(it => {{
-                it.scrollIntoView({{block: 'nearest'}});
-                const {{x, y, width, height}} = it.getBoundingClientRect();
-                return it.contains(document.elementFromPoint(x + width / 2, y + height / 2));
-            }})(document.querySelector({selector:?}))"
-        );
-        let look = || (self.eval(&is_uncovered) == true).then_some(());
-        wait_for(&format!("a pointer can reach {selector}"), look);
-        self.act(selector, "value", json!({"text": "\u{e007}"}));
-    }
-
     /// The middle of an element, once it can be seen.
     #[track_caller]
     pub fn spot_of(&self, selector: &str) -> [f64; 2] {
