@@ -117,6 +117,7 @@ The open ones are in the [known issues](../docs/known-issues.md). [patches](patc
 - [simulation](simulation.md): the whole cluster in virtual time, what it found, and how soon it finds planted bugs.
 - [drills](drills.md): every run of faults under load, and what it found.
 - [ci](ci.md): where the tests' time goes, which run together, and what the build compiles many times.
+- [reliable-ci](reliable-ci.md): a plan that goes by CPU pressure, and the causes of the tests that failed by chance.
 - [independent-check](independent-check.md): the promises, checked by a program that was written without reading the code.
 - [promise-checks](promise-checks.md): each run of that kind of check since 6b9345b, with its commit, seed and result.
 - [promise-check-additions](promise-check-additions.md): failing syncs, cuts during collection and releases, and what they found.

@@ -21,6 +21,7 @@ from record import Cost
 
 TIMES = Path("target/test-times.tsv")
 REMIND_EVERY = 120
+SEED = "SHARDTIDE_TEST_SEED"
 # How many cores a stressed test shares with busy loops, unless it is told.
 CONTENDED_CORES = 4
 
@@ -87,6 +88,7 @@ class Run:
 
     def launch(self, job: Job) -> Launch:
         launch = self.plan.launch(job)
+        job.env = job.env | {SEED: os.environ.get(SEED) or str(random.getrandbits(32))}
         if self.contended:
             launch.prefix = ["taskset", "-c", ",".join(map(str, self.contended)), *launch.prefix]
         return launch
@@ -114,6 +116,8 @@ class Run:
         print(f"{verdict:7} {result.seconds:6.1f} s {result.cpu_seconds:6.1f} s CPU {result.job}")
         if verdict == "FAILED":
             cause = f"{result.cause()}\n    {self.gauge.describe(result.began, result.began + result.seconds)}"
+            if result.job.suite == "shardtide/cluster":
+                cause += f"\n    {SEED}={result.job.env[SEED]}"
             self.failures.append(f"FAILED {result.job}\n{cause}")
             print(cause)
 

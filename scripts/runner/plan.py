@@ -186,7 +186,7 @@ class Schedule:
         if conditions.pressure > LOW_PRESSURE:
             if conditions.lasting_pressure > LOW_PRESSURE:
                 # Other work keeps the machine busy, and waiting won't end that.
-                real_time_room /= 2
+                real_time_room *= 3 / 4
             elif has_cluster(job):
                 return False
         elif conditions.pressure < SLIGHT_PRESSURE and not self.is_first_phase():

@@ -36,7 +36,7 @@ class Planning(unittest.TestCase):
         self.assertEqual(started_in_a_minute(clusters(40), is_building=True), 0)
 
     def test_fewer_start_on_a_machine_that_stays_busy(self):
-        self.assertEqual(started_in_a_minute(clusters(40), pressure=0.9, lasting_pressure=0.9), 8)
+        self.assertEqual(started_in_a_minute(clusters(40), pressure=0.9, lasting_pressure=0.9), 12)
 
     def test_the_simulator_starts_during_the_build(self):
         schedule = clusters(1)

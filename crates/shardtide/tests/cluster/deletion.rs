@@ -6,7 +6,9 @@ use protocol::catalog::{BlobReferences, Listed};
 use reqwest::Method;
 use serde_json::Value;
 
-use crate::harness::{Blob, Cluster, Ledger, SMALL, eventually, is_on_the_grid, nodes, shell};
+use crate::harness::{
+    Blob, Cluster, Ledger, SMALL, draw, eventually, is_on_the_grid, nodes, shell,
+};
 
 also_on_red_stuff!(
     a_blob_goes_once_nothing_keeps_it(Sqlite),
@@ -123,16 +125,16 @@ fn deleting_never_loses_what_was_promised(ledger: Ledger) {
         let (http, mut revivals) = (http.unwrap(), 0);
         for blob in shared.iter().cycle().take(30) {
             let request = |method| {
-                let gateway = &gateways[rand::random_range(0..2)];
+                let gateway = &gateways[draw::among(0..2)];
                 http.request(method, format!("{gateway}{}", blob.path())).bearer_auth(token)
             };
             let saved = request(Method::PUT).body(blob.bytes()).send().unwrap();
             revivals += u32::from(saved.error_for_status().unwrap().status() == 201);
-            thread::sleep(Duration::from_millis(rand::random_range(0..100)));
+            thread::sleep(Duration::from_millis(draw::among(0..100)));
             let read = request(Method::GET).send().unwrap().error_for_status().unwrap();
             assert!(read.bytes().unwrap() == blob.bytes());
             request(Method::DELETE).send().unwrap().error_for_status().unwrap();
-            thread::sleep(Duration::from_millis(rand::random_range(0..400)));
+            thread::sleep(Duration::from_millis(draw::among(0..400)));
         }
         revivals
     };

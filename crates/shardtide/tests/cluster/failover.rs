@@ -15,8 +15,8 @@ use parking_lot::Mutex;
 use reqwest::Method;
 
 use crate::harness::{
-    Blob, Cluster, Fault, Over, Server, Servers, eventually, isolated, nodes, psql, signal,
-    wait_for,
+    Blob, Cluster, Fault, Over, Server, Servers, SqlProxy, draw, eventually, isolated, nodes,
+    signal, wait_for,
 };
 
 /// Runs `work` while no upload may fail, no blob that the gateway has looked up may be refused,
@@ -33,11 +33,11 @@ fn under_watch(cluster: &Cluster, work: impl FnOnce(&dyn Fn())) {
         }
     };
     let upload = || {
-        let blob = Blob::random(rand::random_range(1..50_000));
+        let blob = Blob::random(draw::among(1..50_000));
         cluster.put(&blob);
         saved.lock().push(blob);
     };
-    let read_known = || cluster.read_back(&known[rand::random_range(..3usize)..][..1]);
+    let read_known = || cluster.read_back(&known[draw::among(..3usize)..][..1]);
     let ask_for_newest = || {
         let path = format!("{}/certificate", saved.lock().last().unwrap().path());
         let status = cluster.request(Method::GET, &path).send().unwrap().status();
@@ -102,35 +102,24 @@ fn the_primary_is_cut_off_from_its_standbys() {
 #[test]
 fn a_coordinator_freezes_while_it_holds_the_lock() {
     let db = Postgres::start();
-    let cluster = Cluster::up(&format!("--coordinators 2 --ledger {}", db.url()));
-    let holding = "SELECT count(*) FROM pg_stat_activity WHERE state = 'idle in transaction'
-                   AND backend_xid IS NOT NULL AND state_change < now() - interval '200 ms'";
+    let proxy = SqlProxy::to(&db);
+    let cluster = Cluster::up(&format!("--coordinators 2 --ledger {}", proxy.url()));
     under_watch(&cluster, |uploads_go_on| {
         cluster.replace(&nodes(0..2));
         cluster.begin_held_change();
         // One is caught at its first statement, and the other after it has read and written.
-        let blocks = [
-            ("UPDATE head SET commit_number = commit_number", "UPDATE head"),
-            ("LOCK documents IN EXCLUSIVE MODE", "INSERT INTO documents"),
-        ];
-        for (name, (block, statement)) in ["coordinator-0", "coordinator-1"].into_iter().zip(blocks)
-        {
-            let pids = [Pid::from_raw(cluster.process(name).pid)];
-            let holding = format!("{holding} AND query LIKE '%{statement}%'");
-            let _frozen = wait_for("it is caught with the lock", || {
-                // At a fixed rhythm the other's heartbeat may come first every time.
-                thread::sleep(Duration::from_millis(rand::random_range(0..1000)));
-                // It queues behind this transaction, so it is frozen at that very statement.
-                let block = format!("{block}; SELECT pg_sleep(1)");
-                let frozen = thread::scope(|scope| {
-                    scope.spawn(|| psql(&db.url(), &block));
-                    thread::sleep(Duration::from_millis(700));
-                    signal(&pids, Signal::SIGSTOP);
-                    Fault(Box::new(move || signal(&pids, Signal::SIGCONT)))
-                });
-                thread::sleep(Duration::from_millis(400));
-                (psql(&db.url(), &holding) == "1").then_some(frozen)
-            });
+        let statements = ["UPDATE head SET (wall_ms", "INSERT INTO documents"];
+        for (name, statement) in ["coordinator-0", "coordinator-1"].into_iter().zip(statements) {
+            let pid = Pid::from_raw(cluster.process(name).pid);
+            let _frozen = Fault(Box::new(move || signal(&[pid], Signal::SIGCONT)));
+            let has_the_lock = proxy.inject_before(
+                pid,
+                move |sql| {
+                    sql.contains(statement) && !sql.split([' ', ';', '\n']).any(|it| it == "COMMIT")
+                },
+                move || signal(&[pid], Signal::SIGSTOP),
+            );
+            assert!(has_the_lock, "{name} has no transaction open after {statement}");
             uploads_go_on();
         }
         uploads_go_on();
@@ -166,7 +155,7 @@ fn catch_in_a_transaction(cluster: &Cluster, name: &str) -> (Fault, Pid) {
     };
     loop {
         assert!(began.elapsed() < Duration::from_secs(120), "it was never caught with the lock");
-        thread::sleep(Duration::from_micros(rand::random_range(0..2000)));
+        thread::sleep(Duration::from_micros(draw::among(0..2000)));
         signal(&[pid], Signal::SIGSTOP);
         let frozen = Fault(Box::new(move || signal(&[pid], Signal::SIGCONT)));
         if let Some(holder) =

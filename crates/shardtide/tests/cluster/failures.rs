@@ -6,7 +6,7 @@ use parking_lot::Mutex;
 use protocol::report::NodeState;
 use reqwest::Method;
 
-use crate::harness::{Blob, Cluster, Ledger, assert_try_later, eventually, nodes, wait_for};
+use crate::harness::{Blob, Cluster, Ledger, assert_try_later, draw, eventually, nodes, wait_for};
 
 also_on_red_stuff!(
     as_nodes_die_uploads_stop_past_f_and_reads_past_2f,
@@ -86,7 +86,7 @@ fn killing_everything_under_load_loses_nothing(ledger: Ledger) {
     let upload_until_cut_off = || {
         // Bounded, in case the test fails before it has killed anything.
         for _ in 0..500 {
-            let blob = Blob::random(rand::random_range(1..2_000_000));
+            let blob = Blob::random(draw::among(1..2_000_000));
             match cluster.try_put(&blob) {
                 Ok(answer) if answer.status().is_success() => saved.lock().push(blob),
                 _ => return,

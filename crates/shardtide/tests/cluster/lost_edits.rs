@@ -8,13 +8,12 @@ use protocol::{
     catalog::{BlobReferences, Bucket, CreateBucket, DeleteObjects, Expect},
     report::{BlobHealth, Forecast, NodeState},
 };
-use rand::{random, random_range};
 use reqwest::Method;
 use serde_json::Value;
 use store::{OsDisk, Store};
 use tempfile::TempDir;
 
-use crate::harness::{Blob, Cluster, Ledger, SMALL, eventually, nodes, shell, wait_for};
+use crate::harness::{Blob, Cluster, Ledger, SMALL, draw, eventually, nodes, shell, wait_for};
 
 on_both_ledgers!(every_acknowledged_edit_stands_and_no_refused_one);
 
@@ -31,7 +30,7 @@ fn s3(cluster: &Cluster, flags: &str, path: &str) -> (u16, String) {
 
 fn s3_once(cluster: &Cluster, flags: &str, path: &str) -> (u16, String) {
     let endpoints = cluster.listing().s3.endpoints;
-    let endpoint = &endpoints[random_range(0..endpoints.len())];
+    let endpoint = &endpoints[draw::among(0..endpoints.len())];
     let curl = format!(
         "curl -s -w %{{http_code}} --aws-sigv4 aws:amz:us-east-1:s3 \
          -u $AWS_ACCESS_KEY_ID:$AWS_SECRET_ACCESS_KEY -H x-amz-content-sha256:UNSIGNED-PAYLOAD \
@@ -308,14 +307,15 @@ impl Editor<'_> {
     }
 
     fn edit(&mut self) {
-        let (cluster, key, value) = (self.cluster, random_range(0..3), random::<u64>().to_string());
+        let (cluster, key, value) =
+            (self.cluster, draw::among(0..3), draw::any::<u64>().to_string());
         let (path, metadata) = (self.path(key), format!("-H x-amz-meta-take:{value}"));
         let call = |flags: &str, path: &str| s3_once(cluster, flags, path);
         let native = |method, path: &str| cluster.request(method, path);
-        match random_range(0..10) {
+        match draw::among(0..10) {
             0..3 => {
                 let conditions = ["", "-H 'if-none-match: *'", "-H 'if-match: \"0\"'"];
-                let condition = conditions[random_range(0..3)];
+                let condition = conditions[draw::among(0..3)];
                 let (status, _) = call(&format!("-X PUT -d {value} {metadata} {condition}"), &path);
                 note(&mut self.keys[key], status, [Some(value)]);
             }
@@ -350,12 +350,12 @@ impl Editor<'_> {
                 );
             }
             6 => {
-                let (make, bucket) = (random_range(0..3) > 0, format!("{}-spare", self.name));
+                let (make, bucket) = (draw::among(0..3) > 0, format!("{}-spare", self.name));
                 let (status, _) = call(if make { "-X PUT" } else { "-X DELETE" }, &bucket);
                 note(&mut self.has_spare_bucket, status, [make]);
             }
             7 => {
-                let (hold, path) = (random(), self.blob.path());
+                let (hold, path) = (draw::any(), self.blob.path());
                 let request = match hold {
                     true => native(Method::PUT, &format!("{path}/hold")),
                     false => native(Method::DELETE, &path),
@@ -420,7 +420,7 @@ fn every_acknowledged_edit_stands_and_no_refused_one(ledger: Ledger) {
     cluster.wipe(&nodes(0..2));
     edit_during(&|| {});
     kill_all(&cluster);
-    let lost = cluster.process(&format!("node-{}", random_range(2..6))).data_dir;
+    let lost = cluster.process(&format!("node-{}", draw::among(2..6))).data_dir;
     fs::remove_dir_all(&lost).and_then(|()| fs::create_dir(&lost)).unwrap();
 
     restore_and_rebuild(&db, &cluster);

@@ -22,6 +22,7 @@ from rig import S3, client
 KEYS, FAULT_LASTS = 8, 4
 requests_pass, answers_pass, over = threading.Event(), threading.Event(), threading.Event()
 listener = socket.create_server(("127.0.0.1", 0))
+random.seed(os.environ.get("SHARDTIDE_TEST_SEED"))
 
 
 def pump(source, sink, passes, is_request):

@@ -14,7 +14,7 @@ use reqwest::{
     blocking::{RequestBuilder, Response},
 };
 
-use super::{Cluster, FOREVER, Listing, eventually};
+use super::{Cluster, FOREVER, Listing, draw, eventually};
 
 /// Bytes that are made again whenever they are needed.
 #[derive(Clone, Debug)]
@@ -26,7 +26,7 @@ pub struct Blob {
 
 impl Blob {
     pub fn random(len: usize) -> Blob {
-        let blob = Blob { seed: rand::random(), len, id: String::new() };
+        let blob = Blob { seed: draw::any(), len, id: String::new() };
         Blob { id: blake3::hash(&blob.bytes()).to_string(), ..blob }
     }
 
@@ -147,10 +147,10 @@ impl Cluster {
         let edit = || {
             let _end = Over(&traffic.over);
             while !traffic.over.load(Relaxed) {
-                let blob = Blob::random(rand::random_range(100_000..1_000_000));
+                let blob = Blob::random(draw::among(100_000..1_000_000));
                 self.put(&blob);
                 blobs.push(blob.clone());
-                self.read_back(&[blob, blobs[rand::random_range(..blobs.len())].clone()]);
+                self.read_back(&[blob, blobs[draw::among(..blobs.len())].clone()]);
                 traffic.rounds.fetch_add(1, Relaxed);
                 thread::sleep(Duration::from_millis(100));
             }

@@ -2,21 +2,14 @@
 
 use std::{env, fs, os::unix::fs::FileExt, path::Path, process::Command, thread};
 
-use drill::{
-    Dice,
-    faults::{Injected, disk},
-};
+use drill::faults::{Injected, disk};
 use nix::{
     sys::signal::{Signal, kill},
     unistd::Pid,
 };
 use testkit::fault::Kind;
 
-use super::{Cluster, Ran, Turn, files};
-
-pub fn dice() -> Dice {
-    drill::dice(rand::random(), "test", 0)
-}
+use super::{Cluster, Ran, Turn, dice, files};
 
 /// Says whether this process has a network and mounts of its own, which it may change. If not, it
 /// runs the test in one that has.

@@ -16,7 +16,7 @@ use testkit::{
     judge::Verdict,
 };
 
-use super::{Cluster, DEAD_AFTER, Over, eventually, pause, within};
+use super::{Cluster, DEAD_AFTER, Over, draw, eventually, pause, within};
 
 /// The longest that a request may take, with all its retries.
 pub const MAX_STALL: Duration = Duration::from_secs(10);
@@ -65,7 +65,7 @@ impl Judged {
     /// blob.
     pub fn start_load(&self) {
         let workload = Workload {
-            seed: rand::random(),
+            seed: draw::any(),
             uploads_per_second: 3.0,
             reads_per_second: 10.0,
             sizes: 100..=400_000,
@@ -84,7 +84,7 @@ impl Judged {
 
     /// Bytes that have not been uploaded.
     pub fn blob(&self, size: u64) -> Blob {
-        self.run.clients.catalog.add(Content { key: rand::random(), size })
+        self.run.clients.catalog.add(Content { key: draw::any(), size })
     }
 
     pub fn ask(&self, ask: Ask) -> Reply {
@@ -112,8 +112,7 @@ impl Judged {
 
     /// A small blob, one of a few MB, and one of over a stripe.
     pub fn masters(&self) -> [Blob; 3] {
-        [2000..400_000, 1 << 20..8 << 20, 17 << 20..19 << 20]
-            .map(|it| self.save(rand::random_range(it)))
+        [2000..400_000, 1 << 20..8 << 20, 17 << 20..19 << 20].map(|it| self.save(draw::among(it)))
     }
 
     /// Every blob that has a reference must be readable now.
@@ -129,7 +128,7 @@ impl Judged {
     /// So many active nodes, in a random order.
     pub fn victims<const N: usize>(&self) -> [String; N] {
         let mut names = self.in_state(NodeState::Active);
-        names.shuffle(&mut rand::rng());
+        names.shuffle(&mut draw::dice());
         names[..N].to_vec().try_into().unwrap()
     }
 

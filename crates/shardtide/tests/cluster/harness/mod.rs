@@ -6,6 +6,7 @@ mod codes;
 #[macro_use]
 mod delay;
 mod commands;
+pub mod draw;
 mod editor;
 mod faults;
 mod judged;
@@ -13,6 +14,7 @@ mod ledger_servers;
 mod line;
 mod measures;
 mod operator;
+mod sql_proxy;
 mod waiting;
 
 use std::{
@@ -32,18 +34,20 @@ pub use codes::{
 };
 pub use commands::{Ran, Running, shell};
 pub use delay::choose_a_real_delay;
+pub use draw::dice;
 use drill::{Faults, Recorder};
 pub use drill::{
     cluster::{Listing, Process},
     faults::disk::SmallDisk,
 };
 pub use editor::{Blob, Over, assert_try_later, cut_upload};
-pub use faults::{Fault, dice, isolated, signal};
+pub use faults::{Fault, isolated, signal};
 pub use judged::{Judged, MAX_STALL};
 use ledger::testing::Postgres;
 pub use ledger_servers::{Server, Servers, psql};
 pub use line::Line;
 use parking_lot::{Condvar, Mutex};
+pub use sql_proxy::SqlProxy;
 use tempfile::TempDir;
 pub use waiting::{FOREVER, eventually, pause, wait_for, within};
 use walkdir::WalkDir;

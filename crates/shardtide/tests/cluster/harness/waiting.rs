@@ -5,6 +5,8 @@ use std::{
     time::{Duration, Instant},
 };
 
+use super::draw;
+
 /// Tells "never" from "not yet". It is no measure of speed.
 pub const FOREVER: Duration = Duration::from_secs(120);
 
@@ -33,5 +35,5 @@ pub fn eventually(what: &str, mut holds: impl FnMut() -> bool) {
 
 /// Sleeps for between a third of so many seconds and all of them, so that runs differ.
 pub fn pause(most: f64) {
-    thread::sleep(Duration::from_secs_f64(rand::random_range(most / 3.0..most)));
+    thread::sleep(Duration::from_secs_f64(draw::among(most / 3.0..most)));
 }

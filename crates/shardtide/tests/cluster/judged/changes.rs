@@ -24,7 +24,9 @@ use testkit::{
 };
 
 use super::eventually;
-use crate::harness::{Blob, Cluster, Judged, Ledger, Running, is_on_the_grid, isolated, pause};
+use crate::harness::{
+    Blob, Cluster, Judged, Ledger, Running, draw, is_on_the_grid, isolated, pause,
+};
 
 also_with_a_real_delay!(successors_die_and_freeze_and_return_in_the_next_change);
 
@@ -94,7 +96,7 @@ fn nobody_can_call_two_nodes_during_a_change() {
     cluster.gently(|| {
         let [leaver, stayer] = cluster.victims();
         let mut three = [cluster.replace(from_ref(&leaver)).remove(0), leaver, stayer];
-        three.shuffle(&mut rand::rng());
+        three.shuffle(&mut draw::dice());
         let faults = [0, 1].map(|at| cluster.inject(&three[at], Kind::Uncallable));
         pause(2.0);
         cluster.during_a_change(|| ());
@@ -157,7 +159,7 @@ fn everything_is_killed_twice_in_one_change() {
             for _ in 0..2 {
                 pause(1.5);
                 let mut everyone = cluster.names();
-                everyone.shuffle(&mut rand::rng());
+                everyone.shuffle(&mut draw::dice());
                 cluster.run.period(Conditions::Degraded, || {
                     cluster.kill(&everyone);
                     cluster.start(&everyone);
@@ -274,7 +276,7 @@ fn once_there_are_enough_racks_any_can_die() {
     cluster.gently(|| {
         cluster.recover();
         assert!(!is_warned());
-        let rack = format!("rack-{}", rand::random_range(0..5));
+        let rack = format!("rack-{}", draw::among(0..5));
         let in_rack = cluster.status().nodes.into_iter().filter(|node| node.domain == rack);
         let names: Vec<_> = in_rack.map(|node| node.name).collect();
         cluster.kill(&names);
@@ -296,13 +298,13 @@ fn silent_uploads_keep_nobody_out_and_end_well_after_a_change() {
     cluster.use_gateway(0);
     cluster.run.clients.set_drained(0, true);
     cluster.start_load();
-    let blobs = [(); 28].map(|()| Blob::random(rand::random_range(1 << 20..20 << 20)));
+    let blobs = [(); 28].map(|()| Blob::random(draw::among(1 << 20..20 << 20)));
     let (old, resume) = (cluster.save(17 << 20), RwLock::new(()));
     let fall_silent = |blob: &Blob| {
         let (body, mut editor) = io::pipe().unwrap();
         let put = cluster.request(Method::PUT, "/v1/blobs").body(Body::new(body));
         let (put, bytes) = (thread::spawn(|| put.send()), blob.bytes());
-        let (early, late) = bytes.split_at(rand::random_range(blob.len / 2..blob.len));
+        let (early, late) = bytes.split_at(draw::among(blob.len / 2..blob.len));
         let sent = editor.write_all(early);
         drop(resume.read());
         sent.and_then(|()| editor.write_all(late)).unwrap();

@@ -23,7 +23,7 @@ use testkit::{
 };
 
 use super::eventually;
-use crate::harness::{Judged, Ran, Running, dice, files, isolated, pause, within};
+use crate::harness::{Judged, Ran, Running, dice, draw, files, isolated, pause, within};
 
 also_on_red_stuff!(
     a_disk_whose_reads_hang_counts_against_f,
@@ -62,11 +62,11 @@ fn wreck(cluster: &Judged, name: &str, kind: &str, how: Wreck) {
     cluster.driver.begin_fault(&cluster.process(name), Kind::Rot);
     let mut files = files_of(cluster, name, kind);
     let newest = files.pop();
-    files.shuffle(&mut rand::rng());
+    files.shuffle(&mut draw::dice());
     for path in files[..files.len().div_ceil(2)].iter().chain(&newest) {
         let Ok(file) = File::options().write(true).open(path) else { continue };
         let size = file.metadata().unwrap().len();
-        let kept = rand::random_range(0..=size / 2);
+        let kept = draw::among(0..=size / 2);
         match how {
             Wreck::Delete => _ = fs::remove_file(path),
             Wreck::Truncate => file.set_len(kept).unwrap(),
@@ -106,10 +106,10 @@ fn depend_on(cluster: &Judged, harmed: &[String], others: &[String], blobs: &[Bl
 /// Mostly short, and as often as not near the end of the blob or of its first stripe.
 fn read_ranges(cluster: &Judged, blobs: &[Blob], count: usize) {
     let range = |blob: &Blob| {
-        let end = if rand::random() { blob.size } else { blob.size.min(16 << 20) };
-        let near_the_end = end.saturating_sub(1 << rand::random_range(0..20));
-        let first = if rand::random() { near_the_end } else { rand::random_range(0..blob.size) };
-        let span = Some(Span::Between(first, first + (1 << rand::random_range(0..20)) - 1));
+        let end = if draw::any() { blob.size } else { blob.size.min(16 << 20) };
+        let near_the_end = end.saturating_sub(1 << draw::among(0..20));
+        let first = if draw::any() { near_the_end } else { draw::among(0..blob.size) };
+        let span = Some(Span::Between(first, first + (1 << draw::among(0..20)) - 1));
         Request::Read { blob: blob.clone(), span }
     };
     cluster.audit(blobs.iter().cycle().take(count * blobs.len()).map(range));
@@ -118,7 +118,7 @@ fn read_ranges(cluster: &Judged, blobs: &[Blob], count: usize) {
 /// Each is frozen, killed or rotten. Returns those that have to be restarted.
 fn harm(cluster: &Judged, names: &[String]) -> Vec<String> {
     let mut kinds = [Kind::Freeze, Kind::Kill, Kind::Rot].repeat(2);
-    kinds.shuffle(&mut rand::rng());
+    kinds.shuffle(&mut draw::dice());
     let mut away = vec![];
     for (name, kind) in names.iter().zip(kinds) {
         match kind {
@@ -156,7 +156,7 @@ fn an_old_disk_and_an_empty_one_arrive_in_a_change() {
 fn a_leaver_and_a_helper_rot_and_then_others_lose_files() {
     let cluster = Judged::up("");
     let rot = |name: &str| cluster.faults.rot(name, 300, 1 << 16, &mut dice()).unwrap();
-    let lose_files = |name: &str| wreck(&cluster, name, "log", WRECKS[rand::random_range(0..3)]);
+    let lose_files = |name: &str| wreck(&cluster, name, "log", WRECKS[draw::among(0..3)]);
     cluster.gently(|| {
         for harm in [&rot as &dyn Fn(&str), &lose_files] {
             let [leaver, stayer] = cluster.victims();
@@ -176,7 +176,7 @@ fn a_leaver_and_a_helper_lose_index_files() {
     cluster.gently(|| {
         let [leaver, stayer] = cluster.victims();
         for name in [&leaver, &stayer] {
-            wreck(&cluster, name, "index", WRECKS[rand::random_range(0..3)]);
+            wreck(&cluster, name, "index", WRECKS[draw::among(0..3)]);
         }
         cluster.replace(&[leaver]);
         cluster.during_a_change(|| ());
@@ -221,7 +221,7 @@ fn a_clean_fsck_is_true_however_files_were_wrecked() {
             .zip(["log", "index"])
             .for_each(|(name, kind)| wreck(&cluster, name, kind, how));
         stopped.then(|| cluster.start(harmed));
-        blobs.extend([(); 5].map(|()| cluster.save(rand::random_range(8..400_000))));
+        blobs.extend([(); 5].map(|()| cluster.save(draw::among(8..400_000))));
         blobs.push(cluster.save(10_000_000));
         cluster.come_clean();
         depend_on(&cluster, harmed, others, &blobs);
@@ -242,7 +242,7 @@ fn what_nodes_acknowledge_after_their_files_were_deleted_survives_a_restart() {
     let saved = cluster.run.period(Conditions::Degraded, || {
         cluster.freeze(&others[..2]);
         let first = cluster.save(1000);
-        let more = (0..100).map(|_| cluster.blob(rand::random_range(8..400_000)));
+        let more = (0..100).map(|_| cluster.blob(draw::among(8..400_000)));
         let more = more.filter(|blob| cluster.once(upload(blob, Manner::Plain)).is_success());
         more.chain([first]).collect::<Vec<_>>()
     });
@@ -322,7 +322,7 @@ fn wiped_nodes_count_against_f_under_load() {
     cluster.masters();
     cluster.start_load();
     let (nodes, blobs) = (cluster.victims::<3>(), cluster.run.clients.kept());
-    let (wiped, others) = nodes.split_at(rand::random_range(1..=2));
+    let (wiped, others) = nodes.split_at(draw::among(1..=2));
     let healed = heal_slowly(&cluster, wiped, others);
     let share = share_of(&cluster, &blobs);
     assert!(healed.iter().all(|&bytes| bytes >= share), "{healed:?} of {share}");

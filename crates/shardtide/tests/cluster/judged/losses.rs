@@ -22,7 +22,7 @@ use testkit::{
 };
 
 use super::eventually;
-use crate::harness::{self, Judged, MAX_STALL, Running, assert_try_later, signal, within};
+use crate::harness::{self, Judged, MAX_STALL, Running, assert_try_later, draw, signal, within};
 
 also_on_red_stuff!(
     masters_that_were_lost_with_the_dead_come_back,
@@ -92,7 +92,7 @@ fn until_sent_again(cluster: &Judged, work: impl FnOnce()) {
 }
 
 fn new_name() -> String {
-    format!("{BUCKET}/master-{}", rand::random::<u32>())
+    format!("{BUCKET}/master-{}", draw::any::<u32>())
 }
 
 fn read_through_every_gateway(cluster: &Judged, blob: &Blob) {
@@ -104,7 +104,7 @@ fn read_through_every_gateway(cluster: &Judged, blob: &Blob) {
 
 fn masters_come_back(loss: Loss) {
     let cluster = Judged::up("");
-    let sizes = [rand::random_range(8..400_000), 6 << 20, (32 << 20) + 1];
+    let sizes = [draw::among(8..400_000), 6 << 20, (32 << 20) + 1];
     let blobs: Vec<_> = sizes.repeat(3).into_iter().map(|size| cluster.blob(size)).collect();
     for (place, blob) in blobs.iter().enumerate() {
         assert!(WAYS_TO_UPLOAD[place / 3](&cluster, blob));
@@ -117,10 +117,10 @@ fn masters_come_back(loss: Loss) {
 
     // By any way, whichever it first came by, while others read it. One success has to be enough.
     let browse = || {
-        let blob = blobs[rand::random_range(0..blobs.len())].clone();
-        cluster.once(Request::Read { span: Some(Span::Last(rand::random_range(1..70_000))), blob });
+        let blob = blobs[draw::among(0..blobs.len())].clone();
+        cluster.once(Request::Read { span: Some(Span::Last(draw::among(1..70_000))), blob });
     };
-    let first_way = rand::random_range(0..4);
+    let first_way = draw::among(0..4);
     cluster.meanwhile(&[&browse, &browse, &browse], || {
         for (blob, way) in blobs.iter().zip(WAYS_TO_UPLOAD.iter().cycle().skip(first_way)) {
             cluster

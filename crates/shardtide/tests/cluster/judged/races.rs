@@ -27,7 +27,7 @@ use testkit::{
 };
 
 use super::{eventually, wait_for};
-use crate::harness::{Judged, isolated, pause};
+use crate::harness::{Judged, draw, isolated, pause};
 
 fn release(blob: &Blob) -> Request {
     Request::Release { blob: blob.clone(), holder: ADMIN.into() }
@@ -50,7 +50,7 @@ fn duplicates_meet_a_change() {
     };
     let by_name = || (cluster.must(put_name(&format!("{BUCKET}/same"), &long)), pause(0.6)).1;
     let slowly =
-        || _ = cluster.ask(Ask { pauses: rand::random_range(2.0..8.0), ..Ask::once(read(&long)) });
+        || _ = cluster.ask(Ask { pauses: draw::among(2.0..8.0), ..Ask::once(read(&long)) });
     cluster.gently(|| {
         thread::scope(|scope| {
             [&long, &long, &short, &short].map(|it| _ = scope.spawn(|| duplicate(it)))
@@ -97,7 +97,7 @@ fn the_copy_of_an_object_onto_itself_undoes_no_put() {
         };
         cluster.meanwhile(&[&copy, &copy, &copy, &copy], || {
             for _ in 0..20 {
-                cluster.once(match rand::random_ratio(1, 5) {
+                cluster.once(match draw::among(0..5) == 0 {
                     true => Request::DeleteName { name: name.clone() },
                     false => put_name(&name, &cluster.blob(2000)),
                 });
@@ -163,7 +163,7 @@ fn calls_that_arrive_late_undo_nothing() {
     let cluster = &Judged::up(&format!("--ledger {}", db.url()));
     cluster.start_load();
     let number = |setting, method: Method, path, field: &str, base: u64| {
-        for value in [base + rand::random_range(1..1000), base] {
+        for value in [base + draw::among(1..1000), base] {
             command(
                 cluster,
                 setting,
@@ -336,7 +336,7 @@ fn a_listing_in_pages_skips_and_repeats_no_name() {
         for coordinator in cluster.listing().names(Role::Coordinator) {
             list_in_pages(&cluster, &names, || cluster.kill(from_ref(&coordinator)));
             cluster.start(&[coordinator]);
-            let doomed: Vec<_> = names.sample(&mut rand::rng(), 15).cloned().collect();
+            let doomed: Vec<_> = names.sample(&mut draw::dice(), 15).cloned().collect();
             list_in_pages(&cluster, &names, || delete_in_a_batch(&cluster, &doomed));
         }
     });

@@ -22,7 +22,7 @@ use testkit::{
 
 use super::eventually;
 use super::losses::advance_in_vain;
-use crate::harness::{DEAD_AFTER, Judged, Ledger, pause};
+use crate::harness::{DEAD_AFTER, Judged, Ledger, draw, pause};
 
 on_both_ledgers!(the_ledger_is_lost_under_load, nothing_stops_for_a_restore);
 
@@ -69,7 +69,7 @@ impl Restore {
         let (listing, retired) = (cluster.listing(), cluster.in_state(NodeState::Retired));
         let mut nodes =
             [NodeState::Active, NodeState::Retiring].map(|it| cluster.in_state(it)).concat();
-        nodes.shuffle(&mut rand::rng());
+        nodes.shuffle(&mut draw::dice());
         let names = |role, from| if stopping >= from { listing.names(role) } else { vec![] };
         let front = [
             names(Role::Coordinator, Stopping::Coordinators),
@@ -176,7 +176,7 @@ fn the_ledger_is_lost_under_load(ledger: Ledger) {
     let restore = Restore::up(ledger);
     let cluster = &restore.cluster;
     let (stopping, saved) = (
-        if rand::random() { Stopping::Front } else { Stopping::Everyone },
+        if draw::any() { Stopping::Front } else { Stopping::Everyone },
         parking_lot::Mutex::new(vec![]),
     );
     let upload_until_refused = || {
@@ -185,7 +185,7 @@ fn the_ledger_is_lost_under_load(ledger: Ledger) {
         }
     };
     let read_the_newest = || {
-        let blob = saved.lock().iter().nth_back(rand::random_range(0..12)).cloned();
+        let blob = saved.lock().iter().nth_back(draw::among(0..12)).cloned();
         blob.map(|blob| cluster.once(read(&blob)));
     };
     thread::scope(|scope| {
@@ -200,7 +200,7 @@ fn the_ledger_is_lost_under_load(ledger: Ledger) {
 fn nothing_stops_for_a_restore(ledger: Ledger) {
     let restore = Restore::up(ledger);
     let (cluster, blobs) = (&restore.cluster, [(); 10].map(|()| restore.cluster.blob(100_000)));
-    let ask = || _ = cluster.once(read(&blobs[rand::random_range(0..10)]));
+    let ask = || _ = cluster.once(read(&blobs[draw::among(0..10)]));
     let save = |_: &[String]| blobs.iter().all(|blob| restore.must_save(blob));
     cluster.meanwhile(&[&ask, &ask], || restore.forget(Stopping::Nobody, save, &ask));
     cluster.judge();

@@ -10,7 +10,7 @@ use testkit::{
 };
 
 use super::{eventually, wait_for};
-use crate::harness::{DEAD_AFTER, Judged, isolated, nodes};
+use crate::harness::{DEAD_AFTER, Judged, draw, isolated, nodes};
 
 const SICKNESSES: [Kind; 6] =
     [Kind::Uncallable, Kind::CrashLoop, Kind::NoWrites, Kind::NoReads, Kind::Overstay, Kind::Kill];
@@ -78,7 +78,7 @@ fn a_partition_of_the_coordinators_gets_no_node_replaced() {
 
         // Fewer than 2f shards are the last to return, within dead-after of the rest.
         let mut stragglers = cut_off.clone();
-        stragglers.shuffle(&mut rand::rng());
+        stragglers.shuffle(&mut draw::dice());
         let lag =
             |name: &String| cluster.faults.cut_off(name, Kind::Split, &stragglers[..3]).unwrap();
         let lags: Vec<_> = coordinators.iter().map(lag).collect();

@@ -1,0 +1,62 @@
+# CI that passes every time
+
+**Problem.** Six of the eight full runs in [ci](ci.md) failed, and 8a78b3d5 took 30 to 34 minutes with the cores 35% busy. With 2,700 tests, each may fail only once in 50,000 runs if 19 runs in 20 are to pass.
+The aim is 18 minutes with the build, with no retry, and no test loosened or dropped.
+
+The machine was never quiet during this work. So plans were judged by `scripts/runner/replay.py`, which plays them on the record.
+
+## The plan
+
+| plan, on 8a78b3d5's record | minutes after the build |
+| --- | --- |
+| five lanes with barriers, and one to three cores for each cluster | 28 |
+| two phases, each test charged what it uses, and half of the cores for real time | 18.1 |
+| **and two thirds in the second phase, while the pressure is under 15%** | 15.6 |
+| the same on a machine that stays busy, if real time then gets a quarter of the cores | 36, before anything slows down |
+
+The replay knows nothing of pressure, so it is a floor. It also leaves out that the simulator starts during the build.
+
+- **Computing comes first, and the judged tests last.** The other order was proposed, but the simulator can't both start during the build and be absent from the first phase.
+  The second phase lasts at least as long as the disk's lane, about eight minutes, and ordinary clusters fill it.
+- **The simulator is told how many seeds to run at once.** It used to start 32 for each of three jobs, at `nice` 15. The kernel counts a waiting process as pressure whatever its priority, so that would have shut the gate for good.
+- **Each test in real time has a session of its own.** With `sched_autogroup_enabled`, the kernel shares the processors between sessions first. All of CI was one session, so beside one other busy shell it got half of the machine, however many clusters it ran.
+  The computing jobs stay in the runner's session, where `nice` applies. How much this gains by itself was not measured.
+- **The gate has no state.** No cluster starts while the last 2 s had over 40%. If the last minute had too, the cause is other work, and the room shrinks by a quarter instead. So a run always goes on: either the minute's mean is high, or there are calm moments.
+  Stolen time counts as pressure, since the guest's kernel doesn't see it as such. The two thresholds are guesses. At a load of 45 to 60 on 32 cores the pressure was 40 to 50%.
+- **A record from a crowded machine stretches the time, and hardly the processor time.** So a test with a minute of processor time counts as a core whatever its time, and several runs are merged by their least time.
+- **Each regression script is a job,** on a disk in memory. As two jobs of sixteen scripts each they had needed a lane of their own. All 71 passed so, in 334 s with 661 s of processor time.
+
+## Tests that had failed by chance
+
+| test | cause | now |
+| --- | --- | --- |
+| `a_coordinator_freezes_while_it_holds_the_lock` | It blocked the lock for a second, froze the coordinator after 0.7 s, and looked whether it had been the first in the queue | A relay holds that coordinator's statement, freezes it, and lets the statement go. The server's own reply says that the transaction is open |
+| `put_goes_on_through_another_gateway` | **The product:** [same-part](bugs/same-part.md). It had been listed as a race in the test | The test is unchanged |
+| the console's lost click | See below | The mouse again |
+
+**The lost click.** WebDriver finds a button's place, and clicks there some milliseconds later. It reports success whatever it hit. A probe logged each mouse event with the button's place.
+In 227 clicks during changes none was lost, and in the test's own steps the button never moved. Then a warning was made to come and go with each refresh, and one click of 300 landed on the card, 38 pixels above the button.
+So it takes a warning in those milliseconds, as a starved cluster gives. That this is what happened in CI is inferred: its log was not kept. The test now holds the page's next refresh while it clicks.
+
+**Seeds.** The cluster tests' draws now follow from one seed. Each thread's name has a series, so the editors' threads don't disturb the draws of the test's own. Timing isn't repeated, of course.
+The other suites draw only identifiers without a seed, and one repair rate.
+
+## Checks that proved less than they seemed to
+
+- Four tests returned early without root or a loop device, and counted as passed. They fail now, and so does an ignored test.
+- `check_held_up` passed a case whose second edit was refused. Only an `If-None-Match` may be refused now, and it must judge 365 of 441 pairs in a plain or a suspended bucket, 339 in a versioned one, and 68 of 88 in a locked one.
+
+## The build
+
+| | before | after |
+| --- | --- | --- |
+| `gateway`'s library | 43.7 MB | 34.6 MB |
+| `s3`'s | 32.8 MB | 26.6 MB |
+| `client`'s | 13.1 MB | 18.9 MB |
+
+That is from boxing 22 of `client`'s functions, though the second build also lacks the bridge to 0.2.0. They were chosen by the sizes of the symbols in `gateway`, where 4.1 of 11.1 MB of code had been `client`'s. The time was not measured apart.
+The attribute of `async-recursion` does it in one line each, but can't take `self: &Arc<Self>`. Generic calls, such as `call_with_retries`, are still compiled where they are used.
+
+`in_process` and `rebuild` read their code from the environment, and are no longer compiled twice.
+
+`--only` asks Cargo for `--workspace --test NAME`, since `-p` gives the dependencies other features, and so builds them again. Which suites may have a name is told by the record and by the names in their sources.
