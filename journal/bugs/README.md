@@ -773,7 +773,8 @@ Each page has the tests and the cost. The [README](../../README.md#known-issues)
 | [operator-7](operator-7.md) | fixed | the grace ran out while a restored ledger refused every request |
 | [page-1](page-1.md) | fixed | a double click on Replace also overwrote the next file |
 | [page-2](page-2.md) | fixed | a double click on Bring back also brought back the next file |
-| [page-3](page-3.md) | partly fixed | Add a folder saves a name with a backslash under another name |
+| [page-3](page-3.md) | fixed | Add a folder saves a name with a backslash under another name |
+| [page-17](page-17.md) to page-24 | fixed | the editors' page said too little, or what wasn't so |
 | [page-4](page-4.md) | fixed | a double click on an earlier version's Bring back left another version current |
 | [page-5](page-5.md) | fixed | an ended or out-of-scope token got only "403 Forbidden" |
 | [page-6](page-6.md) | fixed | a token with curly quotes locked the console's tab |

@@ -13,7 +13,7 @@
 | a folder that the user may not open | an error | left out | an error | the page is given nothing |
 
 `showDirectoryPicker` would silently leave out far more, so it lost. After a dialog, `webkitEntries` is empty.
-To have no dialog at all would end three of these faults, but not the first, and would leave no way to add a folder by keyboard or touch.
+So Chromium has no dialog for folders any more, which ends three of these faults ([page-3](page-3.md)). No page can end the first: a folder with a link and one without give it the same entries.
 
 **What is done.** Whatever a browser lets the page notice refuses the whole folder ([folder-2](folder-2.md)). Once a folder has been added, the page says what browsers leave out, and points to `put -r`, which follows links.
 

@@ -29,22 +29,23 @@ export function tries() {
 
 // Only a gateway's answer to this very request counts, and nothing that a proxy or a cache says.
 export async function call(method, path, body) {
-  const [echo, nextTry] = [String(Math.random()), tries()];
+  const [echo, nextTry, sent] = [String(Math.random()), tries(), token.get()];
   const response = await fetch(`/v1/${path}`, {
     method,
-    headers: { Authorization: `Bearer ${token.get()}`, "Content-Type": "application/json", "Shardtide-Echo": echo, ...nextTry() },
+    headers: { Authorization: `Bearer ${sent}`, "Content-Type": "application/json", "Shardtide-Echo": echo, ...nextTry() },
     body: JSON.stringify(body),
     cache: "no-store",
     redirect: "error",
     signal: AbortSignal.timeout(TIMEOUT_MS),
-  }).catch((error) => {
-    throw method === "GET" ? error : new Error("No answer came. That may or may not have taken effect.");
+  }).catch(() => {
+    throw new Error(method === "GET" ? "no gateway has answered" : "No answer came. That may or may not have taken effect.");
   });
   const answer = await response.json().catch(() => null);
   if (answer === null || response.headers.get("Shardtide-Echo") !== echo) {
     throw new Error(`no gateway has answered, but something else has, with ${response.status}`);
   }
-  if (response.status === 401) dispatchEvent(new CustomEvent("token-refused", { detail: answer.detail }));
+  // A late refusal must not sign the next token out.
+  if (response.status === 401 && sent === token.get()) dispatchEvent(new CustomEvent("token-refused", { detail: answer.detail }));
   if (!response.ok) throw Object.assign(new Error(answer.detail), { status: response.status });
   return answer;
 }

@@ -6,12 +6,14 @@ import { nameOf } from "./place.js";
 import { link, s3 } from "./s3.js";
 import { encode } from "./sign.js";
 import { earlier } from "./versions.js";
-import { anchor, announceChange, attempt, button, date, viewButton } from "./widgets.js";
+import { anchor, announceChange, attempt, button, date, exactDate, mayWrite, viewButton } from "./widgets.js";
 
 /** @typedef {{bucket: string, key: string}} Name */
 
 const DAY = 86400;
 const LIFETIMES = { "for an hour": 3600, "for a day": DAY, "for a week": 7 * DAY };
+const UNPLAYABLE = "The browser can't show this file. Download it, or open a link to it in a player.";
+const UNSEEN = "Your token can't see the versions that are kept for undoing mistakes. Ask somebody whose token may write.";
 const dialog = /** @type {HTMLDialogElement} */ ($("details"));
 
 /** @type {(name: Name, versionId: string | null | undefined) => import("./sign.js").Target} */
@@ -31,7 +33,12 @@ async function preview(target, type) {
   const plays = /^(video|audio)\//.test(type) || /\.(mp4|m4v|mov|webm|mkv|wav|mp3|flac)$/i.test(target.key);
   if (!plays && !/\.(png|jpe?g|gif|webp|avif)$/i.test(target.key)) return null;
   const element = Object.assign(make(plays ? "video" : "img"), { controls: true, preload: "metadata", alt: "" });
-  element.onerror = () => element.replaceWith(make("p.quiet", "The browser can't show this file. Download it, or open a link to it in a player."));
+  // The element doesn't say whether the gateway has refused it.
+  element.onerror = async () => {
+    if (!element.isConnected) return;
+    const why = await s3("HEAD", target).then(() => UNPLAYABLE, (error) => `This file can't be shown: ${error.message}`);
+    element.replaceWith(make("p.quiet", why));
+  };
   element.src = await link(target, DAY);
   return element;
 }
@@ -43,9 +50,13 @@ function sharing(target) {
   const field = Object.assign(make("input.link"), { readOnly: true, hidden: true, ariaLabel: "Link" });
   lifetime.onchange = () => (field.hidden = true);
   const share = viewButton("Make a link", "share", async () => {
+    // Signing asks nobody, and would give a dead link once the token has ended.
+    field.hidden = true;
+    await s3("HEAD", target);
     Object.assign(field, { value: await downloadLink(target, Number(lifetime.value)), hidden: false }).select();
   });
-  const terms = make("span.quiet", "Anybody who has it can download this file, while your token works.");
+  const lasts = target.query.versionId && " Deleting or replacing the file doesn't stop that.";
+  const terms = make("span.quiet", "Anybody who has it can download this file, while your token works.", lasts);
   return [make("h3", "Share"), make("div.row", share, lifetime, terms), field];
 }
 
@@ -62,27 +73,33 @@ async function certificate({ key }, id) {
 
 /**
  * @param {Name} name
- * @param {string} etag
+ * @param {{etag: string, id: string}} current
  */
-async function history(name, etag) {
-  const versions = await earlier(name, etag, document.body.classList.contains("may-write"));
-  const rows = versions.map(async ({ written, versionId, restore, size: bytes }) => row("td", [
-    date(written.at) + (written.by ? `, by ${written.by}` : ""),
+async function history(name, current) {
+  const versions = await earlier(name, current, mayWrite());
+  const rows = versions.map(async ({ written, hash, versionId, restore, size: bytes }) => row("td", [
+    exactDate(written.at) + (written.by ? `, by ${written.by}` : ""),
     size(bytes),
+    Object.assign(make("code", hash.slice(0, 8)), { title: "The beginning of a hash of its bytes" }),
     [
-      versionId && anchor("Download", await downloadLink(versionOf(name, versionId), DAY)),
+      versionId && await download(versionOf(name, versionId), "a"),
       restore && button("Bring back", "writer.restore", async () => {
         await restore().finally(announceChange);
         await openDetails(name);
       }),
     ],
   ]));
-  return [make("h3", "Earlier versions"), rows.length ? make("table.versions", await Promise.all(rows)) : make("p.quiet.versions", "None.")];
+  const table = rows.length > 0 && make("table.versions", await Promise.all(rows));
+  const words = mayWrite() ? !table && "None." : UNSEEN;
+  return [make("h3", "Earlier versions"), table, words && make("p.quiet.versions", words)].filter(Boolean);
 }
 
-/** @param {import("./sign.js").Target} shown */
-async function download(shown) {
-  const save = anchor("Download", await downloadLink(shown, DAY), "a.download");
+/**
+ * @param {import("./sign.js").Target} shown
+ * @param {string} kind
+ */
+async function download(shown, kind) {
+  const save = anchor("Download", await downloadLink(shown, DAY), kind);
   // Otherwise a refusal would take the page's place.
   save.onclick = (event) => {
     event.preventDefault();
@@ -104,18 +121,20 @@ export async function openDetails(name) {
   // The gateway takes `etag` for `If-Match`.
   const shown = { ...target, query: { ...target.query, etag } };
   const remove = button("Delete", "writer.delete", async () => {
-    if (!confirm(`Delete ${name.key}?`)) return;
+    const links = target.query.versionId ? " The bucket keeps its versions, so links to it may work until they expire." : "";
+    if (!confirm(`Delete ${name.key}?${links}`)) return;
     await s3("DELETE", name, { headers: { "if-match": etag } }).finally(announceChange);
     dialog.close();
   });
   const facts = make("span.quiet.facts", `${size(Number(header("content-length")))} · uploaded ${date(header("last-modified"))}`);
   body.append(make("div",
     await preview(shown, header("content-type") ?? ""),
-    make("div.row.toolbar", facts, await download(shown), remove),
+    make("div.row.toolbar", facts, await download(shown, "a.download"), remove),
     sharing(target),
   ));
-  body.append(...(await certificate(name, header("x-shardtide-content-id"))));
-  body.append(...(await history(name, etag)));
+  const id = header("x-shardtide-content-id");
+  body.append(...(await certificate(name, id)));
+  body.append(...(await history(name, { etag, id })));
 }
 
 // Or a video would play on.

@@ -38,20 +38,15 @@ export async function dropped(transfer) {
   return (await Promise.all(each)).flat();
 }
 
+/** @param {FileList} files */
+export const chosen = (files) => Array.from(files, (file) => ({ file, path: file.webkitRelativePath || file.name }));
+
 /**
- * Chromium turns the backslashes of a path into slashes. A file's name still has its own, but a folder's
- * show only if they leave paths that no disk could have.
- * @param {FileList} files
+ * If two things of one name are dropped together, Chromium calls the second "name (1)". A page can't tell that
+ * from a name that was so already.
+ * @param {{path: string}[]} files
  */
-export function chosen(files) {
-  const found = Array.from(files, (file) => ({ file, path: file.webkitRelativePath.slice(0, -file.name.length) + file.name }));
-  const byPath = new Map(found.map(({ file, path }) => [path, file]));
-  for (const { file, path } of found.filter((it) => it.file.webkitRelativePath)) {
-    const folders = path.split("/").slice(0, -1);
-    const isOdd = folders.some((name, depth) => depth && (["", ".", ".."].includes(name) || byPath.has(folders.slice(0, depth + 1).join("/"))));
-    if (isOdd || byPath.get(path) !== file) {
-      throw new Error(`Nothing was added, since the browser misnames ${path}. Drop the folder on this page instead.`);
-    }
-  }
-  return found;
+export function perhapsRenamed(files) {
+  const names = new Set(files.map(({ path }) => path.split("/")[0]));
+  return [...names].filter((name) => [...name.matchAll(/ \(\d+\)/g)].some((it) => names.has(name.slice(0, it.index) + name.slice(it.index + it[0].length))));
 }

@@ -4,11 +4,11 @@ import { get } from "../console/api.js";
 import { $, make, number, row, size } from "../console/page.js";
 import { onPress } from "../console/press.js";
 import { openDetails } from "./details.js";
-import { folderOf, hrefOf } from "./place.js";
+import { folderOf, hrefOf, nameOf } from "./place.js";
 import { all, decoded, pages, s3, text } from "./s3.js";
 import { encode } from "./sign.js";
 import { deleted, undelete } from "./versions.js";
-import { anchor, announceChange, attempt, button, date, take, viewButton } from "./widgets.js";
+import { anchor, announceChange, attempt, button, date, mayWrite, take, viewButton } from "./widgets.js";
 
 /** @typedef {import("./place.js").Place} Place */
 
@@ -52,6 +52,7 @@ async function* fileRows({ bucket, prefix }) {
 
 /** @param {Place} place */
 async function* deletedRows({ bucket, prefix }) {
+  if (!mayWrite()) throw new Error("Your token can't see deleted files. Ask somebody whose token may write.");
   for await (const it of deleted(bucket, prefix)) {
     // The row stays, so that the others keep their places.
     const restore = button("Bring back", "restore", async () => {
@@ -98,7 +99,8 @@ function showPath(place) {
  */
 export async function showListing(place, scopes) {
   const rows = (current = !place.bucket ? bucketRows(scopes) : place.isDeleted ? deletedRows(place) : fileRows(place));
-  const none = !place.bucket ? "No buckets." : place.isDeleted ? "No deleted files." : "No files here.";
+  const [kind, sought] = [place.isDeleted ? "deleted files" : "files here", nameOf(place.prefix)];
+  const none = !place.bucket ? "No buckets." : sought ? `No ${kind} have a name that begins with “${sought}”.` : `No ${kind}.`;
   const table = $("entries");
   const showMore = async () => {
     $("more").hidden = $("restore-all").hidden = true;

@@ -1,14 +1,14 @@
 // The editors' page: signing in, and its controls.
 
 import { get, token } from "../console/api.js";
-import { $, show } from "../console/page.js";
-import { chosen, dropped } from "./dropped.js";
+import { $, few, show } from "../console/page.js";
+import { chosen, dropped, perhapsRenamed } from "./dropped.js";
 import { showListing } from "./listing.js";
 import { folderOf, here, hrefOf, nameOf } from "./place.js";
-import { enqueue, isUploading } from "./queue.js";
+import { enqueue, isUploading, keepOnly, stopUploads } from "./queue.js";
 import { s3, useKey } from "./s3.js";
 import { hideUnfinished, showUnfinished } from "./unfinished.js";
-import { announceChange, attempt, input } from "./widgets.js";
+import { announceChange, attempt, input, isChromium } from "./widgets.js";
 
 const flags = document.body.classList;
 
@@ -38,11 +38,16 @@ function refresh(scopes) {
   if (place.bucket && flags.contains("may-add") && !isUploading()) showUnfinished(place).catch(() => {});
 }
 
+/** @type {(scopes: string[], name: {bucket: string, key: string}) => boolean} */
+const covers = (scopes, { bucket, key }) =>
+  !scopes.length || scopes.some((it) => `${bucket}/${key}`.startsWith(it.includes("/") ? it : `${it}/`));
+
 async function enter() {
   if (!isSecureContext) throw new Error("This page needs HTTPS. Ask for the gateway's https:// address.");
   const [grant, key] = await Promise.all(["whoami", "access-key"].map(get));
   if (grant.role === "operator") throw new Error("An operator's token reads no files. It works in the console.");
   useKey(key);
+  keepOnly((name) => covers(grant.scopes, name));
   flags.toggle("may-add", grant.role !== "read");
   flags.toggle("may-write", ["write", "admin"].includes(grant.role));
   show("sign-out", `Sign out ${grant.name}`);
@@ -68,6 +73,7 @@ function askForToken(why) {
   signedIn = new AbortController();
   document.querySelector("dialog").close();
   document.querySelector("main").hidden = $("sign-out").hidden = true;
+  show("renamed");
   show("refusal", why);
   $("sign-in").hidden = false;
 }
@@ -85,7 +91,18 @@ async function addHere(files) {
   if (found.some(({ path }) => path.includes("/"))) $("no-links").hidden = false;
   enqueue(found.map(({ file, path }) => ({ file, bucket, key: folderOf(prefix) + path })));
   hideUnfinished();
+  return found;
 }
+
+/** @param {DataTransfer} transfer */
+async function addDropped(transfer) {
+  const names = perhapsRenamed(await addHere(dropped(transfer)));
+  if (names.length) show("renamed", `Check the name of ${few(names, 3)}: if two things that are dropped together have one name, the browser adds a number to the second.`);
+}
+
+// Chromium's dialog leaves out or renames some of a folder's files, and says nothing. Dropping doesn't.
+$("add-folder").hidden = input("folder").disabled = isChromium;
+$("drop-folder").hidden = !isChromium;
 
 for (const id of ["files", "folder"]) {
   $(`add-${id}`).onclick = () => input(id).click();
@@ -106,7 +123,7 @@ addEventListener("dragleave", () => flags.remove("dragging"));
 addEventListener("drop", (event) => {
   event.preventDefault();
   flags.remove("dragging");
-  attempt(() => addHere(dropped(event.dataTransfer)));
+  attempt(() => addDropped(event.dataTransfer));
 });
 
 $("deleted").onclick = () => go({ ...here(), isDeleted: !here().isDeleted });
@@ -115,6 +132,8 @@ $("new-folder").onclick = () => {
   if (name) go({ bucket: here().bucket, prefix: `${folderOf(here().prefix)}${name}/` });
 };
 $("sign-out").onclick = () => {
+  if (isUploading() && !confirm("Sign out, and stop the uploads?")) return;
+  stopUploads();
   token.forget();
   location.reload();
 };

@@ -6,14 +6,24 @@ import { Failure } from "./s3.js";
 import { Conflict, PARALLEL, upload } from "./upload.js";
 import { announceChange, button } from "./widgets.js";
 
-/** @typedef {import("./upload.js").Upload & {sent?: number, why?: Error | null}} Job */
+/** @typedef {import("./upload.js").Upload & {sent?: number, why?: Error | null, round?: number}} Job Those that were added together have one `round`. */
 
 const REDRAW_MS = 250;
 const FIRST_ROWS = 20;
 const MORE_ROWS = 200;
 
 /** @param {Job} job */
-const labelOf = (job) => make("span.name", `${job.bucket}/${job.key}`);
+const pathOf = (job) => `${job.bucket}/${job.key}`;
+
+/** @param {Job} job */
+const labelOf = (job) => make("span.name", pathOf(job));
+
+/** @param {Job} job A browser reads a file only as it was when it was added. */
+const isStale = (job) => ["NotReadableError", "NotFoundError"].includes(job.why?.name);
+
+/** @type {(earlier: Job, job: Job) => boolean} For two of one name. */
+const isAddedAgain = (earlier, job) => earlier.round !== job.round &&
+  (isStale(earlier) || (earlier.file.size === job.file.size && earlier.file.lastModified === job.file.lastModified));
 
 class Batch {
   /** @type {Job[]} The next is last. */
@@ -24,6 +34,9 @@ class Batch {
   #failed = new Set();
   /** @type {Map<Job, HTMLElement>} A row stays when its file is tried again, so that the others keep their places. */
   #rows = new Map();
+  /** @type {Map<string, Job>} By path. */
+  #lastFailed = new Map();
+  #rounds = 0;
   #mostRows = FIRST_ROWS;
   #stop = new AbortController();
   #total = { files: 0, bytes: 0 };
@@ -36,8 +49,8 @@ class Batch {
 
   /** @param {Job[]} jobs */
   add(jobs) {
-    this.#total.files += jobs.length;
-    for (const job of jobs) this.#total.bytes += job.file.size;
+    const round = ++this.#rounds;
+    for (const job of jobs) this.#count(Object.assign(job, { round }), 1);
     this.#dropSettledRows();
     this.#start(jobs);
   }
@@ -46,7 +59,23 @@ class Batch {
     this.#waiting = [];
     this.#stop.abort();
     $("uploads").hidden = true;
-    $("failed").replaceChildren();
+    for (const id of ["failed", "active", "renamed"]) $(id).replaceChildren();
+  }
+
+  /** @param {(job: Job) => boolean} isKept */
+  keepOnly(isKept) {
+    if (![...this.#waiting, ...this.#active, ...this.#failed, ...this.#rows.keys()].some((job) => !isKept(job))) return this;
+    const unsent = [...this.#active, ...[...this.#waiting].reverse()].filter(isKept);
+    const rest = new Batch();
+    this.stop();
+    for (const job of [...this.#failed].filter(isKept)) {
+      rest.#count(job, 1);
+      rest.#fail(job);
+    }
+    rest.#rounds = this.#rounds;
+    // Copies, since those that are being stopped will yet fail.
+    if (unsent.length || rest.#failed.size) rest.add(unsent.map((job) => ({ ...job })));
+    return rest;
   }
 
   replaceAll() {
@@ -62,10 +91,36 @@ class Batch {
     this.#draw();
   }
 
+  /**
+   * @param {Job} job
+   * @param {1 | -1} sign
+   */
+  #count(job, sign) {
+    this.#total.files += sign;
+    this.#total.bytes += sign * job.file.size;
+  }
+
+  /** @param {Job} job */
+  #fail(job) {
+    this.#failed.add(job);
+    this.#lastFailed.set(pathOf(job), job);
+    if (this.#rows.has(job)) this.#showFailure(job);
+  }
+
+  /** @param {Job} job It has ended, and takes the place of any failure of the same file. */
+  #supersede(job) {
+    const earlier = this.#lastFailed.get(pathOf(job));
+    if (!this.#failed.has(earlier) || !isAddedAgain(earlier, job)) return;
+    this.#failed.delete(earlier);
+    this.#count(earlier, -1);
+    this.#rows.get(earlier)?.remove();
+    this.#rows.delete(earlier);
+  }
+
   /** @param {Job[]} jobs */
   #start(jobs) {
     this.#waiting = [...jobs].reverse().concat(this.#waiting);
-    this.#timer ||= setInterval(() => this.#draw(), REDRAW_MS);
+    if (jobs.length) this.#timer ||= setInterval(() => this.#draw(), REDRAW_MS);
     while (this.#waiting.length && this.#active.size < PARALLEL) this.#work();
     this.#draw();
   }
@@ -83,9 +138,10 @@ class Batch {
         this.#done[outcome]++;
         this.#done.bytes += job.file.size;
         this.#settle(job, "Saved");
+        this.#supersede(job);
       } catch (why) {
-        this.#failed.add(Object.assign(job, { why }));
-        if (this.#rows.has(job)) this.#showFailure(job);
+        this.#supersede(job);
+        this.#fail(Object.assign(job, { why }));
       }
       this.#active.delete(job);
     }
@@ -119,11 +175,10 @@ class Batch {
   /** @param {Job} job */
   #showFailure(job) {
     const [label, kind] = job.why instanceof Conflict ? ["Replace", "writer"] : ["Try again", "retry"];
-    // A browser reads a file only as it was when it was added.
-    const isStale = ["NotReadableError", "NotFoundError"].includes(job.why.name);
-    const why = isStale ? "The file has changed, or can't be read. Add it again." : job.why.message;
-    const again = !isStale && button(label, kind, () => this.#retry([job]));
-    this.#rows.get(job).replaceChildren(make("td", labelOf(job), make("div.bad", `Not saved: ${why}`)), make("td", again));
+    const why = isStale(job) ? "The file has changed, or can't be read. Add it again." : job.why.message;
+    const limit = job.why instanceof Conflict && make("span.not-writer", " Your token can't replace files.");
+    const again = !isStale(job) && button(label, kind, () => this.#retry([job]));
+    this.#rows.get(job).replaceChildren(make("td", labelOf(job), make("div.bad", `Not saved: ${why}`, limit)), make("td", again));
   }
 
   #dropSettledRows() {
@@ -180,10 +235,15 @@ export function enqueue(jobs) {
 
 export const isUploading = () => batch.isBusy;
 
-$("show-failed").onclick = () => batch.showMore();
-onPress($("replace-all"), () => batch.replaceAll());
-onPress($("stop"), () => {
+/** @param {(job: Job) => boolean} isKept */
+export const keepOnly = (isKept) => void (batch = batch.keepOnly(isKept));
+
+export function stopUploads() {
   batch.stop();
   batch = new Batch();
-});
+}
+
+$("show-failed").onclick = () => batch.showMore();
+onPress($("replace-all"), () => batch.replaceAll());
+onPress($("stop"), stopUploads);
 addEventListener("beforeunload", (event) => batch.isBusy && event.preventDefault());

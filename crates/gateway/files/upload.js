@@ -1,6 +1,8 @@
 // Uploading one file. All that a resumption needs is on the server, so any gateway and any tab can do it.
 
 import { Failure, all, bytesOf, changed, decoded, isConfirmed, pages, s3, text } from "./s3.js";
+import { discardTries, noteTry, whileSending } from "./tries.js";
+import { isChromium } from "./widgets.js";
 
 /**
  * @typedef {object} Upload
@@ -69,8 +71,8 @@ function slicesOf(file) {
  * @param {string[]} checksums
  */
 async function checkUnchanged(file, slices, checksums) {
-  // Only Chromium has this, and it needs no second reading.
-  if ("userAgentData" in navigator) return;
+  // It refuses to read a file that has changed.
+  if (isChromium) return;
   const reader = file.stream().getReader();
   let rest = new Blob();
   for (const [index, { size }] of slices.entries()) {
@@ -223,9 +225,12 @@ class Transfer {
       if (this.hasResumed) return { uploadId, parts };
     }
     const begun = await this.#call("POST", { uploads: "" }, { headers: { ...attributes, "x-amz-checksum-algorithm": "SHA256" } });
-    return { uploadId: text(begun.xml, "UploadId"), parts: /** @type {Part[]} */ ([]) };
+    const uploadId = text(begun.xml, "UploadId");
+    await noteTry(this.#upload, uploadId);
+    return { uploadId, parts: /** @type {Part[]} */ ([]) };
   }
 
+  /** Gives the ID of the upload, if it has been in parts. */
   async send() {
     const { file, replaces } = this.#upload;
     const attributes = { "content-type": file.type || "application/octet-stream", [MTIME]: String(file.lastModified / 1000) };
@@ -233,6 +238,17 @@ class Transfer {
     if (this.#slices.length === 1) return void (await this.#put(file, {}, { ...attributes, ...condition }));
 
     const { uploadId, parts } = await this.#resumeOrBegin(attributes);
+    await whileSending(uploadId, () => this.#finish(uploadId, parts, condition));
+    return uploadId;
+  }
+
+  /**
+   * @param {string} uploadId
+   * @param {Part[]} parts Those that are saved already.
+   * @param {Record<string, string>} condition
+   */
+  async #finish(uploadId, parts, condition) {
+    const { file } = this.#upload;
     parts.forEach((_, index) => this.#observer.onGain(this.#slices[index].size));
     const left = this.#slices.entries();
     await Promise.all(Array.from({ length: PARALLEL }, async () => {
@@ -264,7 +280,7 @@ export async function upload(what, observer) {
   const transfer = new Transfer(what, { ...observer, onGain, signal: AbortSignal.any([observer.signal, ended.signal]) });
   try {
     if (await transfer.isThere()) return "skipped";
-    await transfer.send();
+    await discardTries(what, await transfer.send());
     return "saved";
   } catch (error) {
     if (error instanceof Failure && error.status === 412 && (await transfer.isThere())) return "saved";

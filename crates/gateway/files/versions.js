@@ -19,10 +19,13 @@ import { encode, pathOf } from "./sign.js";
  * @property {string | null} [key_state]
  * @property {boolean} [hasRivals] It is one of several that its key may be meant to get back.
  *
- * @typedef {{size: number, written: Action, versionId?: string, restore?: () => Promise<unknown>}} Earlier
+ * @typedef {{size: number, written: Action, hash: string, versionId?: string, restore?: () => Promise<unknown>}} Earlier
  */
 
 const MOST_IN_A_REQUEST = 100;
+
+/** @param {string} etag */
+const unquoted = (etag) => etag.replaceAll('"', "");
 
 /**
  * By key, and the oldest first.
@@ -97,12 +100,13 @@ export async function undelete(bucket, versions) {
 }
 
 /**
- * A key's earlier versions, the newest first. Only those with a `versionId` can be read as they are.
+ * A key's earlier versions, the newest first, but for those with the bytes that it has now. Only those with a
+ * `versionId` can be read as they are.
  * @param {{bucket: string, key: string}} name
- * @param {string} etag Of the current version.
+ * @param {{etag: string, id: string}} current
  * @param {boolean} mayWrite
  */
-export async function earlier({ bucket, key }, etag, mayWrite) {
+export async function earlier({ bucket, key }, { etag, id }, mayWrite) {
   /** @type {Map<string, Earlier>} */
   const found = new Map();
   const query = { versions: "", prefix: key, "encoding-type": "url", "max-keys": "100" };
@@ -111,7 +115,8 @@ export async function earlier({ bucket, key }, etag, mayWrite) {
       const versionId = text(it, "VersionId");
       const headers = { "x-amz-copy-source": `${pathOf({ bucket, key })}?versionId=${versionId}`, "if-match": etag };
       const restore = () => s3("PUT", { bucket, key }, { headers });
-      found.set(versionId, { size: Number(text(it, "Size")), written: { at: text(it, "LastModified"), by: null }, versionId, restore });
+      const written = { at: text(it, "LastModified"), by: null };
+      found.set(versionId, { size: Number(text(it, "Size")), written, hash: unquoted(text(it, "ETag")), versionId, restore });
     }
     if (decoded(xml, "NextKeyMarker") !== key) break;
   }
@@ -129,7 +134,8 @@ export async function earlier({ bucket, key }, etag, mayWrite) {
   for (const it of kept) {
     const restore = it.lost ? undefined : () => undelete(bucket, [it]);
     const versionId = it === asNull ? "null" : it.version;
-    found.set(versionId, { ...found.get(versionId), size: it.size, written: it.written, restore });
+    found.set(versionId, { ...found.get(versionId), size: it.size, written: it.written, hash: it.id, restore });
   }
-  return [...found.values()].sort((a, b) => +new Date(b.written.at) - +new Date(a.written.at));
+  const others = [...found.values()].filter((it) => it.hash !== id && it.hash !== unquoted(etag));
+  return others.sort((a, b) => +new Date(b.written.at) - +new Date(a.written.at));
 }

@@ -9,6 +9,13 @@ export const input = (id) => /** @type {HTMLInputElement} */ ($(id));
 /** @param {string | number} when */
 export const date = (when) => new Date(when).toLocaleString(undefined, { dateStyle: "medium", timeStyle: "short" });
 
+/** @param {string} when */
+export const exactDate = (when) => new Date(when).toLocaleString(undefined, { dateStyle: "medium", timeStyle: "medium" });
+
+export const isChromium = "userAgentData" in navigator;
+
+export const mayWrite = () => document.body.classList.contains("may-write");
+
 /** @type {(label: string, href: string, kind?: string) => HTMLAnchorElement} */
 export const anchor = (label, href, kind = "a") => Object.assign(make(kind, label), { href });
 

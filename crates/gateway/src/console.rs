@@ -4,9 +4,9 @@
 use axum::{
     Router,
     extract::{Query, Request},
-    http::{HeaderValue, header},
-    middleware,
-    response::Redirect,
+    http::{HeaderValue, Method, header},
+    middleware::{self, Next},
+    response::{Redirect, Response},
     routing::get,
 };
 
@@ -20,7 +20,7 @@ const FILES: &[(&str, &str)] = files! {
     "console": "index.html", "style.css", "icon.svg", "main.js", "api.js", "page.js", "press.js", "processes.js",
         "answers.js", "health.js", "map.js", "charts.js", "blob.js", "actions.js";
     "files": "index.html", "style.css", "main.js", "details.js", "dropped.js", "listing.js", "place.js",
-        "queue.js", "s3.js", "sign.js", "unfinished.js", "upload.js", "versions.js", "widgets.js";
+        "queue.js", "s3.js", "sign.js", "tries.js", "unfinished.js", "upload.js", "versions.js", "widgets.js";
 };
 
 /// A page may hold an admin's token, so the browser may load nothing else into it, nor frame it.
@@ -71,4 +71,27 @@ pub fn s3_for_pages(s3: Router) -> Router {
         request
     };
     s3.layer(middleware::map_request(with_fixed_host))
+        .layer(middleware::from_fn(explain_to_visitors))
+}
+
+/// Whoever opens a link in a browser's tab gets words, and not S3's XML.
+async fn explain_to_visitors(request: Request, next: Next) -> Response {
+    let is_visit = request.headers().get("sec-fetch-mode").is_some_and(|it| it == "navigate");
+    let is_visit = is_visit && request.method() == Method::GET;
+    let answer = next.run(request).await;
+    let words = match answer.status().as_u16() {
+        _ if !is_visit => return answer,
+        400 | 403 => {
+            "This link has expired, has been withdrawn, or is not whole. Ask for a new one."
+        }
+        404 => "The file of this link is no longer there.",
+        412 => "The file of this link has changed since. Ask for a new link.",
+        503 => "The archive can't give this file now. Try again later.",
+        _ => return answer,
+    };
+    let (mut head, _) = answer.into_parts();
+    head.headers.remove(header::CONTENT_LENGTH);
+    head.headers
+        .insert(header::CONTENT_TYPE, HeaderValue::from_static("text/plain; charset=utf-8"));
+    Response::from_parts(head, words.into())
 }

@@ -2,8 +2,10 @@
 
 mod clicks;
 mod routes;
+mod tokens;
 mod trouble;
 mod unconfirmed;
+mod versions;
 mod words;
 
 use serde_json::json;
@@ -18,6 +20,12 @@ fn page(cluster: &Cluster, token_flags: &str) -> Browser {
     let browser = Browser::open(&format!("{}/files", cluster.listing().gateways[0]));
     sign_in(&browser, cluster, token_flags);
     browser
+}
+
+fn with_bucket() -> Cluster {
+    let cluster = Cluster::up(SMALL);
+    boto3(&cluster, "s3.create_bucket(Bucket='reels')");
+    cluster
 }
 
 fn sign_in(browser: &Browser, cluster: &Cluster, token_flags: &str) {
@@ -113,15 +121,20 @@ fn a_file_that_has_changed_since_its_upload_stopped_is_not_mixed_with_its_old_pa
 
     let edit = "echo edit | dd of=cut.mxf bs=1M seek=40 conv=notrunc; touch -d 2020-01-01 cut.mxf";
     let id = shell(&cluster, &format!("{edit}; b3sum --no-names cut.mxf"));
+    let uploads = "print(*(it['UploadId'] for it in s3.list_multipart_uploads(Bucket='reels').get('Uploads', [])))";
+    let others = boto3(
+        &cluster,
+        "print(s3.create_multipart_upload(Bucket='reels', Key='cut.mxf')['UploadId'])",
+    );
     browser.choose("#files", &cluster.path("cut.mxf"));
     browser.sees("#progress", "1 of 1 file saved");
+    assert_eq!(boto3(&cluster, uploads), others, "its own earlier try goes, and nobody else's");
     open(&browser, "cut.mxf");
     browser.sees("dialog .id", id.trim());
     browser.click("dialog .close");
     browser.click(".discard");
     browser.confirm();
-    let uploads = "print(s3.list_multipart_uploads(Bucket='reels').get('Uploads'))";
-    eventually("it is discarded", || boto3(&cluster, uploads) == "None\n");
+    eventually("it is discarded", || boto3(&cluster, uploads) == "\n");
 }
 
 #[test]
@@ -176,7 +189,7 @@ fn an_editor_drops_in_a_project_and_browses_plays_and_shares_it() {
     browser.sees("#entries", "reels/feature/");
     browser.click("#entries a");
     browser.sees("#entries", "day-12/");
-    browser.choose("#folder", &cluster.path("day-12"));
+    browser.drop_in(&cluster.path("day-12"));
     browser.sees("#progress", "454 already there");
 }
 
@@ -225,8 +238,8 @@ fn nothing_is_overwritten_unasked_and_what_was_can_be_brought_back() {
             cluster.operate("retention --grace 0s").ok();
             browser.click("#deleted");
             open(&browser, "cut");
-            browser.sees(".versions tr:nth-child(2)", "5 B");
-            browser.click(".versions tr:nth-child(2) .restore");
+            browser.sees(".versions tr", "5 B");
+            browser.click(".versions .restore");
             browser.sees("dialog .facts", "5 B");
             assert_eq!(stored(), "draft\n");
         }
@@ -255,7 +268,7 @@ s3.put_object(Bucket='reels', Key='page', Body='{html}', ContentType='text/html'
         browser.sees("#shown", "1 in all");
         browser.sees("#entries", name.rsplit('/').next().unwrap());
         browser.click("#entries button");
-        browser.sees("dialog .versions", "None");
+        browser.sees("dialog .versions", "");
         assert_eq!(browser.text("dialog h2").unwrap(), name);
         assert_eq!(
             browser.eval("fetch(document.querySelector('.download').href).then(it => it.text())"),

@@ -1,14 +1,6 @@
 //! The page says what is true, in an editor's words, and saves a file under its own name.
 
-use testkit::known_bug::expect_failure;
-
 use super::*;
-
-fn with_bucket() -> Cluster {
-    let cluster = Cluster::up(SMALL);
-    boto3(&cluster, "s3.create_bucket(Bucket='reels')");
-    cluster
-}
 
 fn keys(cluster: &Cluster) -> String {
     boto3(cluster, "print(*(it['Key'] for it in s3.list_objects_v2(Bucket='reels')['Contents']))")
@@ -82,48 +74,94 @@ fn the_same_search_finds_a_file_that_has_arrived_since() {
     let browser = page(&cluster, "editor");
     browser.enter("#search", "zz");
     browser.reload();
-    browser.sees("#shown", "No files here");
+    browser.sees("#shown", "No files here have a name that begins with “zz”");
     boto3(&cluster, "s3.put_object(Bucket='reels', Key='zz.txt', Body='take')");
     browser.enter("#search", "zz");
     browser.sees("#entries", "zz.txt");
 }
 
 #[test]
-fn a_chosen_folders_files_keep_their_backslashes() {
+fn a_folder_keeps_its_backslashes_in_every_way_that_it_can_be_added() {
     let cluster = with_bucket();
-    shell(&cluster, r"mkdir -p F/a; cd F; touch 'a\b' a/b '\lead' 'trail\' '..\up'");
-    let browser = page(&cluster, "editor");
-    browser.choose("#folder", &cluster.path("F"));
-    browser.sees("#progress", "5 of 5 files saved");
-    assert_eq!(keys(&cluster).trim(), r"F/..\up F/\lead F/a/b F/a\b F/trail\");
+    let make = r"for it in C F; do (mkdir -p $it/{a,'sub\dir'}; cd $it; touch 'a\b' a/b '\lead' 'trail\' '..\up' 'sub\dir/x'); done";
+    shell(&cluster, make);
+    let chromium = page(&cluster, "editor");
+    chromium.sees("#drop-folder", "drop it here");
+    assert_eq!(property(&chromium, "#add-folder", "checkVisibility()"), false);
+    chromium.drop_in(&cluster.path("C"));
+    let firefox = Browser::firefox(&format!("{}/files", cluster.listing().gateways[0]));
+    sign_in(&firefox, &cluster, "second");
+    firefox.sees("#add-folder", "Add a folder");
+    // Its driver can't choose a folder, so this gives the page what its dialog would.
+    let paths = shell(&cluster, "find F -type f");
+    firefox.run(&format!(
+        "const input = document.querySelector('#folder'), chosen = new DataTransfer();
+        for (const value of {}) {{
+            chosen.items.add(Object.defineProperty(new File([], value.split('/').pop()), 'webkitRelativePath', {{value}}));
+        }}
+        input.files = chosen.files;
+        input.dispatchEvent(new Event('change'))",
+        json!(Vec::from_iter(paths.lines()))
+    ));
+    for browser in [chromium, firefox] {
+        browser.sees("#progress", "6 of 6 files saved");
+    }
+    let names = r"F/..\up F/\lead F/a/b F/a\b F/sub\dir/x F/trail\";
+    assert_eq!(keys(&cluster).trim(), format!("{} {names}", names.replace('F', "C")));
 }
 
 #[test]
-fn a_chosen_folder_is_refused_if_its_backslashes_give_paths_that_no_folder_has() {
+fn two_things_of_one_name_that_are_dropped_together_get_a_notice() {
     let cluster = with_bucket();
-    let make = r"mkdir -p twice/{a/b,'a\b'} 'up/..\b' 'empty/a\' 'both/a\b'
-        touch twice/a/b/cut both/a
-        for it in 'twice/a\b' 'up/..\b' 'empty/a\' 'both/a\b'; do echo other >$it/cut; done";
-    shell(&cluster, make);
+    shell(
+        &cluster,
+        "for it in a b; do mkdir -p $it/day; echo $it | tee $it/f01.txt >$it/day/cut; done",
+    );
     let browser = page(&cluster, "editor");
-    for path in ["twice/a/b/cut", "up/../b/cut", "empty/a//cut", "both/a/b/cut"] {
-        browser.choose("#folder", &cluster.path(path.split('/').next().unwrap()));
-        browser.sees("#problem", &format!("Nothing was added, since the browser misnames {path}"));
-    }
-    assert_eq!(property(&browser, "#uploads", "hidden"), true);
+    browser.drop_all(&["a/f01.txt", "b/f01.txt", "a/day", "b/day"].map(|it| cluster.path(it)));
+    browser.sees("#renamed", "Check the name of f01 (1).txt, day (1)");
 }
 
-mod known_bugs {
-    use super::*;
-
-    #[test]
-    fn a_chosen_folders_subfolder_keeps_its_backslash() {
-        let cluster = with_bucket();
-        shell(&cluster, r"mkdir -p 'F/sub\dir'; touch 'F/sub\dir/plain'");
-        let browser = page(&cluster, "editor");
-        browser.choose("#folder", &cluster.path("F"));
-        browser.sees("#progress", "1 of 1 file saved");
-        let keys = keys(&cluster);
-        expect_failure("page-3", "F/sub/dir/plain", || assert_eq!(keys.trim(), r"F/sub\dir/plain"));
+#[test]
+fn a_file_that_is_added_twice_is_listed_once() {
+    let cluster = with_bucket();
+    boto3(&cluster, "s3.put_object(Bucket='reels', Key='cut', Body='master')");
+    shell(&cluster, "echo draft >cut");
+    let browser = page(&cluster, "editor");
+    for _ in 0..2 {
+        browser.choose("#files", &cluster.path("cut"));
+        browser.sees("#failed tr:not(.seen)", "already there");
+        browser.run("document.querySelector('#failed tr').classList.add('seen')");
     }
+    browser.click("#failed .writer");
+    browser.sees("#progress", "1 of 1 file saved · 6 B");
+    assert!(!browser.has("#failed .bad"));
+}
+
+#[test]
+fn a_gateway_that_is_away_is_said_to_be() {
+    let cluster = with_bucket();
+    let browser = page(&cluster, "editor");
+    cluster.kill(&["gateway-0".into()]);
+    browser.click("#deleted");
+    browser.sees("#shown", "no gateway has answered");
+}
+
+#[test]
+fn on_a_phone_each_button_is_with_its_own_name_and_nothing_runs_off_the_screen() {
+    let cluster = with_bucket();
+    boto3(
+        &cluster,
+        "for it in 'ab': s3.put_object(Bucket='reels', Key=f'day/{it}', Body='master')",
+    );
+    shell(&cluster, "mkdir day; seq 9000 | tee day/a day/b >day/c");
+    let browser = page(&cluster, "editor");
+    let phone = json!({"width": 320, "height": 667, "deviceScaleFactor": 1, "mobile": false});
+    browser.drop_in(&cluster.path("day"));
+    browser.sees("#stop", "Close");
+    browser.devtools("Emulation.setDeviceMetricsOverride", phone);
+    browser.screenshot("files-phone-uploads");
+    assert_eq!(property(&browser, "html", "scrollWidth <= 320"), true);
+    let dividers = "['tr', 'td'].map(it => getComputedStyle(document.querySelector(`#failed ${it}`)).borderBottomWidth)";
+    assert_eq!(browser.eval(dividers), json!(["1px", "0px"]));
 }

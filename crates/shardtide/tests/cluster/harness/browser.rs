@@ -3,7 +3,7 @@
 use std::{
     fs,
     io::{BufRead, BufReader},
-    path::Path,
+    path::{Path, PathBuf},
     process::{Child, Command, Stdio},
     time::SystemTime,
 };
@@ -165,8 +165,12 @@ impl Browser {
 
     /// Drags a file or a folder from the desktop onto the page.
     pub fn drop_in(&self, path: &Path) {
+        self.drop_all(&[path.into()]);
+    }
+
+    pub fn drop_all(&self, paths: &[PathBuf]) {
         for step in ["dragEnter", "dragOver", "drop"] {
-            let data = json!({"items": [], "files": [path], "dragOperationsMask": 1});
+            let data = json!({"items": [], "files": paths, "dragOperationsMask": 1});
             let event = json!({"type": step, "x": 700, "y": 30, "data": data});
             self.devtools("Input.dispatchDragEvent", event);
         }
