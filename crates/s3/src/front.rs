@@ -47,7 +47,8 @@ pub async fn serve(State(front): State<Front>, request: Request) -> Response {
         finish(allowed.map(IntoResponse::into_response).map_err(S3Error::from), false).await
     } else {
         let mut response = answer(front, request).await;
-        if let Some(page) = page.filter(|_| response.status().is_server_error()) {
+        let may_pass = matches!(response.status().as_u16(), 500 | 503);
+        if let Some(page) = page.filter(|_| may_pass) {
             response = page.empty_page().await;
         }
         // Afterwards, since an upload may have waited out an outage of the ledger.
