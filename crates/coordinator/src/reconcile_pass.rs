@@ -71,9 +71,6 @@ impl ReconcilePass {
         if self.condemned_by == txn.commit_number() {
             txn.changes();
         }
-        if self.rollback_check.covers(txn.instance()) {
-            txn.forget_old_answers();
-        }
         let liveness_version = match self.updates_liveness {
             true => Some(liveness::read_version(txn).await?),
             false => None,

@@ -71,7 +71,7 @@ impl Coordinator {
     }
 
     async fn delete(&self, expired: Expired, session_timeout: Duration) -> ledger::Result<()> {
-        let Expired { blobs, multiparts, session, hidden_ms, event, abandoned_before } = expired;
+        let Expired { blobs, multiparts, session, hidden_ms, event, answer_ms, abandoned_before } = expired;
         let fleet = self.ledger.cache().view().fleet.clone();
         if !fleet.spared.is_empty() && fleet.spared_since < abandoned_before {
             self.prove(vec![Prefetch::retention()], |txn| txn.expire_fragments().boxed()).await?;
@@ -95,6 +95,13 @@ impl Coordinator {
                 Ok(())
             });
             forget.await?;
+        }
+        if let Some(oldest) = answer_ms {
+            self.prove(vec![], move |txn| {
+                txn.forget_old_answers(oldest);
+                std::future::ready(Ok(())).boxed()
+            })
+            .await?;
         }
         if !multiparts.is_empty() {
             let prefetches = Prefetch::to_expire(&multiparts);

@@ -1,4 +1,5 @@
-//! Finding what has expired: blobs and versions past their grace, abandoned uploads, and silent sessions.
+//! Finding what has expired: blobs and versions past their grace, abandoned uploads, silent sessions
+//! and old answers.
 //!
 //! Each is a queue in an index, whose head is behind every entry that has died since the last
 //! vacuum. So they are read without the lock. The transaction that deletes looks each one up again,
@@ -14,7 +15,7 @@ use sqlx::{AssertSqlSafe, raw_sql};
 
 use crate::{
     Reader, Result, Txn, connection::SqlConnection, decode, dialect::Dialect,
-    events::end_of_expired, retention::Keeping, sql::sql, statement_batch::parse,
+    events::end_of_expired, idempotency_keys, retention::Keeping, sql::sql, statement_batch::parse,
 };
 
 /// One decision drops about this many stripes at most, since editors wait for its lock.
@@ -32,6 +33,8 @@ pub struct Expired {
     pub hidden_ms: Option<i64>,
     /// The oldest event, if it has expired.
     pub event: Option<EventCursor>,
+    /// When the oldest answer or note that is no longer needed was made.
+    pub answer_ms: Option<i64>,
     /// What has waited since before this time is as old as an abandoned upload.
     pub abandoned_before: Duration,
 }
@@ -87,29 +90,33 @@ async fn expired(
              SELECT 3, $6, hidden_ms FROM deleted_buckets WHERE hidden_ms < $1 ORDER BY hidden_ms LIMIT 1
          ) AS deleted UNION ALL SELECT 4, id, at_ms FROM (
              SELECT id, at_ms FROM events WHERE id < $7 ORDER BY id LIMIT 1
-         ) AS oldest WHERE at_ms < $8",
+         ) AS oldest WHERE at_ms < $8 UNION ALL SELECT * FROM (
+             SELECT 5, $6, at_ms FROM idempotency_keys WHERE at_ms < $9 ORDER BY at_ms LIMIT 1
+         ) AS answered",
         ms_ago(keeping.grace(now)),
         ms_ago(keeping.abandon_after(now)),
         ms_ago(session_timeout),
         stripes.div_ceil(OVERHEAD) as i64,
         Stripe::capacity(code) as i64,
         Vec::new(), end_of_expired().0, ms_ago(KEPT_FOR),
+        ms_ago(idempotency_keys::KEPT_FOR),
     );
     let rows = raw_sql(AssertSqlSafe(select.spell(Dialect::of(db)))).fetch_all(db).await?;
     let (mut blobs, mut multiparts, mut session, mut hidden_ms) = (vec![], vec![], None, None);
-    let mut event = None;
+    let (mut event, mut answer_ms) = (None, None);
     for (kind, id, number) in parse::<(i64, Vec<u8>, i64)>(&rows)? {
         match kind {
             0 => blobs.push((decode(&id)?, number as usize)),
             1 => multiparts.push((decode(&id)?, number as usize)),
             2 => session = Some(Session(number as u64)),
             4 => event = Some(decode(&id)?),
+            5 => answer_ms = Some(number),
             _ => hidden_ms = Some(number.min(hidden_ms.unwrap_or(number))),
         }
     }
     let (blobs, multiparts) = (first_with(stripes, blobs), first_with(stripes, multiparts));
     let abandoned_before = now.saturating_sub(keeping.abandon_after(now));
-    Ok(Expired { blobs, multiparts, session, hidden_ms, event, abandoned_before })
+    Ok(Expired { blobs, multiparts, session, hidden_ms, event, answer_ms, abandoned_before })
 }
 
 impl Txn {

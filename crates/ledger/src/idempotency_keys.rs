@@ -9,7 +9,7 @@ use serde::{Serialize, de::DeserializeOwned};
 use crate::{Prefetch, Result, Txn, encode, sql::sql};
 
 /// A gateway retries an edit for some seconds. A copy that comes later than this is refused.
-const KEPT_FOR: Duration = Duration::from_secs(3600);
+pub(crate) const KEPT_FOR: Duration = Duration::from_secs(3600);
 
 /// How many are deleted at a time. At several times a second, that is more than the ledger can
 /// issue.
@@ -92,11 +92,13 @@ impl Txn {
         self.db.overwrite_row(1, upsert).amend(&Prefetch::remembered(id), |rows| *rows = vec![row]);
     }
 
-    pub fn forget_old_answers(&mut self) {
+    /// It begins at the [oldest](crate::Expired::answer_ms), past the index's dead entries.
+    pub fn forget_old_answers(&mut self, oldest_ms: i64) {
         // An answer that this transaction has already read may as well be given once more.
         _ = self.db.write_keys(sql!(
             "DELETE FROM idempotency_keys WHERE id IN
-             (SELECT id FROM idempotency_keys WHERE at_ms < $1 ORDER BY at_ms LIMIT $2)",
+             (SELECT id FROM idempotency_keys WHERE at_ms >= $1 AND at_ms < $2 ORDER BY at_ms LIMIT $3)",
+            oldest_ms,
             self.ms_ago(KEPT_FOR),
             FORGOTTEN,
         ));

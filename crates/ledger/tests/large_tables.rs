@@ -124,3 +124,40 @@ async fn deletions_are_vacuumed_however_many_tombstones_there_are() {
                  WHERE relname = 'deletions' AND 'autovacuum_vacuum_scale_factor=0' = ANY (reloptions)";
     assert_eq!(number(&db, tuned).await, 1);
 }
+
+#[tokio::test]
+async fn old_answers_are_forgotten_without_a_visit_to_those_that_a_long_query_can_still_see() {
+    let db = Scratch::postgres();
+    drop(open(&db).await);
+    db.execute(
+        "INSERT INTO idempotency_keys SELECT int4send(n), n, '' FROM generate_series(1, 50010) AS n;
+         INSERT INTO idempotency_keys VALUES ('recent', 7000000, '');
+         UPDATE head SET clock_ms = 7200000; ANALYZE",
+    );
+    let mut long_query = PgConnection::connect(&db.url()).await.unwrap();
+    let begin = "BEGIN ISOLATION LEVEL REPEATABLE READ; SELECT 1";
+    sqlx::raw_sql(begin).execute(&mut long_query).await.unwrap();
+    db.execute("DELETE FROM idempotency_keys WHERE at_ms <= 50000");
+
+    let ledger = open(&db).await;
+    let (now, code) = (ledger.cache().now(), ledger.cache().view().fleet.code);
+    let oldest = ledger.reader().expired(now, now, code, 1).await.unwrap().answer_ms.unwrap();
+    // The server notes what a transaction has visited by its end.
+    db.execute(
+        "CREATE TABLE visited (entries bigint);
+         CREATE FUNCTION note() RETURNS trigger LANGUAGE plpgsql AS $$ BEGIN
+             INSERT INTO visited
+             SELECT pg_stat_get_xact_tuples_returned('idempotency_keys_by_age'::regclass);
+             RETURN NULL;
+         END $$;
+         CREATE TRIGGER note AFTER DELETE ON idempotency_keys EXECUTE FUNCTION note()",
+    );
+    let forget = ledger.decide(move |txn| {
+        txn.forget_old_answers(oldest);
+        Ok(())
+    });
+    forget.await.unwrap();
+    assert_eq!(number(&db, "SELECT count(*) FROM idempotency_keys").await, 1);
+    let visited = number(&db, "SELECT entries FROM visited").await;
+    assert!((10..100).contains(&visited), "{visited} entries");
+}
