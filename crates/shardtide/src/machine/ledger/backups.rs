@@ -19,6 +19,7 @@ use prometheus_client::{
 };
 use serde::{Deserialize, Deserializer, de::Error};
 use tokio::{process::Command, time::sleep};
+use walkdir::WalkDir;
 
 use super::{Access, BEGAN, POSTGRES, access::postgres_programs};
 use crate::{
@@ -71,13 +72,25 @@ struct Backup {
 
 impl Backup {
     fn parse(name: &str) -> Option<Backup> {
-        let (time, system) = name.rsplit_once('-')?;
-        Some(Backup { began: humantime::parse_rfc3339(time).ok()?, system: system.into() })
+        // The identifier of a ledger that was made after January 2038 is negative.
+        let (time, system) = name.split_once("Z-")?;
+        Some(Backup { began: humantime::parse_rfc3339_weak(time).ok()?, system: system.into() })
     }
 
     fn name(&self) -> String {
         format!("{}-{}", humantime::format_rfc3339_seconds(self.began), self.system)
     }
+}
+
+/// The free space that a backup needs. It leaves some, for the ledger and its WAL to grow into, or
+/// all the servers' disks would fill on the same day.
+fn room_for(ledger: u64, disk: u64) -> u64 {
+    ledger + ledger.min(disk / 8)
+}
+
+/// How many backups of these sizes, from the first, make that room. The last always stays.
+fn displaced(needed: u64, free: u64, sizes: &[u64]) -> Option<usize> {
+    (0..sizes.len().max(1)).find(|&count| free + sizes[..count].iter().sum::<u64>() >= needed)
 }
 
 pub struct Backups<'a> {
@@ -140,7 +153,17 @@ impl<'a> Backups<'a> {
         let (backup, draft) =
             (Backup { began: SystemTime::now(), system }, self.folder.join("draft"));
         tokio::fs::remove_dir_all(&draft).await.ok();
-        if let Err(why) = self.copy_and_verify(&draft, size).await {
+        if let Ok(began) = fs::metadata(self.machine.data.join(BEGAN)).and_then(|it| it.modified())
+            && began.elapsed().unwrap_or_default() < KEEP_AFTER_RESTORE
+        {
+            earlier.retain(|it| it.began > began);
+        }
+        let displaced = self.displaced_for(size, &earlier)?;
+        for old in earlier.drain(..displaced) {
+            log!("backup: {} is deleted early, to make room", old.name());
+            self.delete(&old).await?;
+        }
+        if let Err(why) = self.copy_and_verify(&draft).await {
             tokio::fs::remove_dir_all(&draft).await.ok();
             return Err(why);
         }
@@ -149,17 +172,36 @@ impl<'a> Backups<'a> {
         File::open(&self.folder)?.sync_all()?;
         self.publish(Some(&backup));
         log!("backup: {} is verified", path.display());
-        if let Ok(began) = fs::metadata(self.machine.data.join(BEGAN)).and_then(|it| it.modified())
-            && began.elapsed().unwrap_or_default() < KEEP_AFTER_RESTORE
-        {
-            earlier.retain(|it| it.began > began);
-        }
         for old in earlier.iter().rev().skip(self.settings.backups_kept.get() - 1) {
-            // A backup that is half deleted must not pass for one.
-            fs::rename(self.folder.join(old.name()), &draft)?;
-            tokio::fs::remove_dir_all(&draft).await?;
+            self.delete(old).await?;
         }
         Ok(Duration::ZERO)
+    }
+
+    async fn delete(&self, backup: &Backup) -> Result<()> {
+        // A backup that is half deleted must not pass for one.
+        let draft = self.folder.join("draft");
+        fs::rename(self.folder.join(backup.name()), &draft)?;
+        Ok(tokio::fs::remove_dir_all(&draft).await?)
+    }
+
+    /// How many of these, from the oldest, have to go before a ledger of this size is backed up.
+    fn displaced_for(&self, size: u64, earlier: &[Backup]) -> Result<usize> {
+        let parent = self.machine.data.join(&self.settings.backup_dir);
+        for folder in [&parent, &self.folder].into_iter().filter(|it| !it.exists()) {
+            self.access.make_folder(folder)?;
+        }
+        let disk = rustix::fs::statvfs(&self.folder)?;
+        let [total, free] = [disk.f_blocks, disk.f_bavail].map(|it| it * disk.f_frsize);
+        let size_of = |backup: &Backup| -> u64 {
+            let files = WalkDir::new(self.folder.join(backup.name())).into_iter().flatten();
+            files.flat_map(|it| it.metadata()).map(|it| it.len()).sum()
+        };
+        let needed = room_for(size, total);
+        displaced(needed, free, &Vec::from_iter(earlier.iter().map(size_of))).with_context(|| {
+            let (free, needed) = (ByteSize(free), ByteSize(needed));
+            format!("{} has {free} free, and needs {needed}", self.folder.display())
+        })
     }
 
     /// The server's identifier and size. A standby that isn't streaming would give a backup that
@@ -182,15 +224,7 @@ impl<'a> Backups<'a> {
         Ok((system.into(), size.parse()?))
     }
 
-    async fn copy_and_verify(&self, draft: &Path, size: u64) -> Result<()> {
-        let parent = self.machine.data.join(&self.settings.backup_dir);
-        for folder in [&parent, &self.folder].into_iter().filter(|it| !it.exists()) {
-            self.access.make_folder(folder)?;
-        }
-        // All the servers' disks would fill on the same day, and stop the ledger.
-        let disk = rustix::fs::statvfs(&self.folder)?;
-        let (free, needed) = (ByteSize(disk.f_bavail * disk.f_frsize), ByteSize(2 * size));
-        ensure!(free >= needed, "{} has {free} free, and needs {needed}", self.folder.display());
+    async fn copy_and_verify(&self, draft: &Path) -> Result<()> {
         let mut copy = self.client("pg_basebackup")?;
         // The server's own timeout is for standbys, and would end a backup whose storage pauses.
         copy.env("PGOPTIONS", "-c wal_sender_timeout=10min");
@@ -213,5 +247,37 @@ impl<'a> Backups<'a> {
             ("PGSSLMODE", "verify-full"),
         ]);
         Ok(client)
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn a_backup_is_known_by_its_name_whenever_its_ledger_was_made() {
+        for system in ["7412345678901234567", "-9123456789012345678"] {
+            let backup = Backup { began: UNIX_EPOCH, system: system.into() };
+            assert_eq!(Backup::parse(&backup.name()), Some(backup));
+        }
+        assert_eq!(Backup::parse("draft"), None);
+    }
+
+    /// In GB. The ledger of 40 PB has 460, and its WAL up to 100.
+    #[test]
+    fn older_backups_make_room_but_never_the_newest_and_never_in_vain() {
+        for (disk, backups, expected) in [
+            (3000, 2, Some(0)),
+            (3000, 3, Some(0)),
+            (2500, 3, Some(1)),
+            (2000, 3, Some(2)),
+            (2000, 1, Some(0)),
+            (1500, 2, None),
+            (1000, 0, None),
+        ] {
+            let free = disk - 460 - 100 - 460 * backups as u64;
+            let found = displaced(room_for(460, disk), free, &vec![460; backups]);
+            assert_eq!(found, expected, "{backups} on {disk}");
+        }
     }
 }

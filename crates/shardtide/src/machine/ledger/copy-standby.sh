@@ -9,6 +9,8 @@ for it; do
     esac
 done
 rm -rf "$folder.draft"
+# The server's own timeout is for standbys, and would end a copy whose disk pauses.
+export PGOPTIONS="-c wal_sender_timeout=10min"
 "$programs/pg_basebackup" --checkpoint=fast --dbname="$source" --pgdata="$folder.draft"
 touch "$folder.draft/standby.signal"
 sync "$folder.draft/standby.signal" "$folder.draft"
