@@ -71,7 +71,8 @@ impl Coordinator {
     }
 
     async fn delete(&self, expired: Expired, session_timeout: Duration) -> ledger::Result<()> {
-        let Expired { blobs, multiparts, session, hidden_ms, event, answer_ms, abandoned_before } = expired;
+        let Expired { blobs, multiparts, session, hidden_ms, event, answer_ms, abandoned_before } =
+            expired;
         let fleet = self.ledger.cache().view().fleet.clone();
         if !fleet.spared.is_empty() && fleet.spared_since < abandoned_before {
             self.prove(vec![Prefetch::retention()], |txn| txn.expire_fragments().boxed()).await?;

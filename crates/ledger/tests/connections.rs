@@ -119,3 +119,73 @@ async fn a_read_does_not_fail_because_an_idle_connection_has_been_closed() {
     let failure = read().await.err().map(|it| it.to_string());
     assert!(failure.as_ref().is_none_or(|why| why.contains("no answer in time")), "{failure:?}");
 }
+
+/// Gives the backend that waits for a lock, once there is one besides this.
+async fn next_to_wait(server: &Postgres, besides: &[i32]) -> i32 {
+    let mut db = PgConnection::connect(&server.url()).await.unwrap();
+    loop {
+        let waiting = sqlx::query_scalar("SELECT pid FROM pg_locks WHERE NOT granted");
+        let waiting: Vec<i32> = waiting.fetch_all(&mut db).await.unwrap();
+        if let Some(new) = waiting.into_iter().find(|it| !besides.contains(it)) {
+            return new;
+        }
+        sleep(Duration::from_millis(20)).await;
+    }
+}
+
+#[tokio::test(flavor = "multi_thread", worker_threads = 2)]
+async fn a_transaction_that_times_out_fails_none_of_the_decisions_that_wait() {
+    let server = Postgres::start();
+    let ledger = open(&server.url()).await;
+    let mut admin = PgConnection::connect(&server.url()).await.unwrap();
+    raw_sql("BEGIN; SELECT FROM head FOR UPDATE").execute(&mut admin).await.unwrap();
+    let release = async {
+        let first = next_to_wait(&server, &[]).await;
+        next_to_wait(&server, &[first]).await;
+        raw_sql("COMMIT").execute(&mut admin).await.unwrap();
+        std::future::pending::<()>().await;
+    };
+    tokio::select! {
+        ends = futures::future::join_all((0..600).map(|_| change(&ledger))) => {
+            ends.into_iter().for_each(Result::unwrap);
+        }
+        () = release => {}
+    }
+}
+
+#[tokio::test(flavor = "multi_thread", worker_threads = 2)]
+async fn a_commit_that_is_slower_than_the_usual_limit_gets_through() {
+    let server = Postgres::start();
+    let ledger = open(&server.url()).await;
+    let mut admin = PgConnection::connect(&server.url()).await.unwrap();
+    let slow = "CREATE FUNCTION slow() RETURNS trigger LANGUAGE plpgsql AS
+                    'BEGIN PERFORM pg_sleep(5.2); RETURN NULL; END';
+                CREATE CONSTRAINT TRIGGER slow AFTER INSERT ON commits
+                    INITIALLY DEFERRED FOR EACH ROW EXECUTE FUNCTION slow()";
+    raw_sql(slow).execute(&mut admin).await.unwrap();
+    soon(async || change(&ledger).await).await;
+}
+
+#[tokio::test(flavor = "multi_thread", worker_threads = 2)]
+async fn coordinators_get_the_lock_in_the_order_in_which_they_came() {
+    let server = Postgres::start();
+    let mut ledgers = vec![];
+    for _ in 0..5 {
+        ledgers.push(Arc::new(open(&server.url()).await));
+    }
+    let mut admin = PgConnection::connect(&server.url()).await.unwrap();
+    // A round that takes longer than the wait for the lock says nothing.
+    for _ in 0..5 {
+        let began = tokio::time::Instant::now();
+        raw_sql("BEGIN; UPDATE head SET blobs = blobs").execute(&mut admin).await.unwrap();
+        let (mut waiting, mut turns) = (vec![], vec![]);
+        for ledger in ledgers.clone() {
+            turns.push(tokio::spawn(async move { ledger.decide(|txn| Ok(txn.changes())).await }));
+            waiting.push(next_to_wait(&server, &waiting).await);
+        }
+        raw_sql("COMMIT").execute(&mut admin).await.unwrap();
+        let turns = futures::future::join_all(turns).await.into_iter().flat_map(Result::unwrap);
+        let turns = Vec::from_iter(turns);
+        assert!(turns.is_sorted() || began.elapsed() > Duration::from_secs(4), "{turns:?}");
+    }
+}
