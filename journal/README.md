@@ -55,6 +55,10 @@ The open ones are in the [known issues](../docs/known-issues.md). [patches](patc
 **The ledger**
 
 - [ledger](ledger.md): one lock, group commit, and failover.
+- [early-failover](early-failover.md): ending a primary's lease in seconds, and taking a sick disk for a failure.
+- [unconfirmed-primary](unconfirmed-primary.md): who may lead after a primary that confirmed nothing, and a model check of it.
+- [slow-commits](slow-commits.md): why slow commits became an outage, and limits that follow them.
+- [ledger-tuning](ledger-tuning.md): PostgreSQL's settings by the machine's size.
 - [ledger-distance](ledger-distance.md): two round trips for a group of decisions, and noticing a new primary.
 - [ledger-rows](ledger-rows.md): a row for each extent, and what a stripe costs under the lock.
 - [control-plane](control-plane.md): deltas of the roll and the fleet, and reconciling 10,000 nodes without the lock.

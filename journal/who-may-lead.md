@@ -20,6 +20,8 @@ All are from its source. The checks are in [shardtide_ha.py](../deploy/patroni/s
 
 A server is rewound only to the primary that `/sync` names. A standby confirms no commit until it has joined the primary's timeline: see [lead-1](bugs/lead-1.md). `/sync` passes between standbys [in one write](bugs/sync-gap.md), and no server leads without the WAL that etcd [records as replicated](bugs/short-wal.md). A standby is [set to wait](bugs/lone-commit.md) for a standby of its own from its start. No two promotions take [the same timeline](bugs/warden-2.md).
 
+Later rules let the others [end a lease early](early-failover.md), and lead after [a primary that confirmed nothing](unconfirmed-primary.md).
+
 ## Comparing positions
 
 A sound primary is behind nobody, so the last primary never leads if any server is ahead. A sound standby may lack what was never confirmed, and then looks just like one that has lost WAL. So a standby that has been down first streams from whichever server is furthest ahead. Patroni's limit of 1 MB comes before that, since the third server needn't have every commit.
@@ -29,7 +31,6 @@ Each of the two waits for the other's answer: until 10 s after its own start, or
 ## What is left
 
 - **Two faults together can still lose commits:** one of the two that `/sync` names has lost only the last second's WAL, or [its etcd has gone back too](bugs/warden-1.md), the other stays away, and the third server lacks those commits or doesn't answer. No server that runs has them then. This is [short-wal](bugs/short-wal.md).
-- **If a successor is lost before its predecessor has been rewound,** nobody leads until it returns: [lead-1b](bugs/lead-1b.md).
 - **A last primary that is behind the third server waits for its standby,** however long. `patronictl failover` is the way out.
 
 ## Options

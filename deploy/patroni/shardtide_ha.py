@@ -13,6 +13,7 @@ leader key, it has no lease.
 8. No two promotions give their timelines the same number.
 
 A primary that no standby can reach also gives way, since it can confirm nothing.
+The rules go on in shardtide_unconfirmed.py and shardtide_failover.py.
 """
 
 import json
@@ -54,10 +55,20 @@ LEADING = (PostgresqlRole.PRIMARY, PostgresqlRole.PROMOTED)
 Position = tuple[int, int]
 
 
+def log_repair(action: str, why: str) -> None:
+    """`fleet up` counts these lines, for its metrics."""
+    logger.warning("repair %s: %s", action, why)
+
+
 class GuardedConfig(ConfigHandler):
-    """Rule 7. No commit waits until the checkpointer has read the setting, and a slow sync can hold that up."""
+    def get_server_parameters(self, config: dict[str, Any]) -> Any:
+        """Patroni would take `wal_keep_size` only from etcd, whatever this machine's disk holds."""
+        parameters = super().get_server_parameters(config)
+        parameters.update(config.get("own_parameters", {}))
+        return parameters
 
     def write_postgresql_conf(self, configuration: Any = None) -> None:
+        """Rule 7. No commit waits until the checkpointer has read the setting, and a slow sync can hold that up."""
         if global_config.is_synchronous_mode_strict and self.recovery_conf_exists():
             for settings in self._server_parameters, configuration or {}:
                 settings.setdefault("synchronous_standby_names", SYNC_STRICT_PLACEHOLDER)
@@ -88,6 +99,14 @@ class GuardedHa(Ha):
         self._recorded: Position | None = None
         # The primary's timeline, if this standby has been restarted to follow it.
         self._restarted_for: int | None = None
+        # Whether this Patroni has promoted its server, and let no standby confirm a commit since.
+        self._unconfirmed_since_promotion = False
+        self._set_history, self.dcs.set_history_value = self.dcs.set_history_value, self._set_history_if_new
+
+    def _set_history_if_new(self, value: str) -> bool:
+        """After a skipped timeline, Patroni would write it in every loop."""
+        history = self.cluster.history
+        return bool(history and history.lines == json.loads(value)) or bool(self._set_history(value))
 
     # Rule 1.
 
@@ -188,11 +207,14 @@ class GuardedHa(Ha):
             return True
         if not self._is_named():
             return False
-        has_run = self._caught_up and self._caught_up == self.state_handler.is_running()
-        doubt = (None if has_run else self._compare_positions()) or self._compare_with_record()
+        doubt = (None if self._has_run() else self._compare_positions()) or self._compare_with_record()
         if doubt:
             logger.info("This server doesn't take the lead, since %s", doubt)
         return not doubt
+
+    def _has_run(self) -> bool:
+        """Ever since it was level with a primary."""
+        return bool(self._caught_up and self._caught_up == self.state_handler.is_running())
 
     def _own_position(self) -> Position:
         return self.state_handler.get_replica_timeline() or 0, self.state_handler.last_operation()
@@ -307,7 +329,10 @@ class GuardedHa(Ha):
 
     def _name_joined(self, names: Collection[str], count: int | None = None) -> None:
         """Given a count and no name, Patroni sets a placeholder, for which every commit waits."""
-        self._name_standbys(self._joined(names), count or len(names) or None)
+        joined = self._joined(names)
+        if joined or not (count or names):
+            self._unconfirmed_since_promotion = False
+        self._name_standbys(joined, count or len(names) or None)
 
     # Rule 5.
 
@@ -315,14 +340,14 @@ class GuardedHa(Ha):
         """Patroni would empty /sync, let the next standby confirm commits, and name it only 2 s later."""
         server, sync = self.state_handler, self.cluster.sync
         named = CaseInsensitiveSet(sync.voters)
-        has_one_standby = len(named) == global_config.synchronous_node_count == global_config.min_synchronous_nodes
+        has_one_standby = len(named) <= global_config.synchronous_node_count == global_config.min_synchronous_nodes == 1
         if not has_one_standby or not sync.leader_matches(server.name):
             self._barrier = None
             super()._process_multisync_replication()
             return
         state = self._pick_joined(self.cluster)
         wanted = state.active or self._joined(named)
-        if state.sync == named and wanted <= named:
+        if named and state.sync == named and wanted <= named:
             self._barrier = None
             self._record_position()
             return
@@ -333,28 +358,45 @@ class GuardedHa(Ha):
             server.config.write_postgresql_conf()
             server.reload()
         if not wanted or (wanted != named and not self._has_every_commit(*wanted)):
+            self._note_unconfirmed()
             return
         # Even if /sync seems to name it: an earlier write that got no answer may yet name the other.
         if self.dcs.write_sync_state(server.name, wanted, 0, version=sync.version):
             self._barrier = None
             self._name_joined(wanted)
 
-    def _has_every_commit(self, name: str) -> bool:
-        """Each of PostgreSQL's senders goes on confirming commits until it has read the new setting."""
+    def _note_unconfirmed(self) -> None:
+        """For rule 9."""
+
+    def _raise_barrier(self) -> dict[str, int] | None:
+        """Each of PostgreSQL's senders goes on confirming commits until it has read the new setting.
+
+        Once none does, it gives how far each has got.
+        """
         server = self.state_handler
+        server.reset_cluster_info_state(None)
+        is_set = server.synchronous_standby_names() == SYNC_STRICT_PLACEHOLDER
+        senders = server.query(
+            "SELECT application_name, flush_lsn - '0/0', sync_priority FROM pg_catalog.pg_stat_replication"
+        )
+        if not is_set or any(priority for _, _, priority in senders) or not self._commits_can_wait():
+            self._barrier = None
+            return None
+        if not self._barrier or self._barrier[0] != server.is_running():
+            [(end,)] = server.query("SELECT pg_catalog.pg_current_wal_flush_lsn() - '0/0'")
+            self._barrier = server.is_running(), int(end)
+        return {name.lower(): flushed or 0 for name, flushed, _ in senders}
+
+    def _commits_can_wait(self) -> bool:
+        """A first primary may have started with no such setting: see rule 7."""
+        has_had_it = self.cluster.sync.voters or self._unconfirmed_since_promotion
+        return bool(has_had_it or self.state_handler.sync_handler._checkpointer_applied())
+
+    def _has_every_commit(self, name: str) -> bool:
         for pause in LOOK_AFTER:
             time.sleep(pause)
-            server.reset_cluster_info_state(None)
-            is_set = server.synchronous_standby_names() == SYNC_STRICT_PLACEHOLDER
-            senders = server.query(
-                "SELECT application_name, flush_lsn - '0/0', sync_priority FROM pg_catalog.pg_stat_replication"
-            )
-            if not is_set or any(priority for _, _, priority in senders):
-                self._barrier = None
-            elif not self._barrier or self._barrier[0] != server.is_running():
-                [(end,)] = server.query("SELECT pg_catalog.pg_current_wal_flush_lsn() - '0/0'")
-                self._barrier = server.is_running(), end
-            elif any(it.lower() == name.lower() and (flushed or 0) >= self._barrier[1] for it, flushed, _ in senders):
+            flushed = self._raise_barrier()
+            if flushed and self._barrier and flushed.get(name.lower(), 0) >= self._barrier[1]:
                 return True
         return False
 
@@ -393,9 +435,11 @@ class GuardedHa(Ha):
 
     def process_sync_replication_prepromote(self) -> bool:
         """Patroni promotes only if this succeeds."""
+        was_first = self.cluster.sync.is_empty
         if not super().process_sync_replication_prepromote():
             return False
         try:
+            self._unconfirmed_since_promotion = global_config.is_synchronous_mode_strict and not was_first
             return self._claim_timeline()
         except Exception:
             logger.exception("No number has been claimed for the next timeline")

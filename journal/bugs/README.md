@@ -631,6 +631,7 @@ Each page has the tests and the cost. The [README](../../README.md#known-issues)
 | [backup-6](backup-6.md) | fixed | a second rebuild enabled the lifecycle rules again |
 | [backup-7](backup-7.md) | fixed | with no backup, a rebuild dropped names and locks unasked |
 | [backup-8](backup-8.md) | fixed | the upgrade locked a fleet of 6b9345b out of its ledger |
+| [backups-stop](backups-stop.md) | fixed | the ledger's backups stop when it outgrows a sixth of its disk |
 | [book-2](book-2.md) | no bug | a gateway whose clock is an hour out refuses a retry with 403 |
 | [cellar-1](cellar-1.md) | fixed | a rebuild with a fast clock dates every later check in the future |
 | [cellar-2](cellar-2.md) | fixed | one malformed certificate in the machine's bundle keeps a coordinator from its ledger |
@@ -733,12 +734,13 @@ Each page has the tests and the cost. The [README](../../README.md#known-issues)
 | [late-call](late-call.md) | open | a call that was never answered replaces a later master |
 | [late-retry](late-retry.md) | open | a retry that comes an hour later, or after a rebuild, takes effect again |
 | [lead-1](lead-1.md) | partly fixed | a deposed primary acknowledges commits that it never got |
-| [lead-1b](lead-1b.md) | open | a deposed primary can't start if its successor is lost before the rewind ends |
+| [lead-1b](lead-1b.md) | fixed | a deposed primary can't start if its successor is lost before the rewind ends |
 | [ledger-lost](ledger-lost.md) | partly fixed | a primary with only PostgreSQL's port cut off wasn't replaced |
 | [list-spelling](list-spelling.md) | fixed | a blank spoiled an address, and a capital split a rack |
 | [locked-lost](locked-lost.md) | open | a lost version that is locked forbids maintenance |
 | [log-decoy](log-decoy.md) | fixed | any request could have the access log name a key of its choice |
 | [lone-commit](lone-commit.md) | fixed | a new primary confirms commits alone while its checkpointer is held up |
+| [long-query](long-query.md) | fixed | one long query slows every upload |
 | [lost-over-readable](lost-over-readable.md) | fixed | the HTTP API puts a lost version over a readable one |
 | [markers-count](markers-count.md) | fixed | a rule that keeps a version removes a key's only one |
 | [merge-1](merge-1.md) | fixed | a rebuild undoes a least grace that was lowered during an upgrade |
@@ -800,6 +802,7 @@ Each page has the tests and the cost. The [README](../../README.md#known-issues)
 | [porter-4](porter-4.md) | fixed | after a rebuild, `status` has nothing to go while shards are rebuilt |
 | [presumed-decode](presumed-decode.md) | fixed | one refused decode made a holder fetch whole stripes, and its change late |
 | [public-1](public-1.md) | fixed | forms with accented file names overwrote each other |
+| [public-13](public-13.md) | fixed | a standby that has missed two promotions is never copied anew |
 | [public-2](public-2.md) | fixed | Terraform can't set a lifecycle rule |
 | [public-3](public-3.md) | fixed | a form whose size limit was text was refused |
 | [public-4](public-4.md) | fixed | a completion's `Location` was no URL |
@@ -851,6 +854,7 @@ Each page has the tests and the cost. The [README](../../README.md#known-issues)
 | [shared-token](shared-token.md) | open | the slower of two clocks with one token gets 503 |
 | [short-pauses](short-pauses.md) | fixed | some pauses of a machine went unnoticed |
 | [short-wal](short-wal.md) | open | a ledger server that has lost a little WAL leads while the other is away |
+| [sick-ledger](sick-ledger.md) | fixed | a ledger server with a sick disk keeps its role, and uploads stop |
 | [sites-1](sites-1.md) | fixed | a held-up delete removes a restored master from the copy |
 | [sites-2](sites-2.md) | fixed | a second run puts a draft over the copy's master |
 | [sites-3](sites-3.md) | fixed | `mirror --delete` passes on an earlier bucket's deletions |
@@ -886,7 +890,7 @@ Each page has the tests and the cost. The [README](../../README.md#known-issues)
 | [stripes-6](stripes-6.md) | fixed | a change was late when a few large stripes were decoded |
 | [stripes-7](stripes-7.md) | fixed | a change was late when one large master was rebuilt |
 | [switchover-503](switchover-503.md) | fixed | a planned switchover gave reads 503 |
-| [sync-gap](sync-gap.md) | fixed in part | nobody leads if the primary is lost while its synchronous standby changes |
+| [sync-gap](sync-gap.md) | fixed | nobody leads if the primary is lost while its synchronous standby changes |
 | [tally-1](tally-1.md) | fixed | a scoped token's `put --to` takes effect again, over a later master |
 | [tally-2](tally-2.md) | fixed | an `add` token's repeated put avoids a default for compliance |
 | [tally-3](tally-3.md) | fixed | a token's `--longest-lock 2y` refuses a lock of two years |
@@ -966,7 +970,7 @@ Each page has the tests and the cost. The [README](../../README.md#known-issues)
 | [warden-1](warden-1.md) | open | a standby whose whole disk has gone back leads while the primary is away |
 | [warden-2](warden-2.md) | fixed | two servers give their timelines the same number, and one never follows the other |
 | [warden-3](warden-3.md) | fixed | a standby fetches WAL from another timeline with the same number, and loses commits |
-| [warden-4](warden-4.md) | open | nobody leads if a successor is lost with over 1 MB of WAL that it never confirmed |
+| [warden-4](warden-4.md) | fixed | nobody leads if a successor is lost with over 1 MB of WAL that it never confirmed |
 | [warden-5](warden-5.md) | fixed | a standby that has heard of a lost timeline never follows the next primary |
 | [week-1](week-1.md) | fixed | a dead node that was newer than the backup couldn't be retired after a rebuild |
 | [week-2](week-2.md) | fixed | a node stayed sick after its dead disk was swapped |

@@ -24,6 +24,6 @@ We didn't try withholding `primary_conninfo` until the check for a rewind has pa
 
 **Runs.** The script passed 10 of 10. With the old primary's Patroni paused for 8 s before the rewind, an upload was confirmed early in 3 of 3 runs before the fix, and in none of 3 after.
 
-**What was left** is [sync-gap](sync-gap.md), which is fixed, and [lead-1b](lead-1b.md), which is open.
+**What was left** is [sync-gap](sync-gap.md) and [lead-1b](lead-1b.md), which are fixed.
 
 **Test.** `no_ledger_server_that_may_lack_commits_takes_the_lead`, and [the script](../../tests/regression/deploying/a-deposed-primary-acknowledges-commits-that-it-never-got.py). There an `ANALYZE` that waits for no standby stands for autovacuum.

@@ -14,4 +14,4 @@
 
 **Cost.** Commits wait up to one more of Patroni's loops when the standby changes. In one run each, on a busy machine, the script's upload took 1.2 s before and 2.4 s after.
 
-**What is left.** Where `/sync` names no standby yet, at a ledger's first start and after a forced failover to the third server, the first is still chosen in Patroni's way. `test_known_bug_the_furthest_standby_leads_though_sync_has_yet_to_name_one` is expected to fail.
+**The first standby,** at a ledger's first start and after a forced failover, was at first still chosen in Patroni's way. Now it too is named before it confirms a commit, and until then [`/sync` notes](../unconfirmed-primary.md) the position that a successor needs. The test is `test_a_complete_standby_leads_though_sync_has_yet_to_name_one`, in `ledger_repairs.py`.

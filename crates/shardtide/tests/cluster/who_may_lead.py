@@ -23,7 +23,8 @@ from patroni.postgresql.misc import PostgresqlRole as Role
 from patroni.postgresql.misc import PostgresqlState as State
 from patroni.postgresql.mpp import Null
 from patroni.postgresql.sync import SYNC_STRICT_PLACEHOLDER, SyncHandler
-from shardtide_ha import SKIPPED, GuardedConfig, GuardedHa
+from shardtide_failover import FailoverHa
+from shardtide_ha import SKIPPED, GuardedConfig
 
 PREFIX = "/service/shardtide/"
 END = 5000  # Of the last confirmed commit.
@@ -90,12 +91,14 @@ class Etcd(PatroniEtcd3Client):
         return [it | {"key": decode(it["key"]), "value": decode(it["value"]), "lease": it.get("lease")} for it in (self.stale or self.keys).values()]
 
 
-class WhoMayLead(unittest.TestCase):
+class Rig(unittest.TestCase):
     """The servers are named for what they last were: primary, standby (the synchronous one) and third."""
 
     def setUp(self):
         self.now, self.etcd, self.answers = 1000, Etcd(), {}
         self.enterContext(patch("time.monotonic", lambda: self.now))
+        self.enterContext(patch("time.sleep", lambda seconds: setattr(self, "now", self.now + seconds)))
+        self.enterContext(patch("shardtide_failover.Watch", lambda *_: MagicMock(verdict=None, is_sound=False)))
         self.etcd["initialize"], self.etcd["status"] = "1234567890", {"optime": END}
         self.etcd["config"] = {"synchronous_mode": True, "synchronous_mode_strict": True}
         self.etcd["sync"] = {"leader": "primary", "sync_standby": "standby"}
@@ -107,6 +110,8 @@ class WhoMayLead(unittest.TestCase):
     def start(self, name, position=END, role=Role.REPLICA):
         server = self.server = MagicMock(role=role, state=State.RUNNING, sysid="1234567890")
         server.name, server.bootstrapping, server.wal_dir = name, False, self.enterContext(TemporaryDirectory())
+        server.data_dir = f"{server.wal_dir}/postgres"
+        server.get_history.return_value = []
         server.set_role = lambda it: setattr(server, "role", it)
         server.set_state = lambda it: setattr(server, "state", it)
         server.is_primary = lambda: server.role == Role.PRIMARY
@@ -123,9 +128,9 @@ class WhoMayLead(unittest.TestCase):
 
         with patch.object(Etcd3, "get_etcd_client", return_value=self.etcd):
             dcs = Etcd3({"name": name, "scope": "shardtide", "retry_timeout": 9}, Null())
-        daemon = MagicMock(postgresql=server, dcs=dcs, failover_priority=1)
+        daemon = MagicMock(postgresql=server, dcs=dcs, failover_priority=1, tags={})
         daemon.nofailover = daemon.nostream = daemon.replicatefrom = daemon.received_sigterm = daemon.site = None
-        ha = self.ha = (Ha if os.environ.get("PLAIN") else GuardedHa)(daemon)
+        ha = self.ha = (Ha if os.environ.get("PLAIN") else FailoverHa)(daemon)
         ha.touch_member = ha.process_sync_replication = ha.update_cluster_history = ha._wait_for_new_leader = lambda: None
         ha._sync_replication_slots = lambda _: []
         ha._async_executor.try_run_async = lambda _, job, args=(): job(*args) and None
@@ -144,6 +149,31 @@ class WhoMayLead(unittest.TestCase):
         member = self.server.follow.call_args.args[0]
         return member and member.name
 
+    def succeed(self):
+        """The standby takes over, and its timeline forks at END."""
+        self.start("standby")
+        self.assertTrue(self.leads_after(11))
+        del self.ha.process_sync_replication
+        self.server.get_history.return_value = [(1, END, "")]
+        self.server.last_operation.return_value = END + 100
+
+    def stream(self, name, reported, sent, other_senders=(), end=END + 100):
+        def query(sql):
+            if "flush_lag" in sql:
+                return []
+            if "sync_priority" in sql:
+                return [(name, reported, int(self.waits_for == name)), *other_senders]
+            return [(end,)] if "pg_current_wal" in sql else [(name, reported, sent)]
+
+        self.other(name, reported)
+        self.server.query = query
+        row = {"pid": 1, "application_name": name, "flush_lsn": reported}
+        self.server.pg_stat_replication = lambda: [row | {"sync_state": "sync" if self.waits_for == name else "async"}]
+        with patch("time.sleep"):
+            self.assertTrue(self.leads_after(3))
+
+
+class WhoMayLead(Rig):
     # roll-4
 
     def test_a_deposed_primary_with_a_stale_cache_gets_no_key(self):
@@ -295,27 +325,6 @@ class WhoMayLead(unittest.TestCase):
 
     # lead-1
 
-    def succeed(self):
-        """The standby takes over, and its timeline forks at END."""
-        self.start("standby")
-        self.assertTrue(self.leads_after(11))
-        del self.ha.process_sync_replication
-        self.server.get_history.return_value = [(1, END, "")]
-        self.server.last_operation.return_value = END + 100
-
-    def stream(self, name, reported, sent, other_senders=(), end=END + 100):
-        def query(sql):
-            if "sync_priority" in sql:
-                return [(name, reported, int(self.waits_for == name)), *other_senders]
-            return [(end,)] if "pg_current_wal" in sql else [(name, reported, sent)]
-
-        self.other(name, reported)
-        self.server.query = query
-        row = {"pid": 1, "application_name": name, "flush_lsn": reported}
-        self.server.pg_stat_replication = lambda: [row | {"sync_state": "sync" if self.waits_for == name else "async"}]
-        with patch("time.sleep"):
-            self.assertTrue(self.leads_after(3))
-
     def test_a_standby_confirms_commits_only_once_it_has_joined_the_timeline(self):
         for name in "primary", "third":
             with self.subTest(name):
@@ -367,22 +376,6 @@ class WhoMayLead(unittest.TestCase):
                 self.start("standby")
             self.server.controldata.return_value = {"Latest checkpoint's TimeLineID": "2", "Min recovery ending loc's timeline": str(timeline)}
             self.assertEqual((bool(rewind().pg_rewind({})), pg_rewind.called), (is_rewound, is_rewound))
-
-    # warden-4, which is open: see journal/bugs/warden-4.md. When it is fixed, remove the assertRaisesRegex.
-
-    def test_known_bug_a_complete_server_leads_however_much_its_successor_never_confirmed(self):
-        def leads(unconfirmed):
-            self.setUp()
-            self.etcd["sync"] = {"leader": "standby", "sync_standby": "primary"}
-            self.etcd["status"], self.etcd["replicated"] = {"optime": END + unconfirmed}, [2, END]
-            self.other("third", END)
-            self.start("primary")
-            return self.leads_after(100)
-
-        self.assertTrue(leads(1000))
-        does = leads(16 << 20)
-        with self.assertRaisesRegex(AssertionError, "nobody leads", msg="warden-4 is gone"):
-            self.assertTrue(does, "nobody leads")
 
     # warden-5
 
@@ -469,16 +462,6 @@ class WhoMayLead(unittest.TestCase):
         self.stream("primary", END + 200, END + 200, end=END + 200)
         self.stream("third", END + 100, END + 200, end=END + 200)
         self.assertEqual(self.etcd.named[-1], "primary")
-
-    # This much of it is open: see journal/bugs/sync-gap.md. When it is fixed, remove the assertRaisesRegex.
-
-    def test_known_bug_the_furthest_standby_leads_though_sync_has_yet_to_name_one(self):
-        self.etcd["sync"] = {"leader": "primary", "sync_standby": None}
-        self.other("third", END - 1)
-        self.start("standby", END)
-        leads = self.leads_after(100)
-        with self.assertRaisesRegex(AssertionError, "nobody leads", msg="sync-gap is gone"):
-            self.assertTrue(leads, "nobody leads")
 
     # short-wal
 

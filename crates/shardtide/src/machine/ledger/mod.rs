@@ -8,6 +8,7 @@ mod founding;
 mod health;
 mod lag;
 mod patroni;
+mod tuning;
 
 use futures::future::join;
 use prometheus_client::registry::Registry;
@@ -56,6 +57,7 @@ pub async fn serve(machine: &'static Machine, access: &'static Access, stop: &Ca
             Directory { machine, access }.adopt().await?;
             let parts = (Patroni::configure(machine, access)?, Backups::open(machine, access)?);
             let mut registry = Registry::with_prefix("shardtide");
+            parts.0.register(&mut registry);
             parts.1.register(&mut registry);
             health.register(&mut registry);
             serve_metrics(machine.listen(metrics_port(Role::Ledger.port())), registry).await?;

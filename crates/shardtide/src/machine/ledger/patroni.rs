@@ -3,6 +3,10 @@
 use std::{path::PathBuf, sync::Arc, time::Duration};
 
 use anyhow::{Context, Result, ensure};
+use prometheus_client::{
+    metrics::{counter::Counter, family::Family},
+    registry::Registry,
+};
 use reqwest::{Method, Response};
 use serde_json::{Value, json};
 use tokio::{process::Command, sync::Notify, time::sleep};
@@ -10,39 +14,53 @@ use tokio_util::sync::CancellationToken;
 
 use super::{
     Access, ETCD_PORT, FOLDER, PATRONI_PORT, POSTGRES, access::postgres_programs,
-    directory::Directory, etcd::Etcd, founding, lag,
+    directory::Directory, etcd::Etcd, founding, lag, tuning,
 };
-use crate::{
-    log_queue::log,
-    machine::{
-        hosts::Role,
-        supervisor::{keep_running, output, retry},
-        up::Machine,
-    },
+use crate::machine::{
+    hosts::Role,
+    supervisor::{keep_running, output, retry},
+    up::Machine,
 };
+
+/// As `deploy/patroni/shardtide_ha.py` names them in its log.
+const REPAIRS: [&str; 4] = ["take_over", "replace_standby", "copy_anew", "undo_rewind"];
+
+fn repair_in(line: &str) -> Option<&'static str> {
+    let (action, _) = line.split_once("WARNING: repair ")?.1.split_once(':')?;
+    REPAIRS.into_iter().find(|it| *it == action)
+}
 
 pub struct Patroni<'a> {
     machine: &'a Machine,
     access: &'a Access,
     file: PathBuf,
+    repairs: Family<[(&'static str, &'static str); 1], Counter>,
 }
 
 impl<'a> Patroni<'a> {
     pub fn configure(machine: &'a Machine, access: &'a Access) -> Result<Patroni<'a>> {
-        let patroni =
-            Patroni { machine, access, file: machine.data.join(FOLDER).join("patroni.yml") };
+        let file = machine.data.join(FOLDER).join("patroni.yml");
+        let patroni = Patroni { machine, access, file, repairs: Family::default() };
         access.write(&patroni.copier(), include_str!("copy-standby.sh"))?;
         // JSON is YAML too.
         access.write(&patroni.file, &format!("{:#}\n", patroni.settings()?))?;
         Ok(patroni)
     }
 
+    pub fn register(&self, registry: &mut Registry) {
+        for action in REPAIRS {
+            drop(self.repairs.get_or_create(&[("action", action)]));
+        }
+        let help = "What this server has done by itself about a fault of the ledger";
+        registry.register("ledger_repairs", help, self.repairs.clone());
+    }
+
     pub async fn run(&self, etcd: &Etcd<'_>, stop: &CancellationToken) {
-        let [stranded, stopping] = [(); 2].map(|()| Arc::new(Notify::new()));
-        let (notify, notify_of_stop) = (stranded.clone(), stopping.clone());
+        let stopping = Arc::new(Notify::new());
+        let (notify_of_stop, repairs) = (stopping.clone(), self.repairs.clone());
         let filter = move |line: &str| {
-            if line.contains("from WAL stream") && line.contains("has already been removed") {
-                notify.notify_waiters();
+            if let Some(action) = repair_in(line) {
+                repairs.get_or_create(&[("action", action)]).inc();
             }
             if line.contains("received smart shutdown request") {
                 notify_of_stop.notify_one();
@@ -56,7 +74,6 @@ impl<'a> Patroni<'a> {
             tokio::join!(
                 self.require_standby(),
                 lag::excuse(etcd, &name, || self.server()),
-                self.copy_anew_when(&stranded),
                 self.finish_stop_when(&stopping)
             )
         };
@@ -126,19 +143,6 @@ impl<'a> Patroni<'a> {
         }
     }
 
-    /// Patroni leaves a standby waiting for ever for WAL that the primary no longer has. It refuses
-    /// this call on a primary, and while there is none.
-    async fn copy_anew_when(&self, stranded: &Notify) {
-        loop {
-            stranded.notified().await;
-            if self.call(Method::POST, "reinitialize", json!({})).await.is_ok() {
-                log!("ledger: this standby can't catch up, so it is copied anew");
-                // The old server may repeat its complaint while it stops.
-                sleep(Duration::from_secs(10)).await;
-            }
-        }
-    }
-
     /// After a SIGTERM from somebody else, PostgreSQL takes no connection and may never end. Patroni
     /// takes it for a server that is starting.
     async fn finish_stop_when(&self, stopping: &Notify) {
@@ -187,7 +191,6 @@ impl<'a> Patroni<'a> {
                     "wal_receiver_timeout": "5s",
                     // A new primary commits nothing until a standby has found it.
                     "wal_retrieve_retry_interval": "500ms",
-                    "wal_keep_size": "1GB",
                     "max_slot_wal_keep_size": "16GB",
                     "autovacuum_naptime": "10s",
                     "autovacuum_max_workers": 6,
@@ -214,6 +217,8 @@ impl<'a> Patroni<'a> {
                 // A recovery may lose the end of the WAL, so Patroni must see each one.
                 "restart_after_crash": "off",
             },
+            // These overrule etcd's, which are the same for all servers, and from the first start.
+            "own_parameters": tuning::of_this_machine(&machine.data.join(FOLDER))?,
             "create_replica_methods": ["draft"],
             "draft": { "command": format!("sh '{copier}'"), "programs": programs },
             "remove_data_directory_on_rewind_failure": true,
