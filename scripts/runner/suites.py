@@ -8,8 +8,11 @@ import tempfile
 from collections.abc import Iterable
 from dataclasses import dataclass, replace
 from pathlib import Path
+from typing import Any
 
 from jobs import LOGS, Job
+
+Message = dict[str, Any]
 
 PROGRAM = Path("target/debug/shardtide")
 # The smallest suite that brings the program with it, built just as for the other tests.
@@ -114,23 +117,47 @@ class Build:
             self.process = subprocess.Popen(["sh", "-c", " && ".join([*commands, "true"])], stdout=messages)
             self.messages = open(messages.name, "rb")  # noqa: SIM115
         self.unread = b""
+        self.artifacts = Artifacts()
 
     def new_jobs(self) -> list[Job]:
-        """The tests of the suites that have been built since the last call."""
+        """The tests that have become able to run since the last call."""
         *lines, self.unread = (self.unread + self.messages.read()).split(b"\n")
-        jobs = []
-        for artifact in map(json.loads, lines):
-            if not (artifact.get("executable") and artifact["profile"]["test"]):
-                continue
-            program, target, manifest = artifact["executable"], artifact["target"], artifact["manifest_path"]
-            suite, folder = suite_name(manifest, target["name"], target["kind"][0]), str(Path(manifest).parent)
-            listed = subprocess.check_output([program, "--list", "--format=terse"], cwd=folder, text=True)
-            for name in re.findall(r"^(.+): test$", listed, re.MULTILINE):
-                # Uncaptured, so that a test that is ended at its deadline has its output in the log.
-                command = [program, "--exact", name, "--nocapture"]
-                jobs.append(Job(suite, name, command, folder, {"CARGO_MANIFEST_DIR": folder}))
-            jobs += on_red_stuff(suite, [it for it in jobs if it.suite == suite])
-        return jobs
+        return [job for line in lines for suite in self.artifacts.add(json.loads(line)) for job in tests_of(suite)]
+
+
+class Artifacts:
+    """Cargo may finish a suite before the program that it runs, which is then missing, or an old one."""
+
+    def __init__(self) -> None:
+        self.waiting: list[Message] = []
+        self.programs: set[Path] = set()
+
+    def add(self, message: Message) -> list[Message]:
+        """Takes a message of Cargo's, and gives the suites that can run now."""
+        if message.get("executable") and message["profile"]["test"]:
+            self.waiting.append(message)
+        elif message.get("executable"):
+            self.programs.add(Path(message["target"]["src_path"]))
+        is_over = message["reason"] == "build-finished" and message["success"]
+        ready = [it for it in self.waiting if is_over or self.has_program(Path(it["manifest_path"]).parent)]
+        self.waiting = [it for it in self.waiting if it not in ready]
+        return ready
+
+    def has_program(self, package: Path) -> bool:
+        main = package / "src/main.rs"
+        return main in self.programs or not main.exists()
+
+
+def tests_of(artifact: Message) -> list[Job]:
+    program, target, manifest = artifact["executable"], artifact["target"], artifact["manifest_path"]
+    suite, folder = suite_name(manifest, target["name"], target["kind"][0]), str(Path(manifest).parent)
+    listed = subprocess.check_output([program, "--list", "--format=terse"], cwd=folder, text=True)
+    jobs = [
+        # Uncaptured, so that a test that is ended at its deadline has its output in the log.
+        Job(suite, name, [program, "--exact", name, "--nocapture"], folder, {"CARGO_MANIFEST_DIR": folder})
+        for name in re.findall(r"^(.+): test$", listed, re.MULTILINE)
+    ]
+    return jobs + on_red_stuff(suite, jobs)
 
 
 def on_red_stuff(suite: str, jobs: list[Job]) -> list[Job]:

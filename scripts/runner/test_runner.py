@@ -12,7 +12,7 @@ from plan import Conditions, Lane, Machine, Plan, Schedule, is_computing, is_jud
 from pressure import Pressure, Sample
 from record import Cost
 from replay import replay
-from suites import Suite, selections
+from suites import Artifacts, Suite, selections
 
 
 def clusters(count):
@@ -86,6 +86,19 @@ class InAFolder(unittest.TestCase):
     def test_an_ignored_test_has_not_passed(self):
         self.assertFalse(self.result_of("echo 'test result: ok. 0 passed; 0 failed; 1 ignored;'").has_passed())
         self.assertTrue(self.result_of("echo 'test result: ok. 1 passed; 0 failed; 0 ignored;'").has_passed())
+
+    def test_a_suite_waits_for_its_packages_program(self):
+        Path("simulator/src").mkdir(parents=True)
+        Path("simulator/src/main.rs").touch()
+
+        def built(package, source, is_test):
+            paths = {"manifest_path": f"{package}/Cargo.toml", "target": {"src_path": f"{package}/{source}"}}
+            return {"reason": "compiler-artifact", "executable": source, "profile": {"test": is_test}, **paths}
+
+        artifacts, seeds, model = Artifacts(), built("simulator", "tests/a.rs", True), built("protocol", "tests/a.rs", True)
+        self.assertEqual(artifacts.add(seeds), [])
+        self.assertEqual(artifacts.add(model), [model])
+        self.assertEqual(artifacts.add(built("simulator", "src/main.rs", False)), [seeds])
 
     def test_only_suites_that_may_have_a_name_are_built(self):
         Path("main.rs").write_text("mod handoff;")
