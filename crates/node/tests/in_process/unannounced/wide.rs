@@ -44,6 +44,7 @@ impl Fleet {
         ledger.close().await;
         save(&first, 0).await.unwrap();
         pause(running).await;
+        let coordinator = Coordinator::open_with(&db, Code::grid(40, 1, 5).unwrap()).await;
         let (coordinators, running) = coordinator.run().await;
         Fleet { coordinators, stores, _running: (running, stop.drop_guard(), db, dir) }
     }
