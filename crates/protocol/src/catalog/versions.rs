@@ -16,7 +16,7 @@ impl VersionId {
         VersionId((u128::from(nanos) << 64 | u128::from(rest)).to_be_bytes())
     }
 
-    pub(super) fn made(self) -> SystemTime {
+    pub fn made(self) -> SystemTime {
         UNIX_EPOCH + Duration::from_nanos((u128::from_be_bytes(self.0) >> 64) as u64)
     }
 

@@ -27,6 +27,9 @@ pub struct Checkpoint {
     pub compared_to: Option<String>,
     /// Keys that are behind all those, and are not in step.
     pub failed: BTreeMap<String, History>,
+    /// See [`Buckets::versioned_since`](super::sites::Buckets::versioned_since).
+    #[serde(default)]
+    pub versioned_since: Option<EventCursor>,
 }
 
 impl Checkpoint {
@@ -71,7 +74,14 @@ mod tests {
             EventCursor::end_of(RowId::before(UNIX_EPOCH + Duration::from_secs(nth * 86_400)))
         };
         let (began, copys_cursor, cursor) = (day(1), day(1), Some(day(1000)));
-        let old = Checkpoint { cursor, began, copys_cursor, compared_to: None, failed: [].into() };
+        let old = Checkpoint {
+            cursor,
+            began,
+            copys_cursor,
+            compared_to: None,
+            failed: [].into(),
+            versioned_since: None,
+        };
         assert_eq!([1030, 1400].map(|nth| old.may_have_expired(day(nth))), [false, true]);
     }
 }

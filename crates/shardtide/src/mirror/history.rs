@@ -35,10 +35,10 @@ pub struct Deletions {
 }
 
 impl Deletions {
-    pub fn note(&mut self, event: &Event, has_versions: bool) {
+    pub fn note(&mut self, event: &Event, had_versions: bool) {
         self.displaced.extend(displaced_by(event));
         // Release 0.2.0 records this without versioning too, where it only deletes the key.
-        if event.what == EventKind::DeleteVersion && has_versions {
+        if event.what == EventKind::DeleteVersion && had_versions {
             self.removed.insert(event.id);
         }
     }

@@ -4,7 +4,7 @@
 //! edited since. So neither another mirror nor a slow line puts an old value over a newer one.
 
 use std::{
-    collections::{BTreeMap, BTreeSet},
+    collections::BTreeSet,
     mem,
     time::{Duration, SystemTime},
 };
@@ -23,6 +23,8 @@ use tokio::{
 };
 
 use super::{
+    conflicts::Conflicts,
+    expired::expired_at_copy,
     history::History,
     last_name::{
         Fate, awaited_to_hide, fate_without, history_of_spare, is_readable, lacking, spare_folder,
@@ -51,6 +53,8 @@ pub struct Copier<'a> {
     pub buckets: &'a Buckets,
     pub rebuild: Option<&'a Rebuild>,
     pub later_removals: &'a Mutex<LaterRemovals>,
+    /// With none, the original's value replaces any.
+    pub conflicts: Option<&'a Conflicts>,
     pub passes_deletions: bool,
     /// See [`Planner::known_since`].
     pub known_since: Date,
@@ -135,6 +139,7 @@ impl KeyRun<'_> {
             planned_from = versions;
             // Whatever has happened since a whole plan was carried out has an event to come.
             if !plan.steps.is_empty() && !is_carried_out {
+                self.check_for_conflicts(&original, &copy, &plan.steps).await?;
                 if self.must_stay_shown(&original, &copy, &plan.steps).await? {
                     return Ok(());
                 }
@@ -213,69 +218,37 @@ impl KeyRun<'_> {
             self.job.history.deletions.removed.extend(removed);
         }
         if plan(self).copies() || copy.is_empty() {
-            self.note_expired(original, copy, deletes).await?;
-            if deletes {
-                self.note_expired_markers(original, copy).await?;
-            }
+            self.refusals.expired =
+                expired_at_copy(self.sites, &self.job.key, original, copy, deletes).await?;
         }
         Ok(plan(self))
     }
 
-    /// With the same rule at both sites, the copy's may come first. To add that version again would make it
-    /// current for a moment, and double all later ones.
-    async fn note_expired(
-        &mut self,
+    async fn check_for_conflicts(
+        &self,
         original: &[KeyVersion],
         copy: &[KeyVersion],
-        deletes: bool,
+        steps: &[Step<'_>],
     ) -> Result<()> {
-        let present =
-            BTreeSet::from_iter(copy.iter().filter_map(summary).map(|it| (it.id, it.modified)));
-        let noncurrent = original.iter().rev().skip(1).filter_map(summary);
-        let lacking = Vec::from_iter(noncurrent.filter(|it| {
-            !present.contains(&(it.id, it.modified)) && !self.refusals.expired.contains(&it.version)
-        }));
-        let may_lack_markers =
-            deletes && copy.is_empty() && original.iter().any(|it| it.object.is_none());
-        if lacking.is_empty() && !may_lack_markers {
-            return Ok(());
-        }
-        let removed = self.sites.removed_by_rules(&self.job.key).await?;
-        let expired = lacking.iter().filter(|it| removed.get(&it.id) >= Some(&it.modified));
-        self.refusals.expired.extend(expired.map(|it| it.version));
-        // A rule has emptied the key. Markers with nothing under them would only be removed again.
-        if may_lack_markers && !removed.is_empty() {
-            let expired = &mut self.refusals.expired;
-            let kept = original
-                .iter()
-                .position(|it| it.object.is_some() && !expired.contains(&it.version));
-            expired.extend(original[..kept.unwrap_or(original.len())].iter().map(|it| it.version));
-        }
-        Ok(())
-    }
-
-    /// The same for markers under the newest object that both have. A rule takes the oldest first.
-    async fn note_expired_markers(
-        &mut self,
-        original: &[KeyVersion],
-        copy: &[KeyVersion],
-    ) -> Result<()> {
-        let value = |it: &KeyVersion| summary(it).map(|it| (it.id, it.modified));
-        let markers = |all: &[KeyVersion]| {
-            Vec::from_iter(all.iter().filter(|it| it.object.is_none()).map(|it| it.version))
+        let is_spare = history_of_spare(self.sites.prefix, &self.job.key).is_some();
+        let Some(conflicts) = self.copier.conflicts.filter(|_| !is_spare) else { return Ok(()) };
+        let object = |version| {
+            copy[copy.binary_search_by_key(&version, |it| it.version).ok()?].object.as_ref()
         };
-        let places =
-            BTreeMap::from_iter(copy.iter().zip(0..).filter_map(|(it, at)| Some((value(it)?, at))));
-        let shared = original
-            .iter()
-            .enumerate()
-            .rev()
-            .find_map(|(at, it)| Some((at, *places.get(&value(it)?)?)));
-        let (ours, theirs) = shared.unwrap_or_default();
-        let (ours, theirs) = (markers(&original[..ours]), markers(&copy[..theirs]));
-        if let lacking @ 1.. = ours.len().saturating_sub(theirs.len()) {
-            let removed = self.sites.markers_removed_by_rules(&self.job.key).await?;
-            self.refusals.expired.extend(&ours[..lacking.min(removed)]);
+        let mut displaced = BTreeSet::new();
+        for &step in steps {
+            displaced.extend(self.taken_by(step, copy).map(|it| it.version));
+            match step {
+                Step::Copy(_) | Step::Delete => displaced.extend(copy.last().map(|it| it.version)),
+                Step::Tag(version, tags) => {
+                    let twin = object(version).expect("only an object has tags");
+                    conflicts.check_tags(self.sites, twin, tags).await?;
+                }
+                Step::DeleteVersion(_) => {}
+            }
+        }
+        for version in displaced.into_iter().filter_map(object) {
+            conflicts.check_value(self.sites, original, version).await?;
         }
         Ok(())
     }

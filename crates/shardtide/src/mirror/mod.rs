@@ -4,11 +4,14 @@
 //! look, so one that is handled twice does no harm.
 
 mod checkpoint;
+mod conflicts;
+mod expired;
 mod history;
 mod key;
 mod keys;
 mod last_name;
 mod meters;
+mod past;
 mod plan;
 mod rebuilt;
 mod removals;
@@ -56,6 +59,9 @@ pub struct Command {
     /// Pass on the deletions that the original's events record, past ones too
     #[arg(long)]
     delete: bool,
+    /// Replace values and tags of the copy that the original has never had, such as an editor's there
+    #[arg(long, conflicts_with = "follow")]
+    overwrite: bool,
     /// Serve /metrics here, to anyone
     #[arg(long, value_name = "IP:PORT")]
     metrics: Option<SocketAddr>,
@@ -67,8 +73,18 @@ pub struct Command {
 
 impl Command {
     pub async fn run(self) -> Result<()> {
-        let Command { url, to, to_token, to_ca_file, follow, delete, metrics, output, cluster } =
-            self;
+        let Command {
+            url,
+            to,
+            to_token,
+            to_ca_file,
+            follow,
+            delete,
+            overwrite,
+            metrics,
+            output,
+            cluster,
+        } = self;
         let (bucket, prefix) = Bucket::parse(&url)?;
         let to = Connection { endpoint: to, token: to_token, ca_file: to_ca_file };
         let clusters = [cluster.open()?, to.open_from("--to", "SHARDTIDE_TO_TOKEN or --to-token")?];
@@ -78,7 +94,15 @@ impl Command {
             meters.serve(address).await?;
         }
         let sites = Sites { from, to, bucket: &bucket, prefix };
-        let mirror = Mirror { sites, passes_deletions: delete, follow, window, meters, output };
+        let mirror = Mirror {
+            sites,
+            passes_deletions: delete,
+            overwrites: overwrite,
+            follow,
+            window,
+            meters,
+            output,
+        };
         if follow {
             return keep_following(&mirror).await;
         }

@@ -43,6 +43,7 @@ impl LaterRemovals {
             let page = sites.bucket.events(&sites.from, sites.prefix, self.read_to, None).await?;
             for (key, ListedEvent { cursor, event }) in buckets.events_of_keys(&page) {
                 if event.what == EventKind::DeleteVersion
+                    && buckets.had_versions_at(*cursor)
                     && rebuild.is_none_or(|it| it.proves(key, *cursor, buckets.original.versioning))
                 {
                     self.by_key.entry(key.clone()).or_default().insert(event.id);

@@ -17,6 +17,7 @@ use tokio::{sync::Mutex, time::Instant};
 
 use super::{
     checkpoint::{self, Checkpoint},
+    conflicts::Conflicts,
     history::History,
     key::Copier,
     keys::{Keys, Left, bring_in_step},
@@ -39,6 +40,7 @@ const HELD_UP_SECONDS: u64 = 4000;
 pub struct Mirror<'a> {
     pub sites: Sites<'a>,
     pub passes_deletions: bool,
+    pub overwrites: bool,
     /// Only then does it keep its checkpoint, and try keys again.
     pub follow: bool,
     pub window: SendWindow,
@@ -52,6 +54,7 @@ pub struct Place {
     checkpoint: Checkpoint,
     rebuild: Option<Rebuild>,
     later_removals: Mutex<LaterRemovals>,
+    conflicts: Conflicts,
     /// Those of the checkpoint's failed keys that only wait for the next round.
     deferred: Vec<String>,
     retry_at: Instant,
@@ -77,16 +80,23 @@ impl Mirror<'_> {
     pub async fn round(&self, place: &mut Option<Place>, failures: &mut Failures) -> Result<bool> {
         let Mirror { ref sites, passes_deletions, ref window, meters, output, .. } = *self;
         let (Sites { from, to, bucket, prefix }, began) = (sites, uptime());
-        let buckets = &sites.buckets().await?;
+        let mut buckets = sites.buckets().await?;
         let generations = [&buckets.original, &buckets.copy].map(|it| &it.generation);
         let path = checkpoint::path_for(&(generations, &bucket.name, prefix, passes_deletions));
         let place = match place.take().filter(|it| it.path == path) {
             Some(known) => place.insert(known),
             None => {
                 *meters.in_step_at.lock() = None;
-                place.insert(self.begin(buckets, &path).await?)
+                place.insert(self.begin(&buckets, &path).await?)
             }
         };
+        let versioned_since = &mut place.checkpoint.versioned_since;
+        let has_versions = buckets.original.versioning != VersioningStatus::Off;
+        if passes_deletions && has_versions && versioned_since.is_none() {
+            *versioned_since = Some(sites.beginning_of_versioning(&buckets).await?);
+        }
+        buckets.versioned_since = *versioned_since;
+        let buckets = &buckets;
 
         let mut round = Round { keys: Keys::new(), next: place.checkpoint.clone() };
         place.deferred.iter().for_each(|key| _ = round.examine(key));
@@ -137,6 +147,7 @@ impl Mirror<'_> {
             buckets,
             rebuild: place.rebuild.as_ref(),
             later_removals: &place.later_removals,
+            conflicts: Some(&place.conflicts).filter(|_| !self.overwrites),
             passes_deletions,
             known_since,
             copys_clock,
@@ -157,6 +168,7 @@ impl Mirror<'_> {
                 .for_each(|(key, history)| _ = next.failed.entry(key).or_insert(history));
             if has_room && !has_more && next.failed.is_empty() {
                 *meters.in_step_at.lock() = Some(began);
+                place.conflicts.free_memory();
             }
         }
         meters.failed_keys.set(next.failed.len() as i64);
@@ -189,7 +201,7 @@ impl Mirror<'_> {
             if rebuild.is_some_and(|it| !it.proves(key, cursor, versioning)) {
                 history.deletions.note_doubtful(event);
             } else if self.passes_deletions {
-                history.deletions.note(event, versioning != VersioningStatus::Off);
+                history.deletions.note(event, buckets.had_versions_at(cursor));
             }
             let is_recent = cursor > began || event.at.0 + 1000 * HELD_UP_SECONDS > page.now.0;
             match event.what {
@@ -220,6 +232,7 @@ impl Mirror<'_> {
                 copys_cursor: bucket.end_of_events(to, prefix).await?.next,
                 compared_to: Some(String::new()),
                 failed: BTreeMap::new(),
+                versioned_since: None,
             },
         };
         // A mirror that was killed may have left some.
@@ -233,6 +246,7 @@ impl Mirror<'_> {
             checkpoint,
             rebuild,
             later_removals: Mutex::default(),
+            conflicts: Conflicts::new(&self.sites, buckets).await?,
             deferred: vec![],
             retry_at: Instant::now(),
             searched_to,

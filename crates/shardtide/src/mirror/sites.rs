@@ -4,15 +4,16 @@ use std::{collections::BTreeMap, time::Duration};
 
 use anyhow::{Context, Result, ensure};
 use protocol::{
-    ContentId, VersionId,
+    ContentId, EventCursor, Grant, VersionId,
     catalog::Tags,
     events::{EventKind, EventPage, ListedEvent},
     fixity::Date,
     objects::{BucketDetails, VersioningStatus},
 };
+use reqwest::Method;
 
 use crate::{
-    api::Api,
+    api::{Api, Gateway},
     bucket::Bucket,
     failure::{is_forbidden, usage},
     transfer::unless_absent,
@@ -35,6 +36,8 @@ pub struct Buckets {
     pub created: Date,
     /// Whether the original's ledger has ever been rebuilt.
     pub is_rebuilt: bool,
+    /// Where the original's events show it to have been given versioning, if it has and that matters.
+    pub versioned_since: Option<EventCursor>,
 }
 
 impl<'a> Sites<'a> {
@@ -94,6 +97,32 @@ impl<'a> Sites<'a> {
         }
     }
 
+    /// Before every event, if the one that tells of it has expired.
+    pub async fn beginning_of_versioning(&self, buckets: &Buckets) -> Result<EventCursor> {
+        let (name, mut after) = (&self.bucket.name, None);
+        // A bucket's own events are under no prefix, so a token with one has to sift all that it is shown.
+        let grant: Grant = self.from.get("/v1/whoami").await?;
+        let filter = [("bucket", Some(name).filter(|it| grant.covers(it, "")))];
+        loop {
+            let request = |to: &Gateway| {
+                to.request(Method::GET, "/v1/events").query(&filter).query(&[("after", after)])
+            };
+            let page: EventPage = self.from.ask(request).await?;
+            let found = page.events.iter().find(|ListedEvent { event, .. }| {
+                (event.bucket.as_ref(), event.bucket_created) == (Some(name), Some(buckets.created))
+                    && event.what == EventKind::ConfigureBucket
+                    && event.command.as_ref().is_some_and(|it| {
+                        it.starts_with("versioning") || it.starts_with("object lock")
+                    })
+            });
+            match found {
+                Some(it) => return Ok(it.cursor),
+                None if page.has_more => after = Some(page.next),
+                None => return Ok(EventCursor([0; 20])),
+            }
+        }
+    }
+
     /// Makes the copy's, if need be.
     pub async fn buckets(&self) -> Result<Buckets> {
         let original = self.bucket.details(&self.from).await.context("the original")?;
@@ -107,7 +136,13 @@ impl<'a> Sites<'a> {
         ensure!(original.generation != copy.generation, usage("--to names the same cluster"));
         let (last_rebuild, created) =
             original.rebuild_and_creation().context("the original's generation makes no sense")?;
-        Ok(Buckets { original, copy, created, is_rebuilt: last_rebuild.0 != 0 })
+        Ok(Buckets {
+            original,
+            copy,
+            created,
+            is_rebuilt: last_rebuild.0 != 0,
+            versioned_since: None,
+        })
     }
 }
 
@@ -119,6 +154,10 @@ fn no_version() -> VersionId {
 impl Buckets {
     pub fn copy_keeps_versions(&self) -> bool {
         self.copy.versioning == VersioningStatus::Enabled
+    }
+
+    pub fn had_versions_at(&self, cursor: EventCursor) -> bool {
+        self.versioned_since.is_some_and(|it| it < cursor)
     }
 
     /// Leaves out those of any other bucket that has had the original's name.

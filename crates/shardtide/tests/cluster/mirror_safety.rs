@@ -40,6 +40,16 @@ fn in_step_is_true() {
     python("mirror_cases.py", "InStep");
 }
 
+#[test]
+fn no_value_that_the_original_has_never_seen_is_undone() {
+    python("mirror_conflicts.py", "Values");
+}
+
+#[test]
+fn nor_are_such_tags() {
+    python("mirror_conflicts.py", "Tags");
+}
+
 macro_rules! random_histories {
     ($($kind:ident),*) => {
         mod random_histories {$(

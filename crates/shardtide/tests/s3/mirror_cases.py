@@ -68,6 +68,24 @@ class Deletions(Sites):
             self.mirror(*flags, prefix="inbox/", code=75 if has_losses else 0)
             self.assertEqual(list(self.values(COPY)), ["inbox/cut"] if has_losses else [])
 
+    def test_a_removal_that_0_2_0_recorded_without_versioning_only_deletes_the_key(self):
+        def gate(_, __, ___, forward):
+            code, headers, body = forward()
+            return code, [it for it in headers if it[0] != "content-length"], body.replace(b'"what":"delete"', b'"what":"delete_version"')
+
+        self.set_versioning(COPY)
+        for key in "inbox/old", "inbox/new":
+            self.put(key, key.encode())
+        self.mirror()
+        ORIGINAL.delete_object(**self.at("inbox/old"), VersionId="null")
+        self.set_versioning(ORIGINAL)
+        ORIGINAL.delete_object(**self.at("inbox/new"), VersionId="null")
+        scoped = shardtide("token", "create", self.bucket, "--role", "read", "--scope", f"{self.bucket}/inbox/")
+        for token in scoped, CLUSTER:
+            self.mirror("--delete", "--token", token["token"], "--endpoint", relay(CLUSTER, gate), prefix="inbox/")
+            self.assertEqual(self.values(COPY), {})
+            self.assertEqual([it["Key"] for it in COPY.list_object_versions(Bucket=self.bucket).get("Versions", [])], ["inbox/old"])
+
     def test_keys_swap_values_and_each_always_has_a_name(self):
         values = {b"first", b"second", b"third"}
         for key, value in zip("abc", values, strict=True):
@@ -303,7 +321,7 @@ class InStep(Sites):
         self.put("cut", b"master")
         time.sleep(2)
         COPY.put_object(**self.at("cut"), Body=b"draft")
-        self.mirror()
+        self.mirror("--overwrite")
         self.assertIn("another date or ETag. Changes: 0.", self.mirror())
 
     def test_so_is_the_date_that_a_key_has_from_a_version_that_the_copy_never_saw(self):
@@ -313,15 +331,13 @@ class InStep(Sites):
         ORIGINAL.delete_object(**self.at("cut"), VersionId=self.put("cut", b"withdrawn"))
         self.assertIn("another date or ETag", self.mirror())
 
-    def test_the_follower_mends_what_is_done_to_the_copy(self):
-        for key in "ab":
-            self.put(key, b"master")
+    def test_the_follower_mends_what_is_deleted_from_the_copy(self):
+        self.put("a", b"master")
         self.start("--follow")
         self.eventually(lambda: self.values(COPY), self.values(ORIGINAL))
         self.put("later", b"so the first comparison is over")
         self.eventually(lambda: self.values(COPY), self.values(ORIGINAL))
         COPY.delete_object(**self.at("a"))
-        COPY.put_object(**self.at("b"), Body=b"draft")
         self.eventually(lambda: self.values(COPY), self.values(ORIGINAL))
 
     def test_a_version_that_is_refused_for_good_holds_up_no_later_one(self):

@@ -1,0 +1,213 @@
+"""A mirror undoes nothing at the copy that the original has never seen."""
+
+import json
+import shutil
+import subprocess
+import time
+import unittest
+import uuid
+
+from mirror_rig import COPY, ORIGINAL, SECOND, Sites
+from relay import Held, relay
+from rig import CLUSTER, client
+
+
+def at_copy(*words, token=SECOND["token"]):
+    return subprocess.check_output(["shardtide", *words, "--token", token, "--endpoint", SECOND["gateways"][0]], text=True).strip()
+
+
+def new_token():
+    return at_copy("token", "create", uuid.uuid4().hex)
+
+
+def forgetting(site, is_forgotten=lambda _: True):
+    """A way to a site whose events have expired."""
+
+    def gate(_, path, __, forward):
+        code, headers, body = forward()
+        if path.startswith("/v1/events") and code == 200:
+            page = json.loads(body)
+            body = json.dumps(page | {"events": [it for it in page["events"] if not is_forgotten(it)]}).encode()
+        return code, [it for it in headers if it[0] != "content-length"], body
+
+    return relay(site, gate)
+
+
+EDITORS_TOKEN = new_token()
+EDITOR = client(SECOND["s3"]["endpoints"][0], json.loads(at_copy("token", "s3", "--json", token=EDITORS_TOKEN)))
+
+
+class Conflicts(Sites):
+    def save(self, key, body, **more):
+        EDITOR.put_object(**self.at(key), Body=body, **more)
+
+    def tag(self, site, **tags):
+        site.put_object_tagging(**self.at("cut"), Tagging={"TagSet": [{"Key": name, "Value": it} for name, it in tags.items()]})
+
+    def tags(self, site):
+        return {it["Key"]: it["Value"] for it in site.get_object_tagging(**self.at("cut"))["TagSet"]}
+
+
+class Values(Conflicts):
+    def assert_master_stays(self):
+        for key in "cut", "recut", "other":
+            self.put(key, b"draft")
+        self.mirror()
+        for key in "cut", "recut":
+            self.save(key, b"master")
+        for key in "recut", "other":
+            self.put(key, b"later")
+        for flags in [], ["--delete"]:
+            self.mirror(*flags, code=1)
+            self.assertEqual(self.values(COPY), {"cut": b"master", "recut": b"master", "other": b"later"})
+        self.mirror("--overwrite")
+        self.assertEqual(self.values(COPY), self.values(ORIGINAL))
+        self.put("cut", b"last")
+        self.mirror()
+        self.assertEqual(self.values(COPY), self.values(ORIGINAL))
+
+    def test_an_editors_master_is_not_overwritten(self):
+        self.assert_master_stays()
+
+    def test_nor_covered(self):
+        self.set_versioning(ORIGINAL, COPY)
+        self.assert_master_stays()
+
+    def test_nor_replaced_where_it_is_a_noncurrent_null_version(self):
+        self.save("cut", b"master")
+        self.set_versioning(COPY)
+        EDITOR.delete_object(**self.at("cut"))
+        self.set_versioning(COPY, status="Suspended")
+        self.put("cut", b"draft")
+        self.mirror(code=1)
+        self.assertEqual(COPY.get_object(**self.at("cut"), VersionId="null")["Body"].read(), b"master")
+
+    def test_nor_if_it_has_the_mirrors_token(self):
+        self.put("cut", b"draft")
+        self.mirror()
+        COPY.put_object(**self.at("cut"), Body=b"master")
+        self.mirror(code=1)
+        self.assertEqual(self.values(COPY), {"cut": b"master"})
+
+    def test_nor_if_it_is_saved_while_the_mirror_sends(self):
+        self.put("cut", b"draft")
+        held = Held(SECOND, "PUT", "/object")
+        run = self.start(to=held.url)
+        held.wait()
+        self.save("cut", b"master")
+        held.deliver()
+        self.finish(run, code=1)
+        self.assertEqual(self.values(COPY), {"cut": b"master"})
+
+    def test_nor_by_a_follower(self):
+        self.put("cut", b"draft")
+        self.start("--follow")
+        self.eventually(lambda: self.values(COPY), {"cut": b"draft"})
+        self.save("cut", b"master")
+        for body in b"first", b"second":
+            self.put("other", body)
+            self.eventually(lambda: self.value(COPY, "other"), body)
+        self.assertEqual(self.value(COPY, "cut"), b"master")
+
+    def test_a_return_to_earlier_bytes_stays(self):
+        self.set_versioning(ORIGINAL, COPY)
+        for body in b"master", b"draft":
+            self.put("cut", body)
+        self.mirror()
+        self.save("cut", b"master")
+        self.mirror(code=1)
+        self.assertEqual(self.values(COPY), {"cut": b"master"})
+
+    def test_new_metadata_stays(self):
+        self.put("cut", b"master")
+        self.mirror()
+        self.save("cut", b"master", Metadata={"approved": "yes"})
+        self.mirror(code=1)
+        self.assertEqual(COPY.head_object(**self.at("cut"))["Metadata"], {"approved": "yes"})
+
+    def test_what_is_brought_back_at_the_copy_is_not_deleted_again(self):
+        values = {"saved": b"saved", "undeleted": b"undeleted"}
+        for key, body in values.items():
+            self.put(key, body)
+        self.mirror()
+        for key in values:
+            ORIGINAL.delete_object(**self.at(key))
+        self.mirror("--delete")
+        self.save("saved", b"saved")
+        at_copy("undelete", f"s3://{self.bucket}/undeleted", "--yes")
+        self.mirror("--delete", code=1)
+        self.assertEqual(self.values(COPY), values)
+
+    def test_the_second_sites_work_is_mirrored_back_but_over_none_of_the_firsts(self):
+        for key in "cut", "both":
+            self.put(key, b"draft")
+        self.mirror()
+        for key in "cut", "both":
+            self.save(key, b"master")
+        self.put("both", b"another")
+        back = "--endpoint", SECOND["gateways"][0], "--token", SECOND["token"], "--to-token", CLUSTER["token"]
+        self.mirror(*back, to=CLUSTER["gateways"][0], code=1)
+        self.assertEqual(self.values(ORIGINAL), {"cut": b"master", "both": b"another"})
+
+    def test_a_new_token_on_a_new_machine_goes_on_though_the_copys_events_have_expired(self):
+        for key in "cut", "gone", "edited":
+            self.put(key, b"draft")
+        self.mirror()
+        shutil.rmtree("shardtide/mirror", ignore_errors=True)
+        self.save("edited", b"master")
+        self.put("cut", b"master")
+        ORIGINAL.delete_object(**self.at("gone"))
+        self.mirror("--delete", "--to-token", new_token(), to=forgetting(SECOND), code=1)
+        self.assertEqual(self.values(COPY), {"cut": b"master", "edited": b"master"})
+
+    def test_a_value_that_the_original_has_lost_all_trace_of_stays(self):
+        """As when a restore has brought an old value back."""
+        self.put("cut", b"master")
+        self.mirror()
+        self.put("cut", b"old")
+        self.mirror("--endpoint", forgetting(CLUSTER), code=1)
+        self.assertEqual(self.values(COPY), {"cut": b"master"})
+
+    def test_a_value_that_an_earlier_token_copied_late_is_replaced(self):
+        self.put("cut", b"draft")
+        held = Held(SECOND, "PUT", "/object")
+        run = self.start("--to-token", new_token(), to=held.url)
+        held.wait()
+        self.kill(run)
+        self.put("cut", b"master")
+        time.sleep(0.1)
+        held.deliver()
+        self.eventually(lambda: self.values(COPY), {"cut": b"draft"})
+        self.mirror()
+        self.assertEqual(self.values(COPY), {"cut": b"master"})
+
+
+class Tags(Conflicts):
+    def setUp(self):
+        super().setUp()
+        self.put("cut", b"master")
+        self.tag(ORIGINAL, state="ingested")
+        self.mirror()
+
+    def test_an_editors_stay(self):
+        self.tag(EDITOR, state="approved")
+        self.mirror(code=1)
+        self.tag(ORIGINAL, state="graded")
+        self.mirror(code=1)
+        self.assertEqual(self.tags(COPY), {"state": "approved"})
+        self.mirror("--overwrite")
+        self.assertEqual(self.tags(COPY), {"state": "graded"})
+
+    def test_also_once_the_events_have_expired(self):
+        self.tag(EDITOR, state="approved")
+        self.mirror("--endpoint", forgetting(CLUSTER), to=forgetting(SECOND), code=1)
+        self.assertEqual(self.tags(COPY), {"state": "approved"})
+
+    def test_the_originals_are_passed_on_by_one_token_after_another(self):
+        for state in "graded", "mixed", "delivered":
+            self.tag(ORIGINAL, state=state)
+            self.mirror("--to-token", new_token())
+            self.assertEqual(self.tags(COPY), {"state": state})
+
+
+unittest.main()
