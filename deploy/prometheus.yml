@@ -6,7 +6,7 @@ scrape_configs:
       # A gateway, or their load balancer. While it is away, Prometheus keeps its last list.
       - url: https://g1:7400/v1/targets
         refresh_interval: 30s
-        # shardtide token create prometheus --role read >shardtide-token
+        # shardtide token create prometheus --role monitor >shardtide-token
         authorization: { type: Bearer, credentials_file: shardtide-token }
         # tls_config: { ca_file: gateway-authority.pem }
     relabel_configs:

@@ -295,6 +295,7 @@ async fn change(txn: &mut Txn, setting: Setting, is_by_token: bool) -> ledger::R
 
 async fn grant(txn: &mut Txn, command: GrantToken) -> ledger::Result<()> {
     let GrantToken { token, mut grant, take_over_holds, now } = command;
+    grant.role.check_known_at(txn.fleet().version)?;
     grant.limit_locks()?;
     if grant.is_scoped() {
         grant.made_after = Some(EventCursor::end_of(txn.saved_and_newest_edit().await?.1));

@@ -46,6 +46,7 @@ async function enter() {
   if (!isSecureContext) throw new Error("This page needs HTTPS. Ask for the gateway's https:// address.");
   const [grant, key] = await Promise.all(["whoami", "access-key"].map(get));
   if (grant.role === "operator") throw new Error("An operator's token reads no files. It works in the console.");
+  if (grant.role === "monitor") throw new Error("A monitor's token reads no files. It works in the console.");
   useKey(key);
   keepOnly((name) => covers(grant.scopes, name));
   flags.toggle("may-add", grant.role !== "read");

@@ -7,7 +7,7 @@ use axum::{
     http::{HeaderMap, StatusCode},
 };
 use protocol::{
-    AccessKey, ContentId, Grant, Right, TokenHash, new_token,
+    AccessKey, ContentId, Grant, Right, Role, TokenHash, new_token,
     processes::{GetTargets, TargetGroup},
     report::{Advanced, BlobHealth, Created, Forecast, NewToken, Retired, Revoked, Status},
     to_coordinator::{
@@ -36,11 +36,14 @@ pub async fn status(observer: Observer) -> Answer<Status> {
     let clocks = gateway.client.warnings_of_clocks(&gateway.name);
     status.warnings.retain(|it| !clocks.contains(it));
     status.warnings.extend(clocks);
-    if !observer.grant.is_scoped() {
+    if !observer.grant.is_scoped() && observer.grant.may(Right::Inspect) {
         return Ok(Json(status));
     }
     // Warnings name objects.
-    let loss = "Some blobs are lost. `shardtide fixity` shows whether any is within your scope.";
+    let loss = match observer.grant.is_scoped() {
+        true => "Some blobs are lost. `shardtide fixity` shows whether any is within your scope.",
+        false => "Some blobs are lost. An operator's token shows which.",
+    };
     let warnings = Vec::from_iter((!status.lost_blobs.is_empty()).then(|| loss.into()));
     Ok(Json(Status { lost_blobs: vec![], warnings, secret_warnings: vec![], ..status }))
 }
@@ -166,6 +169,11 @@ pub async fn create_token(
     let mut command = gateway.client.dates().grant(new, TokenHash::of(&token), take_over_holds)?;
     let grant = &mut command.grant;
     grant.limit_locks().map_err(|why| Problem::new(StatusCode::BAD_REQUEST, why))?;
+    if grant.role == Role::Monitor {
+        // An earlier coordinator couldn't even say why it refuses.
+        let known = grant.role.check_known_at(gateway.client.refresh_view().await?.fleet.version);
+        known.map_err(|why| Problem::new(StatusCode::BAD_REQUEST, why))?;
+    }
     let (scopes, expires) = (grant.scopes.clone(), grant.expires);
     gateway.client.command(command).await?;
     Ok(Json(Created { token, scopes, expires }))

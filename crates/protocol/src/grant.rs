@@ -5,7 +5,7 @@ use std::{fmt, str::FromStr};
 use serde::{Deserialize, Deserializer, Serialize, Serializer};
 use utoipa::ToSchema;
 
-use crate::{EventCursor, RpcError, fixity::Date};
+use crate::{ClusterVersion, EventCursor, RpcError, fixity::Date};
 
 /// Each request compares its name with them all.
 const MOST_SCOPES: usize = 100;
@@ -18,6 +18,8 @@ pub enum Role {
     Admin,
     Add,
     Operator,
+    /// From version 13.
+    Monitor,
 }
 
 /// What a request needs of a role.
@@ -43,8 +45,19 @@ impl Role {
             Role::Add => matches!(right, Observe | Inspect | Read | Add),
             Role::Write => matches!(right, Observe | Inspect | Read | Add | Write),
             Role::Operator => matches!(right, Observe | Inspect | Operate),
+            Role::Monitor => matches!(right, Observe),
             Role::Admin => true,
         }
+    }
+
+    /// A program that doesn't know a token's role can't read the list of tokens at all.
+    pub fn check_known_at(self, version: ClusterVersion) -> Result<(), RpcError> {
+        if self == Role::Monitor && version < ClusterVersion::V13 {
+            return Err(RpcError::invalid(
+                "the role monitor takes `shardtide upgrade --finish` first",
+            ));
+        }
+        Ok(())
     }
 }
 
@@ -193,7 +206,7 @@ impl Grant {
         let name = &self.name;
         if name.len() > 200 || name.chars().all(|c| c == '.') || name.contains(char::is_control) {
             Err(RpcError::invalid("a token's name must be a short line of text"))
-        } else if self.is_scoped() && self.may(Right::Operate) {
+        } else if self.is_scoped() && (self.may(Right::Operate) || !self.may(Right::Read)) {
             Err(RpcError::invalid("only the roles read, add and write can have a scope"))
         } else if self.scopes.len() > MOST_SCOPES {
             Err(RpcError::Invalid(format!("a token has at most {MOST_SCOPES} scopes")))

@@ -22,7 +22,7 @@ pub enum Command {
     Create {
         /// Whose it is
         name: String,
-        /// `add` can't delete or overwrite, and `operator` runs the fleet but reads no content
+        /// `add` can't delete or overwrite. `monitor` sees the fleet, `operator` runs it, and neither reads content
         #[arg(long, default_value = "write", value_parser = roles())]
         role: Role,
         /// Limit it to a bucket, or to the keys that begin with a prefix. It can be given again
@@ -74,7 +74,7 @@ pub enum Command {
 }
 
 fn roles() -> impl TypedValueParser<Value = Role> {
-    PossibleValuesParser::new(["read", "add", "write", "operator", "admin"])
+    PossibleValuesParser::new(["read", "add", "write", "monitor", "operator", "admin"])
         .try_map(|role| serde_json::from_value(role.into()))
 }
 

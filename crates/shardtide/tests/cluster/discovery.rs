@@ -85,7 +85,7 @@ fn prometheus_finds_every_process_and_answers_each_query_of_the_dashboard() {
     let settings = read("prometheus.yml").unwrap().replace("https://g1:7400", &listing.gateways[0]);
     fs::write(cluster.path("prometheus.yml"), settings.replace("30s", "1s")).unwrap();
     fs::write(cluster.path("alerts.yml"), read("alerts.yml").unwrap()).unwrap();
-    let token = cluster.run("token create prometheus --role read").ok();
+    let token = cluster.run("token create prometheus --role monitor").ok();
     fs::write(cluster.path("shardtide-token"), token).unwrap();
     let mut prometheus = Command::new("prometheus");
     prometheus.args(["--config.file=prometheus.yml", "--storage.tsdb.path=tsdb"]);

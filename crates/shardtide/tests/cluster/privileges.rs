@@ -78,14 +78,17 @@ fn a_tokens_limits_outlast_a_failover() {
 #[test]
 fn a_scoped_token_is_told_that_blobs_are_lost_but_not_which() {
     let (cluster, blob) = (Cluster::up(small_and_losable()), Blob::random(100_000));
-    let token = cluster.run("token create ada --scope reels").ok();
+    let tokens = ["ada --scope reels", "prometheus --role monitor"]
+        .map(|flags| cluster.run(&format!("token create {flags}")).ok());
     cluster.put(&blob);
     cluster.wipe(&nodes(0..3));
     cluster.start(&nodes(0..3));
     eventually("it is named", || !cluster.status().lost_blobs.is_empty());
-    let status = cluster.anonymous(Method::GET, "/v1/status").bearer_auth(token.trim());
-    let status = status.send().unwrap().text().unwrap();
-    assert!(status.contains("Some blobs are lost") && !status.contains(&blob.id), "{status}");
+    for token in tokens {
+        let status = cluster.anonymous(Method::GET, "/v1/status").bearer_auth(token.trim());
+        let status = status.send().unwrap().text().unwrap();
+        assert!(status.contains("Some blobs are lost") && !status.contains(&blob.id), "{status}");
+    }
 }
 
 #[test]

@@ -24,7 +24,8 @@ OPERATORS = ADMINS | {"operator"}
 WRITERS = ADMINS | {"write"}
 ADDERS = WRITERS | {"add"}
 READERS = ADDERS | {"read"}
-ALL = READERS | OPERATORS
+INSPECTORS = READERS | OPERATORS
+ALL = INSPECTORS | {"monitor"}
 
 # The scopes that may. Every request is about `BUCKET/day/master`, or its folder, bucket or blob.
 NONE = {None}
@@ -55,10 +56,10 @@ ROUTES = [
     ("GET /v1/blobs?holder=local", READERS, NONE),
     ("GET /v1/blobs/{id}", READERS, KEY),
     ("HEAD /v1/blobs/{id}", READERS, KEY),
-    ("GET /v1/blobs/{id}/certificate", ALL, KEY),
-    ("GET /v1/blobs/{id}/references", ALL, KEY),
-    ("GET /v1/blobs/{id}/health", ALL, KEY),
-    ("GET /v1/blobs/{id}/fixity", ALL, KEY),
+    ("GET /v1/blobs/{id}/certificate", INSPECTORS, KEY),
+    ("GET /v1/blobs/{id}/references", INSPECTORS, KEY),
+    ("GET /v1/blobs/{id}/health", INSPECTORS, KEY),
+    ("GET /v1/blobs/{id}/fixity", INSPECTORS, KEY),
     ("PUT /v1/blobs/{id}/hold", ADDERS, KEY),
     ("DELETE /v1/blobs/{id}", WRITERS, KEY),
     ("DELETE /v1/blobs/{id}?all=true", ADMINS, NONE),
@@ -229,7 +230,7 @@ class Privileges(unittest.TestCase):
 
     def test_the_table(self):
         for role in sorted(ALL):
-            for scope in NONE if role in OPERATORS else ANY:
+            for scope in NONE if role in {*OPERATORS, "monitor"} else ANY:
                 self.setUp()
                 holder = Holder(role, *[scope.format(self.bucket)] if scope else [])
                 for what, roles, scopes, status in [*self.try_routes(holder), *self.try_operations(holder)]:
@@ -238,6 +239,11 @@ class Privileges(unittest.TestCase):
                         self.assertIn(status, allowed)
                 if role not in WRITERS or scope not in KEY:
                     self.assert_intact()
+
+    def test_a_monitor_is_shown_no_event_and_takes_no_scope(self):
+        self.assertEqual(Holder("monitor").run("events"), "")
+        new = {"name": unique(), "role": "monitor", "scopes": [self.bucket]}
+        self.assertEqual(api(CLUSTER["token"], "POST /v1/tokens", new)[0], 400)
 
     def test_no_route_is_open_to_a_wrong_token(self):
         holder = Holder("admin")

@@ -153,6 +153,8 @@ def finish_upgrade(saved):
     """Nothing else raises the version beyond the oldest that this program works with, not even a rebuild."""
     before = json.loads(cluster.run("upgrade", "--json"))
     assert before["version"] == max(saved.get("version", 0), OLDEST_VERSION)
+    # The last release couldn't read such a token.
+    assert "upgrade --finish" in cluster.run("token", "create", "prometheus", "--role", "monitor", fails=True)
     newest = max(it["version"] for it in before["processes"])
     assert json.loads(cluster.run("upgrade", "--finish", "--json"))["version"] == newest
     return newest
