@@ -189,7 +189,11 @@ impl Grant {
     pub fn refusal(&self) -> String {
         let scopes = Vec::from_iter(self.scopes.iter().take(3).map(|it| format!("s3://{it}")));
         let more = if self.scopes.len() > scopes.len() { " and more" } else { "" };
-        format!("that is outside the scope of the token {}: {}{more}", self.name, scopes.join(", "))
+        format!(
+            "that is outside the scope of the token {}, which covers only {}{more}",
+            self.name,
+            scopes.join(", ")
+        )
     }
 
     pub fn has_expired(&self, now: Date) -> bool {

@@ -1,8 +1,8 @@
 //! `ls`, `stat`, `rm`, `restore` and `retention`: seeing and deciding what is kept.
 
-use std::time::Duration;
+use std::{fmt, str::FromStr, time::Duration};
 
-use anyhow::{Context, Result};
+use anyhow::{Context, Result, anyhow, ensure};
 use futures::{StreamExt, stream};
 use protocol::{
     ContentId,
@@ -14,7 +14,8 @@ use serde::Serialize;
 
 use crate::{
     api::{Api, Connection},
-    failure::{Failures, later},
+    bucket::Bucket,
+    failure::{Failure, Failures, later},
     listing,
     output::{self, Output, printable},
 };
@@ -41,7 +42,14 @@ pub enum Command {
     },
     /// Show blobs' sizes, when they were certified and last checked, and what refers to them.
     /// Exit with 75 if one is lost, or may be
-    Stat(Blobs),
+    Stat {
+        #[arg(required = true, value_name = "ID|s3://BUCKET/KEY")]
+        blobs: Vec<BlobOrKey>,
+        #[command(flatten)]
+        output: Output,
+        #[command(flatten)]
+        cluster: Connection,
+    },
     /// Drop your hold on blobs. One with no hold and no name is deleted after a grace period
     Rm {
         #[command(flatten)]
@@ -95,7 +103,7 @@ impl Command {
             Command::Ls { whose, output, cluster, .. } => {
                 list(&cluster.open()?, &whose, output).await
             }
-            Command::Stat(blobs) => blobs.stat().await,
+            Command::Stat { blobs, output, cluster } => stat(&cluster.open()?, blobs, output).await,
             Command::Rm { whose, blobs } => blobs.each(Method::DELETE, "", Some(whose)).await,
             Command::Restore(blobs) => blobs.each(Method::PUT, "/hold", None).await,
             Command::Retention { grace, abandon_after, output, cluster } => {
@@ -130,30 +138,65 @@ struct Stat {
     lost: Option<bool>,
 }
 
-impl Blobs {
-    async fn stat(self) -> Result<()> {
-        let api = self.cluster.open()?;
-        let stat = async |id| {
-            let paths = ["references", "fixity"].map(|what| format!("/v1/blobs/{id}/{what}"));
-            let (references, Fixity { certified, last_checked, lost, .. }) =
-                tokio::try_join!(api.get(&paths[0]), api.get(&paths[1]))?;
-            let checked = last_checked
-                .map_or("not checked yet".into(), |date| format!("all of it checked since {date}"));
-            let mut text =
-                format!("{}\n  certified {certified}\n  {checked}", describe(&references));
-            text += match lost {
-                Some(false) => "",
-                Some(true) => {
-                    "\n  LOST: too few nodes have it; unless they come back, put it again"
-                }
-                None => "\n  it is not known whether it can be read now",
-            };
-            let doubt = (lost != Some(false)).then_some("it can't be shown to be readable");
-            Ok((Stat { references, certified, last_checked, lost }, text, doubt))
-        };
-        try_all(self.ids, self.output, stat).await
-    }
+#[derive(Clone)]
+pub enum BlobOrKey {
+    Blob(ContentId),
+    Url(String),
+}
 
+impl FromStr for BlobOrKey {
+    type Err = anyhow::Error;
+
+    fn from_str(text: &str) -> Result<BlobOrKey> {
+        if !text.starts_with("s3://") {
+            return text.parse().map(BlobOrKey::Blob).map_err(|why| anyhow!("{why}"));
+        }
+        ensure!(!Bucket::parse(text)?.1.is_empty(), "it names no key");
+        Ok(BlobOrKey::Url(text.into()))
+    }
+}
+
+impl fmt::Display for BlobOrKey {
+    fn fmt(&self, f: &mut fmt::Formatter) -> fmt::Result {
+        match self {
+            BlobOrKey::Blob(id) => id.fmt(f),
+            BlobOrKey::Url(url) => printable(url).fmt(f),
+        }
+    }
+}
+
+impl BlobOrKey {
+    async fn id(&self, api: &Api) -> Result<ContentId> {
+        let (bucket, key) = match self {
+            BlobOrKey::Blob(id) => return Ok(*id),
+            BlobOrKey::Url(url) => Bucket::parse(url)?,
+        };
+        let object = bucket.object(api, key).await?;
+        Ok(object.ok_or(Failure::NotFound("there is no such object".into()))?.summary.id)
+    }
+}
+
+async fn stat(api: &Api, blobs: Vec<BlobOrKey>, output: Output) -> Result<()> {
+    let stat = async |blob: BlobOrKey| {
+        let id = blob.id(api).await?;
+        let paths = ["references", "fixity"].map(|what| format!("/v1/blobs/{id}/{what}"));
+        let (references, Fixity { certified, last_checked, lost, .. }) =
+            tokio::try_join!(api.get(&paths[0]), api.get(&paths[1]))?;
+        let checked = last_checked
+            .map_or("not checked yet".into(), |date| format!("all of it checked since {date}"));
+        let mut text = format!("{}\n  certified {certified}\n  {checked}", describe(&references));
+        text += match lost {
+            Some(false) => "",
+            Some(true) => "\n  LOST: too few nodes have it; unless they come back, put it again",
+            None => "\n  it is not known whether it can be read now",
+        };
+        let doubt = (lost != Some(false)).then_some("it can't be shown to be readable");
+        Ok((Stat { references, certified, last_checked, lost }, text, doubt))
+    };
+    try_all(blobs, output, stat).await
+}
+
+impl Blobs {
     async fn each(self, method: Method, path: &str, whose: Option<Whose>) -> Result<()> {
         let api = self.cluster.open()?.for_commands().await?;
         let edit = async |id| {
@@ -169,12 +212,12 @@ impl Blobs {
 
 /// Does the work for every blob, whatever becomes of the others, and shows the answers in order.
 /// One that comes with a doubt is shown, and yet is no success.
-async fn try_all<T: Serialize>(
-    ids: Vec<ContentId>,
+async fn try_all<B: Clone + fmt::Display, T: Serialize>(
+    ids: Vec<B>,
     output: Output,
-    work: impl AsyncFn(ContentId) -> Result<(T, String, Option<&'static str>)>,
+    work: impl AsyncFn(B) -> Result<(T, String, Option<&'static str>)>,
 ) -> Result<()> {
-    let work = async |id| (id, work(id).await);
+    let work = async |id: B| (id.clone(), work(id).await);
     let (mut answers, mut failures) =
         (stream::iter(ids).map(&work).buffered(AT_ONCE), Failures::default());
     while let Some((id, answer)) = answers.next().await {

@@ -104,6 +104,28 @@ except HTTPError as refusal:
     assert_eq!(boto3(&Cluster::up(SMALL), widen), "403\n");
 }
 
+#[test]
+fn a_scope_is_checked_for_slips_and_its_refusal_says_what_it_covers() {
+    let cluster = Cluster::up(SMALL);
+    boto3(&cluster, "s3.create_bucket(Bucket='reels')");
+    let made = cluster.run("token create ada --scope reels/a/ --scope porj1");
+    assert!(made.stderr.contains("no bucket porj1") && !made.stderr.contains("reels"));
+    let refused = cluster.run(&format!("ls s3://reels/b/ --token {}", made.ok()));
+    refused.fails(1, "the token ada, which covers only s3://reels/a/, s3://porj1");
+}
+
+#[test]
+fn stat_takes_a_key_as_it_does_an_id() {
+    let cluster = Cluster::up(SMALL);
+    cluster.run("put cluster/local.json --to s3://reels/cut").ok();
+    let by_key = cluster.run("stat s3://reels/cut").ok();
+    assert!(by_key.contains("named s3://reels/cut"), "{by_key}");
+    let by_id = cluster.run(&format!("stat {}", &by_key[..64])).ok();
+    assert_eq!(by_key.lines().next(), by_id.lines().next());
+    cluster.run("stat s3://reels/other").fails(3, "s3://reels/other: there is no such object");
+    cluster.run("stat s3://reels").fails(2, "names no key");
+}
+
 mod known_bugs {
     use protocol::report::Saved;
     use testkit::known_bug::expect_failure;
