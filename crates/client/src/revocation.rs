@@ -1,15 +1,24 @@
 //! Tying a request to its token, so that it can do nothing once that is revoked or expires.
 
-use std::{sync::Arc, time::Duration};
+use std::{
+    sync::{
+        Arc,
+        atomic::{AtomicBool, Ordering::Relaxed},
+    },
+    time::Duration,
+};
 
-use futures::{StreamExt, stream::FuturesUnordered};
+use futures::{FutureExt, StreamExt, stream::FuturesUnordered};
 use protocol::{
-    Cause, Grant, Revocations, Role, TokenHash, catalog::CatalogError, fixity::Date,
+    Cause, Grant, RESTORED, Revocations, Role, TokenHash, catalog::CatalogError, fixity::Date,
     to_coordinator::View, to_node::GetRevocations,
 };
 use rand::seq::IteratorRandom;
 use telemetry::RequestContext;
-use tokio::time::{Instant, sleep, timeout, timeout_at};
+use tokio::{
+    sync::OnceCell,
+    time::{Instant, sleep, timeout, timeout_at},
+};
 use wire::Ticket;
 
 use crate::{Client, Error, Result, SILENT_AFTER};
@@ -23,7 +32,62 @@ const CUT_OFF_AFTER: Duration = Duration::from_secs(3);
 /// How many nodes are then asked each second, and others each time.
 const NODES_ASKED: usize = 8;
 
+/// A ledger that has gone back may lack a revocation that this gateway has never seen, because it had yet
+/// to start, or was cut off. Some requests hear no node, so it checks the ledger once for them.
+#[derive(Default)]
+pub(crate) struct LedgerCheck {
+    first_try: OnceCell<()>,
+    has_passed: AtomicBool,
+    has_failed: AtomicBool,
+}
+
 impl Client {
+    /// Before a token is taken. It waits only once, and for a moment, since `status` and an operator's
+    /// commands must work with every node down.
+    pub(crate) async fn await_check_of_ledger(&self) -> Result<()> {
+        let LedgerCheck { first_try, has_failed, .. } = &self.ledger_check;
+        first_try
+            .get_or_init(|| timeout(SILENT_AFTER, self.try_check_of_ledger()).map(drop).boxed())
+            .await;
+        match has_failed.load(Relaxed) {
+            true => Err(Error::unavailable(Cause::Coordinator, RESTORED)),
+            false => Ok(()),
+        }
+    }
+
+    pub(crate) async fn keep_trying_check_of_ledger(&self) {
+        let LedgerCheck { first_try, has_passed, .. } = &self.ledger_check;
+        loop {
+            let began = Instant::now();
+            sleep(SILENT_AFTER).await;
+            let is_cut_off = self.view_confirmed.lock().elapsed() > CUT_OFF_AFTER;
+            // It may have been paused, and have had a view again since.
+            if is_cut_off || began.elapsed() > CUT_OFF_AFTER {
+                has_passed.store(false, Relaxed);
+            } else if first_try.initialized() && !has_passed.load(Relaxed) {
+                self.try_check_of_ledger().await;
+            }
+        }
+    }
+
+    async fn try_check_of_ledger(&self) {
+        let LedgerCheck { has_passed, has_failed, .. } = &self.ledger_check;
+        let is_new = self.view().is_ok_and(|it| it.fleet.founded().is_none());
+        match if is_new { Ok(()) } else { self.check_tokens().await } {
+            Ok(()) => {
+                has_passed.store(true, Relaxed);
+                has_failed.store(false, Relaxed);
+            }
+            // One that has served since before the ledger went back goes on with what it remembers.
+            Err(Error::Unavailable(_, why))
+                if why == RESTORED && !self.ledger_check.first_try.initialized() =>
+            {
+                has_failed.store(true, Relaxed)
+            }
+            Err(_) => {}
+        }
+    }
+
     /// Reads go on without a coordinator, so a revocation needs another way here. A view can't be
     /// made to expire instead: reads must outlast any outage of the ledger.
     pub(crate) async fn hear_revocations_from_nodes(&self) {
