@@ -72,6 +72,7 @@ The open ones are in the [known issues](../docs/known-issues.md). [patches](patc
 - [order-of-edits](order-of-edits.md): keeping a request that was held up from undoing a later one.
 - [one-call-for-a-file](one-call-for-a-file.md): making `put` take effect once, whichever requests it takes.
 - [undo](undo.md): one path for edits, and keeping what is deleted or overwritten.
+- [mirror-conflicts](mirror-conflicts.md): what a mirror may undo at the copy.
 - [mirror-safety](mirror-safety.md): why a copy is never the worse for its original.
 - [what a key showed](what-a-key-showed.md): which version `undelete` brings back, and why a second run changes nothing.
 - [grace-pauses](grace-pauses.md): when a grace stands still.
@@ -147,6 +148,7 @@ The open ones are in the [known issues](../docs/known-issues.md). [patches](patc
 - [new-operator](new-operator.md): the documents, followed from a fresh clone, and what got in the way.
 - [fuzzing](fuzzing.md): hostile input, late calls and hung disks.
 - [local-clusters](local-clusters.md): many clusters, and large ones, on one machine.
+- [dropping-0.2.0](dropping-0.2.0.md): the oldest version is 12, and what an older ledger still needs.
 - [rolling-upgrades](rolling-upgrades.md): two versions in one cluster, how that is tested, and the pins.
 - [tidying-0.2](tidying-0.2.md): the circle of imports in healing, new names, and what was and was not needless.
 - [unattended-fleet](unattended-fleet.md): a ledger that fails over, discovery, and the package.

@@ -18,6 +18,6 @@ It takes a fault far beyond f, and then the loss of the ledger. Nine other kinds
 
 **The editors' page** didn't read that flag. It showed the refusal, and then a list of deleted files without the file. That list now says that the latest changes are not saved, which takes one more request.
 
-**Left.** The command of 0.2.0 doesn't read the flag. A gateway could only refuse it the listing, which is tally-8 again.
+**Left.** The command of 0.2.0 doesn't read the flag. A gateway could only refuse it the listing, which is tally-8 again. That release is [no longer supported](../dropping-0.2.0.md).
 
 **Tests.** `the_list_of_deleted_files_does_not_pass_for_final_while_edits_are_unsaved`, and [undelete-run-again-exits-0-for-an-edit-that-no-node-has.py](../../tests/regression/versions/undelete-run-again-exits-0-for-an-edit-that-no-node-has.py).

@@ -12,7 +12,7 @@ and counts the master as a noncurrent version. With no flags it gives the key th
 **Fix.** A token's removal by ID under 0.2.0 always gives a doubtful spell, so the key gets `keep`, and the line gives the master's ID. A doubt counts only if it outranks what is sure. Restoring such a version outright would bring back [undo-2](undo-2.md), since it may have lain under a marker.
 If 0.2.0 has emptied the key, the dates of the removals show whether a newer version went first, and the rule of [back-1](back-1.md) applies.
 
-**Test.** `a_removal_by_the_last_release_is_undone_unless_it_may_have_been_a_pruning`.
+**Test.** `a_removal_by_0_2_0_is_undone_unless_it_may_have_been_a_pruning`.
 
 **Cost.** The master has to be brought back by its ID. More keys get `keep`, for one grace period after the upgrade.
 

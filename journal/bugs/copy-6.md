@@ -11,7 +11,7 @@
 **Fix.** A bucket's details say whether the cluster may have any loss. While it may, a mirror whose token is shown nothing of some bytes keeps them. To answer for one blob would tell a token of blobs outside its scope.
 An original on 0.2.0 doesn't say, which the first fix took for a no. The mirror now asks for its status, which tells a scoped token of a negative margin and of losses. If that fails, so does the key.
 
-**Test.** `mirror_safety::a_renamed_file_that_the_original_has_lost_gets_its_new_name_from_the_copy`, and `test_an_original_of_the_last_release_is_asked_for_its_status`.
+**Test.** `mirror_safety::a_renamed_file_that_the_original_has_lost_gets_its_new_name_from_the_copy`, and `test_a_scoped_token_passes_no_deletion_on_while_the_original_has_losses`.
 
 **Cost.** During any loss at the first site, a scoped mirror takes no last name, and those keys fail. With an original on 0.2.0, each last name that it takes costs a `status` there.
 

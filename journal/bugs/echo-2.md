@@ -18,6 +18,8 @@ A hidden version whose blob is gone ends the reach of its page, and the command 
 
 **Cost.** One small document, written with each batch that expires and read for each page. After a rebuild that didn't find a hidden version's blob, `--since` an earlier date is refused for any prefix that has its key.
 
-**Left.** What a coordinator of 0.2.0 has forgotten isn't known until the next version expires, or a rebuild. A rebuild with no backup knows nothing of versions that were written over 30 days ago.
+A coordinator that opens a ledger of 0.2.0 [sets it too](../dropping-0.2.0.md), as it does for one of version 12 that has none.
 
-**Tests.** `neither_a_longer_grace_nor_a_rebuild_puts_a_forgotten_date_back_within_reach`, and [after-a-rebuild-undelete-since-brings-back-another-value.py](../../tests/regression/versions/after-a-rebuild-undelete-since-brings-back-another-value.py).
+**Left.** If the grace was lengthened before that, what 0.2.0 had forgotten by the shorter one is on no record. A rebuild with no backup knows nothing of versions that were written over 30 days ago.
+
+**Tests.** `an_upgrade_knows_that_0_2_0_has_forgotten_what_was_beyond_the_grace`, `neither_a_longer_grace_nor_a_rebuild_puts_a_forgotten_date_back_within_reach`, and [after-a-rebuild-undelete-since-brings-back-another-value.py](../../tests/regression/versions/after-a-rebuild-undelete-since-brings-back-another-value.py).

@@ -39,4 +39,14 @@ Take a process that hears no node and no other ledger. To it, a ledger that has 
 
 It took the token again once it had the new history's view. It now keeps every revocation that a later view lacks, until it stops. `token list` still shows what the ledger has, so that an admin can revoke the token again.
 
-**Test.** `a_gateway_that_has_seen_a_revocation_keeps_it`. Its last assertion, of a gateway that has just started, is expected to fail.
+## A gateway that has just started
+
+The proof above is for a process that hears no node. This one could, but didn't ask: `status` and an operator's commands took the token until some node's heartbeat gave the ledger away, and `status` also afterwards.
+
+Now a gateway asks the nodes for their revocations before it takes its first token, until it has heard n − 2f shards of some volume. Those meet the 2f + 1 that have stored each revocation. It asks again after it has been cut off or paused.
+The first request waits for a second at most, and the asking goes on behind it. Asking before every request, or one node a second for ever, would cost more and find nothing else: a gateway that is in touch sees each revocation in its view.
+
+So a revoked token works only on a gateway that has never seen the revocation, and has heard none of the nodes that have it. That is the case which no design could avoid.
+A gateway that was cut off also takes it for the second or two until the nodes have answered, as with any revocation.
+
+**Test.** `a_gateway_that_has_seen_a_revocation_keeps_it_and_a_new_one_asks_the_nodes`.

@@ -13,6 +13,9 @@ The mirror can't work that out: the events under a prefix leave out the bucket's
 
 **Cost.** That event's `what` has changed from `delete_version`.
 
-**Left.** Events that 0.2.0 recorded are judged as before. Its own `mirror --delete` removed those versions at once ([moving-6](moving-6.md)).
+**Events that 0.2.0 recorded** stay for 400 days, and say neither which release wrote them nor whether the version was `null`. So the mirror does work it out after all. It first looks for the event that gave the bucket versioning, and takes each earlier removal for a plain delete.
+A token with a prefix sifts all the events that it is shown for that. The place is kept in the checkpoint.
 
-**Test.** [The script](../../tests/regression/mirror/enabling-versioning-makes-mirror-delete-remove-the-copys-old-values.py).
+**Left.** If that event has expired, and a later one sets the versioning again, removals between the two are taken for plain deletes. The copy then keeps a version too many.
+
+**Tests.** `test_a_removal_that_0_2_0_recorded_without_versioning_only_deletes_the_key`, and [the script](../../tests/regression/mirror/enabling-versioning-makes-mirror-delete-remove-the-copys-old-values.py).
