@@ -41,12 +41,14 @@ It took the token again once it had the new history's view. It now keeps every r
 
 ## A gateway that has just started
 
-The proof above is for a process that hears no node. This one could, but didn't ask: `status` and an operator's commands took the token until some node's heartbeat gave the ledger away, and `status` also afterwards.
+The proof above is for a process that hears no node. This one could, but didn't ask: `status` and an operator's commands took the token until some node's heartbeat gave the ledger away.
 
-Now a gateway asks the nodes for their revocations before it takes its first token, until it has heard n − 2f shards of some volume. Those meet the 2f + 1 that have stored each revocation. It asks again after it has been cut off or paused.
-The first request waits for a second at most, and the asking goes on behind it. Asking before every request, or one node a second for ever, would cost more and find nothing else: a gateway that is in touch sees each revocation in its view.
+Now a gateway has the ledger checked against the nodes' marks before it takes its first token, as it does for a read by ID, and again after it has been cut off or paused.
+The first request waits a second at most, and the check goes on behind it until it passes. A ledger that fails it refuses everything.
+A check before every request would find no more: a gateway that is in touch sees each revocation in its view, and keeps it.
 
-So a revoked token works only on a gateway that has never seen the revocation, and has heard none of the nodes that have it. That is the case which no design could avoid.
-A gateway that was cut off also takes it for the second or two until the nodes have answered, as with any revocation.
+The first attempt asked the nodes for their lists of revocations. Its test failed, since those come only with heartbeats, and are in memory. It is the mark that a revocation waits for.
+
+So a revoked token works only on a gateway that has never seen the revocation, and has yet to hear the nodes. That is the case which no design could avoid, but for the second or two after a gateway was cut off, which any revocation takes.
 
 **Test.** `a_gateway_that_has_seen_a_revocation_keeps_it_and_a_new_one_asks_the_nodes`.

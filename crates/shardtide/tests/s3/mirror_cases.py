@@ -171,7 +171,8 @@ class Busy(Sites):
         for frames in range(1, 10), range(10):
             for number, frame in enumerate(frames):
                 self.put(f"{number:02}", f"frame {frame}".encode())
-            self.mirror("--endpoint", relay(CLUSTER, gate))
+            # With no events it would replace nothing.
+            self.mirror("--overwrite", "--endpoint", relay(CLUSTER, gate))
         self.assertEqual(self.values(COPY), self.values(ORIGINAL))
 
 

@@ -51,15 +51,15 @@ class Conflicts(Sites):
 class Values(Conflicts):
     def assert_master_stays(self):
         for key in "cut", "recut", "other":
-            self.put(key, b"draft")
+            self.put(key, f"draft of {key}".encode())
         self.mirror()
         for key in "cut", "recut":
             self.save(key, b"master")
         for key in "recut", "other":
-            self.put(key, b"later")
+            self.put(key, f"later {key}".encode())
         for flags in [], ["--delete"]:
             self.mirror(*flags, code=1)
-            self.assertEqual(self.values(COPY), {"cut": b"master", "recut": b"master", "other": b"later"})
+            self.assertEqual(self.values(COPY), {"cut": b"master", "recut": b"master", "other": b"later other"})
         self.mirror("--overwrite")
         self.assertEqual(self.values(COPY), self.values(ORIGINAL))
         self.put("cut", b"last")
@@ -151,7 +151,7 @@ class Values(Conflicts):
 
     def test_a_new_token_on_a_new_machine_goes_on_though_the_copys_events_have_expired(self):
         for key in "cut", "gone", "edited":
-            self.put(key, b"draft")
+            self.put(key, f"draft of {key}".encode())
         self.mirror()
         shutil.rmtree("shardtide/mirror", ignore_errors=True)
         self.save("edited", b"master")

@@ -193,7 +193,8 @@ def goes_on():
         # The record then has rows of both versions, and the backup is from before the upgrade.
         cluster.local("down")
         put_in_place("backup")
-        cluster.run("ledger", "rebuild", "--dir", cluster.home)
+        # The nodes may have been stopped half way through deleting the old program's garbage.
+        cluster.run("ledger", "rebuild", "--dir", cluster.home, "--abandon-fragments")
         assert json.loads(cluster.run("upgrade", "--json"))["version"] == version
         check_all(saved)
         undelete_all(saved)

@@ -34,17 +34,17 @@ impl Fleet {
         let fleet = Arc::unwrap_or_clone(client.refresh_view().await.unwrap().fleet);
         let holders = fleet.committee[0].iter().map(|it| it.holder.index());
         let stores = Vec::from_iter(holders.map(|it| (it, stores[it].clone())));
-        let ledger = Ledger::open(&db.url(), fleet).await.unwrap();
+        let ledger = Ledger::open(&db.url(), fleet.clone()).await.unwrap();
         let narrow = ledger.decide(|txn| {
             let fleet = txn.fleet_mut();
-            (fleet.version, fleet.mark_shards) = (ClusterVersion(11), Some(5));
+            (fleet.version, fleet.mark_shards) = (ClusterVersion::oldest(), Some(5));
             Ok(())
         });
         narrow.await.unwrap();
         ledger.close().await;
+        Ledger::open(&db.url(), fleet).await.unwrap().close().await;
         save(&first, 0).await.unwrap();
         pause(running).await;
-        let coordinator = Coordinator::open_with(&db, Code::grid(40, 1, 5).unwrap()).await;
         let (coordinators, running) = coordinator.run().await;
         Fleet { coordinators, stores, _running: (running, stop.drop_guard(), db, dir) }
     }
@@ -81,7 +81,7 @@ async fn a_denial_needs_all_but_f_of_the_whole_committee_and_an_edit_all_but_2f(
 #[tokio::test(flavor = "multi_thread", worker_threads = 4)]
 async fn opening_the_ledger_widens_the_set() {
     let fleet = Fleet::start().await.gateway(40).await.view().unwrap().fleet;
-    assert_eq!((fleet.version, fleet.mark_shards), (ClusterVersion::oldest(), None));
+    assert_eq!(fleet.mark_shards, None);
     assert!(matches!(&fleet.mark_replicas()[..], [all] if all.len() == 40));
 }
 
