@@ -97,6 +97,19 @@ tests:
               summary: A node has not checked its whole disk in 45 days. Raise the repair rate.
       - { eval_time: 11m, alertname: ShardtideScrubOverdue }
 
+  - name: a bit flips in a gateway
+    interval: 1m
+    input_series:
+      - { series: 'shardtide_memory_faults_total{instance="g1"}', values: '0 0 1 1' }
+    alert_rule_test:
+      - { eval_time: 1m, alertname: ShardtideMemoryFault }
+      - eval_time: 3m
+        alertname: ShardtideMemoryFault
+        exp_alerts:
+          - exp_labels: { severity: warning, instance: g1 }
+            exp_annotations:
+              summary: An upload has changed in a gateway's memory. Test that machine's memory.
+
   - name: no coordinator runs in one of two clusters
     interval: 1m
     input_series:

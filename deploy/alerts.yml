@@ -114,6 +114,12 @@ groups:
         annotations:
           summary: A node has not checked its whole disk in 45 days. Raise the repair rate.
 
+      - alert: ShardtideMemoryFault
+        expr: shardtide_memory_faults_total > 0
+        labels: { severity: warning }
+        annotations:
+          summary: An upload has changed in a gateway's memory. Test that machine's memory.
+
       # A process that was stopped cleanly is not dead. One that has been dead for a day is forgotten.
       - alert: ShardtideProcessDead
         expr: max by (cluster, role, name) (shardtide_process_dead) == 1

@@ -22,7 +22,8 @@ IDs in one row are the same bug. Those like `store-2` come from the reviews of t
 | [folder-1](folder-1.md) | open | The editors' page leaves out a folder's symbolic links | `a_dropped_folders_symbolic_link_is_saved_or_counted_as_not_saved` | the browser hides them |
 | [scopes-1](scopes-1.md) | open | A scoped token can tell that the cluster had the bytes which it uploads | `a_certificate_does_not_tell_a_scoped_token_that_the_cluster_had_its_bytes` | a fix needs a blob for each scope |
 | [store-11](store-11.md) | open | A partly zeroed file is claimed until it is read | `slivers_at_the_zeroed_end_of_a_segment_are_not_claimed` | no fix is possible |
-| [A6](A6.md) | partly fixed | `fsck` passes a sliver that a faulty gateway got wrong before its checksum | `a_clean_fsck_leaves_no_parity_that_was_wrong_before_its_checksum_was_made` | a holder that is reported decodes the stripe |
+| [late-flip](late-flip.md) | fixed | A bit that flips in a gateway certifies a blob that can't be read | `neither_a_blob_nor_a_part_is_saved_and_the_next_try_succeeds` | 2% of an upload's processor time |
+| [A6](A6.md) | fixed | `fsck` passes a sliver that a faulty gateway got wrong before its checksum | `a_clean_fsck_leaves_no_parity_that_was_wrong_before_its_checksum_was_made` | `fsck` reads twice, and a suspect decodes the stripe |
 | [change-5b](change-5b.md) | open for decodes on shared cores | Many small blobs outlast the bound | `small_blobs_on_a_crowded_machine_are_decoded_within_the_bound` | the bound gains 3 ms a blob |
 | [C5](C5.md), part of E5 | open | Many rebuilders swamp one machine | `successors_on_a_crowded_machine_are_ready_within_the_bound` | a fix didn't help |
 | [E8](E8.md) | open | On many small nodes repair's traffic passes 1.25 times | `a_rebuild_from_many_small_helpers_takes_little_more_traffic_than_its_size` | a fix was not enough |

@@ -4,6 +4,7 @@
 //! reads into the same buffer again, and nothing has to be joined when the stripe is full.
 
 use bytes::Bytes;
+use erasure::Fold;
 use tokio::time::Instant;
 
 use crate::memory::MemoryPermit;
@@ -21,6 +22,8 @@ pub struct Filling {
     given: usize,
     open: Vec<u8>,
     len: usize,
+    /// Of the bytes as they arrived.
+    fold: Fold,
     began: Option<Instant>,
     permit: Option<MemoryPermit>,
 }
@@ -44,7 +47,8 @@ impl Filling {
         }
     }
 
-    pub fn push(&mut self, mut piece: &[u8], permit: MemoryPermit) {
+    pub fn push(&mut self, mut piece: &[u8], fold: Fold, permit: MemoryPermit) {
+        self.fold ^= fold.at(self.len);
         self.began.get_or_insert_with(Instant::now);
         match &mut self.permit {
             Some(held) => held.merge(permit),
@@ -77,9 +81,9 @@ impl Filling {
         &self.closed[std::mem::replace(&mut self.given, self.closed.len())..]
     }
 
-    pub fn into_buffers(mut self) -> Vec<Bytes> {
+    pub fn into_buffers(mut self) -> (Vec<Bytes>, Fold) {
         self.close_buffer();
-        self.closed
+        (self.closed, self.fold)
     }
 }
 
@@ -94,7 +98,7 @@ mod tests {
         let (mut whole, mut given) = (vec![], vec![]);
         for len in [1, LEAST_BYTES - 1, 0, LEAST_BYTES, 70_001, 9 << 20, 3, 2 << 20] {
             let piece = Vec::from_iter((whole.len()..).take(len).map(|at| (at % 251) as u8));
-            filling.push(&piece, pool.try_take(0).unwrap());
+            filling.push(&piece, Fold::of(&piece), pool.try_take(0).unwrap());
             whole.extend(piece);
             given.extend(filling.newly_closed().concat());
             assert!(filling.open.capacity() <= LEAST_BYTES + whole.len() / 8);
@@ -102,6 +106,7 @@ mod tests {
         filling.close_buffer();
         given.extend(filling.newly_closed().concat());
         assert!(given == whole && filling.len() == whole.len());
-        assert!(filling.into_buffers().concat() == whole);
+        let (buffers, fold) = filling.into_buffers();
+        assert!(buffers.concat() == whole && fold == Fold::of(&whole));
     }
 }

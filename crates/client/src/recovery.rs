@@ -2,7 +2,7 @@
 
 use std::{collections::BTreeMap, sync::Arc};
 
-use erasure::WorkerPool;
+use bytes::Bytes;
 use futures::future::join_all;
 use protocol::{
     CertifiedStripe, Manifest, NodeId, Sealed, Shard, Stripe, StripeId, encoding,
@@ -37,17 +37,18 @@ impl Client {
         }
         let lists = Vec::from_iter(shards.values().map(|it| slivers_of(code, &stripe, it)));
         let encode = move || {
-            let sealed = Sealed::from_body(body, stripe.data_len);
-            let (payload, pool) = (sealed.payload(), WorkerPool::hurrying(stripe.body_len()));
-            stripe.layout(code).encode(&stripe.root.0, payload, &lists, pool)
+            let mut slivers = Sealed::from_body(body, stripe.data_len).slivers(&stripe, code)?;
+            let take = |list: Vec<_>| list.into_iter().map(|it| slivers.take(it).into()).collect();
+            Ok(Vec::from_iter(lists.into_iter().map(take)))
         };
-        let send = async |((node, shards), body): ((_, _), Vec<u8>)| {
+        let bodies = compute(encode).await?.map_err(|why| self.memory.note_fault(why))?;
+        let send = async |((node, shards), body): ((_, _), Vec<Bytes>)| {
             let peer = self.writing.member(fleet.member(node));
             let call = Mend { stripe, shards, name: fleet.member(node).profile.name.clone() };
-            let stored = timeout(Put::WITHIN, peer.exchange(&call, vec![body.into()])).await;
+            let stored = timeout(Put::WITHIN, peer.exchange(&call, body)).await;
             if matches!(stored, Ok(Ok(_))) { call.shards.len() as u16 } else { 0 }
         };
-        let calls = shards.into_iter().zip(compute(encode).await?).map(send);
+        let calls = shards.into_iter().zip(bodies).map(send);
         Ok(join_all(calls).await.into_iter().sum())
     }
 }

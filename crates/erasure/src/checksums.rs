@@ -30,10 +30,9 @@ impl Code {
         axis as usize * self.height() + index.position() / self.width()
     }
 
-    /// Ends the slivers of a column, whose bodies are finished.
     pub(crate) fn add_checksums(self, key: &Key, column: &mut [Sliver]) {
         let mut table = vec![[0; LEN]; self.axes().len() * self.height()];
-        for Sliver { axis, index, bytes } in &*column {
+        for Sliver { axis, index, bytes, .. } in &*column {
             table[self.entry_of(*axis, *index)] = checksum(key, *axis, *index, bytes);
         }
         table.push(crc(table.as_flattened()).to_le_bytes());

@@ -17,12 +17,14 @@ mod arrangement;
 mod checksums;
 mod code;
 mod encode;
+mod fold;
 mod layout;
 mod payload;
 mod plan;
 mod quorum;
 mod reconstruction;
 mod rs;
+mod summary;
 mod worker_pool;
 
 use serde::{Deserialize, Serialize};
@@ -30,13 +32,15 @@ use serde::{Deserialize, Serialize};
 pub use arrangement::Arrangement;
 pub use checksums::Key;
 pub use code::{Code, Scheme, Unworkable};
-pub use encode::Slivers;
+pub use encode::{Miscoded, Slivers};
+pub use fold::Fold;
 pub use grid::Sum;
 pub use layout::Layout;
 pub use payload::Payload;
 pub use plan::Plan;
 pub use quorum::Quorum;
 pub use reconstruction::Reconstruction;
+pub use summary::{Summaries, Summary};
 pub use worker_pool::{JOB_BYTES, WorkerPool};
 
 /// Why slivers or symbols could not be used.

@@ -20,7 +20,7 @@ macro_rules! each_call {
             to_survivor::*,
         };
         $apply! {
-            node: Put, Fetch, FetchAhead, DegradedRead, Recheck, Withdraw, Handoff, FetchForDecode, Many<InventoryQuery>, Many<Symbols>, Scrub, Check, Audit, IsGarbage, GetRevocations, protocol::removals::GetRemovals,
+            node: Put, Fetch, FetchAhead, DegradedRead, Recheck, Withdraw, Handoff, FetchForDecode, Many<InventoryQuery>, Many<Symbols>, Scrub, Check, protocol::parity::Summarize, protocol::parity::Compare, Audit, IsGarbage, GetRevocations, protocol::removals::GetRemovals,
                 StoreMark, GetMarks, Probe, Echo, HasJoined, GetFitness, ListLost, TakeInventory, ListHeld, ListEdits, Identify, SumRoots, DropStrays, NoteRootsChecked, Mend, DescribeHeld, AddUp, Decode, DecodeChecksums, Deliver, GetLatePeers;
             coordinator: Join, Heartbeat, GetRoster, TakeRepairTurn, EndRepairTurn, Describe, GetNewStripes, Watch, Renew, Certify, Lookup,
                 GetCertificate, Attest, CheckMarks, FindEdit, GetUnsaved, CopyEdits, GetStatus, protocol::processes::Register, protocol::processes::GetTargets, PlanEpoch, PreviewEpoch, Advance, GetLive, Announce, protocol::clocks::ReportClocks;

@@ -122,6 +122,19 @@ fn to_node() -> Vec<Vec<u8>> {
             b'n',
             Check { node: NodeId(0), stripes: vec![(VOLUME, numbers())], read: true, since: None },
         ),
+        spell(
+            b'n',
+            protocol::parity::Summarize { node: NodeId(0), volume: VOLUME, stripes: numbers() },
+        ),
+        spell(
+            b'n',
+            protocol::parity::Compare {
+                node: NodeId(0),
+                stripe: stripe(),
+                axis: Axis::Primary,
+                shards: shards(),
+            },
+        ),
         spell(b'n', AddUp { recipes: vec![recipe], addresses: [(NodeId(1), "x".into())].into() }),
         spell(b'n', decode),
         spell(b'n', decode_checksums),

@@ -61,6 +61,8 @@ impl Gateway {
             let ready = |service| u8::from(client.check_ready(service).is_ok()).into();
             sink.gauge("ready", "Whether it can save uploads", ready(Service::Uploads));
             sink.gauge("ready_for_reads", "Whether it can serve reads", ready(Service::Reads));
+            let help = "Times that a stripe was found to have changed in this machine's memory";
+            sink.counter("memory_faults", help, client.memory_faults());
             report_admission(&client, sink);
         });
     }

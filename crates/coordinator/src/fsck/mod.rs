@@ -6,6 +6,7 @@
 
 mod damage;
 mod outage;
+mod parity;
 mod worker;
 
 use std::{collections::BTreeMap, sync::Arc, time::Duration};

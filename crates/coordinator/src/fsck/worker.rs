@@ -4,6 +4,7 @@
 //! For a bucket or a list of blobs, the nodes read those slivers before they answer. That takes a
 //! seek for each extent. So for a whole node they first scrub their slices, in the disk's order, and
 //! then answer from memory. That only saves time: a node reads whatever its scrub has not verified.
+//! Unless a job is of some nodes only, they then read each page again to check its [parity](super::parity).
 
 use std::{
     collections::{BTreeMap, BTreeSet},
@@ -17,7 +18,8 @@ use futures::{FutureExt, future::join_all};
 use ledger::{DatedBlob, FsckRow, LedgerCache};
 use parking_lot::Mutex;
 use protocol::{
-    Call, CommitNumber, ContentId, EventCursor, NodeId, RpcError, StripeSet, Volume,
+    Call, ClusterVersion, CommitNumber, ContentId, EventCursor, NodeId, RpcError, StripeSet,
+    Volume,
     catalog::{ListBlobs, ListObjects, PAGE, Walk},
     edits::RowId,
     events::{EventKind, ListEvents},
@@ -31,6 +33,7 @@ use tokio::time::{Instant, sleep, timeout};
 use super::{
     damage::{Answers, BlobDamage, VolumeDamage, stripes_by_volume},
     outage::{Outage, Silence},
+    parity::{Nodes, ParityCheck, WrongSlivers},
 };
 use crate::Coordinator;
 
@@ -69,6 +72,12 @@ struct Worker<'a> {
     /// Since when each node's calls have all failed.
     failing: Mutex<BTreeMap<NodeId, Instant>>,
     outage: Outage,
+}
+
+impl Nodes for (&Worker<'_>, &Fleet) {
+    async fn ask<C: Call>(&self, node: NodeId, call: C) -> Option<C::Reply> {
+        self.0.call(self.1, node, &call, Duration::MAX).await
+    }
 }
 
 impl Worker<'_> {
@@ -134,7 +143,7 @@ impl Worker<'_> {
         let (before, asking) = (self.row.clone(), Instant::now());
         let blobs = self.next_page(began).await?;
         let asked = stripes_by_volume(blobs.iter().map(|(_, dated)| &dated.blob));
-        let (fleet, replies) = self.ask_about(&asked).await?;
+        let (fleet, replies, wrong) = self.ask_about(&asked, &blobs).await?;
         if self.must_wait(&fleet, &replies) {
             let silent = replies.iter().filter(|(_, reply)| reply.is_none()).map(|(&it, _)| it);
             self.row = before;
@@ -151,6 +160,8 @@ impl Worker<'_> {
         let (mut findings, mut whole) = (vec![], vec![]);
         for (name, DatedBlob { blob, certified, .. }) in &blobs {
             let mut damage = BlobDamage::new(blob, &volumes, 2 * fleet.code.tolerance());
+            let wrong = blob.stripes.iter().filter_map(|it| wrong.get(&it.stripe.id));
+            damage.nodes.extend(wrong.flatten());
             damage.nodes.retain(|&node| self.covers(&fleet, node));
             if damage.nodes.is_empty() && !blob.stripes.is_empty() {
                 self.row.job.found.blobs += 1;
@@ -189,6 +200,27 @@ impl Worker<'_> {
             return self.wait_for(&fleet, silent, asking.elapsed()).await;
         }
         self.save(findings, whole).await
+    }
+
+    /// A node that fails meanwhile loses its reply.
+    async fn check_parity(
+        &self,
+        fleet: &Fleet,
+        blobs: &[(Option<String>, DatedBlob)],
+        replies: &mut Replies,
+    ) -> WrongSlivers {
+        let silent = replies.iter().filter(|(_, reply)| reply.is_none()).map(|(&node, _)| node);
+        let mut parity = ParityCheck::new(fleet, (self, fleet), silent.collect());
+        if fleet.version >= ClusterVersion::V13
+            && !matches!(self.row.job.scope, FsckScope::Nodes(_))
+        {
+            // A blob may come once for each of its names.
+            let stripes = blobs.iter().flat_map(|(_, dated)| &dated.blob.stripes);
+            let stripes = BTreeMap::from_iter(stripes.map(|it| (it.stripe.id, it.stripe)));
+            parity.check(stripes.into_values()).await;
+        }
+        replies.extend(parity.silent.into_iter().map(|node| (node, None)));
+        parity.wrong
     }
 
     /// A restored ledger lacks blobs, so its list is good only once the nodes have vouched. A new
@@ -351,13 +383,15 @@ impl Worker<'_> {
     async fn ask_about(
         &self,
         asked: &BTreeMap<Volume, StripeSet>,
-    ) -> ledger::Result<(Arc<Fleet>, Replies)> {
+        blobs: &[(Option<String>, DatedBlob)],
+    ) -> ledger::Result<(Arc<Fleet>, Replies, WrongSlivers)> {
         loop {
             let fleet = self.fleet()?;
-            let replies = self.gather(&fleet, asked).await;
+            let mut replies = self.gather(&fleet, asked).await;
+            let wrong = self.check_parity(&fleet, blobs, &mut replies).await;
             // After a switch, a holder may have been right to release its slice.
             if self.fleet()?.epoch == fleet.epoch {
-                return Ok((fleet, replies));
+                return Ok((fleet, replies, wrong));
             }
         }
     }

@@ -29,7 +29,7 @@ impl Grid {
                 slivers.push(sliver);
             }
             self.fill_column_holes(layout, &mut slivers[start..]);
-            layout.code().add_checksums(key, &mut slivers[start..]);
+            layout.finish_column(key, &mut slivers[start..]);
         }
         slivers
     }

@@ -30,7 +30,7 @@ pub use repair::{Rebuild, Source, rebuild, symbols};
 pub(crate) const COLUMN: usize = 5;
 
 /// The code that extends a sliver of `axis` to one symbol for each sliver of the other axis.
-fn line_along(code: Code, axis: Axis) -> Line {
+pub(crate) fn line_along(code: Code, axis: Axis) -> Line {
     match axis {
         Axis::Primary => Line::new(code.quorum().to_write(), code.shards()),
         Axis::Secondary => Line::new(code.quorum().to_read(), code.shards()),

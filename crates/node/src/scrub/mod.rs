@@ -12,6 +12,7 @@ mod restartable;
 mod runner;
 mod schedule;
 mod stretches;
+mod summaries;
 mod unread;
 
 use std::{
@@ -130,6 +131,7 @@ struct Step {
     flawed: StripeSet,
     /// Some of those are still held: the disk gave an error that is no sign of rot.
     refused: bool,
+    sound: Vec<Sliver>,
 }
 
 impl Node {
@@ -264,18 +266,22 @@ impl Node {
             // Before and after, since one that is healed or doubted during the read may not have
             // been read.
             let mut missing = incomplete(&store, axes, &slices, &page);
-            let Verified { bytes, sound, mut failed, mut refused, rest } =
+            let Verified { bytes, mut sound, mut failed, mut refused, rest } =
                 verify(&store, &slices, &page);
             missing |= &incomplete(&store, axes, &slices, &page);
-            for Sliver { stripe, shard, axis, bytes } in sound {
-                if verified(&store, code, &stripe, axis, shard, bytes).is_none() {
+            sound.retain(|&Sliver { stripe, shard, axis, ref bytes }| {
+                let is_right =
+                    verified(&store, code, &stripe, axis, shard, bytes.clone()).is_some();
+                if !is_right {
                     failed.insert(stripe.id.number);
                     refused |= store.holds(stripe.id.slice(shard), axis, stripe.id.number);
                 }
-            }
+                is_right
+            });
             let read = page.iter().take_while(|&number| rest.is_none_or(|rest| number < rest));
             let read = StripeSet::from_iter(read);
-            (Step { bytes, flawed: &(&missing | &failed) & &read, refused }, read)
+            sound.retain(|it| read.contains(it.stripe.id.number));
+            (Step { bytes, flawed: &(&missing | &failed) & &read, refused, sound }, read)
         })
     }
 }

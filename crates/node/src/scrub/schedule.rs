@@ -238,7 +238,8 @@ mod tests {
     fn a_restart_resumes_a_pass_and_a_successor_keeps_only_what_was_proved() {
         let mut before = schedule(&MIXED);
         let mut pass = before.pass(&[slice(0)], stamp(40));
-        let step = Step { bytes: 9, flawed: [StripeNumber(3)].into(), refused: false };
+        let step =
+            Step { bytes: 9, flawed: [StripeNumber(3)].into(), refused: false, sound: vec![] };
         before.advance(&[slice(0)], &mut pass, &step, Some(Extent(7)));
         let (_, record) = before.unsaved().next().unwrap();
 

@@ -6,6 +6,7 @@
 mod harness;
 
 mod bad_input;
+mod bad_memory;
 mod blobs;
 mod by_hand;
 mod clients;
