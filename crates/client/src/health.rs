@@ -6,9 +6,10 @@
 use std::{
     collections::{BTreeMap, BTreeSet},
     sync::{Arc, LazyLock},
+    time::Duration,
 };
 
-use futures::future::join_all;
+use futures::future::{OptionFuture, join_all};
 use protocol::{
     Axis, Blob, Cause, ContentId, NodeId, Shard, StripeId, StripeSet, Volume,
     catalog::Duplicate,
@@ -16,6 +17,7 @@ use protocol::{
     report::{BlobHealth, StripeHealth},
     to_coordinator::Lookup,
 };
+use tokio::time::Instant;
 
 use crate::{
     Client, Error, Result,
@@ -27,6 +29,11 @@ use crate::{
 /// Each check of a blob's health calls every node, on the links that reads use. This many at once
 /// leave nearly all of a link's places to those.
 pub const CHECKS_AT_ONCE: usize = 16;
+
+/// One request has the nodes read so many stripes at first, and twice as many at each step,
+const FIRST_READ: usize = 4;
+/// until this time is up. A step that takes much longer than all before it would time out.
+const READ_FOR: Duration = Duration::from_secs(1);
 
 /// What the nodes have said of some stripes.
 struct Findings<'a> {
@@ -52,14 +59,14 @@ pub enum Silent {
 impl Client {
     /// Goes by the nodes' indexes.
     pub async fn health(self: &Arc<Self>, id: ContentId) -> Result<BlobHealth> {
-        self.health_after(id, false).await
+        self.health_after(id, None).await
     }
 
-    /// If `is_read`, the nodes first read the blob for a few seconds, and so learn of any rot in that.
+    /// The nodes first read the blob for a few seconds from the stripe `read_from`, and so learn of any rot there.
     pub async fn health_after(
         self: &Arc<Self>,
         id: ContentId,
-        is_read: bool,
+        read_from: Option<usize>,
     ) -> Result<BlobHealth> {
         let stripes = match self.find(id).await {
             // That is an answer, on which `put` sends the bytes again.
@@ -67,7 +74,7 @@ impl Client {
                 let code = self.view()?.fleet.code;
                 let stripes = vec![StripeHealth { complete: 0, readable: 0 }];
                 let (shards, needed) = (code.shards(), code.quorum().to_read());
-                return Ok(BlobHealth { shards, needed, stripes });
+                return Ok(BlobHealth { shards, needed, stripes, read_to: read_from });
             }
             // As `status` is, this is needed most when too few nodes are up to vouch for anything.
             Err(unvouched @ Error::Unavailable(Cause::Nodes, _)) => {
@@ -80,17 +87,32 @@ impl Client {
         // It keeps its place until the nodes have answered, even if nobody waits for it.
         let check = async move {
             let _place = place;
-            if is_read {
-                let until = Until::Whole(fleet.code.quorum().to_write());
-                client.findings(&fleet, stripes.clone(), Age::Rival, until).await;
-            }
+            let read = read_from.map(|from| client.read_safe_stripes(&fleet, &stripes, from));
+            let read_to = OptionFuture::from(read).await;
             let findings =
                 client.findings(&fleet, stripes, Age::Stored, Until::AllHaveAnswered).await;
             let stripes = findings.stripes.iter().map(|&id| findings.health(id)).collect();
             let (shards, needed) = (fleet.code.shards(), fleet.code.quorum().to_read());
-            BlobHealth { shards, needed, stripes }
+            BlobHealth { shards, needed, stripes, read_to }
         };
         Ok(host::spawn(check).await?)
+    }
+
+    /// Gives the first stripe from `from` on that the nodes have not read and found safe.
+    async fn read_safe_stripes(&self, fleet: &Fleet, stripes: &[StripeId], from: usize) -> usize {
+        let (began, needed) = (Instant::now(), fleet.code.quorum().to_write());
+        let (mut at, mut count) = (from.min(stripes.len()), FIRST_READ);
+        while at < stripes.len() && began.elapsed() < READ_FOR {
+            let step = &stripes[at..stripes.len().min(at + count)];
+            let found = self.findings(fleet, step.into(), Age::Rival, Until::Whole(needed)).await;
+            let safe =
+                step.iter().take_while(|&&id| found.is_on(needed, id, Silent::HasNothing)).count();
+            (at, count) = (at + safe, 2 * count);
+            if safe < step.len() {
+                break;
+            }
+        }
+        at
     }
 
     /// Judges whether a blob can be read, and fails if too few nodes say.

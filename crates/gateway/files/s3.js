@@ -213,6 +213,26 @@ export function isConfirmed({ bucket, key }, id, options) {
 }
 
 /**
+ * Whether the nodes have read every stripe of a blob, and found it on enough shards. Nothing else shows rot.
+ * @param {string} id
+ * @param {Options} options
+ */
+export async function readsAsSafe(id, options) {
+  /** @param {Error & {status?: number}} error */
+  const refused = ({ message, status = 0 }) => {
+    if ([403, 404, 410].includes(status)) return null;
+    throw new Failure(message, { status, isTransient: !status || status >= 500 });
+  };
+  for (let from = 0, idle = 0; idle < TRIES; ) {
+    const health = await withRetries(() => get(`blobs/${id}/health?read=true&from=${from}`).catch(refused), options);
+    if (health?.read_to === undefined) return false;
+    if (health.read_to === health.stripes.length) return true;
+    [from, idle] = [health.read_to, health.read_to > from ? 0 : idle + 1];
+  }
+  return false;
+}
+
+/**
  * The pages of any listing.
  * @param {Target} target
  * @param {Record<string, string>} markers For each parameter of the next page, the tag that gives it.

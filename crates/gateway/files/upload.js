@@ -1,6 +1,6 @@
 // Uploading one file. All that a resumption needs is on the server, so any gateway and any tab can do it.
 
-import { Failure, all, bytesOf, changed, decoded, isConfirmed, pages, s3, text } from "./s3.js";
+import { Failure, all, bytesOf, changed, decoded, isConfirmed, pages, readsAsSafe, s3, text } from "./s3.js";
 import { discardTries, noteTry, whileSending } from "./tries.js";
 import { isChromium } from "./widgets.js";
 
@@ -129,7 +129,7 @@ class Transfer {
   }
 
   /**
-   * Whether the key has this very file. Throws if it has another, which may not be replaced.
+   * Whether the key has this very file, undamaged. Throws if it has another, which may not be replaced.
    * @returns {Promise<boolean>}
    */
   async isThere() {
@@ -144,7 +144,10 @@ class Transfer {
     if (etag === this.#upload.replaces) return false;
     const hasSize = Number(found.header("content-length")) === this.#upload.file.size;
     if (!(hasSize && checksum && checksum === (await this.#checksum()))) throw new Conflict(etag);
-    return (await isConfirmed(this.#upload, found.header("x-shardtide-content-id") ?? "", this.#observer)) || this.isThere();
+    const id = found.header("x-shardtide-content-id") ?? "";
+    if (await readsAsSafe(id, this.#observer)) return (await isConfirmed(this.#upload, id, this.#observer)) || this.isThere();
+    this.#upload.replaces = etag;
+    return false;
   }
 
   async #checksum() {

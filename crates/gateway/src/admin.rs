@@ -110,9 +110,12 @@ pub async fn maintain(operator: Operator, Json(call): Json<Maintain>) -> Answer<
 #[derive(Deserialize, IntoParams)]
 #[into_params(parameter_in = Query)]
 pub struct HowToCheck {
-    /// Has the nodes read the blob first, for up to 5 s. Otherwise they know only of rot that they have met.
+    /// Has the nodes read the blob first, for a few seconds. Otherwise they know only of rot that they have met.
     #[serde(default)]
     read: bool,
+    /// The stripe at which they begin. To have all read, give each answer's `read_to` until that is the last.
+    #[serde(default)]
+    from: usize,
 }
 
 /// See how many shards have each of a blob's stripes
@@ -126,7 +129,7 @@ pub async fn health(
     Query(how): Query<HowToCheck>,
 ) -> Answer<BlobHealth> {
     let gateway = inspector.for_blob(id).await?;
-    Ok(Json(gateway.client.health_after(id, how.read).await?))
+    Ok(Json(gateway.client.health_after(id, how.read.then_some(how.from)).await?))
 }
 
 /// See this token's name, role, scopes and expiry

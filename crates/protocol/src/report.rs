@@ -246,6 +246,9 @@ pub struct BlobHealth {
     /// How many readable shards it takes to read a stripe.
     pub needed: usize,
     pub stripes: Vec<StripeHealth>,
+    /// With `read`, the stripes from `from` up to this one have just been read on n − f shards each.
+    #[serde(default, skip_serializing_if = "Option::is_none")]
+    pub read_to: Option<usize>,
 }
 
 impl BlobHealth {

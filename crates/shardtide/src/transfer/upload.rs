@@ -41,6 +41,9 @@ const TINY: u64 = 64 << 10;
 /// a very slow line.
 const CHUNK: u64 = 128 << 10;
 
+/// Nodes that have read nothing in so many requests are too slow to tell, and the file is sent.
+const MOST_IDLE_READS: u32 = 3;
+
 /// Proxies commonly take no longer header.
 const MOST_IN_A_HEADER: usize = 8000;
 
@@ -264,13 +267,31 @@ type Reader = Arc<dyn Fn(u64, usize) -> io::Result<Bytes> + Send + Sync>;
 
 /// The blob's certificate, if the cluster already has it and has no need of a fresh copy.
 pub async fn safe_copy(api: &Api, id: ContentId) -> Result<Option<Certificate>> {
-    let [health, certificate] =
-        ["health?read=true", "certificate"].map(|it| format!("/v1/blobs/{id}/{it}"));
-    if !unless_absent(api.get::<BlobHealth>(&health).await)?.is_some_and(|it| it.is_safe()) {
+    if !reads_as_safe(api, id).await? {
         return Ok(None);
     }
+    let certificate = format!("/v1/blobs/{id}/certificate");
     let certificate = unless_absent(api.get::<Certificate>(&certificate).await)?;
     Ok(certificate.filter(|it| it.stripes.iter().all(|stripe| stripe.has_quorum(it.code))))
+}
+
+/// Has the nodes read every stripe, since nothing else shows rot.
+async fn reads_as_safe(api: &Api, id: ContentId) -> Result<bool> {
+    let (mut from, mut idle) = (0, 0);
+    while idle < MOST_IDLE_READS {
+        let path = format!("/v1/blobs/{id}/health?read=true&from={from}");
+        let health = unless_absent(api.get::<BlobHealth>(&path).await)?;
+        match health
+            .filter(BlobHealth::is_safe)
+            .and_then(|it| Some((it.read_to?, it.stripes.len())))
+        {
+            None => break,
+            Some((read_to, all)) if read_to == all => return Ok(true),
+            Some((read_to, _)) if read_to > from => (from, idle) = (read_to, 0),
+            Some(_) => idle += 1,
+        }
+    }
+    Ok(false)
 }
 
 /// A scoped token is not told whether the cluster has a blob.
