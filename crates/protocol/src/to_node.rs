@@ -385,6 +385,9 @@ pub struct SliceCheck {
     /// The disk gave an error that is no sign of rot.
     #[serde(default)]
     pub is_refused: bool,
+    /// A restart of the node may forget some of this, unless the ledger knows that.
+    #[serde(default)]
+    pub is_unrecorded: bool,
 }
 
 /// Is answered at once by the node of this name, and refused by any other.

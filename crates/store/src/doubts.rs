@@ -83,6 +83,11 @@ pub fn due<K: Copy>(backoffs: &BTreeMap<K, Backoff>) -> Vec<K> {
 }
 
 impl Store {
+    /// Whether a restart may forget damage that this run has found. It is so before that shows as lacking.
+    pub fn has_unrecorded_damage(&self) -> bool {
+        self.0.shared.has_unrecorded_damage.load(SeqCst)
+    }
+
     /// Whether [`Store::look_again`] has anything to do.
     pub fn should_look_again(&self, free_after: Option<Duration>) -> bool {
         let Shared { doubted, aside, unparsed, unpunched, identity, .. } = &*self.0.shared;
@@ -269,6 +274,7 @@ impl Writer {
             doubts: doubts.clone(),
         };
         if self.commit_from_reserve(Some(change)).is_err() {
+            self.shared.has_unrecorded_damage.fetch_or(!doubts.raised.is_empty(), SeqCst);
             self.apply_doubts(&doubts, is_entry_lost);
         }
     }

@@ -303,6 +303,7 @@ impl Writer {
         if self.forget(&wrong, true).is_err()
             && let Ok((removals, ..)) = locate(&self.shared, &wrong)
         {
+            self.shared.has_unrecorded_damage.store(true, SeqCst);
             self.stop_holding(&removals, false);
         }
     }

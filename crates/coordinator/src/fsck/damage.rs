@@ -129,6 +129,7 @@ mod tests {
                 incomplete: set(incomplete),
                 no_primary: set(no_primary),
                 is_refused: false,
+                is_unrecorded: false,
             };
             ((slice, NodeId(node)), check)
         });

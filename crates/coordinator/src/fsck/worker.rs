@@ -420,7 +420,18 @@ impl Worker<'_> {
         let since = Some(self.row.since).filter(|_| is_covered && !read);
         // A node gives up by itself on a read that hangs.
         let time_limit = if is_covered { Duration::MAX } else { ANSWER_WITHIN };
-        self.call(fleet, node, &Check { node, stripes, read, since }, time_limit).await
+        let checks =
+            self.call(fleet, node, &Check { node, stripes, read, since }, time_limit).await?;
+        // No damage is reported that the node's restart could take out of `status` again.
+        let (began, is_unrecorded) = (Instant::now(), checks.iter().any(|it| it.is_unrecorded));
+        while is_unrecorded && !self.coordinator.liveness().evidence.may_have_forgotten_damage(node)
+        {
+            if began.elapsed() > ANSWER_WITHIN {
+                return None;
+            }
+            sleep(RETRY_PAUSE).await;
+        }
+        Some(checks)
     }
 
     fn must_wait(&mut self, fleet: &Fleet, replies: &Replies) -> bool {

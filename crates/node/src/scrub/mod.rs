@@ -187,6 +187,7 @@ impl Node {
             incomplete: incomplete(&self.store, self.axes(), &[slice], stripes),
             no_primary: StripeSet::new(),
             is_refused: false,
+            is_unrecorded: false,
         };
         let mut unread = still_unread(stripes);
         while !unread.is_empty() {
@@ -202,6 +203,7 @@ impl Node {
         }
         check.no_primary |= &self.store.lacking(slice, Axis::Primary, stripes);
         check.incomplete |= &check.no_primary;
+        check.is_unrecorded = !check.incomplete.is_empty() && self.store.has_unrecorded_damage();
         Ok(check)
     }
 

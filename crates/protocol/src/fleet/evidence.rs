@@ -59,6 +59,9 @@ pub struct Condition {
     /// Slices that are unready only for stripes from before this epoch. In order.
     #[serde(default)]
     pub has_new_stripes: (Epoch, Vec<Slice>),
+    /// This run of it has found damage that its disk couldn't record.
+    #[serde(default)]
+    pub has_unrecorded_damage: bool,
 }
 
 #[derive(Clone, Copy, Debug, Default, PartialEq, Serialize, Deserialize)]
@@ -268,7 +271,8 @@ impl Evidence {
     /// Whether its last run may have found damage that its disk couldn't record. It may have stopped
     /// before a heartbeat told of any.
     pub fn may_have_forgotten_damage(&self, node: NodeId) -> bool {
-        self.of(node).is_some_and(|it| it.condition.disk.writes_fail)
+        self.of(node)
+            .is_some_and(|it| it.condition.disk.writes_fail || it.condition.has_unrecorded_damage)
     }
 
     pub fn is_behind(&self, node: NodeId, volume: Volume) -> bool {
