@@ -21,6 +21,7 @@ use crate::{
     Coordinator,
     catalog::Reply,
     idempotency::{Guard, answer, check_token},
+    liveness::Liveness,
     planning::{Snapshot, switch},
 };
 
@@ -38,6 +39,9 @@ pub fn routes(routes: Routes<Coordinator>) -> Routes<Coordinator> {
         .call(Coordinator::cancel_fsck)
         .call(Coordinator::change_retention)
 }
+
+/// Two heartbeats and two updates of the ledger take 4 s at most, unless the fleet is busy.
+const HEARTBEATS_WITHIN: Duration = Duration::from_secs(8);
 
 impl Coordinator {
     pub(crate) async fn plan_epoch(self: Arc<Self>, _: PlanEpoch) -> Result<Forecast, RpcError> {
@@ -163,16 +167,29 @@ impl Coordinator {
     }
 
     pub(crate) async fn maintain(self: Arc<Self>, call: Idempotent<Maintain>) -> Reply<()> {
-        let stopped = match call.1.seconds {
-            0 => Default::default(),
-            _ => self.find_the_stopped().await,
-        };
-        let liveness = self.liveness();
+        let asked = self.with_cache(|cache| cache.now())?;
+        let liveness = self.await_heartbeats(&call.1, asked).await;
         let maintain = move |txn: &mut Txn, Maintain { names, seconds }| {
             let (time, now) = (Duration::from_secs(seconds), txn.now());
-            txn.fleet_mut().set_maintenance(&names, time, &liveness.evidence, &stopped, now)
+            txn.fleet_mut().set_maintenance(&names, time, &liveness.evidence, asked, now)
         };
         self.apply_command(call, maintain).await
+    }
+
+    /// Waits for as long as more heartbeats could make the nodes that have answered enough.
+    async fn await_heartbeats(&self, command: &Maintain, asked: Duration) -> Arc<Liveness> {
+        let began = tokio::time::Instant::now();
+        loop {
+            let (fleet, liveness) = (self.fleet(), self.liveness());
+            let nodes = fleet.find_all(&command.names).unwrap_or_default();
+            let may_go =
+                |asked| fleet.margin_in_maintenance(&nodes, &liveness.evidence, asked) >= 0;
+            let is_settled = nodes.is_empty() || may_go(Some(asked)) || !may_go(None);
+            if command.seconds == 0 || is_settled || began.elapsed() > HEARTBEATS_WITHIN {
+                return liveness;
+            }
+            tokio::time::sleep(fleet.settings.heartbeat() / 4).await;
+        }
     }
 
     pub(crate) async fn change_setting(

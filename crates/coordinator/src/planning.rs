@@ -27,9 +27,6 @@ use crate::{
 /// A machine that is up says within a round trip that nothing listens on a port.
 const REFUSAL_WITHIN: Duration = Duration::from_secs(1);
 
-/// Each takes a file descriptor.
-const DIALS_AT_ONCE: usize = 256;
-
 /// All that a plan is made from.
 #[derive(Clone)]
 pub struct Snapshot {
@@ -146,18 +143,6 @@ impl Coordinator {
                 Arc::make_mut(&mut snapshot.fleet).cut_off.remove(node);
             }
         }
-    }
-
-    /// The nodes whose machines say that they have stopped, which their heartbeats show only seconds later.
-    pub(crate) async fn find_the_stopped(&self) -> BTreeSet<NodeId> {
-        let fleet = self.fleet();
-        let living = fleet.nodes().filter(|(_, member)| !member.is_dead());
-        let addresses = Vec::from_iter(living.map(|(node, it)| (node, it.profile.address.clone())));
-        let dials = stream::iter(addresses).map(|(node, address)| async move {
-            self.network.is_refused(&address).await.then_some(node)
-        });
-        let answers = dials.buffer_unordered(DIALS_AT_ONCE).take_until(sleep(REFUSAL_WITHIN));
-        answers.filter_map(ready).collect().await
     }
 
     /// Starts the changes that need no operator.

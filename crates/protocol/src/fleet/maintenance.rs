@@ -19,28 +19,25 @@ impl Member {
 impl Fleet {
     /// Puts nodes in maintenance for this long from now, or ends it if that is zero. It applies to
     /// all of them or none, and to none if their absence would take the fleet beyond f.
+    /// The command came at the time `asked`.
     pub fn set_maintenance(
         &mut self,
         names: &[String],
         time: Duration,
         evidence: &Evidence,
-        stopped: &BTreeSet<NodeId>,
+        asked: Duration,
         now: Duration,
     ) -> Result<(), RpcError> {
         if time > LONGEST {
             return Err(RpcError::invalid("maintenance lasts a day at most; retire them instead"));
         }
         let nodes = self.find_all(names)?;
-        let margin = self.margin_by(evidence, |node| {
-            nodes.contains(&node)
-                || stopped.contains(&node)
-                || self.member(node).is_in_maintenance()
-        });
+        let margin = self.margin_in_maintenance(&nodes, evidence, Some(asked));
         if margin < 0 && !time.is_zero() {
             let f = self.code.tolerance() as i64;
             return Err(RpcError::Invalid(format!(
-                "with those that have failed, are catching up or are in maintenance, {} shards \
-                 would be away where at most {f} may be; take fewer nodes at a time",
+                "with those that have failed, don't answer, are catching up or are in maintenance, \
+                 {} shards would be away where at most {f} may be; take fewer nodes at a time",
                 f - margin
             )));
         }
@@ -48,6 +45,21 @@ impl Fleet {
             self.members[node.index()].maintenance_until = (!time.is_zero()).then_some(now + time);
         }
         Ok(())
+    }
+
+    /// What is left once these nodes are away too. A frozen node looks like any other for a while, so
+    /// only those count that have sent a heartbeat since they were `asked`.
+    pub fn margin_in_maintenance(
+        &self,
+        nodes: &BTreeSet<NodeId>,
+        evidence: &Evidence,
+        asked: Option<Duration>,
+    ) -> i64 {
+        self.margin_by(evidence, |node| {
+            nodes.contains(&node)
+                || self.member(node).is_in_maintenance()
+                || evidence.word_of(node).map(|it| it.sent_after) < asked
+        })
     }
 
     pub fn expire_maintenance(&mut self, now: Duration) {

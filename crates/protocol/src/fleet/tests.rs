@@ -81,7 +81,15 @@ fn margins(fleet: &Fleet) -> (i64, usize) {
 
 fn set_maintenance(fleet: &mut Fleet, names: &[&str], time: Duration) -> Result<(), RpcError> {
     let names = Vec::from_iter(names.iter().map(|&name| name.to_owned()));
-    fleet.set_maintenance(&names, time, &Evidence::default(), &[].into(), NOW)
+    let mut evidence = Evidence::default();
+    evidence.note_joins(fleet, NOW);
+    for (node, member) in fleet.nodes() {
+        let (condition, high_water) = Default::default();
+        let word = Word { sent_after: NOW, report_version: 0 };
+        let heartbeat = Observation::Heartbeat { condition, high_water, word };
+        evidence.note(node, member.incarnation, NOW, heartbeat);
+    }
+    fleet.set_maintenance(&names, time, &evidence, NOW, NOW)
 }
 
 fn state(fleet: &Fleet, node: usize) -> NodeState {
