@@ -78,7 +78,7 @@ impl Client {
             }
             // As `status` is, this is needed most when too few nodes are up to vouch for anything.
             Err(unvouched @ Error::Unavailable(Cause::Nodes, _)) => {
-                stripes_of(&self.call(&Lookup(id)).await?.ok_or(unvouched)?)
+                stripes_of(&self.call(&Lookup(id)).await?.ok_or(unvouched)?.into())
             }
             found => stripes_of(&*found?),
         };

@@ -3,11 +3,14 @@
 //!
 //! It has transactions of its own, so that however slow it is, liveness and changes go on.
 
-use std::{sync::Arc, time::Duration};
+use std::{collections::VecDeque, sync::Arc, time::Duration};
 
 use futures::FutureExt;
 use ledger::{Expired, Prefetch, STRIPES_AT_ONCE};
-use protocol::catalog::{ChangeRetention, Idempotent, Retention};
+use protocol::{
+    catalog::{ChangeRetention, Idempotent, Retention},
+    to_coordinator::FoundBlob,
+};
 use tokio::time::{Instant, sleep};
 
 use crate::{Coordinator, catalog::Reply};
@@ -21,6 +24,28 @@ const LONGEST_PAUSE: Duration = Duration::from_secs(5);
 /// How many times `dead_after` a gateway may be silent before its leases close. It is generous,
 /// since a wrong guess fails editors' uploads, and waiting only leaves garbage a while longer.
 const SESSION_TIMEOUT_FACTOR: u32 = 6;
+
+/// A time of the ledger's whose commits have all been in sight for longer than a gateway trusts a lookup.
+/// The age of a row wouldn't show that, since its commit may have been slow.
+#[derive(Default)]
+struct Horizon {
+    settled: Duration,
+    /// Later ones, and when each was seen.
+    seen: VecDeque<(Instant, Duration)>,
+}
+
+impl Horizon {
+    /// `committed` is the time of a transaction that has ended.
+    fn advance(&mut self, committed: Duration, now: Instant) -> Duration {
+        self.seen.push_back((now, committed));
+        while let Some((_, time)) =
+            self.seen.pop_front_if(|(at, _)| now - *at > FoundBlob::FRESH_FOR)
+        {
+            self.settled = time;
+        }
+        self.settled
+    }
+}
 
 impl Coordinator {
     /// An upgrade gives a cluster a least grace, before any token can shorten the grace through it. It
@@ -44,8 +69,9 @@ impl Coordinator {
     }
 
     pub(crate) async fn retention_loop(&self) {
-        let mut stripes = STRIPES_AT_ONCE;
+        let (mut stripes, mut horizon) = (STRIPES_AT_ONCE, Horizon::default());
         loop {
+            let settled = horizon.advance(self.liveness().updated, Instant::now());
             let mut took = Duration::ZERO;
             // The reconcile loop logs what is wrong with the ledger.
             if self.adopt_least_grace().await.is_ok()
@@ -53,7 +79,7 @@ impl Coordinator {
             {
                 let began = Instant::now();
                 // It may have been too much for one transaction, and would be so every time.
-                stripes = match self.delete(expired, session_timeout).await {
+                stripes = match self.delete(expired, session_timeout, settled).await {
                     Ok(()) => (stripes * 2).min(STRIPES_AT_ONCE),
                     Err(_) => stripes.div_ceil(4),
                 };
@@ -70,7 +96,12 @@ impl Coordinator {
         Ok((self.ledger.reader().expired(now, timeout, fleet.code, stripes).await?, timeout))
     }
 
-    async fn delete(&self, expired: Expired, session_timeout: Duration) -> ledger::Result<()> {
+    async fn delete(
+        &self,
+        expired: Expired,
+        session_timeout: Duration,
+        settled: Duration,
+    ) -> ledger::Result<()> {
         let Expired { blobs, multiparts, session, hidden_ms, event, answer_ms, abandoned_before } =
             expired;
         let fleet = self.ledger.cache().view().fleet.clone();
@@ -84,7 +115,14 @@ impl Coordinator {
             .await?;
         }
         if !blobs.is_empty() {
-            self.prove(Prefetch::to_delete(&blobs), |txn| txn.delete_blobs(blobs).boxed()).await?;
+            self.prove(Prefetch::to_delete(&blobs), move |txn| {
+                async move {
+                    let blobs = txn.in_grace_before(blobs, settled).await?;
+                    txn.delete_blobs(blobs).await
+                }
+                .boxed()
+            })
+            .await?;
         }
         if let Some(oldest) = hidden_ms {
             self.prove(vec![Prefetch::retention()], move |txn| txn.forget_hidden(oldest).boxed())

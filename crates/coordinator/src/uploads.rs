@@ -9,7 +9,7 @@ use protocol::{
     catalog::{CatalogError, Checked, Duplicate, Source},
     fleet::{Fleet, NoQuorum},
     to_coordinator::{
-        Certify, GetCertificate, Lookup, Renew, Renewed, RetryReason, ViewUpdate, Watch,
+        Certify, FoundBlob, GetCertificate, Lookup, Renew, Renewed, RetryReason, ViewUpdate, Watch,
     },
 };
 
@@ -94,11 +94,11 @@ impl Coordinator {
     pub(crate) async fn lookup(
         self: Arc<Self>,
         Lookup(id): Lookup,
-    ) -> Result<Option<Blob>, RpcError> {
+    ) -> Result<Option<FoundBlob>, RpcError> {
         if self.ledger.cache().is_restored() {
             return Err(ledger::Error::Restored.into());
         }
-        match self.ledger.reader().blob(id).await {
+        match self.ledger.reader().found_blob(id).await {
             Ok(Some(blob)) => Ok(Some(blob)),
             Err(away @ ledger::Error::Unreachable(_)) => Err(away.into()),
             // If the server is not the one expected, a transaction tells why.
@@ -109,7 +109,7 @@ impl Coordinator {
                         if txn.is_given_up(id).await? { Ok(None) } else { txn.blob(id).await }
                     })
                 });
-                Ok(found.await?)
+                Ok(found.await?.map(|blob| FoundBlob::new(blob, true)))
             }
         }
     }

@@ -38,7 +38,7 @@ calls! {
     20: Watch => Option<ViewUpdate>, Control;
     21: Renew => Renewed, Control;
     22: Certify => Result<(), RetryReason>, Control;
-    24: Lookup => Option<Blob>, Control;
+    24: Lookup => Option<FoundBlob>, Control;
     25: GetCertificate => Option<(Certificate, Moment)>, Control;
     26: Attest => Attested, Control;
     29: CheckMarks => bool, Control;
@@ -421,6 +421,32 @@ pub enum RetryReason {
 
 #[derive(Debug, Serialize, Deserialize)]
 pub struct Lookup(pub ContentId);
+
+/// It begins like a [`Blob`].
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct FoundBlob {
+    pub id: ContentId,
+    pub size: u64,
+    pub stripes: Vec<crate::CertifiedStripe>,
+    /// It has no hold or name, and may be deleted at any moment.
+    #[serde(default)]
+    pub is_in_grace: bool,
+}
+
+impl FoundBlob {
+    /// Any other exists for at least this long after it was asked for.
+    pub const FRESH_FOR: Duration = Duration::from_secs(1);
+
+    pub fn new(Blob { id, size, stripes }: Blob, is_in_grace: bool) -> FoundBlob {
+        FoundBlob { id, size, stripes, is_in_grace }
+    }
+}
+
+impl From<FoundBlob> for Blob {
+    fn from(FoundBlob { id, size, stripes, .. }: FoundBlob) -> Blob {
+        Blob { id, size, stripes }
+    }
+}
 
 /// The answer also says when the blob last got a reference, or names a later commit if that is too
 /// old to be attested. Nodes may not have stored it as their high-water mark yet.
