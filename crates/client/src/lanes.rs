@@ -71,7 +71,7 @@ impl Lane {
             | ListMultiparts::KIND
             | GetCertificate::KIND
             | GetFixity::KIND => Lane::Listings,
-            GetMultipart::KIND => Lane::Parts,
+            GetMultipart::KIND | protocol::rehashed::KeepSubtrees::KIND => Lane::Parts,
             ListFixity::KIND | PlanEpoch::KIND | PreviewEpoch::KIND => Lane::Reports,
             _ => Lane::Other,
         }

@@ -4,7 +4,9 @@ use std::sync::Arc;
 
 use futures::{FutureExt, future::BoxFuture};
 use ledger::{Prefetch, Txn};
-use protocol::{Call, CommitNumber, RpcError, catalog::*, to_coordinator::Vouched};
+use protocol::{
+    Call, CommitNumber, RpcError, catalog::*, rehashed::KeepSubtrees, to_coordinator::Vouched,
+};
 use tokio::sync::Semaphore;
 use wire::Routes;
 
@@ -89,7 +91,10 @@ pub fn routes(routes: Routes<Coordinator>) -> Routes<Coordinator> {
         .call(Coordinator::list_multiparts)
         .call(Coordinator::fixity)
         .call(Coordinator::list_fixity);
-    routes.0.call(|me, GetRetention| me.consult(vec![], |txn| txn.retention().boxed()))
+    routes
+        .0
+        .call(Coordinator::keep_subtrees)
+        .call(|me, GetRetention| me.consult(vec![], |txn| txn.retention().boxed()))
 }
 
 /// Routes for calls that are served both as they are and as a [`Vouched`].
@@ -278,6 +283,23 @@ impl Coordinator {
         }
     }
 
+    async fn keep_subtrees(self: Arc<Self>, call: KeepSubtrees) -> Result<(), RpcError> {
+        let KeepSubtrees { multipart, parts } = call;
+        if parts.len() > KeepSubtrees::MOST_PARTS {
+            return Err(RpcError::invalid("those are too many parts"));
+        }
+        let prefetches = parts.iter().map(|it| Prefetch::part(multipart, it.number)).collect();
+        let kept = self.ledger.transact(prefetches, move |txn| {
+            Box::pin(async move {
+                for part in parts {
+                    txn.keep_subtrees(multipart, part).await?;
+                }
+                Ok(())
+            })
+        });
+        Ok(kept.await?)
+    }
+
     async fn find_in_scope(self: Arc<Self>, find: FindInScope) -> Reply<()> {
         let now = self.newest_commit_number().await?;
         let is_found = self.ledger.reader().is_in_scope(now, find).await?;
@@ -311,13 +333,11 @@ impl Coordinator {
     }
 
     async fn is_etag_taken(self: Arc<Self>, claim: IsEtagTaken) -> Result<bool, RpcError> {
-        let name = claim.name.clone();
-        let newest = self.prove(vec![Prefetch::object(&name)], |txn| {
-            async move { Ok((txn.commit_number(), txn.last_object(&name).await?)) }.boxed()
+        let IsEtagTaken { name, etag, blob } = claim;
+        let last = self.prove(vec![Prefetch::object(&name)], |txn| {
+            async move { txn.last_object(&name).await }.boxed()
         });
-        let (since, last) = newest.await?;
-        Ok(last.is_some_and(|it| claim.clashes_with(&it))
-            || self.ledger.reader().is_etag_taken(since, claim).await?)
+        Ok(last.await?.is_some_and(|it| it.etag.eq_ignore_ascii_case(&etag) && it.blob != blob))
     }
 
     async fn list_multiparts(self: Arc<Self>, list: ListMultiparts) -> Reply<Page<Multipart>> {

@@ -370,6 +370,10 @@ fn to_coordinator(cluster: ClusterId) -> Vec<Vec<u8>> {
         spell(b'c', CheckDurable {}),
         spell(
             b'c',
+            protocol::rehashed::KeepSubtrees { multipart: MultipartId([0; 16]), parts: vec![] },
+        ),
+        spell(
+            b'c',
             GetCompleted {
                 id: MultipartId([0; 16]),
                 name: Name { bucket: "b".into(), key: "k".into() },

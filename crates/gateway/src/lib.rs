@@ -7,6 +7,7 @@ mod blobs;
 mod buckets;
 mod conditions;
 mod console;
+mod etag;
 mod events;
 mod expect;
 mod freshness;
@@ -80,6 +81,7 @@ pub struct Gateway {
     is_for_loopback: bool,
     heartbeat: heartbeat::Heartbeat,
     meters: metrics::Meters,
+    readings: etag::Readings,
     access_log: access_log::AccessLog,
 }
 
@@ -103,6 +105,7 @@ impl Gateway {
             is_for_loopback: config.is_for_loopback,
             heartbeat: heartbeat::Heartbeat::default(),
             meters: metrics::Meters::default(),
+            readings: etag::Readings::default(),
             access_log: access_log::AccessLog::start()?,
         }))
     }

@@ -1,7 +1,7 @@
 //! Making one of S3's objects: from bytes that are sent, from a [resumable] upload, or from a blob
 //! that the cluster has. Each is checked against the content ID that the client gives.
 
-use std::{pin::pin, sync::Arc};
+use std::sync::Arc;
 
 use axum::{
     extract::Path,
@@ -9,21 +9,21 @@ use axum::{
 };
 use base64::{Engine, prelude::BASE64_STANDARD};
 use client::{Client, Error::Denied, RequestStart, Transfer};
-use futures::TryStreamExt;
 use protocol::{
     CommitNumber, Right,
     catalog::{
-        Attributes, CatalogError, CommitBlob, CommittedBlob, Duplicate, Expect, GetObject,
-        IsEtagTaken, Name, Naming, Object, Reference, Refusal, RefuseWrite, Since,
+        Attributes, CatalogError, CommitBlob, CommittedBlob, Duplicate, Expect, GetObject, Name,
+        Naming, Object, Reference, Refusal, RefuseWrite, Since,
     },
     objects::{NameBlob, NewObject, ObjectSummary, SavedObject},
 };
 use s3::{BackgroundMd5, validation};
 
 use crate::{
-    Answer,
+    Answer, Gateway,
     auth::Adder,
     blobs::{Bytes, Incoming},
+    etag::{self, EtagHasher},
     json::Json,
     objects::unless_edited,
     problem::Problem,
@@ -60,43 +60,14 @@ impl ObjectWrite {
         }
     }
 
-    /// Whether bytes that aren't passing through are to be read for it.
-    fn wants_md5(&self, size: u64) -> bool {
-        match &self.new.etag {
-            Some(given) => Object::is_etag_checked(given, size),
-            None => size <= NewObject::MOST_FOR_MD5,
+    /// `etag` is what the bytes have given.
+    fn object(&mut self, size: u64, etag: String) -> client::Result<Object> {
+        if self.new.etag.as_ref().is_some_and(|given| *given != etag) {
+            return Err(client::Error::Invalid(
+                "that ETag is not the one that the bytes give".into(),
+            ));
         }
-    }
-
-    /// One that can't be checked must not let these bytes pass for others that the key has had.
-    async fn check_etag_is_free(&self, client: &Client, etag: &str) -> client::Result<()> {
-        let claim = IsEtagTaken { name: self.name.clone(), etag: etag.into(), blob: self.new.id };
-        let is_taken = client.is_etag_taken(&claim).await?;
-        let why = "the key has had that ETag with other bytes";
-        if is_taken { Err(client::Error::Invalid(why.into())) } else { Ok(()) }
-    }
-
-    /// With no MD5, its ETag has the form that S3's clients know not to be one.
-    async fn object(
-        &self,
-        client: &Client,
-        size: u64,
-        md5: Option<[u8; 16]>,
-    ) -> client::Result<Object> {
-        let md5 = md5.map(hex::encode);
-        let etag = match (self.new.etag.clone(), md5) {
-            (Some(given), Some(md5)) if !given.contains('-') && given != md5 => {
-                return Err(client::Error::Invalid("that ETag is not the bytes' MD5".into()));
-            }
-            (Some(given), md5) => {
-                if md5.as_ref() != Some(&given) {
-                    self.check_etag_is_free(client, &given).await?;
-                }
-                given
-            }
-            (None, Some(md5)) => md5,
-            (None, None) => Object::etag_from(self.new.id),
-        };
+        self.attributes.parts = etag::layout(&self.new, size)?;
         Ok(Object {
             blob: self.new.id,
             size,
@@ -190,19 +161,26 @@ pub async fn put_object(
     gateway.client.screen(Transfer::Upload)?;
     let mut write = ObjectWrite::begin(&adder, &bucket, new).await?;
     let kept = write.keep(write.current(&gateway.client).await?);
-    let (mut upload, md5) = (gateway.client.upload().await?, BackgroundMd5::start());
+    // Bytes that pass through get their MD5, whatever their size.
+    let mut hasher = if kept.is_some() { None } else { EtagHasher::of(&write.new, 0)? };
+    let md5 = hasher.take_if(|it| !it.is_of_parts()).map(|_| BackgroundMd5::start());
+    let mut upload = gateway.client.upload().await?;
     while let Some(bytes) = upload.wait_for(incoming.next()).await?? {
-        md5.update(bytes.clone()).await;
+        hasher.iter_mut().for_each(|it| it.update(&bytes));
+        if let Some(md5) = &md5 {
+            md5.update(bytes.clone()).await;
+        }
         upload.write(bytes).await?;
     }
     let staged = upload.stage_for_name().await?;
     if staged.id != write.new.id {
         return Err(client::Error::WrongId { expected: write.new.id, actual: staged.id }.into());
     }
-    let object = match kept {
-        Some(same) => same,
-        None => write.object(&gateway.client, staged.size, Some(md5.finish().await)).await?,
+    let etag = match md5 {
+        Some(md5) => hex::encode(md5.finish().await),
+        None => hasher.map_or_else(|| etag::from_id(staged.id), EtagHasher::finish),
     };
+    let object = kept.map_or_else(|| write.object(staged.size, etag), Ok)?;
     let reference = write.reference(object);
     let object = object_in(staged.commit_blob(reference).await?);
     gateway.meters.uploaded.inc_by(object.size);
@@ -212,7 +190,8 @@ pub async fn put_object(
 /// Make an object of an upload's parts, or of a blob that the cluster has
 ///
 /// If a part is missing or has been lost, the answer is 409. It is 400 if the key has other bytes from an
-/// upload that began later than this one.
+/// upload that began later than this one. If the object is to have a given ETag, its bytes are read for that.
+/// A large one then gets 503 every few seconds, and the same request to the same gateway goes on from there.
 #[utoipa::path(
     post, path = "/v1/buckets/{bucket}/object",
     params(
@@ -259,9 +238,7 @@ pub async fn name_blob(
             write.start.began_in = began_in.unwrap_or_default();
             name_parts(&adder, &mut write, parts).await
         }
-        None => {
-            name_existing(&adder.for_blob(write.new.id).await?.client, &mut write, began_in).await
-        }
+        None => name_existing(adder.for_blob(write.new.id).await?, &mut write, began_in).await,
     };
     let object = match outcome {
         Err(Denied(why)) if why != CatalogError::Overtaken => {
@@ -325,12 +302,17 @@ async fn name_parts(adder: &Adder, write: &mut ObjectWrite, parts: u32) -> clien
     let (gateway, id) = (adder.any_scope(), write.new.id);
     let client = &gateway.client;
     let kept = write.keep(write.current(client).await?);
-    let (staged, md5) =
-        resumable::assemble(client, adder, id, parts, |size| write.wants_md5(size)).await?;
-    let reference = write.reference(match kept {
+    let (parts, _permit) = resumable::parts_of(client, adder, id, parts).await?;
+    let object = match kept {
         Some(same) => same,
-        None => write.object(client, staged.size, md5).await?,
-    });
+        None => {
+            let stripes = Vec::from_iter(parts.iter().flat_map(|it| &it.stripes).copied());
+            let etag = gateway.readings.etag_of(client, &write.new, &stripes).await?;
+            write.object(parts.iter().map(|it| it.size).sum(), etag)?
+        }
+    };
+    let staged = client.assemble(resumable::upload_of(adder, id), &parts, id).await?;
+    let reference = write.reference(object);
     match staged.commit_blob(reference).await.map(object_in) {
         // Or every later upload of this file would resume it, and be refused too.
         Err(older @ Denied(CatalogError::Superseded)) => {
@@ -342,7 +324,7 @@ async fn name_parts(adder: &Adder, write: &mut ObjectWrite, parts: u32) -> clien
 
 /// With `began_in` it ends an upload that has no parts: it needed none, or another has taken them.
 async fn name_existing(
-    client: &Arc<Client>,
+    Gateway { client, readings, .. }: &Gateway,
     write: &mut ObjectWrite,
     began_in: Option<CommitNumber>,
 ) -> client::Result<Object> {
@@ -363,14 +345,9 @@ async fn name_existing(
     }
     let object = match write.keep(current) {
         Some(same) => same,
-        None if !write.wants_md5(blob.size) => write.object(client, blob.size, None).await?,
         None => {
-            let mut pieces = pin!(client.open(blob.clone(), 0..blob.size).await?);
-            let md5 = BackgroundMd5::start();
-            while let Some(bytes) = pieces.try_next().await? {
-                md5.update(bytes).await;
-            }
-            write.object(client, blob.size, Some(md5.finish().await)).await?
+            let etag = readings.etag_of(client, &write.new, &blob.stripes).await?;
+            write.object(blob.size, etag)?
         }
     };
     let commit = CommitBlob { id, source: None, reference: write.reference(object) };

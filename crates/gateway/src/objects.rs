@@ -64,7 +64,11 @@ async fn details(
 ) -> client::Result<ObjectDetails> {
     let is_lost = !gateway.client.lost_blobs(vec![object.blob]).await?.is_empty();
     let summary = ObjectSummary::new(key, object, is_lost);
-    Ok(ObjectDetails { summary, attributes: attributes.into() })
+    Ok(ObjectDetails {
+        summary,
+        part_sizes: attributes.parts.runs(),
+        attributes: attributes.into(),
+    })
 }
 
 #[derive(Deserialize, IntoParams)]

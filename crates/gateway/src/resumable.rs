@@ -10,8 +10,7 @@ use axum::{
     http::StatusCode,
     response::{IntoResponse, Response},
 };
-use client::{Client, Staged};
-use md5::{Digest, Md5};
+use client::{Client, MemoryPermit};
 use protocol::{
     Cause, ContentId, MultipartId, Stripe,
     catalog::{BeginMultipart, CatalogError, CheckDurable, Multipart, Part, SavedPart},
@@ -122,7 +121,8 @@ pub async fn finish(
 ) -> Result<Response, Problem> {
     let gateway = adder.any_scope();
     let make_blob = async {
-        let (staged, _) = assemble(&gateway.client, &adder, id, finish.parts, |_| false).await?;
+        let (parts, _permit) = parts_of(&gateway.client, &adder, id, finish.parts).await?;
+        let staged = gateway.client.assemble(upload_of(&adder, id), &parts, id).await?;
         staged.hold(adder.grant.name.clone()).await
     };
     let (certificate, created) = match make_blob.await {
@@ -147,30 +147,25 @@ pub async fn check_durable(client: &Client) -> client::Result<()> {
     why.map_or(Ok(()), |why| Err(client::Error::unavailable(Cause::Other, why)))
 }
 
-/// Also gives the MD5, if that is wanted of a blob of its size.
-pub async fn assemble(
+/// The first so many, if they hash to the ID. The permit is to be kept as long as they are.
+pub async fn parts_of(
     client: &Arc<Client>,
     adder: &Adder,
     id: ContentId,
     count: u32,
-    wants_md5: impl Fn(u64) -> bool,
-) -> client::Result<(Staged, Option<[u8; 16]>)> {
+) -> client::Result<(Vec<Part>, Option<MemoryPermit>)> {
     let upload = upload_of(adder, id);
-    let (_, parts, _permit) = client.chosen_parts(upload, |it| it <= count).await?;
+    let (_, parts, permit) = client.chosen_parts(upload, |it| it <= count).await?;
     if parts.len() != count as usize {
         return Err(CatalogError::NoSuchPart.into());
     }
-    let actual = client.identify(&parts).await?;
+    let actual = client.identify(upload, &parts).await?;
     if actual != id {
         // Nobody can tell which part is wrong, and a client that resumed would send none again.
         client.abort_multipart(upload).await?;
         return Err(client::Error::WrongId { expected: id, actual });
     }
-    let mut md5 = None;
-    if wants_md5(parts.iter().map(|part| part.size).sum()) {
-        md5 = Some(client.read_back(&parts, Md5::new(), |md5, bytes| md5.update(bytes)).await?);
-    }
-    Ok((client.assemble(upload, &parts, id).await?, md5.map(|it| it.finalize().into())))
+    Ok((parts, permit))
 }
 
 /// Drop the parts that this token has saved of a blob

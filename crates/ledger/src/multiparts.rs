@@ -6,6 +6,7 @@ use futures::FutureExt;
 use protocol::{
     Blob, MultipartId,
     catalog::{CatalogError, GetMultipart, Multipart, PAGE, Part},
+    rehashed::Rehashed,
 };
 use sqlx::query_as;
 
@@ -112,23 +113,14 @@ impl Txn {
 
     /// Adds or replaces a part, whose stripes must be exactly those that `from` owns.
     pub async fn add_part(&mut self, id: MultipartId, part: &Part, from: Owner) -> Result<()> {
-        let prefetch = Prefetch::part(id, part.number);
-        let replaced = self.value::<Part>(prefetch.clone()).await?.map_or(vec![], |it| it.stripes);
+        let replaced = self.part(id, part.number).await?.map_or(vec![], |it| it.stripes);
         let upload = self.db.read(Prefetch::multipart(id)).await?.first();
         let owned = upload.ok_or(CatalogError::NoSuchUpload)?.1;
         let owned = owned + part.stripes.len() as i64 - replaced.len() as i64;
         // Its completion adds one. This also bounds the work of ending it.
         Blob::check_stripe_count(owned as usize + 1)?;
         self.drop_stripes(&replaced).await?;
-        let row = (encode(part), i64::from(part.number));
-        let upsert = sql!(
-            "INSERT INTO parts VALUES ($1, $2, $3)
-             ON CONFLICT (multipart, number) DO UPDATE SET body = excluded.body",
-            id.0,
-            row.1,
-            &row.0[..],
-        );
-        self.db.overwrite_row(2, upsert).amend(&prefetch, |rows| *rows = vec![row]);
+        self.write_part(id, part);
         let now = self.ms_ago(Duration::ZERO);
         let touch = "UPDATE multiparts SET touched_ms = touch.column2, stripes = touch.column3
                      FROM (VALUES ($1, $2, $3)) AS touch WHERE id = touch.column1";
@@ -137,6 +129,27 @@ impl Txn {
             .amend(&Prefetch::multipart(id), |rows| rows[0].1 = owned);
         self.transfer_stripes(&part.stripes, from, Owner::Multipart(id));
         Ok(())
+    }
+
+    /// Does nothing if the part has gone, or has other bytes by now.
+    pub async fn keep_subtrees(&mut self, id: MultipartId, rehashed: Rehashed) -> Result<()> {
+        if let Some(part) = self.part(id, rehashed.number).await?.filter(|it| rehashed.is_of(it)) {
+            self.write_part(id, &Part { subtrees: rehashed.subtrees, ..part });
+        }
+        Ok(())
+    }
+
+    fn write_part(&mut self, id: MultipartId, part: &Part) {
+        let row = (encode(part), i64::from(part.number));
+        let upsert = sql!(
+            "INSERT INTO parts VALUES ($1, $2, $3)
+             ON CONFLICT (multipart, number) DO UPDATE SET body = excluded.body",
+            id.0,
+            row.1,
+            &row.0[..],
+        );
+        let prefetch = Prefetch::part(id, part.number);
+        self.db.overwrite_row(2, upsert).amend(&prefetch, |rows| *rows = vec![row]);
     }
 
     /// Forgets an upload and drops the stripes that it still owns.

@@ -101,6 +101,9 @@ pub struct ObjectDetails {
     #[serde(flatten)]
     pub summary: ObjectSummary,
     pub attributes: ObjectAttributes,
+    /// The parts that its ETag is made of, if those are known: how many in a row have each size.
+    #[serde(default, skip_serializing_if = "Vec::is_empty")]
+    pub part_sizes: Vec<(u32, u64)>,
 }
 
 #[derive(Clone, Debug, Serialize, Deserialize, ToSchema)]
@@ -110,8 +113,11 @@ pub struct NewObject {
     pub id: ContentId,
     #[serde(default)]
     pub attributes: ObjectAttributes,
-    /// For a copy from elsewhere: the original's ETag,
+    /// For a copy from elsewhere: the original's ETag, which must be the one that the bytes give,
     pub etag: Option<String>,
+    /// its `part_sizes`, if that ETag is of several parts,
+    #[serde(default, skip_serializing_if = "Vec::is_empty")]
+    pub part_sizes: Vec<(u32, u64)>,
     /// and its date. That counts as no later than now, and no earlier than the key's last.
     pub modified: Option<Date>,
 }
@@ -121,6 +127,8 @@ impl NewObject {
     pub const HEADER: &str = "shardtide-object";
     /// The ETag of an object up to this size is its MD5. For a larger one that would halve the speed.
     pub const MOST_FOR_MD5: u64 = 24_000_000;
+    /// The words of a 503 after which the same request goes on from where this one has got to.
+    pub const STILL_READING: &str = "the bytes are still being read for their ETag";
 }
 
 #[derive(Debug, Serialize, Deserialize, ToSchema)]

@@ -2,6 +2,9 @@
 //!
 //! BLAKE3 is a binary tree over chunks of 1 KiB. A part whose offset is known covers a few whole
 //! subtrees, so a few hashes stand for all its bytes, and the parts' hashes merge into the ID.
+//! A chunk that two parts share is in neither's subtrees, and has to be hashed when they are joined.
+
+use std::ops::Range;
 
 use blake3::{
     CHUNK_LEN, Hasher,
@@ -19,19 +22,41 @@ pub struct Subtrees {
     offset: u64,
     /// Their lengths and hashes, in order.
     trees: Vec<(u64, ChainingValue)>,
+    /// The stretch began so many bytes before `offset`, within a chunk. From cluster version 13.
+    #[serde(default)]
+    skipped: u64,
 }
 
 impl Subtrees {
     /// A blob up to this long is no tree, and has to be hashed whole.
     pub const TOO_SHORT: u64 = CHUNK;
 
-    /// Whether they hold for a stretch at this offset in a blob of this size.
-    pub fn fit(&self, offset: u64, size: u64) -> bool {
-        let end = offset + self.trees.iter().map(|(len, _)| len).sum::<u64>();
-        offset == self.offset && (end.is_multiple_of(CHUNK) || end == size)
+    /// Where the stretch was taken to begin.
+    pub fn start(&self) -> u64 {
+        self.offset - self.skipped
     }
 
-    /// Takes stretches that each fit, and together make a blob that isn't too short.
+    /// The bytes that they stand for.
+    pub fn covered(&self) -> Range<u64> {
+        self.offset..self.offset + self.trees.iter().map(|(len, _)| len).sum::<u64>()
+    }
+
+    /// Without a last chunk that goes on after the stretch, in a blob of this size.
+    pub fn within(mut self, size: u64) -> Subtrees {
+        let end = self.covered().end;
+        self.trees.pop_if(|_| !end.is_multiple_of(CHUNK) && end != size);
+        self
+    }
+
+    /// What these, which are in order, leave uncovered of a blob of this size.
+    pub fn gaps(stretches: &[Subtrees], size: u64) -> Vec<Range<u64>> {
+        let covered = stretches.iter().map(Subtrees::covered).filter(|it| !it.is_empty());
+        let mut end = 0;
+        let before = |it: Range<u64>| std::mem::replace(&mut end, it.end)..it.start;
+        covered.chain(Some(size..size)).map(before).filter(|gap| !gap.is_empty()).collect()
+    }
+
+    /// Takes those that together cover a blob that isn't too short.
     pub fn merge(stretches: &[Subtrees]) -> ContentId {
         let trees: Vec<_> = stretches.iter().flat_map(|stretch| &stretch.trees).copied().collect();
         let (left, right) = children(&trees);
@@ -63,12 +88,11 @@ pub struct SubtreeHasher {
 }
 
 impl SubtreeHasher {
-    /// An offset within a chunk is rounded down, so the subtrees won't fit there.
-    pub fn new(offset: u64, len: u64) -> SubtreeHasher {
-        let offset = offset / CHUNK * CHUNK;
-        let (done, mut hasher) = (Subtrees { offset, trees: vec![] }, Hasher::new());
+    pub fn new(start: u64, len: u64) -> SubtreeHasher {
+        let (offset, mut hasher) = (start.next_multiple_of(CHUNK), Hasher::new());
+        let done = Subtrees { offset, trees: vec![], skipped: offset - start };
         hasher.set_input_offset(offset);
-        SubtreeHasher { done, at: offset, end: offset + len, hasher }
+        SubtreeHasher { done, at: start, end: start + len, hasher }
     }
 
     /// How many bytes are still to come.
@@ -78,6 +102,8 @@ impl SubtreeHasher {
 
     pub fn update(&mut self, mut bytes: &[u8]) {
         assert!(bytes.len() as u64 <= self.left(), "more bytes than the stretch has");
+        let skip = bytes.len().min(self.done.offset.saturating_sub(self.at) as usize);
+        (self.at, bytes) = (self.at + skip as u64, &bytes[skip..]);
         while !bytes.is_empty() {
             let len = self.subtree_len();
             let now = bytes.split_off(..bytes.len().min((len - self.hasher.count()) as usize));
@@ -121,29 +147,35 @@ mod tests {
 
     proptest! {
         #[test]
-        fn parts_merge_into_the_plain_hash(
-            chunks in prop::collection::vec(0..40usize, 0..6),
-            tail in prop_oneof![0..5000usize, Just(2048), Just(4096)],
+        fn parts_and_their_seams_merge_into_the_plain_hash(
+            lens in prop::collection::vec(
+                prop_oneof![0..5000usize, (0..40usize).prop_map(|count| count * CHUNK_LEN)], 1..7,
+            ),
             step in 1..9000usize,
         ) {
-            let lens: Vec<_> = chunks.iter().map(|count| count * CHUNK_LEN).chain([tail]).collect();
             let blob: Vec<u8> = (0..lens.iter().sum()).map(|i: usize| (i % 251) as u8).collect();
-            prop_assume!(blob.len() as u64 > Subtrees::TOO_SHORT);
-            let (mut at, mut parts) = (0, vec![]);
+            let size = blob.len() as u64;
+            prop_assume!(size > Subtrees::TOO_SHORT);
+            let (mut at, mut all) = (0, vec![]);
             for len in lens {
                 let part = hashed(at as u64, &blob[at..at + len], step);
-                prop_assert!(part.fit(at as u64, blob.len() as u64));
-                parts.push(part);
+                prop_assert_eq!(part.start(), at as u64);
+                all.push(part.within(size));
                 at += len;
             }
-            prop_assert_eq!(Subtrees::merge(&parts).0, *blake3::hash(&blob).as_bytes());
+            for seam in Subtrees::gaps(&all, size) {
+                prop_assert!(seam.start.is_multiple_of(CHUNK));
+                all.push(hashed(seam.start, &blob[seam.start as usize..seam.end as usize], step));
+            }
+            all.sort_by_key(|it| it.covered().start);
+            prop_assert_eq!(Subtrees::merge(&all).0, *blake3::hash(&blob).as_bytes());
         }
     }
 
     #[test]
-    fn they_fit_only_where_they_were_hashed_and_end_a_chunk_or_the_blob() {
-        assert!(!hashed(2048, &[0; 1024], 100).fit(1024, 9000));
-        assert!(!hashed(2049, &[0; 1023], 100).fit(2049, 3072));
-        assert!(!hashed(2048, &[0; 1500], 100).fit(2048, 9000));
+    fn only_the_chunk_that_two_parts_share_is_left_over() {
+        let parts = [hashed(0, &[0; 5000], 100), hashed(5000, &[0; 5000], 100)];
+        let gaps = Subtrees::gaps(&parts.map(|it| it.within(10_000)), 10_000);
+        assert_eq!(gaps, Vec::from_iter(Some(4096..5120)));
     }
 }

@@ -219,15 +219,8 @@ impl Archive {
         });
 
         let (modified, began_in) = (self.date_of(headers).await?, CommitNumber(0));
-        let (id, mut object) =
+        let (id, object) =
             (source.blob, catalog::Object { modified, multipart: None, began_in, ..source });
-        if from != name && !catalog::Object::is_etag_checked(&object.etag, object.size) {
-            let claim =
-                catalog::IsEtagTaken { name: name.clone(), etag: object.etag.clone(), blob: id };
-            if self.client.is_etag_taken(&claim).await? {
-                object.etag = catalog::Object::etag_from(id);
-            }
-        }
         let naming = Naming { name, object, attributes, expect, copy_of: Some(from), original };
         let reference = Reference::Name(naming.into());
         Ok(match self.client.commit_blob(CommitBlob { id, source: None, reference }).await {

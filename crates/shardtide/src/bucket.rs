@@ -209,7 +209,15 @@ impl Bucket {
             let request = self.request(to, Method::POST, "/object").json(&body);
             began.iter().fold(request, |it, since| it.header(Since::BEGAN_HEADER, since.began))
         };
-        api.ask(request).await
+        let name = async |to: &Gateway| loop {
+            match to.send(request(to)).await {
+                Err(why) if why.to_string().starts_with(NewObject::STILL_READING) => {
+                    to.progress.note()
+                }
+                answer => return crate::api::json(answer?).await,
+            }
+        };
+        api.attempt(name).await
     }
 
     /// Whether the key still has these bytes. If so, no edit that has been held up will take them away.

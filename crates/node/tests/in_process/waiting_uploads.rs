@@ -88,7 +88,7 @@ async fn a_completion_that_waits_to_read_its_parts_back_counts_as_one_client() {
     client.refresh_view().await.unwrap();
 
     // They stand still for longer than a reader waits to be let in.
-    let mut completions = Vec::from_iter((0..16).map(|_| Box::pin(client.identify(&parts))));
+    let mut completions = Vec::from_iter((0..16).map(|_| Box::pin(client.identify(id, &parts))));
     assert!(completions.iter_mut().all(|it| it.now_or_never().is_none()));
     let reader = client.clone();
     let read =

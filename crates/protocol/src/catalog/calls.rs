@@ -240,6 +240,7 @@ edits! {
 }
 
 calls! {
+    490: IsEtagTaken => bool, Control;
     46: CheckDurable => Option<String>, Control;
     80: GetReferences => Answer<BlobReferences>, Control;
     81: ListBlobs => Answer<Vec<Listed>>, Control;
@@ -483,6 +484,15 @@ pub struct AddPart {
 
 #[derive(Clone, Debug, Serialize, Deserialize)]
 pub struct AbortMultipart(pub MultipartId);
+
+/// Whether the key's last value has this ETag with other bytes. Only gateways of cluster version 12 ask,
+/// while a fleet is upgraded.
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub struct IsEtagTaken {
+    pub name: Name,
+    pub etag: String,
+    pub blob: ContentId,
+}
 
 /// The most entries that any list gives in one answer.
 pub const PAGE: usize = 1000;

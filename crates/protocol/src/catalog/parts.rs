@@ -42,6 +42,11 @@ impl PartLayout {
         PartLayout { runs, digests: digests.unwrap_or_default() }
     }
 
+    /// How many parts in a row have each size.
+    pub fn runs(&self) -> Vec<(u32, u64)> {
+        self.runs.iter().map(|run| (run.count, run.size)).collect()
+    }
+
     pub fn count(&self) -> usize {
         self.runs.iter().map(|run| run.count as usize).sum()
     }

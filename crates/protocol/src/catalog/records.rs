@@ -87,7 +87,7 @@ impl Object {
         let shares_date = last_date.is_some_and(|last| second_of(last) == second_of(modified));
         let version = VersionId::after(last.map(Object::place), now);
         let named = Named { shares_date, by, ..Named::new(now, version) };
-        Object { etag: self.etag_after(last), modified, named: Some(named), ..self }
+        Object { modified, named: Some(named), ..self }
     }
 
     pub(super) fn named_mut(&mut self) -> &mut Named {

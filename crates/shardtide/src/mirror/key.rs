@@ -408,8 +408,8 @@ impl KeyRun<'_> {
             }
         }
         let key = self.job.spare.insert(format!("{}{id}", spare_folder(prefix))).clone();
-        let (attributes, etag, modified) = Default::default();
-        let spare = NewObject { key, id, attributes, etag, modified };
+        let (attributes, etag, part_sizes, modified) = Default::default();
+        let spare = NewObject { key, id, attributes, etag, part_sizes, modified };
         match bucket.copy_as_planned(to, &self.job.key, spare).await {
             Err(error) if is_overtaken(&error) => self.note_refusal(step, error).map(|()| false),
             outcome => outcome.map(|()| true),
@@ -474,7 +474,7 @@ impl KeyRun<'_> {
     async fn copy(
         &self,
         api: &Api,
-        ObjectDetails { summary, attributes }: ObjectDetails,
+        ObjectDetails { summary, attributes, part_sizes }: ObjectDetails,
     ) -> Result<()> {
         let (Sites { from, bucket, .. }, Copier { window, meters, .. }) = (self.sites, self.copier);
         let ObjectSummary { key, id, size, modified, etag, version, lost } = summary;
@@ -483,7 +483,8 @@ impl KeyRun<'_> {
             sleep(ahead).await;
         }
         let etag = Some(etag).filter(|_| !self.refusals.etags.contains(&version));
-        let object = NewObject { key, id, attributes, etag, modified: Some(modified) };
+        let part_sizes = if etag.is_some() { part_sizes } else { vec![] };
+        let object = NewObject { key, id, attributes, etag, part_sizes, modified: Some(modified) };
         if lost {
             // The copy may have the bytes under another name.
             ensure!(is_readable(api, id).await?, anyhow!(Lost));

@@ -80,8 +80,14 @@ impl OpenDestination<'_> {
         modified: Option<SystemTime>,
     ) -> Result<Uploaded> {
         let (api, id) = (upload.api(), upload.id);
-        let object =
-            |attributes, etag| NewObject { key: key.into(), id, attributes, etag, modified: None };
+        let object = |attributes, etag| NewObject {
+            key: key.into(),
+            id,
+            attributes,
+            etag,
+            part_sizes: vec![],
+            modified: None,
+        };
         let dated = |mut attributes| {
             modified.into_iter().for_each(|date| mtime::set(&mut attributes, date));
             object(attributes, None)

@@ -200,7 +200,7 @@ async fn find(api: &Api, bucket: &Bucket, key: &str) -> Result<ObjectDetails> {
 /// Takes the folders that gave the path, unless the user chose that. Gives no snapshot of a stream.
 async fn fetch(
     api: &Api,
-    ObjectDetails { summary: object, attributes }: ObjectDetails,
+    ObjectDetails { summary: object, attributes, .. }: ObjectDetails,
     path: PathBuf,
     folders: Option<&Arc<Folders>>,
     meter: Meter,

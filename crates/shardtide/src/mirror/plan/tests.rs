@@ -27,7 +27,7 @@ fn versions(words: &[String]) -> Vec<KeyVersion> {
         let object = id(letter).map(|id| {
             let ((key, size, attributes), etag) = (Default::default(), word.matches('\'').join(""));
             let summary = ObjectSummary { key, id, size, modified, etag, version, lost };
-            ObjectDetails { summary, attributes }
+            ObjectDetails { summary, attributes, part_sizes: vec![] }
         });
         KeyVersion { version, is_null: false, object }
     };
