@@ -7,7 +7,7 @@ use std::sync::Arc;
 
 use axum::{
     extract::Path,
-    http::StatusCode,
+    http::{HeaderMap, StatusCode},
     response::{IntoResponse, Response},
 };
 use client::{Client, MemoryPermit};
@@ -38,22 +38,32 @@ pub fn upload_of(adder: &Adder, blob: ContentId) -> MultipartId {
 /// Save a part of a blob
 ///
 /// Parts are numbered from 1 to 10,000, and may come in any order, or again. Finishing is quickest
-/// if all but the last have one size, a multiple of 1,024 bytes. Parts that go through one gateway
+/// if all but the last have one size, or each gives its offset. Parts that go through one gateway
 /// lie together on the nodes' disks.
 #[utoipa::path(
     put, path = "/v1/uploads/{id}/parts/{number}",
-    params(("id" = ContentId, Path), ("number" = u32, Path)),
+    params(("id" = ContentId, Path), ("number" = u32, Path),
+        ("Shardtide-Offset" = Option<u64>, Header, description = "Where in the blob it will lie")),
     request_body(content = Bytes, content_type = "application/octet-stream"),
     responses((status = 204, description = "It is kept until the upload ends or expires")),
 )]
 pub async fn save_part(
     adder: Adder,
     Path((id, number)): Path<(ContentId, u32)>,
+    headers: HeaderMap,
     mut incoming: Incoming,
 ) -> Result<StatusCode, Problem> {
     let gateway = adder.any_scope();
     let (id, size) = (upload_of(&adder, id), incoming.size());
     let size = size.ok_or(Problem::new(StatusCode::LENGTH_REQUIRED, "a part needs a length"))?;
+    let offset = headers.get(Multipart::OFFSET_HEADER).map(|it| {
+        let given = it.to_str().ok().and_then(|it| it.parse().ok());
+        given.ok_or(Problem::new(
+            StatusCode::BAD_REQUEST,
+            "Shardtide-Offset must be a number of bytes",
+        ))
+    });
+    let offset = offset.transpose()?;
     let (began, attributes) = (gateway.client.date(), Default::default());
     let upload = Multipart {
         id,
@@ -66,7 +76,7 @@ pub async fn save_part(
         by: None,
     };
     gateway.client.edit(BeginMultipart(upload)).await?;
-    let mut part = gateway.client.upload_part(id, number, size).await?;
+    let mut part = gateway.client.upload_part_at(id, number, size, offset).await?;
     while let Some(bytes) = part.wait_for(incoming.next()).await?? {
         part.write(bytes).await?;
     }
@@ -94,7 +104,11 @@ pub async fn parts(adder: Adder, Path(id): Path<ContentId>) -> Result<impl IntoR
         }
         found => Ok(found?),
     };
-    let show = |part: Part| SavedPart { number: part.number, size: part.size };
+    let show = |part: Part| SavedPart {
+        number: part.number,
+        size: part.size,
+        offset: Some(part.subtrees.start()),
+    };
     let parts = parts.map(|parts| Json(Vec::from_iter(parts.into_iter().map(show))));
     let part_size = Stripe::capacity(gateway.client.view()?.fleet.code) / 1024 * 1024;
     Ok(([(Multipart::PART_SIZE_HEADER, part_size)], parts))

@@ -389,7 +389,7 @@ pub async fn exchange(request: RequestBuilder) -> Result<Response> {
     let why = format!("{origin} has answered {status}, but that is no gateway's answer");
     // Another gateway may do better, but not with a request that is refused for what it is.
     let is_final = matches!(status.as_u16(), 400..=403 | 405..=407 | 411..=415);
-    Err(if is_final { anyhow!(why) } else { later(why) })
+    Err(if is_final { anyhow!(why) } else { Failure::Unanswered(why).into() })
 }
 
 pub async fn success(response: Response) -> Result<Response> {
@@ -434,5 +434,5 @@ pub fn cut_off(error: reqwest::Error) -> anyhow::Error {
     if why.ends_with("UnknownIssuer") {
         why += "; set SHARDTIDE_CA_FILE or --ca-file to the authority that signed it";
     }
-    later(format!("no answer from {gateway}: {why}"))
+    Failure::Unanswered(format!("no answer from {gateway}: {why}")).into()
 }

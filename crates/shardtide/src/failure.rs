@@ -20,6 +20,9 @@ pub enum Failure {
     /// With the time for which a gateway has asked to be left alone.
     #[error("{0}")]
     Later(String, Duration),
+    /// The connection has failed, or a proxy has answered. It may pass too.
+    #[error("{0}")]
+    Unanswered(String),
     #[error("{0}")]
     Conflict(String),
     #[error("{0}")]
@@ -61,8 +64,12 @@ pub fn later(why: impl ToString) -> anyhow::Error {
 }
 
 pub fn may_pass(error: &anyhow::Error) -> bool {
-    matches!(error.downcast_ref(), Some(Failure::Later(..)))
+    matches!(error.downcast_ref(), Some(Failure::Later(..) | Failure::Unanswered(_)))
         || matches!(error.downcast_ref(), Some(RpcError::Unavailable(_)))
+}
+
+pub fn is_unanswered(error: &anyhow::Error) -> bool {
+    matches!(error.downcast_ref(), Some(Failure::Unanswered(_)))
 }
 
 pub fn retry_after(error: &anyhow::Error) -> Duration {

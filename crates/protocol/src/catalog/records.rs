@@ -184,6 +184,8 @@ impl Multipart {
     /// S3's limits. Parts are numbered from 1.
     /// The header in which a gateway gives the size of part that fills a stripe.
     pub const PART_SIZE_HEADER: &str = "shardtide-part-size";
+    /// Says where in its blob a part will lie.
+    pub const OFFSET_HEADER: &str = "shardtide-offset";
     pub const MOST_PARTS: u32 = 10_000;
     pub const MOST_PART_BYTES: u64 = 5 << 30;
 }
@@ -265,4 +267,7 @@ pub struct Listed {
 pub struct SavedPart {
     pub number: u32,
     pub size: u64,
+    /// Where it was said or taken to lie in the blob.
+    #[serde(default)]
+    pub offset: Option<u64>,
 }

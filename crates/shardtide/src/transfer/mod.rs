@@ -2,6 +2,7 @@
 
 mod batch;
 mod case_clashes;
+mod cuts;
 mod destination;
 mod download;
 mod folders;
@@ -11,6 +12,7 @@ mod inputs;
 mod into_file;
 mod meter;
 mod mtime;
+mod part_plan;
 mod partial;
 mod parts;
 mod put;

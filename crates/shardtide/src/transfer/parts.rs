@@ -3,12 +3,16 @@
 
 use std::num::NonZeroU64;
 
-use anyhow::{Context, Result};
+use anyhow::{Context, Result, ensure};
 use futures::{StreamExt, TryStreamExt, stream};
 use protocol::catalog::{Multipart, SavedPart, Since};
 use reqwest::Method;
 
-use super::upload::{Upload, Uploaded, safe_copy};
+use super::{
+    cuts::TooLong,
+    part_plan::{PlannedPart, plan},
+    upload::{Upload, Uploaded, safe_copy},
+};
 use crate::{
     api::{Gateway, exchange, json, success},
     failure::{is_conflict, is_not_found, later},
@@ -16,12 +20,6 @@ use crate::{
 
 /// So many are ready to go, and the window decides how many do.
 const MOST_AT_ONCE: usize = 32;
-
-/// Whole stripes, and as few as the limit on parts allows: that is the most that an interruption
-/// loses of each request.
-fn part_len(file_size: u64, fills_a_stripe: NonZeroU64) -> u64 {
-    file_size.div_ceil(Multipart::MOST_PARTS.into()).next_multiple_of(fills_a_stripe.get())
-}
 
 pub async fn upload(upload: &Upload<'_>, began: Option<Since>) -> Result<Uploaded> {
     // However often it starts again, it is older than any upload of its key that begins from now on.
@@ -50,24 +48,25 @@ pub async fn upload(upload: &Upload<'_>, began: Option<Since>) -> Result<Uploade
 
 async fn resume(upload: &Upload<'_>, began: Option<Since>) -> Result<Uploaded> {
     let path = format!("/v1/uploads/{}", upload.id);
-    let (saved, fills_a_stripe) =
-        upload.api().attempt(async |to| saved_parts(to, &path).await).await?;
-    // An empty blob has one empty part.
-    let end = upload.size.max(1);
-    let len = part_len(end, fills_a_stripe);
-    let send = async |(number, start): (u32, u64)| {
-        let (size, path) = (len.min(upload.size - start), format!("{path}/parts/{number}"));
-        match saved.contains(&SavedPart { number, size }) {
-            true => upload.meter.add(size),
-            false => {
-                _ = upload.send(start..start + size, |to| to.request(Method::PUT, &path)).await?
-            }
+    let send = async |PlannedPart { number, bytes, is_saved, can_shrink }| {
+        let (path, offset) = (format!("{path}/parts/{number}"), bytes.start);
+        let request =
+            |to: &Gateway| to.request(Method::PUT, &path).header(Multipart::OFFSET_HEADER, offset);
+        match is_saved {
+            true => upload.meter.add(bytes.end - offset),
+            false => _ = upload.send(bytes, can_shrink, request).await?,
         }
         anyhow::Ok(())
     };
-    let parts = stream::iter((1..).zip((0..end).step_by(len as usize)));
-    parts.map(&send).buffer_unordered(MOST_AT_ONCE).try_collect::<()>().await?;
-    upload.finish(end.div_ceil(len) as u32, began).await
+    loop {
+        let (saved, stripe) = upload.api().attempt(async |to| saved_parts(to, &path).await).await?;
+        let parts = plan(upload.size, stripe, upload.window.longest(), &saved)?;
+        let count = parts.len() as u32;
+        match stream::iter(parts).map(&send).buffer_unordered(MOST_AT_ONCE).try_collect().await {
+            Ok(()) => return upload.finish(count, began).await,
+            Err(error) => ensure!(error.is::<TooLong>(), error),
+        }
+    }
 }
 
 /// With the size of part that fills a stripe.
@@ -81,17 +80,4 @@ async fn saved_parts(at: &Gateway, path: &str) -> Result<(Vec<SavedPart>, NonZer
         false => json(success(response).await?).await?,
     };
     Ok((saved, size.context("the gateway didn't say how long a part should be")?))
-}
-
-#[cfg(test)]
-mod tests {
-    use super::*;
-
-    #[test]
-    fn parts_are_whole_stripes_and_never_too_many() {
-        let stripe = 23_028_736;
-        for (size, stripes) in [(1 << 30, 1), (10_000 * stripe, 1), (10_000 * stripe + 1, 2)] {
-            assert_eq!(part_len(size, NonZeroU64::new(stripe).unwrap()), stripes * stripe);
-        }
-    }
 }

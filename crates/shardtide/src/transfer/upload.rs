@@ -24,7 +24,13 @@ use reqwest::{Body, Method, RequestBuilder, header::CONTENT_LENGTH};
 use serde::de::DeserializeOwned;
 use serde_json::json;
 
-use super::{Meter, SendWindow, download::Remainder, parts};
+use super::{
+    Meter, SendWindow,
+    cuts::{Cuts, TooLong},
+    download::Remainder,
+    part_plan::SHORTEST,
+    parts,
+};
 use crate::{
     api::{Api, Gateway, cut_off},
     bucket::Bucket,
@@ -133,17 +139,20 @@ impl<'a> Upload<'a> {
         if let Some(uploaded) = self.refer_to(known, began).await? {
             return Ok(uploaded);
         }
+        match self.save_whole().await {
+            Err(error) if error.is::<TooLong>() => parts::upload(self, began).await,
+            outcome => outcome,
+        }
+    }
+
+    async fn save_whole(&self) -> Result<Uploaded> {
+        ensure!(self.size <= self.window.longest().clamp(SHORTEST, MOST_IN_ONE_REQUEST), TooLong);
         let Some((bucket, object)) = &self.object else {
-            if self.size > MOST_IN_ONE_REQUEST {
-                return parts::upload(self, None).await;
-            }
             let path = format!("/v1/blobs/{}", self.id);
             return self.held(self.send_whole(|to| to.request(Method::PUT, &path)).await?);
         };
         let header = BASE64_STANDARD.encode(serde_json::to_vec(object)?);
-        if self.size > MOST_IN_ONE_REQUEST || header.len() > MOST_IN_A_HEADER {
-            return parts::upload(self, began).await;
-        }
+        ensure!(header.len() <= MOST_IN_A_HEADER, TooLong);
         let request = |to: &Gateway| {
             bucket.request(to, Method::PUT, "/object").header(NewObject::HEADER, &header)
         };
@@ -200,23 +209,27 @@ impl<'a> Upload<'a> {
         &self,
         request: impl Fn(&Gateway) -> RequestBuilder,
     ) -> Result<T> {
-        let answer = self.send(0..self.size, request).await?;
+        let answer = self.send(0..self.size, self.size > SHORTEST, request).await?;
         serde_json::from_slice(&answer).context("the gateway's answer makes no sense")
     }
 
-    /// Gives the body of the answer.
+    /// Gives the body of the answer. If it `can_shrink`, it may fail as [`TooLong`].
     pub(super) async fn send(
         &self,
         range: Range<u64>,
+        can_shrink: bool,
         request: impl Fn(&Gateway) -> RequestBuilder,
     ) -> Result<Bytes> {
-        let len = range.end - range.start;
+        let (len, cuts) = (range.end - range.start, Cuts::default());
         let send_once = async |to: &Gateway, read: Reader| {
             let (meter, progress) = (self.meter.clone(), to.progress.clone());
             let unreadable = Arc::new(OnceLock::new());
-            let failed = unreadable.clone();
+            let (failed, cuts) = (unreadable.clone(), cuts.clone());
             let chunks = stream::iter((0..len).step_by(CHUNK as usize)).map(move |at| {
                 let size = CHUNK.min(len - at);
+                if at == 0 {
+                    cuts.note_sending();
+                }
                 progress.note_sent(size);
                 meter.add(size);
                 read(at, size as usize).inspect_err(|why| _ = failed.set(why.to_string()))
@@ -229,9 +242,23 @@ impl<'a> Upload<'a> {
             }
             answer?.bytes().await.map_err(cut_off)
         };
+        let check_length = async |to: &Gateway| {
+            if can_shrink && cuts.are_too_many(to).await {
+                self.window.shorten(len / 2);
+                bail!(TooLong);
+            }
+            Ok(())
+        };
         let send = async {
             let read = self.reader(range).await?;
-            self.api.attempt(async |to| send_once(to, read.clone()).await).await
+            let send = async |to: &Gateway| {
+                check_length(to).await?;
+                let outcome = send_once(to, read.clone()).await;
+                cuts.note_outcome(&outcome);
+                // This may have been the last try.
+                check_length(to).await.and(outcome)
+            };
+            self.api.attempt(send).await
         };
         self.window.send(len, send).await
     }

@@ -19,6 +19,9 @@ const OVERHEAD: u64 = 16_000;
 /// Requests that take longer than this are sharing a slow line, which fewer would fill as well.
 const SLOW: Duration = Duration::from_secs(4);
 
+/// After so many requests have got through, those of the next file may be twice as long again.
+const GROWS_AFTER: u32 = 256;
+
 #[derive(Default)]
 pub struct SendWindow {
     state: watch::Sender<State>,
@@ -29,17 +32,28 @@ pub struct SendWindow {
 struct State {
     in_flight: u64,
     limit: u64,
+    /// The most for one request.
+    longest: u64,
+    /// Since that last changed.
+    successes: u32,
 }
 
 impl Default for State {
     fn default() -> State {
-        State { in_flight: 0, limit: AT_FIRST }
+        State { in_flight: 0, limit: AT_FIRST, longest: u64::MAX, successes: 0 }
     }
 }
 
 impl State {
     fn has_room(&self) -> bool {
         self.in_flight <= self.limit
+    }
+
+    fn note_success(&mut self) {
+        self.successes = (self.successes + 1) % GROWS_AFTER;
+        if self.successes == 0 {
+            self.longest = self.longest.saturating_mul(2);
+        }
     }
 
     fn end(&mut self, bytes: u64, is_quick: bool) {
@@ -66,6 +80,18 @@ impl Drop for Slot<'_> {
 }
 
 impl SendWindow {
+    /// The most to send in one request, if there is a choice.
+    pub fn longest(&self) -> u64 {
+        self.state.borrow().longest
+    }
+
+    /// Longer requests don't get through. Nor might these, if they shared the line.
+    pub fn shorten(&self, longest: u64) {
+        self.state.send_modify(|it| {
+            (it.longest, it.limit, it.successes) = (longest.min(it.longest), 0, 0)
+        });
+    }
+
     /// Begins a request with so many bytes once there is room for it.
     pub async fn send<T, E>(
         &self,
@@ -81,6 +107,9 @@ impl SendWindow {
         let outcome = request.await;
         slot.is_quick = outcome.is_ok() && began.elapsed() <= SLOW;
         drop(slot);
+        if outcome.is_ok() {
+            self.state.send_modify(State::note_success);
+        }
         outcome
     }
 }
