@@ -88,23 +88,19 @@ pub struct Api {
 
 impl Api {
     pub fn new(urls: &[Url], token: &str, authorities: Option<Vec<Certificate>>) -> Result<Api> {
-        let http = match authorities {
-            None if urls.iter().any(|url| url.scheme() == "https") => Client::builder(),
-            // Plain HTTP works on a machine that has no list of authorities.
-            own => Client::builder().tls_certs_only(own.unwrap_or_default()),
-        };
-        let http = http.no_proxy().redirect(Policy::none()).build()?;
-        let gateway = |url: &Url| Gateway {
-            http: http.clone(),
-            base: url.as_str().trim_end_matches('/').into(),
-            token: token.into(),
-            progress: Progress::default(),
-            last_stamp: Arc::default(),
-            as_of: None,
-            tries: Tries::new().into(),
+        let gateway = |url: &Url| {
+            anyhow::Ok(Gateway {
+                http: client_for(url, authorities.clone())?,
+                base: url.as_str().trim_end_matches('/').into(),
+                token: token.into(),
+                progress: Progress::default(),
+                last_stamp: Arc::default(),
+                as_of: None,
+                tries: Tries::new().into(),
+            })
         };
         Ok(Api {
-            gateways: urls.iter().map(gateway).collect(),
+            gateways: urls.iter().map(gateway).collect::<Result<_>>()?,
             time_limit: Duration::ZERO,
             chosen: None,
             is_for_commands: false,
@@ -356,6 +352,40 @@ impl Gateway {
     }
 }
 
+fn client_for(url: &Url, authorities: Option<Vec<Certificate>>) -> Result<Client> {
+    let http = match authorities {
+        None if url.scheme() == "https" => Client::builder(),
+        // Plain HTTP works on a machine that has no list of authorities.
+        own => Client::builder().tls_certs_only(own.unwrap_or_default()),
+    };
+    let http = if may_use_proxy(url) { http } else { http.no_proxy() };
+    Ok(http.redirect(Policy::none()).build()?)
+}
+
+/// A tunnel shows the site's proxy no token, but plain HTTP would.
+fn may_use_proxy(url: &Url) -> bool {
+    url.scheme() == "https" && !is_local(url)
+}
+
+fn is_local(url: &Url) -> bool {
+    let host = url.host_str().unwrap_or_default().trim_matches(['[', ']']);
+    host == "localhost" || host.parse().is_ok_and(|it: std::net::IpAddr| it.is_loopback())
+}
+
+/// What a failure to connect may have to do with the environment's proxy.
+fn proxy_hint(url: &Url) -> Option<String> {
+    let names = [url.scheme(), "all"].map(|it| format!("{it}_proxy"));
+    let mut names = names.into_iter().flat_map(|it| [it.to_uppercase(), it]);
+    let name = names.find(|it| std::env::var_os(it).is_some_and(|value| !value.is_empty()))?;
+    match (may_use_proxy(url), is_local(url)) {
+        (true, _) => {
+            Some(format!("; the proxy in {name} is used, unless NO_PROXY names the gateway"))
+        }
+        (false, false) => Some(format!("; the proxy in {name} is used only for https")),
+        (false, true) => None,
+    }
+}
+
 fn is_part(url: &Url) -> bool {
     url.path().contains("/v1/uploads/") && url.path().contains("/parts/")
 }
@@ -429,10 +459,13 @@ pub async fn json<T: DeserializeOwned>(response: Response) -> Result<T> {
 pub fn cut_off(error: reqwest::Error) -> anyhow::Error {
     let gateway =
         error.url().map_or("the gateway".into(), |url| url.origin().ascii_serialization());
+    let hint =
+        error.url().filter(|_| error.is_connect() || error.is_timeout()).and_then(proxy_hint);
     let mut why = anyhow!(error).root_cause().to_string();
     // The TLS library's error comes wrapped in I/O errors, so only its words are at hand.
     if why.ends_with("UnknownIssuer") {
         why += "; set SHARDTIDE_CA_FILE or --ca-file to the authority that signed it";
     }
+    why.extend(hint);
     Failure::Unanswered(format!("no answer from {gateway}: {why}")).into()
 }
