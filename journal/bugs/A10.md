@@ -24,6 +24,16 @@ But a node that had seen the ledger go back called the forgotten stripes garbage
 
 A second check read the memory of dropped stripes, and found no fault: a stripe that is live again leaves it, and so does one whose extent closes.
 
-**What is left breaks no promise.** [The guarantees](../../docs/guarantees.md#deleting-and-s3) promise that blobs stay readable without the ledger, and name both cases as those in which a deleted one is served for longer. The bytes are the right ones for their ID.
+**The first second.** A gateway also trusted a lookup for a second, so it served a blob that another request had just been told was deleted.
 
-`a_blob_that_is_said_to_be_deleted_is_not_served` shows the first second, and is expected to fail. To end that, every ranged read would have to ask the ledger. That was not built.
+| option | why not |
+| --- | --- |
+| Ask the ledger for every read | A transaction for each range of a player. |
+| Hold each 410 until the deletion is a second old | A tombstone has no time, and a transaction's time is from before its commit. With one time for the whole ledger, every 410 waits during a bulk of deletions. Listings would still say it early. |
+| **Don't trust what may go** | Chosen. |
+
+A lookup now says whether the blob is in its grace, and such a one is looked up at every read. A blob [goes](../../crates/ledger/src/in_grace.rs) only if its grace began before a transaction that the coordinator saw committed over a second ago.
+So every lookup that could be trusted has expired by then, by durations alone. No answer waits, and deletions flow as fast as before, a second or two later if the grace is zero. A lookup costs one more read of an index.
+The test is `a_blob_that_is_said_to_be_deleted_is_not_served`.
+
+**What is left** is a gateway that can't reach the ledger, and whose nodes know no better. It can't tell a deletion from an outage, in which [it must serve](../../docs/guarantees.md#the-ledger).

@@ -700,7 +700,7 @@ Each page has the tests and the cost. The [README](../../README.md#known-issues)
 | [failover-9](failover-9.md) | fixed | a standby that crashed while it was copied never came up |
 | [failover-10](failover-10.md) | fixed | the manual's restore failed on new machines |
 | [failover-11](failover-11.md) | fixed | no standby was promoted in a burst of WAL |
-| [failover-12](failover-12.md) | partly fixed | a rolling restart went on past a node that had not come back |
+| [failover-12](failover-12.md) | fixed | a rolling restart went on past a node that had not come back |
 | [failover-13](failover-13.md) | fixed | `status` was silent about a dead etcd |
 | [fill-zero](fill-zero.md) | fixed | after an early deletion `fill` showed 0% |
 | [first-memos](first-memos.md) | open | a ledger that is lost in a cluster's first second needs `--abandon-volumes` |
@@ -726,7 +726,7 @@ Each page has the tests and the cost. The [README](../../README.md#known-issues)
 | [guess-5](guess-5.md) | fixed | after an outage, `undelete` refuses a date within the grace period |
 | [guess-6](guess-6.md) | fixed | a heartbeat file stalls the mirror |
 | [herald-1](herald-1.md) | fixed | an upload over unseen rot is confirmed, and can't be read |
-| [herald-1b](herald-1b.md) | fixed in part | `put` skips a file whose blob has rotted unseen |
+| [herald-1b](herald-1b.md) | fixed | `put` skips a file whose blob has rotted unseen |
 | [herald-2](herald-2.md) | fixed | `undelete --since` and `events --since` miss a delete that waited for the ledger |
 | [herald-3](herald-3.md) | fixed | a coordinator's fast clock lets `undelete --since` reach beyond the grace |
 | [herald-4](herald-4.md) | fixed | a fast coordinator that starts before the gateways dates the feed |
@@ -757,7 +757,11 @@ Each page has the tests and the cost. The [README](../../README.md#known-issues)
 | [moving-1](moving-1.md) | fixed | `mirror --delete` removes the last copy of a renamed file |
 | [moving-2](moving-2.md) | fixed | `put --to` took effect twice, over a newer write |
 | [moving-3](moving-3.md) | fixed | an older upload completed over a confirmed `put --to` |
-| [moving-4](moving-4.md) | partly fixed | an object is stored with other bytes' ETag |
+| [moving-4](moving-4.md) | fixed | an object is stored with other bytes' ETag |
+| [public-16](public-16.md) | fixed | slow uploads shrink the largest object far below 1 TB |
+| [public-17](public-17.md) | fixed | a completion starts from nothing at every try |
+| [public-18](public-18.md) | fixed | `put` gets nowhere if requests are cut off before 24 MB |
+| [public-19](public-19.md) | fixed | the commands ignore a site's proxy |
 | [moving-5](moving-5.md) | fixed | `mirror` says "in step", though the ETag and the date differ |
 | [moving-6](moving-6.md) | fixed | `mirror --follow --delete` brings back an overwritten draft |
 | [moving-7](moving-7.md) | fixed | `get -r` exits with 0 for a skipped file that is not synced |

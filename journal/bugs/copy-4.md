@@ -10,7 +10,7 @@
 
 **Fix.** A copy asks whether its key has had an unchecked ETag with other bytes, and then gets another.
 
-**Test.** `false_etags::an_etag_is_the_bytes_md5_or_one_that_the_key_has_not_had_with_others`.
+**Test.** `false_etags::`. The check has since gone, since [no false ETag is taken](moving-4.md) at any key.
 
 **Cost.** One more call for a copy of an object that came in parts, or has over 256 MiB.
 

@@ -12,5 +12,8 @@
 
 **Cost.** The margin falls sooner. `maintenance` takes up to a second longer if a machine is silent.
 
-**What is left.** For those 5 s `status` still shows a stopped node as well. So does `maintenance`, if the node is frozen, or its machine is off or cut off. `a_node_counts_against_f_from_the_moment_that_it_stops` shows that, and is expected to fail.
-Only time tells such a node from a slow one. To count every node that doesn't answer within a second would refuse a sound rolling restart on a busy fleet, so that wasn't built.
+**The second fix.** For those 5 s `maintenance` was still misled by a node that was frozen, or whose machine was off. We had turned down counting a node that doesn't answer within a second, since that refuses a busy fleet.
+But the command can wait. It now counts only the nodes whose heartbeats were [sent](../../crates/protocol/src/fleet/word.rs) after it came, and goes ahead as soon as those are enough, or refuses after 8 s. The dialling has gone.
+The test is `a_node_counts_against_f_from_the_moment_that_it_stops`. A command takes two heartbeats and an update of the ledger, about 3 s by default.
+
+**What is left** no server can mend: `status` shows what was last heard, and a node may stop just after any answer.

@@ -12,8 +12,12 @@ Lost. **Found by** an independent test of the fix of [herald-1](herald-1.md).
 
 **Fix.** Before `put` skips a file, it asks for the blob's health with `read=true`. The nodes then read the blob for up to 5 s, so their indexes know of the rot, and `put` sends the bytes.
 
-**Cost.** The nodes read what `put` has just hashed, for at most 5 s a file.
+**The second fix.** That left rot in the part that the nodes didn't reach, which on hard disks is most of a master, and the page's "already there". We had seen only two ways, to wait in one request or to send the file again. The third is many requests.
+`health?read=true&from=N` answers with `read_to`: how far n − f shards have just read every stripe. `put`, `mirror` and the page follow that to the end. If it stands still for three or four requests, or shows damage, they send the file.
+A request reads 4 stripes, and twice as many at each step until a second is up, so no step outlasts its timeout on disks of any speed.
 
-**What is left** is [store-11](store-11.md): rot in the part that they didn't reach, and under a copy, an undelete or the page's "already there". To wait for all of a large master on hard disks would take longer than a request may. To send it whenever that can't be done would send most masters again on every run.
+**Cost.** The nodes read all that a repeated run skips: 1.6 times its size on the grid. None of that crosses the network.
 
-**Test.** [The script](../../tests/regression/disks/put-skips-a-file-whose-blob-has-rotted-unseen.py).
+**Left.** A copy and an undelete go by the indexes. They only add a name, and nobody deletes a file on their word.
+
+**Tests.** `unseen_rot::`, `a_file_whose_blob_has_rotted_is_sent_again`, and [the script](../../tests/regression/disks/put-skips-a-file-whose-blob-has-rotted-unseen.py).

@@ -6,14 +6,24 @@
 
 **Cause.** Only the ETag of a small object that came in one request, or that the cluster had, was checked.
 
-**Fix.** An ETag in the form of an MD5 is checked by reading the bytes back, up to 256 MiB. One that can't be checked is refused if the key has had it with other bytes: in its last value, a noncurrent version or a hidden one. Until an upgrade to version 12 is finished, only the current value is compared.
+**The first fix.** An ETag in the form of an MD5 is checked by reading the bytes back, up to 256 MiB. One that can't be checked is refused if the key has had it with other bytes: in its last value, a noncurrent version or a hidden one. Until an upgrade to version 12 is finished, only the current value is compared.
 
 That check comes before the edit, so two requests at once both passed it, eight times of eight. The transaction now also compares with the value that it replaces, and gives the new bytes another ETag if those clash.
 
-**What is left.** The ledger can't compare with a value that it has forgotten after the grace period. `the_etag_of_a_value_whose_grace_is_over_is_refused_too` shows that, and is expected to fail. Nor does it see a value that both comes and goes between the check and the edit.
-Such an ETag depends on where the parts ended, which the request doesn't say, so a false one looks like a mirror's true one. To refuse them all would leave a mirror's large objects with other ETags than their originals.
-A table of every ETag that a key has had would grow for ever, and still lack those from before the upgrade. Neither was built.
+That left values that the ledger had forgotten. We had thought that a false ETag looks like a mirror's true one, since it depends on where the parts ended. But the mirror can say where.
 
-**Test.** `false_etags::an_etag_is_the_bytes_md5_or_one_that_the_key_has_not_had_with_others`.
+**The fix.** The gateway [computes every ETag](../../crates/gateway/src/etag.rs), and refuses a given one that differs. An object's details have its parts' sizes, the mirror sends those, and the copy keeps them.
+If the original doesn't know them, the copy gets an ETag of its own, and the mirror says so. The search of a key's earlier values has gone, with the check in the transaction and in `CopyObject`. Coordinators answer `IsEtagTaken` for one more release, from the last value alone, since the gateways of a fleet that is being upgraded still ask.
 
-**Cost.** A new call, `IsEtagTaken`, or one more read of the object, for requests that give an ETag. A small object in parts is read back for its MD5. S3 is untouched.
+MD5 reads 600 MB a second, so a terabyte takes half an hour. A request reads for 5 s and then gets 503, the gateway keeps the hash's state, and the next request goes on. Another gateway begins again.
+
+| option | why not |
+| --- | --- |
+| Send the original's parts, and hash them as they arrive | They may be 5 GiB, and [need to be short](public-18.md). A blob that the copy has is not sent at all. |
+| Keep the state in the ledger | A blob that exists has no upload to keep it in. |
+
+**Cost.** The copy reads back each object of over 24 MB that came through S3, also when it is only renamed. By arithmetic that more than halves the speed of one such object, and several are read side by side. `CopyObject` has a call less.
+
+**Left.** A false ETag that an earlier release has taken stays on its object.
+
+**Tests.** `false_etags::`.

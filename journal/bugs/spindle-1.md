@@ -15,6 +15,11 @@ The first fix also asked that the heartbeat had told of damage. The script then 
 
 **Cost.** Such a node reads all that it holds, and lowers the margin meanwhile. That goes for any node that restarts while its writes fail or hang, with or without rot.
 
-**Left.** Rot is still forgotten if the node stops before a heartbeat has told that its writes fail. By reading, so is rot on a disk that takes writes again, if its node is killed before it has healed or made a checkpoint.
+**The second fix.** Rot was still forgotten if the node stopped before a heartbeat had told that its writes fail, or if the disk took writes again and the node was killed before it had healed.
+Now a store that can't record damage notes that, before the sliver shows as lacking. So every heartbeat that tells of the damage says so too, and the ledger has the node read back when it next joins. `fsck` reports such damage only once the ledger knows.
 
-**Test.** [a-restart-forgets-rot-that-was-found-while-writes-failed.py](../../tests/regression/disks/a-restart-forgets-rot-that-was-found-while-writes-failed.py).
+The note lasts for the run. To clear it, the store would have to write its doubts again when the disk recovers, which is more code on its most delicate path. All that it would save is one reading back, of a disk that has both rotted and failed writes.
+
+**Left.** Damage that nobody has been told of can be forgotten, and is then as unseen as before it was read.
+
+**Tests.** `rot_is_unrecorded_only_if_it_is_found_while_writes_fail`, `a_node_that_could_not_record_its_rot_counts_after_a_restart_though_its_writes_work`, and [a-restart-forgets-rot-that-was-found-while-writes-failed.py](../../tests/regression/disks/a-restart-forgets-rot-that-was-found-while-writes-failed.py).

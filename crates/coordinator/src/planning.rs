@@ -4,12 +4,12 @@
 //! transaction may last. So it is made from a snapshot, on a thread of its own. The transaction only
 //! checks that the plan is still one for this fleet, and switches.
 
-use std::{collections::BTreeSet, future::ready, sync::Arc, time::Duration};
+use std::{sync::Arc, time::Duration};
 
-use futures::{FutureExt, StreamExt, future::join_all, stream};
+use futures::{FutureExt, future::join_all};
 use ledger::{LedgerCache, Txn};
 use protocol::{
-    Epoch, NodeId, RpcError,
+    Epoch, RpcError,
     fixity::Stamp,
     fleet::{Evidence, Fleet, Plan, Usage},
     planner::Unplannable,

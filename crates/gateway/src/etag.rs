@@ -24,11 +24,13 @@ pub fn from_id(id: ContentId) -> String {
     format!("{}-1", &id.to_string()[..32])
 }
 
+/// Where each part ends but the last. `None` for bytes that are not in parts.
+type Ends = Option<Arc<[u64]>>;
+
 /// S3's ETag: the MD5 of the bytes, or that of their parts' MD5s with the number of those.
 #[derive(Clone)]
 pub struct EtagHasher {
-    /// Where each part ends but the last. `None` for bytes that are not in parts.
-    ends: Option<Arc<[u64]>>,
+    ends: Ends,
     count: u64,
     parts_done: usize,
     part: Md5,
@@ -107,7 +109,7 @@ pub fn layout(new: &NewObject, size: u64) -> client::Result<PartLayout> {
 }
 
 /// How far large blobs have been read for their ETags, so that no request has to outlast that.
-pub struct Readings(Cache<(ContentId, Option<Arc<[u64]>>), Arc<Mutex<EtagHasher>>>);
+pub struct Readings(Cache<(ContentId, Ends), Arc<Mutex<EtagHasher>>>);
 
 impl Default for Readings {
     fn default() -> Readings {

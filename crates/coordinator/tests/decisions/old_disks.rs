@@ -15,6 +15,7 @@ use crate::rig::{Desk, NEVER, NODES, cluster, eventually, heartbeat};
 
 on_both_databases!(
     a_restart_counts_against_f_only_if_the_disk_has_gone_back,
+    a_node_that_could_not_record_its_rot_counts_after_a_restart_though_its_writes_work,
     a_disk_that_has_the_newest_mark_counts_too_until_its_node_has_reported,
     a_node_that_a_rebuild_left_out_stays_out_though_it_has_lost_its_mark,
     a_rebuilt_ledger_notices_a_node_that_has_followed_the_old_one_since,
@@ -45,6 +46,31 @@ async fn a_restart_counts_against_f_only_if_the_disk_has_gone_back(db: &Scratch)
     .await;
 }
 
+async fn a_node_that_could_not_record_its_rot_counts_after_a_restart_though_its_writes_work(
+    db: &Scratch,
+) {
+    let [desk, _] = cluster(db, NEVER).await;
+    let Fleet { cluster, code, epoch, .. } = desk.fleet().await;
+    let rejoin = async || {
+        let view = desk.ask(&Watch::WHOLE).await.and_then(|it| it.whole()).unwrap();
+        let mark = HighWaterMark { cluster, code, epoch, commit_number: view.commit_number };
+        desk.join(0, Some(mark)).await.unwrap()
+    };
+    let mut joined = rejoin().await;
+    assert_eq!(desk.fleet().await.margin(), 2);
+    eventually(async || {
+        for _ in 0..8 {
+            let mut heartbeat = heartbeat(joined);
+            heartbeat.condition.has_unrecorded_damage = true;
+            desk.call(&heartbeat).await.unwrap();
+            sleep(Duration::from_millis(400)).await;
+        }
+        joined = rejoin().await;
+        desk.fleet().await.margin() == 1
+    })
+    .await;
+}
+
 /// It may be a copy from seconds ago, which lacks an upload.
 async fn a_disk_that_has_the_newest_mark_counts_too_until_its_node_has_reported(db: &Scratch) {
     let [desk, _] = cluster(db, NEVER).await;
@@ -57,7 +83,7 @@ async fn a_disk_that_has_the_newest_mark_counts_too_until_its_node_has_reported(
     assert!(status.nodes[joined.node.index()].behind, "`status` doesn't say who counts");
     let names = vec!["node-1".into(), "node-2".into()];
     let two_more = || Idempotent::new(Maintain { names: names.clone(), seconds: 60 });
-    assert!(!matches!(desk.call(&two_more()).await, Ok(Ok(()))));
+    assert!(!matches!(desk.hearing(1..NODES, desk.call(&two_more())).await, Ok(Ok(()))));
 
     let readiness = Readiness { epoch, version: 1, ..Readiness::default() };
     eventually(async || {
@@ -66,7 +92,7 @@ async fn a_disk_that_has_the_newest_mark_counts_too_until_its_node_has_reported(
     })
     .await;
     assert!(!desk.ask(&GetStatus).await.nodes[joined.node.index()].behind);
-    desk.ask(&two_more()).await.unwrap();
+    desk.hearing(0..NODES, desk.ask(&two_more())).await.unwrap();
 }
 
 /// Once in, it would delete whatever the ledger lacks.

@@ -66,7 +66,7 @@ async fn a_late_copy_of_a_command_undoes_no_later_one(db: &Scratch) {
     let retire = |undo| Retire { names: names(), undo };
     overrule(&desks, retire(false), retire(true)).await;
     let maintain = |seconds| Maintain { names: names(), seconds };
-    overrule(&desks, maintain(600), maintain(0)).await;
+    desks[0].hearing(0..NODES, overrule(&desks, maintain(600), maintain(0))).await;
     let rate = |bytes| ChangeSetting { setting: Setting::RepairRate(Some(bytes)) };
     overrule(&desks, rate(1), rate(2)).await;
 }

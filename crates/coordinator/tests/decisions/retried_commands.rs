@@ -38,7 +38,7 @@ async fn a_commands_retry_gets_its_first_answer(db: &Scratch) {
     let retire = |undo| Retire { names: names(), undo };
     overrule(desk, retire(false), retire(true)).await;
     let maintain = |seconds| Maintain { names: names(), seconds };
-    overrule(desk, maintain(600), maintain(0)).await;
+    desk.hearing(0..NODES, overrule(desk, maintain(600), maintain(0))).await;
     let rate = |bytes| ChangeSetting { setting: Setting::RepairRate(Some(bytes)) };
     overrule(desk, rate(1), rate(2)).await;
     overrule(desk, FinishUpgrade { version: ClusterVersion::newest() }, rate(3)).await;

@@ -236,6 +236,37 @@ impl Desk {
         self.call(&Heartbeat { cursors, ..heartbeat(joined) }).await
     }
 
+    /// Does some work while these nodes send heartbeats.
+    pub async fn hearing<T>(
+        &self,
+        nodes: std::ops::Range<usize>,
+        work: impl Future<Output = T>,
+    ) -> T {
+        let protocol::to_coordinator::View { fleet, commit_number, .. } =
+            self.ask(&Watch::WHOLE).await.and_then(|it| it.whole()).unwrap();
+        let Fleet { cluster, code, epoch, .. } = *fleet;
+        let beat = async |(node, member): (_, &protocol::fleet::Member)| {
+            let (incarnation, seal, rebuilt) = (member.incarnation, None, None);
+            let joined = Joined { node, incarnation, cluster, code, commit_number, seal, rebuilt };
+            let version = member.report_version;
+            let readiness = protocol::fleet::Readiness { epoch, version, ..Default::default() };
+            self.call(&Heartbeat { readiness, ..heartbeat(joined) }).await.ok();
+        };
+        let heartbeats = async {
+            loop {
+                join_all(
+                    fleet.nodes().filter(|(node, _)| nodes.contains(&node.index())).map(&beat),
+                )
+                .await;
+                sleep(Duration::from_millis(200)).await;
+            }
+        };
+        tokio::select! {
+            outcome = work => outcome,
+            never = heartbeats => never,
+        }
+    }
+
     /// Has a node join and vouch for the ledger. A busy coordinator hears a heartbeat that it refuses.
     pub async fn start_node(&self, node: usize) -> Joined {
         let joined = self.join(node, None).await.unwrap();

@@ -12,7 +12,7 @@ use protocol::{
     TokenHash,
     catalog::{ChangeRetention, DropHolds, GetBucket},
     fleet::{Assignment, Contents, Fleet, Profile},
-    to_coordinator::{CheckMarks, GrantToken, Lookup, Renew, RevokeToken, View, Watch},
+    to_coordinator::{CheckMarks, FoundBlob, GrantToken, Lookup, Renew, RevokeToken, View, Watch},
     to_node::GetMarks,
 };
 use tokio::time::{sleep, timeout};
@@ -129,7 +129,7 @@ async fn before_a_ledger_that_hangs() -> (Arc<Client>, CancellationToken) {
     let router = Router::new(Arc::new((lookups_hang.clone(), renewals_fail.clone())))
         .call(async |state, Lookup(id)| match state.0.is_cancelled() {
             true => pending().await,
-            false => Ok(Some(Blob { id, size: 0, stripes: vec![] })),
+            false => Ok(Some(FoundBlob::new(Blob { id, size: 0, stripes: vec![] }, false))),
         })
         .call(async |state, _: Renew| {
             state.1.cancelled().await;

@@ -10,6 +10,7 @@ mod flood;
 mod forgeries;
 mod fsck;
 mod hung_disk;
+mod large_uploads;
 mod lookups;
 mod lost_mark_replicas;
 mod lying_leaver;

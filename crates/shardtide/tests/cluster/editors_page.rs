@@ -1,6 +1,7 @@
 //! The editors' page, in a real browser.
 
 mod clicks;
+mod large;
 mod routes;
 mod tokens;
 mod trouble;

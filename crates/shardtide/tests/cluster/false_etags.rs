@@ -1,96 +1,69 @@
 //! No client can make other bytes pass for a key's earlier value.
 
-use std::thread;
-
+use md5::{Digest, Md5};
 use reqwest::Method;
-use serde_json::json;
+use serde_json::{Value, json};
 
 use crate::{
-    harness::{Blob, Cluster},
+    harness::{Blob, Cluster, Ran, wait_for},
+    mirror::mirror,
     mirror_safety::GRID,
     undelete::boto3,
 };
 
-#[test]
-fn an_etag_is_the_bytes_md5_or_one_that_the_key_has_not_had_with_others() {
-    let cluster = Cluster::up(GRID);
-    let name_as = |key: &str, blob: &Blob, etag: &str, parts: Option<u32>| {
-        let body = json!({"object": {"key": key, "id": blob.id, "etag": etag}, "parts": parts});
-        let request = cluster.request(Method::POST, "/v1/buckets/reels/object");
-        request.json(&body).send().unwrap().status()
-    };
-    let name = |blob: &Blob, etag: &str, parts| name_as("cut", blob, etag, parts);
-    boto3(&cluster, "s3.create_bucket(Bucket='reels')");
-    let (small, large, hash) = (Blob::random(1000), Blob::random(25_000_000), "7".repeat(32));
-    let part = cluster.request(Method::PUT, &format!("/v1/uploads/{}/parts/1", small.id));
-    assert_eq!(part.body(small.bytes().to_vec()).send().unwrap().status(), 204);
-    assert_eq!(name(&small, &hash, Some(1)), 400);
-    cluster.put(&small);
-    cluster.put(&large);
-    assert_eq!(name(&large, &hash, None), 400);
-
-    let [first, second] = [2, 3].map(|parts| format!("{hash}-{parts}"));
-    for _ in ["plain", "versioned"] {
-        assert_eq!(name(&large, &first, None), 200);
-        assert_eq!(name(&small, &first, None), 400);
-        assert_eq!(name(&small, &second, None), 200);
-        assert_eq!(name(&small, &first, None), 400);
-        let onto_another = format!(
-            "s3.copy_object(Bucket='reels', Key='other', CopySource='reels/cut')
-print(s3.head_object(Bucket='reels', Key='other')['ETag'] == '\"{second}\"')"
-        );
-        assert_eq!(name_as("other", &large, &second, None), 200);
-        assert_eq!(boto3(&cluster, &onto_another), "False\n");
-        let enable = "s3.delete_object(Bucket='reels', Key='cut')
-s3.put_bucket_versioning(Bucket='reels', VersioningConfiguration={'Status': 'Enabled'})";
-        boto3(&cluster, enable);
-        assert_eq!(name(&large, &second, None), 400);
-    }
-
-    // Two requests at once may both find it free.
-    for key in 0..8 {
-        let key = format!("race/{key}");
-        thread::scope(|scope| {
-            for blob in [&small, &large] {
-                scope.spawn(|| name_as(&key, blob, &first, None));
-            }
-        });
-    }
-    let shared = "found = s3.list_object_versions(Bucket='reels', Prefix='race/')['Versions']
-print(len(found) - len({(it['Key'], it['ETag']) for it in found}))";
-    assert_eq!(boto3(&cluster, shared), "0\n");
+fn etag_in_parts(blob: &Blob, part: usize) -> String {
+    let md5s = Vec::from_iter(blob.bytes().chunks(part).flat_map(Md5::digest));
+    format!("{}-{}", hex::encode(Md5::digest(md5s)), blob.len.div_ceil(part))
 }
 
-mod known_bugs {
-    use std::time::Duration;
-
-    use testkit::known_bug::expect_failure;
-
-    use super::*;
-
-    /// journal/bugs/moving-4.md
-    #[test]
-    fn the_etag_of_a_value_whose_grace_is_over_is_refused_too() {
-        let cluster = Cluster::up(GRID);
-        boto3(&cluster, "s3.create_bucket(Bucket='reels')");
-        cluster.run("retention --grace 0s").ok();
-        let name_new_bytes = |parts: u32| {
-            let (blob, etag) = (Blob::random(1000), format!("{}-{parts}", "7".repeat(32)));
-            cluster.put(&blob);
-            let body = json!({"object": {"key": "cut", "id": blob.id, "etag": etag}});
-            cluster
-                .request(Method::POST, "/v1/buckets/reels/object")
-                .json(&body)
-                .send()
-                .unwrap()
-                .status()
-        };
-        assert_eq!([2, 3].map(name_new_bytes), [200; 2]);
-        expect_failure("moving-4", "other bytes got its ETag", || {
-            for _ in 0..120 {
-                assert_ne!(name_new_bytes(2), 200, "other bytes got its ETag");
-                thread::sleep(Duration::from_secs(1));
-            }
-        });
+#[test]
+fn a_given_etag_must_be_one_that_the_bytes_give() {
+    let cluster = Cluster::up(GRID);
+    boto3(&cluster, "s3.create_bucket(Bucket='reels')");
+    let name = |blob: &Blob, etag: &str, part_sizes: Value, parts: Option<u32>| {
+        let object = json!({"key": "cut", "id": blob.id, "etag": etag, "part_sizes": part_sizes});
+        let body = json!({"object": object, "parts": parts});
+        wait_for("it has been read", || {
+            let request = cluster.request(Method::POST, "/v1/buckets/reels/object");
+            Some(request.json(&body).send().unwrap().status()).filter(|&it| it != 503)
+        })
+    };
+    let (small, large, hash) = (Blob::random(1000), Blob::random(25_000_000), "7".repeat(32));
+    let part = cluster.request(Method::PUT, &format!("/v1/uploads/{}/parts/1", small.id));
+    assert_eq!(part.body(small.bytes()).send().unwrap().status(), 204);
+    for etag in [hash.clone(), format!("{hash}-1"), format!("{hash}-2")] {
+        assert_eq!(name(&small, &etag, json!([]), Some(1)), 400, "{etag}");
     }
+    assert_eq!(name(&small, &etag_in_parts(&small, 1000), json!([]), Some(1)), 200);
+
+    cluster.put(&large);
+    let (etag, sizes) =
+        (etag_in_parts(&large, 10_000_000), json!([[2, 10_000_000], [1, 5_000_000]]));
+    assert_eq!(name(&large, &hash, json!([]), None), 400);
+    assert_eq!(name(&large, &format!("{hash}-3"), sizes.clone(), None), 400);
+    assert_eq!(name(&large, &etag, json!([]), None), 400);
+    assert_eq!(name(&large, &etag, json!([[2, 10_000_000], [1, 1]]), None), 400);
+    assert_eq!(name(&large, &etag, sizes, None), 200);
+    // Neither that, nor the one that the cluster gives a large file, goes to other bytes.
+    assert_eq!(name(&small, &etag, json!([[2, 400], [1, 200]]), None), 400);
+    let from_id = format!("{}-1", &large.id[..32]);
+    assert_eq!(name(&small, &from_id, json!([]), None), 400);
+    assert_eq!(name(&large, &from_id, json!([]), None), 200);
+}
+
+#[test]
+fn a_mirror_keeps_the_etags_and_parts_of_objects_that_came_in_parts() {
+    let (first, second) = Cluster::two(GRID, GRID);
+    boto3(&first, "import os
+s3.create_bucket(Bucket='reels')
+for key, sizes in {'one': [9], 'two': [5 << 20, 9], 'master': [20_000_001, 6_000_000, 9]}.items():
+    at = {'Bucket': 'reels', 'Key': key}
+    at['UploadId'] = s3.create_multipart_upload(**at)['UploadId']
+    parts = [{'PartNumber': n, 'ETag': s3.upload_part(**at, PartNumber=n, Body=os.urandom(size))['ETag']} for n, size in enumerate(sizes, 1)]
+    s3.complete_multipart_upload(**at, MultipartUpload={'Parts': parts})");
+    Ran::of(&mut mirror(&first, &second, "")).ok();
+    let show = "for key in 'one', 'two', 'master':
+    found = s3.head_object(Bucket='reels', Key=key, PartNumber=1)
+    print(found['ETag'], found['PartsCount'], found['ContentLength'])";
+    assert_eq!(boto3(&second, show), boto3(&first, show));
 }

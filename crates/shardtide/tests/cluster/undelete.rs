@@ -209,11 +209,31 @@ fn only_the_join_secret_lets_the_grace_be_shorter_than_the_least() {
     assert_eq!(days(), 1);
 }
 
+/// A gateway trusts a lookup for a second. Each round would have a good chance to fall within that.
+#[test]
+fn a_blob_that_is_said_to_be_deleted_is_not_served() {
+    let cluster = Cluster::up(GRID);
+    cluster.run("retention --grace 0s").ok();
+    let rounds = || {
+        for _ in 0..3 {
+            let blob = crate::harness::Blob::random(1000);
+            let get = |what| {
+                let path = format!("/v1/blobs/{}{what}", blob.id);
+                cluster.request(Method::GET, &path).send().unwrap().status()
+            };
+            cluster.put(&blob);
+            cluster.run(&format!("rm {}", blob.id)).ok();
+            eventually("it is deleted", || ["", "/references"].map(get)[1] == 410);
+            assert_ne!(get(""), 200, "it is served");
+        }
+    };
+    std::thread::scope(|scope| (0..10).for_each(|_| _ = scope.spawn(rounds)));
+}
+
 mod known_bugs {
     use testkit::known_bug::expect_failure;
 
     use super::*;
-    use crate::harness::Blob;
 
     #[test]
     fn a_locked_version_that_is_lost_does_not_forbid_maintenance() {
@@ -230,26 +250,6 @@ s3.put_object(Bucket='vault', Key='a', Body='master' * 100_000, **lock)";
         expect_failure("locked-lost", "would be away", || {
             let ran = cluster.operate("maintenance node-4 --for 1m");
             assert_eq!(ran.code, 0, "{}", ran.stderr);
-        });
-    }
-
-    /// A gateway trusts a lookup for a second. Each round has a good chance to fall within that.
-    #[test]
-    fn a_blob_that_is_said_to_be_deleted_is_not_served() {
-        let cluster = Cluster::up(GRID);
-        cluster.run("retention --grace 0s").ok();
-        expect_failure("A10", "it is served", || {
-            for _ in 0..30 {
-                let blob = Blob::random(1000);
-                let get = |what| {
-                    let path = format!("/v1/blobs/{}{what}", blob.id);
-                    cluster.request(Method::GET, &path).send().unwrap().status()
-                };
-                cluster.put(&blob);
-                cluster.run(&format!("rm {}", blob.id)).ok();
-                eventually("it is deleted", || ["", "/references"].map(get)[1] == 410);
-                assert_ne!(get(""), 200, "it is served");
-            }
         });
     }
 }

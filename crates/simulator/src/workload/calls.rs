@@ -143,7 +143,7 @@ async fn complete(client: &Arc<Client>, content: &Content, holder: String) -> Re
     if parts.len() != content.parts.len() {
         return Err(CatalogError::NoSuchPart.into());
     }
-    let (expected, actual) = (content.id, client.identify(id, &parts).await?);
+    let (expected, actual) = (content.id, client.identify(content.multipart(), &parts).await?);
     if actual != expected {
         return Err(client::Error::WrongId { expected, actual });
     }

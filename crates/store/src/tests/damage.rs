@@ -542,3 +542,22 @@ proptest! {
         assert_survives(&disk);
     }
 }
+
+#[test]
+fn rot_is_unrecorded_only_if_it_is_found_while_writes_fail() {
+    for fails_writes in [false, true] {
+        let all = [long_sliver(0, 0)];
+        let disk = saved(DiskKind::Flash, all.chunks(1));
+        let store = Stepped::open(&disk);
+        disk.state().fails_writes = fails_writes;
+        disk.state().reads_zeros = true;
+        store.scrub(usize::MAX);
+        disk.state().fails_writes = false;
+        assert!(!store.holds(
+            all[0].stripe.id.slice(all[0].shard),
+            all[0].axis,
+            all[0].stripe.id.number
+        ));
+        assert_eq!(store.has_unrecorded_damage(), fails_writes);
+    }
+}

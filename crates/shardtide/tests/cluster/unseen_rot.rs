@@ -1,0 +1,64 @@
+//! A file is not taken for saved unless the nodes have read all of its blob.
+
+use std::{fs, os::unix::fs::FileExt};
+
+use protocol::report::BlobHealth;
+use reqwest::Method;
+
+use crate::harness::{Blob, Cluster, Line, eventually, files};
+
+pub const FLASH: &str = "--nodes 10 --shards 10 --tolerate 2 --disk-kind flash";
+
+/// Flips a bit in every data sliver of a stripe that has these bytes, so that too few are left to read it.
+pub fn rot(cluster: &Cluster, data: &[u8]) {
+    let folders = cluster.names().into_iter().filter(|it| it.starts_with("node"));
+    for path in folders.flat_map(|name| files(&cluster.process(&name).data_dir)) {
+        let (Ok(stored), Ok(file)) = (fs::read(&path), fs::File::options().write(true).open(&path))
+        else {
+            continue;
+        };
+        for mark in data.chunks_exact(32).step_by(data.len() / 32 / 40) {
+            for at in memchr::memmem::find_iter(&stored, mark) {
+                file.write_all_at(&[!mark[0]], at as u64).unwrap();
+            }
+        }
+    }
+}
+
+fn with_rot_near_the_end() -> (Cluster, Blob) {
+    let (cluster, blob) =
+        (Cluster::up(&format!("{FLASH} --stripe-size 100000")), Blob::random(2_000_000));
+    let stripes = cluster.put(&blob).certificate.stripes;
+    cluster.await_healed(std::slice::from_ref(&blob));
+    let [.., full, last] =
+        stripes.iter().map(|it| it.stripe.data_len as usize).collect::<Vec<_>>()[..]
+    else {
+        panic!("it has too few stripes");
+    };
+    rot(&cluster, &blob.bytes()[blob.len - last - full..blob.len - last]);
+    (cluster, blob)
+}
+
+#[test]
+fn the_cursor_stops_at_a_stripe_that_has_rotted() {
+    let (cluster, blob) = with_rot_near_the_end();
+    let mut from = 0;
+    eventually("it has come to the rot", || {
+        let path = format!("{}/health?read=true&from={from}", blob.path());
+        let health: BlobHealth =
+            cluster.request(Method::GET, &path).send().unwrap().json().unwrap();
+        from = health.read_to.unwrap();
+        assert!(from <= health.stripes.len() - 2, "it has passed the rot");
+        from == health.stripes.len() - 2 && !health.is_safe()
+    });
+}
+
+/// The line has the nodes read nothing, as if they were too slow to reach the rot.
+#[test]
+fn put_sends_a_file_whose_blob_the_nodes_have_not_read_to_its_end() {
+    let (cluster, blob) = with_rot_near_the_end();
+    fs::write(cluster.path("master"), blob.bytes()).unwrap();
+    let line = Line::replacing(&cluster.listing().gateways[0], b"?read=true", b"?skip=true");
+    cluster.run(&format!("put master --endpoint {}", line.url)).ok();
+    cluster.read_back(&[blob]);
+}
