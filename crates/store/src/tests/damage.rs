@@ -546,18 +546,15 @@ proptest! {
 #[test]
 fn rot_is_unrecorded_only_if_it_is_found_while_writes_fail() {
     for fails_writes in [false, true] {
-        let all = [long_sliver(0, 0)];
-        let disk = saved(DiskKind::Flash, all.chunks(1));
+        let (disk, model) = used(DiskKind::Flash);
         let store = Stepped::open(&disk);
+        let extents = disk.state().extents();
+        for (name, range) in extents.into_iter().filter(|(name, _)| name.starts_with("log")) {
+            range.step_by(50).for_each(|at| disk.state().rot(&name, at, 1));
+        }
         disk.state().fails_writes = fails_writes;
-        disk.state().reads_zeros = true;
-        store.scrub(usize::MAX);
+        assert!(scrub(&store).len() < model.held().len());
         disk.state().fails_writes = false;
-        assert!(!store.holds(
-            all[0].stripe.id.slice(all[0].shard),
-            all[0].axis,
-            all[0].stripe.id.number
-        ));
         assert_eq!(store.has_unrecorded_damage(), fails_writes);
     }
 }
