@@ -82,7 +82,7 @@ impl Conflicts {
         original: &[KeyVersion],
         version: &ObjectDetails,
     ) -> Result<()> {
-        let ObjectDetails { summary, attributes } = version;
+        let ObjectDetails { summary, attributes, .. } = version;
         let is_same = |it: &&ObjectDetails| {
             (it.summary.id, &it.attributes.headers, &it.attributes.metadata)
                 == (summary.id, &attributes.headers, &attributes.metadata)
@@ -108,7 +108,7 @@ impl Conflicts {
     pub async fn check_tags(
         &self,
         sites: &Sites<'_>,
-        ObjectDetails { summary, attributes }: &ObjectDetails,
+        ObjectDetails { summary, attributes, .. }: &ObjectDetails,
         new: &Tags,
     ) -> Result<()> {
         if attributes.tags.iter().all(|(name, value)| new.get(name) == Some(value)) {
