@@ -36,3 +36,4 @@ The primary watches its standbys by `flush_lag`. If the synchronous one takes ov
 ## What we got wrong
 
 - At first a primary that said why it refused a connection counted as alive, for fear of a failover at each clean stop or new password. But a primary that has lost etcd demotes itself and keeps its key, and a clean stop can take as long as its checkpoint. Both are outages, so any failure counts.
+- We took a standby with no `flush_lag` for one of which nothing is known. But PostgreSQL clears it whenever a standby has caught up, so it was the best one that was passed over. The trials' load hid that. Under a lighter one a late standby kept its role for over a minute.

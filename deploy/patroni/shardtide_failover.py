@@ -42,6 +42,10 @@ AWAIT_STANDBY, AWAIT_WAL = 1.5, 5
 STRANDED_FOR = 20
 
 
+def can_relieve(member: Any) -> bool:
+    return not member.nosync and not member.nofailover
+
+
 class FailoverHa(UnconfirmedHa):
     def __init__(self, patroni: Any) -> None:
         super().__init__(patroni)
@@ -158,14 +162,14 @@ class FailoverHa(UnconfirmedHa):
     def _relief(self, standby: str) -> str | None:
         """One that hangs answers nothing, so PostgreSQL drops it. One that is only slow would stay."""
         server, now = self.state_handler, time.monotonic()
+        # PostgreSQL forgets the lag of one that has everything.
         rows = server.query(
-            "SELECT application_name, extract(epoch FROM flush_lag) FROM pg_catalog.pg_stat_replication"
-            " WHERE state = 'streaming' AND flush_lag IS NOT NULL"
+            "SELECT application_name, coalesce(extract(epoch FROM flush_lag), 0), flush_lsn - '0/0'"
+            " FROM pg_catalog.pg_stat_replication WHERE state = 'streaming' AND flush_lsn IS NOT NULL"
         )
-        lags = {name.lower(): float(lag) for name, lag in rows}
-        own = lags.get(standby.lower(), 0)
-        others = [it.name for it in self._others() if not it.nosync and not it.nofailover]
-        prompt = self._joined([it for it in others if LATE_FACTOR * lags.get(it.lower(), own) < own > LATE])
+        own, own_place = next(((lag, place) for name, lag, place in rows if name.lower() == standby.lower()), (0, 0))
+        quicker = {name.lower() for name, lag, place in rows if LATE_FACTOR * lag < own > LATE and place >= own_place}
+        prompt = self._joined([it.name for it in self._others() if it.name.lower() in quicker and can_relieve(it)])
         if not prompt:
             self._late_since = None
             return None

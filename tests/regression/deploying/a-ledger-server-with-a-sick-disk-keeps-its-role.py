@@ -2,6 +2,7 @@
 """Under load, each sync of PostgreSQL takes a second on the synchronous standby, and then hangs on the primary. Each must give up its role while that lasts,
 and no confirmed upload may be lost. CONTROL=1 leaves the disks alone."""
 
+import re
 import subprocess
 import sys
 from pathlib import Path
@@ -31,6 +32,10 @@ def case(site):
         if not (works and within(1, lambda: fleet.settled(120))):
             return True
     load.stop()
+    pages = "".join(site.request(it, 7511, "GET", "/metrics", None, {}, 10)[1].decode() for it in fleet.ledgers)
+    if not CONTROL and not all(re.search(f'shardtide_ledger_repairs_total{{action="{it}"}} [1-9]', pages) for it in ("replace_standby", "take_over")):
+        say(pages)
+        return True
     return load.wrong or any(load.download(0, "g1", it)[0] != 200 for it in load.blobs)
 
 

@@ -183,6 +183,7 @@ fn a_standby_that_can_no_longer_catch_up_is_copied_anew() {
     let fleet = Fleet::pack("");
     let mut machines = [0, 1, 2].map(|it| fleet.up(it));
     let primary = fleet.url(fleet.primary());
+    assert_eq!(psql(&primary, "SHOW checkpoint_timeout"), "30min", "it is tuned");
     machines[2].take().unwrap().stop();
     psql(&primary, "ALTER SYSTEM SET wal_keep_size = 0");
     psql(&primary, "SELECT pg_reload_conf()");

@@ -107,7 +107,8 @@ class Repairs(Rig):
 
     def test_a_late_standby_gives_way_only_to_a_prompt_one_that_has_every_commit(self):
         for lags, flushed, expected in (
-            ((1, 0.01), END + 100, "third"), ((1, 0.01), END + 99, "primary"), ((1, 0.5), END + 100, "primary"), ((0.3, 0.01), END + 100, "primary"),
+            ((1, 0.01), END + 100, "third"), ((1, 0), END + 100, "third"),
+            ((1, 0.01), END + 99, "primary"), ((1, 0.5), END + 100, "primary"), ((0.3, 0.01), END + 100, "primary"),
         ):
             with self.subTest((lags, flushed)):
                 self.setUp()
@@ -118,7 +119,7 @@ class Repairs(Rig):
 
                 def query(sql, lags=lags, at=at):
                     if "flush_lag" in sql:
-                        return list(zip(at, lags, strict=True))
+                        return list(zip(at, lags, at.values(), strict=True))
                     if "sync_priority" in sql:
                         return [(name, place, int(self.waits_for == name)) for name, place in at.items()]
                     return [(END + 100,)] if "pg_current_wal" in sql else [(name, place, END + 100) for name, place in at.items()]
@@ -132,7 +133,7 @@ class Repairs(Rig):
                 self.assertEqual(self.waits_for, "primary")
                 self.leads_after(5)
                 self.assertEqual(self.sync()["sync_standby"], expected)
-                self.assertIn(self.waits_for, (expected, SYNC_STRICT_PLACEHOLDER))
+                self.assertEqual(self.waits_for, expected)
 
     # Rule 12
 
