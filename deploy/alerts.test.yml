@@ -217,6 +217,20 @@ tests:
               summary: Much was deleted or overwritten at once. If that was a mistake, see docs/undelete.md.
       - { eval_time: 90m, alertname: ShardtideMuchDeleted }
 
+  - name: the catalog's snapshot is overdue after three days
+    interval: 1m
+    input_series:
+      - { series: 'shardtide_snapshot_age_seconds{instance="c1"}', values: 259200x69 259201x69 60x9 }
+    alert_rule_test:
+      - { eval_time: 69m, alertname: ShardtideSnapshotOld }
+      - eval_time: 135m
+        alertname: ShardtideSnapshotOld
+        exp_alerts:
+          - exp_labels: { severity: warning }
+            exp_annotations:
+              summary: No gateway has taken a snapshot of the catalog for three days. See docs/ledger.md.
+      - { eval_time: 145m, alertname: ShardtideSnapshotOld }
+
   - name: counts that should be zero
     interval: 1m
     input_series:

@@ -153,6 +153,13 @@ groups:
         annotations:
           summary: "{{ $labels.instance }} has missed two backups of the ledger. Its log says why."
 
+      - alert: ShardtideSnapshotOld
+        expr: min by (cluster) (shardtide_snapshot_age_seconds) > 3 * 86400
+        for: 1h
+        labels: { severity: warning }
+        annotations:
+          summary: No gateway has taken a snapshot of the catalog for three days. See docs/ledger.md.
+
       - alert: ShardtideLedgerRestored
         expr: max by (cluster) (shardtide_ledger_restored) == 1
         labels: { severity: critical }

@@ -16,7 +16,7 @@ token worked again. Now the nodes keep a record of edits, and `ledger rebuild` r
 A transaction that edits anything adds a [row](../crates/protocol/src/edits.rs) with its outcomes, in order: this name is now this object, this hold is gone, this token's hash is revoked.
 A row may also have [retirements](bugs/F1d.md).
 A row names the one before it, so a gap shows. Its ID is the time, or just above the last ID if that is later, and random bits. So IDs order one history exactly, and two
-by the clock. Commit numbers can't: a ledger that went back gives lower ones to later edits. The ledger keeps 31 days of its own time, and always its newest row.
+by the clock. Commit numbers can't: a ledger that went back gives lower ones to later edits. The ledger keeps 31 days of its own time, always its newest row, and all that its [snapshots](catalog-snapshots.md) need.
 
 **Before an answer.** The ledger keeps `saved`, the last row that a quorum has. A gateway's [round](../crates/client/src/high_water_mark.rs) fetches the rows above it, and sends them with the mark
 to the holders of 2f + 1 shards of volume 0. `Attest` raises `saved`. An upload's answer names its commit. For other edits the gateway asks for one by the idempotency key, which

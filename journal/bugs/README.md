@@ -201,7 +201,7 @@ IDs in one row are the same bug. Those like `store-2` come from the reviews of t
 | [upgrading-8](upgrading-8.md) | fixed | A rebuild that said "nothing was changed" had migrated the ledger | `a_ledger_is_migrated_only_once_the_nodes_have_answered_and_then_it_says_so` | none |
 | [upgrading-9](upgrading-9.md) | fixed | Nodes that had retired under an earlier version got shards again in a rebuild | `nor_with_one_that_retired_before_memos_said_so` | a node that was only waiting for its first shards then needs `retire --undo` |
 | [upgrading-7](upgrading-7.md) | fixed | A second rebuild, from a better backup, dropped tokens that worked | `a_token_that_was_made_after_one_rebuilds_gap_outlasts_the_next_from_a_better_backup` | none |
-| [upgrading-3](upgrading-3.md) | open | After a gap in the edits a rebuild calls deleted blobs lost, and says that it may | `a_blob_that_was_deleted_in_a_gap_is_not_called_lost` | no rebuild can tell them apart |
+| [upgrading-3](upgrading-3.md) | fixed | After a gap in the edits a rebuild calls deleted blobs lost, and says that it may | `a_backup_that_is_too_old_loses_no_edit_and_has_no_deleted_blob_called_lost` | no rebuild can tell them apart |
 | [revive-4](revive-4.md) | fixed | If disks that a rebuild gave up turned up after new uploads, a second rebuild had to give up either the old blobs or the new | `two_directories_of_one_name_are_both_read_and_the_operator_says_which_stays` | the rebuild copies those stripes itself |
 | [revive-6](revive-6.md) | fixed | A hold that got 503 on a restored ledger made a healthy fleet's rebuild need `--abandon-blobs` | `a_hold_that_was_never_answered_does_not_have_a_deleted_blob_missed` | a field in the record |
 | [doubt-5](doubt-5.md) | fixed | A relative `--data-dir` hid a late mount | `a_data_directory_is_looked_for_from_the_root_as_the_next_start_would` | none |
@@ -771,8 +771,9 @@ Each page has the tests and the cost. The [README](../../README.md#known-issues)
 | [moving-11](moving-11.md) | fixed | one false ETag keeps the mirror out of step for good |
 | [new-voters](new-voters.md) | fixed | edits get 503 for 3 s after a change that replaces the fleet |
 | [node-reads-all](node-reads-all.md) | open | one working node's secret reads every blob |
-| [old-backup](old-backup.md) | open | with no recent backup a rebuild loses older names and locks |
-| [old-rows](old-rows.md) | open | what a merge of two ledgers still gets wrong |
+| [old-backup](old-backup.md) | fixed | with no recent backup a rebuild loses older names and locks |
+| [old-rows](old-rows.md) | fixed | what a merge of two ledgers got wrong |
+| [mirror-forgot](mirror-forgot.md) | fixed | after a gap in the edits the mirror could remove an old version at the copy |
 | [one-address](one-address.md) | open | asynchronous replication behind a single address isn't noticed |
 | [operator-1](operator-1.md) | fixed | a backup that turned up later lost its buckets' locks |
 | [operator-2](operator-2.md) | fixed | the fleet deleted the backup that a rebuild says to start over with |

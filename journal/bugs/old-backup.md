@@ -1,4 +1,4 @@
-# old-backup: with no recent backup a rebuild loses older names and locks (open)
+# old-backup: with no recent backup a rebuild loses older names and locks
 
 **Found by** reading the record of edits.
 
@@ -6,6 +6,8 @@
 
 **Cause.** Nodes keep 30 days of edits, and nothing else on them has a name. So no rebuild could do better with those disks.
 
-**No fix was built.** Keeping edits until a backup covers them has no bound, and fills the disks when backups stop. It takes a copy of the whole catalog on the nodes.
+**Fix.** Keeping edits until a backup covers them has no bound, and fills the disks when backups stop. So the cluster keeps [a snapshot of its catalog](../catalog-snapshots.md) on the nodes, from version 13.
 
-**Test.** `a_locked_master_whose_rows_have_expired_keeps_its_name_with_no_backup` is expected to fail.
+**What is left.** Rows that expired before the upgrade are only in the ledger and its backups until the first snapshot is done.
+
+**Tests.** `with_no_backup_no_name_lock_hold_or_token_is_lost_however_old` takes the place of the test that was expected to fail, whose nodes had no snapshot. `an_old_lock_outlasts_the_ledger_every_backup_and_the_nodes_that_had_its_rows` has real processes.

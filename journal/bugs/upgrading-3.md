@@ -1,4 +1,4 @@
-# upgrading-3: after a gap in the edits, a rebuild called deleted blobs lost, and didn't say why (open)
+# upgrading-3: after a gap in the edits, a rebuild called deleted blobs lost, and didn't say why
 
 **Found by** an independent test of upgrading.
 
@@ -12,6 +12,8 @@ between an operator and a loss again. So it still refuses, and such a name answe
 
 **Fix.** The refusal and the documents say that such blobs are among those that it names, and `status` says to delete their names too.
 
-**Test.** `after_a_gap_the_refusal_says_that_a_missing_blob_may_have_been_deleted`. `a_blob_that_was_deleted_in_a_gap_is_not_called_lost` is expected to fail.
+**Test.** `after_a_gap_the_refusal_says_that_a_missing_blob_may_have_been_deleted`.
+
+**Closed** by [snapshots of the catalog](../catalog-snapshots.md): a backup that the record doesn't reach is no longer the base, so within f there is no gap. `a_backup_that_is_too_old_loses_no_edit_and_has_no_deleted_blob_called_lost` takes the place of the test that was expected to fail.
 
 `--abandon-edits` also lived on in the progress of a run that was then refused for something else. The next run now needs it again.

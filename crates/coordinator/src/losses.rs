@@ -139,6 +139,9 @@ impl Coordinator {
                     Owner::Blob(id) if blobs.contains(&id) => {}
                     Owner::Blob(id) => blobs.push(id),
                     Owner::Nobody => others.push(format!("stripe {} of several blobs", stripe.id)),
+                    Owner::Snapshot(_) => {
+                        others.push(format!("stripe {} of the catalog's snapshot", stripe.id))
+                    }
                     _ => others.push(format!("stripe {} of an unfinished upload", stripe.id)),
                 }
             }

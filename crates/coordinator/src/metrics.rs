@@ -76,6 +76,7 @@ impl Coordinator {
         sink.gauge("lost_stripes", "That too few nodes have, at least", lost as f64);
 
         self.recent_deletions.measure(sink);
+        self.snapshot_age.measure(sink);
 
         let processes = self.processes.report();
         let dead = processes.iter().map(|process| {

@@ -40,6 +40,8 @@ impl Coordinator {
         status.plan_warnings = self.rehearsal.warnings(view, usage, now).await;
         status.warnings.extend(status.plan_warnings.clone());
         status.warnings.extend(self.recent_deletions.warning());
+        status.warnings.extend(self.snapshot_age.warning());
+        status.snapshot_age_seconds = self.snapshot_age.seconds();
         self.name_losses(&liveness, &mut status).await;
         status.public_keys.sort_by_key(|key| *key == self.notary.public_key());
         status.processes = self.processes.report();
@@ -195,6 +197,7 @@ fn status(summary: &LedgerSummary, liveness: &Liveness, change: Option<Progress>
         left_out: fleet.left_out.keys().cloned().collect(),
         left_out_at: fleet.left_out_nodes().map(|it| it.profile.into()).collect(),
         plan_warnings: vec![],
+        snapshot_age_seconds: None,
         read_back_turns: fleet.settings.read_back_turns.0,
         scale_model: fleet.settings.scale_model,
     }

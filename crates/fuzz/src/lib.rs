@@ -16,7 +16,7 @@ pub use rig::Rig;
 macro_rules! each_call {
     ($apply:ident) => {{
         use protocol::{
-            Many, catalog::*, edits::*, events::ListEvents, fixity::*, fsck::*, processes::Announce, repair_turns::*, to_coordinator::*, to_node::*,
+            Many, catalog::*, edits::*, events::ListEvents, fixity::*, fsck::*, processes::Announce, repair_turns::*, snapshot::*, to_coordinator::*, to_node::*,
             to_survivor::*,
         };
         $apply! {
@@ -30,6 +30,7 @@ macro_rules! each_call {
                 Idempotent<DeleteBucket>, Idempotent<DeleteObjects>, Idempotent<BeginMultipart>, Idempotent<AddPart>,
                 Idempotent<AbortMultipart>, GetReferences, ListBlobs, GetRetention, ListBuckets, GetBucket,
                 GetObject, ListObjects, ListMultiparts, GetMultipart, PeekMultipart, protocol::rehashed::KeepSubtrees, CheckDurable, GetStamp, StartPut, GetCompleted;
+            coordinator: GetSnapshotTask, ReadCatalog, DescribePiece, AddPiece, FinishSnapshot;
             coordinator: Idempotent<RefuseWrite>, Idempotent<ConfirmObject>;
             coordinator: Idempotent<StartFsck>, Idempotent<CancelFsck>, GetFsck, ListFscks, ListFindings, SyncScrubs,
                 Idempotent<Undelete>, ListHidden, ListEvents, IsEtagTaken, FindInScope, GetFixity, ListFixity, Vouched<GetObject>;

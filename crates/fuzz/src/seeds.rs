@@ -13,6 +13,7 @@ use protocol::{
     fixity::*,
     fleet::{Condition, Loss, Profile, Readiness, Setting},
     fsck::*,
+    snapshot::*,
     to_coordinator::*,
     to_node::*,
     to_survivor::*,
@@ -214,6 +215,8 @@ fn to_coordinator(cluster: ClusterId) -> Vec<Vec<u8>> {
         checked: None,
     };
     let (row, notary) = (RowId([1; 16]), protocol::Notary::new(&protocol::Secret([1; 32])));
+    let (last, piece) =
+        (protocol::PieceId([1; 16]), DescribePiece { upload: UPLOAD, stripes: vec![] });
     let page = RowPage::sign(&notary, cluster, commit_number, row, vec![(row, vec![1])]);
     let (name, slice) = (|| "node-0".into(), stripe().id.slice(Shard(0)));
     let identify = || Identify { slice, stripes: numbers(), name: name(), high_water_mark };
@@ -298,6 +301,11 @@ fn to_coordinator(cluster: ClusterId) -> Vec<Vec<u8>> {
         spell(b'c', FindEdit { key: Idempotent::new(CancelFsck { id: 1 }).0 }),
         spell(b'c', CheckMarks { node_marks: NodeMarks { cluster, epoch, marks: marks() } }),
         spell(b'c', GetUnsaved {}),
+        spell(b'c', GetSnapshotTask { worker: UPLOAD.session }),
+        spell(b'c', ReadCatalog { since: commit_number, cursor: Default::default() }),
+        spell(b'c', piece.clone()),
+        spell(b'c', AddPiece { previous: last, piece, next: None, seen: commit_number }),
+        spell(b'c', FinishSnapshot { last }),
         spell(b'c', CopyEdits { seen: commit_number, rebuilt: commit_number, after: row }),
         spell(b'n', ListEdits { after: row, from: Place::default() }),
         spell(

@@ -124,7 +124,12 @@ impl Gateway {
         let (client, name) = (self.client.clone(), self.name.clone());
         client.note_own_hosts(&self.hosts);
         let _client = AbortOnDropHandle::new(host::spawn(async move {
-            tokio::join!(client.run(), client.keep_time(), client.compare_clocks(&name))
+            tokio::join!(
+                client.run(),
+                client.keep_time(),
+                client.compare_clocks(&name),
+                client.keep_snapshots()
+            )
         }));
         let rule = self.plain_http(None, s3::unparsed);
         let s3 = s3::routes(self.client.clone(), self.secrets.clone(), self.s3_domains.clone())

@@ -88,6 +88,8 @@ impl Txn {
                     return Ok(());
                 }
             }
+            Outcome::PieceSaved { piece } => self.store_piece(piece),
+            Outcome::SnapshotTaken { snapshot } => self.store_snapshot(snapshot),
             Outcome::Retention { retention } => self.store_retention(*retention).await?,
             Outcome::Setting { setting } => {
                 let now = self.now();

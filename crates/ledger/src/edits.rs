@@ -4,7 +4,7 @@ use std::time::Duration;
 
 use futures::FutureExt;
 use protocol::{
-    CommitNumber, ContentId,
+    ClusterVersion, CommitNumber, ContentId,
     catalog::{Attributes, Name, Shown},
     edits::{Enrolled, Outcome, PROMISED_FOR, Premise, Row, RowId},
     events::{Event, EventKind},
@@ -343,7 +343,8 @@ impl Txn {
     }
 
     /// Notes which rows that commit covers, since a rebuild need look for no others. Forgets some of
-    /// the oldest, but never the newest, by which a rebuild sees that its backup lacks any.
+    /// the oldest, but never the newest, by which a rebuild sees that its backup lacks any. Nor any that
+    /// either snapshot needs, since the newer may prove unreadable.
     pub fn note_vouched(&mut self, vouched: CommitNumber) {
         self.db.write(sql!(
             "UPDATE edits_head SET vouched = coalesce(
@@ -351,10 +352,12 @@ impl Txn {
             vouched.0 as i64,
         ));
         self.db.write(sql!(
-            "DELETE FROM edits WHERE id < (SELECT saved FROM edits_head) AND id IN
-             (SELECT id FROM edits WHERE at_ms < $1 ORDER BY at_ms LIMIT $2)",
+            "DELETE FROM edits WHERE id < (SELECT saved FROM edits_head)
+               AND id < coalesce((SELECT from_row FROM snapshots ORDER BY from_row DESC LIMIT 1 OFFSET 1), $3)
+               AND id IN (SELECT id FROM edits WHERE at_ms < $1 ORDER BY at_ms LIMIT $2)",
             self.ms_ago(KEPT_FOR),
             FORGOTTEN,
+            if self.fleet().version >= ClusterVersion::V13 { RowId::default() } else { RowId::MAX }.0,
         ));
     }
 }

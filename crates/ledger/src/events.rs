@@ -18,7 +18,7 @@ use crate::{
     dialect::Dialect,
     encode,
     sql::sql,
-    statement_batch::parse,
+    statement_batch::{StatementBatch, parse},
     walk::{beyond, path},
 };
 
@@ -165,8 +165,10 @@ impl Txn {
             }
             // See `record_drops`.
             Outcome::Dropped { .. } => None,
-            // Nobody has asked for it.
-            Outcome::Purged { .. } => None,
+            // Nobody has asked for these.
+            Outcome::Purged { .. } | Outcome::PieceSaved { .. } | Outcome::SnapshotTaken { .. } => {
+                None
+            }
             // Their commands are the events.
             Outcome::Granted { .. }
             | Outcome::Revoked { .. }
@@ -215,20 +217,9 @@ impl Txn {
         }
     }
 
-    /// A replay may find them there.
     pub(crate) fn insert_events(&mut self, row: &Row) {
-        for (index, event) in (0..).zip(&row.events) {
-            let key = event.key.as_deref().unwrap_or_default();
-            _ = self.db.write_row(sql!(
-                "INSERT INTO events VALUES ($1, $2, $3, $4, $5, $6) ON CONFLICT DO NOTHING",
-                EventCursor::new(row.id, index).0,
-                event.by.as_deref().map(str::as_bytes),
-                event.bucket.as_deref().map(str::as_bytes),
-                event.bucket.as_deref().map(|bucket| path(bucket, key)),
-                self.ms_ago(Duration::ZERO),
-                encode(event),
-            ));
-        }
+        let now_ms = self.ms_ago(Duration::ZERO);
+        insert_events(&mut self.db, row, now_ms);
     }
 
     /// Forgets some that have expired. None is before `oldest`, which spares the search all the dead
@@ -241,6 +232,22 @@ impl Txn {
             end_of_expired().0,
             self.ms_ago(KEPT_FOR),
             FORGOTTEN,
+        ));
+    }
+}
+
+/// A replay may find them there.
+pub(crate) fn insert_events(db: &mut StatementBatch, row: &Row, now_ms: i64) {
+    for (index, event) in (0..).zip(&row.events) {
+        let key = event.key.as_deref().unwrap_or_default();
+        _ = db.write_row(sql!(
+            "INSERT INTO events VALUES ($1, $2, $3, $4, $5, $6) ON CONFLICT DO NOTHING",
+            EventCursor::new(row.id, index).0,
+            event.by.as_deref().map(str::as_bytes),
+            event.bucket.as_deref().map(str::as_bytes),
+            event.bucket.as_deref().map(|bucket| path(bucket, key)),
+            now_ms,
+            encode(event),
         ));
     }
 }

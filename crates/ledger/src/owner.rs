@@ -1,6 +1,6 @@
 //! What keeps a stripe live.
 
-use protocol::{ContentId, MultipartId, Session, UploadId};
+use protocol::{ContentId, MultipartId, PieceId, Session, UploadId};
 
 use crate::{Error, Result};
 
@@ -12,6 +12,8 @@ pub enum Owner {
     Multipart(MultipartId),
     /// Ledger recovery found it in several blobs, and could not copy it. It is never dropped.
     Nobody,
+    /// A piece of a snapshot of the catalog.
+    Snapshot(PieceId),
 }
 
 impl From<UploadId> for Owner {
@@ -30,6 +32,7 @@ impl Owner {
             Owner::Blob(id) => [&[1][..], &id.0].concat(),
             Owner::Multipart(id) => [&[2][..], &id.0].concat(),
             Owner::Nobody => vec![3],
+            Owner::Snapshot(id) => [&[4][..], &id.0].concat(),
         }
     }
 
@@ -43,6 +46,7 @@ impl Owner {
             [1, id @ ..] => id.try_into().ok().map(|id| Owner::Blob(ContentId(id))),
             [2, id @ ..] => id.try_into().ok().map(|id| Owner::Multipart(MultipartId(id))),
             [3] => Some(Owner::Nobody),
+            [4, id @ ..] => id.try_into().ok().map(|id| Owner::Snapshot(PieceId(id))),
             _ => None,
         };
         owner.ok_or_else(|| Error::Unusable("a stripe has an unknown kind of owner".into()))

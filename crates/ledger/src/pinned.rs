@@ -8,13 +8,17 @@ use protocol::{
     fixity::ScrubRecord,
     fleet::{Fleet, FleetDelta},
     fsck::Finding,
+    snapshot::PieceBody,
 };
 
 use crate::{
+    ReplacedCatalog,
+    catalog_pages::{CatalogRows, PlaceInCatalog},
     fscks::FsckRow,
     packed::{Order, StripeRow},
     recovery::found::{Flawed, FoundManifest},
     retention::{Forgotten, Keeping},
+    snapshots::NextSnapshot,
     view_log::ViewLog,
 };
 
@@ -24,5 +28,6 @@ fn stored_records_are_as_pinned() {
         Fleet, Access, ClusterVersion, ViewLog, FleetDelta, Keeping, Row, Event, StripeRow, Order,
         Bucket, BucketSetting, Object, Version, Attributes, Removal, Multipart, Part,
         FsckRow, Finding, ScrubRecord, CertifiedStripe, Flawed, FoundManifest, Forgotten,
+        NextSnapshot, PlaceInCatalog, CatalogRows, PieceBody, ReplacedCatalog,
     }
 }

@@ -24,6 +24,7 @@ use crate::{
     events::Event,
     fixity::Date,
     fleet::{Profile, Setting},
+    snapshot::{Piece, Snapshot},
 };
 
 calls! {
@@ -271,6 +272,12 @@ pub enum Outcome {
     Purged {
         blob: ContentId,
     },
+    PieceSaved {
+        piece: Piece,
+    },
+    SnapshotTaken {
+        snapshot: Snapshot,
+    },
 }
 
 impl Outcome {
@@ -289,6 +296,8 @@ impl Outcome {
             | Outcome::Dropped { .. }
             | Outcome::Granted { .. }
             | Outcome::Purged { .. }
+            | Outcome::PieceSaved { .. }
+            | Outcome::SnapshotTaken { .. }
             | Outcome::Revoked { .. }
             | Outcome::Retention { .. }
             | Outcome::Setting { .. } => None,
@@ -318,6 +327,8 @@ impl Outcome {
             | Outcome::Dropped { .. }
             | Outcome::Granted { .. }
             | Outcome::Purged { .. }
+            | Outcome::PieceSaved { .. }
+            | Outcome::SnapshotTaken { .. }
             | Outcome::Revoked { .. }
             | Outcome::Retention { .. }
             | Outcome::Setting { .. }
@@ -339,6 +350,8 @@ impl Outcome {
             | Outcome::Dropped { .. }
             | Outcome::Granted { .. }
             | Outcome::Purged { .. }
+            | Outcome::PieceSaved { .. }
+            | Outcome::SnapshotTaken { .. }
             | Outcome::Revoked { .. }
             | Outcome::Retention { .. }
             | Outcome::Setting { .. }

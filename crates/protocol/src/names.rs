@@ -161,4 +161,6 @@ digests! {
     RequestId(8);
     /// A place in the record of events: the ID of a row of edits, and an index in that row.
     EventCursor(20);
+    /// A piece of a snapshot of the catalog, drawn at random.
+    PieceId(16);
 }

@@ -72,6 +72,9 @@ pub struct Status {
     /// Where those of `left_out` were, as far as that is known.
     #[serde(default)]
     pub left_out_at: Vec<NodePlace>,
+    /// Of the newest snapshot of the catalog. A cluster takes its first when it is a day old.
+    #[serde(default)]
+    pub snapshot_age_seconds: Option<u64>,
 }
 
 #[derive(Clone, Debug, PartialEq, Serialize, Deserialize, ToSchema)]

@@ -60,7 +60,7 @@ impl Verdicts {
                 tell(format!(
                     "Skipping an edit of {} at {}, which was never confirmed: it would undo one that \
                      another copy of the ledger has confirmed",
-                    subject(&outcome).map(describe).unwrap_or_default(),
+                    about(&outcome).unwrap_or_default(),
                     row.id
                 ));
                 row.events.retain(|event| !tells_of(event, &outcome));
@@ -136,8 +136,17 @@ fn subject(outcome: &Outcome) -> Option<Subject> {
         Outcome::Setting { setting: it @ (Setting::DeleteAfter(_) | Setting::LongestLock(_)) } => {
             (Whole::Setting(it.name()), None)
         }
-        Outcome::Setting { .. } | Outcome::Revoked { .. } | Outcome::Purged { .. } => return None,
+        Outcome::Setting { .. }
+        | Outcome::Revoked { .. }
+        | Outcome::Purged { .. }
+        | Outcome::PieceSaved { .. }
+        | Outcome::SnapshotTaken { .. } => return None,
     })
+}
+
+/// What an edit is about, for people.
+pub fn about(outcome: &Outcome) -> Option<String> {
+    subject(outcome).map(describe)
 }
 
 fn describe((whole, part): Subject) -> String {

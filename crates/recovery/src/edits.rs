@@ -20,6 +20,7 @@ use crate::{
     nodes::{Node, Nodes},
     progress::{Progress, Undone},
     settings::RecordedSettings,
+    snapshot::RecordedSnapshots,
 };
 
 /// Each answer is about a megabyte.
@@ -71,6 +72,9 @@ pub struct Record {
     unanswered: BTreeSet<RowId>,
     /// A rebuild has made the first row of all.
     begins_after_a_loss: bool,
+    pub snapshots: RecordedSnapshots,
+    /// The end of a gap that a snapshot covers, but not for the fleet.
+    covered_gap: Option<RowId>,
 }
 
 /// Those whose last retirement has not been undone.
@@ -109,13 +113,25 @@ impl Record {
         }
     }
 
-    async fn after_vouched(
+    /// All that they have, whatever the ledger has.
+    pub async fn of_nodes(
         nodes: &Nodes,
         remains: &mut Remains,
         trusted: Vec<PublicKey>,
         progress: &Progress,
     ) -> Result<Record> {
-        let (cluster, vouched) = (nodes.high_water_mark.cluster, remains.edits_vouched().await?);
+        let record = Record::listed(nodes, remains, trusted, progress, RowId::default()).await?;
+        record.without_expired(remains, progress).await
+    }
+
+    async fn listed(
+        nodes: &Nodes,
+        remains: &mut Remains,
+        trusted: Vec<PublicKey>,
+        progress: &Progress,
+        vouched: RowId,
+    ) -> Result<Record> {
+        let cluster = nodes.high_water_mark.cluster;
         let (rows, unsigned, retirements) = Default::default();
         let mut record = Record {
             cluster,
@@ -141,6 +157,8 @@ impl Record {
             last_loss: None,
             unanswered: BTreeSet::new(),
             begins_after_a_loss: false,
+            snapshots: RecordedSnapshots::default(),
+            covered_gap: None,
         };
         let mut places = Vec::from_iter(nodes.all.iter().map(|node| (node, Place::default())));
         while !places.is_empty() {
@@ -158,9 +176,26 @@ impl Record {
             }
         }
         record.collected = record.rows.len();
-        let mut after = vouched;
+        Ok(record)
+    }
+
+    async fn after_vouched(
+        nodes: &Nodes,
+        remains: &mut Remains,
+        trusted: Vec<PublicKey>,
+        progress: &Progress,
+    ) -> Result<Record> {
+        let (vouched, replaced) =
+            (remains.edits_vouched().await?, remains.replaced_catalog.clone());
+        let mut record = Record::listed(nodes, remains, trusted, progress, vouched).await?;
+        record.covered_gap = replaced.as_ref().and_then(|it| it.gap);
+        let mut after = replaced.map_or(vouched, |it| it.fleet_through.min(vouched));
         while let own @ [.., last] = &remains.edits_after(after).await?[..] {
             for row in own {
+                if row.id <= vouched {
+                    record.note_for_fleet(row);
+                    continue;
+                }
                 if !record.rows.contains_key(&row.id) && row.has_an_unchecked_hold() {
                     record.unanswered.insert(row.id);
                 }
@@ -168,17 +203,25 @@ impl Record {
             }
             after = last.id;
         }
+        record.without_expired(remains, progress).await
+    }
+
+    async fn without_expired(
+        mut self,
+        remains: &mut Remains,
+        progress: &Progress,
+    ) -> Result<Record> {
         // Rows that can't be read have been passed over.
-        record.version.check_known()?;
-        if let Some(first) = record.end_of_expired(remains.earliest_date()) {
-            record.rows = record.rows.split_off(&first);
-            record.retirements.retain(|_, (row, _)| *row >= first);
-            record.leavers.retain(|_, (row, _)| *row >= first);
-            record.settings.forget_before(first);
+        self.version.check_known()?;
+        if let Some(first) = self.end_of_expired(remains.earliest_date()) {
+            self.rows = self.rows.split_off(&first);
+            self.retirements.retain(|_, (row, _)| *row >= first);
+            self.leavers.retain(|_, (row, _)| *row >= first);
+            self.settings.forget_before(first);
             remains.forget_edits_before(first, progress).await?;
         }
-        record.bypassed = record.histories.bypassed(record.rows.keys().copied());
-        Ok(record)
+        self.bypassed = self.histories.bypassed(self.rows.keys().copied());
+        Ok(self)
     }
 
     /// A node that has left the first volume keeps its last rows for ever, and what undid them may have
@@ -229,7 +272,7 @@ impl Record {
         self.rows.insert(row.id, row.previous);
         self.histories.add_row(row);
         self.begins_after_a_loss |= row.previous.is_origin() && row.rebuilt > Some(CommitNumber(0));
-        self.version = self.version.max(row.version);
+        self.snapshots.note(row);
         self.tokens_from = self.tokens_from.max(row.tokens_from);
         self.tokens_listed = self.tokens_listed.max(row.tokens.as_ref().map(|_| row.id));
         for outcome in &row.outcomes {
@@ -238,14 +281,19 @@ impl Record {
                 *last = row.id.max(*last);
             }
         }
+        self.conditional.extend(row.outcomes.iter().find_map(Outcome::premise).map(|_| row.id));
+        self.last_loss = self.last_loss.max(row.follows_a_loss.then_some(row.id));
+        self.note_for_fleet(row);
+    }
+
+    fn note_for_fleet(&mut self, row: &Row) {
+        self.version = self.version.max(row.version);
         self.settings.note(row);
         for node in &row.enrolled {
             if self.enrolled.get(&node.profile.name).is_none_or(|(last, _)| *last < row.id) {
                 self.enrolled.insert(node.profile.name.clone(), (row.id, node.clone()));
             }
         }
-        self.conditional.extend(row.outcomes.iter().find_map(Outcome::premise).map(|_| row.id));
-        self.last_loss = self.last_loss.max(row.follows_a_loss.then_some(row.id));
         self.retired_in.extend(row.retired_in.map(|it| (row.id, it)));
         for it in &row.retirements {
             let last = self.retirements.entry(it.serial).or_default();
@@ -265,6 +313,31 @@ impl Record {
     ) -> BTreeMap<T, CommitNumber> {
         let last = retirements.iter().filter(|&(_, &(row, undone))| undone && Some(row) >= gap);
         last.filter_map(|(&it, (row, _))| Some((it, *self.retired_in.get(row)?))).collect()
+    }
+
+    pub fn has(&self, row: RowId) -> bool {
+        self.rows.contains_key(&row)
+    }
+
+    pub fn version(&self) -> ClusterVersion {
+        self.version
+    }
+
+    /// The row after which it begins.
+    pub fn first_gap(&self) -> Option<RowId> {
+        self.gaps().into_iter().map(|gap| gap.after).min()
+    }
+
+    /// The row at which it ends.
+    pub fn last_gap_up_to(&self, row: RowId) -> Option<RowId> {
+        self.gaps().into_iter().map(|gap| gap.before).filter(|&end| end <= row).max()
+    }
+
+    /// Whether a replay that began after this row would lack any.
+    pub fn has_gap_after(&self, row: RowId) -> bool {
+        let is_missing = |id: &RowId| *id > row && !self.rows.contains_key(id);
+        self.rows.values().chain(self.unsigned.keys()).any(is_missing)
+            || row.is_origin() && self.rows.is_empty()
     }
 
     fn gaps(&self) -> Vec<Gap> {
@@ -336,7 +409,7 @@ impl Record {
         progress.found_late = found_now.map(|it| it.rows.clone()).collect();
         progress.retired = standing(&self.retirements);
         progress.retired_disks = standing(&self.leavers);
-        let gap = progress.gap.max(all);
+        let gap = progress.gap.max(all).max(self.covered_gap);
         progress.undone = Undone {
             serials: self.undone(&self.retirements, gap),
             disks: self.undone(&self.leavers, gap),

@@ -30,6 +30,7 @@ mod retired;
 mod roots;
 mod scan;
 mod settings;
+mod snapshot;
 
 use std::{
     collections::{BTreeMap, BTreeSet},
@@ -59,6 +60,7 @@ use crate::{
     nodes::Nodes,
     progress::{Progress, Stage},
     scan::{ReadBack, Scanner},
+    snapshot::Bases,
 };
 
 /// Blocks that are skipped above the highest that anything is known of, since a gateway that was
@@ -289,12 +291,22 @@ impl Rebuild {
                 remains.forget_edits_before(RowId::MAX, &progress).await?;
             }
             let found = Record::collect(&nodes, &mut remains, keys.clone(), &progress).await?;
-            let record = record.insert(found);
-            nodes.all.iter_mut().for_each(|node| node.is_salvaging |= record.is_hidden_by(node));
+            nodes.all.iter_mut().for_each(|node| node.is_salvaging |= found.is_hidden_by(node));
             let is_waived = |volume| config.consent.volumes.contains(&volume);
             absent = coverage::check(&nodes, &remains, &progress.presumed, is_waived)?;
             // A confirmed row is on the holders of over 2f shards of that volume.
             progress.may_lack_last_edits = absent.get(&Volume(0)) > Some(&(2 * code.tolerance()));
+            let (settings, consent) = (config.settings, &config.consent);
+            let bases = Bases {
+                nodes: &nodes,
+                network: &network,
+                secrets,
+                keys: &keys,
+                settings,
+                consent,
+                progress: &progress,
+            };
+            let record = record.insert(bases.choose(&mut remains, found).await?);
             record.check(has_backup, &config.consent, &mut progress)?;
             conflicts::judge(&mut remains, &mut progress, &record.bypassed, &config.consent.tell)
                 .await?;

@@ -23,6 +23,8 @@ const LISTED: usize = 6;
 pub fn describe(status: &Status) -> String {
     let (Status { shards, tolerate, .. }, code) = (status, code(status));
     let mut facts = changing_facts(status);
+    let age = status.snapshot_age_seconds.map(|it| time(it as f64));
+    facts.extend(age.map(|age| ("Snapshot", format!("of the catalog, {age} old"))));
     facts.extend([
         ("Code", format!("{shards} shards, of which {tolerate} may fail; {code}")),
         ("Repair", format!("up to {}/s a node", size(status.repair_rate))),

@@ -142,6 +142,8 @@ impl Txn {
             | Outcome::Dropped { .. }
             | Outcome::Granted { .. }
             | Outcome::Purged { .. }
+            | Outcome::PieceSaved { .. }
+            | Outcome::SnapshotTaken { .. }
             | Outcome::Revoked { .. }
             | Outcome::Retention { .. }
             | Outcome::Setting { .. } => {}

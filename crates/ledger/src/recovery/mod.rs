@@ -7,6 +7,7 @@
 
 mod claims;
 pub(crate) mod found;
+mod from_snapshot;
 mod locks;
 mod replace;
 mod replay;
@@ -22,6 +23,7 @@ use sqlx::{query_as, query_scalar};
 pub use self::{
     claims::Claim,
     found::{Candidate, Flawed, Found, FoundManifest, Span},
+    from_snapshot::ReplacedCatalog,
     replace::{Assembled, DroppedTokens},
     replay::Replay,
 };
@@ -43,7 +45,7 @@ const TIMEOUT: Duration = Duration::from_secs(60);
 const PROGRESS: &str = "SELECT body FROM documents WHERE name = 'rebuild'";
 
 /// The document for [`Remains::lacks_edits`].
-const LACKS_EDITS: &str = "lacks_edits";
+pub(crate) const LACKS_EDITS: &str = "lacks_edits";
 
 /// What is left of a ledger: nothing, an old backup, or what an earlier rebuild made of either.
 pub struct Remains {
@@ -66,6 +68,8 @@ pub struct Remains {
     pub volumes_in_use: Vec<Volume>,
     /// The times whose edits an earlier rebuild of it went on without.
     pub lacks_edits: Option<String>,
+    /// Its blobs' stripes are then unknown.
+    pub replaced_catalog: Option<ReplacedCatalog>,
 }
 
 impl Remains {
@@ -110,6 +114,7 @@ impl Remains {
             last_block: last_block as u32,
             volumes_in_use: in_use.into_iter().map(|volume| Volume(volume as u16)).collect(),
             lacks_edits: txn::document(&mut db, LACKS_EDITS).await?,
+            replaced_catalog: txn::document(&mut db, from_snapshot::DOCUMENT).await?,
             db: Some(db),
         })
     }

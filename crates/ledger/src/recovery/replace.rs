@@ -82,6 +82,9 @@ impl Remains {
         // So that the marks of the history that was lost are too old to tell, and raise no alarm.
         txn.db.truncate(&["commits"]);
         *txn.fleet_mut() = fleet;
+        if self.replaced_catalog.is_some() {
+            txn.adopt_replaced_tokens().await?;
+        }
         txn.raise_to_oldest_version().await?;
         txn.changes();
         self.commit(txn, progress).await
@@ -256,6 +259,7 @@ impl Remains {
             txn.record_tokens(previous, may_lack_last_edits).await?;
         }
         txn.record_rebuild(command).await?;
+        txn.end_with_snapshots().await?;
         // The spares wait from now, as the fragments do.
         txn.db.write(sql!("UPDATE multiparts SET touched_ms = $1", txn.ms_ago(Duration::ZERO)));
         let kept_for = txn.retention().await?.abandon_after();

@@ -6,6 +6,7 @@ mod late_rows;
 mod locks;
 mod losses;
 mod random;
+mod snapshots;
 mod two_ledgers;
 
 use std::time::SystemTime;
@@ -1064,22 +1065,6 @@ async fn after_a_gap_the_refusal_says_that_a_missing_blob_may_have_been_deleted(
     // The leave of a run that was refused doesn't last.
     let refusal = rig.rebuild(losing_blobs()).await.unwrap_err();
     assert!(refusal.contains("--abandon-edits"), "{refusal}");
-}
-
-#[tokio::test(flavor = "multi_thread")]
-async fn a_blob_that_was_deleted_in_a_gap_is_not_called_lost() {
-    let db = Scratch::sqlite();
-    let rig = Rig::start(&db).await;
-    rig.edit(&[Put("a", 0)]).await;
-    rig.back_up().await;
-    rig.pages_of(&[Delete("a"), ReleaseAll(0)], SECRET).await;
-    rig.edit(&[Put("b", 1)]).await;
-    for place in 0..STRIPES_A_BLOB {
-        remove(&rig.archive, stripe_id(0, place)).await;
-    }
-    db.restore();
-    let outcome = rig.rebuild(abandoning()).await;
-    testkit::known_bug::expect_failure("upgrading-3", "--abandon-blobs", || _ = outcome.unwrap());
 }
 
 /// An earlier version's coordinator has started on the backup, and skipped past the real upgrade.

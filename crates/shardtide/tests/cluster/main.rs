@@ -73,6 +73,7 @@ mod scopes_in_outages;
 mod sdks;
 mod security;
 mod settings;
+mod snapshots;
 mod stopped_nodes;
 mod stored;
 mod surroundings;

@@ -16,7 +16,7 @@ fn versions_locks_tags_and_rules_are_as_in_s3(ledger: Ledger) {
 }
 
 /// A master that is locked for compliance, under a draft and a delete marker.
-fn fill_vault(cluster: &Cluster, meanwhile: impl FnOnce()) {
+pub fn fill_vault(cluster: &Cluster, meanwhile: impl FnOnce()) {
     let save = "s3.create_bucket(Bucket='vault', ObjectLockEnabledForBucket=True)
 s3.put_object(Bucket='vault', Key='a', Body='master', Tagging='cut=final')";
     boto3(cluster, save);
@@ -29,7 +29,7 @@ s3.delete_object(Bucket='vault', Key='a')";
 }
 
 /// An admin removes all that can be removed, and the master is left.
-fn assert_only_the_master_stays(cluster: &Cluster) {
+pub fn assert_only_the_master_stays(cluster: &Cluster) {
     let remove = "found = s3.list_object_versions(Bucket='vault')
 assert [it['IsLatest'] for it in found['DeleteMarkers'] + found['Versions']] == [True, False, False]
 for it in found['Versions']:

@@ -4,7 +4,7 @@ use protocol::fleet::Setting;
 
 use super::*;
 
-const LOCKED: [Edit; 5] = [
+pub(super) const LOCKED: [Edit; 5] = [
     Turn(Versioning::Enabled),
     Turn(Versioning::Locking(None)),
     Rules(1),
@@ -122,20 +122,5 @@ async fn an_upgrade_leaves_alone_a_least_grace_of_zero_that_a_rebuild_has_replay
             })
         });
         assert_eq!(least.await, expected);
-    }
-}
-
-mod known_bugs {
-    use testkit::known_bug::expect_failure;
-
-    use super::*;
-
-    #[tokio::test(flavor = "multi_thread")]
-    async fn a_locked_master_whose_rows_have_expired_keeps_its_name_with_no_backup() {
-        let db = Scratch::sqlite();
-        let rig = with_an_old_lock(&db).await;
-        rig.rebuild(abandoning()).await.unwrap();
-        let has_it = rig.has_bucket().await && !versions(&rig).await.is_empty();
-        expect_failure("old-backup", "has no name", || assert!(has_it, "the master has no name"));
     }
 }

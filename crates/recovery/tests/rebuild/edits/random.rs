@@ -2,14 +2,19 @@
 
 use std::collections::BTreeMap;
 
-use protocol::catalog::ListHidden;
+use protocol::{
+    catalog::{BlobReferences, ListHidden},
+    edits::REBUILT,
+};
 use rand::{RngExt, SeedableRng, rngs::StdRng};
 
 use super::*;
 
 ledger::on_both_databases!(
     a_rebuild_gives_the_same_catalog_after_any_edits_and_from_any_backup,
-    so_it_does_with_versions_locks_and_tags
+    so_it_does_with_versions_locks_and_tags,
+    so_it_does_from_a_snapshot_whose_walk_the_edits_have_raced,
+    so_it_does_from_such_a_snapshot_of_versions,
 );
 
 const KEYS: [&str; 3] = ["a", "b", "c"];
@@ -26,6 +31,11 @@ struct Editors {
 }
 
 impl Editors {
+    fn new() -> Editors {
+        let (random, keys, tokens) = (StdRng::seed_from_u64(1), BTreeSet::new(), BTreeSet::new());
+        Editors { random, has_bucket: true, keys, tokens, versioning: Versioning::Off }
+    }
+
     /// Several, if it takes them to empty the bucket.
     fn draw_with_versions(&mut self) -> Vec<Edit> {
         use Versioning::*;
@@ -92,7 +102,7 @@ impl Editors {
     }
 }
 
-async fn catalog(txn: &mut Txn) -> ledger::Result<BTreeMap<String, String>> {
+async fn catalog(txn: &mut Txn, is_exact: bool) -> ledger::Result<BTreeMap<String, String>> {
     let mut all = BTreeMap::new();
     let mut note = |what: &str, value: String| all.insert(what.into(), value);
     note("buckets", format!("{:?}", txn.buckets().await?));
@@ -104,9 +114,11 @@ async fn catalog(txn: &mut Txn) -> ledger::Result<BTreeMap<String, String>> {
         note(key, format!("{:?}", found.map(|(object, it)| (object, it.metadata.len()))));
     }
     for blob in 0..3 {
-        let mut holds = txn.references(blob_id(blob)).await?.holds;
-        holds.retain(|holder| holder != "(rebuilt)");
-        note(&format!("holds on {blob}"), format!("{holds:?}"));
+        let BlobReferences { mut holds, grace_left_seconds, .. } =
+            txn.references(blob_id(blob)).await?;
+        holds.retain(|holder| is_exact || holder != REBUILT);
+        let is_in_grace = is_exact && grace_left_seconds.is_some();
+        note(&format!("holds on {blob}"), format!("{holds:?}, in its grace: {is_in_grace}"));
     }
     Ok(all)
 }
@@ -139,20 +151,58 @@ async fn so_it_does_with_versions_locks_and_tags(db: &Scratch) {
     }
 }
 
+async fn state(rig: &Rig<'_>, is_exact: bool) -> (BTreeMap<String, String>, String, String) {
+    let mut versions = versions(rig).await;
+    // The ledger's clock is the one thing that a rebuild sets back.
+    for retention in versions.iter_mut().flat_map(|it| &mut it.2.lock.retention) {
+        retention.set_at.ledger = Duration::ZERO;
+    }
+    let catalog = rig.ask(move |txn| catalog(txn, is_exact).boxed()).await;
+    (catalog, hidden(rig.db).await, format!("{versions:#?}"))
+}
+
+async fn so_it_does_from_a_snapshot_whose_walk_the_edits_have_raced(db: &Scratch) {
+    rebuild_from_snapshots(db, |editors| vec![editors.draw()]).await;
+}
+
+async fn so_it_does_from_such_a_snapshot_of_versions(db: &Scratch) {
+    rebuild_from_snapshots(db, Editors::draw_with_versions).await;
+}
+
+/// Pages have two or three rows, so they end among a key's versions.
+async fn rebuild_from_snapshots(db: &Scratch, draw: fn(&mut Editors) -> Vec<Edit>) {
+    let (rig, mut editors) = (Rig::start_upgraded(db).await, Editors::new());
+    for round in 0..6 {
+        rig.pass_days(1);
+        let mut made = vec![];
+        loop {
+            let count = editors.random.random_range(0..5) + if made.is_empty() { 10 } else { 0 };
+            let edits = Vec::from_iter((0..count).flat_map(|_| draw(&mut editors)));
+            rig.edit(&edits).await;
+            made.push(edits);
+            // Hidden versions pile up, and no edit moves one back.
+            let rows = if made.len() < 14 { editors.random.random_range(2..4) } else { 50 };
+            if rig.walk(1, rows).await.is_none() {
+                break;
+            }
+        }
+        rig.finish_snapshot().await;
+        let before = state(&rig, true).await;
+        db.lose();
+        let told = rig.rebuild(Consent::default()).await.unwrap();
+        assert!(told.contains("Beginning at the catalog's snapshot"), "{told}");
+        assert_eq!(
+            state(&rig, true).await,
+            before,
+            "round {round}, with a page after each of {made:?}"
+        );
+    }
+}
+
 /// Gives all the versions that were rebuilt.
 async fn rebuild_after(db: &Scratch, rounds: usize, draw: fn(&mut Editors) -> Vec<Edit>) -> String {
     let (rig, mut seen) = (Rig::start(db).await, String::new());
-    let (random, keys, tokens) = (StdRng::seed_from_u64(1), BTreeSet::new(), BTreeSet::new());
-    let mut editors =
-        Editors { random, has_bucket: true, keys, tokens, versioning: Versioning::Off };
-    let state = async || {
-        let mut versions = versions(&rig).await;
-        // The ledger's clock is the one thing that a rebuild sets back.
-        for retention in versions.iter_mut().flat_map(|it| &mut it.2.lock.retention) {
-            retention.set_at.ledger = Duration::ZERO;
-        }
-        (rig.ask(|txn| catalog(txn).boxed()).await, hidden(db).await, format!("{versions:#?}"))
-    };
+    let mut editors = Editors::new();
     for round in 0..rounds {
         // The replay begins after the last row that was vouched for, so it repeats those up to the backup.
         let backed_up = editors.random.random_range(..TRANSACTIONS);
@@ -169,14 +219,16 @@ async fn rebuild_after(db: &Scratch, rounds: usize, draw: fn(&mut Editors) -> Ve
             rig.edit(&edits).await;
             made.push(edits);
         }
-        let before = state().await;
+        // The rig's record doesn't reach back to its blobs, so with no backup they are all held.
+        let is_exact = round % 4 != 3;
+        let before = state(&rig, is_exact).await;
         if round % 4 == 3 {
             db.lose()
         } else {
             db.restore()
         }
         rig.rebuild(Consent::default()).await.unwrap();
-        let after = state().await;
+        let after = state(&rig, is_exact).await;
         assert_eq!(after, before, "round {round}, at {vouched} and {backed_up} of {made:?}");
         seen += &after.2;
     }

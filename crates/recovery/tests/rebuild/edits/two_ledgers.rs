@@ -357,51 +357,51 @@ async fn after_any_edits_of_both_every_confirmed_one_stands() {
     every_confirmed_edit_stands(seeds - 24..seeds).await;
 }
 
-mod known_bugs {
-    use testkit::known_bug::expect_failure;
-
-    use super::*;
-
-    /// That release attests no plain put, and its rows don't name their commits.
-    async fn edit_as_0_2_0(rig: &Rig<'_>, edits: &[Edit]) {
-        for page in rig.pages_of(edits, SECRET).await {
-            for row in &page.rows {
-                let row = Row { commit_number: None, ..encoding::decode(row).unwrap() };
-                let (notary, rows) = (Notary::new(&SECRET), vec![(row.id, encoding::encode(&row))]);
-                let page = RowPage::sign(&notary, CLUSTER, page.rebuilt, row.previous, rows);
-                rig.archive.stores[3].add_edits(page.unwrap()).unwrap();
-            }
+/// That release attests no plain put, and its rows name neither their commits nor their rebuild.
+async fn edit_as_0_2_0(rig: &Rig<'_>, edits: &[Edit]) -> Vec<RowPage> {
+    let mut pages = vec![];
+    for page in rig.pages_of(edits, SECRET).await {
+        for row in &page.rows {
+            let row = Row { commit_number: None, rebuilt: None, ..encoding::decode(row).unwrap() };
+            let (notary, rows) = (Notary::new(&SECRET), vec![(row.id, encoding::encode(&row))]);
+            pages.extend(RowPage::sign(&notary, CLUSTER, page.rebuilt, row.previous, rows));
         }
     }
+    pages
+}
 
-    #[tokio::test(flavor = "multi_thread")]
-    async fn a_stale_put_of_0_2_0_displaces_no_confirmed_one() {
-        let db = Scratch::sqlite();
-        let rig = Rig::start(&db).await;
-        rig.edit(&[]).await;
-        rig.back_up().await;
-        for blob in [1, 2] {
-            edit_as_0_2_0(&rig, &[Put("a", blob)]).await;
-            db.restore();
-        }
-        rig.rebuild(Consent::default()).await.unwrap();
-        let blob = versions(&rig).await[0].1.object().unwrap().blob;
-        expect_failure("old-rows", "has won", || {
-            assert!(blob != blob_id(2), "the stale put has won")
-        });
+/// The copy that served has been upgraded since, and has taken a snapshot.
+#[tokio::test(flavor = "multi_thread")]
+async fn a_stale_put_of_0_2_0_displaces_no_confirmed_one() {
+    let db = Scratch::sqlite();
+    let rig = Rig::start_upgraded(&db).await;
+    rig.edit(&[]).await;
+    rig.back_up().await;
+    let stale = edit_as_0_2_0(&rig, &[Put("a", 2)]).await;
+    db.restore();
+    for page in edit_as_0_2_0(&rig, &[Put("a", 1)]).await {
+        rig.archive.stores[3].add_edits(page).unwrap();
     }
+    rig.store_as_new(stale);
+    rig.edit(&[Put("b", 0)]).await;
+    rig.take_snapshot().await;
+    db.restore();
+    rig.rebuild(Consent::default()).await.unwrap();
+    rig.assert_names(&[("a", Some(1))]).await;
+}
 
-    #[tokio::test(flavor = "multi_thread")]
-    async fn a_rebuild_from_the_stale_copy_has_the_marker_that_it_had_removed() {
+#[tokio::test(flavor = "multi_thread")]
+async fn a_rebuild_from_the_stale_copy_has_the_marker_that_it_had_removed() {
+    for has_snapshot in [false, true] {
         let db = Scratch::sqlite();
         let rig = Rig::start_upgraded(&db).await;
         rig.confirm(&[LOCKING[0], Put("a", 0), Delete("a")]).await;
+        if has_snapshot {
+            rig.take_snapshot().await;
+        }
         let [_, confirmed, rebuilt] =
             rig.fork_and_rebuild(&[Put("a", 1)], &[RemoveNewest("a")], Source::StaleCopy).await;
-        let markers = |catalog: &Catalog| catalog["key a"].matches("None").count();
-        assert_eq!(markers(&confirmed), 1);
-        expect_failure("old-rows", "is gone", || {
-            assert!(markers(&rebuilt) > 0, "the marker is gone")
-        });
+        assert_eq!(confirmed["key a"].matches("None").count(), 1);
+        assert_eq!(rebuilt, confirmed);
     }
 }
