@@ -70,6 +70,7 @@ The open ones are in the [known issues](../docs/known-issues.md). [patches](patc
 - [vouching](vouching.md): no denial and no deletion on a ledger that the nodes haven't vouched for.
 - [upgrade](upgrade.md): real clusters of 6b9345b, started with this version.
 - [order-of-edits](order-of-edits.md): keeping a request that was held up from undoing a later one.
+- [overlapping-uploads](overlapping-uploads.md): the upload that began last wins, and both are confirmed.
 - [one-call-for-a-file](one-call-for-a-file.md): making `put` take effect once, whichever requests it takes.
 - [undo](undo.md): one path for edits, and keeping what is deleted or overwritten.
 - [mirror-conflicts](mirror-conflicts.md): what a mirror may undo at the copy.

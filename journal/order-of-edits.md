@@ -67,8 +67,7 @@ These were looked at again, and stay. In each, two runs send the same bytes at t
 | [late-1](bugs/late-1.md) | a first try whose retry was encrypted anew, so other bytes prove nothing ([gate-11](bugs/gate-11.md)) |
 | [tools-11](bugs/tools-11.md), [fourth-1b](bugs/fourth-1b.md), [order-6](bugs/order-6.md) | a new call, as their pages say |
 
-[tools-1](bugs/tools-1.md)'s single puts can be told apart, but no answer helps. After a 503 an SDK sends the old bytes again, a 400 would fail the writers of any busy key, and a hidden version would confirm bytes that then expire.
-That last is also why a superseded completion [gets 400](bugs/S6.md). `order_of_edits::known_bugs` has tests for tools-1, S6, late-call, shared-token and last-second, which are expected to fail.
+Uploads that overlap have [a page of their own](overlapping-uploads.md). `order_of_edits::known_bugs` has tests for late-call, shared-token and last-second, which are expected to fail.
 
 ## When the ledger's clock stands still
 
@@ -118,6 +117,6 @@ Without a clock the ledger can't tell an edit that is a moment late from one tha
 | an edit that has been overtaken reserves its key, and later requests wait | It needs no clock for safety. But every writer of a busy key then goes at the pace of the farthest, and a gateway that dies blocks the key until its reservation ends |
 | an overtaken put counts as made just before the one that overtook it | That one may have had a condition, or have been refused. And the put would be confirmed with no version for `undelete` |
 
-Neither was built.
+Neither was built then. The second [has been since](overlapping-uploads.md), where the later write had no condition.
 
 [short-pauses](bugs/short-pauses.md) was left then, and [pause-vote](pause-vote.md) has what came after.

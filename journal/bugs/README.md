@@ -80,7 +80,7 @@ IDs in one row are the same bug. Those like `store-2` come from the reviews of t
 | [fourth-1](fourth-1.md) to 4 | fixed | Four more ways in which MinIO's tries were misjudged | `a_try_that_is_slow_to_come_follows_no_other_tokens_edit_of_its_date` | a field |
 | [fourth-6](fourth-6.md) | fixed | rclone took a lost object for the folder of its name | `a_reader_can_copy_out_all_the_rest_of_a_bucket_that_has_a_lost_object` | that folder gets 503 |
 | [stall-1](stall-1.md) | fixed | After a stall of the ledger, a delete removed a master that came 9 s later | `no_deletion_that_has_waited_through_a_stall_of_the_ledger_follows_a_later_master` | one more row for an edit just after a stall |
-| [tools-1](tools-1.md) | fixed | Of two overlapping syncs the slower left the old file under the newer one's date | `OverlappingUploads` | the slower upload in parts fails; a single put still wins |
+| [tools-1](tools-1.md) | fixed | Of two overlapping syncs the slower left the old file under the newer one's date | `OverlappingUploads` | a field in each object |
 | [stall-2](stall-2.md) | fixed | A delete in a paused machine that had its coordinator too removed a later master | `the_nodes_show_a_pause_that_the_ledger_and_a_coordinator_have_shared` | |
 | [stall-3](stall-3.md) | fixed | So did one in a machine that had the ledger's database too | `scripts/repros stall-3` | |
 | [stall-4](stall-4.md) | fixed | An edit's leeway reached across a pause that two gateways had shared with the ledger | `no_leeway_reaches_across_a_pause_that_two_gateways_have_shared_with_the_ledger` | nine small calls for bytes that are uploaded twice in 2 s |
@@ -845,8 +845,8 @@ Each page has the tests and the cost. The [README](../../README.md#known-issues)
 | [roll-2](roll-2.md) | fixed | a primary that has lost the end of its WAL keeps the lead |
 | [roll-3](roll-3.md) | fixed | a new standby waits for minutes for its copy from a lost primary |
 | [roll-4](roll-4.md) | fixed | a paused primary that led etcd takes the lead back, and erases commits |
-| [S6](S6.md) | open | an upload whose parts are all saved gets 400, because a later one has passed it |
 | [same-part](same-part.md) | fixed | after a gateway's pause, `put` sent parts that were already saved three times |
+| [S6](S6.md) | fixed | an upload whose parts are all saved gets 400, because a later one has passed it |
 | [scribe-1](scribe-1.md) | fixed | the page brings a pruned draft back for a deleted master |
 | [scribe-2](scribe-2.md) | fixed | `undelete --since` brings back an undelete that was withdrawn |
 | [scribe-3](scribe-3.md) | fixed | `put --to` dates a large file by the end of its upload |
@@ -933,7 +933,8 @@ Each page has the tests and the cost. The [README](../../README.md#known-issues)
 | [tokens-17](tokens-17.md) | fixed | after one `put --to` through a fast machine, `aws s3 sync` skipped that file for a year |
 | [tokens-18](tokens-18.md) | fixed | a copied part read an object that no log named |
 | [tokens-also](tokens-also.md) | fixed | four ways round a lock, a scope or the log |
-| [tools-1b](tools-1b.md) | open | an earlier upload in parts replaces a put that came just after a pause |
+| [tools-1b](tools-1b.md) | fixed | an earlier upload in parts replaces a put that came just after a pause |
+| [kept-waiting](kept-waiting.md) | fixed | a put got 503 because the cluster itself had been slow |
 | [turn-flush](turn-flush.md) | fixed | the simulator demanded the follow-up of rot that was never there to find |
 | [turn-share](turn-share.md) | fixed | a test took a turn's share of a small archive for an exact eighth |
 | [undo-1](undo-1.md) | fixed | `mc undo -r` deletes the files that it should bring back |

@@ -6,7 +6,7 @@
 
 **Cause.** A key's dates never go back, and `sync` goes by size and date alone. To date the old bytes by their own beginning is [outside-4](outside-4.md), and to confirm them and keep the other value is to confirm what is not saved.
 
-**Fix.** The completion gets 400 `InvalidRequest`, which no client retries, if the key has other bytes from a put or an upload that began later. The upload stays until it is aborted or expires.
+**The first fix.** The completion got 400 `InvalidRequest`, which no client retries, if the key has other bytes from a put or an upload that began later. The upload stays until it is aborted or expires.
 
 - "Later" is by commit numbers, which no clock affects. An upload has that of its beginning. A put has the one after the ledger's last before its body was read, or none if it may have waited in a paused gateway.
 - A copy, or an upload with a copied part, has none. Its bytes may be of any age, and tools copy a key onto itself to change its metadata, which must not fail a master that is on its way. The same bytes keep the number that they had.
@@ -16,12 +16,11 @@ To refuse every upload that has overlapped another write would fail the later on
 
 A versioned bucket refuses it too, on purpose. The older bytes would become the current version there, which is all that a sync sees. To store them as an earlier version would need versions that are not in the order of their commits.
 
-**What is left.** A single put that began first still wins if it ends last. Refused, the SDK would send the old bytes again as a new request. So does an upload whose client begins it anew with bytes that it has already read.
+That left single puts. The same 400 was [built for those](../patches/tools-1.patch), on 68ee83c2. It kept the master. But of 200 puts to one key by eight threads of boto3, 61 then failed, and none did without it (one run each).
 
-The completion's final 400 was [built for single puts too](../patches/tools-1.patch), on 68ee83c2. It kept the master. But of 200 puts to one key by eight threads of boto3, 61 then failed, and none did without it (one run each). S3 takes them all, so it was not kept.
-No 200 can do better, for the reason in [S6](S6.md). `a_single_put_that_began_first_replaces_no_later_master` is expected to fail.
+**Fix.** Now [the upload that began last wins, and both get 200](../overlapping-uploads.md). The 400 stays only where the older can't go before the later.
 
-**Test.** `OverlappingUploads` in tests/s3/test_order.py, and `scripts/repros tools-1`. The drill's judge allows the refusal only while the name has other bytes, and a put may have begun later.
+**Test.** `the_upload_that_began_last_wins`, `OverlappingUploads` in tests/s3/test_order.py, and `scripts/repros tools-1`. The drill's judge allows the refusal only while the name has other bytes, and a put may have begun later.
 
 **Cost.** Up to 9 bytes for each object. A put asks for the ledger's commit number beside its first question, in a transaction, since one coordinator lags another by up to 0.2 s.
 A completion that has to read its parts back learns of the refusal only after that. If the key has a later value, its answer therefore begins after 22 s and not 2. A refusal that comes later still is an answer that ends short.

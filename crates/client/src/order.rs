@@ -6,14 +6,15 @@
 
 use std::{
     cmp::min_by_key,
+    sync::atomic::Ordering::Relaxed,
     time::{Duration, SystemTime},
 };
 
 use protocol::{
     Cause, CommitNumber, IdempotencyKey,
     catalog::{
-        CatalogError, Edit, EditClass, GetBucket, Idempotent, Order, Requester, Signed, Stamp,
-        StartPut,
+        Came, CatalogError, Edit, EditClass, GetBucket, Idempotent, Order, Requester, Signed,
+        Stamp, StartPut,
     },
 };
 use telemetry::{Arrival, Origin, RequestContext};
@@ -105,6 +106,12 @@ impl ConflictRetries {
             Some(limit) => (min_by_key(since, limit, |it| it.issued()), Duration::ZERO),
             None => (since, leeway),
         };
+        let worked_for = clock.has_run_for(self.arrival);
+        let came =
+            of_origin(|origin| *origin.came_by.lock()).zip(worked_for).map(|(by, worked)| Came {
+                by,
+                after: heard.issued().max(key.issued().saturating_sub(worked)),
+            });
         Order {
             leeway,
             steady_since,
@@ -112,7 +119,10 @@ impl ConflictRetries {
             signed: of_origin(|origin| {
                 Some(Signed { taken: origin.began.elapsed(), ..origin.signed? })
             }),
-            worked_for: clock.has_run_for(self.arrival).unwrap_or_default(),
+            worked_for: worked_for.unwrap_or_default(),
+            came,
+            was_slow: of_origin(|origin| Some(origin.was_slow.load(Relaxed))) == Some(true),
+            is_since_given: given.is_some(),
             ..Order::since(since)
         }
     }
@@ -122,8 +132,22 @@ impl ConflictRetries {
 pub struct RequestStart {
     /// For [an object](crate::Dates::of_object).
     pub date: SystemTime,
-    /// After all that had been committed. Zero if it may have lain unread.
+    /// After all that had been committed. If it has lain unread, it may have been sent long before.
     pub began_in: CommitNumber,
+    /// See [`Came::by`].
+    pub came_by: Option<Duration>,
+}
+
+impl RequestStart {
+    /// For the current request, if it goes on with an upload that its client had begun by then.
+    pub fn move_back(&mut self, began_in: CommitNumber, at: Option<IdempotencyKey>) {
+        (self.began_in, self.came_by) = (self.began_in.min(began_in), at.map(|it| it.issued()));
+        set_came_by(self.came_by);
+    }
+}
+
+fn set_came_by(time: Option<Duration>) {
+    of_origin(|origin| std::mem::replace(&mut *origin.came_by.lock(), time));
 }
 
 fn of_origin<T>(get: impl FnOnce(&Origin) -> Option<T>) -> Option<T> {
@@ -196,13 +220,14 @@ impl Client {
         if !has_bucket {
             self.call_vouched_with_retries(&GetBucket(bucket.into())).await??;
         }
+        let (exact, bound) = (stamp.key.issued(), of_origin(|origin| *origin.came_by.lock()));
+        let came_by =
+            Some(bound.map_or(exact, |it| it.min(exact))).filter(|_| !self.may_have_waited());
+        set_came_by(came_by);
         Ok(RequestStart {
             date: self.date_of_beginning(),
-            began_in: if self.may_have_waited() {
-                CommitNumber(0)
-            } else {
-                stamp.commit_number.next()
-            },
+            began_in: stamp.commit_number.next(),
+            came_by,
         })
     }
 

@@ -7,8 +7,8 @@ use ledger::{Result, Txn};
 use protocol::{
     ContentId, RequestId, RpcError, TokenHash,
     catalog::{
-        CommittedBlob, Edit, EditClass, Expect, Idempotent, Likeness, Name, Note, Order, Requester,
-        Signed, Stamp, Subjects,
+        CommittedBlob, Edit, EditClass, Expect, Idempotent, Likeness, Name, Note, Order, Placement,
+        Requester, Signed, Stamp, Subjects,
     },
 };
 use serde::{Deserialize, Serialize};
@@ -36,6 +36,9 @@ pub(crate) struct Edited {
     /// The ledger's time of the last edit by any other.
     #[serde(default)]
     by_others: Option<Duration>,
+    /// That of the last put, copy or deletion that had no condition.
+    #[serde(default)]
+    overwritten: Option<Duration>,
 }
 
 impl Edited {
@@ -78,8 +81,11 @@ pub enum Prospect {
     RefusedAtOnce,
 }
 
+#[derive(PartialEq)]
 pub enum Standing {
     New,
+    /// It may be a late try, but can count as made just before a write that came while it waited.
+    Earlier,
     /// It may be a late try, but would give these subjects the values that they have.
     Excused(Vec<Note>),
     Overtaken,
@@ -112,6 +118,12 @@ pub struct EditNotes {
     pub is_one_of_several: bool,
     /// The note of what an earlier try has [`Written`], if this one is to get its outcome.
     pub earlier_write: Option<Note>,
+    /// That of an upload with no condition.
+    pub place: Placement,
+    /// The names that it puts or deletes with no condition.
+    pub overwrites: Vec<Note>,
+    /// There is one of those, and [`Standing::Earlier`] is open to it.
+    pub may_be_made_earlier: bool,
 }
 
 impl EditNotes {
@@ -127,18 +139,12 @@ impl EditNotes {
             issued: call.0.issued(),
             requester,
             subjects,
-            versions: vec![],
             may_take_hours: edit.upload().is_some(),
             value: edit.value().filter(|_| edit.class() != EditClass::Conditional),
             write: edit.write().map(|(name, expect)| (name.clone(), expect.clone())),
             alike,
             alike_in_condition,
-            prospect: Prospect::Open,
-            makes_version: false,
-            shares_version: false,
-            gives_way_to: None,
-            is_one_of_several: false,
-            earlier_write: None,
+            ..EditNotes::default()
         }
     }
 
@@ -183,6 +189,10 @@ impl EditNotes {
         notes.extend(self.refused_try().map(|it| it.0));
         notes.extend(self.unsigned_write().map(|it| it.0));
         notes
+    }
+
+    pub fn order(&self) -> Option<Order> {
+        self.requester.order
     }
 
     fn signed(&self) -> Option<Signed> {
@@ -233,7 +243,15 @@ impl EditNotes {
         }
     }
 
+    /// An upload that a later one has passed undoes nothing, however late it is. After a 503 its client would
+    /// send the old bytes again, as the latest upload of all.
     pub async fn standing(&self, txn: &mut Txn) -> Result<Standing> {
+        if self.follows_its_refusal(txn).await? {
+            return Ok(Standing::Overtaken);
+        }
+        if self.place != Placement::Last && !self.order().is_some_and(|it| it.is_since_given) {
+            return Ok(Standing::New);
+        }
         if self.is_overtaken(txn).await? {
             return Ok(Standing::Overtaken);
         }
@@ -244,7 +262,8 @@ impl EditNotes {
         for likeness in self.likenesses() {
             let Some(retry) = self.retry_before(txn, signed, likeness).await? else { continue };
             if !retry.left.is(self.left_of(txn, &likeness.subjects).await?) {
-                return Ok(Standing::Overtaken);
+                let is_earlier = self.was_overwritten_while_waiting(txn).await?;
+                return Ok(if is_earlier { Standing::Earlier } else { Standing::Overtaken });
             }
             excused.push(likeness.thing);
             is_signed_alike &= retry.signature.is_none() || retry.signature == signed.signature;
@@ -274,6 +293,25 @@ impl EditNotes {
         self.signed().zip(self.requester.order).is_some_and(|(Signed { age, taken, .. }, order)| {
             age.saturating_add(taken.saturating_sub(order.worked_for)) <= LATE_AFTER
         })
+    }
+
+    /// Whether it came promptly, and a write that would have replaced its value has surely followed that.
+    async fn was_overwritten_while_waiting(&self, txn: &mut Txn) -> Result<bool> {
+        // Only a checked stamp rules out a pause, in which that write may have come first.
+        let came = self.order().and_then(|it| it.steady_since.and(it.came));
+        let is_open = self.may_be_made_earlier && self.came_promptly();
+        let Some((came, &name)) = came.zip(self.overwrites.first()).filter(|_| is_open) else {
+            return Ok(false);
+        };
+        Ok(txn.noted::<Edited>(name).await?.is_some_and(|it| it.overwritten > Some(came.by)))
+    }
+
+    async fn follows_its_refusal(&self, txn: &mut Txn) -> Result<bool> {
+        let Some((note, this)) = self.refused_try().filter(|_| self.prospect == Prospect::Open)
+        else {
+            return Ok(false);
+        };
+        Ok(txn.noted(note).await?.is_some_and(|refused| !this.may_follow(refused)))
     }
 
     fn try_number(&self) -> Option<u32> {
@@ -306,11 +344,6 @@ impl EditNotes {
                 if self.has_been_edited(txn, note, since.issued(), leeway).await? {
                     return Ok(true);
                 }
-            }
-            if let Some((note, this)) = self.refused_try()
-                && txn.noted(note).await?.is_some_and(|refused| !this.may_follow(refused))
-            {
-                return Ok(true);
             }
         }
         let excused = if self.may_take_hours { worked_for } else { Duration::ZERO };
@@ -357,6 +390,14 @@ impl EditNotes {
         let mut this = self.as_alike(signed, self.issued);
         if last.request.is_some() && last.request == this.request {
             return Ok(None);
+        }
+        // If nothing has happened since its last byte, it is no later for having waited in the cluster.
+        if let Some(Order { came: Some(came), worked_for, .. }) = self.order()
+            && !was_any_noted_after(txn, &[subjects, &[*note][..]].concat(), came.after).await?
+        {
+            let taken = signed.taken.saturating_sub(worked_for);
+            this =
+                self.as_alike(Signed { taken, ..signed }, self.issued.saturating_sub(worked_for));
         }
         // One who is told that there is no bucket makes it and puts again, which may take long. If nothing
         // has happened meanwhile, that put may as well have ended when it began.
@@ -416,12 +457,13 @@ impl EditNotes {
         Ok(Left(Some(left.finalize().into())))
     }
 
-    pub async fn note_success(&self, txn: &mut Txn) -> Result<()> {
+    pub async fn note_success(&self, txn: &mut Txn, is_carried_out: bool) -> Result<()> {
         // To read a note that was not prefetched takes a round trip. With none, no leeway passes this edit.
         let undone = self.subjects.all_undone();
         let (known, others): (Vec<Note>, _) =
             self.versions.iter().partition(|it| undone.contains(it));
-        self.note_subjects(txn, &[self.subjects.all_edited(), known].concat()).await?;
+        let overwritten = if is_carried_out { &self.overwrites[..] } else { &[] };
+        self.note_subjects(txn, &[self.subjects.all_edited(), known].concat(), overwritten).await?;
         others.into_iter().for_each(|it| txn.note(it, &Edited::barrier(txn)));
         self.note_likeness(txn, true).await
     }
@@ -445,7 +487,7 @@ impl EditNotes {
         if self.write.is_none() {
             subjects.extend(self.subjects.all_edited());
         }
-        self.note_subjects(txn, &subjects).await?;
+        self.note_subjects(txn, &subjects, &[]).await?;
         if let Some((note, this)) = self.refused_try()
             && txn.noted(note).await?.is_none_or(|refused| this.may_follow(refused))
         {
@@ -454,7 +496,12 @@ impl EditNotes {
         self.note_likeness(txn, false).await
     }
 
-    async fn note_subjects(&self, txn: &mut Txn, subjects: &[Note]) -> Result<()> {
+    async fn note_subjects(
+        &self,
+        txn: &mut Txn,
+        subjects: &[Note],
+        overwritten: &[Note],
+    ) -> Result<()> {
         let undone = self.subjects.all_undone();
         for &note in subjects {
             let request = self.shared_request();
@@ -469,14 +516,18 @@ impl EditNotes {
                 Some(last) => self.edited_by_others(txn, note, last).await?,
                 None => None,
             };
+            let overwritten = match overwritten.contains(&note) {
+                true => Some(txn.now()),
+                false => last.as_ref().and_then(|it| it.overwritten),
+            };
             let edited = Edited::after(last, self.signed().map(|it| it.date), self.requester.token);
-            let edited = Edited { steady_since, request, by_others, ..edited };
+            let edited = Edited { steady_since, request, by_others, overwritten, ..edited };
             txn.note(note, &edited);
         }
         Ok(())
     }
 
-    async fn note_likeness(&self, txn: &mut Txn, has_succeeded: bool) -> Result<()> {
+    pub async fn note_likeness(&self, txn: &mut Txn, has_succeeded: bool) -> Result<()> {
         let Some(signed) = self.signed() else { return Ok(()) };
         for Likeness { note, subjects, .. } in &self.alike {
             // One that was refused has left another's value, which its like would undo.

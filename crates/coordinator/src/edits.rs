@@ -12,7 +12,7 @@ use protocol::{
 use crate::{
     edit_notes::{EditNotes, Edited, Prospect},
     idempotency::{Guard, Task, answer},
-    late_tries, right_of_way,
+    late_tries, overlap, right_of_way,
     uploads::{
         DedupDecision, certify, choose_stripes, dedup_decision, enter_blob, prefetches_of_blob,
     },
@@ -40,6 +40,11 @@ pub trait Decide: Edit {
         async { Err(CatalogError::Overtaken.into()) }
     }
 
+    /// For what may be a late try, and counts as made just before a write that has passed it.
+    fn make_earlier(self, _: &mut Txn) -> impl Future<Output = Result<Self::Outcome>> + Send {
+        async { Err(CatalogError::Overtaken.into()) }
+    }
+
     /// For a try of a call that has taken effect.
     fn repeat(
         self,
@@ -60,6 +65,7 @@ pub async fn carry_out<E: Decide>(txn: &mut Txn, call: Idempotent<E>) -> Result<
     guard
         .apply_or_repeat(txn, |txn, task| match task {
             Task::Decide => call.1.decide(txn).boxed(),
+            Task::MakeEarlier => call.1.make_earlier(txn).boxed(),
             Task::Repeat(earlier) => call.1.repeat(txn, earlier).boxed(),
             Task::AnswerLate(subjects) => call.1.answer_late(txn, subjects).boxed(),
         })
@@ -108,7 +114,7 @@ impl Decide for CommitBlob {
         notes.shares_version = late_tries::has_own_id(txn, &naming.name).await?;
         notes.find_earlier_write(txn, self.id).await?;
         if let Expect::Anything = naming.expect {
-            return Ok(());
+            return overlap::survey(txn, self, naming, notes).await;
         }
         if naming.expect.check(found(txn, &naming.name, &naming.expect).await?.as_ref()).is_err()
             || self.source.is_none() && answer(txn.size_of(self.id).await)?.is_err()
@@ -138,61 +144,11 @@ impl Decide for CommitBlob {
     }
 
     async fn decide(self, txn: &mut Txn) -> Result<CommittedBlob> {
-        let CommitBlob { id, source, mut reference } = self;
-        let (mut kept, mut original) = (None, None);
-        match &mut reference {
-            // The hold is added last, when it is too late to refuse its name.
-            Reference::Hold(holder) => _ = Text::new(holder)?,
-            Reference::Name(naming) => {
-                txn.require_bucket(&naming.name.bucket).await?;
-                read_original(txn, naming).await?;
-                original = naming.original;
-                let current = found(txn, &naming.name, &naming.expect).await?;
-                if let Err(unmet) = naming.expect.check(current.as_ref()) {
-                    txn.record_as_unchanged(&naming.name).await?;
-                    return Err(unmet.into());
-                }
-                kept = object_to_keep(txn, naming, id).await?;
-                naming.attributes.lock =
-                    txn.lock_for(&naming.name.bucket, naming.attributes.lock).await?;
-                if let Some(upload) = source.as_ref().and_then(|it| it.multipart) {
-                    check_not_superseded(txn, upload, naming, id).await?;
-                }
-            }
-        }
-        let created = match source {
-            None => {
-                txn.refuse_if_given_up(id).await?;
-                txn.size_of(id).await.map(|_| false)?
-            }
-            Some(source) => take_stripes(txn, id, source).await? == DedupDecision::NewBlob,
-        };
-        if !created {
-            txn.recommit_blob(id);
-        }
-        let object = match reference {
-            Reference::Hold(holder) => {
-                txn.add_hold(id, Text::new(&holder)?).await?;
-                None
-            }
-            Reference::Name(naming) if kept.is_some() => {
-                txn.count_as_sent_in(&naming.name, naming.object.began_in).await?;
-                txn.record_as_unchanged(&naming.name).await.map(|()| kept)?
-            }
-            Reference::Name(naming) => {
-                // The same bytes are no older for being copied onto themselves, or sent again.
-                let same = txn.object(&naming.name).await?.filter(|(it, _)| it.blob == id);
-                let began_in =
-                    naming.object.began_in.max(same.map(|(it, _)| it.began_in).unwrap_or_default());
-                let object = Object { blob: id, began_in, ..naming.object };
-                let object = txn.next_version(&naming.name, object).await?;
-                let found = found(txn, &naming.name, &naming.expect).await?;
-                txn.put_object(&naming.name, &object, &naming.attributes).await?;
-                record_premise(txn, &naming.expect, found);
-                Some(object)
-            }
-        };
-        Ok(committed(txn, created, object, original))
+        commit(txn, self, false).await
+    }
+
+    async fn make_earlier(self, txn: &mut Txn) -> Result<CommittedBlob> {
+        commit(txn, self, true).await
     }
 
     /// The earlier try's copy may have been lost since.
@@ -204,6 +160,73 @@ impl Decide for CommitBlob {
         }
         Ok(CommittedBlob { moment: moment(txn), ..earlier })
     }
+}
+
+async fn commit(txn: &mut Txn, call: CommitBlob, is_earlier: bool) -> Result<CommittedBlob> {
+    let (upload, CommitBlob { id, source, mut reference }) = (call.upload(), call);
+    let (mut kept, mut original, mut ending, mut place) = (None, None, None, Placement::Last);
+    match &mut reference {
+        // The hold is added last, when it is too late to refuse its name.
+        Reference::Hold(holder) => _ = Text::new(holder)?,
+        Reference::Name(naming) => {
+            txn.require_bucket(&naming.name.bucket).await?;
+            read_original(txn, naming).await?;
+            original = naming.original;
+            let current = found(txn, &naming.name, &naming.expect).await?;
+            if let Err(unmet) = naming.expect.check(current.as_ref()) {
+                txn.record_as_unchanged(&naming.name).await?;
+                return Err(unmet.into());
+            }
+            kept = object_to_keep(txn, naming, id).await?;
+            naming.attributes.lock =
+                txn.lock_for(&naming.name.bucket, naming.attributes.lock).await?;
+            let parts = match upload {
+                Some(upload) => Some(upload_to_edit(txn, upload).await?),
+                None => None,
+            };
+            ending = overlap::ending(txn, id, naming, parts.as_ref(), txn.order());
+            if let Some((ending, Multipart { name: None, .. })) = ending.zip(parts) {
+                naming.object.began_in = ending.began_in;
+            }
+            place = overlap::place(txn, &naming.name, ending).await?;
+            if place == Placement::Nowhere {
+                return Err(CatalogError::Superseded.into());
+            }
+        }
+    }
+    let created = match source {
+        None => {
+            txn.refuse_if_given_up(id).await?;
+            txn.size_of(id).await.map(|_| false)?
+        }
+        Some(source) => take_stripes(txn, id, source).await? == DedupDecision::NewBlob,
+    };
+    if !created {
+        txn.recommit_blob(id);
+    }
+    let object = match reference {
+        Reference::Hold(holder) => {
+            txn.add_hold(id, Text::new(&holder)?).await?;
+            None
+        }
+        Reference::Name(naming) if kept.is_some() => {
+            txn.count_as_sent_in(&naming.name, naming.object.began_in).await?;
+            txn.record_as_unchanged(&naming.name).await.map(|()| kept)?
+        }
+        Reference::Name(naming) if is_earlier || place != Placement::Last => {
+            let later = if let Placement::Before(later) = place { Some(later) } else { None };
+            let object = Object { blob: id, ..naming.object };
+            Some(txn.put_earlier(&naming.name, object, &naming.attributes, later).await?)
+        }
+        Reference::Name(naming) => {
+            let object = overlap::next_version(txn, &naming, id, ending, upload.is_some()).await?;
+            let found = found(txn, &naming.name, &naming.expect).await?;
+            txn.put_object(&naming.name, &object, &naming.attributes).await?;
+            record_premise(txn, &naming.expect, found);
+            Some(object)
+        }
+    };
+    Ok(committed(txn, created, object, original))
 }
 
 fn committed(
@@ -277,26 +300,6 @@ async fn object_to_keep(txn: &mut Txn, new: &Naming, blob: ContentId) -> Result<
 async fn upload_to_edit(txn: &mut Txn, id: MultipartId) -> Result<Multipart> {
     let upload = txn.multipart(id).await?;
     txn.actor_is(|it| upload.is_open_to(it)).then_some(upload).ok_or(CatalogError::Forbidden.into())
-}
-
-/// A key's dates never go back. So older bytes would take the newer ones' date, and no sync would
-/// send those again.
-async fn check_not_superseded(
-    txn: &mut Txn,
-    upload: MultipartId,
-    Naming { name, object, .. }: &mut Naming,
-    blob: ContentId,
-) -> Result<()> {
-    let Multipart { name: own_name, mut began_in, .. } = upload_to_edit(txn, upload).await?;
-    // One with no name is shared by all runs of `put` for its file. Each may say when it began itself.
-    if own_name.is_none() {
-        began_in = Some(object.began_in).filter(|it| it.0 > 0).unwrap_or(began_in);
-        object.began_in = began_in;
-    }
-    match txn.object(name).await? {
-        Some((now, _)) if now.supersedes(blob, began_in) => Err(CatalogError::Superseded.into()),
-        _ => Ok(()),
-    }
 }
 
 /// Makes an upload's stripes the blob's, or drops them.
@@ -474,8 +477,14 @@ impl Decide for DeleteObjects {
         notes.makes_version = self.keys.iter().any(|it| it.version.is_none())
             && txn.versioning(&self.bucket).await?.is_enabled();
         notes.is_one_of_several = true;
-        for KeyToDelete { key, version, .. } in self.keys.iter().take(DeleteObjects::MOST_KEYS) {
+        for KeyToDelete { key, version, expect } in self.keys.iter().take(DeleteObjects::MOST_KEYS)
+        {
             let name = Name { bucket: self.bucket.clone(), key: key.clone() };
+            if let (None, Expect::Anything) = (version, expect) {
+                notes.overwrites.push(Note::of_name(&self.bucket, key));
+                notes.may_be_made_earlier =
+                    self.keys.len() == 1 && overlap::may_be_made_earlier(txn, &name).await?;
+            }
             notes.shares_version |= version.is_none() && late_tries::has_own_id(txn, &name).await?;
             if let Some(VersionName::Id(id)) = *version
                 && txn.version(&name, *version).await?.is_none()
@@ -488,6 +497,10 @@ impl Decide for DeleteObjects {
 
     async fn decide(self, txn: &mut Txn) -> Result<Vec<Answer<Deletion>>> {
         self.answer_late(txn, vec![]).await
+    }
+
+    async fn make_earlier(self, txn: &mut Txn) -> Result<Vec<Answer<Deletion>>> {
+        txn.require_bucket(&self.bucket).await.map(|()| vec![Ok(Deletion::default())])
     }
 
     /// A client may group its keys anew for each try, so the others are deleted.

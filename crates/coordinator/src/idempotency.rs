@@ -7,7 +7,9 @@ use futures::future::BoxFuture;
 use ledger::{Error, Prefetch, Result, Txn};
 use protocol::{
     Grant, IdempotencyKey, RpcError, TokenHash,
-    catalog::{Answer, CatalogError, Edit, GetStamp, Idempotent, Note, Requester, Stamp},
+    catalog::{
+        Answer, CatalogError, Edit, GetStamp, Idempotent, Note, Placement, Requester, Stamp,
+    },
     events::EventKind,
 };
 use serde::{Serialize, de::DeserializeOwned};
@@ -15,7 +17,7 @@ use serde::{Serialize, de::DeserializeOwned};
 use crate::{
     Coordinator,
     edit_notes::{EditNotes, Prospect, Standing, Written},
-    tries::{Outcome, Tries, Try, Verdict},
+    tries::{Left, Outcome, Tries, Try, Verdict},
 };
 
 /// A coordinator gives out keys through a short outage of the ledger, so that it is the edit that
@@ -67,6 +69,8 @@ pub struct Guard {
 /// What is wanted of an edit's decision. All but the first must leave its subjects' values alone.
 pub enum Task<T> {
     Decide,
+    /// It may be a late try, but a write of its key that has passed it would have replaced its value.
+    MakeEarlier,
     /// An earlier try has had this outcome.
     Repeat(T),
     /// It may be a late try, and these subjects are as its retry has left them.
@@ -103,7 +107,9 @@ impl Guard {
         self.apply_or_repeat(txn, |txn, task| match task {
             Task::Decide => decide(txn),
             Task::Repeat(outcome) => Box::pin(async { Ok(outcome) }),
-            Task::AnswerLate(_) => Box::pin(async { Err(CatalogError::Overtaken.into()) }),
+            Task::AnswerLate(_) | Task::MakeEarlier => {
+                Box::pin(async { Err(CatalogError::Overtaken.into()) })
+            }
         })
         .await
     }
@@ -173,7 +179,11 @@ impl Guard {
         {
             return decide(txn, Task::Repeat(outcome)).await;
         }
-        let outcome = match self.notes.standing(txn).await? {
+        let standing = self.notes.standing(txn).await?;
+        let is_earlier = standing == Standing::Earlier || self.notes.place != Placement::Last;
+        let is_carried_out = standing == Standing::New;
+        let outcome = match standing {
+            Standing::Earlier => decide(txn, Task::MakeEarlier).await,
             Standing::Overtaken => Err(CatalogError::Overtaken.into()),
             Standing::Excused(subjects) => decide(txn, Task::AnswerLate(subjects)).await,
             Standing::New => decide(txn, Task::Decide).await,
@@ -182,12 +192,15 @@ impl Guard {
         if outcome.is_ok() {
             txn.record_command(self.command.clone());
             outcome.iter().for_each(|it| self.notes.note_outcome(txn, it));
-            self.notes.note_success(txn).await?;
+            match is_earlier {
+                true => self.notes.note_likeness(txn, false).await?,
+                false => self.notes.note_success(txn, is_carried_out).await?,
+            }
         } else if was_refused {
             self.notes.note_refusal(txn).await?;
         }
         if let Some((note, latest)) = self.call {
-            let left = self.notes.left(txn).await?;
+            let left = if is_earlier { Left(None) } else { self.notes.left(txn).await? };
             let outcome = outcome.as_ref().map_or(Outcome::None, |it| Outcome::Succeeded(it, left));
             txn.note(note, &Tries { latest, outcome, was_refused });
         }

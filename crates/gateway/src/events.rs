@@ -80,7 +80,7 @@ fn shown_to(grant: &Grant, event: Event) -> Option<Event> {
     use EventKind::*;
     let [bucket, key] = [&event.bucket, &event.key].map(|it| it.as_deref().unwrap_or_default());
     let (right, is_covered) = match event.what {
-        Put | Delete | Undelete | DeleteVersion | Tag | Lock => {
+        Put | EarlierPut | Delete | Undelete | DeleteVersion | Tag | Lock => {
             (Right::Read, grant.covers(bucket, key))
         }
         CreateBucket | DeleteBucket | ConfigureBucket => (Right::Read, grant.sees(bucket)),

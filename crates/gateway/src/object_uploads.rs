@@ -1,7 +1,7 @@
 //! Making one of S3's objects: from bytes that are sent, from a [resumable] upload, or from a blob
 //! that the cluster has. Each is checked against the content ID that the client gives.
 
-use std::sync::Arc;
+use std::{str::FromStr, sync::Arc};
 
 use axum::{
     extract::Path,
@@ -12,8 +12,8 @@ use client::{Client, Error::Denied, RequestStart, Transfer};
 use protocol::{
     CommitNumber, Right,
     catalog::{
-        Attributes, CatalogError, CommitBlob, CommittedBlob, Duplicate, Expect, GetObject, Name,
-        Naming, Object, Reference, Refusal, RefuseWrite, Since,
+        Attributes, CatalogError, CommitBlob, CommittedBlob, Duplicate, Ending, Expect, GetObject,
+        Name, Naming, Object, Placement, Reference, Refusal, RefuseWrite, Since,
     },
     objects::{NameBlob, NewObject, ObjectSummary, SavedObject},
 };
@@ -58,6 +58,13 @@ impl ObjectWrite {
                 Ok(ObjectWrite { name, new, attributes, expect, start: start?, copy_of: None })
             }
         }
+    }
+
+    /// Takes in when its upload began, if the client says. That was no later than this request.
+    fn resume(&mut self, headers: &HeaderMap) -> Result<Option<CommitNumber>, Problem> {
+        let Some(began) = parsed(headers, Since::BEGAN_HEADER)? else { return Ok(None) };
+        self.start.move_back(CommitNumber(began), parsed(headers, Since::BEGAN_AT_HEADER)?);
+        Ok(Some(self.start.began_in))
     }
 
     /// `etag` is what the bytes have given.
@@ -124,6 +131,15 @@ impl ObjectWrite {
     }
 }
 
+fn parsed<T: FromStr>(headers: &HeaderMap, name: &str) -> Result<Option<T>, Problem> {
+    let why =
+        || Problem::new(StatusCode::BAD_REQUEST, format!("{name} must be from GET /v1/since"));
+    headers
+        .get(name)
+        .map(|it| it.to_str().ok().and_then(|it| it.parse().ok()).ok_or_else(why))
+        .transpose()
+}
+
 async fn refuse(client: &Client, name: &Name) -> client::Result<Refusal> {
     client
         .refuse_write(RefuseWrite { name: name.clone(), size: None, upload: None, unmet: None })
@@ -142,6 +158,9 @@ fn object_in(committed: CommittedBlob) -> Object {
     params(
         ("bucket" = String, Path),
         ("Shardtide-Object" = String, Header, description = "A `NewObject`, as JSON in Base64"),
+        ("Shardtide-Began" = Option<u64>, Header,
+            description = "For a retry: `began`, from `GET /v1/since` before the first try"),
+        ("Shardtide-Began-At" = Option<String>, Header, description = "`since`, from the same answer"),
     ),
     request_body(content = Bytes, content_type = "application/octet-stream"),
     responses((status = 200, body = ObjectSummary)),
@@ -160,6 +179,7 @@ pub async fn put_object(
     })?;
     gateway.client.screen(Transfer::Upload)?;
     let mut write = ObjectWrite::begin(&adder, &bucket, new).await?;
+    write.resume(&headers)?;
     let kept = write.keep(write.current(&gateway.client).await?);
     // Bytes that pass through get their MD5, whatever their size.
     let mut hasher = if kept.is_some() { None } else { EtagHasher::of(&write.new, 0)? };
@@ -189,8 +209,9 @@ pub async fn put_object(
 
 /// Make an object of an upload's parts, or of a blob that the cluster has
 ///
-/// If a part is missing or has been lost, the answer is 409. It is 400 if the key has other bytes from an
-/// upload that began later than this one. If the object is to have a given ETag, its bytes are read for that.
+/// If a part is missing or has been lost, the answer is 409. If the key has other bytes from an upload
+/// that began later, it keeps them, and this object counts as put just before. Where it can't, the answer
+/// is 400. If the object is to have a given ETag, its bytes are read for that.
 /// A large one then gets 503 every few seconds, and the same request to the same gateway goes on from there.
 #[utoipa::path(
     post, path = "/v1/buckets/{bucket}/object",
@@ -198,6 +219,7 @@ pub async fn put_object(
         ("bucket" = String, Path),
         ("Shardtide-Began" = Option<u64>, Header,
             description = "When the upload began, from `GET /v1/since`. Otherwise it did with its first part"),
+        ("Shardtide-Began-At" = Option<String>, Header, description = "`since`, from the same answer"),
         ("Shardtide-Unless-Edited" = Option<String>, Header,
             description = "Another key, percent-encoded. It is 503 if that was edited after `Shardtide-Since`"),
     ),
@@ -213,20 +235,7 @@ pub async fn name_blob(
     write.copy_of =
         unless_edited(&headers)?.map(|key| validation::name(&bucket, &key)).transpose()?;
     let client = &adder.any_scope().client;
-    let began_in = headers.get(Since::BEGAN_HEADER).map(|it| {
-        let given = it.to_str().ok().and_then(|it| it.parse().ok());
-        given.ok_or(Problem::new(
-            StatusCode::BAD_REQUEST,
-            "Shardtide-Began must be from GET /v1/since",
-        ))
-    });
-    // No upload began after its last request. If that may have waited, nothing says when it was.
-    let began_in = match (began_in.transpose()?, write.start.began_in) {
-        (Some(_), CommitNumber(0)) if parts.is_none() => {
-            return Err(Denied(CatalogError::Overtaken).into());
-        }
-        (given, latest) => given.map(|it| latest.min(CommitNumber(it))),
-    };
+    let began_in = write.resume(&headers)?;
     // A rebuild forgets that a put has found the key's bytes saved, which may have been since.
     let history = &client.view()?.fleet.history;
     let may_be_older = began_in.is_some_and(|it| it.0 > 0 && history.was_recovered_after(it))
@@ -336,12 +345,22 @@ async fn name_existing(
     }
     let current = write.current(client).await?;
     if let Some(began_in) = began_in {
+        let ending = Ending {
+            blob: id,
+            began_in,
+            came_by: write.start.came_by,
+            date: write.modified(),
+            has_condition: began_in.0 == 0 || !matches!(write.expect, Expect::Anything),
+            is_long: true,
+        };
         // This upload may have committed nothing, and then a later one has the same number.
-        let before = CommitNumber(began_in.0.saturating_sub(1));
-        if current.as_ref().is_some_and(|it| it.0.supersedes(id, before)) {
+        let may_be_later =
+            |it: &Object| it.blob != id && it.began_in >= began_in.max(CommitNumber(1));
+        let is_refused =
+            |it: &Object| may_be_later(it) && !matches!(it.place_for(ending), Placement::Before(_));
+        if current.as_ref().is_some_and(|it| is_refused(&it.0)) {
             return Err(CatalogError::Superseded.into());
         }
-        write.start.began_in = began_in;
     }
     let object = match write.keep(current) {
         Some(same) => same,

@@ -2,7 +2,7 @@
 
 use std::{
     pin::Pin,
-    sync::Arc,
+    sync::{Arc, atomic::Ordering::Relaxed},
     task::{Context, Poll, ready},
     time::Duration,
 };
@@ -25,6 +25,9 @@ use crate::{Answer, auth::Observer, json::Json};
 
 /// After a stall or a pause, bytes may come from buffers whose client has long gone. Not for this long.
 const DRAINED_AFTER: Duration = Duration::from_secs(60);
+
+/// A file that is saved again within this time has the same date, so no tool knows which is newer.
+const SLOW_AFTER: Duration = Duration::from_secs(1);
 
 /// A connection may have waited in the kernel's queue since then, as when the gateway has too many.
 /// Its first request may be that old.
@@ -78,6 +81,8 @@ pub fn note(client: &Arc<Client>, context: &RequestContext, request: Request) ->
             client.dates().weigh(Signed { date, taken: none, signature, age: none, came: None })
         }),
         arrival: queued.unwrap_or_else(|| client.arrival()).into(),
+        came_by: client.latest_ledger_time().into(),
+        was_slow: false.into(),
     });
     let (client, context) = (client.clone(), context.clone());
     request.map(|body| {
@@ -144,7 +149,9 @@ impl HttpBody for Arriving {
             && let bytes = frame.data_ref().map_or(0, Bytes::len)
             && let Some(sent) = this.stretch.add(bytes, since.elapsed(), this.client.arrival())
         {
-            let mut arrival = this.context.origin().expect("`note` has set it").arrival.lock();
+            let origin = this.context.origin().expect("`note` has set it");
+            origin.was_slow.store(origin.began.elapsed() > SLOW_AFTER, Relaxed);
+            let mut arrival = origin.arrival.lock();
             if this.client.is_recent(*arrival)
                 || this.resumed.get_or_insert_with(Instant::now).elapsed() > DRAINED_AFTER
             {

@@ -47,6 +47,13 @@ impl Txn {
                 let new = (Version::Object(object.clone()), attributes.clone());
                 self.store_version(name, &new, removal.as_ref()).await?;
             }
+            Outcome::Passed { name, object, attributes, removal } => {
+                let value = (Version::Object(object.clone()), attributes.clone());
+                self.hide(name, &value, removal.as_ref());
+                // Its grace begins anew, so that the bytes outlast the hidden version.
+                self.reprieve(object.blob);
+                self.reconsider(object.blob);
+            }
             Outcome::Unnamed { name, premise: _, removal, marker } => {
                 self.remember_date(name).await?;
                 match marker.map(|marker| (Version::Marker(marker), Attributes::default())) {

@@ -129,10 +129,18 @@ impl Txn {
             }
             Outcome::Named { name, object, attributes, removal, .. } => {
                 let is_undelete = removal.as_ref().is_some_and(|it| it.reason == Reason::Displaced);
-                let what = if is_undelete { EventKind::Undelete } else { EventKind::Put };
-                let replaced = self.object(name).await?.map(|(last, _)| last.blob);
+                let (what, replaced) = match self.object(name).await?.map(|(last, _)| last) {
+                    Some(later) if later.version() > object.version() => {
+                        (EventKind::EarlierPut, None)
+                    }
+                    last if is_undelete => (EventKind::Undelete, last.map(|it| it.blob)),
+                    last => (EventKind::Put, last.map(|it| it.blob)),
+                };
                 let command = attributes.lock.is_set().then(|| attributes.lock.to_string());
                 Some(Event { replaced, command, ..self.event_of_object(what, name, object) })
+            }
+            Outcome::Passed { name, object, .. } => {
+                Some(self.event_of_object(EventKind::EarlierPut, name, object))
             }
             Outcome::Unnamed { name, marker, .. } => match self.object(name).await? {
                 Some((last, _)) => Some(self.event_of_object(EventKind::Delete, name, &last)),

@@ -278,6 +278,13 @@ pub enum Outcome {
     SnapshotTaken {
         snapshot: Snapshot,
     },
+    /// A value that is hidden at once, since a later write has passed its upload. From version 13.
+    Passed {
+        name: Name,
+        object: Box<Object>,
+        attributes: Attributes,
+        removal: Option<Removal>,
+    },
 }
 
 impl Outcome {
@@ -288,7 +295,8 @@ impl Outcome {
             | Outcome::Unnamed { name, .. }
             | Outcome::VersionRemoved { name, .. }
             | Outcome::Tagged { name, .. }
-            | Outcome::Locked { name, .. } => Some(name),
+            | Outcome::Locked { name, .. }
+            | Outcome::Passed { name, .. } => Some(name),
             Outcome::BucketMade { .. }
             | Outcome::BucketConfigured { .. }
             | Outcome::BucketDeleted { .. }
@@ -335,14 +343,17 @@ impl Outcome {
             | Outcome::BucketConfigured { .. }
             | Outcome::VersionRemoved { .. }
             | Outcome::Tagged { .. }
-            | Outcome::Locked { .. } => None,
+            | Outcome::Locked { .. }
+            | Outcome::Passed { .. } => None,
         }
     }
 
     /// The blob that it gives a hold or a name.
     pub fn claims(&self) -> Option<ContentId> {
         match self {
-            Outcome::Named { object, .. } | Outcome::Locked { object, .. } => Some(object.blob),
+            Outcome::Named { object, .. }
+            | Outcome::Locked { object, .. }
+            | Outcome::Passed { object, .. } => Some(object.blob),
             Outcome::Held { blob, .. } => Some(*blob),
             Outcome::BucketMade { .. }
             | Outcome::BucketDeleted { .. }

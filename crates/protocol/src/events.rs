@@ -81,6 +81,9 @@ pub enum EventKind {
     Lock,
     /// A bucket's versioning, Object Lock, tags or lifecycle rules have changed.
     ConfigureBucket,
+    /// An upload has ended after a later write of its key, which keeps its value. It is a noncurrent
+    /// version, or without versioning a hidden one.
+    EarlierPut,
 }
 
 /// The request that has asked for an edit.

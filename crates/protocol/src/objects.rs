@@ -123,6 +123,11 @@ pub struct NewObject {
 }
 
 impl NewObject {
+    /// Dates it by its upload's beginning, unless it has a date.
+    pub fn begun(&self, began: Option<crate::catalog::Since>) -> NewObject {
+        NewObject { modified: self.modified.or(began.and_then(|it| it.date)), ..self.clone() }
+    }
+
     /// The header in which one is sent beside its bytes, as JSON in Base64.
     pub const HEADER: &str = "shardtide-object";
     /// The ETag of an object up to this size is its MD5. For a larger one that would halve the speed.

@@ -94,7 +94,7 @@ fn removed_by(event: &Event) -> Option<ContentId> {
     match event.what {
         Put | Undelete => event.replaced.filter(|_| event.replaced != event.id),
         Delete | DeleteVersion | DropHold => event.id,
-        CreateBucket | DeleteBucket | ConfigureBucket | Hold | Tag | Lock => None,
+        CreateBucket | DeleteBucket | ConfigureBucket | Hold | Tag | Lock | EarlierPut => None,
         Grant | Revoke | Command => None,
     }
 }

@@ -120,6 +120,7 @@ fn subject(outcome: &Outcome) -> Option<Subject> {
         | Outcome::Unnamed { name, .. }
         | Outcome::VersionRemoved { name, .. }
         | Outcome::Tagged { name, .. }
+        | Outcome::Passed { name, .. }
         | Outcome::Locked { name, .. } => {
             (Whole::Bucket(name.bucket.clone()), Some(Part::Key(name.key.clone())))
         }

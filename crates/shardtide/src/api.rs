@@ -286,6 +286,11 @@ impl Gateway {
         request.bearer_auth(&self.token).header(protocol::clocks::DATE_HEADER, date.to_string())
     }
 
+    /// For a retry: the ledger's time before the first try.
+    pub fn began(&self) -> Option<Since> {
+        self.tries.began.get().copied()
+    }
+
     /// Sends a request. Any answer but success is an error, with the gateway's own words.
     ///
     /// An edit gets the ledger's time, so that it undoes no later one if it is given up and arrives all
@@ -298,10 +303,12 @@ impl Gateway {
         if !is_edit {
             return success(exchange(request).await?).await;
         }
-        let now = match self.as_of {
-            Some((stamp, came)) if came.elapsed() < STAMP_IS_RECENT_FOR => stamp.since,
-            _ => self.stamp().await?.since,
+        let stamp = match self.as_of {
+            Some((stamp, came)) if came.elapsed() < STAMP_IS_RECENT_FOR => stamp,
+            _ => self.stamp().await?,
         };
+        self.tries.began.get_or_init(|| stamp);
+        let now = stamp.since;
         let wanted = self.as_of.map_or(now, |(stamp, _)| stamp.since);
         let this = self.tries.next(wanted, now);
         success(exchange(this.mark(request)).await?).await.map_err(|error| {

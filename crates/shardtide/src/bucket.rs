@@ -23,6 +23,7 @@ use crate::{
     fsck::bucket_and_prefix,
     output::printable,
     transfer::unless_absent,
+    tries::begun,
 };
 
 pub struct Bucket {
@@ -195,7 +196,7 @@ impl Bucket {
         Ok(page)
     }
 
-    /// With when its upload `began`, it is refused if it would replace a later one.
+    /// With when its upload `began`, it replaces no later one.
     pub async fn name_blob(
         &self,
         api: &Api,
@@ -203,11 +204,10 @@ impl Bucket {
         parts: Option<u32>,
         began: Option<Since>,
     ) -> Result<ObjectSummary> {
-        let modified = object.modified.or(began.and_then(|it| it.date));
-        let body = NameBlob { object: NewObject { modified, ..object.clone() }, parts };
         let request = |to: &Gateway| {
-            let request = self.request(to, Method::POST, "/object").json(&body);
-            began.iter().fold(request, |it, since| it.header(Since::BEGAN_HEADER, since.began))
+            let began = began.or(to.began());
+            let body = NameBlob { object: object.begun(began), parts };
+            begun(self.request(to, Method::POST, "/object").json(&body), began)
         };
         let name = async |to: &Gateway| loop {
             match to.send(request(to)).await {

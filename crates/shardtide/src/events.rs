@@ -97,6 +97,7 @@ fn describe(event: &Event) -> String {
     let what = match event.what {
         EventKind::Put if event.replaced.is_some() => format!("overwrite {object}"),
         EventKind::Put => format!("put {object}"),
+        EventKind::EarlierPut => format!("put {object} before a later write"),
         EventKind::Delete => format!("delete {object}"),
         EventKind::Undelete => format!("undelete {object}"),
         EventKind::DeleteVersion => format!("delete version {version} of {object}"),
@@ -111,7 +112,9 @@ fn describe(event: &Event) -> String {
         }
     };
     let what = match (event.what, &event.command, &event.holder) {
-        (EventKind::Put | EventKind::Undelete, Some(lock), _) => format!("{what}: {lock}"),
+        (EventKind::Put | EventKind::EarlierPut | EventKind::Undelete, Some(lock), _) => {
+            format!("{what}: {lock}")
+        }
         (EventKind::DropHold, _, Some(holder)) if what.starts_with("rm --all") => {
             format!("{what} (the hold of {holder})")
         }

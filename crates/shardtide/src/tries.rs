@@ -3,7 +3,7 @@
 //! All its tries have one ID, so the ledger gives a later one the outcome of an earlier. Once the ledger
 //! may have forgotten that, they get no newer stamp, and so can undo nothing.
 
-use std::time::Duration;
+use std::{sync::OnceLock, time::Duration};
 
 use parking_lot::Mutex;
 use protocol::{IdempotencyKey, catalog::Since};
@@ -22,6 +22,8 @@ pub const TOO_LATE: &str = "an earlier try may have taken effect, long ago or be
 pub struct Tries {
     id: u128,
     state: Mutex<State>,
+    /// The first try's stamp. A retry is no newer upload than that try.
+    pub began: OnceLock<Since>,
 }
 
 #[derive(Default)]
@@ -40,7 +42,7 @@ pub struct Try {
 
 impl Tries {
     pub fn new() -> Tries {
-        Tries { id: rand::random(), state: Mutex::default() }
+        Tries { id: rand::random(), state: Mutex::default(), began: OnceLock::new() }
     }
 
     /// It has the `wanted` stamp if that is safe. It is in doubt from `now` on, since its answer may never be read.
@@ -63,6 +65,15 @@ impl Tries {
     pub fn note_refusal(&self, refused: Try) {
         self.state.lock().in_doubt.take_if(|(first, _)| first.number == refused.number);
     }
+}
+
+/// Says when the upload began that this request ends.
+pub fn begun(request: RequestBuilder, began: Option<Since>) -> RequestBuilder {
+    began.into_iter().fold(request, |request, it| {
+        request
+            .header(Since::BEGAN_HEADER, it.began)
+            .header(Since::BEGAN_AT_HEADER, it.since.to_string())
+    })
 }
 
 impl Try {

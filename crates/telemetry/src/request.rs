@@ -55,6 +55,10 @@ pub struct Origin {
     pub signed: Option<Signed>,
     /// That of its last byte, as far as the gateway can tell.
     pub arrival: Mutex<Arrival>,
+    /// The latest that the ledger's time can have been at its first byte.
+    pub came_by: Mutex<Option<std::time::Duration>>,
+    /// See [`protocol::catalog::Order::was_slow`].
+    pub was_slow: std::sync::atomic::AtomicBool,
 }
 
 #[derive(Clone, Copy)]

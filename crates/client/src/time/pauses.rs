@@ -231,6 +231,11 @@ impl Client {
         self.clock.now().arrival()
     }
 
+    /// The ledger's clock is no further on, since it never runs fast.
+    pub fn latest_ledger_time(&self) -> Option<Duration> {
+        self.clock.now().heard.map(|(key, at)| key.issued() + at.elapsed())
+    }
+
     /// Fails while a new edit would be taken for one that has waited through a pause.
     pub fn check_awake(&self) -> Result<()> {
         let why = "this gateway has just been paused, and can't yet tell new requests from old";

@@ -138,6 +138,7 @@ impl Txn {
             Outcome::BucketConfigured { .. }
             | Outcome::BucketDeleted { .. }
             | Outcome::Tagged { .. }
+            | Outcome::Passed { .. }
             | Outcome::Held { .. }
             | Outcome::Dropped { .. }
             | Outcome::Granted { .. }

@@ -281,6 +281,7 @@ impl Txn {
             Outcome::Dropped { blob, holder: Some(holder) } if holder == REBUILT && !holds_all => {
                 self.reconsider(*blob)
             }
+            Outcome::Passed { object, .. } => self.expect_blob(object.blob, object.size),
             // This rebuild's own hold stays. That of an earlier one goes, or the blob would be missed.
             Outcome::Dropped { blob, holder }
                 if holds_all && holder.as_ref().is_none_or(|it| it == REBUILT) =>

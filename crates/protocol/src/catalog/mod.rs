@@ -10,6 +10,7 @@ mod notices;
 mod order;
 #[cfg(test)]
 mod order_tests;
+mod overlap;
 mod parts;
 mod permission;
 mod purges;
@@ -29,6 +30,7 @@ pub use lifecycle::*;
 pub use lock::*;
 pub use notices::*;
 pub use order::*;
+pub use overlap::*;
 pub use parts::*;
 pub use permission::Permitted;
 pub use purges::*;

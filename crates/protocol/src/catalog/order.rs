@@ -63,7 +63,7 @@ impl Stamp {
 #[derive(Clone, Copy, Debug, Serialize, Deserialize, ToSchema)]
 pub struct Since {
     pub since: IdempotencyKey,
-    /// For `Shardtide-Began`, if an upload in parts is about to begin or to be resumed.
+    /// For `Shardtide-Began`, if an upload is about to begin or to be resumed.
     #[serde(default)]
     pub began: u64,
     /// For that upload's `modified`. A file that is edited on the way is then newer than its object.
@@ -73,6 +73,8 @@ pub struct Since {
 
 impl Since {
     pub const BEGAN_HEADER: &str = "shardtide-began";
+    /// For the `since` that came with `began`. It orders uploads that had no commit between them.
+    pub const BEGAN_AT_HEADER: &str = "shardtide-began-at";
     pub const HEADER: &str = "shardtide-since";
 }
 
@@ -109,6 +111,24 @@ pub struct Order {
     /// By so much that no lock can be dated.
     #[serde(default)]
     pub clocks_disagree: bool,
+    /// `None` if its gateway may have stood still since.
+    #[serde(default)]
+    pub came: Option<Came>,
+    /// Its client took over a second to send it.
+    #[serde(default)]
+    pub was_slow: bool,
+    /// Its client has given `since`, and so wants no change at all after a later edit.
+    #[serde(default)]
+    pub is_since_given: bool,
+}
+
+/// When a request reached its gateway, by the ledger's clock.
+#[derive(Clone, Copy, Debug, Serialize, Deserialize)]
+pub struct Came {
+    /// Its first byte came no later.
+    pub by: Duration,
+    /// Its last byte came no earlier.
+    pub after: Duration,
 }
 
 /// When an S3 client signed its request, by its own clock.
@@ -144,6 +164,9 @@ impl Order {
             date: None,
             earliest_date: None,
             clocks_disagree: false,
+            came: None,
+            was_slow: false,
+            is_since_given: false,
         }
     }
 }

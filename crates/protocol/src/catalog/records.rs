@@ -8,7 +8,7 @@ use std::{
 use serde::{Deserialize, Serialize};
 use utoipa::ToSchema;
 
-use super::{Comeback, ObjectLock, PartLayout, Tags, Undoing};
+use super::{Comeback, ObjectLock, Overwrite, PartLayout, Tags, Undoing};
 use crate::{CertifiedStripe, CommitNumber, ContentId, MultipartId, Subtrees, VersionId};
 
 #[derive(Clone, Debug, Serialize, Deserialize)]
@@ -38,8 +38,8 @@ pub struct Object {
     /// The ledger fills it in. Earlier versions didn't.
     #[serde(default)]
     pub named: Option<Named>,
-    /// Where the put or the upload that sent these bytes began, in the ledger's order. Zero if they were
-    /// copied, since they may then be of any age, or if it is not known.
+    /// Where the put or the upload that sent these bytes began at the latest, in the ledger's order. Zero if
+    /// they were copied, since they may then be of any age, or if it is not known.
     #[serde(default)]
     pub began_in: CommitNumber,
 }
@@ -65,12 +65,24 @@ pub struct Named {
     /// If an undelete gave the key this value, which it has had ever since.
     #[serde(default)]
     pub undoing: Option<Undoing>,
+    /// See [`Object::overwrite`]. From version 13.
+    #[serde(default)]
+    pub overwrite: Option<Overwrite>,
 }
 
 impl Named {
     fn new(at: SystemTime, version: VersionId) -> Named {
-        let (shares_date, by, is_versioned, comeback, undoing) = Default::default();
-        Named { at, shares_date, version: Some(version), by, is_versioned, comeback, undoing }
+        let (shares_date, by, is_versioned, comeback, undoing, overwrite) = Default::default();
+        Named {
+            at,
+            shares_date,
+            version: Some(version),
+            by,
+            is_versioned,
+            comeback,
+            undoing,
+            overwrite,
+        }
     }
 }
 
@@ -93,11 +105,6 @@ impl Object {
     pub(super) fn named_mut(&mut self) -> &mut Named {
         let implied = Named::new(self.written_at(), self.version());
         self.named.get_or_insert(implied)
-    }
-
-    /// Whether an upload of these bytes, which began there, must not replace it.
-    pub fn supersedes(&self, blob: ContentId, began_in: CommitNumber) -> bool {
-        self.blob != blob && self.began_in > began_in
     }
 
     /// If it does, its date doesn't tell it from an earlier value.

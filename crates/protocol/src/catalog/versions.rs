@@ -25,6 +25,12 @@ impl VersionId {
         let least = last.map_or(0, |it| nanos_of(it.made()).saturating_add(1));
         VersionId::new(nanos_of(now).max(least), rand::random())
     }
+
+    /// It sorts after every version that this one was made [after](VersionId::after).
+    pub(super) fn just_before(self) -> VersionId {
+        let rest = u128::from_be_bytes(self.0) as u64;
+        VersionId::new(nanos_of(self.made()), rand::random_range(0..rest.max(1)))
+    }
 }
 
 fn nanos_of(time: SystemTime) -> u64 {

@@ -57,6 +57,8 @@ enum Edit {
     /// The same, in a row of its own. Many small ones would outlast a transaction on a busy machine.
     Large(&'static str, u64),
     PutIfAbsent(&'static str, u64),
+    /// It goes before the key's value, if it has one.
+    PutEarlier(&'static str, u64),
     /// As a gateway does before it confirms an edit that has a condition.
     Attest,
     /// On a ledger that no node has vouched for.
@@ -97,7 +99,7 @@ fn name(key: &str) -> Name {
 
 async fn apply(txn: &mut Txn, edit: Edit) -> ledger::Result<()> {
     match edit {
-        Put(key, blob) | Large(key, blob) | PutIfAbsent(key, blob) => {
+        Put(key, blob) | Large(key, blob) | PutIfAbsent(key, blob) | PutEarlier(key, blob) => {
             if matches!(edit, PutIfAbsent(..)) {
                 Expect::Nothing.check(txn.object(&name(key)).await?.map(|it| it.0).as_ref())?;
             }
@@ -113,9 +115,12 @@ async fn apply(txn: &mut Txn, edit: Edit) -> ledger::Result<()> {
                 named: None,
                 began_in: Default::default(),
             };
-            let object = txn.next_version(&name(key), object).await?;
             let metadata = [("padding".into(), "x".repeat(padding))].into();
             let attributes = Attributes { metadata, ..Attributes::default() };
+            if matches!(edit, PutEarlier(..)) && txn.object(&name(key)).await?.is_some() {
+                return txn.put_earlier(&name(key), object, &attributes, None).await.map(drop);
+            }
+            let object = txn.next_version(&name(key), object).await?;
             txn.put_object(&name(key), &object, &attributes).await?;
             if matches!(edit, PutIfAbsent(..)) {
                 txn.record_premise(None);

@@ -112,9 +112,9 @@ struct Versions {
 impl Versions {
     fn note(&mut self, event: &Event) {
         let is_new = |blob: Option<ContentId>| blob.is_some_and(|it| !self.blobs.contains(&it));
-        self.has_others |=
-            is_new(event.replaced) || event.what != EventKind::Put && is_new(event.id);
-        if matches!(event.what, EventKind::Put | EventKind::Undelete) {
+        let is_put = matches!(event.what, EventKind::Put | EventKind::EarlierPut);
+        self.has_others |= is_new(event.replaced) || !is_put && is_new(event.id);
+        if is_put || event.what == EventKind::Undelete {
             self.ids.extend(event.version);
             self.blobs.extend(event.id);
         } else if event.id.is_some() {

@@ -205,7 +205,7 @@ impl Mirror<'_> {
             }
             let is_recent = cursor > began || event.at.0 + 1000 * HELD_UP_SECONDS > page.now.0;
             match event.what {
-                EventKind::Put | EventKind::Lock => {}
+                EventKind::Put | EventKind::EarlierPut | EventKind::Lock => {}
                 EventKind::Delete if !self.passes_deletions => {}
                 EventKind::Tag => history.needs_tag_fence |= is_recent,
                 _ => history.needs_fence |= is_recent,

@@ -35,6 +35,7 @@ use crate::{
     api::{Api, Gateway, cut_off},
     bucket::Bucket,
     failure::{is_forbidden, is_not_found},
+    tries::begun,
 };
 
 /// About a stripe. An interruption would lose as much of a part.
@@ -151,10 +152,15 @@ impl<'a> Upload<'a> {
             let path = format!("/v1/blobs/{}", self.id);
             return self.held(self.send_whole(|to| to.request(Method::PUT, &path)).await?);
         };
-        let header = BASE64_STANDARD.encode(serde_json::to_vec(object)?);
-        ensure!(header.len() <= MOST_IN_A_HEADER, TooLong);
+        let header = |began| {
+            BASE64_STANDARD.encode(
+                serde_json::to_vec(&object.begun(began)).expect("it has only text for keys"),
+            )
+        };
+        ensure!(header(None).len() <= MOST_IN_A_HEADER, TooLong);
         let request = |to: &Gateway| {
-            bucket.request(to, Method::PUT, "/object").header(NewObject::HEADER, &header)
+            let request = bucket.request(to, Method::PUT, "/object");
+            begun(request.header(NewObject::HEADER, header(to.began())), to.began())
         };
         self.named(self.send_whole(request).await?)
     }

@@ -21,6 +21,11 @@ fn no_try_that_comes_late_or_twice_undoes_an_edit(ledger: Ledger) {
 }
 
 #[test]
+fn the_upload_that_began_last_wins() {
+    run(Ledger::Sqlite, "passed_uploads.py");
+}
+
+#[test]
 fn no_edit_undoes_a_later_one_in_a_plain_bucket() {
     run(Ledger::Sqlite, "every_pair.py plain");
 }
@@ -61,11 +66,6 @@ mod known_bugs {
     }
 
     #[test]
-    fn a_single_put_that_began_first_replaces_no_later_master() {
-        expect_no_master("tools-1");
-    }
-
-    #[test]
     fn a_call_that_was_never_answered_replaces_no_later_master() {
         expect_no_master("late-call");
     }
@@ -73,11 +73,6 @@ mod known_bugs {
     #[test]
     fn the_slower_of_two_clocks_with_one_token_can_put_a_file_of_the_same_size() {
         expect_no_master("shared-token");
-    }
-
-    #[test]
-    fn an_upload_in_parts_that_a_later_one_has_passed_becomes_a_version() {
-        expect_no_master("S6");
     }
 
     #[test]

@@ -73,7 +73,7 @@ class SlowDisks(unittest.TestCase):
 class Superseded(unittest.TestCase):
     def test(self):
         upload, parts = begin("cut", 5 * MIB + 1, 1000)
-        s3.put_object(Bucket="reels", Key="cut", Body=b"master")
+        s3.put_object(Bucket="reels", Key="cut", Body=b"master", IfNoneMatch="*")
         with self.assertRaises(ClientError) as refusal:
             s3.complete_multipart_upload(**upload, MultipartUpload={"Parts": parts})
         self.assertEqual(refusal.exception.response["Error"]["Code"], "InvalidRequest")

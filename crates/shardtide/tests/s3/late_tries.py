@@ -373,7 +373,7 @@ class PutTo(unittest.TestCase):
         command = ["shardtide", "put", self.file, "--to", f"s3://{self.key.bucket}/{key or self.key.key}", *flags]
         return subprocess.run(command, check=False, capture_output=True, text=True)
 
-    def put_with(self, last_step, *flags):
+    def put_with(self, last_step, *flags, last=("POST",)):
         """`last_step` takes the first try of the request that makes the object, and gives its answer or None."""
         steps = [last_step]
 
@@ -381,7 +381,7 @@ class PutTo(unittest.TestCase):
             def relay(self):
                 body = self.rfile.read(int(self.headers["content-length"] or 0))
                 send = lambda: exchange(CLUSTER["gateways"][0] + self.path, self.command, body, dict(self.headers))
-                if answer := steps.pop()(send) if self.command == "POST" and steps else send():
+                if answer := steps.pop()(send) if self.command in last and "/parts/" not in self.path and steps else send():
                     self.send_response_only(answer.status)
                     for header in answer.headers.items():
                         self.send_header(*header)
@@ -409,27 +409,39 @@ class PutTo(unittest.TestCase):
             older = self.key.complete("draft")
             self.file.write_bytes(os.urandom(size))
             self.assertFalse(is_known and self.put(key="elsewhere").returncode)
-            self.assertEqual((self.put().returncode, answered(older).status), (0, 400))
+            self.assertEqual((self.put().returncode, answered(older).status), (0, 200))
+            self.assertEqual(answered(s3("HEAD", self.key.path)).headers["content-length"], str(size))
 
-    def test_one_that_is_overtaken_fails_and_can_be_run_again(self):
+    def test_one_that_is_overtaken_goes_before_the_later_write(self):
+        for size, known_as in itertools.product((100_000, 25_000_000), (None, "elsewhere", self.key.key)):
+            self.file.write_bytes(os.urandom(size))
+            self.assertFalse(known_as and self.put(key=known_as).returncode)
+            os.utime(self.file, (1e9, 1e9))
+            done = self.put_with(lambda send: must(self.key.put("master")) and send(), last=("PUT", "POST"))
+            self.assertEqual((done.returncode, read(self.key.path)), (0, "master"), (size, known_as, done.stderr))
+
+    def put_if_current(self, body):
+        return must(s3("PUT", self.key.path, body, {"if-match": must(s3("HEAD", self.key.path)).headers["etag"]}))
+
+    def test_if_that_had_a_condition_it_fails_and_can_be_run_again(self):
         self.file.write_bytes(os.urandom(25_000_000))
-        done = self.put_with(lambda send: must(self.key.put("master")) and send())
+        done = self.put_with(lambda send: self.put_if_current("master") and send())
         self.assertEqual((done.returncode, read(self.key.path)), (1, "master"))
         self.assertIn("began later", done.stderr)
         self.assertEqual(self.put().returncode, 0)
 
     def test_no_older_upload_completes_over_a_file_that_it_found_saved(self):
         self.file.write_bytes(OLD)
-        for what in "dated", "skipped":
+        for what, status in ("dated", 200), ("skipped", 400):
             older = self.key.complete("draft")
-            self.assertEqual((self.put().returncode, answered(older).status), (0, 400), what)
+            self.assertEqual((self.put().returncode, answered(older).status, read(self.key.path)), (0, status, OLD.decode()), what)
 
     def test_one_of_known_bytes_that_is_overtaken_fails_too(self):
         for known_as in "elsewhere", self.key.key:
             self.file.write_bytes(os.urandom(25_000_000))
             self.assertEqual(self.put(key=known_as).returncode, 0)
             os.utime(self.file, (1e9, 1e9))
-            done = self.put_with(lambda send: must(self.key.put("master")) and send())
+            done = self.put_with(lambda send: self.put_if_current("master") and send())
             self.assertEqual((done.returncode, "began later" in done.stderr), (1, True), done.stderr)
             self.assertEqual((read(self.key.path), self.put().returncode), ("master", 0))
 

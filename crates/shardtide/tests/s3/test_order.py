@@ -7,7 +7,6 @@ import time
 import uuid
 from concurrent.futures import ThreadPoolExecutor
 from datetime import datetime, timedelta, timezone
-from functools import partial
 
 from rig import S3, Case, Signed, sha256, shardtide
 
@@ -188,7 +187,7 @@ class Tries(Case):
         first, second = completion(-30), completion(0)
         self.assertEqual(second(), 200)
         self.put("a", b"master")
-        self.assertEqual((first(), self.read("a")), (503, b"master"))
+        self.assertEqual((first(), self.read("a")), (200, b"master"))
 
     def test_a_put_whose_body_trickles_does_not_follow_its_retry(self):
         first = Signed("PUT", f"/{self.bucket}/a", sha256(b"draft"))
@@ -201,7 +200,7 @@ class Tries(Case):
             time.sleep(3)
             yield b"ft"
 
-        self.assertEqual((first.send(body(), {"content-length": "5"})[0], self.read("a")), (503, b"master"))
+        self.assertEqual((first.send(body(), {"content-length": "5"})[0], self.read("a")), (200, b"master"))
 
     def test_nor_does_a_copy_follow_a_retry_that_was_refused(self):
         copy = "PUT", b"", {"x-amz-copy-source": f"{self.bucket}/source"}
@@ -354,19 +353,29 @@ class OverlappingUploads(Case):
 
     def test_one_that_began_first_replaces_no_newer_master(self):
         for write in lambda body: self.put("a", body), lambda body: self.begin(body)():
-            complete, master = self.begin(b"draft"), os.urandom(5)
+            first, second, master = self.begin(b"draft"), self.begin(b"cut"), os.urandom(5)
             write(master)
-            self.refused("InvalidRequest", complete)
+            etag = first()
+            self.assertEqual((self.read("a"), first()), (master, etag))
             self.touch()
-            self.refused("InvalidRequest", complete)
+            second()
             self.assertEqual(self.read("a"), master)
+
+    def test_it_is_refused_if_that_had_a_condition(self):
+        complete = self.begin(b"draft")
+        self.put("a", b"master", IfNoneMatch="*")
+        self.refused("InvalidRequest", complete)
+        self.touch()
+        self.refused("InvalidRequest", complete)
+        self.assertEqual(self.read("a"), b"master")
 
     def test_however_soon_that_follows_through_another_coordinator(self):
         for first, second in [(self.s3, self.other), (self.other, self.s3)] * 5:
             upload = {**self.at("a"), "UploadId": first.create_multipart_upload(**self.at("a"))["UploadId"]}
-            second.put_object(**self.at("a"), Body=os.urandom(5))
+            second.put_object(**self.at("a"), Body=(master := os.urandom(5)))
             parts = [{"PartNumber": 1, "ETag": first.upload_part(**upload, PartNumber=1, Body=b"draft")["ETag"]}]
-            self.refused("InvalidRequest", partial(first.complete_multipart_upload, **upload, MultipartUpload={"Parts": parts}))
+            first.complete_multipart_upload(**upload, MultipartUpload={"Parts": parts})
+            self.assertEqual(self.read("a"), master)
 
     def test_a_repeated_completion_keeps_its_answer(self):
         complete = self.begin(b"draft")
@@ -425,7 +434,7 @@ class Dates(Case):
         completions = [self.begin(key) for key in keys]
         time.sleep(1.1)
         self.put("deleted", b"quick")
-        # After a put, that key's completion would be refused.
+        # After a put, that key's completion would go before it.
         self.s3.copy_object(**self.at("replaced"), CopySource=self.at("deleted"))
         dates = {key: self.date(key) for key in keys[1:]}
         self.s3.delete_object(**self.at("deleted"))

@@ -165,7 +165,7 @@ pub enum Condition {
     Anything,
     Nothing,
     Blob(Blob),
-    /// It completes an upload that began then, so no other bytes that began later.
+    /// It completes an upload that began then. It goes before other bytes that began later, or is refused.
     NotSuperseded(Moment),
 }
 

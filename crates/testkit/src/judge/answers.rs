@@ -132,6 +132,16 @@ fn is_deserved(run: &Run, call: &Call) -> bool {
                     && (it.is_unclear() || it.outcome() == Done && it.attempt.ended > *began)
             })
         }
+        // A slow put can't go before a later one that had a condition, or that followed a pause.
+        (Invalid, PutName { name, blob, condition: Condition::Anything }) => {
+            let Attempt { began, ended, .. } = *call.attempt;
+            let is_rival = |it: &Call| {
+                matches!(it.request, PutName { blob: rival, .. } if rival != blob)
+                    && (it.is_unclear() || it.outcome() == Done && it.attempt.ended > began)
+                    && it.attempt.began < ended
+            };
+            ended - began > 1.0 && run.names()[&**name].iter().any(is_rival)
+        }
         (NotFound, ListParts { .. } | Abort { .. } | CopyName { .. } | ReadName { .. }) => true,
         (NotFound | Gone, request) => is_lookup(request),
         _ => false,

@@ -66,6 +66,14 @@ fn a_completion_is_refused_only_while_its_name_has_other_bytes_that_may_have_beg
 }
 
 #[test]
+fn a_completion_goes_before_no_write_that_ended_before_its_upload_began() {
+    let completed = || (6, 7, wrote_if("y", Condition::NotSuperseded(2.0), Done));
+    each_breaks(&[], vec![vec![(3, 4, wrote("x")), completed(), (8, 9, saw("x"))]]);
+    let lost = vec![(0, 1, wrote("x")), completed(), (8, 9, saw("x"))];
+    each_breaks(&[NamesAreLinearizable], vec![lost]);
+}
+
+#[test]
 fn lost_stale_invented_and_undeleted_names() {
     let x = || (0, 1, wrote("x"));
     let histories = vec![

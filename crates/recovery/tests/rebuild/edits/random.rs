@@ -63,6 +63,7 @@ impl Editors {
             11..=14 => Delete(key),
             15..=17 => Tag(key, number),
             18..=22 if self.versioning.has_lock() => Retain(key, LockMode::Governance, number),
+            31 => PutEarlier(key, number % 3),
             _ => Put(key, number % 3),
         }]
     }
@@ -88,7 +89,7 @@ impl Editors {
             }
             6..=10 => {
                 self.keys.insert(key);
-                Put(key, blob)
+                if number % 3 == 0 { PutEarlier(key, blob) } else { Put(key, blob) }
             }
             11 => {
                 self.keys.remove(key);

@@ -35,6 +35,8 @@ type CopyId = (String, Micros);
 pub enum Action {
     /// Sends the bytes, so it works whatever has become of the blob.
     Save(String),
+    /// A slow put that counts as made before a later write still saves its bytes only as it ends.
+    MaySaveUnnamed,
     Hold(String),
     Release {
         holder: String,
@@ -77,6 +79,12 @@ pub fn steps(id: &str, call: Call) -> Vec<Step<Action>> {
         (Upload { holder, manner, .. }, ..) if took_effect && manner.should_save() => {
             Action::Save(holder.clone())
         }
+        (PutName { name, .. }, ..) if done && ended - began > 1.0 => {
+            return vec![
+                step(call, Action::Save(name.clone())),
+                step(call, Action::MaySaveUnnamed),
+            ];
+        }
         (PutName { name, .. }, ..) if took_effect => Action::Save(name.clone()),
         (Hold { holder, .. }, ..) if took_effect => Action::Hold(holder.clone()),
         (Release { holder, .. }, ..) if took_effect => {
@@ -116,6 +124,10 @@ impl Model for BlobModel {
             Action::Save(reference) | Action::Hold(reference) => {
                 state.add_reference(reference);
                 alive || matches!(action, Action::Save(_))
+            }
+            Action::MaySaveUnnamed => {
+                state.life = if born { Life::Alive } else { state.life };
+                true
             }
             Action::Release { holder: reference, sent }
             | Action::Unname { name: reference, sent } => {

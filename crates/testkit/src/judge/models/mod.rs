@@ -16,7 +16,7 @@ use super::{
     linear::{self, Model, Step},
     run::{Call, Run},
 };
-use crate::history::{Conditions, Manner, Moment, Outcome, Request};
+use crate::history::{Condition, Conditions, Manner, Moment, Outcome, Request};
 
 pub fn check(run: &Run, verdict: &mut Verdict) {
     let (mut settings, mut blobs) = (BTreeMap::<_, Vec<_>>::new(), BTreeMap::<_, Vec<_>>::new());
@@ -158,5 +158,13 @@ impl<'a> Search<'a, '_> {
 /// The step of a request that takes only one.
 fn step<A>(call: Call, action: A) -> Step<A> {
     let ended = if call.is_unclear() { Moment::INFINITY } else { call.attempt.ended };
-    Step { began: call.attempt.began, ended, action }
+    let began = match call.request {
+        Request::PutName { condition: Condition::NotSuperseded(began), .. }
+            if call.outcome() != Outcome::Invalid =>
+        {
+            *began
+        }
+        _ => call.attempt.began,
+    };
+    Step { began, ended, action }
 }

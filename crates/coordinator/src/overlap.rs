@@ -1,0 +1,93 @@
+//! Finding the [`Placement`] of an upload that overlaps other writes of its key (rule 9).
+
+use std::time::UNIX_EPOCH;
+
+use ledger::{Result, Txn};
+use protocol::{ClusterVersion, ContentId, catalog::*};
+
+use crate::{edit_notes::EditNotes, idempotency::answer};
+
+/// For a write that has no condition.
+pub async fn survey(
+    txn: &mut Txn,
+    commit: &CommitBlob,
+    naming @ Naming { name, .. }: &Naming,
+    notes: &mut EditNotes,
+) -> Result<()> {
+    let parts = match commit.upload() {
+        Some(upload) => answer(txn.multipart(upload).await)?.ok(),
+        None => None,
+    };
+    let ending = ending(txn, commit.id, naming, parts.as_ref(), notes.order());
+    notes.place = place(txn, name, ending).await?;
+    notes.overwrites.push(Note::of_name(&name.bucket, &name.key));
+    // An upload must not go before one that began earlier.
+    let has_no_rival = ending.is_none() || txn.object(name).await?.is_none();
+    notes.may_be_made_earlier = has_no_rival && may_be_made_earlier(txn, name).await?;
+    Ok(())
+}
+
+/// `None` for a copy, whose bytes may be of any age.
+pub fn ending(
+    txn: &Txn,
+    blob: ContentId,
+    Naming { object, expect, .. }: &Naming,
+    parts: Option<&Multipart>,
+    order: Option<Order>,
+) -> Option<Ending> {
+    let (began_in, date) = (object.began_in, object.modified);
+    let has_condition = !matches!(expect, Expect::Anything);
+    let came_by = order.and_then(|it| it.came).map(|it| it.by);
+    let ending = Ending { blob, began_in, came_by, date, has_condition, is_long: true };
+    match parts {
+        // One with no name is shared by all runs of `put` for its file. Each may say when it began itself.
+        Some(Multipart { name: None, began, .. }) if began_in.0 > 0 => {
+            Some(Ending { date: date.min(*began), ..ending })
+        }
+        // This very ledger has numbered it, so its date is not needed.
+        Some(upload) => {
+            Some(Ending { began_in: upload.began_in, came_by: None, date: UNIX_EPOCH, ..ending })
+        }
+        None if began_in.0 == 0 || txn.fleet().version < ClusterVersion::V13 => None,
+        None => Some(Ending {
+            is_long: !has_condition && order.is_some_and(|it| it.was_slow),
+            ..ending
+        }),
+    }
+}
+
+pub async fn place(txn: &mut Txn, name: &Name, ending: Option<Ending>) -> Result<Placement> {
+    let both = txn.object(name).await?.zip(ending);
+    Ok(both.map_or(Placement::Last, |((current, _), ending)| current.place_for(ending)))
+}
+
+/// Gives an object that is to be its key's value all that the ledger fills in.
+pub async fn next_version(
+    txn: &mut Txn,
+    Naming { name, object, .. }: &Naming,
+    blob: ContentId,
+    ending: Option<Ending>,
+    is_in_parts: bool,
+) -> Result<Object> {
+    let current = txn.object(name).await?.map(|(it, _)| it);
+    // The same bytes are no older for being copied onto themselves, or sent again.
+    let same = current.as_ref().filter(|it| it.blob == blob).map(|it| it.began_in);
+    let began_in = object.began_in.max(same.unwrap_or_default());
+    let new = txn.next_version(name, Object { blob, began_in, ..object.clone() }).await?;
+    // A put that may have lain in a paused gateway has only the latest that its beginning can be.
+    let is_sure = |it: &Ending| object.began_in.0 > 0 && (is_in_parts || it.came_by.is_some());
+    let own = ending.filter(|it| !it.has_condition && is_sure(it)).map(|it| Overwrite {
+        began_in: it.began_in,
+        came_by: it.came_by.unwrap_or_default(),
+        version: new.version(),
+    });
+    let last = own.max(current.and_then(|it| it.overwrite()));
+    Ok(new.with_overwrite(last.filter(|_| txn.fleet().version >= ClusterVersion::V13)))
+}
+
+/// Whether a write of this name can be answered as if it had come just before the last one. With versioning
+/// it would add a version, which a late try must not.
+pub async fn may_be_made_earlier(txn: &mut Txn, name: &Name) -> Result<bool> {
+    Ok(txn.fleet().version >= ClusterVersion::V13
+        && txn.versioning(&name.bucket).await? == Versioning::Off)
+}

@@ -1,0 +1,126 @@
+"""An upload that a later one has passed is confirmed, and counts as made just before that."""
+
+import http.client
+import json
+import os
+import signal
+import subprocess
+import time
+import unittest
+from urllib.parse import urlsplit
+
+from every_pair import OLD, Key, answered, api, make_bucket, must, s3
+from late_tries import read
+from rig import CLUSTER, Signed, sha256
+
+KINDS = "plain", "versioned", "suspended", "locked"
+
+
+def stalled_put(key, body=b"a rough cut"):
+    """Gives a function that sends the rest. It is as long as the master, so it passes for a try of that too."""
+    signed = Signed("PUT", key.path, sha256(body))
+    line = http.client.HTTPConnection(urlsplit(signed.url).netloc)
+    line.request("PUT", key.path, None, signed.headers | {"content-length": str(len(body)), "expect": "100-continue"})
+    # The gateway asks for the body once the put has its place in the order.
+    with line.sock.makefile("rb", 0) as answer:
+        assert b" 100 " in answer.readline() and answer.readline() == b"\r\n"
+
+    def finish():
+        line.send(body)
+        return line.getresponse()
+
+    return finish
+
+
+def in_parts(key):
+    return lambda complete=key.complete("a rough cut"): answered(complete)
+
+
+def events(key):
+    page = json.loads(must(api("GET", f"/v1/events?bucket={key.bucket}&prefix={key.key}")).text)
+    return [it["what"] for it in page["events"]]
+
+
+def undelete(key, *flags):
+    subprocess.run(["shardtide", "undelete", f"s3:/{key.path}", "--yes", *flags], check=True, capture_output=True)
+    return read(key.path)
+
+
+class Passed(unittest.TestCase):
+    def test_the_later_write_stays_just_as_it_was(self):
+        for kind in KINDS:
+            for begin in stalled_put, in_parts:
+                key = Key(make_bucket(kind))
+                finish = begin(key)
+                must(key.put("the masters"))
+                look = lambda key=key: [must(s3("HEAD", key.path)).headers[it] for it in ("etag", "last-modified", "x-amz-version-id")]
+                before, answer = look(), finish()
+                self.assertEqual((answer.status, look(), read(key.path)), (200, before, "the masters"), kind)
+                self.assertEqual(events(key), ["put", "put", "earlier_put"])
+                if kind in ("versioned", "locked"):
+                    self.assertEqual(read(f"{key.path}?versionId={answer.headers['x-amz-version-id']}"), "a rough cut")
+                    must(s3("DELETE", f"{key.path}?versionId={before[2]}"))
+                    self.assertEqual(read(key.path), "a rough cut")
+
+    def test_however_long_its_line_has_stalled(self):
+        """Only a put that can't go before the later one is refused, and then so that no client tries again."""
+        bucket = make_bucket()
+        cases = [(Key(bucket), Key.put, 200), (Key(bucket), Key.put_if_match, 400)]
+        stalled = [stalled_put(key) for key, _, _ in cases]
+        time.sleep(3)
+        for key, write, _ in cases:
+            must(write(key, "the masters"))
+        time.sleep(6)
+        for (key, _, status), finish in zip(cases, stalled, strict=True):
+            self.assertEqual((finish().status, read(key.path)), (status, "the masters"))
+
+    def test_the_one_that_began_last_wins_in_any_order(self):
+        for order in (0, 1, 2), (2, 1, 0), (1, 2, 0), (2, 0, 1):
+            key = Key(make_bucket())
+            stalled = [stalled_put(key, b"take %d" % nth + b"." * nth) for nth in range(3)]
+            self.assertEqual(([stalled[nth]().status for nth in order], read(key.path)), ([200] * 3, "take 2.."))
+
+    def test_undelete_brings_it_back_but_never_as_what_the_key_showed(self):
+        for goes_back_to, expected in (0, OLD.decode()), (1, "the masters"), (None, "a rough cut"):
+            key = Key(make_bucket())
+            finish, dates = stalled_put(key), []
+            for step in lambda key=key: must(key.put("the masters")), finish:
+                time.sleep(0.01)
+                dates.append(json.loads(must(api("GET", "/v1/since")).text)["date"])
+                time.sleep(0.01)
+                step()
+            self.assertEqual(undelete(key, *([] if goes_back_to is None else ["--since", dates[goes_back_to]])), expected)
+
+    def test_it_gets_the_buckets_lock(self):
+        key = Key(make_bucket("locked"))
+        rule = "<Rule><DefaultRetention><Mode>GOVERNANCE</Mode><Days>1</Days></DefaultRetention></Rule>"
+        must(s3("PUT", f"/{key.bucket}?object-lock=", f"<ObjectLockConfiguration><ObjectLockEnabled>Enabled</ObjectLockEnabled>{rule}</ObjectLockConfiguration>"))
+        finish = stalled_put(key)
+        must(key.put("the masters"))
+        self.assertEqual(answered(s3("DELETE", f"{key.path}?versionId={finish().headers['x-amz-version-id']}")).status, 403)
+
+    def test_with_a_given_time_it_changes_nothing(self):
+        key = Key(make_bucket("versioned"))
+        complete, since = key.complete("a rough cut"), json.loads(must(api("GET", "/v1/since")).text)["since"]
+        time.sleep(0.01)
+        must(key.put("the masters"))
+        self.assertEqual((complete(None, {"shardtide-since": since}).status, events(key)), (503, ["put", "put"]))
+
+
+class Pauses(unittest.TestCase):
+    def test_no_older_upload_replaces_a_put_that_came_just_after_one(self):
+        key = Key(make_bucket())
+        complete = key.complete("a rough cut")
+        gateway = next(it["pid"] for it in CLUSTER["processes"] if it["name"] == "gateway-0")
+        os.kill(gateway, signal.SIGSTOP)
+        time.sleep(3)
+        os.kill(gateway, signal.SIGCONT)
+        must(key.put("the masters"))
+        answered(complete)
+        self.assertEqual(read(key.path), "the masters")
+        while api("GET", "/readyz")().status != 200:
+            time.sleep(0.2)
+
+
+if __name__ == "__main__":
+    unittest.main()
