@@ -27,7 +27,7 @@ An edit gives way only if nothing attests it, **and** an attested edit of the sa
 - A branch may begin before the backup's last row. Then the backup's older rows are read as well.
 - An unproved change of a lock stands as far as it makes the lock stronger. At first it also brought back a version whose removal was confirmed. In the random test that kept a deleted bucket from being emptied, and so gave Object Lock to the plain bucket that was made next.
 - If the backup is of the stale copy, skipping is not enough, and the edit is [taken back](../crates/ledger/src/recovery/take_back.rs) from the hidden versions. No table keeps a removed delete marker, a version's earlier tags, or the settings of a bucket that was deleted and made again. Those stay as the stale copy left them, unless a confirmed edit sets them.
-- An answer that a key has a value already is recorded too, though it changes nothing. Otherwise a stale deletion would conflict with no row.
+- An answer that tells how a key or a bucket stands is [recorded too](bugs/merge-3.md), though it changes nothing. Otherwise a stale deletion would conflict with no row.
 
 To drop all the unproved rows of the losing branch would be simpler. But beyond f an attestation can be lost, and confirmed names that conflict with nothing would go with it.
 

@@ -748,9 +748,9 @@ Each page has the tests and the cost. The [README](../../README.md#known-issues)
 | [lost-over-readable](lost-over-readable.md) | fixed | the HTTP API puts a lost version over a readable one |
 | [markers-count](markers-count.md) | fixed | a rule that keeps a version removes a key's only one |
 | [merge-1](merge-1.md) | fixed | a rebuild undoes a least grace that was lowered during an upgrade |
-| [merge-2](merge-2.md) | partly fixed | a stale copy's deletion removes what a 412 has called saved |
-| [merge-3](merge-3.md) | partly fixed | until an upgrade is finished, a stale copy's deletion undoes a confirmed put |
-| [merge-4](merge-4.md) | partly fixed | a stale copy's completion undoes a confirmed abort |
+| [merge-2](merge-2.md) | fixed | a stale copy's deletion removes what a 412 has called saved |
+| [merge-3](merge-3.md) | fixed | until an upgrade is finished, a stale copy's deletion undoes a confirmed put |
+| [merge-4](merge-4.md) | fixed | a stale copy's completion undoes a confirmed abort |
 | [mirror-add](mirror-add.md) | fixed | with an `add` token, `mirror` says "in step" though it changed nothing |
 | [mirror-gaps](mirror-gaps.md) | fixed | `mirror --follow` misses what happens to the copy |
 | [mirror-rules](mirror-rules.md) | fixed | with one lifecycle rule at both sites, `mirror` adds expired versions again |

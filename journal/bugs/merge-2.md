@@ -11,6 +11,6 @@ In the same way an empty bucket goes after `BucketAlreadyOwnedByYou`. [commit-7]
 
 **Cost.** Such a refusal takes two synced rounds to the nodes, and is a 503 while they can confirm no edit.
 
-**Still open.** `BucketAlreadyOwnedByYou` records nothing, so an empty bucket can still go. Nor does an early 412 [before `upgrade --finish`](merge-3.md).
+`BucketAlreadyOwnedByYou` recorded nothing at first, so an empty bucket could still go. Now [every such answer is recorded](merge-3.md).
 
 **Tests.** `every_edit_that_displaces_anything_is_attested_on_the_nodes_before_it_is_confirmed` has both refusals. [The script](../../tests/regression/rebuild/a-delete-that-froze-with-the-old-ledger-removes-what-a-412-called-saved.py).

@@ -10,6 +10,6 @@ Found by an independent test of the rebuild's fixes. Release 0.2.0 has it too.
 
 **Cost.** S3's abort takes two synced rounds to the nodes. While they can confirm no edit it takes effect, but gets 503.
 
-**Still open.** A key with no value gets no row, so the aborted draft can appear there.
+A key with no value got no row at first, so the aborted draft could appear there. Now [every such answer is recorded](merge-3.md).
 
 **Test.** [The script](../../tests/regression/rebuild/a-completion-that-froze-with-the-old-ledger-undoes-its-abort.py). The freeze must catch a completion's last call, so it tries up to four times.

@@ -122,8 +122,9 @@ impl Client {
             // Only their clocks could order the edits of two copies of the ledger.
             Some(FoundEdit { moment, unsaved }) => {
                 let commit = Commit::new(moment.commit_number, asked, unsaved);
-                let is_attested =
-                    class == EditClass::Conditional || class.is_attested() && outcome.is_ok();
+                // A refusal is in the record too, if it tells of a bucket or a key.
+                let is_recorded = outcome.is_ok() || !edit.1.subjects().told_of.is_empty();
+                let is_attested = class.is_attested() && is_recorded;
                 self.confirm_commit_unforked(commit, is_attested).await?
             }
             None if outcome.is_ok() => {

@@ -8,7 +8,7 @@ use protocol::{
     ContentId, RequestId, RpcError, TokenHash,
     catalog::{
         CommittedBlob, Edit, EditClass, Expect, Idempotent, Likeness, Name, Note, Order, Placement,
-        Requester, Signed, Stamp, Subjects,
+        Requester, Signed, Stamp, Subject, Subjects,
     },
 };
 use serde::{Deserialize, Serialize};
@@ -163,6 +163,15 @@ impl EditNotes {
     /// For a version that only the catalog can name, such as a key's current one.
     pub fn edit_too(&mut self, version: Note) {
         self.versions.push(version);
+    }
+
+    /// For a key that only the catalog can name.
+    pub fn tell_of(&mut self, name: Option<Name>) {
+        self.subjects.told_of.extend(name.map(|name| Subject::Key { name }));
+    }
+
+    pub async fn record_unchanged(&self, txn: &mut Txn, earlier_outcomes: usize) -> Result<()> {
+        txn.record_unchanged(earlier_outcomes, &self.subjects.told_of).await
     }
 
     /// A version's ID never comes back, so to remove one that has gone undoes nothing.

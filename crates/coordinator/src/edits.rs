@@ -173,10 +173,7 @@ async fn commit(txn: &mut Txn, call: CommitBlob, is_earlier: bool) -> Result<Com
             read_original(txn, naming).await?;
             original = naming.original;
             let current = found(txn, &naming.name, &naming.expect).await?;
-            if let Err(unmet) = naming.expect.check(current.as_ref()) {
-                txn.record_as_unchanged(&naming.name).await?;
-                return Err(unmet.into());
-            }
+            naming.expect.check(current.as_ref())?;
             kept = object_to_keep(txn, naming, id).await?;
             naming.attributes.lock =
                 txn.lock_for(&naming.name.bucket, naming.attributes.lock).await?;
@@ -210,8 +207,7 @@ async fn commit(txn: &mut Txn, call: CommitBlob, is_earlier: bool) -> Result<Com
             None
         }
         Reference::Name(naming) if kept.is_some() => {
-            txn.count_as_sent_in(&naming.name, naming.object.began_in).await?;
-            txn.record_as_unchanged(&naming.name).await.map(|()| kept)?
+            txn.count_as_sent_in(&naming.name, naming.object.began_in).await.map(|()| kept)?
         }
         Reference::Name(naming) if is_earlier || place != Placement::Last => {
             let later = if let Placement::Before(later) = place { Some(later) } else { None };
@@ -655,13 +651,15 @@ impl Decide for AbortMultipart {
     }
 
     async fn decide(self, txn: &mut Txn) -> Result<()> {
-        if let Some(name) = upload_to_edit(txn, self.0).await?.name {
-            txn.record_as_unchanged(&name).await?;
-        }
+        upload_to_edit(txn, self.0).await?;
         txn.end_multipart(self.0).await
     }
 
     async fn survey(&self, txn: &mut Txn, notes: &mut EditNotes) -> Result<()> {
-        moot_if(answer(txn.multipart(self.0).await)?.is_err(), notes)
+        let upload = answer(txn.multipart(self.0).await)?;
+        moot_if(upload.is_err(), notes)?;
+        // Another copy of the ledger may yet complete it.
+        notes.tell_of(upload.ok().and_then(|it| it.name));
+        Ok(())
     }
 }

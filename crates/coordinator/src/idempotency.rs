@@ -182,6 +182,7 @@ impl Guard {
         let standing = self.notes.standing(txn).await?;
         let is_earlier = standing == Standing::Earlier || self.notes.place != Placement::Last;
         let is_carried_out = standing == Standing::New;
+        let earlier_outcomes = txn.outcome_count();
         let outcome = match standing {
             Standing::Earlier => decide(txn, Task::MakeEarlier).await,
             Standing::Overtaken => Err(CatalogError::Overtaken.into()),
@@ -189,6 +190,9 @@ impl Guard {
             Standing::New => decide(txn, Task::Decide).await,
         };
         let was_refused = is_final_refusal(&outcome);
+        if outcome.is_ok() || was_refused {
+            self.notes.record_unchanged(txn, earlier_outcomes).await?;
+        }
         if outcome.is_ok() {
             txn.record_command(self.command.clone());
             outcome.iter().for_each(|it| self.notes.note_outcome(txn, it));

@@ -58,7 +58,7 @@ async fn refuse(
     if unmet.is_some_and(|it| it.check(current.as_ref()).is_ok()) {
         return Ok(Refusal::Lifted);
     }
-    txn.record_as_unchanged(&name).await?;
+    notes.record_unchanged(txn, txn.outcome_count()).await?;
     notes.note_refusal(txn).await.map(|()| Refusal::Stands)
 }
 
@@ -78,7 +78,6 @@ impl Decide for ConfirmObject {
         }
         txn.refuse_if_given_up(self.blob).await?;
         let now = txn.changes();
-        txn.count_as_sent_in(&self.name, now).await?;
-        txn.record_as_unchanged(&self.name).await.map(|()| object)
+        txn.count_as_sent_in(&self.name, now).await.map(|()| object)
     }
 }

@@ -102,6 +102,7 @@ impl Txn {
                 let now = self.now();
                 self.fleet_mut().change_setting(*setting, now);
             }
+            Outcome::Unchanged { .. } => {}
             // The commit records whatever has changed in the tokens.
             Outcome::Granted { token, grant } => {
                 self.access_mut().replay_grant(*token, grant.clone());

@@ -5,7 +5,7 @@ use std::time::Duration;
 use futures::FutureExt;
 use protocol::{
     ClusterVersion, CommitNumber, ContentId,
-    catalog::{Attributes, Name, Shown},
+    catalog::Shown,
     edits::{Enrolled, Outcome, PROMISED_FOR, Premise, Row, RowId},
     events::{Event, EventKind},
     fleet::Fleet,
@@ -102,15 +102,6 @@ impl Txn {
     pub(crate) fn record(&mut self, outcome: Outcome) {
         self.changes();
         self.outcomes.iter_mut().for_each(|outcomes| outcomes.push(outcome.clone()));
-    }
-
-    /// For an answer by which a client knows that a name keeps its value. It is recorded as an edit that changes
-    /// nothing, so that another copy of the ledger's edit of that name has one to give way to.
-    pub async fn record_as_unchanged(&mut self, name: &Name) -> Result<()> {
-        if let Some((object, Attributes { tags, .. })) = self.object(name).await? {
-            self.record(Outcome::Tagged { name: name.clone(), version: object.version(), tags });
-        }
-        Ok(())
     }
 
     /// The name that has just been edited had to stand for this, by the edit's condition.

@@ -177,6 +177,7 @@ impl Txn {
             Outcome::Purged { .. } | Outcome::PieceSaved { .. } | Outcome::SnapshotTaken { .. } => {
                 None
             }
+            Outcome::Unchanged { .. } => None,
             // Their commands are the events.
             Outcome::Granted { .. }
             | Outcome::Revoked { .. }

@@ -191,7 +191,7 @@ impl Txn {
         let attributes = still_there.map_or(attributes, |(_, attributes)| attributes);
         let current = self.object(&name).await?;
         if current.as_ref().is_some_and(|it| is_same(it, &object, &attributes)) {
-            return self.record_as_unchanged(&name).await;
+            return Ok(());
         }
         let newest = self.version(&name, None).await?;
         let last_hidden = self.db.read(Prefetch::last_hidden(&name)).await?;

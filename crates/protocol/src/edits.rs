@@ -19,7 +19,7 @@ use crate::{
     call::calls,
     catalog::{
         Attributes, Bucket, BucketSetting, DeleteMarker, Name, Object, ObjectLock, Removal,
-        Retention, Tags,
+        Retention, Subject, Tags,
     },
     events::Event,
     fixity::Date,
@@ -285,9 +285,21 @@ pub enum Outcome {
         attributes: Attributes,
         removal: Option<Removal>,
     },
+    /// A client has been told how this stands, by an answer that changed nothing. From version 13.
+    Unchanged {
+        subject: Subject,
+    },
 }
 
 impl Outcome {
+    pub fn is_about(&self, asked: &Subject) -> bool {
+        match (self, asked) {
+            (Outcome::Unchanged { subject }, _) => subject == asked,
+            (_, Subject::Key { name }) => self.name() == Some(name),
+            (_, Subject::Bucket { name }) => self.name().is_none() && self.bucket() == Some(name),
+        }
+    }
+
     /// The key whose versions it changes.
     pub fn name(&self) -> Option<&Name> {
         match self {
@@ -308,7 +320,8 @@ impl Outcome {
             | Outcome::SnapshotTaken { .. }
             | Outcome::Revoked { .. }
             | Outcome::Retention { .. }
-            | Outcome::Setting { .. } => None,
+            | Outcome::Setting { .. }
+            | Outcome::Unchanged { .. } => None,
         }
     }
 
@@ -344,7 +357,8 @@ impl Outcome {
             | Outcome::VersionRemoved { .. }
             | Outcome::Tagged { .. }
             | Outcome::Locked { .. }
-            | Outcome::Passed { .. } => None,
+            | Outcome::Passed { .. }
+            | Outcome::Unchanged { .. } => None,
         }
     }
 
@@ -368,7 +382,8 @@ impl Outcome {
             | Outcome::Setting { .. }
             | Outcome::BucketConfigured { .. }
             | Outcome::VersionRemoved { .. }
-            | Outcome::Tagged { .. } => None,
+            | Outcome::Tagged { .. }
+            | Outcome::Unchanged { .. } => None,
         }
     }
 }

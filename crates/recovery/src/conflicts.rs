@@ -11,7 +11,7 @@ use anyhow::Result;
 use ledger::Remains;
 use protocol::{
     ContentId, VersionId,
-    catalog::{BucketSetting, VersionName},
+    catalog::{self, BucketSetting, VersionName},
     delta::Digest,
     edits::{Outcome, Row, RowId},
     events::{Event, EventKind},
@@ -103,6 +103,8 @@ enum Whole {
 
 #[derive(Clone, PartialEq, Eq, PartialOrd, Ord)]
 enum Part {
+    /// That a bucket exists, or doesn't. No edit has this part, so only those of the whole bucket conflict.
+    Existence,
     Key(String),
     Setting(&'static str),
     Holder(String),
@@ -113,6 +115,9 @@ fn subject(outcome: &Outcome) -> Option<Subject> {
     Some(match outcome {
         Outcome::BucketMade { bucket } => (Whole::Bucket(bucket.name.clone()), None),
         Outcome::BucketDeleted { name, .. } => (Whole::Bucket(name.clone()), None),
+        Outcome::Unchanged { subject: catalog::Subject::Bucket { name } } => {
+            (Whole::Bucket(name.clone()), Some(Part::Existence))
+        }
         Outcome::BucketConfigured { bucket, setting } => {
             (Whole::Bucket(bucket.name.clone()), Some(Part::Setting(setting.name())))
         }
@@ -121,6 +126,7 @@ fn subject(outcome: &Outcome) -> Option<Subject> {
         | Outcome::VersionRemoved { name, .. }
         | Outcome::Tagged { name, .. }
         | Outcome::Passed { name, .. }
+        | Outcome::Unchanged { subject: catalog::Subject::Key { name } }
         | Outcome::Locked { name, .. } => {
             (Whole::Bucket(name.bucket.clone()), Some(Part::Key(name.key.clone())))
         }
@@ -176,7 +182,8 @@ fn tells_of(event: &Event, outcome: &Outcome) -> bool {
 
 /// The subjects of the edits that this one would undo.
 fn undoes(outcome: &Outcome) -> Vec<Subject> {
-    let Some((whole, part)) = subject(outcome) else { return vec![] };
+    let is_a_change = !matches!(outcome, Outcome::Unchanged { .. });
+    let Some((whole, part)) = subject(outcome).filter(|_| is_a_change) else { return vec![] };
     // Those may have been changed just so that the version is kept.
     let setting = match outcome {
         Outcome::VersionRemoved { .. } => Some(BucketSetting::LIFECYCLE),

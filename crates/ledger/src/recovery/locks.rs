@@ -139,6 +139,7 @@ impl Txn {
             | Outcome::BucketDeleted { .. }
             | Outcome::Tagged { .. }
             | Outcome::Passed { .. }
+            | Outcome::Unchanged { .. }
             | Outcome::Held { .. }
             | Outcome::Dropped { .. }
             | Outcome::Granted { .. }

@@ -124,7 +124,7 @@ impl About for CommitBlob {
 /// It passes for the write that is refused, as far as that is known.
 impl About for RefuseWrite {
     fn subjects(&self) -> Subjects {
-        Subjects::all([Note::of_name(&self.name.bucket, &self.name.key)])
+        Subjects::all([Note::of_name(&self.name.bucket, &self.name.key)]).telling_of(&self.name)
     }
 
     fn content(&self) -> Option<Vec<u8>> {
@@ -147,6 +147,7 @@ impl About for RefuseWrite {
 impl About for ConfirmObject {
     fn subjects(&self) -> Subjects {
         Subjects::new(vec![Note::of_name(&self.name.bucket, &self.name.key)], vec![])
+            .telling_of(&self.name)
     }
 
     /// Each try looks for itself.
@@ -209,7 +210,7 @@ impl About for ChangeVersion {
             VersionChange::LegalHold(_) => Subjects::LEGAL_HOLD,
         };
         let part = Note::of_part(part, bucket, key);
-        let mut subjects = Subjects::all([part]);
+        let mut subjects = Subjects::all([part]).telling_of(&self.name);
         match self.version {
             Some(VersionName::Id(id)) => {
                 subjects.implied.push((part, Note::of_version(bucket, key, id)))
@@ -277,7 +278,7 @@ impl About for ConfigureBucket {
 
 impl About for CreateLockedBucket {
     fn subjects(&self) -> Subjects {
-        Subjects::named("bucket", &[&self.0.name])
+        Subjects::bucket(&self.0.name)
     }
 
     fn content(&self) -> Option<Vec<u8>> {
@@ -292,7 +293,7 @@ impl About for CreateLockedBucket {
 impl About for Undelete {
     /// It would undo its bucket's deletion too. Batches for one bucket don't refuse each other.
     fn subjects(&self) -> Subjects {
-        let bucket = Subjects::named("bucket", &[&self.bucket]);
+        let bucket = Subjects::bucket(&self.bucket);
         if self.versions.is_empty() {
             return bucket;
         }
@@ -311,7 +312,7 @@ impl About for Undelete {
 
 impl About for CreateBucket {
     fn subjects(&self) -> Subjects {
-        Subjects::named("bucket", &[&self.0.name])
+        Subjects::bucket(&self.0.name)
     }
 
     fn content(&self) -> Option<Vec<u8>> {
@@ -333,7 +334,7 @@ impl About for DeleteBucket {
             BucketSetting::CORS,
         ];
         let implied = settings.map(|it| (note("bucket"), note(it))).into();
-        Subjects { implied, ..Subjects::all([note("bucket")]) }
+        Subjects { implied, ..Subjects::bucket(&self.0) }
     }
 
     fn content(&self) -> Option<Vec<u8>> {

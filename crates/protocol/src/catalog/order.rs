@@ -268,6 +268,24 @@ impl Note {
     }
 }
 
+/// A thing whose state an edit's answer tells of, whether or not it changes it.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub enum Subject {
+    /// Whether it exists.
+    Bucket {
+        name: String,
+    },
+    Key {
+        name: Name,
+    },
+}
+
+impl Subject {
+    pub fn key(bucket: &str, key: &str) -> Subject {
+        Subject::Key { name: Name { bucket: bucket.into(), key: key.into() } }
+    }
+}
+
 /// What an edit is about. Each note has the time of the last edit of one thing.
 ///
 /// Other notes are stored under hashes of the first two lists. So nothing may be added to those of an
@@ -283,6 +301,8 @@ pub struct Subjects {
     pub removed: Vec<Note>,
     /// These may be noted without a pause, so they stop only an edit that has been held up.
     pub polled: Vec<Note>,
+    /// Each gets an outcome in the record of edits, if only that it is [unchanged](crate::edits::Outcome::Unchanged).
+    pub told_of: Vec<Subject>,
 }
 
 impl Subjects {
@@ -299,6 +319,15 @@ impl Subjects {
         Subjects::new(edited.clone(), edited)
     }
 
+    pub(super) fn bucket(name: &str) -> Subjects {
+        let told_of = vec![Subject::Bucket { name: name.into() }];
+        Subjects { told_of, ..Subjects::named("bucket", &[name]) }
+    }
+
+    pub(super) fn telling_of(self, name: &Name) -> Subjects {
+        Subjects { told_of: vec![Subject::Key { name: name.clone() }], ..self }
+    }
+
     /// To replace or remove a key's object undoes its name, tags, retention and legal hold.
     pub(super) fn replace(&mut self, bucket: &str, key: &str) {
         let name = Note::of_name(bucket, key);
@@ -307,6 +336,7 @@ impl Subjects {
         let parts = [Self::TAGS, Self::RETENTION, Self::LEGAL_HOLD];
         self.implied.extend(parts.map(|part| (name, Note::of_part(part, bucket, key))));
         self.polled.push(Note::of_found(bucket, key));
+        self.told_of.push(Subject::key(bucket, key));
     }
 
     /// It undoes no edit of the key's other versions, so they can be removed in parallel.
@@ -314,6 +344,7 @@ impl Subjects {
         self.edited.push(Note::of_name(bucket, key));
         self.removed.push(Note::of_version(bucket, key, id));
         self.polled.push(Note::of_found(bucket, key));
+        self.told_of.push(Subject::key(bucket, key));
     }
 
     pub fn all_edited(&self) -> Vec<Note> {

@@ -16,7 +16,8 @@ use protocol::{
     ContentId, Grant, Notary, Role, Secret, Secrets, TokenHash,
     catalog::{
         Attributes, Bucket, BucketSetting, ChangeVersion, Expect, ListVersions, LockMode,
-        LockRetention, Name, Object, Rule, Version, VersionChange, VersionName, Versioning, Walk,
+        LockRetention, Name, Object, Rule, Subject, Version, VersionChange, VersionName,
+        Versioning, Walk,
     },
     edits::{Row, RowId, RowPage},
     encoding,
@@ -86,6 +87,8 @@ enum Edit {
     RemoveAll(&'static str),
     /// As a put does that finds its value there.
     Keep(&'static str),
+    /// As a client does who is told that it exists, or doesn't.
+    KeepBucket,
     TagBucket(u64),
     LeastGrace(u64),
     /// It does nothing if it would be refused.
@@ -172,7 +175,13 @@ async fn apply(txn: &mut Txn, edit: Edit) -> ledger::Result<()> {
                 apply_boxed(txn, RemoveNewest(key)).await?;
             }
         }
-        Keep(key) => txn.record_as_unchanged(&name(key)).await?,
+        Keep(key) => {
+            txn.record_unchanged(txn.outcome_count(), &[Subject::key("reels", key)]).await?
+        }
+        KeepBucket => {
+            let bucket = Subject::Bucket { name: "reels".into() };
+            txn.record_unchanged(txn.outcome_count(), &[bucket]).await?
+        }
         TagBucket(value) => {
             let tags = BucketSetting::Tags([("owner".into(), value.to_string())].into());
             txn.configure_bucket("reels", tags).await?

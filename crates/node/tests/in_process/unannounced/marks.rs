@@ -99,23 +99,37 @@ async fn every_edit_that_displaces_anything_is_attested_on_the_nodes_before_it_i
         client.refresh_view().await.unwrap();
         client.edit(create()).await.unwrap();
         assert_attested().await;
-        client.commit_blob(put(Expect::Anything)).await.unwrap();
-        assert_attested().await;
-        // These tell a client that the key keeps its value.
+        // Each of these answers changes nothing, but tells a client how the bucket or the key stands.
         let assert_kept = async |times| {
             let outcomes = rows(&db).await.into_iter().flat_map(|row| row.outcomes);
-            assert_eq!(outcomes.filter(|it| matches!(it, Outcome::Tagged { .. })).count(), times);
+            assert_eq!(
+                outcomes.filter(|it| matches!(it, Outcome::Unchanged { .. })).count(),
+                times
+            );
             assert_attested().await;
         };
-        client.commit_blob(put(Expect::Nothing)).await.unwrap_err();
+        client.edit(create()).await.unwrap_err();
         assert_kept(1).await;
+        client.commit_blob(put(Expect::Something)).await.unwrap_err();
+        assert_kept(2).await;
+        client.commit_blob(put(Expect::Anything)).await.unwrap();
+        assert_kept(2).await;
+        client.commit_blob(put(Expect::Nothing)).await.unwrap_err();
+        assert_kept(3).await;
         let unmet = Some(Expect::Nothing);
         client.edit(RefuseWrite { name: master(), size: None, upload: None, unmet }).await.unwrap();
-        assert_kept(2).await;
+        assert_kept(4).await;
+        let mut unmet = delete();
+        unmet.keys[0].expect = Expect::Etag("another".into());
+        client.edit(unmet).await.unwrap()[0].unwrap_err();
+        assert_kept(5).await;
         client.edit(delete()).await.unwrap();
-        assert_attested().await;
-        client.edit(protocol::catalog::DeleteBucket("reels".into())).await.unwrap();
-        assert_attested().await;
+        assert_kept(5).await;
+        let delete_bucket = || client.edit(protocol::catalog::DeleteBucket("reels".into()));
+        delete_bucket().await.unwrap();
+        assert_kept(5).await;
+        delete_bucket().await.unwrap_err();
+        assert_kept(6).await;
         client.edit(DropHolds(older(), None)).await.unwrap();
         assert_attested().await;
     };

@@ -202,6 +202,27 @@ async fn nor_does_it_remove_a_file_that_was_called_saved_or_a_hold_that_nothing_
 }
 
 #[tokio::test(flavor = "multi_thread")]
+async fn nor_an_empty_bucket_that_was_found_to_exist_and_it_fills_no_key_that_was_found_empty() {
+    for (answer, stale, stands) in [
+        (KeepBucket, DeleteBucket, false),
+        (Keep("a"), Put("a", 0), false),
+        (KeepBucket, Put("a", 0), true),
+    ] {
+        let db = Scratch::sqlite();
+        let rig = Rig::start_upgraded(&db).await;
+        rig.confirm(&[Hold(1, "ada")]).await;
+        rig.back_up().await;
+        rig.confirm(&[answer]).await;
+        let confirmed = catalog(&rig).await;
+        db.restore();
+        rig.edit(&[stale]).await;
+        db.restore();
+        rig.rebuild(Consent::default()).await.unwrap();
+        assert_eq!(catalog(&rig).await != confirmed, stands, "{stale:?} after {answer:?}");
+    }
+}
+
+#[tokio::test(flavor = "multi_thread")]
 async fn a_hold_is_proved_with_the_edit_that_follows_it() {
     let db = Scratch::sqlite();
     let rig = Rig::start_upgraded(&db).await;
