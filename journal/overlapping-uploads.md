@@ -39,7 +39,7 @@ A single put gets that 400 only if its client took over a second to send it. Oth
 
 - **A 503 brings the bug back.** A put whose line has stalled for 8 s is overtaken, and so is one that a put of its size has passed. The SDK then sends the old bytes as the latest upload of all. So an upload's place is decided before its lateness, unless its client gave `Shardtide-Since`.
   The commands do, and so their retries say when the first try began.
-- **An idle ledger makes no commits,** so two puts that are minutes apart can have one number. The ledger's clock orders those.
+- **An idle ledger makes no commits,** so two puts that are minutes apart can have one number. The ledger's clock orders those. At first only an overwrite kept that time, and the property test found a slow put that replaced a later conditional one.
 - **A stale copy of the ledger may answer a put's first question,** with far too low a number. The put would then go before a write that was confirmed before it began. So the dates have to agree too.
 
 **What is left.** An SDK's retry after a broken connection is a new upload. To know better, the ledger would have to commit a note before each put's body is read.
@@ -47,4 +47,4 @@ A single put gets that 400 only if its client took over a second to send it. Oth
 **Tests.** `overlapping_writes_are_linearizable_and_none_replaces_one_that_began_later` draws 300 histories of five writers for each database, and searches each for an order.
 `the_upload_that_began_last_wins` has versions, locks, events, `undelete` and pauses. The rebuild's property test draws passed uploads too.
 
-**Cost.** About 35 bytes for each object. No read or round trip more.
+**Cost.** About 45 bytes for each object. No read or round trip more.

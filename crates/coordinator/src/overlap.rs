@@ -71,9 +71,11 @@ pub async fn next_version(
 ) -> Result<Object> {
     let current = txn.object(name).await?.map(|(it, _)| it);
     // The same bytes are no older for being copied onto themselves, or sent again.
-    let same = current.as_ref().filter(|it| it.blob == blob).map(|it| it.began_in);
-    let began_in = object.began_in.max(same.unwrap_or_default());
-    let new = txn.next_version(name, Object { blob, began_in, ..object.clone() }).await?;
+    let same = current.as_ref().filter(|it| it.blob == blob).map(Object::began);
+    let is_kept = txn.fleet().version >= ClusterVersion::V13;
+    let began = Began::new(object.began_in, ending.and_then(|it| it.came_by).filter(|_| is_kept));
+    let new = txn.next_version(name, Object { blob, ..object.clone() }).await?;
+    let new = new.with_began(same.map_or(began, |it| it.max(began)));
     // A put that may have lain in a paused gateway has only the latest that its beginning can be.
     let is_sure = |it: &Ending| object.began_in.0 > 0 && (is_in_parts || it.came_by.is_some());
     let own = ending.filter(|it| !it.has_condition && is_sure(it)).map(|it| Overwrite {
@@ -82,7 +84,7 @@ pub async fn next_version(
         version: new.version(),
     });
     let last = own.max(current.and_then(|it| it.overwrite()));
-    Ok(new.with_overwrite(last.filter(|_| txn.fleet().version >= ClusterVersion::V13)))
+    Ok(new.with_overwrite(last.filter(|_| is_kept)))
 }
 
 /// Whether a write of this name can be answered as if it had come just before the last one. With versioning

@@ -354,10 +354,11 @@ async fn name_existing(
             is_long: true,
         };
         // This upload may have committed nothing, and then a later one has the same number.
-        let may_be_later =
-            |it: &Object| it.blob != id && it.began_in >= began_in.max(CommitNumber(1));
-        let is_refused =
-            |it: &Object| may_be_later(it) && !matches!(it.place_for(ending), Placement::Before(_));
+        let is_tied = |it: &Object| ending.came_by.is_none() && it.began_in == began_in;
+        let is_refused = |it: &Object| {
+            it.place_for(ending) == Placement::Nowhere
+                || began_in.0 > 0 && it.blob != id && is_tied(it)
+        };
         if current.as_ref().is_some_and(|it| is_refused(&it.0)) {
             return Err(CatalogError::Superseded.into());
         }

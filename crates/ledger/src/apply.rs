@@ -6,7 +6,7 @@
 
 use protocol::{
     ClusterVersion, CommitNumber, ContentId,
-    catalog::{Attributes, Name, Note, Object, Version},
+    catalog::{Attributes, Began, Name, Note, Object, Version},
     edits::Outcome,
 };
 
@@ -125,7 +125,7 @@ impl Txn {
             && object.began_in < began_in
         {
             self.remove_object(name).await?;
-            self.insert_object(name, &Object { began_in, ..object }, &attributes);
+            self.insert_object(name, &object.with_began(Began::new(began_in, None)), &attributes);
         }
         Ok(())
     }

@@ -318,7 +318,8 @@ impl Gateway {
             }
             let why = error.to_string();
             let is_overtaken = why.contains(&CatalogError::Overtaken.to_string());
-            if is_overtaken && this.since != wanted {
+            let is_superseded = why.contains(&CatalogError::Superseded.to_string());
+            if (is_overtaken || is_superseded) && this.since != wanted {
                 anyhow!(TOO_LATE)
             } else if is_overtaken && self.as_of.is_some() {
                 Failure::Overtaken(why).into()

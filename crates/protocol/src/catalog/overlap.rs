@@ -10,6 +10,21 @@ use serde::{Deserialize, Serialize};
 use super::Object;
 use crate::{CommitNumber, ContentId, VersionId};
 
+/// When an upload began, in the ledger's order.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord)]
+pub struct Began {
+    pub commit: CommitNumber,
+    /// An idle ledger makes no commits.
+    time: Duration,
+}
+
+impl Began {
+    /// With no time, it is the latest that has this commit.
+    pub fn new(commit: CommitNumber, time: Option<Duration>) -> Began {
+        Began { commit, time: time.unwrap_or(Duration::MAX) }
+    }
+}
+
 /// An upload that would have replaced any value, and whose beginning is known.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
 pub struct Overwrite {
@@ -55,15 +70,28 @@ impl Object {
         self
     }
 
+    /// The latest that its upload can have begun.
+    pub fn began(&self) -> Began {
+        Began::new(self.began_in, self.named.as_ref().and_then(|it| it.came_by))
+    }
+
+    pub fn with_began(mut self, Began { commit, time }: Began) -> Object {
+        self.named
+            .iter_mut()
+            .for_each(|it| it.came_by = Some(time).filter(|&it| it < Duration::MAX));
+        Object { began_in: commit, ..self }
+    }
+
     /// For an upload that finds this to be its key's value.
     pub fn place_for(&self, upload: Ending) -> Placement {
-        let began = (upload.began_in, upload.came_by.unwrap_or(Duration::MAX));
-        let has_passed =
-            |it: &Overwrite| (it.began_in, it.came_by) > began && it.version.made() >= upload.date;
+        let began = Began::new(upload.began_in, upload.came_by);
+        let has_passed = |it: &Overwrite| {
+            Began::new(it.began_in, Some(it.came_by)) > began && it.version.made() >= upload.date
+        };
         match self.overwrite().filter(has_passed) {
             _ if self.blob == upload.blob => Placement::Last,
             Some(later) if !upload.has_condition => Placement::Before(later.version),
-            _ if upload.is_long && self.began_in > upload.began_in => Placement::Nowhere,
+            _ if upload.is_long && self.began() > began => Placement::Nowhere,
             _ => Placement::Last,
         }
     }

@@ -68,11 +68,15 @@ pub struct Named {
     /// See [`Object::overwrite`]. From version 13.
     #[serde(default)]
     pub overwrite: Option<Overwrite>,
+    /// The ledger's time that goes with [`Object::began_in`], if that is known. From version 13.
+    #[serde(default)]
+    pub came_by: Option<Duration>,
 }
 
 impl Named {
     fn new(at: SystemTime, version: VersionId) -> Named {
-        let (shares_date, by, is_versioned, comeback, undoing, overwrite) = Default::default();
+        let (shares_date, by, is_versioned, comeback, undoing, overwrite, came_by) =
+            Default::default();
         Named {
             at,
             shares_date,
@@ -82,6 +86,7 @@ impl Named {
             comeback,
             undoing,
             overwrite,
+            came_by,
         }
     }
 }

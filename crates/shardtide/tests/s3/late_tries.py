@@ -381,7 +381,7 @@ class PutTo(unittest.TestCase):
             def relay(self):
                 body = self.rfile.read(int(self.headers["content-length"] or 0))
                 send = lambda: exchange(CLUSTER["gateways"][0] + self.path, self.command, body, dict(self.headers))
-                if answer := steps.pop()(send) if self.command in last and "/parts/" not in self.path and steps else send():
+                if answer := steps.pop()(send) if self.command in last and "/object" in self.path and steps else send():
                     self.send_response_only(answer.status)
                     for header in answer.headers.items():
                         self.send_header(*header)
