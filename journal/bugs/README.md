@@ -736,7 +736,7 @@ Each page has the tests and the cost. The [README](../../README.md#known-issues)
 | [history-3](history-3.md) | fixed | SQLite built on a commit whose sync had failed |
 | [last-second](last-second.md) | fixed | an upload is certified though its stripes were lost just before its commit |
 | [late-call](late-call.md) | open | a call that was never answered replaces a later master |
-| [late-retry](late-retry.md) | open | a retry that comes an hour later, or after a rebuild, takes effect again |
+| [late-retry](late-retry.md) | fixed | a retry that comes an hour later, or after a rebuild, takes effect again |
 | [lead-1](lead-1.md) | partly fixed | a deposed primary acknowledges commits that it never got |
 | [lead-1b](lead-1b.md) | fixed | a deposed primary can't start if its successor is lost before the rewind ends |
 | [ledger-lost](ledger-lost.md) | partly fixed | a primary with only PostgreSQL's port cut off wasn't replaced |

@@ -284,6 +284,10 @@ impl EditNotes {
         Ok(if excused.is_empty() { Standing::New } else { self.excuse(is_sent_again, excused) })
     }
 
+    pub fn excuse_all(&self) -> Standing {
+        Standing::Excused(self.subjects.all_edited())
+    }
+
     /// Two calls must not share a version, since either may remove its own. So one that can get its own by
     /// trying again has to. A first try isn't carried out, as some clients give each try another ID.
     /// One with no ID counts as the same call only if it comes late with the very same signature.

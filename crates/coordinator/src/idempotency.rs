@@ -8,7 +8,7 @@ use ledger::{Error, Prefetch, Result, Txn};
 use protocol::{
     Grant, IdempotencyKey, RpcError, TokenHash,
     catalog::{
-        Answer, CatalogError, Edit, GetStamp, Idempotent, Note, Placement, Requester, Stamp,
+        Answer, CallId, CatalogError, Edit, GetStamp, Idempotent, Note, Placement, Requester, Stamp,
     },
     events::EventKind,
 };
@@ -94,7 +94,31 @@ impl Guard {
 
     pub fn prefetches(&self) -> Vec<Prefetch> {
         let notes = self.notes.to_read().into_iter().chain(self.call.map(|(note, _)| note));
-        notes.map(Prefetch::note).chain([Prefetch::answer_to(self.key)]).collect()
+        let call = self.retried_call().map(Prefetch::call);
+        notes.map(Prefetch::note).chain([Prefetch::answer_to(self.key)]).chain(call).collect()
+    }
+
+    /// That of a signed try with a number. A command's tries need none, since they give `Shardtide-Since`.
+    fn sdks_call(&self) -> Option<(CallId, u32)> {
+        let (note, this) = self.call.filter(|(_, it)| it.signed.is_some() && it.number > 0)?;
+        Some((note.into(), this.number))
+    }
+
+    fn retried_call(&self) -> Option<CallId> {
+        self.sdks_call().filter(|&(_, number)| number > 1).map(|(id, _)| id)
+    }
+
+    /// A retry whose call's outcome is forgotten is only answered, and only if that answer is still true.
+    async fn standing(&self, txn: &mut Txn) -> Result<Standing> {
+        let standing = self.notes.standing(txn).await?;
+        if let Some(call) = self.retried_call()
+            && standing == Standing::New
+            && self.notes.prospect != Prospect::Moot
+            && txn.has_taken_effect(call).await?
+        {
+            return Ok(self.notes.excuse_all());
+        }
+        Ok(standing)
     }
 
     /// Runs the decision, unless the edit or an earlier try of its call has been applied, a later
@@ -179,7 +203,7 @@ impl Guard {
         {
             return decide(txn, Task::Repeat(outcome)).await;
         }
-        let standing = self.notes.standing(txn).await?;
+        let standing = self.standing(txn).await?;
         let is_earlier = standing == Standing::Earlier || self.notes.place != Placement::Last;
         let is_carried_out = standing == Standing::New;
         let earlier_outcomes = txn.outcome_count();
@@ -194,6 +218,12 @@ impl Guard {
             self.notes.record_unchanged(txn, earlier_outcomes).await?;
         }
         if outcome.is_ok() {
+            // A part is in no record, and its upload ends with the ledger.
+            if let Some((call, _)) = self.sdks_call()
+                && txn.outcome_count() > earlier_outcomes
+            {
+                txn.record_call(call).await?;
+            }
             txn.record_command(self.command.clone());
             outcome.iter().for_each(|it| self.notes.note_outcome(txn, it));
             match is_earlier {

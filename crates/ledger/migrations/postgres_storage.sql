@@ -33,6 +33,9 @@ ALTER TABLE edits SET (vacuum_truncate = false, autovacuum_vacuum_scale_factor =
 -- It loses its oldest rows all the time.
 ALTER TABLE versions SET (vacuum_truncate = false, autovacuum_vacuum_scale_factor = 0, autovacuum_vacuum_threshold = 100000);
 
+-- So does this.
+ALTER TABLE calls SET (vacuum_truncate = false, autovacuum_vacuum_scale_factor = 0, autovacuum_vacuum_threshold = 500000);
+
 -- So does this, and each vacuum reads its large indexes whole.
 ALTER TABLE events SET (vacuum_truncate = false, autovacuum_vacuum_scale_factor = 0, autovacuum_vacuum_threshold = 500000);
 

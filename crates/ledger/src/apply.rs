@@ -103,6 +103,7 @@ impl Txn {
                 self.fleet_mut().change_setting(*setting, now);
             }
             Outcome::Unchanged { .. } => {}
+            Outcome::Called { id } => self.insert_call(*id),
             // The commit records whatever has changed in the tokens.
             Outcome::Granted { token, grant } => {
                 self.access_mut().replay_grant(*token, grant.clone());

@@ -177,7 +177,7 @@ impl Txn {
             Outcome::Purged { .. } | Outcome::PieceSaved { .. } | Outcome::SnapshotTaken { .. } => {
                 None
             }
-            Outcome::Unchanged { .. } => None,
+            Outcome::Unchanged { .. } | Outcome::Called { .. } => None,
             // Their commands are the events.
             Outcome::Granted { .. }
             | Outcome::Revoked { .. }

@@ -92,7 +92,9 @@ async fn expired(
              SELECT id, at_ms FROM events WHERE id < $7 ORDER BY id LIMIT 1
          ) AS oldest WHERE at_ms < $8 UNION ALL SELECT * FROM (
              SELECT 5, $6, at_ms FROM idempotency_keys WHERE at_ms < $9 ORDER BY at_ms LIMIT 1
-         ) AS answered",
+         ) AS answered UNION ALL SELECT * FROM (
+             SELECT 5, $6, at_ms FROM calls WHERE at_ms < $9 ORDER BY at_ms LIMIT 1
+         ) AS called",
         ms_ago(keeping.grace(now)),
         ms_ago(keeping.abandon_after(now)),
         ms_ago(session_timeout),
@@ -110,7 +112,7 @@ async fn expired(
             1 => multiparts.push((decode(&id)?, number as usize)),
             2 => session = Some(Session(number as u64)),
             4 => event = Some(decode(&id)?),
-            5 => answer_ms = Some(number),
+            5 => answer_ms = Some(number.min(answer_ms.unwrap_or(number))),
             _ => hidden_ms = Some(number.min(hidden_ms.unwrap_or(number))),
         }
     }

@@ -95,12 +95,13 @@ impl Txn {
     /// It begins at the [oldest](crate::Expired::answer_ms), past the index's dead entries.
     pub fn forget_old_answers(&mut self, oldest_ms: i64) {
         // An answer that this transaction has already read may as well be given once more.
-        _ = self.db.write_keys(sql!(
+        for delete in [
             "DELETE FROM idempotency_keys WHERE id IN
              (SELECT id FROM idempotency_keys WHERE at_ms >= $1 AND at_ms < $2 ORDER BY at_ms LIMIT $3)",
-            oldest_ms,
-            self.ms_ago(KEPT_FOR),
-            FORGOTTEN,
-        ));
+            "DELETE FROM calls WHERE id IN
+             (SELECT id FROM calls WHERE at_ms >= $1 AND at_ms < $2 ORDER BY at_ms LIMIT $3)",
+        ] {
+            _ = self.db.write_keys(sql!(delete, oldest_ms, self.ms_ago(KEPT_FOR), FORGOTTEN));
+        }
     }
 }

@@ -24,6 +24,7 @@ const MIGRATIONS: &[&str] = &[
     include_str!("../migrations/13_versions.sql"),
     include_str!("../migrations/14_events.sql"),
     include_str!("../migrations/15_versioning.sql"),
+    include_str!("../migrations/16_calls.sql"),
     include_str!("../migrations/19_snapshots.sql"),
 ];
 

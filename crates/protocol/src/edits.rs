@@ -18,7 +18,7 @@ use crate::{
     Serial, TokenHash, VersionId,
     call::calls,
     catalog::{
-        Attributes, Bucket, BucketSetting, DeleteMarker, Name, Object, ObjectLock, Removal,
+        Attributes, Bucket, BucketSetting, CallId, DeleteMarker, Name, Object, ObjectLock, Removal,
         Retention, Subject, Tags,
     },
     events::Event,
@@ -289,6 +289,10 @@ pub enum Outcome {
     Unchanged {
         subject: Subject,
     },
+    /// An SDK's call has taken effect, by the outcomes before this. From version 13.
+    Called {
+        id: CallId,
+    },
 }
 
 impl Outcome {
@@ -321,7 +325,8 @@ impl Outcome {
             | Outcome::Revoked { .. }
             | Outcome::Retention { .. }
             | Outcome::Setting { .. }
-            | Outcome::Unchanged { .. } => None,
+            | Outcome::Unchanged { .. }
+            | Outcome::Called { .. } => None,
         }
     }
 
@@ -358,7 +363,8 @@ impl Outcome {
             | Outcome::Tagged { .. }
             | Outcome::Locked { .. }
             | Outcome::Passed { .. }
-            | Outcome::Unchanged { .. } => None,
+            | Outcome::Unchanged { .. }
+            | Outcome::Called { .. } => None,
         }
     }
 
@@ -383,7 +389,8 @@ impl Outcome {
             | Outcome::BucketConfigured { .. }
             | Outcome::VersionRemoved { .. }
             | Outcome::Tagged { .. }
-            | Outcome::Unchanged { .. } => None,
+            | Outcome::Unchanged { .. }
+            | Outcome::Called { .. } => None,
         }
     }
 }

@@ -144,6 +144,7 @@ fn subject(outcome: &Outcome) -> Option<Subject> {
             (Whole::Setting(it.name()), None)
         }
         Outcome::Setting { .. }
+        | Outcome::Called { .. }
         | Outcome::Revoked { .. }
         | Outcome::Purged { .. }
         | Outcome::PieceSaved { .. }

@@ -14,6 +14,7 @@ on_both_databases!(
     but_it_undoes_nothing_that_came_while_it_waited,
     no_upload_goes_before_a_put_that_may_have_waited_through_a_pause,
     nor_before_one_that_only_a_stale_ledger_makes_later,
+    a_retry_that_comes_after_its_calls_outcome_is_forgotten_does_not_take_effect_again,
 );
 
 const BLOBS: u8 = 8;
@@ -53,6 +54,7 @@ struct Request {
     came: Option<Came>,
     signed: Option<Signed>,
     was_slow: bool,
+    attempt: Option<Attempt>,
 }
 
 impl Request {
@@ -79,14 +81,30 @@ impl Key<'_> {
         let Stamp { key, commit_number, .. } = self.stamp().await;
         let (began_in, came) =
             (commit_number.next(), Came { by: key.issued(), after: key.issued() });
-        Request { began_in, date: host::now(), came: Some(came), signed: None, was_slow: false }
+        Request {
+            began_in,
+            date: host::now(),
+            came: Some(came),
+            signed: None,
+            was_slow: false,
+            attempt: None,
+        }
     }
 
     async fn send<E: Edit>(&self, request: Request, edit: E) -> Answer<E::Outcome> {
-        let (key, Request { came, signed, was_slow, .. }) = (self.stamp().await.key, request);
+        let (key, Request { came, signed, was_slow, attempt, .. }) =
+            (self.stamp().await.key, request);
         let (steady_since, worked_for) =
             (Some(Duration::MAX), signed.map(|it| it.taken).unwrap_or_default());
-        let order = Order { came, signed, was_slow, steady_since, worked_for, ..Order::since(key) };
+        let order = Order {
+            came,
+            signed,
+            was_slow,
+            attempt,
+            steady_since,
+            worked_for,
+            ..Order::since(key)
+        };
         let requester = Requester { request: None, token: None, order: Some(order) };
         self.0.ask(&Idempotent(key, edit, Some(requester))).await
     }
@@ -261,4 +279,40 @@ async fn nor_before_one_that_only_a_stale_ledger_makes_later(db: &Scratch) {
     key.put(key.begin().await, 1).await.unwrap();
     key.put(Request { date: key.begin().await.date, ..stale }, 2).await.unwrap();
     assert_eq!(key.value().await, Some(2));
+}
+
+async fn a_retry_that_comes_after_its_calls_outcome_is_forgotten_does_not_take_effect_again(
+    db: &Scratch,
+) {
+    let [desk, _] = archive(db).await;
+    let try_of = async |key: &Key<'_>, is_put: bool, number: u32| {
+        let attempt = Some(Attempt { call: [7; 32], number, request: number.into() });
+        let request = Request { attempt, ..key.begin().await.signed(host::now(), Duration::ZERO) };
+        if is_put { key.put(request, 1).await } else { key.delete(request).await }
+    };
+    let mut cases = vec![];
+    for (is_put, is_replaced) in [(true, true), (true, false), (false, true), (false, false)] {
+        let key = Key::new(&desk, "plain");
+        try_of(&key, is_put, 1).await.unwrap();
+        if is_replaced {
+            key.put(key.begin().await, 2).await.unwrap();
+        }
+        cases.push((key.value().await, key, is_put, is_replaced));
+    }
+    // An hour does this, and so does a rebuild.
+    db.execute("DELETE FROM idempotency_keys");
+    for (value, key, is_put, is_replaced) in cases {
+        for number in [2, 3] {
+            let refusal = try_of(&key, is_put, number).await.err();
+            assert_eq!(
+                (refusal, key.value().await),
+                (is_replaced.then_some(CatalogError::Overtaken), value)
+            );
+        }
+    }
+    let first_was_lost = Key::new(&desk, "plain");
+    assert_eq!(
+        (try_of(&first_was_lost, true, 2).await, first_was_lost.value().await),
+        (Ok(()), Some(1))
+    );
 }

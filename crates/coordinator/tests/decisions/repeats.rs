@@ -466,33 +466,6 @@ mod known_bugs {
         expect_failure("fourth-3b", "refused", || assert!(refusal.is_none(), "it is refused"));
     }
 
-    /// Sets the repair rate, as a newly signed try of the call with that number. Gives the rate after it.
-    async fn try_rate(desk: &Desk, rate: u8, number: u32) -> Option<u64> {
-        let (date, none) = (host::now(), Duration::ZERO);
-        let signed =
-            Some(Signed { date, taken: none, signature: None, age: none, came: Some(date) });
-        let attempt = Some(Attempt { call: [rate; 32], number, request: number.into() });
-        let setting = Setting::RepairRate(Some(rate.into()));
-        let mut edit = begin(desk, ChangeSetting { setting }).await;
-        let order = Some(Order { signed, attempt, ..Order::since(edit.0) });
-        edit.2 = Some(Requester { request: None, token: None, order });
-        desk.ask(&edit).await.ok();
-        desk.fleet().await.settings.repair_rate
-    }
-
-    #[tokio::test(flavor = "multi_thread", worker_threads = 2)]
-    async fn a_retry_that_follows_a_rebuild_does_not_take_effect_again() {
-        let db = Scratch::sqlite();
-        let desk = Desk::open(&db, NEVER).await;
-        for (rate, number, after) in [(1, 1, 1), (2, 1, 2), (1, 2, 2)] {
-            assert_eq!(try_rate(&desk, rate, number).await, Some(after));
-        }
-        desk.pause().await;
-        rebuild(&db).await;
-        let rate = try_rate(&Desk::open(&db, NEVER).await, 1, 3).await;
-        expect_failure("late-retry", "undone", || assert_eq!(rate, Some(2), "an edit was undone"));
-    }
-
     /// Whether the last of three edits with one token, which is like the first, undoes the second.
     async fn is_undone(signed: [Signed; 3]) -> bool {
         let db = Scratch::sqlite();

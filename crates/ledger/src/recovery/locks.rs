@@ -140,6 +140,7 @@ impl Txn {
             | Outcome::Tagged { .. }
             | Outcome::Passed { .. }
             | Outcome::Unchanged { .. }
+            | Outcome::Called { .. }
             | Outcome::Held { .. }
             | Outcome::Dropped { .. }
             | Outcome::Granted { .. }

@@ -182,6 +182,16 @@ pub struct Attempt {
     pub request: u64,
 }
 
+/// Enough of [`Note::of_call`] to tell the calls of a week apart.
+#[derive(Clone, Copy, Debug, Serialize, Deserialize)]
+pub struct CallId(pub [u8; 16]);
+
+impl From<Note> for CallId {
+    fn from(note: Note) -> CallId {
+        CallId(*note.0.first_chunk().expect("it has 32 bytes"))
+    }
+}
+
 /// Names something that the ledger remembers for a while.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub struct Note(pub [u8; 32]);

@@ -8,7 +8,7 @@ import threading
 from concurrent.futures import ThreadPoolExecutor
 from pathlib import Path
 
-from every_pair import OLD, Key, answered, api, make_bucket, must
+from every_pair import OLD, Key, answered, api, make_bucket, must, numbered
 from late_tries import read
 from relay import relay
 from rig import CLUSTER
@@ -18,6 +18,10 @@ skipped, small, dated, large = (Key(bucket) for _ in range(4))
 # A large put begins, and then another finds the key's bytes saved.
 began = {"shardtide-began": str(json.loads(must(api("GET", "/v1/since")).text)["began"])}
 must(skipped.api_confirm(""))
+# An SDK's delete takes effect, and its answer is lost.
+retried = Key(bucket)
+must(lambda: retried.delete("")(None, numbered("a call", 1)))
+must(retried.put("master"))
 
 
 def rebuild():
@@ -60,3 +64,5 @@ completion = skipped.api_complete("")
 found = answered(lambda: completion(None, began)).status, answered(skipped.api_confirm("")).status
 assert found == (400, 200), found
 assert read(skipped.path) == OLD.decode()
+
+assert (retried.delete("")(None, numbered("a call", 2)).status, read(retried.path)) == (503, "master")
