@@ -23,7 +23,12 @@ To date such a row by the ledger's clock from the row before was weighed. That c
 
 **Cost.** A small call each second from each gateway to each coordinator, and one more query for each page of hidden versions. Rules wait while no gateway runs.
 
-**Left.** The event of a change that a fast coordinator starts with no gateway running has that clock's date. Until that date `events --since` reads all later events to find the recent ones, and those don't expire. Before an upgrade from 0.2.0 is finished, rules don't wait.
+**A change.** It was thought that a change which starts by itself has a misdated event, which would have to wait in the fleet for a gateway. It has no event. Two other things were dated by the coordinator alone:
 
-**Tests.** `a_row_from_a_fast_clock_misleads_no_search_by_time`, and [the script](../../tests/regression/clocks/a-fast-coordinator-that-starts-before-the-gateways-dates-the-feed.py), which now keeps the fast clock until the rule has run.
+- The event of an operator's `epoch advance`. That always passes a gateway, which now gives its date, as for any edit.
+- The beginning of a change's reading back, and of a scrub. So `last_checked` lay a year ahead, and said for that long that every sliver had just been verified. A clock that no gateway has checked now counts only as far as the ledger's has run since the last change. After an outage that is too early, which is the safe side.
+
+A command that is given with the join secret holds its own vote of the clocks, so nothing has to wait.
+
+**Tests.** `a_coordinator_whose_fast_clock_is_unchecked_dates_no_check_in_the_future`, `an_advance_is_dated_by_its_gateway`, `a_row_from_a_fast_clock_misleads_no_search_by_time`, and [the script](../../tests/regression/clocks/a-fast-coordinator-that-starts-before-the-gateways-dates-the-feed.py), which now keeps the fast clock until the rule has run.
 `a_lifecycle_rule_whose_withdrawal_was_lost_removes_nothing` now reports the clock as a gateway would, or it would pass for the wrong reason.

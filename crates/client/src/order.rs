@@ -179,6 +179,11 @@ impl Client {
         }
     }
 
+    /// For such a command, so that no coordinator's clock dates its event alone.
+    pub fn dated_requester(&self) -> Requester {
+        Requester { order: Some(self.dates().date_order(Order::since(OLDEST))), ..requester() }
+    }
+
     /// Whether the current request has a call's ID, and doesn't say that it is the first try.
     pub fn may_be_retry(&self) -> bool {
         of_origin(|origin| origin.attempt).is_some_and(|attempt| attempt.number != 1)

@@ -75,7 +75,7 @@ impl Coordinator {
         for slice in load {
             loaded.extend(self.ledger.reader().scrub(slice).await?.map(|record| (slice, record)));
         }
-        Ok(SyncedScrubs { now: self.ledger.date().into(), loaded })
+        Ok(SyncedScrubs { now: self.ledger.date_of_check().into(), loaded })
     }
 
     pub(crate) async fn fixity(self: Arc<Self>, GetFixity { id }: GetFixity) -> Reply<Fixity> {

@@ -100,7 +100,7 @@ pub async fn switch(
         return Ok(None);
     }
     let plan = from.refine(txn, plan).await?;
-    let (now, date, commit_number) = (txn.now(), txn.date().into(), txn.changes());
+    let (now, date, commit_number) = (txn.now(), txn.date_of_check().into(), txn.changes());
     let fleet = txn.fleet_mut();
     fleet.retain_mark_replicas(commit_number, now);
     fleet.note_behind(|node, slice| evidence.is_behind_with(node, slice));

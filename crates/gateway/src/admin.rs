@@ -79,7 +79,7 @@ pub async fn advance(operator: Operator, Json(mut call): Json<Advance>) -> Answe
     }
     // The coordinator checks it too, but its refusal would be a 400.
     gateway.client.confirm_token().await?;
-    let epoch = gateway.client.call(&OnBehalf(client::requester(), call)).await?;
+    let epoch = gateway.client.call(&OnBehalf(gateway.client.dated_requester(), call)).await?;
     let view = timeout(PREVIEW_WITHIN, gateway.client.refresh_view()).await;
     let change =
         view.iter().flatten().flat_map(|it| &it.fleet.changes).find(|it| it.epoch == epoch);

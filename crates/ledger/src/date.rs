@@ -2,6 +2,7 @@
 
 use std::time::{Duration, SystemTime};
 
+use protocol::fleet::Fleet;
 use tokio::time::Instant;
 
 /// Gateways repeat it each second while this machine's clock is wrong. This covers their restart.
@@ -9,6 +10,9 @@ const HOLDS_FOR: Duration = Duration::from_secs(30);
 
 /// From a gateway to the ledger, through a failover.
 const EDIT_TAKES: Duration = Duration::from_secs(60);
+
+/// More than the ledger's clock loses to slow commits between two changes.
+const LEDGER_LOSES: Duration = Duration::from_secs(60);
 
 /// The date by most machines' clocks, as a gateway has last reported it.
 #[derive(Clone, Copy, Default)]
@@ -45,8 +49,23 @@ impl ReportedDate {
     /// failover, but only a clock that has been checked may show a longer wait.
     pub fn after_wait(self, date: SystemTime, waited: Duration) -> SystemTime {
         let least = self.now().clamp(date, date + waited);
-        let is_checked = self.checked.is_some_and(|at| at.elapsed() < HOLDS_FOR);
-        if is_checked { self.soon_after(least) } else { least }
+        if self.is_checked() { self.soon_after(least) } else { least }
+    }
+
+    fn is_checked(self) -> bool {
+        self.checked.is_some_and(|at| at.elapsed() < HOLDS_FOR)
+    }
+
+    /// For when slivers began to be verified, which must not be too late. A clock that nobody has checked
+    /// counts only as far as the ledger's has run since the last change, since that never runs fast.
+    pub fn of_check(self, fleet: &Fleet, ledger_now: Duration) -> SystemTime {
+        let last = fleet.changes.last().filter(|_| fleet.read_back.began.date.0 > 0);
+        let by_ledger = last.map(|it| {
+            SystemTime::from(fleet.read_back.began.date) + ledger_now.saturating_sub(it.began)
+        });
+        let is_in_doubt =
+            |least: &SystemTime| !self.is_checked() && self.now() > *least + LEDGER_LOSES;
+        by_ledger.filter(is_in_doubt).unwrap_or(self.now())
     }
 
     /// For what can't be taken back if it is too late.
