@@ -83,9 +83,12 @@ pub async fn grant_and_try_to_save(
 ) -> Result<Created> {
     let network = Network::new(&secret::read(secret_file)?);
     let coordinators = Coordinators(AnyOf::new(&network, addresses));
-    let Stamp { key, .. } = coordinators.ask(&GetStamp { is_exact: true }, LEDGER_TIMEOUT).await?;
+    let stamp = || coordinators.ask(&GetStamp { is_exact: true }, LEDGER_TIMEOUT);
+    stamp().await?;
     let client = client(network, addresses);
     hear_dates(&client).await;
+    // The vote may take seconds, in which another command for this name would overtake an earlier stamp.
+    let Stamp { key, .. } = stamp().await?;
     let (token, dates) = (new_token(), client.dates());
     let command = dates.grant(new, TokenHash::of(&token), take_over_holds)?;
     let (scopes, expires) = (command.grant.scopes.clone(), command.grant.expires);

@@ -59,7 +59,9 @@ async fn print_env(config: PathBuf) -> Result<()> {
     let urls = Vec::from_iter(hosts.with(Role::Gateway).map(url)).join(",");
     ensure!(!urls.is_empty(), "no host is a gateway");
     let mut create = process::Command::new(std::env::current_exe()?);
-    create.args(["token", "create", &format!("admin-{}", UNIX_EPOCH.elapsed()?.as_millis())]);
+    // Several machines may be asked in one millisecond.
+    let name = format!("admin-{}-{:08x}", UNIX_EPOCH.elapsed()?.as_secs(), rand::random::<u32>());
+    create.args(["token", "create", &name]);
     create.args(["--role", "admin", "--coordinators", &hosts.addresses(Role::Coordinator)]);
     let token = supervisor::output(create.arg("--secret-file").arg(config.join("secret"))).await?;
     let mut line = format!("export SHARDTIDE_ENDPOINT={urls}");
