@@ -286,9 +286,9 @@ impl Gateway {
         request.bearer_auth(&self.token).header(protocol::clocks::DATE_HEADER, date.to_string())
     }
 
-    /// For a retry: the ledger's time before the first try.
+    /// For a retry: the ledger's time before the first try. One with a fixed stamp passes nothing anyway.
     pub fn began(&self) -> Option<Since> {
-        self.tries.began.get().copied()
+        self.tries.began.get().copied().filter(|_| self.as_of.is_none())
     }
 
     /// Sends a request. Any answer but success is an error, with the gateway's own words.
