@@ -33,7 +33,8 @@ def stalled_put(key, body=b"a rough cut"):
 
 
 def in_parts(key):
-    return lambda complete=key.complete("a rough cut"): answered(complete)
+    complete = key.complete("a rough cut")
+    return lambda: answered(complete)
 
 
 def events(key):
