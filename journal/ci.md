@@ -1,5 +1,7 @@
 # CI in half the time
 
+The plan has since been [replaced](reliable-ci.md).
+
 **Problem.** `scripts/test` took 33 to 50 minutes on 32 cores, and a test that was starved failed the whole run. The aim was 18 minutes, with the same tests, seeds and limits.
 It ran in stages: clippy, the build, `decisions` alone, the simulator beside the unit tests, and only then the clusters, eight at a time whatever their size.
 

@@ -14,10 +14,12 @@ The machine was never quiet during this work. So plans were judged by `scripts/r
 | **and two thirds in the second phase, while the pressure is under 15%** | 15.6 |
 | the same on a machine that stays busy, if real time then gets a quarter of the cores | 36, before anything slows down |
 
+The record had three stale rows of `every_pair.py`, with 1,780 s of processor time where they take 190. With those mended the plan takes 14.2 minutes, or 21.9 on a machine that stays busy, where it now keeps three eighths of the cores.
 The replay knows nothing of pressure, so it is a floor. It also leaves out that the simulator starts during the build.
 
 - **Computing comes first, and the judged tests last.** The other order was proposed, but the simulator can't both start during the build and be absent from the first phase.
   The second phase lasts at least as long as the disk's lane, about eight minutes, and ordinary clusters fill it.
+- **Cargo may finish a suite before its package's program.** The first runner started the simulator's tests then, and they found no simulator, or could have found an old one.
 - **The simulator is told how many seeds to run at once.** It used to start 32 for each of three jobs, at `nice` 15. The kernel counts a waiting process as pressure whatever its priority, so that would have shut the gate for good.
 - **Each test in real time has a session of its own.** With `sched_autogroup_enabled`, the kernel shares the processors between sessions first. All of CI was one session, so beside one other busy shell it got half of the machine, however many clusters it ran.
   The computing jobs stay in the runner's session, where `nice` applies. How much this gains by itself was not measured.
@@ -33,6 +35,10 @@ The replay knows nothing of pressure, so it is a floor. It also leaves out that 
 | `a_coordinator_freezes_while_it_holds_the_lock` | It blocked the lock for a second, froze the coordinator after 0.7 s, and looked whether it had been the first in the queue | A relay holds that coordinator's statement, freezes it, and lets the statement go. The server's own reply says that the transaction is open |
 | `put_goes_on_through_another_gateway` | **The product:** [same-part](bugs/same-part.md). It had been listed as a race in the test | The test is unchanged |
 | the console's lost click | See below | The mouse again |
+
+Each of these then passed 30 runs of 30 under `scripts/stress`, at a pressure of up to 94%. So did `status_warns_of_a_rack…` and `a_503_names_its_cause…`, which are unchanged.
+The drills, `boto3_is_answered…`, `masters_come_back…`, `the_data_outlives…` and `dead_nodes_are_replaced…` had failed only at a load of 260 or more. They were not stressed or traced, and have only the gate.
+The two tests that freeze a coordinator on SQLite still try until they catch it. Neither is known to have failed, and no relay can stand between a process and that file.
 
 **The lost click.** WebDriver finds a button's place, and clicks there some milliseconds later. It reports success whatever it hit. A probe logged each mouse event with the button's place.
 In 227 clicks during changes none was lost, and in the test's own steps the button never moved. Then a warning was made to come and go with each refresh, and one click of 300 landed on the card, 38 pixels above the button.
