@@ -38,7 +38,8 @@ impl Rehashed {
     }
 }
 
-fn hash_of_roots(part: &Part) -> [u8; 32] {
+/// Stands for its bytes.
+pub fn hash_of_roots(part: &Part) -> [u8; 32] {
     blake3::hash(Vec::from_iter(part.stripes.iter().map(|it| it.stripe.root.0)).as_flattened())
         .into()
 }

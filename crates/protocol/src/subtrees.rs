@@ -17,7 +17,7 @@ use crate::ContentId;
 const CHUNK: u64 = CHUNK_LEN as u64;
 
 /// What a stretch of a blob adds to its content ID.
-#[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
+#[derive(Clone, Debug, Serialize, Deserialize)]
 pub struct Subtrees {
     offset: u64,
     /// Their lengths and hashes, in order.
@@ -25,7 +25,31 @@ pub struct Subtrees {
     /// The stretch began so many bytes before `offset`, within a chunk. From cluster version 13.
     #[serde(default)]
     skipped: u64,
+    /// The one that begins within the stretch, once a completion has hashed it.
+    #[serde(default)]
+    seam: Option<Seam>,
+    /// The hash of the skipped bytes, if there are any.
+    #[serde(default)]
+    head: Option<[u8; 32]>,
 }
+
+/// Those of the same bytes in the same place are equal, whatever lies beside them.
+impl PartialEq for Subtrees {
+    fn eq(&self, other: &Subtrees) -> bool {
+        (self.start(), self.head, &self.trees) == (other.start(), other.head, &other.trees)
+    }
+}
+
+/// Bytes that no one part's subtrees cover.
+#[derive(Clone, Debug, Serialize, Deserialize)]
+struct Seam {
+    key: SeamKey,
+    offset: u64,
+    trees: Vec<(u64, ChainingValue)>,
+}
+
+/// Stands for a seam's place, and for the bytes of all the parts that it touches.
+pub type SeamKey = [u8; 32];
 
 impl Subtrees {
     /// A blob up to this long is no tree, and has to be hashed whole.
@@ -46,6 +70,15 @@ impl Subtrees {
         let end = self.covered().end;
         self.trees.pop_if(|_| !end.is_multiple_of(CHUNK) && end != size);
         self
+    }
+
+    pub fn keep_seam(&mut self, key: SeamKey, seam: &Subtrees) {
+        self.seam = Some(Seam { key, offset: seam.offset, trees: seam.trees.clone() });
+    }
+
+    pub fn kept_seam(&self, key: SeamKey) -> Option<Subtrees> {
+        let Seam { offset, trees, .. } = self.seam.clone().filter(|it| it.key == key)?;
+        Some(Subtrees { offset, trees, skipped: 0, seam: None, head: None })
     }
 
     /// What these, which are in order, leave uncovered of a blob of this size.
@@ -81,6 +114,7 @@ fn children(trees: &[(u64, ChainingValue)]) -> (ChainingValue, ChainingValue) {
 /// Hashes a stretch of a known length.
 pub struct SubtreeHasher {
     done: Subtrees,
+    skipped: Vec<u8>,
     /// Where the subtree being hashed begins, and where the stretch ends.
     at: u64,
     end: u64,
@@ -90,9 +124,10 @@ pub struct SubtreeHasher {
 impl SubtreeHasher {
     pub fn new(start: u64, len: u64) -> SubtreeHasher {
         let (offset, mut hasher) = (start.next_multiple_of(CHUNK), Hasher::new());
-        let done = Subtrees { offset, trees: vec![], skipped: offset - start };
+        let done =
+            Subtrees { offset, trees: vec![], skipped: offset - start, seam: None, head: None };
         hasher.set_input_offset(offset);
-        SubtreeHasher { done, at: start, end: start + len, hasher }
+        SubtreeHasher { done, skipped: vec![], at: start, end: start + len, hasher }
     }
 
     /// How many bytes are still to come.
@@ -103,6 +138,7 @@ impl SubtreeHasher {
     pub fn update(&mut self, mut bytes: &[u8]) {
         assert!(bytes.len() as u64 <= self.left(), "more bytes than the stretch has");
         let skip = bytes.len().min(self.done.offset.saturating_sub(self.at) as usize);
+        self.skipped.extend_from_slice(&bytes[..skip]);
         (self.at, bytes) = (self.at + skip as u64, &bytes[skip..]);
         while !bytes.is_empty() {
             let len = self.subtree_len();
@@ -118,7 +154,8 @@ impl SubtreeHasher {
 
     pub fn finish(self) -> Subtrees {
         assert_eq!(self.left(), 0, "fewer bytes than the stretch has");
-        self.done
+        let head = (!self.skipped.is_empty()).then(|| blake3::hash(&self.skipped).into());
+        Subtrees { head, ..self.done }
     }
 
     /// The longest subtree that begins here. It never reaches from 0 to the stretch's end, for
@@ -170,6 +207,15 @@ mod tests {
             all.sort_by_key(|it| it.covered().start);
             prop_assert_eq!(Subtrees::merge(&all).0, *blake3::hash(&blob).as_bytes());
         }
+    }
+
+    #[test]
+    fn they_differ_if_only_a_skipped_byte_does() {
+        let mut bytes = [0; 5000];
+        let before = hashed(1000, &bytes, 7);
+        assert_eq!(before, hashed(1000, &bytes, 5000));
+        bytes[0] = 1;
+        assert_ne!(before, hashed(1000, &bytes, 7));
     }
 
     #[test]

@@ -98,3 +98,25 @@ async fn each_try_of_a_completion_leaves_less_to_read() {
     }
     complete(&client, &parts, &bytes).await;
 }
+
+#[tokio::test(flavor = "multi_thread", worker_threads = 4)]
+async fn a_seam_is_kept_until_one_of_its_parts_is_replaced() {
+    let (dir, stop) = (tempfile::tempdir().unwrap(), CancellationToken::new());
+    let (_running, (_, client)) = (stop.clone().drop_guard(), formed(&dir, &stop).await);
+    let mut bytes = noise(200_002);
+    send(&client, &bytes, &[(1, 100_001), (2, 100_001)]).await;
+    let began = Instant::now();
+    loop {
+        let mut parts = client.parts(UPLOAD).await.unwrap().1;
+        let id = client.identify(UPLOAD, &parts).await.unwrap();
+        // No node has such stripes.
+        parts.iter_mut().flat_map(|it| &mut it.stripes).for_each(|it| it.stripe.id.number.0 += 100);
+        if client.identify(UPLOAD, &parts).await.ok() == Some(id) {
+            break;
+        }
+        assert!(began.elapsed().as_secs() < 60, "the seam is read at every try");
+    }
+    bytes[100_001] ^= 1;
+    let parts = send(&client, &bytes[100_001..], &[(2, 100_001)]).await;
+    complete(&client, &parts, &bytes).await;
+}
