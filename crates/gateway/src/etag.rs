@@ -78,7 +78,7 @@ impl EtagHasher {
 }
 
 fn sizes_of(new: &NewObject) -> impl Iterator<Item = u64> {
-    let sizes = new.part_sizes.iter().flat_map(|&(count, size)| repeat_n(size, count as usize));
+    let sizes = new.part_sizes.iter().flat_map(|run| repeat_n(run.size, run.count as usize));
     sizes.take(Multipart::MOST_PARTS as usize + 1)
 }
 
@@ -148,12 +148,15 @@ impl Readings {
 
 #[cfg(test)]
 mod tests {
+    use protocol::objects::PartRun;
+
     use super::*;
 
     fn claim(parts: usize, part_sizes: &[(u32, u64)]) -> NewObject {
         let (key, attributes, modified) = Default::default();
         let (id, etag) = (ContentId([0; 32]), Some(format!("{}-{parts}", "7".repeat(32))));
-        NewObject { key, id, attributes, etag, part_sizes: part_sizes.into(), modified }
+        let part_sizes = part_sizes.iter().map(|&(count, size)| PartRun { count, size }).collect();
+        NewObject { key, id, attributes, etag, part_sizes, modified }
     }
 
     #[test]
@@ -180,6 +183,9 @@ mod tests {
         assert!(EtagHasher::of(&claim(10_001, &[(u32::MAX, 1)]), 9).is_err());
         assert!(layout(&claim(2, &[(2, u64::MAX)]), 9).is_err());
         assert!(layout(&claim(2, &[(2, 4)]), 9).is_err());
-        assert_eq!(layout(&claim(2, &[(2, 4)]), 8).unwrap().runs(), [(2, 4)]);
+        assert_eq!(
+            layout(&claim(2, &[(2, 4)]), 8).unwrap().runs(),
+            [PartRun { count: 2, size: 4 }]
+        );
     }
 }

@@ -96,14 +96,22 @@ impl From<ObjectAttributes> for Attributes {
     }
 }
 
+/// So many parts in a row, of one size.
+#[derive(Clone, Copy, Debug, PartialEq, Serialize, Deserialize, ToSchema)]
+#[serde(deny_unknown_fields)]
+pub struct PartRun {
+    pub count: u32,
+    pub size: u64,
+}
+
 #[derive(Clone, Debug, Serialize, Deserialize, ToSchema)]
 pub struct ObjectDetails {
     #[serde(flatten)]
     pub summary: ObjectSummary,
     pub attributes: ObjectAttributes,
-    /// The parts that its ETag is made of, if those are known: how many in a row have each size.
+    /// The parts that its ETag is made of, if those are known.
     #[serde(default, skip_serializing_if = "Vec::is_empty")]
-    pub part_sizes: Vec<(u32, u64)>,
+    pub part_sizes: Vec<PartRun>,
 }
 
 #[derive(Clone, Debug, Serialize, Deserialize, ToSchema)]
@@ -117,7 +125,7 @@ pub struct NewObject {
     pub etag: Option<String>,
     /// its `part_sizes`, if that ETag is of several parts,
     #[serde(default, skip_serializing_if = "Vec::is_empty")]
-    pub part_sizes: Vec<(u32, u64)>,
+    pub part_sizes: Vec<PartRun>,
     /// and its date. That counts as no later than now, and no earlier than the key's last.
     pub modified: Option<Date>,
 }

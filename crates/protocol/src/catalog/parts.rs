@@ -4,6 +4,8 @@ use std::{iter::repeat_n, ops::Range};
 
 use serde::{Deserialize, Serialize};
 
+use crate::objects::PartRun;
+
 /// It is stored with each name, and in the record of edits, so it has to be small. With no parts, the
 /// object is read as one.
 #[derive(Clone, Debug, Default, PartialEq, Serialize, Deserialize)]
@@ -42,9 +44,8 @@ impl PartLayout {
         PartLayout { runs, digests: digests.unwrap_or_default() }
     }
 
-    /// How many parts in a row have each size.
-    pub fn runs(&self) -> Vec<(u32, u64)> {
-        self.runs.iter().map(|run| (run.count, run.size)).collect()
+    pub fn runs(&self) -> Vec<PartRun> {
+        self.runs.iter().map(|&Run { count, size }| PartRun { count, size }).collect()
     }
 
     pub fn count(&self) -> usize {

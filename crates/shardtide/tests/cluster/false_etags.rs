@@ -2,7 +2,7 @@
 
 use md5::{Digest, Md5};
 use reqwest::Method;
-use serde_json::{Value, json};
+use serde_json::json;
 
 use crate::{
     harness::{Blob, Cluster, Ran, wait_for},
@@ -20,7 +20,10 @@ fn etag_in_parts(blob: &Blob, part: usize) -> String {
 fn a_given_etag_must_be_one_that_the_bytes_give() {
     let cluster = Cluster::up(GRID);
     boto3(&cluster, "s3.create_bucket(Bucket='reels')");
-    let name = |blob: &Blob, etag: &str, part_sizes: Value, parts: Option<u32>| {
+    let name = |blob: &Blob, etag: &str, part_sizes: &[[u64; 2]], parts: Option<u32>| {
+        let part_sizes = Vec::from_iter(
+            part_sizes.iter().map(|[count, size]| json!({"count": count, "size": size})),
+        );
         let object = json!({"key": "cut", "id": blob.id, "etag": etag, "part_sizes": part_sizes});
         let body = json!({"object": object, "parts": parts});
         wait_for("it has been read", || {
@@ -32,23 +35,22 @@ fn a_given_etag_must_be_one_that_the_bytes_give() {
     let part = cluster.request(Method::PUT, &format!("/v1/uploads/{}/parts/1", small.id));
     assert_eq!(part.body(small.bytes()).send().unwrap().status(), 204);
     for etag in [hash.clone(), format!("{hash}-1"), format!("{hash}-2")] {
-        assert_eq!(name(&small, &etag, json!([]), Some(1)), 400, "{etag}");
+        assert_eq!(name(&small, &etag, &[], Some(1)), 400, "{etag}");
     }
-    assert_eq!(name(&small, &etag_in_parts(&small, 1000), json!([]), Some(1)), 200);
+    assert_eq!(name(&small, &etag_in_parts(&small, 1000), &[], Some(1)), 200);
 
     cluster.put(&large);
-    let (etag, sizes) =
-        (etag_in_parts(&large, 10_000_000), json!([[2, 10_000_000], [1, 5_000_000]]));
-    assert_eq!(name(&large, &hash, json!([]), None), 400);
-    assert_eq!(name(&large, &format!("{hash}-3"), sizes.clone(), None), 400);
-    assert_eq!(name(&large, &etag, json!([]), None), 400);
-    assert_eq!(name(&large, &etag, json!([[2, 10_000_000], [1, 1]]), None), 400);
+    let (etag, sizes) = (etag_in_parts(&large, 10_000_000), &[[2, 10_000_000], [1, 5_000_000]]);
+    assert_eq!(name(&large, &hash, &[], None), 400);
+    assert_eq!(name(&large, &format!("{hash}-3"), sizes, None), 400);
+    assert_eq!(name(&large, &etag, &[], None), 400);
+    assert_eq!(name(&large, &etag, &[[2, 10_000_000], [1, 1]], None), 400);
     assert_eq!(name(&large, &etag, sizes, None), 200);
     // Neither that, nor the one that the cluster gives a large file, goes to other bytes.
-    assert_eq!(name(&small, &etag, json!([[2, 400], [1, 200]]), None), 400);
+    assert_eq!(name(&small, &etag, &[[2, 400], [1, 200]], None), 400);
     let from_id = format!("{}-1", &large.id[..32]);
-    assert_eq!(name(&small, &from_id, json!([]), None), 400);
-    assert_eq!(name(&large, &from_id, json!([]), None), 200);
+    assert_eq!(name(&small, &from_id, &[], None), 400);
+    assert_eq!(name(&large, &from_id, &[], None), 200);
 }
 
 #[test]
