@@ -33,6 +33,32 @@ The primary watches its standbys by `flush_lag`. If the synchronous one takes ov
 - Patroni looks once a second whether the promotion has ended, and whether a standby has joined. Both now take a tenth of that.
 - If the lost machine also led etcd, a call that was under way waits for its timeout of 3 s. That runs beside the 3 s of silence, and is why a shorter silence would gain little.
 
+## Runs
+
+An independent rig ran the packaged fleet of 100 nodes in namespaces, on 32 shared cores with disks in memory, under 400 uploads and 800 reads a minute. Each figure is the longest time with no upload, in seconds, and then the load average. No run lost a blob or needed an operator, and none had a change of role besides the one for its fault.
+
+| fault | before | first run | second | third |
+| --- | --- | --- | --- | --- |
+| the primary loses power | 29 | 6.5 at 98 | 7.3 at 111 | 7.2 at 161 |
+| it is frozen | 29 | 6.3 at 130 | 6.2 at 103 | 6.8 at 140 |
+| it is cut off | 26 | 6.6 at 159 | 6.7 at 100 | 6.3 at 164 |
+| its PostgreSQL is frozen | 26 | 5.8 at 154 | 6.3 at 95 | 8.7 at 263 |
+| its syncs hang | until the fault ends | 8.8 at 100 | 8.7 at 138 | 12.0 at 351 |
+| they take 1 s | 29 | 4.2 at 153 | 9.0 at 101 | **15.8** at 269 |
+| the synchronous standby's take 1 s | 7, and it kept its role | 7.1 at 158 | 9.5 at 104 | 5.2 at 277 |
+
+The aims were 10 s for the first four, and 15 for the rest. One run missed. In it the successor's Patroni took over 4 s from taking the key to naming a standby, where it usually takes 1.5. In the four runs at over 260 the fleet was also short of processors, so some first tries got 503. These runs came before the mend of `flush_lag`, below. One earlier run of each fault, at loads of 51 to 151, gave 7.1, 6.7, 5.8, 5.9, 8.7, 9.2 and 7.5.
+
+Of the 32 [faults of one machine](patroni.md#faults-of-one-machine), 26 were run, at loads of 250 to 430. None lost a blob, and the longest gap between uploads was 10 s. Before, cutting the primary's Patroni or etcd off, or pausing that etcd, took 17 to 19 s. They now take 7 to 9.
+
+A fleet of 8a78b3d5 was [rolled](../tests/regression/upgrading/a-ledger-rolls-from-8a78b3d5-and-back.py) forward, and two of its machines back, and lost its primary after each step. That took 6 or 7 s when both standbys were new, and otherwise 26 to 28.
+
+[The script for a busy ledger](../tests/regression/deploying/a-busy-ledger-fails-over-for-nothing.py) ran for 15 minutes at loads of 260 to 430, which came from builds and tests and not from its own spinners. No role changed. It has not been run for its hour.
+
+## Not built
+
+A standby could answer lookups by ID while there is no primary. But reads already wait out 10 s, so one that needs the ledger is now late by a few seconds, and a standby's answer may be stale.
+
 ## What we got wrong
 
 - At first a primary that said why it refused a connection counted as alive, for fear of a failover at each clean stop or new password. But a primary that has lost etcd demotes itself and keeps its key, and a clean stop can take as long as its checkpoint. Both are outages, so any failure counts.

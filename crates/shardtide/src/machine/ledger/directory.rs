@@ -76,6 +76,8 @@ impl Directory<'_> {
         postgres.args(["--single", "-D"]).arg(folder).args([
             "--exit_on_error=on",
             "--synchronous_commit=local",
+            // A backup has the settings of its machine, which may be larger.
+            "--shared_buffers=128MB",
             "--log_min_error_statement=panic",
             "postgres",
         ]);
