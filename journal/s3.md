@@ -70,6 +70,8 @@ whole, takes version 2 headers of any age, and doesn't check a batch delete's ch
 
 ## Finer points in release 0.2
 
+Since then [version 2 has been deleted](bugs/tokens-5.md), and [s5cmd is kept waiting](bugs/tools-6.md).
+
 Any other operation answers `NotImplemented` too. So does a write with an `x-amz-` header, a condition or a query parameter that isn't listed in
 [`operations.rs`](../crates/s3/src/operations.rs), which includes those that change nothing. A read ignores what it doesn't know, but for S3's own
 subresources, conditions and encryption, and the marker of another kind of listing. It also ignores a malformed range, several ranges, and a date that is none; a copy refuses such a date.

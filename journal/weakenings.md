@@ -43,7 +43,7 @@ An independent reading of a807bacb found 34 promises that were weaker than befor
 | --- | --- | --- |
 | 4.1 to 4.4 | A retry, a held-up call or an older put replaces a later write | **Open:** tools-11, late-call, fourth-1b, tools-1. |
 | 4.5 | The page leaves out links | **Open:** folder-1. |
-| 4.6 | `s5cmd sync --delete` | **Open:** tools-6. |
+| 4.6 | `s5cmd sync --delete` | **Fixed** while a gateway answers: tools-6. |
 | 4.7 | rclone's `crypt` empties a folder | **Fixed:** editor-10. |
 | 4.8 | A job that mirrors destroys the last good copy | **Fixed** for `shardtide mirror`: sites-1 to 4, moving-1. `-rescue` **stays:** it must be asked for. |
 | 4.9, 4.10 | `mirror` passes on overwrites and past deletions, and overwrites work at the second site | **Stays.** That is what it is asked to do, and the copy's grace period keeps what it replaces. |
@@ -81,7 +81,7 @@ An independent reading of a807bacb found 34 promises that were weaker than befor
 
 | | what | verdict |
 | --- | --- | --- |
-| 4.42 | A version 2 link lists the bucket | **Fixed:** tokens-5. Its conditions are still **open.** |
+| 4.42 | A version 2 link lists the bucket | **Fixed:** tokens-5. |
 | 4.43 | A scoped token learns of stored bytes | **Open:** scopes-1. |
 | 4.45 | A revoked token still works | **Open:** recovery-8b. |
 | 4.46 | A deleted blob is served for a second | **Open:** A10. |

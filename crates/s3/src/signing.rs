@@ -97,7 +97,7 @@ pub fn end_of_link(uri: &Uri) -> Option<SystemTime> {
 /// Takes only `AWS4-HMAC-SHA256 Credential=…, SignedHeaders=…, Signature=…`. With just those two
 /// commas, no parser can find another list in it.
 fn fields_in(authorization: &str) -> Result<Fields> {
-    // `s3s` would take a version 2 header of any age. Clients that try it go on to version 4 on this code.
+    // `s3s` would take a version 2 header of any age.
     let Some(fields) = authorization.strip_prefix("AWS4-HMAC-SHA256 ") else {
         fail!(InvalidRequest, "sign the request with AWS4-HMAC-SHA256");
     };
