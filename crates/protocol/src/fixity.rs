@@ -3,7 +3,7 @@
 //! Nothing is written for each blob. The ledger has a [`ScrubRecord`] for each slice, and a blob
 //! has been checked once every slice of its volumes has had a pass that began after the blob was
 //! certified. Commit numbers decide that. Dates are only shown, so a wrong clock can't make a blob
-//! seem checked. A cluster that reads back in turns also has [their dates](crate::fleet::ReadBack::checked).
+//! seem checked. The changes' reading back has [its own dates](crate::fleet::ReadBack::checked).
 
 use std::{
     fmt,

@@ -2,7 +2,7 @@
 //!
 //! Turns alone would let rot add up over the epochs. So a slice in which damage is found is read
 //! whole, and a lease in which a checksum fails is *suspect*: every holder of its volume reads it
-//! before the change may finish. With one turn all is read anyway, and nothing here is used.
+//! before the change may finish. With one turn all is read anyway, and only the dates are used.
 
 use std::{
     collections::{BTreeMap, BTreeSet},
@@ -102,7 +102,7 @@ impl ReadBack {
         self.revision = self.revision.wrapping_add((self.turns() > Turns::ONE).into());
     }
 
-    /// Since then, the turns have read every sliver of the volume.
+    /// Since then, changes have read every sliver of the volume.
     pub fn checked(&self, volume: Volume) -> Stamp {
         let oldest = self.unchecked.iter().find(|it| it.0 == volume);
         oldest.map_or(self.circle_began(), |it| it.2)
@@ -204,8 +204,8 @@ impl Fleet {
         let (turns, state) = (self.read_back.turns(), &mut self.read_back);
         state.suspects.clear();
         state.damaged.clear();
-        if turns == Turns::ONE {
-            // The scrub dates the slices, and the dates that turns have given stay true.
+        if turns == Turns::ONE && state.began == Stamp::default() {
+            // A switch with no stamp, such as a rebuild's, has no date to give.
             return;
         }
         if self.committee.iter().flatten().any(|it| it.reading == Reading::Overdue) {

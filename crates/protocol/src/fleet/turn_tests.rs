@@ -296,6 +296,31 @@ fn turns_date_a_volume_once_they_have_gone_round_but_not_past_an_unread_slice() 
 }
 
 #[test]
+fn a_change_that_reads_everything_dates_a_volume_but_not_past_an_unread_slice() {
+    let mut fleet = in_turns();
+    fleet.settings.read_back_turns = Turns::ONE;
+    let checked = |fleet: &Fleet| fleet.read_back.checked(Volume(0)).commit_number.0;
+    change(&mut fleet);
+    assert_eq!(checked(&fleet), 2);
+
+    switch(&mut fleet);
+    assert_eq!(checked(&fleet), 2, "a change that runs has read nothing yet");
+    kill(&mut fleet, [0]);
+    read(&mut fleet, 1..10);
+    assert_eq!((fleet.change(), checked(&fleet)), (None, 2));
+
+    fleet.members[0].diagnosis = None;
+    change(&mut fleet);
+    assert_eq!(checked(&fleet), 4);
+
+    fleet.settings.read_back_turns = Turns(2);
+    for since_epoch in [4, 5, 6] {
+        change(&mut fleet);
+        assert_eq!(checked(&fleet), since_epoch);
+    }
+}
+
+#[test]
 fn the_scrub_rests_for_two_weeks_after_a_finish_and_that_shows_in_a_disks_year() {
     let mut fleet = in_turns();
     let week = Duration::from_secs(7 * 24 * 3600);
