@@ -129,6 +129,7 @@ The open ones are in the [known issues](../docs/known-issues.md). [patches](patc
 - [promise-check-additions](promise-check-additions.md): failing syncs, cuts during collection and releases, and what they found.
 - [changed-tests](changed-tests.md): whether eight tests that fixes changed were wrong before, and are as strict now.
 - [loosened-tests](loosened-tests.md): a verdict on each test and promise that was loosened, and what restores it.
+- [limits](limits.md): an attempt to refute each proof that no server could do better, and those that stand.
 - [space-after-deleting](space-after-deleting.md): why nearly empty hard disks keep about 200 MB each.
 - [repro-runs](repro-runs.md): each run of the old bugs' scripts after later fixes, and what was not run.
 - [cost-of-the-fixes](cost-of-the-fixes.md): what the fixes since 6b9345b cost, as measured.

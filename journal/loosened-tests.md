@@ -132,3 +132,43 @@ These were judged by someone who didn't write them, by reading each change. Only
 | 8772bf98: 510 bytes for an upload's row, in `rows.rs` | **Looser** by 2%, which is the [recorded cost](bugs/porter-2.md) of a fix. It is no fault test, and the manual has no such figure |
 
 `a_coordinator_freezes_while_it_holds_the_lock` once never caught its coordinator in 120 s, so that its fault was not injected. Its tries came at a fixed rhythm, and each now begins after a random delay, as a second reader proposed. Its victims, statements, limits and assertions are the same. To try the two coordinators in turn was looser, and stuck more often.
+
+## Since 8a78b3d5
+
+These verdicts come from **reading** the diff of the tests, the judge, the simulator and the regression scripts, by a model that wrote none of it. It ran nothing, so the remedies are untried.
+
+### Looser than they need be
+
+| change | what now passes | what would make it as strict |
+| --- | --- | --- |
+| bd58c9b4: the judge lets a completion take effect from its upload's beginning | More than [the rule](overlapping-uploads.md) allows: an object that is read before its completion was sent, and a confirmed completion that is lost under an earlier delete, copy or conditional put. The new mutation test bounds only the beginning | Keep the step within its own request. Let it leave the name alone only while that has other bytes, and a put with no condition may have passed it. That allows a 200 just where the 400 was allowed |
+| bd58c9b4: the judge lets a put of over 1 s get 400 | Any rival that overlaps it will do, though its comment asks for a condition or a pause. So the design that lost, a 400 for every passed put, would pass. Nor must the name have other bytes then, as it must for a completion. No mutation tests it | Ask for the condition or the pause, and give this refusal the step `SawRivalOf` |
+| 947aa4ac: `a_disk_that_has_the_newest_mark_counts_too…` | Its node sends no heartbeat during the first `Maintain`, which is then refused whether or not the node is behind. The checks of `status` stay | Have it send heartbeats that report nothing |
+| b07b0332: recovery-8b's test | The expected failure asked that a new gateway refuse the token at once. It now has 60 s, so nothing tests that the first request waits for the check | Demand the refusal of the first request, unless that took the whole second |
+| b6ba52c1: `narrow_marks.rs` is deleted | Two of its assertions still have a subject: that too few nodes don't satisfy `Fleet::vouched`, and that `trust_ledger` clears the witnesses. They were restored once before | Put them in `fleet/tests.rs`, on a whole committee |
+
+### Looser, with reason
+
+| change | verdict |
+| --- | --- |
+| bd58c9b4: in the judge, a put of over 1 s may bring its blob back with no name | A passed upload does that, and it matters only once a rival has taken the name. It has no mutation test. A quick completion that was passed doesn't get the excuse, so it may raise a false alarm |
+| 400 or 503 became 200 in `test_order.py` and `late_tries.py` | The behaviour changed on purpose. Each still demands the master, and the 400 is tested with a conditional one |
+| 7de36409: the tests of old-backup, upgrading-3 and old-rows take a snapshot | Nodes with none have no more to give. So an upgraded cluster has those bugs until its first snapshot, and no test is expected to fail for that |
+| c01efb2f: two of the mirror's tests give `--overwrite`, and one no longer overwrites at the copy | They demanded [the bug](bugs/mirror-back.md), or hide the events that the fix needs |
+| lead-1b and herald-5 went from `open` to `fixed` | CI no longer runs their scripts. Each has a test of its own, though lead-1b's has no real PostgreSQL |
+| 05efd75b: the script of the many short parameters has a link of version 4 | That link signs no header, so it would be refused early even without the fix. `floods.rs` still demands the limit's own words |
+
+### The subject has gone
+
+- **Running beside 0.2.0:** the rest of `narrow_marks.rs`, the model's rolling stages, the finish's wait, one test of the mirror, and eight scripts. The model keeps the widening, now with the case that it lacked.
+- **Signature version 2.** Each loop keeps its half for version 4, and the 403 is tested.
+- **ETags that can't be checked.** No test now copies a false one that an earlier release took.
+- **Chromium's dialog for folders.** Firefox's is only imitated, and wasn't tested before.
+- **Parts that must end on a chunk.** The property test now draws any lengths.
+
+### As strict, or stricter
+
+- The expected failures of A6, A10, B4, failover-12, late-retry, moving-4, page-3, S6, sync-gap, tokens-5, tools-1, tools-6 and warden-4 became tests that demand as much. Those of sync-gap and warden-4 first let the lost primary write its note, and also demand that a server which lacks a byte doesn't lead.
+- The frozen coordinator is caught at the same two statements, and no longer by chance. The console's buttons are pressed with the mouse again.
+- The open and guarded scripts keep their tries and their disk, and now run beside other tests. The seeded draws have the same ranges, and a new seed in each run. Red Stuff runs the same twelve modules, and all of the rebuild's tests. The simulator's faults, limits and seeds, and the planted bugs, are unchanged.
+- Stricter: `every_pair.py`, the rebuild's random histories, the stored clusters, the roll from the last release, the answers that change nothing, the tests of XML, and the tests that used to pass without root. The stored clusters' `--abandon-fragments` is in a step that is new.
