@@ -24,7 +24,8 @@ The readers of old rows stay. Their tests used to get such rows by running at ve
 No stored cluster had version 12, so four of 8a78b3d5 were added first. They also have hidden versions of each kind, a deleted bucket, a token with a longest lock, and uploads that are finished before and after `upgrade --finish`.
 Each is checked as it is, after the finish, after a change with a dead node, and after three rebuilds: from its backup, from the nodes alone, and from its backup after the finish, which replays rows of both versions.
 
-`scripts/rolling-trial --from` runs the judged roll with the last release as the older program.
+`scripts/rolling-trial --from` runs the judged roll with the last release as the older program. From 8a78b3d5 it passed on both ledgers: forwards, back and forwards again under load, each in mid-change, and then the finish, with no failed request.
+`scripts/upgrade-trial` passed from it too. The roll of packaged machines, in tests/regression/upgrading, has not been run from it.
 
 ## Tests that went
 

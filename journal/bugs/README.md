@@ -593,7 +593,7 @@ IDs in one row are the same bug. Those like `store-2` come from the reviews of t
 | [client-leads](client-leads.md) | fixed, but three | The leads that the tests of the command line and S3 left | – | – |
 | [access-leads](access-leads.md) | fixed, or left | The leads that the tests of access and of the network left | – | – |
 | | | **Breaks no promise** | | |
-| [F2](F2.md), D7 | no promise broken | What a token's role allows: deleting any name, undoing a takedown, using up a gateway | – | – |
+| [F2](F2.md), D7 | the takedown is fixed | What a token's role allows: deleting any name, undoing a takedown, using up a gateway | `no_writer_undoes_an_admins_rm_of_all_holds` | a statement for each new reference |
 | [A5](A5.md) | no promise broken | Old copies are released before a successor's fault has shown; a compaction's file is committed unread | – | – |
 | [E7](E7.md) | no promise broken | Deleted bytes stay on hard disks, and behind an open upload | – | – |
 | [not-reclaimed](not-reclaimed.md) | no promise broken | After a purge, a hard disk's log is most of what a small node uses | – | – |
@@ -960,7 +960,7 @@ Each page has the tests and the cost. The [README](../../README.md#known-issues)
 | [undo-20](undo-20.md) | fixed | `undelete` removes the null version of a suspended bucket |
 | [undo-21](undo-21.md) | fixed | `undelete` acts on a key that changed after its line was printed |
 | [undo-22](undo-22.md) | fixed | a copy's retry named a source version that it didn't copy |
-| [undo-table](undo-table.md) | open | a writer can grow the table of hidden versions without limit |
+| [undo-table](undo-table.md) | a limit | a writer can grow the table of hidden versions without limit |
 | [upgrade-table](upgrade-table.md) | fixed | `upgrade` missed a gateway that had just started |
 | [usage-1](usage-1.md) | fixed | a rollback leaves the copy of a busy bucket out of step for good |
 | [usage-2](usage-2.md) | fixed | tagging a key's versions costs the mirror their square |

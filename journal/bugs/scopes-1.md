@@ -13,4 +13,10 @@ So a token that may upload can confirm a guess of a file's whole content. It lea
 | keep a second set of stripes for the upload | it would be sound if dates and the grace were kept for each set too, which is the next row |
 | a blob for each scope | it would be sound, but the ledger, the nodes' manifests and a rebuild all know a blob by its content ID alone |
 
+**Why every smaller fix fails.** Let a server keep one set of stripes for equal bytes, and give certificates that name stripes which exist. Project A has a file, and then B uploads it.
+Either the set that stays is A's, and B's certificate shows stripes from before its upload. Or it is B's, and A's certificate changes. So replacing the stripes only turns the leak round: one uploads the guesses first, and watches them.
+Three more signs would have to go as well. `status` counts blobs and bytes, the upload waits while the old copy is read back, and the blob outlives the token's own grace.
+
+So a server can do better, but only by storing each project's copy apart, as one with a key for each project has to anyway.
+
 **Test.** `a_certificate_does_not_tell_a_scoped_token_that_the_cluster_had_its_bytes`, which is expected to fail.

@@ -89,7 +89,7 @@ fn moot_if(is_moot: bool, notes: &mut EditNotes) -> Result<()> {
 
 impl Decide for CommitBlob {
     fn prefetches(&self) -> Vec<Prefetch> {
-        let mut prefetches = vec![Prefetch::blob(self.id)];
+        let mut prefetches = vec![Prefetch::blob(self.id), Prefetch::takedown(self.id)];
         if let Some(source) = &self.source {
             prefetches = prefetches_of_blob(self.id);
             prefetches.push(Prefetch::stripes_of(source.upload.into()));
@@ -194,6 +194,7 @@ async fn commit(txn: &mut Txn, call: CommitBlob, is_earlier: bool) -> Result<Com
     let created = match source {
         None => {
             txn.refuse_if_given_up(id).await?;
+            txn.refuse_if_taken_down(id).await?;
             txn.size_of(id).await.map(|_| false)?
         }
         Some(source) => take_stripes(txn, id, source).await? == DedupDecision::NewBlob,

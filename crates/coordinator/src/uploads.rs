@@ -106,10 +106,14 @@ impl Coordinator {
                 // The gateway denies nothing on this alone. It asks why, and hears that it exists.
                 let found = self.prove(prefetches_of_blob(id), move |txn| {
                     Box::pin(async move {
-                        if txn.is_given_up(id).await? { Ok(None) } else { txn.blob(id).await }
+                        let blob =
+                            if txn.is_given_up(id).await? { None } else { txn.blob(id).await? };
+                        let Some(blob) = blob else { return Ok(None) };
+                        let is_taken_down = txn.is_taken_down(id).await?;
+                        Ok(Some(FoundBlob { is_taken_down, ..FoundBlob::new(blob, true) }))
                     })
                 });
-                Ok(found.await?.map(|blob| FoundBlob::new(blob, true)))
+                Ok(found.await?)
             }
         }
     }

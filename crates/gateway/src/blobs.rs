@@ -162,6 +162,11 @@ pub async fn get(
         gateway.client.screen(Transfer::Read)?;
     }
     let blob = gateway.client.find(id).await?;
+    if gateway.client.is_taken_down(id) && !reader.grant.may(protocol::Right::Administer) {
+        // A ledger that has gone back may lack the hold that has ended that.
+        gateway.client.check_may_deny().await?;
+        return Err(client::Error::Denied(protocol::catalog::CatalogError::Deleted).into());
+    }
     let size = blob.size;
     let etag = format!("\"{id}\"");
     let lists = |condition| conditions::lists(&headers, condition, &etag);

@@ -54,7 +54,7 @@ fn shown_to(grant: &Grant, mut references: BlobReferences) -> Json<BlobReference
 /// Drop a hold
 ///
 /// A blob with no hold and no S3 name stays readable for a grace period, and is then deleted.
-/// Only an admin may drop another token's hold.
+/// Only an admin may drop another token's hold. If `all` leaves a blob so, only an admin can read or restore it.
 #[utoipa::path(
     delete, path = "/v1/blobs/{id}", params(("id" = ContentId, Path), Whose),
     responses((status = 200, body = BlobReferences, description = "The references that remain")),

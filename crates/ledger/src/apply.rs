@@ -166,6 +166,9 @@ impl Txn {
         if dropped.await?.is_some() || holder.is_none() {
             self.reconsider(id);
         }
+        if holder.is_none() {
+            self.take_down(id);
+        }
         Ok(())
     }
 }

@@ -17,9 +17,13 @@ impl Reader {
         let found = self.read(move |db| {
             async move {
                 let Some(blob) = blobs::find(db, id).await? else { return Ok(None) };
-                let select = query_as("SELECT blob FROM deletions WHERE blob = $1");
-                let row: Option<(Vec<u8>,)> = select.bind(id.0.to_vec()).fetch_optional(db).await?;
-                Ok(Some(FoundBlob::new(blob, row.is_some())))
+                let select = query_as(
+                    "SELECT takedowns.blob FROM deletions
+                     LEFT JOIN takedowns ON takedowns.blob = deletions.blob WHERE deletions.blob = $1",
+                );
+                let row: Option<(Option<Vec<u8>>,)> = select.bind(id.0.to_vec()).fetch_optional(db).await?;
+                let is_taken_down = matches!(row, Some((Some(_),)));
+                Ok(Some(FoundBlob { is_taken_down, ..FoundBlob::new(blob, row.is_some()) }))
             }
             .boxed()
         });

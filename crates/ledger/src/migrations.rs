@@ -26,6 +26,7 @@ const MIGRATIONS: &[&str] = &[
     include_str!("../migrations/15_versioning.sql"),
     include_str!("../migrations/16_calls.sql"),
     include_str!("../migrations/19_snapshots.sql"),
+    include_str!("../migrations/23_takedowns.sql"),
 ];
 
 /// How many a cluster of the [oldest version](ClusterVersion::oldest) has. Later ones may meet a ledger

@@ -169,7 +169,9 @@ impl Txn {
         for Restoration { key, version, .. } in &edit.versions {
             let name = Name { bucket: edit.bucket.clone(), key: key.clone() };
             let object: Option<Object> = self.value(Prefetch::version(&name, *version)).await?;
-            self.db.declare(object.map(|it| Prefetch::blob(it.blob)));
+            self.db.declare(
+                object.iter().flat_map(|it| [Prefetch::blob(it.blob), Prefetch::takedown(it.blob)]),
+            );
             let kept = [VersionName::Null, VersionName::Id(*version)];
             self.db.declare(kept.map(|it| Prefetch::kept(&name, Some(it))));
             self.db.declare([Prefetch::last_hidden(&name)]);
@@ -186,6 +188,7 @@ impl Txn {
             .filter(|(.., it): &(_, _, Removal)| is_admin || it.bucket == bucket.created)
             .ok_or(CatalogError::NoSuchKey)?;
         self.size_of(object.blob).await?;
+        self.refuse_if_taken_down(object.blob).await?;
         // Release 0.2.0 changed a noncurrent version's tags, but not those of its hidden copy.
         let still_there = self.version_by_id(&name, wanted.version).await?;
         let attributes = still_there.map_or(attributes, |(_, attributes)| attributes);

@@ -431,6 +431,9 @@ pub struct FoundBlob {
     /// It has no hold or name, and may be deleted at any moment.
     #[serde(default)]
     pub is_in_grace: bool,
+    /// An admin has begun that grace, and only admins may read it.
+    #[serde(default)]
+    pub is_taken_down: bool,
 }
 
 impl FoundBlob {
@@ -438,7 +441,7 @@ impl FoundBlob {
     pub const FRESH_FOR: Duration = Duration::from_secs(1);
 
     pub fn new(Blob { id, size, stripes }: Blob, is_in_grace: bool) -> FoundBlob {
-        FoundBlob { id, size, stripes, is_in_grace }
+        FoundBlob { id, size, stripes, is_in_grace, is_taken_down: false }
     }
 }
 

@@ -12,7 +12,8 @@ also_on_red_stuff!(a_scoped_token_is_told_that_blobs_are_lost_but_not_which);
 
 on_both_ledgers!(
     every_route_and_operation_takes_its_role_and_scope,
-    locks_are_as_an_admin_chose_and_the_record_is_true
+    locks_are_as_an_admin_chose_and_the_record_is_true,
+    no_writer_undoes_an_admins_rm_of_all_holds
 );
 
 fn locks_are_as_an_admin_chose_and_the_record_is_true(ledger: Ledger) {
@@ -25,6 +26,50 @@ fn every_route_and_operation_takes_its_role_and_scope(ledger: Ledger) {
     let cluster = Cluster::up_on(ledger, SMALL);
     let script = concat!(env!("CARGO_MANIFEST_DIR"), "/tests/s3/privileges.py");
     shell(&cluster, &format!("OPERATIONS='{}' python3 -B '{script}'", s3::OPERATIONS.join(" ")));
+}
+
+fn no_writer_undoes_an_admins_rm_of_all_holds(ledger: Ledger) {
+    let cluster = Cluster::up_on(ledger, SMALL);
+    let token = cluster.run("token create ada").ok();
+    let as_ada = |args: &str| cluster.run(&format!("{args} --token {token}"));
+    let save = "s3.create_bucket(Bucket='reels')
+s3.put_object(Bucket='reels', Key='leak', Body='the ending')";
+    boto3(&cluster, save);
+    let id = cluster.run("stat s3://reels/leak").ok()[..64].to_owned();
+    let path = format!("/v1/blobs/{id}");
+    let read =
+        || cluster.anonymous(Method::GET, &path).bearer_auth(token.trim()).send().unwrap().status();
+
+    // While it has a name, that only drops its holds.
+    cluster.run(&format!("rm --all {id}")).ok();
+    boto3(&cluster, "s3.delete_object(Bucket='reels', Key='leak')");
+    assert_eq!(read(), 200);
+
+    let assert_is_down = || {
+        eventually("it is not served", || read() == 410);
+        as_ada(&format!("restore {id}")).fails(3, "deleted");
+        assert_ne!(as_ada("undelete s3://reels --yes").code, 0);
+        let name =
+            cluster.anonymous(Method::POST, "/v1/buckets/reels/object").bearer_auth(token.trim());
+        let name = name.json(&serde_json::json!({"object": {"key": "again", "id": id}}));
+        assert_eq!(name.send().unwrap().status(), 410);
+        assert!(cluster.run(&format!("stat {id}")).ok().contains("nothing refers to it"));
+    };
+    cluster.run(&format!("rm --all {id}")).ok();
+    assert_is_down();
+    cluster.kill(&cluster.names());
+    cluster.run("ledger rebuild --dir cluster").ok();
+    assert_is_down();
+
+    // An admin can take it back, and so can whoever has the bytes. Then a drop is a plain one again.
+    cluster.run(&format!("get {id} -o ending")).ok();
+    cluster.run(&format!("restore {id}")).ok();
+    cluster.run(&format!("rm {id}")).ok();
+    as_ada(&format!("restore {id}")).ok();
+    cluster.run(&format!("rm --all {id}")).ok();
+    as_ada("put ending").ok();
+    as_ada(&format!("rm {id}")).ok();
+    assert_eq!(read(), 200);
 }
 
 fn assert_limits_outlast(cluster: &Cluster, fault: impl FnOnce()) {
@@ -131,16 +176,6 @@ mod known_bugs {
     use testkit::known_bug::expect_failure;
 
     use super::*;
-
-    #[test]
-    fn no_writer_undoes_an_admins_rm_of_all_holds() {
-        let (cluster, blob) = (Cluster::up(SMALL), Blob::random(10));
-        cluster.put(&blob);
-        let token = cluster.run("token create ada").ok();
-        cluster.run(&format!("rm --all {}", blob.id)).ok();
-        let code = cluster.run(&format!("restore {} --token {token}", blob.id)).code;
-        expect_failure("F2", "it is back", || assert_ne!(code, 0, "it is back"));
-    }
 
     #[test]
     fn a_writers_repeats_of_one_put_do_not_each_leave_a_hidden_version() {
