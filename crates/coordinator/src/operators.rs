@@ -167,7 +167,8 @@ impl Coordinator {
     }
 
     pub(crate) async fn maintain(self: Arc<Self>, call: Idempotent<Maintain>) -> Reply<()> {
-        let asked = self.with_cache(|cache| cache.now())?;
+        // The cache's time may be one that nodes were told before the command came.
+        let asked = self.ledger.decide(|txn| Ok(txn.now())).await?;
         let liveness = self.await_heartbeats(&call.1, asked).await;
         let maintain = move |txn: &mut Txn, Maintain { names, seconds }| {
             let (time, now) = (Duration::from_secs(seconds), txn.now());
