@@ -4,7 +4,7 @@ use std::{collections::BTreeMap, sync::Arc, time::Duration};
 
 use protocol::{
     Call, ClusterId, CommitNumber, NodeId, Party, RpcError, Seal,
-    edits::CopyEdits,
+    edits::{CopyEdits, CopyUnsaved},
     fixity::SyncScrubs,
     fleet::{Condition, Fleet, Observation},
     repair_turns::{EndRepairTurn, TakeRepairTurn},
@@ -45,6 +45,7 @@ impl Coordinator {
                 GetNewStripes::KIND,
                 SyncScrubs::KIND,
                 CopyEdits::KIND,
+                CopyUnsaved::KIND,
                 TakeRepairTurn::KIND,
                 EndRepairTurn::KIND,
                 protocol::processes::Register::KIND,

@@ -7,7 +7,8 @@ use ledger::{Prefetch, StoredRow, Tail, Txn};
 use protocol::{
     Epoch, EventCursor, Moment, RpcError,
     edits::{
-        CopiedEdits, CopyEdits, FindEdit, FoundEdit, GetUnsaved, Row, RowId, RowPage, Unsaved,
+        CopiedEdits, CopyEdits, CopyUnsaved, FindEdit, FoundEdit, GetUnsaved, Row, RowId, RowPage,
+        Unsaved,
     },
     encoding,
     events::{FoundEvents, ListEvents},
@@ -75,6 +76,15 @@ impl Coordinator {
             ));
         }
         Ok(CopiedEdits { page: self.sign_rows(after, rows), oldest, newest })
+    }
+
+    pub(crate) async fn copy_unsaved(
+        self: Arc<Self>,
+        CopyUnsaved { seen, after }: CopyUnsaved,
+    ) -> Result<CopiedEdits, RpcError> {
+        let rebuilt = self.with_cache(|cache| cache.view().fleet.history.last_rebuild())?;
+        let after = after.max(self.ledger.reader().saved_edit(seen).await?);
+        self.copy_edits(CopyEdits { seen, rebuilt, after }).await
     }
 
     pub(crate) async fn list_events(self: Arc<Self>, list: ListEvents) -> Reply<FoundEvents> {

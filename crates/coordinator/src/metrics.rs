@@ -28,6 +28,14 @@ impl Coordinator {
         sink.gauge("blob_bytes", "Their sizes together", bytes as f64);
         sink.gauge("ledger_age_seconds", "Time since the last commit", age.as_secs_f64());
         sink.gauge("ledger_restored", "Whether it needs a rebuild", u8::from(is_restored).into());
+        let catch_up = fleet.history.catch_up;
+        let [count, rows] = catch_up.map_or([0, 0], |it| [it.count.into(), it.rows]);
+        sink.gauge("ledger_catch_ups", "How often it has caught up from the nodes", count as f64);
+        sink.gauge(
+            "ledger_catch_up_rows",
+            "Rows of edits that it lacked the last time",
+            rows as f64,
+        );
         sink.gauge("tolerate_shards", "f", fleet.code.tolerance() as f64);
         // A coordinator without the ledger would keep alerts firing that the others have ended.
         if age > 5 * STALE_AFTER {

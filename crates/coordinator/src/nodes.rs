@@ -58,7 +58,7 @@ fn check_if_markless(fleet: &Fleet, call: &Join) -> Result<(), RpcError> {
 /// That is no restart, though the node is a member, and the change is running.
 fn is_first_join_after_a_rebuild(fleet: &Fleet, name: &str) -> bool {
     let member = || fleet.find(name).map(|node| fleet.member(node));
-    fleet.history.rebuilt().is_some()
+    (fleet.history.rebuilt().is_some() || fleet.history.catch_up.is_some())
         && member().is_some_and(|it| it.process.is_none() && !it.is_dead())
 }
 
@@ -251,8 +251,10 @@ impl Coordinator {
             Ok(fleet) => fleet,
             Err(why) => return refuse(call, why),
         };
-        if fleet.history.was_recovered_after(call.commit_number) {
+        if fleet.history.was_scanned_after(call.commit_number) {
             return Ok(None); // Its number may be another node's now.
+        } else if fleet.history.was_recovered_after(call.commit_number) {
+            return Err(RpcError::unavailable(protocol::fence::CAUGHT_UP));
         }
         // Told that, a node tries the next coordinator, and so is heard by one that can say so.
         let slow = || RpcError::unavailable("the ledger is slow");

@@ -12,7 +12,7 @@ use futures::future::OptionFuture;
 use ledger::Txn;
 use protocol::{
     ClusterId, CommitNumber, Incarnation, NodeId, RpcError,
-    fleet::{Observation, Reports},
+    fleet::{Fleet, Observation, Reports},
     to_coordinator::Heartbeat,
 };
 use tokio::time::{Instant, sleep, timeout_at};
@@ -39,6 +39,8 @@ pub fn lag_limit(dead_after: Duration) -> Duration {
 pub struct Reconciler {
     /// All the rest is about this one. The ledger drops one that has had no committee for another.
     cluster: ClusterId,
+    /// And about this term of it.
+    term: CommitNumber,
     /// The last process of another cluster to call since the last pass, and its name.
     pub stranger: Option<(ClusterId, String)>,
     seen: Sightings,
@@ -59,9 +61,10 @@ pub struct Reconciler {
 }
 
 impl Reconciler {
-    pub fn new(cluster: ClusterId) -> Reconciler {
+    pub fn new(fleet: &Fleet) -> Reconciler {
         Reconciler {
-            cluster,
+            cluster: fleet.cluster,
+            term: fleet.history.last_rebuild(),
             stranger: None,
             seen: Sightings::default(),
             blackouts: Blackouts::default(),
@@ -129,9 +132,13 @@ impl Reconciler {
         self.seen.note_renewal(unreachable);
     }
 
+    fn is_about(&self, fleet: &Fleet) -> bool {
+        (self.cluster, self.term) == (fleet.cluster, fleet.history.last_rebuild())
+    }
+
     fn check_cluster(&self, txn: &Txn) -> Result<(), RpcError> {
         let replaced = || RpcError::unavailable("the ledger has been replaced");
-        (self.cluster == txn.fleet().cluster).then_some(()).ok_or_else(replaced)
+        self.is_about(txn.fleet()).then_some(()).ok_or_else(replaced)
     }
 
     /// Gives a pass what is taken only under the lock, since the wait for that would otherwise count
@@ -190,8 +197,8 @@ impl Coordinator {
             let (cache, now) = (self.ledger.cache(), Instant::now());
             let (settings, mut reconciler) = (cache.view().fleet.settings, self.reconciler.lock());
             self.network.act_for(cache.view().fleet.cluster);
-            if reconciler.cluster != cache.view().fleet.cluster {
-                *reconciler = Reconciler::new(cache.view().fleet.cluster);
+            if !reconciler.is_about(&cache.view().fleet) {
+                *reconciler = Reconciler::new(&cache.view().fleet);
                 reconciler.liveness_due = now;
             }
             let liveness_due = reconciler.rollback_check.is_in_question(&cache)

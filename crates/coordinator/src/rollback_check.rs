@@ -35,6 +35,10 @@ const LATEST_COMMITS: usize = 32;
 /// After this a read's check does without the lock. That is dearer, since it reads the whole fleet.
 const LOCK_WITHIN: Duration = Duration::from_millis(250);
 
+/// The nodes follow a server for so long, before it no longer counts as just promoted. One that was cut
+/// off may be the only one to have seen the last commit before the failover.
+const PROMOTED_FOR: Duration = Duration::from_secs(60);
+
 const LOOK_EVERY: Duration = Duration::from_millis(20);
 
 #[derive(Clone, Copy, Default)]
@@ -97,6 +101,26 @@ impl Coordinator {
             match attempt.await? {
                 Ok(decided) => return Ok(decided),
                 Err(undecided) => decide = undecided,
+            }
+        }
+    }
+
+    /// Never returns.
+    pub(crate) async fn end_promotions_loop(&self) {
+        let (mut passed, mut ended) = (None, None);
+        loop {
+            sleep(PROMOTED_FOR).await;
+            let instance = self.ledger.cache().instance();
+            let is_passed = self.reconciler.lock().rollback_check.covers(instance);
+            let now = is_passed.then_some(instance);
+            if std::mem::replace(&mut passed, now) == Some(instance) && now != ended {
+                let end = self.prove(vec![], move |txn| {
+                    async move {
+                        if txn.instance() == instance { txn.end_promotion().await } else { Ok(()) }
+                    }
+                    .boxed()
+                });
+                ended = end.await.ok().and(now);
             }
         }
     }

@@ -162,6 +162,7 @@ fn status(summary: &LedgerSummary, liveness: &Liveness, change: Option<Progress>
     let both = margin.into_iter().chain(graces).reduce(|one, other| format!("{one} {other}"));
     let mut warnings = Vec::from_iter(both);
     warnings.extend(warnings::strangers(fleet, now));
+    warnings.extend(warnings::catch_up(fleet, now));
     warnings.extend(warnings::faults(&nodes, liveness.evidence.is_outage()));
     warnings.extend(
         warnings::late_change(fleet, &liveness.vitals, now)

@@ -240,6 +240,16 @@ fn to_coordinator(cluster: ClusterId) -> Vec<Vec<u8>> {
         ),
         spell(
             b'n',
+            protocol::fence::Fence {
+                cluster: high_water_mark.cluster,
+                node: "node-0".into(),
+                term: CommitNumber(1),
+                seal: Default::default(),
+                over: CommitNumber(0),
+            },
+        ),
+        spell(
+            b'n',
             NoteRootsChecked {
                 name: "node-0".into(),
                 high_water_mark,
@@ -306,6 +316,7 @@ fn to_coordinator(cluster: ClusterId) -> Vec<Vec<u8>> {
         spell(b'c', piece.clone()),
         spell(b'c', AddPiece { previous: last, piece, next: None, seen: commit_number }),
         spell(b'c', FinishSnapshot { last }),
+        spell(b'c', protocol::edits::CopyUnsaved { seen: commit_number, after: row }),
         spell(b'c', CopyEdits { seen: commit_number, rebuilt: commit_number, after: row }),
         spell(b'n', ListEdits { after: row, from: Place::default() }),
         spell(

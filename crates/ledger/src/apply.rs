@@ -97,6 +97,8 @@ impl Txn {
             }
             Outcome::PieceSaved { piece } => self.store_piece(piece),
             Outcome::SnapshotTaken { snapshot } => self.store_snapshot(snapshot),
+            // A scan finds the stripes for itself, and a catch-up has entered them beforehand.
+            Outcome::Saved { .. } => {}
             Outcome::Retention { retention } => self.store_retention(*retention).await?,
             Outcome::Setting { setting } => {
                 let now = self.now();

@@ -78,6 +78,7 @@ fn row_after(previous: RowId, date: std::time::SystemTime) -> Row {
         enrolled: vec![],
         follows_a_loss: false,
         found_late: vec![],
+        fleet: None,
     }
 }
 
@@ -186,6 +187,22 @@ impl Txn {
         Ok(())
     }
 
+    /// A ledger that catches up goes on from the fleet of the last switch. A scan's is made anew from
+    /// the nodes, and no older ledger can go on from that.
+    pub(crate) async fn record_switch(&mut self, new: &Fleet, old: &Fleet) -> Result<()> {
+        let ends_a_catch_up = new.history.catch_up.is_some() && !self.head.restored;
+        if new.epoch != old.epoch
+            && new.version >= protocol::ClusterVersion::V13
+            && (self.outcomes.is_some() || ends_a_catch_up)
+        {
+            let previous = self.newest_edit().await?.unwrap_or_default();
+            let (fleet, version) = (Some(encode(new).into()), new.version);
+            self.insert_row(Row { fleet, version, ..row_after(previous, self.date_of_rows()) })
+                .await?;
+        }
+        Ok(())
+    }
+
     pub(crate) async fn record_retirements(&mut self, new: &Fleet, old: &Fleet) -> Result<()> {
         if self.outcomes.is_some() {
             self.record_secrets(new.enrolled_since(old)).await?;
@@ -286,7 +303,9 @@ impl Txn {
     pub(crate) async fn insert_row(&mut self, mut row: Row) -> Result<RowId> {
         const INSERT: &str = "INSERT INTO edits VALUES ($1, $2, $3, $4)";
         let (commit_number, now) = (self.changes().0 as i64, self.ms_ago(Duration::ZERO));
-        let is_hold = |it: &Outcome| matches!(it, Outcome::Held { was_held: None, .. });
+        let is_hold = |it: &Outcome| {
+            matches!(it, Outcome::Held { was_held: None, .. } | Outcome::Saved { .. })
+        };
         let has_only_holds = !row.outcomes.is_empty() && row.outcomes.iter().all(is_hold);
         row.rebuilt = Some(self.fleet().history.last_rebuild());
         row.commit_number = (!has_only_holds).then_some(self.changes());
@@ -379,6 +398,14 @@ impl Reader {
             }
         }
         Ok(rows.len() == MOST_ROWS)
+    }
+
+    /// The last row that a quorum of nodes is known to have.
+    pub async fn saved_edit(&self, since: CommitNumber) -> Result<RowId> {
+        let select = query_scalar("SELECT saved FROM edits_head");
+        id_or_first(
+            self.read_since(since, |db| async { Ok(select.fetch_one(db).await?) }.boxed()).await?,
+        )
     }
 
     /// An ID before which every row has expired, that of the newest row, and the rows that follow

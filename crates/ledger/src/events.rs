@@ -174,9 +174,10 @@ impl Txn {
             // See `record_drops`.
             Outcome::Dropped { .. } => None,
             // Nobody has asked for these.
-            Outcome::Purged { .. } | Outcome::PieceSaved { .. } | Outcome::SnapshotTaken { .. } => {
-                None
-            }
+            Outcome::Purged { .. }
+            | Outcome::Saved { .. }
+            | Outcome::PieceSaved { .. }
+            | Outcome::SnapshotTaken { .. } => None,
             Outcome::Unchanged { .. } | Outcome::Called { .. } => None,
             // Their commands are the events.
             Outcome::Granted { .. }

@@ -16,6 +16,7 @@ use crate::{
     catalog_pages::{CatalogRows, PlaceInCatalog},
     fscks::FsckRow,
     packed::{Order, StripeRow},
+    promotion::Server,
     recovery::found::{Flawed, FoundManifest},
     retention::{Forgotten, Keeping},
     snapshots::NextSnapshot,
@@ -28,6 +29,6 @@ fn stored_records_are_as_pinned() {
         Fleet, Access, ClusterVersion, ViewLog, FleetDelta, Keeping, Row, Event, StripeRow, Order,
         Bucket, BucketSetting, Object, Version, Attributes, Removal, Multipart, Part,
         FsckRow, Finding, ScrubRecord, CertifiedStripe, Flawed, FoundManifest, Forgotten,
-        NextSnapshot, PlaceInCatalog, CatalogRows, PieceBody, ReplacedCatalog,
+        NextSnapshot, PlaceInCatalog, CatalogRows, PieceBody, ReplacedCatalog, Server,
     }
 }

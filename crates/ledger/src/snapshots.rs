@@ -190,7 +190,8 @@ impl Txn {
             Some((piece, found, owner))
         };
         let Some(found) = wanted().map(find).collect::<Option<Vec<_>>>() else { return Ok(false) };
-        for (piece, stripe, owner) in found {
+        // A ledger that catches up has kept its own.
+        for (piece, stripe, owner) in found.into_iter().filter(|it| it.2 != Owner::Snapshot(it.0)) {
             self.transfer_stripes(&[stripe], owner, Owner::Snapshot(piece));
         }
         Ok(true)

@@ -138,6 +138,10 @@ impl Node {
             (state.handover.switches, is_holder)
         };
         copy.take_if(|it| it.read.elapsed() > READ_EVERY || is_holder && it.switches != switches);
+        // Reading the copy takes minutes, and a ledger that lacks the switch needs its row at once.
+        if copy.is_none() && is_holder {
+            self.store_unsaved_rows().await.ok();
+        }
         let copy = match copy {
             Some(copy) => copy,
             None => copy.insert(self.read_copy(switches).await?),
@@ -247,7 +251,10 @@ impl Node {
         Ok(())
     }
 
-    async fn add_edits(&self, page: RowPage) -> Result<Result<(), store::Error>, RpcError> {
+    pub(crate) async fn add_edits(
+        &self,
+        page: RowPage,
+    ) -> Result<Result<(), store::Error>, RpcError> {
         let (store, bytes) = (self.store.clone(), bytes_of(&page));
         let added = unblock(move || store.add_edits(page)).await?;
         self.disk.note_record(&added);
@@ -258,11 +265,15 @@ impl Node {
         self: Arc<Self>,
         ListEdits { after, from }: ListEdits,
     ) -> Result<ListedEdits, RpcError> {
-        self.check_unchanging()?;
         let this = self.clone();
         let read = async move { this.read_edits(from, Purpose::Control).await };
         let mut listed = self.downloads.watch(read).await??;
         listed.pages.retain(|page| page.through > after);
+        if listed.next.is_some_and(|next| from.file == 0 && next.file > 0) && !after.is_origin() {
+            let store = self.store.clone();
+            let place = self.downloads.watch(unblock(move || store.place_of_edits_after(after)));
+            listed.next = place.await??.map_err(RpcError::unavailable)?.or(listed.next);
+        }
         Ok(listed)
     }
 }

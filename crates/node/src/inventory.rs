@@ -4,11 +4,11 @@ use std::{sync::Arc, time::Duration};
 
 use bytes::Bytes;
 use protocol::{
-    Axis, Extent, HighWaterMark, Memo, Purpose, RpcError, Slice, Stripe, StripeSet,
-    check_stripe_count,
+    Axis, Extent, HighWaterMark, Lease, Memo, Purpose, RpcError, Slice, Stripe, StripeId,
+    StripeSet, check_stripe_count,
     to_node::{
-        DropStrays, HeldPage, Identify, Inventory, ListHeld, Mend, NoteRootsChecked, SliceSummary,
-        SumRoots, TakeInventory,
+        Allegiance, DropStrays, HeldPage, Identify, Inventory, ListHeld, Mend, NoteRootsChecked,
+        SliceSummary, SumRoots, TakeInventory,
     },
 };
 use store::Sliver;
@@ -55,7 +55,11 @@ impl Node {
         while self.store.is_salvaging() && Instant::now() < until {
             sleep(AWAIT_SALVAGE / 100).await;
         }
-        self.check_unchanging()?;
+        let allegiance = match self.joined() {
+            Ok(_) if self.state.lock().is_following() => Allegiance::Following,
+            Ok(_) => Allegiance::Joined,
+            Err(_) => Allegiance::None,
+        };
         // What it can't read for now must not pass for absent.
         let store = self.store.clone();
         let is_unsure = unblock(move || store.is_salvaging() || store.are_edits_blank());
@@ -78,7 +82,22 @@ impl Node {
             disk_rate: self.store.background_rate(),
             last_edit: self.store.last_edit(),
             last_rebuild: self.store.last_rebuild(),
+            term: self.store.term(),
+            allegiance,
+            last_block: self
+                .store
+                .slices()
+                .into_iter()
+                .filter_map(|it| self.last_block(it))
+                .max()
+                .unwrap_or(0),
         })
+    }
+
+    fn last_block(&self, slice: Slice) -> Option<u32> {
+        let held = self.store.stored(slice, Axis::Primary);
+        let number = held.select(held.len().checked_sub(1)?)?;
+        Some(Lease::of(StripeId { volume: slice.volume, number }).block)
     }
 
     pub(crate) async fn list_held(
@@ -201,11 +220,9 @@ impl Node {
     }
 
     /// Until it joins, a node stores and deletes only what a rebuild tells it to.
-    pub(crate) fn check_unchanging(&self) -> Result<(), RpcError> {
+    fn check_unchanging(&self) -> Result<(), RpcError> {
         match self.joined() {
-            Ok(_) => {
-                Err(RpcError::invalid("it follows a ledger; restart it with no coordinator up"))
-            }
+            Ok(_) => Err(RpcError::invalid(Allegiance::NOT_NONE)),
             Err(_) => Ok(()),
         }
     }

@@ -39,7 +39,9 @@ pub struct LocalState {
     due_in_ledger: Option<Duration>,
     /// [`History::rebuilt`](protocol::History::rebuilt).
     pub rebuilt: Option<CommitNumber>,
-    spared: Spared,
+    pub spared: Spared,
+    /// The last heartbeat has been, by a ledger that has passed the rollback check.
+    pub is_answered: bool,
     pub assignments: NodeAssignments,
     /// [`Fleet::returns`](protocol::fleet::Fleet::returns). No finding of a loss is older.
     pub returns: u32,
@@ -74,6 +76,7 @@ pub struct LocalState {
     pub unread: Unread,
     unreported: UnreportedDamage,
     pub handover: Handover,
+    pub unsaved_rows: crate::unsaved_rows::UnsavedRows,
     /// For [`Vitals::edits_bytes`](protocol::to_coordinator::Vitals::edits_bytes).
     pub edits_bytes: u64,
     pub revocations: Revocations,
@@ -137,6 +140,7 @@ impl LocalState {
         }
         (self.commit_number, self.assignments) = (response.commit_number, response.assignments);
         self.is_trusted_snapshot = response.rollback_checked && self.volumes_loading() == 0;
+        self.is_answered = response.rollback_checked;
         (self.asked, self.delete_after) = (Some(asked), response.delete_after);
         (self.page_size, self.ledger_time) = (response.page_size, response.now);
         (self.vouched, self.seal) = (response.vouched, response.seal);
@@ -312,6 +316,11 @@ impl LocalState {
     /// Whether the coordinators may still call its peers dead only for what had cut this node off.
     pub fn was_just_cut_off(&self) -> bool {
         self.is_cut_off() || self.back_at.is_some_and(|it| it.elapsed() < PEERS_BACK_WITHIN)
+    }
+
+    /// See [`Allegiance::Following`](protocol::to_node::Allegiance::Following).
+    pub fn is_following(&self) -> bool {
+        self.is_answered && !self.is_cut_off()
     }
 
     fn is_cut_off(&self) -> bool {

@@ -19,7 +19,7 @@ impl Node {
     pub(crate) async fn store_mark(self: Arc<Self>, call: StoreMark) -> Result<Marks, RpcError> {
         self.check_addressee(call.mark.cluster, &call.node)?;
         // From a gateway that has slept through the rebuild. Once stored, it would stop the new ledger.
-        if Some(call.mark.commit_number) < self.state.lock().rebuilt {
+        if Some(call.mark.commit_number) < self.state.lock().rebuilt.max(Some(self.store.term())) {
             return Err(RpcError::unavailable("the ledger has been rebuilt since that commit"));
         }
         let turn = timeout(STORE_MARK_TIMEOUT, self.storing_mark.lock()).await;

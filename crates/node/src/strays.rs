@@ -43,18 +43,7 @@ impl Node {
         let Some((rebuilt, doubted)) = check else { return std::future::pending().await };
         let slices = self.state.lock().unchecked.clone();
         for slice in slices {
-            let [primaries, secondaries] = Axis::BOTH.map(|axis| self.store.stored(slice, axis));
-            let mut left = primaries | secondaries;
-            while !left.is_empty() {
-                let page = StripeSet::from_iter(left.iter().take(STRIPES_A_CALL));
-                match self.check_page(slice, &page).await {
-                    Ok(()) => left -= &page,
-                    Err(why) => {
-                        tracing::debug!("the check of roots has to wait: {why}");
-                        sleep(RETRY_PAUSE).await;
-                    }
-                }
-            }
+            self.check_stripes(slice, self.stored_on_any_axis(slice)).await;
             self.state.lock().unchecked.remove(&slice);
         }
         self.news.notify_one();
@@ -70,6 +59,43 @@ impl Node {
         };
         unblock(record).await.ok();
         std::future::pending().await
+    }
+
+    /// Never returns. A catch-up reads no disk, and spares the extents in which there may be strays. Their
+    /// stripes were certified on n − f other shards, so the slices count as sound meanwhile.
+    pub(crate) async fn check_roots_after_a_catch_up(self: &Arc<Self>) {
+        // Nothing is deleted before then, and the memo is this ledger's.
+        while !self.state.lock().may_delete() {
+            sleep(RETRY_PAUSE).await;
+        }
+        sleep(RETRY_PAUSE).await;
+        let (spared, scanned) = {
+            let state = self.state.lock();
+            (state.spared.clone(), state.rebuilt.unwrap_or_default())
+        };
+        for slice in self.store.slices().into_iter().filter(|_| self.store.term() > scanned) {
+            let suspects = spared.among(slice.volume, &self.stored_on_any_axis(slice));
+            self.check_stripes(slice, suspects).await;
+        }
+        std::future::pending().await
+    }
+
+    fn stored_on_any_axis(&self, slice: Slice) -> StripeSet {
+        let [primaries, secondaries] = Axis::BOTH.map(|axis| self.store.stored(slice, axis));
+        primaries | secondaries
+    }
+
+    async fn check_stripes(self: &Arc<Self>, slice: Slice, mut left: StripeSet) {
+        while !left.is_empty() {
+            let page = StripeSet::from_iter(left.iter().take(STRIPES_A_CALL));
+            match self.check_page(slice, &page).await {
+                Ok(()) => left -= &page,
+                Err(why) => {
+                    tracing::debug!("the check of roots has to wait: {why}");
+                    sleep(RETRY_PAUSE).await;
+                }
+            }
+        }
     }
 
     async fn check_page(self: &Arc<Self>, slice: Slice, page: &StripeSet) -> Result<(), RpcError> {

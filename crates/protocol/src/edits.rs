@@ -15,7 +15,7 @@ use serde::{Deserialize, Serialize};
 
 use crate::{
     ClusterId, CommitNumber, ContentId, DiskId, Grant, IdempotencyKey, Moment, Notary, PublicKey,
-    Serial, TokenHash, VersionId,
+    SavedBlob, Serial, TokenHash, VersionId,
     call::calls,
     catalog::{
         Attributes, Bucket, BucketSetting, CallId, DeleteMarker, Name, Object, ObjectLock, Removal,
@@ -30,6 +30,7 @@ use crate::{
 calls! {
     // To coordinators.
     7: CopyEdits => CopiedEdits, Control;
+    321: CopyUnsaved => CopiedEdits, Control;
     27: FindEdit => Option<FoundEdit>, Control;
     28: GetUnsaved => Unsaved, Control;
     // To nodes.
@@ -147,6 +148,9 @@ pub struct Row {
     /// without. The pages that showed that go as their nodes are replaced.
     #[serde(default)]
     pub found_late: Vec<Range<RowId>>,
+    /// The [`Fleet`](crate::fleet::Fleet) just after a switch. Nodes decode every row, and have no use for this.
+    #[serde(default)]
+    pub fleet: Option<bytes::Bytes>,
 }
 
 /// A node that has joined with a secret of its own.
@@ -293,6 +297,10 @@ pub enum Outcome {
     Called {
         id: CallId,
     },
+    /// The blob is these stripes from now on. Only a ledger that catches up replays it.
+    Saved {
+        blob: SavedBlob,
+    },
 }
 
 impl Outcome {
@@ -322,6 +330,7 @@ impl Outcome {
             | Outcome::Purged { .. }
             | Outcome::PieceSaved { .. }
             | Outcome::SnapshotTaken { .. }
+            | Outcome::Saved { .. }
             | Outcome::Revoked { .. }
             | Outcome::Retention { .. }
             | Outcome::Setting { .. }
@@ -355,6 +364,7 @@ impl Outcome {
             | Outcome::Purged { .. }
             | Outcome::PieceSaved { .. }
             | Outcome::SnapshotTaken { .. }
+            | Outcome::Saved { .. }
             | Outcome::Revoked { .. }
             | Outcome::Retention { .. }
             | Outcome::Setting { .. }
@@ -383,6 +393,7 @@ impl Outcome {
             | Outcome::Purged { .. }
             | Outcome::PieceSaved { .. }
             | Outcome::SnapshotTaken { .. }
+            | Outcome::Saved { .. }
             | Outcome::Revoked { .. }
             | Outcome::Retention { .. }
             | Outcome::Setting { .. }
@@ -408,6 +419,9 @@ pub struct RowPage {
     pub rows: Vec<Vec<u8>>,
     key: PublicKey,
     signature: Vec<u8>,
+    /// A node's own note, which isn't signed: no page up to this one in its files has a later row.
+    #[serde(default)]
+    pub newest_stored: Option<RowId>,
 }
 
 impl RowPage {
@@ -422,7 +436,7 @@ impl RowPage {
         let through = rows.last()?.0;
         let rows = Vec::from_iter(rows.into_iter().map(|(_, row)| row));
         let (key, signature) = (notary.public_key(), notary.signature(&message(cluster, &rows)));
-        Some(RowPage { rebuilt, after, through, rows, key, signature })
+        Some(RowPage { rebuilt, after, through, rows, key, signature, newest_stored: None })
     }
 
     /// Whether its rows are the cluster's own.
@@ -482,6 +496,15 @@ pub struct CopyEdits {
     pub seen: CommitNumber,
     /// Unless this is the ledger's own [`RowPage::rebuilt`], the node gets the first rows.
     pub rebuilt: CommitNumber,
+    pub after: RowId,
+}
+
+/// A node asks for the rows that no quorum is known to have, as it is about to act on them.
+#[derive(Debug, Serialize, Deserialize)]
+pub struct CopyUnsaved {
+    /// The ledger must have this commit.
+    pub seen: CommitNumber,
+    /// The node has those up to this one.
     pub after: RowId,
 }
 

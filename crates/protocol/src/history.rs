@@ -4,6 +4,7 @@
 use std::{
     collections::{BTreeMap, BTreeSet},
     ops::Range,
+    time::Duration,
 };
 
 use serde::{Deserialize, Serialize};
@@ -113,6 +114,24 @@ pub struct History {
     pub has_noted_tokens: bool,
     #[serde(default)]
     pub rebuild_id: Option<RebuildId>,
+    /// The last, if it came after the last scan. The other fields are about that scan.
+    #[serde(default)]
+    pub catch_up: Option<CatchUp>,
+}
+
+/// A rebuild that has taken only what the ledger lacked, from the record of edits.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Hash, Serialize, Deserialize)]
+pub struct CatchUp {
+    /// The commit number at which the ledger began again.
+    pub term: CommitNumber,
+    /// The ledger's time.
+    pub at: Duration,
+    /// How many rows of the record the ledger had lacked.
+    pub rows: u64,
+    /// A coordinator began it, after a promotion.
+    pub was_unattended: bool,
+    /// How many there have been since the last scan.
+    pub count: u32,
 }
 
 /// Tells one rebuild from another, and so its ledger from one that has reached the same epochs and
@@ -143,9 +162,15 @@ impl History {
             has_noted_disks: true,
             has_noted_tokens: true,
             rebuild_id: None,
+            catch_up: None,
             highest_scanned: scanned.iter().map(|it| it.mark).max(),
             scanned,
         }
+    }
+
+    /// Begins a new history, which has all that the lost ones confirmed. Their numbers are no news.
+    pub fn note_catch_up(&mut self, catch_up: CatchUp) {
+        (self.gaps, self.catch_up) = (vec![], Some(catch_up));
     }
 
     pub fn skip(&mut self, commit_numbers: Range<CommitNumber>) {
@@ -157,7 +182,7 @@ impl History {
 
     /// The commit that made the latest skip.
     pub fn last_skip(&self) -> CommitNumber {
-        self.gaps.last().map_or(self.recovered, |gap| gap.end)
+        self.gaps.last().map_or(self.last_rebuild(), |gap| gap.end)
     }
 
     /// Whether a commit number was skipped, or is beyond this ledger's `newest`.
@@ -166,27 +191,36 @@ impl History {
         let is_unscanned = self.highest_scanned.is_some_and(|highest| seen > highest);
         seen > newest
             || gap.is_some_and(|gap| gap.contains(&seen))
-            || is_unscanned && self.was_recovered_after(seen)
+            || is_unscanned && self.was_scanned_after(seen)
     }
 
-    /// Zero if there has been none.
+    /// The ledger's [term](crate::fence): its last rebuild of either kind, or zero.
     pub fn last_rebuild(&self) -> CommitNumber {
+        self.catch_up.map_or(self.recovered, |it| it.term)
+    }
+
+    /// The last rebuild that scanned the nodes, or zero. It has numbered them anew.
+    pub fn last_scan(&self) -> CommitNumber {
         self.recovered
     }
 
-    /// Names the last rebuild. A disk on which that is not noted may have another upload's slivers
+    /// Names the last scan. A disk on which that is not noted may have another upload's slivers
     /// under a live stripe's number.
     pub fn rebuilt(&self) -> Option<CommitNumber> {
         self.has_noted_disks.then_some(self.recovered)
     }
 
     pub fn was_recovered_after(&self, commit_number: CommitNumber) -> bool {
+        commit_number < self.last_rebuild()
+    }
+
+    pub fn was_scanned_after(&self, commit_number: CommitNumber) -> bool {
         commit_number < self.recovered
     }
 
     /// Changes with each rebuild, since commit numbers skip at random.
     pub(crate) fn rebuild_tag(&self) -> [u8; 2] {
-        (self.recovered.0 as u16).to_be_bytes()
+        (self.last_rebuild().0 as u16).to_be_bytes()
     }
 
     /// Whether a data directory that last saw this commit number may hold blobs that the ledger was
@@ -196,13 +230,13 @@ impl History {
             let scanned = self.scanned.get(node.index()).and_then(|it| it.disk);
             node >= self.first_uncounted || scanned.zip(disk).is_some_and(|(then, now)| then != now)
         };
-        self.was_recovered_after(seen) && node.is_none_or(is_another)
+        self.was_scanned_after(seen) && node.is_none_or(is_another)
     }
 
     /// Whether a node has followed another ledger between the last rebuild's scan and this ledger.
     /// Its mark need not be the highest for that, since some nodes may have met a restored backup.
     pub fn has_strayed(&self, node: NodeId, seen: CommitNumber) -> bool {
-        self.was_recovered_after(seen)
+        self.was_scanned_after(seen)
             && self.scanned.get(node.index()).is_some_and(|it| seen > it.mark)
     }
 }

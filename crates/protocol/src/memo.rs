@@ -43,6 +43,9 @@ pub struct Memo {
     /// The cluster's. No program that doesn't know it opens the data directory.
     #[serde(default)]
     pub version: ClusterVersion,
+    /// The ledger's [term](crate::fence).
+    #[serde(default)]
+    pub term: CommitNumber,
 }
 
 impl Memo {
@@ -80,6 +83,7 @@ impl Memo {
             has_retired,
             rebuild_id,
             version: fleet.version,
+            term: fleet.history.last_rebuild(),
         }
     }
 

@@ -48,6 +48,18 @@ impl Spared {
         }
     }
 
+    /// Spares these too, which end above all that it has.
+    pub fn add_last(&mut self, volume: Volume, mut extents: Range<Extent>) {
+        let ranges = self.ranges.entry(volume).or_default();
+        while let Some(last) = ranges.pop_if(|last| last.end >= extents.start) {
+            extents.start = extents.start.min(last.start);
+        }
+        if ranges.len() == MOST_RANGES {
+            extents.start = ranges.pop().map_or(extents.start, |last| last.start);
+        }
+        ranges.push(extents);
+    }
+
     pub fn among(&self, volume: Volume, stripes: &StripeSet) -> StripeSet {
         let mut spared = StripeSet::new();
         for range in self.ranges.get(&volume).into_iter().flatten() {

@@ -437,7 +437,7 @@ pub struct HasJoined(pub String);
 #[derive(Debug, Serialize, Deserialize)]
 pub struct TakeInventory {}
 
-#[derive(Debug, Serialize, Deserialize)]
+#[derive(Clone, Debug, Serialize, Deserialize)]
 pub struct Inventory {
     pub profile: Profile,
     pub high_water_mark: Option<HighWaterMark>,
@@ -457,9 +457,32 @@ pub struct Inventory {
     #[serde(default)]
     pub last_edit: crate::edits::RowId,
     pub last_rebuild: Option<crate::LastRebuild>,
+    /// The newest [term](crate::fence) that it knows of.
+    #[serde(default)]
+    pub term: CommitNumber,
+    #[serde(default)]
+    pub allegiance: Allegiance,
+    /// The highest of which it has any sliver, in any volume.
+    #[serde(default)]
+    pub last_block: u32,
 }
 
-#[derive(Debug, Serialize, Deserialize)]
+/// What a node has to do with any ledger.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
+pub enum Allegiance {
+    /// It has joined none, and stores and deletes only what a rebuild tells it to.
+    #[default]
+    None,
+    Joined,
+    /// Its last heartbeat was answered, by a ledger that has passed the rollback check.
+    Following,
+}
+
+impl Allegiance {
+    pub const NOT_NONE: &str = "it follows a ledger; restart it with no coordinator up";
+}
+
+#[derive(Clone, Debug, Serialize, Deserialize)]
 pub struct SliceSummary {
     pub slice: Slice,
     pub primaries: u64,

@@ -5,7 +5,7 @@
 use std::{collections::BTreeSet, iter::repeat};
 
 use anyhow::{Result, bail};
-use ledger::{Claim, FoundManifest, Remains};
+use ledger::{Claim, FoundManifest, Remains, Replay};
 use protocol::{
     ContentId,
     edits::{Outcome, Row, RowId},
@@ -60,6 +60,26 @@ pub async fn rows_after(
         });
     }
     Ok(rows)
+}
+
+/// Replays the next page of them.
+pub async fn replay(
+    remains: &mut Remains,
+    before: &Progress,
+    how: Replay,
+    after: Option<RowId>,
+    tell: &(dyn Fn(String) + Sync),
+) -> Result<Progress> {
+    let rows = rows_after(remains, before, after, tell).await?;
+    let same = rows.last().map(|last| Stage::Replaying(Some(last.id)));
+    let (mut progress, mut void) =
+        (before.advanced(rows.len(), same, Stage::Pruning(None)), vec![]);
+    if let Some(verdicts) = &mut progress.verdicts {
+        void = verdicts.outcomes_to_take_back(remains).await?;
+        verdicts.note_replayed(rows.last().map_or(RowId::MAX, |last| last.id));
+    }
+    remains.replay(how, after, void, rows, &progress, tell).await?;
+    Ok(progress)
 }
 
 async fn whole(remains: &mut Remains, manifests: &[FoundManifest]) -> Result<BTreeSet<ContentId>> {

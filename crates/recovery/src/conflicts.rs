@@ -147,6 +147,7 @@ fn subject(outcome: &Outcome) -> Option<Subject> {
         | Outcome::Called { .. }
         | Outcome::Revoked { .. }
         | Outcome::Purged { .. }
+        | Outcome::Saved { .. }
         | Outcome::PieceSaved { .. }
         | Outcome::SnapshotTaken { .. } => return None,
     })
@@ -204,7 +205,7 @@ fn edits_of(row: &Row) -> impl Iterator<Item = (EditId, &Outcome)> {
 }
 
 /// In order, each with whether the ledger has it.
-async fn each_row(
+pub async fn each_row(
     remains: &mut Remains,
     mut after: RowId,
     mut visit: impl FnMut(Row, bool),

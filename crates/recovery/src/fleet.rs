@@ -20,9 +20,7 @@ use crate::{
     progress::Progress,
 };
 
-/// Far more than can have passed without any node noting it.
-pub const EPOCHS_SKIPPED: u32 = 100;
-const COMMITS_SKIPPED: u64 = 1 << 44;
+pub const COMMITS_SKIPPED: u64 = 1 << 44;
 
 /// The fleet that a rebuild founds. It begins with a change, so that every copy of a slice is kept
 /// until its holder has reported ready (rule 4).
@@ -228,7 +226,7 @@ pub fn recover(
     }
     fleet.keys = keys(nodes, backup, secrets);
     fleet.epoch =
-        Epoch(backup.map_or(seen.epoch, |old| old.epoch.max(seen.epoch)).0 + EPOCHS_SKIPPED);
+        Epoch(backup.map_or(seen.epoch, |old| old.epoch.max(seen.epoch)).0 + Fleet::EPOCHS_SKIPPED);
     let commit_number =
         CommitNumber(seen.commit_number.max(remains.commit_number).0 + COMMITS_SKIPPED);
     fleet.history = History::recovered(commit_number, scanned(nodes, progress));

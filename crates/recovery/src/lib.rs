@@ -1,5 +1,8 @@
 //! Recovers a lost or restored ledger from what the nodes hold.
 //!
+//! A ledger that only lacks the last edits can [catch up](catch_up()). The rest of this is about the
+//! *scan*, which makes all blobs anew from the nodes' slivers.
+//!
 //! Nodes can't tell a certified stripe from one that wasn't, so every stripe that can be read is
 //! kept, and is [given a quorum](mend). One that can't may be a certified stripe whose other slivers
 //! are on a node that is away. So it stops the recovery until the operator gives it up, and so do
@@ -14,6 +17,7 @@
 
 mod blobs;
 mod branches;
+mod catch_up;
 mod claims;
 mod conflicts;
 mod coverage;
@@ -52,7 +56,6 @@ use protocol::{
 use serde::Serialize;
 use wire::Network;
 
-pub use crate::progress::Abandoned;
 use crate::{
     blobs::Wanted,
     edits::Record,
@@ -61,6 +64,10 @@ use crate::{
     progress::{Progress, Stage},
     scan::{ReadBack, Scanner},
     snapshot::Bases,
+};
+pub use crate::{
+    catch_up::{NeedsScan, catch_up, catch_up_after_promotions},
+    progress::Abandoned,
 };
 
 /// Blocks that are skipped above the highest that anything is known of, since a gateway that was
@@ -140,6 +147,8 @@ pub struct Report {
     pub nodes: usize,
     pub blobs: u64,
     pub bytes: u64,
+    /// How many rows of the record of edits the ledger lacked, if it has caught up without a scan.
+    pub caught_up_rows: Option<u64>,
     /// No blob needs them. They expire as an unfinished upload does.
     pub spare_stripes: u64,
     pub abandoned_fragments: u64,
@@ -174,7 +183,25 @@ impl Status {
     pub const STAGES: usize = 7;
 }
 
-/// `show` is called before each page.
+/// Catches up if it can, and otherwise scans.
+pub async fn rebuild(
+    config: Config,
+    must_scan: bool,
+    secrets: &Secrets,
+    mut show: impl FnMut(Status) + Send,
+) -> Result<Report> {
+    if !must_scan {
+        let why = match catch_up(&config, secrets, &mut show).await {
+            Ok(report) => return Ok(report),
+            Err(why) => why.downcast::<NeedsScan>()?,
+        };
+        (config.consent.tell)(format!("It takes a scan of every disk, since {why}"));
+    }
+    ensure!(!config.nodes.is_empty(), "nothing was changed: a scan takes --nodes");
+    recover(config, secrets, show).await
+}
+
+/// Scans. `show` is called before each page.
 pub async fn recover(
     config: Config,
     secrets: &Secrets,
@@ -496,11 +523,11 @@ impl Rebuild {
     /// No gateway has had this block, nor any above it.
     fn unused_block(&self) -> u32 {
         let Progress { last_block, is_beyond_f, high_water_mark, .. } = self.progress;
-        let epochs = high_water_mark.epoch.0.saturating_add(fleet::EPOCHS_SKIPPED);
+        let epochs = high_water_mark.epoch.0.saturating_add(Fleet::EPOCHS_SKIPPED);
         let unseen = epochs.saturating_mul(BLOCKS_AN_EPOCH).min(Lease::LAST_BLOCK / 2);
         // Another rebuild may have gone on with only the other nodes, from the same epoch.
         let lot = self.progress.nodes.first().map_or(0, |&it| it as u32);
-        let unseen = unseen + lot % (fleet::EPOCHS_SKIPPED / 2 * BLOCKS_AN_EPOCH);
+        let unseen = unseen + lot % (Fleet::EPOCHS_SKIPPED / 2 * BLOCKS_AN_EPOCH);
         let seen = last_block.max(self.remains.last_block);
         if is_beyond_f { seen.max(unseen) } else { seen }.saturating_add(BLOCKS_SKIPPED)
     }
@@ -839,17 +866,7 @@ impl Rebuild {
         let (lacks_edits, holds_all) =
             (self.progress.lacks_edits.is_some(), self.progress.holds_all());
         let how = Replay { cleared, is_one_history, lacks_edits, holds_all };
-        let rows = claims::rows_after(&mut self.remains, &self.progress, after, &self.consent.tell)
-            .await?;
-        let same = rows.last().map(|last| Stage::Replaying(Some(last.id)));
-        let (mut progress, mut void) =
-            (self.progress.advanced(rows.len(), same, Stage::Pruning(None)), vec![]);
-        if let Some(verdicts) = &mut progress.verdicts {
-            void = verdicts.outcomes_to_take_back(&mut self.remains).await?;
-            verdicts.note_replayed(rows.last().map_or(RowId::MAX, |last| last.id));
-        }
-        self.remains.replay(how, after, void, rows, &progress, &self.consent.tell).await?;
-        Ok(progress)
+        claims::replay(&mut self.remains, &self.progress, how, after, &self.consent.tell).await
     }
 
     async fn prune(&mut self, after: Option<ContentId>) -> Result<Progress> {
@@ -946,6 +963,7 @@ impl Rebuild {
             nodes: nodes.members().len(),
             blobs,
             bytes: progress.bytes,
+            caught_up_rows: None,
             spare_stripes: progress.spare_stripes,
             abandoned_fragments: progress.fragments,
             abandoned: progress.abandoned,

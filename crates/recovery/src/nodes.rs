@@ -10,11 +10,11 @@ use std::{
 use anyhow::{Context, Result, bail, ensure};
 use futures::future::join_all;
 use protocol::{
-    Call, DiskId, Epoch, HighWaterMark, LastRebuild, Memo, NodeId, Serial, Shard, Slice,
-    Successors, Volume,
+    Call, ClusterId, CommitNumber, DiskId, Epoch, HighWaterMark, LastRebuild, Memo, NodeId, Serial,
+    Shard, Slice, Successors, Volume,
     edits::RowId,
     fleet::{Fleet, Profile},
-    to_node::{Inventory, TakeInventory},
+    to_node::{Allegiance, Inventory, TakeInventory},
 };
 use tokio::time::timeout;
 use wire::{Network, Peer};
@@ -62,6 +62,11 @@ pub struct Node {
     is_overruled: bool,
     /// It has retired, and another data directory has its name. So it is no member of the new fleet.
     pub is_extra: bool,
+    /// The one at which it has answered.
+    pub address: String,
+    pub term: CommitNumber,
+    pub allegiance: Allegiance,
+    pub last_block: u32,
     peer: Peer,
 }
 
@@ -102,12 +107,13 @@ impl Node {
     }
 }
 
-/// Also gives the serial of the node's secret.
-async fn take_inventory(peer: &Peer) -> Result<(Inventory, Option<Serial>)> {
-    let answer = timeout(INVENTORY_WITHIN, peer.call_with_party(&TakeInventory {})).await;
+async fn take_inventory(network: &Network, address: &str, limit: Duration) -> Result<Answer> {
+    let peer = network.peer(address);
+    let answer = timeout(limit, peer.call_with_party(&TakeInventory {})).await;
     let (inventory, party) = answer.context("it gave no answer")??;
     ensure!(party.may_be_called(&inventory.profile.name), "its secret was made for another name");
-    Ok((inventory, party.serial()))
+    let (address, serial) = (address.into(), party.serial());
+    Ok(Answer { address, inventory, serial, peer, has_retired: false, is_named_as_retired: false })
 }
 
 async fn call_within<C: Call>(peer: &Peer, call: &C, limit: Duration) -> Result<C::Reply> {
@@ -144,13 +150,26 @@ fn remembered<T: Copy + Ord, I: IntoIterator<Item = T>>(
 }
 
 /// From one of the listed addresses.
-struct Answer<'a> {
-    address: &'a String,
+#[derive(Clone)]
+pub struct Answer {
+    address: String,
     inventory: Inventory,
     serial: Option<Serial>,
     peer: Peer,
     has_retired: bool,
     is_named_as_retired: bool,
+}
+
+impl Answer {
+    pub fn cluster(&self) -> Option<ClusterId> {
+        let has_slivers = !self.inventory.slices.is_empty();
+        Some(self.inventory.high_water_mark.filter(|it| !it.is_unused(has_slivers))?.cluster)
+    }
+
+    /// One node may be known by several addresses.
+    pub fn disk(&self) -> Option<DiskId> {
+        self.inventory.disk
+    }
 }
 
 fn note_retired(answers: &mut [Answer], named: &[String]) -> Result<()> {
@@ -161,7 +180,7 @@ fn note_retired(answers: &mut [Answer], named: &[String]) -> Result<()> {
             it.inventory.memo.has_retired || it.serial.is_some_and(|it| ended.contains(&it));
     }
     for word in named {
-        let is_meant = |it: &&mut Answer| [it.address, &it.inventory.profile.name].contains(&word);
+        let is_meant = |it: &&mut Answer| [&it.address, &it.inventory.profile.name].contains(&word);
         match &mut Vec::from_iter(answers.iter_mut().filter(is_meant))[..] {
             [one] => (one.has_retired, one.is_named_as_retired) = (true, true),
             [] => bail!("nothing was changed: --retired has {word}, which is no listed node"),
@@ -216,17 +235,11 @@ impl Nodes {
     /// depends on the order of either list.
     pub async fn at(network: &Network, addresses: &[String], retired: &[String]) -> Result<Nodes> {
         let asked = BTreeSet::from_iter(addresses).into_iter().map(async |address| {
-            let peer = network.peer(address);
-            let (inventory, serial) =
-                take_inventory(&peer).await.map_err(|why| format!("{address}: {why}"))?;
-            Ok::<_, String>(Answer {
-                address,
-                inventory,
-                serial,
-                peer,
-                has_retired: false,
-                is_named_as_retired: false,
-            })
+            match take_inventory(network, address, INVENTORY_WITHIN).await {
+                Ok(it) if it.inventory.allegiance == Allegiance::None => Ok(it),
+                Ok(_) => Err(format!("{address}: {}", Allegiance::NOT_NONE)),
+                Err(why) => Err(format!("{address}: {why}")),
+            }
         });
         let (mut answers, mut silent) = (Vec::<Answer>::new(), vec![]);
         for answer in join_all(asked).await {
@@ -241,7 +254,16 @@ impl Nodes {
             silent.len(),
             silent[0]
         );
+        Nodes::of(answers, retired)
+    }
 
+    /// Leaves out those that don't answer in time.
+    pub async fn ask(network: &Network, addresses: &[String], limit: Duration) -> Vec<Answer> {
+        let asked = addresses.iter().map(|address| take_inventory(network, address, limit));
+        join_all(asked).await.into_iter().flatten().collect()
+    }
+
+    pub fn of(mut answers: Vec<Answer>, retired: &[String]) -> Result<Nodes> {
         // An empty node may have joined the cluster that a coordinator made in the ledger's place.
         let is_unused = |it: &Inventory| {
             it.high_water_mark.is_none_or(|mark| mark.is_unused(!it.slices.is_empty()))
@@ -305,8 +327,9 @@ impl Nodes {
 
     fn add(
         &mut self,
-        Answer { inventory, serial, peer, has_retired, is_named_as_retired, .. }: Answer,
+        Answer { inventory, serial, peer, has_retired, is_named_as_retired, address }: Answer,
     ) -> Result<()> {
+        let Inventory { term, allegiance, last_block, .. } = inventory;
         let Inventory { profile, high_water_mark, slices, memo, successors, .. } = inventory;
         let Inventory { is_salvaging, disk, disk_rate, last_edit, last_rebuild, .. } = inventory;
         let Some(high_water_mark @ HighWaterMark { cluster, epoch, .. }) = high_water_mark else {
@@ -343,6 +366,10 @@ impl Nodes {
             is_named_as_retired,
             is_overruled: false,
             is_extra,
+            address,
+            term,
+            allegiance,
+            last_block,
             peer: peer.expecting(serial),
         });
         Ok(())

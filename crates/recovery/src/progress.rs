@@ -161,6 +161,12 @@ pub struct Progress {
     /// The record was begun by a rebuild that had neither a backup nor a record.
     #[serde(default)]
     pub begins_after_a_loss: bool,
+    /// Those with which a catch-up of this ledger has begun to fence the nodes.
+    #[serde(default)]
+    pub terms: Vec<CommitNumber>,
+    /// Names a catch-up that a coordinator has begun unasked.
+    #[serde(default)]
+    pub runner: Option<u64>,
 }
 
 /// The retirements that the record of edits has as undone, each with the commit of that.
@@ -273,6 +279,8 @@ impl Progress {
             bypassed: vec![],
             found_late: vec![],
             begins_after_a_loss: false,
+            terms: vec![],
+            runner: None,
             keys: vec![],
             may_lack_last_edits: false,
             tokens_from: None,

@@ -114,7 +114,7 @@ pub fn presumed(nodes: &Nodes, backup: Option<&Fleet>, progress: &Progress) -> B
         let is_old = memo.volumes == 0 && namesake.is_none_or(|it| it.disk.is_none());
         let seen = node.high_water_mark.commit_number;
         let has_gone_on_without = |it: &Fleet| {
-            it.has_forgotten(&profile.name, seen) || it.history.was_recovered_after(seen)
+            it.has_forgotten(&profile.name, seen) || it.history.was_scanned_after(seen)
         };
         let is_unrecorded = is_old
             || progress.lacks_edits.is_some()

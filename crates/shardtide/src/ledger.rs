@@ -9,7 +9,7 @@ use std::{
 use anyhow::Result;
 use indicatif::ProgressBar;
 use protocol::{Volume, fleet::Schedule};
-use recovery::{Abandoned, Config, Consent, Report, Status, recover};
+use recovery::{Abandoned, Config, Consent, Report, Status, rebuild};
 
 use crate::{
     failure::usage,
@@ -24,8 +24,9 @@ use crate::{
 pub enum Command {
     /// Recover a lost or restored ledger from what the nodes hold
     ///
-    /// Stop every process first, then start only the nodes. Afterwards start the rest.
-    /// If it is interrupted, run it again, and it goes on from where it was.
+    /// A backup catches up from the nodes' record of edits, while everything runs. With no backup, or
+    /// if the record doesn't reach back to it, every disk is scanned: stop every process first, then start
+    /// only the nodes. If it is interrupted, run it again.
     Rebuild(Box<Rebuild>),
     /// Drop the hold `(rebuilt)`, which rebuilds have added, from each blob that has a name or another hold
     ///
@@ -43,13 +44,16 @@ pub struct Rebuild {
     ledger: Option<String>,
     #[arg(long, value_name = "FILE")]
     secret_file: Option<PathBuf>,
-    /// Every node that has data. One that is left out can't join until it is emptied
+    /// For a scan, every node that has data. One that it leaves out can't join until it is emptied
     #[arg(long, value_name = "HOST:PORT", value_delimiter = ',')]
     #[arg(value_parser = crate::text::address)]
     nodes: Vec<String>,
     /// In place of those three, a local cluster's directory. The cluster is restarted
     #[arg(long, value_name = "DIR", conflicts_with_all = ["ledger", "secret_file", "nodes"])]
     dir: Option<PathBuf>,
+    /// Scan every disk, even if the backup could catch up without that
+    #[arg(long)]
+    scan: bool,
     /// Go on without the stripes of which too little is left to read. They are deleted later
     #[arg(long)]
     abandon_fragments: bool,
@@ -101,13 +105,13 @@ impl Command {
             tell: Box::new(move |text| line.suspend(|| _ = writeln!(io::stderr(), "{text}."))),
         };
         let report = match (flags.dir, flags.ledger, flags.secret_file) {
-            (Some(dir), ..) => local::recover_ledger(&dir, consent, show).await?,
-            (None, Some(ledger), Some(secret_file)) if !nodes.is_empty() => {
+            (Some(dir), ..) => local::recover_ledger(&dir, consent, flags.scan, show).await?,
+            (None, Some(ledger), Some(secret_file)) => {
                 let settings = flags.settings.check(flags.auto_epoch)?;
                 let config = Config { ledger, nodes, settings, consent };
-                recover(config, &secret::read(&secret_file)?, show).await?
+                rebuild(config, flags.scan, &secret::read(&secret_file)?, show).await?
             }
-            _ => return Err(usage("give --ledger, --secret-file and --nodes, or --dir")),
+            _ => return Err(usage("give --ledger and --secret-file, or --dir")),
         };
         flags.output.show(&report, describe(&report))
     }
@@ -135,6 +139,14 @@ fn progress(line: ProgressBar) -> impl FnMut(Status) {
 
 fn describe(report: &Report) -> String {
     let Report { nodes, blobs, bytes, spare_stripes, abandoned_fragments, .. } = report;
+    if let Some(rows) = report.caught_up_rows {
+        return format!(
+            "Recovered {blobs} blobs, {} in all, from the backup and {rows} rows that {nodes} nodes had \
+             recorded since.\nUploads that were in progress have ended. Nodes, gateways and \
+             coordinators that are running go on by themselves.",
+            size(*bytes)
+        );
+    }
     let Abandoned { incomplete_blobs, backed_up_blobs, some_blobs, weak_stripes, lost_blobs } =
         &report.abandoned;
     let mut text = format!(

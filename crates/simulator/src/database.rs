@@ -83,6 +83,14 @@ impl Database {
         self.restored_until.set(Moment::INFINITY);
     }
 
+    /// A failover to a replica of the file, which counts its promotions.
+    pub async fn promote(&self, standby: &Snapshot) {
+        let timeline = self.open().pragma_query_value(None, "user_version", |row| row.get(0));
+        let timeline: i64 = timeline.expect("a reader never waits");
+        standby.copy.pragma_update(None, "user_version", timeline + 1).expect("memory");
+        self.restore(standby).await;
+    }
+
     /// As when a virtual machine is rolled back: nothing but the rows shows it.
     pub async fn go_back(&self, snapshot: &Snapshot) {
         let version = self.open().pragma_query_value(None, "schema_version", |row| row.get(0));

@@ -90,6 +90,9 @@ async fn restore(cluster: &Cluster, monitor: &Monitor, faults: &Rc<Faults>) {
         while monitor.epochs() < epoch {
             sleep(Duration::from_millis(random_range(1..1000))).await;
         }
-        faults.restore_ledger().await;
+        match cluster.scenario.faults.fails_over {
+            true => faults.fail_over().await,
+            false => faults.restore_ledger().await,
+        }
     }
 }

@@ -77,6 +77,8 @@ pub struct FaultMix {
     /// How often the ledger is restored from a backup.
     pub restores: usize,
     pub restoring: Restoring,
+    /// Whether those are failovers instead, to a server that lacks commits.
+    pub fails_over: bool,
     /// Whether a node is wiped the moment that the ledger has been recovered.
     pub wipes_after_recovery: bool,
     /// Whether an operator has each node that rots checked by an `fsck`.
@@ -209,6 +211,7 @@ impl Scenario {
                 // A rebuild would give up the blobs that are lost.
                 restores: if loses_data { 0 } else { one_of(&[0, 0, 0, 1, 2]) },
                 restoring: Restoring::DRAWN,
+                fails_over: false,
                 wipes_after_recovery: false,
                 fscks_rot: false,
                 floods: random_bool(0.25),

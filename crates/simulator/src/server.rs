@@ -401,9 +401,12 @@ impl Server {
                     node.run(listener, never).await
                 }
                 Program::Coordinator => {
-                    let config = coordinator::Config { ledger, code, settings };
-                    let coordinator = Coordinator::open(config, &secrets, network).await?;
+                    let config = coordinator::Config { ledger: ledger.clone(), code, settings };
+                    let coordinator = Coordinator::open(config, &secrets, network.clone()).await?;
                     handles.lock().has_started = true;
+                    let watched = coordinator.clone();
+                    let is_behind = move || watched.is_behind_by_a_promotion();
+                    host::spawn(recovery::catch_up_after_promotions(ledger, network, is_behind));
                     coordinator.run(listener, never).await
                 }
                 Program::Gateway => {

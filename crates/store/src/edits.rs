@@ -39,10 +39,15 @@ const MOST_ROOM: u64 = 1 << 20;
 const LONGEST_FRAME: usize = 32 << 20;
 const READ_AT_ONCE: u64 = 1 << 20;
 
+/// In looking backwards for a place. Most who do so lack only the last few rows.
+const SEARCHED_AT_ONCE: u64 = 64 << 10;
+
 pub struct Edits {
     data_dir: Arc<DataDir>,
     /// Also keeps an object's metadata from passing for a frame.
     seed: Seed,
+    /// No page had a later row when the store was opened, unless a crash came before its answer.
+    last_edit: RowId,
     /// Found at the first write.
     ends: Mutex<Option<Ends>>,
     /// The files that seem to have expired, but have blocks that make no sense, and since when.
@@ -56,6 +61,8 @@ struct Ends {
     /// The pages in the intake.
     unpacked: Vec<RowPage>,
     packed: Place,
+    /// No page before that place has a later row.
+    newest: RowId,
     /// How many files come before that one, not counting the intake.
     full_files: u64,
     spare: Spare,
@@ -87,8 +94,14 @@ impl Contents {
 }
 
 impl Edits {
-    pub fn new(data_dir: Arc<DataDir>, salt: u64) -> Edits {
-        Edits { data_dir, seed: salt.into(), ends: Mutex::default(), set_aside: Mutex::default() }
+    pub fn new(data_dir: Arc<DataDir>, salt: u64, last_edit: RowId) -> Edits {
+        Edits {
+            data_dir,
+            seed: salt.into(),
+            last_edit,
+            ends: Mutex::default(),
+            set_aside: Mutex::default(),
+        }
     }
 
     /// After a failure the next write goes to the same place.
@@ -108,7 +121,12 @@ impl Edits {
             ends.used.push(ends.free.remove(0));
             ends.unpacked.extend_from_slice(pages);
         } else {
-            let frame = self.frame(&Vec::from_iter(ends.unpacked.iter().chain(pages)));
+            let mut all = Vec::from_iter(ends.unpacked.iter().chain(pages));
+            ends.newest = all.iter().map(|it| it.through).fold(ends.newest, Ord::max);
+            let mut last = all.pop().cloned();
+            last.iter_mut().for_each(|it| it.newest_stored = Some(ends.newest));
+            all.extend(&last);
+            let frame = self.frame(&all);
             while let Err(error) = self.write(ends.packed, &frame) {
                 if !(is_full(&error) && ends.spare.spend(&self.data_dir, frame.len() as u64)?) {
                     return Err(error);
@@ -161,6 +179,25 @@ impl Edits {
         Ok(ListedEdits { pages: contents.pages, next })
     }
 
+    /// A place in the packed files before which no page has a later row, unless that is their start.
+    /// Rows come in no order, but the last page of each frame has the newest so far.
+    pub fn place_after(&self, row: RowId) -> io::Result<Option<Place>> {
+        let mut files = Vec::from_iter(self.files()?.filter(|&file| file != INTAKE));
+        files.sort_unstable();
+        for &file in files.iter().rev() {
+            let size = self.data_dir.open(Name::Edits(file))?.map_or(Ok(0), |it| it.size())?;
+            for nth in (0..size.div_ceil(SEARCHED_AT_ONCE)).rev() {
+                let (place, mut found) =
+                    (Place { file, offset: nth * SEARCHED_AT_ONCE }, Contents::default());
+                self.read_at_most(place, SEARCHED_AT_ONCE, Purpose::Control, &mut found)?;
+                if found.pages.iter().any(|it| it.newest_stored.is_some_and(|it| it <= row)) {
+                    return Ok(Some(place));
+                }
+            }
+        }
+        Ok(None)
+    }
+
     pub fn is_blank(&self) -> io::Result<bool> {
         let Some(file) = self.data_dir.open(Name::Edits(INTAKE))? else { return Ok(false) };
         let Contents { frames, free, .. } = self.whole(INTAKE)?;
@@ -209,21 +246,36 @@ impl Edits {
         // A longer one, of an earlier version, would make no sense once a part was written over.
         let used = frames.iter().filter(|it| it.end - it.start == BLOCK).map(|it| it.start);
         let file = self.files()?.fold(INTAKE + 1, u32::max);
-        let packed = Place { file, offset: self.whole(file)?.end() };
+        let last = self.whole(file)?;
+        let packed = Place { file, offset: last.end() };
+        let newest =
+            last.pages.iter().map(|it| it.through.max(it.newest_stored.unwrap_or_default()));
+        let newest = newest.fold(self.last_edit, Ord::max);
         // The last run may have made either, and been killed.
         self.data_dir.disk.sync_names()?;
         let (full_files, spare) = (self.full_files()?, Spare::default());
-        Ok(Ends { free, used: used.collect(), unpacked, packed, full_files, spare })
+        Ok(Ends { free, used: used.collect(), unpacked, packed, newest, full_files, spare })
     }
 
     /// Adds some of the file to `found`. Gives where to go on, unless it has ended.
     fn read(&self, from: Place, purpose: Purpose, found: &mut Contents) -> io::Result<Option<u64>> {
+        self.read_at_most(from, READ_AT_ONCE, purpose, found)
+    }
+
+    /// The frames that begin within so many bytes.
+    fn read_at_most(
+        &self,
+        from: Place,
+        bytes: u64,
+        purpose: Purpose,
+        found: &mut Contents,
+    ) -> io::Result<Option<u64>> {
         let (name, offset) = (Name::Edits(from.file), from.offset);
         let read = |range| self.data_dir.read(name, range, Cache::Bypass, purpose);
         // `DataDir::size` would take an error for an empty file.
         let size = || self.data_dir.open(name)?.map_or(Ok(0), |file| file.size());
         let size = self.data_dir.gate.read(Purpose::Control, 0, size)?;
-        let (mut at, limit) = (offset, size.min(offset.saturating_add(READ_AT_ONCE)));
+        let (mut at, limit) = (offset, size.min(offset.saturating_add(bytes)));
         // It comes short if there is a bad sector in it.
         let ahead = if at < limit { read(at..limit)? } else { Default::default() };
         while at < limit {

@@ -75,6 +75,8 @@ pub(crate) struct Saved {
     mark_generation: Option<u64>,
     #[serde(default)]
     last_rebuild: Option<LastRebuild>,
+    #[serde(default)]
+    fence: CommitNumber,
 }
 
 /// What a lost identity is written again from. Each checkpoint has a copy.
@@ -106,6 +108,8 @@ pub struct Identity {
     successors: Mutex<Successors>,
     roots_checked: Mutex<CommitNumber>,
     last_rebuild: Mutex<Option<LastRebuild>>,
+    /// The last term by which it was fenced.
+    fence: Mutex<CommitNumber>,
     /// The newest row that the record of edits has been given.
     last_edit: Mutex<RowId>,
     mark_generation: Mutex<Option<u64>>,
@@ -180,6 +184,7 @@ impl Identity {
             last_edit,
             mark_generation,
             last_rebuild,
+            fence,
         } = saved;
         marks.extend(high_water_mark.map(|it| it.commit_number));
         let aside = data_dir.list()?.into_iter();
@@ -196,6 +201,7 @@ impl Identity {
             successors: Mutex::new(successors),
             roots_checked: Mutex::new(roots_checked),
             last_rebuild: Mutex::new(last_rebuild),
+            fence: Mutex::new(fence),
             last_edit: Mutex::new(last_edit),
             mark_generation: Mutex::new(mark_generation),
             is_behind: AtomicBool::new(false),
@@ -288,6 +294,7 @@ impl Identity {
         *self.memo.lock() = saved.memo;
         *self.successors.lock() = Successors { volumes, ..saved.successors };
         *self.last_edit.lock() = saved.last_edit;
+        *self.fence.lock() = saved.fence.max(old.fence);
         self.is_behind.store(true, SeqCst);
         true
     }
@@ -489,6 +496,20 @@ impl Identity {
         *self.last_rebuild.lock()
     }
 
+    pub fn term(&self) -> CommitNumber {
+        let of_memo = self.memo.lock().term;
+        of_memo.max(*self.fence.lock())
+    }
+
+    pub fn record_fence(&self, fence: CommitNumber) -> Result<(), Error> {
+        let mut register = self.register.lock();
+        let saved = Saved { fence, ..self.saved() };
+        // A full disk gives up some of the room for marks. The fence has replaced them all.
+        saved.save(&mut register).or_else(|_| register.save(&saved.encode()))?;
+        *self.fence.lock() = fence;
+        Ok(())
+    }
+
     /// The check was made `by` a rebuild, or else by the node itself.
     pub fn record_roots_checked(
         &self,
@@ -528,6 +549,7 @@ impl Identity {
             last_edit: self.last_edit(),
             mark_generation: self.mark_generation(),
             last_rebuild: self.last_rebuild(),
+            fence: *self.fence.lock(),
         }
     }
 }

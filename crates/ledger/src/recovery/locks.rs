@@ -147,6 +147,7 @@ impl Txn {
             | Outcome::Purged { .. }
             | Outcome::PieceSaved { .. }
             | Outcome::SnapshotTaken { .. }
+            | Outcome::Saved { .. }
             | Outcome::Revoked { .. }
             | Outcome::Retention { .. }
             | Outcome::Setting { .. } => {}

@@ -5,6 +5,7 @@
 //! [replaces](replace) any of that, it marks the ledger as restored, and only its last transaction
 //! takes the mark away. So no coordinator ever serves a ledger that is half rebuilt.
 
+mod catch_up;
 mod claims;
 pub(crate) mod found;
 mod from_snapshot;
@@ -88,6 +89,10 @@ impl Remains {
         }
         let was_migrated = migrations::migrate(&mut db, Duration::MAX).await?;
         database.allow_pauses(&mut db).await?;
+        Remains::of(database, db, was_migrated).await
+    }
+
+    async fn of(database: Database, db: SqlConnection, was_migrated: bool) -> Result<Remains> {
         // The last commit of a run that has just been killed may still be on its way.
         let mut wait = StatementBatch::new(db);
         let lock = database.begin(&mut wait, &mut Default::default()).await?;

@@ -288,7 +288,7 @@ impl Remains {
         self.end(txn).await
     }
 
-    async fn end(&mut self, txn: Txn) -> Result<()> {
+    pub(super) async fn end(&mut self, txn: Txn) -> Result<()> {
         let (connection, update) = txn.commit().await?;
         (self.db, self.view) = (Some(connection.into_inner()), Some(update.view));
         self.commit_number = update.head.commit_number;
@@ -298,7 +298,7 @@ impl Remains {
 
 impl Txn {
     /// Those that it doesn't have yet.
-    async fn add_closed_leases(&mut self, leases: BTreeSet<Lease>) -> Result<()> {
+    pub(super) async fn add_closed_leases(&mut self, leases: BTreeSet<Lease>) -> Result<()> {
         self.fetch_leases(leases.clone()).await?;
         let commit_number = self.changes();
         for lease in leases {

@@ -22,6 +22,7 @@ use protocol::{
 };
 use store::{Amount, Overhead, Store, Usage, Weights};
 use tokio::{
+    sync::Notify,
     task::yield_now,
     time::{Instant, sleep},
 };
@@ -71,6 +72,9 @@ pub struct GarbageCollector {
     /// `None` if the file system doesn't say.
     usage: Mutex<Option<Usage>>,
     measuring: Inline,
+    /// See [`crate::unsaved_rows`].
+    pub awaits_rows: Notify,
+    pub has_rows: Notify,
 }
 
 /// A node's capacity is in slivers' bytes, and its file system has to hold the overhead too. So much
@@ -111,6 +115,8 @@ impl GarbageCollector {
             overhead,
             usage,
             measuring: Inline::default(),
+            awaits_rows: Notify::new(),
+            has_rows: Notify::new(),
         }
     }
 
@@ -192,7 +198,10 @@ impl GarbageCollector {
             }
             let Some((slivers, seen)) = self.next_step(state, joined, &mut queue, &mut log.deleted)
             else {
-                sleep_roughly(IDLE_PAUSE).await;
+                tokio::select! {
+                    () = sleep_roughly(IDLE_PAUSE) => {}
+                    () = self.has_rows.notified() => continue,
+                }
                 if scan_due < Instant::now() + IDLE_PAUSE / 2 {
                     scan_due = Instant::now();
                 }
@@ -312,6 +321,11 @@ impl GarbageCollector {
         let mut state = state.lock();
         let is_due = queue::is_due(since, state.asked?, state.delete_after);
         if !state.may_delete() || view >= state.vouched || !(is_due || is_low) {
+            return None;
+        }
+        // With no volume it only drops what it has handed over, and may have retired.
+        if !state.volumes.is_empty() && state.unsaved_rows.holds_up(since, view) {
+            self.awaits_rows.notify_one();
             return None;
         }
         deleted.early |= !is_due;

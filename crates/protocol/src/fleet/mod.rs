@@ -4,6 +4,7 @@
 //! that a coordinator calls inside a transaction. Times are the ledger's own, and decide only
 //! when a step is taken, never whether it is safe.
 
+mod catch_up;
 mod change;
 mod delta;
 mod evidence;

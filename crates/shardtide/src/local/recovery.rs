@@ -3,7 +3,7 @@
 use std::{fs, path::Path, time::Duration};
 
 use anyhow::Result;
-use recovery::{Config, Consent, Report, Status, recover};
+use recovery::{Config, Consent, Report, Status, rebuild};
 use tokio::{
     net::TcpStream,
     time::{sleep, timeout},
@@ -20,6 +20,7 @@ use crate::{coordinators::Coordinators, failure::may_pass, roles::secret};
 pub async fn recover_ledger(
     dir: &Path,
     consent: Consent,
+    must_scan: bool,
     show: impl FnMut(Status) + Send,
 ) -> Result<Report> {
     let mut cluster_dir = ClusterDir::open(dir)?;
@@ -41,7 +42,8 @@ pub async fn recover_ledger(
     settings.delete_after = cluster_dir.shape().delete_after();
     settings.least_grace = cluster_dir.shape().least_grace();
     let config = Config { ledger: cluster_dir.ledger(), nodes, settings, consent };
-    let report = recover(config, &secret::read(&cluster_dir.secret_file())?, show).await?;
+    let report =
+        rebuild(config, must_scan, &secret::read(&cluster_dir.secret_file())?, show).await?;
     if !report.has_every_revocation && report.access.check(&cluster_dir.token).is_none() {
         cluster_dir.renew_token()?;
         let file = cluster_dir.dir.join("token");

@@ -204,7 +204,7 @@ impl Coordinator {
             let (secrets, network) = service.network(listen, secret::read)?;
             crate::privacy::hide_ledger(&ledger);
             ::ledger::start_writers_with(&["ledger", "writer"]);
-            let config = coordinator::Config { ledger, code, settings };
+            let config = coordinator::Config { ledger: ledger.clone(), code, settings };
             let its_network = network.clone();
             let open =
                 async move { coordinator::Coordinator::open(config, &secrets, its_network).await };
@@ -231,6 +231,9 @@ impl Coordinator {
                 let warn = move |warnings| warned.warn_of_ledger_machines(warnings);
                 tokio::spawn(crate::machine::watch_ledger_machines(ledger_metrics.clone(), warn));
             }
+            let watched = coordinator.clone();
+            let is_behind = move || watched.is_behind_by_a_promotion();
+            tokio::spawn(recovery::catch_up_after_promotions(ledger, network.clone(), is_behind));
             let own = vec![reachable(listener.local_addr()?, "localhost")];
             let (peers, about) =
                 (wire::AnyOf::new(&network, &own), Register { ledger_metrics, ..about });

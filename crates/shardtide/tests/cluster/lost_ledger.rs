@@ -374,7 +374,7 @@ fn nothing_is_deleted_because_a_node_was_away() {
             "ledger rebuild --ledger {ledger} --secret-file cluster/secret --nodes {nodes} {flags}"
         ))
     };
-    rebuild(&nodes(0..20), "").fails(1, "restart it");
+    rebuild(&nodes(0..20), "--scan").fails(1, "restart it");
 
     // One node sleeps through all of this, and remembers a number that another will have.
     let sleeper = nodes(1..2);

@@ -9,6 +9,7 @@ mod bad_input;
 mod bad_memory;
 mod blobs;
 mod by_hand;
+mod catching_up;
 mod clients;
 mod clocks;
 mod congestion;

@@ -137,6 +137,7 @@ fn a_nodes_files_open_only_a_nodes_calls_and_a_retired_ones_only_its_farewell() 
         GetNewStripes::KIND,
         SyncScrubs::KIND,
         CopyEdits::KIND,
+        protocol::edits::CopyUnsaved::KIND,
         TakeRepairTurn::KIND,
         EndRepairTurn::KIND,
         protocol::processes::Register::KIND,
@@ -331,7 +332,8 @@ fn a_node_that_a_rebuild_has_left_out_is_named_and_can_be_retired() {
         Running::of(&mut cluster.command(&format!("node --config cluster/config/{name}.toml")))
     };
     let _nodes = Vec::from_iter(stay.iter().map(start));
-    let flags = format!("--secret-file cluster/secret --nodes {addresses} --abandon-fragments");
+    let flags =
+        format!("--secret-file cluster/secret --nodes {addresses} --abandon-fragments --scan");
     let rebuild = format!("ledger rebuild --ledger sqlite://cluster/ledger/ledger.db {flags}");
     eventually("it is rebuilt", || cluster.run(&rebuild).code == 0);
     cluster.start(&["coordinator-0".into()]);

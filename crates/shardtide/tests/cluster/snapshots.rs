@@ -69,3 +69,27 @@ fn status_warns_while_no_gateway_takes_one() {
     cluster.start(&nodes(0..2));
     eventually("the next is taken", || !is_warned());
 }
+
+/// The backup has one snapshot that still counts, and lacks the next.
+#[test]
+fn a_ledger_that_has_caught_up_still_has_a_snapshot_to_be_rebuilt_from() {
+    let db = Scratch::sqlite();
+    let cluster = Cluster::up(&format!("{SMALL} --delete-after 0s --ledger {}", db.url()));
+    fill_vault(&cluster, || {});
+    pass_days(&db, &cluster, 1);
+    db.back_up();
+    let listed = cluster.operate("ls s3://vault").ok();
+    pass_days(&db, &cluster, 1);
+    cluster.put(&Blob::random(10));
+    db.restore();
+    let taken = || cluster.log("gateway-0").matches("took a snapshot").count();
+    let before = taken();
+    assert!(cluster.run("ledger rebuild --dir cluster").ok().contains("from the backup and"));
+    eventually("the next is taken", || taken() > before);
+    cluster.await_finish();
+    assert_eq!(cluster.fsck().unreadable, 0);
+    cluster.kill(&cluster.names());
+    db.lose();
+    cluster.run("ledger rebuild --dir cluster").ok();
+    assert_eq!(cluster.operate("ls s3://vault").ok(), listed);
+}

@@ -3,6 +3,7 @@
 mod budget;
 mod damage;
 mod effects;
+mod failover;
 mod left_out;
 mod moves;
 mod restore;

@@ -177,3 +177,26 @@ fn a_page_that_fails_because_the_disk_gives_nothing_counts_as_a_failed_read() {
     assert!(store.list_edits(Place::default(), Purpose::Control).is_err());
     assert_eq!(store.stats().read_errors, 2);
 }
+
+/// A node that has been handed the record gets old pages after new ones.
+#[test]
+fn a_search_for_later_rows_skips_most_of_the_record_and_none_of_them() {
+    let disk = disk_of(Flash, 0);
+    for numbers in [100..150, 150..200, 0..50] {
+        let store = open(&disk).unwrap();
+        numbers.for_each(|number| store.add_edits(page(number, 70_000)).unwrap());
+    }
+    let store = open(&disk).unwrap();
+    assert_eq!(store.place_of_edits_after(RowId([60; 16])).unwrap(), None);
+    for after in [120, 149, 190] {
+        let (mut numbers, mut from) =
+            (BTreeSet::new(), store.place_of_edits_after(RowId([after; 16])).unwrap());
+        while let Some(place) = from {
+            let listed = store.list_edits(place, Purpose::Control).unwrap();
+            numbers.extend(listed.pages.iter().map(|page| page.through.0[0]));
+            from = listed.next;
+        }
+        assert_eq!(Vec::from_iter(numbers.split_off(&(after + 1))), Vec::from_iter(after + 1..200));
+        assert!(numbers.range(100..).count() <= 2, "{numbers:?}");
+    }
+}

@@ -71,6 +71,9 @@ impl Directory<'_> {
         let mut statement = tempfile::tempfile_in(&self.machine.data)?;
         // It has only letters and digits.
         writeln!(statement, "ALTER ROLE shardtide PASSWORD '{}'", self.access.password)?;
+        // Patroni will promote it, which must not pass for a failover: a backup catches up only when asked.
+        let forget = "DELETE FROM documents WHERE name = 'server'";
+        writeln!(statement, "DO $$ BEGIN {forget}; EXCEPTION WHEN undefined_table THEN END $$")?;
         statement.rewind()?;
         let mut postgres = self.access.command(postgres_programs(folder)?.join("postgres"));
         postgres.args(["--single", "-D"]).arg(folder).args([

@@ -1,0 +1,219 @@
+//! Finding out what the ledger lacks, and whether the record of edits explains all of it. That changes
+//! nothing that a coordinator reads.
+
+use std::collections::{BTreeMap, BTreeSet};
+
+use anyhow::{Result, bail};
+use ledger::Remains;
+use protocol::{
+    ClusterVersion, CommitNumber, NodeId, Slice,
+    edits::Row,
+    encoding,
+    fleet::{Fleet, Member},
+    report::NodeState,
+    to_node::Allegiance,
+};
+
+use super::{Run, copies::Copies, needs_scan};
+use crate::{
+    Consent, conflicts,
+    edits::Record,
+    nodes::{Node, Nodes},
+    progress::Progress,
+};
+
+pub struct Survey {
+    /// Those that have answered.
+    pub nodes: Nodes,
+    pub progress: Progress,
+    /// The ledger's own, or that of the last switch if it lacks that.
+    pub fleet: Fleet,
+    pub copies: Copies,
+    pub rows_lacked: u64,
+}
+
+/// Another cluster's ledger is refused before it is migrated.
+pub async fn open(ledger: &str, run: &Run<'_>) -> Result<Remains> {
+    let owner = ledger::owner_of(ledger).await?;
+    let listed = Nodes::ask(&run.network, run.listed, run.patience).await;
+    if listed.iter().any(|it| it.cluster().is_some_and(|it| Some(it) != owner)) {
+        return needs_scan("some of those nodes are of another cluster");
+    }
+    let remains = Remains::open(ledger).await?;
+    match remains.was_migrated {
+        true => needs_scan("the backup is of an earlier release"),
+        false => Ok(remains),
+    }
+}
+
+fn addresses_in(fleet: &Fleet) -> impl Iterator<Item = String> {
+    let members = fleet.members.iter().zip(fleet.shares());
+    let current = members.filter(|(member, share)| member.state(*share) != NodeState::Retired);
+    current.map(|(member, _)| member.profile.address.clone())
+}
+
+/// Of a run that has not finished. A scan's may be days of work.
+fn earlier_progress(remains: &Remains, nodes: &Nodes) -> Result<Option<Progress>> {
+    let earlier = remains.progress::<Progress>()?.map(Progress::noting_guesses_in_ledger);
+    let is_current =
+        |it: &Progress| it.high_water_mark.commit_number == nodes.high_water_mark.commit_number;
+    match &earlier {
+        _ if remains.replaced_catalog.is_some() => needs_scan("a scan has begun"),
+        Some(scan) if scan.sources.is_some() && (scan.had_replaced || is_current(scan)) => {
+            needs_scan("a scan has begun")
+        }
+        _ => Ok(earlier),
+    }
+}
+
+impl Survey {
+    /// After the fence, with its term, it asks only the nodes that have stored that.
+    pub async fn take(
+        run: &Run<'_>,
+        remains: &mut Remains,
+        fenced: Option<(CommitNumber, &BTreeSet<String>)>,
+    ) -> Result<Survey> {
+        let Some(own) = remains.fleet.clone().filter(|it| it.version >= ClusterVersion::V13) else {
+            return needs_scan("the backup is from before version 13, whose rows name no stripes");
+        };
+        let mut addresses = match fenced {
+            Some((_, fenced)) => fenced.clone(),
+            None => addresses_in(&own).chain(run.listed.iter().cloned()).collect(),
+        };
+        let (mut answers, mut asked) = (vec![], BTreeSet::new());
+        loop {
+            let unasked = Vec::from_iter(addresses.difference(&asked).cloned());
+            answers.extend(Nodes::ask(&run.network, &unasked, run.patience).await);
+            asked.extend(unasked);
+            let mut disks = BTreeSet::new();
+            answers.retain(|it| it.cluster() == Some(own.cluster) && disks.insert(it.disk()));
+            if answers.is_empty() {
+                bail!("nothing was changed: none of this cluster's nodes answers");
+            }
+            let mut nodes =
+                Nodes::of(answers.clone(), &[]).or_else(|why| needs_scan(why.to_string()))?;
+            if let Some((term, _)) = fenced
+                && nodes.all.iter().any(|it| (it.term, it.allegiance) != (term, Allegiance::None))
+            {
+                bail!("another copy of the ledger is being rebuilt");
+            }
+            let earlier = earlier_progress(remains, &nodes)?;
+            let terms = earlier.iter().flat_map(|it| it.terms.clone()).collect();
+            let progress = Progress::new(&nodes, Default::default()).with_guesses_of(earlier);
+            let progress = Progress { terms, runner: run.runner, ..progress };
+            remains.start_over(&progress).await?;
+            let keys = crate::fleet::keys(&nodes, Some(&own), run.network.secrets());
+            let record = Record::collect(&nodes, remains, keys, &progress).await?;
+            nodes.all.iter_mut().for_each(|node| node.is_salvaging |= record.is_hidden_by(node));
+
+            let (copies, fleet) = (Copies::default(), own.clone());
+            let mut survey = Survey { nodes, progress, fleet, copies, rows_lacked: 0 };
+            survey.find_last_switch(remains).await?;
+            // Its new nodes may have later rows.
+            addresses.extend(addresses_in(&survey.fleet).filter(|_| fenced.is_none()));
+            if addresses == asked {
+                survey.check(run, remains, &record, fenced.is_some()).await?;
+                return Ok(survey);
+            }
+        }
+    }
+
+    async fn find_last_switch(&mut self, remains: &mut Remains) -> Result<()> {
+        let (scanned, vouched) = (self.fleet.history.last_scan(), remains.edits_vouched().await?);
+        let (mut is_across_a_scan, mut switches) = (false, vec![]);
+        let visit = |row: Row, is_own: bool| {
+            is_across_a_scan |= row.rebuilt < Some(scanned);
+            self.rows_lacked += u64::from(!is_own);
+            switches.extend(row.fleet);
+        };
+        conflicts::each_row(remains, vouched, visit).await?;
+        for switch in switches {
+            let mut other: Fleet = encoding::decode(&switch)?;
+            is_across_a_scan |= other.history.last_scan() != scanned;
+            if other.epoch > self.fleet.epoch {
+                std::mem::swap(&mut other, &mut self.fleet);
+            }
+            if !is_across_a_scan && !self.fleet.descends_from(&other) {
+                return needs_scan("two copies of the ledger have each made a switch");
+            }
+        }
+        match is_across_a_scan {
+            true => needs_scan("a scan has rebuilt the ledger since the backup, or just before it"),
+            false => Ok(()),
+        }
+    }
+
+    async fn check(
+        &mut self,
+        run: &Run<'_>,
+        remains: &mut Remains,
+        record: &Record,
+        is_fenced: bool,
+    ) -> Result<()> {
+        if self.nodes.latest_epoch() > self.fleet.epoch {
+            return needs_scan("the nodes know of a switch, or a scan, that no row records");
+        }
+        let is_left_out =
+            |it: &&Node| self.fleet.find(&it.profile.name).is_none() && !it.memo.slices.is_empty();
+        if let Some(node) = self.nodes.all.iter().find(is_left_out) {
+            return needs_scan(format!("an earlier scan has left out {}", node.profile.name));
+        }
+        self.note_finish();
+        if !self.is_fenced_by(|node| !node.is_salvaging) {
+            let why = "too few of the first volume's nodes answer to show every edit";
+            return if run.runner.is_some() || is_fenced { bail!(why) } else { needs_scan(why) };
+        }
+        let progress = &mut self.progress;
+        if record.check(true, &Consent::default(), progress).is_err() {
+            return needs_scan("the record of edits has a gap");
+        } else if progress.tokens_from.is_some() || !record.bypassed.is_empty() {
+            return needs_scan("an earlier rebuild went on without some edits");
+        }
+        let tell = |line| {
+            if is_fenced {
+                (run.tell)(line)
+            }
+        };
+        conflicts::judge(remains, progress, &record.bypassed, &tell).await?;
+        // Not every edit can be taken back, so that begins at a snapshot.
+        if progress.verdicts.as_ref().is_some_and(|it| !it.to_take_back.is_empty()) {
+            return needs_scan("this copy has made edits that give way to another copy's");
+        }
+        progress.settings = record.settings.last(true, progress.verdicts.as_ref());
+        self.copies = Copies::of(remains, progress.is_one_history).await?;
+        Ok(())
+    }
+
+    /// By their numbers in the fleet.
+    pub fn members(&self) -> BTreeMap<NodeId, &Node> {
+        let by_name =
+            BTreeMap::from_iter(self.nodes.members().iter().map(|it| (&it.profile.name, it)));
+        let node = |member: &Member| by_name.get(&member.profile.name).copied();
+        self.fleet.nodes().filter_map(|(id, member)| Some((id, node(member)?))).collect()
+    }
+
+    pub fn is_fenced_by(&self, counts: impl Fn(&Node) -> bool) -> bool {
+        let members = self.members();
+        self.fleet.is_fenced_by(|id| members.get(&id).is_some_and(|node| counts(node)))
+    }
+
+    /// Those who have left may have been unplugged since, and their secrets have ended.
+    fn note_finish(&mut self) {
+        let (members, mut fleet) = (self.members(), self.fleet.clone());
+        let has_all = |node: &Node, slice: Slice| {
+            let alone = node.memo.slices.get(std::slice::from_ref(&node.profile.name));
+            node.memo.finished >= self.fleet.epoch && alone.is_some_and(|it| it.contains(&slice))
+        };
+        let keeps = |node: &Node, slice: Slice| {
+            node.memo
+                .slices
+                .iter()
+                .any(|(names, slices)| !names.is_empty() && slices.contains(&slice))
+        };
+        fleet.note_finish(self.nodes.finished(), |slice, previous, holder| {
+            members.get(&holder).is_some_and(|it| has_all(it, slice))
+                && !members.get(&previous).is_some_and(|it| keeps(it, slice))
+        });
+        self.fleet = fleet;
+    }
+}
