@@ -65,5 +65,5 @@ failures at all.
 ## What it leaves out
 
 Two laggards at once; a shard's two slivers (any two shards rebuild a third here); the planner; the
-ledger's own failures, since transactions are atomic; rules 5 and 7. Rule 6 has [a model of its own](mark-replicas.md#the-model). `Standing` and the coordinator's
+ledger's own failures, since transactions are atomic; rules 5 and 7. Rule 6 has [a model of its own](mark-replicas.md#the-model), and so has [its fence](catching-up.md#the-model). `Standing` and the coordinator's
 check of the lease are restated in the model, not run.

@@ -7,4 +7,6 @@ Serving from a ledger that is half rebuilt would deny certified blobs, which the
 
 The one to five days are [arithmetic](../ledger-rebuild.md), from ten million stripes on four nodes. So keep [synchronous standbys](../../docs/ledger.md#failover), which make a lost server a failover of seconds.
 
+From version 13 only a ledger with no usable backup takes that long. Any other [catches up](../catching-up.md).
+
 **An independent check** found no time promised for a rebuild, in the brief or the documents.

@@ -775,7 +775,7 @@ Each page has the tests and the cost. The [README](../../README.md#known-issues)
 | [old-backup](old-backup.md) | fixed | with no recent backup a rebuild loses older names and locks |
 | [old-rows](old-rows.md) | fixed | what a merge of two ledgers got wrong |
 | [mirror-forgot](mirror-forgot.md) | fixed | after a gap in the edits the mirror could remove an old version at the copy |
-| [one-address](one-address.md) | open | asynchronous replication behind a single address isn't noticed |
+| [one-address](one-address.md) | fixed | asynchronous replication behind a single address isn't noticed |
 | [operator-1](operator-1.md) | fixed | a backup that turned up later lost its buckets' locks |
 | [operator-2](operator-2.md) | fixed | the fleet deleted the backup that a rebuild says to start over with |
 | [operator-3](operator-3.md) | fixed | after a rebuild, `undelete` sets a key's date back |
@@ -863,7 +863,7 @@ Each page has the tests and the cost. The [README](../../README.md#known-issues)
 | [sexton-4](sexton-4.md) | fixed | a backup from between two rebuilds loses what the second found |
 | [shared-token](shared-token.md) | open | the slower of two clocks with one token gets 503 |
 | [short-pauses](short-pauses.md) | fixed | some pauses of a machine went unnoticed |
-| [short-wal](short-wal.md) | open | a ledger server that has lost a little WAL leads while the other is away |
+| [short-wal](short-wal.md) | fixed | a ledger server that has lost a little WAL leads while the other is away |
 | [sick-ledger](sick-ledger.md) | fixed | a ledger server with a sick disk keeps its role, and uploads stop |
 | [sites-1](sites-1.md) | fixed | a held-up delete removes a restored master from the copy |
 | [sites-2](sites-2.md) | fixed | a second run puts a draft over the copy's master |
@@ -978,7 +978,7 @@ Each page has the tests and the cost. The [README](../../README.md#known-issues)
 | [vote-5](vote-5.md) | fixed | an old link sided with one slow machine, and hid an overwrite |
 | [vote-6](vote-6.md) | fixed | a coordinator refused a self-signed ledger that it used to take |
 | [vote-7](vote-7.md) | fixed | while nodes are silent, one slow machine revives an expired link or token |
-| [warden-1](warden-1.md) | open | a standby whose whole disk has gone back leads while the primary is away |
+| [warden-1](warden-1.md) | fixed | a standby whose whole disk has gone back leads while the primary is away |
 | [warden-2](warden-2.md) | fixed | two servers give their timelines the same number, and one never follows the other |
 | [warden-3](warden-3.md) | fixed | a standby fetches WAL from another timeline with the same number, and loses commits |
 | [warden-4](warden-4.md) | fixed | nobody leads if a successor is lost with over 1 MB of WAL that it never confirmed |

@@ -1,6 +1,6 @@
 # short-wal: a ledger server that has lost a little WAL leads while the other is away
 
-Lost. **Partly fixed.** **Found by** reading the fix for [roll-2](roll-2.md).
+Lost. **Fixed,** the rest of it from version 13. **Found by** reading the fix for [roll-2](roll-2.md).
 
 **How it showed.** One ledger machine was off while five uploads were confirmed. The other two lost power 3 s later. The standby came back with a disk from before the uploads, and took the lead. The primary was rewound when it returned, and no server had any of the five.
 
@@ -14,10 +14,10 @@ Lost. **Partly fixed.** **Found by** reading the fix for [roll-2](roll-2.md).
 
 **Cost.** One more write to etcd a second, and a read before a promotion.
 
-**What is left.** A server that has lost only what came after the last such write, about a second's commits, still leads if the other stays away and the third lacks them. So does one that has lost more, if etcd has gone back with it: [warden-1](warden-1.md). `test_known_bug_so_does_one_that_has_lost_only_the_last_second` is expected to fail. These ways to close it were not built:
+**What was left.** A server that has lost only what came after the last such write, about a second's commits, still leads if the other stays away and the third lacks them. So does one that has lost more, if etcd has gone back with it: [warden-1](warden-1.md). From version 13 such a server [catches up](../catching-up.md) from the nodes once it is promoted: `a_standby_that_is_promoted_without_the_last_commits_catches_up_by_itself`. These ways to keep it from leading were not built:
 
 | | |
 | --- | --- |
 | always wait for both servers | two machines of three would no longer start the ledger, which is [failover-5](failover-5.md) |
 | have both standbys confirm each commit | no help while the third is off, as in the script |
-| compare with the nodes' high-water marks before a promotion | it would cover every confirmed edit, and is the one to try next. The ledger's start would then wait for nodes |
+| compare with the nodes' high-water marks before a promotion | it would cover every confirmed edit. But the ledger's start would then wait for nodes |

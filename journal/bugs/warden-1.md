@@ -1,8 +1,8 @@
 # warden-1: a standby whose whole disk has gone back leads while the primary is away
 
-Lost. **Open.** **Found by** an independent test of the fix of [short-wal](short-wal.md).
+Lost. **Fixed** from version 13. **Found by** an independent test of the fix of [short-wal](short-wal.md).
 
-**How it shows.** One ledger machine is off while five uploads are confirmed. The other two lose power 10 s later. The standby comes back with an earlier `DATA/patroni`. The machine that was off starts with it. The standby leads, and neither has any of the five. After the primary's return, requests still get 503, and ask for a rebuild.
+**How it showed.** One ledger machine is off while five uploads are confirmed. The other two lose power 10 s later. The standby comes back with an earlier `DATA/patroni`. The machine that was off starts with it. The standby leads, and neither has any of the five. After the primary's return, requests still get 503, and ask for a rebuild.
 
 **The promise.** 21: a failover loses no certificate. Also [ledger.md](../../docs/ledger.md#ledger-machines): a server compares its WAL with the position that the primary writes to etcd each second.
 
@@ -10,4 +10,8 @@ Lost. **Open.** **Found by** an independent test of the fix of [short-wal](short
 
 **No fix within the ledger's machines.** The two that run hold just what they would after a power cut at the time of the snapshot. Then they must start the ledger without the primary: see [failover-5](failover-5.md). Only the nodes' high-water marks tell the two apart, and they do so after the promotion. Asking the nodes before it wasn't built.
 
-**Tests.** `scripts/repros warden-1`. In CI, `test_known_bug_so_does_one_that_has_lost_only_the_last_second` has the same state: a record that is as old as the standby's WAL.
+**Fix.** The server still leads, and then [catches up](../catching-up.md) from the nodes by itself.
+
+**Tests.** `scripts/repros warden-1`, and in CI `a_standby_that_is_promoted_without_the_last_commits_catches_up_by_itself`.
+
+**Cost.** Uploads in progress fail, and a change begins.

@@ -1,0 +1,75 @@
+# Catching up: a ledger reads only what it lacks
+
+**The problem.** A ledger that lacked one commit could only be [rebuilt](ledger-rebuild.md) by stopping every process and scanning every disk: days at 40 PB ([B5](bugs/B5.md)).
+So each way in which a failover can lose a second of commits was an outage of days, and three were open: [short-wal](bugs/short-wal.md), [warden-1](bugs/warden-1.md) and [one-address](bugs/one-address.md).
+
+## The rows say where a blob is
+
+The [record of edits](record-of-edits.md) had names and holds, but no stripes. From version 13 each `add_blob` and `replace_stripes` records `Saved`, and each switch's row has the fleet.
+
+| to find the blobs that a backup lacks | |
+| --- | --- |
+| scan the extents that were open at the backup, or leased since | A multipart upload completes a blob from extents that closed long before. And slivers can't say which of two copies stands: the newest may be a duplicate that was dropped |
+| put the stripes' roots in the row | The record grows 4 to 10 times, and each change hands it on: by arithmetic the bound at 40 PB goes from 0.3 days to 1.2 or more |
+| **runs of stripe numbers, and a digest of the roots** | Under 100 bytes for a master. One node gives the roots, and the digest checks them |
+
+So a catch-up scans nothing. It shares the scan's code for collecting rows, judging two copies' edits, replaying and finishing. What it adds is in [recovery/catch_up](../crates/recovery/src/catch_up/mod.rs).
+
+A node has 30 days of rows, in no order. The last page of each frame names the newest row so far, so a node skips to those that the ledger lacks.
+
+## The fence
+
+With nodes running, the old primary may still confirm edits while the rows are being read. So the catch-up first has the nodes sync a *term*: a commit number far above all others, which is also a mark that every other copy lacks. It goes on only if those nodes meet every write's quorum on the first volume, in each committee that still counts. Then it reads the rows again.
+
+A node takes a term only in place of the one that it showed. A copy catches up unasked only if no node has a term that it doesn't know. So of two promoted copies at most one goes on by itself.
+
+A fenced node leaves the cluster and joins again, in the same process, and the new term begins with a change to the same holders. So every rule that held after a scan's restart holds here.
+
+## Who may do it unasked
+
+Only a server on a later timeline than the ledger last noted, with its tables in the same files, and for at most two minutes after it has served. A restored dump has other files. A physical backup and a machine that has woken are on the old timeline. An operator who restores a backup may have a better one, so those wait for the command.
+
+## Nodes must not act on rows that none of them has
+
+A purge is no client's edit, so no gateway stores its row. If nodes deleted by it and the ledger then lost it, the blob would be back without slivers, and a new upload of it would be dropped as a duplicate. The first volume's holders fetch every row within minutes, so only a node that deletes sooner has to ask: it [stores the unsaved rows](../crates/node/src/unsaved_rows.rs) first. A disk that takes no more deletes anyway.
+
+## The model
+
+    cargo test -p protocol --test model fence -- --nocapture
+
+It has six shards with f = 1, the fewest of which two sets of 2f + 1 need not meet, and a switch that replaces three holders. Quorums are the real `Fleet`'s. In one search the other copy confirms an edit while nodes restart, lose a disk or seem dead. In the other both copies try to catch up. Neither finds a violation, in 28 searches of up to 2 million states and one of 123,809. Each of these lapses gives one:
+
+| lapse | what happens |
+| --- | --- |
+| the fence is on as many shards as a write | a confirmed edit is lost |
+| it is only on the new committee | likewise |
+| it ignores a switch that a node knows of | likewise |
+| rows are fetched before the fence | likewise |
+| a node doesn't sync the term | likewise |
+| a copy catches up whenever it lacks a mark | the copies take turns |
+| a node takes any higher term | likewise |
+| a copy takes every term below its own try for its own | likewise |
+
+In the simulator, `--case lossy-failovers` promotes a copy that lacks up to 10 s, among the other faults, and kills coordinators as they catch up.
+
+## Measured
+
+A debug build of the packaged fleet on PostgreSQL, on one machine at a load of about 100. Each is one run.
+
+| nodes | blobs | the backup lacks | catching up | a scan from nothing |
+| --- | --- | --- | --- | --- |
+| 40 | 500 | 1 blob | 3.4 s | 4.9 s |
+| 40 | 5,000 | 1 blob | 2.9 s | 43.6 s |
+| 10 | 10,100 | 10,000 blobs | 19.2 s | |
+
+That is 520 blobs a second. At 40 PB a day has 576,000 blobs, so a backup of a day takes about 20 minutes. But those blobs had one stripe each, and a master has 38. The rows are read twice, from each of the first volume's 1,000 holders: about 0.3 TB each time, which is 4 minutes at 10 Gbit/s.
+
+## What is left
+
+- A switch that nodes have heard of, but whose row none has yet, takes a scan. The first volume's holders fetch that row as they hear of the switch.
+- A primary that restarts with an old disk is on its old timeline, and waits for the command. So do two promoted copies that split the fence.
+- Recovery to a point in time looks like a failover.
+- Uploads in progress fail, and the change that follows has the first volume's holders fetch the record again.
+- A copy that has made an edit which must give way to another's takes a scan, since that begins at a [snapshot](catalog-snapshots.md).
+- Snapshots that the ledger lacks are forgotten, and the next begins at once. Their stripes are spared meanwhile.
+- A catch-up doesn't notice that a blob's slivers are gone. `fsck` does.
