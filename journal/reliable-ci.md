@@ -44,6 +44,14 @@ The two tests that freeze a coordinator on SQLite still try until they catch it.
 In 227 clicks during changes none was lost, and in the test's own steps the button never moved. Then a warning was made to come and go with each refresh, and one click of 300 landed on the card, 38 pixels above the button.
 So it takes a warning in those milliseconds, as a starved cluster gives. That this is what happened in CI is inferred: its log was not kept. The test now holds the page's next refresh while it clicks.
 
+**The space that removals leave.** `little_space_is_wasted_and_removal_gives_it_back` once found 303,104 bytes left, against a limit of 300,000. Each commit of removals keeps blocks of the log until a checkpoint,
+and the scheduler chose how many of the 50 calls shared one. So the log kept a varying tail, and twelve runs left 274,432 to 299,008 bytes. The test now holds the writer until a batch is queued, and its calls and limits are unchanged.
+In 24 runs at a load near 290 it left 278,528 to 290,816, and in the twelve that listed the files the log always had 22 blocks on tmpfs. Two things still vary: the index and the checkpoints take 10 to 12 blocks,
+probably by how far the checkpoint had come, and ext4 adds 2 or 3 for the log's extent tree. The worst of both would be 299,008. A fourth block of tree together with the largest index would fail.
+
+**Two seeds of `real-delay`, not traced.** On a commit that was never merged as it stood, seed 0 saw no name put for 16.2 s while a gateway was cut off one way for 14.3 s.
+In seed 9 a rebuild was refused for 10 s, since a restarted node couldn't read its newest marks and another shard was missing. On 4d50439f seeds 0 to 21 pass. Any change reshuffles what a seed does, so that doesn't show that either is mended.
+
 **Seeds.** The cluster tests' draws now follow from one seed. Each thread's name has a series, so the editors' threads don't disturb the draws of the test's own. Timing isn't repeated, of course.
 The other suites draw only identifiers without a seed, and one repair rate.
 

@@ -1,8 +1,12 @@
 //! The store through its public face, on the file systems that it will meet.
 
+#[path = "real_disk/held_writer.rs"]
+mod held_writer;
+
 use std::{fs, ops::Range, os::unix::fs::MetadataExt, path::Path, process::Command};
 
-use futures::{executor::block_on, future::try_join_all};
+use futures::executor::block_on;
+use held_writer::Hold;
 use protocol::{
     Axis, ClusterId, Code, CommitNumber, Epoch, Extent, HighWaterMark, Purpose, Root, Shard, Slice,
     Stripe, StripeId, StripeNumber, StripeSet, Volume,
@@ -98,7 +102,9 @@ fn little_space_is_wasted_and_removal_gives_it_back() {
     let cases = [(1, 5000, 104), (32, 5000, 105), (32, 10_000, 103)];
     let cases = cases.into_iter().flat_map(|case| dirs().map(|dir| (case, dir)));
     for ((step, len, percent), data_dir) in cases {
-        let (store, stripes) = (open(&data_dir), || (0..200).map(move |nth| nth * step));
+        let (hold, stripes) = (Hold::default(), || (0..200).map(move |nth| nth * step));
+        let disk = OsDisk::new(data_dir.path()).with_limits(Some(Limits::FLASH));
+        let store = Store::open(hold.around(disk), "node-1").unwrap();
         stripes().for_each(|number| put(&store, slivers(number, 0..50, len)));
         let full = store.stats().stored_bytes;
         assert!(allocated(&data_dir) < full * percent / 100, "{} for {full}", allocated(&data_dir));
@@ -107,7 +113,8 @@ fn little_space_is_wasted_and_removal_gives_it_back() {
             let calls = shards
                 .into_iter()
                 .map(|s| store.remove(slice(s), stripes().map(numbered).collect()));
-            block_on(try_join_all(calls)).unwrap();
+            // Each commit keeps blocks of the log until a checkpoint, so their number must not vary.
+            hold.queue_together(&store, calls).unwrap();
         };
         remove((0..25).collect());
         assert_eq!(store.stats().stored_bytes, full / 2);
