@@ -9,7 +9,7 @@ Losing those cost every master its name ([old-backup](bugs/old-backup.md)). Thre
 | option | |
 | --- | --- |
 | Never expire a row | 5 GB a month on each of 1,000 disks, and each new holder fetches it all. |
-| Write the whole catalog into the record now and then | The same 1,000 copies of 18 GB. Coded it takes 1.4. |
+| Write the whole catalog into the record now and then | The same 1,000 copies of 15 GB. Coded it takes 1.4. |
 | An ordinary blob, with a hold that no token can drop | The first design. Lookups, certificates, holds, copies, listings, `fixity`, `fsck` and the counts in `status` would each have to refuse it or leave it out, and so would each later call. A rebuild would refuse for want of an old one. |
 | A list of outcomes | No outcome says when a grace began, that a blob has gone, or when it was certified. Applying each takes several statements. |
 | **The tables' rows, in stripes that no blob owns** | Tokens name only blobs, so nothing has to refuse it. Nodes heal, scrub and hand on every live stripe, whoever owns it. |
@@ -50,9 +50,23 @@ Rows expire only before the older of two snapshots, and never within 30 days, wh
 
 **The first is due after a day,** by the ledger's clock. Until then the record has every row.
 
+## What was measured, and what went wrong
+
+One run on a machine with a load of 240, with SQLite and five nodes: 300,000 objects with keys of 70 bytes and no metadata, each with a row in `blobs`, made 7 pieces, or about 370 bytes an object.
+That took under 45 s, and the gateway's memory peaked at 200 MB. By arithmetic 40 million take 15 GB and under two hours, and a billion up to two days at that pace.
+Its rebuild had not ended after 200 s. No node had those made-up blobs, and a rebuild asks about each missing blob by itself, which is the likely cause.
+A second run left them out: the snapshot took under 8 s, and the whole rebuild from it 9 s.
+
+Each of the walk's rules, the check of a piece's commit, the adoption of older rows and the rule for expiry was taken out in turn, and a test failed each time but one.
+The test of a version that is uncovered behind the walk had passed without its rule: it had guessed that four pages come before the versions, where there are seven.
+
+Two tables joined the catalog within the hour, `calls` and `takedowns`, and the snapshot had neither. A test now fails for a table that is in no list.
+
 ## What is left
 
 - An upgraded cluster depends on its backups until its first snapshot is done.
 - Events that are over 30 days old are only in backups.
 - A snapshot has no stripes of blobs, so a rebuild from one scans every node.
-- A table that a later release adds to the catalog has to be listed in `catalog_pages.rs`.
+- A document that a later release adds to the catalog has to be listed in `catalog_pages.rs`, and no test notices if it isn't.
+- A stale copy that only [catches up](../docs/ledger.md) still takes its edits back, which is quick and can lose a marker. `ledger rebuild --scan` begins at the snapshot.
+- Nothing was run above 300,000 objects, or at that size on PostgreSQL.

@@ -9,4 +9,4 @@
 
 **Fix.** From version 13 a rebuild [begins at a snapshot](../catalog-snapshots.md) in both cases, which only the copy that served can have had attested. A cluster that is too young to have one has every row, and replays those on an empty catalog.
 
-**What is left.** Both remain at version 12, and in an upgraded cluster until its first snapshot. The way round the second is to rebuild from the copy that confirmed, or from a backup from before the fork.
+**What is left.** Both remain at version 12, and in an upgraded cluster until its first snapshot. They also remain if the ledger only catches up, so give `--scan` to a rebuild from a stale copy. The way round the second is to rebuild from the copy that confirmed, or from a backup from before the fork.

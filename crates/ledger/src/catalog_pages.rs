@@ -42,6 +42,8 @@ enum Table {
     Holds,
     Blobs,
     Deletions,
+    Calls,
+    Takedowns,
 }
 
 /// All that a snapshot takes the place of, but for `blobs` and these documents.
@@ -54,6 +56,8 @@ pub(crate) const REPLACED: &[&str] = &[
     "versions",
     "holds",
     "deletions",
+    "calls",
+    "takedowns",
 ];
 
 macro_rules! documents {
@@ -190,6 +194,22 @@ impl Table {
                 key,
                 select: "SELECT blob, since_ms FROM deletions WHERE blob > $1 ORDER BY blob LIMIT $3",
                 insert: "INSERT INTO deletions VALUES ($1, $2)",
+                most_rows,
+                next: Some(Table::Calls),
+            },
+            Table::Calls => Layout {
+                columns: &[Bytes, Number],
+                key,
+                select: "SELECT id, at_ms FROM calls WHERE id > $1 ORDER BY id LIMIT $3",
+                insert: "INSERT INTO calls VALUES ($1, $2)",
+                most_rows,
+                next: Some(Table::Takedowns),
+            },
+            Table::Takedowns => Layout {
+                columns: &[Bytes],
+                key,
+                select: "SELECT blob FROM takedowns WHERE blob > $1 ORDER BY blob LIMIT $3",
+                insert: "INSERT INTO takedowns VALUES ($1)",
                 most_rows,
                 next: None,
             },

@@ -153,6 +153,19 @@ mod tests {
     }
 
     #[test]
+    fn every_table_is_in_the_catalogs_snapshot_or_is_known_not_to_be() {
+        let in_part = "blobs documents";
+        let others = "head sessions leases multiparts parts idempotency_keys stripes extents scrubs fscks
+                      findings commits edits edits_head lost_blobs events snapshots snapshot_pieces";
+        let known = [in_part, others].into_iter().flat_map(str::split_whitespace);
+        let known = Vec::from_iter(known.chain(crate::catalog_pages::REPLACED.iter().copied()));
+        for rest in MIGRATIONS.iter().flat_map(|sql| sql.split("CREATE TABLE ").skip(1)) {
+            let table = rest.split_whitespace().next().unwrap();
+            assert!(known.contains(&table) || table.starts_with("found_"), "{table} is in no list");
+        }
+    }
+
+    #[test]
     fn a_migration_that_may_meet_an_older_program_only_adds_tables() {
         for sql in &MIGRATIONS[IN_THE_OLDEST_VERSION as usize..] {
             assert!(only_adds_tables(sql), "{sql}");

@@ -115,6 +115,8 @@ async fn with_no_backup_no_name_lock_hold_or_token_is_lost_however_old(db: &Scra
     rig.edit_long_ago(&[Create("ada", "old"), Create("bo", "stolen"), TagBucket(7)]).await;
     let least = Duration::from_secs(5);
     rig.ask(move |txn| txn.change_setting(Setting::LeastGrace(least)).boxed()).await;
+    let call = protocol::catalog::CallId([7; 16]);
+    rig.ask(move |txn| txn.record_call(call).boxed()).await;
     rig.edit(&[]).await;
     rig.take_snapshot().await;
     rig.edit(&[Put("c", 1), Revoke("bo")]).await;
@@ -129,6 +131,7 @@ async fn with_no_backup_no_name_lock_hold_or_token_is_lost_however_old(db: &Scra
         );
         assert_eq!(catalog(&rig).await, before);
         assert_eq!(rig.tokens(&["old", "stolen"]).await, ["old"]);
+        assert!(rig.ask(move |txn| txn.has_taken_effect(call).boxed()).await);
         assert_eq!(rig.ask(|txn| txn.references(blob_id(2)).boxed()).await.holds, ["ada"]);
         rig.edit(&[]).await;
     }
@@ -178,8 +181,8 @@ async fn a_version_that_moves_behind_the_walk_is_not_lost(db: &Scratch) {
     let drafts = [Put("a", 1); 4];
     let histories = [(&[][..], &drafts[..]), (&drafts, &[RemoveNewest("a"); 4])];
     for (before, during) in histories {
-        // The first four have the documents, the buckets, their settings and the deleted ones.
-        for pages in 4..9 {
+        // The first six or seven have the documents and the buckets.
+        for pages in 7..12 {
             rig.edit(
                 &[&[RemoveAll("a"), RemoveAll("0"), Put("0", 2)], &master[..], before].concat(),
             )
