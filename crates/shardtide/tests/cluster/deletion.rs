@@ -95,8 +95,6 @@ fn a_slow_ledger_does_not_bring_a_deleted_blob_back() {
     cluster.read_back(std::slice::from_ref(&blob));
     cluster.run(&format!("rm {}", blob.id)).ok();
     eventually("the blob is gone", || cluster.status().blobs == 0);
-    // For a second the gateway may answer from its cache.
-    thread::sleep(Duration::from_secs(1));
 
     let coordinator = ["coordinator-0".into()];
     cluster.freeze(&coordinator);
@@ -123,7 +121,7 @@ fn deleting_never_loses_what_was_promised(ledger: Ledger) {
     let edit = |token: &str| {
         let http = reqwest::blocking::Client::builder().tls_certs_only([]).no_proxy().build();
         let (http, mut revivals) = (http.unwrap(), 0);
-        for blob in shared.iter().cycle().take(30) {
+        for blob in &shared {
             let request = |method| {
                 let gateway = &gateways[draw::among(0..2)];
                 http.request(method, format!("{gateway}{}", blob.path())).bearer_auth(token)
@@ -138,12 +136,23 @@ fn deleting_never_loses_what_was_promised(ledger: Ledger) {
         }
         revivals
     };
+    // A blob goes one to three seconds after its last hold, and its next put comes ever later in that time.
+    let round = |nth: u32| {
+        thread::sleep(nth * Duration::from_millis(250));
+        thread::scope(|scope| {
+            let editors = tokens.each_ref().map(|token| scope.spawn(|| edit(token)));
+            editors.map(|editor| editor.join().unwrap()).iter().sum::<u32>()
+        })
+    };
     let revivals: u32 = thread::scope(|scope| {
-        let editors = tokens.each_ref().map(|token| scope.spawn(|| edit(token)));
+        let rounds = scope.spawn(|| {
+            round(0); // Its puts are the first, and revive nothing.
+            (0..12).map(round).sum()
+        });
         cluster.operate("repair-rate 1MB").ok();
         doomed.iter().for_each(|blob| drop(cluster.run(&format!("rm {}", blob.id)).ok()));
         cluster.await_finish();
-        editors.map(|editor| editor.join().unwrap()).iter().sum()
+        rounds.join().unwrap()
     });
     assert!(revivals > 4, "the blobs were hardly ever gone, so nothing raced");
 
