@@ -42,6 +42,12 @@ A single put gets that 400 only if its client took over a second to send it. Oth
 - **An idle ledger makes no commits,** so two puts that are minutes apart can have one number. The ledger's clock orders those. At first only an overwrite kept that time, and the property test found a slow put that replaced a later conditional one.
 - **A stale copy of the ledger may answer a put's first question,** with far too low a number. The put would then go before a write that was confirmed before it began. So the dates have to agree too.
 
+An independent test then found three ways in which the 200 lost a master that the 400 had kept. Each has the 400 again.
+
+- **A resumed upload is a later call than its beginning.** MinIO's SDK for JavaScript takes over any unfinished upload of its key, and so does `s3cmd --continue-put`. A new master went before a draft of days earlier. Every such client lists the parts first, so a writer's `ListParts` leaves a note. The parts' dates wouldn't do: a slow draft has late parts too, and a resumed upload may need no new one.
+- **rclone looks at the key after its upload.** It took the master for its own corrupted copy, deleted it, and sent the draft again. A linearizable answer was not enough for a client that assumes it is alone. It is known by its `User-Agent`.
+- **A mirror's put began just now, but its bytes are old.** It passed the master that an editor was uploading at the second site. A write that brings its own date, and no beginning, is no overwrite.
+
 **What is left.** An SDK's retry after a broken connection is a new upload. To know better, the ledger would have to commit a note before each put's body is read.
 
 **Tests.** `overlapping_writes_are_linearizable_and_none_replaces_one_that_began_later` draws 300 histories of five writers for each database, and searches each for an order.

@@ -123,6 +123,7 @@ impl ConflictRetries {
             came,
             was_slow: of_origin(|origin| Some(origin.was_slow.load(Relaxed))) == Some(true),
             is_since_given: given.is_some(),
+            must_be_last: of_origin(|origin| Some(origin.removes_rivals)) == Some(true),
             ..Order::since(since)
         }
     }

@@ -268,7 +268,13 @@ impl Coordinator {
     /// been idle and might expire while the part is arriving.
     async fn peek_multipart(self: Arc<Self>, peek: PeekMultipart) -> Reply<(Multipart, Vec<Part>)> {
         let (id, now) = (peek.id, self.with_cache(|cache| cache.now())?);
-        if self.ledger.reader().is_idle(id, now).await? {
+        if peek.may_resume {
+            let note = self.ledger.decide(move |txn| {
+                txn.note_resumption(id);
+                Ok(())
+            });
+            note.await?;
+        } else if self.ledger.reader().is_idle(id, now).await? {
             self.ledger
                 .decide(move |txn| {
                     txn.touch_multipart(id);

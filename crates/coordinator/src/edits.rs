@@ -94,6 +94,7 @@ impl Decide for CommitBlob {
             prefetches = prefetches_of_blob(self.id);
             prefetches.push(Prefetch::stripes_of(source.upload.into()));
             if let Some(id) = source.multipart {
+                prefetches.push(Prefetch::note(Note::of_resumed(id)));
                 prefetches
                     .extend([Prefetch::multipart(id), Prefetch::stripes_of(Owner::Multipart(id))]);
             }
@@ -165,6 +166,7 @@ impl Decide for CommitBlob {
 async fn commit(txn: &mut Txn, call: CommitBlob, is_earlier: bool) -> Result<CommittedBlob> {
     let (upload, CommitBlob { id, source, mut reference }) = (call.upload(), call);
     let (mut kept, mut original, mut ending, mut place) = (None, None, None, Placement::Last);
+    let mut is_s3s_upload = false;
     match &mut reference {
         // The hold is added last, when it is too late to refuse its name.
         Reference::Hold(holder) => _ = Text::new(holder)?,
@@ -181,7 +183,8 @@ async fn commit(txn: &mut Txn, call: CommitBlob, is_earlier: bool) -> Result<Com
                 Some(upload) => Some(upload_to_edit(txn, upload).await?),
                 None => None,
             };
-            ending = overlap::ending(txn, id, naming, parts.as_ref(), txn.order());
+            ending = overlap::ending(txn, id, naming, parts.as_ref(), txn.order()).await?;
+            is_s3s_upload = parts.as_ref().is_some_and(|it| it.name.is_some());
             if let Some((ending, Multipart { name: None, .. })) = ending.zip(parts) {
                 naming.object.began_in = ending.began_in;
             }
@@ -216,7 +219,7 @@ async fn commit(txn: &mut Txn, call: CommitBlob, is_earlier: bool) -> Result<Com
             Some(txn.put_earlier(&naming.name, object, &naming.attributes, later).await?)
         }
         Reference::Name(naming) => {
-            let object = overlap::next_version(txn, &naming, id, ending, upload.is_some()).await?;
+            let object = overlap::next_version(txn, &naming, id, ending, is_s3s_upload).await?;
             let found = found(txn, &naming.name, &naming.expect).await?;
             txn.put_object(&naming.name, &object, &naming.attributes).await?;
             record_premise(txn, &naming.expect, found);

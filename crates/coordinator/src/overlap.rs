@@ -18,7 +18,7 @@ pub async fn survey(
         Some(upload) => answer(txn.multipart(upload).await)?.ok(),
         None => None,
     };
-    let ending = ending(txn, commit.id, naming, parts.as_ref(), notes.order());
+    let ending = ending(txn, commit.id, naming, parts.as_ref(), notes.order()).await?;
     notes.place = place(txn, name, ending).await?;
     notes.overwrites.push(Note::of_name(&name.bucket, &name.key));
     // An upload must not go before one that began earlier.
@@ -28,18 +28,23 @@ pub async fn survey(
 }
 
 /// `None` for a copy, whose bytes may be of any age.
-pub fn ending(
-    txn: &Txn,
+pub async fn ending(
+    txn: &mut Txn,
     blob: ContentId,
     Naming { object, expect, .. }: &Naming,
     parts: Option<&Multipart>,
     order: Option<Order>,
-) -> Option<Ending> {
+) -> Result<Option<Ending>> {
     let (began_in, date) = (object.began_in, object.modified);
     let has_condition = !matches!(expect, Expect::Anything);
     let came_by = order.and_then(|it| it.came).map(|it| it.by);
-    let ending = Ending { blob, began_in, came_by, date, has_condition, is_long: true };
-    match parts {
+    let mut must_be_last = order.is_some_and(|it| it.must_be_last);
+    if let Some(upload) = parts {
+        must_be_last |= txn.noted_at(Note::of_resumed(upload.id)).await?.is_some();
+    }
+    let ending =
+        Ending { blob, began_in, came_by, date, has_condition, must_be_last, is_long: true };
+    Ok(match parts {
         // One with no name is shared by all runs of `put` for its file. Each may say when it began itself.
         Some(Multipart { name: None, began, .. }) if began_in.0 > 0 => {
             Some(Ending { date: date.min(*began), ..ending })
@@ -53,7 +58,7 @@ pub fn ending(
             is_long: !has_condition && order.is_some_and(|it| it.was_slow),
             ..ending
         }),
-    }
+    })
 }
 
 pub async fn place(txn: &mut Txn, name: &Name, ending: Option<Ending>) -> Result<Placement> {
@@ -67,7 +72,7 @@ pub async fn next_version(
     Naming { name, object, .. }: &Naming,
     blob: ContentId,
     ending: Option<Ending>,
-    is_in_parts: bool,
+    is_s3s_upload: bool,
 ) -> Result<Object> {
     let current = txn.object(name).await?.map(|(it, _)| it);
     // The same bytes are no older for being copied onto themselves, or sent again.
@@ -77,7 +82,7 @@ pub async fn next_version(
     let new = txn.next_version(name, Object { blob, ..object.clone() }).await?;
     let new = new.with_began(same.map_or(began, |it| it.max(began)));
     // A put that may have lain in a paused gateway has only the latest that its beginning can be.
-    let is_sure = |it: &Ending| object.began_in.0 > 0 && (is_in_parts || it.came_by.is_some());
+    let is_sure = |it: &Ending| object.began_in.0 > 0 && (is_s3s_upload || it.came_by.is_some());
     let own = ending.filter(|it| !it.has_condition && is_sure(it)).map(|it| Overwrite {
         began_in: it.began_in,
         came_by: it.came_by.unwrap_or_default(),

@@ -546,7 +546,7 @@ fn to_catalog() -> Vec<Vec<u8>> {
         spell(b'c', ListFixity { walk: walk() }),
         spell(b'c', ListMultiparts(walk(), Some(id))),
         spell(b'c', GetMultipart { id, after: 0, limit: 10 }),
-        spell(b'c', PeekMultipart { id }),
+        spell(b'c', PeekMultipart { id, may_resume: false }),
     ]
 }
 

@@ -62,7 +62,13 @@ impl ObjectWrite {
 
     /// Takes in when its upload began, if the client says. That was no later than this request.
     fn resume(&mut self, headers: &HeaderMap) -> Result<Option<CommitNumber>, Problem> {
-        let Some(began) = parsed(headers, Since::BEGAN_HEADER)? else { return Ok(None) };
+        let Some(began) = parsed(headers, Since::BEGAN_HEADER)? else {
+            // Bytes that come with a date, as a mirror's do, may be of any age. So no upload goes before them.
+            if self.new.modified.is_some() {
+                self.start.move_back(self.start.began_in, None);
+            }
+            return Ok(None);
+        };
         self.start.move_back(CommitNumber(began), parsed(headers, Since::BEGAN_AT_HEADER)?);
         Ok(Some(self.start.began_in))
     }
@@ -351,6 +357,7 @@ async fn name_existing(
             came_by: write.start.came_by,
             date: write.modified(),
             has_condition: began_in.0 == 0 || !matches!(write.expect, Expect::Anything),
+            must_be_last: false,
             is_long: true,
         };
         // This upload may have committed nothing, and then a later one has the same number.

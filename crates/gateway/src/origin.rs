@@ -83,6 +83,9 @@ pub fn note(client: &Arc<Client>, context: &RequestContext, request: Request) ->
         arrival: queued.unwrap_or_else(|| client.arrival()).into(),
         came_by: client.latest_ledger_time().into(),
         was_slow: false.into(),
+        removes_rivals: headers
+            .get("user-agent")
+            .is_some_and(|it| it.as_bytes().starts_with(b"rclone/")),
     });
     let (client, context) = (client.clone(), context.clone());
     request.map(|body| {

@@ -1,7 +1,7 @@
 //! Saving an upload that a later write of its key has [passed](protocol::catalog::Placement).
 
 use protocol::{
-    VersionId,
+    MultipartId, VersionId,
     catalog::{Attributes, Name, Note, Object, Order, Reason, VersionName},
     edits::Outcome,
 };
@@ -12,6 +12,10 @@ impl Txn {
     /// That of the edit which is being decided.
     pub fn order(&self) -> Option<Order> {
         self.order
+    }
+
+    pub fn note_resumption(&mut self, upload: MultipartId) {
+        self.note_for(REMEMBERED_FOR, Note::of_resumed(upload), &());
     }
 
     /// Leaves the key as if this object had been put just before the version `later`. By default that is the

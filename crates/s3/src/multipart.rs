@@ -187,6 +187,9 @@ impl Archive {
         let after = input.part_number_marker.unwrap_or(0).max(0) as u32;
         let (upload, parts) = self.client.list_parts(&GetMultipart { id, after, limit }).await?;
         target.check(&upload)?;
+        if self.grant.may(protocol::Right::Write) {
+            self.client.relay(&protocol::catalog::PeekMultipart { id, may_resume: true }).await?;
+        }
         let last = parts.last().map_or(after, |part| part.number);
         let beyond = GetMultipart { id, after: last, limit: 1 };
         let truncated =

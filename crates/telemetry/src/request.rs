@@ -59,6 +59,8 @@ pub struct Origin {
     pub came_by: Mutex<Option<std::time::Duration>>,
     /// See [`protocol::catalog::Order::was_slow`].
     pub was_slow: std::sync::atomic::AtomicBool,
+    /// Its client looks at the key after an upload, and deletes the object unless that is its own.
+    pub removes_rivals: bool,
 }
 
 #[derive(Clone, Copy)]

@@ -138,7 +138,7 @@ async fn an_upload_does_not_expire_under_a_part_that_has_just_begun() {
         desk.ask(&GetStamp { is_exact: true })
     };
     pass_minutes(7 * 24 * 60 - 10).await;
-    desk.ask(&PeekMultipart { id }).await.unwrap();
+    desk.ask(&PeekMultipart { id, may_resume: false }).await.unwrap();
     let now = pass_minutes(20).await.key.issued();
     let ledger = Ledger::open(&db.url(), desk.fleet().await).await.unwrap();
     let expired = ledger.reader().expired(now, NEVER, desk.fleet().await.code, 100).await.unwrap();

@@ -549,6 +549,9 @@ pub struct GetMultipart {
 #[derive(Clone, Debug, Serialize, Deserialize)]
 pub struct PeekMultipart {
     pub id: MultipartId,
+    /// A writer is about to be shown its parts. This leaves [a note](super::Note::of_resumed), and nothing else.
+    #[serde(default)]
+    pub may_resume: bool,
 }
 
 /// The object that an upload in parts has made, even if its name has had other values since.

@@ -120,6 +120,9 @@ pub struct Order {
     /// Its client has given `since`, and so wants no change at all after a later edit.
     #[serde(default)]
     pub is_since_given: bool,
+    /// See [`Ending::must_be_last`].
+    #[serde(default)]
+    pub must_be_last: bool,
 }
 
 /// When a request reached its gateway, by the ledger's clock.
@@ -167,6 +170,7 @@ impl Order {
             came: None,
             was_slow: false,
             is_since_given: false,
+            must_be_last: false,
         }
     }
 }
@@ -256,6 +260,11 @@ impl Note {
     /// When one version was last changed, confirmed or asked to be removed.
     pub fn of_version(bucket: &str, key: &str, id: VersionId) -> Note {
         Note::of("version", &[bucket.as_bytes(), key.as_bytes(), &id.0])
+    }
+
+    /// That a client may have taken an upload over, for a file that is newer than its beginning.
+    pub fn of_resumed(upload: MultipartId) -> Note {
+        Note::of("resumed", &[&upload.0])
     }
 
     /// When an upload last got a part.

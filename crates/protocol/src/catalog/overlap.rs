@@ -44,6 +44,8 @@ pub struct Ending {
     /// Of its beginning. A stale copy of the ledger may have given it far too low a number.
     pub date: SystemTime,
     pub has_condition: bool,
+    /// Its file may be newer than its beginning, or its client deletes whatever else it finds under the key.
+    pub must_be_last: bool,
     /// Otherwise it is so brief that it is as new as any write that it overlaps.
     pub is_long: bool,
 }
@@ -90,7 +92,9 @@ impl Object {
         };
         match self.overwrite().filter(has_passed) {
             _ if self.blob == upload.blob => Placement::Last,
-            Some(later) if !upload.has_condition => Placement::Before(later.version),
+            Some(later) if !upload.has_condition && !upload.must_be_last => {
+                Placement::Before(later.version)
+            }
             _ if upload.is_long && self.began() > began => Placement::Nowhere,
             _ => Placement::Last,
         }

@@ -263,7 +263,7 @@ impl Shared {
 
     async fn send_part(self: Arc<Self>, id: MultipartId, number: u32, part: Placed) -> Result<()> {
         let (gateway, stripe) = (&self.gateways[part.0], part.1);
-        gateway.peer.call(&PeekMultipart { id }).await??;
+        gateway.peer.call(&PeekMultipart { id, may_resume: false }).await??;
         let (upload, asked) = (gateway.claim(), Instant::now());
         while let Err(why) = gateway.peer.call(&gateway.acknowledged(upload, stripe)).await? {
             gateway.catch_up(why).await?;

@@ -1,8 +1,10 @@
 """An upload that a later one has passed is confirmed, and counts as made just before that."""
 
+import base64
 import http.client
 import json
 import os
+import re
 import signal
 import subprocess
 import time
@@ -11,7 +13,7 @@ from urllib.parse import urlsplit
 
 from every_pair import OLD, Key, answered, api, make_bucket, must, s3
 from late_tries import read
-from rig import CLUSTER, Signed, sha256
+from rig import CLUSTER, Signed, b3sum, sha256
 
 KINDS = "plain", "versioned", "suspended", "locked"
 
@@ -106,6 +108,36 @@ class Passed(unittest.TestCase):
         time.sleep(0.01)
         must(key.put("the masters"))
         self.assertEqual((complete(None, {"shardtide-since": since}).status, events(key)), (503, ["put", "put"]))
+
+
+class Refused(unittest.TestCase):
+    """With 200, each of these would lose a master."""
+
+    def test_an_upload_that_a_later_run_may_have_taken_over(self):
+        key = Key(make_bucket())
+        complete = key.complete("the masters")
+        must(key.put("a rough cut"))
+        upload = re.search("<UploadId>(.*)</UploadId>", must(s3("GET", f"/{key.bucket}?uploads=")).text)[1]
+        must(s3("GET", f"{key.path}?uploadId={upload}"))
+        self.assertEqual(answered(complete).status, 400)
+
+    def test_one_by_rclone_which_would_delete_the_later_object(self):
+        key = Key(make_bucket())
+        complete = key.complete("a rough cut", {"user-agent": "rclone/v1.76.1"})
+        must(key.put("the masters"))
+        self.assertEqual((answered(complete).status, read(key.path)), (400, "the masters"))
+
+    def test_one_that_only_a_mirrors_old_bytes_have_passed(self):
+        for is_in_parts in False, True:
+            key, draft = Key(make_bucket()), os.urandom(9)
+            complete = key.complete("the masters")
+            new = {"key": key.key, "id": b3sum(draft), "modified": "2020-01-01T00:00:00Z"}
+            if is_in_parts:
+                must(api("PUT", f"/v1/uploads/{new['id']}/parts/1", draft))
+                must(api("POST", key.object, {"object": new, "parts": 1}))
+            else:
+                must(api("PUT", key.object, draft, {"shardtide-object": base64.b64encode(json.dumps(new).encode())}))
+            self.assertEqual(answered(complete).status, 400)
 
 
 class Pauses(unittest.TestCase):
