@@ -15,4 +15,4 @@ To count no time in a gateway, up to the 8 s for which a client is taken to wait
 
 **Left.** Such a request still gets 503 if all that came meanwhile had a condition, changed tags, or began earlier and has other bytes. So does a batch delete, and in a versioned bucket a put or delete that a write of the other kind has passed: a late try must add no version.
 
-**Tests.** `a_write_that_the_cluster_has_kept_waiting_is_not_refused_for_that`, and `but_it_undoes_nothing_that_came_while_it_waited`.
+**Tests.** `scripts/repros kept-waiting` gets the same answer from 8a78b3d5, by stopping the nodes for 3 s. In CI: `a_write_that_the_cluster_has_kept_waiting_is_not_refused_for_that`, and `but_it_undoes_nothing_that_came_while_it_waited`.
