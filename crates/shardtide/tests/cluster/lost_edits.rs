@@ -61,10 +61,12 @@ fn kill_all(cluster: &Cluster) {
     cluster.kill(&names);
 }
 
+/// So a test on both ledgers tries both ways.
 fn restore_and_rebuild(db: &Scratch, cluster: &Cluster) {
     db.restore();
-    let report: Value =
-        cluster.run("ledger rebuild --dir cluster --abandon-fragments --json").json();
+    let way = if matches!(db, Scratch::Postgres(_)) { "--scan" } else { "" };
+    let command = format!("ledger rebuild --dir cluster --abandon-fragments --json {way}");
+    let report: Value = cluster.run(&command).json();
     assert_eq!(report["lacks_edits"], false);
 }
 

@@ -117,7 +117,8 @@ fn a_restored_ledger_is_noticed_and_rebuilt(ledger: Ledger) {
     let readiness = || cluster.anonymous(Method::GET, "/readyz").send().unwrap().text().unwrap();
     eventually("the gateway says why it isn't ready", || readiness().contains("restored"));
 
-    cluster.run("ledger rebuild --dir cluster").ok();
+    let way = if matches!(db, Scratch::Postgres(_)) { "--scan" } else { "" };
+    cluster.run(&format!("ledger rebuild --dir cluster {way}")).ok();
     let read = cluster.anonymous(Method::GET, &blobs[5].path()).bearer_auth(token.trim());
     assert_eq!(read.send().unwrap().status(), 200);
     carries_on(&cluster, &before, blobs);

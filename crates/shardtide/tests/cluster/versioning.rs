@@ -52,13 +52,14 @@ print(found['Body'].read().decode(), found['ObjectLockMode'], found['TagCount'])
 
 #[test]
 fn a_lock_outlasts_a_rebuild_an_admin_and_a_grace_of_nothing() {
-    for lose in [Scratch::restore, Scratch::lose] {
+    let restore: fn(&Scratch) = Scratch::restore;
+    for (lose, way) in [(restore, ""), (restore, "--scan"), (Scratch::lose, "")] {
         let db = Scratch::sqlite();
         let cluster = Cluster::up(&format!("{SMALL} --ledger {}", db.url()));
         fill_vault(&cluster, || db.back_up());
         cluster.kill(&cluster.names());
         lose(&db);
-        cluster.run("ledger rebuild --dir cluster").ok();
+        cluster.run(&format!("ledger rebuild --dir cluster {way}")).ok();
         assert_only_the_master_stays(&cluster);
     }
 }

@@ -116,8 +116,10 @@ impl Restore {
             let health = Ask::other(Wire::native(Method::GET, "/healthz"), &[Outcome::Done]);
             assert!(cluster.ask(health.via(gateway)).is_success());
         }
+        // The other cases catch up.
+        let way = if stopping == Stopping::Everyone { "--scan" } else { "" };
         cluster.restarting_everything(|| {
-            cluster.run("ledger rebuild --dir cluster --abandon-fragments").ok()
+            cluster.run(&format!("ledger rebuild --dir cluster --abandon-fragments {way}")).ok()
         });
         let record = |event| cluster.driver.recorder.record(event);
         record(Event::Period { from: lost, to: now(), conditions: Conditions::Degraded });
