@@ -20,6 +20,8 @@ The proof of an overwrite is the original's own event for it, which names the by
 - **Bytes are not enough.** An editor may go back to bytes that the original once had, or undelete them. So the event must be later than the copy's version.
 - **The version's date won't do for that.** An undelete keeps the old date, and a version that is uncovered gets one up to a second too late. The time in the version's ID is when it was really written.
 - **A mirror can write late,** after the original has moved on, and two sites' clocks differ. Only then are the copy's events asked who wrote it. The names of a machine's earlier tokens are kept in a file.
+- **An upload that is saved under a later one replaces nothing,** so no event displaced it. A mirror that stopped just after adding it then took it for an editor's, and left it current. An independent test found that. Its `earlier_put` now counts as its displacement.
+- **A mirror's large upload said when it had begun,** and so passed an editor's upload that was under way at the copy, though its bytes were older. The same test found that. It now gives no exact time, and the editor is refused as before.
 - **Tags have no content ID,** so their events don't say what they replaced. Tags that would be lost must have been set by a mirror, and the original must have an event that explains the difference. By time alone, a mirror's own late write looked like an editor's.
 
 ## Cost

@@ -207,7 +207,7 @@ impl Bucket {
         let request = |to: &Gateway| {
             let began = began.or(to.began());
             let body = NameBlob { object: object.begun(began), parts };
-            begun(self.request(to, Method::POST, "/object").json(&body), began)
+            begun(self.request(to, Method::POST, "/object").json(&body), object, began)
         };
         let name = async |to: &Gateway| loop {
             match to.send(request(to)).await {

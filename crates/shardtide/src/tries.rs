@@ -6,7 +6,7 @@
 use std::{sync::OnceLock, time::Duration};
 
 use parking_lot::Mutex;
-use protocol::{IdempotencyKey, catalog::Since};
+use protocol::{IdempotencyKey, catalog::Since, objects::NewObject};
 use reqwest::RequestBuilder;
 
 /// The ledger remembers for an hour what has come of a try, and the next may be long on its way.
@@ -67,13 +67,15 @@ impl Tries {
     }
 }
 
-/// Says when the upload began that this request ends.
-pub fn begun(request: RequestBuilder, began: Option<Since>) -> RequestBuilder {
-    began.into_iter().fold(request, |request, it| {
-        request
-            .header(Since::BEGAN_HEADER, it.began)
-            .header(Since::BEGAN_AT_HEADER, it.since.to_string())
-    })
+/// Says when the upload began that this request ends. Bytes that come with a date, as a mirror's do, may be
+/// of any age. With no exact time, no other upload is saved under them.
+pub fn begun(request: RequestBuilder, object: &NewObject, began: Option<Since>) -> RequestBuilder {
+    let Some(began) = began else { return request };
+    let request = request.header(Since::BEGAN_HEADER, began.began);
+    match object.modified {
+        Some(_) => request,
+        None => request.header(Since::BEGAN_AT_HEADER, began.since.to_string()),
+    }
 }
 
 impl Try {

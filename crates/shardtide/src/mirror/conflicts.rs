@@ -52,8 +52,10 @@ impl Conflicts {
         Ok(Conflicts {
             own_tokens,
             displaced: Past::new(|key, it| {
-                let is_deletion = matches!(it.what, EventKind::Delete | EventKind::DeleteVersion);
-                Some((Subject::of(key, if is_deletion { it.id } else { it.replaced }?), it.at))
+                use EventKind::{Delete, DeleteVersion, EarlierPut};
+                // An upload that is saved under a later one has been displaced from the start.
+                let is_own = matches!(it.what, Delete | DeleteVersion | EarlierPut);
+                Some((Subject::of(key, if is_own { it.id } else { it.replaced }?), it.at))
             }),
             tagged: Past::new(|key, it| {
                 Some((Subject::of(key, it.id.filter(|_| it.what == EventKind::Tag)?), ()))

@@ -160,7 +160,7 @@ impl<'a> Upload<'a> {
         ensure!(header(None).len() <= MOST_IN_A_HEADER, TooLong);
         let request = |to: &Gateway| {
             let request = bucket.request(to, Method::PUT, "/object");
-            begun(request.header(NewObject::HEADER, header(to.began())), to.began())
+            begun(request.header(NewObject::HEADER, header(to.began())), object, to.began())
         };
         self.named(self.send_whole(request).await?)
     }
