@@ -83,7 +83,17 @@ async fn a_disk_that_has_the_newest_mark_counts_too_until_its_node_has_reported(
     assert!(status.nodes[joined.node.index()].behind, "`status` doesn't say who counts");
     let names = vec!["node-1".into(), "node-2".into()];
     let two_more = || Idempotent::new(Maintain { names: names.clone(), seconds: 60 });
-    assert!(!matches!(desk.hearing(1..NODES, desk.call(&two_more())).await, Ok(Ok(()))));
+    let (command, heard_without_a_report) = (two_more(), async {
+        loop {
+            desk.heartbeat(joined).await.ok();
+            sleep(Duration::from_millis(200)).await;
+        }
+    });
+    let answer = tokio::select! {
+        answer = desk.hearing(1..NODES, desk.call(&command)) => answer,
+        never = heard_without_a_report => never,
+    };
+    assert!(!matches!(answer, Ok(Ok(()))));
 
     let readiness = Readiness { epoch, version: 1, ..Readiness::default() };
     eventually(async || {
