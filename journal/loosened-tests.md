@@ -172,3 +172,22 @@ These verdicts come from **reading** the diff of the tests, the judge, the simul
 - The frozen coordinator is caught at the same two statements, and no longer by chance. The console's buttons are pressed with the mouse again.
 - The open and guarded scripts keep their tries and their disk, and now run beside other tests. The seeded draws have the same ranges, and a new seed in each run. Red Stuff runs the same twelve modules, and all of the rebuild's tests. The simulator's faults, limits and seeds, and the planted bugs, are unchanged.
 - Stricter: `every_pair.py`, the rebuild's random histories, the stored clusters, the roll from the last release, the answers that change nothing, the tests of XML, and the tests that used to pass without root. The stored clusters' `--abandon-fragments` is in a step that is new.
+
+## After 0c37ec45
+
+These verdicts also come from **reading,** by a second model that wrote none of it. It ran nothing, so the remedies are untried.
+
+| change | was the old test wrong? | is the new one as strict? | what would make it so |
+| --- | --- | --- | --- |
+| 2df150f9: the storm `handoff` crashes a node that needs no decode | Yes, for other nodes. It allowed their decodes, but not the traffic of those. The 11.8 to 17.1 that they cost is within the "about 17" of promise 15's claim in `promises.toml` | **Looser.** The workload that failed is gone, on the default grid too. No test holds the 17: the one other storm that limits traffic with columns of 10 has a fifth of the shards, and allows 24.75. The storms in which several nodes fail still limit decodes on the default grid | Add a storm that crashes a node which needs decodes, and allow a stripe's data for each |
+| 679ce0ef: the store's space test holds the writer | Yes. The scheduler decided it, and no promise has its figure | The same limits, but **narrower:** only the schedule with the fewest commits. The worst case seen is still within a block of the limit | Also await each removal by itself, and allow so many blocks for each commit |
+| 1e174031: `deleting_never_loses…` pauses longer | Yes. A blob now goes later than its pauses lasted | Its threshold is stricter, with 78 puts for 90. But the revivals begin about 6 s in, and the change may have ended by then, so it may be **narrower** | Hold the change until blobs have been revived |
+| 1e174031: `a_slow_ledger…` doesn't sleep | It excused A10 | Stricter | |
+| 19f2f530, 1ac83e7c: `ledger rebuild` catches up | No | The main tests of restores run both ways again. **Narrower** for the scan from a backup: `two_ledgers` and most of `lost_edits` run one way only | Run those with `--scan` too |
+| 19f2f530: the expected failures of one-address and short-wal | They asked for a refusal, and the design is now to catch up | The new test demands every blob and a revocation. warden-1's script no longer runs in CI, so the test of a lossy failover promotes by hand, with no Patroni | Guard that script |
+| 6e096083: F2's expected failure | No | Stricter, but that it awaits the 410 before it tries the `restore` | |
+| c6d78b20, ee1e506b: the snapshot's pages, and a new field | They follow the product | As strict | |
+
+[The manual](../docs/sizing.md) gives 4, 7 and 9 reads with no condition, which holds only for a node in one band. From the storm's figures, a node all of whose stripes are decoded would cost about 22 with columns of 10, which is past the claim. None has been seen.
+
+**Of what the first reading found,** d172b4e6 mends the test of maintenance, and 1ac83e7c most of what the scan had lost. recovery-8b's first request and the two assertions of `narrow_marks.rs` are not mended.
