@@ -127,12 +127,16 @@ fn the_last_row_says_which_copy_of_a_blob_stands() {
 #[test]
 fn a_blob_that_the_nodes_have_deleted_does_not_come_back() {
     let db = Scratch::sqlite();
-    let cluster = up(&db, "--delete-after 0s");
+    // With so many shards a node fetches the record only twice a minute.
+    let shape = "--nodes 5 --shards 400 --tolerate 80";
+    let cluster = Cluster::up(&format!("{shape} --delete-after 0s --ledger {}", db.url()));
     cluster.operate("retention --grace 5s").ok();
     let blob = save(&cluster, 500_000);
+    let stored = || cluster.gauge("node", "stored_bytes", "");
+    let before = stored();
     db.back_up();
     cluster.operate(&format!("rm {}", blob.id)).ok();
-    eventually("its slivers are gone", || cluster.gauge("node", "stored_bytes", "") < 100_000);
+    eventually("its slivers are gone", || stored() < before / 2);
     db.restore();
     catch_up(&db, &cluster);
     assert_ne!(cluster.operate(&format!("restore {}", blob.id)).code, 0);
