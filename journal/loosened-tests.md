@@ -141,8 +141,8 @@ These verdicts come from **reading** the diff of the tests, the judge, the simul
 
 | change | what now passes | what would make it as strict |
 | --- | --- | --- |
-| bd58c9b4: the judge lets a completion take effect from its upload's beginning | More than [the rule](overlapping-uploads.md) allows: an object that is read before its completion was sent, and a confirmed completion that is lost under an earlier delete, copy or conditional put. The new mutation test bounds only the beginning | Keep the step within its own request. Let it leave the name alone only while that has other bytes, and a put with no condition may have passed it. That allows a 200 just where the 400 was allowed |
-| bd58c9b4: the judge lets a put of over 1 s get 400 | Any rival that overlaps it will do, though its comment asks for a condition or a pause. So the design that lost, a 400 for every passed put, would pass. Nor must the name have other bytes then, as it must for a completion. No mutation tests it | Ask for the condition or the pause, and give this refusal the step `SawRivalOf` |
+| bd58c9b4: the judge lets a completion take effect from its upload's beginning | More than [the rule](overlapping-uploads.md) allows: an object that is read before its completion was sent, and a confirmed completion that is lost under an earlier delete, copy or conditional put. The new mutation test bounds only the beginning | Keep the step within its own request. Let it leave the name alone only while that has other bytes, and a put with no condition may have passed it. That allows a 200 just where the 400 was allowed. That has been done, with mutation tests |
+| bd58c9b4: the judge lets a put of over 1 s get 400 | Any rival that overlaps it will do, though its comment asks for a condition or a pause. So the design that lost, a 400 for every passed put, would pass. Nor must the name have other bytes then, as it must for a completion. No mutation tests it | Ask for the condition or the pause, and give this refusal the step `SawRivalOf`. That has been done, with mutation tests |
 | 947aa4ac: `a_disk_that_has_the_newest_mark_counts_too…` | Its node sends no heartbeat during the first `Maintain`, which is then refused whether or not the node is behind. The checks of `status` stay | Have it send heartbeats that report nothing |
 | b07b0332: recovery-8b's test | The expected failure asked that a new gateway refuse the token at once. It now has 60 s, so nothing tests that the first request waits for the check | Demand the refusal of the first request, unless that took the whole second |
 | b6ba52c1: `narrow_marks.rs` is deleted | Two of its assertions still have a subject: that too few nodes don't satisfy `Fleet::vouched`, and that `trust_ledger` clears the witnesses. They were restored once before | Put them in `fleet/tests.rs`, on a whole committee |

@@ -105,6 +105,18 @@ fn is_surely_held(run: &Run, call: &Call) -> bool {
     })
 }
 
+/// Whether it is a completion, and a put of other bytes may have begun after its upload did.
+pub fn may_be_passed(run: &Run, call: &Call) -> bool {
+    let Request::PutName { name, blob, condition: Condition::NotSuperseded(began) } = call.request
+    else {
+        return false;
+    };
+    run.names()[&**name].iter().any(|it| {
+        matches!(it.request, Request::PutName { blob: rival, .. } if rival != blob)
+            && (it.is_unclear() || it.outcome() == Outcome::Done && it.attempt.ended > *began)
+    })
+}
+
 /// Whether this request can ever end so. `models` says whether it could at that moment.
 fn is_deserved(run: &Run, call: &Call) -> bool {
     use {Outcome::*, Request::*};
@@ -126,17 +138,19 @@ fn is_deserved(run: &Run, call: &Call) -> bool {
             run.recoveries().any(|(_, at)| (call.attempt.began..=call.attempt.ended).contains(&at))
         }
         (NotFound | Unmet, PutName { .. }) => true,
-        (Invalid, PutName { name, blob, condition: Condition::NotSuperseded(began) }) => {
-            run.names()[&**name].iter().any(|it| {
-                matches!(it.request, PutName { blob: rival, .. } if rival != blob)
-                    && (it.is_unclear() || it.outcome() == Done && it.attempt.ended > *began)
-            })
+        (Invalid, PutName { condition: Condition::NotSuperseded(_), .. }) => {
+            may_be_passed(run, call)
         }
         // A slow put can't go before a later one that had a condition, or that followed a pause.
         (Invalid, PutName { name, blob, condition: Condition::Anything }) => {
             let Attempt { began, ended, .. } = *call.attempt;
             let is_rival = |it: &Call| {
+                let is_plain = matches!(
+                    it.request,
+                    PutName { condition: Condition::Anything | Condition::NotSuperseded(_), .. }
+                );
                 matches!(it.request, PutName { blob: rival, .. } if rival != blob)
+                    && (!is_plain || !run.faults_of(&it.attempt.gateway).is_empty())
                     && (it.is_unclear() || it.outcome() == Done && it.attempt.ended > began)
                     && it.attempt.began < ended
             };

@@ -70,7 +70,20 @@ fn a_completion_goes_before_no_write_that_ended_before_its_upload_began() {
     let completed = || (6, 7, wrote_if("y", Condition::NotSuperseded(2.0), Done));
     each_breaks(&[], vec![vec![(3, 4, wrote("x")), completed(), (8, 9, saw("x"))]]);
     let lost = vec![(0, 1, wrote("x")), completed(), (8, 9, saw("x"))];
-    each_breaks(&[NamesAreLinearizable], vec![lost]);
+    let early = vec![(3, 4, wrote("x")), (4, 5, saw("y")), completed()];
+    let under_a_deletion =
+        vec![(2, 3, wrote("x")), (4, 5, deleted("n")), completed(), (8, 9, saw_none())];
+    each_breaks(&[NamesAreLinearizable], vec![lost, early, under_a_deletion]);
+}
+
+#[test]
+fn a_slow_put_is_refused_only_while_its_name_has_what_a_conditional_one_wrote() {
+    let refused = |began| (began, 7, wrote_if("y", Condition::Anything, Invalid));
+    let conditional = || (3, 4, wrote_if("x", Condition::Nothing, Done));
+    each_breaks(&[], vec![vec![conditional(), refused(2)]]);
+    for rows in [vec![(3, 4, wrote("x")), refused(2)], vec![conditional(), refused(5)]] {
+        assert!(!broken_by_rows(rows.clone(), &[]).is_empty(), "{rows:#?}");
+    }
 }
 
 #[test]

@@ -35,6 +35,8 @@ type CopyId = (String, Micros);
 pub enum Action {
     /// Sends the bytes, so it works whatever has become of the blob.
     Save(String),
+    /// The same, but a later upload may keep the name.
+    SaveOrPass(String),
     /// A slow put that counts as made before a later write still saves its bytes only as it ends.
     MaySaveUnnamed,
     Hold(String),
@@ -65,7 +67,7 @@ pub enum Action {
     },
 }
 
-pub fn steps(id: &str, call: Call) -> Vec<Step<Action>> {
+pub fn steps(id: &str, call: Call, may_be_passed: bool) -> Vec<Step<Action>> {
     use Request::*;
     let (began, ended) = (call.attempt.began, call.attempt.ended);
     let (done, sent) = (call.outcome() == Outcome::Done, micros(began));
@@ -78,6 +80,9 @@ pub fn steps(id: &str, call: Call) -> Vec<Step<Action>> {
         },
         (Upload { holder, manner, .. }, ..) if took_effect && manner.should_save() => {
             Action::Save(holder.clone())
+        }
+        (PutName { name, .. }, ..) if took_effect && may_be_passed => {
+            Action::SaveOrPass(name.clone())
         }
         (PutName { name, .. }, ..) if done && ended - began > 1.0 => {
             return vec![
@@ -124,6 +129,11 @@ impl Model for BlobModel {
             Action::Save(reference) | Action::Hold(reference) => {
                 state.add_reference(reference);
                 alive || matches!(action, Action::Save(_))
+            }
+            Action::SaveOrPass(name) => {
+                let passed = State { life: Life::Alive, ..state.clone() };
+                state.add_reference(name);
+                return vec![state, passed];
             }
             Action::MaySaveUnnamed => {
                 state.life = if born { Life::Alive } else { state.life };

@@ -13,10 +13,11 @@ use std::{
 use self::{blob::BlobModel, parts::PartsModel, register::Register};
 use super::{
     Promise, Verdict,
+    answers::may_be_passed,
     linear::{self, Model, Step},
     run::{Call, Run},
 };
-use crate::history::{Condition, Conditions, Manner, Moment, Outcome, Request};
+use crate::history::{Conditions, Manner, Moment, Outcome, Request};
 
 pub fn check(run: &Run, verdict: &mut Verdict) {
     let (mut settings, mut blobs) = (BTreeMap::<_, Vec<_>>::new(), BTreeMap::<_, Vec<_>>::new());
@@ -28,14 +29,15 @@ pub fn check(run: &Run, verdict: &mut Verdict) {
         }
     }
     let mut search = Search { run, verdict };
+    let of_register = |call| register::steps(call, may_be_passed(run, &call));
     for calls in run.names().values() {
         for life in lives_of_a_name(run, calls) {
             let promise = Promise::NamesAreLinearizable;
-            search.within(life, promise, &Register, Some(None), calls, register::steps);
+            search.within(life, promise, &Register, Some(None), calls, of_register);
         }
     }
     for calls in settings.values() {
-        search.run(Promise::CommandsTakeEffectOnce, &Register, None, calls, register::steps);
+        search.run(Promise::CommandsTakeEffectOnce, &Register, None, calls, of_register);
     }
     let losses = run.periods(|conditions| conditions == Conditions::DataLost);
     for (id, calls) in &blobs {
@@ -50,7 +52,7 @@ pub fn check(run: &Run, verdict: &mut Verdict) {
         if run.life(id).released.is_finite() {
             let model = BlobModel { grace: run.setup.grace };
             let calls = with_rivals_for_its_names(run, id, calls);
-            let steps = |call| blob::steps(id, call);
+            let steps = |call| blob::steps(id, call, may_be_passed(run, &call));
             search.run(Promise::OnlyUnkeptBlobsGo, &model, Default::default(), &calls, steps);
         }
     }
@@ -158,13 +160,5 @@ impl<'a> Search<'a, '_> {
 /// The step of a request that takes only one.
 fn step<A>(call: Call, action: A) -> Step<A> {
     let ended = if call.is_unclear() { Moment::INFINITY } else { call.attempt.ended };
-    let began = match call.request {
-        Request::PutName { condition: Condition::NotSuperseded(began), .. }
-            if call.outcome() != Outcome::Invalid =>
-        {
-            *began
-        }
-        _ => call.attempt.began,
-    };
-    Step { began, ended, action }
+    Step { began: call.attempt.began, ended, action }
 }

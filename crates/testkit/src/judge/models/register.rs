@@ -13,6 +13,8 @@ pub enum Action {
         value: Value,
         only_over: Option<Value>,
     },
+    /// It writes this value, or leaves another that the name has.
+    WriteOrPass(String),
     Saw(Value),
     SawOtherThan(Value),
     /// The name had a value, and not this one.
@@ -21,7 +23,7 @@ pub enum Action {
     Absurd,
 }
 
-pub fn steps(call: Call) -> Vec<Step<Action>> {
+pub fn steps(call: Call, may_be_passed: bool) -> Vec<Step<Action>> {
     let took_effect = call.outcome() == Outcome::Done || call.is_unclear();
     let write = |value: Option<&String>| Action::Write { value: value.cloned(), only_over: None };
     let action = match (call.request, call.outcome(), &call.attempt.answer.body) {
@@ -32,13 +34,12 @@ pub fn steps(call: Call) -> Vec<Step<Action>> {
                 Condition::Blob(blob) => Some(Some(blob.id.clone())),
             };
             match outcome {
+                _ if took_effect && may_be_passed => Action::WriteOrPass(blob.id.clone()),
                 _ if took_effect => Action::Write { value: Some(blob.id.clone()), only_over },
                 Outcome::Unmet | Outcome::NotFound => {
                     only_over.map_or(Action::Absurd, Action::SawOtherThan)
                 }
-                Outcome::Invalid if matches!(condition, Condition::NotSuperseded(_)) => {
-                    Action::SawRivalOf(blob.id.clone())
-                }
+                Outcome::Invalid if only_over.is_none() => Action::SawRivalOf(blob.id.clone()),
                 _ => return vec![],
             }
         }
@@ -66,6 +67,10 @@ impl Model for Register {
             Action::Write { value, only_over } if only_over.as_ref().is_none_or(is) => {
                 vec![Some(value.clone())]
             }
+            Action::WriteOrPass(id) => {
+                let passed = self.apply(state, &Action::SawRivalOf(id.clone()));
+                [vec![Some(Some(id.clone()))], passed].concat()
+            }
             Action::Saw(value) if is(value) => vec![Some(value.clone())],
             Action::SawOtherThan(value) if !is(value) => vec![state.clone()],
             Action::SawRivalOf(id)
@@ -78,6 +83,6 @@ impl Model for Register {
     }
 
     fn only_reads(&self, action: &Action) -> bool {
-        !matches!(action, Action::Write { .. })
+        !matches!(action, Action::Write { .. } | Action::WriteOrPass(_))
     }
 }
