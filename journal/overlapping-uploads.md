@@ -42,7 +42,7 @@ A single put gets that 400 only if its client took over a second to send it. Oth
 - **An idle ledger makes no commits,** so two puts that are minutes apart can have one number. The ledger's clock orders those. At first only an overwrite kept that time, and the property test found a slow put that replaced a later conditional one.
 - **A stale copy of the ledger may answer a put's first question,** with far too low a number. The put would then go before a write that was confirmed before it began. So the dates have to agree too.
 
-An independent test then found three ways in which the 200 lost a master that the 400 had kept. Each has the 400 again.
+An independent test then found three ways in which the 200 lost a master that the 400 had kept. Each has the 400 again, a test among `Refused` in tests/s3/passed_uploads.py, and a script: `scripts/repros passed-1 passed-2 passed-3`.
 
 - **A resumed upload is a later call than its beginning.** MinIO's SDK for JavaScript takes over any unfinished upload of its key, and so does `s3cmd --continue-put`. A new master went before a draft of days earlier. Every such client lists the parts first, so a writer's `ListParts` leaves a note. The parts' dates wouldn't do: a slow draft has late parts too, and a resumed upload may need no new one.
 - **rclone looks at the key after its upload.** It took the master for its own corrupted copy, deleted it, and sent the draft again. A linearizable answer was not enough for a client that assumes it is alone. It is known by its `User-Agent`.
@@ -52,5 +52,7 @@ An independent test then found three ways in which the 200 lost a master that th
 
 **Tests.** `overlapping_writes_are_linearizable_and_none_replaces_one_that_began_later` draws 300 histories of five writers for each database, and searches each for an order.
 `the_upload_that_began_last_wins` has versions, locks, events, `undelete` and pauses. The rebuild's property test draws passed uploads too.
+
+**Refusals.** [count_refusals.py](../crates/shardtide/tests/s3/count_refusals.py) ran boto3, the AWS CLI, rclone, mc and s5cmd on their defaults, once on 8a78b3d5 and once with all this. Each made 68 calls: on a busy key, after lost answers, and with a slow clock. None got a 503 from either.
 
 **Cost.** About 45 bytes for each object. No read or round trip more.

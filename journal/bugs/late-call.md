@@ -13,4 +13,6 @@ The second must be carried out. The token's earlier requests don't tell them apa
 
 **What was tried.** The first design refused every old signature if the key had been edited since. That stopped the first run, and locked slow clocks out ([detour-2](detour-2.md)). [The design's page](../order-of-edits.md#why-not-refuse-every-old-signature) has three more options.
 
+**A design that is not kept.** [This patch](../patches/late-call.patch) refuses, once, a signature that is over 8 s old and would displace a later one, and lets a retry through that is just as old. By its own rule a slow clock then gets a 503 whenever it writes a key that another has just written, and so does a put that a proxy has buffered. Today boto3, the AWS CLI, rclone, mc and s5cmd get none there, in five puts each with a clock 30 s slow. It applies to 131b4b15, and has not been run. [count_refusals.py](../../crates/shardtide/tests/s3/count_refusals.py) is there to judge it.
+
 **Test.** `a_call_that_was_never_answered_replaces_no_later_master`, which is expected to fail.

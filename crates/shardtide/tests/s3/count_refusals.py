@@ -1,7 +1,7 @@
 #!/usr/bin/env python3
 """Counts the 503s that boto3, the AWS CLI, rclone, mc and s5cmd get on their defaults, and the calls that fail.
 
-    SHARDTIDE=PROGRAM count-refusals.py [CASE ...]
+    SHARDTIDE=PROGRAM count_refusals.py [CASE ...]
 
 In the cases named "slow" the cluster's clocks are 30 s ahead of the clients'. It needs root.
 """
@@ -17,7 +17,7 @@ from concurrent.futures import ThreadPoolExecutor
 from pathlib import Path
 from urllib.parse import urlsplit
 
-sys.path.insert(0, str(Path(__file__).resolve().parents[2] / "tests/regression/lib"))
+sys.path.insert(0, str(Path(__file__).resolve().parents[4] / "tests/regression/lib"))
 import s3_rig
 
 s3_rig.isolate()
