@@ -141,8 +141,8 @@ These verdicts come from **reading** the diff of the tests, the judge, the simul
 
 | change | what now passes | what would make it as strict |
 | --- | --- | --- |
-| bd58c9b4: the judge lets a completion take effect from its upload's beginning | More than [the rule](overlapping-uploads.md) allows: an object that is read before its completion was sent, and a confirmed completion that is lost under an earlier delete, copy or conditional put. The new mutation test bounds only the beginning | Keep the step within its own request. Let it leave the name alone only while that has other bytes, and a put with no condition may have passed it. That allows a 200 just where the 400 was allowed. That has been done, with mutation tests |
-| bd58c9b4: the judge lets a put of over 1 s get 400 | Any rival that overlaps it will do, though its comment asks for a condition or a pause. So the design that lost, a 400 for every passed put, would pass. Nor must the name have other bytes then, as it must for a completion. No mutation tests it | Ask for the condition or the pause, and give this refusal the step `SawRivalOf`. That has been done, with mutation tests |
+| bd58c9b4: the judge lets a completion take effect from its upload's beginning | More than [the rule](overlapping-uploads.md) allows: an object that is read before its completion was sent, and a confirmed completion that is lost under an earlier delete, copy or conditional put. The new mutation test bounds only the beginning | Keep the step within its own request. Let it leave the name alone only while that has other bytes, and a put with no condition may have passed it. That allows a 200 just where the 400 was allowed. Most of that has been done: see [below](#after-0c37ec45) |
+| bd58c9b4: the judge lets a put of over 1 s get 400 | Any rival that overlaps it will do, though its comment asks for a condition or a pause. So the design that lost, a 400 for every passed put, would pass. Nor must the name have other bytes then, as it must for a completion. No mutation tests it | Ask for the condition or the pause, and give this refusal the step `SawRivalOf`. Most of that has been done: see [below](#after-0c37ec45) |
 | 947aa4ac: `a_disk_that_has_the_newest_mark_counts_too…` | Its node sends no heartbeat during the first `Maintain`, which is then refused whether or not the node is behind. The checks of `status` stay | Have it send heartbeats that report nothing |
 | b07b0332: recovery-8b's test | The expected failure asked that a new gateway refuse the token at once. It now has 60 s, so nothing tests that the first request waits for the check | Demand the refusal of the first request, unless that took the whole second |
 | b6ba52c1: `narrow_marks.rs` is deleted | Two of its assertions still have a subject: that too few nodes don't satisfy `Fleet::vouched`, and that `trust_ledger` clears the witnesses. They were restored once before | Put them in `fleet/tests.rs`, on a whole committee |
@@ -186,8 +186,13 @@ These verdicts also come from **reading,** by a second model that wrote none of 
 | 19f2f530, 1ac83e7c: `ledger rebuild` catches up | No | The main tests of restores run both ways again. **Narrower** for the scan from a backup: `two_ledgers` and most of `lost_edits` run one way only | Run those with `--scan` too |
 | 19f2f530: the expected failures of one-address and short-wal | They asked for a refusal, and the design is now to catch up | The new test demands every blob and a revocation. warden-1's script no longer runs in CI, so the test of a lossy failover promotes by hand, with no Patroni | Guard that script |
 | 6e096083: F2's expected failure | No | Stricter, but that it awaits the 410 before it tries the `restore` | |
+| 8211405f: the test of a lost purge has 400 shards | Yes. It passed without the wait that it is about | Stricter. Its set-up awaits less of the deletion, and its assertion is the same | |
 | c6d78b20, ee1e506b: the snapshot's pages, and a new field | They follow the product | As strict | |
 
 [The manual](../docs/sizing.md) gives 4, 7 and 9 reads with no condition, which holds only for a node in one band. From the storm's figures, a node all of whose stripes are decoded would cost about 22 with columns of 10, which is past the claim. None has been seen.
 
 **Of what the first reading found,** d172b4e6 mends the test of maintenance, and 1ac83e7c most of what the scan had lost. recovery-8b's first request and the two assertions of `narrow_marks.rs` are not mended.
+e87fd7f4 mends most of the judge's two, with mutation tests, and leaves this:
+
+- A confirmed completion may still be lost under a conditional put, where the product must refuse it. For a 200, `may_be_passed` should ask for a rival with no condition.
+- A slow put may be refused for a plain rival if that one's gateway had any fault at any time. It should ask for one near the put. And a gateway that a busy machine starves has no recorded fault, so its right refusal may raise a false alarm.
