@@ -750,3 +750,17 @@ fn is_enough(fleet: &Fleet, heard: impl Fn(NodeId) -> bool) -> bool {
     tally.replicas().into_iter().filter(|&node| heard(node)).for_each(|node| tally.count(node));
     tally.is_enough()
 }
+
+#[test]
+fn a_quorum_that_stores_a_mark_does_not_vouch_for_the_ledger() {
+    assert_eq!(formed().vouched(|node| node.0 < 3), Some(false));
+}
+
+#[test]
+fn trusting_the_ledger_dismisses_its_witnesses() {
+    let mut fleet = formed();
+    replace(&mut fleet, 0..10, 50);
+    assert!(!fleet.witnesses.is_empty());
+    fleet.trust_ledger();
+    assert!(fleet.witnesses.is_empty());
+}

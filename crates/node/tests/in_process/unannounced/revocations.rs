@@ -1,7 +1,7 @@
 //! A token whose revocation the ledger has lost, in the requests that hear no node.
 
 use protocol::to_coordinator::GetStatus;
-use tokio::time::timeout;
+use tokio::time::{Instant, timeout};
 
 use super::*;
 
@@ -29,7 +29,10 @@ async fn a_gateway_that_has_seen_a_revocation_keeps_it_and_a_new_one_asks_the_no
         }
         assert!(old.authenticate(token, &grant, None).is_err());
         new.call(&GetStatus).await.expect("nothing has shown the ledger to have gone back");
-        // A busy machine may outlast its wait for the nodes, and the check then goes on behind it.
+        // A busy machine may outlast its second's wait for the nodes, and the check then goes on behind it.
+        let asked = Instant::now();
+        let first = new.grant_of("leaked").await;
+        assert!(first.is_err() || asked.elapsed() >= Duration::from_secs(1), "{first:?}");
         let refusal = async {
             while new.grant_of("leaked").await.is_ok() && new.call(&GetStatus).await.is_ok() {
                 sleep(Duration::from_millis(100)).await;
