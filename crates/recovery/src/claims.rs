@@ -2,7 +2,10 @@
 //!
 //! That needs no memo, so it holds whatever is wrong with the list of nodes or with their disks.
 
-use std::{collections::BTreeSet, iter::repeat};
+use std::{
+    collections::{BTreeMap, BTreeSet},
+    iter::repeat,
+};
 
 use anyhow::{Result, bail};
 use ledger::{Claim, FoundManifest, Remains, Replay};
@@ -14,6 +17,7 @@ use protocol::{
 use crate::{
     Consent, blobs,
     branches::is_within,
+    conflicts,
     progress::{Progress, Stage},
 };
 
@@ -139,7 +143,7 @@ pub async fn check(
     let mut progress = before.advanced(known.len(), same, Stage::Deciding);
     let whole = whole(remains, &manifests).await?;
     known.retain(|id| !whole.contains(id));
-    let checked = remains.check_claims(&known, |claims| {
+    let count = |claims| {
         for Claim { blob, holds, names } in claims {
             (consent.tell)(format!(
                 "Can't put together blob {blob}, with the names {names:?} and holds {holds:?}"
@@ -148,8 +152,58 @@ pub async fn check(
             progress.some_missing_blob.get_or_insert(blob);
         }
         progress
+    };
+    let (mut count, mut doubted) = (Some(count), vec![]);
+    let may_be_stale =
+        |it: &Claim| before.has_every_edit && !before.is_one_history && it.names.is_empty();
+    let first = remains.check_claims(&known, |claims| {
+        match count.take_if(|_| !claims.iter().any(may_be_stale)) {
+            Some(count) => count(claims),
+            None => {
+                doubted.extend(claims.into_iter().filter(may_be_stale));
+                before.clone()
+            }
+        }
     });
-    Ok(checked.await?)
+    let checked = first.await?;
+    let Some(count) = count else { return Ok(checked) };
+    void_holds_of_purged(remains, before, doubted, &consent.tell).await?;
+    Ok(remains.check_claims(&known, count).await?)
+}
+
+/// Nodes delete a purged blob only once they have vouched for that ledger, after which no copy without
+/// the purge confirms anything. So a hold that outlasts it is a stale copy's, and was never answered.
+async fn void_holds_of_purged(
+    remains: &mut Remains,
+    progress: &Progress,
+    claims: Vec<Claim>,
+    tell: &(dyn Fn(String) + Sync),
+) -> Result<()> {
+    let mut is_purged = BTreeMap::from_iter(claims.iter().map(|it| (it.blob, false)));
+    let visit = |row: Row, _| {
+        for outcome in row.outcomes {
+            match outcome {
+                Outcome::Purged { blob } => is_purged.entry(blob).and_modify(|it| *it = true),
+                Outcome::Saved { blob } => is_purged.entry(blob.id).and_modify(|it| *it = false),
+                _ => continue,
+            };
+        }
+    };
+    let vouched = remains.edits_vouched().await?;
+    conflicts::each_row(remains, vouched, visit).await?;
+    let mut outcomes = vec![];
+    for Claim { blob, holds, .. } in claims.into_iter().filter(|it| is_purged[&it.blob]) {
+        tell(format!(
+            "Skipping a stale copy's holds {holds:?} of blob {blob}, which had been deleted"
+        ));
+        for holder in holds {
+            outcomes.push(Outcome::Dropped { blob, holder: Some(holder.clone()) });
+            outcomes.push(Outcome::Held { blob, holder, was_held: Some(false) });
+        }
+    }
+    let outcomes = repeat(RowId::MAX).zip(outcomes).collect();
+    remains.note_claims(outcomes, false, |_| progress.clone()).await?;
+    Ok(())
 }
 
 /// Refuses, unless the operator has given leave for all that is missing.

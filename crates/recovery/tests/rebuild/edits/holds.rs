@@ -11,6 +11,7 @@ use super::*;
 ledger::on_both_databases!(
     with_every_edit_only_a_blob_that_nothing_explains_is_held,
     a_blob_that_was_deleted_since_the_backup_stays_deleted,
+    a_stale_copys_hold_of_a_purged_blob_does_not_have_it_missed,
 );
 
 /// With no hold of the rig's own first rebuild, and a backup. Blob 0 is named, and the others are held.
@@ -54,6 +55,28 @@ async fn purge(rig: &Rig<'_>, blob: u64) {
     sleep(Duration::from_millis(20)).await;
     rig.ask(move |txn| txn.delete_blobs(vec![blob_id(blob)]).boxed()).await;
     assert_eq!(state(rig, blob).await, None);
+}
+
+async fn a_stale_copys_hold_of_a_purged_blob_does_not_have_it_missed(db: &Scratch) {
+    let rig = start(db).await;
+    rig.edit(&[Grace(0), Release(1, "ada"), Release(2, "ada")]).await;
+    purge(&rig, 2).await;
+    rig.edit(&[]).await;
+    for blob in [1, 2] {
+        remove(&rig.archive, stripe_id(blob, 0)).await;
+    }
+    db.restore();
+    rig.edit(&[Hold(1, "bo"), Hold(2, "bo")]).await;
+    db.restore();
+
+    // Blob 1 was never purged, so it is lost.
+    let refusal = rig.rebuild(Consent::default()).await.unwrap_err();
+    let names_it = refusal.starts_with("1 blobs") && refusal.contains(&blob_id(1).to_string());
+    assert!(names_it, "{refusal}");
+    rig.archive.add(1..2, distinct).await;
+    rig.rebuild(Consent::default()).await.unwrap();
+    assert_eq!(state(&rig, 2).await, None);
+    assert!(state(&rig, 1).await.is_some_and(|(holds, _)| holds.contains(&"bo".into())));
 }
 
 async fn with_every_edit_only_a_blob_that_nothing_explains_is_held(db: &Scratch) {
