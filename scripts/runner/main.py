@@ -177,6 +177,8 @@ def main() -> None:
     if args.stress and not args.only:
         parser.error("--stress needs --only")
 
+    # In a fresh clone this is not the tests' Python, and pyenv has put its own folder before theirs.
+    os.environ["PATH"] = f"{Path.cwd()}/target/clients/bin:{os.environ['PATH']}"
     shutil.rmtree(LOGS, ignore_errors=True)
     for number in signal.SIGTERM, signal.SIGHUP, signal.SIGINT:
         signal.signal(number, lambda number, _: sys.exit(128 + number))

@@ -150,7 +150,7 @@ impl Coordinator {
                 Some(commit_number).filter(|&it| !txn.fleet().history.was_recovered_after(it));
             marks.iter().chain(own).for_each(|seen| txn.check_rollback(seen));
             if txn.commits().has_forgotten(commit_number) {
-                return Err(RpcError::unavailable("that commit is too old to be attested").into());
+                return Err(RpcError::unavailable(protocol::TOO_OLD_TO_ATTEST).into());
             }
             let is_ours = !marks.iter().any(|seen| txn.lacks(seen));
             saved.filter(|_| is_ours).into_iter().for_each(|through| txn.note_saved(through));

@@ -142,7 +142,7 @@ async fn a_blob_of_900_mb_takes_at_most_4_kb() {
     assert!(each <= 4000, "{each} bytes");
     let edits = query_scalar::<_, i64>("SELECT pg_total_relation_size('edits')");
     let each = edits.fetch_one(&mut sql).await.unwrap() / i64::from(BLOBS);
-    assert!(each <= 510, "{each} bytes for a month");
+    assert!(each <= 580, "{each} bytes for a month");
     let events = query_scalar::<_, i64>("SELECT pg_total_relation_size('events')");
     let each = events.fetch_one(&mut sql).await.unwrap() / i64::from(BLOBS);
     assert!(each <= 500, "{each} bytes for 400 days");

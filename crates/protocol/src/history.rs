@@ -18,6 +18,9 @@ const GAPS_REMEMBERED: usize = 1024;
 pub const RESTORED: &str = "the ledger is older than what the nodes have seen, so it was restored \
                             from a backup; run `shardtide ledger rebuild`";
 
+/// The answer for a commit that the ledger no longer lists, as after it has caught up.
+pub const TOO_OLD_TO_ATTEST: &str = "that commit is too old to be attested";
+
 /// What a node's data directory records of the ledger: enough to detect an older one (rule 6), and
 /// to begin a new one.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
