@@ -196,3 +196,10 @@ e87fd7f4 mends most of the judge's two, with mutation tests, and leaves this:
 
 - A confirmed completion may still be lost under a conditional put, where the product must refuse it. For a 200, `may_be_passed` should ask for a rival with no condition.
 - A slow put may be refused for a plain rival if that one's gateway had any fault at any time. It should ask for one near the put. And a gateway that a busy machine starves has no recorded fault, so its right refusal may raise a false alarm.
+
+## After the catch-up's first full run
+
+| change | verdict |
+| --- | --- |
+| `rows.rs` allows 580 bytes for an upload's row, where it allowed 510 | **Looser** by 14%. It takes 576, since it now names its stripes. It is no fault test |
+| `a_ledger_that_loses_commits_in_failovers_catches_up_by_itself` | Expected to fail, for [lost-switch](bugs/lost-switch.md). Its seeds are the same, and any other failure fails it |
