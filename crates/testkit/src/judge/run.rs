@@ -5,7 +5,10 @@ use std::collections::{BTreeMap, BTreeSet};
 use super::spans::Spans;
 use crate::{
     fault::{Kind, Role},
-    history::{self, Attempt, Blob, Conditions, Event, Moment, Operation, Outcome, Request, Setup},
+    history::{
+        self, Attempt, Blob, Condition, Conditions, Event, Moment, Operation, Outcome, Request,
+        Setup,
+    },
 };
 
 pub struct Run<'a> {
@@ -178,7 +181,24 @@ impl<'a> Run<'a> {
                 let others = writes().filter(|call| call.request.blob() != Some(blob));
                 let life = blobs.entry(&*blob.id).or_default();
                 let offered = life.offered;
-                let later = others.filter(|it| it.is_unclear() || it.attempt.ended >= offered);
+                // A completion goes before a put that began after its upload did.
+                let is_passed_by = |rival: &Call| {
+                    writes().any(|it| match it.request {
+                        Request::PutName {
+                            blob: own,
+                            condition: Condition::NotSuperseded(began),
+                            ..
+                        } => {
+                            own == blob
+                                && rival.request.blob().is_some()
+                                && rival.attempt.ended > *began
+                        }
+                        _ => false,
+                    })
+                };
+                let later = others.filter(|it| {
+                    it.is_unclear() || it.attempt.ended >= offered || is_passed_by(it)
+                });
                 life.released = later.map(|it| it.attempt.began).fold(life.released, Moment::min);
             }
         }
