@@ -1,5 +1,5 @@
 #!/usr/bin/env python3
-"""A rebuild leaves one node out, so its change has to rebuild that node's shards. `status` says that 0 B are to go.
+"""A scan leaves one node out, so its change has to rebuild that node's shards. `status` says that 0 B are to go.
 
 CONTROL=1 replaces the node in an ordinary change."""
 
@@ -28,7 +28,7 @@ def case(folder):
     else:
         fleet.stop_all()
         fleet.start_nodes(others)
-        if fleet.rebuild_as_advised(others).returncode:
+        if fleet.rebuild_as_advised(others, "--scan").returncode:
             raise SetUp("the rebuild was refused")
         serve(fleet)
     time.sleep(5)

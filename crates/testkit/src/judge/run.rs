@@ -191,6 +191,7 @@ impl<'a> Run<'a> {
                         } => {
                             own == blob
                                 && rival.request.blob().is_some()
+                                && rival.outcome() == Outcome::Done
                                 && rival.attempt.ended > *began
                         }
                         _ => false,

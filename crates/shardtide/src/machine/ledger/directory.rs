@@ -73,7 +73,9 @@ impl Directory<'_> {
         writeln!(statement, "ALTER ROLE shardtide PASSWORD '{}'", self.access.password)?;
         // Patroni will promote it, which must not pass for a failover: a backup catches up only when asked.
         let forget = "DELETE FROM documents WHERE name = 'server'";
-        writeln!(statement, "DO $$ BEGIN {forget}; EXCEPTION WHEN undefined_table THEN END $$")?;
+        // A fleet's first backup may have no tables, and here no handler can catch an error.
+        let has_table = "to_regclass('documents') IS NOT NULL";
+        writeln!(statement, "DO $$ BEGIN IF {has_table} THEN {forget}; END IF; END $$")?;
         statement.rewind()?;
         let mut postgres = self.access.command(postgres_programs(folder)?.join("postgres"));
         postgres.args(["--single", "-D"]).arg(folder).args([
