@@ -208,3 +208,5 @@ e87fd7f4 mends most of the judge's two, with mutation tests, and leaves this:
 
 An independent reading of the first three found the judge's rule too wide, since a refused put counted, and the seeds' test open to any number of failures. Both were narrowed. A conditional rival still counts.
 It also held that an expected failure is no answer to a fault test, which is true: the bug is owed a fix.
+
+The two histories that the old rule had failed then broke the tightened judge in another place: it took a passed completion for one that ends its rival's name. It may now do either, where `may_be_passed` holds. Nobody else has read that change.

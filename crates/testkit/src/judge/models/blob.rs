@@ -49,6 +49,11 @@ pub enum Action {
         name: String,
         sent: Micros,
     },
+    /// The same by a completion, which may have gone before this blob's put.
+    UnnameOrPass {
+        name: String,
+        sent: Micros,
+    },
     /// A copy's first step. If it wasn't answered with success, it may have found nothing.
     FindSource {
         source: String,
@@ -75,6 +80,9 @@ pub fn steps(id: &str, call: Call, may_be_passed: bool) -> Vec<Step<Action>> {
     let is_rival = call.request.blob().is_none_or(|blob| blob.id != id);
     let action = match (call.request, call.outcome(), &call.attempt.answer.body) {
         (request, ..) if is_rival => match request.name() {
+            Some(name) if took_effect && may_be_passed => {
+                Action::UnnameOrPass { name: name.into(), sent }
+            }
             Some(name) if took_effect => Action::Unname { name: name.into(), sent },
             _ => return vec![],
         },
@@ -134,6 +142,10 @@ impl Model for BlobModel {
                 let passed = State { life: Life::Alive, ..state.clone() };
                 state.add_reference(name);
                 return vec![state, passed];
+            }
+            Action::UnnameOrPass { name, sent } => {
+                let unname = Action::Unname { name: name.clone(), sent: *sent };
+                return [self.apply(before, &unname), vec![state]].concat();
             }
             Action::MaySaveUnnamed => {
                 state.life = if born { Life::Alive } else { state.life };
