@@ -79,3 +79,23 @@ The attribute of `async-recursion` does it in one line each, but can't take `sel
 `in_process` and `rebuild` read their code from the environment, and are no longer compiled twice.
 
 `--only` asks Cargo for `--workspace --test NAME`, since `-p` gives the dependencies other features, and so builds them again. Which suites may have a name is told by the record and by the names in their sources.
+
+## Whole runs
+
+| commit | machine | time | failures |
+| --- | --- | --- | --- |
+| 4d50439f | a load of up to 390, from other work | stopped after 36 min, with about a third run | the space test; two of `deleting_never_loses…`, whose blobs now go later; the handoff storm's draw; a schema that the client generator couldn't take |
+| d172b4e6, from a fresh clone | beside builds, at 39% pressure | 27 min 45 s, with 5 for the build | 10 of 2,987, below |
+
+| failure | cause |
+| --- | --- |
+| failover-10's script | **The product.** A backup with no tables was never adopted: in PostgreSQL's single-user mode an error ends the server before a handler sees it |
+| `checked-rot`, seed 13 | **The product:** [stale-hold](bugs/stale-hold.md) |
+| `lossy-failovers`, seeds 4 and 11 | **The product:** [lost-switch](bugs/lost-switch.md), which is open, and a needless wait of 15 s |
+| the six drills, and `ten_changes_in_a_row…` | The judge didn't know that a completion can go before a later put. Judging the two saved histories again showed a second such gap |
+| the generated client | In a fresh clone pyenv put its own Python before the tests' |
+| porter-4's script, a row's size, a pin and the lint | They had not followed other changes |
+
+- **Each change to the code deals the simulator's seeds anew, and most deals find something.** Three builds in a row each failed one or two seeds, for different causes. So a green run says little about the next commit. Run the seeds before each merge, and trace what they find.
+- **The first phase is far longer than the replay's.** It ended about 11 minutes after the build, with the pressure near the gate's 40% and the cores 44% idle at one look. The second is as long as the disk's lane, 11 minutes.
+  So for 18 minutes the disk's lane has to begin in the first phase, or be shorter. The record has not been refreshed from these runs.
