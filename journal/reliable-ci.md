@@ -97,5 +97,5 @@ The attribute of `async-recursion` does it in one line each, but can't take `sel
 | porter-4's script, a row's size, a pin and the lint | They had not followed other changes |
 
 - **Each change to the code deals the simulator's seeds anew, and most deals find something.** Three builds in a row each failed one or two seeds, for different causes. So a green run says little about the next commit. Run the seeds before each merge, and trace what they find.
-- **The first phase is far longer than the replay's.** It ended about 11 minutes after the build, with the pressure near the gate's 40% and the cores 44% idle at one look. The second is as long as the disk's lane, 11 minutes.
+- **The first phase is far longer than the replay's.** It ended 12 minutes after the build, with the pressure near the gate's 40% and the cores 44% idle at one look. The second is as long as the disk's lane, 11 minutes.
   So for 18 minutes the disk's lane has to begin in the first phase, or be shorter. The record has not been refreshed from these runs.
