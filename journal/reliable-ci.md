@@ -86,6 +86,7 @@ The attribute of `async-recursion` does it in one line each, but can't take `sel
 | --- | --- | --- | --- |
 | 4d50439f | a load of up to 390, from other work | stopped after 36 min, with about a third run | the space test; two of `deleting_never_loses…`, whose blobs now go later; the handoff storm's draw; a schema that the client generator couldn't take |
 | d172b4e6, from a fresh clone | beside builds, at 39% pressure | 27 min 45 s, with 5 for the build | 10 of 2,987, below |
+| 640ac6e4, in a clone whose dependencies were built | quiet, but for its first minutes | 23 min 30 s, with 2 for the build | none of 2,996 |
 
 | failure | cause |
 | --- | --- |
