@@ -33,6 +33,21 @@ Only a server on a later timeline than the ledger last noted, with its tables in
 
 A purge is no client's edit, so no gateway stores its row. If nodes deleted by it and the ledger then lost it, the blob would be back without slivers, and a new upload of it would be dropped as a duplicate. The first volume's holders fetch every row within minutes, so only a node that deletes sooner has to ask: it [stores the unsaved rows](../crates/node/src/unsaved_rows.rs) first. A disk that takes no more deletes anyway.
 
+## The end of a change has a row
+
+A test that unplugged a retired node, froze another and restored a backup failed now and then: "too few of the first volume's nodes answer". The switch's row has the old committee as witnesses, so all but f of them must be fenced,
+until the change is known to have finished. Only the memos said so, a heartbeat after `status` had called the leaver retired.
+
+| option | |
+| --- | --- |
+| fence only all but 2f of the old committee | It gives up the allowance for lost disks, and fails when a change replaces more |
+| release only once the memos have the end | A new field in each heartbeat, and a state between finishing and releasing |
+| record the fleet again at the end | 370 KB, which the next upload would carry to the mark replicas |
+| **record the epoch, and the slices that were not released** | A few bytes. Any later edit stores it, and so does [`status`](../crates/client/src/status.rs) before it calls a node retired |
+
+`status` waits 2 s at most for that, once in a change. The coordinator's log line and its metrics don't wait.
+`a_node_that_status_has_called_retired_is_not_needed_to_catch_up` takes the end out of the memos.
+
 ## The model
 
     cargo test -p protocol --test model fence -- --nocapture

@@ -32,7 +32,7 @@ const PREVIEW_WITHIN: Duration = Duration::from_secs(3);
 #[utoipa::path(get, path = "/v1/status", responses((status = 200, body = Status)))]
 pub async fn status(observer: Observer) -> Answer<Status> {
     let gateway = observer.any_scope();
-    let mut status = gateway.client.call(&GetStatus).await?;
+    let mut status = gateway.client.status().await?;
     let clocks = gateway.client.warnings_of_clocks(&gateway.name);
     status.warnings.retain(|it| !clocks.contains(it));
     status.warnings.extend(clocks);

@@ -79,6 +79,7 @@ fn row_after(previous: RowId, date: std::time::SystemTime) -> Row {
         follows_a_loss: false,
         found_late: vec![],
         fleet: None,
+        finish: None,
     }
 }
 
@@ -199,6 +200,18 @@ impl Txn {
             let (fleet, version) = (Some(encode(new).into()), new.version);
             self.insert_row(Row { fleet, version, ..row_after(previous, self.date_of_rows()) })
                 .await?;
+        }
+        Ok(())
+    }
+
+    /// Without it a catch-up would wait for the old committee, which may be unplugged from now on.
+    pub(crate) async fn record_finish(&mut self, new: &Fleet, old: &Fleet) -> Result<()> {
+        if new.version >= ClusterVersion::V13
+            && self.outcomes.is_some()
+            && let finish @ Some(_) = new.finish_since(old)
+        {
+            let previous = self.newest_edit().await?.unwrap_or_default();
+            self.insert_row(Row { finish, ..row_after(previous, self.date_of_rows()) }).await?;
         }
         Ok(())
     }

@@ -151,6 +151,9 @@ pub struct Row {
     /// The [`Fleet`](crate::fleet::Fleet) just after a switch. Nodes decode every row, and have no use for this.
     #[serde(default)]
     pub fleet: Option<bytes::Bytes>,
+    /// The memos hear of that a heartbeat later, when the leavers may have been unplugged.
+    #[serde(default)]
+    pub finish: Option<crate::fleet::Finish>,
 }
 
 /// A node that has joined with a secret of its own.

@@ -12,7 +12,6 @@ use std::{
 use protocol::{
     fleet::Fleet,
     report::{NodeState, NodeStatus, Status},
-    to_coordinator::GetStatus,
 };
 use testkit::{
     fault::{Kind, Role},
@@ -171,7 +170,7 @@ impl Monitor {
     async fn keep_sampling(&self) {
         loop {
             let asked = now();
-            let status = self.cluster.ask(async |client| client.call(&GetStatus).await).await;
+            let status = self.cluster.ask(async |client| client.status().await).await;
             // A restored ledger that nobody has shown up yet tells of the past.
             if let Some(status) = status.ok().filter(|_| !self.cluster.ledger.is_restored()) {
                 self.take_in(asked, status);

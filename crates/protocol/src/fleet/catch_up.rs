@@ -3,8 +3,24 @@
 
 use std::time::Duration;
 
+use serde::{Deserialize, Serialize};
+
 use super::{Change, Contents, DeadAfterChange, Fleet, Usage};
 use crate::{Epoch, NodeId, Shard, Slice, Volume, fixity::Stamp};
+
+/// The end of a change, as the record of edits has it.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Finish {
+    pub epoch: Epoch,
+    /// The slices whose previous holders it has not released. In order.
+    pub unreleased: Vec<Slice>,
+}
+
+impl Finish {
+    pub fn has_released(&self, slice: Slice) -> bool {
+        self.unreleased.binary_search(&slice).is_err()
+    }
+}
 
 impl Fleet {
     /// Far more than can have passed without any node noting it.
@@ -25,6 +41,19 @@ impl Fleet {
             |it: &Change| (it.epoch, it.commit_number) == (switch.epoch, switch.commit_number);
         self.changes.iter().any(is_same)
             || self.changes.first().is_some_and(|it| it.epoch > switch.epoch)
+    }
+
+    /// That of the change which was running in `old`, if it has finished.
+    pub fn finish_since(&self, old: &Fleet) -> Option<Finish> {
+        let epoch = old.change()?.epoch;
+        (self.epoch == epoch && self.change().is_none()).then(|| {
+            let slices = self.volumes().flat_map(|volume| {
+                let assignments = (0..).map(Shard).zip(self.assignments(volume));
+                let kept = assignments.filter(|(_, it)| !it.previous_holders.is_empty());
+                kept.map(move |(shard, _)| Slice { volume, shard })
+            });
+            Finish { epoch, unreleased: slices.collect() }
+        })
     }
 
     /// Takes in that the nodes know of the finish of this change. A previous holder goes if

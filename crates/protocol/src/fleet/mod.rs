@@ -33,6 +33,7 @@ use std::{
     time::Duration,
 };
 
+pub use catch_up::Finish;
 pub use change::{Blocker, Change, Loss, Plan, Readiness, Reports};
 pub use delta::FleetDelta;
 pub use evidence::{Condition, DiskCondition, Evidence, Observation};

@@ -9,7 +9,7 @@ use protocol::{
     ClusterVersion, CommitNumber, NodeId, Slice,
     edits::Row,
     encoding,
-    fleet::{Fleet, Member},
+    fleet::{Finish, Fleet, Member},
     report::NodeState,
     to_node::Allegiance,
 };
@@ -28,6 +28,8 @@ pub struct Survey {
     pub progress: Progress,
     /// The ledger's own, or that of the last switch if it lacks that.
     pub fleet: Fleet,
+    /// Of that fleet's change, if a row has it.
+    finish: Option<Finish>,
     pub copies: Copies,
     pub rows_lacked: u64,
 }
@@ -107,7 +109,8 @@ impl Survey {
             nodes.all.iter_mut().for_each(|node| node.is_salvaging |= record.is_hidden_by(node));
 
             let (copies, fleet) = (Copies::default(), own.clone());
-            let mut survey = Survey { nodes, progress, fleet, copies, rows_lacked: 0 };
+            let mut survey =
+                Survey { nodes, progress, fleet, finish: None, copies, rows_lacked: 0 };
             survey.find_last_switch(remains).await?;
             // Its new nodes may have later rows.
             addresses.extend(addresses_in(&survey.fleet).filter(|_| fenced.is_none()));
@@ -120,11 +123,12 @@ impl Survey {
 
     async fn find_last_switch(&mut self, remains: &mut Remains) -> Result<()> {
         let (scanned, vouched) = (self.fleet.history.last_scan(), remains.edits_vouched().await?);
-        let (mut is_across_a_scan, mut switches) = (false, vec![]);
+        let (mut is_across_a_scan, mut switches, mut finishes) = (false, vec![], vec![]);
         let visit = |row: Row, is_own: bool| {
             is_across_a_scan |= row.rebuilt < Some(scanned);
             self.rows_lacked += u64::from(!is_own);
             switches.extend(row.fleet);
+            finishes.extend(row.finish);
         };
         conflicts::each_row(remains, vouched, visit).await?;
         for switch in switches {
@@ -137,6 +141,7 @@ impl Survey {
                 return needs_scan("two copies of the ledger have each made a switch");
             }
         }
+        self.finish = finishes.into_iter().find(|it| it.epoch == self.fleet.epoch);
         match is_across_a_scan {
             true => needs_scan("a scan has rebuilt the ledger since the backup, or just before it"),
             false => Ok(()),
@@ -210,9 +215,11 @@ impl Survey {
                 .iter()
                 .any(|(names, slices)| !names.is_empty() && slices.contains(&slice))
         };
-        fleet.note_finish(self.nodes.finished(), |slice, previous, holder| {
-            members.get(&holder).is_some_and(|it| has_all(it, slice))
-                && !members.get(&previous).is_some_and(|it| keeps(it, slice))
+        let finished = self.finish.as_ref().map_or(self.nodes.finished(), |it| it.epoch);
+        fleet.note_finish(finished, |slice, previous, holder| {
+            self.finish.as_ref().is_some_and(|it| it.has_released(slice))
+                || members.get(&holder).is_some_and(|it| has_all(it, slice))
+                    && !members.get(&previous).is_some_and(|it| keeps(it, slice))
         });
         self.fleet = fleet;
     }

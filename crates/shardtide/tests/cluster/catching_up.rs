@@ -3,8 +3,9 @@
 use std::{fs, os::unix::fs::symlink, thread::sleep};
 
 use ledger::testing::{Postgres, Scratch};
-use protocol::report::NodeState;
+use protocol::{Epoch, Memo, report::NodeState};
 use serde_json::Value;
+use store::{OsDisk, Store};
 
 use crate::harness::{Blob, Cluster, DEAD_AFTER, Ledger, SMALL, eventually, nodes, psql, shell};
 
@@ -81,6 +82,30 @@ fn a_backup_catches_up_across_a_switch_and_no_process_restarts(ledger: Ledger) {
     cluster.await_healed(&blobs);
     assert_eq!(cluster.node("node-0").state, NodeState::Retired);
     assert!(pids().eq(processes) && nodes(1..5).iter().all(|it| cluster.process(it).is_alive()));
+}
+
+/// The ledger is lost before any node's memo has the end of the change, and no edit has followed that.
+#[test]
+fn a_node_that_status_has_called_retired_is_not_needed_to_catch_up() {
+    let db = Scratch::sqlite();
+    let cluster = up(&db, "");
+    db.back_up();
+    let blob = save(&cluster, 1000);
+    cluster.replace(&nodes(0..1));
+    cluster.change();
+    cluster.await_state(&nodes(0..1), NodeState::Retired);
+    let coordinator = ["coordinator-0".into()];
+    cluster.kill(&[&coordinator[..], &nodes(0..5)].concat());
+    for name in nodes(2..5) {
+        let store = Store::open(OsDisk::new(cluster.process(&name).data_dir), &name).unwrap();
+        store.record_memo(Memo { finished: Epoch(1), ..store.memo() }).unwrap();
+    }
+    db.restore();
+    cluster.start(&[&coordinator[..], &nodes(2..5)].concat());
+
+    catch_up(&db, &cluster);
+    cluster.read_back(&[blob]);
+    assert_eq!(cluster.node("node-0").state, NodeState::Retired);
 }
 
 /// The nodes delete at once, so only the copy that the last row names is left.
