@@ -27,6 +27,20 @@ tests:
             exp_annotations:
               summary: No more shards can fail within f. Bring the nodes back or advance the epoch, and let them heal.
 
+  - name: a rack holds f shards, and then more
+    interval: 1m
+    input_series:
+      - { series: 'shardtide_fullest_domain_shards{instance="c1"}', values: '100x59 112x50' }
+      - { series: 'shardtide_tolerate_shards{instance="c1"}', values: '100x110' }
+    alert_rule_test:
+      - { eval_time: 50m, alertname: ShardtideDomainOverF }
+      - eval_time: 100m
+        alertname: ShardtideDomainOverF
+        exp_alerts:
+          - exp_labels: { severity: warning }
+            exp_annotations:
+              summary: One failure domain holds over f shards of a volume. Add racks or bring them back, and advance the epoch.
+
   - name: a change is called late before it reaches its bound
     interval: 1m
     input_series:

@@ -20,6 +20,13 @@ groups:
         annotations:
           summary: No more shards can fail within f. Bring the nodes back or advance the epoch, and let them heal.
 
+      - alert: ShardtideDomainOverF
+        expr: max by (cluster) (shardtide_fullest_domain_shards - shardtide_tolerate_shards) > 0
+        for: 30m
+        labels: { severity: warning }
+        annotations:
+          summary: One failure domain holds over f shards of a volume. Add racks or bring them back, and advance the epoch.
+
       - alert: ShardtideDataLost
         expr: max by (cluster) (shardtide_lost_stripes) > 0
         for: 2m

@@ -7,7 +7,7 @@ use prometheus_client::registry::Registry;
 use protocol::{processes::ProcessState, report::NodeState};
 use telemetry::Sink;
 
-use crate::{Coordinator, STALE_AFTER, liveness::Liveness, space, status, warnings};
+use crate::{Coordinator, STALE_AFTER, harms, liveness::Liveness, space, status, warnings};
 
 impl Coordinator {
     pub fn register(self: &Arc<Self>, registry: &mut Registry) {
@@ -47,6 +47,8 @@ impl Coordinator {
         let states = fleet.members.iter().zip(fleet.shares()).map(|(m, share)| m.state(share));
         let dead = states.filter(|&state| state == NodeState::Dead).count();
         sink.gauge("dead_nodes", "Nodes that are silent and not retired", dead as f64);
+        let fullest = harms::fullest_domain(fleet, &fleet.holders()).map_or(0, |it| it.0);
+        sink.gauge("fullest_domain_shards", "The most of a volume in one domain", fullest as f64);
         space::measure(&summary, &liveness, sink);
         if age <= STALE_AFTER {
             self.measure_trouble(&summary, &liveness, sink);

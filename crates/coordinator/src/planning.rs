@@ -20,7 +20,7 @@ use tokio::time::{sleep, timeout};
 use crate::{
     Coordinator, harms,
     liveness::Liveness,
-    space::usage,
+    space::{slice_bytes, usage},
     told::{self, DiskRates},
 };
 
@@ -167,8 +167,11 @@ impl Coordinator {
     /// If a change is due, says whether it could be planned.
     async fn change_if_due(&self) -> Result<Option<bool>, RpcError> {
         let liveness = self.liveness();
-        let (fleet, now) = self.with_cache(|it| (it.view().fleet.clone(), it.now()))?;
-        let Some(trigger) = fleet.trigger(&liveness.evidence, now) else { return Ok(None) };
+        let summary = self.with_cache(LedgerCache::summary)?;
+        let (fleet, slice_bytes) = (&summary.view().fleet, slice_bytes(&summary));
+        let Some(trigger) = fleet.trigger(&liveness.evidence, &slice_bytes, summary.now()) else {
+            return Ok(None);
+        };
         let snapshot = self.snapshot().await?;
         let plan = snapshot.plan().await?.ok();
         let (fleet, now) = (&snapshot.fleet, snapshot.now);
@@ -179,7 +182,7 @@ impl Coordinator {
         let began = self.prove(liveness.prefetches(), move |txn| {
             async move {
                 let evidence = liveness.current(txn).await?.evidence;
-                if txn.fleet().trigger(&evidence, txn.now()) != Some(trigger) {
+                if txn.fleet().trigger(&evidence, &slice_bytes, txn.now()) != Some(trigger) {
                     return Ok(None);
                 }
                 switch(txn, plan, &snapshot, &evidence).await

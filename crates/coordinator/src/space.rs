@@ -15,14 +15,19 @@ use crate::{liveness::Liveness, warnings::names};
 /// How far below the fill limit `status` begins to warn, as the alert does.
 const WARN_BEFORE: f64 = 0.1;
 
-pub fn usage(summary: &LedgerSummary, liveness: &Liveness) -> Usage {
+/// What one slice of each volume stores.
+pub fn slice_bytes(summary: &LedgerSummary) -> Vec<u64> {
     let shards = summary.view().fleet.code.shards() as u64;
+    summary.volume_bytes().iter().map(|bytes| bytes / shards).collect()
+}
+
+pub fn usage(summary: &LedgerSummary, liveness: &Liveness) -> Usage {
     let sizes = liveness.vitals.iter().filter_map(|it| Some((it.stored_bytes, it.space?.stored)));
     let (slivers, taken) =
         sizes.fold((0.0, 0.0), |sum, it| (sum.0 + it.0 as f64, sum.1 + it.1 as f64));
     Usage {
         padding: (taken / f64::max(slivers, 1.0) - 1.0).max(0.0),
-        slice_bytes: summary.volume_bytes().iter().map(|bytes| bytes / shards).collect(),
+        slice_bytes: slice_bytes(summary),
         disks: disks(&summary.view().fleet, liveness),
         disk_rates: liveness.vitals.iter().map(|vitals| vitals.disk_rate).collect(),
         seek_rates: liveness.vitals.iter().map(|vitals| vitals.seek_rate).collect(),

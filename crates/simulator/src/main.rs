@@ -44,7 +44,7 @@ use tracing_subscriber::{EnvFilter, fmt::format::Writer};
 use crate::{
     cases::Case,
     scenario::Scenario,
-    storm::{Crowd, FailedHolder, SlowPeer, Storm},
+    storm::{Crowd, FailedHolder, Outage, SlowPeer, Storm},
     world::trace,
 };
 
@@ -82,6 +82,9 @@ struct Options {
     /// In place of a drawn scenario, one repair beside nodes that are slow. Takes one seed
     #[arg(long, conflicts_with_all = ["weeks", "case", "storm", "failed_holder"])]
     slow_peer: Option<SlowPeer>,
+    /// In place of a drawn scenario, racks that go away and come back. Takes one seed
+    #[arg(long, conflicts_with_all = ["weeks", "case", "storm", "failed_holder", "slow_peer"])]
+    outage: Option<Outage>,
     /// In place of a drawn scenario, one change in which leavers fail. Prints what repair cost
     #[arg(long, conflicts_with_all = ["weeks", "case"])]
     storm: Option<Storm>,
@@ -148,8 +151,8 @@ fn main() -> ExitCode {
             eprintln!("--failed-holder and --slow-peer take one seed");
             ExitCode::from(2)
         }
-        Seeds::Many(_) if options.crowd.is_some() => {
-            eprintln!("--crowd takes one seed");
+        Seeds::Many(_) if options.crowd.is_some() || options.outage.is_some() => {
+            eprintln!("--crowd and --outage take one seed");
             ExitCode::from(2)
         }
         Seeds::One(seed) => simulate(seed, options),
@@ -223,6 +226,7 @@ fn simulate(seed: u64, options: Options) -> ! {
     let run = async move || match storm {
         _ if let Some(how) = options.failed_holder => how.run(scheme).await,
         _ if let Some(how) = options.slow_peer => how.run(scheme).await,
+        _ if let Some(outage) = options.outage => outage.run(scheme).await,
         _ if let Some(crowd) = options.crowd => crowd.run(scheme).await,
         _ if let Some(attack) = options.turns => attack.run(scheme).await,
         Some(storm) => storm.run(scheme, quorum).await,

@@ -160,7 +160,14 @@ impl Fleet {
 
     pub(super) fn placements(&self, slice_bytes: &[u64]) -> Vec<Placement> {
         let bytes = |volume: Volume| slice_bytes.get(volume.index()).copied().unwrap_or(0);
-        self.volumes().map(|volume| self.placement(volume, bytes(volume))).collect()
+        let mut all = Vec::from_iter(self.volumes().map(|it| self.placement(it, bytes(it))));
+        for (Slice { volume, shard }, node) in self.slices_to_give_back() {
+            let assignment = &self.assignments(volume)[shard.index()];
+            if assignment.nodes().all(|it| it != node) {
+                all[volume.index()].previous_holders.push((shard, node));
+            }
+        }
+        all
     }
 
     fn placement(&self, volume: Volume, slice_bytes: u64) -> Placement {
@@ -277,6 +284,7 @@ impl Fleet {
     /// Hands the slices to the planned committee, superseding any change that is running. From
     /// here on new stripes go to the new holders, so what has to move is a closed set.
     pub fn switch(&mut self, plan: &Plan, now: Duration) {
+        self.note_absences(plan, now);
         self.epoch = self.epoch.next();
         let since = self.epoch;
         for (assignments, holders) in self.committee.iter_mut().zip(&plan.holders) {

@@ -440,6 +440,7 @@ impl Fleet {
             self.diagnose_each(evidence, &before, now);
         }
         self.note_returns(|node| !was_readable[node.index()]);
+        self.note_who_is_back(now);
 
         let troubled = self.most_shards_with(|node, member| {
             member.has_failed() || evidence.nodes[node.index()].is_out_of_touch(dead_after, now)

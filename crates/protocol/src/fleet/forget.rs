@@ -38,6 +38,7 @@ impl Fleet {
             leaving: false,
             maintenance_until: None,
             lost_a_disk_in: None,
+            absence: Default::default(),
             ..*member
         };
         self.forgot = commit_number;

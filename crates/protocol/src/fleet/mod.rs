@@ -4,6 +4,7 @@
 //! that a coordinator calls inside a transaction. Times are the ledger's own, and decide only
 //! when a step is taken, never whether it is safe.
 
+mod absence;
 mod catch_up;
 mod change;
 mod delta;
@@ -33,6 +34,7 @@ use std::{
     time::Duration,
 };
 
+pub use absence::Absence;
 pub use catch_up::Finish;
 pub use change::{Blocker, Change, Loss, Plan, Readiness, Reports};
 pub use delta::FleetDelta;
@@ -194,6 +196,8 @@ pub struct Member {
     /// The newest that this incarnation's program knows.
     #[serde(default)]
     pub newest_version: ClusterVersion,
+    #[serde(default)]
+    pub absence: Absence,
 }
 
 /// Who has one slice.
@@ -482,6 +486,7 @@ impl Fleet {
             uses_own_secret: false,
             disk: None,
             newest_version: ClusterVersion::default(),
+            absence: earlier.map(|member| member.absence.clone()).unwrap_or_default(),
         };
         let Some(earlier) = self.members.get_mut(node.index()) else {
             self.members.push(member);

@@ -1,20 +1,18 @@
-//! When a change starts without an operator: on schedule, or early to replace failed nodes. And
-//! whether a plan still holds by the time that it has been made.
+//! When a change starts without an operator: on schedule, or early for nodes that have failed or
+//! returned. And whether a plan still holds by the time that it has been made.
 
 use std::time::Duration;
 
-use super::{Evidence, Fleet, Member, Plan, Profile};
+use super::{Evidence, Fleet, Member, Plan, Profile, absence::EARLY_AFTER};
 use crate::NodeId;
-
-/// An early change is for failures that have lasted this many times dead-after beyond the first,
-/// and follows the last change by as long. It moves far more than waiting for a reboot costs.
-const EARLY_AFTER: u32 = 2;
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub enum Trigger {
     Schedule,
     /// Failed nodes hold over half of f. Such a change supersedes one that is running.
     Failures,
+    /// Nodes that were replaced for failing are back.
+    Returns,
 }
 
 impl Fleet {
@@ -22,18 +20,34 @@ impl Fleet {
         Some(self.changes.last()?.began + self.settings.auto_epoch?)
     }
 
-    /// Why a change should start now, if one should.
-    pub fn trigger(&self, evidence: &Evidence, now: Duration) -> Option<Trigger> {
+    /// Why a change should start now, if one should, given what one slice of each volume stores.
+    pub fn trigger(
+        &self,
+        evidence: &Evidence,
+        slice_bytes: &[u64],
+        now: Duration,
+    ) -> Option<Trigger> {
         let (scheduled, last) = (self.next_scheduled_change()?, self.changes.last()?);
-        let earlier = now.saturating_sub(EARLY_AFTER * self.settings.dead_after);
-        let failed = self.most_shards_with(|node, _| self.is_due_for_replacement(node, earlier));
         if !evidence.has_settled(self.settings.dead_after, now) {
+            return None;
+        }
+        let have_many_failed = self.have_many_failed(|_| Duration::ZERO, now);
+        let for_cost = match have_many_failed {
+            true => self.wait_for_cost(evidence, slice_bytes),
+            false => Duration::ZERO,
+        };
+        // Any change would replace them.
+        let may_be_a_blip = have_many_failed && !self.have_many_failed(|_| for_cost, now);
+        if may_be_a_blip {
             None
         } else if last.finished.is_some() && now >= scheduled {
             Some(Trigger::Schedule)
+        } else if now >= last.began + EARLY_AFTER * self.settings.dead_after
+            && self.have_many_failed(|it| self.wait_for(it, for_cost, now), now)
+        {
+            Some(Trigger::Failures)
         } else {
-            (2 * failed > self.code.tolerance() && earlier >= last.began)
-                .then_some(Trigger::Failures)
+            (!have_many_failed && self.have_many_returned(now)).then_some(Trigger::Returns)
         }
     }
 
@@ -41,7 +55,11 @@ impl Fleet {
     /// nodes would otherwise supersede change after change, and so never release anything.
     pub fn is_worth_starting(&self, trigger: Trigger, plan: &Plan, now: Duration) -> bool {
         let stays = |&node: &NodeId| self.is_due_for_replacement(node, now);
-        trigger == Trigger::Schedule || !plan.holders.iter().flatten().any(stays)
+        match trigger {
+            Trigger::Schedule => true,
+            Trigger::Failures => !plan.holders.iter().flatten().any(stays),
+            Trigger::Returns => self.gives_slices_back(plan),
+        }
     }
 
     /// Whether a plan that was made from an earlier state of this fleet may be carried out now.

@@ -355,7 +355,7 @@ fn an_early_change_supersedes_a_running_one_but_only_if_it_can_replace_the_faile
         advance(&mut fleet);
         sicken(&mut fleet, [0], Fault::WriteErrors);
         (0..spares).for_each(|_| _ = add(&mut fleet, "spare"));
-        let trigger = fleet.trigger(&Evidence::default(), LATE).unwrap();
+        let trigger = fleet.trigger(&Evidence::default(), &[], LATE).unwrap();
         assert_eq!(trigger, Trigger::Failures);
         let plan = fleet.plan(&[], LATE).unwrap();
         assert_eq!(fleet.is_worth_starting(trigger, &plan, LATE), starts);
@@ -646,7 +646,7 @@ fn a_node_in_maintenance_is_not_replaced_until_its_time_is_up_but_counts_against
 
     let mut replaced_at = |now| {
         fleet.expire_maintenance(now);
-        let early = fleet.trigger(&Evidence::default(), now).is_some();
+        let early = fleet.trigger(&Evidence::default(), &[], now).is_some();
         (early, fleet.plan(&[], now).unwrap().forecast.leaving.len())
     };
     assert_eq!(replaced_at(NOW + time / 2), (false, 0));

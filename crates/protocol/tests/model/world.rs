@@ -300,6 +300,10 @@ impl World {
         if self.fleet.members.iter().any(|member| member.failed_in.is_some()) {
             self.fleet_mut().members.iter_mut().for_each(|member| member.failed_in = None);
         }
+        // Only plans go by it, and those are given.
+        if self.fleet.members.iter().any(|member| member.absence != Default::default()) {
+            self.fleet_mut().members.iter_mut().for_each(|it| it.absence = Default::default());
+        }
         // Nothing is reported lost here.
         if self.fleet.returns > 0 {
             self.fleet_mut().returns = 0;

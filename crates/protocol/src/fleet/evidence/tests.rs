@@ -112,7 +112,7 @@ impl Watch {
     }
 
     fn trigger(&self) -> Option<Trigger> {
-        self.fleet.trigger(&self.evidence, self.now)
+        self.fleet.trigger(&self.evidence, &[], self.now)
     }
 }
 
