@@ -36,6 +36,7 @@ The open ones are in the [known issues](../docs/known-issues.md). [patches](patc
 - [planner](planner.md): volumes, and a balanced plan that moves little.
 - [change-at-scale](change-at-scale.md): why editors felt a change on 2,000 nodes, and what is left of that.
 - [tail-latency](tail-latency.md): how the ledger left a change's slowest uploads, and what priorities would gain.
+- [outages](outages.md): a volume that opens round an outage, and how long a rack is waited for.
 - [epoch-change](epoch-change.md): the stages of a change that neither refuses uploads nor chases them.
 - [settings](settings.md): why only the ledger has them, and what changing dead-after does to a running cluster.
 - [health](health.md): telling a sick node from a healthy one, and from a sick network.

@@ -179,7 +179,7 @@ impl Client {
             let findings = self.findings(&fleet, stripes.into(), age, Until::Whole(needed)).await;
             let weak = stripes.iter().copied().filter(|&id| !findings.is_on(needed, id, silent));
             let weak = BTreeSet::from_iter(weak);
-            if weak.is_empty() || !self.has_switched_since(fleet.epoch).await {
+            if weak.is_empty() || !self.has_switched_since(&fleet).await {
                 return Ok(weak);
             }
         }
@@ -212,7 +212,7 @@ impl Client {
             let fleet = self.view()?.fleet;
             let lost = self.lost_in(&fleet, stripes, age, is_suspect).await;
             if lost.as_ref().is_ok_and(|lost| lost.stripes.is_empty())
-                || !self.has_switched_since(fleet.epoch).await
+                || !self.has_switched_since(&fleet).await
             {
                 return Ok((fleet, lost?));
             }

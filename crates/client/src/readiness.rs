@@ -4,7 +4,7 @@
 //! traffic. It comes from the session's renewals, and from asking the nodes what they would do.
 
 use std::{
-    collections::BTreeMap,
+    collections::{BTreeMap, BTreeSet},
     sync::{Arc, LazyLock},
     time::Duration,
 };
@@ -12,12 +12,18 @@ use std::{
 use parking_lot::Mutex;
 use protocol::{
     Cause, NodeId,
-    fleet::{Assignment, DiskCondition, Fault, Fleet},
+    fleet::{Assignment, DiskCondition, Fault, Fleet, Member},
     to_node::{Fitness, GetFitness},
 };
-use tokio::time::{Instant, sleep, timeout};
+use tokio::{
+    sync::Notify,
+    time::{Instant, timeout},
+};
+use wire::Peer;
 
-use crate::{Client, Error, Result, failures::NodeFailures, time::wall_clocks::Reading};
+use crate::{
+    Client, Error, Result, SILENT_AFTER, failures::NodeFailures, time::wall_clocks::Reading,
+};
 
 /// Each node is probed once in this long, or in `dead_after` if that is less. With 4,000 nodes a
 /// gateway sends 400 probes a second.
@@ -39,6 +45,7 @@ pub struct Verdicts {
     /// When the nodes that it reaches became too few for a collection of marks.
     unheard_since: Mutex<Option<Instant>>,
     answers: Arc<Mutex<BTreeMap<NodeId, Answer>>>,
+    probe_all: Notify,
 }
 
 /// What came of a node's last probe.
@@ -75,11 +82,11 @@ impl Client {
     }
 
     pub(crate) async fn watch_readiness(&self) {
-        let mut logged = Err(Cause::Coordinator);
+        let (mut logged, mut probes_all) = (Err(Cause::Coordinator), false);
         for step in (0..STEPS).cycle() {
             let mut period = LONGEST_PERIOD;
             if let Ok(view) = self.view() {
-                self.check_nodes(&view.fleet, step);
+                self.check_nodes(&view.fleet, |node| probes_all || node.index() % STEPS == step);
                 period = period.min(view.fleet.settings.dead_after);
             }
             let ready = self.check_ready(Service::Uploads);
@@ -90,28 +97,30 @@ impl Client {
                 Err(why) => tracing::warn!(cause = %why.cause().label(), "not ready: {why}"),
             }
             logged = state;
-            sleep(period / STEPS as u32).await;
+            let woken = timeout(period / STEPS as u32, self.verdicts.probe_all.notified());
+            probes_all = woken.await.is_ok();
         }
     }
 
-    fn check_nodes(&self, fleet: &Fleet, step: usize) {
-        let mut in_use = vec![false; fleet.members.len()];
-        for node in fleet.volumes().flat_map(|v| fleet.assignments(v)).flat_map(Assignment::nodes) {
-            in_use[node.index()] = true;
-        }
-        let mut troubles = BTreeMap::new();
-        for (node, member) in fleet.nodes().filter(|(node, _)| in_use[node.index()]) {
+    /// The nodes in use that would not acknowledge a stripe now.
+    pub(crate) fn away_for_uploads(&self, fleet: &Fleet) -> BTreeSet<NodeId> {
+        let away = in_use(fleet).filter(|&(node, member)| {
             let peer = self.writing.member(member);
             let last = self.verdicts.answers.lock().get(&node).copied();
-            let trouble = match last {
-                _ if peer.is_down() => Trouble::absent("unreachable"),
-                Some(Answer::Missing) => Trouble::absent("no answer"),
-                Some(Answer::Given(fitness)) => Trouble::of(fitness),
-                // The ledger's diagnosis has to do.
-                None => Trouble::default(),
-            };
+            peer.quiet_for() > SILENT_AFTER
+                || Trouble::seen(&peer, last).hinders(Service::Uploads, member, || true).is_some()
+        });
+        away.map(|(node, _)| node).collect()
+    }
+
+    fn check_nodes(&self, fleet: &Fleet, has_its_turn: impl Fn(NodeId) -> bool) {
+        let mut troubles = BTreeMap::new();
+        for (node, member) in in_use(fleet) {
+            let peer = self.writing.member(member);
+            let last = self.verdicts.answers.lock().get(&node).copied();
+            let trouble = Trouble::seen(&peer, last);
             // One in trouble is asked at every step, so that the gateway is ready as soon as it is.
-            let is_due = node.index() % STEPS == step || last.is_none() || trouble.is_any();
+            let is_due = has_its_turn(node) || last.is_none() || trouble.is_any();
             if is_due && !peer.is_down() {
                 // Only a link with a call waiting notices that its peer has fallen silent.
                 let call = GetFitness { cluster: fleet.cluster, node: member.profile.name.clone() };
@@ -134,7 +143,20 @@ impl Client {
     }
 }
 
+fn in_use(fleet: &Fleet) -> impl Iterator<Item = (NodeId, &Member)> {
+    let mut in_use = vec![false; fleet.members.len()];
+    for node in fleet.volumes().flat_map(|v| fleet.assignments(v)).flat_map(Assignment::nodes) {
+        in_use[node.index()] = true;
+    }
+    fleet.nodes().filter(move |(node, _)| in_use[node.index()])
+}
+
 impl Verdicts {
+    /// Now, and not each in its turn.
+    pub fn probe_all(&self) {
+        self.probe_all.notify_one();
+    }
+
     fn note(&self, fleet: &Fleet, troubles: &BTreeMap<NodeId, Trouble>, now: Instant) {
         let (tally, mut since) = (check_mark_quorum(fleet, troubles), self.unheard_since.lock());
         *since = tally.is_err().then(|| since.unwrap_or(now));
@@ -142,6 +164,11 @@ impl Verdicts {
         let has_lasted = since.is_some_and(|it| now >= it + 2 * fleet.settings.dead_after);
         let reads = judge(fleet, troubles, Service::Reads);
         let reads = if has_lasted { reads.and(tally.clone()) } else { reads };
+        // An upload is confirmed without those.
+        let is_absent = |node| troubles.get(&node).is_some_and(|it| it.absent.is_some());
+        let tally = tally.or_else(|why| {
+            (!has_lasted && fleet.can_confirm_without(is_absent)).then_some(()).ok_or(why)
+        });
         let uploads = judge(fleet, troubles, Service::Uploads).and(tally);
         *self.nodes.lock() = [uploads.err(), reads.err()];
     }
@@ -164,12 +191,53 @@ impl Trouble {
         Trouble { absent: (!has_joined).then_some("it has not joined"), disk }
     }
 
+    fn seen(peer: &Peer, last: Option<Answer>) -> Trouble {
+        match last {
+            _ if peer.is_down() => Trouble::absent("unreachable"),
+            Some(Answer::Missing) => Trouble::absent("no answer"),
+            Some(Answer::Given(fitness)) => Trouble::of(fitness),
+            // The ledger's diagnosis has to do.
+            None => Trouble::default(),
+        }
+    }
+
+    /// Beyond f an upload succeeds only if n − f shards can give it back.
+    fn hinders(
+        self,
+        service: Service,
+        member: &Member,
+        is_beyond_f: impl FnOnce() -> bool,
+    ) -> Option<&'static str> {
+        let Trouble { absent, disk } = self;
+        let (has, is_upload) = (|fault| member.fault() == Some(fault), service == Service::Uploads);
+        absent.or(if is_upload && (disk.writes_fail || has(Fault::WriteErrors)) {
+            Some("its disk takes no writes")
+        } else if is_upload && (disk.full || has(Fault::Full)) {
+            Some("its disk is full")
+        } else if (disk.reads_fail || has(Fault::ReadErrors)) && (!is_upload || is_beyond_f()) {
+            Some("its disk fails reads")
+        } else {
+            None
+        })
+    }
+
     fn is_any(&self) -> bool {
         self.absent.is_some() || self.disk != DiskCondition::default()
     }
 }
 
-/// A large blob has stripes in every volume, so every volume must have enough nodes. A node that
+/// Or would have. Only an upload asks for a detour, and a load balancer sends none until it is ready.
+fn has_a_volume(fleet: &Fleet, is_away: impl Fn(NodeId) -> bool) -> bool {
+    let has_failed = |node| fleet.member(node).takes_no_uploads();
+    let would_do = |holders: Vec<NodeId>| {
+        holders.into_iter().filter(|&it| is_away(it)).count() <= fleet.code.tolerance()
+    };
+    !fleet.volumes_to_write(&is_away).is_empty()
+        || fleet.volumes_to_write(has_failed).is_empty()
+            && fleet.plan_detour(has_failed).is_some_and(would_do)
+}
+
+/// A large blob has stripes in every volume, so reads need enough nodes of each. A node that
 /// the coordinators can't hear and this client can reach will do.
 fn judge(fleet: &Fleet, troubles: &BTreeMap<NodeId, Trouble>, service: Service) -> Result<()> {
     let code = fleet.code;
@@ -177,22 +245,14 @@ fn judge(fleet: &Fleet, troubles: &BTreeMap<NodeId, Trouble>, service: Service) 
         Service::Uploads => (code.tolerance(), "written"),
         Service::Reads => (code.shards() - code.quorum().to_read(), "read"),
     };
-    // Beyond f an upload succeeds only if n − f shards can give it back.
     let is_beyond_f = LazyLock::new(|| fleet.margin() < 0);
     let trouble = |node: NodeId| {
-        let Trouble { absent, disk } = troubles.get(&node).copied().unwrap_or_default();
-        let has = |fault| fleet.member(node).fault() == Some(fault);
-        let is_upload = service == Service::Uploads;
-        absent.or(if is_upload && (disk.writes_fail || has(Fault::WriteErrors)) {
-            Some("its disk takes no writes")
-        } else if is_upload && (disk.full || has(Fault::Full)) {
-            Some("its disk is full")
-        } else if (disk.reads_fail || has(Fault::ReadErrors)) && (!is_upload || *is_beyond_f) {
-            Some("its disk fails reads")
-        } else {
-            None
-        })
+        let trouble = troubles.get(&node).copied().unwrap_or_default();
+        trouble.hinders(service, fleet.member(node), || *is_beyond_f)
     };
+    if service == Service::Uploads && has_a_volume(fleet, |node| trouble(node).is_some()) {
+        return Ok(());
+    }
     let fault = |assignment: &Assignment| {
         let why = trouble(assignment.holder)?;
         let has_no_other = || assignment.nodes().all(|node| trouble(node).is_some());

@@ -49,6 +49,7 @@ impl Coordinator {
         sink.gauge("dead_nodes", "Nodes that are silent and not retired", dead as f64);
         let fullest = harms::fullest_domain(fleet, &fleet.holders()).map_or(0, |it| it.0);
         sink.gauge("fullest_domain_shards", "The most of a volume in one domain", fullest as f64);
+        sink.gauge("detours", "Volumes opened round outages in this epoch", fleet.detours() as f64);
         space::measure(&summary, &liveness, sink);
         if age <= STALE_AFTER {
             self.measure_trouble(&summary, &liveness, sink);

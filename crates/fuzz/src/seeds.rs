@@ -301,6 +301,7 @@ fn to_coordinator(cluster: ClusterId) -> Vec<Vec<u8>> {
         spell(b'c', certify()),
         edit(CommitBlob { id: BLOB, source: Some(source), reference: Reference::Hold(name()) }),
         spell(b'c', Describe(VOLUME, numbers())),
+        spell(b'c', OpenDetour { away: [protocol::NodeId(0)].into() }),
         spell(b'c', GetNewStripes { epoch: Epoch(1), from: protocol::Lease::of(stripe().id) }),
         spell(b'c', Lookup(BLOB)),
         spell(b'c', GetCertificate(BLOB)),

@@ -188,11 +188,11 @@ impl Txn {
         Ok(())
     }
 
-    /// A ledger that catches up goes on from the fleet of the last switch. A scan's is made anew from
-    /// the nodes, and no older ledger can go on from that.
+    /// A ledger that catches up goes on from the fleet of the last switch or detour. A scan's is made
+    /// anew from the nodes, and no older ledger can go on from that.
     pub(crate) async fn record_switch(&mut self, new: &Fleet, old: &Fleet) -> Result<()> {
         let ends_a_catch_up = new.history.catch_up.is_some() && !self.head.restored;
-        if new.epoch != old.epoch
+        if new.committee_version() != old.committee_version()
             && new.version >= protocol::ClusterVersion::V13
             && (self.outcomes.is_some() || ends_a_catch_up)
         {

@@ -101,11 +101,9 @@ impl LocalState {
         asked: Instant,
         lacking: Lacking,
     ) {
-        let (volumes, epoch) = (response.assignments.volumes(), response.assignments.epoch);
+        let volumes = response.assignments.volumes();
         self.volumes.retain(|volume, _| !response.start_over && volumes.contains(volume));
-        // A ledger that has gone back unnoticed may give other slices in an epoch of the same number.
-        let switched =
-            (epoch, &response.assignments.held) != (self.assignments.epoch, &self.assignments.held);
+        let switched = !response.assignments.continues(&self.assignments);
         if switched {
             self.unread.begin_anew();
             self.handover.begin_anew();

@@ -29,7 +29,8 @@ impl Node {
         self.store_mark_and_edits(call.mark, call.seal, call.edits.map(Arc::unwrap_or_clone))
             .await?;
         if let Some(successors) = call.successors
-            && successors.epoch > self.store.epoch_of_successors()
+            && (successors.epoch > self.store.epoch_of_successors()
+                || successors.volumes > self.store.successors().volumes)
         {
             let successors = successors.decode().map_err(RpcError::invalid)?;
             let store = self.store.clone();

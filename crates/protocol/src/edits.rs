@@ -148,7 +148,7 @@ pub struct Row {
     /// without. The pages that showed that go as their nodes are replaced.
     #[serde(default)]
     pub found_late: Vec<Range<RowId>>,
-    /// The [`Fleet`](crate::fleet::Fleet) just after a switch. Nodes decode every row, and have no use for this.
+    /// The [`Fleet`](crate::fleet::Fleet) just after a switch or a detour. Nodes decode every row, and have no use for this.
     #[serde(default)]
     pub fleet: Option<bytes::Bytes>,
     /// The memos hear of that a heartbeat later, when the leavers may have been unplugged.

@@ -108,7 +108,7 @@ impl Memo {
 
 /// Who has been given slices by a change. A node that was off at the switch has a memo that names
 /// itself, and its successor may be the only other node to know better. So gateways hand this to
-/// the mark replicas before they confirm anything in a new epoch.
+/// the mark replicas before they confirm anything in a new epoch or volume.
 #[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
 pub struct Successors {
     pub epoch: Epoch,
@@ -196,11 +196,15 @@ impl LastRebuild {
 pub struct EncodedSuccessors {
     pub epoch: Epoch,
     bytes: Bytes,
+    /// It can grow within an epoch.
+    #[serde(default)]
+    pub volumes: usize,
 }
 
 impl EncodedSuccessors {
     pub fn new(successors: &Successors) -> EncodedSuccessors {
-        EncodedSuccessors { epoch: successors.epoch, bytes: encoding::encode(successors).into() }
+        let Successors { epoch, volumes, .. } = *successors;
+        EncodedSuccessors { epoch, bytes: encoding::encode(successors).into(), volumes }
     }
 
     pub fn decode(&self) -> Result<Successors, encoding::Undecodable> {

@@ -42,6 +42,7 @@ calls! {
     25: GetCertificate => Option<(Certificate, Moment)>, Control;
     26: Attest => Attested, Control;
     29: CheckMarks => bool, Control;
+    125: OpenDetour => (), Control;
     // From gateways, for operators.
     40: GetStatus => Status, Control;
     41: PlanEpoch => Forecast, Control;
@@ -295,6 +296,13 @@ pub struct GetRoster(pub Volume);
 /// Those of these stripes that are live, in order.
 #[derive(Debug, Serialize, Deserialize)]
 pub struct Describe(pub Volume, pub StripeSet);
+
+/// No volume can take this gateway's stripes. If the coordinator finds the same, it opens one on the
+/// other nodes, which the next view has.
+#[derive(Debug, Serialize, Deserialize)]
+pub struct OpenDetour {
+    pub away: BTreeSet<NodeId>,
+}
 
 /// Some of a volume's stripes that were certified in an epoch, and the block to go on from. There is
 /// no answer unless the change to that epoch is running.

@@ -194,7 +194,10 @@ fn absent(nodes: &Nodes, remains: &Remains, presumed: &Presumed) -> BTreeMap<Vol
             || !has_switched && nodes.copies_in(volume).all(|it| it.primaries <= 2 * primaries);
         volume.index() < memo.volumes
             || known_by.get(&volume).is_some_and(|&epoch| {
-                *memo == Memo::default() && !is_first() || memo.epoch >= finished.max(epoch)
+                // A memo that counts its volumes may be from before one opened within its epoch.
+                *memo == Memo::default() && !is_first()
+                    || memo.epoch >= finished.max(epoch)
+                        && (memo.volumes == 0 || memo.epoch > epoch)
             })
     };
     let has_a_copy = |slice: Slice| {

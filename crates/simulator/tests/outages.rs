@@ -21,4 +21,5 @@ tests! {
     a_rack_that_is_away_for_five_minutes_fetches_only_what_it_missed: "blip",
     a_rack_that_returns_while_it_is_being_replaced_gets_its_slices_back: "back-in-a-change",
     a_rack_that_returns_after_it_was_replaced_gets_its_slices_back: "back-after-a-change",
+    a_gateway_that_is_itself_cut_off_opens_no_volume: "gateway-cut-off",
 }

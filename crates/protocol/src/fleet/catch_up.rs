@@ -34,11 +34,13 @@ impl Fleet {
         tally.is_enough()
     }
 
-    /// Whether it has made the other's last switch, as far as it remembers.
+    /// Whether it has made the other's last switch, and opened its detours, as far as it remembers.
     pub fn descends_from(&self, other: &Fleet) -> bool {
         let Some(switch) = other.changes.last() else { return true };
-        let is_same =
-            |it: &Change| (it.epoch, it.commit_number) == (switch.epoch, switch.commit_number);
+        let is_same = |it: &Change| {
+            (it.epoch, it.commit_number) == (switch.epoch, switch.commit_number)
+                && it.detours.starts_with(&switch.detours)
+        };
         self.changes.iter().any(is_same)
             || self.changes.first().is_some_and(|it| it.epoch > switch.epoch)
     }

@@ -55,6 +55,9 @@ pub struct Change {
     /// That of the switch. No lease that has been unchanged since has a stripe of this epoch.
     #[serde(default)]
     pub commit_number: Option<CommitNumber>,
+    /// The commit that opened each of this epoch's [detours](super::detour), which are the last volumes.
+    #[serde(default)]
+    pub detours: Vec<CommitNumber>,
 }
 
 /// A node's report on its slices, from what is durably on its disk (rule 3).
@@ -299,14 +302,7 @@ impl Fleet {
             }
         }
         for holders in &plan.holders[self.committee.len()..] {
-            let empty = |&holder| Assignment {
-                holder,
-                since,
-                contents: Contents::Complete,
-                previous_holders: vec![],
-                reading: Reading::Done,
-            };
-            self.committee.push(holders.iter().map(empty).collect());
+            self.committee.push(holders.iter().map(|&it| Assignment::empty(it, since)).collect());
         }
         if self.changes.len() == CHANGES_REMEMBERED {
             self.changes.remove(0);
@@ -322,6 +318,7 @@ impl Fleet {
             rebuild_bytes: plan.forecast.rebuild_bytes,
             confirming_since: None,
             commit_number: None,
+            detours: vec![],
         });
         (self.read_back.follow_up, self.read_back.revision) = (plan.follow_up.clone(), 0);
     }

@@ -8,6 +8,7 @@ mod absence;
 mod catch_up;
 mod change;
 mod delta;
+mod detour;
 mod evidence;
 mod follow_up;
 mod forget;
@@ -242,6 +243,12 @@ pub enum Contents {
 }
 
 impl Assignment {
+    /// Of a new volume.
+    fn empty(holder: NodeId, since: Epoch) -> Assignment {
+        let (contents, reading) = (Contents::Complete, Reading::Done);
+        Assignment { holder, since, contents, previous_holders: vec![], reading }
+    }
+
     pub fn is_ready(&self) -> bool {
         self.contents == Contents::Complete && self.reading != Reading::Overdue
     }
@@ -317,16 +324,30 @@ pub struct NodeAssignments {
     /// `None` if the cluster takes no turns.
     #[serde(default)]
     pub scope: Option<ReadScope>,
+    /// How many volumes the fleet has. More may open within the epoch.
+    #[serde(default)]
+    pub volume_count: Option<usize>,
 }
 
 impl NodeAssignments {
     /// Whether a node may drop a slice, given the latest epoch in which it has acknowledged
     /// anything. These assignments end only the tenures that began before them: in a later epoch
-    /// the slice may have come back (rule 4).
+    /// the slice may have come back, and in this one its volume may have opened since (rule 4).
     pub fn releases(&self, slice: Slice, acknowledged: Epoch) -> bool {
-        acknowledged <= self.epoch
+        (acknowledged < self.epoch || acknowledged == self.epoch && self.knows_of(slice.volume))
             && self.held.binary_search(&slice).is_err()
             && self.kept.binary_search(&slice).is_err()
+    }
+
+    fn knows_of(&self, volume: Volume) -> bool {
+        self.volume_count.is_none_or(|count| volume.index() < count)
+    }
+
+    /// Whether a node can go on with its work for those. A ledger that has gone back unnoticed may give
+    /// other slices in an epoch of the same number, but a new volume is no reason to begin anew.
+    pub fn continues(&self, earlier: &NodeAssignments) -> bool {
+        self.epoch == earlier.epoch
+            && self.held.iter().filter(|it| earlier.knows_of(it.volume)).eq(&earlier.held)
     }
 
     /// The volumes that it has a part in, in order.
@@ -415,8 +436,9 @@ impl Fleet {
 
     /// Every node's assignments, by [`NodeId`].
     pub fn node_assignments(&self) -> Vec<NodeAssignments> {
+        let (epoch, volume_count) = (self.epoch, Some(self.committee.len()));
         let mut all = vec![
-            NodeAssignments { epoch: self.epoch, ..NodeAssignments::default() };
+            NodeAssignments { epoch, volume_count, ..NodeAssignments::default() };
             self.members.len()
         ];
         for volume in self.volumes() {

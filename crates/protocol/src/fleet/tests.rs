@@ -41,6 +41,20 @@ pub fn formed() -> Fleet {
     fleet
 }
 
+/// Ten racks of two nodes, with n = 100 and f = 10, that change each week.
+pub fn in_racks() -> Fleet {
+    let auto_epoch = Some(Duration::from_secs(7 * 24 * 3600));
+    let settings = Settings { auto_epoch, ..formed().settings };
+    let mut fleet = Fleet::new(ClusterId([0; 16]), Code::red_stuff(100, 10).unwrap(), settings);
+    for nth in 0..20 {
+        let (name, domain) = (format!("n{nth}"), format!("rack{}", nth / 2));
+        fleet.join(Profile { address: name.clone(), name, domain, capacity: 1 << 50 });
+    }
+    advance(&mut fleet);
+    ready(&mut fleet, 0..20);
+    fleet
+}
+
 /// A fleet just after the switch that replaces node 0 by node 10.
 pub fn changing() -> Fleet {
     let mut fleet = formed();

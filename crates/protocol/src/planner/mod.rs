@@ -125,6 +125,18 @@ pub fn plan(
     Ok(holders)
 }
 
+/// The holders of one empty volume beside so many others, which stay as they are. No node gets over
+/// f shards of it. No volume ever closes, so a fleet gets only so many more than it needs.
+pub fn plan_one_more(code: Code, candidates: &[Candidate], volumes: usize) -> Option<Vec<NodeId>> {
+    let (n, f) = (code.shards(), code.tolerance());
+    let most = (4 * volumes_wanted(code, candidates) + 16).min(MAX_VOLUMES);
+    if volumes >= most || candidates.len() * f < n {
+        return None;
+    }
+    let limits = domain_limits(code, candidates);
+    limits.into_iter().find_map(|domain| divide(code, candidates, domain, f))?.deal(n, 1).pop()
+}
+
 /// The volumes as they would be with these holders.
 fn placed(holders: &[Vec<NodeId>], volumes: &[Placement]) -> Vec<Placement> {
     let bytes = volumes.iter().map(|volume| volume.slice_bytes).chain(std::iter::repeat(0));

@@ -21,7 +21,10 @@ const OUT_AND_BACK: &[Committee] = &[[0, 1, 2, 3], [4, 5, 2, 3], [0, 5, 2, 3]];
 const ONWARD: &[Committee] = &[[0, 1, 2, 3], [4, 5, 2, 3], [6, 5, 2, 3]];
 
 fn assert_holds(committees: &'static [Committee], laggard: u32) {
-    let scenario = Scenario { committees, laggard, lapse: None };
+    search(Scenario { committees, laggard, has_detour: false, lapse: None });
+}
+
+fn search(scenario @ Scenario { laggard, .. }: Scenario) {
     let checker = scenario.checker().threads(4).spawn_bfs().join();
     println!("node {laggard} lagging: {} states", checker.unique_state_count());
     if let Some((property, path)) = checker.discoveries().into_iter().next() {
@@ -31,7 +34,9 @@ fn assert_holds(committees: &'static [Committee], laggard: u32) {
 
 /// One thread, so that the counterexample is a shortest one.
 fn assert_breaks(lapse: Lapse, property: &'static str) {
-    let scenario = Scenario { committees: OUT_AND_BACK, laggard: 0, lapse: Some(lapse) };
+    let has_detour = lapse == Lapse::ReleasesUnknownVolumes;
+    let scenario =
+        Scenario { committees: OUT_AND_BACK, laggard: 0, has_detour, lapse: Some(lapse) };
     let checker = scenario.checker().spawn_bfs().join();
     let steps = checker.discovery(property).expect("a counterexample").into_actions();
     println!("{lapse:?}, after {} states: {steps:?}", checker.unique_state_count());
@@ -50,6 +55,18 @@ fn the_rules_hold_while_a_node_that_comes_and_goes_lags() {
 #[test]
 fn the_rules_hold_while_a_node_that_stays_lags() {
     assert_holds(OUT_AND_BACK, 2);
+}
+
+#[test]
+fn the_rules_hold_for_a_volume_that_opens_before_a_change_or_during_it() {
+    for laggard in [0, 2, 4] {
+        search(Scenario { committees: &OUT_AND_BACK[..2], laggard, has_detour: true, lapse: None });
+    }
+}
+
+#[test]
+fn releasing_a_volume_that_a_node_has_yet_to_hear_of_loses_a_stripe() {
+    assert_breaks(Lapse::ReleasesUnknownVolumes, SAFE);
 }
 
 #[test]

@@ -41,7 +41,7 @@ impl Model for Rotting {
 
     /// The certificate lacks a shard.
     fn init_states(&self) -> Vec<State> {
-        let mut world = World::new(COMMITTEES[0], NodeId(NODES as u32 - 1));
+        let mut world = World::new(COMMITTEES[0], NodeId(NODES as u32 - 1), protocol::Volume(0));
         world.books.live = true;
         world.stored[..3].fill(true);
         vec![State { world, unnoticed: [false; NODES] }]
@@ -73,7 +73,7 @@ impl Model for Rotting {
             Step::Heal(node) => world.stored[node.index()] = true,
         }
         for (node, response) in nodes().zip(world.fresh_response()) {
-            if response.releases(node, world.fleet.epoch) {
+            if response.releases(node, world.volume, world.fleet.epoch) {
                 (world.stored[node.index()], unnoticed[node.index()]) = (false, false);
             }
             let (run, mut readiness) = world.readiness(node, &response);

@@ -1,6 +1,6 @@
 //! What can happen next, and what must hold whatever does.
 
-use protocol::{Epoch, NodeId};
+use protocol::{Epoch, NodeId, Volume};
 use stateright::{Model, Property};
 
 use crate::world::{
@@ -25,6 +25,8 @@ pub enum Lapse {
     ReleasesBeforeFinish,
     /// Rule 4: a release ends later tenures too.
     ReleasesAnyTenure,
+    /// Rule 4: it ends those in a volume that has opened since, within its epoch.
+    ReleasesUnknownVolumes,
     /// Not a rule: nobody notices the dead. It shows that [`FINISHES`] can fail.
     NoLiveness,
 }
@@ -34,6 +36,8 @@ pub struct Scenario {
     /// One for each epoch. A switch may come at any time, superseding the change before it.
     pub committees: &'static [Committee],
     pub laggard: u32,
+    /// The stripe goes to a volume that may open at any time, even in a change.
+    pub has_detour: bool,
     pub lapse: Option<Lapse>,
 }
 
@@ -44,6 +48,7 @@ pub enum Step {
     Certify,
     CloseLease,
     Switch,
+    OpenDetour,
     Liveness,
     Settle,
     Heal(NodeId),
@@ -66,9 +71,13 @@ impl Scenario {
 
     fn would_delete(&self, world: &World, node: NodeId, response: &HeartbeatResponse) -> bool {
         let fenced = world.lags(node) && !self.lapses(Lapse::ReleasesAnyTenure);
-        let acknowledged = if fenced { world.laggard.acknowledged } else { Epoch(0) };
+        let mut acknowledged = if fenced { world.laggard.acknowledged } else { Epoch(0) };
+        if self.lapses(Lapse::ReleasesUnknownVolumes) && acknowledged == response.assignments.epoch
+        {
+            acknowledged = Epoch(0);
+        }
         world.stored[node.index()]
-            && (response.releases(node, acknowledged)
+            && (response.releases(node, world.volume, acknowledged)
                 || response.books.is_garbage()
                 || self.lapses(Lapse::CollectsOpenLeases) && !response.books.live)
     }
@@ -97,7 +106,7 @@ impl Scenario {
             steps.push(Step::LaggardReports);
         }
         // A restart matters for making the node forget what it has acknowledged.
-        if world.may_start(*node) && response.assignments.epoch < *acknowledged {
+        if world.may_start(*node) && response.predates(world.volume, *acknowledged) {
             steps.push(Step::LaggardRestarts);
         }
     }
@@ -108,9 +117,8 @@ impl Scenario {
         for (node, response) in nodes().zip(world.fresh_response()) {
             if world.is_up(node) && !world.lags(node) {
                 world.stored[node.index()] &= !self.would_delete(world, node, &response);
-                let assignment =
-                    world.fleet.committee[0].iter().find(|assignment| assignment.holder == node);
-                if assignment.is_some_and(|assignment| !assignment.is_ready()) {
+                let mut assignments = world.fleet.committee.iter().flatten();
+                if assignments.any(|it| it.holder == node && !it.is_ready()) {
                     world.report(node, world.readiness(node, &response));
                 }
             }
@@ -169,6 +177,7 @@ impl Scenario {
                     }
                 }
             }
+            Step::OpenDetour => world.open_detour(),
             Step::Liveness => world.update_liveness(),
             Step::Settle => {
                 // Whatever an early reconcile pass may do, a late one may too.
@@ -210,11 +219,13 @@ impl Model for Scenario {
     type Action = Step;
 
     fn init_states(&self) -> Vec<World> {
-        vec![World::new(self.committees[0], NodeId(self.laggard))]
+        vec![World::new(self.committees[0], NodeId(self.laggard), Volume(self.has_detour.into()))]
     }
 
     fn actions(&self, world: &World, steps: &mut Vec<Step>) {
-        if !world.books.live {
+        if !world.has_volume() {
+            steps.push(Step::OpenDetour);
+        } else if !world.books.live {
             if world.books.lease_closed && !self.lapses(Lapse::CertifiesClosedLeases) {
                 return; // Nothing can be certified any more, so nothing can be lost.
             }

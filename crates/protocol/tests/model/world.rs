@@ -9,8 +9,9 @@ use std::{
 };
 
 use protocol::{
-    AckKey, ClusterId, Code, Epoch, Incarnation, Lease, LeaseCounts, LeaseUpdate, LiveSet,
-    LiveSetPage, NodeId, Root, Secret, Shard, Slice, Stripe, StripeId, StripeNumber, Volume,
+    AckKey, ClusterId, Code, CommitNumber, Epoch, Incarnation, Lease, LeaseCounts, LeaseUpdate,
+    LiveSet, LiveSetPage, NodeId, Root, Secret, Shard, Slice, Stripe, StripeId, StripeNumber,
+    Volume,
     fleet::{Diagnosis, Fault, Fleet, NodeAssignments, Plan, Profile, Readiness, Settings, Word},
     report::Forecast,
 };
@@ -18,7 +19,6 @@ use protocol::{
 /// The one shard that each node ever holds.
 const SHARDS: [u16; 7] = [0, 1, 2, 3, 0, 1, 0];
 pub const NODES: usize = SHARDS.len();
-const VOLUME: Volume = Volume(0);
 static ACK_KEY: LazyLock<AckKey> = LazyLock::new(|| AckKey::new(&Secret([0; 32])));
 
 /// Early in a change, and when it has stopped waiting for slow holders.
@@ -32,8 +32,8 @@ pub fn nodes() -> impl Iterator<Item = NodeId> {
     (0..NODES as u32).map(NodeId)
 }
 
-fn slice_of(node: NodeId) -> Slice {
-    Slice { volume: VOLUME, shard: Shard(SHARDS[node.index()]) }
+fn shard_of(node: NodeId) -> Shard {
+    Shard(SHARDS[node.index()])
 }
 
 /// What the ledger has on the stripe.
@@ -58,7 +58,7 @@ fn is_garbage(is_live: bool, is_closed: bool) -> bool {
     let live = is_live.then_some(StripeNumber(0)).into_iter().collect();
     let updates = vec![LeaseUpdate { block: 0, extents: 0..Lease::EXTENTS, live, counts }];
     let mut live_set = LiveSet::default();
-    live_set.apply(LiveSetPage { volume: VOLUME, updates, next: Default::default() });
+    live_set.apply(LiveSetPage { volume: Volume(0), updates, next: Default::default() });
     !live_set.garbage(&[StripeNumber(0)].into()).is_empty()
 }
 
@@ -72,8 +72,14 @@ pub struct HeartbeatResponse {
 }
 
 impl HeartbeatResponse {
-    pub fn releases(&self, node: NodeId, acknowledged: Epoch) -> bool {
-        self.assignments.releases(slice_of(node), acknowledged)
+    pub fn releases(&self, node: NodeId, volume: Volume, acknowledged: Epoch) -> bool {
+        self.assignments.releases(Slice { volume, shard: shard_of(node) }, acknowledged)
+    }
+
+    /// Whether it may be from before something that its node has acknowledged.
+    pub fn predates(&self, volume: Volume, acknowledged: Epoch) -> bool {
+        let NodeAssignments { epoch, volume_count, .. } = self.assignments;
+        epoch < acknowledged || epoch == acknowledged && volume_count <= Some(volume.index())
     }
 }
 
@@ -94,6 +100,8 @@ pub struct Laggard {
 #[derive(Clone, Debug, PartialEq, Eq, Hash)]
 pub struct World {
     pub fleet: Arc<Fleet>,
+    /// The stripe's. The second is a detour, which has to open first.
+    pub volume: Volume,
     pub books: Books,
     pub live_at_switch: bool,
     /// Whose disk has its slivers of the stripe.
@@ -107,7 +115,7 @@ pub struct World {
 }
 
 impl World {
-    pub fn new(first: Committee, laggard: NodeId) -> World {
+    pub fn new(first: Committee, laggard: NodeId, volume: Volume) -> World {
         let settings = Settings {
             repair_rate: Some(1),
             dead_after: LATE,
@@ -125,6 +133,7 @@ impl World {
                 Code::red_stuff(4, 1).unwrap(),
                 settings,
             )),
+            volume,
             books: Books::default(),
             live_at_switch: false,
             stored: [false; NODES],
@@ -153,8 +162,8 @@ impl World {
     }
 
     /// Whether a reader that follows the committee would get this node's shard.
-    fn can_read(&self, shard_of: NodeId) -> bool {
-        let assignment = &self.fleet.assignments(VOLUME)[slice_of(shard_of).shard.index()];
+    fn can_read(&self, node: NodeId) -> bool {
+        let assignment = &self.fleet.assignments(self.volume)[shard_of(node).index()];
         assignment.sources(Epoch(1)).any(|node| self.is_up(node) && self.stored[node.index()])
     }
 
@@ -221,20 +230,31 @@ impl World {
     pub fn has_quorum(&self) -> bool {
         let (epoch, acknowledged) = self.gateway;
         let acknowledged = nodes().filter(|node| acknowledged[node.index()]);
-        let (id, key) = (StripeId { volume: VOLUME, number: StripeNumber(0) }, &*ACK_KEY);
+        let (id, key) = (StripeId { volume: self.volume, number: StripeNumber(0) }, &*ACK_KEY);
         let stripe = &Stripe { id, root: Root([0; 32]), data_len: 1, manifest_len: 0 };
-        let vouch = |node| key.vouch(node, epoch, stripe, vec![slice_of(node).shard]);
-        self.fleet.quorum(VOLUME, epoch, &acknowledged.map(vouch).collect::<Vec<_>>()).is_ok()
+        let vouch = |node| key.vouch(node, epoch, stripe, vec![shard_of(node)]);
+        self.fleet.quorum(self.volume, epoch, &acknowledged.map(vouch).collect::<Vec<_>>()).is_ok()
     }
 
     pub fn switch(&mut self, committee: Committee) {
         let forecast = Forecast { bound_seconds: 100.0, ..Forecast::default() };
-        let plan =
-            Plan { holders: vec![committee.map(NodeId).into()], forecast, ..Plan::default() };
+        let holders = vec![committee.map(NodeId).into(); self.fleet.committee.len().max(1)];
+        let plan = Plan { holders, forecast, ..Plan::default() };
         self.fleet_mut().switch(&plan, EARLY);
         self.live_at_switch = self.books.live;
         let down = committee.map(NodeId).into_iter().find(|&node| !self.is_up(node));
         self.charged.push((committee, down));
+    }
+
+    pub fn has_volume(&self) -> bool {
+        !self.fleet.assignments(self.volume).is_empty()
+    }
+
+    /// Whom it goes round is no matter here, so it has the first volume's holders.
+    pub fn open_detour(&mut self) {
+        let holders = self.fleet.holders().swap_remove(0);
+        self.fleet_mut().open_detour(&holders, CommitNumber(0));
+        self.gateway.0 = self.fleet.epoch;
     }
 
     pub fn settle(&mut self, now: Duration) {
@@ -287,7 +307,8 @@ impl World {
     /// though the failures are not.
     pub fn forget_history(&mut self) {
         let Laggard { node: laggard, response, acknowledged, report, .. } = &mut self.laggard;
-        if response.as_ref().is_some_and(|response| *acknowledged <= response.assignments.epoch) {
+        if response.as_ref().is_some_and(|response| !response.predates(self.volume, *acknowledged))
+        {
             *acknowledged = Epoch(0);
         }
         let awaited = report.is_some().then_some(*laggard);

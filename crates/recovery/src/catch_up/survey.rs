@@ -134,11 +134,11 @@ impl Survey {
         for switch in switches {
             let mut other: Fleet = encoding::decode(&switch)?;
             is_across_a_scan |= other.history.last_scan() != scanned;
-            if other.epoch > self.fleet.epoch {
+            if other.committee_version() > self.fleet.committee_version() {
                 std::mem::swap(&mut other, &mut self.fleet);
             }
             if !is_across_a_scan && !self.fleet.descends_from(&other) {
-                return needs_scan("two copies of the ledger have each made a switch");
+                return needs_scan("two copies of the ledger have each made a switch or a volume");
             }
         }
         self.finish = finishes.into_iter().find(|it| it.epoch == self.fleet.epoch);

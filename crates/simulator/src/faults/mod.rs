@@ -28,7 +28,7 @@ use tokio_util::{sync::CancellationToken, task::TaskTracker};
 use self::budget::Losses;
 pub use self::{
     budget::{RECOVERY, failed_shards, unhealed_shards},
-    restore::Restoring,
+    restore::{Restoring, rebuild},
 };
 use crate::{
     cluster::Cluster,

@@ -266,7 +266,7 @@ impl Faults {
     }
 }
 
-pub(super) fn rebuild<S: FnMut(Status) + Send>(
+pub fn rebuild<S: FnMut(Status) + Send>(
     cluster: &Cluster,
     nodes: &[Rc<Server>],
     volumes: Vec<Volume>,

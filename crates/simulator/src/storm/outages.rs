@@ -4,21 +4,25 @@
 use std::{rc::Rc, time::Duration};
 
 use clap::ValueEnum;
+use futures::FutureExt;
 use protocol::{
     Certificate, Epoch, Scheme,
     fleet::Setting,
+    fsck::FsckScope,
     report::{NodeState, Status},
     to_coordinator::ChangeSetting,
 };
 use testkit::fault::Role;
 use tokio::time::sleep;
 
-use super::{Counters, Shape, Storm, await_status, fullest_node, judge, upload};
+use super::{Counters, Shape, Storm, advance_once, await_status, fullest_node, judge, upload};
 use crate::{
-    cluster::Cluster,
+    cluster::{Cluster, eventually},
+    database::Snapshot,
+    faults::rebuild,
     report::Failure,
     server::Server,
-    world::{Cut, seconds},
+    world::{Cut, Machine, Route, now, seconds},
 };
 
 const RACKS: usize = 10;
@@ -34,6 +38,20 @@ pub enum Outage {
     BackInAChange,
     /// That change has finished
     BackAfterAChange,
+    /// Two racks are cut off for 20 s, while an editor uploads
+    Fifth,
+    /// A rack and one more node are frozen for 70 s
+    RackAndANode,
+    /// Two racks come and go, ten times
+    Flapping,
+    /// They are cut off in the middle of a change
+    InAChange,
+    /// Only the gateway can't reach them
+    GatewayCutOff,
+    /// After such an outage a server is promoted that knows nothing of it
+    ThenAFailover,
+    /// After it the ledger is lost, and rebuilt from the nodes
+    ThenARebuild,
 }
 
 impl Outage {
@@ -47,7 +65,111 @@ impl Outage {
         (settings.dead_after, settings.delete_after) = (seconds(10.0), seconds(3.0 * DAY));
         let cluster = Cluster::start(scenario);
         shape.fill(&cluster).await;
-        self.one_rack(&cluster).await
+        match self {
+            Outage::Blip | Outage::BackInAChange | Outage::BackAfterAChange => {
+                self.one_rack(&cluster).await
+            }
+            Outage::GatewayCutOff => gateway_cut_off(&cluster).await,
+            _ => self.beyond_f(&cluster, shape.blobs).await,
+        }
+    }
+
+    async fn beyond_f(self, cluster: &Rc<Cluster>, mut blobs: usize) -> Option<Failure> {
+        let (held, standby) = (fullest_node(cluster), cluster.ledger.back_up());
+        set_rate(cluster, (held / if self == Outage::InAChange { 60.0 } else { DAY }) as u64).await;
+        let read_before = bytes_read_back(cluster);
+        if self == Outage::InAChange {
+            advance_once(cluster, &mut None).await;
+            sleep(seconds(30.0)).await;
+        }
+        let (began, volumes) = cluster.fleet().expect("it has uploaded").committee_version();
+        let (mut away, (mut stall, mut to_open)) = (racks(cluster, 0..2), (0.0_f64, f64::NAN));
+        let (times, length) = match self {
+            Outage::Flapping => (10, 8.0),
+            Outage::RackAndANode => (1, 70.0),
+            _ => (1, 20.0),
+        };
+        if self == Outage::RackAndANode {
+            away = [racks(cluster, 0..1), racks(cluster, 1..2).split_off(2)].concat();
+        }
+        let mut upload_for = async |length| {
+            let until = now() + length;
+            while now() < until {
+                let asked = now();
+                upload(cluster, BLOB_BYTES / 20).await;
+                (stall, blobs) = (stall.max(now() - asked), blobs + 1);
+                sleep(seconds(0.5)).await;
+            }
+        };
+        for _ in 0..times {
+            let (cuts, went) = (cut(cluster, &away), now());
+            if self == Outage::RackAndANode {
+                away.iter().for_each(|it| it.machine.freeze());
+            }
+            let watch = async {
+                while now() < went + length && to_open.is_nan() {
+                    if cluster.fleet().is_some_and(|it| it.committee_version() > (began, volumes)) {
+                        to_open = now() - went;
+                    }
+                    sleep(seconds(0.05)).await;
+                }
+            };
+            tokio::join!(upload_for(length), watch);
+            if self == Outage::RackAndANode {
+                away.iter().for_each(|it| it.machine.thaw());
+            }
+            drop(cuts);
+            upload_for(8.0).await;
+        }
+        if self != Outage::InAChange {
+            set_rate(cluster, FAST).await;
+        }
+        await_status(cluster, is_whole).await;
+        let (changes, read_back) =
+            (changes_since(cluster, began), bytes_read_back(cluster) - read_before);
+        let opened = cluster.fleet().expect("it has uploaded").committee.len() - volumes;
+        let staying = Vec::from_iter(racks(cluster, 2..RACKS));
+        let (moved, held) = (Counters::of(&staying), held * (3 * RACKS) as f64);
+
+        match self {
+            Outage::ThenAFailover => cluster.ledger.promote(&standby).await,
+            Outage::ThenARebuild => rebuild_from_nothing(cluster).await,
+            _ => {}
+        }
+        eventually("the ledger serves", 180.0, async || {
+            cluster.ask(async |it| it.check_no_edit_is_lost().await).await
+        })
+        .await;
+        set_rate(cluster, FAST).await;
+        await_status(cluster, is_whole).await;
+        advance_once(cluster, &mut None).await;
+        await_status(cluster, |it| it.epoch > began && is_whole(it)).await;
+        let found = cluster.fsck(FsckScope::Everything).await.expect("all is well").found;
+        let fleet = cluster.fleet().expect("it has uploaded");
+        let in_rack =
+            |rack| fleet.most_shards_with(|_, it| it.profile.domain == format!("rack{rack}"));
+        judge(&[
+            ("seconds until there was a volume to write to", to_open, 3.0),
+            ("seconds that the slowest upload took", stall, 5.0),
+            ("changes", changes, 0.0),
+            ("volumes opened", opened as f64, 1.0),
+            ("bytes that the other racks fetched", moved.copied + moved.rebuilt, 0.0),
+            (
+                "times that all was read back",
+                read_back / held,
+                if self == Outage::InAChange { 1.25 } else { 0.25 },
+            ),
+            (
+                "blobs missing or degraded",
+                (blobs as u64 - found.blobs + found.degraded) as f64,
+                0.0,
+            ),
+            (
+                "shards in one rack after the next change",
+                (0..RACKS).map(in_rack).max().unwrap_or(0) as f64,
+                fleet.code.tolerance() as f64,
+            ),
+        ])
     }
 
     async fn one_rack(self, cluster: &Cluster) -> Option<Failure> {
@@ -81,6 +203,48 @@ impl Outage {
             ),
         ])
     }
+}
+
+async fn gateway_cut_off(cluster: &Cluster) -> Option<Failure> {
+    let before = cluster.fleet().expect("it has uploaded").committee_version();
+    let names = Vec::from_iter(racks(cluster, 0..2).iter().map(|it| it.name().to_owned()));
+    let to_them = move |it: &Route| names.iter().any(|name| name == it.server);
+    // The other gateway would clear them, and with none they are diagnosed.
+    cluster.all(Role::Gateway).iter().for_each(|it| it.stop());
+    let cut = cluster.world.network.cut(cluster.console.name(), to_them);
+    let heal = async {
+        sleep(seconds(45.0)).await;
+        drop(cut);
+    };
+    let began = now();
+    let (took, ()) = tokio::join!(upload(cluster, BLOB_BYTES).map(|_| now() - began), heal);
+    let after = cluster.fleet().expect("it has uploaded").committee_version();
+    judge(&[
+        ("seconds by which the upload was too early", (45.0 - took).max(0.0), 0.0),
+        ("changes or new volumes", u8::from(after != before).into(), 0.0),
+    ])
+}
+
+async fn rebuild_from_nothing(cluster: &Rc<Cluster>) {
+    let mut everybody = cluster.servers();
+    everybody.push(cluster.console.clone());
+    everybody.iter().for_each(|server| server.stop());
+    sleep(seconds(0.1)).await;
+    cluster.ledger.replace(&Snapshot::empty()).await;
+    let nodes = cluster.all(Role::Node);
+    nodes.iter().for_each(|node| node.start(cluster));
+    let process = Machine::new(&cluster.world, "rebuild").start_process();
+    eventually("a lost ledger can be rebuilt", 10.0, async || {
+        let rebuilt = process.spawn(rebuild(cluster, &nodes, vec![], |_| {})).await;
+        rebuilt.expect("nothing kills it").map_err(|why| format!("{why:#}"))
+    })
+    .await;
+    process.kill();
+    everybody.iter().filter(|it| it.role() != Role::Node).for_each(|it| it.start(cluster));
+}
+
+fn bytes_read_back(cluster: &Cluster) -> f64 {
+    Counters::of(&cluster.all(Role::Node)).read_back
 }
 
 fn racks(cluster: &Cluster, racks: std::ops::Range<usize>) -> Vec<Rc<Server>> {

@@ -3,17 +3,13 @@
 use std::ops::Range;
 
 use super::*;
-use crate::{
-    ClusterId, Code,
-    fleet::{
-        Contents, Diagnosis, Fault, Profile, Settings, Trigger,
-        tests::{NOW, formed, ready},
-    },
+use crate::fleet::{
+    Contents, Diagnosis, Fault, Trigger,
+    tests::{NOW, in_racks, ready},
 };
 
 const SECOND: Duration = Duration::from_secs(1);
 const DAY: u64 = 24 * 3600;
-const RATE: u64 = 1000;
 
 struct Racks {
     fleet: Fleet,
@@ -24,17 +20,11 @@ struct Racks {
 impl Racks {
     /// A node's data takes so many seconds at the repair rate.
     fn new(seconds: u64) -> Racks {
-        let auto_epoch = Some(Duration::from_secs(7 * DAY));
-        let settings = Settings { repair_rate: Some(RATE), auto_epoch, ..formed().settings };
-        let mut fleet = Fleet::new(ClusterId([0; 16]), Code::red_stuff(100, 10).unwrap(), settings);
-        for nth in 0..20 {
-            let (name, domain) = (format!("n{nth}"), format!("rack{}", nth / 2));
-            fleet.join(Profile { address: name.clone(), name, domain, capacity: 1 << 50 });
-        }
-        fleet.switch(&fleet.plan(&[], NOW).unwrap(), NOW);
-        ready(&mut fleet, 0..20);
-        let slice_bytes =
-            vec![seconds * RATE / fleet.shares()[0].held as u64; fleet.committee.len()];
+        let fleet = in_racks();
+        let slice_bytes = vec![
+            seconds * fleet.repair_rate() / fleet.shares()[0].held as u64;
+            fleet.committee.len()
+        ];
         Racks { fleet, slice_bytes, now: NOW + 3600 * SECOND }
     }
 

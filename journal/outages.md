@@ -1,0 +1,47 @@
+# Outages: writing around them, and moving nothing for a blip
+
+**The problem.** One timer decided both when uploads resumed and when petabytes moved. An independent test of 8a78b3d5, on ten machines of ten nodes, found:
+
+| fault | what followed |
+| --- | --- |
+| 11% or 20% of the nodes away | no upload for 31 s, until a whole change began at three times `dead-after` |
+| one machine, with f shards, away for 30 s | it lost all its shards, and stayed empty until the weekly change. In the archive that moves 6.5 PB out, and later back |
+| the same, and then another machine | the nine held 112 shards each, so one machine stopped uploads for 30 s |
+
+A longer `dead-after` only made the stall longer. So the two decisions are now apart.
+
+## Moving data: a wait by the cost
+
+[`absence.rs`](../crates/protocol/src/fleet/absence.rs). A change for failed nodes waits three times `dead-after` as before, and then a hundredth of the time that a node's data takes at the repair rate, up to 15 minutes. A hundredth makes that 14 minutes for a day, and nothing in a small fleet. A scheduled change waits too, since it would replace them as well.
+
+- **It goes by the margin, and not by who is away.** A stripe that was written while rack A was away has nothing to spare if B dies just as A returns. The margin counts A until it has healed. The wait shrinks in a line from a margin of 0 to nothing at −f.
+- **Slices come back.** A switch notes on each failed node which slices it took. When nodes with over f/2 of those are well again, a change gives the planner those slices as previous holders' copies, which it prefers already. That works after their release too, since a node keeps what is released for three days. It supersedes only a change that is still replacing them.
+- **Flapping.** My first idea was to delay each further return. That leaves a sound rack empty for longer and longer. Instead each return doubles that node's next wait, so a rack that flaps soon just keeps what it has. One that comes and goes every two minutes makes six changes, and then none.
+
+## Uploads: a detour
+
+[`detour.rs`](../crates/protocol/src/fleet/detour.rs). A gateway sends new extents only to volumes that have n − f shards by its own links. If there is none it calls `OpenDetour`. The coordinator probes the suspects, and counts a node as away only if that fails and no coordinator has heard it for 2 s. So a gateway that is itself cut off opens nothing. It then deals one empty volume over the other nodes, in one transaction, within the epoch.
+
+The floor is the two waits that tell silence from slowness: 1 s for the gateway, whose peers beat every 0.5 s, and 1 s for the probe. Confirming takes 1 s more until the nodes count as dead, as a round of marks waits that long for all but f.
+
+### What a volume within an epoch would have broken
+
+Until now only a switch gave out slices, and much went by the epoch alone.
+
+| | the rule now |
+| --- | --- |
+| A node takes slivers before it hears of their volume, and its assignments of the same epoch then said that they were released. With no delay it deleted them | Assignments count the volumes, and release none beyond |
+| Any new slice had a node begin its reading back and healing anew, and so restarted a running change | A new volume doesn't |
+| A ledger that catches up took the fleet from the last switch's row | A detour has such a row. It is on the mark replicas before any sliver is sent, since the lease's mark takes it along |
+| Two copies of the ledger might each open a volume of one number | The change lists its detours' commits. If two lists differ, it takes a scan |
+| A scan takes a volume for unused if no mark replica has counted it | Gateways send `Successors` again when the count grows |
+| A gateway asked for a newer view only if it might have missed a switch | Or a volume |
+
+The model check has a volume that opens before a change or in it: no violation in three searches of 0.5 to 0.7 million states. Without the first rule it loses a stripe in eight steps.
+
+## What is left
+
+- **No volume ever closes.** So at most four open in an epoch, and a fleet gets no more than four times the volumes that it needs, and 16. In the archive that is about 100 outages beyond f, after which uploads wait for a change again. To close one, its stripes would have to be copied to new numbers.
+- **A detour is thick until the next change.** Round two racks of ten, each of the others has 125 shards of it. It is written only while no other volume will do, but `maintenance` of a whole rack is refused, and `ShardtideDomainOverF` fires. With `auto-epoch` at `never` that would last, so none opens.
+- With 2f shards away the wait is only three times `dead-after`, and that change does supersede a running one.
+- Nodes that heartbeat, but that neither gateways nor coordinators can call, are gone round only after `dead-after`.
