@@ -12,7 +12,7 @@ Hang. **Found by** [the table of faults](../patroni.md#faults-of-one-machine).
 
 The packaged Patroni now [ends the lease early](../early-failover.md), for this fault as for a lost machine.
 
-**What is left.** With a Patroni of your own, losing the primary still stalls uploads for about half a minute. Here it was 25 and 27 s. An upload gets 503 after 15 s, and Patroni promotes a standby only once the leader's lease of 20 s has run out. A longer wait in the gateway was not built.
+**What is left.** With a Patroni of your own, losing the primary still stalls uploads for about half a minute. Here it was 25 and 27 s. A new upload gets 503 after 15 s, and Patroni promotes a standby only once the leader's lease of 20 s has run out. One whose body has begun [now waits](../flowing-uploads.md).
 `an_upload_waits_for_as_long_as_a_failover_takes` is expected to fail. It runs no Patroni, and keeps one server down for 28 s. So it would notice a more patient gateway, but not a faster failover.
 
 **Test.** `no_ledger_server_that_may_lack_commits_takes_the_lead`, and [the script](../../tests/regression/deploying/a-primary-whose-postgresql-is-cut-off-keeps-the-lead.py).

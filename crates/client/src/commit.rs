@@ -11,7 +11,7 @@ use protocol::{
     },
     edits::{FindEdit, FoundEdit},
     fleet::Fleet,
-    to_coordinator::{Certify, GetCertificate, Retire},
+    to_coordinator::{Certify, GetCertificate, Retire, RetryReason},
 };
 use tokio::time::{Instant, sleep, timeout};
 
@@ -25,6 +25,8 @@ use crate::{
     last_stripe::Reports,
     node_marks::{CollectedMarks, MarkQuorum, check_is_new},
     order::ConflictRetries,
+    outage::Patience,
+    saving::Saving,
     session::Claim,
     with_retries,
 };
@@ -63,6 +65,30 @@ impl Client {
             let outcome = self.decide(&edit, None).await;
             if !retries.should_retry(&outcome) {
                 return self.saved(&edit, outcome).await;
+            }
+        }
+    }
+
+    /// Begins an edit and has it decided. Every try that an outage takes is the same edit, with the
+    /// same key and order.
+    pub(crate) async fn decide_patiently<E: Edit>(
+        &self,
+        retries: &mut ConflictRetries,
+        edit: E,
+        mut collected: Option<CollectedMarks>,
+        patience: Patience,
+    ) -> Result<(Idempotent<E>, Result<E::Outcome>)> {
+        let mut wait = patience.begin();
+        let edit = loop {
+            let begun = self.begin(retries, edit.clone()).await;
+            if !wait.goes_on(self, begun.as_ref().err()).await {
+                break begun?;
+            }
+        };
+        loop {
+            let outcome = self.decide(&edit, collected.take()).await;
+            if !wait.goes_on(self, outcome.as_ref().err()).await {
+                return Ok((edit, outcome));
             }
         }
     }
@@ -248,9 +274,8 @@ pub struct Staged {
     pub size: u64,
     pub(crate) client: Arc<Client>,
     pub(crate) claim: Claim,
-    pub(crate) multipart: Option<MultipartId>,
-    /// All but the last stripe, which are certified.
-    pub(crate) earlier: Vec<StripeId>,
+    pub(crate) patience: Patience,
+    pub(crate) earlier: Earlier,
     /// The last is certified in the transaction that commits the blob, and may have to be sent
     /// again.
     pub(crate) last: Delivery,
@@ -258,21 +283,36 @@ pub struct Staged {
     pub(crate) reports: Reports,
 }
 
+/// All of a blob's stripes but the last.
+pub(crate) enum Earlier {
+    Own(Saving),
+    /// These are certified.
+    OfParts(MultipartId, Vec<StripeId>),
+}
+
 impl Staged {
+    /// It waits through an outage of the ledger, but its place in the order of edits stays that of
+    /// its request's last byte (rule 9).
     #[crate::boxed]
     pub async fn commit_blob(mut self, reference: Reference) -> Result<CommittedBlob> {
-        let Staged { id, multipart, .. } = self;
+        let (id, patience, client) = (self.id, self.patience, &*self.client.clone());
         let (mut duplicate, mut retries) = (Duplicate::Unexamined, ConflictRetries::new());
         loop {
-            let view = self.client.view()?;
-            let checked = Some(Checked {
-                view: view.commit_number,
-                margin: self.client.margin_of(&view.fleet),
-            });
+            let (multipart, earlier, uncertified) = match &self.earlier {
+                Earlier::OfParts(multipart, stripes) => (Some(*multipart), stripes.clone(), vec![]),
+                Earlier::Own(saving) => {
+                    let saved = self.last.meanwhile(saving.ready()).await?;
+                    (None, saved.ids(), saved.uncertified)
+                }
+            };
+            let view = client.view()?;
+            let checked =
+                Some(Checked { view: view.commit_number, margin: client.margin_of(&view.fleet) });
             // They serve only the first try.
             let reports = std::mem::take(&mut self.reports);
-            self.check_stripes(&reports).await?;
-            let stripes = self.stripes();
+            let stripes = [&earlier[..], &[self.quorum.stripe.id]].concat();
+            self.check_stripes(&stripes, &reports).await?;
+            let is_last_alone = uncertified.is_empty();
             let source = Source {
                 stripes: stripes.clone(),
                 upload: self.claim.id,
@@ -280,17 +320,27 @@ impl Staged {
                 last: self.quorum,
                 duplicate,
                 checked,
+                uncertified,
             };
             let commit_blob = CommitBlob { id, source: Some(source), reference: reference.clone() };
-            let (slot, asked) = (self.last.slot(), Instant::now());
-            let edit = slot.await_ledger(self.client.begin(&mut retries, commit_blob)).await?;
-            match slot.await_ledger(self.client.decide(&edit, reports.collected)).await {
+            let (slot, asked) = (self.last.slot().clone(), Instant::now());
+            let decided =
+                client.decide_patiently(&mut retries, commit_blob, reports.collected, patience);
+            let (edit, outcome) = slot.await_ledger(decided).await?;
+            match outcome {
                 outcome if retries.should_retry(&outcome) => {}
+                // Any other reason may be another stripe's, and is given again if it is the last's too.
                 Err(Error::Denied(CatalogError::Retry(retry_reason))) => {
-                    self.last.recover_from(retry_reason).await?
+                    client.certifier.hurry();
+                    if is_last_alone || matches!(retry_reason, RetryReason::Switched(_)) {
+                        self.last.recover_from(retry_reason).await?
+                    }
+                    if let Earlier::Own(saving) = &self.earlier {
+                        self.last.meanwhile(saving.certified()).await?;
+                    }
                 }
                 Err(Error::Denied(CatalogError::Doubt)) => {
-                    duplicate = self.client.choose_copy(id, &stripes).await?
+                    duplicate = patience.wait(client, || client.choose_copy(id, &stripes)).await?
                 }
                 Err(Error::Denied(CatalogError::NoSuchPart)) => {
                     return Err(Error::unavailable(
@@ -299,36 +349,33 @@ impl Staged {
                     ));
                 }
                 outcome => {
-                    // All uploads share the rounds that follow, so a slow one would fill the pool.
-                    let slot = self.last.into_slot();
-                    let outcome =
-                        slot.await_marks(self.client.confirm_blob(&edit, asked, outcome)).await;
+                    // All uploads share the rounds that follow, so a slow one would fill the pools.
+                    drop((self.last, self.earlier));
+                    let confirm = || client.confirm_blob(&edit, asked, outcome.clone());
+                    let outcome = slot.await_marks(patience.wait(client, confirm)).await;
                     slot.done();
-                    multipart.into_iter().for_each(|id| self.client.session.end_multipart(id));
+                    multipart.into_iter().for_each(|id| client.session.end_multipart(id));
                     return outcome;
                 }
             }
             self.quorum = self.last.reach_quorum().await?;
+            self.last.free_memory(true);
         }
     }
 
-    fn stripes(&self) -> Vec<StripeId> {
-        [&self.earlier[..], &[self.quorum.stripe.id]].concat()
-    }
-
     /// A slow upload may have outlasted a loss, and a disk may take what it can't give back.
-    async fn check_stripes(&self, reports: &Reports) -> Result<()> {
-        let client = &self.client;
+    async fn check_stripes(&self, stripes: &[StripeId], reports: &Reports) -> Result<()> {
+        let (client, earlier) = (&self.client, &stripes[..stripes.len() - 1]);
         // Nearly every upload passes here, so silence is judged by the margin, and not by doubt,
         // which any change raises.
         let is_suspect = |fleet: &Fleet, _| fleet.margin() < 0;
-        let found_in = reports.have_just_found_earlier().then_some(self.quorum.stripe.id.volume);
+        let found_in = reports.have_just_found(earlier).then_some(self.quorum.stripe.id.volume);
         let unseen =
-            Vec::from_iter(self.earlier.iter().copied().filter(|id| Some(id.volume) != found_in));
+            Vec::from_iter(earlier.iter().copied().filter(|id| Some(id.volume) != found_in));
         let (_, lost) = client.lost_or_suspect(&unseen, Age::Fresh, is_suspect).await?;
         let why = if !lost.stripes.is_empty() {
             "some of the upload was lost after it had been saved"
-        } else if client.is_emergency()? && !self.is_safe().await? {
+        } else if client.is_emergency()? && !self.is_safe(stripes).await? {
             "some of the upload is on too few shards to be safe; send it again, or wait for repair"
         } else {
             return Ok(());
@@ -339,9 +386,9 @@ impl Staged {
         Err(Error::unavailable(Cause::Nodes, why))
     }
 
-    async fn is_safe(&self) -> Result<bool> {
-        let (client, stripes) = (&self.client, self.stripes());
-        let weak = client.unsafe_among(&stripes, Age::Fresh, Silent::HasNothing).await?;
+    async fn is_safe(&self, stripes: &[StripeId]) -> Result<bool> {
+        let client = &self.client;
+        let weak = client.unsafe_among(stripes, Age::Fresh, Silent::HasNothing).await?;
         if weak.is_empty() {
             return Ok(true);
         }

@@ -18,7 +18,8 @@ use protocol::{
     fixity::{GetFixity, ListFixity},
     processes::{Announce, GetTargets},
     to_coordinator::{
-        Attest, Certify, GetCertificate, GetStatus, PlanEpoch, PreviewEpoch, Renew, RevokeToken,
+        Attest, Certify, CertifyMany, GetCertificate, GetStatus, PlanEpoch, PreviewEpoch, Renew,
+        RevokeToken,
     },
 };
 use wire::AnyOf;
@@ -56,6 +57,7 @@ impl Lane {
             Renew::KIND | Announce::KIND | GetUnsaved::KIND => Lane::Upkeep,
             Idempotent::<RevokeToken>::KIND => Lane::Revocations,
             Certify::KIND
+            | CertifyMany::KIND
             | Idempotent::<AddPart>::KIND
             | Idempotent::<CommitBlob>::KIND
             | FindEdit::KIND

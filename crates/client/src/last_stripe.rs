@@ -19,14 +19,14 @@ use crate::{Client, PAUSE, Result, SILENT_AFTER, deliver::Delivery, node_marks::
 #[derive(Default)]
 pub struct Reports {
     pub collected: Option<CollectedMarks>,
-    /// When it had its quorum, if n − 2f shards of that had the earlier stripes of its volume.
-    found_earlier: Option<Instant>,
+    /// When it had its quorum, if n − 2f shards of that had those of these stripes that are in its volume.
+    found_earlier: Option<(Instant, Vec<StripeId>)>,
 }
 
 impl Reports {
-    /// They count only for a commit that follows at once.
-    pub fn have_just_found_earlier(&self) -> bool {
-        self.found_earlier.is_some_and(|at| at.elapsed() < PAUSE)
+    /// They count only for a commit that follows at once, and while no stripe has had another number.
+    pub fn have_just_found(&self, earlier: &[StripeId]) -> bool {
+        self.found_earlier.as_ref().is_some_and(|(at, it)| at.elapsed() < PAUSE && it == earlier)
     }
 }
 
@@ -35,7 +35,7 @@ impl Client {
     pub(crate) async fn save_last_stripe(
         &self,
         last: &mut Delivery,
-        earlier: &[StripeId],
+        earlier: Vec<StripeId>,
         collects_marks: bool,
     ) -> Result<(Certify, Reports)> {
         let (view, volume) = (self.view()?, last.id().volume);
@@ -55,7 +55,9 @@ impl Client {
             && quorum.epoch == view.fleet.epoch
             && shards_with_earlier(&view.fleet, &quorum) >= view.fleet.code.quorum().to_read();
         quorum.acks.iter_mut().for_each(|ack| ack.report = None);
-        Ok((quorum, Reports { collected, found_earlier: is_readable.then(Instant::now) }))
+        last.free_memory(true);
+        let found_earlier = is_readable.then(|| (Instant::now(), earlier));
+        Ok((quorum, Reports { collected, found_earlier }))
     }
 }
 

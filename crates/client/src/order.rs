@@ -88,7 +88,12 @@ impl ConflictRetries {
         ReceivedStamp { stamp, steady_since, is_checked }: ReceivedStamp,
     ) -> Order {
         let key = stamp.key;
-        let heard = *self.arrival.heard.get_or_insert(key);
+        // The first stamp may come only after an outage. The ledger's clock never runs fast.
+        let first = match clock.is_client_waiting(self.arrival) {
+            true => key,
+            false => key.reissue(key.issued().saturating_sub(self.arrival.at.elapsed())),
+        };
+        let heard = *self.arrival.heard.get_or_insert(first);
         let limit = clock.now().nodes.limit(self.arrival.at, is_checked);
         // Any clock but the nodes' may have stood still with this machine.
         let steady_since = (is_checked && limit.is_none()).then_some(steady_since);

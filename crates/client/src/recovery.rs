@@ -11,7 +11,7 @@ use protocol::{
 };
 use tokio::time::timeout;
 
-use crate::{Client, Error, Result, compute, deliver::slivers_of};
+use crate::{Client, Error, Result, compute, round::slivers_of};
 
 impl Client {
     /// Goes by this view, for want of a coordinator to give one.

@@ -22,8 +22,9 @@ use tokio::{
 };
 
 use crate::{
-    Client, Error, LEDGER_TIMEOUT, PAUSE, Result, SILENT_AFTER,
+    Client, Error, LEDGER_TIMEOUT, PAUSE, Result, SILENT_AFTER, may_pass,
     numbering::{Numbering, Ticket, Writer},
+    outage,
 };
 
 pub struct Session {
@@ -49,13 +50,22 @@ struct State {
     /// Those of them that have had a stripe certified, and those that have lost it since.
     with_stripes: BTreeSet<u64>,
     expired: BTreeSet<u64>,
-    /// How many renewals have brought new leases, and how many of those the nodes have a mark for.
-    grants: u64,
-    grants_marked: u64,
+    /// The leases for which the nodes may have no mark.
+    unmarked: BTreeSet<Lease>,
     /// That of the last renewal.
     moment: Option<Moment>,
     /// Why the last renewal failed, if it did.
     rpc_error: Option<Error>,
+    /// When the renewal that is under way began, and when the last ended that failed or was late.
+    renewing_since: Option<Instant>,
+    last_away: Option<Instant>,
+}
+
+impl State {
+    fn is_away(&self) -> bool {
+        self.rpc_error.is_some()
+            || self.renewing_since.is_some_and(|it| it.elapsed() > outage::SILENT_AFTER)
+    }
 }
 
 /// The name of an upload, or of one request of an upload in parts. When this is dropped, so are
@@ -129,6 +139,35 @@ impl Session {
         }
     }
 
+    /// Waits for one that no wait mends.
+    pub async fn lasting_failure(&self) -> Error {
+        loop {
+            let failed = self.failed.notified();
+            match self.check_renewed() {
+                Err(why) if !may_pass(&why) => return why,
+                _ => failed.await,
+            }
+        }
+    }
+
+    /// Whether the last renewal has failed, or the next is late.
+    pub fn is_away(&self) -> bool {
+        self.state.lock().is_away()
+    }
+
+    pub fn was_away_since(&self, time: Instant) -> bool {
+        let state = self.state.lock();
+        state.is_away() || state.last_away >= Some(time)
+    }
+
+    pub fn why_away(&self) -> Error {
+        match &self.state.lock().rpc_error {
+            Some(Error::Unavailable(cause, why)) => cannot_save(*cause, why),
+            Some(rpc_error) => cannot_save(Cause::Coordinator, rpc_error),
+            None => cannot_save(Cause::Coordinator, "the ledger doesn't answer"),
+        }
+    }
+
     pub fn knows_of_losses(&self) -> bool {
         self.state.lock().has_losses
     }
@@ -199,11 +238,7 @@ impl Session {
                 }
             }
         };
-        timeout(LEDGER_TIMEOUT, wait).await.map_err(|_| match &self.state.lock().rpc_error {
-            Some(Error::Unavailable(cause, why)) => cannot_save(*cause, why),
-            Some(rpc_error) => cannot_save(Cause::Coordinator, rpc_error),
-            None => cannot_save(Cause::Coordinator, "the ledger doesn't answer"),
-        })?
+        timeout(LEDGER_TIMEOUT, wait).await.map_err(|_| self.why_away())?
     }
 
     fn try_ticket(&self, writer: Writer, len: usize, code: Code) -> Result<Option<Ticket>> {
@@ -259,16 +294,23 @@ impl Client {
     /// which these slivers would pass.
     pub(crate) async fn ticket(&self, writer: Writer, len: usize) -> Result<Ticket> {
         let ticket = self.session.ticket(writer, len, self.view()?.fleet.code).await?;
-        let unmarked = {
-            let State { grants, grants_marked, moment, .. } = *self.session.state.lock();
-            moment.filter(|_| grants > grants_marked).map(|moment| (moment, grants))
-        };
-        if let Some((moment, grants)) = unmarked {
-            self.replicate_mark(moment.commit_number).await?;
-            let marked = &mut self.session.state.lock().grants_marked;
-            *marked = grants.max(*marked);
+        if self.session.state.lock().unmarked.contains(&Lease::of(ticket.id)) {
+            self.mark_leases().await?;
         }
         Ok(ticket)
+    }
+
+    /// That takes the ledger, so a long upload has it done before its body.
+    pub(crate) async fn mark_leases(&self) -> Result<()> {
+        let (moment, leases) = {
+            let state = self.session.state.lock();
+            (state.moment, state.unmarked.clone())
+        };
+        if let Some(moment) = moment.filter(|_| !leases.is_empty()) {
+            self.replicate_mark(moment.commit_number).await?;
+            self.session.state.lock().unmarked.retain(|lease| !leases.contains(lease));
+        }
+        Ok(())
     }
 
     pub(crate) async fn keep_session(&self) {
@@ -279,8 +321,15 @@ impl Client {
             let renew = Renew { unreachable, ..session.renewal(&view.fleet) };
             // A stripe that is certified later may be too late for the answer.
             let had_stripes = session.state.lock().with_stripes.clone();
+            session.state.lock().renewing_since = Some(Instant::now());
             let answer = self.call(&renew).await;
-            session.state.lock().rpc_error = answer.as_ref().err().cloned();
+            {
+                let mut state = session.state.lock();
+                if state.is_away() || answer.is_err() {
+                    state.last_away = Some(Instant::now());
+                }
+                (state.rpc_error, state.renewing_since) = (answer.as_ref().err().cloned(), None);
+            }
             let Ok(renewed) = answer else {
                 session.failed.notify_waiters();
                 sleep(PAUSE).await;
@@ -295,8 +344,9 @@ impl Client {
                     let lost = had_stripes.difference(with_stripes);
                     expired.extend(lost.filter(|serial| uploads.contains_key(serial)));
                 }
-                let is_new = |lease| renew.leases.iter().all(|(kept, _)| kept != lease);
-                state.grants += u64::from(renewed.leases.iter().any(is_new));
+                let is_new = |lease: &&Lease| renew.leases.iter().all(|(kept, _)| kept != *lease);
+                // A ticket may outlive its lease, so none leaves this set until it is marked.
+                state.unmarked.extend(renewed.leases.iter().filter(is_new));
                 state.moment = renewed.moment;
                 state.numbering.adopt(&renew.leases, renewed.leases, renewed.volume_bytes);
                 state.numbering.has_extents() || state.exhausted

@@ -9,9 +9,8 @@ use bytes::Bytes;
 use erasure::Fold;
 use futures::{StreamExt, TryStreamExt, stream};
 use protocol::{Blob, CertifiedStripe};
-use tokio_util::task::AbortOnDropHandle;
 
-use crate::{Client, Result, session::Claim};
+use crate::{Client, Result, deliver::Delivery, saving::Saving, session::Claim};
 
 /// How many stripes a blob of unknown size may spend on being cut short. With a last one for each of
 /// 10,000 parts, that leaves 45,000 full ones, which is over 1 TB.
@@ -39,16 +38,16 @@ pub fn cuts_for_part(number: u32, len: u64, capacity: usize) -> usize {
 /// The beginning of a stripe's data, which waits on the nodes. Dropping it makes garbage of that.
 pub struct Parked {
     pub claim: Claim,
-    saving: Vec<AbortOnDropHandle<Result<CertifiedStripe>>>,
-    saved: Vec<CertifiedStripe>,
+    pub saving: Saving,
     len: usize,
     /// Of the bytes as they arrived.
     fold: Fold,
 }
 
 impl Parked {
-    pub fn new(claim: Claim) -> Parked {
-        Parked { claim, saving: vec![], saved: vec![], len: 0, fold: Fold::default() }
+    pub fn new(client: &Arc<Client>) -> Parked {
+        let (claim, saving) = (client.session.begin_upload(None), Saving::new(client));
+        Parked { claim, saving, len: 0, fold: Fold::default() }
     }
 
     pub fn len(&self) -> usize {
@@ -59,32 +58,24 @@ impl Parked {
         &mut self,
         len: usize,
         fold: Fold,
-        saving: AbortOnDropHandle<Result<CertifiedStripe>>,
+        delivery: impl Future<Output = Result<Delivery>> + Send + 'static,
     ) {
         self.fold ^= fold.at(self.len);
         self.len += len;
-        self.saving.push(saving);
+        self.saving.begin(delivery, false);
     }
 
-    pub async fn wait_until_saved(&mut self) -> Result<()> {
-        for saving in std::mem::take(&mut self.saving) {
-            self.saved.push(saving.await??);
-        }
-        Ok(())
-    }
-
-    /// Gives what has been saved, followed by the `rest`, and the fold of all.
+    /// Gives what has been `stored`, followed by the `rest`, and the fold of all.
     pub async fn join(
         self,
         client: &Arc<Client>,
-        rest: Vec<Bytes>,
-        fold: Fold,
+        stored: Vec<CertifiedStripe>,
+        (rest, fold): (Vec<Bytes>, Fold),
     ) -> Result<(Vec<Bytes>, Fold)> {
-        let Parked { claim: _kept, saved, len, fold: first, .. } = self;
         let read = |it: CertifiedStripe| client.clone().read(it, 0..it.stripe.data_len as usize);
-        let mut data = stream::iter(saved).map(read).buffered(READ_AT_ONCE).try_concat().await?;
+        let mut data = stream::iter(stored).map(read).buffered(READ_AT_ONCE).try_concat().await?;
         data.extend(rest);
-        Ok((data, first ^ fold.at(len)))
+        Ok((data, self.fold ^ fold.at(self.len)))
     }
 }
 

@@ -69,11 +69,16 @@ impl Client {
             }
         };
         let body = Bytes::from(encoding::encode(&{ body }));
-        let mut upload =
-            self.begin_upload(None, self.admission.account(Transfer::Upload), None, SHORT_STRIPES)?;
+        let mut upload = self.begin_upload(
+            None,
+            self.admission.account(Transfer::Upload),
+            None,
+            SHORT_STRIPES,
+            None,
+        )?;
         upload.write(body.clone()).await?;
-        let (claim, stripes) = upload.save_rest().await?;
-        let piece = DescribePiece { upload: claim.id, stripes };
+        let (claim, saving) = upload.save_rest().await?;
+        let piece = DescribePiece { upload: claim.id, stripes: saving.certified().await?.ids() };
         if self.read_stripes(&self.call_with_retries(&piece).await?).await? != body {
             return Err(Error::unavailable(Cause::Nodes, "a piece was read back with other bytes"));
         }

@@ -141,7 +141,9 @@ impl Coordinator {
         let CommitBlob { id, source, reference } = &mut call.1;
         if let Some(source) = source {
             self.discard_forgeries(&mut source.last).await?;
+            self.discard_forgeries_among(&mut source.uncertified).await?;
         }
+        let _freed_outside_the_lock = source.as_ref().map(|it| it.uncertified.clone());
         let signed = (source.is_some() && matches!(reference, Reference::Hold(_))).then_some(*id);
         let is_only_a_hold = source.is_none() && matches!(reference, Reference::Hold(_));
         let this = self.clone();
@@ -170,7 +172,9 @@ impl Coordinator {
         })
     }
 
-    async fn add_part(self: Arc<Self>, call: Idempotent<AddPart>) -> Reply<()> {
+    async fn add_part(self: Arc<Self>, mut call: Idempotent<AddPart>) -> Reply<()> {
+        self.discard_forgeries_among(&mut call.1.uncertified).await?;
+        let _freed_outside_the_lock = call.1.uncertified.clone();
         let added = self.clone().consult(prefetches_of(&call), move |txn| {
             Box::pin(async move {
                 self.check_durable(txn.unsafe_setting())?;

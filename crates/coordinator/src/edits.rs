@@ -1,7 +1,7 @@
 //! What each edit of the catalog does. All its checks come before its first change, since a catalog
 //! error doesn't roll the transaction back.
 
-use std::collections::BTreeSet;
+use std::{collections::BTreeSet, sync::Arc};
 
 use futures::FutureExt;
 use ledger::{Owner, Prefetch, Result, Text, Txn};
@@ -14,7 +14,7 @@ use crate::{
     idempotency::{Guard, Task, answer},
     late_tries, overlap, right_of_way,
     uploads::{
-        DedupDecision, certify, choose_stripes, dedup_decision, enter_blob, prefetches_of_blob,
+        DedupDecision, certify_all, choose_stripes, dedup_decision, enter_blob, prefetches_of_blob,
     },
 };
 
@@ -305,9 +305,10 @@ async fn upload_to_edit(txn: &mut Txn, id: MultipartId) -> Result<Multipart> {
 /// Makes an upload's stripes the blob's, or drops them.
 async fn take_stripes(txn: &mut Txn, id: ContentId, source: Source) -> Result<DedupDecision> {
     let dedup = dedup_decision(txn, id, &source).await?;
-    let Source { stripes, upload, multipart, last, .. } = source;
-    // Should a check below fail, the stripe is the upload's, like the others.
-    certify(txn, &last).await?.map_err(CatalogError::Retry)?;
+    let Source { stripes, upload, multipart, last, uncertified, .. } = source;
+    // Should a check below fail, these are the upload's, like the others.
+    let uncertified = uncertified.iter().map(Arc::as_ref).chain([&last]).collect();
+    certify_all(txn, uncertified).await?.map_err(CatalogError::Retry)?;
     if let Some(multipart) = multipart {
         absorb(txn, multipart, upload, &stripes).await?;
         enter_blob(txn, Owner::Multipart(multipart), id, &stripes, dedup).await?;
@@ -616,6 +617,9 @@ impl Decide for AddPart {
         if self.is_refused_copy() {
             return Err(CatalogError::NoSuchPart.into());
         }
+        // Should a check below fail, these are the upload's, like the others.
+        let uncertified = self.uncertified.iter().map(Arc::as_ref).collect();
+        certify_all(txn, uncertified).await?.map_err(CatalogError::Retry)?;
         let stripes = choose_stripes(txn, self.upload.into(), &self.stripes).await?;
         txn.note(Note::of_last_part(self.multipart), &Edited::passable());
         txn.add_part(self.multipart, &Part { stripes, ..self.part }, self.upload.into()).await

@@ -5,11 +5,12 @@ use std::{collections::BTreeMap, sync::Arc, time::Duration};
 
 use ledger::{LedgerCache, Owner, Prefetch, Txn};
 use protocol::{
-    Ack, Blob, Certificate, CertifiedStripe, ContentId, Moment, RpcError, StripeId, UploadId,
+    AckKeys, Blob, Certificate, CertifiedStripe, ContentId, Moment, RpcError, StripeId, UploadId,
     catalog::{CatalogError, Checked, Duplicate, Source},
-    fleet::{Fleet, NoQuorum},
+    fleet::NoQuorum,
     to_coordinator::{
-        Certify, FoundBlob, GetCertificate, Lookup, Renew, Renewed, RetryReason, ViewUpdate, Watch,
+        Certify, CertifyMany, FoundBlob, GetCertificate, Lookup, Renew, Renewed, RetryReason,
+        ViewUpdate, Watch,
     },
 };
 
@@ -72,21 +73,52 @@ impl Coordinator {
         self.discard_forgeries(&mut call).await?;
         // The call comes back, so that its 900 acknowledgements aren't freed under the lock.
         let certified = self.ledger.transact(vec![], |txn| {
-            Box::pin(async move { Ok((certify(txn, &call).await?, call)) })
+            Box::pin(async move { Ok((certify_all(txn, vec![&call]).await?, call)) })
+        });
+        Ok(certified.await?.0)
+    }
+
+    pub(crate) async fn certify_many(
+        self: Arc<Self>,
+        CertifyMany { mut stripes }: CertifyMany,
+    ) -> Result<Vec<Result<(), RetryReason>>, RpcError> {
+        self.discard_forgeries_among(&mut stripes).await?;
+        let certified = self.ledger.transact(vec![], |txn| {
+            Box::pin(async move {
+                let verdicts = certify_each(txn, stripes.iter().map(Arc::as_ref).collect()).await?;
+                Ok((verdicts, stripes))
+            })
         });
         Ok(certified.await?.0)
     }
 
     pub(crate) async fn discard_forgeries(&self, call: &mut Certify) -> Result<(), RpcError> {
-        let Certify { acks, epoch, stripe, .. } = call;
-        let is_genuine = |fleet: &Fleet, ack: &Ack| {
-            ack.is_genuine(self.network.secrets(), fleet, *epoch, stripe)
-        };
+        self.keep_genuine(vec![call]).await
+    }
+
+    pub(crate) async fn discard_forgeries_among(
+        &self,
+        calls: &mut [Arc<Certify>],
+    ) -> Result<(), RpcError> {
+        if calls.len() > Certify::MOST_AT_ONCE {
+            return Err(RpcError::invalid("those are too many stripes to certify at once"));
+        }
+        self.keep_genuine(calls.iter_mut().map(Arc::make_mut).collect()).await
+    }
+
+    async fn keep_genuine(&self, calls: Vec<&mut Certify>) -> Result<(), RpcError> {
         let fleet = self.ledger.cache().view().fleet.clone();
-        if !acks.iter().all(|ack| is_genuine(&fleet, ack)) {
+        let mut keys = AckKeys::new(self.network.secrets(), &fleet);
+        let mut is_genuine = |call: &Certify| {
+            call.acks.iter().all(|ack| keys.is_genuine(ack, call.epoch, &call.stripe))
+        };
+        if !calls.iter().all(|call| is_genuine(call)) {
             // A node may have joined with a new secret only this moment, at another coordinator.
             let fleet = self.current(|cache| cache.view().fleet.clone()).await?;
-            acks.retain(|ack| is_genuine(&fleet, ack));
+            let mut keys = AckKeys::new(self.network.secrets(), &fleet);
+            for Certify { acks, epoch, stripe, .. } in calls {
+                acks.retain(|ack| keys.is_genuine(ack, *epoch, stripe));
+            }
         }
         Ok(())
     }
@@ -190,15 +222,38 @@ async fn renew(txn: &mut Txn, call: Renew) -> ledger::Result<Renewed> {
     })
 }
 
-/// The transaction's lock keeps out the switch and the extent's closing (rules 1 and 2).
-pub async fn certify(txn: &mut Txn, call: &Certify) -> ledger::Result<Result<(), RetryReason>> {
-    let Certify { upload, stripe, epoch, ref acks } = *call;
-    if txn.is_live(stripe.id).await? {
-        // The first answer was lost, unless the number has been given twice.
-        let is_repeat = txn.stripe(stripe.id).await?.is_some_and(|(live, _)| live.stripe == stripe);
-        return Ok(if is_repeat { Ok(()) } else { Err(RetryReason::LeaseClosed) });
+/// Certifies those that it can, and gives the reason of the first that it can't.
+pub async fn certify_all(
+    txn: &mut Txn,
+    calls: Vec<&Certify>,
+) -> ledger::Result<Result<(), RetryReason>> {
+    Ok(certify_each(txn, calls).await?.into_iter().collect())
+}
+
+async fn certify_each(
+    txn: &mut Txn,
+    calls: Vec<&Certify>,
+) -> ledger::Result<Vec<Result<(), RetryReason>>> {
+    let live = txn.live_among(calls.iter().map(|it| it.stripe.id).collect()).await?;
+    let mut verdicts = vec![];
+    let mut taken = BTreeMap::from_iter(live.into_iter().map(|it| (it.id, it)));
+    for call @ Certify { stripe, .. } in calls {
+        let verdict = match taken.get(&stripe.id) {
+            // An answer was lost or is still on its way, unless the number has been given twice.
+            Some(live) if live == stripe => Ok(()),
+            Some(_) => Err(RetryReason::LeaseClosed),
+            None => certify(txn, call).await?,
+        };
+        taken.extend(verdict.is_ok().then_some((stripe.id, *stripe)));
+        verdicts.push(verdict);
     }
-    if txn.lessee(stripe.id).await? != Some(upload.session) {
+    Ok(verdicts)
+}
+
+/// The transaction's lock keeps out the switch and the extent's closing (rules 1 and 2).
+async fn certify(txn: &mut Txn, call: &Certify) -> ledger::Result<Result<(), RetryReason>> {
+    let Certify { upload, stripe, epoch, ref acks } = *call;
+    if txn.is_live(stripe.id).await? || txn.lessee(stripe.id).await? != Some(upload.session) {
         return Ok(Err(RetryReason::LeaseClosed));
     }
     let shards = match txn.fleet().quorum(stripe.id.volume, epoch, acks) {

@@ -20,9 +20,9 @@ macro_rules! each_call {
             to_survivor::*,
         };
         $apply! {
-            node: Put, Fetch, FetchAhead, DegradedRead, Recheck, Withdraw, Handoff, FetchForDecode, Many<InventoryQuery>, Many<Symbols>, Scrub, Check, protocol::parity::Summarize, protocol::parity::Compare, Audit, IsGarbage, GetRevocations, protocol::removals::GetRemovals,
+            node: Put, Many<Put>, Fetch, FetchAhead, DegradedRead, Recheck, Withdraw, Handoff, FetchForDecode, Many<InventoryQuery>, Many<Symbols>, Scrub, Check, protocol::parity::Summarize, protocol::parity::Compare, Audit, IsGarbage, GetRevocations, protocol::removals::GetRemovals,
                 StoreMark, GetMarks, protocol::fence::Fence, Probe, Echo, HasJoined, GetFitness, ListLost, TakeInventory, ListHeld, ListEdits, Identify, SumRoots, DropStrays, NoteRootsChecked, Mend, DescribeHeld, AddUp, Decode, DecodeChecksums, Deliver, GetLatePeers;
-            coordinator: Join, Heartbeat, GetRoster, TakeRepairTurn, EndRepairTurn, Describe, GetNewStripes, Watch, Renew, Certify, Lookup,
+            coordinator: Join, Heartbeat, GetRoster, TakeRepairTurn, EndRepairTurn, Describe, GetNewStripes, Watch, Renew, Certify, CertifyMany, Lookup,
                 GetCertificate, Attest, CheckMarks, FindEdit, GetUnsaved, CopyEdits, protocol::edits::CopyUnsaved, GetStatus, protocol::processes::Register, protocol::processes::GetTargets, OpenDetour, PlanEpoch, PreviewEpoch, Advance, GetLive, Announce, protocol::clocks::ReportClocks;
             coordinator: Idempotent<Retire>, Idempotent<Maintain>, Idempotent<ChangeSetting>, Idempotent<GrantToken>,
                 Idempotent<RevokeToken>, OnBehalf<Advance>, protocol::upgrade::GetUpgrade, Idempotent<protocol::upgrade::FinishUpgrade>;

@@ -97,18 +97,11 @@ fn to_node() -> Vec<Vec<u8>> {
         silent: decode.silent.clone(),
     };
     let (sent, sent_before) = (shards()[..3].into(), vec![Shard(3)]);
+    let put =
+        Put { epoch: Epoch(1), stripe: stripe(), sent, sent_before, cluster: None, query: None };
     vec![
-        spell(
-            b'n',
-            Put {
-                epoch: Epoch(1),
-                stripe: stripe(),
-                sent,
-                sent_before,
-                cluster: None,
-                query: None,
-            },
-        ),
+        spell(b'n', Many(vec![put.clone()])),
+        spell(b'n', put),
         spell(b'n', fetch()),
         spell(b'n', Withdraw { stripe: stripe().id }),
         spell(b'n', Recheck { stripe: stripe(), shards: shards(), were_read_directly: false }),
@@ -211,6 +204,7 @@ fn to_coordinator(cluster: ClusterId) -> Vec<Vec<u8>> {
         upload: UPLOAD,
         multipart: None,
         last: certify(),
+        uncertified: vec![],
         duplicate: Duplicate::Unexamined,
         checked: None,
     };
@@ -299,6 +293,7 @@ fn to_coordinator(cluster: ClusterId) -> Vec<Vec<u8>> {
         spell(b'c', Watch { known: commit_number, ..Watch::WHOLE }),
         spell(b'c', renew()),
         spell(b'c', certify()),
+        spell(b'c', CertifyMany { stripes: vec![certify().into()] }),
         edit(CommitBlob { id: BLOB, source: Some(source), reference: Reference::Hold(name()) }),
         spell(b'c', Describe(VOLUME, numbers())),
         spell(b'c', OpenDetour { away: [protocol::NodeId(0)].into() }),
@@ -470,6 +465,7 @@ fn to_catalog() -> Vec<Vec<u8>> {
         upload: UPLOAD,
         multipart: Some(id),
         last: certify(),
+        uncertified: vec![],
         duplicate: Duplicate::Lost(stripe().id),
         checked: None,
     };
@@ -535,7 +531,14 @@ fn to_catalog() -> Vec<Vec<u8>> {
         edit(CommitBlob { id: BLOB, source: None, reference: Reference::Name(naming.into()) }),
         edit(CommitBlob { id: BLOB, source: Some(source), reference: Reference::Hold("x".into()) }),
         edit(BeginMultipart(multipart)),
-        edit(AddPart { multipart: id, part, upload: UPLOAD, stripes: vec![], copy_of: None }),
+        edit(AddPart {
+            multipart: id,
+            part,
+            upload: UPLOAD,
+            stripes: vec![],
+            copy_of: None,
+            uncertified: vec![certify().into()],
+        }),
         spell(b'c', GetReferences(BLOB)),
         spell(b'c', ListBlobs { holder: Some("x".into()), after: Some(BLOB) }),
         spell(b'c', GetRetention),

@@ -1,5 +1,5 @@
-//! What hyper has no hook for: `Expect: 100-continue` on a request that has no body, and the answer
-//! to a head that it can't parse.
+//! What hyper has no hook for: `Expect: 100-continue` on a request that has no body, saying so again to
+//! keep a client waiting, and the answer to a head that it can't parse.
 //!
 //! hyper says `100 Continue` only when a body is read. If boto3 or the AWS CLI gets a 200 in its
 //! place, it takes that for the status of its next upload too, whatever becomes of that. Closing
@@ -10,6 +10,7 @@ use std::{
     pin::Pin,
     sync::Arc,
     task::{Context, Poll, ready},
+    time::Duration,
 };
 
 use axum::{
@@ -23,10 +24,14 @@ use parking_lot::Mutex;
 use tokio::{
     io::{AsyncRead, AsyncWrite, ReadBuf},
     sync::oneshot,
+    time::sleep,
 };
 use wire::Ticket;
 
 const CONTINUE: &[u8] = b"HTTP/1.1 100 Continue\r\n\r\n";
+
+/// Botocore gives up on an answer after a minute of silence.
+const REMIND_EVERY: Duration = Duration::from_secs(20);
 
 /// What one connection has to write itself.
 #[derive(Clone, Default)]
@@ -59,10 +64,7 @@ impl Interim {
 
     /// Ends once the request has been told to continue, if it asks and hyper won't tell it.
     pub fn send<B: HttpBody>(&self, request: &Request<B>) -> impl Future<Output = ()> + use<B> {
-        let expect = request.headers().get(header::EXPECT);
-        let asks = expect.is_some_and(|it| it.as_bytes().eq_ignore_ascii_case(b"100-continue"));
-        let is_owed =
-            asks && request.version() == Version::HTTP_11 && request.body().is_end_stream();
+        let is_owed = asks_leave(request) && request.body().is_end_stream();
         let sent = is_owed.then(|| {
             let (waiting, sent) = oneshot::channel();
             self.0.lock().owed = Some(Owed { unsent: CONTINUE.into(), _waiting: Some(waiting) });
@@ -77,6 +79,54 @@ impl Interim {
 
     pub fn on<S>(&self, stream: S, refusal: Refusal, ticket: Arc<Ticket>) -> WithInterim<S> {
         WithInterim { stream, interim: self.clone(), refusal, ticket }
+    }
+}
+
+fn asks_leave<B>(request: &Request<B>) -> bool {
+    let expect = request.headers().get(header::EXPECT);
+    request.version() == Version::HTTP_11
+        && expect.is_some_and(|it| it.as_bytes().eq_ignore_ascii_case(b"100-continue"))
+}
+
+/// Keeps boto3 and the AWS CLI waiting for an answer, in the place of sending the body again. They skip
+/// any number of `100 Continue`, which not every client does.
+pub struct Reminders(Option<Interim>);
+
+impl Reminders {
+    pub fn of<B>(request: &Request<B>) -> Reminders {
+        let agent = request.headers().get(header::USER_AGENT).and_then(|it| it.to_str().ok());
+        let is_botocore =
+            agent.is_some_and(|it| it.starts_with("aws-cli/") || it.contains("Botocore/"));
+        Reminders(
+            request.extensions().get().filter(|_| is_botocore && asks_leave(request)).cloned(),
+        )
+    }
+
+    /// It must run in the connection's task, whose next flush writes each.
+    pub async fn until<T>(self, answer: impl Future<Output = T>, is_due: impl Fn() -> bool) -> T {
+        let remind = async |interim: Interim| {
+            loop {
+                sleep(REMIND_EVERY).await;
+                if is_due() {
+                    let reminder = Owed { unsent: CONTINUE.into(), _waiting: None };
+                    interim.0.lock().owed.get_or_insert(reminder);
+                }
+            }
+        };
+        let Some(interim) = self.0 else { return answer.await };
+        let answer = tokio::select! {
+            biased;
+            answer = answer => answer,
+            never = remind(interim.clone()) => never,
+        };
+        // One that the socket has yet to take must not follow the answer.
+        let sent = interim.0.lock().owed.as_mut().map(|owed| {
+            let (waiting, sent) = oneshot::channel();
+            owed._waiting = Some(waiting);
+            sent
+        });
+        futures::future::OptionFuture::from(sent).await;
+        answer
     }
 }
 

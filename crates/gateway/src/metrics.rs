@@ -63,6 +63,10 @@ impl Gateway {
             sink.gauge("ready_for_reads", "Whether it can serve reads", ready(Service::Reads));
             let help = "Times that a stripe was found to have changed in this machine's memory";
             sink.counter("memory_faults", help, client.memory_faults());
+            let help = "Stripes that the nodes have acknowledged, and that await the ledger";
+            sink.gauge("uncertified_stripes", help, client.uncertified_stripes() as f64);
+            let help = "Stripes that had to be sent again before they were certified";
+            sink.counter("stripes_read_back", help, client.stripes_read_back());
             report_admission(&client, sink);
         });
     }

@@ -13,7 +13,7 @@ use http_body_util::BodyExt;
 use scopeguard::ScopeGuard;
 use telemetry::RequestContext;
 
-use crate::{Gateway, Via, origin};
+use crate::{Gateway, Via, expect::Reminders, origin};
 
 pub async fn identify(State(gateway): Via, request: Request, next: Next) -> Response {
     let path: Vec<_> = request.uri().path().split('/').skip(2).collect();
@@ -64,7 +64,9 @@ async fn serve(
     key.inspect(|key| context.set_key(key));
     let entry = gateway.access_log.begin(&context, &request);
     let request = origin::note(&gateway.client, &context, request);
-    let mut response = run_noting_hang_up(&context, request, |it| next.run(it)).await;
+    let reminders = Reminders::of(&request);
+    let answer = run_noting_hang_up(&context, request, |it| next.run(it));
+    let mut response = reminders.until(pin!(answer), || gateway.client.is_ledger_away()).await;
     let id = HeaderValue::from_str(context.id()).expect("hexadecimal digits");
     for &name in id_headers {
         response.headers_mut().insert(name, id.clone());

@@ -13,7 +13,7 @@ use axum::{
 use client::{Client, MemoryPermit};
 use protocol::{
     Cause, ContentId, MultipartId, Stripe,
-    catalog::{BeginMultipart, CatalogError, CheckDurable, Multipart, Part, SavedPart},
+    catalog::{CatalogError, CheckDurable, Multipart, Part, SavedPart},
     report::Saved,
 };
 use serde::Deserialize;
@@ -75,7 +75,7 @@ pub async fn save_part(
         began_in: Default::default(),
         by: None,
     };
-    gateway.client.edit(BeginMultipart(upload)).await?;
+    gateway.client.begin_multipart_for_part(upload).await?;
     let mut part = gateway.client.upload_part_at(id, number, size, offset).await?;
     while let Some(bytes) = part.wait_for(incoming.next()).await?? {
         part.write(bytes).await?;

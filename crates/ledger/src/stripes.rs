@@ -4,6 +4,8 @@
 //! Recording a blob folds its stripes into `extents`, which has the same columns and a row for each
 //! extent. That is most of the ledger, and its rows are never updated.
 
+use std::collections::BTreeSet;
+
 use protocol::{
     CertifiedStripe, CommitNumber, Epoch, Extent, Lease, Session, Stripe, StripeId, StripeSet,
     UploadId, Volume,
@@ -170,6 +172,16 @@ impl Txn {
         let mut found = self.in_extents_of([id]).await?;
         found.retain(|(certified, _)| certified.stripe.id == id);
         Ok(found.pop())
+    }
+
+    /// Those of these that are live. It takes a round trip only if any is.
+    pub async fn live_among(&mut self, ids: Vec<StripeId>) -> Result<Vec<Stripe>> {
+        let mut live = BTreeSet::new();
+        for id in ids {
+            live.extend(self.is_live(id).await?.then_some(id));
+        }
+        let found = self.in_extents_of(live.clone()).await?.into_iter().map(|(it, _)| it.stripe);
+        Ok(found.filter(|it| live.contains(&it.id)).collect())
     }
 
     /// As [`in_extents_of`], in one round trip.

@@ -1,5 +1,7 @@
 //! A node's statement that slivers are durably on its disk.
 
+use std::collections::BTreeMap;
+
 use serde::{Deserialize, Serialize};
 
 use crate::{Epoch, Incarnation, NodeId, Secret, Secrets, Shard, Stripe, fleet::Fleet};
@@ -44,9 +46,42 @@ impl Ack {
     /// Whether it was made with the secret of the node that it names, or with one of these join
     /// secrets.
     pub fn is_genuine(&self, join: &Secrets, fleet: &Fleet, epoch: Epoch, stripe: &Stripe) -> bool {
+        self.key_among(join, fleet, epoch, stripe).is_some()
+    }
+
+    fn key_among(
+        &self,
+        join: &Secrets,
+        fleet: &Fleet,
+        epoch: Epoch,
+        stripe: &Stripe,
+    ) -> Option<AckKey> {
         let node = fleet.members.get(self.node.index()).and_then(|member| member.identity());
-        let made = |secret: &Secret| AckKey::new(secret).made(self, epoch, stripe);
-        join.accepted().iter().any(|it| node.iter().any(|node| made(&it.of_node(node))) || made(it))
+        let key = |it: &Secret| Some(AckKey::new(it)).filter(|it| it.made(self, epoch, stripe));
+        let own = |join: &Secret| key(&join.of_node(node.as_ref()?));
+        join.accepted().iter().find_map(|it| own(it).or_else(|| key(it)))
+    }
+}
+
+/// Checks many stripes' acknowledgements, and derives each node's key once.
+pub struct AckKeys<'a> {
+    join: &'a Secrets,
+    fleet: &'a Fleet,
+    found: BTreeMap<NodeId, AckKey>,
+}
+
+impl<'a> AckKeys<'a> {
+    pub fn new(join: &'a Secrets, fleet: &'a Fleet) -> AckKeys<'a> {
+        AckKeys { join, fleet, found: BTreeMap::new() }
+    }
+
+    /// As [`Ack::is_genuine`].
+    pub fn is_genuine(&mut self, ack: &Ack, epoch: Epoch, stripe: &Stripe) -> bool {
+        if self.found.get(&ack.node).is_some_and(|key| key.made(ack, epoch, stripe)) {
+            return true;
+        }
+        let key = ack.key_among(self.join, self.fleet, epoch, stripe);
+        key.map(|key| self.found.insert(ack.node, key)).is_some()
     }
 }
 

@@ -7,6 +7,7 @@
 
 use std::{
     collections::{BTreeMap, BTreeSet},
+    sync::Arc,
     time::Duration,
 };
 
@@ -38,6 +39,7 @@ calls! {
     20: Watch => Option<ViewUpdate>, Control;
     21: Renew => Renewed, Control;
     22: Certify => Result<(), RetryReason>, Control;
+    110: CertifyMany => Vec<Result<(), RetryReason>>, Control;
     24: Lookup => Option<FoundBlob>, Control;
     25: GetCertificate => Option<(Certificate, Moment)>, Control;
     26: Attest => Attested, Control;
@@ -414,6 +416,18 @@ pub struct Certify {
     pub stripe: Stripe,
     pub epoch: Epoch,
     pub acks: Vec<Ack>,
+}
+
+impl Certify {
+    /// In one call. That is an extent of full stripes, and about a megabyte of acknowledgements.
+    pub const MOST_AT_ONCE: usize = Extent::FULL_STRIPES;
+}
+
+/// The same for stripes of any uploads, in one transaction. Each has its own answer. It takes cluster
+/// version 13.
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub struct CertifyMany {
+    pub stripes: Vec<Arc<Certify>>,
 }
 
 /// Why a stripe was not certified, though it still can be.

@@ -85,7 +85,9 @@ pub struct GetMarks {
 /// Stores slivers, and acknowledges once they are durable.
 ///
 /// The body is the slivers of `sent`, in order, for each of the code's axes in turn.
-#[derive(Debug, Serialize, Deserialize)]
+/// From cluster version 13 several may come as a [`Many`](crate::Many), whose body is theirs in turn,
+/// and which takes one sync.
+#[derive(Clone, Debug, Serialize, Deserialize)]
 pub struct Put {
     pub epoch: Epoch,
     pub stripe: Stripe,
@@ -111,6 +113,9 @@ pub struct PutQuery {
 impl Put {
     /// The timeout: how long a live node may take to acknowledge. Both ends apply it.
     pub const WITHIN: Duration = Duration::from_secs(20);
+
+    /// In one call. With more, the call's own cost would be a small share already.
+    pub const MOST_AT_ONCE: usize = 8;
 }
 
 /// Has a node drop the [`Put`]s of a stripe that are still waiting for its disk, since their upload

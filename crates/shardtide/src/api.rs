@@ -20,10 +20,11 @@ use tokio::time::{Instant, sleep, timeout};
 
 use crate::{
     failure::{
-        Failure, is_conflict, is_forbidden, is_not_found, later, may_pass, retry_after, usage,
+        Failure, is_conflict, is_forbidden, is_ledger_away, is_not_found, later, may_pass,
+        retry_after, usage,
     },
     progress::{PROBE_EVERY, PROBE_WITHIN, Progress},
-    retry::RetryDeadline,
+    retry::{LEDGER_WAIT, RetryDeadline},
     text,
     tries::{TOO_LATE, Tries},
 };
@@ -79,6 +80,7 @@ impl Connection {
 pub struct Api {
     gateways: Vec<Gateway>,
     time_limit: Duration,
+    ledger_wait: Duration,
     /// If it keeps to one gateway: the URL of the last that it chose.
     chosen: Option<Arc<Mutex<Option<String>>>>,
     is_for_commands: bool,
@@ -102,6 +104,7 @@ impl Api {
         Ok(Api {
             gateways: urls.iter().map(gateway).collect::<Result<_>>()?,
             time_limit: Duration::ZERO,
+            ledger_wait: Duration::ZERO,
             chosen: None,
             is_for_commands: false,
             tries: None,
@@ -110,7 +113,12 @@ impl Api {
 
     /// Goes round the gateways for this long. Otherwise each is tried once.
     pub fn retrying_for(&self, time_limit: Duration) -> Api {
-        Api { time_limit, ..self.clone() }
+        Api { time_limit, ledger_wait: Duration::ZERO, ..self.clone() }
+    }
+
+    /// And for minutes besides, while the gateways say that the ledger is away.
+    pub fn waiting_for_ledger(&self) -> Api {
+        Api { ledger_wait: LEDGER_WAIT, ..self.clone() }
     }
 
     /// Keeps to one gateway for as long as that one is well, so that an upload's parts share an
@@ -156,7 +164,8 @@ impl Api {
 
     /// Does the work on one gateway after another, for as long as it fails in a way that may pass.
     pub async fn attempt<T>(&self, mut work: impl AsyncFnMut(&Gateway) -> Result<T>) -> Result<T> {
-        let mut retry_deadline = RetryDeadline::new(self.time_limit);
+        let mut retry_deadline =
+            RetryDeadline::new(self.time_limit).waiting_for_ledger(self.ledger_wait);
         let mut pause = Duration::from_millis(100);
         let tries = self.tries.clone().unwrap_or_else(|| Tries::new().into());
         loop {
@@ -192,7 +201,7 @@ impl Api {
             };
             let outcome = tokio::select! {
                 outcome = work(gateway) => outcome,
-                silence = gateway.silence() => Err(silence),
+                silence = gateway.silence(self.time_limit.max(self.ledger_wait)) => Err(silence),
             };
             if gateway.progress.was_sending_for_long() {
                 retry_deadline.start_again();
@@ -354,8 +363,25 @@ impl Gateway {
         self.send(self.request(Method::GET, "/v1/retention")).await.map(|_| self)
     }
 
-    async fn silence(&self) -> anyhow::Error {
-        let silence = self.progress.watch(|| self.probe()).await;
+    /// Fails only if the gateway says that it has no ledger.
+    pub async fn check_ledger_is_there(&self) -> Result<()> {
+        match self.send(self.request(Method::GET, "/readyz").timeout(PROBE_WITHIN)).await {
+            Err(away) if is_ledger_away(&away) => Err(away),
+            _ => Ok(()),
+        }
+    }
+
+    /// A gateway keeps a body through an outage of the ledger, so for `patience` that is no stall.
+    async fn silence(&self, patience: Duration) -> anyhow::Error {
+        let probe = || async {
+            if self.progress.may_await_ledger(patience)
+                && self.check_ledger_is_there().await.is_err()
+            {
+                self.progress.excuse();
+            }
+            self.probe().await
+        };
+        let silence = self.progress.watch(probe).await;
         silence.unwrap_or_else(|| later(format!("a request to {} has stalled", self.base)))
     }
 }
@@ -440,7 +466,11 @@ pub async fn success(response: Response) -> Result<Response> {
     let body = response.bytes().await.map_err(cut_off)?;
     let why = match serde_json::from_slice(&body) {
         Ok(Problem { detail, cause: Some(cause), request_id: Some(id) }) => {
-            format!("{detail} (cause: {}; request {id})", cause.label())
+            let why = format!("{detail} (cause: {}; request {id})", cause.label());
+            if cause == Cause::Coordinator && !detail.contains(protocol::RESTORED) {
+                return Err(Failure::LedgerAway(why, pause).into());
+            }
+            why
         }
         Ok(Problem { detail, request_id: Some(_), .. }) => detail,
         _ => return Err(later(format!("the answer is {status}, in no gateway's words"))),

@@ -81,9 +81,9 @@ impl Wanted {
 
 #[derive(clap::Args)]
 pub struct Transfer {
-    /// How long to keep trying while no gateway can do it
-    #[arg(long, default_value = "30s", value_name = "TIME", value_parser = protocol::parse_duration)]
-    retry_for: Duration,
+    /// How long to keep trying while no gateway can do it. By default 30 s, and `put` waits 10 minutes for the ledger
+    #[arg(long, value_name = "TIME", value_parser = protocol::parse_duration)]
+    retry_for: Option<Duration>,
     #[command(flatten)]
     output: Output,
     #[command(flatten)]
@@ -92,7 +92,13 @@ pub struct Transfer {
 
 impl Transfer {
     fn open(self) -> Result<(Api, Output)> {
-        Ok((self.cluster.open()?.retrying_for(self.retry_for), self.output))
+        let retry_for = self.retry_for.unwrap_or(Duration::from_secs(30));
+        Ok((self.cluster.open()?.retrying_for(retry_for), self.output))
+    }
+
+    fn open_to_save(self) -> Result<(Api, Output)> {
+        let (is_default, (api, output)) = (self.retry_for.is_none(), self.open()?);
+        Ok((if is_default { api.waiting_for_ledger() } else { api }, output))
     }
 }
 
@@ -100,7 +106,7 @@ impl Command {
     pub async fn run(self) -> Result<()> {
         match self {
             Command::Put { files, recursive, to, transfer } => {
-                let (api, output) = transfer.open()?;
+                let (api, output) = transfer.open_to_save()?;
                 let destination =
                     to.map(|url| Destination::new(&url, &files, recursive)).transpose()?;
                 let show = |path: &Path, receipt: Receipt| match recursive || receipt.key.is_some()

@@ -20,6 +20,9 @@ pub enum Failure {
     /// With the time for which a gateway has asked to be left alone.
     #[error("{0}")]
     Later(String, Duration),
+    /// The same, for an outage of the ledger.
+    #[error("{0}")]
+    LedgerAway(String, Duration),
     /// The connection has failed, or a proxy has answered. It may pass too.
     #[error("{0}")]
     Unanswered(String),
@@ -66,6 +69,11 @@ pub fn later(why: impl ToString) -> anyhow::Error {
 pub fn may_pass(error: &anyhow::Error) -> bool {
     matches!(error.downcast_ref(), Some(Failure::Later(..) | Failure::Unanswered(_)))
         || matches!(error.downcast_ref(), Some(RpcError::Unavailable(_)))
+        || is_ledger_away(error)
+}
+
+pub fn is_ledger_away(error: &anyhow::Error) -> bool {
+    matches!(error.downcast_ref(), Some(Failure::LedgerAway(..)))
 }
 
 pub fn is_unanswered(error: &anyhow::Error) -> bool {
@@ -74,7 +82,7 @@ pub fn is_unanswered(error: &anyhow::Error) -> bool {
 
 pub fn retry_after(error: &anyhow::Error) -> Duration {
     match error.downcast_ref() {
-        Some(&Failure::Later(_, pause)) => pause,
+        Some(&(Failure::Later(_, pause) | Failure::LedgerAway(_, pause))) => pause,
         _ => Duration::ZERO,
     }
 }

@@ -40,6 +40,8 @@ struct Work {
     age: Duration,
     /// Its age when bytes last moved.
     moved: Duration,
+    /// And when the ledger was last found to be away.
+    excused: Duration,
     sent: u64,
 }
 
@@ -73,6 +75,17 @@ impl Progress {
         work.sent > 0 && work.moved >= PROBE_EVERY
     }
 
+    /// Whether it has sent bytes, and is on its way to a stall that an outage might excuse.
+    pub fn may_await_ledger(&self, patience: Duration) -> bool {
+        let work = self.work.lock();
+        work.sent > 0 && (STALLED_AFTER / 4..patience).contains(&(work.age - work.moved))
+    }
+
+    pub fn excuse(&self) {
+        let mut work = self.work.lock();
+        work.excused = work.age;
+    }
+
     /// Ends once the work should be given up: with a probe's failure, or with `None` for a stall.
     pub async fn watch<T, F: Future<Output = Result<T>>>(
         &self,
@@ -88,13 +101,15 @@ impl Progress {
                     Err(_) => self.work.lock().age += PROBE_EVERY,
                 }
             };
-            let Work { age, moved, sent } = *self.work.lock();
+            let Work { age, moved, excused, sent } = *self.work.lock();
             let is_crowded = self.line.is_crowded.fetch_or(moved > asked, Relaxed) || moved > asked;
             if answer.is_err() && !is_crowded {
                 return answer.err();
             }
             let buffered = if self.line.may_buffer.load(Relaxed) { sent } else { 0 };
-            if age - moved > STALLED_AFTER + Duration::from_secs(buffered / SLOWEST_LINE) {
+            if age - moved.max(excused)
+                > STALLED_AFTER + Duration::from_secs(buffered / SLOWEST_LINE)
+            {
                 self.line.may_buffer.fetch_or(sent > 0, Relaxed);
                 return None;
             }
@@ -130,6 +145,26 @@ mod tests {
             () = async { send.await; std::future::pending().await } => {}
         }
         began.elapsed().as_secs()
+    }
+
+    #[tokio::test(start_paused = true)]
+    async fn a_body_that_waits_for_the_ledger_has_not_stalled_until_its_patience_is_over() {
+        for (outage, patience, given_up_at) in
+            [(0, 600, 62), (120, 600, 180), (9000, 600, 660), (120, 0, 62)]
+        {
+            let (work, began) = (Progress::default(), Instant::now());
+            work.note_sent(1000);
+            let probe = || async {
+                if work.may_await_ledger(Duration::from_secs(patience))
+                    && began.elapsed().as_secs() < outage
+                {
+                    work.excuse();
+                }
+                Ok(())
+            };
+            assert!(work.watch(probe).await.is_none());
+            assert_eq!(began.elapsed().as_secs(), given_up_at);
+        }
     }
 
     #[tokio::test(start_paused = true)]

@@ -33,6 +33,7 @@ pub fn commit_blob(upload: &[Certify]) -> Idempotent<CommitBlob> {
     let stripes = upload.iter().map(|call| call.stripe.id).collect();
     let last = upload.last().expect("a blob has a stripe").clone();
     let source = Some(Source {
+        uncertified: vec![],
         stripes,
         upload: upload[0].upload,
         multipart: None,

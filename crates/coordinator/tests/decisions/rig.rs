@@ -343,6 +343,7 @@ impl Gateway {
     ) -> Idempotent<CommitBlob> {
         let stripes = stripes.iter().map(|&nth| self.stripe(nth)).collect();
         let source = Some(Source {
+            uncertified: vec![],
             stripes,
             upload: last.upload,
             multipart: None,

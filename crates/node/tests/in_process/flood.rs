@@ -14,7 +14,7 @@ use protocol::{
     Cause, ContentId,
     catalog::{CatalogError, CommitBlob, GetReferences, GetStamp, Idempotent},
     edits::{FindEdit, GetUnsaved},
-    to_coordinator::{Attest, Certify, Lookup, Renew, Vouched, Watch},
+    to_coordinator::{Attest, CertifyMany, Lookup, Renew, Vouched, Watch},
 };
 use tokio::{sync::SetOnce, time::sleep};
 use tokio_util::sync::CancellationToken;
@@ -43,7 +43,7 @@ async fn a_flood_of_denials_keeps_no_upload_waiting_and_takes_two_decisions_for_
         .call(pass_on::<Watch>)
         .call(pass_on::<Renew>)
         .call(pass_on::<GetStamp>)
-        .call(pass_on::<Certify>)
+        .call(pass_on::<CertifyMany>)
         .call(pass_on::<Idempotent<CommitBlob>>)
         .call(pass_on::<GetUnsaved>)
         .call(pass_on::<FindEdit>)

@@ -27,6 +27,7 @@ mod strays;
 mod taken_address;
 mod unannounced;
 mod uncallable;
+mod uncertified;
 mod unseen_losses;
 mod waiting_uploads;
 mod wrong_sums;

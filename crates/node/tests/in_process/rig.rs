@@ -242,7 +242,7 @@ pub async fn change(client: &Client) {
 pub struct InMemory {
     pub client: Arc<Client>,
     pub nodes: Vec<InMemoryNode>,
-    coordinators: Vec<String>,
+    pub coordinators: Vec<String>,
     stop: DropGuard,
     dir: TempDir,
 }

@@ -1,6 +1,6 @@
 //! The calls with which gateways read and edit the catalog.
 
-use std::time::Duration;
+use std::{sync::Arc, time::Duration};
 
 use serde::{Deserialize, Serialize, de::DeserializeOwned};
 use utoipa::ToSchema;
@@ -326,6 +326,9 @@ pub struct Source {
     /// Earlier versions don't say.
     #[serde(default)]
     pub checked: Option<Checked>,
+    /// Others of them that may have yet to be certified. Only from cluster version 13.
+    #[serde(default)]
+    pub uncertified: Vec<Arc<Certify>>,
 }
 
 /// The view by which a gateway has checked an upload's stripes.
@@ -480,6 +483,9 @@ pub struct AddPart {
     pub upload: UploadId,
     pub stripes: Vec<StripeId>,
     pub copy_of: Option<Name>,
+    /// Those of the stripes that may have yet to be certified. Only from cluster version 13.
+    #[serde(default)]
+    pub uncertified: Vec<Arc<Certify>>,
 }
 
 #[derive(Clone, Debug, Serialize, Deserialize)]

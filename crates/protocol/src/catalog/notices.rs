@@ -44,7 +44,14 @@ impl AddPart {
         let (size, md5, checksum, stripes) = Default::default();
         let part = Part { number, size, modified, md5, checksum, subtrees, stripes, is_copy: true };
         let upload = UploadId { session: crate::Session(Default::default()), serial: 0 };
-        AddPart { multipart, part, upload, stripes: vec![], copy_of: Some(source) }
+        AddPart {
+            multipart,
+            part,
+            upload,
+            stripes: vec![],
+            copy_of: Some(source),
+            uncertified: vec![],
+        }
     }
 
     /// Every real copy has an MD5.

@@ -2,6 +2,7 @@
 //! machine. `journal/model-check.md` has the figures, and `--nocapture` prints them afresh.
 
 mod fence;
+mod freed;
 mod marks;
 mod rot;
 mod steps;

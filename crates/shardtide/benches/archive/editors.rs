@@ -229,6 +229,7 @@ impl Shared {
             let (stripes, last) = (stripes.clone(), gateway.acknowledged(claim, last));
             let duplicate = Duplicate::Readable;
             let source = Some(Source {
+                uncertified: vec![],
                 stripes,
                 upload: claim,
                 multipart: Some(id),
@@ -280,7 +281,14 @@ impl Shared {
             is_copy: false,
         };
         gateway
-            .edit(AddPart { multipart: id, part, upload, stripes: vec![stripe.id], copy_of: None })
+            .edit(AddPart {
+                multipart: id,
+                part,
+                upload,
+                stripes: vec![stripe.id],
+                copy_of: None,
+                uncertified: vec![],
+            })
             .await?;
         gateway.release(upload);
         Ok(())

@@ -36,7 +36,7 @@ use crate::{
 
 const POLL_EVERY: Duration = Duration::from_secs(1);
 
-/// Outlasts a failover.
+/// For anything but an outage of a ledger.
 const RETRY_FOR: Duration = Duration::from_secs(30);
 
 #[derive(clap::Args)]
@@ -88,7 +88,8 @@ impl Command {
         let (bucket, prefix) = Bucket::parse(&url)?;
         let to = Connection { endpoint: to, token: to_token, ca_file: to_ca_file };
         let clusters = [cluster.open()?, to.open_from("--to", "SHARDTIDE_TO_TOKEN or --to-token")?];
-        let [from, to] = clusters.map(|api| api.retrying_for(RETRY_FOR).sticky());
+        let [from, to] =
+            clusters.map(|api| api.retrying_for(RETRY_FOR).waiting_for_ledger().sticky());
         let (meters, window) = (&Meters::default(), SendWindow::default());
         if let Some(address) = metrics {
             meters.serve(address).await?;

@@ -34,7 +34,7 @@ use super::{
 use crate::{
     api::{Api, Gateway, cut_off},
     bucket::Bucket,
-    failure::{is_forbidden, is_not_found},
+    failure::{is_forbidden, is_ledger_away, is_not_found},
     tries::begun,
 };
 
@@ -257,9 +257,15 @@ impl<'a> Upload<'a> {
         };
         let send = async {
             let read = self.reader(range).await?;
+            let mut was_ledger_away = false;
             let send = async |to: &Gateway| {
                 check_length(to).await?;
+                // A body that is refused may cross the line all the same.
+                if was_ledger_away {
+                    to.check_ledger_is_there().await?;
+                }
                 let outcome = send_once(to, read.clone()).await;
+                was_ledger_away = outcome.as_ref().is_err_and(is_ledger_away);
                 cuts.note_outcome(&outcome);
                 // This may have been the last try.
                 check_length(to).await.and(outcome)

@@ -28,6 +28,7 @@ mod files;
 mod fleet_ledger;
 mod fleet_script;
 mod floods;
+mod flowing;
 mod fsck;
 mod full_disk;
 mod full_fleet;

@@ -1,0 +1,323 @@
+//! Uploads whose stripes the nodes have acknowledged, and the ledger has yet to certify.
+
+use std::{
+    collections::BTreeMap,
+    sync::Arc,
+    time::{Duration, SystemTime},
+};
+
+use client::{CLIENT_WAITS_FOR, Client, Error, Upload};
+use futures::TryStreamExt;
+use parking_lot::Mutex;
+use protocol::{
+    Call, Certificate, Code, MultipartId, RpcError, Stripe,
+    catalog::*,
+    edits::{FindEdit, GetUnsaved},
+    fleet::Settings,
+    to_coordinator::{Attest, CertifyMany, CheckMarks, Renew, Retire, Vouched, Watch},
+};
+use store::{Limits, memory::MemoryDisk};
+use tokio::{
+    sync::watch,
+    time::{sleep, timeout},
+};
+use tokio_util::task::AbortOnDropHandle;
+use wire::{Network, Peer, Router};
+
+use crate::rig::{InMemory, SECRET, await_retirement, change, code, serve, settings};
+
+const FOREVER: Duration = Duration::from_secs(3600);
+
+/// More than an extent, so that only their tickets keep the first one open.
+const STRIPES: usize = 40;
+
+fn small_code() -> Code {
+    code().with_stripe_size(100_000)
+}
+
+/// What lies between a gateway and its coordinator.
+struct Line {
+    coordinator: Peer,
+    state: watch::Sender<Passing>,
+    calls: Mutex<BTreeMap<u16, usize>>,
+}
+
+#[derive(Clone, Copy, PartialEq)]
+enum Passing {
+    All,
+    Nothing,
+    /// Acknowledgements are held back.
+    AllButAcks,
+    /// And renewals say that the gateway has finished with its leases.
+    NorLeases,
+}
+
+async fn pass<C: Call>(line: Arc<Line>, call: C) -> Result<C::Reply, RpcError> {
+    if *line.state.borrow() == Passing::Nothing {
+        return Err(RpcError::unavailable("the ledger is unreachable"));
+    }
+    if C::KIND == CertifyMany::KIND {
+        line.state.subscribe().wait_for(|&it| it == Passing::All).await.unwrap();
+    }
+    let reply = line.coordinator.call(&call).await?;
+    *line.calls.lock().entry(C::KIND).or_default() += 1;
+    Ok(reply)
+}
+
+struct Rig {
+    fleet: InMemory,
+    line: Arc<Line>,
+    /// It is behind the line, and the fleet's own is not.
+    client: Arc<Client>,
+    _running: AbortOnDropHandle<()>,
+}
+
+impl Rig {
+    async fn start(delete_after: Duration, memory: usize) -> Rig {
+        let settings = Settings { delete_after, ..settings(FOREVER) };
+        let fleet = InMemory::form_with(small_code(), settings, Limits::FLASH).await;
+        let network = Network::new(&SECRET.into());
+        let (coordinator, state) = (network.peer(&fleet.coordinators[0]), Passing::All);
+        let line = Arc::new(Line {
+            coordinator,
+            state: watch::Sender::new(state),
+            calls: Mutex::default(),
+        });
+        let routes = Router::new(line.clone())
+            .call(pass::<Watch>)
+            .call(|line: Arc<Line>, mut renew: Renew| {
+                renew.leases.retain(|_| *line.state.borrow() != Passing::NorLeases);
+                pass(line, renew)
+            })
+            .call(pass::<GetStamp>)
+            .call(pass::<CertifyMany>)
+            .call(pass::<PeekMultipart>)
+            .call(pass::<Idempotent<AddPart>>)
+            .call(pass::<Idempotent<CommitBlob>>)
+            .call(pass::<Vouched<Idempotent<CommitBlob>>>)
+            .call(pass::<CheckMarks>)
+            .call(pass::<GetUnsaved>)
+            .call(pass::<FindEdit>)
+            .call(pass::<Attest>);
+        let client = Client::new(network, &serve(routes.build()).await, memory);
+        client.refresh_view().await.unwrap();
+        let running = client.clone();
+        let _running = AbortOnDropHandle::new(tokio::spawn(async move { running.run().await }));
+        // That has the nodes store a mark for its lease.
+        crate::rig::save(&client, vec![1]).await;
+        Rig { fleet, line, client, _running }
+    }
+
+    fn pass(&self, passing: Passing) {
+        self.line.state.send_replace(passing);
+    }
+
+    fn calls<C: Call>(&self) -> usize {
+        self.line.calls.lock().get(&C::KIND).copied().unwrap_or(0)
+    }
+
+    /// Gives it once the nodes have acknowledged all but its last stripe.
+    async fn upload_uncertified(&self) -> Upload {
+        let mut upload = self.client.upload().await.unwrap();
+        self.pass(Passing::AllButAcks);
+        upload.write(bytes(STRIPES).into()).await.unwrap();
+        until(|| self.client.uncertified_stripes() == STRIPES).await;
+        upload
+    }
+
+    /// The first may have been made before now.
+    async fn await_renewals(&self) {
+        let before = self.calls::<Renew>();
+        until(|| self.calls::<Renew>() >= before + 2).await;
+    }
+
+    async fn commit(&self, upload: Upload) -> client::Result<Certificate> {
+        self.pass(Passing::All);
+        Ok(upload.stage(None).await?.hold("editor".into()).await?.0)
+    }
+
+    async fn assert_reads(&self, certificate: &Certificate, stripes: usize) {
+        let reader = &self.fleet.client;
+        reader.refresh_view().await.unwrap();
+        let blob = reader.find(certificate.id).await.unwrap();
+        let read = reader.open(blob, 0..certificate.size).await.unwrap();
+        assert!(read.try_collect::<Vec<_>>().await.unwrap().concat() == bytes(stripes));
+    }
+
+    /// All four holders, in one change.
+    async fn replace_the_fleet(&mut self) {
+        for nth in 4..8 {
+            self.fleet.start(nth, MemoryDisk::new(nth as u64)).await;
+        }
+        let names = (0..4).map(|nth| format!("node-{nth}")).collect();
+        self.fleet.client.command(Retire { names, undo: false }).await.unwrap();
+        change(&self.fleet.client).await;
+        await_retirement(&self.fleet.client, 4).await;
+    }
+}
+
+/// So many full stripes, each unlike the others, and a byte.
+fn bytes(stripes: usize) -> Vec<u8> {
+    let mut bytes = vec![0; stripes * Stripe::capacity(small_code()) + 1];
+    blake3::Hasher::new().finalize_xof().fill(&mut bytes);
+    bytes
+}
+
+async fn until(is_so: impl Fn() -> bool) {
+    let wait = async {
+        while !is_so() {
+            sleep(Duration::from_millis(10)).await;
+        }
+    };
+    timeout(Duration::from_secs(60), wait).await.expect("it comes to that");
+}
+
+/// The gateway has memory for one stripe at a time, and each call gives up on the ledger after 15 s.
+#[tokio::test(flavor = "multi_thread", worker_threads = 4)]
+async fn a_body_flows_through_an_outage_and_its_answer_waits_but_a_new_one_is_refused() {
+    let rig = Rig::start(Duration::ZERO, 16 << 20).await;
+    let mut upload = rig.client.upload().await.unwrap();
+    rig.pass(Passing::Nothing);
+    upload.write(bytes(STRIPES).into()).await.unwrap();
+    let commit = tokio::spawn(upload.stage(None).await.unwrap().hold("editor".into()));
+    until(|| rig.client.is_ledger_away()).await;
+    let refusal = rig.client.upload().await.err().expect("its body would be sent for nothing");
+    assert!(refusal.to_string().contains("unreachable"), "{refusal}");
+    sleep(Duration::from_secs(2)).await;
+    assert!(!commit.is_finished());
+    rig.pass(Passing::All);
+    rig.assert_reads(&commit.await.unwrap().unwrap().0, STRIPES).await;
+    assert_eq!(rig.client.stripes_read_back(), 0);
+}
+
+#[tokio::test(flavor = "multi_thread", worker_threads = 4)]
+async fn acknowledgements_take_no_more_than_their_share_of_memory() {
+    let rig = Rig::start(Duration::ZERO, 4 << 20).await;
+    let mut upload = rig.client.upload().await.unwrap();
+    rig.pass(Passing::Nothing);
+    let write = tokio::spawn(async { upload.write(bytes(STRIPES).into()).await.map(|()| upload) });
+    until(|| rig.client.uncertified_stripes() >= 10).await;
+    sleep(Duration::from_secs(2)).await;
+    assert!(rig.client.uncertified_stripes() < 15 && !write.is_finished());
+    rig.pass(Passing::All);
+    let certificate = rig.commit(write.await.unwrap().unwrap()).await.unwrap();
+    rig.assert_reads(&certificate, STRIPES).await;
+}
+
+#[tokio::test(flavor = "multi_thread", worker_threads = 4)]
+async fn a_blobs_commit_and_a_part_certify_their_own_stripes() {
+    let rig = Rig::start(Duration::ZERO, 1 << 28).await;
+    rig.pass(Passing::AllButAcks);
+    let mut upload = rig.client.upload().await.unwrap();
+    upload.write(bytes(5).into()).await.unwrap();
+    let (certificate, _) = upload.stage(None).await.unwrap().hold("editor".into()).await.unwrap();
+    rig.assert_reads(&certificate, 5).await;
+
+    let (id, began, attributes) = (MultipartId([1; 16]), SystemTime::now(), Default::default());
+    let (name, algorithm, composite, began_in, by) = Default::default();
+    let multipart = Multipart { id, name, began, attributes, algorithm, composite, began_in, by };
+    rig.fleet.client.edit(BeginMultipart(multipart)).await.unwrap();
+    let mut part = rig.client.upload_part(id, 1, bytes(5).len() as u64).await.unwrap();
+    part.write(bytes(5).into()).await.unwrap();
+    part.finish(None, None).await.unwrap();
+    assert_eq!(rig.fleet.client.parts(id).await.unwrap().1[0].stripes.len(), 6);
+    assert_eq!(rig.calls::<CertifyMany>(), 0);
+}
+
+#[tokio::test(flavor = "multi_thread", worker_threads = 4)]
+async fn a_slow_uploads_stripes_are_certified_meanwhile_and_together() {
+    let rig = Rig::start(Duration::ZERO, 1 << 28).await;
+    let upload = rig.upload_uncertified().await;
+    // The nodes would now delete what lies in a closed extent.
+    rig.await_renewals().await;
+    rig.pass(Passing::All);
+    until(|| rig.client.uncertified_stripes() == 0).await;
+    assert!(rig.calls::<CertifyMany>() <= 3 && rig.client.stripes_read_back() == 0);
+    rig.assert_reads(&rig.commit(upload).await.unwrap(), STRIPES).await;
+}
+
+/// The new holders have reported ready without them, and the old ones are then unplugged.
+#[tokio::test(flavor = "multi_thread", worker_threads = 4)]
+async fn stripes_that_a_whole_change_has_passed_are_read_back_and_sent_to_the_new_holders() {
+    let mut rig = Rig::start(FOREVER, 16 << 20).await;
+    let upload = rig.upload_uncertified().await;
+    rig.replace_the_fleet().await;
+    let certificate = rig.commit(upload).await.unwrap();
+    assert_eq!(rig.client.stripes_read_back(), STRIPES as u64);
+    (0..4).for_each(|nth| _ = rig.fleet.stop(nth));
+    rig.assert_reads(&certificate, STRIPES).await;
+}
+
+#[tokio::test(flavor = "multi_thread", worker_threads = 4)]
+async fn if_their_old_holders_have_gone_the_upload_fails() {
+    let mut rig = Rig::start(FOREVER, 1 << 28).await;
+    let upload = rig.upload_uncertified().await;
+    rig.replace_the_fleet().await;
+    (0..4).for_each(|nth| _ = rig.fleet.stop(nth));
+    let why = rig.commit(upload).await.unwrap_err();
+    assert!(why.to_string().contains("lost before it was certified"), "{why}");
+}
+
+#[tokio::test(flavor = "multi_thread", worker_threads = 4)]
+async fn holders_that_have_restarted_are_asked_again_and_sent_only_what_they_have_lost() {
+    for is_wiped in [false, true] {
+        let mut rig = Rig::start(FOREVER, 1 << 28).await;
+        let upload = rig.upload_uncertified().await;
+        let has_all = |store: &store::Store| {
+            let held = store.slices().into_iter().map(|it| store.held(it, protocol::Axis::Primary));
+            held.map(|it| it.len() as usize).sum::<usize>() >= STRIPES
+        };
+        until(|| rig.fleet.nodes.iter().all(|it| has_all(&it.store))).await;
+        for nth in 0..2 {
+            let disk = rig.fleet.stop(nth);
+            rig.fleet.start(nth, if is_wiped { MemoryDisk::new(9) } else { disk }).await;
+        }
+        let certificate = rig.commit(upload).await.unwrap();
+        assert_eq!(rig.client.stripes_read_back(), if is_wiped { STRIPES as u64 } else { 0 });
+        rig.fleet.stop(3);
+        rig.assert_reads(&certificate, STRIPES).await;
+    }
+}
+
+#[tokio::test(flavor = "multi_thread", worker_threads = 4)]
+async fn stripes_whose_extent_has_closed_are_copied_to_new_numbers() {
+    let rig = Rig::start(FOREVER, 16 << 20).await;
+    let upload = rig.upload_uncertified().await;
+    rig.pass(Passing::NorLeases);
+    rig.await_renewals().await;
+    rig.pass(Passing::AllButAcks);
+    rig.await_renewals().await;
+    rig.assert_reads(&rig.commit(upload).await.unwrap(), STRIPES).await;
+    assert_eq!(rig.client.stripes_read_back(), STRIPES as u64);
+}
+
+/// Its editor has given up, and has saved a newer file through another gateway.
+#[tokio::test(flavor = "multi_thread", worker_threads = 4)]
+async fn a_commit_that_has_waited_for_the_ledger_undoes_no_later_write() {
+    let rig = Rig::start(FOREVER, 1 << 28).await;
+    let (other, name) = (&rig.fleet.client, Name { bucket: "reels".into(), key: "cut".into() });
+    other.edit(CreateBucket(Bucket { name: "reels".into(), created: host::now() })).await.unwrap();
+    let put = |mut upload: Upload, stripes, name| async move {
+        upload.write(bytes(stripes).into()).await?;
+        let staged = upload.stage_for_name().await?;
+        let (etag, checksum, multipart, named, began_in) = Default::default();
+        let (blob, size, modified) = (staged.id, staged.size, host::now());
+        let object = Object { blob, size, etag, checksum, modified, multipart, named, began_in };
+        let (attributes, copy_of, original) = Default::default();
+        let naming =
+            Naming { name, object, attributes, expect: Expect::Anything, copy_of, original };
+        staged.commit_blob(Reference::Name(naming.into())).await.map(|_| blob)
+    };
+    let upload = rig.client.upload().await.unwrap();
+    rig.pass(Passing::Nothing);
+    let older = tokio::spawn(put(upload, 2, name.clone()));
+    until(|| rig.client.uncertified_stripes() == 2).await;
+    sleep(2 * CLIENT_WAITS_FOR).await;
+    let newer = put(other.upload().await.unwrap(), 3, name.clone()).await.unwrap();
+    sleep(Duration::from_secs(2)).await;
+    assert!(!older.is_finished());
+    rig.pass(Passing::All);
+    let outcome = older.await.unwrap();
+    assert!(matches!(outcome, Ok(_) | Err(Error::Denied(CatalogError::Overtaken))), "{outcome:?}");
+    assert_eq!(other.ask(&GetObject(name)).await.unwrap().0.blob, newer);
+}

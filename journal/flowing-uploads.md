@@ -1,0 +1,76 @@
+# Keeping an upload's bytes flowing
+
+## The problem
+
+Each stripe kept its memory until the ledger had certified it, and one stripe's failure ended the request. So the ledger was on the path of every byte.
+An independent test had four clients each send 600 MB through the packaged fleet of 8a78b3d5, with a fault halfway. A failover failed a single PUT in two runs of three.
+Two minutes without the ledger failed it and the AWS CLI, and `put` sent its file 2.2 times.
+
+It was also the cost. A master of 900 MB made 38 calls to the ledger, and 38,000 to the nodes, which were [about half](cost-of-a-call.md) of its processor time.
+
+## The ledger leaves the stripe's path
+
+A stripe gives back its slot and its bytes once it has n − f acknowledgements. What stays is those, and its ticket, which keeps its extent open.
+They go to the ledger with the request's commit or part, or else within 2 s in one call for all of a gateway's uploads. No rule of the ledger changed, and no row.
+
+| choice | | |
+| --- | --- | --- |
+| who batches | each upload | an editor on 120 Mbit/s cuts a stripe each 1.6 s, so it would save nothing |
+| | the session's renewal | no call at all, but a megabyte of acknowledgements could then make a gateway miss its renewal, and lose every upload |
+| | **the gateway, in a call of its own** | the ledger's calls go by the gateways, and not by the bytes |
+| the commit | takes the stripes from their tasks | a commit that waits would leave them uncertified |
+| | **copies their acknowledgements** | both may certify a stripe. The second is a repeat, and one lookup checks all of a call's repeats |
+| after a switch | ask those who stay, if they are enough | the stripe would begin with no shard to spare, and be rebuilt |
+| | **read it back, and send what has moved** | it costs a read of at most 2 s of uploads, once in each change |
+| after a restart | **ask again, and read back only if too few have it** | a round ends at exactly n − f, so any one restart voids a quorum. It must be cheap |
+
+A stripe is read back by the fleet that acknowledged it, since a later one forgets the old holders days before they delete anything.
+A request's last stripe keeps its payload if memory is spare, so a small upload reads nothing back.
+
+**What it gives up.** If a whole change passes, and its old holders are unplugged, while a gateway holds acknowledgements and hears no coordinator, the upload now fails.
+That must fit within the minute after which its session would end anyway.
+
+**Memory.** On 1,000 nodes a stripe's acknowledgements are charged about 120 KB, from a pool of a 74th of `--memory`. So a gateway of 4 GB takes about 10 GB in full stripes through an outage, and then stops reading.
+Keeping them encoded would hold four times as many. That was not built.
+
+**The model check** has a gateway that frees, asks again, reads back and copies: 5,988,620 states with two changes, and no counterexample. CI searches it with one.
+A holder that acknowledges without looking, a ticket that goes with the bytes, and a new number that keeps the old acknowledgements each lose the stripe.
+
+## Waiting
+
+One rule: a step of an upload whose body has begun is tried again if the session's renewals show that the ledger was away during it. That tells an outage from a refusal with no list of messages.
+The edit keeps its key and its order through all those tries. The wait ends when the client hangs up, or after 30 minutes, in case a proxy hides that.
+
+The gateway's patience was not enough, since the clients have their own:
+
+- **The AWS CLI** gives up on an answer after 60 s, and would send its ten parts again: 84 MB, or 14% of the test's file. It skips any number of `100 Continue`, so it gets one each 20 s while the ledger is away.
+  Only botocore does, since older Go clients fail on the sixth.
+- **A new part** waits 50 s before its body. Refusing it at once would use up the CLI's five tries in seconds, and it sends the body after 1 s whatever it is told.
+- **`put`** took 60 s without a byte for a stall. It now asks `/readyz` first. It waits 10 minutes for the ledger, but still only 30 s for a wrong address or a full fleet.
+- **The editors' page** never gave up, and is unchanged. It sends its parts again once a minute.
+
+A lease's mark needs the ledger too. It is now stored before a long body, and a new lease no longer holds up the tickets of an old one.
+
+A short body with no name, which came within a second, still gets 503 after 15 s. The gateway can't tell whether it came before the outage without one more call.
+
+| MB sent, of 600 | `put` | AWS CLI | rclone | one PUT |
+| --- | --- | --- | --- | --- |
+| a failover: 8a78b3d5 | 673 | 643 to 685 | 622 | failed, 1,100 |
+| now | 601 | 601 | 601 | 601 |
+| two minutes without the ledger: 8a78b3d5 | 1,321 | failed, 1,148 | 638 | failed, 1,059 |
+| now | 601 | 601 | 601 | 601 |
+
+The single PUT ended 5 s after its link's own time in the failover, and 4 s after the ledger's network came back in the long outage.
+
+**A wrong guess.** We took it that an edit's order was always fixed by its request's last byte. For a caller with no request, it was fixed by the first stamp that came, which after an outage is new.
+The test of that history failed at once. Such a stamp is now dated back. No gateway's request could meet it.
+
+## Several stripes to a call
+
+Each stripe is still encoded as soon as it is cut, and has its own round. Only the sending waits: a group's slivers leave as one `Many<Put>` to each holder, which commits them with one sync.
+A stripe waits for the next only if all of these hold, and then for 250 ms at most:
+
+- It filled within 250 ms, and is not its request's last.
+- An earlier stripe is still on its way, or over two are known to follow. So a short upload leaves no node idle.
+- Another stripe would get its slot and memory at once. A group has at most half of the memory for saving, which is six stripes of a gateway of 4 GB.
+- A holder's call stays under 1 MB. On 20 nodes larger calls had gained nothing.
