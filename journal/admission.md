@@ -72,6 +72,8 @@ Three changes are separate from admission:
 
 ## A cluster that is slow without load
 
+[Slow nodes and a slow ledger](slow-is-not-full.md) have since got a rule of their own.
+
 If a lone stripe takes over the target, the limit sinks to its least for nothing. After four late rounds there, with no fall in the delay, the target becomes 1.5 times the delay, and 3 s at most.
 But another gateway's queue looks the same, so in a model three gateways raised each other to the most and stayed there. Hence the low cap, and a raised target sinks by 2% in each late round.
 That costs a truly slow cluster about a third of its capacity in a flood, in the same model.

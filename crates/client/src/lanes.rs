@@ -19,7 +19,7 @@ use protocol::{
     processes::{Announce, GetTargets},
     to_coordinator::{
         Attest, Certify, CertifyMany, GetCertificate, GetStatus, PlanEpoch, PreviewEpoch, Renew,
-        RevokeToken,
+        RevokeToken, Watch,
     },
 };
 use wire::AnyOf;
@@ -115,7 +115,12 @@ impl Lanes {
             _ => places.take(1).await,
         };
         let place = place.map_err(|_| self.admission.refuse_for_the_ledger())?;
-        Ok(self.ours.get().unwrap_or(&self.coordinators).call_holding(call, place).await?)
+        let coordinators = self.ours.get().unwrap_or(&self.coordinators);
+        Ok(match (lane, C::KIND) {
+            // It waits for news.
+            (Lane::Upkeep, Watch::KIND) => coordinators.call_holding(call, place).await?,
+            _ => coordinators.urgent().call_holding(call, place).await?,
+        })
     }
 }
 

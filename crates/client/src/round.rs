@@ -94,7 +94,7 @@ impl Round {
 
         let (sent, room) = (Instant::now(), Arc::downgrade(&self.room));
         let (mut acks, mut acknowledged, mut failed) = (vec![], 0, BTreeSet::new());
-        let mut failures = NodeFailures::default();
+        let (mut failures, mut middle) = (NodeFailures::default(), None);
         while acknowledged < code.quorum().to_write() {
             // To withdraw takes as many calls again, so it is only worth it if they are late.
             if is_abandoned(&room) && sent.elapsed() >= SILENT_AFTER {
@@ -148,7 +148,11 @@ impl Round {
                 }
             }
             acks.extend(ack);
+            if 2 * acknowledged >= code.shards() {
+                middle.get_or_insert_with(Instant::now);
+            }
         }
+        self.room.slot.note_slower_nodes(middle.map_or(Duration::ZERO, |at| at.elapsed()));
         let timings = acks.iter_mut().filter_map(|ack| ack.timing.take());
         for (at, delay) in split_delay(sent.elapsed(), timings.collect()) {
             self.room.slot.note(at, delay);

@@ -86,12 +86,20 @@ pub struct Editors {
     saved: RefCell<Vec<ContentId>>,
     pub failed_uploads: Cell<usize>,
     pub failed_reads: Cell<usize>,
+    /// The seconds that the slowest request has taken.
+    pub longest_wait: Cell<f64>,
 }
 
 impl Editors {
     pub fn new(cluster: &Rc<Cluster>) -> Rc<Editors> {
-        let (saved, failed_uploads, failed_reads) = Default::default();
-        Rc::new(Editors { cluster: cluster.clone(), saved, failed_uploads, failed_reads })
+        let (saved, failed_uploads, failed_reads, longest_wait) = Default::default();
+        Rc::new(Editors {
+            cluster: cluster.clone(),
+            saved,
+            failed_uploads,
+            failed_reads,
+            longest_wait,
+        })
     }
 
     /// Gives the uploads that a few editors save in a second, when each sends one after another.
@@ -129,6 +137,12 @@ impl Editors {
         (self.saved.borrow().len() - before) as f64 / (now() - began)
     }
 
+    async fn time<T>(&self, request: impl Future<Output = T>) -> T {
+        let (began, outcome) = (now(), request.await);
+        self.longest_wait.update(|longest| longest.max(now() - began));
+        outcome
+    }
+
     async fn upload(&self) {
         let bytes = random_bytes(10_000);
         let saved = request(&self.cluster, PATIENCE, async |client| {
@@ -136,7 +150,7 @@ impl Editors {
             upload.write(bytes).await?;
             upload.stage(None).await?.hold("editor".into()).await
         });
-        match saved.await {
+        match self.time(saved).await {
             Some((certificate, _)) => self.saved.borrow_mut().push(certificate.id),
             None => self.failed_uploads.update(|count| count + 1),
         }
@@ -149,7 +163,7 @@ impl Editors {
             client.open(blob.clone(), 0..blob.size).await?.try_collect::<Vec<_>>().await
         });
         let is_right = |frames: Vec<Bytes>| blake3::hash(&frames.concat()) == id.0;
-        if !read.await.is_some_and(is_right) {
+        if !self.time(read).await.is_some_and(is_right) {
             self.failed_reads.update(|count| count + 1);
         }
     }

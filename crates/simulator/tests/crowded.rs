@@ -29,6 +29,11 @@ fn a_flood_leaves_a_change_with_crashes_within_its_bound() {
 }
 
 #[test]
+fn a_silent_coordinator_delays_no_request_by_half_a_second() {
+    simulate(&["silent-coordinator"]);
+}
+
+#[test]
 fn small_blobs_on_a_crowded_machine_are_rebuilt_within_the_bound() {
     simulate(&["small-blobs"]);
 }

@@ -87,8 +87,7 @@ impl Peer {
         Ok((reply?, answer.body, party))
     }
 
-    /// Sends a call of this kind that has no fields, and gives the refusal if there is one. With this
-    /// a test can try every kind.
+    /// Sends a call of this kind that has no fields, and gives the refusal if there is one.
     pub async fn knock(&self, kind: u16) -> Result<(), Error> {
         let (frame, recode) = (Outgoing::default(), head::make_extensible::<()>);
         let sent = self.link.send(kind, Purpose::Control, self.expected, frame, recode, None);

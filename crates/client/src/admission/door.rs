@@ -55,7 +55,9 @@ pub struct Door {
 impl Door {
     pub fn verdict(self) -> Verdict {
         let is_crowded = self.clients >= CROWD;
-        let is_overloaded = self.is_saturated && (is_crowded || self.has_lost_a_client);
+        // Work that is let in just before its client hangs up is too brief to show any saturation.
+        let signs = [self.is_saturated, is_crowded, self.has_lost_a_client];
+        let is_overloaded = signs.into_iter().filter(|&sign| sign).count() >= 2;
         // A few wait even so, in order that no room that comes free goes unused.
         if is_overloaded && (self.waited > PATIENCE || self.ahead >= BACKLOG / 2.0) {
             Verdict::Refuse
@@ -101,6 +103,7 @@ mod tests {
             ("a few clients", (3.0, 9.0, 100), 31, (true, false), Wait),
             ("of which one has given up", (3.0, 0.0, 2), 5, (true, true), Refuse),
             ("for reasons of its own", (3.0, 0.0, 2), 5, (false, true), Wait),
+            ("a crowd that is timing out", (3.0, 0.0, 2), 32, (false, true), Refuse),
             ("a flood", (3.0, 1.0, 0), 32, (true, false), Refuse),
             ("the first of it in line", (3.0, 0.2, 0), 32, (true, false), Wait),
             ("for a moment", (3.0, 0.0, 2), 32, (true, false), Refuse),

@@ -14,6 +14,8 @@ mod multipart_tests;
 mod multiparts;
 mod queue;
 #[cfg(test)]
+mod slowness_tests;
+#[cfg(test)]
 mod tests;
 mod turns;
 
@@ -308,11 +310,18 @@ pub struct Delays {
     at: [Duration; Bottleneck::ALL.len()],
     /// Storing the high-water mark takes the nodes and the ledger in turn, so it names neither.
     marks: Duration,
+    /// The part of the wait for a quorum that came after the middle answer.
+    for_slower_nodes: Duration,
 }
 
 impl Delays {
     fn total(&self) -> Duration {
         self.at.iter().sum::<Duration>() + self.marks
+    }
+
+    fn held_up(&self) -> Duration {
+        let for_ledger = self.at[Bottleneck::Ledger as usize] + self.marks;
+        self.total().min(self.for_slower_nodes + for_ledger)
     }
 
     fn longest<'a>(of: impl Iterator<Item = &'a Delays> + Clone) -> Option<Bottleneck> {
@@ -335,6 +344,11 @@ pub struct Slot {
 impl Slot {
     pub fn note(&self, at: Bottleneck, delay: Duration) {
         self.delays.lock().at[at as usize] += delay;
+    }
+
+    /// So much of the delay that it notes was spent waiting for the slower half of the nodes.
+    pub fn note_slower_nodes(&self, delay: Duration) {
+        self.delays.lock().for_slower_nodes += delay;
     }
 
     /// Work that is dropped before this would have taken longer, so it counts only if it is late.
@@ -394,12 +408,13 @@ impl Slot {
 impl Drop for Slot {
     fn drop(&mut self) {
         let delays = *self.delays.get_mut();
-        if *self.is_done.get_mut() || delays.total() > self.account.queue().limit.target {
+        let is_done = *self.is_done.get_mut();
+        if is_done || delays.total() > self.account.queue().limit.target {
             let (queues, at) =
                 (&mut *self.account.admission.queues.lock(), self.account.transfer as usize);
             let other = queues[1 - at].limit;
             let share = if other.is_congested() { other.size / SHARE } else { 0 };
-            queues[at].note(self.started, delays, share);
+            queues[at].note(self.started, delays, is_done, share);
         }
         self.release();
     }

@@ -76,11 +76,20 @@ pub struct Queue {
     pub awaiting_memory: usize,
     pub awaiting_ledger: usize,
     last_id: Id,
-    /// The round: the last ID before it, and the load and the delays of what has ended in it.
+    /// The round: the last ID before it, when it began, and what has ended in it.
     round_after: Id,
-    samples: Vec<(usize, Delays)>,
+    round_began: Option<Instant>,
+    samples: Vec<Sample>,
     was_limited: bool,
     slowest: Option<Bottleneck>,
+}
+
+/// What one piece of work has met.
+struct Sample {
+    load: usize,
+    delays: Delays,
+    /// Its cost, unless it was given up.
+    finished: Option<usize>,
 }
 
 /// What one token has.
@@ -125,6 +134,7 @@ pub struct Started {
     id: Id,
     /// Whose load it counts as.
     pub payer: Token,
+    cost: usize,
     load: usize,
     pub at: Instant,
 }
@@ -221,21 +231,27 @@ impl Queue {
     }
 
     /// Takes in what a piece of work has met. See [`Limit::after`] for `share`.
-    pub fn note(&mut self, started: Started, delays: Delays, share: usize) {
-        self.samples.push((started.load.max(self.load_with_arrivals()), delays));
+    pub fn note(&mut self, started: Started, delays: Delays, is_done: bool, share: usize) {
+        let load = started.load.max(self.load_with_arrivals());
+        self.samples.push(Sample { load, delays, finished: is_done.then_some(started.cost) });
         if started.id <= self.round_after {
             return;
         }
         let samples = std::mem::take(&mut self.samples);
         let round = Round {
-            delay: median(samples.iter().map(|(_, delays)| delays.total())),
-            load: median(samples.iter().map(|&(load, _)| load)),
+            delay: median(samples.iter().map(|it| it.delays.total())),
+            load: median(samples.iter().map(|it| it.load)),
+            held_up: median(samples.iter().map(|it| it.delays.held_up())),
+            finished: samples.iter().filter_map(|it| it.finished).sum(),
+            lasted: self.round_began.replace(Instant::now()).unwrap_or(started.at).elapsed(),
+            was_abandoned: samples.iter().filter(|it| it.finished.is_none()).count()
+                > 1 + samples.len() / 8,
             last_delay: delays.total(),
             was_limited: self.was_limited,
         };
         self.limit = self.limit.after(round, share);
         self.congested = self.limit.is_congested().then(Instant::now).or(self.congested);
-        self.slowest = Delays::longest(samples.iter().map(|(_, delays)| delays));
+        self.slowest = Delays::longest(samples.iter().map(|it| &it.delays));
         self.round_after = self.last_id;
         self.advance();
         self.was_limited = self.waiting > 0;
@@ -260,7 +276,7 @@ impl Queue {
         self.tokens.entry(token).or_default().load += cost;
         self.load += cost;
         let load = self.load_with_arrivals();
-        Started { id: self.next_id(), payer: token, load, at: Instant::now() }
+        Started { id: self.next_id(), payer: token, cost, load, at: Instant::now() }
     }
 
     fn add_backlog(&mut self, token: Token, cost: usize, is_new: bool) {
@@ -356,7 +372,7 @@ impl Queue {
 
     fn door(&self, token: Token, ahead: usize, waited: Duration, is_short: bool) -> Door {
         // At the least limit, work may take twice the target.
-        let lateness = self.limit.delay.div_duration_f64(self.limit.target).max(1.0);
+        let lateness = self.limit.delay.div_duration_f64(self.limit.allowed()).max(1.0);
         Door {
             backlog: self.in_targets(self.backlogs.before(token, self.limit.throughput())),
             ahead: self.in_targets(ahead * FIXED_COST),

@@ -14,7 +14,13 @@ use testkit::fault::Role;
 use tokio::time::sleep;
 
 use super::{Counters, Shape, Storm, advance_once, await_status, judge, slow_peers::column_mates};
-use crate::{cluster::Cluster, flood::Editors, report::Failure, server::Server, world::seconds};
+use crate::{
+    cluster::Cluster,
+    flood::Editors,
+    report::Failure,
+    server::Server,
+    world::{Route, seconds},
+};
 
 const NODES: usize = 50;
 
@@ -29,6 +35,8 @@ pub enum Crowd {
     Flood,
     /// The same during a change whose leavers crash
     FloodInAChange,
+    /// Each coordinator in turn falls silent towards the gateways, under a steady load
+    SilentCoordinator,
     /// C5: the successors share a machine, and their leavers crash
     Rebuilders,
     /// A few nodes share a machine, and rebuild one's slivers of many small blobs
@@ -48,7 +56,9 @@ impl Crowd {
             Crowd::SmallBlobsOnManyShards => (11, 500, 300, 50 << 20),
             Crowd::SmallBlobsDecoded => (21, 500, 300, 50 << 20),
             Crowd::SmallNodes => (100, 100, 1, 1 << 20),
-            Crowd::Flood | Crowd::FloodInAChange => (20, 20, 10, 1 << 20),
+            Crowd::Flood | Crowd::FloodInAChange | Crowd::SilentCoordinator => {
+                (20, 20, 10, 1 << 20)
+            }
             _ => (NODES, NODES, 10, 1 << 20),
         };
         let blob_bytes = if let Crowd::SmallNodes = self { 1_000_000 } else { 10_000 };
@@ -57,6 +67,9 @@ impl Crowd {
         scenario.settings.repair_rate = Some(rate);
         if let Crowd::Flood | Crowd::FloodInAChange = self {
             scenario.gateways = 2;
+        }
+        if let Crowd::SilentCoordinator = self {
+            (scenario.gateways, scenario.coordinators) = (2, 3);
         }
         let cluster = Cluster::start(scenario);
         let stripes = shape.fill(&cluster).await;
@@ -83,6 +96,7 @@ impl Crowd {
             }
             Crowd::Flood => flood(&cluster, &[]).await,
             Crowd::FloodInAChange => flood(&cluster, &nodes[..f]).await,
+            Crowd::SilentCoordinator => silent_coordinator(&cluster).await,
             Crowd::Rebuilders => rebuilders(&cluster, &nodes[..f]).await,
             Crowd::SmallBlobs | Crowd::SmallBlobsOnManyShards => {
                 small_blobs(&cluster, &nodes[..1]).await
@@ -161,6 +175,26 @@ async fn flood(cluster: &Rc<Cluster>, leavers: &[Rc<Server>]) -> Option<Failure>
         ("uploads that failed afterwards", (editors.failed_uploads.get() - refused) as f64, 0.0),
         ("healthy nodes that counted as failed", failed - leavers.len() as f64, 0.0),
         ("holders that were not ready at the bound", late, 0.0),
+    ])
+}
+
+async fn silent_coordinator(cluster: &Rc<Cluster>) -> Option<Failure> {
+    let editors = Editors::new(cluster);
+    editors.offer(10.0, 5.0).await;
+    let in_the_calm = editors.longest_wait.take();
+    for coordinator in cluster.all(Role::Coordinator) {
+        let gateways =
+            Vec::from_iter(cluster.all(Role::Gateway).iter().map(|it| it.name().to_owned()));
+        let to_gateways = move |route: &Route| gateways.iter().any(|it| it == route.to);
+        let cut = cluster.world.network.cut(coordinator.name(), to_gateways);
+        editors.offer(10.0, 5.0).await;
+        drop(cut);
+        editors.offer(10.0, 3.0).await;
+    }
+    let failed = editors.failed_uploads.get() + editors.failed_reads.get();
+    judge(&[
+        ("requests that failed", failed as f64, 0.0),
+        ("seconds that it added to a request", editors.longest_wait.get() - in_the_calm, 0.5),
     ])
 }
 
