@@ -29,6 +29,7 @@ mod epoch;
 mod events;
 mod failure;
 mod fleet;
+mod forker;
 mod fsck;
 mod holds;
 mod ledger;
@@ -130,6 +131,9 @@ enum Command {
 fn main() {
     memory::refuse_huge_pages();
     process::raise_file_limit();
+    if let Err(why) = forker::serve_if_forker() {
+        process::exit(failure::exit_code(Err(why)));
+    }
     if std::env::var_os("SHARDTIDE_TEST_AS_NEXT_VERSION").is_some_and(|it| it == "1") {
         protocol::upgrade::pose_as_next_version();
     }

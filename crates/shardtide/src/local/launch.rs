@@ -1,23 +1,24 @@
 //! Starting a local cluster's processes, and learning how that went.
 
 use std::{
-    env,
+    collections::{BTreeMap, btree_map::Entry},
     fs::{self, File},
-    io::{Read, Seek, SeekFrom},
+    io::{self, PipeWriter, Read, Seek, SeekFrom, Write},
+    os::fd::AsFd,
     path::{Path, PathBuf},
-    process::{ExitStatus, Stdio},
     time::Duration,
 };
 
 use anyhow::{Context, Result, bail};
 use protocol::{fleet::OTHER_FOUNDED_CLUSTER, upgrade::Mismatch};
 use tokio::{
-    io::{AsyncReadExt, AsyncWriteExt},
-    process::{Child, Command},
+    io::AsyncReadExt,
+    net::unix::pipe,
     time::{Instant, sleep, timeout_at},
 };
 
 use super::{cluster_dir::ClusterDir, pid::Pid};
+use crate::forker::Forker;
 
 /// Of the processes that didn't start, how many are named.
 const NAMED: usize = 10;
@@ -26,65 +27,105 @@ const NAMED: usize = 10;
 /// coordinators that they call.
 const BATCH: usize = 128;
 
-/// Runs its arguments once it has read a line. So if this process ends before it has saved their
-/// pids, however it ends, nothing is left running that no later command would know of.
-const ONCE_TOLD: &str = r#"read -r _ && exec "$@" </dev/null"#;
-
 /// Starts those of these processes that aren't running. They outlive this process.
 pub async fn launch(cluster_dir: &mut ClusterDir, indices: &[usize]) -> Result<Starting> {
-    let mut starting = vec![];
+    let mut starting = Starting::default();
     for batch in indices.chunks(BATCH) {
-        starting.extend(launch_batch(cluster_dir, batch).await?.0);
+        starting.launch_batch(cluster_dir, batch).await?;
     }
-    Ok(Starting(starting))
+    Ok(starting)
 }
 
-async fn launch_batch(cluster_dir: &mut ClusterDir, indices: &[usize]) -> Result<Starting> {
-    let mut children = vec![];
-    let spawned = async {
-        for &index in indices {
-            if !cluster_dir.process(index).is_staying().await {
-                let logged = fs::metadata(cluster_dir.log_file(index)).map_or(0, |it| it.len());
-                children.push((index, logged, spawn(cluster_dir, index).await?));
-            }
-        }
-        anyhow::Ok(())
-    };
-    let spawned = spawned.await;
-    // Even after a failure, or `local down` would miss what did start.
-    if let Err(error) = cluster_dir.save() {
-        // Waiting closes their input, so they end untold, and before this command does.
-        for (.., child) in &mut children {
-            child.wait().await.ok();
-        }
-        return Err(error);
-    }
-    for (.., child) in &mut children {
-        // One that has been killed is reported with the others.
-        child.stdin.take().expect("it is piped").write_all(b"\n").await.ok();
-    }
-    spawned?;
-    let describe = |(index, logged, child)| {
-        (cluster_dir.process(index).name.clone(), cluster_dir.log_file(index), logged, child)
-    };
-    Ok(Starting(children.into_iter().map(describe).collect()))
+/// Waiting for them takes no lock on the directory.
+#[derive(Default)]
+pub struct Starting {
+    children: Vec<Child>,
+    /// By the lengths of their children's arguments.
+    forkers: BTreeMap<Lengths, Forker>,
 }
 
-/// Each process with its name, its log, and how long that was. Waiting for them takes no lock on the
-/// directory.
-pub struct Starting(Vec<(String, PathBuf, u64, Child)>);
+type Lengths = [usize; 3];
+
+struct Child {
+    name: String,
+    pid: u32,
+    forker: Lengths,
+    announcement: pipe::Receiver,
+    log: PathBuf,
+    /// How long that was.
+    logged: u64,
+}
 
 impl Starting {
+    /// None begins until their pids have been saved. So if this process ends before that, however it
+    /// ends, nothing is left running that no later command would know of.
+    async fn launch_batch(
+        &mut self,
+        cluster_dir: &mut ClusterDir,
+        indices: &[usize],
+    ) -> Result<()> {
+        let (first, mut inputs) = (self.children.len(), vec![]);
+        let spawned = async {
+            for &index in indices {
+                if !cluster_dir.process(index).is_staying().await {
+                    inputs.push(self.spawn(cluster_dir, index).await?);
+                }
+            }
+            anyhow::Ok(())
+        };
+        let spawned = spawned.await;
+        // Even after a failure, or `local down` would miss what did start.
+        if let Err(error) = cluster_dir.save() {
+            // They end untold, and before this command does.
+            drop(inputs);
+            for child in self.children.split_off(first) {
+                self.exit_code_of(&child).ok();
+            }
+            return Err(error);
+        }
+        for mut input in inputs {
+            // One that has been killed is reported with the others.
+            input.write_all(b"\n").ok();
+        }
+        spawned
+    }
+
+    /// Gives the pipe that tells it to begin.
+    async fn spawn(&mut self, cluster_dir: &mut ClusterDir, index: usize) -> Result<PipeWriter> {
+        let (config, log) = (cluster_dir.configure(index).await?, cluster_dir.log_file(index));
+        let file = File::options().create(true).append(true).open(&log)?;
+        let (logged, process) = (file.metadata()?.len(), cluster_dir.process(index));
+        let arguments = [process.role.name().into(), "--config".into(), config.into_os_string()];
+        let (name, lengths) = (process.name.clone(), arguments.each_ref().map(|it| it.len()));
+        let ((input, begin), (announcement, output)) = (io::pipe()?, io::pipe()?);
+        let mut fork = || {
+            let forker = match self.forkers.entry(lengths) {
+                Entry::Occupied(forker) => forker.into_mut(),
+                Entry::Vacant(place) => place.insert(Forker::start(&lengths)?),
+            };
+            forker.fork(&arguments, [input.as_fd(), output.as_fd(), file.as_fd()])
+        };
+        let pid = fork().with_context(|| format!("can't start {name}"))?;
+        cluster_dir.started(index, Pid::of(pid));
+        let announcement = pipe::Receiver::from_owned_fd(announcement.into())?;
+        self.children.push(Child { name, pid, forker: lengths, announcement, log, logged });
+        Ok(begin)
+    }
+
+    fn exit_code_of(&mut self, child: &Child) -> io::Result<Option<i32>> {
+        self.forkers.get_mut(&child.forker).expect("it has forked it").wait(child.pid)
+    }
+
     /// Waits until each is ready or has ended, or the timeout has passed.
-    pub async fn wait(self, timeout: Duration) -> Result<Launched> {
+    pub async fn wait(mut self, timeout: Duration) -> Result<Launched> {
         let give_up = Instant::now() + timeout;
         let mut launched = Launched::default();
-        for (name, log, logged, mut child) in self.0 {
-            let mut announcement = child.stdout.take().expect("it is piped");
+        for mut child in std::mem::take(&mut self.children) {
+            let Child { name, announcement, log, logged, .. } = &mut child;
             let announced = tokio::select! {
                 biased;
                 announced = timeout_at(give_up, announcement.read_u8()) => announced,
-                why = turned_away(&log, logged) => {
+                why = turned_away(log, *logged) => {
                     launched.turned_away.push(format!("{name}: {why}"));
                     continue;
                 }
@@ -92,34 +133,14 @@ impl Starting {
             match announced {
                 Ok(Ok(_)) => {}
                 Ok(Err(_)) => {
-                    let status = child.wait().await?;
-                    launched.ended.push(format!("{name}: {}", why_it_ended(status, &log)));
+                    let why = why_it_ended(self.exit_code_of(&child)?, &child.log);
+                    launched.ended.push(format!("{}: {why}", child.name));
                 }
-                Err(_) => launched.slow.push(format!("{name}: {}", last_line(&log))),
+                Err(_) => launched.slow.push(format!("{name}: {}", last_line(log))),
             }
         }
         Ok(launched)
     }
-}
-
-async fn spawn(cluster_dir: &mut ClusterDir, index: usize) -> Result<Child> {
-    let config = cluster_dir.configure(index).await?;
-    let log = File::options().create(true).append(true).open(cluster_dir.log_file(index))?;
-    let process = cluster_dir.process(index);
-    let child = Command::new("/bin/sh")
-        .args(["-c", ONCE_TOLD, "sh"])
-        .arg(env::current_exe()?)
-        .args([process.role.name(), "--config"])
-        .arg(config)
-        .stdin(Stdio::piped())
-        .stdout(Stdio::piped())
-        .stderr(log)
-        // Out of reach of the terminal's Ctrl-C.
-        .process_group(0)
-        .spawn()
-        .with_context(|| format!("can't start {}", process.name))?;
-    cluster_dir.started(index, child.id().and_then(Pid::of));
-    Ok(child)
 }
 
 /// Waits for a node to log that the ledger is another cluster's, or of another version. It then waits for
@@ -139,12 +160,12 @@ async fn turned_away(log: &Path, from: u64) -> String {
     }
 }
 
-fn why_it_ended(status: ExitStatus, log: &Path) -> String {
+fn why_it_ended(exit_code: Option<i32>, log: &Path) -> String {
     let line = last_line(log);
     match line.strip_prefix("error: ") {
         Some(error) => error.into(),
         // It had an error to report, so that line is from before.
-        None if status.code() == Some(1) => {
+        None if exit_code == Some(1) => {
             format!("it couldn't write why to {}; is the disk full?", log.display())
         }
         None => line,
@@ -194,8 +215,6 @@ fn complain(what: &str, processes: &[String]) -> Result<()> {
 
 #[cfg(test)]
 mod tests {
-    use std::os::unix::process::ExitStatusExt;
-
     use super::*;
 
     #[test]
@@ -203,7 +222,7 @@ mod tests {
         let log = tempfile::NamedTempFile::new().unwrap();
         let why = |text| {
             fs::write(&log, text).unwrap();
-            why_it_ended(ExitStatus::from_raw(1 << 8), log.path())
+            why_it_ended(Some(1), log.path())
         };
         assert_eq!(why("INFO stopping\nerror: the port is taken\n"), "the port is taken");
         assert!(why("INFO stopping\n").ends_with("is the disk full?"));

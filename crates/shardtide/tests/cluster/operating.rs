@@ -59,6 +59,30 @@ fn a_flag_beats_the_environment_which_beats_the_file() {
 }
 
 #[test]
+fn forked_nodes_share_an_address_and_nothing_else() {
+    let cluster = Cluster::up(SMALL);
+    let [first, second] = ["node-0", "node-1"].map(|name| {
+        let pid = cluster.process(name).pid;
+        let read = |file| fs::read_to_string(format!("/proc/{pid}/{file}")).unwrap();
+        assert!(read("cmdline").contains("\0node\0--config\0/"));
+        assert!(read("cmdline").ends_with(&format!("/config/{name}.toml\0")));
+        assert!(read("status").contains(&format!("NSpgid:\t{pid}\n")));
+        // Its first draw follows its name.
+        let identity = fs::read(cluster.path(&format!("cluster/data/{name}/identity-0"))).unwrap();
+        let at = identity.windows(name.len()).position(|it| it == name.as_bytes()).unwrap();
+        let code = read("maps").lines().find(|it| it.contains("r-xp")).map(str::to_owned);
+        (code, identity[at + name.len()..][..10].to_vec())
+    });
+    assert!(first.0 == second.0 && first.1 != second.1, "{first:?} {second:?}");
+
+    let other = cluster.process("node-1").pid;
+    cluster.kill(&nodes(0..1));
+    cluster.local("start node-0").ok();
+    cluster.put(&Blob::random(1000));
+    assert_eq!(cluster.process("node-1").pid, other);
+}
+
+#[test]
 fn secrets_stay_off_command_lines_and_out_of_logs() {
     let cluster = Cluster::up_on(Ledger::Postgres, SMALL);
     cluster.put(&Blob::random(1000));
