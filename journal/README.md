@@ -113,6 +113,7 @@ The open ones are in the [known issues](../docs/known-issues.md). [patches](patc
 - [master-speed](master-speed.md): the profile of a put and a get, helpers for every stripe, and ranges at once.
 - [overload](overload.md): bounded memory and useful throughput under too much load.
 - [admission](admission.md): admitting by delay, so that a flood slows a cluster and never stops it.
+- [long-reads](long-reads.md): a quick first byte, and several stripes to a call.
 - [slow-is-not-full](slow-is-not-full.md): a wait for slow nodes or the ledger is no reason to refuse uploads.
 - [overload-order](overload-order.md): the order of work in an overload, so that some uploads always finish.
 - [full-processors](full-processors.md): calls that share a waking, and editors who give way to a change.

@@ -132,3 +132,10 @@ CPU ms went from 731 to 401 for a put of 1 MB, from 762 to 453 for one of 16 MB,
 - **[glibc for small allocations](patches/small-allocations.patch),** which reuses the block that was freed last: 410 µs a put against 394, and 135 a get against 137.
 - **Fewer calls for a read.** A whole stripe lies on all the holders of its plain rows, however small it is, and each is called once. Only another layout would change that.
   A cache of stripes in the gateway would serve `cost`'s repeated reads, and make no call cheaper.
+
+## A third round: forking
+
+`local` now [forks](../crates/shardtide/src/forker.rs) its processes from one that has no thread, has drawn nothing and has read no secret. So a machine's nodes have their code at one address, which is still random.
+
+The forker is started with a blank for each argument, and each child writes its own over those, so `ps` and scripts see what they always did. That takes one forker for each length of name,
+and so 2,000 nodes are two large groups. The forker ends once they are ready. A node that is started alone later has an address of its own, and so have those of `fleet up`.

@@ -834,7 +834,7 @@ Each page has the tests and the cost. The [README](../../README.md#known-issues)
 | [r2-again-7](r2-again-7.md) | fixed | changes of a key's tags keep `put --to` out |
 | [r2-plan-1](r2-plan-1.md) | fixed | a plan rebuilds more than it says that nodes send |
 | [racks-full](racks-full.md) | open | nodes that are added to one rack don't get a full fleet out |
-| [read-flood](read-flood.md) | open | a flood of whole reads on full processors leaves few served |
+| [read-flood](read-flood.md) | fixed | a flood of whole reads on full processors leaves few served |
 | [read-only-disk](read-only-disk.md) | fixed | a node didn't start on a disk that had gone read-only |
 | [record-1](record-1.md) | fixed | `undelete` brings back tags that were replaced |
 | [record-2](record-2.md) | fixed | steps of two nodes' clocks added up to a pause |

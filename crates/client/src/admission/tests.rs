@@ -6,6 +6,7 @@ use futures::{FutureExt, StreamExt, future::join_all, stream::FuturesUnordered};
 use tokio::time::{interval, sleep, sleep_until};
 
 use super::*;
+use crate::reader_clock::ReaderClock;
 
 const SECOND: Duration = Duration::from_secs(1);
 
@@ -249,44 +250,51 @@ async fn a_ledger_that_is_away_keeps_no_stripe_from_the_nodes() {
     assert_eq!(tokio::join!(first.await_ledger(sleep(15 * SECOND)), second).1, 2 * TARGET);
 }
 
-mod known_bugs {
-    use testkit::known_bug::expect_failure;
-
-    use super::*;
-
-    /// Offers ten times the capacity in reads of one stripe, each of which takes a turn for each of
-    /// its pieces. Gives how many end before their clients hang up.
-    async fn served_of_a_flood(pieces: u32) -> u32 {
-        let (gateway, free_at) = (Admission::default(), Cell::new(Instant::now()));
-        let read = async || {
-            let account = account(&gateway, Transfer::Read, "a");
-            let mut admitted = account.admit(Some(2 * SHORT)).await?;
-            admitted.announce();
-            for _ in 0..pieces {
-                let slot =
-                    account.slot(Some(&mut admitted), 4 * FIXED_COST / pieces as usize).await?;
-                free_at.update(|at| at.max(Instant::now()) + SECOND / CAPACITY / pieces);
-                slot.time(Bottleneck::GatewayProcessors, sleep_until(free_at.get())).await;
-                slot.done();
+/// Offers ten times the capacity in reads of one stripe, to a gateway whose processor both fetches and
+/// sends. As in a download, a reader that looks slow has a turn for each piece, and others one for all.
+/// Gives how many end before their clients hang up.
+async fn served_of_a_flood(pieces: u32) -> u32 {
+    let (gateway, free_at) = (Admission::default(), Cell::new(Instant::now()));
+    let compute = async |work: Duration| {
+        free_at.update(|at| at.max(Instant::now()) + work);
+        sleep_until(free_at.get()).await;
+    };
+    let read = async || {
+        let account = account(&gateway, Transfer::Read, "a");
+        let mut admitted = account.admit(Some(2 * SHORT)).await?;
+        admitted.announce();
+        let (mut turn, mut is_slow, half) = (None, false, SECOND / CAPACITY / pieces / 2);
+        for _ in 0..pieces {
+            let cost = 4 * FIXED_COST / if is_slow { pieces as usize } else { 1 };
+            let slot = match turn.take() {
+                Some(slot) => slot,
+                None => account.slot(Some(&mut admitted), cost).await?,
+            };
+            slot.time(Bottleneck::Nodes, compute(half)).await;
+            slot.done();
+            let mut clock = ReaderClock::start();
+            for _ in 0..8 {
+                clock.await_then_sample(compute(half / 8), compute(Duration::ZERO)).await;
             }
-            Ok::<_, Error>(())
-        };
-        let offer = async |nth| {
-            sleep(nth * SECOND / (10 * CAPACITY)).await;
-            timeout(10 * SECOND, read()).await.is_ok_and(|it| it.is_ok())
-        };
-        let outcomes = FuturesUnordered::from_iter((0..30 * 10 * CAPACITY).map(offer));
-        outcomes.fold(0, async |sum, is_served| sum + u32::from(is_served)).await
-    }
+            slot.note(Bottleneck::GatewayProcessors, clock.for_gateway());
+            is_slow = clock.for_reader() >= SECOND / 20;
+            turn = (!is_slow).then_some(slot);
+        }
+        Ok::<_, Error>(())
+    };
+    let offer = async |nth| {
+        sleep(nth * SECOND / (10 * CAPACITY)).await;
+        timeout(10 * SECOND, read()).await.is_ok_and(|it| it.is_ok())
+    };
+    let outcomes = FuturesUnordered::from_iter((0..30 * 10 * CAPACITY).map(offer));
+    outcomes.fold(0, async |sum, is_served| sum + u32::from(is_served)).await
+}
 
-    /// On a starved gateway every reader looks slow, and so is served in small pieces.
-    #[tokio::test(start_paused = true)]
-    async fn a_flood_of_reads_in_small_pieces_leaves_half_of_the_capacity() {
-        let (whole, in_pieces) = (served_of_a_flood(1).await, served_of_a_flood(64).await);
-        assert!(whole >= 28 * CAPACITY, "{whole} were served");
-        println!("{whole} were served in one turn, and {in_pieces} in pieces");
-        expect_failure("read-flood", "under half", || {
-            assert!(in_pieces >= whole / 2, "{in_pieces} is under half of {whole}");
-        });
+/// On a starved gateway every frame waits, as it would for a slow reader.
+#[tokio::test(start_paused = true)]
+async fn a_flood_of_reads_is_served_at_capacity_however_small_their_pieces() {
+    for pieces in [1, 64] {
+        let served = served_of_a_flood(pieces).await;
+        assert!(served >= 28 * CAPACITY, "{served} were served in {pieces} pieces");
     }
 }

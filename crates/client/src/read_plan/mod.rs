@@ -129,6 +129,12 @@ impl ReadPlan {
         row.due = None;
     }
 
+    /// Notes a primary that came before this attempt.
+    pub fn note_prefetched(&mut self, index: SliverIndex, from: NodeId) {
+        self.rows[index.position()].asked.push(from);
+        self.note_answer(index, true);
+    }
+
     pub fn note_failed_helper(&mut self, sliver: SliverIndex, node: NodeId) {
         self.helpers.insert((sliver, node), true);
     }

@@ -97,3 +97,23 @@ fn small_stripes_do_not_wait_for_each_other_and_stay_small_when_the_ledger_is_re
     assert_eq!(cluster.put(&Blob::random(MASTER)).certificate.stripes.len(), stripes);
     cluster.read_back(&[blob]);
 }
+
+#[test]
+fn a_master_is_read_with_one_call_to_a_node_for_several_stripes() {
+    let cluster = scale_model(1);
+    let master = [Blob::random(MASTER)];
+    let stripes = cluster.put(&master[0]).certificate.stripes.len() as u64;
+    let fetches = || cluster.count("node", "calls_served", "Fetch");
+    let calls_of_a_read = |_| {
+        let before = fetches();
+        cluster.read_back(&master);
+        fetches() - before
+    };
+    // Nine of the ten nodes have rows of each stripe. One that is late is asked again.
+    let calls = (0..3).map(calls_of_a_read).min().unwrap();
+    assert!(calls < 5 * stripes, "{calls} calls for {stripes} stripes");
+
+    cluster.kill(&nodes(0..1));
+    cluster.freeze(&nodes(1..2));
+    cluster.read_back(&master);
+}
