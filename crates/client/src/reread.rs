@@ -37,7 +37,10 @@ impl Client {
             let mut plan = ReadPlan::new(layout, wanted, self.hedging.after(), Instant::now());
             plan.allow_decode();
             plan.distrust(&distrusted);
-            let why = match Gather::new(self, &fleet, &stored, false).run(&mut plan).await {
+            let why = match Gather::new(self, &fleet, &stored, false)
+                .run(&mut plan, Default::default())
+                .await
+            {
                 Ok(rows) => match compute(move || payload(&stripe, layout, rows)).await? {
                     Ok(sealed) => return Ok(sealed),
                     Err(damaged) => {
