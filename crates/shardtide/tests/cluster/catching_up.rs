@@ -101,9 +101,11 @@ fn a_node_that_status_has_called_retired_is_not_needed_to_catch_up() {
         store.record_memo(Memo { finished: Epoch(1), ..store.memo() }).unwrap();
     }
     db.restore();
-    cluster.start(&[&coordinator[..], &nodes(2..5)].concat());
+    cluster.start(&nodes(2..5));
 
-    catch_up(&db, &cluster);
+    cluster.run(&command(&db.url())).ok();
+    cluster.start(&coordinator);
+    await_service(&cluster);
     cluster.read_back(&[blob]);
     assert_eq!(cluster.node("node-0").state, NodeState::Retired);
 }
@@ -134,14 +136,16 @@ fn the_last_row_says_which_copy_of_a_blob_stands() {
     cluster.operate(&format!("rm {} {}", again.id, purged.id)).ok();
     eventually("their slivers are gone", || stored() < before / 2);
     cluster.put(&again);
-    let twice = save(&cluster, 600_000);
+    let both = [again, save(&cluster, 600_000)];
+    // An upload is confirmed before its last sliver is stored.
+    eventually("every sliver is stored", || cluster.fsck().degraded == 0);
     let with_one_copy = stored();
-    cluster.put(&twice);
+    cluster.put(&both[1]);
     eventually("the duplicate is gone", || stored() < with_one_copy + 300_000);
 
     db.restore();
     catch_up(&db, &cluster);
-    cluster.read_back(&[again, twice]);
+    cluster.read_back(&both);
     shell(&cluster, "aws s3 cp s3://reels/a back; cmp take back");
     assert_eq!(cluster.get(&purged).status(), 410);
     cluster.await_finish();
