@@ -148,9 +148,7 @@ impl Guard {
             return Ok(first??);
         }
         if txn.may_have_forgotten(self.key) {
-            let why =
-                "the call arrived an hour late or after a rebuild, and may have been carried out";
-            return Err(RpcError::unavailable(why).into());
+            return Err(RpcError::unavailable(protocol::TOO_OLD_TO_APPLY).into());
         }
         check_token(txn, self.requester.token)?;
         let grant = self.requester.token.and_then(|token| txn.access().grant_of(token));

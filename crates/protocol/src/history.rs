@@ -21,6 +21,10 @@ pub const RESTORED: &str = "the ledger is older than what the nodes have seen, s
 /// The answer for a commit that the ledger no longer lists, as after it has caught up.
 pub const TOO_OLD_TO_ATTEST: &str = "that commit is too old to be attested";
 
+/// The answer for an edit whose idempotency key the ledger may have forgotten.
+pub const TOO_OLD_TO_APPLY: &str =
+    "the call arrived an hour late or after a rebuild, and may have been carried out";
+
 /// What a node's data directory records of the ledger: enough to detect an older one (rule 6), and
 /// to begin a new one.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
