@@ -81,7 +81,7 @@ That is 520 blobs a second. At 40 PB a day has 576,000 blobs, so a backup of a d
 
 ## What is left
 
-- A switch that nodes have heard of, but whose row none has yet, takes a scan. The first volume's holders fetch that row as they hear of the switch.
+- A switch whose row no node has is [ignored](bugs/lost-switch.md). That takes a scan only if the old holders couldn't store the row, or the switch made a volume.
 - A primary that restarts with an old disk is on its old timeline, and waits for the command. So do two promoted copies that split the fence.
 - Recovery to a point in time looks like a failover.
 - Uploads in progress fail, and the change that follows has the first volume's holders fetch the record again.

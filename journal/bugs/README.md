@@ -680,7 +680,7 @@ Each page has the tests and the cost. The [README](../../README.md#known-issues)
 | [mirror-back](mirror-back.md) | fixed | the mirror puts an old draft over the second site's master |
 | [users-1](users-1.md) | fixed | the token for Prometheus reads every master |
 | [users-2](users-2.md) | fixed | a master that three changes had read back was "not checked yet" |
-| [lost-switch](lost-switch.md) | open | a failover that loses a fresh switch needs a scan |
+| [lost-switch](lost-switch.md) | fixed | a failover that lost a fresh switch needed a scan |
 | [old-term-key](old-term-key.md) | fixed | an edit hung for 15 s just after a catch-up |
 | [stale-hold](stale-hold.md) | fixed in part | a rebuild was refused for a blob that had been deleted |
 | [users-6](users-6.md), users-8 | fixed | a scope's refusal misleads, a slip in one passes, and `stat` takes no key |

@@ -138,8 +138,9 @@ impl Node {
             (state.handover.switches, is_holder)
         };
         copy.take_if(|it| it.read.elapsed() > READ_EVERY || is_holder && it.switches != switches);
+        let is_fetched_anyway = self.state.lock().unsaved_rows.lacks_switch();
         // Reading the copy takes minutes, and a ledger that lacks the switch needs its row at once.
-        if copy.is_none() && is_holder {
+        if copy.is_none() && is_holder && !is_fetched_anyway {
             self.store_unsaved_rows().await.ok();
         }
         let copy = match copy {

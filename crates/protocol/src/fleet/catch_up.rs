@@ -34,6 +34,18 @@ impl Fleet {
         tally.is_enough()
     }
 
+    /// Whether nothing has come of a later switch that no row records, given the epoch in each fenced
+    /// node's mark. Until enough of this committee have stored a switch, every edit goes to them too,
+    /// with the switch's row, and the change can't finish. A rebuild skips epochs, and waits for nobody.
+    pub fn may_ignore_switch(
+        &self,
+        latest: Epoch,
+        epoch_of_fenced: impl Fn(NodeId) -> Option<Epoch>,
+    ) -> bool {
+        latest.0 < self.epoch.0 + Fleet::EPOCHS_SKIPPED / 2
+            && self.is_fenced_by(|node| epoch_of_fenced(node).is_some_and(|it| it <= self.epoch))
+    }
+
     /// Whether it has made the other's last switch, and opened its detours, as far as it remembers.
     pub fn descends_from(&self, other: &Fleet) -> bool {
         let Some(switch) = other.changes.last() else { return true };

@@ -39,6 +39,8 @@ enum Lapse {
     SkipsOldCommittee,
     /// It is only on the committee that the ledger has, though a node knows of a switch.
     IgnoresSwitch,
+    /// It ignores a switch that no row records, though only all but 2f shards are without it.
+    IgnoresSwitchOfAFew,
     /// The rows are fetched before the fence.
     FetchesFirst,
     /// A node forgets the fence when it restarts.
@@ -104,11 +106,25 @@ fn stores(fleet: &Fleet) -> Vec<bool> {
     })
 }
 
-fn fences(mut fleet: Fleet, dead: Nodes, lapse: Option<Lapse>) -> Vec<bool> {
+fn with_dead(mut fleet: Fleet, dead: Nodes) -> Fleet {
     for node in (0..NODES).filter(|&it| has(dead, NodeId(it))) {
         fleet.members[node as usize].diagnosis =
             Some(Diagnosis { fault: Fault::Silent, since: NOW });
     }
+    fleet
+}
+
+fn ignores(fleet: Fleet, lapse: Option<Lapse>) -> Vec<bool> {
+    table(|nodes| match lapse {
+        Some(Lapse::IgnoresSwitchOfAFew) => (nodes & 0b111111).count_ones() >= SHARDS - 2,
+        _ => {
+            fleet.may_ignore_switch(fleet.epoch.next(), |it| has(nodes, it).then_some(fleet.epoch))
+        }
+    })
+}
+
+fn fences(fleet: Fleet, dead: Nodes, lapse: Option<Lapse>) -> Vec<bool> {
+    let mut fleet = with_dead(fleet, dead);
     if lapse == Some(Lapse::SkipsOldCommittee) {
         fleet.witnesses.clear();
     }
@@ -157,6 +173,10 @@ enum Switch {
     Ahead {
         informed: Nodes,
     },
+    /// The same, but they have no row of it unless they store the edit.
+    Unrecorded {
+        informed: Nodes,
+    },
     Behind,
 }
 
@@ -164,8 +184,12 @@ struct Race {
     stores: Vec<bool>,
     /// By whether a node has told the copy that is behind of a switch. It then has that row, or stops.
     fences: [Vec<bool>; 2],
+    /// By the fenced nodes whose marks show no switch: whether it goes on without that row.
+    ignores: Vec<bool>,
     /// Those that would tell it, if they have stored the edit or in any case.
     tells: Option<Nodes>,
+    /// Those that have the switch in their marks, and not its row.
+    marked: Nodes,
     may_wipe: bool,
     lapse: Option<Lapse>,
 }
@@ -181,6 +205,8 @@ struct RaceState {
     has_fetched: bool,
     has_the_edit: bool,
     knows_of_switch: bool,
+    /// The fenced nodes whose marks have shown a switch.
+    shown: Nodes,
 }
 
 impl Race {
@@ -188,15 +214,21 @@ impl Race {
         let (ahead, behind, tells) = match switch {
             Switch::Neither => (founded(), founded(), None),
             Switch::Ahead { informed } => (switched(informed), founded(), Some(informed)),
+            Switch::Unrecorded { informed } => (switched(informed), founded(), Some(0)),
             Switch::Behind => (founded(), switched(0), None),
         };
+        let marked = if let Switch::Unrecorded { informed } = switch { informed } else { 0 };
         let tells = tells.filter(|_| lapse != Some(Lapse::IgnoresSwitch));
+        let ignores = ignores(with_dead(behind.clone(), dead), lapse);
         let fences = [behind, switched(0)].map(|it| fences(it, dead, lapse));
-        Race { stores: stores(&ahead), fences, tells, may_wipe, lapse }
+        Race { stores: stores(&ahead), fences, ignores, tells, marked, may_wipe, lapse }
     }
 
     fn has_caught_up(&self, state: &RaceState) -> bool {
         self.fences[usize::from(state.knows_of_switch)][usize::from(state.fenced)]
+            && (state.knows_of_switch
+                || state.shown == 0
+                || self.ignores[usize::from(state.fenced & !state.shown)])
     }
 }
 
@@ -217,8 +249,10 @@ impl Model for Race {
                 [state.stored, state.fenced, state.forgotten].map(|it| has(it, NodeId(node)));
             steps.extend((!stored && (!fenced || forgotten)).then_some(Step::Store(node)));
             steps.extend((!fenced).then_some(Step::Fence(node)));
+            let has_news = stored || !fenced && has(self.marked, NodeId(node));
             steps.extend(
-                (self.may_wipe && !state.has_wiped && stored != fenced).then_some(Step::Wipe(node)),
+                (self.may_wipe && !state.has_wiped && has_news != fenced)
+                    .then_some(Step::Wipe(node)),
             );
             let forgets = self.lapse == Some(Lapse::DoesNotSync) && fenced && !stored && !forgotten;
             steps.extend(forgets.then_some(Step::Restart(node)));
@@ -233,6 +267,7 @@ impl Model for Race {
                 let remembers = |nodes: Nodes| has(nodes & !state.forgotten, NodeId(node));
                 state.has_the_edit |= remembers(state.stored) && !state.has_fetched;
                 state.knows_of_switch |= self.tells.is_some_and(|it| remembers(it | state.stored));
+                state.shown |= Nodes::from(remembers(self.marked)) << node;
                 state.fenced |= 1 << node;
             }
             Step::FetchEarly => state.has_fetched = true,
@@ -395,6 +430,22 @@ fn each_lapse_in_the_fence_loses_a_confirmed_edit() {
         let found = discoveries(Race::new(switch, 0, false, Some(lapse)));
         println!("{lapse:?}: {:?}", found.get(NONE_IS_LOST).expect("a counterexample"));
     }
+}
+
+/// With three old holders informed, the edit may be on the newcomers alone.
+#[test]
+fn a_copy_ignores_a_switch_only_if_nothing_can_have_been_confirmed_after_it() {
+    for informed in [0b000001, 0b100000, 0b000011, 0b000111, 0b111000] {
+        for (dead, may_wipe) in [(0, true), (0b000001, false), (0b100000, false)] {
+            let race = Race::new(Switch::Unrecorded { informed }, dead, may_wipe, None);
+            let one_has_heard = RaceState { fenced: 0b111111, shown: 1, ..RaceState::default() };
+            assert!(race.has_caught_up(&one_has_heard));
+            let found = discoveries(race);
+            assert!(!found.contains_key(NONE_IS_LOST), "{informed:b}, {dead:b}: {found:?}");
+        }
+    }
+    let (switch, lapse) = (Switch::Unrecorded { informed: 0b000111 }, Lapse::IgnoresSwitchOfAFew);
+    assert!(discoveries(Race::new(switch, 0, true, Some(lapse))).contains_key(NONE_IS_LOST));
 }
 
 #[test]

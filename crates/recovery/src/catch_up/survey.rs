@@ -155,7 +155,8 @@ impl Survey {
         record: &Record,
         is_fenced: bool,
     ) -> Result<()> {
-        if self.nodes.latest_epoch() > self.fleet.epoch {
+        self.note_finish();
+        if self.nodes.latest_epoch() > self.fleet.epoch && !self.may_ignore_switch() {
             return needs_scan("the nodes know of a switch, or a scan, that no row records");
         }
         let is_left_out =
@@ -163,7 +164,6 @@ impl Survey {
         if let Some(node) = self.nodes.all.iter().find(is_left_out) {
             return needs_scan(format!("an earlier scan has left out {}", node.profile.name));
         }
-        self.note_finish();
         if !self.is_fenced_by(|node| !node.is_salvaging) {
             let why = "too few of the first volume's nodes answer to show every edit";
             return if run.runner.is_some() || is_fenced { bail!(why) } else { needs_scan(why) };
@@ -200,6 +200,18 @@ impl Survey {
     pub fn is_fenced_by(&self, counts: impl Fn(&Node) -> bool) -> bool {
         let members = self.members();
         self.fleet.is_fenced_by(|id| members.get(&id).is_some_and(|node| counts(node)))
+    }
+
+    /// Not if slivers have been sent to a volume that it has made, whose numbers would be leased again.
+    fn may_ignore_switch(&self) -> bool {
+        let (members, Survey { nodes, fleet, .. }) = (self.members(), self);
+        let epoch_of = |id| {
+            let node = members.get(&id).filter(|it| !it.is_salvaging)?;
+            Some(node.high_water_mark.epoch.max(node.memo.epoch))
+        };
+        fleet.may_ignore_switch(nodes.latest_epoch(), epoch_of)
+            && nodes.finished() <= fleet.epoch
+            && nodes.volumes().iter().all(|it| it.index() < fleet.committee.len())
     }
 
     /// Those who have left may have been unplugged since, and their secrets have ended.

@@ -3,11 +3,15 @@
 use std::{fs, os::unix::fs::symlink, thread::sleep};
 
 use ledger::testing::{Postgres, Scratch};
-use protocol::{Epoch, Memo, report::NodeState};
+use protocol::{Epoch, Memo, report::NodeState, to_coordinator::Advance};
 use serde_json::Value;
 use store::{OsDisk, Store};
 
-use crate::harness::{Blob, Cluster, DEAD_AFTER, Ledger, SMALL, eventually, nodes, psql, shell};
+use crate::{
+    harness::{Blob, Cluster, DEAD_AFTER, Ledger, SMALL, eventually, nodes, psql, shell},
+    lost_edits::memo_of,
+    other_clusters::call,
+};
 
 on_both_ledgers!(a_backup_catches_up_across_a_switch_and_no_process_restarts);
 
@@ -108,6 +112,47 @@ fn a_node_that_status_has_called_retired_is_not_needed_to_catch_up() {
     await_service(&cluster);
     cluster.read_back(&[blob]);
     assert_eq!(cluster.node("node-0").state, NodeState::Retired);
+}
+
+fn await_memos(cluster: &Cluster, names: &[String], epoch: u32) {
+    let has_heard = |name: &String| memo_of(cluster, name).epoch == Epoch(epoch);
+    eventually("they have written the switch down", || names.iter().all(has_heard));
+}
+
+/// Only a spare hears of it, which gets no slice, and so keeps no rows.
+#[test]
+fn a_failover_may_lose_a_switch_whose_row_no_node_has() {
+    let db = Scratch::sqlite();
+    let cluster = up(&db, "--dead-after 10m");
+    let (blob, spare) = (save(&cluster, 1000), cluster.add(1));
+    cluster.await_finish();
+    cluster.operate(&format!("maintenance {} --for 1h", spare[0])).ok();
+    db.back_up();
+    cluster.kill(&nodes(0..4));
+    assert_eq!(call(&cluster, &Advance::default()).unwrap(), Epoch(2));
+    await_memos(&cluster, &spare, 2);
+    assert!(memo_of(&cluster, &spare[0]).slices.is_empty());
+    promote_the_backup(&db, &cluster, 1);
+    cluster.start(&nodes(0..4));
+    await_service(&cluster);
+    cluster.read_back(&[blob]);
+    cluster.await_finish();
+}
+
+/// The backup knows none of the new holders, and no edit takes the switch's row to the old ones.
+#[test]
+fn old_holders_that_have_stored_a_switch_have_its_row() {
+    let db = Scratch::sqlite();
+    let cluster = up(&db, "--dead-after 10m");
+    let blob = save(&cluster, 1000);
+    db.back_up();
+    cluster.replace(&nodes(0..4));
+    cluster.operate("epoch advance").ok();
+    await_memos(&cluster, &nodes(0..4), 2);
+    promote_the_backup(&db, &cluster, 1);
+    await_service(&cluster);
+    cluster.read_back(&[blob]);
+    cluster.await_state(&nodes(0..4), NodeState::Retired);
 }
 
 /// The nodes delete at once, so only the copy that the last row names is left.

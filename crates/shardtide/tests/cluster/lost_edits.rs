@@ -71,7 +71,7 @@ fn restore_and_rebuild(db: &Scratch, cluster: &Cluster) {
 }
 
 /// Read from a copy of its identity files, since the node is running.
-fn memo_of(cluster: &Cluster, name: &str) -> Memo {
+pub fn memo_of(cluster: &Cluster, name: &str) -> Memo {
     let (data_dir, copy) = (cluster.process(name).data_dir, TempDir::new().unwrap());
     for file in ["identity-0", "identity-1"] {
         fs::copy(data_dir.join(file), copy.path().join(file)).unwrap();

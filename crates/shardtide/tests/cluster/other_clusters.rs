@@ -24,7 +24,7 @@ fn empty(cluster: &Cluster, folder: &str) {
 }
 
 /// With the join secret, since no token may work.
-fn call<C: protocol::Call>(cluster: &Cluster, call: &C) -> Result<C::Reply, wire::Error> {
+pub fn call<C: protocol::Call>(cluster: &Cluster, call: &C) -> Result<C::Reply, wire::Error> {
     let secrets = cluster.secret().parse().unwrap();
     let ask = async { Network::new(&secrets).peer(&cluster.coordinator()).call(call).await };
     Runtime::new().unwrap().block_on(ask)
