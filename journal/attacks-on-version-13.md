@@ -22,7 +22,7 @@ Not tried: Patroni, flipped bits, a completion that is cut off, and a real proxy
 
 No blob, name, version, lock or revocation was lost. It tried backups out of order, purged and repaired blobs, two switches with the leavers wiped, a catch-up killed at four steps, seven lossy promotions under load, an old copy that went on confirming, and a cluster of 8a78b3d5.
 
-**One find, open.** After a catch-up, a later scan says that tokens were dropped, though none was. `Txn::note_tokens` goes by the last rebuild, where the last scan is meant. By reading, that row also makes later replays take the path for forked histories.
+**One find, [since fixed](bugs/tokens-said-dropped.md).** After a catch-up, a later scan said that tokens were dropped, though none was.
 So run the patch's `histories.py restores` and `all-looks-the-same-afterwards.py` again after mending it.
 
 Not tried: a real Patroni's lossy failover, parts in an extent that the backup has as closed, `ledger drop-holds`, lifecycle rules, scoped tokens, full disks, and rows that expire.

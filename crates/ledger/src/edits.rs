@@ -248,11 +248,11 @@ impl Txn {
         .map(drop)
     }
 
-    /// An earlier version's rebuild dropped tokens without a word in the record. This makes up for that,
+    /// An earlier version's scan dropped tokens without a word in the record. This makes up for that,
     /// once the nodes have vouched for this run of the ledger.
     pub async fn note_tokens(&mut self, vouched: CommitNumber) -> Result<()> {
         let history = &self.fleet().history;
-        if history.last_rebuild() > CommitNumber(0)
+        if history.last_scan() > CommitNumber(0)
             && !history.has_noted_tokens
             && vouched >= history.last_skip()
         {

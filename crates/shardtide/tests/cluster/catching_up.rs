@@ -284,6 +284,23 @@ fn a_restored_backup_waits_for_the_command() {
 }
 
 #[test]
+fn a_later_scan_does_not_say_that_a_catch_up_has_dropped_tokens() {
+    let db = Scratch::sqlite();
+    let cluster = up(&db, "");
+    db.back_up();
+    save(&cluster, 1000);
+    promote_the_backup(&db, &cluster, 1);
+    await_service(&cluster);
+    // By then the nodes have vouched for the new term.
+    cluster.await_finish();
+    save(&cluster, 2000);
+    cluster.kill(&cluster.names());
+    db.lose();
+    let scan = cluster.run("ledger rebuild --dir cluster");
+    assert!(scan.code == 0 && !scan.stderr.contains("has dropped"), "{}", scan.stderr);
+}
+
+#[test]
 fn trying_a_backup_deposes_no_ledger_that_works() {
     let db = Scratch::sqlite();
     let cluster = up(&db, "--dead-after 1m");
