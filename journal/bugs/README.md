@@ -683,7 +683,7 @@ Each page has the tests and the cost. The [README](../../README.md#known-issues)
 | [lost-switch](lost-switch.md) | fixed | a failover that lost a fresh switch needed a scan |
 | [old-term-key](old-term-key.md) | fixed | an edit hung for 15 s just after a catch-up |
 | [tokens-said-dropped](tokens-said-dropped.md) | fixed | after a catch-up, a scan said that tokens were dropped |
-| [stale-hold](stale-hold.md) | fixed in part | a rebuild was refused for a blob that had been deleted |
+| [stale-hold](stale-hold.md) | fixed | a rebuild was refused for a blob that had been deleted |
 | [users-6](users-6.md), users-8 | fixed | a scope's refusal misleads, a slip in one passes, and `stat` takes no key |
 | [echo-2](echo-2.md) | fixed | after a rebuild, `undelete --since` beyond the grace brings back another value |
 | [edges-1](edges-1.md) | fixed | a retry of AWS's SDK for PHP undoes a later write |

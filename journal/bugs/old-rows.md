@@ -9,4 +9,7 @@
 
 **Fix.** From version 13 a rebuild [begins at a snapshot](../catalog-snapshots.md) in both cases, which only the copy that served can have had attested. A cluster that is too young to have one has every row, and replays those on an empty catalog.
 
-**What is left.** Both remain at version 12, and in an upgraded cluster until its first snapshot. They also remain if the ledger only catches up, so give `--scan` to a rebuild from a stale copy. The way round the second is to rebuild from the copy that confirmed, or from a backup from before the fork.
+**What is left.** Both remain at version 12, and in an upgraded cluster until its first snapshot. The way round the second is to rebuild from the copy that confirmed, or from a backup from before the fork.
+
+A catch-up has neither. It leaves to the scan any row of 0.2.0, and any copy that has made an edit which gives way. That was so from its first commit, but had no test, and was listed as open:
+`a_stale_copy_catches_up_only_if_it_has_dropped_nothing_that_must_come_back`.

@@ -7,10 +7,13 @@ The scan then found a hold with no blob, and asked for `--abandon-blobs`.
 
 **Cause.** Nothing attests a hold, so each counts as confirmed. Only one that is marked as unchecked, and that no node has, was known to be unanswered.
 
-**Fix.** If the histories have forked, no edit is missing, and a blob that can't be put together has no name, the scan looks for its last `Saved` or `Purged`. If that is a purge, its holds are void, and the scan says so.
-It looks only when it would otherwise refuse, since that takes a pass over the rows.
+**The first fix** voided the holds of a missing blob whose last row was a purge. It left two wrong answers. A catch-up made no such check, so `status` called the deleted blob lost.
+And a purge may itself be the stale copy's: then a blob with a confirmed hold, which was lost beyond f, was called deleted, and given up without consent.
 
-**Test.** `a_stale_copys_hold_of_a_purged_blob_does_not_have_it_missed`, in which a blob that was never purged is still missed. The seed showed the bug; that test was not run without the fix.
+**Fix.** Nothing attests a hold or a purge, so those two rows look the same whichever copy was stale. The verdict on a fork now lists the blobs that are *held in vain*: the purge is in no branch that is known to be stale, and every hold beside it is in one.
+A row is known to be stale if another branch has an attested row, or if no node has it. A scan voids those holds if the blob is missing, and a catch-up voids them in any case. Both say so.
 
-**Left, by reading.** A catch-up makes no such check, so it would keep the hold, and `status` would call the blob lost. It takes a ledger that goes back by more than the grace period and `--delete-after`.
-And a blob that only the stale copy had purged, and that is also lost beyond f, is given up with a line, and without consent.
+**Tests.** `a_stale_copys_hold_of_a_purged_blob_does_not_have_it_missed`, whose release is now attested as a gateway's is; `nor_does_it_outlast_a_catch_up`; `a_stale_copys_purge_does_not_have_a_lost_blob_taken_for_deleted`.
+
+**If neither copy has attested anything since they parted,** the hold may have been confirmed, and it stays. A scan then asks for consent, and after a catch-up the blob counts as lost.
+With the defaults the nodes delete three days after the purge, so it takes that long with no deletion, overwrite or token.

@@ -2,10 +2,7 @@
 //!
 //! That needs no memo, so it holds whatever is wrong with the list of nodes or with their disks.
 
-use std::{
-    collections::{BTreeMap, BTreeSet},
-    iter::repeat,
-};
+use std::{collections::BTreeSet, iter::repeat};
 
 use anyhow::{Result, bail};
 use ledger::{Claim, FoundManifest, Remains, Replay};
@@ -17,7 +14,6 @@ use protocol::{
 use crate::{
     Consent, blobs,
     branches::is_within,
-    conflicts,
     progress::{Progress, Stage},
 };
 
@@ -153,46 +149,30 @@ pub async fn check(
         }
         progress
     };
-    let (mut count, mut doubted) = (Some(count), vec![]);
-    let may_be_stale =
-        |it: &Claim| before.has_every_edit && !before.is_one_history && it.names.is_empty();
-    let first = remains.check_claims(&known, |claims| {
-        match count.take_if(|_| !claims.iter().any(may_be_stale)) {
-            Some(count) => count(claims),
-            None => {
-                doubted.extend(claims.into_iter().filter(may_be_stale));
-                before.clone()
-            }
-        }
-    });
-    let checked = first.await?;
-    let Some(count) = count else { return Ok(checked) };
-    void_holds_of_purged(remains, before, doubted, &consent.tell).await?;
+    void_holds(remains, before, &known, &consent.tell).await?;
     Ok(remains.check_claims(&known, count).await?)
 }
 
-/// Nodes delete a purged blob only once they have vouched for that ledger, after which no copy without
-/// the purge confirms anything. So a hold that outlasts it is a stale copy's, and was never answered.
-async fn void_holds_of_purged(
+/// Of those of these blobs that are [held in vain](crate::conflicts::Verdicts::held_in_vain), and have no name.
+pub async fn void_holds(
     remains: &mut Remains,
     progress: &Progress,
-    claims: Vec<Claim>,
+    blobs: &[ContentId],
     tell: &(dyn Fn(String) + Sync),
 ) -> Result<()> {
-    let mut is_purged = BTreeMap::from_iter(claims.iter().map(|it| (it.blob, false)));
-    let visit = |row: Row, _| {
-        for outcome in row.outcomes {
-            match outcome {
-                Outcome::Purged { blob } => is_purged.entry(blob).and_modify(|it| *it = true),
-                Outcome::Saved { blob } => is_purged.entry(blob.id).and_modify(|it| *it = false),
-                _ => continue,
-            };
-        }
+    let is_in_vain =
+        |id: &_| progress.verdicts.as_ref().is_some_and(|it| it.held_in_vain.contains(id));
+    let (blobs, mut claims) = (Vec::from_iter(blobs.iter().copied().filter(is_in_vain)), vec![]);
+    if blobs.is_empty() {
+        return Ok(());
+    }
+    let keep = |found| {
+        claims = found;
+        progress
     };
-    let vouched = remains.edits_vouched().await?;
-    conflicts::each_row(remains, vouched, visit).await?;
+    remains.check_claims(&blobs, keep).await?;
     let mut outcomes = vec![];
-    for Claim { blob, holds, .. } in claims.into_iter().filter(|it| is_purged[&it.blob]) {
+    for Claim { blob, holds, .. } in claims.into_iter().filter(|it| it.names.is_empty()) {
         tell(format!(
             "Skipping a stale copy's holds {holds:?} of blob {blob}, which had been deleted"
         ));
@@ -202,7 +182,7 @@ async fn void_holds_of_purged(
         }
     }
     let outcomes = repeat(RowId::MAX).zip(outcomes).collect();
-    remains.note_claims(outcomes, false, |_| progress.clone()).await?;
+    remains.note_claims(outcomes, false, |_| progress).await?;
     Ok(())
 }
 

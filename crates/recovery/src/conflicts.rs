@@ -39,6 +39,9 @@ pub struct Verdicts {
     pub to_take_back: BTreeSet<EditId>,
     /// The ledger's own edits of buckets and keys that are to be replayed.
     pub to_repeat: BTreeSet<EditId>,
+    /// Blobs that the copy which served has purged, and that another has held without answering.
+    #[serde(default)]
+    pub held_in_vain: BTreeSet<ContentId>,
 }
 
 impl Verdicts {
@@ -331,6 +334,40 @@ impl Survey {
         .await
     }
 
+    /// A purge and a hold look the same whichever copy was the stale one, since nothing attests either.
+    /// Only a confirmed edit beside the hold tells, or that no node has the hold.
+    async fn held_in_vain(&self, remains: &mut Remains) -> Result<BTreeSet<ContentId>> {
+        let (branches, unsaved) = (&self.branches, remains.unsaved_rows().await?);
+        let proved = branches.last_in_each(branches.proved());
+        let is_stale = |row| {
+            branches.proof(row) == Proof::None
+                && (unsaved.contains(&row) || proved.iter().any(|&it| branches.are_apart(row, it)))
+        };
+        let mut purged = BTreeMap::new();
+        each_row(remains, self.start, |row, _| {
+            for outcome in &row.outcomes {
+                match outcome {
+                    Outcome::Purged { blob } if !is_stale(row.id) => purged.insert(*blob, row.id),
+                    Outcome::Saved { blob } => purged.remove(&blob.id),
+                    _ => None,
+                };
+            }
+        })
+        .await?;
+        let (mut in_vain, mut answered) = (BTreeSet::new(), BTreeSet::new());
+        each_row(remains, self.start, |row, _| {
+            for outcome in &row.outcomes {
+                if let Outcome::Held { blob, .. } = outcome
+                    && purged.get(blob).is_some_and(|&it| branches.are_apart(row.id, it))
+                {
+                    if is_stale(row.id) { &mut in_vain } else { &mut answered }.insert(*blob);
+                }
+            }
+        })
+        .await?;
+        Ok(&in_vain - &answered)
+    }
+
     /// The edits that give way.
     async fn losers(&self, remains: &mut Remains) -> Result<BTreeMap<EditId, Defeat>> {
         let (mut doubtful, mut losers) = (BTreeMap::<Subject, Vec<_>>::new(), BTreeMap::new());
@@ -425,6 +462,9 @@ pub async fn judge(
         }
     })
     .await?;
+    if progress.has_every_edit {
+        verdicts.held_in_vain = survey.held_in_vain(remains).await?;
+    }
     progress.unattested.retain(|&row| survey.branches.proof(row) == Proof::None);
     progress.verdicts = Some(verdicts);
     Ok(())

@@ -210,6 +210,10 @@ impl Run<'_> {
             noting = if let Stage::NotingClaims(next) = noted.stage { Some(next) } else { None };
             progress.refuted = noted.refuted;
         }
+        let in_vain = progress.verdicts.iter().flat_map(|it| it.held_in_vain.iter().copied());
+        for blobs in Vec::from_iter(in_vain).chunks(SETTLED_AT_ONCE) {
+            claims::void_holds(remains, progress, blobs, self.tell).await?;
+        }
         // Every blob is the ledger's own, and none has been recovered anew.
         let cleared = CommitNumber(i64::MAX as u64);
         let is_one_history = progress.is_one_history;

@@ -339,6 +339,15 @@ impl Rig<'_> {
         rebuild_with(self.db, &self.archive.addresses, consent).await.map(|(_, told)| told)
     }
 
+    /// As the command does: it scans only if it must. Says whether it has caught up.
+    async fn catch_up_or_scan(&self) -> bool {
+        let (ledger, nodes) = (self.db.url(), self.archive.addresses.clone());
+        let consent = Consent { tell: Box::new(|it| println!("{it}")), ..Consent::default() };
+        let config = Config { ledger, nodes, settings: settings(PAGE_SIZE), consent };
+        let report = recovery::rebuild(config, false, &SECRET.into(), drop).await;
+        report.unwrap().caught_up_rows.is_some()
+    }
+
     async fn ask<T: Send + 'static>(
         &self,
         ask: impl FnOnce(&mut Txn) -> futures::future::BoxFuture<'_, ledger::Result<T>> + Send + 'static,

@@ -12,6 +12,8 @@ ledger::on_both_databases!(
     with_every_edit_only_a_blob_that_nothing_explains_is_held,
     a_blob_that_was_deleted_since_the_backup_stays_deleted,
     a_stale_copys_hold_of_a_purged_blob_does_not_have_it_missed,
+    nor_does_it_outlast_a_catch_up,
+    a_stale_copys_purge_does_not_have_a_lost_blob_taken_for_deleted,
 );
 
 /// With no hold of the rig's own first rebuild, and a backup. Blob 0 is named, and the others are held.
@@ -59,7 +61,7 @@ async fn purge(rig: &Rig<'_>, blob: u64) {
 
 async fn a_stale_copys_hold_of_a_purged_blob_does_not_have_it_missed(db: &Scratch) {
     let rig = start(db).await;
-    rig.edit(&[Grace(0), Release(1, "ada"), Release(2, "ada")]).await;
+    rig.confirm(&[Grace(0), Release(1, "ada"), Release(2, "ada")]).await;
     purge(&rig, 2).await;
     rig.edit(&[]).await;
     for blob in [1, 2] {
@@ -77,6 +79,34 @@ async fn a_stale_copys_hold_of_a_purged_blob_does_not_have_it_missed(db: &Scratc
     rig.rebuild(Consent::default()).await.unwrap();
     assert_eq!(state(&rig, 2).await, None);
     assert!(state(&rig, 1).await.is_some_and(|(holds, _)| holds.contains(&"bo".into())));
+}
+
+async fn nor_does_it_outlast_a_catch_up(db: &Scratch) {
+    let rig = start(db).await;
+    rig.confirm(&[Grace(0), Release(1, "ada"), Release(2, "ada")]).await;
+    purge(&rig, 2).await;
+    rig.edit(&[]).await;
+    remove(&rig.archive, stripe_id(2, 0)).await;
+    db.restore();
+    rig.edit(&[Hold(1, "bo"), Hold(2, "bo")]).await;
+
+    assert!(rig.catch_up_or_scan().await);
+    assert_eq!([state(&rig, 1).await, state(&rig, 2).await], [held_by(&["bo"]), None]);
+}
+
+async fn a_stale_copys_purge_does_not_have_a_lost_blob_taken_for_deleted(db: &Scratch) {
+    let rig = start(db).await;
+    rig.confirm(&[Grace(0), Release(2, "ada")]).await;
+    rig.back_up().await;
+    rig.edit(&[Hold(2, "bo")]).await;
+    db.restore();
+    purge(&rig, 2).await;
+    rig.edit(&[]).await;
+    remove(&rig.archive, stripe_id(2, 0)).await;
+    db.restore();
+
+    let refusal = rig.rebuild(Consent::default()).await.unwrap_err();
+    assert!(refusal.contains(&blob_id(2).to_string()), "{refusal}");
 }
 
 async fn with_every_edit_only_a_blob_that_nothing_explains_is_held(db: &Scratch) {

@@ -426,3 +426,24 @@ async fn a_rebuild_from_the_stale_copy_has_the_marker_that_it_had_removed() {
         assert_eq!(rebuilt, confirmed);
     }
 }
+
+#[tokio::test(flavor = "multi_thread")]
+async fn a_stale_copy_catches_up_only_if_it_has_dropped_nothing_that_must_come_back() {
+    let (marker, settings) = ([LOCKING[0], Put("a", 0), Delete("a")], [Rules(3), TagBucket(1)]);
+    for (common, stale, catches_up) in [
+        (&marker[..], RemoveNewest("a"), false),
+        (&settings[..], DeleteBucket, false),
+        (&settings[..], Hold(0, "bo"), true),
+    ] {
+        let db = Scratch::sqlite();
+        let rig = Rig::start_upgraded(&db).await;
+        rig.confirm(common).await;
+        rig.back_up().await;
+        rig.confirm(&[Put("a", 1), Hold(0, "bo")]).await;
+        let confirmed = catalog(&rig).await;
+        db.restore();
+        rig.edit(&[stale]).await;
+        let has_caught_up = rig.catch_up_or_scan().await;
+        assert_eq!((catalog(&rig).await, has_caught_up), (confirmed, catches_up), "{stale:?}");
+    }
+}
