@@ -58,7 +58,8 @@ async fn commit_stale_edits(txn: &mut Txn) -> ledger::Result<()> {
 
 #[test]
 fn a_rebuild_lets_no_edit_of_a_stale_copy_displace_a_confirmed_one() {
-    let cluster = Cluster::up(SMALL);
+    // Or it may stop while a duplicate is half deleted, and the scan would ask about that fragment.
+    let cluster = Cluster::up(&format!("{SMALL} --delete-after 1h"));
     let catalog = || (shell(&cluster, CATALOG), cluster.operate("retention").ok());
     shell(&cluster, BEFORE_THE_FORK);
     copy_the_ledger(&cluster);
