@@ -59,6 +59,8 @@ impl Node {
             let until = Instant::now() + response.dead_after / 3;
             state.unsaved_rows.switch = Some((response.commit_number, until));
         }
+        // Enough others have it then, and a node that has retired can fetch no rows.
+        state.unsaved_rows.switch.take_if(|_| response.due.is_none());
         state.unsaved_rows.lacks_switch()
     }
 

@@ -15,6 +15,9 @@ use crate::{
 
 on_both_ledgers!(a_backup_catches_up_across_a_switch_and_no_process_restarts);
 
+/// With so many shards a node fetches the record only twice a minute.
+const FETCHES_RARELY: &str = "--nodes 5 --shards 400 --tolerate 80";
+
 fn up(db: &Scratch, flags: &str) -> Cluster {
     Cluster::up(&format!("{SMALL} {flags} --ledger {}", db.url()))
 }
@@ -42,6 +45,11 @@ fn await_service(cluster: &Cluster) -> Blob {
     let blob = Blob::random(9);
     eventually("uploads go on", || cluster.try_put(&blob).unwrap().status().is_success());
     blob
+}
+
+fn await_catch_up(cluster: &Cluster) {
+    cluster.assert_logged("coordinator-0", &["had lost commits in a failover, and has caught up"]);
+    await_service(cluster);
 }
 
 fn save(cluster: &Cluster, len: usize) -> Blob {
@@ -134,7 +142,7 @@ fn a_failover_may_lose_a_switch_whose_row_no_node_has() {
     assert!(memo_of(&cluster, &spare[0]).slices.is_empty());
     promote_the_backup(&db, &cluster, 1);
     cluster.start(&nodes(0..4));
-    await_service(&cluster);
+    await_catch_up(&cluster);
     cluster.read_back(&[blob]);
     cluster.await_finish();
 }
@@ -143,16 +151,19 @@ fn a_failover_may_lose_a_switch_whose_row_no_node_has() {
 #[test]
 fn old_holders_that_have_stored_a_switch_have_its_row() {
     let db = Scratch::sqlite();
-    let cluster = up(&db, "--dead-after 10m");
+    let cluster = Cluster::up(&format!("{FETCHES_RARELY} --dead-after 10m --ledger {}", db.url()));
     let blob = save(&cluster, 1000);
     db.back_up();
-    cluster.replace(&nodes(0..4));
-    cluster.operate("epoch advance").ok();
-    await_memos(&cluster, &nodes(0..4), 2);
+    let newcomers = cluster.replace(&nodes(0..5));
+    // So the change can't finish.
+    cluster.kill(&newcomers);
+    assert_eq!(call(&cluster, &Advance::default()).unwrap(), Epoch(2));
+    await_memos(&cluster, &nodes(0..5), 2);
     promote_the_backup(&db, &cluster, 1);
-    await_service(&cluster);
+    cluster.start(&newcomers);
+    await_catch_up(&cluster);
     cluster.read_back(&[blob]);
-    cluster.await_state(&nodes(0..4), NodeState::Retired);
+    cluster.await_state(&nodes(0..5), NodeState::Retired);
 }
 
 /// The nodes delete at once, so only the copy that the last row names is left.
@@ -201,9 +212,7 @@ fn the_last_row_says_which_copy_of_a_blob_stands() {
 #[test]
 fn a_blob_that_the_nodes_have_deleted_does_not_come_back() {
     let db = Scratch::sqlite();
-    // With so many shards a node fetches the record only twice a minute.
-    let shape = "--nodes 5 --shards 400 --tolerate 80";
-    let cluster = Cluster::up(&format!("{shape} --delete-after 0s --ledger {}", db.url()));
+    let cluster = Cluster::up(&format!("{FETCHES_RARELY} --delete-after 0s --ledger {}", db.url()));
     cluster.operate("retention --grace 5s").ok();
     let blob = save(&cluster, 500_000);
     let stored = || cluster.gauge("node", "stored_bytes", "");
@@ -290,7 +299,7 @@ fn a_later_scan_does_not_say_that_a_catch_up_has_dropped_tokens() {
     db.back_up();
     save(&cluster, 1000);
     promote_the_backup(&db, &cluster, 1);
-    await_service(&cluster);
+    await_catch_up(&cluster);
     // By then the nodes have vouched for the new term.
     cluster.await_finish();
     save(&cluster, 2000);
