@@ -67,6 +67,10 @@ It has six shards with f = 1, the fewest of which two sets of 2f + 1 need not me
 
 In the simulator, `--case lossy-failovers` promotes a copy that lacks up to 10 s, among the other faults, and kills coordinators as they catch up.
 
+Of its first 150 seeds two failed. In 110 a node had joined in the lost commits, at another's old address, and had released slices. The catch-up took it for one that a scan had left out, and now goes by its mark:
+`a_newcomer_with_only_released_slices_was_not_left_out_by_a_scan`. In 143 the whole fleet had been replaced and unplugged within the lost 5 s, so the ledger knew no address that answered. That takes the command with `--nodes`,
+and the simulator now promotes a fresher standby instead. Nodes could give their addresses with a refused heartbeat.
+
 ## Measured
 
 A debug build of the packaged fleet on PostgreSQL, on one machine at a load of about 100. Each is one run.

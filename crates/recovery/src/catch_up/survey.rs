@@ -159,8 +159,12 @@ impl Survey {
         if self.nodes.latest_epoch() > self.fleet.epoch && !self.may_ignore_switch() {
             return needs_scan("the nodes know of a switch, or a scan, that no row records");
         }
-        let is_left_out =
-            |it: &&Node| self.fleet.find(&it.profile.name).is_none() && !it.memo.slices.is_empty();
+        let is_left_out = |Node { profile, memo, high_water_mark: mark, .. }: &&Node| {
+            // A newcomer of the lost commits may have slices of an ignored switch, or released ones.
+            let is_a_newcomer = !self.fleet.history.was_scanned_after(mark.commit_number)
+                && (memo.epoch > self.fleet.epoch || memo.slices.keys().all(Vec::is_empty));
+            self.fleet.find(&profile.name).is_none() && !memo.slices.is_empty() && !is_a_newcomer
+        };
         if let Some(node) = self.nodes.all.iter().find(is_left_out) {
             return needs_scan(format!("an earlier scan has left out {}", node.profile.name));
         }

@@ -3,7 +3,7 @@
 use std::{fs, os::unix::fs::symlink, thread::sleep};
 
 use ledger::testing::{Postgres, Scratch};
-use protocol::{Epoch, Memo, report::NodeState, to_coordinator::Advance};
+use protocol::{Epoch, Memo, Shard, Slice, Volume, report::NodeState, to_coordinator::Advance};
 use serde_json::Value;
 use store::{OsDisk, Store};
 
@@ -303,10 +303,29 @@ fn a_later_scan_does_not_say_that_a_catch_up_has_dropped_tokens() {
     // By then the nodes have vouched for the new term.
     cluster.await_finish();
     save(&cluster, 2000);
+    await_memos(&cluster, &nodes(0..4), cluster.status().epoch.0);
     cluster.kill(&cluster.names());
     db.lose();
     let scan = cluster.run("ledger rebuild --dir cluster");
     assert!(scan.code == 0 && !scan.stderr.contains("has dropped"), "{}", scan.stderr);
+}
+
+#[test]
+fn a_newcomer_with_only_released_slices_was_not_left_out_by_a_scan() {
+    let db = Scratch::sqlite();
+    let cluster = up(&db, "");
+    db.back_up();
+    save(&cluster, 1000);
+    let newcomer = cluster.add(1);
+    let address = cluster.node(&newcomer[0]).address;
+    cluster.kill(&[&newcomer[..], &["coordinator-0".into()]].concat());
+    let store = Store::open(OsDisk::new(cluster.process(&newcomer[0]).data_dir), &newcomer[0]);
+    let slices = [(vec![], vec![Slice { volume: Volume(0), shard: Shard(0) }])].into();
+    store.unwrap().record_memo(Memo { epoch: Epoch(1), slices, ..Memo::default() }).unwrap();
+    db.restore();
+    cluster.start(&newcomer);
+    let report: Value = cluster.run(&format!("{} --nodes {address}", command(&db.url()))).json();
+    assert!(report["caught_up_rows"].as_u64() > Some(0), "{report}");
 }
 
 #[test]
