@@ -24,8 +24,17 @@ const CATCHES_UP_WITHIN: f64 = 180.0;
 impl Faults {
     pub async fn fail_over(self: &Rc<Self>) {
         let cluster = &self.cluster;
-        let standby = cluster.ledger.back_up();
+        let (mut standby, known) = (cluster.ledger.back_up(), cluster.fleet());
         sleep(seconds(random_range(0.0..one_of(&[0.05, 1.0, 10.0])))).await;
+        // If its whole fleet has been unplugged, an operator has to name some of today's nodes.
+        if let Some(fleet) = known
+            && let Some(holders) = fleet.committee.first()
+            && holders
+                .iter()
+                .all(|it| cluster.server(&fleet.member(it.holder).profile.name).is_none())
+        {
+            standby = cluster.ledger.back_up();
+        }
         cluster.ledger.promote(&standby).await;
         tracing::info!("fault: a server is promoted that is back at {:.3}", standby.taken);
         report::count(|counts| counts.faults += 1);
