@@ -63,7 +63,8 @@ impl Client {
         if shows.is_none() {
             return self.call_with_fresh_marks(quorum, lane, question).await;
         }
-        let CollectedMarks { node_marks, allows_not_found } = self.collect_marks(quorum).await?;
+        let CollectedMarks { node_marks, allows_not_found, .. } =
+            self.collect_marks(quorum).await?;
         let call = Vouched { node_marks, call: question.clone(), shows };
         if let Some(answer) = self.coordinators.call(lane, &call).await? {
             return Ok((answer, allows_not_found));

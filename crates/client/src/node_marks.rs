@@ -13,8 +13,9 @@ use std::{
 use futures::{FutureExt, StreamExt, future::select_ok, stream::FuturesUnordered};
 use parking_lot::Mutex;
 use protocol::{
-    Call, Cause, CommitNumber, Marks, NodeId,
+    Call, Cause, CommitNumber, Marks, NodeId, Party, RpcError,
     fleet::Fleet,
+    read_leases::{Group, Promise, PromisedMarks},
     to_coordinator::{CheckMarks, NodeMarks, View, Vouched},
     to_node::GetMarks,
 };
@@ -37,7 +38,7 @@ const READ_WAITS: Duration = Duration::from_secs(8);
 const TOO_FEW: &str = "too few nodes can vouch that the ledger has not gone back";
 
 /// Rounds for reads and denials begin this far apart for each node that they ask, and [`PAUSE`] at
-/// most. So a flood of those makes 10,000 calls a second.
+/// most. So a flood of those makes 10,000 calls a second. Those that a read lease answers need no pause.
 const PAUSE_FOR_EACH_NODE: Duration = Duration::from_micros(100);
 
 /// A revocation takes about as long to reach a gateway in any case.
@@ -61,6 +62,8 @@ pub enum MarkQuorum {
 pub struct CollectedMarks {
     pub node_marks: NodeMarks,
     pub allows_not_found: bool,
+    /// Enough of the nodes have also promised, so the marks may go into a read lease.
+    pub is_promised: bool,
 }
 
 #[derive(Default)]
@@ -147,7 +150,7 @@ impl Client {
     /// `None` if they were an earlier committee's.
     pub(crate) async fn call_with_marks<C: Call + Clone>(
         &self,
-        CollectedMarks { node_marks, allows_not_found }: CollectedMarks,
+        CollectedMarks { node_marks, allows_not_found, .. }: CollectedMarks,
         lane: Lane,
         call: &C,
     ) -> Result<Option<(C::Reply, bool)>> {
@@ -233,7 +236,9 @@ impl Client {
                     self.view().map_or(0, |it| it.fleet.mark_tally().replicas().len() as u32);
                 *next_at.lock() = Some(Instant::now() + PAUSE.min(nodes * PAUSE_FOR_EACH_NODE));
             }
-            (round, self.collect_in_current_view(quorum).await)
+            let collected = self.collect_in_current_view(quorum).await;
+            next_at.lock().take_if(|_| self.read_leases.is_running());
+            (round, collected)
         };
         rounds.get_or_run(|(round, _)| *round > too_early, round).await.1
     }
@@ -256,9 +261,9 @@ impl Client {
 
     async fn collect_in(&self, view: &View, quorum: MarkQuorum) -> Result<CollectedMarks> {
         if quorum != MarkQuorum::OfAnyVolume {
-            return self.collect_from_replicas(view, quorum).await;
+            return self.collect_by_lease(view, quorum).await;
         }
-        let replicas = self.collect_from_replicas(view, MarkQuorum::ForRead);
+        let replicas = self.collect_by_lease(view, MarkQuorum::ForRead);
         Ok(select_ok([replicas.boxed(), self.collect_from_any_volume(view).boxed()]).await?.0)
     }
 
@@ -270,7 +275,7 @@ impl Client {
         sleep(SILENT_AFTER + PAUSE).await;
         let (mut tallies, began) = (fleet.revocation_tallies(), Instant::now());
         let mut awaited = BTreeSet::from_iter(tallies.iter().flat_map(|it| it.replicas()));
-        let ask = |&node| async move { (node, self.marks_of(fleet, node, began).await) };
+        let ask = |&node| async move { (node, self.marks_of(fleet, node, None, began).await) };
         let mut calls = FuturesUnordered::from_iter(awaited.iter().map(ask));
         let (mut marks, mut failures) =
             (Marks::from_iter([*commit_number]), NodeFailures::default());
@@ -283,30 +288,33 @@ impl Client {
             awaited.remove(&node);
             match answer {
                 Ok(theirs) => {
-                    marks.extend(theirs.iter());
+                    marks.extend(theirs.marks.iter());
                     tallies.iter_mut().for_each(|it| it.count(node));
                 }
                 Err(why) => failures.note(node, why),
             }
         }
         let node_marks = NodeMarks { cluster: fleet.cluster, epoch: fleet.epoch, marks };
-        Ok(CollectedMarks { node_marks, allows_not_found: false })
+        Ok(CollectedMarks { node_marks, allows_not_found: false, is_promised: false })
     }
 
-    async fn collect_from_replicas(
+    pub(crate) async fn collect_from_replicas(
         &self,
         View { commit_number, fleet, .. }: &View,
         quorum: MarkQuorum,
+        promise_to: Option<&Group>,
     ) -> Result<CollectedMarks> {
         let (mut tally, began) = (fleet.mark_tally(), Instant::now());
         let mut awaited = tally.replicas();
-        let ask = |node| async move { (node, self.marks_of(fleet, node, began).await) };
+        let ask = |node| async move { (node, self.marks_of(fleet, node, promise_to, began).await) };
         let mut calls = FuturesUnordered::from_iter(awaited.iter().copied().map(ask));
         // With this, the ledger checks that the view's committee is its own.
         let (mut marks, mut failures) =
             (Marks::from_iter([*commit_number]), NodeFailures::default());
-        while !tally.is_enough() {
-            let will_do = quorum != MarkQuorum::ForNotFound && tally.meets_every_mark();
+        let mut promised = promise_to.map(|_| fleet.mark_tally());
+        while !promised.as_ref().unwrap_or(&tally).is_enough() {
+            let will_do =
+                tally.is_enough() || quorum != MarkQuorum::ForNotFound && tally.meets_every_mark();
             let limit = began + if will_do { SILENT_AFTER } else { GIVE_UP_AFTER };
             let Ok(Some((node, answer))) = timeout_at(limit, calls.next()).await else {
                 if will_do {
@@ -318,14 +326,19 @@ impl Client {
             awaited.remove(&node);
             match answer {
                 Ok(theirs) => {
-                    marks.extend(theirs.iter());
+                    marks.extend(theirs.marks.iter());
                     tally.count(node);
+                    promised
+                        .iter_mut()
+                        .filter(|_| theirs.is_promised)
+                        .for_each(|it| it.count(node));
                 }
                 Err(why) => failures.note(node, why),
             }
         }
         let node_marks = NodeMarks { cluster: fleet.cluster, epoch: fleet.epoch, marks };
-        Ok(CollectedMarks { node_marks, allows_not_found: tally.is_enough() })
+        let is_promised = promised.is_some_and(|it| it.is_enough());
+        Ok(CollectedMarks { node_marks, allows_not_found: tally.is_enough(), is_promised })
     }
 
     /// Tries again for a moment, since the node may be starting.
@@ -333,15 +346,38 @@ impl Client {
         &self,
         fleet: &Fleet,
         node: NodeId,
+        promise_to: Option<&Group>,
         began: Instant,
-    ) -> Result<Marks, wire::Error> {
-        let call =
-            GetMarks { cluster: fleet.cluster, node: fleet.member(node).profile.name.clone() };
+    ) -> Result<PromisedMarks, wire::Error> {
+        let (cluster, member) = (fleet.cluster, fleet.member(node));
         loop {
-            match self.ask_for_marks(fleet, node, &call).await {
+            let (peer, node) = (self.reading.member(member), member.profile.name.clone());
+            let answer = match promise_to.cloned() {
+                Some(group) => peer.call_with_party(&Promise { cluster, node, group }).await,
+                None => (peer.call_with_party(&GetMarks { cluster, node }).await)
+                    .map(|(marks, party)| (PromisedMarks { marks, is_promised: false }, party)),
+            };
+            match answer
+                .and_then(|(it, party)| self.check_seals(fleet, &party, &it.marks).map(|()| it))
+            {
                 Err(_) if began.elapsed() < SILENT_AFTER => sleep(PAUSE).await,
                 answer => return answer,
             }
+        }
+    }
+
+    /// A mark that the ledger lacks stops it. So a node counts only if it shows the seal of each,
+    /// or has the join secret, with which it could make them.
+    pub(crate) fn check_seals(
+        &self,
+        fleet: &Fleet,
+        party: &Party,
+        marks: &Marks,
+    ) -> Result<(), wire::Error> {
+        let is_sealed = |it| self.seal_keys.made(marks.seal_of(it), fleet.cluster, it);
+        match *party == Party::Cluster || marks.iter().all(is_sealed) {
+            true => Ok(()),
+            false => Err(RpcError::unavailable("it shows a mark that has no seal").into()),
         }
     }
 }

@@ -106,6 +106,7 @@ fn harmless(fleet: &Fleet, call: Heartbeat) -> Heartbeat {
     let condition = Condition { disk: call.condition.disk, ..Condition::default() };
     Heartbeat {
         high_water,
+        oldest_promise: call.oldest_promise,
         sent_after,
         condemned_by,
         vitals,

@@ -349,6 +349,7 @@ mod tests {
             dead_after: Duration::from_secs(3600),
             delete_after: Duration::ZERO,
             auto_epoch: None,
+            read_leases: Default::default(),
             page_size: Default::default(),
             least_grace: Duration::ZERO,
             longest_lock: Settings::LONGEST_LOCK,

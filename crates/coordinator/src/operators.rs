@@ -307,6 +307,10 @@ async fn change(txn: &mut Txn, setting: Setting, is_by_token: bool) -> ledger::R
         let why = "no token can lower least-grace; that takes the join secret, with --secret-file and --coordinators";
         return Err(RpcError::invalid(why).into());
     }
+    if !setting.is_known_in(txn.fleet().version) {
+        let why = format!("{} takes `shardtide upgrade --finish` first", setting.name());
+        return Err(RpcError::invalid(why).into());
+    }
     old.with(setting).check_turns(txn.fleet().code.tolerance())?;
     txn.change_setting(setting).await
 }

@@ -23,7 +23,7 @@ use crate::{
     events::EventLog,
     liveness::{self, Clocks, Liveness, Sightings},
     pass_lease::PassLease,
-    reconcile_pass::{Basis, Draft, Outcome, ReconcilePass},
+    reconcile_pass::{Basis, Draft, MarksOnDisk, Outcome, ReconcilePass},
     rollback_check::RollbackCheck,
     space,
 };
@@ -47,7 +47,7 @@ pub struct Reconciler {
     blackouts: Blackouts,
     /// Each node's newest readiness report since the last pass that took them.
     readiness: Reports,
-    commits_on_disk: BTreeMap<NodeId, CommitNumber>,
+    commits_on_disk: MarksOnDisk,
     /// The newest view that has condemned slivers. Nodes keep those until they have vouched for a
     /// later commit (rule 6), so an idle ledger must make one.
     condemned_by: CommitNumber,
@@ -69,7 +69,7 @@ impl Reconciler {
             seen: Sightings::default(),
             blackouts: Blackouts::default(),
             readiness: BTreeMap::new(),
-            commits_on_disk: BTreeMap::new(),
+            commits_on_disk: MarksOnDisk::default(),
             condemned_by: CommitNumber(0),
             liveness: Arc::default(),
             fill: 0.0,
@@ -93,7 +93,7 @@ impl Reconciler {
         if vitals.lost.iter().any(|it| known.is_none_or(|known| !known.lost.contains(it))) {
             self.liveness_due = Instant::now();
         }
-        self.commits_on_disk.insert(node, high_water);
+        self.commits_on_disk.note(node, high_water, heartbeat.oldest_promise);
         self.readiness.insert(node, (incarnation, heartbeat.readiness.clone()));
         self.seen.note_heartbeat(heartbeat, Instant::now());
     }

@@ -14,6 +14,21 @@ use crate::{
     rollback_check::RollbackCheck,
 };
 
+/// The nodes' high-water marks, from their heartbeats.
+#[derive(Default)]
+pub struct MarksOnDisk {
+    /// What each had already when it made its running [promises](protocol::read_leases).
+    under_every_promise: BTreeMap<NodeId, CommitNumber>,
+    newer: BTreeMap<NodeId, CommitNumber>,
+}
+
+impl MarksOnDisk {
+    pub fn note(&mut self, node: NodeId, mark: CommitNumber, oldest_promise: Option<CommitNumber>) {
+        self.under_every_promise.insert(node, oldest_promise.map_or(mark, |it| it.min(mark)));
+        self.newer.extend(oldest_promise.map(|_| (node, mark)));
+    }
+}
+
 /// A draft that changes the fleet may release old copies on what nodes have just said (rule 4), so it
 /// must not outlast a freeze. A coordinator may hold the lock for longer than this.
 const DRAFT_LASTS: Duration = Duration::from_secs(1);
@@ -23,7 +38,7 @@ const DRAFT_LASTS: Duration = Duration::from_secs(1);
 pub struct ReconcilePass {
     pub key: PublicKey,
     pub readiness: Arc<Reports>,
-    pub commits_on_disk: Arc<BTreeMap<NodeId, CommitNumber>>,
+    pub commits_on_disk: Arc<MarksOnDisk>,
     pub condemned_by: CommitNumber,
     pub updates_liveness: bool,
     /// Each attempt at a liveness update adds what has been seen since the last.
@@ -101,7 +116,8 @@ impl ReconcilePass {
         let mut readiness = Reports::clone(&self.readiness);
         readiness.retain(|&node, (run, _)| evidence.was_probed(node, *run, fleet.epoch));
         fleet.report(&readiness);
-        fleet.note_marks(&self.commits_on_disk);
+        fleet.note_marks(&self.commits_on_disk.under_every_promise);
+        fleet.note_marks_despite_promises(&self.commits_on_disk.newer);
         if self.rollback_check.covers(basis.instance) {
             let word = |node| evidence.word_of(node).filter(|it| it.sent_after >= self.words_from);
             fleet.settle(now, word);

@@ -166,6 +166,7 @@ mod tests {
             dead_after,
             delete_after,
             auto_epoch,
+            read_leases: Default::default(),
             page_size,
             least_grace: Duration::ZERO,
             longest_lock: Settings::LONGEST_LOCK,

@@ -211,6 +211,7 @@ async fn found(dir: &TempDir, code: Code) -> (Peer, Peer) {
             dead_after: Duration::from_secs(3600),
             delete_after: Duration::ZERO,
             auto_epoch: None,
+            read_leases: Default::default(),
             page_size: Default::default(),
             least_grace: Duration::ZERO,
             longest_lock: Settings::LONGEST_LOCK,

@@ -13,6 +13,7 @@ use protocol::{
     fixity::*,
     fleet::{Condition, Loss, Profile, Readiness, Setting},
     fsck::*,
+    read_leases,
     snapshot::*,
     to_coordinator::*,
     to_node::*,
@@ -168,11 +169,17 @@ fn to_coordinator(cluster: ClusterId) -> Vec<Vec<u8>> {
     let name = || "x".to_owned();
 
     let profile = Profile { name: name(), address: name(), domain: name(), capacity: 1 << 40 };
+    let group = read_leases::Group {
+        id: read_leases::GroupId([1; 16]),
+        members: (0..9).map(NodeId).collect(),
+    };
+    let key = read_leases::LeaseKey { group: group.id, epoch: protocol::Epoch(1) };
     let slice = stripe().id.slice(Shard(0));
     let heartbeat = Heartbeat {
         roll: Default::default(),
         view: Default::default(),
         number: 1,
+        oldest_promise: Some(commit_number),
         cluster,
         node: NodeId(4),
         incarnation,
@@ -264,9 +271,34 @@ fn to_coordinator(cluster: ClusterId) -> Vec<Vec<u8>> {
                 edits: page.map(Into::into),
                 successors: Some(protocol::EncodedSuccessors::new(&Default::default())),
                 seal: None,
+                will_tell: true,
+                told: vec![group.id],
             },
         ),
         spell(b'n', GetMarks { cluster, node: "node-0".into() }),
+        spell(b'n', read_leases::BeginRenewal { cluster, node: "node-0".into(), key }),
+        spell(b'n', read_leases::Promise { cluster, node: "node-0".into(), group }),
+        spell(b'n', read_leases::GetLeasedMarks { cluster, node: "node-0".into(), key }),
+        spell(
+            b'n',
+            read_leases::GrantLease {
+                cluster,
+                node: "node-0".into(),
+                nonce: 1,
+                mark: commit_number,
+                seal: Default::default(),
+            },
+        ),
+        spell(
+            b'n',
+            read_leases::TellMember {
+                cluster,
+                node: "node-0".into(),
+                mark: commit_number,
+                seal: Default::default(),
+                one_history: marks(),
+            },
+        ),
         spell(
             b'n',
             protocol::removals::GetRemovals {

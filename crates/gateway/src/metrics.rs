@@ -8,7 +8,7 @@ use axum::{
     middleware::Next,
     response::Response,
 };
-use client::{Client, Service, Transfer};
+use client::{Client, LeaseEvent::*, Service, Transfer};
 use prometheus_client::{
     metrics::{
         counter::Counter,
@@ -68,6 +68,14 @@ impl Gateway {
             let help = "Stripes that had to be sent again before they were certified";
             sink.counter("stripes_read_back", help, client.stripes_read_back());
             report_admission(&client, sink);
+            for (name, help, event) in [
+                ("read_lease_hits", "Checks of the ledger that took only a lease's nodes", Used),
+                ("read_lease_misses", "Those that found no lease, and asked all the nodes", Missed),
+                ("read_lease_renewals", "Leases that this gateway has renewed", Renewed),
+                ("read_lease_waits", "Writes that a lease's nodes have held up", Awaited),
+            ] {
+                sink.counter(name, help, client.count_of(event));
+            }
         });
     }
 }

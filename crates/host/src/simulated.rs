@@ -29,6 +29,7 @@ pub trait Simulated: Send + Sync {
     fn dial(&self, address: &str) -> BoxFuture<'static, io::Result<Box<dyn Stream>>>;
     fn now(&self) -> SystemTime;
     fn uptime(&self) -> Duration;
+    fn boot_time(&self) -> Duration;
     fn cores(&self) -> usize;
 }
 

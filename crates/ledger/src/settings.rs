@@ -57,7 +57,8 @@ impl Txn {
     /// For a rebuild with no backup, which has only the rows that haven't expired. The ledger must be
     /// known not to have gone back, or this would undo the commands that it has lost.
     pub fn record_all_settings(&mut self) {
-        for setting in self.fleet().settings.all() {
+        let (settings, version) = (self.fleet().settings.all(), self.fleet().version);
+        for setting in settings.into_iter().filter(|it| it.is_known_in(version)) {
             self.record(Outcome::Setting { setting });
         }
     }

@@ -27,6 +27,7 @@ async fn open(url: &str) -> Ledger {
         dead_after: Duration::MAX,
         delete_after: Duration::ZERO,
         auto_epoch: None,
+        read_leases: Default::default(),
         page_size: Default::default(),
         least_grace: Duration::ZERO,
         longest_lock: Settings::LONGEST_LOCK,

@@ -18,6 +18,7 @@ async fn open(db: &Scratch) -> Ledger {
         dead_after: Duration::MAX,
         delete_after: Duration::ZERO,
         auto_epoch: None,
+        read_leases: Default::default(),
         page_size: Default::default(),
         least_grace: Duration::ZERO,
         longest_lock: Settings::LONGEST_LOCK,

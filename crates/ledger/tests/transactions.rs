@@ -38,6 +38,7 @@ async fn try_open(url: &str) -> Result<Ledger, Error> {
         dead_after,
         delete_after: Duration::ZERO,
         auto_epoch: None,
+        read_leases: Default::default(),
         page_size: Default::default(),
         least_grace: Duration::ZERO,
         longest_lock: Settings::LONGEST_LOCK,

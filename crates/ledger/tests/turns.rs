@@ -18,6 +18,7 @@ async fn a_coordinator_that_is_never_idle_does_not_keep_another_from_the_lock() 
         dead_after: Duration::MAX,
         delete_after: Duration::ZERO,
         auto_epoch: None,
+        read_leases: Default::default(),
         page_size: Default::default(),
         least_grace: Duration::ZERO,
         longest_lock: Settings::LONGEST_LOCK,

@@ -1,13 +1,13 @@
 //! Leaving a ledger that has been [fenced](protocol::fence), without a restart.
 
-use std::sync::Arc;
+use std::{sync::Arc, time::Duration};
 
 use protocol::{HighWaterMark, RpcError, fence::Fence, to_coordinator::Joined};
 
 use crate::{Node, local_state::LocalState, serve::unblock};
 
 impl Node {
-    pub(crate) async fn fence(self: Arc<Self>, call: Fence) -> Result<(), RpcError> {
+    pub(crate) async fn fence(self: Arc<Self>, call: Fence) -> Result<Duration, RpcError> {
         let mark = self.store.last_known_mark().filter(|it| it.cluster == call.cluster);
         let mark = mark
             .filter(|_| call.node == self.profile.name)
@@ -24,7 +24,7 @@ impl Node {
         tracing::warn!(term = %call.term, "fenced by a ledger that is catching up");
         self.fenced.send_replace(call.term);
         self.joined.wait_until_left(call.term).await;
-        Ok(())
+        Ok(self.read_leases.wait_for(call.term, &[]))
     }
 
     pub(crate) async fn await_fence(&self, joined: Joined) {
@@ -35,6 +35,7 @@ impl Node {
     /// its loop. Gateways that have no ledger still learn of revocations here.
     pub(crate) fn leave(&self) {
         self.joined.clear();
+        self.read_leases.drop_leases();
         self.unchecked_rebuild.send_replace(None);
         let mut state = self.state.lock();
         let revocations = std::mem::take(&mut state.revocations);

@@ -3,7 +3,7 @@
 use std::{sync::Arc, time::Duration};
 
 use protocol::{
-    ClusterId, HighWaterMark, Marks, RpcError, Seal,
+    ClusterId, CommitNumber, HighWaterMark, Marks, RpcError, Seal, StoredMark,
     removals::{GetRemovals, Removals},
     to_node::{GetMarks, StoreMark},
 };
@@ -16,14 +16,14 @@ const STORE_MARK_TIMEOUT: Duration = Duration::from_secs(1);
 
 impl Node {
     /// For a gateway, whose editor is waiting.
-    pub(crate) async fn store_mark(self: Arc<Self>, call: StoreMark) -> Result<Marks, RpcError> {
+    pub(crate) async fn store_mark(
+        self: Arc<Self>,
+        call: StoreMark,
+    ) -> Result<StoredMark, RpcError> {
         self.check_addressee(call.mark.cluster, &call.node)?;
-        // From a gateway that has slept through the rebuild. Once stored, it would stop the new ledger.
-        if Some(call.mark.commit_number) < self.state.lock().rebuilt.max(Some(self.store.term())) {
-            return Err(RpcError::unavailable("the ledger has been rebuilt since that commit"));
-        }
+        self.check_since_rebuild(call.mark.commit_number)?;
         let turn = timeout(STORE_MARK_TIMEOUT, self.storing_mark.lock()).await;
-        let _turn = turn.map_err(|_| RpcError::unavailable(StoreMark::BUSY))?;
+        let turn = turn.map_err(|_| RpcError::unavailable(StoreMark::BUSY))?;
         self.store.merge_marks(&call.one_history);
         call.edits.iter().for_each(|it| self.removals.lock().note(it, call.mark.commit_number));
         self.store_mark_and_edits(call.mark, call.seal, call.edits.map(Arc::unwrap_or_clone))
@@ -37,7 +37,18 @@ impl Node {
             let record = unblock(move || store.record_successors(&successors));
             record.await?.map_err(RpcError::unavailable)?;
         }
-        Ok(self.all_seen())
+        drop(turn);
+        let mark = call.mark.commit_number;
+        let groups = self.read_leases.groups_to_tell(mark, call.will_tell, &call.told).await?;
+        Ok(StoredMark::new(self.all_seen(), groups))
+    }
+
+    /// For the mark of a gateway that has slept through a rebuild. Once shown, it would stop the new ledger.
+    pub(crate) fn check_since_rebuild(&self, mark: CommitNumber) -> Result<(), RpcError> {
+        match Some(mark) < self.state.lock().rebuilt.max(Some(self.store.term())) {
+            true => Err(RpcError::unavailable("the ledger has been rebuilt since that commit")),
+            false => Ok(()),
+        }
     }
 
     /// Needs no disk.
@@ -70,14 +81,14 @@ impl Node {
 
     /// With the commit that this node has vouched for, so that a second copy of the ledger can't
     /// certify what the first is about to have deleted.
-    fn all_seen(&self) -> Marks {
+    pub(crate) fn all_seen(&self) -> Marks {
         let (mut marks, state) = (self.store.marks(), self.state.lock());
         marks.insert(state.commit_number, state.seal);
         marks
     }
 
     /// Another node may have been given a mark replica's address.
-    fn check_addressee(&self, cluster: ClusterId, name: &str) -> Result<(), RpcError> {
+    pub(crate) fn check_addressee(&self, cluster: ClusterId, name: &str) -> Result<(), RpcError> {
         let (ours, our_name) = (self.joined()?.cluster, &self.profile.name);
         match cluster == ours && name == our_name {
             true => Ok(()),
@@ -91,7 +102,7 @@ mod tests {
     use std::future::ready;
 
     use protocol::{
-        Code, CommitNumber, Epoch,
+        Code, Epoch,
         to_coordinator::{Join, Joined},
     };
     use wire::Router;
@@ -115,6 +126,8 @@ mod tests {
                 edits: None,
                 successors: None,
                 seal: None,
+                will_tell: true,
+                told: vec![],
             })
         };
         assert!(store(CommitNumber(9)).await.unwrap_err().to_string().contains("rebuilt since"));

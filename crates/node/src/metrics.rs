@@ -130,6 +130,8 @@ impl Node {
         sink.gauge("unread_slivers", "Slivers to read back for a change", unread as f64);
         let loading = self.state.lock().volumes_loading();
         sink.gauge("live_sets_loading", "Volumes whose live set is not yet whole", loading as f64);
+        let has_lease = u8::from(!self.running_leases().is_empty()).into();
+        sink.gauge("read_lease", "Whether it answers for the other nodes' marks", has_lease);
         let disk = self.disk.condition();
         let failing = disk.reads_fail || disk.writes_fail;
         sink.gauge(

@@ -4,13 +4,15 @@
 //! its high-water mark, which stops every ledger that lacks it, and stores it as a term too. By that a
 //! copy can tell that it has been superseded, and has not merely lost some commits.
 
+use std::time::Duration;
+
 use serde::{Deserialize, Serialize};
 
 use crate::{ClusterId, CommitNumber, RpcError, Seal, call::calls};
 
 calls! {
     // To nodes.
-    320: Fence => (), Control;
+    320: Fence => Duration, Control;
 }
 
 /// Why a node's heartbeat is refused, if it has missed the fence.
@@ -18,7 +20,8 @@ pub const CAUGHT_UP: &str =
     "the ledger has caught up since this node joined, so it must join again";
 
 /// Has a node store a term, and leave the ledger that it follows. It answers after the fsync, and stores
-/// and deletes nothing more until it has joined a ledger of that term or a later one.
+/// and deletes nothing more until it has joined a ledger of that term or a later one. The reply is how
+/// long a [read lease](crate::read_leases) may yet answer for the node without that term.
 #[derive(Clone, Debug, Serialize, Deserialize)]
 pub struct Fence {
     pub cluster: ClusterId,

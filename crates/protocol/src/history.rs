@@ -9,7 +9,9 @@ use std::{
 
 use serde::{Deserialize, Serialize};
 
-use crate::{ClusterId, Code, CommitNumber, DiskId, Epoch, NodeId, Seal, delta::Digest};
+use crate::{
+    ClusterId, Code, CommitNumber, DiskId, Epoch, NodeId, Seal, delta::Digest, read_leases::Group,
+};
 
 /// Nodes forget an old commit number as soon as they see a newer one, so only recent gaps matter.
 const GAPS_REMEMBERED: usize = 1024;
@@ -84,6 +86,27 @@ impl FromIterator<CommitNumber> for Marks {
 impl Extend<CommitNumber> for Marks {
     fn extend<I: IntoIterator<Item = CommitNumber>>(&mut self, numbers: I) {
         self.numbers.extend(numbers);
+    }
+}
+
+/// A node's [`Marks`], and the groups whose leases may lack the one that it has just stored. It begins
+/// with the fields of those, which are all that version 12 sends or reads.
+#[derive(Debug, Serialize, Deserialize)]
+pub struct StoredMark {
+    numbers: BTreeSet<CommitNumber>,
+    #[serde(default)]
+    seals: BTreeMap<CommitNumber, Seal>,
+    #[serde(default)]
+    groups: BTreeSet<Group>,
+}
+
+impl StoredMark {
+    pub fn new(Marks { numbers, seals }: Marks, groups: BTreeSet<Group>) -> StoredMark {
+        StoredMark { numbers, seals, groups }
+    }
+
+    pub fn into_parts(self) -> (Marks, BTreeSet<Group>) {
+        (Marks { numbers: self.numbers, seals: self.seals }, self.groups)
     }
 }
 

@@ -123,6 +123,9 @@ pub struct Heartbeat {
     /// Counts its process's heartbeats from 1, since they may overtake each other. 0 is in no order.
     #[serde(default)]
     pub number: u64,
+    /// The lowest high-water mark with which it has made a [promise](crate::read_leases) that is running.
+    #[serde(default)]
+    pub oldest_promise: Option<CommitNumber>,
 }
 
 impl Heartbeat {
@@ -145,6 +148,7 @@ impl Heartbeat {
             roll: Digest::default(),
             view: Digest::default(),
             number: 0,
+            oldest_promise: None,
         }
     }
 

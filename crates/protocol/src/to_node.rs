@@ -10,12 +10,13 @@ use serde::{Deserialize, Serialize};
 
 use crate::{
     Ack, Axis, ClusterId, Code, CommitNumber, DiskId, EncodedSuccessors, Epoch, Extent,
-    HighWaterMark, Marks, Memo, NodeId, Revocations, RpcError, Runs, Seal, Shard, Slice, Stripe,
-    StripeId, StripeNumber, StripeSet, Successors, Volume,
+    HighWaterMark, Marks, Memo, NodeId, Revocations, RpcError, Runs, Seal, Shard, Slice,
+    StoredMark, Stripe, StripeId, StripeNumber, StripeSet, Successors, Volume,
     call::calls,
     edits::RowPage,
     fixity::Date,
     fleet::{DiskCondition, Profile},
+    read_leases::GroupId,
 };
 
 calls! {
@@ -27,7 +28,7 @@ calls! {
     6: Symbols => Gave, Rebuild;
     7: Scrub => ScrubProgress, Scrub;
     8: Audit => Vec<Holding>, Scrub;
-    9: StoreMark => Marks, Control;
+    9: StoreMark => StoredMark, Control;
     10: DegradedRead => Vec<Shard>, Download;
     11: Probe => (), Control;
     385: Echo => (), Control;
@@ -68,10 +69,18 @@ pub struct StoreMark {
     pub successors: Option<EncodedSuccessors>,
     #[serde(default)]
     pub seal: Option<Seal>,
+    /// The caller will tell the [groups](crate::read_leases) that the answer names. If not, the node
+    /// answers only once its promises to them have ended.
+    #[serde(default)]
+    pub will_tell: bool,
+    /// Those that have the mark already, and so need no waiting for.
+    #[serde(default)]
+    pub told: Vec<GroupId>,
 }
 
 impl StoreMark {
-    /// The refusal of a node that has long been storing other gateways' marks. It may be asked again.
+    /// The refusal of a node that has long been storing other gateways' marks, or waiting for a promise
+    /// to end. It may be asked again.
     pub const BUSY: &str = "the disk is slow";
 }
 

@@ -42,6 +42,7 @@ pub async fn run(code: Option<CodeName>) -> Result<()> {
         delete_after: None,
         least_grace: None,
         longest_lock: None,
+        read_leases: None,
         read_back_turns: None,
         scale_model: false,
     };

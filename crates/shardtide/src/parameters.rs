@@ -216,6 +216,11 @@ pub struct SettingsArgs {
     #[arg(long, value_name = "K")]
     #[serde(default)]
     pub read_back_turns: Option<Turns>,
+    /// Whether nine nodes may answer for all that the ledger has not gone back, which relies on their
+    /// clocks: auto (from 64 nodes), never or always [default: auto]
+    #[arg(long, value_name = "WHEN")]
+    #[serde(default)]
+    pub read_leases: Option<protocol::fleet::ReadLeases>,
     /// Allow more read-back turns than are safe with this f. Only for timing: rot may lose data
     #[arg(long, num_args = 0..=1, default_value = "false", default_missing_value = "true")]
     #[arg(action = clap::ArgAction::Set, value_name = "BOOL", hide_possible_values = true)]
@@ -235,6 +240,7 @@ impl SettingsArgs {
             least_grace,
             longest_lock,
             read_back_turns,
+            read_leases,
             scale_model,
         } = self;
         let least_grace = least_grace.unwrap_or(Retention::default().grace());
@@ -244,6 +250,7 @@ impl SettingsArgs {
             dead_after,
             delete_after,
             auto_epoch,
+            read_leases: read_leases.unwrap_or_default(),
             page_size: Default::default(),
             least_grace,
             longest_lock: longest_lock.unwrap_or(Settings::LONGEST_LOCK),

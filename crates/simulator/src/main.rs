@@ -11,6 +11,7 @@
 //! | [`storm`] | one change, with what its repair costs |
 //! | [`rot`] | many changes, with rot that nobody reads |
 //! | [`turns`] | rot that is aimed at a cluster which reads back in turns |
+//! | [`read_leases`] | faults that are aimed at the nodes which answer for all |
 //! | [`run`], [`batch`], [`report`] | one seed, many, and how each ended |
 
 mod batch;
@@ -23,6 +24,7 @@ mod flood;
 mod maintenance;
 mod monitor;
 mod operator;
+mod read_leases;
 mod report;
 mod rot;
 mod run;
@@ -97,6 +99,9 @@ struct Options {
     /// In place of a drawn scenario, rot in chosen slivers of a cluster with the archive's profile
     #[arg(long, conflicts_with_all = ["weeks", "case", "storm", "rot"])]
     turns: Option<turns::Attack>,
+    /// In place of a drawn scenario, a fault that is aimed at a read lease
+    #[arg(long, conflicts_with_all = ["weeks", "case", "storm", "rot", "turns"])]
+    read_leases: Option<read_leases::Attack>,
     /// The archive or the storm uses Red Stuff, and not the grid
     #[arg(long)]
     red_stuff: bool,
@@ -182,6 +187,8 @@ fn main() -> ExitCode {
                 rot.then(|| "--rot".into()),
                 (options.turns.and_then(|attack| attack.to_possible_value()))
                     .map(|it| format!("--turns={}", it.get_name())),
+                (options.read_leases.and_then(|attack| attack.to_possible_value()))
+                    .map(|it| format!("--read-leases={}", it.get_name())),
                 red_stuff.then(|| "--red-stuff".into()),
             ];
             batch::run(
@@ -229,6 +236,7 @@ fn simulate(seed: u64, options: Options) -> ! {
         _ if let Some(outage) = options.outage => outage.run(scheme).await,
         _ if let Some(crowd) = options.crowd => crowd.run(scheme).await,
         _ if let Some(attack) = options.turns => attack.run(scheme).await,
+        _ if let Some(attack) = options.read_leases => attack.run().await,
         Some(storm) => storm.run(scheme, quorum).await,
         None if rot => rot::run(draw()).await,
         None => run::run(draw()).await,

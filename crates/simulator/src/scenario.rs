@@ -2,7 +2,10 @@
 
 use std::time::Duration;
 
-use protocol::{Code, PageSize, Quorum, Scheme, fleet::Settings};
+use protocol::{
+    Code, PageSize, Quorum, Scheme,
+    fleet::{ReadLeases, Settings},
+};
 use rand::{random_bool, random_range, seq::IndexedRandom};
 use testkit::fault::Kind;
 
@@ -164,6 +167,8 @@ impl Scenario {
                 // Mostly none, since it would hide a deletion that should not have been decided.
                 delete_after: one_of(&[Duration::ZERO, Duration::ZERO, dead_after]),
                 auto_epoch,
+                // So fleets of nine have a group.
+                read_leases: ReadLeases::Always,
                 // From a lease or an extent at a time.
                 page_size: one_of(&[
                     PageSize(1),
@@ -236,6 +241,7 @@ impl Scenario {
                 dead_after: Duration::from_secs(8),
                 delete_after: Duration::ZERO,
                 auto_epoch: None,
+                read_leases: Default::default(),
                 page_size: Default::default(),
                 least_grace: Duration::ZERO,
                 longest_lock: Settings::LONGEST_LOCK,

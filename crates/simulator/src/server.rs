@@ -14,7 +14,7 @@ use coordinator::Coordinator;
 use node::Node;
 use parking_lot::Mutex;
 use prometheus_client::{encoding::text, registry::Registry};
-use protocol::{NodeIdentity, Secret, Secrets, Serial};
+use protocol::{CommitNumber, NodeIdentity, Secret, Secrets, Serial, read_leases::LeaseKey};
 use store::{Store, memory::MemoryDisk};
 use testkit::{
     fault::{Kind, Role},
@@ -110,6 +110,7 @@ struct Handles {
     store: Option<Store>,
     metrics: Registry,
     client: Option<Arc<Client>>,
+    node: Option<Arc<Node>>,
     /// How many processes have opened the store.
     openings: u64,
     is_open: bool,
@@ -186,6 +187,12 @@ impl Server {
 
     pub fn client(&self) -> Option<Arc<Client>> {
         self.handles.lock().client.clone()
+    }
+
+    /// A node's, by its own clock, each with its highest mark.
+    pub fn running_leases(&self) -> Vec<(LeaseKey, CommitNumber)> {
+        let running = self.process().zip(self.handles.lock().node.clone());
+        running.map_or(vec![], |(process, node)| host::enter(process, || node.running_leases()))
     }
 
     pub fn has_fault(&self, like: impl Fn(Kind) -> bool) -> bool {
@@ -276,6 +283,7 @@ impl Server {
         }
         self.handles.lock().is_open = false;
         self.handles.lock().client = None;
+        self.handles.lock().node = None;
         self.handles.lock().metrics = Registry::default();
         if let Some(process) = self.process.take() {
             process.kill();
@@ -391,6 +399,7 @@ impl Server {
                     symbol_cache.inspect(|&bytes| node.scale_symbol_cache(bytes));
                     handles.lock().store = Some(node.store().clone());
                     node.register(&mut handles.lock().metrics);
+                    handles.lock().node = Some(node.clone());
                     handles.lock().openings += 1;
                     handles.lock().is_open = true;
                     let joining = node.clone();

@@ -77,6 +77,8 @@ pub(crate) struct Saved {
     last_rebuild: Option<LastRebuild>,
     #[serde(default)]
     fence: CommitNumber,
+    #[serde(default)]
+    has_promised: bool,
 }
 
 /// What a lost identity is written again from. Each checkpoint has a copy.
@@ -110,6 +112,7 @@ pub struct Identity {
     last_rebuild: Mutex<Option<LastRebuild>>,
     /// The last term by which it was fenced.
     fence: Mutex<CommitNumber>,
+    has_promised: AtomicBool,
     /// The newest row that the record of edits has been given.
     last_edit: Mutex<RowId>,
     mark_generation: Mutex<Option<u64>>,
@@ -185,6 +188,7 @@ impl Identity {
             mark_generation,
             last_rebuild,
             fence,
+            has_promised,
         } = saved;
         marks.extend(high_water_mark.map(|it| it.commit_number));
         let aside = data_dir.list()?.into_iter();
@@ -202,6 +206,7 @@ impl Identity {
             roots_checked: Mutex::new(roots_checked),
             last_rebuild: Mutex::new(last_rebuild),
             fence: Mutex::new(fence),
+            has_promised: AtomicBool::new(has_promised),
             last_edit: Mutex::new(last_edit),
             mark_generation: Mutex::new(mark_generation),
             is_behind: AtomicBool::new(false),
@@ -501,6 +506,17 @@ impl Identity {
         of_memo.max(*self.fence.lock())
     }
 
+    pub fn has_promised(&self) -> bool {
+        self.has_promised.load(SeqCst)
+    }
+
+    pub fn record_promising(&self) -> Result<(), Error> {
+        let mut register = self.register.lock();
+        Saved { has_promised: true, ..self.saved() }.save(&mut register)?;
+        self.has_promised.store(true, SeqCst);
+        Ok(())
+    }
+
     pub fn record_fence(&self, fence: CommitNumber) -> Result<(), Error> {
         let mut register = self.register.lock();
         let saved = Saved { fence, ..self.saved() };
@@ -550,6 +566,7 @@ impl Identity {
             mark_generation: self.mark_generation(),
             last_rebuild: self.last_rebuild(),
             fence: *self.fence.lock(),
+            has_promised: self.has_promised(),
         }
     }
 }

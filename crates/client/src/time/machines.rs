@@ -102,6 +102,7 @@ pub mod tests {
             dead_after: Default::default(),
             delete_after: Default::default(),
             auto_epoch: None,
+            read_leases: Default::default(),
             page_size: Default::default(),
             least_grace: Default::default(),
             longest_lock: Settings::LONGEST_LOCK,

@@ -115,6 +115,7 @@ impl Desk {
             dead_after,
             delete_after: Duration::ZERO,
             auto_epoch: None,
+            read_leases: Default::default(),
             page_size: Default::default(),
             least_grace: Duration::ZERO,
             longest_lock: Settings::LONGEST_LOCK,

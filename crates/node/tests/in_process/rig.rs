@@ -93,6 +93,7 @@ pub fn settings(dead_after: Duration) -> Settings {
         dead_after,
         delete_after: Duration::ZERO,
         auto_epoch: None,
+        read_leases: Default::default(),
         page_size: Default::default(),
         least_grace: Duration::ZERO,
         longest_lock: Settings::LONGEST_LOCK,

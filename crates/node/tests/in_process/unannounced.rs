@@ -47,6 +47,7 @@ impl Coordinator {
             dead_after: Duration::from_secs(3600),
             delete_after: Duration::ZERO,
             auto_epoch: None,
+            read_leases: Default::default(),
             page_size: Default::default(),
             least_grace: Duration::ZERO,
             longest_lock: Settings::LONGEST_LOCK,

@@ -7,6 +7,7 @@
 //! That count holds within one committee, and a backup from before a switch waits for the old one.
 //! So the old one is asked too, until enough of its nodes have stored the switch's commit number.
 
+mod group;
 mod widen;
 
 use std::{
@@ -17,8 +18,9 @@ use std::{
 
 use serde::{Deserialize, Serialize};
 
+pub use self::group::ReadLeases;
 use super::{Assignment, Contents, Fleet};
-use crate::{CommitNumber, NodeId};
+use crate::{CommitNumber, NodeId, read_leases::PROMISE_LASTS};
 
 /// Mark replicas (nodes that store the high-water mark), with how many shards each counts for.
 pub type ReplicaSet = BTreeMap<NodeId, usize>;
@@ -34,6 +36,16 @@ pub struct Outgoing {
     /// Only release 0.2.0 set it, for a set that has to be [widened](Fleet::widen_narrow_sets).
     #[serde(default)]
     is_essential: bool,
+    /// Those of the informed whose [promises](crate::read_leases) from before then may be running.
+    #[serde(default)]
+    bound: BTreeSet<NodeId>,
+}
+
+impl Outgoing {
+    /// Whether it would stop a backup from before the switch, by its own answers and by any lease's.
+    fn has_cleared(&self, node: NodeId) -> bool {
+        self.informed.contains(&node) && !self.bound.contains(&node)
+    }
 }
 
 /// A count of the nodes that have shown their high-water marks, until they are enough to vouch for
@@ -158,6 +170,7 @@ impl Fleet {
             switched_at: now,
             informed: BTreeSet::new(),
             is_essential: false,
+            bound: BTreeSet::new(),
         };
         self.outgoing.push(whole.clone());
         self.dismiss_mark_replicas(now);
@@ -170,34 +183,52 @@ impl Fleet {
         self.witnesses.clear();
     }
 
-    /// Records the high-water mark that each of these nodes has on its disk.
+    /// Records the high-water mark that each of these nodes has on its disk, and had when it made any
+    /// promise that is still running.
     pub fn note_marks(&mut self, commit_numbers: &BTreeMap<NodeId, CommitNumber>) {
-        for Outgoing { replica_set, switched, informed, .. } in
+        for Outgoing { replica_set, switched, informed, bound, .. } in
             self.outgoing.iter_mut().chain(&mut self.witnesses)
         {
-            let knows = |node: &&NodeId| {
+            let knows = |node: &NodeId| {
                 commit_numbers.get(node).is_some_and(|commit_number| commit_number >= switched)
             };
-            informed.extend(replica_set.keys().filter(knows));
+            informed.extend(replica_set.keys().copied().filter(knows));
+            bound.retain(|node| !knows(node));
+        }
+    }
+
+    /// Records the marks on the disks of nodes that may have made promises before they had them.
+    pub fn note_marks_despite_promises(&mut self, commit_numbers: &BTreeMap<NodeId, CommitNumber>) {
+        for Outgoing { replica_set, switched, informed, bound, .. } in
+            self.outgoing.iter_mut().chain(&mut self.witnesses)
+        {
+            let knows = |node: &NodeId| commit_numbers.get(node).is_some_and(|it| it >= switched);
+            let knowing = replica_set.keys().copied().filter(knows);
+            bound.extend(knowing.filter(|&node| informed.insert(node)));
         }
     }
 
     /// The old holders that a change is waiting to hear from.
     pub fn uninformed(&self) -> BTreeSet<NodeId> {
-        let each = self.outgoing.iter().flat_map(|Outgoing { replica_set, informed, .. }| {
-            replica_set.keys().filter(|node| !informed.contains(node))
-        });
+        let each = (self.outgoing.iter())
+            .flat_map(|it| it.replica_set.keys().filter(|&&node| !it.has_cleared(node)));
         each.copied().collect()
     }
 
     /// Drops each old committee once it would detect a backup from its own epoch. One that can't
-    /// has lost n − 2f shards, and uploads must not wait for it.
+    /// has lost n − 2f shards, and uploads must not wait for it. But they do until its promises have
+    /// ended: by each node's own word, or by the ledger's clock if the node has failed.
     pub fn dismiss_mark_replicas(&mut self, now: Duration) {
         let (needed, mut outgoing) = (self.mark_quorum(), std::mem::take(&mut self.outgoing));
-        outgoing.retain(|Outgoing { replica_set, switched_at, informed, .. }| {
-            shards_of(replica_set, |node| informed.contains(&node)) < needed
-                && self.living(replica_set) >= needed
-                && now.saturating_sub(*switched_at) <= self.settings.dead_after
+        outgoing.retain(|it| {
+            let (waited, dead_after) =
+                (now.saturating_sub(it.switched_at), self.settings.dead_after);
+            let may_yet_hear = self.living(&it.replica_set) >= needed && waited <= dead_after;
+            let may_be_bound = |&node: &NodeId| {
+                !self.member(node).has_failed() || waited <= dead_after + PROMISE_LASTS
+            };
+            shards_of(&it.replica_set, |node| it.has_cleared(node)) < needed
+                && (may_yet_hear || it.bound.iter().any(may_be_bound))
         });
         self.outgoing = outgoing;
         let unheard = self.witness_quotas().filter(|(_, (_, short))| *short > 0);

@@ -42,7 +42,7 @@ pub use delta::FleetDelta;
 pub use evidence::{Condition, DiskCondition, Evidence, Observation};
 pub use health::{Diagnosis, Fault};
 pub use margin::Share;
-pub use mark_replicas::{MarkTally, Outgoing, ReplicaSet};
+pub use mark_replicas::{MarkTally, Outgoing, ReadLeases, ReplicaSet};
 pub use pace::Pace;
 pub use read_back::{ReadBack, ReadScope, SliceDamage};
 pub use roll::{Ended, Roll, RollDelta};

@@ -11,8 +11,8 @@ use bytesize::ByteSize;
 use humantime::format_duration;
 use serde::{Deserialize, Serialize};
 
-use super::{Fleet, Turns};
-use crate::{PageSize, RpcError, parse_duration};
+use super::{Fleet, ReadLeases, Turns};
+use crate::{ClusterVersion, PageSize, RpcError, parse_duration};
 
 /// A node may lose all but one of so many heartbeats, and still be alive.
 const LEAST_HEARTBEATS: u32 = 4;
@@ -47,6 +47,8 @@ pub struct Settings {
     /// Nothing undoes a lock for compliance, so none is taken for longer than this.
     #[serde(default = "longest_lock")]
     pub longest_lock: Duration,
+    #[serde(default)]
+    pub read_leases: ReadLeases,
 }
 
 fn longest_lock() -> Duration {
@@ -72,6 +74,7 @@ impl Settings {
             Setting::LeastGrace(self.least_grace),
             Setting::ReadBackTurns(self.read_back_turns),
             Setting::LongestLock(self.longest_lock),
+            Setting::ReadLeases(self.read_leases),
         ]
     }
 
@@ -110,6 +113,7 @@ impl Settings {
             Setting::LeastGrace(time) => self.least_grace = time,
             Setting::ReadBackTurns(turns) => self.read_back_turns = turns,
             Setting::LongestLock(time) => self.longest_lock = time,
+            Setting::ReadLeases(when) => self.read_leases = when,
         }
         self
     }
@@ -125,9 +129,15 @@ pub enum Setting {
     LeastGrace(Duration),
     ReadBackTurns(Turns),
     LongestLock(Duration),
+    ReadLeases(ReadLeases),
 }
 
 impl Setting {
+    /// Whether every program that works with this version can read it.
+    pub fn is_known_in(self, version: ClusterVersion) -> bool {
+        version >= ClusterVersion::V13 || !matches!(self, Setting::ReadLeases(_))
+    }
+
     /// Also that of its flag.
     pub fn name(self) -> &'static str {
         match self {
@@ -138,6 +148,7 @@ impl Setting {
             Setting::LeastGrace(_) => "least-grace",
             Setting::ReadBackTurns(_) => "read-back-turns",
             Setting::LongestLock(_) => "longest-lock",
+            Setting::ReadLeases(_) => "read-leases",
         }
     }
 
@@ -151,6 +162,7 @@ impl Setting {
             | Setting::LongestLock(time) => format_duration(time).to_string(),
             Setting::AutoEpoch(every) => Schedule(every).to_string(),
             Setting::ReadBackTurns(turns) => turns.to_string(),
+            Setting::ReadLeases(when) => when.to_string(),
         };
         text.replace(' ', "")
     }
@@ -169,6 +181,7 @@ impl Setting {
             Setting::DeleteAfter(_) => Setting::DeleteAfter(time()?),
             Setting::LeastGrace(_) => Setting::LeastGrace(time()?),
             Setting::LongestLock(_) => Setting::LongestLock(time()?),
+            Setting::ReadLeases(_) => Setting::ReadLeases(text.parse().map_err(|why| bad(&why))?),
             Setting::ReadBackTurns(_) => {
                 Setting::ReadBackTurns(text.parse().map_err(|why| bad(&why))?)
             }
@@ -313,6 +326,7 @@ mod tests {
             ("repair-rate", "1.5GB"),
             ("least-grace", "30d"),
             ("read-back-turns", "8"),
+            ("read-leases", "never"),
         ] {
             let (before, mut fleet, new) =
                 (formed().settings, formed(), typed(name, value).unwrap());
@@ -337,6 +351,7 @@ mod tests {
             ("auto-epoch", "1001y", "at most"),
             ("auto-epoch", "0s", "never"),
             ("repair-rate", "0", "heal"),
+            ("read-leases", "off", "auto, never or always"),
             ("read-back-turns", "0", "from 1 to 32"),
             ("read-back-turns", "33", "from 1 to 32"),
         ] {

@@ -26,6 +26,7 @@ pub fn formed() -> Fleet {
         dead_after: Duration::from_secs(10),
         delete_after: Duration::ZERO,
         auto_epoch: Some(Duration::from_secs(1000)),
+        read_leases: Default::default(),
         page_size: Default::default(),
         least_grace: Duration::ZERO,
         longest_lock: Settings::LONGEST_LOCK,

@@ -67,6 +67,7 @@ fn founded() -> Fleet {
         dead_after: Duration::from_secs(1),
         delete_after: Duration::ZERO,
         auto_epoch: None,
+        read_leases: Default::default(),
         page_size: Default::default(),
         least_grace: Duration::ZERO,
         longest_lock: Settings::LONGEST_LOCK,

@@ -4,6 +4,7 @@
 mod fence;
 mod freed;
 mod marks;
+mod read_leases;
 mod rot;
 mod steps;
 mod world;

@@ -114,23 +114,24 @@ fn has(nodes: Nodes, node: NodeId) -> bool {
     node.0 >= SHARED || nodes & 1 << node.0 != 0
 }
 
-fn switch(fleet: &mut Fleet, committee: Committee) {
+pub fn switch(fleet: &mut Fleet, committee: Committee) {
     fleet.switch(&Plan { holders: vec![committee.map(NodeId).into()], ..Plan::default() }, NOW);
 }
 
-fn take_for_dead(fleet: &mut Fleet, dead: Nodes) {
+pub fn take_for_dead(fleet: &mut Fleet, dead: Nodes) {
     for node in (0..SHARED).filter(|&it| has(dead, NodeId(it))) {
         fleet.members[node as usize].diagnosis =
             Some(Diagnosis { fault: Fault::Silent, since: NOW });
     }
 }
 
-fn founded() -> Fleet {
+pub fn founded() -> Fleet {
     let settings = Settings {
         repair_rate: Some(1),
         dead_after: Duration::from_secs(1),
         delete_after: Duration::ZERO,
         auto_epoch: None,
+        read_leases: Default::default(),
         page_size: Default::default(),
         least_grace: Duration::ZERO,
         longest_lock: Settings::LONGEST_LOCK,

@@ -121,6 +121,7 @@ impl World {
             dead_after: LATE,
             delete_after: Duration::ZERO,
             auto_epoch: None,
+            read_leases: Default::default(),
             page_size: Default::default(),
             least_grace: Duration::ZERO,
             longest_lock: Settings::LONGEST_LOCK,

@@ -22,9 +22,10 @@ use protocol::{
     CatchUp, CommitNumber, Lease, SealKeys, Secrets,
     fence::{Fence, is_superseded},
     fixity::Stamp,
+    read_leases::PROMISE_LASTS,
     to_node::Allegiance,
 };
-use tokio::time::{sleep, timeout};
+use tokio::time::{Instant, sleep, sleep_until, timeout};
 use wire::Network;
 
 use self::survey::Survey;
@@ -118,7 +119,7 @@ impl Run<'_> {
         }
 
         show(2, "fencing every other copy of the ledger", 0, 0);
-        let (term, fenced) = self.fence(&mut remains, &mut first).await?;
+        let (term, fenced, leases_end) = self.fence(&mut remains, &mut first).await?;
         let survey = Survey::take(self, &mut remains, Some((term, &fenced))).await?;
         remains.set_date(date::by_vote(&survey.nodes, self.tell).await);
         let mut progress = Progress { stage: Stage::Replaying(None), ..survey.progress.clone() };
@@ -143,6 +144,7 @@ impl Run<'_> {
         }
 
         show(7, "finishing", 0, 0);
+        sleep_until(leases_end).await;
         for lease in &mut suspects {
             let first = survey.copies.first_blocks.get(&lease.volume);
             let (from, to) = (first.map_or(lease.block, |&it| it.min(lease.block)), block);
@@ -178,12 +180,13 @@ impl Run<'_> {
         })
     }
 
-    /// Gives the new term, and the addresses of the nodes that have stored it.
+    /// Gives the new term, the addresses of the nodes that have stored it, and when no read lease can
+    /// answer without it.
     async fn fence(
         &self,
         remains: &mut Remains,
         Survey { nodes, progress, .. }: &mut Survey,
-    ) -> Result<(CommitNumber, BTreeSet<String>)> {
+    ) -> Result<(CommitNumber, BTreeSet<String>, Instant)> {
         let (cluster, marks) = (nodes.high_water_mark.cluster, nodes.high_water_mark.commit_number);
         let newest =
             progress.terms.iter().copied().fold(marks.max(remains.commit_number), Ord::max);
@@ -197,9 +200,10 @@ impl Run<'_> {
             let fence =
                 Fence { cluster, node: node.profile.name.clone(), term, seal, over: node.term };
             let answer = timeout(self.patience, node.call(&fence)).await;
-            answer.ok()?.ok().map(|()| node.address.clone())
+            answer.ok()?.ok().map(|wait| (node.address.clone(), wait.min(PROMISE_LASTS)))
         });
-        Ok((term, join_all(fences).await.into_iter().flatten().collect()))
+        let (fenced, waits): (_, Vec<_>) = join_all(fences).await.into_iter().flatten().unzip();
+        Ok((term, fenced, Instant::now() + waits.into_iter().max().unwrap_or_default()))
     }
 
     async fn replay(&self, remains: &mut Remains, progress: &mut Progress) -> Result<()> {

@@ -337,6 +337,10 @@ impl ClusterDir {
                 let settings = parameters.settings(*auto_epoch)?;
                 set("read-back-turns", &settings.read_back_turns);
                 set("longest-lock", &humantime::format_duration(settings.longest_lock));
+                // Left out otherwise, since the last release's program may be given this file.
+                if let Some(when) = parameters.settings.read_leases {
+                    set("read-leases", &when);
+                }
                 set("scale-model", &settings.scale_model);
             }
             Role::Gateway => {

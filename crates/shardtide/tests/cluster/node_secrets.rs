@@ -196,11 +196,13 @@ fn a_node_that_forges_its_marks_and_acknowledgements_stops_no_upload_and_no_deni
     let node = NodeId(status.nodes.iter().position(|it| it.name == "node-0").unwrap() as u32);
     cluster.kill(&nodes(0..1));
 
-    let made_up = || async { Ok(Marks::from_iter([CommitNumber(u64::MAX / 4)])) };
+    let made_up = || Marks::from_iter([CommitNumber(u64::MAX / 4)]);
     let asked = Arc::new(AtomicUsize::new(0));
     let router = Router::new(asked.clone())
-        .call(move |_, _: StoreMark| made_up())
-        .call(move |_, _: GetMarks| made_up())
+        .call(move |_, _: StoreMark| async move {
+            Ok(protocol::StoredMark::new(made_up(), Default::default()))
+        })
+        .call(move |_, _: GetMarks| async move { Ok(made_up()) })
         .call(move |asked, put: Put| async move {
             asked.fetch_add(1, Relaxed);
             let key = AckKey::new(&Secret([7; 32]));

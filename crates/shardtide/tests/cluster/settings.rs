@@ -30,6 +30,7 @@ fn settings_are_shown_and_changed_and_bad_ones_are_refused() {
         "least-grace",
         "longest-lock",
         "read-back-turns",
+        "read-leases",
         "repair-rate"
     ]));
     cluster.run("settings shards 5").fails(2, "there are auto-epoch, ");

@@ -92,7 +92,10 @@ impl Faults {
                     // Longer than a session may be silent.
                     term.time += 7 * self.cluster.scenario.settings.dead_after;
                 }
-                machine.freeze();
+                match kind {
+                    Kind::Stale => machine.freeze(),
+                    _ => machine.freeze_with_its_clock(),
+                }
                 term.over().await;
                 machine.thaw();
             }

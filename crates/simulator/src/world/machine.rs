@@ -50,6 +50,9 @@ pub struct Condition {
     pub clock_error: i64,
     /// The process dies at this message to or from the ledger, counting from 0.
     pub ledger_messages_left: Option<u32>,
+    /// Of the clock that times read leases.
+    clock_stopped_at: Option<Duration>,
+    time_lost: Duration,
     freezes: usize,
     frozen_tasks: Vec<Waker>,
 }
@@ -77,8 +80,16 @@ impl Machine {
         self.condition().freezes += 1;
     }
 
+    /// The same, but the machine doesn't notice, as when a hypervisor pauses it.
+    pub fn freeze_with_its_clock(&self) {
+        self.freeze();
+        self.condition().clock_stopped_at.get_or_insert_with(super::elapsed);
+    }
+
     pub fn thaw(&self) {
         let mut condition = self.condition();
+        let stopped_at = condition.clock_stopped_at.take();
+        condition.time_lost += stopped_at.map_or(Duration::ZERO, |at| super::elapsed() - at);
         condition.freezes -= 1;
         condition.frozen_tasks.drain(..).for_each(Waker::wake);
     }
@@ -213,6 +224,11 @@ impl host::Simulated for Process {
     /// Only coordinators ask, and those that share an SQLite ledger share its machine's uptime.
     fn uptime(&self) -> Duration {
         super::elapsed()
+    }
+
+    fn boot_time(&self) -> Duration {
+        let condition = self.machine.condition();
+        condition.clock_stopped_at.unwrap_or_else(super::elapsed) - condition.time_lost
     }
 
     fn cores(&self) -> usize {
