@@ -1,9 +1,10 @@
-//! The catalog's RPCs. Each takes a transaction, so that no answer is stale (rule 5).
+//! The catalog's RPCs. Each takes a transaction, so that no answer is stale (rule 5), but for a read by
+//! name that brings the nodes' marks.
 
 use std::sync::Arc;
 
 use futures::{FutureExt, future::BoxFuture};
-use ledger::{Prefetch, Txn};
+use ledger::{ByName, Prefetch, Txn};
 use protocol::{
     Call, CommitNumber, RpcError, catalog::*, rehashed::KeepSubtrees, to_coordinator::Vouched,
 };
@@ -63,13 +64,13 @@ pub fn routes(routes: Routes<Coordinator>) -> Routes<Coordinator> {
             })
         })
         .call(|me, ListBuckets| me.consult(vec![], |txn| txn.buckets().boxed()))
-        .call(|me, GetBucket(name)| me.bucket(name))
-        .call(|me, GetObject(name)| {
+        .by_name(|me, GetBucket(name)| me.bucket(name))
+        .by_name(|me, GetObject(name)| {
             me.consult(vec![Prefetch::object(&name), Prefetch::bucket(&name.bucket)], |txn| {
                 object(txn, name).boxed()
             })
         })
-        .call(|me, GetVersion(name, version)| {
+        .by_name(|me, GetVersion(name, version)| {
             me.consult(Prefetch::to_find(&name, version), move |txn| {
                 async move { txn.find_version(&name, version).await }.boxed()
             })
@@ -105,15 +106,37 @@ impl Vouchable {
     where
         F: Future<Output = Result<C::Reply, RpcError>> + Send + 'static,
     {
-        let vouched = move |me: Arc<Coordinator>, Vouched { node_marks, call, shows }| async move {
-            let answer = me.vouched(node_marks, handler(me.clone(), call)).await?;
-            let Some(shown) = shows else { return Ok(answer) };
-            let since = me.ledger.cache().commit_number();
-            let is_unsaved = me.ledger.reader().has_unsaved(since, &shown).await?;
-            Ok(answer.filter(|_| !is_unsaved))
+        Vouchable(self.0.call(handler).call(move |me, call| answer_vouched(me, call, handler)))
+    }
+
+    /// Only one that says what it shows does without the lock. Its gateway asks again if that is unsaved.
+    fn by_name<Q, F>(self, handler: fn(Arc<Coordinator>, Q) -> F) -> Vouchable
+    where
+        Q: ByName<Found: Send> + Call<Reply = Answer<<Q as ByName>::Found>>,
+        F: Future<Output = Reply<Q::Found>> + Send + 'static,
+    {
+        let vouched = move |me: Arc<Coordinator>, it: Vouched<Q>| async move {
+            if let Some(shown) = &it.shows
+                && let Some(reply) = me.read_without_lock(&it.node_marks, &it.call, shown).await?
+            {
+                return Ok(reply);
+            }
+            answer_vouched(me, it, handler).await
         };
         Vouchable(self.0.call(handler).call(vouched))
     }
+}
+
+async fn answer_vouched<C: Call, F: Future<Output = Result<C::Reply, RpcError>>>(
+    me: Arc<Coordinator>,
+    Vouched { node_marks, call, shows }: Vouched<C>,
+    handler: fn(Arc<Coordinator>, C) -> F,
+) -> Result<Option<C::Reply>, RpcError> {
+    let answer = me.vouched(node_marks, handler(me.clone(), call)).await?;
+    let Some(shown) = shows else { return Ok(answer) };
+    let since = me.ledger.cache().commit_number();
+    let is_unsaved = me.ledger.reader().has_unsaved(since, &shown).await?;
+    Ok(answer.filter(|_| !is_unsaved))
 }
 
 impl Coordinator {

@@ -24,6 +24,8 @@ impl Coordinator {
         let fleet = &summary.view().fleet;
         let (blobs, bytes) = summary.totals();
         sink.gauge("epoch", "The current epoch", fleet.epoch.0.into());
+        let help = "Reads by name that took no transaction";
+        sink.counter("reads_without_lock", help, self.reads_without_lock());
         sink.gauge("blobs", "Certified blobs", blobs as f64);
         sink.gauge("blob_bytes", "Their sizes together", bytes as f64);
         sink.gauge("ledger_age_seconds", "Time since the last commit", age.as_secs_f64());

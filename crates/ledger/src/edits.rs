@@ -393,24 +393,29 @@ pub(crate) fn has_a_token(row: &Row) -> bool {
     row.tokens.is_some() || row.outcomes.iter().any(is_about_one)
 }
 
+/// A read looks at only so many, and takes it that any more are about its name.
+pub(crate) const MOST_UNSAVED_ROWS: usize = 256;
+
+pub(crate) fn shows_any(shown: &Shown, unsaved: &[impl AsRef<[u8]>]) -> Result<bool> {
+    for body in unsaved {
+        if decode::<Row>(body.as_ref())?.outcomes.iter().any(|it| shown.includes(it)) {
+            return Ok(true);
+        }
+    }
+    Ok(unsaved.len() == MOST_UNSAVED_ROWS)
+}
+
 impl Reader {
-    /// Whether the nodes may lack an edit of this, up to that commit or later. It looks at only so many
-    /// rows, and takes any more for a yes.
+    /// Whether the nodes may lack an edit of this, up to that commit or later.
     pub async fn has_unsaved(&self, since: CommitNumber, shown: &Shown) -> Result<bool> {
-        const MOST_ROWS: usize = 256;
         let select = query_scalar(
             "SELECT body FROM edits WHERE id > coalesce((SELECT saved FROM edits_head), $1)
              ORDER BY id LIMIT $2",
         );
-        let select = select.bind(RowId::default().0.to_vec()).bind(MOST_ROWS as i64);
+        let select = select.bind(RowId::default().0.to_vec()).bind(MOST_UNSAVED_ROWS as i64);
         let rows: Vec<Vec<u8>> =
             self.read_since(since, |db| async { Ok(select.fetch_all(db).await?) }.boxed()).await?;
-        for body in &rows {
-            if decode::<Row>(body)?.outcomes.iter().any(|it| shown.includes(it)) {
-                return Ok(true);
-            }
-        }
-        Ok(rows.len() == MOST_ROWS)
+        shows_any(shown, &rows)
     }
 
     /// The last row that a quorum of nodes is known to have.

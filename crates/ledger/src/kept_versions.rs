@@ -69,6 +69,27 @@ impl Prefetch {
     }
 }
 
+/// Whether a key's current object is the version that is asked for.
+pub(crate) fn is_wanted(object: &protocol::catalog::Object, wanted: Option<VersionName>) -> bool {
+    wanted.is_none_or(|it| it == object.version_name() || it == VersionName::Id(object.version()))
+}
+
+/// What a client is told, if the bucket exists.
+pub(crate) fn found_version(
+    version: Option<StoredVersion>,
+    wanted: Option<VersionName>,
+    versioning: Versioning,
+) -> Result<FoundVersion, CatalogError> {
+    match version {
+        Some((Version::Object(object), attributes)) => {
+            Ok(FoundVersion { object: *object, attributes, versioning })
+        }
+        Some((Version::Marker(marker), _)) => Err(CatalogError::DeleteMarker(marker)),
+        None if wanted.is_some() => Err(CatalogError::NoSuchVersion),
+        None => Err(CatalogError::NoSuchKey),
+    }
+}
+
 impl Txn {
     /// With none named, the newest. An ID finds the null version too, which clients know by no ID.
     pub async fn version(
@@ -77,9 +98,7 @@ impl Txn {
         wanted: Option<VersionName>,
     ) -> Result<Option<StoredVersion>> {
         if let Some((object, attributes)) = self.object(name).await?
-            && wanted.is_none_or(|it| {
-                it == object.version_name() || it == VersionName::Id(object.version())
-            })
+            && is_wanted(&object, wanted)
         {
             return Ok(Some((object.into(), attributes)));
         }
@@ -114,16 +133,11 @@ impl Txn {
         wanted: Option<VersionName>,
     ) -> Result<FoundVersion> {
         let versioning = self.versioning(&name.bucket).await?;
-        let why = match self.version(name, wanted).await? {
-            Some((Version::Object(object), attributes)) => {
-                return Ok(FoundVersion { object: *object, attributes, versioning });
-            }
-            Some((Version::Marker(marker), _)) => CatalogError::DeleteMarker(marker),
-            None if wanted.is_some() => CatalogError::NoSuchVersion,
-            None => CatalogError::NoSuchKey,
-        };
-        self.require_bucket(&name.bucket).await?;
-        Err(why.into())
+        let found = found_version(self.version(name, wanted).await?, wanted, versioning);
+        if found.is_err() {
+            self.require_bucket(&name.bucket).await?;
+        }
+        Ok(found?)
     }
 
     /// Adds a version, or replaces the one with its ID. A null version also replaces any other.

@@ -81,6 +81,15 @@ impl Sql {
         )
     }
 
+    /// Its text, for a statement in which so many other values come first.
+    pub fn text_after(&self, others: usize) -> String {
+        let mut pieces = self.text.split('$');
+        let first = String::from_iter(pieces.next());
+        pieces.fold(first, |text, piece| {
+            format!("{text}${}{}", others + usize::from(piece.as_bytes()[0] - b'0'), &piece[1..])
+        })
+    }
+
     /// Puts its values into a part of its text.
     pub fn spell_part(&self, part: &str, dialect: &Dialect) -> String {
         let text = dialect.translate(part);

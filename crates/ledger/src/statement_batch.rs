@@ -36,6 +36,10 @@ impl Prefetch {
         Prefetch { table, keyed: true, select }
     }
 
+    pub(crate) fn select(&self) -> &Sql {
+        &self.select
+    }
+
     /// Any write to the table may change it.
     pub(crate) fn broad(table: &'static str, select: Sql) -> Prefetch {
         Prefetch { table, keyed: false, select }

@@ -33,7 +33,7 @@ pub const NEVER: Duration = Duration::from_secs(3600);
 
 /// One coordinator. Dropping it stops it.
 pub struct Desk {
-    coordinator: Arc<Coordinator>,
+    pub coordinator: Arc<Coordinator>,
     peer: Peer,
     address: String,
     _running: DropGuard,
