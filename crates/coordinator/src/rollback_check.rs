@@ -12,7 +12,7 @@ use std::{future::ready, pin::pin, sync::Arc, time::Duration};
 use futures::{FutureExt, TryFutureExt, future::BoxFuture};
 use ledger::{Instance, LedgerCache, Prefetch, Txn};
 use protocol::{
-    CommitNumber, Epoch, Marks, RpcError,
+    CommitNumber, Epoch, Marks, Moment, RpcError,
     fleet::Fleet,
     to_coordinator::{Attest, Attested, CheckMarks, NodeMarks},
 };
@@ -160,10 +160,17 @@ impl Coordinator {
                 let own = own.filter(|&it| is_ours && !txn.lacks(it));
                 let lost = || RpcError::unavailable("the ledger may have lost the edit");
                 recorded = Some(txn.record_attestation(own.ok_or_else(lost)?));
+                txn.keep_tail();
             }
-            Ok(Attested { latest: txn.commits().latest().take(LATEST_COMMITS).collect(), recorded })
+            let recorded =
+                recorded.map(|it| Moment { commit_number: it, epoch: txn.fleet().epoch });
+            Ok((txn.commits().latest().take(LATEST_COMMITS).collect(), recorded))
         };
-        Ok(self.prove(vec![], move |txn| ready(attest(txn)).boxed()).await?)
+        let prefetches = Prefetch::tail().into_iter().filter(|_| is_to_be_recorded).collect();
+        let (latest, recorded) =
+            self.prove(prefetches, move |txn| ready(attest(txn)).boxed()).await?;
+        let unsaved = recorded.and_then(|it| self.cached_unsaved(it));
+        Ok(Attested { latest, recorded: recorded.map(|it| it.commit_number), unsaved })
     }
 
     /// Checks what the nodes have told a gateway, and then gives the answer, unless those were not

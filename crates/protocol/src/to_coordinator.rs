@@ -340,6 +340,9 @@ pub struct Attested {
     /// The commit that has recorded it.
     #[serde(default)]
     pub recorded: Option<CommitNumber>,
+    /// The rows that the nodes lack as of that commit, unless they are many.
+    #[serde(default)]
+    pub unsaved: Option<crate::edits::Unsaved>,
 }
 
 /// What enough of one epoch's mark replicas have seen of the ledger.

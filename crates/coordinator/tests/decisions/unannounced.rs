@@ -25,6 +25,7 @@ on_both_databases!(
     an_idle_ledger_commits_for_garbage_and_enough_nodes_must_vouch_for_that,
     what_is_too_old_to_check_is_neither_an_alarm_nor_believed,
     a_ledger_from_before_commits_were_listed_is_migrated,
+    an_attestation_comes_with_the_row_that_the_nodes_must_store,
 );
 
 /// Commits, and gives the number.
@@ -99,6 +100,20 @@ async fn a_higher_mark_of_the_lost_history_does_not_stand_for_an_upload(db: &Scr
         is_to_be_recorded: false,
     };
     assert!(says_restored(desk.call(&attest).await));
+}
+
+async fn an_attestation_comes_with_the_row_that_the_nodes_must_store(db: &Scratch) {
+    let [desk, _] = cluster(db, NEVER).await;
+    let unsaved = async || desk.ask(&protocol::edits::GetUnsaved {}).await;
+    let edit = unsaved().await;
+    let (commit_number, saved) = (edit.moment.commit_number, edit.page.map(|it| it.through));
+    let attest = Attest { commit_number, marks: Marks::default(), saved, is_to_be_recorded: true };
+    let attested = desk.ask(&attest).await;
+    let brought = attested.unsaved.unwrap();
+    assert!(Some(brought.moment.commit_number) >= attested.recorded);
+    let (brought, fetched) = (brought.page.unwrap(), unsaved().await.page.unwrap());
+    assert_eq!(Some(brought.after), saved);
+    assert!(!brought.rows.is_empty() && fetched.rows.starts_with(&brought.rows));
 }
 
 async fn a_coordinator_that_saw_the_lost_commits_notices_however_far_others_have_gone(
