@@ -68,6 +68,7 @@ The open ones are in the [known issues](../docs/known-issues.md). [patches](patc
 - [catching-up](catching-up.md): a ledger that reads only the rows that it lacks, and the fence between two copies.
 - [rebuild-gives-up-nothing](rebuild-gives-up-nothing.md): checking a rebuild's result, and giving up without destroying.
 - [read-leases](read-leases.md): nine nodes answer for a thousand that the ledger has not gone back.
+- [reads-by-name](reads-by-name.md): one statement and no lock for a HEAD, and one trip fewer for an edit.
 - [mark-replicas](mark-replicas.md): release 0.2.0 kept a large fleet's marks on 4f + 1 shards, and why that was given up.
 - [three-rounds](three-rounds.md): what an upload does after its quorum, what the last stripe's answers carry, and a commit delay that gained nothing.
 - [vouching](vouching.md): no denial and no deletion on a ledger that the nodes haven't vouched for.

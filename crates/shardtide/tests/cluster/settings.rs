@@ -126,3 +126,22 @@ fn so_do_the_settings_that_a_cluster_was_founded_with() {
     cluster.run("ledger rebuild --dir cluster --abandon-fragments").ok();
     assert_eq!(settings(&cluster), before);
 }
+
+#[test]
+fn read_leases_answer_for_the_nodes_until_they_are_turned_off() {
+    let cluster =
+        Cluster::up("--nodes 10 --shards 10 --tolerate 2 --dead-after 1h --read-leases always");
+    // How many more hits and misses a denial has made.
+    let deny = || {
+        let count =
+            || ["read_lease_hits", "read_lease_misses"].map(|it| cluster.count("gateway", it, ""));
+        let (before, status) = (count(), cluster.get(&Blob::random(100)).status());
+        assert_eq!(status, 404);
+        [0, 1].map(|nth| count()[nth] - before[nth])
+    };
+    eventually("a lease answers", || deny()[0] > 0);
+    cluster.put(&Blob::random(1000));
+    cluster.run("settings read-leases never").ok();
+    eventually("no group is asked", || deny() == [0, 0]);
+    eventually("the leases end", || cluster.gauge("node", "read_lease", "") == 0);
+}
