@@ -450,12 +450,18 @@ impl RowPage {
 }
 
 /// A node encodes all its recent rows for each mark, so they are copied whole, and not byte by byte.
-/// The result is the same, except that a short list's length may be escaped.
+/// The result is the same.
 fn serialize_rows<S: serde::Serializer>(rows: &[Vec<u8>], to: S) -> Result<S::Ok, S::Error> {
-    match rows.iter().all(|row| row.len() >= 128) {
-        true => to.collect_seq(rows.iter().map(|row| serde_bytes::Bytes::new(row))),
-        false => rows.serialize(to),
+    struct Whole<'a>(&'a [u8]);
+    impl Serialize for Whole<'_> {
+        fn serialize<S: serde::Serializer>(&self, to: S) -> Result<S::Ok, S::Error> {
+            match self.0.len() {
+                crate::encoding::ESCAPED_LEN => to.collect_seq(self.0),
+                _ => to.serialize_bytes(self.0),
+            }
+        }
     }
+    to.collect_seq(rows.iter().map(|row| Whole(row)))
 }
 
 fn message(cluster: ClusterId, rows: &[Vec<u8>]) -> Vec<u8> {

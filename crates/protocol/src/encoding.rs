@@ -13,6 +13,9 @@ use serde::{Serialize, de::DeserializeOwned};
 /// a value needs no header.
 const FORMAT: Slim = Slim::new().with_version(Version::Postbag1).with_header(false);
 
+/// A list of bytes is written as a string of them is, unless it has this length.
+pub(crate) const ESCAPED_LEN: usize = 125;
+
 #[derive(Debug, thiserror::Error)]
 #[error("{0} (is it from a newer version?)")]
 pub struct Undecodable(postbag::Error);

@@ -12,8 +12,9 @@ use std::{collections::BTreeMap, io, ops::Range, sync::Arc, time::Duration};
 use parking_lot::Mutex;
 use protocol::{
     Purpose,
-    edits::{ListedEdits, Place, RowId, RowPage},
+    edits::{Place, RowId, RowPage},
 };
+use serde::de::DeserializeOwned;
 use tokio::time::Instant;
 
 use crate::{
@@ -69,13 +70,18 @@ struct Ends {
 }
 
 /// What has been read of a file.
-#[derive(Default)]
-struct Contents {
-    pages: Vec<RowPage>,
+struct Contents<Page = RowPage> {
+    pages: Vec<Page>,
     /// The sound frames that have those, and the free blocks, both in order.
     frames: Vec<Range<u64>>,
     free: Vec<u64>,
     size: u64,
+}
+
+impl<Page> Default for Contents<Page> {
+    fn default() -> Self {
+        Contents { pages: vec![], frames: vec![], free: vec![], size: 0 }
+    }
 }
 
 impl Contents {
@@ -167,7 +173,11 @@ impl Edits {
     }
 
     /// What is damaged is left out.
-    pub fn list(&self, from: Place, purpose: Purpose) -> io::Result<ListedEdits> {
+    pub fn list<Page: DeserializeOwned>(
+        &self,
+        from: Place,
+        purpose: Purpose,
+    ) -> io::Result<(Vec<Page>, Option<Place>)> {
         let mut contents = Contents::default();
         let next = match self.read(from, purpose, &mut contents)? {
             Some(offset) => Some(Place { offset, ..from }),
@@ -176,7 +186,7 @@ impl Edits {
                 later.min().map(|file| Place { file, offset: 0 })
             }
         };
-        Ok(ListedEdits { pages: contents.pages, next })
+        Ok((contents.pages, next))
     }
 
     /// A place in the packed files before which no page has a later row, unless that is their start.
@@ -188,7 +198,7 @@ impl Edits {
             let size = self.data_dir.open(Name::Edits(file))?.map_or(Ok(0), |it| it.size())?;
             for nth in (0..size.div_ceil(SEARCHED_AT_ONCE)).rev() {
                 let (place, mut found) =
-                    (Place { file, offset: nth * SEARCHED_AT_ONCE }, Contents::default());
+                    (Place { file, offset: nth * SEARCHED_AT_ONCE }, <Contents>::default());
                 self.read_at_most(place, SEARCHED_AT_ONCE, Purpose::Control, &mut found)?;
                 if found.pages.iter().any(|it| it.newest_stored.is_some_and(|it| it <= row)) {
                     return Ok(Some(place));
@@ -258,7 +268,12 @@ impl Edits {
     }
 
     /// Adds some of the file to `found`. Gives where to go on, unless it has ended.
-    fn read(&self, from: Place, purpose: Purpose, found: &mut Contents) -> io::Result<Option<u64>> {
+    fn read(
+        &self,
+        from: Place,
+        purpose: Purpose,
+        found: &mut Contents<impl DeserializeOwned>,
+    ) -> io::Result<Option<u64>> {
         self.read_at_most(from, READ_AT_ONCE, purpose, found)
     }
 
@@ -268,7 +283,7 @@ impl Edits {
         from: Place,
         bytes: u64,
         purpose: Purpose,
-        found: &mut Contents,
+        found: &mut Contents<impl DeserializeOwned>,
     ) -> io::Result<Option<u64>> {
         let (name, offset) = (Name::Edits(from.file), from.offset);
         let read = |range| self.data_dir.read(name, range, Cache::Bypass, purpose);
@@ -284,12 +299,12 @@ impl Edits {
                 end if end <= ahead.len() => Ok(ahead.slice(start..end)),
                 _ => read(at..size.min(at + len)),
             };
-            let frame = frame::read::<Vec<RowPage>>(self.seed, LONGEST_FRAME, bytes)?;
+            let frame = frame::read::<Vec<_>>(self.seed, LONGEST_FRAME, bytes)?;
             let end = at + frame.as_ref().map_or(1, |it| it.1 as u64).next_multiple_of(BLOCK);
             match frame {
                 Some((pages, _)) if pages.is_empty() => found.free.push(at),
-                Some((pages, _)) => {
-                    found.pages.extend(pages);
+                Some((mut pages, _)) => {
+                    found.pages.append(&mut pages);
                     found.frames.push(at..end);
                 }
                 None => {}
