@@ -27,6 +27,18 @@ Dropping the longer waits altogether was no quicker in the two runs of an easier
 
 **Cost.** Where processors are so full that a few calls take 2 s while most take under 60 ms, more peers are gone round, within f. In three of the simulator's crowded cases nobody was, before or after.
 
-**Still open under Red Stuff,** where that case takes 102 s of a bound of 30: `nor_does_such_a_rack_under_red_stuff` is expected to fail.
-The guess was that such a helper answers each batch within the 2 s that [sweep-2](sweep-2.md) allows. But with 0.5 s allowed, and a look every 125 ms, three seeds took 102, 180 and 130 s.
-So that is not the cause, or not all of it, and the cause has not been traced. That trial changed only those two constants of `heal/redstuff/gather.rs`, on 63d20e8c.
+## The same rack under Red Stuff
+
+**How it showed.** That case took 102 to 149 s, of a bound of 30. The first guess was that such a helper answers each batch within the 2 s that [sweep-2](sweep-2.md) allows. But with 0.5 s allowed, three seeds took 102, 180 and 130 s.
+
+**Cause.** The log showed one successor ready in 10 s, and only the other late. The slow helpers included all the rest of that one's column, so only they had its checksums. A helper was left out only if others could finish the batch,
+so all eight were waited for. Had they been dead, a survivor would have decoded for the checksums.
+
+**Fix.** Slow helpers are left out if the others have enough *symbols*, and the checksums are then [asked for](../../crates/node/src/heal/redstuff/lost_checksums.rs) as if they were dead. That gave 35 s.
+A pass knew only the slow helpers that it had asked itself, so it could still choose another as the decoder, or let the decoder wait for one. With all that the node has found slow left out, within f, it takes 12 s.
+
+**Test.** `nor_does_such_a_rack_under_red_stuff`, which was expected to fail.
+
+**Cost.** A decode of each stripe whose column is all slow or dead, once the change is behind.
+
+The same log had "its primaries don't give its root" from a decoder whose disk was only stuck. It now passes that error on, and fetches no spare primaries.

@@ -40,13 +40,7 @@ fn a_rack_of_slow_helpers_makes_no_successor_late() {
     simulate("rack", &[]);
 }
 
-mod known_bugs {
-    use testkit::known_bug::expect_failure;
-
-    use super::simulate;
-
-    #[test]
-    fn nor_does_such_a_rack_under_red_stuff() {
-        expect_failure("stripes-1", "successors were ready", || simulate("rack", &["--red-stuff"]));
-    }
+#[test]
+fn nor_does_such_a_rack_under_red_stuff() {
+    simulate("rack", &["--red-stuff"]);
 }

@@ -351,6 +351,12 @@ impl AvailabilityMap {
         silent.filter(|node| self.roster.addresses.contains(*node)).collect()
     }
 
+    /// The sources that are left out for now, since they answer long after the others.
+    pub fn slow(&self) -> BTreeSet<NodeId> {
+        let slow = self.sources.iter().filter(|it| *it.peer_health.lock() == PeerHealth::Slow);
+        slow.map(|it| it.node).collect()
+    }
+
     /// How many shards can give no help, once everyone has been asked: those that have failed, and
     /// those whose nodes haven't answered.
     pub fn shards_out_of_reach(&self) -> usize {

@@ -1,10 +1,16 @@
 //! The peers that repair has lately found much slower than the rest.
 
-use std::{cmp::Reverse, collections::BTreeMap, time::Duration};
+use std::{
+    cmp::Reverse,
+    collections::{BTreeMap, BTreeSet},
+    time::Duration,
+};
 
 use parking_lot::Mutex;
-use protocol::NodeId;
+use protocol::{Code, NodeId};
 use tokio::time::Instant;
+
+use super::availability::AvailabilityMap;
 
 /// A peer is late once it has taken this many times as long as most do. No fixed time would do,
 /// since every disk may be slow, or every processor busy.
@@ -39,6 +45,22 @@ impl SlowPeers {
         let mut slow = self.0.lock();
         let before = slow.get(&node).filter(|it| it.1.elapsed() < REMEMBERED).map(|it| it.0);
         slow.insert(node, (waited.max(before.unwrap_or_default()), Instant::now()));
+    }
+
+    /// Adds the slowest to those that are `avoided`, while with the shards that have failed they have at
+    /// most f. The bound has no time to read for more.
+    pub fn add_within_f(
+        &self,
+        avoided: &mut BTreeSet<NodeId>,
+        among: &AvailabilityMap,
+        code: Code,
+    ) {
+        for node in self.slowest_first() {
+            if avoided.insert(node) && among.shards_out_of_reach_without(avoided) > code.tolerance()
+            {
+                avoided.remove(&node);
+            }
+        }
     }
 
     pub fn slowest_first(&self) -> Vec<NodeId> {

@@ -89,13 +89,7 @@ impl Avoided {
     fn now(pass: &Pass, availability: &AvailabilityMap) -> Avoided {
         let (healing, mut survivors) = (&pass.node.healing, BTreeSet::new());
         let mut add = |slow: &SlowPeers| {
-            for node in slow.slowest_first() {
-                if survivors.insert(node)
-                    && availability.shards_out_of_reach_without(&survivors) > pass.code.tolerance()
-                {
-                    survivors.remove(&node);
-                }
-            }
+            slow.add_within_f(&mut survivors, availability, pass.code);
             survivors.clone()
         };
         Avoided {

@@ -185,11 +185,15 @@ impl Batch<'_> {
         }
     }
 
-    /// Says whether other helpers can finish every job in the place of these.
+    /// Says whether other helpers can finish every job in the place of these. If only these have a
+    /// column's checksums, a survivor can decode for those.
     fn leave_out_if_spare(&self, slow: &BTreeSet<usize>) -> bool {
         let slow = slow.iter().map(|&place| &self.availability.sources()[place]);
         let before = Vec::from_iter(slow.map(|it| (it, it.set_health(PeerHealth::Slow))));
-        let are_spare = self.jobs.iter().all(|it| it.is_done() || !self.helpers_for(it).is_empty());
+        let has_symbols =
+            |it: &Job| has_helpers(self.pass.code, self.availability, self.axis, &it.stripe);
+        let are_spare = (self.jobs.iter())
+            .all(|it| it.is_done() || !self.helpers_for(it).is_empty() || has_symbols(it));
         for (source, health) in before {
             if !are_spare || health != PeerHealth::Sound {
                 source.set_health(health);

@@ -79,22 +79,24 @@ impl Batch<'_> {
         }
         let all = (0..code.shards() as u16).map(Shard);
         let columns = BTreeSet::from_iter(all.clone().map(|it| column(&it)));
+        let mut slow = availability.slow();
+        pass.node.healing.slow_helpers.add_within_f(&mut slow, availability, code);
         let call = DecodeChecksums {
             epoch: pass.epoch(),
             stripe,
             caller: pass.me,
             shards: columns.difference(&carried).map(|&it| stripe.shard_of(code, it)).collect(),
             lost: ShardSet::from_iter(self.lost.iter().map(|it| Shard(it as u16))),
-            silent: availability.silent(),
+            silent: &availability.silent() | &slow,
         };
         let first = Gave::tally(0, &stripe) as usize % code.shards();
         let in_turn = all.cycle().skip(first).take(code.shards());
         let mut refusals = 0;
-        for survivor in availability.staying_first(in_turn, |_| true) {
+        for survivor in availability.staying_first(in_turn, |it| !call.silent.contains(it)) {
             let address = availability.address(survivor);
             let peer = pass.node.known.peer(&pass.node.survivors, survivor, address);
             match peer.exchange(&call, vec![]).await {
-                Ok((_, body)) => return Some((call.shards, body)),
+                Ok((_, body)) => return Some((call.shards.clone(), body)),
                 // Neighbours often fail together, and to decode it here would cost far more.
                 Err(wire::Error::Unreachable(_)) => {}
                 Err(_) => refusals += 1,

@@ -153,8 +153,12 @@ impl Pass<'_> {
             if recalls == RECALLS || batch.jobs.iter().all(Job::is_done) {
                 break;
             }
-            if self.actions(availability).decode_unverified {
+            let has_slow = !availability.slow().is_empty();
+            if self.actions(availability).decode_unverified || has_slow {
                 batch.ask_for_lost_checksums().await;
+            }
+            if has_slow && (batch.plan().is_some() || batch.jobs.iter().all(Job::is_done)) {
+                continue;
             }
             availability.recall(self.node, self.node.network.timeout_allowance()).await;
         }
