@@ -1,6 +1,6 @@
 # change-5b: the bound had no time for each blob
 
-**Partly fixed.** It is open where nodes share their cores, and small blobs have lost slivers for which there are no short sums.
+**Fixed,** in four steps.
 
 **How it showed.** On the grid, on four busy cores, rebuilding 4,000 small blobs took about 30 s, of a bound of 15 s.
 
@@ -34,5 +34,19 @@ With 1,000 shards none is for 10 blobs, two are for 200, and ten for 500.
 A holder now asks for sums if all of a stripe's together take at most 256 KB, and have at most ten terms on average. A decoder goes by the old rule, so it still serves holders of 0.2.0.
 That case now decodes nothing, and keeps the bound: `so_are_those_whose_decodes_would_move_fewer_bytes`. It costs up to 256 KB of traffic for each such stripe, within the 11 times that are promised.
 
-**What is left** are the decodes that can't be avoided, as when two dead nodes share columns. With 21 nodes and 500 shards, 10 blobs keep the bound. Of 300, 124 are decoded by then, and 15 holders are unready.
-`small_blobs_on_a_crowded_machine_are_decoded_within_the_bound` has that case, and is expected to fail. The cure is to join the calls of many stripes' decodes, which takes new calls for decoding and delivering, and has not been built.
+**That left** the decodes that can't be avoided, as when two dead nodes share columns. With 21 nodes and 500 shards, 10 blobs keep the bound. Of 300, 124 were decoded by then, and 15 holders were unready.
+
+**The fourth fix.** A survivor's small jobs go [in step](../../crates/node/src/heal/in_step.rs). Each step waits for the node's next tick, the fetches for one helper become one call, and the other calls share their packets.
+We had thought that this takes new calls. It doesn't: a fetch already names a list of stripes, and a link writes all that is queued at once.
+
+| the machine takes 1,270 packets a second, and the bound is 16 s | unready at the bound | its longest queue, s |
+| --- | --- | --- |
+| decodes in step, at a fixed 125 ms | 15 | 2.5 |
+| sums too, and a tick that grows to 1 s while calls queue | none; the last was ready at 12.8 s | 1.1 |
+
+The first row was a wrong guess that only decodes mattered. Counting packets by size showed fetches of one sliver: each of 15 holders asked each of 19 survivors for a few sums, and each of those calls asked 18 helpers.
+And a tick that is far shorter than the queue joins little. The two remedies were not run apart. The first four seconds are all dials, which is [C5](C5.md).
+
+**Test.** `small_blobs_on_a_crowded_machine_are_decoded_within_the_bound`, which was expected to fail.
+
+**Cost.** A lone small sum waits up to 125 ms, and a lone small decode up to three times that. One helper's failure fails all the jobs that shared its call.

@@ -37,7 +37,8 @@ pub struct EtaEstimator {
     sliver_bytes: f64,
     slivers_per_slice: f64,
     new_holders: f64,
-    stagger: Duration,
+    holders: usize,
+    live_stripes: u64,
     of_the_busiest: ObservedRate,
     of_all: ObservedRate,
     helpers_reads: HelpersReads,
@@ -73,10 +74,8 @@ impl EtaEstimator {
             let moved = fleet.committee.iter().flatten().filter(|it| it.since == fleet.epoch);
             *self = EtaEstimator {
                 new_holders: BTreeSet::from_iter(moved.map(|it| it.holder)).len().max(1) as f64,
-                stagger: Pace::stagger(
-                    BTreeSet::from_iter(holders).len(),
-                    due.saturating_sub(began),
-                ),
+                holders: BTreeSet::from_iter(holders).len(),
+                live_stripes: cache.live_stripes(),
                 epoch: fleet.epoch,
                 sliver_bytes: stored / slivers / fleet.code.shards() as f64,
                 slivers_per_slice: slivers / fleet.committee.len() as f64,
@@ -86,11 +85,14 @@ impl EtaEstimator {
         let load = Load::of(fleet, self.slivers_per_slice, &mut self.helpers_reads, vitals);
         let (now, heartbeat) = (cache.now(), fleet.settings.heartbeat());
         let per_sliver = self.sliver_bytes / fleet.repair_rate() as f64;
-        let last_begins_in = (began + heartbeat + self.stagger).saturating_sub(now).as_secs_f64();
+        let has_editors = cache.live_stripes() != self.live_stripes;
+        let spread = if has_editors { Pace::longest_spread } else { Pace::shortest_spread };
+        let spread = spread(self.holders, due.saturating_sub(began));
+        let last_begins_in = (began + heartbeat + spread).saturating_sub(now).as_secs_f64();
         let busiest = load.busiest * per_sliver;
         let to_read_back = last_begins_in + load.most_unread * per_sliver;
         let mean = (load.to_copy + load.to_rebuild) / self.new_holders * per_sliver;
-        // The pace of a staggered start says nothing of the rest.
+        // The pace of a start that is spread out says nothing of the rest.
         let seconds = match last_begins_in > 0.0 {
             true => busiest.max(to_read_back),
             false => self

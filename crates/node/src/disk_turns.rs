@@ -47,6 +47,11 @@ impl DiskTurns {
         Ok(done)
     }
 
+    /// Only then does it matter how long a read has had the disk.
+    pub fn is_reading_first(&self) -> bool {
+        *self.reading_is_first.borrow()
+    }
+
     pub fn put_reading_first(&self, is_first: bool) {
         self.reading_is_first.send_if_modified(|it| std::mem::replace(it, is_first) != is_first);
     }

@@ -13,12 +13,14 @@ use std::{collections::BTreeMap, sync::Arc, time::Duration};
 use protocol::{
     CommitNumber, HighWaterMark, Purpose, RpcError, Seal, Shard, ShardSet, Slice, Volume,
     edits::{CopiedEdits, CopyEdits, ListEdits, ListedEdits, Place, RowId, RowPage},
+    page_span::PageSpan,
     to_coordinator::GetRoster,
 };
 use tokio::time::{Instant, sleep, timeout};
 
 use crate::{
     Node,
+    pacing::Work,
     serve::{unblock, unblock_brief},
 };
 
@@ -121,7 +123,7 @@ impl Node {
         let mut copy = None;
         self.switched.notified().await;
         loop {
-            self.stagger.wait().await;
+            self.pacer.until_it_begins(Work::SwitchRow).await;
             let wait = match self.catch_up(&mut copy).await {
                 Ok(()) => pause,
                 Err(_) => RETRY_PAUSE.max(pause / 50),
@@ -142,6 +144,9 @@ impl Node {
         // Reading the copy takes minutes, and a ledger that lacks the switch needs its row at once.
         if copy.is_none() && is_holder && !is_fetched_anyway {
             self.store_unsaved_rows().await.ok();
+        }
+        if copy.is_none() {
+            self.pacer.until_it_begins(Work::Record).await;
         }
         let copy = match copy {
             Some(copy) => copy,
@@ -216,9 +221,11 @@ impl Node {
         let mut copy = Copy { read: Instant::now(), switches, spans, files };
         let (mut from, mut bytes) = (Some(Place::default()), 0);
         while let Some(place) = from {
-            let ListedEdits { pages, next } = self.read_edits(place, Purpose::Scrub).await?;
-            bytes += pages.iter().map(bytes_of).sum::<u64>();
-            for RowPage { rebuilt, after, through, .. } in pages {
+            let store = self.store.clone();
+            let listed = self.run_read_back(Work::Record, move || store.list_spans(place)).await?;
+            let (pages, next) = self.note_listed(listed)?;
+            bytes += pages.iter().map(PageSpan::bytes).sum::<u64>();
+            for PageSpan { rebuilt, after, through, .. } in pages {
                 copy.spans.add(rebuilt, after, through);
                 let last = copy.files.entry(place.file).or_default();
                 *last = through.max(*last);
@@ -229,9 +236,7 @@ impl Node {
         Ok(copy)
     }
 
-    async fn read_edits(&self, from: Place, purpose: Purpose) -> Result<ListedEdits, RpcError> {
-        let store = self.store.clone();
-        let listed = unblock(move || store.list_edits(from, purpose)).await?;
+    fn note_listed<T>(&self, listed: Result<T, store::Error>) -> Result<T, RpcError> {
         self.disk.note_record(&listed);
         listed.map_err(RpcError::unavailable)
     }
@@ -266,8 +271,9 @@ impl Node {
         self: Arc<Self>,
         ListEdits { after, from }: ListEdits,
     ) -> Result<ListedEdits, RpcError> {
-        let this = self.clone();
-        let read = async move { this.read_edits(from, Purpose::Control).await };
+        let (this, store) = (self.clone(), self.store.clone());
+        let read = unblock(move || store.list_edits(from, Purpose::Control));
+        let read = async move { this.note_listed(read.await?) };
         let mut listed = self.downloads.watch(read).await??;
         listed.pages.retain(|page| page.through > after);
         if listed.next.is_some_and(|next| from.file == 0 && next.file > 0) && !after.is_origin() {

@@ -462,6 +462,8 @@ pub(crate) mod tests {
             rebuilt: None,
             previous_holders_runs: 0,
             spared: Spared::default(),
+            began: Duration::ZERO,
+            to_copy: vec![],
         }
     }
 

@@ -11,7 +11,11 @@ use protocol::{Epoch, Purpose, fleet::Readiness, to_coordinator::Vitals};
 use telemetry::Sink;
 use tokio::time::Instant;
 
-use crate::{Node, local_state::LocalState};
+use crate::{
+    Node,
+    local_state::LocalState,
+    pacing::{Speed, Work},
+};
 
 pub struct Counts {
     scrubs: AtomicU64,
@@ -128,6 +132,12 @@ impl Node {
             u8::from(reads).into(),
         );
         sink.gauge("unread_slivers", "Slivers to read back for a change", unread as f64);
+        let speeds = [Work::Copy, Work::ReadBack].map(|it| self.pacer.speed(it));
+        let gives_way = speeds.iter().any(|it| matches!(it, Speed::Wait(_) | Speed::Half));
+        let help = "Whether its work for a change waits to begin, or goes at half speed";
+        sink.gauge("change_gives_way", help, u8::from(gives_way).into());
+        let help = "Whether its repair has stopped yielding the processor to editors";
+        sink.gauge("change_behind", help, u8::from(self.threads.is_behind()).into());
         let loading = self.state.lock().volumes_loading();
         sink.gauge("live_sets_loading", "Volumes whose live set is not yet whole", loading as f64);
         let has_lease = u8::from(!self.running_leases().is_empty()).into();

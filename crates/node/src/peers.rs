@@ -12,7 +12,7 @@ use protocol::{NodeId, RpcError, to_coordinator::Watched, to_node::Probe};
 use tokio::time::{Instant, timeout};
 use wire::{Error, Network};
 
-use crate::{callers::KnownPeers, stagger::Stagger};
+use crate::callers::KnownPeers;
 
 /// A connection times out sooner on a silent peer. This is for one that talks, and never answers.
 const PROBE_WITHIN: Duration = Duration::from_secs(10);
@@ -36,20 +36,15 @@ impl PeerWatch {
     }
 
     /// To be called with each heartbeat response. A peer is probed once in `period`, and again at
-    /// the next call if it fails. A switch gives many nodes new peers, so their dials are staggered.
-    pub fn watch(
-        &self,
-        watched: &[Watched],
-        known: &KnownPeers,
-        period: Duration,
-        stagger: &Stagger,
-    ) {
+    /// the next call if it fails. A switch gives many nodes new peers, so a first probe waits
+    /// until the node `may_dial`.
+    pub fn watch(&self, watched: &[Watched], known: &KnownPeers, period: Duration, may_dial: bool) {
         let mut all = self.probes.lock();
         all.retain(|peer, _| watched.contains(peer));
         for peer in watched {
             let probes = all.entry(peer.clone()).or_default();
             probes.passed = probes.verdict();
-            let is_due = probes.latest.as_ref().map_or(stagger.is_over(), |(began, outcome)| {
+            let is_due = probes.latest.as_ref().map_or(may_dial, |(began, outcome)| {
                 outcome.get().is_some_and(|&passed| !passed || began.elapsed() >= period)
             });
             if is_due {

@@ -13,7 +13,7 @@ use protocol::{
 };
 use tokio::time::Instant;
 
-use crate::Node;
+use crate::{Node, pacing::Work};
 
 /// By then the holders of the first volume have fetched any row by themselves. So only a node that is
 /// low on space, or has a short `delete-after`, has to ask.
@@ -68,7 +68,7 @@ impl Node {
     pub(crate) async fn store_awaited_rows(&self) {
         loop {
             self.gc.awaits_rows.notified().await;
-            self.stagger.wait().await;
+            self.pacer.until_it_begins(Work::SwitchRow).await;
             let seen = self.state.lock().commit_number;
             if self.store_unsaved_rows().await.is_ok() {
                 let unsaved_rows = &mut self.state.lock().unsaved_rows;

@@ -278,6 +278,12 @@ pub struct HeartbeatResponse {
     /// [`Fleet::spared`](crate::fleet::Fleet::spared).
     #[serde(default)]
     pub spared: Spared,
+    /// When the running change began, in the ledger's time.
+    #[serde(default)]
+    pub began: Duration,
+    /// [`Fleet::volumes_to_copy`](crate::fleet::Fleet::volumes_to_copy).
+    #[serde(default)]
+    pub to_copy: Vec<Volume>,
 }
 
 /// The part of a heartbeat's response that names other nodes. It is long, and seldom changes.

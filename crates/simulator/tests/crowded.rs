@@ -43,6 +43,11 @@ fn so_are_those_whose_decodes_would_move_fewer_bytes() {
     simulate(&["small-blobs-on-many-shards"]);
 }
 
+#[test]
+fn small_blobs_on_a_crowded_machine_are_decoded_within_the_bound() {
+    simulate(&["small-blobs-decoded"]);
+}
+
 mod known_bugs {
     use testkit::known_bug::expect_failure;
 
@@ -51,13 +56,6 @@ mod known_bugs {
     #[test]
     fn successors_on_a_crowded_machine_are_ready_within_the_bound() {
         expect_failure("C5", "not ready at the bound", || simulate(&["rebuilders", "--red-stuff"]));
-    }
-
-    #[test]
-    fn small_blobs_on_a_crowded_machine_are_decoded_within_the_bound() {
-        expect_failure("change-5b", "not ready at the bound", || {
-            simulate(&["small-blobs-decoded"])
-        });
     }
 
     #[test]

@@ -14,7 +14,7 @@ use super::{
     missing::MissingSet,
     pass::{Pass, batches},
 };
-use crate::line::Turn;
+use crate::{line::Turn, pacing::Work};
 
 /// One batch can be waiting for the rate limit, one read, one sent and one synced, all at once.
 const PIPELINE: usize = 4;
@@ -73,7 +73,9 @@ impl Pass<'_> {
             return Ok(());
         }
         let (scheduler, rate) = (&self.node.healing.scheduler, &self.node.receiving);
-        let reservation = scheduler.reserve_copy(fetch.bytes(self.code), rate).await;
+        let bytes = fetch.bytes(self.code);
+        rate.take(self.node.pacer.surcharge(Work::Copy, bytes)).await;
+        let reservation = scheduler.reserve_copy(bytes, rate).await;
         drop(turn);
         // The source may have other successors' batches to read first.
         let (queued, call) = (PIPELINE * self.batch_bytes(), Handoff(fetch));

@@ -24,7 +24,7 @@ use super::{
     pass::Pass,
     slow_peers::{SLOW_AFTER, least_wait},
 };
-use crate::Node;
+use crate::{Node, watchdog::hung};
 
 type Primaries = BTreeMap<Shard, Bytes>;
 
@@ -62,13 +62,14 @@ impl Node {
     ) -> Result<Vec<Sliver>, RpcError> {
         let code = self.joined()?.code;
         let mut primaries = self.fetch_primaries(code, availability, stripe).await?;
-        if let Ok(slivers) = self.make(code, stripe, primaries.clone(), axis, &targets).await {
-            return Ok(slivers);
+        match self.make(code, stripe, primaries.clone(), axis, &targets).await {
+            Err(why) if why != hung() => {}
+            made => return made,
         }
         // One was wrong before its checksum was made, and every later try would choose it again.
         tracing::error!("stripe {}: its primaries don't give its root", stripe.id);
         let spare = offers(code, availability, stripe, &primaries, &BTreeSet::new());
-        self.fetch_more(code, stripe, by_node(&spare), &mut primaries, |_, _| false).await;
+        self.fetch_more(code, (stripe, false), by_node(&spare), &mut primaries, |_, _| false).await;
         let slivers = self.make(code, stripe, primaries.clone(), axis, &targets).await?;
         // It decodes again, and may not guess the wrong ones a second time.
         self.report_wrong(code, availability, stripe, primaries).await.ok();
@@ -131,6 +132,7 @@ impl Node {
         stripe: Stripe,
     ) -> Result<Primaries, RpcError> {
         let (mut primaries, mut failed) = (Primaries::new(), BTreeSet::new());
+        let is_small = self.is_small_decode(code, stripe, availability);
         let mut slow = BTreeSet::from_iter(self.healing.slow_for_decodes.slowest_first());
         while primaries.len() < stripe.layout(code).primaries_needed() {
             let have = primaries.clone();
@@ -147,7 +149,7 @@ impl Node {
                     && choose(&(&(&failed | &slow) | late)).is_some()
             };
             for (node, gave_all) in
-                self.fetch_more(code, stripe, chosen, &mut primaries, are_spare).await
+                self.fetch_more(code, (stripe, is_small), chosen, &mut primaries, are_spare).await
             {
                 awaited.remove(&node);
                 failed.extend((!gave_all).then_some(node));
@@ -162,7 +164,7 @@ impl Node {
     async fn fetch_more(
         &self,
         code: Code,
-        stripe: Stripe,
+        (stripe, is_small): (Stripe, bool),
         requests: Requests,
         primaries: &mut Primaries,
         are_spare: impl Fn(&BTreeSet<NodeId>, Duration) -> bool,
@@ -172,7 +174,7 @@ impl Node {
         let fetch = async |node, (contact, shards): (Contact, Vec<Shard>)| {
             let (peer, asked) = (contact.peer(self), shards.len());
             let fetch = Fetch { portion: Portion::Primary, wanted: vec![(stripe, shards)] };
-            (asked, self.fetch_to_rebuild(node, &peer, fetch).await.unwrap_or_default())
+            (asked, self.fetch_for_job(node, &peer, fetch, is_small).await)
         };
         let calls = requests.into_iter().map(|(node, it)| (node, fetch(node, it))).collect();
         let mut answered = vec![];

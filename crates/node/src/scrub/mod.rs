@@ -37,7 +37,11 @@ use tokio::{
 
 #[cfg(test)]
 pub(crate) use self::read_back::tests::on_a_hard_disk;
-pub use self::{damage::UnreportedDamage, runner::run, unread::Unread};
+pub use self::{
+    damage::UnreportedDamage,
+    runner::run,
+    unread::{TIME_TO_REPORT, Unread},
+};
 use crate::{
     Node,
     background::Threads,

@@ -22,6 +22,7 @@ use crate::{
     answer::Answer,
     local_state::LocalState,
     long_reads,
+    pacing::{Speed, Work},
     serve::{fetched, read, read_verified_from_disk, unblock, verified},
 };
 
@@ -57,7 +58,7 @@ impl Node {
         unread.drop_garbage(|volume, stripes| volumes.get(&volume)?.not_live(stripes));
     }
 
-    fn speeds(&self) -> Speeds {
+    pub(crate) fn speeds(&self) -> Speeds {
         Speeds { rate: self.reading.rate(), disk: self.store.background_rate() }
     }
 
@@ -117,7 +118,7 @@ impl Node {
         // Paid after each read, since only the disk knows the slivers' sizes.
         let (mut debt, mut switches) = (0, 0);
         loop {
-            self.stagger.wait().await;
+            self.pacer.until_it_begins(Work::ReadBack).await;
             let speeds = self.speeds();
             let (is_done, is_urgent) = {
                 let unread = &self.state.lock().unread;
@@ -135,27 +136,39 @@ impl Node {
                 self.reading.pay_first(&mut debt).await;
             } else if debt > 0 {
                 self.reading.pay_from_spare(&mut debt).await;
-            } else if timeout(LOOK_EVERY, self.disk_turns.until_repair_pauses()).await.is_ok() {
+            } else if self.has_the_disk().await {
                 if self.store.kind() == DiskKind::Hdd {
                     drop(self.scrubber.log_first.lock().await);
                 }
                 let page = self.state.lock().unread.next(most_slices, is_urgent, Instant::now());
                 match page {
                     Some(page) if page.begins_again => sleep(RETRY_PAUSE).await,
-                    Some(page) => debt = self.read_page(&page).await,
+                    Some(page) => {
+                        let bytes = self.read_page(&page).await;
+                        debt = bytes + self.pacer.surcharge(Work::ReadBack, bytes);
+                    }
                     None => sleep(LOOK_EVERY).await,
                 }
             }
         }
     }
 
+    /// It waits for a pause in the reads for repair. On full processors there may never be one, since
+    /// each waits long for a thread. Flash has no seeks to lose by that, so with no time to spare it reads.
+    async fn has_the_disk(&self) -> bool {
+        timeout(LOOK_EVERY, self.disk_turns.until_repair_pauses()).await.is_ok()
+            || self.store.kind() == DiskKind::Flash
+                && self.pacer.speed(Work::ReadBack) == Speed::Behind
+    }
+
     /// It yields the processor to editors, unless that could make the change late.
-    pub(super) fn run_read_back<T: Send + 'static>(
+    pub(crate) fn run_read_back<T: Send + 'static>(
         &self,
+        work: Work,
         read: impl FnOnce() -> T + Send + 'static,
     ) -> BoxFuture<'static, Result<T, RpcError>> {
-        let (speeds, now, unread) = (self.speeds(), Instant::now(), &self.state.lock().unread);
-        match unread.is_behind(speeds, now) || unread.is_urgent(0, speeds, now) {
+        let is_urgent = self.state.lock().unread.is_urgent(0, self.speeds(), Instant::now());
+        match is_urgent || self.pacer.speed(work) == Speed::Behind {
             true => unblock(read).boxed(),
             false => self.scrubber.threads.clone().run(read).map(Ok).boxed(),
         }
@@ -180,7 +193,8 @@ impl Node {
                 [] => store.verify_lists(slices, stripes),
                 _ => store.verify_slivers(slices, &axes, stripes, bytes),
             };
-            let read = self.run_read_back(self.next_read(&page.slices, &wanted, verify)?);
+            let read = self.next_read(&page.slices, &wanted, verify)?;
+            let read = self.run_read_back(Work::ReadBack, read);
             let _reading = self.scrubber.note_reading_back();
             self.scrubber.reads.watch(read).await?
         };

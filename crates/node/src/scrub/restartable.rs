@@ -7,7 +7,7 @@ use protocol::Axis;
 use store::Sliver;
 use tokio::time::sleep;
 
-use crate::Node;
+use crate::{Node, pacing::Work};
 
 /// For the store to write afresh what was flawed, growing from the first to the second.
 const PAUSES: (Duration, Duration) = (Duration::from_millis(200), Duration::from_secs(5));
@@ -28,7 +28,7 @@ impl Node {
                 self.scrubber.to_verify.notified().await;
                 continue;
             };
-            self.stagger.wait().await;
+            self.pacer.until_it_begins(Work::ReadBack).await;
             let reading = self.scrubber.note_reading_back();
             let verify = move || {
                 let mut sound = Axis::BOTH.map(|_| vec![]);
@@ -43,7 +43,8 @@ impl Node {
             // A pass over a hard disk's log keeps to no rate. In their files its slivers are read
             // back like any others.
             self.store.flush_gathered().await;
-            let (is_sound, slivers) = self.run_read_back(verify).await.unwrap_or_default();
+            let (is_sound, slivers) =
+                self.run_read_back(Work::ReadBack, verify).await.unwrap_or_default();
             for (axis, slivers) in Axis::BOTH.into_iter().zip(slivers) {
                 self.note_read_back(switches, axis, &slivers);
             }

@@ -17,7 +17,7 @@ use crate::throttle::FIRST_SHARE;
 
 /// For the last read's damage to be counted, and for the report to reach the ledger. Or, if the node
 /// fails in that read, for its 5 s of silence to be heard of, and the change to finish without it.
-const TIME_TO_REPORT: Duration = Duration::from_secs(8);
+pub const TIME_TO_REPORT: Duration = Duration::from_secs(8);
 
 /// A disk's timed rate may be off by this factor, either way.
 const DISK_RATE_WITHIN: f64 = 1.5;
@@ -88,6 +88,15 @@ pub struct Speeds {
     pub disk: Option<u64>,
 }
 
+impl Speeds {
+    /// At most.
+    pub fn time_for(self, bytes: u64) -> Duration {
+        let disk = self.disk.map_or(f64::MAX, |it| it as f64 / DISK_RATE_WITHIN);
+        let seconds = bytes as f64 / disk.min(self.rate as f64).max(1.0);
+        Duration::from_secs_f64(seconds.min(u32::MAX.into()))
+    }
+}
+
 impl Unread {
     pub fn begin_anew(&mut self) {
         *self = Unread { switches: self.switches + 1, ..Unread::default() };
@@ -146,6 +155,10 @@ impl Unread {
     /// time that is left.
     pub fn is_behind(&self, speeds: Speeds, now: Instant) -> bool {
         self.seconds_left(now).is_some_and(|left| left < 2.0 * self.seconds_needed(0, speeds).1)
+    }
+
+    pub fn time_needed(&self, speeds: Speeds) -> Duration {
+        speeds.time_for((self.slivers() as f64 * self.sliver_bytes) as u64)
     }
 
     /// At least, and at most. The debt has been read, and has yet to be paid for.

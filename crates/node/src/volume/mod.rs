@@ -181,6 +181,11 @@ impl FollowedVolume {
         (self.is_counted || !self.gaps.has_slices()).then_some(&self.gaps)
     }
 
+    /// Of its required stripes, once that is known.
+    pub fn missing_slivers(&self) -> Option<u64> {
+        Some(self.gaps()?.slivers().map(|(_, count)| count).sum())
+    }
+
     /// Whether it has for some seconds lacked a stripe that no previous holder is keeping for it,
     /// or been unable to tell.
     pub fn is_behind(&self) -> bool {

@@ -7,8 +7,8 @@ use std::{
 
 use serde::{Deserialize, Serialize};
 
-use super::{Fleet, Turns, Usage};
-use crate::{NodeId, Scheme};
+use super::{Assignment, Contents, Fleet, Turns, Usage};
+use crate::{NodeId, Scheme, Slice, Volume};
 
 /// A derived rate is never less, so that a small fleet doesn't spread an hour's work over a week.
 const LEAST_DERIVED_RATE: u64 = 50_000_000;
@@ -37,11 +37,8 @@ const SEEKS_PER_FILE: f64 = 2.0;
 const EDITS_RATE: f64 = 5e6;
 const LEDGERS_EDITS_RATE: f64 = 50e6;
 
-/// A node's first reads take about this much processor time, so together they take a core or two.
-const STAGGER_PER_HOLDER: Duration = Duration::from_millis(8);
-
-/// The wait for them takes at most one part in so many of the bound.
-const STAGGER_PARTS: u32 = 8;
+/// A node's first steps take about this much processor time, so together they take a core or two.
+const FIRST_STEPS: Duration = Duration::from_millis(8);
 
 /// A week's change at a byte a second, so that a pause by a low rate can be undone.
 const LONGEST_BOUND_SECONDS: f64 = 1e14;
@@ -72,9 +69,45 @@ pub struct Pace {
 }
 
 impl Pace {
-    /// Over how long after a switch the nodes begin to read back, if a volume has so many holders.
-    pub fn stagger(holders: usize, bound: Duration) -> Duration {
-        (STAGGER_PER_HOLDER * holders as u32).min(bound / STAGGER_PARTS)
+    /// Over how long after a switch the nodes begin their work, if a volume has so many holders.
+    pub fn shortest_spread(holders: usize, bound: Duration) -> Duration {
+        (FIRST_STEPS * holders as u32).min(bound / 8)
+    }
+
+    /// The same while there are editors, for work that has the time.
+    pub fn longest_spread(holders: usize, bound: Duration) -> Duration {
+        (FIRST_STEPS * holders as u32 * 5 / 2).min(bound / 2)
+    }
+
+    /// The part of a change's bound that doesn't depend on bytes: for a crash to be noticed, and
+    /// for healing to query inventories, wait for helpers' time slots and report.
+    pub fn fixed_time(dead_after: Duration) -> Duration {
+        dead_after + Duration::from_millis(9500)
+    }
+
+    /// How many times over the bound allows for the fullest node to be read: to heal, and to read
+    /// back its turn of what it holds, which goes behind that.
+    pub fn scans(scheme: Scheme, turns: Turns) -> f64 {
+        Pace::scans_to_heal(scheme) + turns.share()
+    }
+
+    pub fn scans_to_heal(scheme: Scheme) -> f64 {
+        match scheme {
+            // Once to copy or to help rebuild, and once more if a second wave of crashes needs
+            // another scan. The rest is a safety margin.
+            Scheme::RedStuff => 2.8,
+            // A leaver is read once to be copied, and about a quarter more for sums. With more
+            // losses it is spared.
+            Scheme::Grid { .. } => 1.5,
+        }
+    }
+
+    /// How many of those can fall on a node that stays.
+    pub fn scans_to_help(scheme: Scheme) -> f64 {
+        match scheme {
+            Scheme::RedStuff => Pace::scans_to_heal(scheme),
+            Scheme::Grid { .. } => 1.0,
+        }
     }
 
     /// For the node whose blobs and slivers take the longest, whatever their size.
@@ -224,24 +257,28 @@ impl Fleet {
         Some(format!("This change may not fit the epoch: {why}."))
     }
 
-    /// How many times over the bound allows for the fullest node to be read.
     pub(super) fn scans(&self, turns: Turns) -> f64 {
-        let to_heal = match self.code.scheme() {
-            // Once to copy or to help rebuild, and once more if a second wave of crashes needs
-            // another scan. The rest is a safety margin.
-            Scheme::RedStuff => 2.8,
-            // A leaver is read once to be copied, and about a quarter more for sums. With more
-            // losses it is spared, and the others are read less than once.
-            Scheme::Grid { .. } => 1.5,
-        };
-        // And to read back its turn of what it holds, which goes behind all that.
-        to_heal + turns.share()
+        Pace::scans(self.code.scheme(), turns)
     }
 
-    /// The part of a change's bound that doesn't depend on bytes: for a crash to be noticed, and
-    /// for healing to query inventories, wait for helpers' time slots and report.
     fn fixed_time(&self) -> Duration {
-        self.settings.dead_after + Duration::from_millis(9500)
+        Pace::fixed_time(self.settings.dead_after)
+    }
+
+    /// The volumes in which a holder of these slices, which are in order, only has to copy. That
+    /// can give way to editors, while a shard that has failed can't.
+    pub fn volumes_to_copy(&self, held: &[Slice]) -> Vec<Volume> {
+        let of = |it: &Slice| &self.assignments(it.volume)[it.shard.index()];
+        let is_arriving = |it: &Assignment| it.contents == Contents::Arriving;
+        let has_failed = |it: &Assignment| {
+            let has_copy = it.previous_holders.iter().any(|&it| !self.member(it).has_failed());
+            it.contents == Contents::Lacking || is_arriving(it) && !has_copy
+        };
+        let volumes = held.chunk_by(|a, b| a.volume == b.volume);
+        let only_copies = |it: &&[Slice]| {
+            it.iter().map(of).any(is_arriving) && !it.iter().map(of).any(has_failed)
+        };
+        volumes.filter(only_copies).map(|it| it[0].volume).collect()
     }
 
     /// Before dead-after changes. The running change's bound then has time to notice a crash by the new
@@ -297,7 +334,7 @@ mod tests {
         Code,
         fleet::{
             Setting, Usage,
-            tests::{NOW, add, formed},
+            tests::{NOW, add, formed, kill},
         },
     };
 
@@ -425,6 +462,23 @@ mod tests {
             fleet.change_setting(Setting::DeadAfter(seconds(dead_after)), NOW + seconds(at));
             assert_eq!(fleet.change().unwrap().due, told + seconds(longer_by), "at {at}");
         }
+    }
+
+    #[test]
+    fn a_successor_only_copies_until_its_leaver_fails_and_a_node_that_stays_never_does() {
+        let (mut fleet, usage) = archive(1, None);
+        let (leaver, stayer) = (fleet.find("n0").unwrap(), fleet.find("n1").unwrap());
+        add(&mut fleet, "n10");
+        fleet.members.iter_mut().for_each(|member| member.profile.capacity = 100 << 40);
+        fleet.set_leaving(&["n0".into()], true).unwrap();
+        fleet.switch(&fleet.plan_to_fit(&usage, NOW).unwrap(), NOW);
+        let successor = fleet.find("n10").unwrap();
+        let held = |node| fleet.node_assignments()[NodeId::index(node)].clone();
+        let [stays, arrives] = [stayer, successor].map(held);
+        assert_eq!(fleet.volumes_to_copy(&stays.held), []);
+        assert_eq!(fleet.volumes_to_copy(&arrives.held), arrives.volumes());
+        kill(&mut fleet, [leaver.index()]);
+        assert_eq!(fleet.volumes_to_copy(&arrives.held), []);
     }
 
     /// They will hold over f shards, so the change can't finish without them.

@@ -43,7 +43,7 @@ pub enum Crowd {
     SmallBlobs,
     /// The same with so many shards that a decode would move fewer bytes than the sums do
     SmallBlobsOnManyShards,
-    /// change-5b: the same with two dead nodes whose shards have no sums, so that the blobs are decoded
+    /// The same with two dead nodes whose shards have no sums, so that the blobs are decoded
     SmallBlobsDecoded,
     /// E8: each of many helpers has little to give. That takes no crowd
     SmallNodes,

@@ -9,7 +9,7 @@ use std::{
 };
 
 use erasure::Plan;
-use futures::{StreamExt, stream::FuturesUnordered};
+use futures::{StreamExt, future::OptionFuture, stream::FuturesUnordered};
 use parking_lot::Mutex;
 use protocol::{
     Axis, Code, Epoch, NodeId, Party, RpcError, Stripe, StripeId, StripeSet, Volume,
@@ -146,7 +146,12 @@ impl Node {
         let stripes = StripeSet::from_iter([stripe.id.number]);
         let roster = self.roster_for(stripe.id.volume, call.epoch, call.caller).await?;
         let mut availability = AvailabilityMap::new(stripe.id.volume, stripes, roster);
-        let query = availability.query_unsettled(self, lost, silent);
+        let is_small = self.is_small_decode(code, *stripe, &availability);
+        let in_step = || OptionFuture::from(is_small.then(|| self.healing.in_step.tick()));
+        let query = async {
+            in_step().await;
+            availability.query_unsettled(self, lost, silent).await
+        };
         tokio::join!(self.check_root_to_decode(*stripe), query).0?;
 
         let mut state = state_of(&availability, stripe.id.number);
@@ -165,6 +170,7 @@ impl Node {
             Plan::TooFew => return Err(RpcError::unavailable("too few nodes have the stripe")),
         };
 
+        in_step().await;
         let mut by_holder = BTreeMap::<NodeId, Vec<Sliver>>::new();
         for sliver in slivers {
             by_holder.entry(availability.holder(sliver.shard)).or_default().push(sliver);

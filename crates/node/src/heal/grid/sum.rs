@@ -31,12 +31,13 @@ impl Node {
         }
         let _memory = self.healing.survivor.memory(bytes).await?;
 
-        let fetch = async |node, fetch| {
-            let peer = self.peer(node, addresses.get(&node)?);
-            self.fetch_to_rebuild(node, &peer, fetch).await.ok()
-        };
         let fetches = fetches(&recipes);
         let most = fetches.iter().map(|(_, it)| it.bytes(code)).max().unwrap_or(0);
+        let is_small = self.is_small(bytes, most);
+        let fetch = async |node, fetch| {
+            let peer = self.peer(node, addresses.get(&node)?);
+            Some(self.fetch_for_job(node, &peer, fetch, is_small).await)
+        };
         let calls = fetches.into_iter().map(|(node, it)| (node, fetch(node, it))).collect();
         let answers =
             self.healing.late_peers.gather(calls, self.reading.time_for(most), |_, _| false);
