@@ -139,3 +139,9 @@ CPU ms went from 731 to 401 for a put of 1 MB, from 762 to 453 for one of 16 MB,
 
 The forker is started with a blank for each argument, and each child writes its own over those, so `ps` and scripts see what they always did. That takes one forker for each length of name,
 and so 2,000 nodes are two large groups. The forker ends once they are ready. A node that is started alone later has an address of its own, and so have those of `fleet up`.
+
+Two pairs of dev builds ran side by side on 100 nodes and 100 shards, with puts and gets of 0.1 to 1 MB, at a load of 250. A node's CPU µs for a request, idle work included, went from 522 and 491 to 369 and 366,
+which is **27% less.** The gateway's stayed at 114 to 121.
+
+What is left is flat at both ends. In a release build the gateway spends 35% in the kernel, 12% in tokio, 8% allocating and 5% in our own framing, and no function of ours has 2%.
+A put makes a node about twelve system calls, four of them to check that its directory is in place, and two for the timer of an inline commit. All of a node's time in the kernel is a quarter.

@@ -19,3 +19,15 @@ which were [about half](cost-of-a-call.md) of a read's 8.3 CPU s a GB. The floor
 | The small first piece beside the large ones | On a few nodes their bytes queue ahead of its answer. |
 
 The cost is that a node which is late for the shared call is asked again, or gone round, one hedge's delay later than before.
+
+## Results
+
+Dev builds on a machine at a load of 250, so only the ratios count. The second row stands for 1,000 nodes: 100 nodes and shards, and stripes of 2.3 MB, so that a call has the same 27 KB. It includes [forking](cost-of-a-call.md#a-third-round-forking).
+
+| | before | after |
+| --- | --- | --- |
+| the first byte of 192 MB on 20 nodes, ms | 302; 242 | 9; 7 |
+| CPU s a GB, four readers of 40 MB: first reads | 10.2; 10.7 | 7.1; 7.7 |
+| second reads | 8.9; 9.2 | 6.6; 6.9 |
+
+That is 0.70 to 0.75, where the aim was 0.6. The gateway's part fell only from 3.3 to 2.8, since 2.1 of it is the bytes'.
