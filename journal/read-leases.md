@@ -72,6 +72,20 @@ Both breaches of the assumption give a stale answer, and so does each of these:
 
 The simulator's drawn scenarios run with `read-leases always`, and a frozen machine's clock stops. `--read-leases` aims faults at a group, and looks into the members after each upload.
 
+Each planted lapse is found within two seeds. The first attempt at late grants froze the members at a random moment, and missed its lapse in 24 tries, so it now holds the renewal at the ledger's check.
+
+## Measured
+
+Calls for one request on 1,000 nodes and PostgreSQL, counted on a tenth of the nodes. It is one run of a debug build, on a machine at a load of 240, so its times say little.
+
+| | before | now, without renewals | with one for twelve requests, as at 150 ms apart |
+| --- | --- | --- | --- |
+| a put | 2,228 | 1,256 | 1,341 |
+| an S3 put | 3,452 | 1,498 | 1,583 |
+| a HEAD | 1,001 | 11 | 96 |
+
+The last column is measured for the HEAD, and computed for the puts: that machine made only two a second, which took 1,595 and 1,990 calls each. A renewal takes 1,019 calls, once in 1.8 s. HEADs on one connection had a median of 5.8 ms there, where the pause between rounds alone had been 100 ms. The lease gains all of this but one call of the S3 put.
+
 ## What it costs
 
 - If four members fail together, the next write waits up to 4 s, once. With f random failures the chance is 0.8%, and with 2f it is 8%. Members are spread over the failure domains.

@@ -10,7 +10,7 @@ use bytes::Bytes;
 use client::{Client, LeaseEvent, Staged};
 use protocol::{
     CommitNumber, Marks, Scheme, SealKeys,
-    catalog::Reference,
+    catalog::{ListBuckets, Reference},
     fleet::Fleet,
     read_leases::{LEASE_LASTS, PROMISE_LASTS, QUORUM, TellMember},
     to_coordinator::Retire,
@@ -88,6 +88,12 @@ impl Attack {
 async fn read(gateway: &Server) -> client::Result<()> {
     let (process, client) = gateway.process().zip(gateway.client()).expect("it is running");
     process.spawn(async move { client.check_may_deny().await }).await?
+}
+
+/// This takes no new view first.
+async fn list(gateway: &Server) {
+    let (process, client) = gateway.process().zip(gateway.client()).expect("it is running");
+    process.spawn(async move { client.ask(&ListBuckets).await }).await.ok();
 }
 
 async fn stage(client: Arc<Client>) -> client::Result<Staged> {
@@ -195,16 +201,18 @@ impl Rig {
     }
 
     async fn delay_grants(&self) {
-        for _ in 0..6 {
-            sleep(2 * PROMISE_LASTS).await;
-            let (staged, reader) = (self.stage().await, self.reader.clone());
-            spawn_local(async move { read(&reader).await });
-            sleep(Duration::from_millis(random_range(0..20))).await;
-            self.members.iter().for_each(|it| it.machine.freeze());
-            sleep(PROMISE_LASTS + Duration::from_millis(100)).await;
-            self.members.iter().for_each(|it| it.machine.thaw());
-            self.commit(staged).await;
-        }
+        let (staged, reader) = (self.stage().await, self.reader.clone());
+        sleep(2 * PROMISE_LASTS).await;
+        // The renewal then waits at the ledger's check, which is its last step before the grants.
+        let coordinators = self.cluster.all(Role::Coordinator);
+        coordinators.iter().for_each(|it| it.machine.freeze());
+        spawn_local(async move { list(&reader).await });
+        sleep(Duration::from_millis(300)).await;
+        self.members.iter().for_each(|it| it.machine.freeze());
+        coordinators.iter().for_each(|it| it.machine.thaw());
+        sleep(PROMISE_LASTS).await;
+        self.members.iter().for_each(|it| it.machine.thaw());
+        self.commit(staged).await;
     }
 
     async fn replace_every_node(&self) {
@@ -252,15 +260,9 @@ impl Rig {
 
     async fn renew_during_a_store(&self) {
         let renewal = async {
-            let (renewed, reader) = (self.count(LeaseEvent::Renewed), self.reader.clone());
+            let renewed = self.count(LeaseEvent::Renewed);
             while self.count(LeaseEvent::Renewed) == renewed {
-                // This takes no new view, which would have the upload's commit.
-                let (process, client) =
-                    reader.process().zip(reader.client()).expect("it is running");
-                process
-                    .spawn(async move { client.ask(&protocol::catalog::ListBuckets).await })
-                    .await
-                    .ok();
+                list(&self.reader).await;
                 sleep(Duration::from_millis(100)).await;
             }
         };

@@ -26,7 +26,7 @@ fn nodes_that_restart_wait_out_their_promises() {
 
 #[test]
 fn a_grant_that_is_held_up_gives_no_lease() {
-    passes("0..4", "late-grants");
+    passes("0..2", "late-grants");
 }
 
 #[test]
