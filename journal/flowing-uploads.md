@@ -68,9 +68,21 @@ The test of that history failed at once. Such a stamp is now dated back. No gate
 ## Several stripes to a call
 
 Each stripe is still encoded as soon as it is cut, and has its own round. Only the sending waits: a group's slivers leave as one `Many<Put>` to each holder, which commits them with one sync.
-A stripe waits for the next only if all of these hold, and then for 250 ms at most:
+A stripe waits for the next only if all of these hold:
 
-- It filled within 250 ms, and is not its request's last.
-- An earlier stripe is still on its way, or over two are known to follow. So a short upload leaves no node idle.
-- Another stripe would get its slot and memory at once. A group has at most half of the memory for saving, which is six stripes of a gateway of 4 GB.
+- It is full, and not its request's last.
+- Over two stripes are known to follow, and it filled within 1 s. Or else an earlier one is still on its way, and it filled within 250 ms. It waits no longer than that, so a short upload leaves no node idle.
+- Another stripe would get a slot and memory at once, which is looked at every 25 ms. A group has at most half of the memory for saving, which is six stripes in a gateway of 4 GB.
 - A holder's call stays under 1 MB. On 20 nodes larger calls had gained nothing.
+
+At first every stripe had 250 ms. On a machine with a load of 200 a stripe took 700 ms to fill, so 26 of 38 went alone, just when processors were short.
+
+## A volume that is away
+
+A stripe that waits for its quorum looks every 100 ms whether [its volume still gets new stripes](outages.md), and otherwise takes a new number in one that does.
+
+An upload's earlier stripes may lie in the volume that is away. The commit's check of them stays. If it fails for that reason, a request copies its own stripes, as it would after a closed extent.
+It first waits about as long as copying would take. In the simulator such an upload was certified 4.3 s after its last bytes, with a rack and a node still away.
+
+**Left open.** A completion only waits, for 45 s, and then gets 503. To copy its parts' stripes, the ledger would have to know which part each copy stands for, or a part that is sent again meanwhile would go unnoticed.
+And once a change has given the volume new holders, it is no longer away, so its weak stripes fail the commit as they always have, until they are healed.

@@ -1,33 +1,26 @@
-//! Reading and editing the catalog, and committing a blob once its stripes are saved.
+//! Editing the catalog, and confirming an edit before it is answered.
 
 use std::{sync::Arc, time::Duration};
 
 use futures::FutureExt;
 use protocol::{
-    Call, Cause, Certificate, ContentId, Epoch, Moment, MultipartId, StripeId,
+    Call, Cause, Certificate, ContentId, Epoch, Moment,
     catalog::{
-        Answer, CatalogError, Checked, CommitBlob, CommittedBlob, Duplicate, Edit, EditClass,
-        Idempotent, ListBlobs, Reference, Refusals, Source,
+        Answer, CatalogError, CommitBlob, CommittedBlob, Edit, EditClass, Idempotent, ListBlobs,
+        Refusals,
     },
     edits::{FindEdit, FoundEdit},
-    fleet::Fleet,
-    to_coordinator::{Certify, GetCertificate, Retire, RetryReason},
+    to_coordinator::{GetCertificate, Retire},
 };
-use tokio::time::{Instant, sleep, timeout};
+use tokio::time::{Instant, timeout};
 
 use crate::{
-    Client, Error, REFRESH_WITHIN, Result, SILENT_AFTER,
-    audit::Age,
-    deliver::Delivery,
-    health::Silent,
+    Client, Error, Result, SILENT_AFTER,
     high_water_mark::Commit,
     lanes::Lane,
-    last_stripe::Reports,
     node_marks::{CollectedMarks, MarkQuorum, check_is_new},
     order::ConflictRetries,
     outage::Patience,
-    saving::Saving,
-    session::Claim,
     with_retries,
 };
 
@@ -208,7 +201,7 @@ impl Client {
 
     /// Gives what the ledger has decided about a blob, once an editor may be told. The answer names
     /// its commit, which spares an upload the round trip that [`Client::saved`] takes.
-    async fn confirm_blob(
+    pub(crate) async fn confirm_blob(
         &self,
         edit: &Idempotent<CommitBlob>,
         asked: Instant,
@@ -264,146 +257,5 @@ impl Client {
         };
         let (certificate, checked) = futures::try_join!(get, self.check_tokens().map(Ok))?;
         checked.map(|()| certificate)
-    }
-}
-
-/// A blob whose stripes are all on the nodes. Nothing is promised until it is committed, and
-/// dropping this abandons it.
-pub struct Staged {
-    pub id: ContentId,
-    pub size: u64,
-    pub(crate) client: Arc<Client>,
-    pub(crate) claim: Claim,
-    pub(crate) patience: Patience,
-    pub(crate) earlier: Earlier,
-    /// The last is certified in the transaction that commits the blob, and may have to be sent
-    /// again.
-    pub(crate) last: Delivery,
-    pub(crate) quorum: Certify,
-    pub(crate) reports: Reports,
-}
-
-/// All of a blob's stripes but the last.
-pub(crate) enum Earlier {
-    Own(Saving),
-    /// These are certified.
-    OfParts(MultipartId, Vec<StripeId>),
-}
-
-impl Staged {
-    /// It waits through an outage of the ledger, but its place in the order of edits stays that of
-    /// its request's last byte (rule 9).
-    #[crate::boxed]
-    pub async fn commit_blob(mut self, reference: Reference) -> Result<CommittedBlob> {
-        let (id, patience, client) = (self.id, self.patience, &*self.client.clone());
-        let (mut duplicate, mut retries) = (Duplicate::Unexamined, ConflictRetries::new());
-        loop {
-            let (multipart, earlier, uncertified) = match &self.earlier {
-                Earlier::OfParts(multipart, stripes) => (Some(*multipart), stripes.clone(), vec![]),
-                Earlier::Own(saving) => {
-                    let saved = self.last.meanwhile(saving.ready()).await?;
-                    (None, saved.ids(), saved.uncertified)
-                }
-            };
-            let view = client.view()?;
-            let checked =
-                Some(Checked { view: view.commit_number, margin: client.margin_of(&view.fleet) });
-            // They serve only the first try.
-            let reports = std::mem::take(&mut self.reports);
-            let stripes = [&earlier[..], &[self.quorum.stripe.id]].concat();
-            self.check_stripes(&stripes, &reports).await?;
-            let is_last_alone = uncertified.is_empty();
-            let source = Source {
-                stripes: stripes.clone(),
-                upload: self.claim.id,
-                multipart,
-                last: self.quorum,
-                duplicate,
-                checked,
-                uncertified,
-            };
-            let commit_blob = CommitBlob { id, source: Some(source), reference: reference.clone() };
-            let (slot, asked) = (self.last.slot().clone(), Instant::now());
-            let decided =
-                client.decide_patiently(&mut retries, commit_blob, reports.collected, patience);
-            let (edit, outcome) = slot.await_ledger(decided).await?;
-            match outcome {
-                outcome if retries.should_retry(&outcome) => {}
-                // Any other reason may be another stripe's, and is given again if it is the last's too.
-                Err(Error::Denied(CatalogError::Retry(retry_reason))) => {
-                    client.certifier.hurry();
-                    if is_last_alone || matches!(retry_reason, RetryReason::Switched(_)) {
-                        self.last.recover_from(retry_reason).await?
-                    }
-                    if let Earlier::Own(saving) = &self.earlier {
-                        self.last.meanwhile(saving.certified()).await?;
-                    }
-                }
-                Err(Error::Denied(CatalogError::Doubt)) => {
-                    duplicate = patience.wait(client, || client.choose_copy(id, &stripes)).await?
-                }
-                Err(Error::Denied(CatalogError::NoSuchPart)) => {
-                    return Err(Error::unavailable(
-                        Cause::Other,
-                        "a part was sent again meanwhile",
-                    ));
-                }
-                outcome => {
-                    // All uploads share the rounds that follow, so a slow one would fill the pools.
-                    drop((self.last, self.earlier));
-                    let confirm = || client.confirm_blob(&edit, asked, outcome.clone());
-                    let outcome = slot.await_marks(patience.wait(client, confirm)).await;
-                    slot.done();
-                    multipart.into_iter().for_each(|id| client.session.end_multipart(id));
-                    return outcome;
-                }
-            }
-            self.quorum = self.last.reach_quorum().await?;
-            self.last.free_memory(true);
-        }
-    }
-
-    /// A slow upload may have outlasted a loss, and a disk may take what it can't give back.
-    async fn check_stripes(&self, stripes: &[StripeId], reports: &Reports) -> Result<()> {
-        let (client, earlier) = (&self.client, &stripes[..stripes.len() - 1]);
-        // Nearly every upload passes here, so silence is judged by the margin, and not by doubt,
-        // which any change raises.
-        let is_suspect = |fleet: &Fleet, _| fleet.margin() < 0;
-        let found_in = reports.have_just_found(earlier).then_some(self.quorum.stripe.id.volume);
-        let unseen =
-            Vec::from_iter(earlier.iter().copied().filter(|id| Some(id.volume) != found_in));
-        let (_, lost) = client.lost_or_suspect(&unseen, Age::Fresh, is_suspect).await?;
-        let why = if !lost.stripes.is_empty() {
-            "some of the upload was lost after it had been saved"
-        } else if client.is_emergency()? && !self.is_safe(stripes).await? {
-            "some of the upload is on too few shards to be safe; send it again, or wait for repair"
-        } else {
-            return Ok(());
-        };
-        // The nodes may have deleted them before the gateway heard that the upload had expired.
-        timeout(REFRESH_WITHIN, client.session.next_renewal()).await.ok();
-        self.claim.check()?;
-        Err(Error::unavailable(Cause::Nodes, why))
-    }
-
-    async fn is_safe(&self, stripes: &[StripeId]) -> Result<bool> {
-        let client = &self.client;
-        let weak = client.unsafe_among(stripes, Age::Fresh, Silent::HasNothing).await?;
-        if weak.is_empty() {
-            return Ok(true);
-        }
-        // Slivers beyond the first n − f may still be on their way.
-        sleep(SILENT_AFTER).await;
-        let weak = Vec::from_iter(weak);
-        Ok(client.unsafe_among(&weak, Age::Fresh, Silent::HasNothing).await?.is_empty())
-    }
-
-    /// Commits it with a hold in a token's name. Returns its certificate, and whether it is new.
-    pub async fn hold(self, holder: String) -> Result<(Certificate, bool)> {
-        let CommittedBlob { certificate, created, .. } =
-            self.commit_blob(Reference::Hold(holder)).await?;
-        let gone =
-            || Error::unavailable(Cause::Other, "the blob was saved, and has been deleted since");
-        Ok((certificate.ok_or_else(gone)?, created))
     }
 }

@@ -6,7 +6,10 @@
 use std::{collections::BTreeMap, sync::Arc, time::Duration};
 
 use protocol::{NodeId, Stripe, Volume, fleet::Fleet, to_node::Put};
-use tokio::{sync::mpsc, time::sleep};
+use tokio::{
+    sync::mpsc,
+    time::{Instant, sleep},
+};
 use tokio_util::{
     sync::{CancellationToken, WaitForCancellationFutureOwned},
     task::AbortOnDropHandle,
@@ -14,8 +17,13 @@ use tokio_util::{
 
 use crate::{Client, send::Parcel};
 
-/// How long a stripe waits for the next. A sender that fills one in this time is fast.
-pub const LINGER: Duration = Duration::from_millis(250);
+/// How long a stripe waits for the next, if the body's end is far off, and if it may be near. A sender
+/// that fills one in that time is fast.
+pub const LINGER_EARLY: Duration = Duration::from_secs(1);
+pub const LINGER_LATE: Duration = Duration::from_millis(250);
+
+/// How soon a group leaves once its room is wanted.
+const LOOK_EVERY: Duration = Duration::from_millis(25);
 
 /// A call that brings this much costs little more than its bytes do.
 const FULL_CALL: usize = 1 << 20;
@@ -53,9 +61,14 @@ impl Seat {
 }
 
 impl Grouping {
-    /// Gives the next stripe a seat, unless it is to go alone. It waits for others only while its group
-    /// has fewer than `most`.
-    pub fn join(&mut self, client: &Arc<Client>, most: usize) -> Option<Seat> {
+    /// Gives the next stripe a seat, unless it is to go alone. It waits for another only while its group
+    /// has fewer than `most`, and room `is_spare`.
+    pub fn join(
+        &mut self,
+        client: &Arc<Client>,
+        (most, linger): (usize, Duration),
+        is_spare: impl Fn() -> bool + Send + 'static,
+    ) -> Option<Seat> {
         let open = self.0.take().filter(|it| !it.linger.is_finished());
         let open = open.and_then(|it| Some((it.loads.upgrade()?, it.departed, it.stripes + 1)));
         let (loads, departed, stripes) = match open {
@@ -68,9 +81,11 @@ impl Grouping {
             }
         };
         if stripes < most {
-            let held_open = loads.clone();
+            let (held_open, until) = (loads.clone(), Instant::now() + linger);
             let linger = AbortOnDropHandle::new(host::spawn(async move {
-                sleep(LINGER).await;
+                while Instant::now() < until && is_spare() {
+                    sleep(LOOK_EVERY).await;
+                }
                 drop(held_open);
             }));
             self.0 = Some(Open {
@@ -81,10 +96,6 @@ impl Grouping {
             });
         }
         Some(Seat { loads, departed })
-    }
-
-    pub fn close(&mut self) {
-        self.0 = None;
     }
 }
 

@@ -54,14 +54,24 @@ struct OpenExtent {
 }
 
 impl Numbering {
-    /// Numbers a stripe with so much data, unless that takes a new extent and there is none.
-    pub fn take(&mut self, writer: Writer, len: usize, code: Code, now: Instant) -> Option<Ticket> {
+    /// Numbers a stripe with so much data in one of these volumes, unless that takes a new extent and
+    /// there is none.
+    pub fn take(
+        &mut self,
+        writer: Writer,
+        len: usize,
+        code: Code,
+        volumes: &[Volume],
+        now: Instant,
+    ) -> Option<Ticket> {
         let fits = |open: &OpenExtent| {
             open.places < Extent::PLACES
                 && open.bytes + len <= Extent::FULL_STRIPES * Stripe::capacity(code)
                 && self.leases.contains_key(&open.lease)
+                && volumes.contains(&open.lease.volume)
         };
-        let mut open = self.open.remove(&writer).filter(fits).or_else(|| self.open_extent(now))?;
+        let mut open =
+            self.open.remove(&writer).filter(fits).or_else(|| self.open_extent(volumes, now))?;
         let (volume, number) = (open.lease.volume, open.extent.stripe(open.places as u8));
         let ticket = Ticket { id: StripeId { volume, number }, _in_use: open.in_use.clone() };
         (open.places, open.bytes, open.last_active) = (open.places + 1, open.bytes + len, now);
@@ -74,10 +84,11 @@ impl Numbering {
 
     /// Takes the emptier of two volumes drawn at random. That evens them out, and a new volume
     /// draws no more than twice its share of the traffic.
-    fn open_extent(&mut self, now: Instant) -> Option<OpenExtent> {
+    fn open_extent(&mut self, volumes: &[Volume], now: Instant) -> Option<OpenExtent> {
         let usable = self.leases.iter().filter(|(_, block)| block.left() > 0);
         let mut usable: Vec<Lease> = usable.map(|(&lease, _)| lease).collect();
         usable.dedup_by_key(|lease| lease.volume);
+        usable.retain(|lease| volumes.contains(&lease.volume));
         let drawn = usable.sample(&mut rand::rng(), 2);
         let lease = *drawn.min_by_key(|lease| self.volume_bytes.get(lease.volume.index()))?;
         let (block, in_use) = (self.leases.get_mut(&lease)?, Arc::new(()));
@@ -164,7 +175,7 @@ mod tests {
     }
 
     fn ticket(numbering: &mut Numbering, writer: Writer, len: usize) -> Option<Ticket> {
-        numbering.take(writer, len, code(), Instant::now())
+        numbering.take(writer, len, code(), &[Volume(0), Volume(1)], Instant::now())
     }
 
     /// The extent, counted from the first of `LEASE`, and the place.
@@ -216,7 +227,7 @@ mod tests {
     #[test]
     fn an_extent_outlasts_a_slow_request_and_a_pause_but_not_a_long_silence() {
         let (mut numbering, start) = (leased(&[LEASE]), Instant::now());
-        numbering.take(PARTS, 9, code(), start);
+        numbering.take(PARTS, 9, code(), &[Volume(0)], start);
         for (second, active, closed) in [(100, true, 0), (159, false, 0), (160, false, 1)] {
             let active = active.then_some(PARTS).into_iter().collect();
             numbering.end_idle(
@@ -262,6 +273,15 @@ mod tests {
             let id = ticket(&mut numbering, PARTS, 9).unwrap().id;
             assert_eq!(id.number, NEXT.extent(0).stripe(0));
         }
+    }
+
+    #[test]
+    fn an_extent_ends_when_its_volume_takes_no_more_and_no_other_lease_stands_in() {
+        let mut numbering = leased(&[LEASE, Lease { volume: Volume(1), block: 0 }]);
+        let mut take_in =
+            |volume| numbering.take(PARTS, 9, code(), &[Volume(volume)], Instant::now());
+        let taken = [0, 1, 2].map(|volume| take_in(volume).map(|it| it.id.volume));
+        assert_eq!(taken, [Some(Volume(0)), Some(Volume(1)), None]);
     }
 
     #[test]

@@ -2,6 +2,7 @@
 
 use std::{
     collections::{BTreeMap, BTreeSet},
+    pin::pin,
     sync::{
         Arc, Weak,
         atomic::{AtomicBool, Ordering::SeqCst},
@@ -95,6 +96,8 @@ impl Round {
         let (sent, room) = (Instant::now(), Arc::downgrade(&self.room));
         let (mut acks, mut acknowledged, mut failed) = (vec![], 0, BTreeSet::new());
         let (mut failures, mut middle) = (NodeFailures::default(), None);
+        let client = self.client.clone();
+        let mut is_left = pin!(client.leaving_of(stripe.id.volume));
         while acknowledged < code.quorum().to_write() {
             // To withdraw takes as many calls again, so it is only worth it if they are late.
             if is_abandoned(&room) && sent.elapsed() >= SILENT_AFTER {
@@ -105,7 +108,11 @@ impl Round {
                 return Err(Error::unavailable(Cause::Other, "the upload was abandoned"));
             }
             let answer = match failed.len() <= code.tolerance() {
-                true => timeout(SILENT_AFTER, answers.recv()).await,
+                true => tokio::select! {
+                    biased;
+                    answer = timeout(SILENT_AFTER, answers.recv()) => answer,
+                    () = &mut is_left => return Err(failures.into_error(fleet, "the volume is away")),
+                },
                 false => Ok(None),
             };
             // The rest may have hung disks, and those that failed may be back, or be replaced.

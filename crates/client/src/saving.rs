@@ -50,9 +50,23 @@ impl Saving {
         delivery: impl Future<Output = Result<Delivery>> + Send + 'static,
         ends_request: bool,
     ) {
-        let (client, state, nth) = (self.client.clone(), self.state.clone(), self.len());
+        self.state.send_modify(|it| it.stripes.push(None));
+        self.spawn(self.len() - 1, delivery, ends_request);
+    }
+
+    /// Has a copy take the place of a stripe that is certified. The commit drops the original.
+    pub fn replace(&mut self, nth: usize, copy: Delivery) {
+        self.spawn(nth, async { Ok(copy) }, false);
+    }
+
+    fn spawn(
+        &mut self,
+        nth: usize,
+        delivery: impl Future<Output = Result<Delivery>> + Send + 'static,
+        ends_request: bool,
+    ) {
+        let (client, state) = (self.client.clone(), self.state.clone());
         state.send_modify(|it| {
-            it.stripes.push(None);
             it.unsent += 1;
             it.without_quorum += 1;
             it.uncertified += 1;

@@ -11,7 +11,7 @@ use std::{
 
 use parking_lot::Mutex;
 use protocol::{
-    Cause, Code, Epoch, Lease, Moment, MultipartId, UploadId,
+    Cause, Code, Epoch, Lease, Moment, MultipartId, UploadId, Volume,
     catalog::CatalogError,
     fleet::{Fleet, Settings},
     to_coordinator::Renew,
@@ -228,11 +228,17 @@ impl Session {
         self.state.lock().numbering.end(Writer::Multipart(id));
     }
 
-    async fn ticket(&self, writer: Writer, len: usize, code: Code) -> Result<Ticket> {
+    async fn ticket(
+        &self,
+        writer: Writer,
+        len: usize,
+        code: Code,
+        volumes: impl Fn() -> Result<Arc<[Volume]>>,
+    ) -> Result<Ticket> {
         let wait = async {
             loop {
                 let renewed = self.renewed.notified();
-                match self.try_ticket(writer, len, code)? {
+                match self.try_ticket(writer, len, code, &volumes()?)? {
                     Some(ticket) => return Ok(ticket),
                     None => renewed.await,
                 }
@@ -241,9 +247,15 @@ impl Session {
         timeout(LEDGER_TIMEOUT, wait).await.map_err(|_| self.why_away())?
     }
 
-    fn try_ticket(&self, writer: Writer, len: usize, code: Code) -> Result<Option<Ticket>> {
+    fn try_ticket(
+        &self,
+        writer: Writer,
+        len: usize,
+        code: Code,
+        volumes: &[Volume],
+    ) -> Result<Option<Ticket>> {
         let mut state = self.state.lock();
-        let ticket = state.numbering.take(writer, len, code, Instant::now());
+        let ticket = state.numbering.take(writer, len, code, volumes, Instant::now());
         if state.exhausted {
             return ticket.map(Some).ok_or_else(exhausted);
         }
@@ -293,7 +305,8 @@ impl Client {
     /// first. A ledger could otherwise lose it unnoticed, and give the number to another stripe, for
     /// which these slivers would pass.
     pub(crate) async fn ticket(&self, writer: Writer, len: usize) -> Result<Ticket> {
-        let ticket = self.session.ticket(writer, len, self.view()?.fleet.code).await?;
+        let code = self.view()?.fleet.code;
+        let ticket = self.session.ticket(writer, len, code, || self.volumes_to_write()).await?;
         if self.session.state.lock().unmarked.contains(&Lease::of(ticket.id)) {
             self.mark_leases().await?;
         }

@@ -18,6 +18,7 @@ macro_rules! tests {
 }
 
 tests! {
+    uploads_whose_first_stripes_are_in_a_volume_that_is_away_copy_them_or_wait: "halfway",
     a_rack_that_is_away_for_five_minutes_fetches_only_what_it_missed: "blip",
     a_rack_that_returns_while_it_is_being_replaced_gets_its_slices_back: "back-in-a-change",
     a_rack_that_returns_after_it_was_replaced_gets_its_slices_back: "back-after-a-change",

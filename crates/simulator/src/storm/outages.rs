@@ -1,6 +1,8 @@
 //! Racks that go away and come back, in a fleet that looks after itself. It has ten racks of three
 //! nodes, so one rack holds just f shards.
 
+mod halfway;
+
 use std::{rc::Rc, time::Duration};
 
 use clap::ValueEnum;
@@ -48,6 +50,8 @@ pub enum Outage {
     InAChange,
     /// Only the gateway can't reach them
     GatewayCutOff,
+    /// A rack and one more node are cut off for a minute, halfway through a long upload and one in parts
+    Halfway,
     /// After such an outage a server is promoted that knows nothing of it
     ThenAFailover,
     /// After it the ledger is lost, and rebuilt from the nodes
@@ -58,6 +62,8 @@ impl Outage {
     pub async fn run(self, scheme: Scheme) -> Option<Failure> {
         let shape =
             Shape { nodes: 3 * RACKS, blobs: 60, blob_bytes: BLOB_BYTES, ..Storm::AtOnce.shape() };
+        let shape =
+            if self == Outage::Halfway { Shape { stripe_size: 400_000, ..shape } } else { shape };
         let mut scenario = shape.scenario(scheme);
         scenario.domains = Some(RACKS);
         let settings = &mut scenario.settings;
@@ -69,6 +75,7 @@ impl Outage {
             Outage::Blip | Outage::BackInAChange | Outage::BackAfterAChange => {
                 self.one_rack(&cluster).await
             }
+            Outage::Halfway => halfway::run(&cluster).await,
             Outage::GatewayCutOff => gateway_cut_off(&cluster).await,
             _ => self.beyond_f(&cluster, shape.blobs).await,
         }
