@@ -83,6 +83,7 @@ The open ones are in the [known issues](../docs/known-issues.md). [patches](patc
 - [what a key showed](what-a-key-showed.md): which version `undelete` brings back, and why a second run changes nothing.
 - [grace-pauses](grace-pauses.md): when a grace stands still.
 - [versioning](versioning.md): S3's versions and locks, and replaying them.
+- [rights](rights.md): groups and edits of tokens, and how taking a right away travels as a revocation.
 - [events-and-scopes](events-and-scopes.md): the record of who did what, and tokens with limits.
 - [one-sync](one-sync.md): a mark and its edits in one sync, where there were five.
 - [record-of-edits](record-of-edits.md): names, holds and tokens that outlive the ledger.

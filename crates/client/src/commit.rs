@@ -98,7 +98,7 @@ impl Client {
             EditClass::Unrecorded | EditClass::Adds | EditClass::Revokes => {
                 (self.call_with_retries(edit).await?, false)
             }
-            EditClass::Sets => {
+            EditClass::Sets | EditClass::Revises => {
                 self.check_no_edit_is_lost().await?;
                 (self.call_with_retries(edit).await?, false)
             }
@@ -144,7 +144,10 @@ impl Client {
                 // A refusal is in the record too, if it tells of a bucket or a key.
                 let is_recorded = outcome.is_ok() || !edit.1.subjects().told_of.is_empty();
                 let is_attested = class.is_attested() && is_recorded;
-                self.confirm_commit_unforked(commit, is_attested).await?
+                self.confirm_commit_unforked(commit, is_attested).await?;
+                if class == EditClass::Revises {
+                    self.replicate_revocation(moment.commit_number).await?;
+                }
             }
             None if outcome.is_ok() => {
                 return Err(Error::unavailable(Cause::Coordinator, "the ledger has lost the edit"));

@@ -17,6 +17,7 @@ use protocol::{
     events::ListEvents,
     fixity::{GetFixity, ListFixity},
     processes::{Announce, GetTargets},
+    rights::{EditToken, SetGroup},
     to_coordinator::{
         Attest, Certify, CertifyMany, GetCertificate, GetStatus, PlanEpoch, PreviewEpoch, Renew,
         RevokeToken, Watch,
@@ -55,7 +56,9 @@ impl Lane {
     pub fn of<C: Call>() -> Lane {
         match C::KIND {
             Renew::KIND | Announce::KIND | GetUnsaved::KIND => Lane::Upkeep,
-            Idempotent::<RevokeToken>::KIND => Lane::Revocations,
+            Idempotent::<RevokeToken>::KIND
+            | Idempotent::<EditToken>::KIND
+            | Idempotent::<SetGroup>::KIND => Lane::Revocations,
             Certify::KIND
             | CertifyMany::KIND
             | Idempotent::<AddPart>::KIND

@@ -270,7 +270,7 @@ impl Client {
         command: E,
         send: impl Fn(Idempotent<E>) -> F,
     ) -> Result<T> {
-        if command.class() == EditClass::Sets {
+        if matches!(command.class(), EditClass::Sets | EditClass::Revises) {
             self.check_no_edit_is_lost().await?;
         }
         let mut retries = ConflictRetries::new();

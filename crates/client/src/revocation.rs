@@ -10,8 +10,8 @@ use std::{
 
 use futures::{FutureExt, StreamExt, stream::FuturesUnordered};
 use protocol::{
-    Cause, Grant, RESTORED, Revocations, Role, TokenHash, catalog::CatalogError, fixity::Date,
-    to_coordinator::View, to_node::GetRevocations,
+    Access, Cause, Grant, RESTORED, Revocations, Right, TokenHash, catalog::CatalogError,
+    fixity::Date, to_coordinator::View, to_node::GetRevocations,
 };
 use rand::seq::IteratorRandom;
 use telemetry::RequestContext;
@@ -130,7 +130,7 @@ impl Client {
         grant: &Grant,
         connection: Option<&Ticket>,
     ) -> Result<()> {
-        if self.time_left(grant) == Some(Duration::ZERO) {
+        if self.time_left(grant.expires) == Some(Duration::ZERO) {
             return Err(CatalogError::Revoked.into());
         }
         if self.lost_revocations.read().contains(&token) {
@@ -140,8 +140,10 @@ impl Client {
             request.set_token(token);
             request.set_token_name(&grant.name);
         }
+        self.check_rights_are_known(token)?;
+        self.token_uses.note(token);
         // An operator may have come to bring the nodes back. Edits also pass `confirm_expiry`.
-        if grant.expires.is_some() && !grant.may(protocol::Right::Operate) {
+        if grant.expires.is_some() && !grant.may(Right::Operate) {
             self.dates().check_compared_for_read()?;
         }
         if let Some(connection) = connection {
@@ -150,34 +152,83 @@ impl Client {
                 revoked.await;
                 sleep(LAST_WORDS).await;
             });
-            if !connection.is_authenticated() && grant.role != Role::Admin {
+            if !connection.is_authenticated() && !grant.may(Right::Administer) {
                 return Err(Error::too_many_connections());
             }
         }
         Ok(())
     }
 
+    /// Nodes tell only that a revision has been revoked. What has taken its place may be nearly as much,
+    /// so the token is sent on to another gateway. So it is if the ledger has lost that revocation.
+    fn check_rights_are_known(&self, token: TokenHash) -> Result<()> {
+        let (access, lost) = (self.view()?.access, self.lost_revocations.read());
+        let is_cut_off = self.view_confirmed.lock().elapsed() > CUT_OFF_AFTER;
+        let is_unknown = |it| lost.contains(&it) || is_cut_off && access.has_revoked(it);
+        if (is_cut_off || !lost.is_empty()) && access.revisions_of(token).any(is_unknown) {
+            let why =
+                "the token has lost a right, and this gateway can't learn which from the ledger";
+            return Err(Error::unavailable(Cause::Coordinator, why));
+        }
+        Ok(())
+    }
+
     /// By the latest that the date may be, so that no one clock keeps a token alive.
-    fn time_left(&self, grant: &Grant) -> Option<Duration> {
-        let left = |expires: Date| expires.0.saturating_sub(Date::from(self.dates().latest()).0);
-        grant.expires.map(left).map(Duration::from_millis)
+    fn time_left(&self, expires: Option<Date>) -> Option<Duration> {
+        expires.map(|it| time_until(it, self.dates().latest()))
     }
 
     fn time_left_of(&self, token: TokenHash) -> Option<Duration> {
-        self.time_left(self.view.borrow().as_ref()?.access.grant_of(token)?)
+        let expires = self.view.borrow().as_ref()?.access.expiry_of(token);
+        self.time_left(expires)
     }
 
     /// Ends once this token has expired, or the view no longer has it.
     pub fn revocation_of(&self, token: TokenHash) -> impl Future<Output = ()> + use<> {
-        let mut views = self.view.subscribe();
-        let expiry = self.time_left_of(token).and_then(|left| Instant::now().checked_add(left));
+        self.end_of(token, |_| true)
+    }
+
+    /// The same, or once the token has lost a right that this request needs.
+    pub fn end_of_rights(
+        &self,
+        token: TokenHash,
+        request: RequestContext,
+    ) -> impl Future<Output = ()> + use<> {
+        self.end_of(token, move |access| allows(access, token, &request))
+    }
+
+    fn end_of<F: Fn(&Access) -> bool>(
+        &self,
+        token: TokenHash,
+        is_allowed: F,
+    ) -> impl Future<Output = ()> + use<F> {
+        let (mut views, began, date) =
+            (self.view.subscribe(), Instant::now(), self.dates().latest());
         async move {
-            let revoked = async { drop(views.wait_for(|view| lacks(view, token)).await) };
-            match expiry {
-                Some(expiry) => timeout_at(expiry, revoked).await.unwrap_or_default(),
-                None => revoked.await,
+            let mut seen = None::<Arc<Access>>;
+            loop {
+                // An edit may have moved the expiry.
+                let expires = seen.as_ref().and_then(|it| it.expiry_of(token));
+                let expiry = expires.and_then(|it| began.checked_add(time_until(it, date)));
+                let is_news =
+                    |it: &View| seen.as_ref().is_none_or(|seen| !Arc::ptr_eq(seen, &it.access));
+                let news = views.wait_for(|view| view.as_ref().is_some_and(is_news));
+                let news = news.map(|view| Some(view.ok()?.as_ref()?.access.clone()));
+                seen = match expiry {
+                    Some(expiry) => timeout_at(expiry, news).await.unwrap_or_default(),
+                    None => news.await,
+                };
+                if !seen.as_ref().is_some_and(|it| it.has(token) && is_allowed(it)) {
+                    return;
+                }
             }
         }
+    }
+
+    /// Whether the request's token has been edited, and no longer has a right that the request needs.
+    pub fn has_lost_a_right(&self, request: &RequestContext) -> bool {
+        let access = self.view().map(|it| it.access);
+        request.token().zip(access.ok()).is_some_and(|(token, it)| !allows(&it, token, request))
     }
 
     pub fn is_revoked(&self, token: TokenHash) -> bool {
@@ -202,6 +253,9 @@ impl Client {
         self.refresh_view().await?;
         match RequestContext::current_token().is_some_and(|token| self.is_revoked(token)) {
             true => Err(CatalogError::Revoked.into()),
+            false if RequestContext::current().is_some_and(|it| self.has_lost_a_right(&it)) => {
+                Err(CatalogError::Forbidden.into())
+            }
             false => Ok(()),
         }
     }
@@ -211,6 +265,14 @@ impl Error {
     pub fn too_many_connections() -> Error {
         Error::unavailable(Cause::Overload, "the gateway has too many connections")
     }
+}
+
+fn time_until(end: Date, now: std::time::SystemTime) -> Duration {
+    Duration::from_millis(end.0.saturating_sub(Date::from(now).0))
+}
+
+fn allows(access: &Access, token: TokenHash, request: &RequestContext) -> bool {
+    access.grant_of(token).is_some_and(|it| request.is_allowed_by(&it))
 }
 
 fn lacks(view: &Option<View>, token: TokenHash) -> bool {

@@ -17,6 +17,7 @@ use parking_lot::Mutex;
 use protocol::{
     Cause, ContentId, Moment, NodeId, TokenHash,
     catalog::FindInScope,
+    encoding::encode,
     fleet::Fleet,
     removals::{GetRemovals, Removals},
 };
@@ -32,8 +33,8 @@ const REMEMBERED: usize = 64 << 10;
 const GIVE_UP_AFTER: Duration = Duration::from_secs(4);
 
 pub struct Scopes {
-    /// Each with a commit from before the ledger was asked.
-    allowed: Cache<(TokenHash, ContentId), Moment>,
+    /// By the [`question`], and each with a commit from before the ledger was asked.
+    allowed: Cache<[u8; 32], Moment>,
     /// For the next round to ask about.
     wanted: Mutex<BTreeSet<ContentId>>,
     begun: AtomicU64,
@@ -110,12 +111,17 @@ async fn ask_mark_replicas(
     answers
 }
 
+/// A yes for a token's earlier scopes says nothing of those that it has now.
+fn question(token: TokenHash, find: &FindInScope) -> [u8; 32] {
+    blake3::hash(&encode(&(token, find))).into()
+}
+
 impl Client {
     pub async fn find_in_scope(&self, token: TokenHash, find: &FindInScope) -> Result<()> {
         if find.is_to_restore {
             return self.ask(find).await;
         }
-        if !self.scopes.allowed.contains_key(&(token, find.id)) {
+        if !self.scopes.allowed.contains_key(&question(token, find)) {
             return self.ask_about_scope(token, find).await;
         }
         let (answer, has_asked) = tokio::select! {
@@ -129,7 +135,7 @@ impl Client {
             _ => false,
         };
         if is_away
-            && let Some(since) = self.scopes.allowed.get(&(token, find.id))
+            && let Some(since) = self.scopes.allowed.get(&question(token, find))
             && self
                 .scopes
                 .has_lost_nothing(&self.reading, &self.view()?.fleet, find.id, since)
@@ -147,10 +153,10 @@ impl Client {
         match answer {
             Ok(()) => {
                 let since = Moment { commit_number, epoch: view.fleet.epoch };
-                self.scopes.allowed.insert((token, find.id), since);
+                self.scopes.allowed.insert(question(token, find), since);
             }
             Err(Error::Unavailable(..)) => {}
-            _ => _ = self.scopes.allowed.remove(&(token, find.id)),
+            _ => _ = self.scopes.allowed.remove(&question(token, find)),
         }
         answer
     }

@@ -273,7 +273,7 @@ async fn read_original(txn: &mut Txn, copy: &mut Naming) -> Result<()> {
 
 /// A token that may not overwrite can put the value that a key has, as a retry does. That changes nothing.
 async fn object_to_keep(txn: &mut Txn, new: &Naming, blob: ContentId) -> Result<Option<Object>> {
-    if txn.actor_is(|it| it.may(Right::Write)) {
+    if txn.actor_is(|it| it.covers(Right::Write, &new.name.bucket, &new.name.key)) {
         return Ok(None);
     }
     match txn.object(&new.name).await? {

@@ -152,7 +152,7 @@ impl Guard {
         }
         check_token(txn, self.requester.token)?;
         let grant = self.requester.token.and_then(|token| txn.access().grant_of(token));
-        if !grant.is_none_or(&self.is_permitted) {
+        if !grant.as_ref().is_none_or(&self.is_permitted) {
             return Err(CatalogError::Forbidden.into());
         }
         self.notes.check_is_its_turn(txn).await?;

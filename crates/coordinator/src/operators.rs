@@ -1,18 +1,17 @@
-//! What operators ask for: changes to the fleet, and to who may use it.
+//! What operators ask for: changes to the fleet.
 
 use std::{sync::Arc, time::Duration};
 
 use futures::FutureExt;
 use ledger::Txn;
 use protocol::{
-    Epoch, EventCursor, Extent, RpcError, StripeSet,
-    catalog::{Edit, Idempotent, Requester},
+    Epoch, Extent, Right, RpcError, StripeSet,
+    catalog::{CatalogError, Edit, Idempotent, Requester},
     events::Audited,
     fleet::{Evidence, Fleet, Setting},
     report::Forecast,
     to_coordinator::{
-        Advance, ChangeSetting, GetLive, GrantToken, Maintain, OnBehalf, PlanEpoch, PreviewEpoch,
-        Retire, RevokeToken,
+        Advance, ChangeSetting, GetLive, Maintain, OnBehalf, PlanEpoch, PreviewEpoch, Retire,
     },
 };
 use wire::Routes;
@@ -27,14 +26,12 @@ use crate::{
 
 /// A command comes from a gateway, on behalf of a token, or from a CLI that has the join secret.
 pub fn routes(routes: Routes<Coordinator>) -> Routes<Coordinator> {
-    routes
+    crate::tokens::routes(routes)
         .call(|me, call: Advance| me.advance(call, Requester::default()))
         .call(|me, OnBehalf(by, call): OnBehalf<Advance>| me.advance(call, by))
         .call(Coordinator::retire)
         .call(Coordinator::maintain)
         .call(Coordinator::change_setting)
-        .call(Coordinator::grant_token)
-        .call(Coordinator::revoke_token)
         .call(Coordinator::start_fsck)
         .call(Coordinator::cancel_fsck)
         .call(Coordinator::change_retention)
@@ -91,6 +88,11 @@ impl Coordinator {
                 Box::pin(async move {
                     // The wait above, and the plan, may have outlasted the token.
                     check_token(txn, by.token).map_err(RpcError::invalid)?;
+                    let right = if call.trust_ledger { Right::Administer } else { Right::Operate };
+                    let grant = by.token.and_then(|it| txn.access().grant_of(it));
+                    if grant.is_some_and(|it| !it.may(right)) {
+                        return Err(RpcError::invalid(CatalogError::Forbidden).into());
+                    }
                     match already_advanced(txn.fleet(), &call, checked == Some(txn.instance()))? {
                         None => {
                             check_plan(&plan.forecast, &call)?;
@@ -206,18 +208,6 @@ impl Coordinator {
         Ok(answer(changed.await)?)
     }
 
-    pub(crate) async fn grant_token(self: Arc<Self>, call: Idempotent<GrantToken>) -> Reply<()> {
-        let (guard, command) = (Guard::of(&call), call.1);
-        let granted = self.ledger.transact(guard.prefetches(), move |txn| {
-            guard.apply_once(txn, |txn| grant(txn, command).boxed()).boxed()
-        });
-        Ok(answer(granted.await)?)
-    }
-
-    pub(crate) async fn revoke_token(self: Arc<Self>, call: Idempotent<RevokeToken>) -> Reply<()> {
-        self.apply_command(call, |txn, RevokeToken(name)| txn.access_mut().revoke(&name)).await
-    }
-
     pub(crate) async fn live(
         self: Arc<Self>,
         call: GetLive,
@@ -313,33 +303,4 @@ async fn change(txn: &mut Txn, setting: Setting, is_by_token: bool) -> ledger::R
     }
     old.with(setting).check_turns(txn.fleet().code.tolerance())?;
     txn.change_setting(setting).await
-}
-
-async fn grant(txn: &mut Txn, command: GrantToken) -> ledger::Result<()> {
-    let GrantToken { token, mut grant, take_over_holds, now } = command;
-    grant.role.check_known_at(txn.fleet().version)?;
-    grant.limit_locks()?;
-    if grant.is_scoped() {
-        grant.made_after = Some(EventCursor::end_of(txn.saved_and_newest_edit().await?.1));
-    }
-    // The view changes now in any case, and without this it could only grow.
-    txn.access_mut().forget_expired(now.min(host::now().into()));
-    let name = &grant.name;
-    let is_free = txn.access().grants().all(|other| other.name != *name);
-    // That also refuses a name which the database can't store.
-    if is_free && txn.has_holds(name).await? && !take_over_holds {
-        let why = format!(
-            "an earlier token called {name} still holds blobs, which this one could delete; \
-             choose another name, or give it those holds with --take-over-holds"
-        );
-        return Err(RpcError::Invalid(why).into());
-    }
-    if is_free && !take_over_holds && !txn.disown_multiparts(name).await? {
-        let why = format!(
-            "an earlier token called {name} has left many unfinished uploads; \
-             choose another name, or give it those with --take-over-holds"
-        );
-        return Err(RpcError::Invalid(why).into());
-    }
-    Ok(txn.access_mut().grant(token, grant)?)
 }

@@ -32,6 +32,7 @@ macro_rules! each_call {
                 Idempotent<DeleteBucket>, Idempotent<DeleteObjects>, Idempotent<BeginMultipart>, Idempotent<AddPart>,
                 Idempotent<AbortMultipart>, GetReferences, ListBlobs, GetRetention, ListBuckets, GetBucket,
                 GetObject, ListObjects, ListMultiparts, GetMultipart, PeekMultipart, protocol::rehashed::KeepSubtrees, CheckDurable, GetStamp, StartPut, GetCompleted;
+            coordinator: Idempotent<protocol::rights::EditToken>, Idempotent<protocol::rights::SetGroup>, protocol::rights::NoteUses, protocol::rights::GetUses;
             coordinator: GetSnapshotTask, ReadCatalog, DescribePiece, AddPiece, FinishSnapshot;
             coordinator: Idempotent<RefuseWrite>, Idempotent<ConfirmObject>;
             coordinator: Idempotent<StartFsck>, Idempotent<CancelFsck>, GetFsck, ListFscks, ListFindings, SyncScrubs,

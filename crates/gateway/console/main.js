@@ -9,15 +9,17 @@ import { showSick } from "./health.js";
 import { showMap } from "./map.js";
 import { $, show } from "./page.js";
 import { showProcesses } from "./processes.js";
+import { scopesWith, useGrant } from "./rights.js";
 
 const REFRESH_MS = 1000;
 const main = document.querySelector("main");
 
 async function refresh() {
   const [status, traffic, grant] = await Promise.all(["status", "traffic", "whoami"].map(get));
-  document.body.classList.toggle("is-admin", ["admin", "operator"].includes(grant.role));
+  useGrant(grant);
+  document.body.classList.toggle("is-admin", scopesWith("operate").length > 0);
   show("sign-out", `Sign out ${grant.name}`);
-  showAnswers(status, grant);
+  showAnswers(status, { scopes: scopesWith("list").includes("*") ? [] : scopesWith("open") });
   showSick(status);
   showMap(status);
   showProcesses(status);

@@ -3,6 +3,7 @@
 import { get } from "../console/api.js";
 import { $, make, number, row, size } from "../console/page.js";
 import { onPress } from "../console/press.js";
+import { covers, scopesWith } from "../console/rights.js";
 import { openDetails } from "./details.js";
 import { folderOf, hrefOf, nameOf } from "./place.js";
 import { all, decoded, pages, s3, text } from "./s3.js";
@@ -14,6 +15,7 @@ import { anchor, announceChange, attempt, button, date, mayWrite, take, viewButt
 
 const PAGE = 200;
 
+const UNSEEN = "You can add files here, but not see them.";
 const UNCONFIRMED = "The latest changes are not saved yet, so files that seem to be back may still be deleted. Look again later.";
 
 /** @type {AsyncGenerator<HTMLElement>} The rows that are being shown. An answer for any others is late. */
@@ -22,12 +24,13 @@ let current;
 /** @type {WeakMap<Element, import("./versions.js").Hidden>} What each row of deleted files can bring back. */
 const restorable = new WeakMap();
 
-/** @param {string[]} scopes With any, a token can list only those. */
-async function* bucketRows(scopes) {
+/** A token that has scopes can list only those. */
+async function* bucketRows() {
+  const scopes = scopesWith("open");
   const buckets = all((await s3("GET", {})).xml, "Bucket").map((it) => text(it, "Name"));
   for (const bucket of buckets) {
-    const narrow = scopes.includes(bucket) ? [] : scopes.filter((it) => it.startsWith(`${bucket}/`));
-    for (const scope of narrow.length ? narrow : [bucket]) {
+    const narrow = covers("read", { bucket, key: "" }) ? [] : scopes.filter((it) => it.startsWith(`${bucket}/`));
+    for (const scope of covers("open", { bucket, key: "" }) ? [bucket, ...narrow] : narrow) {
       yield row("td", [anchor(scope, hrefOf({ bucket, prefix: scope.slice(bucket.length + 1) }), "a.name")]);
     }
   }
@@ -35,6 +38,7 @@ async function* bucketRows(scopes) {
 
 /** @param {Place} place */
 async function* fileRows({ bucket, prefix }) {
+  if (isOnlyForUploads({ bucket, prefix })) return;
   const query = { "list-type": "2", prefix, delimiter: "/", "encoding-type": "url", "max-keys": String(PAGE) };
   const skip = folderOf(prefix).length;
   for await (const xml of pages({ bucket, query }, { "continuation-token": "NextContinuationToken" })) {
@@ -93,14 +97,14 @@ function showPath(place) {
   $("path").replaceChildren(...links);
 }
 
-/**
- * @param {Place} place
- * @param {string[]} scopes
- */
-export async function showListing(place, scopes) {
-  const rows = (current = !place.bucket ? bucketRows(scopes) : place.isDeleted ? deletedRows(place) : fileRows(place));
+/** @type {(place: Place) => boolean} */
+const isOnlyForUploads = ({ bucket, prefix: key }) => covers("add", { bucket, key }) && !covers("read", { bucket, key });
+
+/** @param {Place} place */
+export async function showListing(place) {
+  const rows = (current = !place.bucket ? bucketRows() : place.isDeleted ? deletedRows(place) : fileRows(place));
   const [kind, sought] = [place.isDeleted ? "deleted files" : "files here", nameOf(place.prefix)];
-  const none = !place.bucket ? "No buckets." : sought ? `No ${kind} have a name that begins with “${sought}”.` : `No ${kind}.`;
+  const none = !place.bucket ? "No buckets." : isOnlyForUploads(place) ? UNSEEN : sought ? `No ${kind} have a name that begins with “${sought}”.` : `No ${kind}.`;
   const table = $("entries");
   const showMore = async () => {
     $("more").hidden = $("restore-all").hidden = true;

@@ -2,6 +2,7 @@
 
 import { get, token } from "../console/api.js";
 import { $, few, show } from "../console/page.js";
+import { covers, mayIn, scopesWith, useGrant } from "../console/rights.js";
 import { chosen, dropped, perhapsRenamed } from "./dropped.js";
 import { showListing } from "./listing.js";
 import { folderOf, here, hrefOf, nameOf } from "./place.js";
@@ -27,39 +28,41 @@ const onSubmit = (id, action) => $(id).addEventListener("submit", (event) => {
   attempt(action);
 });
 
-/** @param {string[]} scopes */
-function refresh(scopes) {
+function refresh() {
   const place = here();
   flags.toggle("has-bucket", Boolean(place.bucket));
+  flags.toggle("may-add", mayIn("add", place));
+  flags.toggle("may-write", mayIn("write", place));
   $("deleted").ariaPressed = String(place.isDeleted);
-  showListing(place, scopes);
+  showListing(place);
   hideUnfinished();
   // The listing says why, if this fails.
   if (place.bucket && flags.contains("may-add") && !isUploading()) showUnfinished(place).catch(() => {});
 }
 
-/** @type {(scopes: string[], name: {bucket: string, key: string}) => boolean} */
-const covers = (scopes, { bucket, key }) =>
-  !scopes.length || scopes.some((it) => `${bucket}/${key}`.startsWith(it.includes("/") ? it : `${it}/`));
+/** @type {Record<string, string>} */
+const READS_NO_FILES = {
+  operator: "An operator's token reads no files. It works in the console.",
+  monitor: "A monitor's token reads no files. It works in the console.",
+  audit: "An auditor's token reads no files. It works in the console.",
+};
 
 async function enter() {
   if (!isSecureContext) throw new Error("This page needs HTTPS. Ask for the gateway's https:// address.");
   const [grant, key] = await Promise.all(["whoami", "access-key"].map(get));
-  if (grant.role === "operator") throw new Error("An operator's token reads no files. It works in the console.");
-  if (grant.role === "monitor") throw new Error("A monitor's token reads no files. It works in the console.");
+  useGrant(grant);
+  if (!scopesWith("open").length) throw new Error(READS_NO_FILES[grant.role] ?? `${grant.name} is in no group that has files. Ask an admin.`);
   useKey(key);
-  keepOnly((name) => covers(grant.scopes, name));
-  flags.toggle("may-add", grant.role !== "read");
-  flags.toggle("may-write", ["write", "admin"].includes(grant.role));
+  keepOnly((name) => covers("open", name));
   show("sign-out", `Sign out ${grant.name}`);
   document.querySelector("main").hidden = $("sign-out").hidden = false;
   const arrive = () => {
     show("problem");
     input("search").value = nameOf(here().prefix);
-    refresh(grant.scopes);
+    refresh();
   };
   addEventListener("hashchange", arrive, { signal: signedIn.signal });
-  addEventListener("files-changed", () => refresh(grant.scopes), { signal: signedIn.signal });
+  addEventListener("files-changed", refresh, { signal: signedIn.signal });
   arrive();
 }
 

@@ -1,6 +1,7 @@
 // Uploading one file. All that a resumption needs is on the server, so any gateway and any tab can do it.
 
 import { get } from "../console/api.js";
+import { covers } from "../console/rights.js";
 import { Failure, all, bytesOf, changed, decoded, isConfirmed, pages, readsAsSafe, s3, text } from "./s3.js";
 import { discardTries, noteTry, whileSending } from "./tries.js";
 import { isChromium } from "./widgets.js";
@@ -129,6 +130,8 @@ class Transfer {
   #upload;
   #observer;
   #slices;
+  /** Its token can't look at the key. The server then refuses to overwrite it, but takes the same file again. */
+  #isBlind;
   hasResumed = false;
 
   /**
@@ -138,6 +141,7 @@ class Transfer {
   constructor(upload, observer) {
     this.#upload = upload;
     this.#observer = observer;
+    this.#isBlind = covers("add", upload) && !covers("read", upload);
     this.#slices = slicesOf(upload.file, partSize);
   }
 
@@ -155,6 +159,7 @@ class Transfer {
    * @returns {Promise<boolean>}
    */
   async isThere() {
+    if (this.#isBlind) return false;
     const found = await this.#call("HEAD", {}, { headers: { "x-amz-checksum-mode": "ENABLED" } }).catch((error) => {
       if (error.status !== 404) throw error;
     });
@@ -288,7 +293,7 @@ class Transfer {
   async #resumeOrBegin(attributes) {
     const { bucket, key, isFresh } = this.#upload;
     const newestFirst = [];
-    for await (const found of isFresh ? [] : unfinished(bucket, key, this.#observer)) {
+    for await (const found of isFresh || this.#isBlind ? [] : unfinished(bucket, key, this.#observer)) {
       if (found.key !== key) break;
       newestFirst.unshift(found.id);
     }
@@ -321,7 +326,8 @@ class Transfer {
   async send() {
     const { file, replaces } = this.#upload;
     const attributes = { "content-type": file.type || "application/octet-stream", [MTIME]: String(file.lastModified / 1000) };
-    const condition = replaces ? { "if-match": replaces } : { "if-none-match": "*" };
+    /** @type {Record<string, string>} */
+    const condition = replaces ? { "if-match": replaces } : this.#isBlind ? {} : { "if-none-match": "*" };
     while (this.#slices.length === 1) {
       if (await this.#put(file, {}, new AbortController(), { ...attributes, ...condition }).catch(unlessTooLong)) return;
       this.#slices = slicesOf(file, partSize);

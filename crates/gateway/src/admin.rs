@@ -4,15 +4,13 @@ use std::time::Duration;
 
 use axum::{
     extract::{Path, Query},
-    http::{HeaderMap, StatusCode},
+    http::StatusCode,
 };
 use protocol::{
-    AccessKey, ContentId, Grant, Right, Role, TokenHash, new_token,
+    ContentId, Right,
     processes::{GetTargets, TargetGroup},
-    report::{Advanced, BlobHealth, Created, Forecast, NewToken, Retired, Revoked, Status},
-    to_coordinator::{
-        Advance, GetStatus, Maintain, OnBehalf, PlanEpoch, PreviewEpoch, Retire, RevokeToken,
-    },
+    report::{Advanced, BlobHealth, Forecast, Retired, Status},
+    to_coordinator::{Advance, GetStatus, Maintain, OnBehalf, PlanEpoch, PreviewEpoch, Retire},
 };
 use serde::Deserialize;
 use tokio::time::timeout;
@@ -20,7 +18,7 @@ use utoipa::IntoParams;
 
 use crate::{
     Answer,
-    auth::{Admin, Inspector, Observer, Operator, token_in},
+    auth::{Inspector, Observer, Operator},
     json::Json,
     problem::Problem,
 };
@@ -36,11 +34,11 @@ pub async fn status(observer: Observer) -> Answer<Status> {
     let clocks = gateway.client.warnings_of_clocks(&gateway.name);
     status.warnings.retain(|it| !clocks.contains(it));
     status.warnings.extend(clocks);
-    if !observer.grant.is_scoped() && observer.grant.may(Right::Inspect) {
+    if observer.grant.sees_every_name() {
         return Ok(Json(status));
     }
     // Warnings name objects.
-    let loss = match observer.grant.is_scoped() {
+    let loss = match observer.grant.may(Right::List) {
         true => "Some blobs are lost. `shardtide fixity` shows whether any is within your scope.",
         false => "Some blobs are lost. An operator's token shows which.",
     };
@@ -130,70 +128,4 @@ pub async fn health(
 ) -> Answer<BlobHealth> {
     let gateway = inspector.for_blob(id).await?;
     Ok(Json(gateway.client.health_after(id, how.read.then_some(how.from)).await?))
-}
-
-/// See this token's name, role, scopes and expiry
-#[utoipa::path(get, path = "/v1/whoami", responses((status = 200, body = Grant)))]
-pub async fn whoami(observer: Observer) -> Json<Grant> {
-    Json(observer.grant)
-}
-
-/// List the tokens that have not expired
-#[utoipa::path(get, path = "/v1/tokens", responses((status = 200, body = [Grant])))]
-pub async fn tokens(admin: Admin) -> Answer<Vec<Grant>> {
-    let gateway = admin.unscoped()?;
-    let (access, now) =
-        (gateway.client.refresh_view().await?.access, gateway.client.dates().earliest().into());
-    Ok(Json(access.grants().filter(|it| !it.has_expired(now)).cloned().collect()))
-}
-
-#[derive(Deserialize, IntoParams)]
-#[into_params(parameter_in = Query)]
-#[serde(deny_unknown_fields)]
-pub struct Succession {
-    /// Give it the holds that an earlier token has left under its name.
-    #[serde(default)]
-    take_over_holds: bool,
-}
-
-/// Make a token
-///
-/// A name under which an earlier token still holds blobs is refused, unless they are taken over.
-#[utoipa::path(
-    post, path = "/v1/tokens", params(Succession), responses((status = 200, body = Created)),
-)]
-pub async fn create_token(
-    admin: Admin,
-    Query(Succession { take_over_holds }): Query<Succession>,
-    Json(new): Json<NewToken>,
-) -> Answer<Created> {
-    let gateway = admin.unscoped()?;
-    let token = new_token();
-    let mut command = gateway.client.dates().grant(new, TokenHash::of(&token), take_over_holds)?;
-    let grant = &mut command.grant;
-    grant.limit_locks().map_err(|why| Problem::new(StatusCode::BAD_REQUEST, why))?;
-    if grant.role == Role::Monitor {
-        // An earlier coordinator couldn't even say why it refuses.
-        let known = grant.role.check_known_at(gateway.client.refresh_view().await?.fleet.version);
-        known.map_err(|why| Problem::new(StatusCode::BAD_REQUEST, why))?;
-    }
-    let (scopes, expires) = (grant.scopes.clone(), grant.expires);
-    gateway.client.command(command).await?;
-    Ok(Json(Created { token, scopes, expires }))
-}
-
-/// Revoke a token, and its S3 key. Its holds stay
-#[utoipa::path(delete, path = "/v1/tokens/{name}", responses((status = 200, body = Revoked)))]
-pub async fn revoke_token(admin: Admin, Path(name): Path<String>) -> Answer<Revoked> {
-    let gateway = admin.unscoped()?;
-    let (client, revoke) = (&gateway.client, RevokeToken(name.clone()));
-    client.command_by(revoke, |command| async move { client.revoke(&command).await }).await?;
-    Ok(Json(Revoked { revoked: name }))
-}
-
-/// Get this token's key for S3, which can do the same
-#[utoipa::path(get, path = "/v1/access-key", responses((status = 200, body = AccessKey)))]
-pub async fn access_key(observer: Observer, headers: HeaderMap) -> Answer<AccessKey> {
-    let gateway = observer.any_scope();
-    Ok(Json(AccessKey::of(TokenHash::of(token_in(&headers)?), gateway.secrets.current())))
 }

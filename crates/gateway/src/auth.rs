@@ -8,9 +8,10 @@ use axum::{
     http::{HeaderMap, StatusCode, header, request::Parts},
 };
 use protocol::{
-    ContentId, Grant, Right, TokenHash,
+    ContentId, Grant, MOST_SCOPES, Reach, Right, TokenHash,
     catalog::{CatalogError, FindInScope},
 };
+use telemetry::RequestContext;
 use wire::Ticket;
 
 use crate::{Gateway, problem::Problem};
@@ -49,10 +50,13 @@ macro_rules! bearers {
 bearers! {
     Observer: Observe,
     Inspector: Inspect,
+    Locator: Locate,
+    Lister: List,
     Reader: Read,
     Adder: Add,
     Writer: Write,
     Operator: Operate,
+    Auditor: Audit,
     Admin: Administer,
 }
 
@@ -66,42 +70,60 @@ pub struct Bearer<R> {
 
 type Opened<'a> = Result<&'a Gateway, Problem>;
 
-impl<R> Bearer<R> {
+impl<R: Needs> Bearer<R> {
     /// For a request that no scope covers.
     pub fn unscoped(&self) -> Opened<'_> {
-        self.open_if(!self.grant.is_scoped())
+        self.open(R::RIGHT, Reach::Everywhere)
     }
 
     /// For one about the keys that begin so.
     pub fn for_keys(&self, bucket: &str, prefix: &str) -> Opened<'_> {
-        self.open_if(self.grant.covers(bucket, prefix))
+        self.open(R::RIGHT, Reach::keys(bucket, prefix))
     }
 
     /// For one that any token may make which covers a part of the bucket.
     pub fn for_bucket(&self, bucket: &str) -> Opened<'_> {
-        self.open_if(self.grant.sees(bucket))
+        self.open(R::RIGHT, Reach::Bucket(bucket.into()))
     }
 
     /// A scoped token must hold the blob, or cover a name of it. It doesn't learn whether any other exists.
     pub async fn for_blob(&self, id: ContentId) -> Opened<'_> {
-        self.open_blob(id, false).await
+        self.open_blob(R::RIGHT, id, false).await
+    }
+
+    /// For a name on a blob that is not sent. Only a token that could read the blob may give it one.
+    pub async fn for_copy(&self, id: ContentId) -> Opened<'_> {
+        self.open_blob(Right::Read, id, false).await
     }
 
     /// The same for a hold, which may also undo the token's own drop.
     pub async fn for_hold(&self, id: ContentId) -> Opened<'_> {
-        self.open_blob(id, true).await
+        self.open_blob(Right::Read, id, true).await
     }
 
-    async fn open_blob(&self, id: ContentId, is_to_restore: bool) -> Opened<'_> {
-        if !self.grant.is_scoped() {
-            return Ok(&self.gateway);
+    async fn open_blob(&self, right: Right, id: ContentId, is_to_restore: bool) -> Opened<'_> {
+        if let Ok(gateway) = self.open(right, Reach::Everywhere) {
+            return Ok(gateway);
         }
-        let Grant { name: holder, scopes, .. } = self.grant.clone();
-        let find = FindInScope { id, holder, scopes, is_to_restore };
-        match self.gateway.client.find_in_scope(self.token, &find).await {
-            Err(client::Error::Denied(CatalogError::NoSuchBlob)) => self.open_if(false),
-            found => Ok(found.map(|()| &self.gateway)?),
+        let scopes = Vec::from_iter(self.grant.scopes_with(right).flatten().cloned());
+        let mut outcome = Err(self.refusal(right));
+        // Its groups may give it more than one statement can ask about.
+        for scopes in scopes.chunks(MOST_SCOPES) {
+            let holder = self.grant.name.clone();
+            let find = FindInScope { id, holder, scopes: scopes.into(), is_to_restore };
+            match self.gateway.client.find_in_scope(self.token, &find).await {
+                Err(client::Error::Denied(CatalogError::NoSuchBlob)) => {}
+                Err(why) => outcome = Err(why.into()),
+                Ok(()) => {
+                    // The ledger doesn't say which of them it is.
+                    scopes
+                        .iter()
+                        .try_for_each(|it| self.open(right, Reach::of(Some(it))).map(drop))?;
+                    return Ok(&self.gateway);
+                }
+            }
         }
+        outcome
     }
 
     /// For one that tells of no name or blob but the token's own, or whose handler leaves the others out.
@@ -109,9 +131,13 @@ impl<R> Bearer<R> {
         &self.gateway
     }
 
-    fn open_if(&self, is_covered: bool) -> Opened<'_> {
-        let refusal = || Problem::new(StatusCode::FORBIDDEN, self.grant.refusal());
-        is_covered.then_some(&*self.gateway).ok_or_else(refusal)
+    fn open(&self, right: Right, reach: Reach) -> Opened<'_> {
+        let is_met = RequestContext::needs(&self.grant, right, reach);
+        is_met.then_some(&*self.gateway).ok_or_else(|| self.refusal(right))
+    }
+
+    fn refusal(&self, right: Right) -> Problem {
+        Problem::new(StatusCode::FORBIDDEN, self.grant.refusal(right))
     }
 }
 
@@ -130,11 +156,9 @@ impl<R: Needs> FromRequestParts<Guarded> for Bearer<R> {
         let connection = parts.extensions.get::<Arc<Ticket>>().map(Arc::as_ref);
         let token = TokenHash::of(token);
         gateway.client.authenticate(token, &grant, connection)?;
-        if !grant.may(R::RIGHT) {
-            let why = format!("the token {} lacks the role that this takes", grant.name);
-            return Err(Problem::new(StatusCode::FORBIDDEN, why));
-        }
-        Ok(Bearer { grant, token, gateway: gateway.clone(), right: PhantomData })
+        let bearer = Bearer { grant, token, gateway: gateway.clone(), right: PhantomData };
+        bearer.open(R::RIGHT, Reach::Anywhere)?;
+        Ok(bearer)
     }
 }
 

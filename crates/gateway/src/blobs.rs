@@ -129,7 +129,11 @@ pub fn saved(
 ) -> Response {
     gateway.meters.uploaded.inc_by(certificate.size);
     // A scoped token is not told that somebody else has the same blob.
-    let status = if created || grant.is_scoped() { StatusCode::CREATED } else { StatusCode::OK };
+    let status = if created || !grant.may_everywhere(protocol::Right::Read) {
+        StatusCode::CREATED
+    } else {
+        StatusCode::OK
+    };
     let location = [(header::LOCATION, format!("/v1/blobs/{}", certificate.id))];
     let saved = Saved { id: certificate.id, size: certificate.size, certificate };
     (status, location, Json(saved)).into_response()

@@ -16,16 +16,17 @@ use utoipa::IntoParams;
 
 use crate::{
     Answer, Gateway,
-    auth::{Adder, Reader},
+    auth::{Adder, Locator, Reader},
     json::Json,
     resumable,
 };
 
 /// List the buckets that this token sees
 #[utoipa::path(get, path = "/v1/buckets", responses((status = 200, body = [BucketSummary])))]
-pub async fn list_buckets(reader: Reader) -> Answer<Vec<BucketSummary>> {
-    let buckets = reader.any_scope().client.ask(&ListBuckets).await?;
-    let seen = buckets.into_iter().filter(|it| reader.grant.sees(&it.name));
+pub async fn list_buckets(locator: Locator) -> Answer<Vec<BucketSummary>> {
+    let buckets = locator.any_scope().client.ask(&ListBuckets).await?;
+    let seen =
+        buckets.into_iter().filter(|it| locator.grant.sees(protocol::Right::Locate, &it.name));
     Ok(Json(seen.map(|it| BucketSummary { name: it.name, created: it.created.into() }).collect()))
 }
 
@@ -34,8 +35,8 @@ pub async fn list_buckets(reader: Reader) -> Answer<Vec<BucketSummary>> {
     get, path = "/v1/buckets/{bucket}", params(("bucket" = String, Path)),
     responses((status = 200, body = BucketDetails)),
 )]
-pub async fn get_bucket(reader: Reader, Path(bucket): Path<String>) -> Answer<BucketDetails> {
-    Ok(Json(details(reader.for_bucket(&bucket)?, &bucket).await?))
+pub async fn get_bucket(locator: Locator, Path(bucket): Path<String>) -> Answer<BucketDetails> {
+    Ok(Json(details(locator.for_bucket(&bucket)?, &bucket).await?))
 }
 
 async fn details(Gateway { client, .. }: &Gateway, name: &str) -> client::Result<BucketDetails> {

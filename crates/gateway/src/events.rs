@@ -63,15 +63,24 @@ async fn drop_namesakes(
     grant: &Grant,
     events: &mut Vec<ListedEvent>,
 ) -> client::Result<()> {
-    let is_of_its_time = |it: &ListedEvent| grant.made_after.is_some_and(|last| it.cursor > last);
-    if !grant.is_scoped() || events.iter().all(is_of_its_time) {
+    let is_of_its_time = |it: &ListedEvent| {
+        let last = if it.event.bucket.is_some() { grant.scoped_after() } else { grant.made_after };
+        last.is_some_and(|last| it.cursor > last)
+    };
+    if grant.may_everywhere(Right::List)
+        || !grant.may(Right::List)
+        || events.iter().all(is_of_its_time)
+    {
         return Ok(());
     }
     let buckets: Vec<Bucket> = gateway.client.ask(&ListBuckets).await?;
     let created =
         BTreeMap::from_iter(buckets.into_iter().map(|it| (Some(it.name), Some(it.created.into()))));
     events.retain(|it| {
-        is_of_its_time(it) || created.get(&it.event.bucket) == Some(&it.event.bucket_created)
+        // Only an operator is shown a command, and it has no namesake.
+        is_of_its_time(it)
+            || it.event.what == EventKind::Command
+            || created.get(&it.event.bucket) == Some(&it.event.bucket_created)
     });
     Ok(())
 }
@@ -79,18 +88,20 @@ async fn drop_namesakes(
 fn shown_to(grant: &Grant, event: Event) -> Option<Event> {
     use EventKind::*;
     let [bucket, key] = [&event.bucket, &event.key].map(|it| it.as_deref().unwrap_or_default());
-    let (right, is_covered) = match event.what {
+    let is_auditor = grant.may_everywhere(Right::Audit);
+    let (is_shown, is_audited) = match event.what {
         Put | EarlierPut | Delete | Undelete | DeleteVersion | Tag | Lock => {
-            (Right::Read, grant.covers(bucket, key))
+            [Right::List, Right::Audit].map(|it| grant.covers(it, bucket, key)).into()
         }
-        CreateBucket | DeleteBucket | ConfigureBucket => (Right::Read, grant.sees(bucket)),
+        CreateBucket | DeleteBucket | ConfigureBucket => {
+            [Right::List, Right::Audit].map(|it| grant.sees(it, bucket)).into()
+        }
         Hold | DropHold => {
-            let holder = event.holder.as_ref().or(event.by.as_ref());
-            (Right::Read, !grant.is_scoped() || holder == Some(&grant.name))
+            let is_own = event.holder.as_ref().or(event.by.as_ref()) == Some(&grant.name);
+            (grant.may_everywhere(Right::List) || is_own && grant.may(Right::List), is_auditor)
         }
-        Command => (Right::Operate, true),
-        Grant | Revoke => (Right::Administer, true),
+        Command => (grant.may(Right::Operate) || is_auditor, is_auditor),
+        Grant | Revoke => (is_auditor, is_auditor),
     };
-    let address = event.address.filter(|_| grant.may(Right::Administer));
-    (grant.may(right) && is_covered).then_some(Event { address, ..event })
+    is_shown.then(|| Event { address: event.address.filter(|_| is_audited), ..event })
 }

@@ -24,7 +24,7 @@ use utoipa::IntoParams;
 
 use crate::{
     Answer,
-    auth::{Inspector, Operator, Reader},
+    auth::{Inspector, Lister, Operator},
     json::Json,
     problem::Problem,
 };
@@ -163,12 +163,12 @@ pub struct Keys {
     responses((status = 200, content((String = "text/csv"), (FixityPage = "application/json")))),
 )]
 pub async fn report(
-    reader: Reader,
+    lister: Lister,
     version: Version,
     Path(bucket): Path<String>,
     Query(Keys { prefix, after, paged }): Query<Keys>,
 ) -> Result<Response, Problem> {
-    let gateway = reader.for_keys(&bucket, &prefix)?;
+    let gateway = lister.for_keys(&bucket, &prefix)?;
     let source = Fixities { client: gateway.client.clone(), bucket, has_answered: false };
     if paged {
         let (objects, next) = source.page(&prefix, &after).await?;

@@ -5,7 +5,7 @@ use axum::{
     http::StatusCode,
 };
 use protocol::{
-    ContentId, Grant, Role,
+    ContentId, Grant, Right,
     catalog::{
         BlobReferences, ChangeRetention, CommitBlob, DropHolds, GetReferences, GetRetention,
         ListBlobs, Listed, Reference, Retention,
@@ -43,10 +43,12 @@ impl Whose {
 }
 
 fn shown_to(grant: &Grant, mut references: BlobReferences) -> Json<BlobReferences> {
-    if grant.is_scoped() {
+    if !grant.sees_every_name() {
         references.holds.retain(|holder| *holder == grant.name);
         references.more_holds = false;
-        references.names.retain(|it| it.split_once('/').is_some_and(|it| grant.covers(it.0, it.1)));
+        references.names.retain(|it| {
+            it.split_once('/').is_some_and(|it| grant.covers(Right::List, it.0, it.1))
+        });
     }
     Json(references)
 }
@@ -66,7 +68,7 @@ pub async fn drop_hold(
 ) -> Answer<BlobReferences> {
     let gateway = writer.for_blob(id).await?;
     let holder = whose.or(&writer.grant)?;
-    if holder.as_ref() != Some(&writer.grant.name) && writer.grant.role != Role::Admin {
+    if holder.as_ref() != Some(&writer.grant.name) && !writer.grant.may(Right::Administer) {
         return Err(Problem::new(StatusCode::FORBIDDEN, "only an admin may drop others' holds"));
     }
     Ok(shown_to(&writer.grant, gateway.client.edit(DropHolds(id, holder)).await?))

@@ -29,6 +29,7 @@ mod resumable;
 mod revocation;
 mod server;
 mod settings;
+mod tokens;
 mod traffic;
 mod undelete;
 mod upgrade;
@@ -127,6 +128,7 @@ impl Gateway {
             tokio::join!(
                 client.run(),
                 client.keep_time(),
+                client.keep_telling_of_uses(),
                 client.compare_clocks(&name),
                 client.keep_snapshots()
             )
@@ -185,7 +187,7 @@ impl Gateway {
             .routes(routes!(admin::retire))
             .routes(routes!(admin::maintain))
             .routes(routes!(admin::health))
-            .routes(routes!(admin::whoami))
+            .routes(routes!(tokens::whoami))
             .routes(routes!(origin::since))
             .routes(routes!(traffic::traffic))
             .routes(routes!(upgrade::upgrade))
@@ -198,9 +200,11 @@ impl Gateway {
             .routes(routes!(fsck::findings))
             .routes(routes!(fsck::fixity))
             .routes(routes!(fsck::report))
-            .routes(routes!(admin::tokens, admin::create_token))
-            .routes(routes!(admin::revoke_token))
-            .routes(routes!(admin::access_key))
+            .routes(routes!(tokens::tokens, tokens::create_token))
+            .routes(routes!(tokens::edit_token, tokens::revoke_token))
+            .routes(routes!(tokens::groups))
+            .routes(routes!(tokens::set_group, tokens::delete_group))
+            .routes(routes!(tokens::access_key))
             .split_for_parts();
         let rule = self.plain_http(Some("/healthz"), unparsed);
         let api = Json(Arc::new(openapi::complete(api)));

@@ -48,7 +48,11 @@ impl ObjectWrite {
             (validation::name(bucket, &new.key)?, new.attributes.clone().into());
         validation::attributes(&attributes)?;
         new.etag.as_deref().map(validation::etag).transpose()?;
-        let expect = if adder.grant.may(Right::Write) { Expect::Anything } else { Expect::NoOther };
+        let expect = if adder.grant.covers(Right::Write, bucket, &new.key) {
+            Expect::Anything
+        } else {
+            Expect::NoOther
+        };
         match client.start_of_put(bucket).await {
             Err(refusal @ Denied(_)) => Err(match refuse(client, &name).await? {
                 Refusal::Stands => refusal.into(),
@@ -253,7 +257,7 @@ pub async fn name_blob(
             write.start.began_in = began_in.unwrap_or_default();
             name_parts(&adder, &mut write, parts).await
         }
-        None => name_existing(adder.for_blob(write.new.id).await?, &mut write, began_in).await,
+        None => name_existing(adder.for_copy(write.new.id).await?, &mut write, began_in).await,
     };
     let object = match outcome {
         Err(Denied(why)) if why != CatalogError::Overtaken => {

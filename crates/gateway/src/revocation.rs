@@ -1,4 +1,4 @@
-//! Ending the requests that a token has under way when it is revoked.
+//! Ending the requests that a token has under way when it is revoked, or loses a right that they need.
 //!
 //! The ledger refuses their edits by itself. This stops their bytes, and tells them why.
 
@@ -19,7 +19,7 @@ use axum::{
 use client::Client;
 use futures::{FutureExt, future::BoxFuture};
 use hyper::body::{Frame, SizeHint};
-use protocol::catalog::CatalogError;
+use protocol::{Cause, catalog::CatalogError};
 use telemetry::RequestContext;
 
 use crate::{Via, problem::Problem};
@@ -45,7 +45,7 @@ async fn serve(
         // A form shows its token only in its body. Whoever reads on after that polls this again.
         let revoked = async move {
             let token = poll_fn(|_| context.token().map_or(Poll::Pending, Poll::Ready)).await;
-            client.revocation_of(token).await
+            client.end_of_rights(token, context).await
         };
         Body::new(UntilRevoked { body, revoked: Some(revoked.boxed()) })
     };
@@ -56,6 +56,11 @@ async fn serve(
     let is_revoked = context.token().is_some_and(|token| client.is_revoked(token));
     if is_revoked && (is_read || response.status().is_client_error()) {
         response = refuse(CatalogError::Revoked.into());
+    } else if (is_read || response.status().is_client_error()) && client.has_lost_a_right(&context)
+    {
+        // The next try may find that what is left will do.
+        let why = "the token's rights have changed meanwhile";
+        response = refuse(client::Error::unavailable(Cause::Other, why));
     } else if is_read {
         response = response.map(until_revoked);
     }

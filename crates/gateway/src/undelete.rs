@@ -8,7 +8,7 @@ use axum::{
 };
 use client::Error::Denied;
 use protocol::{
-    Cause, Grant, Role, VersionId,
+    Cause, Grant, Right, VersionId,
     catalog::{
         CatalogError, DeleteObjects, HiddenPage, ListHidden, Restoration, Restored, Undelete,
     },
@@ -88,11 +88,11 @@ async fn page_for(
                 ..page
             });
         }
-        if grant.role != Role::Admin {
+        if !grant.may(Right::Administer) {
             has_more_for_admins |= page.versions.iter().any(|it| it.is_of_earlier_bucket);
             page.versions.retain(|it| !it.is_of_earlier_bucket);
         }
-        if grant.is_scoped() && page.next.is_some() {
+        if !grant.may_everywhere(Right::Write) && page.next.is_some() {
             let Some(last) = page.versions.last() else {
                 list.after = page.next;
                 continue;

@@ -111,6 +111,10 @@ impl Txn {
                 self.access_mut().replay_grant(*token, grant.clone());
                 return Ok(());
             }
+            Outcome::GroupSet { name, group } => {
+                self.access_mut().replay_group(name.clone(), group.clone());
+                return Ok(());
+            }
             Outcome::Revoked { token } => {
                 self.access_mut().replay_revocation(*token);
                 return Ok(());

@@ -44,6 +44,7 @@ enum Table {
     Deletions,
     Calls,
     Takedowns,
+    TokenUses,
 }
 
 /// All that a snapshot takes the place of, but for `blobs` and these documents.
@@ -58,6 +59,7 @@ pub(crate) const REPLACED: &[&str] = &[
     "deletions",
     "calls",
     "takedowns",
+    "token_uses",
 ];
 
 macro_rules! documents {
@@ -210,6 +212,14 @@ impl Table {
                 key,
                 select: "SELECT blob FROM takedowns WHERE blob > $1 ORDER BY blob LIMIT $3",
                 insert: "INSERT INTO takedowns VALUES ($1)",
+                most_rows,
+                next: Some(Table::TokenUses),
+            },
+            Table::TokenUses => Layout {
+                columns: &[Bytes, Number],
+                key,
+                select: "SELECT alias, at_ms FROM token_uses WHERE alias > $1 ORDER BY alias LIMIT $3",
+                insert: "INSERT INTO token_uses VALUES ($1, $2)",
                 most_rows,
                 next: None,
             },

@@ -181,6 +181,7 @@ impl Txn {
             Outcome::Unchanged { .. } | Outcome::Called { .. } => None,
             // Their commands are the events.
             Outcome::Granted { .. }
+            | Outcome::GroupSet { .. }
             | Outcome::Revoked { .. }
             | Outcome::Retention { .. }
             | Outcome::Setting { .. } => None,

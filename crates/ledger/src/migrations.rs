@@ -27,6 +27,7 @@ const MIGRATIONS: &[&str] = &[
     include_str!("../migrations/16_calls.sql"),
     include_str!("../migrations/19_snapshots.sql"),
     include_str!("../migrations/23_takedowns.sql"),
+    include_str!("../migrations/30_token_uses.sql"),
 ];
 
 /// How many a cluster of the [oldest version](ClusterVersion::oldest) has. Later ones may meet a ledger

@@ -4,7 +4,7 @@ use std::time::{Duration, UNIX_EPOCH};
 
 use futures::FutureExt;
 use protocol::{
-    Role, VersionId,
+    Right, VersionId,
     catalog::{
         Action, Attributes, Bucket, CatalogError, Name, Object, ObjectLock, Reason, Removal,
         Restoration, Undelete, Undoing, Version, VersionName, Versioning,
@@ -157,7 +157,9 @@ impl Txn {
         let removal: Option<Removal> = self.hidden(Prefetch::deleted_bucket(name)).await?;
         let Removal { bucket: created, action, follows, .. } =
             removal.ok_or(CatalogError::NoSuchBucket)?;
-        if !self.actor_is(|it| it.covers(name, "") && !it.is_later_than(&action, follows)) {
+        if !self
+            .actor_is(|it| it.covers(Right::Write, name, "") && !it.is_later_than(&action, follows))
+        {
             return Err(CatalogError::Forbidden.into());
         }
         let bucket = Bucket { name: name.into(), created };
@@ -182,7 +184,7 @@ impl Txn {
     /// Copies a hidden version to its key. If the key has its value already, that is success.
     pub async fn undelete(&mut self, bucket: &Bucket, wanted: Restoration) -> Result<()> {
         let name = Name { bucket: bucket.name.clone(), key: wanted.key };
-        let is_admin = self.actor_is(|it| it.role == Role::Admin);
+        let is_admin = self.actor_is(|it| it.may(Right::Administer));
         let found = self.hidden(Prefetch::version(&name, wanted.version)).await?;
         let (object, attributes, hidden): (Object, Attributes, Removal) = found
             .filter(|(.., it): &(_, _, Removal)| is_admin || it.bucket == bucket.created)

@@ -4,7 +4,9 @@ use std::collections::{BTreeMap, BTreeSet};
 
 use serde::{Deserialize, Serialize};
 
-use crate::{ClusterId, Grant, RpcError, Seal, SealKeys, edits::Outcome, fixity::Date};
+use crate::{
+    ClusterId, Grant, Role, RpcError, Seal, SealKeys, edits::Outcome, fixity::Date, rights::Group,
+};
 
 /// All tokens are in every view, even revoked ones, and a view has to fit in a frame of 16 MiB. This
 /// is room for 100,000 with names of 40 bytes, or 200,000 that have been revoked.
@@ -12,9 +14,6 @@ const MOST_BYTES: usize = 8_000_000;
 
 /// What one takes there, besides its name and its scopes.
 const EACH: usize = 40;
-
-/// What an expiry or any scope adds to that.
-const LIMITED: usize = 40;
 
 pub fn new_token() -> String {
     hex::encode(rand::random::<[u8; 32]>())
@@ -28,13 +27,35 @@ impl TokenHash {
     pub fn of(token: &str) -> TokenHash {
         TokenHash(blake3::derive_key("shardtide 1 token", token.as_bytes()))
     }
+
+    /// By this a rebuild keeps or drops a group, as it does a token.
+    pub fn of_group(name: &str) -> TokenHash {
+        TokenHash(blake3::derive_key("shardtide 1 group", name.as_bytes()))
+    }
+
+    /// That of a token which has never lost a right.
+    fn first_revision(self) -> Revision {
+        TokenHash(blake3::derive_key("shardtide 1 first revision", &self.0))
+    }
+
+    /// For a statement, which the database may log.
+    pub fn alias(self) -> [u8; 16] {
+        *blake3::derive_key("shardtide 1 alias", &self.0).first_chunk().expect("32 bytes")
+    }
 }
+
+/// Names the rights that a token or a group has had since it last lost one. To take one away revokes the
+/// revision, just as if that were a token. So the news reaches a gateway that is cut off, and wins in a rebuild.
+pub type Revision = TokenHash;
 
 #[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
 pub struct Access {
     pub(crate) tokens: BTreeMap<TokenHash, Grant>,
     /// So that a late copy of the call that granted one can't bring it back.
     pub(crate) revoked: BTreeSet<TokenHash>,
+    /// From version 13.
+    #[serde(default)]
+    pub(crate) groups: BTreeMap<String, Group>,
 }
 
 /// The tokens that have been revoked. Nodes keep a copy, for gateways that have no coordinator.
@@ -70,12 +91,40 @@ impl Revocations {
 }
 
 impl Access {
-    pub fn check(&self, token: &str) -> Option<&Grant> {
-        self.tokens.get(&TokenHash::of(token))
+    pub fn check(&self, token: &str) -> Option<Grant> {
+        self.grant_of(TokenHash::of(token))
     }
 
-    pub fn grant_of(&self, token: TokenHash) -> Option<&Grant> {
-        self.tokens.get(&token)
+    /// With the permits of its groups. A revision that has been revoked gives nothing.
+    pub fn grant_of(&self, token: TokenHash) -> Option<Grant> {
+        let mut grant = self.tokens.get(&token)?.clone();
+        if self.has_revoked(revision_of(token, &grant)) {
+            (grant.role, grant.scopes, grant.groups) = (Role::None, vec![], vec![]);
+        }
+        for group in grant.groups.iter().filter_map(|it| self.groups.get(it)) {
+            if !self.has_revoked(group.revision) {
+                grant.permits.extend_from_slice(&group.permits);
+                grant.widened_after = grant.widened_after.max(Some(group.widened_after));
+            }
+        }
+        Some(grant)
+    }
+
+    /// Its own, and its groups'.
+    pub fn revisions_of(&self, token: TokenHash) -> impl Iterator<Item = Revision> {
+        self.tokens.get(&token).into_iter().flat_map(move |grant| {
+            let groups = grant.groups.iter().filter_map(|it| self.groups.get(it));
+            groups.map(|it| it.revision).chain([revision_of(token, grant)])
+        })
+    }
+
+    pub fn expiry_of(&self, token: TokenHash) -> Option<Date> {
+        self.tokens.get(&token)?.expires
+    }
+
+    pub fn named(&self, name: &str) -> Result<TokenHash, RpcError> {
+        let found = self.tokens.iter().find(|(_, it)| it.name == name).map(|(&token, _)| token);
+        found.ok_or_else(|| RpcError::Invalid(format!("no token is called {name}")))
     }
 
     pub fn has(&self, token: TokenHash) -> bool {
@@ -103,13 +152,14 @@ impl Access {
     /// This without those tokens, if any of them is news.
     pub fn after(&self, revocations: &Revocations) -> Option<Access> {
         revocations.tokens.iter().any(|&token| !self.has_revoked(token)).then(|| {
-            let Access { mut tokens, mut revoked } = self.clone();
+            let Access { mut tokens, mut revoked, groups } = self.clone();
             revoked.extend(&revocations.tokens);
             tokens.retain(|token, _| !revoked.contains(token));
-            Access { tokens, revoked }
+            Access { tokens, revoked, groups }
         })
     }
 
+    /// As they are stored, without what their groups give them.
     pub fn grants(&self) -> impl Iterator<Item = &Grant> {
         self.tokens.values()
     }
@@ -123,13 +173,21 @@ impl Access {
             let why = format!("a token is already called {}; revoke it first", grant.name);
             return Err(RpcError::Invalid(why));
         }
-        let limits = |it: &Grant| if it.is_scoped() || it.expires.is_some() { LIMITED } else { 0 };
-        let bytes = self.grants().map(|it| it.text_len() + EACH + limits(it)).sum::<usize>();
-        if !self.has(token) && bytes + EACH * self.revoked.len() > MOST_BYTES {
-            return Err(RpcError::invalid("the cluster has had as many tokens as it can list"));
+        if !self.has(token) {
+            self.check_room()?;
+            self.check_groups_exist(&grant.groups)?;
+            self.tokens.insert(token, grant);
         }
-        self.tokens.insert(token, grant);
         Ok(())
+    }
+
+    pub(crate) fn check_room(&self) -> Result<(), RpcError> {
+        let groups = self.groups.iter().map(|(name, it)| name.len() + it.stored_len());
+        let bytes = self.grants().map(Grant::stored_len).chain(groups).map(|it| it + EACH);
+        match bytes.sum::<usize>() + EACH * self.revoked.len() > MOST_BYTES {
+            true => Err(RpcError::invalid("the cluster has had as many tokens as it can list")),
+            false => Ok(()),
+        }
     }
 
     /// They need no place among the revoked, since whatever brings one back brings its expiry too.
@@ -138,11 +196,12 @@ impl Access {
     }
 
     pub fn revoke(&mut self, name: &str) -> Result<(), RpcError> {
-        let revoked = self.tokens.extract_if(.., |_, grant| grant.name == name).next();
-        let unknown = || RpcError::Invalid(format!("no token is called {name}"));
-        self.revoked.insert(revoked.ok_or_else(unknown)?.0);
-        Ok(())
+        self.named(name).map(|token| self.replay_revocation(token))
     }
+}
+
+pub(crate) fn revision_of(token: TokenHash, grant: &Grant) -> Revision {
+    grant.revision.unwrap_or_else(|| token.first_revision())
 }
 
 /// For the [record of edits](crate::edits).
@@ -152,16 +211,39 @@ impl Access {
             self.revoked.difference(&old.revoked).map(|&token| Outcome::Revoked { token });
         let granted = self.tokens.iter().filter(|&(token, it)| old.tokens.get(token) != Some(it));
         let granted = granted.map(|(&token, it)| Outcome::Granted { token, grant: it.clone() });
-        revoked.chain(granted).collect()
+        let names = BTreeSet::from_iter(self.groups.keys().chain(old.groups.keys()));
+        let names = names.into_iter().filter(|&it| self.groups.get(it) != old.groups.get(it));
+        let set = |it: &String| Outcome::GroupSet {
+            name: it.clone(),
+            group: self.groups.get(it).cloned(),
+        };
+        revoked.chain(names.map(set)).chain(granted).collect()
     }
 
     /// A revocation always wins. Of two histories' tokens with one name, the earlier goes, even if
     /// the later has been revoked.
     pub fn replay_grant(&mut self, token: TokenHash, grant: Grant) {
-        self.tokens.retain(|_, other| other.name != grant.name);
-        if !self.revoked.contains(&token) {
-            self.tokens.insert(token, grant);
+        let known = self.tokens.get(&token).map(|it| revision_of(token, it));
+        if !self.would_go_back(known, revision_of(token, &grant)) {
+            self.tokens.retain(|_, other| other.name != grant.name);
+            if !self.revoked.contains(&token) {
+                self.tokens.insert(token, grant);
+            }
         }
+    }
+
+    pub fn replay_group(&mut self, name: String, group: Option<Group>) {
+        let known = self.groups.get(&name).map(|it| it.revision);
+        match group {
+            Some(group) if self.would_go_back(known, group.revision) => {}
+            Some(group) => _ = self.groups.insert(name, group),
+            None => _ = self.groups.remove(&name),
+        }
+    }
+
+    /// No revision that has been revoked takes the place of one that stands.
+    fn would_go_back(&self, known: Option<Revision>, new: Revision) -> bool {
+        self.has_revoked(new) && known.is_some_and(|it| !self.has_revoked(it))
     }
 
     pub fn replay_revocation(&mut self, token: TokenHash) {
@@ -172,17 +254,22 @@ impl Access {
     /// Those that are known to be revoked stay so.
     pub fn keep_only(&mut self, tokens: &BTreeSet<TokenHash>) {
         self.tokens.retain(|token, _| tokens.contains(token));
+        self.groups.retain(|name, _| tokens.contains(&TokenHash::of_group(name)));
     }
 
+    /// With the groups, which may have lost a right in a gap just as a token may have been revoked.
     pub fn working(&self) -> BTreeSet<TokenHash> {
-        self.tokens.keys().copied().collect()
+        self.hashes().chain(self.groups.keys().map(|it| TokenHash::of_group(it))).collect()
+    }
+
+    pub fn hashes(&self) -> impl Iterator<Item = TokenHash> {
+        self.tokens.keys().copied()
     }
 }
 
 #[cfg(test)]
 mod tests {
     use super::*;
-    use crate::Role;
 
     fn grant(access: &mut Access, name: &str) -> Result<(), RpcError> {
         access.grant(TokenHash::of("token"), Grant::new(name, Role::Admin))

@@ -37,9 +37,9 @@ impl Access {
         access_key: &str,
         secrets: &Secrets,
     ) -> Option<(AccessKey, TokenHash, Grant)> {
-        let (&token, grant) = self.tokens.range(hashes_like(access_key)?).next()?;
+        let (&token, _) = self.tokens.range(hashes_like(access_key)?).next()?;
         let mut keys = secrets.accepted().iter().map(|secret| AccessKey::of(token, secret));
-        Some((keys.find(|key| key.access_key == access_key)?, token, grant.clone()))
+        Some((keys.find(|key| key.access_key == access_key)?, token, self.grant_of(token)?))
     }
 
     pub fn has_revoked_key(&self, access_key: &str) -> bool {

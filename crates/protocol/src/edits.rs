@@ -304,6 +304,11 @@ pub enum Outcome {
     Saved {
         blob: SavedBlob,
     },
+    /// With none it is deleted. From version 13.
+    GroupSet {
+        name: String,
+        group: Option<crate::rights::Group>,
+    },
 }
 
 impl Outcome {
@@ -330,6 +335,7 @@ impl Outcome {
             | Outcome::Held { .. }
             | Outcome::Dropped { .. }
             | Outcome::Granted { .. }
+            | Outcome::GroupSet { .. }
             | Outcome::Purged { .. }
             | Outcome::PieceSaved { .. }
             | Outcome::SnapshotTaken { .. }
@@ -364,6 +370,7 @@ impl Outcome {
             | Outcome::Held { .. }
             | Outcome::Dropped { .. }
             | Outcome::Granted { .. }
+            | Outcome::GroupSet { .. }
             | Outcome::Purged { .. }
             | Outcome::PieceSaved { .. }
             | Outcome::SnapshotTaken { .. }
@@ -393,6 +400,7 @@ impl Outcome {
             | Outcome::Unnamed { .. }
             | Outcome::Dropped { .. }
             | Outcome::Granted { .. }
+            | Outcome::GroupSet { .. }
             | Outcome::Purged { .. }
             | Outcome::PieceSaved { .. }
             | Outcome::SnapshotTaken { .. }

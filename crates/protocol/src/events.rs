@@ -15,6 +15,7 @@ use crate::{
     edits::RowId,
     fixity::Date,
     fsck::{CancelFsck, FsckScope, StartFsck},
+    rights::{EditToken, SetGroup},
     to_coordinator::{Advance, ChangeSetting, GrantToken, Maintain, Retire, RevokeToken},
     upgrade::FinishUpgrade,
 };
@@ -45,7 +46,7 @@ pub struct Event {
     pub command: Option<String>,
     /// As in the gateway's access log.
     pub request: Option<RequestId>,
-    /// Where the request came from. Only an admin is shown it.
+    /// Where the request came from. Only an admin or an auditor is shown it.
     #[schema(value_type = Option<String>)]
     pub address: Option<IpAddr>,
     /// Tells the bucket from others that have had its name.
@@ -68,6 +69,7 @@ pub enum EventKind {
     /// An upload by ID, or a hold on a blob that exists.
     Hold,
     DropHold,
+    /// A token has been made, or a token or a group has been changed.
     Grant,
     Revoke,
     /// Any other command of an operator.
@@ -179,12 +181,27 @@ audited! {
         BeginMultipart, AddPart, AbortMultipart, CreateLockedBucket, ConfigureBucket, ChangeVersion,
         RefuseWrite, ConfirmObject;
     GrantToken: Grant, |it| {
-        let Grant { name, role, scopes, expires, made_after: _, longest_lock_seconds } = &it.grant;
+        let Grant { name, role, scopes, expires, longest_lock_seconds, groups, .. } = &it.grant;
         let lock = longest_lock_seconds.filter(|&it| it > 0).map(|it| format!("{it}s"));
         let limits = option("--expires", *expires) + &option("--longest-lock", lock);
-        let scopes = String::from_iter(scopes.iter().map(|it| option("--scope", Some(it))));
+        let scopes = each("--scope", scopes) + &each("--group", groups);
         let holds = flag("--take-over-holds", it.take_over_holds);
         format!("token create {name} --role {role}{scopes}{limits}{holds}")
+    };
+    EditToken: Grant, |it| [
+        format!("token edit {}", it.name),
+        option("--role", it.change.role),
+        each("--scope", it.change.scopes.iter().flatten()),
+        flag("--everything", it.change.everything),
+        each("--add-group", &it.change.add_groups),
+        each("--remove-group", &it.change.remove_groups),
+        option("--expires", it.change.expires_in_seconds.map(|it| format!("{it}s"))),
+        flag("--never-expires", it.change.never_expires),
+        option("--longest-lock", it.change.longest_lock_seconds.map(|it| format!("{it}s"))),
+    ].concat();
+    SetGroup: Grant, |it| match &it.permits {
+        Some(permits) => format!("group set {}{}", it.name, each("--allow", permits)),
+        None => format!("group delete {}", it.name),
     };
     RevokeToken: Revoke, |it| format!("token revoke {}", it.0);
     Advance: Command, |it| [
@@ -218,6 +235,10 @@ audited! {
 
 fn flag(name: &str, given: bool) -> String {
     if given { format!(" {name}") } else { String::new() }
+}
+
+fn each(name: &str, values: impl IntoIterator<Item = impl Display>) -> String {
+    values.into_iter().map(|it| option(name, Some(it))).collect()
 }
 
 fn option(name: &str, value: Option<impl Display>) -> String {

@@ -1,115 +1,19 @@
-//! What a token may do: its role, its scopes and its expiry.
-
-use std::{fmt, str::FromStr};
+//! What a token may do: its role in its scopes, what its groups add to that, and its expiry.
+//!
+//! Every question names a right, since one that a token has in one scope it may lack in another.
 
 use serde::{Deserialize, Deserializer, Serialize, Serializer};
 use utoipa::ToSchema;
 
-use crate::{ClusterVersion, EventCursor, RpcError, fixity::Date};
+use crate::{
+    EventCursor, Permit, Reach, Revision, Right, Role, RpcError, Scope, fixity::Date,
+    role::TAKES_NO_SCOPE,
+};
 
-/// Each request compares its name with them all.
-const MOST_SCOPES: usize = 100;
+/// Of a token or a group. Each request compares its name with them all.
+pub const MOST_SCOPES: usize = 100;
 
-#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize, ToSchema)]
-#[serde(rename_all = "lowercase")]
-pub enum Role {
-    Read,
-    Write,
-    Admin,
-    Add,
-    Operator,
-    /// From version 13.
-    Monitor,
-}
-
-/// What a request needs of a role.
-#[derive(Clone, Copy, Debug, PartialEq, Eq)]
-pub enum Right {
-    /// To see the state of the cluster.
-    Observe,
-    /// To see the state of a blob.
-    Inspect,
-    Read,
-    Add,
-    /// To overwrite and to delete.
-    Write,
-    Operate,
-    Administer,
-}
-
-impl Role {
-    pub fn has(self, right: Right) -> bool {
-        use Right::*;
-        match self {
-            Role::Read => matches!(right, Observe | Inspect | Read),
-            Role::Add => matches!(right, Observe | Inspect | Read | Add),
-            Role::Write => matches!(right, Observe | Inspect | Read | Add | Write),
-            Role::Operator => matches!(right, Observe | Inspect | Operate),
-            Role::Monitor => matches!(right, Observe),
-            Role::Admin => true,
-        }
-    }
-
-    /// A program that doesn't know a token's role can't read the list of tokens at all.
-    pub fn check_known_at(self, version: ClusterVersion) -> Result<(), RpcError> {
-        if self == Role::Monitor && version < ClusterVersion::V13 {
-            return Err(RpcError::invalid(
-                "the role monitor takes `shardtide upgrade --finish` first",
-            ));
-        }
-        Ok(())
-    }
-}
-
-impl fmt::Display for Role {
-    fn fmt(&self, f: &mut fmt::Formatter) -> fmt::Result {
-        f.write_str(&format!("{self:?}").to_lowercase())
-    }
-}
-
-/// `BUCKET`, or `BUCKET/PREFIX` for the keys that begin so.
-#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize, ToSchema)]
-#[serde(try_from = "String")]
-pub struct Scope(String);
-
-impl Scope {
-    pub fn bucket_and_prefix(&self) -> (&str, &str) {
-        self.0.split_once('/').unwrap_or((&self.0, ""))
-    }
-}
-
-impl TryFrom<String> for Scope {
-    type Error = &'static str;
-
-    fn try_from(text: String) -> Result<Scope, &'static str> {
-        let scope = Scope(text.strip_prefix("s3://").map(String::from).unwrap_or(text));
-        let (bucket, prefix) = scope.bucket_and_prefix();
-        let is_legal = |it| matches!(it, b'a'..=b'z' | b'0'..=b'9' | b'.' | b'-');
-        if !(3..=63).contains(&bucket.len()) || !bucket.bytes().all(is_legal) {
-            Err("a scope is BUCKET or BUCKET/PREFIX, with a bucket's whole name")
-        } else if prefix.len() > 1024 || prefix.contains('\0') {
-            Err("a scope's prefix has at most 1,024 bytes, and no NUL")
-        } else if prefix.ends_with('*') {
-            Err("a scope takes no `*`: it covers every key that begins with its prefix")
-        } else {
-            Ok(scope)
-        }
-    }
-}
-
-impl FromStr for Scope {
-    type Err = &'static str;
-
-    fn from_str(text: &str) -> Result<Scope, &'static str> {
-        text.to_owned().try_into()
-    }
-}
-
-impl fmt::Display for Scope {
-    fn fmt(&self, f: &mut fmt::Formatter) -> fmt::Result {
-        self.0.fmt(f)
-    }
-}
+pub const MOST_GROUPS: usize = 100;
 
 /// What a token stands for.
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize, ToSchema)]
@@ -117,7 +21,7 @@ impl fmt::Display for Scope {
 pub struct Grant {
     pub name: String,
     pub role: Role,
-    /// With none it covers every bucket and every blob.
+    /// Where it has that role. With none it has it for every bucket and every blob.
     #[serde(default)]
     pub scopes: Vec<Scope>,
     #[serde(default)]
@@ -129,6 +33,18 @@ pub struct Grant {
     /// has no use for it, and for a token from before version 12, which only a bucket's default limits.
     #[serde(default)]
     pub longest_lock_seconds: Option<u64>,
+    #[serde(default)]
+    pub groups: Vec<String>,
+    /// What those allow it, besides its own role: `ROLE:SCOPE`, or `ROLE:*` for everything.
+    #[serde(default)]
+    #[schema(value_type = Vec<String>)]
+    pub permits: Vec<Permit>,
+    /// `None` until it has lost a right.
+    #[serde(skip)]
+    pub revision: Option<Revision>,
+    /// The last event before it last gained one.
+    #[serde(skip)]
+    pub widened_after: Option<EventCursor>,
 }
 
 impl Grant {
@@ -141,16 +57,78 @@ impl Grant {
             expires: None,
             made_after: None,
             longest_lock_seconds: None,
+            groups: vec![],
+            permits: vec![],
+            revision: None,
+            widened_after: None,
         }
     }
 
-    pub fn may(&self, right: Right) -> bool {
-        self.role.has(right)
+    /// Where it has this right. `None` is everywhere.
+    pub fn scopes_with(&self, right: Right) -> impl Iterator<Item = Option<&Scope>> {
+        let own = self.scopes.iter().map(Some).chain(self.scopes.is_empty().then_some(None));
+        let by_groups = self.permits.iter().filter(move |it| it.role.has(right));
+        own.filter(move |_| self.role.has(right)).chain(by_groups.map(|it| it.scope.as_ref()))
     }
 
-    /// Whether it can lock a version, but only as far as an admin has chosen.
-    fn has_limited_locks(&self) -> bool {
-        self.may(Right::Add) && !self.may(Right::Administer)
+    /// Whether it has this right anywhere. Even a token that reaches nothing may ask who it is.
+    pub fn may(&self, right: Right) -> bool {
+        right == Right::Observe || self.scopes_with(right).next().is_some()
+    }
+
+    pub fn may_everywhere(&self, right: Right) -> bool {
+        self.scopes_with(right).any(|it| it.is_none())
+    }
+
+    /// An operator sees those of any blob whose ID it has, and of lost ones.
+    pub fn sees_every_name(&self) -> bool {
+        self.may_everywhere(Right::List) || self.may(Right::Operate)
+    }
+
+    /// Whether it has a right for this key, and so for all that begin with it. The empty one stands for the bucket.
+    pub fn covers(&self, right: Right, bucket: &str, key: &str) -> bool {
+        self.prefixes_in(right, bucket).any(|prefix| key.starts_with(prefix))
+    }
+
+    /// Whether it has it for any of this bucket.
+    pub fn sees(&self, right: Right, bucket: &str) -> bool {
+        self.prefixes_in(right, bucket).next().is_some()
+    }
+
+    fn prefixes_in(&self, right: Right, bucket: &str) -> impl Iterator<Item = &str> {
+        let scopes = self.scopes_with(right).map(|it| it.map(Scope::bucket_and_prefix));
+        scopes.filter_map(move |it| it.map_or(Some(""), |it| (it.0 == bucket).then_some(it.1)))
+    }
+
+    pub fn reaches(&self, right: Right, reach: &Reach) -> bool {
+        match reach {
+            Reach::Anywhere => self.may(right),
+            Reach::Bucket(bucket) => self.sees(right, bucket),
+            Reach::Keys(bucket, prefix) => self.covers(right, bucket, prefix),
+            Reach::Everywhere => self.may_everywhere(right),
+        }
+    }
+
+    /// Whether it has every right that the other has, and wherever that has it.
+    pub(crate) fn reaches_all_of(&self, other: &Grant) -> bool {
+        let has = |right| other.scopes_with(right).all(|it| self.reaches(right, &Reach::of(it)));
+        Right::ALL.into_iter().all(has) && other.groups.iter().all(|it| self.groups.contains(it))
+    }
+
+    /// Whether it has scopes, or may get some from a group.
+    pub fn is_limited_in_reach(&self) -> bool {
+        !self.scopes.is_empty() || !self.groups.is_empty() || self.role == Role::None
+    }
+
+    /// The last event before it had all its scopes. An earlier one may be of another project's bucket.
+    pub fn scoped_after(&self) -> Option<EventCursor> {
+        self.made_after.max(self.widened_after)
+    }
+
+    /// Whether it may come to lock a version, but only as far as an admin has chosen.
+    pub(crate) fn has_limited_locks(&self) -> bool {
+        let may_add = self.role.has(Right::Add) || self.role == Role::None;
+        self.role != Role::Admin && (may_add || !self.groups.is_empty())
     }
 
     /// For a token that is being made.
@@ -158,65 +136,75 @@ impl Grant {
         if self.has_limited_locks() {
             self.longest_lock_seconds.get_or_insert(0);
         } else if self.longest_lock_seconds.is_some() {
-            return Err(RpcError::invalid("only the roles add and write can have a longest lock"));
+            let why = "only the roles upload, add and write can have a longest lock";
+            return Err(RpcError::invalid(why));
         }
         Ok(())
     }
 
-    pub fn is_scoped(&self) -> bool {
-        !self.scopes.is_empty()
+    /// Whether version 12 would read it as it is.
+    pub fn is_known_to_version_12(&self) -> bool {
+        self.role.is_known_to_version_12() && !self.has_new_terms()
     }
 
-    /// Whether it covers this key, and so all that begin with it. The empty one stands for the bucket.
-    pub fn covers(&self, bucket: &str, key: &str) -> bool {
-        !self.is_scoped() || self.prefixes_in(bucket).any(|prefix| key.starts_with(prefix))
+    fn has_new_terms(&self) -> bool {
+        !self.groups.is_empty() || self.revision.is_some() || self.widened_after.is_some()
     }
 
-    /// Whether it covers any of this bucket.
-    pub fn sees(&self, bucket: &str) -> bool {
-        !self.is_scoped() || self.prefixes_in(bucket).next().is_some()
-    }
-
-    fn prefixes_in(&self, bucket: &str) -> impl Iterator<Item = &str> {
-        self.scopes
-            .iter()
-            .map(Scope::bucket_and_prefix)
-            .filter(move |it| it.0 == bucket)
-            .map(|it| it.1)
-    }
-
-    /// For a request that it doesn't cover.
-    pub fn refusal(&self) -> String {
-        let scopes = Vec::from_iter(self.scopes.iter().take(3).map(|it| format!("s3://{it}")));
-        let more = if self.scopes.len() > scopes.len() { " and more" } else { "" };
-        format!(
-            "that is outside the scope of the token {}, which covers only {}{more}",
-            self.name,
-            scopes.join(", ")
-        )
+    /// For a request that needs this right where it lacks it.
+    pub fn refusal(&self, right: Right) -> String {
+        let (name, mut all) = (&self.name, self.scopes_with(right).flatten());
+        let scopes = Vec::from_iter(all.by_ref().take(3).map(|it| format!("s3://{it}")));
+        let (more, scopes) =
+            (if all.next().is_some() { " and more" } else { "" }, scopes.join(", "));
+        match &*scopes {
+            "" => format!("the token {name} lacks the role that this takes"),
+            _ if !self.permits.is_empty() => {
+                format!("the token {name} can't do that there, but only in {scopes}{more}")
+            }
+            _ => format!(
+                "that is outside the scope of the token {name}, which covers only {scopes}{more}"
+            ),
+        }
     }
 
     pub fn has_expired(&self, now: Date) -> bool {
         self.expires.is_some_and(|expires| expires <= now)
     }
 
-    /// The bytes of its name and its scopes.
-    pub(crate) fn text_len(&self) -> usize {
-        self.name.len() + self.scopes.iter().map(|it| it.0.len() + 2).sum::<usize>()
+    /// The bytes that it takes in a view, besides its hash.
+    pub(crate) fn stored_len(&self) -> usize {
+        /// What an expiry or any scope adds.
+        const LIMITED: usize = 40;
+        /// And what a revision or any group does.
+        const REVISED: usize = 100;
+        let is_limited = !self.scopes.is_empty() || self.expires.is_some();
+        let texts = self.scopes.iter().map(Scope::text_len);
+        let texts = texts.chain(self.groups.iter().map(String::len)).map(|len| len + 2);
+        let terms = LIMITED * usize::from(is_limited) + REVISED * usize::from(self.has_new_terms());
+        self.name.len() + texts.sum::<usize>() + terms
     }
 
     pub(crate) fn check(&self) -> Result<(), RpcError> {
-        // Revoking puts the name in a URL's path, and every upload puts it in a row of the ledger.
-        let name = &self.name;
-        if name.len() > 200 || name.chars().all(|c| c == '.') || name.contains(char::is_control) {
-            Err(RpcError::invalid("a token's name must be a short line of text"))
-        } else if self.is_scoped() && (self.may(Right::Operate) || !self.may(Right::Read)) {
-            Err(RpcError::invalid("only the roles read, add and write can have a scope"))
+        check_name("token", &self.name)?;
+        self.groups.iter().try_for_each(|it| check_name("group", it))?;
+        if !self.scopes.is_empty() && !self.role.takes_scopes() {
+            Err(RpcError::invalid(TAKES_NO_SCOPE))
         } else if self.scopes.len() > MOST_SCOPES {
             Err(RpcError::Invalid(format!("a token has at most {MOST_SCOPES} scopes")))
+        } else if self.groups.len() > MOST_GROUPS {
+            Err(RpcError::Invalid(format!("a token has at most {MOST_GROUPS} groups")))
         } else {
             Ok(())
         }
+    }
+}
+
+/// A command puts the name in a URL's path, and every upload puts a token's in a row of the ledger.
+pub(crate) fn check_name(kind: &str, name: &str) -> Result<(), RpcError> {
+    match name.len() > 200 || name.chars().all(|c| c == '.') || name.contains(char::is_control) {
+        true => Err(RpcError::Invalid(format!("a {kind}'s name must be a short line of text"))),
+        false => Ok(()),
     }
 }
 
@@ -243,6 +231,17 @@ enum Terms {
         #[serde(default)]
         longest_lock_seconds: Option<u64>,
     },
+    /// From version 13.
+    Revised {
+        role: Role,
+        scopes: Vec<Scope>,
+        expires: Option<Date>,
+        made_after: Option<EventCursor>,
+        longest_lock_seconds: Option<u64>,
+        groups: Vec<String>,
+        revision: Option<Revision>,
+        widened_after: Option<EventCursor>,
+    },
 }
 
 impl Serialize for Grant {
@@ -250,8 +249,29 @@ impl Serialize for Grant {
         if to.is_human_readable() {
             return Grant::serialize(self, to);
         }
-        let Grant { name, role, scopes, expires, made_after, longest_lock_seconds } = self.clone();
+        let Grant {
+            name,
+            role,
+            scopes,
+            expires,
+            made_after,
+            longest_lock_seconds,
+            groups,
+            permits: _,
+            revision,
+            widened_after,
+        } = self.clone();
         let terms = match (role, &scopes[..], expires, longest_lock_seconds) {
+            _ if self.has_new_terms() => Terms::Revised {
+                role,
+                scopes,
+                expires,
+                made_after,
+                longest_lock_seconds,
+                groups,
+                revision,
+                widened_after,
+            },
             (Role::Read, [], None, None) => Terms::Read,
             (Role::Write, [], None, None) => Terms::Write,
             (Role::Admin, [], None, None) => Terms::Admin,
@@ -271,9 +291,32 @@ impl<'de> Deserialize<'de> for Grant {
             Terms::Read => Grant::new(name, Role::Read),
             Terms::Write => Grant::new(name, Role::Write),
             Terms::Admin => Grant::new(name, Role::Admin),
-            Terms::Limited { role, scopes, expires, made_after, longest_lock_seconds } => {
-                Grant { name, role, scopes, expires, made_after, longest_lock_seconds }
-            }
+            Terms::Limited { role, scopes, expires, made_after, longest_lock_seconds } => Grant {
+                scopes,
+                expires,
+                made_after,
+                longest_lock_seconds,
+                ..Grant::new(name, role)
+            },
+            Terms::Revised {
+                role,
+                scopes,
+                expires,
+                made_after,
+                longest_lock_seconds,
+                groups,
+                revision,
+                widened_after,
+            } => Grant {
+                scopes,
+                expires,
+                made_after,
+                longest_lock_seconds,
+                groups,
+                revision,
+                widened_after,
+                ..Grant::new(name, role)
+            },
         })
     }
 }
@@ -291,17 +334,41 @@ mod tests {
     #[test]
     fn a_scope_has_a_buckets_whole_name_and_the_beginning_of_a_key() {
         let grant = scoped(&["reels/day-1/", "s3://trailers"]);
-        assert!(
-            grant.covers("reels", "day-1/a") && grant.covers("trailers", "") && grant.sees("reels")
-        );
+        let covers = |bucket, key| grant.covers(Right::Write, bucket, key);
+        assert!(covers("reels", "day-1/a") && covers("trailers", ""));
+        assert!(grant.sees(Right::Write, "reels"));
         for (bucket, key) in
             [("reels", "day-1"), ("reels", ""), ("reels-2", "day-1/a"), ("trailers2", "a")]
         {
-            assert!(!grant.covers(bucket, key), "{bucket}/{key}");
+            assert!(!covers(bucket, key), "{bucket}/{key}");
         }
         for wrong in ["", "/", "/day-1", "*", "reel*", "reels/*", "Reels", "reels/\0"] {
             assert!(wrong.parse::<Scope>().is_err(), "{wrong}");
         }
+    }
+
+    #[test]
+    fn a_right_in_one_scope_is_no_right_in_another() {
+        let permits = ["write:aaa", "read:bbb", "upload:ccc/in/"].map(|it| it.parse().unwrap());
+        let grant = Grant { permits: permits.into(), ..Grant::new("ada", Role::None) };
+        let rights = |bucket, key| {
+            [Right::Read, Right::Add, Right::Write].map(|it| grant.covers(it, bucket, key))
+        };
+        assert_eq!(rights("aaa", "x"), [true, true, true]);
+        assert_eq!(rights("bbb", "x"), [true, false, false]);
+        assert_eq!(rights("ccc", "in/x"), [false, true, false]);
+        assert_eq!([rights("ccc", "x"), rights("ddd", "")], [[false; 3]; 2]);
+        assert!(!Right::ALL.into_iter().any(|it| grant.may_everywhere(it)));
+    }
+
+    #[test]
+    fn a_token_with_no_role_and_no_group_reaches_nothing() {
+        let grant = Grant::new("ada", Role::None);
+        assert_eq!(
+            Vec::from_iter(Right::ALL.into_iter().filter(|&it| grant.may(it))),
+            [Right::Observe]
+        );
+        assert!(!Right::ALL.into_iter().any(|it| grant.sees(it, "reels")));
     }
 
     #[test]
@@ -328,7 +395,8 @@ mod tests {
         }
         let expiring = Grant { expires: Some(Date(7)), ..scoped(&[]) };
         let limited = Grant { made_after: Some(EventCursor([7; 20])), ..scoped(&["reels"]) };
-        for grant in [limited, expiring, Grant::new("ada", Role::Add)] {
+        let member = Grant { groups: vec!["show".into()], ..Grant::new("ada", Role::Read) };
+        for grant in [limited, expiring, member, Grant::new("ada", Role::Add)] {
             assert!(decode::<Earlier>(&encode(&grant)).is_err());
             assert_eq!(decode(&encode(&grant)).ok(), Some(grant));
         }

@@ -1,11 +1,13 @@
 //! Answers for people and scripts. Their JSON is part of the interface.
 
+use std::collections::BTreeSet;
+
 use serde::{Deserialize, Serialize};
 use utoipa::ToSchema;
 
 use crate::{
     Certificate, ClusterId, ContentId, Epoch, Grant, PublicKey, Role, Scope, fixity::Date,
-    fleet::Fault, fleet::Profile, processes::ProcessStatus,
+    fleet::Fault, fleet::Profile, processes::ProcessStatus, rights::after,
 };
 
 /// The answer to an upload.
@@ -329,15 +331,19 @@ pub struct NewToken {
     /// How long it may lock a version for compliance. Without this, only as long as the bucket's default does.
     #[serde(default, skip_serializing_if = "Option::is_none")]
     pub longest_lock_seconds: Option<u64>,
+    /// It also has what these allow. For nothing else, give it the role `none`.
+    #[serde(default, skip_serializing_if = "Vec::is_empty")]
+    pub groups: Vec<String>,
 }
 
 impl NewToken {
     pub fn grant(self, now: Date) -> Grant {
-        let NewToken { name, role, scopes, expires_in_seconds, longest_lock_seconds } = self;
-        let after = |seconds: u64| Date(now.0.saturating_add(seconds.saturating_mul(1000)));
+        let NewToken { name, role, scopes, expires_in_seconds, longest_lock_seconds, groups } =
+            self;
         Grant {
             scopes,
-            expires: expires_in_seconds.map(after),
+            expires: expires_in_seconds.map(|it| after(now, it)),
+            groups: BTreeSet::from_iter(groups).into_iter().collect(),
             longest_lock_seconds,
             ..Grant::new(name, role)
         }

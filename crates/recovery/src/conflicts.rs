@@ -99,6 +99,7 @@ enum Whole {
     Held(ContentId),
     Dropped(ContentId),
     Token(String),
+    Group(String),
     Setting(&'static str),
     /// With the least grace, which raises the grace.
     Retention,
@@ -140,6 +141,7 @@ fn subject(outcome: &Outcome) -> Option<Subject> {
             (Whole::Dropped(*blob), holder.clone().map(Part::Holder))
         }
         Outcome::Granted { grant, .. } => (Whole::Token(grant.name.clone()), None),
+        Outcome::GroupSet { name, .. } => (Whole::Group(name.clone()), None),
         Outcome::Retention { .. } | Outcome::Setting { setting: Setting::LeastGrace(_) } => {
             (Whole::Retention, None)
         }
@@ -167,6 +169,7 @@ fn describe((whole, part): Subject) -> String {
         (Whole::Bucket(bucket), _) => format!("the bucket {bucket}"),
         (Whole::Held(blob) | Whole::Dropped(blob), _) => format!("the holds of blob {blob}"),
         (Whole::Token(name), _) => format!("the token {name:?}"),
+        (Whole::Group(name), _) => format!("the group {name:?}"),
         (Whole::Setting(name), _) => name.into(),
         (Whole::Retention, _) => "retention".into(),
     }

@@ -276,10 +276,13 @@ impl Record {
         self.tokens_from = self.tokens_from.max(row.tokens_from);
         self.tokens_listed = self.tokens_listed.max(row.tokens.as_ref().map(|_| row.id));
         for outcome in &row.outcomes {
-            if let Outcome::Granted { token, .. } = outcome {
-                let last = self.grants.entry(*token).or_default();
-                *last = row.id.max(*last);
-            }
+            let granted = match outcome {
+                Outcome::Granted { token, .. } => *token,
+                Outcome::GroupSet { name, .. } => TokenHash::of_group(name),
+                _ => continue,
+            };
+            let last = self.grants.entry(granted).or_default();
+            *last = row.id.max(*last);
         }
         self.conditional.extend(row.outcomes.iter().find_map(Outcome::premise).map(|_| row.id));
         self.last_loss = self.last_loss.max(row.follows_a_loss.then_some(row.id));

@@ -4,7 +4,7 @@ use std::sync::Arc;
 
 use axum::http::{HeaderMap, Uri, header::CONTENT_RANGE};
 use client::Client;
-use protocol::{Access, AccessKey, Grant, Right, Role, Secrets, TokenHash};
+use protocol::{Access, AccessKey, Grant, Right, Secrets, TokenHash};
 use s3s::{
     S3Result,
     access::{S3Access, S3AccessContext},
@@ -82,9 +82,9 @@ impl S3Access for Keys {
         }
         let connection = request.extensions_mut().get::<Arc<Ticket>>().map(Arc::as_ref);
         self.client.authenticate(token, &grant, connection).map_err(Error::from)?;
-        let (name, role) = (grant.name.clone(), grant.role);
-        request.extensions_mut().insert(Arc::new(grant));
-        if role == Role::Read && signer.ends_with(RESCUE) {
+        let grant = Arc::new(grant);
+        request.extensions_mut().insert(grant.clone());
+        if !grant.may(Right::Add) && signer.ends_with(RESCUE) {
             request.extensions_mut().insert(crate::listing::Rescue);
         }
         if old_rclone::is_sender(request.headers()) {
@@ -99,7 +99,8 @@ impl S3Access for Keys {
         let Some(operation) = operations::find(asked) else {
             fail!(NotImplemented, "{asked} is not supported");
         };
-        if !role.has(operation.right) {
+        if !grant.may(operation.right) {
+            let name = &grant.name;
             fail!(AccessDenied, "the key of the token {name} lacks the role that {asked} takes");
         }
         let (headers, uri) = match &earlier {
@@ -119,7 +120,7 @@ impl S3Access for Keys {
 
 fn require_supported(operation: &Operation, headers: &HeaderMap, uri: &Uri) -> Result<()> {
     // A part of a file would be taken for the whole (RFC 9110, section 14.5).
-    if operation.right != Right::Read && headers.contains_key(CONTENT_RANGE) {
+    if !operation.is_read() && headers.contains_key(CONTENT_RANGE) {
         fail!(InvalidRequest, "Content-Range is not supported; send the whole, or upload in parts");
     }
     // Only the last coding is undone, and the others' bytes would be stored.

@@ -63,7 +63,7 @@ impl Archive {
         }
         let has_lock = input.object_lock_enabled_for_bucket == Some(true);
         // Tools make a bucket before they upload, just in case, and go on if it exists.
-        if !has_lock && !self.grant.covers(&input.bucket, "") {
+        if !has_lock && !self.grant.covers(Right::Add, &input.bucket, "") {
             return match self.client.ask(&GetBucket(input.bucket)).await {
                 Ok(()) => Err(CatalogError::BucketExists.into()),
                 Err(client::Error::Denied(_)) => Err(CatalogError::Forbidden.into()),
@@ -71,7 +71,7 @@ impl Archive {
             };
         }
         let tags = tagging::of_new_bucket(&body)?;
-        if !tags.is_empty() && !self.grant.may(Right::Write) {
+        if !tags.is_empty() && !self.grant.covers(Right::Write, &input.bucket, "") {
             fail!(AccessDenied, "this token can't tag a bucket; make it without tags");
         }
         let location = Some(format!("/{}", input.bucket));
@@ -125,7 +125,7 @@ impl Archive {
             Some(_) => fail!(InvalidArgument, "max-buckets must be at least 1"),
         };
         let mut buckets = self.client.ask(&ListBuckets).await?;
-        buckets.retain(|bucket| self.grant.sees(&bucket.name));
+        buckets.retain(|bucket| self.grant.sees(Right::Locate, &bucket.name));
         let (prefix, after) = (input.prefix.as_deref(), input.continuation_token.as_deref());
         buckets.retain(|b| b.name.starts_with(prefix.unwrap_or("")) && Some(&*b.name) > after);
         let continuation_token = (buckets.len() > limit).then(|| buckets[limit - 1].name.clone());

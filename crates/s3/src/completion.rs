@@ -109,7 +109,8 @@ impl Archive {
         let size: u64 = parts.iter().map(|part| part.size).sum();
         let checksum = checksum_of(&upload, &parts);
         check_claims(request, size, checksum.as_ref(), upload.composite)?;
-        let (name, expect) = (target.name.clone(), terms::expect(&request.headers, &self.grant)?);
+        let name = target.name.clone();
+        let expect = terms::expect(&request.headers, &self.grant, &name)?;
         self.precheck(&target.write(Some(size)), &expect).await?;
 
         let md5s: Vec<_> = parts.iter().filter_map(|part| part.md5).collect();

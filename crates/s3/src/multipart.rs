@@ -3,6 +3,7 @@
 use std::time::UNIX_EPOCH;
 
 use futures::{StreamExt, TryStreamExt};
+use protocol::Right;
 use protocol::{
     MultipartId,
     catalog::{Algorithm, BeginMultipart, CatalogError, GetMultipart, GetVersion, Multipart, Name},
@@ -46,7 +47,7 @@ impl Archive {
         S3Request { input, headers, .. }: S3Request<CreateMultipartUploadInput>,
     ) -> Reply<CreateMultipartUploadOutput> {
         let name = terms::name(&input.bucket, &input.key)?;
-        self.precheck_overwrite(&name, &terms::expect(&headers, &self.grant)?, None).await?;
+        self.precheck_overwrite(&name, &terms::expect(&headers, &self.grant, &name)?, None).await?;
         let attributes = self.attributes(&name, &headers, input.metadata).await?;
         let algorithm = input.checksum_algorithm.map(|name| checksum::named(name.as_str()));
         let algorithm = algorithm.transpose()?;
@@ -187,7 +188,11 @@ impl Archive {
         let after = input.part_number_marker.unwrap_or(0).max(0) as u32;
         let (upload, parts) = self.client.list_parts(&GetMultipart { id, after, limit }).await?;
         target.check(&upload)?;
-        if self.grant.may(protocol::Right::Write) {
+        let may = |right| self.grant.covers(right, &input.bucket, &input.key);
+        if !may(Right::Read) && !upload.is_open_to(&self.grant) {
+            return Err(protocol::catalog::CatalogError::Forbidden.into());
+        }
+        if may(Right::Write) {
             self.client.relay(&protocol::catalog::PeekMultipart { id, may_resume: true }).await?;
         }
         let last = parts.last().map_or(after, |part| part.number);

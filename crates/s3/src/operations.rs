@@ -9,10 +9,12 @@ use std::sync::Arc;
 use axum::http::HeaderMap;
 use client::Client;
 use protocol::{
-    Grant,
-    Right::{self, Add, Administer, Read, Write},
+    Grant, Reach,
+    Right::{self, Add, Administer, Locate, Read, Write},
 };
 use s3s::{S3Request, S3Response, S3Result, dto::*, s3_error};
+
+use telemetry::RequestContext;
 
 use crate::{Archive, buckets::REGIONS, detour, read::source_name, terms::OWNER};
 
@@ -100,15 +102,19 @@ pub const ONLY: [(&str, &[&str]); 11] = [
 
 /// A parameter's name is given with a `?` before it.
 impl Operation {
+    pub fn is_read(&self) -> bool {
+        matches!(self.right, Locate | Read)
+    }
+
     pub fn knows(&self, word: &str) -> bool {
         self.words.iter().chain([&ANY]).any(|list| has(list, word))
             || in_any_place(word) == "x-amz-expected-bucket-owner"
-            || self.right != Read && has(INERT, &in_any_place(word))
+            || !self.is_read() && has(INERT, &in_any_place(word))
     }
 
     /// For a word that it doesn't know.
     pub fn ignores(&self, word: &str) -> bool {
-        self.right == Read && !has(NEVER_IGNORED, &in_any_place(word)) && !has(SUBRESOURCES, word)
+        self.is_read() && !has(NEVER_IGNORED, &in_any_place(word)) && !has(SUBRESOURCES, word)
     }
 }
 
@@ -133,32 +139,32 @@ pub fn in_any_place(word: &str) -> String {
 /// The only maker of an [`Archive`], so that no operation runs outside its token's scopes.
 pub struct Dispatcher(pub Arc<Client>);
 
-/// Whether a token covers what a request is about.
-macro_rules! is_covered {
-    (bucket, $grant:ident, $it:ident) => {
-        $grant.covers(&$it.input.bucket, "")
+/// The rights that a request needs, and where.
+macro_rules! needs {
+    (bucket, $right:ident, $it:ident) => {
+        [($right, Reach::keys(&$it.input.bucket, ""))]
     };
-    (some_of_bucket, $grant:ident, $it:ident) => {
-        $grant.sees(&$it.input.bucket)
+    (some_of_bucket, $right:ident, $it:ident) => {
+        [($right, Reach::Bucket($it.input.bucket.clone()))]
     };
-    (prefix, $grant:ident, $it:ident) => {
-        $grant.covers(&$it.input.bucket, $it.input.prefix.as_deref().unwrap_or_default())
+    (prefix, $right:ident, $it:ident) => {
+        [($right, Reach::keys(&$it.input.bucket, $it.input.prefix.as_deref().unwrap_or_default()))]
     };
-    (key, $grant:ident, $it:ident) => {
-        $grant.covers(&$it.input.bucket, &$it.input.key)
+    (key, $right:ident, $it:ident) => {
+        [($right, Reach::keys(&$it.input.bucket, &$it.input.key))]
     };
-    (key_and_source, $grant:ident, $it:ident) => {
-        is_covered!(key, $grant, $it) && covers_source(&$grant, &$it.headers)
+    (key_and_source, $right:ident, $it:ident) => {
+        needs!(key, $right, $it).into_iter().chain([(Read, source_of(&$it.headers))])
     };
     // The operation leaves out what the token doesn't cover.
-    (filtered, $grant:ident, $it:ident) => {
-        true
+    (filtered, $right:ident, $it:ident) => {
+        [($right, Reach::Anywhere)]
     };
 }
 
 /// A source that is malformed is the operation's to refuse.
-fn covers_source(grant: &Grant, headers: &HeaderMap) -> bool {
-    source_name(headers).ok().is_none_or(|it| grant.covers(&it.0.bucket, &it.0.key))
+fn source_of(headers: &HeaderMap) -> Reach {
+    source_name(headers).map_or(Reach::Anywhere, |it| Reach::keys(&it.0.bucket, &it.0.key))
 }
 
 macro_rules! operations {
@@ -177,8 +183,10 @@ macro_rules! operations {
         impl s3s::S3 for Dispatcher {$(
             async fn $method(&self, request: S3Request<$input>) -> S3Result<S3Response<$output>> {
                 let grant: Arc<Grant> = request.extensions.get().cloned().ok_or(s3_error!(AccessDenied))?;
-                if !is_covered!($about, grant, request) {
-                    return Err(s3_error!(AccessDenied, "{}", grant.refusal()));
+                for (right, reach) in needs!($about, $right, request) {
+                    if !RequestContext::needs(&grant, right, reach) {
+                        return Err(s3_error!(AccessDenied, "{}", grant.refusal(right)));
+                    }
                 }
                 let archive = Archive { client: self.0.clone(), grant };
                 Ok(archive.$method(detour::restore(request)).await?)
@@ -193,18 +201,18 @@ operations! {
     DeleteBucket delete_bucket(DeleteBucketInput) -> DeleteBucketOutput,
         Write bucket, [];
     HeadBucket head_bucket(HeadBucketInput) -> HeadBucketOutput,
-        Read some_of_bucket, [];
+        Locate some_of_bucket, [];
     ListBuckets list_buckets(ListBucketsInput) -> ListBucketsOutput,
-        Read filtered, ["?prefix ?bucket-region ?max-buckets ?continuation-token"];
+        Locate filtered, ["?prefix ?bucket-region ?max-buckets ?continuation-token"];
     GetBucketLocation get_bucket_location(GetBucketLocationInput) -> GetBucketLocationOutput,
-        Read some_of_bucket, ["?location"];
+        Locate some_of_bucket, ["?location"];
     GetBucketVersioning get_bucket_versioning(GetBucketVersioningInput) -> GetBucketVersioningOutput,
-        Read some_of_bucket, ["?versioning"];
+        Locate some_of_bucket, ["?versioning"];
     PutBucketVersioning put_bucket_versioning(PutBucketVersioningInput) -> PutBucketVersioningOutput,
         Administer bucket, [CHECKSUMS, "?versioning"];
     GetObjectLockConfiguration get_object_lock_configuration(GetObjectLockConfigurationInput)
         -> GetObjectLockConfigurationOutput,
-        Read some_of_bucket, ["?object-lock"];
+        Locate some_of_bucket, ["?object-lock"];
     PutObjectLockConfiguration put_object_lock_configuration(PutObjectLockConfigurationInput)
         -> PutObjectLockConfigurationOutput,
         Administer bucket, [CHECKSUMS, "?object-lock x-amz-bucket-object-lock-token"];
@@ -312,7 +320,7 @@ operations! {
     UploadPartCopy upload_part_copy(UploadPartCopyInput) -> UploadPartCopyOutput,
         Add key_and_source, [UPLOAD, SOURCE, "x-amz-copy-source-range ?uploadId ?partNumber"];
     ListParts list_parts(ListPartsInput) -> ListPartsOutput,
-        Read key, ["?uploadId ?part-number-marker ?max-parts"];
+        Locate key, ["?uploadId ?part-number-marker ?max-parts"];
     CompleteMultipartUpload complete_multipart_upload(CompleteMultipartUploadInput)
         -> CompleteMultipartUploadOutput,
         Add key, [UPLOAD, EXPECT, CHECKSUMS, "?uploadId x-amz-mp-object-size"];

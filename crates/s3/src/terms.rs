@@ -249,11 +249,11 @@ impl Tag<'_> {
 }
 
 /// A write's condition.
-pub fn expect(headers: &HeaderMap, grant: &Grant) -> Result<Expect> {
+pub fn expect(headers: &HeaderMap, grant: &Grant, name: &Name) -> Result<Expect> {
     let tags = |name| Vec::from_iter(header(headers, name).into_iter().flat_map(Tag::list));
     let mut must_match = tags("if-match");
     Ok(match (must_match.len(), &tags("if-none-match")[..]) {
-        (0, []) if grant.may(Right::Write) => Expect::Anything,
+        (0, []) if grant.covers(Right::Write, &name.bucket, &name.key) => Expect::Anything,
         (0, []) => Expect::NoOther,
         (0, [Tag::Any]) => Expect::Nothing,
         (1, []) => must_match.remove(0).expected(),

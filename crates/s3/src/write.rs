@@ -38,8 +38,8 @@ impl Archive {
     pub async fn put_object(&self, request: S3Request<PutObjectInput>) -> Reply<PutObjectOutput> {
         let S3Request { input, headers, trailing_headers, extensions, .. } = request;
         let is_form = extensions.get::<form::FormFile>().is_some();
-        let (name, expect) =
-            (terms::name(&input.bucket, &input.key)?, terms::expect(&headers, &self.grant)?);
+        let name = terms::name(&input.bucket, &input.key)?;
+        let expect = terms::expect(&headers, &self.grant, &name)?;
         let mut incoming = Incoming::sent(input.body, &headers, trailing_headers)?;
         let size = (!is_form).then_some(incoming.size);
         if is_form {
@@ -162,8 +162,8 @@ impl Archive {
         may_reread: bool,
         (GetVersion(from, version), found): (GetVersion, FoundVersion),
     ) -> Result<Copied> {
-        let (name, mut expect) =
-            (terms::name(&input.bucket, &input.key)?, terms::expect(headers, &self.grant)?);
+        let name = terms::name(&input.bucket, &input.key)?;
+        let mut expect = terms::expect(headers, &self.grant, &name)?;
         let shown = found.shown_name();
         let FoundVersion { object: source, attributes, versioning } = found;
         // To copy a version onto its key is how S3 restores it.
@@ -271,10 +271,10 @@ impl Archive {
         &self,
         S3Request { input, headers, .. }: S3Request<DeleteObjectInput>,
     ) -> Reply<DeleteObjectOutput> {
-        let Name { bucket, key } = terms::name(&input.bucket, &input.key)?;
+        let name = terms::name(&input.bucket, &input.key)?;
         let version = versioning::parse(input.version_id.as_deref())?;
-        let keys =
-            vec![KeyToDelete { key, version, expect: terms::expect(&headers, &self.grant)? }];
+        let (expect, Name { bucket, key }) = (terms::expect(&headers, &self.grant, &name)?, name);
+        let keys = vec![KeyToDelete { key, version, expect }];
         let bypass_governance = input.bypass_governance_retention == Some(true);
         let delete = DeleteObjects { bucket, keys, bypass_governance };
         let Deletion { marker } = self.client.edit(delete).await?.remove(0)?;
@@ -297,7 +297,7 @@ impl Archive {
         }
         let keys = objects.iter().map(|object| doomed(&input.bucket, object));
         let mut keys = keys.collect::<Result<Vec<_>>>()?;
-        let is_covered = |key: &str| self.grant.covers(&input.bucket, key);
+        let is_covered = |key: &str| self.grant.covers(protocol::Right::Write, &input.bucket, key);
         keys.retain(|it| is_covered(&it.key));
         let bypass_governance = input.bypass_governance_retention == Some(true);
         let delete = |keys| {

@@ -31,6 +31,7 @@ mod failure;
 mod fleet;
 mod forker;
 mod fsck;
+mod groups;
 mod holds;
 mod ledger;
 mod listing;
@@ -106,6 +107,9 @@ enum Command {
     /// Decide who may use the cluster
     #[command(subcommand)]
     Token(tokens::Command),
+    /// Give many tokens the same rights
+    #[command(subcommand)]
+    Group(groups::Command),
     /// Look after the ledger
     #[command(subcommand)]
     Ledger(ledger::Command),
@@ -150,6 +154,7 @@ fn main() {
         Command::Fsck(command) => block_on(command.run()),
         Command::Epoch(command) => block_on(command.run()),
         Command::Token(command) => block_on(command.run()),
+        Command::Group(command) => block_on(command.run()),
         Command::Ledger(command) => {
             privacy::hide_new_files();
             block_on(command.run())

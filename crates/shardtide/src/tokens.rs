@@ -1,20 +1,23 @@
-//! `token create`, `token list`, `token s3` and `token revoke`.
+//! `token create`, `token edit`, `token list`, `token s3` and `token revoke`.
 
 use std::{path::PathBuf, time::Duration};
 
-use anyhow::Result;
+use anyhow::{Result, ensure};
 use clap::builder::{PossibleValuesParser, TypedValueParser};
 use itertools::Itertools;
 use protocol::{
-    AccessKey, Grant, Role, Scope,
+    AccessKey, Grant, Permit, Role, Scope,
     objects::BucketSummary,
     report::{Created, NewToken, Revoked},
+    rights::{ListedToken, TokenChange},
 };
 use reqwest::{Method, Url};
 
 use crate::{
     api::{Api, Connection},
     coordinators::grant_and_try_to_save,
+    failure::usage,
+    groups::allowed,
     output::{Output, printable, table},
 };
 
@@ -24,12 +27,16 @@ pub enum Command {
     Create {
         /// Whose it is
         name: String,
-        /// `add` can't delete or overwrite. `monitor` sees the fleet, `operator` runs it, and neither reads content
-        #[arg(long, default_value = "write", value_parser = roles())]
-        role: Role,
+        /// `add` can't delete or overwrite, and `upload` can't read either. `audit` sees who did what, `monitor`
+        /// sees the fleet and `operator` runs it [default: write, or with --group and no --scope, none]
+        #[arg(long, value_parser = roles())]
+        role: Option<Role>,
         /// Limit it to a bucket, or to the keys that begin with a prefix. It can be given again
         #[arg(long, value_name = "BUCKET[/PREFIX]")]
         scope: Vec<Scope>,
+        /// Also give it what this group allows. It can be given again
+        #[arg(long, value_name = "NAME")]
+        group: Vec<String>,
         /// Have it stop working after this time, such as 12h
         #[arg(long, value_name = "TIME", value_parser = protocol::parse_duration)]
         expires: Option<Duration>,
@@ -51,7 +58,17 @@ pub enum Command {
         #[command(flatten)]
         cluster: Connection,
     },
-    /// Show the tokens' names, roles, scopes and expiry
+    /// Change a token's rights. It keeps its secret, its S3 key and its holds
+    Edit {
+        name: String,
+        #[command(flatten)]
+        change: Change,
+        #[command(flatten)]
+        output: Output,
+        #[command(flatten)]
+        cluster: Connection,
+    },
+    /// Show the tokens' names, roles, expiry, last use, scopes and groups
     List {
         #[command(flatten)]
         output: Output,
@@ -75,9 +92,99 @@ pub enum Command {
     },
 }
 
+#[derive(clap::Args)]
+#[group(required = true, multiple = true)]
+pub struct Change {
+    /// With `none` it has only what its groups allow
+    #[arg(long, value_parser = roles())]
+    role: Option<Role>,
+    /// Replace its scopes. It can be given again
+    #[arg(long, value_name = "BUCKET[/PREFIX]")]
+    scope: Vec<Scope>,
+    /// Give it its role for every bucket and every blob
+    #[arg(long, conflicts_with = "scope")]
+    everything: bool,
+    #[arg(long, value_name = "NAME")]
+    add_group: Vec<String>,
+    #[arg(long, value_name = "NAME")]
+    remove_group: Vec<String>,
+    /// Have it stop working this long from now
+    #[arg(long, value_name = "TIME", value_parser = protocol::parse_duration)]
+    expires: Option<Duration>,
+    #[arg(long, conflicts_with = "expires")]
+    never_expires: bool,
+    /// Let it lock versions for compliance for this long
+    #[arg(long, value_name = "TIME", value_parser = protocol::parse_duration)]
+    longest_lock: Option<Duration>,
+}
+
+impl From<Change> for TokenChange {
+    fn from(change: Change) -> TokenChange {
+        TokenChange {
+            role: change.role,
+            scopes: Some(change.scope).filter(|it| !it.is_empty()),
+            everything: change.everything,
+            add_groups: change.add_group,
+            remove_groups: change.remove_group,
+            expires_in_seconds: change.expires.map(seconds),
+            never_expires: change.never_expires,
+            longest_lock_seconds: change.longest_lock.map(seconds),
+        }
+    }
+}
+
+fn seconds(time: Duration) -> u64 {
+    time.as_secs_f64().ceil() as u64
+}
+
 fn roles() -> impl TypedValueParser<Value = Role> {
-    PossibleValuesParser::new(["read", "add", "write", "monitor", "operator", "admin"])
-        .try_map(|role| serde_json::from_value(role.into()))
+    PossibleValuesParser::new(Role::NAMES).try_map(|role| role.parse())
+}
+
+/// A name may hold characters that a path must escape.
+pub fn path_of(kind: &str, name: &str) -> Result<String> {
+    ensure!(name.chars().any(|it| it != '.'), usage("that is no name"));
+    let mut url = Url::parse("http://gateway/v1")?;
+    url.path_segments_mut().expect("it has a path").extend([kind, name]);
+    Ok(url.path().into())
+}
+
+fn row(ListedToken { grant, last_used }: &ListedToken) -> [String; 5] {
+    let role = match grant.longest_lock_seconds {
+        Some(seconds @ 1..) => {
+            let time = humantime::format_duration(Duration::from_secs(seconds));
+            format!("{}, locks for {time}", grant.role)
+        }
+        _ => grant.role.to_string(),
+    };
+    let until = grant.expires.map(|date| format!("until {date}")).unwrap_or_default();
+    let used = last_used.map_or("never used".into(), |date| format!("used {date}"));
+    let groups = grant.groups.iter().map(|it| format!("group:{it}"));
+    let reach = grant.scopes.iter().map(Scope::to_string).chain(groups).join(" ");
+    [printable(&grant.name), role, until, used, printable(reach)]
+}
+
+pub fn describe(grant: &Grant) -> String {
+    let own = grant.scopes.iter().cloned().map(Some).chain(grant.scopes.is_empty().then_some(None));
+    let own =
+        own.map(|scope| Permit { role: grant.role, scope }).filter(|it| it.role != Role::None);
+    let all = Vec::from_iter(own.chain(grant.permits.iter().cloned()));
+    let until = grant.expires.map(|date| format!(", until {date}")).unwrap_or_default();
+    format!("{} is allowed {}{until}.", printable(&grant.name), allowed(&all))
+}
+
+pub async fn note_slips(api: Option<&Api>, kind: &str, scopes: &[Scope]) {
+    if let Some(api) = api {
+        for name in absent_buckets(api, scopes).await {
+            eprintln!("Note: there is no bucket {name}. The {kind} covers it once it is made.");
+        }
+    }
+    for scope in scopes {
+        let (_, prefix) = scope.bucket_and_prefix();
+        if !prefix.is_empty() && !prefix.ends_with('/') {
+            eprintln!("Note: with no `/` at its end, {0} covers {0}2 too.", printable(scope));
+        }
+    }
 }
 
 /// A slip in a scope would otherwise show only when an editor is refused. This is only for a note, so it
@@ -99,6 +206,7 @@ impl Command {
                 name,
                 role,
                 scope,
+                group,
                 expires,
                 longest_lock,
                 take_over_holds,
@@ -107,62 +215,48 @@ impl Command {
                 output,
                 cluster,
             } => {
-                let [expires_in_seconds, longest_lock_seconds] =
-                    [expires, longest_lock].map(|it| Some(it?.as_secs_f64().ceil() as u64));
+                let is_only_a_member = !group.is_empty() && scope.is_empty();
+                ensure!(
+                    !(is_only_a_member && role.is_some_and(Role::takes_scopes)),
+                    usage(
+                        "--role would hold everywhere, and not just in the groups, which have their own; leave it out, or give it a --scope"
+                    )
+                );
+                let role = role.unwrap_or(if is_only_a_member { Role::None } else { Role::Write });
                 let new = NewToken {
                     name,
                     role,
                     scopes: scope.clone(),
-                    expires_in_seconds,
-                    longest_lock_seconds,
+                    expires_in_seconds: expires.map(seconds),
+                    longest_lock_seconds: longest_lock.map(seconds),
+                    groups: group,
                 };
-                let mut absent = vec![];
+                let mut api = None;
                 let created: Created = match secret_file {
                     None => {
                         let path = format!("/v1/tokens?take_over_holds={take_over_holds}");
-                        let api = cluster.open()?;
-                        absent = absent_buckets(&api, &scope).await;
-                        api.for_commands().await?.post(&path, &new).await?
+                        api.insert(cluster.open()?).for_commands().await?.post(&path, &new).await?
                     }
                     Some(path) => {
                         // A cluster's first token is often asked for while it is starting.
                         grant_and_try_to_save(&path, &coordinators, new, take_over_holds).await?
                     }
                 };
-                for name in absent {
-                    eprintln!(
-                        "Note: there is no bucket {name}. The token covers it once it is made."
-                    );
-                }
-                for scope in scope {
-                    if let (_, prefix) = scope.bucket_and_prefix()
-                        && !prefix.is_empty()
-                        && !prefix.ends_with('/')
-                    {
-                        eprintln!(
-                            "Note: with no `/` at its end, {0} covers {0}2 too.",
-                            printable(&scope)
-                        );
-                    }
-                }
+                note_slips(api.as_ref(), "token", &scope).await;
                 output.deliver(&created, &created.token)
             }
+            Command::Edit { name, change, output, cluster } => {
+                let (api, path) = (cluster.open()?, path_of("tokens", &name)?);
+                let (scopes, change) = (change.scope.clone(), TokenChange::from(change));
+                let grant: Grant =
+                    api.for_commands().await?.tell(Method::PATCH, &path, &change).await?;
+                note_slips(Some(&api), "token", &scopes).await;
+                output.show(&grant, describe(&grant))
+            }
             Command::List { output, cluster } => {
-                let mut grants: Vec<Grant> = cluster.open()?.get("/v1/tokens").await?;
-                grants.sort_by(|a, b| a.name.cmp(&b.name));
-                let row = |it: &Grant| {
-                    let scopes = Vec::from_iter(it.scopes.iter().map(printable)).join(" ");
-                    let until = it.expires.map(|date| format!("until {date}")).unwrap_or_default();
-                    let role = match it.longest_lock_seconds {
-                        Some(seconds @ 1..) => {
-                            let time = humantime::format_duration(Duration::from_secs(seconds));
-                            format!("{}, locks for {time}", it.role)
-                        }
-                        _ => it.role.to_string(),
-                    };
-                    [it.name.clone(), role, until, scopes]
-                };
-                output.show(&grants, table(&grants.iter().map(row).collect::<Vec<_>>()))
+                let mut tokens: Vec<ListedToken> = cluster.open()?.get("/v1/tokens").await?;
+                tokens.sort_by(|a, b| a.grant.name.cmp(&b.grant.name));
+                output.show(&tokens, table(&Vec::from_iter(tokens.iter().map(row))))
             }
             Command::S3 { output, cluster } => {
                 let key: AccessKey = cluster.open()?.get("/v1/access-key").await?;
@@ -175,11 +269,9 @@ impl Command {
                 output.show(&key, settings)
             }
             Command::Revoke { name, output, cluster } => {
-                // A name may hold characters that a path must escape.
-                let mut url = Url::parse("http://gateway/v1/tokens")?;
-                url.path_segments_mut().expect("it has a path").push(&name);
                 let api = cluster.open()?.for_commands().await?;
-                let done: Revoked = api.tell(Method::DELETE, url.path(), &()).await?;
+                let done: Revoked =
+                    api.tell(Method::DELETE, &path_of("tokens", &name)?, &()).await?;
                 output.show(&done, format!("{} is revoked.", done.revoked))
             }
         }

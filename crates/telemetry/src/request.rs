@@ -12,7 +12,7 @@ use prometheus_client::{
     registry::Registry,
 };
 use protocol::{
-    Cause, IdempotencyKey, RequestId, TokenHash,
+    Cause, Grant, IdempotencyKey, Reach, RequestId, Right, TokenHash,
     catalog::{Attempt, Signed},
     events::RequestSource,
 };
@@ -79,6 +79,7 @@ pub struct RequestContext {
     span: Span,
     token: Arc<OnceLock<TokenHash>>,
     token_name: Arc<OnceLock<String>>,
+    needs: Arc<Mutex<Vec<(Right, Reach)>>>,
     operation: Arc<OnceLock<String>>,
     key: Arc<OnceLock<String>>,
     origin: Arc<OnceLock<Origin>>,
@@ -103,6 +104,7 @@ impl RequestContext {
             span,
             token: Arc::default(),
             token_name: Arc::default(),
+            needs: Arc::default(),
             operation: Arc::default(),
             key: Arc::default(),
             origin: Arc::default(),
@@ -172,6 +174,20 @@ impl RequestContext {
 
     pub fn set_token_name(&self, name: &str) {
         self.token_name.get_or_init(|| name.into());
+    }
+
+    /// Whether the grant has this right there. If so, the current request goes on only for as long as it does.
+    pub fn needs(grant: &Grant, right: Right, reach: Reach) -> bool {
+        let is_met = grant.reaches(right, &reach);
+        if is_met {
+            CURRENT.try_with(|it| it.needs.lock().push((right, reach))).ok();
+        }
+        is_met
+    }
+
+    /// Whether a later grant of its token has all that it has needed.
+    pub fn is_allowed_by(&self, grant: &Grant) -> bool {
+        self.needs.lock().iter().all(|(right, reach)| grant.reaches(*right, reach))
     }
 
     /// S3's name for it, such as `GetObject`.

@@ -13,6 +13,7 @@ use protocol::{
     clocks::{DISAGREE, ReportClocks, WrongClock, ms_ahead, shifted},
     fleet::Fleet,
     report::NewToken,
+    rights::{EditToken, TokenChange},
     to_coordinator::GrantToken,
     to_node::GetFitness,
 };
@@ -98,15 +99,23 @@ impl Dates {
         token: TokenHash,
         take_over_holds: bool,
     ) -> Result<GrantToken> {
-        if new.expires_in_seconds.is_some() && !self.count.is_compared {
-            let why = "too few nodes are up to check the date, so only a token with no expiry can be made";
-            return Err(Error::unavailable(Cause::Nodes, why));
-        }
-        let date = if new.expires_in_seconds.is_some() { self.agreed()? } else { self.likeliest() };
+        let date = self.date_for_token(new.expires_in_seconds)?;
         // Forgetting can't be undone, and can wait for a second machine.
         let may_forget = self.is_checked() && self.count.is_certain;
         let now = if may_forget { self.earliest() } else { UNIX_EPOCH }.into();
         Ok(GrantToken { token, grant: new.grant(date.into()), take_over_holds, now })
+    }
+
+    pub fn edit_token(&self, name: String, change: TokenChange) -> Result<EditToken> {
+        Ok(EditToken { now: self.date_for_token(change.expires_in_seconds)?.into(), name, change })
+    }
+
+    fn date_for_token(&self, expires_in_seconds: Option<u64>) -> Result<SystemTime> {
+        if expires_in_seconds.is_some() && !self.count.is_compared {
+            let why = "too few nodes are up to check the date, so only a token with no expiry can be made";
+            return Err(Error::unavailable(Cause::Nodes, why));
+        }
+        if expires_in_seconds.is_some() { self.agreed() } else { Ok(self.likeliest()) }
     }
 
     /// Says how old a signature was when it came.

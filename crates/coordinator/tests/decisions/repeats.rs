@@ -80,7 +80,7 @@ async fn a_late_copy_of_a_revocation_spares_the_next_token_of_that_name(db: &Scr
     a.ask(&Idempotent::new(GrantToken::new(TokenHash::of("new"), ada()))).await.unwrap();
     b.ask(&revoke).await.unwrap();
     let access = a.ask(&Watch::WHOLE).await.and_then(|it| it.whole()).unwrap().access;
-    assert_eq!((access.check("old"), access.check("new")), (None, Some(&ada())));
+    assert_eq!((access.check("old"), access.check("new")), (None, Some(ada())));
 }
 
 async fn begin<E: Edit>(desk: &Desk, edit: E) -> Idempotent<E> {

@@ -3,7 +3,7 @@
 use ledger::{on_both_databases, testing::Scratch};
 use protocol::{
     ClusterVersion, Grant, Role, TokenHash, catalog::*, encoding::encode, fleet::Setting, fsck::*,
-    to_coordinator::*, upgrade::FinishUpgrade,
+    rights::*, to_coordinator::*, upgrade::FinishUpgrade,
 };
 
 use crate::rig::{Desk, NEVER, NODES, cluster};
@@ -23,7 +23,7 @@ async fn overrule<E: Edit>(desk: &Desk, first: E, second: impl Edit) {
         let view = desk.ask(&Watch::WHOLE).await.and_then(|it| it.whole()).unwrap();
         let (fleet, retention) = (desk.fleet().await, desk.ask(&GetRetention).await);
         let tokens = ["old", "new"].map(|it| view.access.check(it).is_some());
-        encode(&(&fleet.members, &fleet.settings, tokens, retention))
+        encode(&(&fleet.members, &fleet.settings, tokens, &view.access, retention))
     };
     let answer = send(1).await;
     desk.ask(&Idempotent::new(second)).await.unwrap();
@@ -49,6 +49,15 @@ async fn a_commands_retry_gets_its_first_answer(db: &Scratch) {
     overrule(desk, grant("old"), RevokeToken("ada".into())).await;
     desk.ask(&Idempotent::new(grant("between"))).await.unwrap();
     overrule(desk, RevokeToken("ada".into()), grant("new")).await;
+    let group = |permit: &str| SetGroup {
+        name: "show".into(),
+        permits: permit.parse().ok().map(|it| vec![it]),
+    };
+    overrule(desk, group("write:reels"), group("read:reels")).await;
+    let edit = |change| EditToken { name: "ada".into(), change, now: Default::default() };
+    let join = TokenChange { add_groups: vec!["show".into()], ..Default::default() };
+    let leave = TokenChange { remove_groups: vec!["show".into()], ..Default::default() };
+    overrule(desk, edit(join), edit(leave)).await;
     let fsck = || StartFsck { scope: FsckScope::Everything };
     let id = desk.ask(&Idempotent::new(fsck())).await.unwrap();
     overrule(desk, CancelFsck { id }, rate(4)).await;

@@ -144,6 +144,7 @@ impl Txn {
             | Outcome::Held { .. }
             | Outcome::Dropped { .. }
             | Outcome::Granted { .. }
+            | Outcome::GroupSet { .. }
             | Outcome::Purged { .. }
             | Outcome::PieceSaved { .. }
             | Outcome::SnapshotTaken { .. }

@@ -8,13 +8,15 @@ use futures::{
     future::{join, join_all, try_join_all},
 };
 use protocol::{
-    Blob, Cause, ClusterId, Code, CommitNumber, ContentId, Grant, Marks, NodeId, Role, RpcError,
-    TokenHash,
+    Blob, Cause, ClusterId, Code, CommitNumber, ContentId, Grant, Marks, NodeId, Reach, Right,
+    Role, RpcError, TokenHash,
     catalog::{ChangeRetention, DropHolds, GetBucket},
     fleet::{Assignment, Contents, Fleet, Profile},
+    rights::SetGroup,
     to_coordinator::{CheckMarks, FoundBlob, GrantToken, Lookup, Renew, RevokeToken, View, Watch},
     to_node::GetMarks,
 };
+use telemetry::RequestContext;
 use tokio::time::{sleep, timeout};
 use tokio_util::sync::CancellationToken;
 use wire::{Network, Router};
@@ -88,6 +90,17 @@ async fn a_gateway_that_has_no_coordinator_hears_of_a_revocation_from_the_nodes(
         other.command(GrantToken::new(TokenHash::of(name), grant)).await.unwrap();
     }
 
+    let show = |permit: &str| SetGroup {
+        name: "show".into(),
+        permits: Some(vec![permit.parse().unwrap()]),
+    };
+    other.revise(show("write:reels")).await.unwrap();
+    let (member, grant) = (TokenHash::of("member"), Grant::new("member", Role::None));
+    other
+        .command(GrantToken::new(member, Grant { groups: vec!["show".into()], ..grant }))
+        .await
+        .unwrap();
+
     let gateway = Client::new(network, &serve(Router::new(Arc::new(())).build()).await, 1 << 28);
     gateway.assume(other.refresh_view().await.unwrap());
     let running = gateway.clone();
@@ -99,6 +112,22 @@ async fn a_gateway_that_has_no_coordinator_hears_of_a_revocation_from_the_nodes(
     heard.await.expect("the gateway hears of it");
     assert_eq!(gateway.grant_of("leaked").await.unwrap(), None);
     assert!(gateway.grant_of("kept").await.unwrap().is_some());
+
+    // So it does of a right that is taken away, though not of those that are left.
+    let (request, grant) =
+        (RequestContext::new("GET", "/", None), gateway.grant_of("member").await);
+    let grant = grant.unwrap().unwrap();
+    assert!(
+        request
+            .scope(async { RequestContext::needs(&grant, Right::Read, Reach::keys("reels", "")) })
+            .await
+    );
+    assert!(gateway.authenticate(member, &grant, None).is_ok());
+    other.revise(show("read:reels/a/")).await.unwrap();
+    let heard = timeout(Duration::from_secs(60), gateway.end_of_rights(member, request));
+    heard.await.expect("the gateway hears of it");
+    let refusal = gateway.authenticate(member, &grant, None);
+    assert!(matches!(refusal, Err(client::Error::Unavailable(..))), "{refusal:?}");
 }
 
 #[tokio::test(flavor = "multi_thread", worker_threads = 4)]

@@ -5,6 +5,7 @@ use crate::{
     MultipartId,
     events::Audited,
     fsck::{CancelFsck, FsckScope, StartFsck},
+    rights::{EditToken, SetGroup},
     to_coordinator::{ChangeSetting, GrantToken, Maintain, Retire, RevokeToken},
     upgrade::FinishUpgrade,
 };
@@ -461,6 +462,26 @@ impl About for GrantToken {
 impl About for RevokeToken {
     fn subjects(&self) -> Subjects {
         Subjects::named("token", &[&self.0])
+    }
+
+    fn content(&self) -> Option<Vec<u8>> {
+        Some(as_typed(self))
+    }
+}
+
+impl About for EditToken {
+    fn subjects(&self) -> Subjects {
+        Subjects::named("token", &[&self.name])
+    }
+
+    fn content(&self) -> Option<Vec<u8>> {
+        Some(as_typed(self))
+    }
+}
+
+impl About for SetGroup {
+    fn subjects(&self) -> Subjects {
+        Subjects::named("group", &[&self.name])
     }
 
     fn content(&self) -> Option<Vec<u8>> {

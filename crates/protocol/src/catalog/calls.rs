@@ -229,6 +229,8 @@ edits! {
     78: StartFsck => u32, |_| Unrecorded;
     79: CancelFsck => (), |_| Unrecorded;
     90: Undelete => Vec<Answer<()>>, |_| Conditional;
+    230: crate::rights::EditToken => (), |_| Revises;
+    231: crate::rights::SetGroup => (), |_| Revises;
     330: DeleteObjects => Vec<Answer<Deletion>>,
         |it| EditClass::of_names(it.keys.iter().map(|key| &key.expect));
     331: CreateLockedBucket => (), |_| Sets;

@@ -20,6 +20,8 @@ pub enum EditClass {
     /// It would take the place of a bucket, a setting or a token that the ledger has lost, so the
     /// ledger is checked against the nodes' marks first.
     Sets,
+    /// It sets a token's or a group's rights, and may revoke their revision. So it is both of those.
+    Revises,
     /// It displaces a name's value or a hold, so the nodes' marks go with it.
     Destroys,
     /// The same, but only if a name has some value, or none.
@@ -35,7 +37,7 @@ impl EditClass {
         use EditClass::*;
         match self {
             Unrecorded | Adds | Revokes => false,
-            Sets | Destroys | Conditional | Denies => true,
+            Sets | Revises | Destroys | Conditional | Denies => true,
         }
     }
 

@@ -2,7 +2,7 @@
 //! this crate's tests don't compile.
 
 use super::*;
-use crate::{fsck::*, to_coordinator::*, upgrade::FinishUpgrade};
+use crate::{fsck::*, rights::*, to_coordinator::*, upgrade::FinishUpgrade};
 
 pub trait HasRow {
     const ROW: &str;
@@ -50,6 +50,8 @@ rows! {
         Maintain: "a_commands_retry_gets_its_first_answer",
         GrantToken: "a_commands_retry_gets_its_first_answer",
         RevokeToken: "a_commands_retry_gets_its_first_answer",
+        EditToken: "a_commands_retry_gets_its_first_answer",
+        SetGroup: "a_commands_retry_gets_its_first_answer",
         StartFsck: "a_commands_retry_gets_its_first_answer",
         CancelFsck: "a_commands_retry_gets_its_first_answer",
         FinishUpgrade: "a_commands_retry_gets_its_first_answer",

@@ -8,7 +8,7 @@ use serde::{Deserialize, Serialize};
 use utoipa::ToSchema;
 
 use super::{Effect, Object, Spell, Undoing};
-use crate::{ContentId, EventCursor, Grant, Role, VersionId, edits::RowId, fixity::Date};
+use crate::{ContentId, EventCursor, Grant, Right, VersionId, edits::RowId, fixity::Date};
 
 impl VersionId {
     /// Nanoseconds since 1970 come first.
@@ -93,7 +93,7 @@ impl Grant {
     /// Release 0.2.0 recorded only the date of that.
     pub fn is_later_than(&self, deletion: &Action, follows: Option<EventCursor>) -> bool {
         let follows = follows.unwrap_or(EventCursor::end_of(RowId::before(deletion.at.into())));
-        self.role != Role::Admin && self.made_after > Some(follows)
+        !self.may(Right::Administer) && self.scoped_after() > Some(follows)
     }
 }
 

@@ -74,6 +74,10 @@ enum Edit {
     /// A name, and the token.
     Create(&'static str, &'static str),
     Revoke(&'static str),
+    /// A group, and the bucket in which it may write. With none it is deleted.
+    Allow(&'static str, Option<&'static str>),
+    /// A token joins a group, or leaves it.
+    Toggle(&'static str, &'static str),
     Grace(u64),
     Turn(Versioning),
     Rules(u32),
@@ -149,6 +153,22 @@ async fn apply(txn: &mut Txn, edit: Edit) -> ledger::Result<()> {
             txn.access_mut().grant(TokenHash::of(token), grant)?
         }
         Revoke(name) => txn.access_mut().revoke(name)?,
+        Allow(name, bucket) => {
+            let permits = bucket.map(|it| vec![format!("write:{it}").parse().unwrap()]);
+            let set = protocol::rights::SetGroup { name: name.into(), permits };
+            txn.access_mut().set_group(&set, protocol::EventCursor([0; 20]))?
+        }
+        Toggle(name, group) => {
+            let grant = txn.access().grant_of(txn.access().named(name)?).unwrap();
+            let mut change = protocol::rights::TokenChange::default();
+            match grant.groups.iter().any(|it| it == group) {
+                true => change.remove_groups.push(group.into()),
+                false => change.add_groups.push(group.into()),
+            }
+            let edit =
+                protocol::rights::EditToken { name: name.into(), change, now: Default::default() };
+            txn.access_mut().edit_token(&edit, protocol::EventCursor([0; 20]))?
+        }
         Turn(to) => txn.configure_bucket("reels", BucketSetting::Versioning(to)).await?,
         Rules(days) => {
             let rule = Rule { is_enabled: true, noncurrent_days: Some(days), ..Rule::default() };

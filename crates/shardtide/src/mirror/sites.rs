@@ -102,7 +102,8 @@ impl<'a> Sites<'a> {
         let (name, mut after) = (&self.bucket.name, None);
         // A bucket's own events are under no prefix, so a token with one has to sift all that it is shown.
         let grant: Grant = self.from.get("/v1/whoami").await?;
-        let filter = [("bucket", Some(name).filter(|it| grant.covers(it, "")))];
+        let filter =
+            [("bucket", Some(name).filter(|it| grant.covers(protocol::Right::List, it, "")))];
         loop {
             let request = |to: &Gateway| {
                 to.request(Method::GET, "/v1/events").query(&filter).query(&[("after", after)])

@@ -36,7 +36,7 @@ pub struct OpenDestination<'a> {
     bucket: &'a Bucket,
     /// Then no key need be looked up.
     was_empty: bool,
-    may_overwrite: bool,
+    grant: Grant,
 }
 
 impl Destination {
@@ -66,9 +66,14 @@ impl Destination {
         let Destination { bucket, prefix } = self;
         bucket.make(api, false).await?;
         let (page, grant) =
-            tokio::try_join!(bucket.page(api, prefix, "/", None), api.get::<Grant>("/v1/whoami"))?;
-        let was_empty = page.objects.is_empty() && page.folders.is_empty();
-        Ok(OpenDestination { bucket, was_empty, may_overwrite: grant.may(Right::Write) })
+            tokio::join!(bucket.page(api, prefix, "/", None), api.get::<Grant>("/v1/whoami"));
+        let grant = grant?;
+        let covers = |right| grant.covers(right, &bucket.name, prefix);
+        let was_empty = match covers(Right::Add) && !covers(Right::Read) {
+            true => false,
+            false => page.map(|it| it.objects.is_empty() && it.folders.is_empty())?,
+        };
+        Ok(OpenDestination { bucket, was_empty, grant })
     }
 }
 
@@ -92,14 +97,19 @@ impl OpenDestination<'_> {
             modified.into_iter().for_each(|date| mtime::set(&mut attributes, date));
             object(attributes, None)
         };
+        let [may_read, may_overwrite] =
+            [Right::Read, Right::Write].map(|it| self.grant.covers(it, &self.bucket.name, key));
         let began = upload.begin().await?;
         // Attributes are written back only if nothing has been edited since before they were read.
         let mut as_of = None::<Upload>;
         for _ in 0..MOST_LOOKUPS {
-            let found = if self.was_empty { None } else { self.bucket.object(api, key).await? };
+            let found = match self.was_empty || !may_read {
+                true => None,
+                false => self.bucket.object(api, key).await?,
+            };
             let same = match found {
                 Some(found) if found.summary.id == id => found,
-                Some(_) if !self.may_overwrite => bail!(CatalogError::MayNotOverwrite),
+                Some(_) if !may_overwrite => bail!(CatalogError::MayNotOverwrite),
                 _ => {
                     let object = dated(attributes_for(key));
                     return upload.to(self.bucket, object).save_begun(began).await;
@@ -107,12 +117,12 @@ impl OpenDestination<'_> {
             };
             let is_dated = modified.is_none() || mtime::get(&same.attributes) == modified;
             let known = safe_copy(api, id).await?;
-            if known.is_some() && (is_dated || !self.may_overwrite) {
+            if known.is_some() && (is_dated || !may_overwrite) {
                 if self.bucket.confirm(api, key, id).await? {
                     return Ok(Uploaded { certificate: known, was_sent: false });
                 }
             } else if let Some(as_read) = as_of {
-                let object = match self.may_overwrite {
+                let object = match may_overwrite {
                     true => dated(same.attributes),
                     // Such a token can restore lost bytes only by putting the very value that the key has.
                     false => object(same.attributes, Some(same.summary.etag)),

@@ -12,6 +12,7 @@ also_on_red_stuff!(a_scoped_token_is_told_that_blobs_are_lost_but_not_which);
 
 on_both_ledgers!(
     every_route_and_operation_takes_its_role_and_scope,
+    rights_change_and_hold_only_in_their_own_scopes,
     locks_are_as_an_admin_chose_and_the_record_is_true,
     no_writer_undoes_an_admins_rm_of_all_holds
 );
@@ -26,6 +27,12 @@ fn every_route_and_operation_takes_its_role_and_scope(ledger: Ledger) {
     let cluster = Cluster::up_on(ledger, SMALL);
     let script = concat!(env!("CARGO_MANIFEST_DIR"), "/tests/s3/privileges.py");
     shell(&cluster, &format!("OPERATIONS='{}' python3 -B '{script}'", s3::OPERATIONS.join(" ")));
+}
+
+fn rights_change_and_hold_only_in_their_own_scopes(ledger: Ledger) {
+    let script = concat!(env!("CARGO_MANIFEST_DIR"), "/tests/s3/rights.py");
+    let cluster = Cluster::up_on(ledger, &format!("{SMALL} --gateways 2"));
+    shell(&cluster, &format!("python3 -B '{script}'"));
 }
 
 fn no_writer_undoes_an_admins_rm_of_all_holds(ledger: Ledger) {
@@ -78,14 +85,23 @@ fn assert_limits_outlast(cluster: &Cluster, fault: impl FnOnce()) {
     boto3(cluster, "s3.create_bucket(Bucket='reels')");
     let [ada, bob] = ["ada --role add --scope reels/a/ --expires 1h", "bob --expires 0s"]
         .map(|flags| cluster.run(&format!("token create {flags}")).ok());
-    let listed = cluster.operate("token list").ok();
+    cluster.run("group set show --allow write:reels").ok();
+    let cy = cluster.run("token create cy --group show --scope reels/c/").ok();
+    cluster.run("group set show --allow read:reels/a/").ok();
+    cluster.run("token edit cy --role none").ok();
+    // Listing them is a use of the admin's own.
+    let listed = || cluster.operate("token list").json::<Vec<protocol::Grant>>();
+    let before = listed();
     fault();
-    assert_eq!(cluster.operate("token list").ok(), listed);
+    assert_eq!(listed(), before);
     for (token, path, expected) in [
         (&ada, "/v1/buckets/reels/fixity?prefix=a/", 200),
         (&ada, "/v1/buckets/reels/fixity?prefix=b/", 403),
         (&ada, "/v1/buckets/reels/hidden?prefix=a/", 403),
         (&ada, &blob.path(), 403),
+        (&cy, "/v1/buckets/reels/fixity?prefix=a/", 200),
+        (&cy, "/v1/buckets/reels/hidden?prefix=a/", 403),
+        (&cy, "/v1/buckets/reels/fixity?prefix=c/", 403),
         (&bob, &blob.path(), 401),
     ] {
         eventually("it is answered", || {

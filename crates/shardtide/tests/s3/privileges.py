@@ -24,7 +24,11 @@ OPERATORS = ADMINS | {"operator"}
 WRITERS = ADMINS | {"write"}
 ADDERS = WRITERS | {"add"}
 READERS = ADDERS | {"read"}
-INSPECTORS = READERS | OPERATORS
+UPLOADERS = ADDERS | {"upload"}
+AUDITORS = ADMINS | {"audit"}
+LISTERS = READERS | AUDITORS
+LOCATORS = LISTERS | UPLOADERS
+INSPECTORS = LOCATORS | OPERATORS
 ALL = INSPECTORS | {"monitor"}
 
 # The scopes that may. Every request is about `BUCKET/day/master`, or its folder, bucket or blob.
@@ -64,15 +68,15 @@ ROUTES = [
     ("DELETE /v1/blobs/{id}", WRITERS, KEY),
     ("DELETE /v1/blobs/{id}?all=true", ADMINS, NONE),
     ("DELETE /v1/blobs/{id}?holder=local", ADMINS, NONE),
-    ("PUT /v1/blobs", ADDERS, ANY),
-    ("PUT /v1/blobs/{id}", ADDERS, ANY),
-    ("PUT /v1/uploads/{id}/parts/{number}", ADDERS, ANY),
-    ("GET /v1/uploads/{id}", ADDERS, ANY),
-    ("POST /v1/uploads/{id}", ADDERS, ANY),
-    ("DELETE /v1/uploads/{id}", ADDERS, ANY),
-    ("GET /v1/buckets", READERS, ANY),
-    ("GET /v1/buckets/{bucket}", READERS, SOME),
-    ("PUT /v1/buckets/{bucket}", ADDERS, SOME, {}),
+    ("PUT /v1/blobs", UPLOADERS, ANY),
+    ("PUT /v1/blobs/{id}", UPLOADERS, ANY),
+    ("PUT /v1/uploads/{id}/parts/{number}", UPLOADERS, ANY),
+    ("GET /v1/uploads/{id}", UPLOADERS, ANY),
+    ("POST /v1/uploads/{id}", UPLOADERS, ANY),
+    ("DELETE /v1/uploads/{id}", UPLOADERS, ANY),
+    ("GET /v1/buckets", LOCATORS, ANY),
+    ("GET /v1/buckets/{bucket}", LOCATORS, SOME),
+    ("PUT /v1/buckets/{bucket}", UPLOADERS, SOME, {}),
     *(
         (f"GET /v1/buckets/{{bucket}}/{listing}{query}", READERS, scopes)
         for listing in ["objects", "keys"]
@@ -80,13 +84,13 @@ ROUTES = [
     ),
     ("GET /v1/buckets/{bucket}/versions?key=day/master", READERS, KEY),
     ("GET /v1/buckets/{bucket}/object?key=day/master", READERS, KEY),
-    ("PUT /v1/buckets/{bucket}/object", ADDERS, KEY),
+    ("PUT /v1/buckets/{bucket}/object", UPLOADERS, KEY),
     ("POST /v1/buckets/{bucket}/object", ADDERS, KEY, {"object": EMPTY}),
-    ("POST /v1/buckets/{bucket}/object/confirm", ADDERS, KEY, {"key": EMPTY["key"], "id": EMPTY["id"]}),
+    ("POST /v1/buckets/{bucket}/object/confirm", UPLOADERS, KEY, {"key": EMPTY["key"], "id": EMPTY["id"]}),
     ("PATCH /v1/buckets/{bucket}/object?key=day/empty", WRITERS, KEY, {"tags": {}}),
     ("DELETE /v1/buckets/{bucket}/object?key=day/empty", WRITERS, KEY),
-    ("GET /v1/buckets/{bucket}/fixity", READERS, BUCKET),
-    ("GET /v1/buckets/{bucket}/fixity?prefix=day/", READERS, KEY),
+    ("GET /v1/buckets/{bucket}/fixity", LISTERS, BUCKET),
+    ("GET /v1/buckets/{bucket}/fixity?prefix=day/", LISTERS, KEY),
     ("GET /v1/buckets/{bucket}/hidden", WRITERS, BUCKET),
     ("GET /v1/buckets/{bucket}/hidden?prefix=day/", WRITERS, KEY),
     ("POST /v1/buckets/{bucket}/undelete", WRITERS, KEY, [{"key": "day/master", "version": "0" * 32}]),
@@ -105,17 +109,21 @@ ROUTES = [
     ("DELETE /v1/fsck/{job}", OPERATORS, NONE),
     ("GET /v1/fsck/{job}/findings", OPERATORS, NONE),
     ("PATCH /v1/retention", ADMINS, NONE, {}),
-    ("GET /v1/tokens", ADMINS, NONE),
+    ("GET /v1/groups", AUDITORS, NONE),
+    ("PUT /v1/groups/{name}", ADMINS, NONE, {"permits": []}),
+    ("DELETE /v1/groups/{name}", ADMINS, NONE),
+    ("PATCH /v1/tokens/{name}", ADMINS, NONE, {}),
+    ("GET /v1/tokens", AUDITORS, NONE),
     ("POST /v1/tokens", ADMINS, NONE),
     ("DELETE /v1/tokens/{name}", ADMINS, NONE),
 ]
 
 OPERATIONS = [
-    ("ListBuckets", READERS, ANY, ""),
-    ("HeadBucket", READERS, SOME, "Bucket"),
-    ("GetBucketLocation", READERS, SOME, "Bucket"),
-    ("GetBucketVersioning", READERS, SOME, "Bucket"),
-    ("GetObjectLockConfiguration", READERS, SOME, "Bucket"),
+    ("ListBuckets", LOCATORS, ANY, ""),
+    ("HeadBucket", LOCATORS, SOME, "Bucket"),
+    ("GetBucketLocation", LOCATORS, SOME, "Bucket"),
+    ("GetBucketVersioning", LOCATORS, SOME, "Bucket"),
+    ("GetObjectLockConfiguration", LOCATORS, SOME, "Bucket"),
     ("PutObjectLockConfiguration", ADMINS, NONE, "Bucket ObjectLockConfiguration"),
     ("PutBucketLifecycleConfiguration", ADMINS, NONE, "Bucket LifecycleConfiguration"),
     ("GetBucketLifecycleConfiguration", READERS, BUCKET, "Bucket"),
@@ -129,7 +137,7 @@ OPERATIONS = [
     *((f"GetBucket{it}", READERS, SOME, "Bucket") for it in ["Cors", "Acl", "Policy", "PolicyStatus", "Encryption"]),
     *((f"GetBucket{it}", READERS, SOME, "Bucket") for it in ["Website", "Replication", "Logging", "RequestPayment"]),
     *((f"GetBucket{it}Configuration", READERS, SOME, "Bucket") for it in ["Notification", "Accelerate"]),
-    ("CreateBucket", ADDERS, SOME, "Bucket"),
+    ("CreateBucket", UPLOADERS, SOME, "Bucket"),
     ("CreateBucket", ADMINS, NONE, "Bucket ObjectLockEnabledForBucket"),
     ("DeleteBucket", WRITERS, BUCKET, "Bucket"),
     *(
@@ -142,7 +150,7 @@ OPERATIONS = [
     ("HeadObject", READERS, KEY, "Bucket Key"),
     ("GetObjectAttributes", READERS, KEY, "Bucket Key ObjectAttributes"),
     ("GetObjectAcl", READERS, KEY, "Bucket Key"),
-    ("PutObjectAcl", ADDERS, KEY, "Bucket Key ACL"),
+    ("PutObjectAcl", UPLOADERS, KEY, "Bucket Key ACL"),
     ("GetObjectTagging", READERS, KEY, "Bucket Key"),
     ("PutObjectTagging", WRITERS, KEY, "Bucket Key Tagging"),
     ("DeleteObjectTagging", WRITERS, KEY, "Bucket Key"),
@@ -152,9 +160,9 @@ OPERATIONS = [
     ("GetObjectLegalHold", READERS, KEY, "Bucket Key"),
     ("PutObjectLegalHold", WRITERS, KEY, "Bucket Key NewLegalHold"),
     ("PutObjectLegalHold", ADMINS, NONE, "Bucket Key LegalHold"),
-    ("PutObject", ADDERS, KEY, "Bucket NewKey"),
+    ("PutObject", UPLOADERS, KEY, "Bucket NewKey"),
     ("CopyObject", ADDERS, KEY, "Bucket NewKey CopySource"),
-    ("CreateMultipartUpload", ADDERS, KEY, "Bucket NewKey"),
+    ("CreateMultipartUpload", UPLOADERS, KEY, "Bucket NewKey"),
     # From here on the key has an object, and the upload is another token's.
     ("CreateMultipartUpload", WRITERS, KEY, "Bucket Key"),
     ("ListParts", READERS, KEY, "Bucket Key UploadId"),
@@ -240,6 +248,11 @@ class Privileges(unittest.TestCase):
                 if role not in WRITERS or scope not in KEY:
                     self.assert_intact()
 
+    def test_a_token_with_no_role_and_no_group_reaches_nothing(self):
+        holder = Holder("none")
+        for what, roles, scopes, status in [*self.try_routes(holder), *self.try_operations(holder)]:
+            self.assertEqual(status, 200 if (roles, scopes) == (ALL, ANY) else 403, what)
+
     def test_a_monitor_is_shown_no_event_and_takes_no_scope(self):
         self.assertEqual(Holder("monitor").run("events"), "")
         new = {"name": unique(), "role": "monitor", "scopes": [self.bucket]}
@@ -286,9 +299,9 @@ class Privileges(unittest.TestCase):
         }
         link = holder.s3.generate_presigned_url
         yield "a link to read", READERS, KEY, send("GET", link("get_object", self.at))[0]
-        yield "a link to add", ADDERS, KEY, send("PUT", link("put_object", self.at | {"Key": "day/new"}))[0]
+        yield "a link to add", UPLOADERS, KEY, send("PUT", link("put_object", self.at | {"Key": "day/new"}))[0]
         form = holder.s3.generate_presigned_post
-        yield "a form to add", ADDERS, KEY, post(form(self.bucket, "day/${filename}"), b"take").status
+        yield "a form to add", UPLOADERS, KEY, post(form(self.bucket, "day/${filename}"), b"take").status
         yield "a form to overwrite", WRITERS, KEY, post(form(self.bucket, "day/${filename}"), b"fake").status
         for name, roles, scopes, given in OPERATIONS:
             values["NewKey"] = f"day/{unique()}"

@@ -105,7 +105,8 @@ def check_all(saved):
         # A field that is newer than the cluster must be null.
         events = [{"holder": None} | it for it in saved["events"]]
         assert (now := cluster.events()[: len(events)]) == events, (now, events)
-        assert cluster.grants() == {name: {"longest_lock_seconds": None} | it for name, it in saved["grants"].items()}
+        since = {"longest_lock_seconds": None, "groups": [], "permits": []}
+        assert cluster.grants() == {name: since | it for name, it in saved["grants"].items()}
         assert {name: cluster.run("settings", name) for name in saved["settings"]} == saved["settings"]
         assert "restore" in cluster.run("undelete", "--dry-run", "s3://reels-second/gone")
         check_refusals("first", saved["backed_up"])

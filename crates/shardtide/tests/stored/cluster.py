@@ -86,7 +86,9 @@ class Cluster:
         return [json.loads(line) for line in self.run("events", "--json").splitlines()]
 
     def grants(self):
-        return {it["name"]: it for it in json.loads(self.run("token", "list", "--json"))}
+        """Without their last use, which this very command changes."""
+        listed = json.loads(self.run("token", "list", "--json"))
+        return {it["name"]: {field: it[field] for field in it if field != "last_used"} for it in listed}
 
     def hidden(self, bucket):
         return json.loads(self.ok("GET", f"/v1/buckets/{bucket}/hidden"))["versions"]

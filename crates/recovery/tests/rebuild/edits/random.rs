@@ -15,6 +15,7 @@ ledger::on_both_databases!(
     so_it_does_with_versions_locks_and_tags,
     so_it_does_from_a_snapshot_whose_walk_the_edits_have_raced,
     so_it_does_from_such_a_snapshot_of_versions,
+    so_it_does_with_groups_and_edits_of_tokens,
 );
 
 const KEYS: [&str; 3] = ["a", "b", "c"];
@@ -66,6 +67,19 @@ impl Editors {
             31 => PutEarlier(key, number % 3),
             _ => Put(key, number % 3),
         }]
+    }
+
+    /// Besides any other.
+    fn draw_with_rights(&mut self) -> Vec<Edit> {
+        let random = &mut self.random;
+        let [editor, group, bucket] = [EDITORS, ["show", "trailer"], ["reels", "cuts"]]
+            .map(|it| it[random.random_range(..2usize)]);
+        let change = match random.random_range(0..8) {
+            0 => Allow(group, None),
+            1..=3 => Allow(group, Some(bucket)),
+            _ => Toggle(editor, group),
+        };
+        vec![IfAllowed(Box::leak(change.into())), self.draw()]
     }
 
     fn draw(&mut self) -> Edit {
@@ -152,6 +166,13 @@ async fn so_it_does_with_versions_locks_and_tags(db: &Scratch) {
     }
 }
 
+async fn so_it_does_with_groups_and_edits_of_tokens(db: &Scratch) {
+    let rig = Rig::start_upgraded(db).await;
+    rebuild_on(&rig, 12, Editors::draw_with_rights).await;
+    let tokens = state(&rig, false).await.0["tokens"].clone();
+    assert!(tokens.contains("revision: Some") && tokens.contains("Permit"), "{tokens}");
+}
+
 async fn state(rig: &Rig<'_>, is_exact: bool) -> (BTreeMap<String, String>, String, String) {
     let mut versions = versions(rig).await;
     // The ledger's clock is the one thing that a rebuild sets back.
@@ -163,7 +184,7 @@ async fn state(rig: &Rig<'_>, is_exact: bool) -> (BTreeMap<String, String>, Stri
 }
 
 async fn so_it_does_from_a_snapshot_whose_walk_the_edits_have_raced(db: &Scratch) {
-    rebuild_from_snapshots(db, |editors| vec![editors.draw()]).await;
+    rebuild_from_snapshots(db, Editors::draw_with_rights).await;
 }
 
 async fn so_it_does_from_such_a_snapshot_of_versions(db: &Scratch) {
@@ -202,7 +223,11 @@ async fn rebuild_from_snapshots(db: &Scratch, draw: fn(&mut Editors) -> Vec<Edit
 
 /// Gives all the versions that were rebuilt.
 async fn rebuild_after(db: &Scratch, rounds: usize, draw: fn(&mut Editors) -> Vec<Edit>) -> String {
-    let (rig, mut seen) = (Rig::start(db).await, String::new());
+    rebuild_on(&Rig::start(db).await, rounds, draw).await
+}
+
+async fn rebuild_on(rig: &Rig<'_>, rounds: usize, draw: fn(&mut Editors) -> Vec<Edit>) -> String {
+    let (db, mut seen) = (rig.db, String::new());
     let mut editors = Editors::new();
     for round in 0..rounds {
         // The replay begins after the last row that was vouched for, so it repeats those up to the backup.
@@ -222,14 +247,14 @@ async fn rebuild_after(db: &Scratch, rounds: usize, draw: fn(&mut Editors) -> Ve
         }
         // The rig's record doesn't reach back to its blobs, so with no backup they are all held.
         let is_exact = round % 4 != 3;
-        let before = state(&rig, is_exact).await;
+        let before = state(rig, is_exact).await;
         if round % 4 == 3 {
             db.lose()
         } else {
             db.restore()
         }
         rig.rebuild(Consent::default()).await.unwrap();
-        let after = state(&rig, is_exact).await;
+        let after = state(rig, is_exact).await;
         assert_eq!(after, before, "round {round}, at {vouched} and {backed_up} of {made:?}");
         seen += &after.2;
     }

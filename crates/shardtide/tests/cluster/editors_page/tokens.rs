@@ -106,3 +106,22 @@ fn whoever_chooses_to_stay_with_their_uploads_stays_signed_in() {
     browser.sees("#sign-in", "Sign in");
     assert_eq!(browser.eval("'token' in sessionStorage"), false);
 }
+
+#[test]
+fn a_member_has_each_folders_own_buttons_and_delivers_to_one_that_it_cannot_see() {
+    let cluster = with_bucket();
+    boto3(&cluster, "for key in ['a/master', 'in/rival']: s3.put_object(Bucket='reels', Key=key)");
+    cluster.run("group set show --allow read:reels/a/ --allow upload:reels/in/").ok();
+    let browser = page(&cluster, "ada --group show");
+    browser.sees("#entries", "master");
+    assert_eq!(property(&browser, "#add-files", "checkVisibility()"), json!(false));
+
+    browser.run("location.hash = ''");
+    browser.sees("#entries", "reels/in/");
+    browser.click("#entries tr:nth-child(2) a");
+    browser.sees("#shown", "You can add files here, but not see them.");
+    shell(&cluster, "echo take >take.txt");
+    browser.choose("#files", &cluster.path("take.txt"));
+    let listed = "print([it['Key'] for it in s3.list_objects(Bucket='reels')['Contents']])";
+    eventually("it is saved", || boto3(&cluster, listed).contains("in/take.txt"));
+}

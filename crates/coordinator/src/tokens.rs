@@ -1,0 +1,105 @@
+//! Making, changing and revoking tokens and groups.
+
+use std::sync::Arc;
+
+use futures::{FutureExt, future::BoxFuture};
+use ledger::{Result, Txn};
+use protocol::{
+    EventCursor, RpcError,
+    catalog::{Edit, Idempotent},
+    rights::{EditToken, GetUses, NoteUses, SetGroup, require_version_13},
+    to_coordinator::{GrantToken, RevokeToken},
+};
+use wire::Routes;
+
+use crate::{
+    Coordinator,
+    catalog::Reply,
+    idempotency::{Guard, answer},
+};
+
+pub fn routes(routes: Routes<Coordinator>) -> Routes<Coordinator> {
+    routes
+        .call(|me, call| me.obey(call, |txn, it| grant(txn, it).boxed()))
+        .call(|me, call| me.obey(call, |txn, it| revoke(txn, it).boxed()))
+        .call(|me, call| me.obey(call, |txn, it| edit_token(txn, it).boxed()))
+        .call(|me, call| me.obey(call, |txn, it| set_group(txn, it).boxed()))
+        .call(Coordinator::note_uses)
+        .call(async |me, GetUses {}| Ok(me.ledger.reader().token_uses().await?))
+}
+
+impl Coordinator {
+    /// Applies a command idempotently. It assigns no slices, so it needn't wait for the rollback check.
+    pub(crate) async fn obey<E: Edit>(
+        self: Arc<Self>,
+        call: Idempotent<E>,
+        decide: fn(&mut Txn, E) -> BoxFuture<'_, Result<E::Outcome>>,
+    ) -> Reply<E::Outcome> {
+        let (guard, command) = (Guard::of(&call), call.1);
+        let obeyed = self.ledger.transact(guard.prefetches(), move |txn| {
+            guard.apply_once(txn, move |txn| decide(txn, command)).boxed()
+        });
+        Ok(answer(obeyed.await)?)
+    }
+
+    async fn note_uses(self: Arc<Self>, NoteUses { uses }: NoteUses) -> Result<(), RpcError> {
+        if uses.len() > NoteUses::MOST {
+            return Err(RpcError::invalid("those are too many tokens for one transaction"));
+        }
+        let noted = self.ledger.decide(move |txn| {
+            require_version_13(txn.fleet().version, "noting a token's use")?;
+            txn.note_uses(&uses);
+            Ok(())
+        });
+        Ok(noted.await?)
+    }
+}
+
+async fn last_event(txn: &mut Txn) -> Result<EventCursor> {
+    Ok(EventCursor::end_of(txn.saved_and_newest_edit().await?.1))
+}
+
+async fn revoke(txn: &mut Txn, RevokeToken(name): RevokeToken) -> Result<()> {
+    Ok(txn.access_mut().revoke(&name)?)
+}
+
+async fn edit_token(txn: &mut Txn, edit: EditToken) -> Result<()> {
+    require_version_13(txn.fleet().version, "editing a token")?;
+    let last = last_event(txn).await?;
+    Ok(txn.access_mut().edit_token(&edit, last)?)
+}
+
+async fn set_group(txn: &mut Txn, edit: SetGroup) -> Result<()> {
+    require_version_13(txn.fleet().version, "a group")?;
+    let last = last_event(txn).await?;
+    Ok(txn.access_mut().set_group(&edit, last)?)
+}
+
+async fn grant(txn: &mut Txn, command: GrantToken) -> Result<()> {
+    let GrantToken { token, mut grant, take_over_holds, now } = command;
+    grant.check_known_at(txn.fleet().version)?;
+    grant.limit_locks()?;
+    if grant.is_limited_in_reach() {
+        grant.made_after = Some(last_event(txn).await?);
+    }
+    // The view changes now in any case, and without this it could only grow.
+    txn.access_mut().forget_expired(now.min(host::now().into()));
+    let name = &grant.name;
+    let is_free = txn.access().grants().all(|other| other.name != *name);
+    // That also refuses a name which the database can't store.
+    if is_free && txn.has_holds(name).await? && !take_over_holds {
+        let why = format!(
+            "an earlier token called {name} still holds blobs, which this one could delete; \
+             choose another name, or give it those holds with --take-over-holds"
+        );
+        return Err(RpcError::Invalid(why).into());
+    }
+    if is_free && !take_over_holds && !txn.disown_multiparts(name).await? {
+        let why = format!(
+            "an earlier token called {name} has left many unfinished uploads; \
+             choose another name, or give it those with --take-over-holds"
+        );
+        return Err(RpcError::Invalid(why).into());
+    }
+    Ok(txn.access_mut().grant(token, grant)?)
+}

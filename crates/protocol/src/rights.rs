@@ -1,0 +1,295 @@
+//! Rights that change: edits of a token, and groups. All of it is from version 13.
+
+use std::collections::BTreeSet;
+
+use serde::{Deserialize, Serialize};
+use utoipa::ToSchema;
+
+use crate::{
+    Access, ClusterVersion, EventCursor, Grant, Permit, Revision, Role, RpcError, Scope, TokenHash,
+    access::revision_of,
+    call::calls,
+    fixity::Date,
+    grant::{MOST_SCOPES, check_name},
+};
+
+calls! {
+    232: NoteUses => (), Control;
+    233: GetUses => Vec<Use>, Control;
+}
+
+/// For all that a program of version 12 would drop, or couldn't read.
+pub fn require_version_13(version: ClusterVersion, what: &str) -> Result<(), RpcError> {
+    match version < ClusterVersion::V13 {
+        true => Err(RpcError::Invalid(format!("{what} takes `shardtide upgrade --finish` first"))),
+        false => Ok(()),
+    }
+}
+
+impl Grant {
+    pub fn check_known_at(&self, version: ClusterVersion) -> Result<(), RpcError> {
+        match (self.is_known_to_version_12(), self.groups.is_empty()) {
+            (true, _) => Ok(()),
+            (false, true) => require_version_13(version, &format!("the role {}", self.role)),
+            (false, false) => require_version_13(version, "a group"),
+        }
+    }
+}
+
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Group {
+    pub permits: Vec<Permit>,
+    pub revision: Revision,
+    /// See [`Grant::widened_after`].
+    pub widened_after: EventCursor,
+}
+
+impl Group {
+    pub(crate) fn stored_len(&self) -> usize {
+        self.permits
+            .iter()
+            .map(|it| 12 + it.scope.as_ref().map_or(0, Scope::text_len))
+            .sum::<usize>()
+            + size_of::<EventCursor>()
+    }
+}
+
+/// Makes a group, or replaces all that it allows. With no list it deletes it.
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub struct SetGroup {
+    pub name: String,
+    pub permits: Option<Vec<Permit>>,
+}
+
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub struct EditToken {
+    pub name: String,
+    pub change: TokenChange,
+    /// Its gateway's date.
+    pub now: Date,
+}
+
+/// What is left out stays as it is.
+#[derive(Clone, Debug, Default, Serialize, Deserialize, ToSchema)]
+#[serde(default, deny_unknown_fields)]
+pub struct TokenChange {
+    pub role: Option<Role>,
+    /// They replace its scopes, and there must be at least one.
+    pub scopes: Option<Vec<Scope>>,
+    /// Gives it its role for every bucket and every blob, which no other change does.
+    pub everything: bool,
+    pub add_groups: Vec<String>,
+    pub remove_groups: Vec<String>,
+    pub expires_in_seconds: Option<u64>,
+    pub never_expires: bool,
+    pub longest_lock_seconds: Option<u64>,
+}
+
+/// Tells of the tokens that have been used lately.
+#[derive(Debug, Serialize, Deserialize)]
+pub struct NoteUses {
+    pub uses: Vec<Use>,
+}
+
+impl NoteUses {
+    /// Editors wait for the transaction that stores them.
+    pub const MOST: usize = 1000;
+}
+
+#[derive(Debug, Serialize, Deserialize)]
+pub struct GetUses {}
+
+#[derive(Clone, Copy, Debug, Serialize, Deserialize)]
+pub struct Use {
+    /// The token's [alias](TokenHash::alias).
+    pub alias: [u8; 16],
+    pub at: Date,
+}
+
+#[derive(Serialize, Deserialize, ToSchema)]
+pub struct ListedToken {
+    #[serde(flatten)]
+    pub grant: Grant,
+    /// To within a minute. Null if it has had none since the cluster has kept that.
+    #[serde(default)]
+    pub last_used: Option<Date>,
+}
+
+#[derive(Serialize, Deserialize, ToSchema)]
+#[serde(deny_unknown_fields)]
+pub struct NewGroup {
+    /// `ROLE:SCOPE`, or `ROLE:*` for everything.
+    #[schema(value_type = Vec<String>)]
+    pub permits: Vec<Permit>,
+}
+
+#[derive(Serialize, Deserialize, ToSchema)]
+pub struct ListedGroup {
+    pub name: String,
+    #[schema(value_type = Vec<String>)]
+    pub permits: Vec<Permit>,
+    /// The names of the tokens that have it.
+    pub members: Vec<String>,
+}
+
+pub(crate) fn after(now: Date, seconds: u64) -> Date {
+    Date(now.0.saturating_add(seconds.saturating_mul(1000)))
+}
+
+fn new_revision() -> Revision {
+    TokenHash(rand::random())
+}
+
+impl TokenChange {
+    fn applied_to(&self, old: &Grant, now: Date) -> Result<Grant, RpcError> {
+        let refuse = |why: String| Err(RpcError::Invalid(why));
+        let mut new = Grant { role: self.role.unwrap_or(old.role), ..old.clone() };
+        match (&self.scopes, self.everything) {
+            (Some(_), true) => return refuse("give scopes or everything, but not both".into()),
+            (Some(scopes), false) if scopes.is_empty() => {
+                return refuse("for no scope at all, give it the role none".into());
+            }
+            (Some(scopes), false) => new.scopes = scopes.clone(),
+            (None, true) => new.scopes.clear(),
+            (None, false) if new.role == Role::None => new.scopes.clear(),
+            (None, false) => {}
+        }
+        let had_everything = old.scopes.is_empty() && old.role.has(crate::Right::Locate);
+        if new.scopes.is_empty() && new.role.takes_scopes() && !had_everything && !self.everything {
+            return refuse(format!("say where it may {}, with --scope or --everything", new.role));
+        }
+        // A slip would leave it with the rights that were to go.
+        if let Some(group) = self.remove_groups.iter().find(|it| !old.groups.contains(it)) {
+            return refuse(format!("the token {} is not in the group {group}", old.name));
+        }
+        if let Some(group) = self.remove_groups.iter().find(|it| self.add_groups.contains(it)) {
+            return refuse(format!("the group {group} can't be both added and removed"));
+        }
+        new.groups.retain(|it| !self.remove_groups.contains(it));
+        let groups = BTreeSet::from_iter(new.groups.iter().chain(&self.add_groups).cloned());
+        new.groups = groups.into_iter().collect();
+        new.expires = match (self.expires_in_seconds, self.never_expires) {
+            (Some(_), true) => return refuse("give an expiry or none, but not both".into()),
+            (Some(seconds), false) => Some(after(now, seconds)),
+            (None, never) => old.expires.filter(|_| !never),
+        };
+        let kept = old.longest_lock_seconds.filter(|_| new.has_limited_locks());
+        new.longest_lock_seconds = self.longest_lock_seconds.or(kept);
+        // A token from before there was a limit keeps having none.
+        if new.longest_lock_seconds.is_some() || !old.has_limited_locks() {
+            new.limit_locks()?;
+        }
+        new.check().map(|()| new)
+    }
+}
+
+fn takes_anything_away(old: &Grant, new: &Grant) -> bool {
+    let is_lower =
+        |old: Option<u64>, new: Option<u64>| new.unwrap_or(u64::MAX) < old.unwrap_or(u64::MAX);
+    !new.reaches_all_of(old)
+        || is_lower(old.expires.map(|it| it.0), new.expires.map(|it| it.0))
+        || old.has_limited_locks() && is_lower(old.longest_lock_seconds, new.longest_lock_seconds)
+}
+
+/// Each takes the cursor of the last event, and changes nothing if it fails.
+impl Access {
+    pub fn edit_token(&mut self, edit: &EditToken, last: EventCursor) -> Result<(), RpcError> {
+        let token = self.named(&edit.name)?;
+        let (stored, revision) = (&self.tokens[&token], revision_of(token, &self.tokens[&token]));
+        if stored.has_expired(edit.now) {
+            return Err(RpcError::Invalid(format!("the token {} has expired", edit.name)));
+        }
+        let is_void = self.has_revoked(revision);
+        // What a rebuild has left of its revoked rights is not given back unasked.
+        let old = if is_void { &self.grant_of(token).expect("it has a name") } else { stored };
+        let mut new = edit.change.applied_to(old, edit.now)?;
+        self.check_groups_exist(&edit.change.add_groups)?;
+        self.check_room()?;
+        if new.is_limited_in_reach() {
+            new.made_after.get_or_insert(last);
+            if !old.reaches_all_of(&new) {
+                new.widened_after = Some(last);
+            }
+        } else {
+            (new.made_after, new.widened_after) = (None, None);
+        }
+        if is_void || takes_anything_away(old, &new) {
+            self.revoked.insert(revision);
+            new.revision = Some(new_revision());
+        }
+        self.tokens.insert(token, new);
+        Ok(())
+    }
+
+    pub fn set_group(&mut self, edit: &SetGroup, last: EventCursor) -> Result<(), RpcError> {
+        let SetGroup { name, permits } = edit;
+        check_name("group", name)?;
+        let Some(permits) = permits else { return self.delete_group(name) };
+        if permits.len() > MOST_SCOPES {
+            return Err(RpcError::Invalid(format!("a group has at most {MOST_SCOPES} scopes")));
+        }
+        if permits.iter().any(|it| it.scope.is_some() && !it.role.takes_scopes()) {
+            return Err(RpcError::invalid(crate::role::TAKES_NO_SCOPE));
+        }
+        self.check_room()?;
+        let member =
+            |permits: &[Permit]| Grant { permits: permits.into(), ..Grant::new("", Role::None) };
+        let mut new =
+            Group { permits: permits.clone(), revision: new_revision(), widened_after: last };
+        if let Some(old) = self.groups.get(name).filter(|it| !self.revoked.contains(&it.revision)) {
+            if member(&old.permits).reaches_all_of(&member(permits)) {
+                new.widened_after = old.widened_after;
+            }
+            match member(permits).reaches_all_of(&member(&old.permits)) {
+                true => new.revision = old.revision,
+                false => _ = self.revoked.insert(old.revision),
+            }
+        }
+        self.groups.insert(name.clone(), new);
+        Ok(())
+    }
+
+    /// Its members would otherwise get whatever a later group of that name allows.
+    fn delete_group(&mut self, name: &str) -> Result<(), RpcError> {
+        self.check_groups_exist(&[name.into()])?;
+        if let Some(member) = self.members_of(name).next() {
+            return Err(RpcError::Invalid(format!(
+                "the token {} is still in that group; to take its rights away at once, set it with --nothing",
+                member.name
+            )));
+        }
+        self.revoked.extend(self.groups.remove(name).map(|it| it.revision));
+        Ok(())
+    }
+
+    fn members_of(&self, group: &str) -> impl Iterator<Item = &Grant> {
+        self.grants().filter(move |it| it.groups.iter().any(|it| it == group))
+    }
+
+    pub(crate) fn check_groups_exist(&self, names: &[String]) -> Result<(), RpcError> {
+        match names.iter().find(|&it| !self.groups.contains_key(it)) {
+            Some(name) => Err(RpcError::Invalid(format!("no group is called {name}"))),
+            None => Ok(()),
+        }
+    }
+
+    pub fn list_groups(&self, now: Date) -> Vec<ListedGroup> {
+        let listed = |(name, group): (&String, &Group)| {
+            let permits = group.permits.iter().filter(|_| !self.has_revoked(group.revision));
+            ListedGroup { name: name.clone(), permits: permits.cloned().collect(), members: vec![] }
+        };
+        let mut groups = Vec::from_iter(self.groups.iter().map(listed));
+        for grant in self.grants().filter(|it| !it.has_expired(now)) {
+            for name in &grant.groups {
+                if let Ok(at) = groups.binary_search_by_key(&name, |it| &it.name) {
+                    groups[at].members.push(grant.name.clone());
+                }
+            }
+        }
+        groups.iter_mut().for_each(|it| it.members.sort());
+        groups
+    }
+}
+
+#[cfg(test)]
+mod tests;
