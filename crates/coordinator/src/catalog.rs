@@ -170,7 +170,9 @@ impl Coordinator {
         let signed = (source.is_some() && matches!(reference, Reference::Hold(_))).then_some(*id);
         let is_only_a_hold = source.is_none() && matches!(reference, Reference::Hold(_));
         let this = self.clone();
-        let prefetches = prefetches_of(&call).into_iter().chain(Prefetch::tail()).collect();
+        let quotas = self.quota_prefetches(call.requester().token, call.1.write().map(|it| it.0));
+        let prefetches =
+            prefetches_of(&call).into_iter().chain(quotas).chain(Prefetch::tail()).collect();
         let decided = self.clone().consult(prefetches, move |txn| {
             Box::pin(async move {
                 if let Err(refusal) = this.check_durable(txn.unsafe_setting()) {
@@ -198,7 +200,9 @@ impl Coordinator {
     async fn add_part(self: Arc<Self>, mut call: Idempotent<AddPart>) -> Reply<()> {
         self.discard_forgeries_among(&mut call.1.uncertified).await?;
         let _freed_outside_the_lock = call.1.uncertified.clone();
-        let added = self.clone().consult(prefetches_of(&call), move |txn| {
+        // Only its upload says which bucket it is for.
+        let quotas = self.quota_prefetches(call.requester().token, None);
+        let added = self.clone().consult([prefetches_of(&call), quotas].concat(), move |txn| {
             Box::pin(async move {
                 self.check_durable(txn.unsafe_setting())?;
                 carry_out(txn, call).await

@@ -1,7 +1,10 @@
 //! What each edit of the catalog does. All its checks come before its first change, since a catalog
 //! error doesn't roll the transaction back.
 
-use std::{collections::BTreeSet, sync::Arc};
+use std::{
+    collections::{BTreeMap, BTreeSet},
+    sync::Arc,
+};
 
 use futures::FutureExt;
 use ledger::{Owner, Prefetch, Result, Text, Txn};
@@ -56,7 +59,7 @@ pub trait Decide: Edit {
 }
 
 pub fn prefetches_of(call: &Idempotent<impl Decide>) -> Vec<Prefetch> {
-    [call.1.prefetches(), Guard::of(call).prefetches()].concat()
+    [call.1.prefetches(), Guard::of(call).prefetches(), vec![Prefetch::counted()]].concat()
 }
 
 pub async fn carry_out<E: Decide>(txn: &mut Txn, call: Idempotent<E>) -> Result<E::Outcome> {
@@ -94,10 +97,14 @@ impl Decide for CommitBlob {
             prefetches = prefetches_of_blob(self.id);
             prefetches.push(Prefetch::stripes_of(source.upload.into()));
             if let Some(id) = source.multipart {
-                prefetches.push(Prefetch::note(Note::of_resumed(id)));
+                prefetches
+                    .extend([Prefetch::note(Note::of_resumed(id)), Prefetch::upload_charge(id)]);
                 prefetches
                     .extend([Prefetch::multipart(id), Prefetch::stripes_of(Owner::Multipart(id))]);
             }
+        }
+        if let Reference::Hold(holder) = &self.reference {
+            prefetches.extend(Prefetch::hold(self.id, holder));
         }
         if let Reference::Name(naming) = &self.reference {
             let (name, deleted) = (&naming.name, Prefetch::note(Note::of_deleted(&naming.name)));
@@ -166,10 +173,17 @@ impl Decide for CommitBlob {
 async fn commit(txn: &mut Txn, call: CommitBlob, is_earlier: bool) -> Result<CommittedBlob> {
     let (upload, CommitBlob { id, source, mut reference }) = (call.upload(), call);
     let (mut kept, mut original, mut ending, mut place) = (None, None, None, Placement::Last);
-    let mut is_s3s_upload = false;
+    let (mut is_s3s_upload, mut group) = (false, None);
     match &mut reference {
         // The hold is added last, when it is too late to refuse its name.
-        Reference::Hold(holder) => _ = Text::new(holder)?,
+        Reference::Hold(holder) => {
+            Text::new(holder)?;
+            let sent = match &source {
+                Some(source) if txn.is_under_quota(None) => Some(size_of(txn, source).await?),
+                source => source.as_ref().map(|_| 0),
+            };
+            group = txn.admit_hold(id, holder, sent, upload).await?;
+        }
         Reference::Name(naming) => {
             txn.require_bucket(&naming.name.bucket).await?;
             read_original(txn, naming).await?;
@@ -192,6 +206,10 @@ async fn commit(txn: &mut Txn, call: CommitBlob, is_earlier: bool) -> Result<Com
             if place == Placement::Nowhere {
                 return Err(CatalogError::Superseded.into());
             }
+            if kept.is_none() {
+                let is_passed = is_earlier || place != Placement::Last;
+                txn.admit_put(&naming.name, naming.object.size, upload, is_passed).await?;
+            }
         }
     }
     let created = match source {
@@ -207,7 +225,7 @@ async fn commit(txn: &mut Txn, call: CommitBlob, is_earlier: bool) -> Result<Com
     }
     let object = match reference {
         Reference::Hold(holder) => {
-            txn.add_hold(id, Text::new(&holder)?).await?;
+            txn.add_hold_charged_to(id, Text::new(&holder)?, group).await?;
             None
         }
         Reference::Name(naming) if kept.is_some() => {
@@ -227,6 +245,18 @@ async fn commit(txn: &mut Txn, call: CommitBlob, is_earlier: bool) -> Result<Com
         }
     };
     Ok(committed(txn, created, object, original))
+}
+
+/// Of a blob that has yet to be entered.
+async fn size_of(txn: &mut Txn, source: &Source) -> Result<u64> {
+    let uncertified = source.uncertified.iter().map(Arc::as_ref).chain([&source.last]);
+    let mut lengths = BTreeMap::from_iter(uncertified.map(|it| (it.stripe.id, it.stripe.data_len)));
+    for owner in [source.upload.into()].into_iter().chain(source.multipart.map(Owner::Multipart)) {
+        lengths.extend(
+            txn.stripes_of(owner).await?.iter().map(|it| (it.stripe.id, it.stripe.data_len)),
+        );
+    }
+    Ok(source.stripes.iter().filter_map(|it| lengths.get(it)).map(|&it| u64::from(it)).sum())
 }
 
 fn committed(
@@ -564,6 +594,9 @@ impl Decide for Undelete {
         if self.versions.len() > DeleteObjects::MOST_KEYS {
             return Err(RpcError::invalid("those are too many keys for one transaction").into());
         }
+        for Restoration { key, .. } in &self.versions {
+            txn.admit_undelete(&Name { bucket: self.bucket.clone(), key: key.clone() }).await?;
+        }
         let (bucket, mut answers) = (txn.undelete_bucket(&self.bucket).await?, vec![]);
         txn.prefetch_blobs_of(&self).await?;
         for version in self.versions {
@@ -609,20 +642,28 @@ impl Decide for BeginMultipart {
 impl Decide for AddPart {
     fn prefetches(&self) -> Vec<Prefetch> {
         let part = Prefetch::part(self.multipart, self.part.number);
-        vec![Prefetch::multipart(self.multipart), part, Prefetch::stripes_of(self.upload.into())]
+        let charge = Prefetch::upload_charge(self.multipart);
+        vec![
+            Prefetch::multipart(self.multipart),
+            part,
+            charge,
+            Prefetch::stripes_of(self.upload.into()),
+        ]
     }
 
     async fn decide(self, txn: &mut Txn) -> Result<()> {
-        upload_to_edit(txn, self.multipart).await?;
+        let upload = upload_to_edit(txn, self.multipart).await?;
         if self.is_refused_copy() {
             return Err(CatalogError::NoSuchPart.into());
         }
+        let charge = txn.admit_part(&upload, &self.part).await?;
         // Should a check below fail, these are the upload's, like the others.
         let uncertified = self.uncertified.iter().map(Arc::as_ref).collect();
         certify_all(txn, uncertified).await?.map_err(CatalogError::Retry)?;
         let stripes = choose_stripes(txn, self.upload.into(), &self.stripes).await?;
         txn.note(Note::of_last_part(self.multipart), &Edited::passable());
-        txn.add_part(self.multipart, &Part { stripes, ..self.part }, self.upload.into()).await
+        txn.add_part(self.multipart, &Part { stripes, ..self.part }, self.upload.into()).await?;
+        txn.charge_upload(self.multipart, charge).await
     }
 
     /// The earlier try's copy may have been lost since.
@@ -655,7 +696,11 @@ impl Decide for AddPart {
 
 impl Decide for AbortMultipart {
     fn prefetches(&self) -> Vec<Prefetch> {
-        vec![Prefetch::multipart(self.0), Prefetch::stripes_of(Owner::Multipart(self.0))]
+        vec![
+            Prefetch::multipart(self.0),
+            Prefetch::stripes_of(Owner::Multipart(self.0)),
+            Prefetch::upload_charge(self.0),
+        ]
     }
 
     async fn decide(self, txn: &mut Txn) -> Result<()> {

@@ -90,6 +90,7 @@ impl Coordinator {
 
         self.recent_deletions.measure(sink);
         self.snapshot_age.measure(sink);
+        self.usage.measure(&summary.view().access, sink);
 
         let processes = self.processes.report();
         let dead = processes.iter().map(|process| {

@@ -33,6 +33,7 @@ macro_rules! each_call {
                 Idempotent<AbortMultipart>, GetReferences, ListBlobs, GetRetention, ListBuckets, GetBucket,
                 GetObject, ListObjects, ListMultiparts, GetMultipart, PeekMultipart, protocol::rehashed::KeepSubtrees, CheckDurable, GetStamp, StartPut, GetCompleted;
             coordinator: Idempotent<protocol::rights::EditToken>, Idempotent<protocol::rights::SetGroup>, protocol::rights::NoteUses, protocol::rights::GetUses;
+            coordinator: Idempotent<protocol::usage::SetQuota>, protocol::usage::GetUsage, protocol::usage::CheckRoom;
             coordinator: GetSnapshotTask, ReadCatalog, DescribePiece, AddPiece, FinishSnapshot;
             coordinator: Idempotent<RefuseWrite>, Idempotent<ConfirmObject>;
             coordinator: Idempotent<StartFsck>, Idempotent<CancelFsck>, GetFsck, ListFscks, ListFindings, SyncScrubs,

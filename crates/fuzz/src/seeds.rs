@@ -422,6 +422,20 @@ fn to_coordinator(cluster: ClusterId) -> Vec<Vec<u8>> {
             rights::NoteUses { uses: vec![rights::Use { alias: [1; 16], at: Default::default() }] },
         ),
         spell(b'c', rights::GetUses {}),
+        edit(protocol::usage::SetQuota {
+            account: "reels".parse().unwrap(),
+            quota: Some(protocol::usage::Quota { bytes: 1 << 40, objects: None }),
+        }),
+        spell(b'c', protocol::usage::GetUsage { after: None }),
+        spell(
+            b'c',
+            protocol::usage::CheckRoom {
+                token: None,
+                name: Name { bucket: "reels".into(), key: name() },
+                size: 1,
+                upload: None,
+            },
+        ),
         edit(RevokeToken(name())),
         spell(b'c', GetLive { volume: VOLUME, from: protocol::Extent(0) }),
         spell(b'c', SyncScrubs { save: vec![(slice, ScrubRecord::default())], load: vec![slice] }),

@@ -10,6 +10,7 @@ import { showMap } from "./map.js";
 import { $, show } from "./page.js";
 import { showProcesses } from "./processes.js";
 import { scopesWith, useGrant } from "./rights.js";
+import { showUsage } from "./usage.js";
 
 const REFRESH_MS = 1000;
 const main = document.querySelector("main");
@@ -25,6 +26,7 @@ async function refresh() {
   showProcesses(status);
   showRate(status);
   showCharts(traffic, status);
+  showUsage(grant.name);
   main.hidden = $("sign-out").hidden = false;
 }
 

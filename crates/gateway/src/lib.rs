@@ -33,6 +33,7 @@ mod tokens;
 mod traffic;
 mod undelete;
 mod upgrade;
+mod usage;
 
 use std::sync::Arc;
 
@@ -202,6 +203,9 @@ impl Gateway {
             .routes(routes!(fsck::report))
             .routes(routes!(tokens::tokens, tokens::create_token))
             .routes(routes!(tokens::edit_token, tokens::revoke_token))
+            .routes(routes!(usage::usage))
+            .routes(routes!(usage::room))
+            .routes(routes!(usage::set_quota, usage::clear_quota))
             .routes(routes!(tokens::groups))
             .routes(routes!(tokens::set_group, tokens::delete_group))
             .routes(routes!(tokens::access_key))

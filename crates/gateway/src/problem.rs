@@ -62,6 +62,7 @@ impl From<client::Error> for Problem {
                 | CatalogError::MayNotOverwrite
                 | CatalogError::Locked
                 | CatalogError::MayNotLock
+                | CatalogError::OverQuota(_)
                 | CatalogError::DeletedBucketHasLock,
             ) => StatusCode::FORBIDDEN,
             client::Error::Denied(CatalogError::Overtaken) => StatusCode::SERVICE_UNAVAILABLE,

@@ -41,3 +41,7 @@ ALTER TABLE events SET (vacuum_truncate = false, autovacuum_vacuum_scale_factor 
 
 -- As for `objects`.
 ALTER TABLE kept_versions SET (autovacuum_vacuum_scale_factor = 0.02);
+
+-- A few rows are rewritten by every upload, and the others turn over in minutes.
+ALTER TABLE usage SET (fillfactor = 50, vacuum_truncate = false, autovacuum_vacuum_cost_delay = 0);
+ALTER TABLE upload_charges SET (vacuum_truncate = false, autovacuum_vacuum_cost_delay = 0);

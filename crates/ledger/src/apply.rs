@@ -14,6 +14,7 @@ use crate::{
     Prefetch, Result, Text, Txn, encode,
     objects::{REMEMBERED_FOR, has_versions},
     sql::sql,
+    usage::Table,
     walk::{beyond, path},
 };
 
@@ -49,7 +50,7 @@ impl Txn {
             }
             Outcome::Passed { name, object, attributes, removal } => {
                 let value = (Version::Object(object.clone()), attributes.clone());
-                self.hide(name, &value, removal.as_ref());
+                self.hide(name, &value, removal.as_ref(), false).await?;
                 // Its grace begins anew, so that the bytes outlast the hidden version.
                 self.reprieve(object.blob);
                 self.reconsider(object.blob);
@@ -81,9 +82,8 @@ impl Txn {
                     self.amend_hidden(name, &new);
                 }
             }
-            Outcome::Held { blob, holder, was_held: _ } => {
-                let insert = "INSERT INTO holds VALUES ($1, $2) ON CONFLICT DO NOTHING";
-                self.db.write(sql!(insert, blob.0, Text::new(holder)?));
+            Outcome::Held { blob, holder, was_held: _, group } => {
+                self.insert_hold(*blob, holder, group.clone()).await?;
                 self.reprieve(*blob);
             }
             Outcome::Dropped { blob, holder } => {
@@ -113,6 +113,10 @@ impl Txn {
             }
             Outcome::GroupSet { name, group } => {
                 self.access_mut().replay_group(name.clone(), group.clone());
+                return Ok(());
+            }
+            Outcome::QuotaSet { account, quota } => {
+                self.access_mut().replay_quota(account.clone(), *quota);
                 return Ok(());
             }
             Outcome::Revoked { token } => {
@@ -147,6 +151,7 @@ impl Txn {
         );
         let row = (encode(&(object, attributes)), 0);
         self.db.write_keys(insert).amend(&Prefetch::object(name), |rows| rows.push(row));
+        self.count_in(Table::Objects, &path(&name.bucket, &name.key), object);
         self.reprieve(object.blob);
     }
 
@@ -154,6 +159,7 @@ impl Txn {
         let Some((object, _)) = self.object(name).await? else { return Ok(()) };
         let delete = sql!("DELETE FROM objects WHERE path = $1", path(&name.bucket, &name.key));
         self.db.write_keys(delete).amend(&Prefetch::object(name), Vec::clear);
+        self.count_out(Table::Objects, &path(&name.bucket, &name.key), &object);
         self.reconsider(object.blob);
         if let Some(upload) = object.multipart {
             self.note_for(REMEMBERED_FOR, Note::of_completed(upload, name), &object);
@@ -162,14 +168,16 @@ impl Txn {
     }
 
     async fn remove_holds(&mut self, id: ContentId, holder: Option<&str>) -> Result<()> {
-        let dropped = self.db.first::<()>(sql!(
-            "DELETE FROM holds WHERE blob = $1 AND holder = coalesce($2, holder) RETURNING 1",
+        let dropped = self.db.query::<(String,)>(sql!(
+            "DELETE FROM holds WHERE blob = $1 AND holder = coalesce($2, holder) RETURNING holder",
             id.0,
             holder.map(Text::new).transpose()?,
         ));
+        let dropped = dropped.await?;
+        self.count_as_dropped(id, &dropped).await?;
         // A token that had no hold can't begin a blob's grace, even if nothing is known to refer to
         // the blob.
-        if dropped.await?.is_some() || holder.is_none() {
+        if !dropped.is_empty() || holder.is_none() {
             self.reconsider(id);
         }
         if holder.is_none() {

@@ -45,6 +45,7 @@ enum Table {
     Calls,
     Takedowns,
     TokenUses,
+    HoldCharges,
 }
 
 /// All that a snapshot takes the place of, but for `blobs` and these documents.
@@ -60,6 +61,7 @@ pub(crate) const REPLACED: &[&str] = &[
     "calls",
     "takedowns",
     "token_uses",
+    "hold_charges",
 ];
 
 macro_rules! documents {
@@ -220,6 +222,15 @@ impl Table {
                 key,
                 select: "SELECT alias, at_ms FROM token_uses WHERE alias > $1 ORDER BY alias LIMIT $3",
                 insert: "INSERT INTO token_uses VALUES ($1, $2)",
+                most_rows,
+                next: Some(Table::HoldCharges),
+            },
+            Table::HoldCharges => Layout {
+                columns: &[Bytes, Text, Bytes, Number],
+                key: 2,
+                select: "SELECT blob, holder, body, dropped_ms FROM hold_charges
+                         WHERE (blob, holder) > ($1, $2) ORDER BY blob, holder LIMIT $3",
+                insert: "INSERT INTO hold_charges VALUES ($1, $2, $3, $4)",
                 most_rows,
                 next: None,
             },

@@ -182,6 +182,7 @@ impl Txn {
             // Their commands are the events.
             Outcome::Granted { .. }
             | Outcome::GroupSet { .. }
+            | Outcome::QuotaSet { .. }
             | Outcome::Revoked { .. }
             | Outcome::Retention { .. }
             | Outcome::Setting { .. } => None,

@@ -14,7 +14,8 @@ use protocol::{
 };
 
 use crate::{
-    Prefetch, Result, Txn, encode, objects::REMEMBERED_FOR, sql::Sql, sql::sql, walk::path,
+    Prefetch, Result, Txn, encode, objects::REMEMBERED_FOR, sql::Sql, sql::sql, usage::Table,
+    walk::path,
 };
 
 /// A delete marker's attributes are empty.
@@ -152,7 +153,7 @@ impl Txn {
         if let Some(covered) = removal.and_then(|it| it.covered)
             && let Some(covered) = self.version_by_id(name, covered).await?
         {
-            self.hide(name, &covered, removal);
+            self.hide(name, &covered, removal, true).await?;
         }
         let was_newest = self.version(name, None).await?.map(|(it, _)| it.id());
         if new.0.is_null() {
@@ -162,6 +163,10 @@ impl Txn {
         match &newest {
             Some(old @ (Version::Object(_), _)) if old.0.id() <= id => {
                 if old.0.id() < id {
+                    // Without the null version, the newest may be noncurrent already.
+                    if self.object(name).await?.is_some() {
+                        self.count_as_kept(name, &old.0);
+                    }
                     self.keep(name, old);
                 }
                 self.remove_object(name).await?;
@@ -178,6 +183,14 @@ impl Txn {
         match new {
             // Only a replay meets a newer one, which may have been the null version.
             _ if was_newest > Some(id) => {
+                if self.has_begun_to_count().await?
+                    && self
+                        .value::<StoredVersion>(Prefetch::kept(name, Some(VersionName::Id(id))))
+                        .await?
+                        .is_none()
+                {
+                    self.count_as_kept(name, &new.0);
+                }
                 self.keep(name, new);
                 self.uncover(name, None).await?;
             }
@@ -214,11 +227,11 @@ impl Txn {
         old: &StoredVersion,
         removal: Option<&Removal>,
     ) -> Result<()> {
-        self.hide(name, old, removal);
+        self.hide(name, old, removal, false).await?;
         if self.object(name).await?.is_some_and(|(it, _)| it.version() == old.0.id()) {
             return self.remove_object(name).await;
         }
-        self.unkeep(name, old.0.id());
+        self.unkeep(name, old.0.id(), old.0.object());
         old.0.object().into_iter().for_each(|object| self.reconsider(object.blob));
         Ok(())
     }
@@ -229,7 +242,7 @@ impl Txn {
             return Ok(());
         };
         match self.object(name).await? {
-            None => self.unkeep(name, next.version()),
+            None => self.unkeep(name, next.version(), Some(&next)),
             Some(_) if comeback.is_some() => self.remove_object(name).await?,
             Some(_) => return Ok(()),
         }
@@ -285,7 +298,17 @@ impl Txn {
         blob.into_iter().for_each(|blob| self.reprieve(blob));
     }
 
-    fn unkeep(&mut self, name: &Name, id: VersionId) {
+    /// Delete markers don't count.
+    fn count_as_kept(&mut self, name: &Name, version: &Version) {
+        if let Some(object) = version.object() {
+            self.count_in(Table::KeptVersions, &version_path(name, version.id()), object);
+        }
+    }
+
+    fn unkeep(&mut self, name: &Name, id: VersionId, object: Option<&protocol::catalog::Object>) {
+        object
+            .into_iter()
+            .for_each(|it| self.count_out(Table::KeptVersions, &version_path(name, id), it));
         let delete = sql!("DELETE FROM kept_versions WHERE path = $1", version_path(name, id));
         self.write_kept(name, id, delete);
     }

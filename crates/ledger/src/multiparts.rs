@@ -71,7 +71,13 @@ impl Prefetch {
 
     /// What [`Txn::expire_multiparts`] reads.
     pub fn to_expire(multiparts: &[MultipartId]) -> Vec<Prefetch> {
-        let of = |&id| [Prefetch::touched(id), Prefetch::stripes_of(Owner::Multipart(id))];
+        let of = |&id| {
+            [
+                Prefetch::touched(id),
+                Prefetch::stripes_of(Owner::Multipart(id)),
+                Prefetch::upload_charge(id),
+            ]
+        };
         multiparts.iter().flat_map(of).chain([Prefetch::retention()]).collect()
     }
 
@@ -168,8 +174,10 @@ impl Txn {
     }
 
     pub(crate) async fn end_multiparts(&mut self, multiparts: Vec<MultipartId>) -> Result<()> {
+        self.db.declare(multiparts.iter().map(|&id| Prefetch::upload_charge(id)));
         for &id in &multiparts {
             self.changes();
+            self.charge_upload(id, None).await?;
             let delete = sql!("DELETE FROM parts WHERE multipart = $1", id.0);
             self.db.write_keys(delete).forget_about("parts", id.0);
             let delete = sql!("DELETE FROM multiparts WHERE id = $1", id.0);

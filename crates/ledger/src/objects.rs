@@ -148,6 +148,7 @@ impl Txn {
         let (last, newest) = (self.last_object(name).await?, self.newest_id(name).await?);
         let is_versioned = self.versioning(&name.bucket).await?.is_enabled();
         let object = object.after(last.as_ref(), self.effect_date(), self.actor_name());
+        let object = object.charged_to(self.paying_group(name));
         Ok(object.into_version_after(newest, is_versioned))
     }
 

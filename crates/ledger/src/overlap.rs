@@ -35,6 +35,7 @@ impl Txn {
             Some(current) => {
                 let later = later.unwrap_or(current.version());
                 let object = object.before(later, &current, self.actor_name());
+                let object = object.charged_to(self.paying_group(name));
                 if current.version_name() != VersionName::Null
                     || self.versioning(&name.bucket).await?.is_enabled()
                 {

@@ -20,6 +20,7 @@ use crate::{
     recovery::found::{Flawed, FoundManifest},
     retention::{Forgotten, Keeping},
     snapshots::NextSnapshot,
+    usage::{HoldCharge, Place, UploadCharge},
     view_log::ViewLog,
 };
 
@@ -30,5 +31,6 @@ fn stored_records_are_as_pinned() {
         Bucket, BucketSetting, Object, Version, Attributes, Removal, Multipart, Part,
         FsckRow, Finding, ScrubRecord, CertifiedStripe, Flawed, FoundManifest, Forgotten,
         NextSnapshot, PlaceInCatalog, CatalogRows, PieceBody, ReplacedCatalog, Server,
+        Place, HoldCharge, UploadCharge,
     }
 }

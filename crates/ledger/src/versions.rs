@@ -4,7 +4,7 @@ use std::time::{Duration, UNIX_EPOCH};
 
 use futures::FutureExt;
 use protocol::{
-    Right, VersionId,
+    ClusterVersion, Right, VersionId,
     catalog::{
         Action, Attributes, Bucket, CatalogError, Name, Object, ObjectLock, Reason, Removal,
         Restoration, Undelete, Undoing, Version, VersionName, Versioning,
@@ -19,6 +19,7 @@ use crate::{
     holds::DELETED,
     kept_versions::{StoredVersion, beyond_versions},
     sql::sql,
+    usage::{Table, is_only_hidden},
     walk::path,
 };
 
@@ -79,15 +80,30 @@ impl Txn {
             effect,
             hidden_ms: None,
             follows: None,
+            drops_covered: false,
         }))
     }
 
     /// A delete marker has nothing to bring back. A version's removals are stored one after another, the
-    /// last first, which takes no read.
-    pub(crate) fn hide(&mut self, name: &Name, value: &StoredVersion, removal: Option<&Removal>) {
+    /// last first, which takes no read. It `stays` if it is still one of its key's versions.
+    pub(crate) async fn hide(
+        &mut self,
+        name: &Name,
+        value: &StoredVersion,
+        removal: Option<&Removal>,
+        stays: bool,
+    ) -> Result<()> {
         let ((Version::Object(object), attributes), Some(removal)) = (value, removal) else {
-            return;
+            return Ok(());
         };
+        let is_covered = removal.covered == Some(object.version());
+        let drops_covered = is_covered && !stays && self.fleet().version >= ClusterVersion::V13;
+        let removal = &Removal { drops_covered, ..removal.clone() };
+        self.count_out_if_replayed(name, object.version()).await?;
+        if is_only_hidden(object, removal) {
+            let id = row_id(&name.bucket, &name.key, object.version());
+            self.count_in(Table::HiddenVersions, &id, object);
+        }
         let now = self.ms_ago(Duration::ZERO);
         let upsert = sql!(
             "INSERT INTO versions VALUES ($1, $2, $3, $4, $5, $6)
@@ -102,12 +118,23 @@ impl Txn {
             now,
         );
         // One that stays a version may be hidden again in this transaction, and both removals count.
-        let mut known = match removal.covered == Some(object.version()) {
+        let mut known = match is_covered {
             true => self.db.write_keys(upsert),
             false => self.db.overwrite_row(1, upsert),
         };
         known.forget(&Prefetch::version(name, object.version()));
         known.forget(&Prefetch::last_hidden(name));
+        Ok(())
+    }
+
+    /// Only a replay meets a version again that has gone from its key.
+    async fn count_out_if_replayed(&mut self, name: &Name, version: VersionId) -> Result<()> {
+        if self.outcomes.is_none() && self.has_begun_to_count().await? {
+            for (row, _) in self.db.read(Prefetch::version(name, version)).await?.clone() {
+                self.count_out_hidden(&row_id(&name.bucket, &name.key, version), &row)?;
+            }
+        }
+        Ok(())
     }
 
     /// For a version that its key still has, and that may be hidden too.
@@ -119,12 +146,14 @@ impl Txn {
     }
 
     /// For a version that a replay makes current again.
-    pub(crate) fn unhide(&mut self, name: &Name, version: VersionId) {
+    pub(crate) async fn unhide(&mut self, name: &Name, version: VersionId) -> Result<()> {
+        self.count_out_if_replayed(name, version).await?;
         let delete =
             sql!("DELETE FROM versions WHERE id = $1", row_id(&name.bucket, &name.key, version));
         let mut known = self.db.write_keys(delete);
-        known.forget(&Prefetch::version(name, version));
+        known.amend(&Prefetch::version(name, version), Vec::clear);
         known.forget(&Prefetch::last_hidden(name));
+        Ok(())
     }
 
     pub(crate) fn hide_bucket(&mut self, name: &str, removal: &Removal) {
@@ -253,9 +282,14 @@ impl Txn {
     pub async fn forget_hidden(&mut self, oldest_ms: i64) -> Result<()> {
         self.note_forgotten(self.now()).await?;
         let grace = self.keeping().await?.grace(self.now());
+        let delete = "DELETE FROM versions WHERE id IN (SELECT id FROM versions
+                      WHERE hidden_ms >= $1 AND hidden_ms < $2 ORDER BY hidden_ms LIMIT $3)
+                      RETURNING id, CAST(body || attributes || removal AS BYTEA)";
+        let delete = sql!(delete, oldest_ms, self.ms_ago(grace), FORGOTTEN);
+        for (id, row) in self.db.query::<(Vec<u8>, Vec<u8>)>(delete).await? {
+            self.count_out_hidden(&id, &row)?;
+        }
         for delete in [
-            "DELETE FROM versions WHERE id IN (SELECT id FROM versions
-             WHERE hidden_ms >= $1 AND hidden_ms < $2 ORDER BY hidden_ms LIMIT $3)",
             "DELETE FROM bucket_settings WHERE bucket IN (SELECT name FROM deleted_buckets
              WHERE hidden_ms >= $1 AND hidden_ms < $2 ORDER BY hidden_ms LIMIT $3)
              AND NOT EXISTS (SELECT 1 FROM buckets WHERE name = bucket)",

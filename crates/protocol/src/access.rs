@@ -5,7 +5,11 @@ use std::collections::{BTreeMap, BTreeSet};
 use serde::{Deserialize, Serialize};
 
 use crate::{
-    ClusterId, Grant, Role, RpcError, Seal, SealKeys, edits::Outcome, fixity::Date, rights::Group,
+    ClusterId, Grant, Role, RpcError, Seal, SealKeys,
+    edits::Outcome,
+    fixity::Date,
+    rights::Group,
+    usage::{Account, Quota},
 };
 
 /// All tokens are in every view, even revoked ones, and a view has to fit in a frame of 16 MiB. This
@@ -56,6 +60,8 @@ pub struct Access {
     /// From version 13.
     #[serde(default)]
     pub(crate) groups: BTreeMap<String, Group>,
+    #[serde(default)]
+    pub(crate) quotas: BTreeMap<Account, Quota>,
 }
 
 /// The tokens that have been revoked. Nodes keep a copy, for gateways that have no coordinator.
@@ -152,10 +158,10 @@ impl Access {
     /// This without those tokens, if any of them is news.
     pub fn after(&self, revocations: &Revocations) -> Option<Access> {
         revocations.tokens.iter().any(|&token| !self.has_revoked(token)).then(|| {
-            let Access { mut tokens, mut revoked, groups } = self.clone();
+            let Access { mut tokens, mut revoked, groups, quotas } = self.clone();
             revoked.extend(&revocations.tokens);
             tokens.retain(|token, _| !revoked.contains(token));
-            Access { tokens, revoked, groups }
+            Access { tokens, revoked, groups, quotas }
         })
     }
 
@@ -183,7 +189,9 @@ impl Access {
 
     pub(crate) fn check_room(&self) -> Result<(), RpcError> {
         let groups = self.groups.iter().map(|(name, it)| name.len() + it.stored_len());
-        let bytes = self.grants().map(Grant::stored_len).chain(groups).map(|it| it + EACH);
+        let quotas = self.quotas.keys().map(|it| it.name.len());
+        let bytes =
+            self.grants().map(Grant::stored_len).chain(groups).chain(quotas).map(|it| it + EACH);
         match bytes.sum::<usize>() + EACH * self.revoked.len() > MOST_BYTES {
             true => Err(RpcError::invalid("the cluster has had as many tokens as it can list")),
             false => Ok(()),
@@ -217,7 +225,11 @@ impl Access {
             name: it.clone(),
             group: self.groups.get(it).cloned(),
         };
-        revoked.chain(names.map(set)).chain(granted).collect()
+        let accounts = BTreeSet::from_iter(self.quotas.keys().chain(old.quotas.keys()));
+        let accounts = accounts.into_iter().filter(|it| self.quota_of(it) != old.quota_of(it));
+        let limit =
+            |it: &Account| Outcome::QuotaSet { account: it.clone(), quota: self.quota_of(it) };
+        revoked.chain(names.map(set)).chain(granted).chain(accounts.map(limit)).collect()
     }
 
     /// A revocation always wins. Of two histories' tokens with one name, the earlier goes, even if

@@ -231,6 +231,9 @@ pub enum Outcome {
         /// Only if no node had vouched for the ledger: whether that had this hold already.
         #[serde(default)]
         was_held: Option<bool>,
+        /// The one that is charged for it. From version 13.
+        #[serde(default)]
+        group: Option<String>,
     },
     /// With no holder, everybody's.
     Dropped {
@@ -309,6 +312,11 @@ pub enum Outcome {
         name: String,
         group: Option<crate::rights::Group>,
     },
+    /// From version 13.
+    QuotaSet {
+        account: crate::usage::Account,
+        quota: Option<crate::usage::Quota>,
+    },
 }
 
 impl Outcome {
@@ -336,6 +344,7 @@ impl Outcome {
             | Outcome::Dropped { .. }
             | Outcome::Granted { .. }
             | Outcome::GroupSet { .. }
+            | Outcome::QuotaSet { .. }
             | Outcome::Purged { .. }
             | Outcome::PieceSaved { .. }
             | Outcome::SnapshotTaken { .. }
@@ -371,6 +380,7 @@ impl Outcome {
             | Outcome::Dropped { .. }
             | Outcome::Granted { .. }
             | Outcome::GroupSet { .. }
+            | Outcome::QuotaSet { .. }
             | Outcome::Purged { .. }
             | Outcome::PieceSaved { .. }
             | Outcome::SnapshotTaken { .. }
@@ -401,6 +411,7 @@ impl Outcome {
             | Outcome::Dropped { .. }
             | Outcome::Granted { .. }
             | Outcome::GroupSet { .. }
+            | Outcome::QuotaSet { .. }
             | Outcome::Purged { .. }
             | Outcome::PieceSaved { .. }
             | Outcome::SnapshotTaken { .. }

@@ -18,6 +18,7 @@ use crate::{
     rights::{EditToken, SetGroup},
     to_coordinator::{Advance, ChangeSetting, GrantToken, Maintain, Retire, RevokeToken},
     upgrade::FinishUpgrade,
+    usage::SetQuota,
 };
 
 calls! {
@@ -202,6 +203,10 @@ audited! {
     SetGroup: Grant, |it| match &it.permits {
         Some(permits) => format!("group set {}{}", it.name, each("--allow", permits)),
         None => format!("group delete {}", it.name),
+    };
+    SetQuota: Command, |it| match it.quota {
+        Some(quota) => format!("quota set {} {}{}", it.account, quota.bytes, option("--objects", quota.objects)),
+        None => format!("quota clear {}", it.account),
     };
     RevokeToken: Revoke, |it| format!("token revoke {}", it.0);
     Advance: Command, |it| [

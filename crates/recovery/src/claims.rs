@@ -178,7 +178,7 @@ pub async fn void_holds(
         ));
         for holder in holds {
             outcomes.push(Outcome::Dropped { blob, holder: Some(holder.clone()) });
-            outcomes.push(Outcome::Held { blob, holder, was_held: Some(false) });
+            outcomes.push(Outcome::Held { blob, holder, was_held: Some(false), group: None });
         }
     }
     let outcomes = repeat(RowId::MAX).zip(outcomes).collect();

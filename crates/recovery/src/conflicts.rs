@@ -100,6 +100,7 @@ enum Whole {
     Dropped(ContentId),
     Token(String),
     Group(String),
+    Quota(protocol::usage::Account),
     Setting(&'static str),
     /// With the least grace, which raises the grace.
     Retention,
@@ -141,6 +142,7 @@ fn subject(outcome: &Outcome) -> Option<Subject> {
             (Whole::Dropped(*blob), holder.clone().map(Part::Holder))
         }
         Outcome::Granted { grant, .. } => (Whole::Token(grant.name.clone()), None),
+        Outcome::QuotaSet { account, .. } => (Whole::Quota(account.clone()), None),
         Outcome::GroupSet { name, .. } => (Whole::Group(name.clone()), None),
         Outcome::Retention { .. } | Outcome::Setting { setting: Setting::LeastGrace(_) } => {
             (Whole::Retention, None)
@@ -170,6 +172,7 @@ fn describe((whole, part): Subject) -> String {
         (Whole::Held(blob) | Whole::Dropped(blob), _) => format!("the holds of blob {blob}"),
         (Whole::Token(name), _) => format!("the token {name:?}"),
         (Whole::Group(name), _) => format!("the group {name:?}"),
+        (Whole::Quota(account), _) => format!("the quota of {:?}", account.to_string()),
         (Whole::Setting(name), _) => name.into(),
         (Whole::Retention, _) => "retention".into(),
     }

@@ -67,6 +67,9 @@ impl From<client::Error> for Error {
             client::Error::Denied(catalog_error) => code_of(catalog_error),
         };
         let mut answer = S3Error::with_message(code, error.to_string());
+        if matches!(error, client::Error::Denied(CatalogError::OverQuota(_))) {
+            answer.set_status_code(axum::http::StatusCode::FORBIDDEN);
+        }
         answer.set_source(error.into());
         Error(answer)
     }
@@ -102,6 +105,8 @@ pub fn code_of(catalog_error: CatalogError) -> S3ErrorCode {
         CatalogError::TooManyBuckets => S3ErrorCode::TooManyBuckets,
         CatalogError::Revoked => S3ErrorCode::InvalidAccessKeyId,
         CatalogError::Forbidden | CatalogError::MayNotOverwrite => S3ErrorCode::AccessDenied,
+        // As Ceph has it. No SDK tries again.
+        CatalogError::OverQuota(_) => S3ErrorCode::Custom("QuotaExceeded".into()),
         CatalogError::Superseded => S3ErrorCode::InvalidRequest,
         CatalogError::Unexpected => S3ErrorCode::PreconditionFailed,
     }

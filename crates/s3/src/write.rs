@@ -28,6 +28,9 @@ use crate::{
 /// A source that changes more often than this is copied as it was a moment before.
 const MOST_REREADS: usize = 4;
 
+/// A smaller put is sent in about the time that it takes to ask whether its quotas have room.
+const WORTH_A_CHECK: u64 = 1 << 20;
+
 enum Copied {
     Decided(client::Result<Box<S3Response<CopyObjectOutput>>>),
     /// Nothing was done.
@@ -96,7 +99,14 @@ impl Archive {
             }
         };
         self.client.screen(client::Transfer::Upload)?;
-        let (start, ()) = futures::try_join!(start, condition)?;
+        let room = async {
+            // An earlier try may have taken the room.
+            match size.filter(|&it| it >= WORTH_A_CHECK && !self.client.may_be_retry()) {
+                Some(size) => Ok(self.client.check_room(name, size, None).await?),
+                None => Ok(()),
+            }
+        };
+        let (start, (), ()) = futures::try_join!(start, condition, room)?;
         if size.is_some() {
             self.precheck_overwrite(name, expect, *size).await?;
         }

@@ -86,6 +86,18 @@ impl Bucket {
         api.ask(|to| self.request(to, Method::PUT, "").json(&NewBucket { enable_versioning })).await
     }
 
+    /// Fails if a quota would refuse that object. Any other answer is for the upload itself to get.
+    pub async fn check_room(&self, api: &Api, key: &str, id: ContentId, size: u64) -> Result<()> {
+        let query = [("key", key.into()), ("id", id.to_string()), ("size", size.to_string())];
+        let ask = async |to: &Gateway| {
+            to.send(self.request(to, Method::GET, "/room").query(&query)).await
+        };
+        match api.attempt(ask).await {
+            Err(why) if crate::failure::is_forbidden(&why) => Err(why),
+            _ => Ok(()),
+        }
+    }
+
     pub async fn page(
         &self,
         api: &Api,

@@ -57,6 +57,7 @@ mod transfer;
 mod tries;
 mod undelete;
 mod upgrade;
+mod usage;
 mod walk;
 mod watch;
 
@@ -110,6 +111,8 @@ enum Command {
     /// Give many tokens the same rights
     #[command(subcommand)]
     Group(groups::Command),
+    #[command(flatten)]
+    Usage(usage::Command),
     /// Look after the ledger
     #[command(subcommand)]
     Ledger(ledger::Command),
@@ -155,6 +158,7 @@ fn main() {
         Command::Epoch(command) => block_on(command.run()),
         Command::Token(command) => block_on(command.run()),
         Command::Group(command) => block_on(command.run()),
+        Command::Usage(command) => block_on(command.run()),
         Command::Ledger(command) => {
             privacy::hide_new_files();
             block_on(command.run())

@@ -143,7 +143,9 @@ fn roles() -> impl TypedValueParser<Value = Role> {
 
 /// A name may hold characters that a path must escape.
 pub fn path_of(kind: &str, name: &str) -> Result<String> {
-    ensure!(name.chars().any(|it| it != '.'), usage("that is no name"));
+    // A URL would drop a tab or a newline, and so name another.
+    let is_a_name = name.chars().any(|it| it != '.') && !name.contains(char::is_control);
+    ensure!(is_a_name, usage("a name is a short line of text"));
     let mut url = Url::parse("http://gateway/v1")?;
     url.path_segments_mut().expect("it has a path").extend([kind, name]);
     Ok(url.path().into())

@@ -2,8 +2,15 @@
 
 use ledger::{on_both_databases, testing::Scratch};
 use protocol::{
-    ClusterVersion, Grant, Role, TokenHash, catalog::*, encoding::encode, fleet::Setting, fsck::*,
-    rights::*, to_coordinator::*, upgrade::FinishUpgrade,
+    ClusterVersion, Grant, Role, TokenHash,
+    catalog::*,
+    encoding::encode,
+    fleet::Setting,
+    fsck::*,
+    rights::*,
+    to_coordinator::*,
+    upgrade::FinishUpgrade,
+    usage::{Quota, SetQuota},
 };
 
 use crate::rig::{Desk, NEVER, NODES, cluster};
@@ -58,6 +65,11 @@ async fn a_commands_retry_gets_its_first_answer(db: &Scratch) {
     let join = TokenChange { add_groups: vec!["show".into()], ..Default::default() };
     let leave = TokenChange { remove_groups: vec!["show".into()], ..Default::default() };
     overrule(desk, edit(join), edit(leave)).await;
+    let quota = |bytes| SetQuota {
+        account: "reels".parse().unwrap(),
+        quota: Some(Quota { bytes, objects: None }),
+    };
+    overrule(desk, quota(1), quota(2)).await;
     let fsck = || StartFsck { scope: FsckScope::Everything };
     let id = desk.ask(&Idempotent::new(fsck())).await.unwrap();
     overrule(desk, CancelFsck { id }, rate(4)).await;

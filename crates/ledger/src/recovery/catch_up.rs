@@ -75,6 +75,7 @@ impl Remains {
             txn.drop_stripes_of_all(owners.into()).await?;
         }
         txn.db.truncate(CLEARED);
+        txn.forget_upload_charges();
         txn.db.write(sql!("DELETE FROM documents WHERE name IN ('liveness', 'liveness_version')"));
 
         let open = txn.leases.values().filter(|(row, _)| row.session.is_some());

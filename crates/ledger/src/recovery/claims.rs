@@ -137,7 +137,7 @@ impl Remains {
                     let delete = "DELETE FROM found_versions WHERE path = $1";
                     db.write(sql!(delete, version_path(&name, version)));
                 }
-                Outcome::Held { blob, holder, was_held: Some(was_held) } => {
+                Outcome::Held { blob, holder, was_held: Some(was_held), .. } => {
                     let insert =
                         "INSERT INTO found_holds VALUES ($1, $2, 0) ON CONFLICT DO NOTHING";
                     if !was_held {
@@ -151,7 +151,7 @@ impl Remains {
                         VOID,
                     ));
                 }
-                Outcome::Held { blob, holder, was_held: None } => {
+                Outcome::Held { blob, holder, was_held: None, .. } => {
                     db.write(sql!(HOLD, blob.0, Text::new(&holder)?, 1));
                 }
                 Outcome::Dropped { blob, holder: Some(holder) } => {

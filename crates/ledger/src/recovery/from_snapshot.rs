@@ -58,6 +58,7 @@ impl Remains {
     ) -> Result<()> {
         let mut db = self.begin_collecting().await?;
         db.truncate(REPLACED);
+        crate::usage::forget_count(&mut db);
         db.write(sql!(
             "INSERT INTO documents SELECT $1, body FROM documents WHERE name = 'access'
              ON CONFLICT DO NOTHING",

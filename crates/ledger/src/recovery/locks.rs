@@ -145,6 +145,7 @@ impl Txn {
             | Outcome::Dropped { .. }
             | Outcome::Granted { .. }
             | Outcome::GroupSet { .. }
+            | Outcome::QuotaSet { .. }
             | Outcome::Purged { .. }
             | Outcome::PieceSaved { .. }
             | Outcome::SnapshotTaken { .. }

@@ -98,6 +98,8 @@ impl Remains {
         let ms = txn.db.first(last_event).await?.map_or(0, |(ms,): (i64,)| ms as u64);
         txn.note_forgotten(Duration::from_millis(ms)).await?;
         txn.db.truncate(CLEARED);
+        txn.forget_upload_charges();
+        txn.count_again();
         txn.db.write(sql!("DELETE FROM documents WHERE name IN ('liveness', 'liveness_version')"));
         (txn.head.blobs, txn.head.bytes) = (0, 0);
         txn.leases.clear();
@@ -260,6 +262,7 @@ impl Remains {
         }
         txn.record_rebuild(command).await?;
         txn.end_with_snapshots().await?;
+        txn.count_usage(Txn::COUNTED_AT_ONCE).await?;
         // The spares wait from now, as the fragments do.
         txn.db.write(sql!("UPDATE multiparts SET touched_ms = $1", txn.ms_ago(Duration::ZERO)));
         let kept_for = txn.retention().await?.abandon_after();

@@ -147,6 +147,21 @@ impl Remains {
             txn.db.declare(Prefetch::to_find(name, None));
             txn.db.declare([Prefetch::kept(name, Some(VersionName::Null))]);
         }
+        // A merge can bring back a version that is hidden too, which later edits would count twice.
+        if !how.is_one_history && txn.has_begun_to_count().await? {
+            txn.count_again();
+        }
+        for outcome in rows.iter().flat_map(|row| &row.outcomes) {
+            match outcome {
+                Outcome::Held { blob, holder, .. } => {
+                    txn.db.declare([Prefetch::blob(*blob), Prefetch::hold(*blob, holder)?])
+                }
+                Outcome::Named { name, object, .. } => {
+                    txn.db.declare([Prefetch::version(name, object.version())])
+                }
+                _ => {}
+            }
+        }
         for outcome in void.into_iter().rev() {
             txn.take_back(outcome, how).await?;
         }
@@ -244,13 +259,19 @@ impl Txn {
         }
         match &outcome {
             // It was empty. Rebuilds used to drop the names of missing blobs, which no row records.
-            Outcome::BucketDeleted { name, .. } if is_one_history => self.db.write(sql!(
-                "DELETE FROM objects WHERE path >= $1 AND path < $2
-                   AND (SELECT certified FROM blobs WHERE blobs.id = objects.blob) <= $3",
-                path(name, ""),
-                beyond(&path(name, "")),
-                cleared.0 as i64,
-            )),
+            Outcome::BucketDeleted { name, .. } if is_one_history => {
+                let delete = sql!(
+                    "DELETE FROM objects WHERE path >= $1 AND path < $2
+                       AND (SELECT certified FROM blobs WHERE blobs.id = objects.blob) <= $3
+                     RETURNING path, body",
+                    path(name, ""),
+                    beyond(&path(name, "")),
+                    cleared.0 as i64,
+                );
+                for (path, body) in self.db.query::<(Vec<u8>, Vec<u8>)>(delete).await? {
+                    self.count_out(crate::usage::Table::Objects, &path, &decode(&body)?);
+                }
+            }
             Outcome::Named { name, object, attributes, removal, .. }
             | Outcome::Locked { name, object, attributes, removal, .. } => {
                 let created = removal.as_ref().map_or(object.modified, |it| it.bucket);
@@ -264,7 +285,7 @@ impl Txn {
                 self.expect_blob(object.blob, object.size);
                 // The backup may have it as hidden by a later row, or an earlier row has just hidden it.
                 if matches!(outcome, Outcome::Named { .. }) {
-                    self.unhide(name, object.version());
+                    self.unhide(name, object.version()).await?;
                 }
             }
             Outcome::Unnamed { name, marker: Some(marker), removal: Some(removal), .. } => {
@@ -307,12 +328,13 @@ impl Txn {
 
     /// If the nodes didn't have it, this leaves a row that is pruned like those of the backup.
     fn expect_blob(&mut self, id: ContentId, size: u64) {
-        _ = self.db.write_row(sql!(
+        let mut known = self.db.write_row(sql!(
             "INSERT INTO blobs VALUES ($1, $2, $3, 0, 0, $4, NULL) ON CONFLICT DO NOTHING",
             id.0,
             size as i64,
             Vec::new(),
             self.today(),
         ));
+        known.amend(&Prefetch::blob(id), |rows| rows.resize(1, (vec![], size as i64)));
     }
 }

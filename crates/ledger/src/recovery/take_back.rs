@@ -57,7 +57,7 @@ impl Txn {
         for (row,) in self.db.query::<(Vec<u8>,)>(select).await? {
             let (object, attributes, hidden_by): (Object, Attributes, Removal) = decode(&row)?;
             if hidden_by.action == removal.action {
-                self.unhide(name, object.version());
+                self.unhide(name, object.version()).await?;
                 if self.version_by_id(name, object.version()).await?.is_none() {
                     self.store_version(name, &(object.into(), attributes), None).await?;
                 }

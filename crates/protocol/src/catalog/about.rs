@@ -8,6 +8,7 @@ use crate::{
     rights::{EditToken, SetGroup},
     to_coordinator::{ChangeSetting, GrantToken, Maintain, Retire, RevokeToken},
     upgrade::FinishUpgrade,
+    usage::SetQuota,
 };
 
 /// Every edit has to say what it is about, so that none goes round the rule.
@@ -482,6 +483,16 @@ impl About for EditToken {
 impl About for SetGroup {
     fn subjects(&self) -> Subjects {
         Subjects::named("group", &[&self.name])
+    }
+
+    fn content(&self) -> Option<Vec<u8>> {
+        Some(as_typed(self))
+    }
+}
+
+impl About for SetQuota {
+    fn subjects(&self) -> Subjects {
+        Subjects::named("quota", &[&self.account.to_string()])
     }
 
     fn content(&self) -> Option<Vec<u8>> {

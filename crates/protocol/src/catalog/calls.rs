@@ -89,6 +89,9 @@ pub enum CatalogError {
         "a deleted bucket of that name has Object Lock, so until its grace is over only an admin can make another; `shardtide undelete` brings it back"
     )]
     DeletedBucketHasLock,
+    /// From version 13.
+    #[error("{0}")]
+    OverQuota(crate::usage::Excess),
 }
 
 impl CatalogError {
@@ -102,7 +105,7 @@ impl CatalogError {
             NoSuchPart | BucketExists | BucketNotEmpty | TooManyBuckets | Retry(_) | Doubt
             | NoSuchJob | Expired | Revoked | Overtaken | Superseded | Forbidden
             | MayNotOverwrite | Locked | LockNeedsVersioning | BucketIsVersioned | MayNotLock
-            | DeletedBucketHasLock | SourceChanged => false,
+            | DeletedBucketHasLock | OverQuota(_) | SourceChanged => false,
         }
     }
 }
@@ -231,6 +234,7 @@ edits! {
     90: Undelete => Vec<Answer<()>>, |_| Conditional;
     230: crate::rights::EditToken => (), |_| Revises;
     231: crate::rights::SetGroup => (), |_| Revises;
+    234: crate::usage::SetQuota => (), |_| Sets;
     330: DeleteObjects => Vec<Answer<Deletion>>,
         |it| EditClass::of_names(it.keys.iter().map(|key| &key.expect));
     331: CreateLockedBucket => (), |_| Sets;

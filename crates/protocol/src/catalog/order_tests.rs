@@ -2,7 +2,7 @@
 //! this crate's tests don't compile.
 
 use super::*;
-use crate::{fsck::*, rights::*, to_coordinator::*, upgrade::FinishUpgrade};
+use crate::{fsck::*, rights::*, to_coordinator::*, upgrade::FinishUpgrade, usage::SetQuota};
 
 pub trait HasRow {
     const ROW: &str;
@@ -52,6 +52,7 @@ rows! {
         RevokeToken: "a_commands_retry_gets_its_first_answer",
         EditToken: "a_commands_retry_gets_its_first_answer",
         SetGroup: "a_commands_retry_gets_its_first_answer",
+        SetQuota: "a_commands_retry_gets_its_first_answer",
         StartFsck: "a_commands_retry_gets_its_first_answer",
         CancelFsck: "a_commands_retry_gets_its_first_answer",
         FinishUpgrade: "a_commands_retry_gets_its_first_answer",

@@ -8,6 +8,7 @@ use crate::{
     rights::{EditToken, SetGroup},
     to_coordinator::{ChangeSetting, GrantToken, Maintain, Retire, RevokeToken},
     upgrade::FinishUpgrade,
+    usage::SetQuota,
 };
 
 pub trait Permitted {
@@ -64,6 +65,7 @@ permissions! {
     GrantToken: |_, grant| grant.may(Administer);
     RevokeToken: |_, grant| grant.may(Administer);
     EditToken: |_, grant| grant.may(Administer);
+    SetQuota: |_, grant| grant.may(Administer);
     SetGroup: |_, grant| grant.may(Administer);
 }
 

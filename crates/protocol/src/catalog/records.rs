@@ -71,6 +71,9 @@ pub struct Named {
     /// The ledger's time that goes with [`Object::began_in`], if that is known. From version 13.
     #[serde(default)]
     pub came_by: Option<Duration>,
+    /// The one that is [charged](crate::usage::Payer) for it. From version 13.
+    #[serde(default)]
+    pub group: Option<String>,
 }
 
 impl Named {
@@ -87,6 +90,7 @@ impl Named {
             undoing,
             overwrite,
             came_by,
+            group: None,
         }
     }
 }
@@ -105,6 +109,11 @@ impl Object {
         let version = VersionId::after(last.map(Object::place), now);
         let named = Named { shares_date, by, ..Named::new(now, version) };
         Object { modified, named: Some(named), ..self }
+    }
+
+    pub fn charged_to(mut self, group: Option<String>) -> Object {
+        self.named_mut().group = group;
+        self
     }
 
     pub(super) fn named_mut(&mut self) -> &mut Named {

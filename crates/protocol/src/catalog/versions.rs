@@ -86,6 +86,10 @@ pub struct Removal {
     /// For a bucket's deletion: the last row of the record of edits before it.
     #[serde(default)]
     pub follows: Option<EventCursor>,
+    /// In the copy that is stored with the `covered` version: it was the null version, and has gone from its
+    /// key after all. From version 13.
+    #[serde(default)]
+    pub drops_covered: bool,
 }
 
 impl Grant {

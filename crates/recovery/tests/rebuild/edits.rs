@@ -8,6 +8,7 @@ mod losses;
 mod random;
 mod snapshots;
 mod two_ledgers;
+mod usage;
 
 use std::time::SystemTime;
 
@@ -78,6 +79,11 @@ enum Edit {
     Allow(&'static str, Option<&'static str>),
     /// A token joins a group, or leaves it.
     Toggle(&'static str, &'static str),
+    /// A bucket's quota.
+    Limit(Option<u64>),
+    /// So many more rows of the first count of usage.
+    Count(usize),
+    CountAgain,
     Grace(u64),
     Turn(Versioning),
     Rules(u32),
@@ -169,6 +175,13 @@ async fn apply(txn: &mut Txn, edit: Edit) -> ledger::Result<()> {
                 protocol::rights::EditToken { name: name.into(), change, now: Default::default() };
             txn.access_mut().edit_token(&edit, protocol::EventCursor([0; 20]))?
         }
+        Limit(bytes) => {
+            let quota = bytes.map(|bytes| protocol::usage::Quota { bytes, objects: None });
+            txn.access_mut()
+                .set_quota(protocol::usage::SetQuota { account: "reels".parse().unwrap(), quota })?
+        }
+        Count(rows) => _ = txn.count_usage(rows).await?,
+        CountAgain => txn.count_again(),
         Turn(to) => txn.configure_bucket("reels", BucketSetting::Versioning(to)).await?,
         Rules(days) => {
             let rule = Rule { is_enabled: true, noncurrent_days: Some(days), ..Rule::default() };

@@ -111,6 +111,10 @@ impl OpenDestination<'_> {
                 Some(found) if found.summary.id == id => found,
                 Some(_) if !may_overwrite => bail!(CatalogError::MayNotOverwrite),
                 _ => {
+                    // Parts have no bucket, whose quota would refuse them only at the end.
+                    if began.is_some() {
+                        self.bucket.check_room(api, key, id, upload.size).await?;
+                    }
                     let object = dated(attributes_for(key));
                     return upload.to(self.bucket, object).save_begun(began).await;
                 }

@@ -63,6 +63,7 @@ mod package;
 mod privileges;
 mod processes;
 mod proxies;
+mod quotas;
 mod reading_back;
 mod rebuilt_holds;
 mod refusals;

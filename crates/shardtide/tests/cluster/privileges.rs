@@ -32,7 +32,7 @@ fn every_route_and_operation_takes_its_role_and_scope(ledger: Ledger) {
 fn rights_change_and_hold_only_in_their_own_scopes(ledger: Ledger) {
     let script = concat!(env!("CARGO_MANIFEST_DIR"), "/tests/s3/rights.py");
     let cluster = Cluster::up_on(ledger, &format!("{SMALL} --gateways 2"));
-    shell(&cluster, &format!("python3 -B '{script}'"));
+    shell(&cluster, &format!("python3 -B '{script}' Rights"));
 }
 
 fn no_writer_undoes_an_admins_rm_of_all_holds(ledger: Ledger) {
@@ -192,18 +192,6 @@ mod known_bugs {
     use testkit::known_bug::expect_failure;
 
     use super::*;
-
-    #[test]
-    fn a_writers_repeats_of_one_put_do_not_each_leave_a_hidden_version() {
-        let cluster = Cluster::up(SMALL);
-        let repeat = "s3.create_bucket(Bucket='reels')
-for _ in range(21):
-    s3.put_object(Bucket='reels', Key='a')";
-        boto3(&cluster, repeat);
-        let hidden = cluster.request(Method::GET, "/v1/buckets/reels/hidden").send().unwrap();
-        let rows = hidden.json::<protocol::catalog::HiddenPage>().unwrap().versions.len();
-        expect_failure("undo-table", "a row for each", || assert!(rows < 20, "a row for each"));
-    }
 
     #[test]
     fn a_certificate_does_not_tell_a_scoped_token_that_the_cluster_had_its_bytes() {

@@ -109,6 +109,10 @@ ROUTES = [
     ("DELETE /v1/fsck/{job}", OPERATORS, NONE),
     ("GET /v1/fsck/{job}/findings", OPERATORS, NONE),
     ("PATCH /v1/retention", ADMINS, NONE, {}),
+    ("GET /v1/usage", ALL, ANY),
+    ("GET /v1/buckets/{bucket}/room?key=day/new&size=1", UPLOADERS, KEY),
+    ("PUT /v1/quotas/{account}", ADMINS, NONE, {"bytes": 1}),
+    ("DELETE /v1/quotas/{account}", ADMINS, NONE),
     ("GET /v1/groups", AUDITORS, NONE),
     ("PUT /v1/groups/{name}", ADMINS, NONE, {"permits": []}),
     ("DELETE /v1/groups/{name}", ADMINS, NONE),
@@ -265,7 +269,7 @@ class Privileges(unittest.TestCase):
 
     def try_routes(self, holder):
         for route, roles, scopes, *body in ROUTES:
-            request = route.format(bucket=self.bucket, id=self.id, number=1, job=999, name="repair-rate")
+            request = route.format(bucket=self.bucket, id=self.id, number=1, job=999, account="unused", name="repair-rate")
             yield route, roles, scopes, holder.api(request, *body)[0]
 
     def try_operations(self, holder):

@@ -25,7 +25,7 @@ def group(*permits, name=None):
 
 
 def refusal(*args):
-    done = subprocess.run(["shardtide", *args], capture_output=True, text=True)
+    done = subprocess.run(["shardtide", *args], check=False, capture_output=True, text=True)
     assert done.returncode != 0, done.stdout
     return done.stderr
 
@@ -155,6 +155,7 @@ class Rights(Case):
         slow.request("PUT", "/v1/blobs", b"half", {"authorization": f"Bearer {ada.token}", "content-length": "8"})
         shardtide("token", "edit", ada.name, "--expires=1s")
         self.assertEqual(slow.getresponse().status, 401)
+        soon(lambda: ada.name not in str(shardtide("token", "list")))
         self.assertIn("has expired", refusal("token", "edit", ada.name, "--never-expires"))
 
     def test_a_scope_that_is_given_later_brings_back_no_earlier_bucket_of_its_name(self):

@@ -156,9 +156,29 @@ def finish_upgrade(saved):
     assert before["version"] == max(saved.get("version", 0), OLDEST_VERSION)
     # The last release couldn't read such a token.
     assert "upgrade --finish" in cluster.run("token", "create", "prometheus", "--role", "monitor", fails=True)
+    for new in [
+        "token create vendor --role upload",
+        "token create member --group show --scope reels",
+        "token edit local --expires 1h",
+        "group set show --nothing",
+        "quota set reels 1GB",
+        "usage",
+    ]:
+        assert "upgrade --finish" in cluster.run(*new.split(), fails=True), new
     newest = max(it["version"] for it in before["processes"])
     assert json.loads(cluster.run("upgrade", "--finish", "--json"))["version"] == newest
+    check_usage()
     return newest
+
+
+def check_usage():
+    """The first count has what the old program wrote."""
+    while (usage := json.loads(cluster.run("usage", "--json")))["is_counting"]:
+        pass
+    counted = {it["name"]: it["current"]["bytes"] for it in usage["accounts"] if it["kind"] == "bucket"}
+    for bucket in (it["Name"] for it in cluster.s3().list_buckets()["Buckets"]):
+        pages = cluster.s3().get_paginator("list_objects_v2").paginate(Bucket=bucket)
+        assert counted.get(bucket, 0) == sum(it["Size"] for page in pages for it in page.get("Contents", [])), bucket
 
 
 def check_nothing_was_mended():

@@ -23,8 +23,8 @@ const EDITORS: [&str; 2] = ["ada", "bo"];
 const TRANSACTIONS: usize = 8;
 
 /// Knows just enough of the catalog to draw no edit that would be refused.
-struct Editors {
-    random: StdRng,
+pub(super) struct Editors {
+    pub(super) random: StdRng,
     has_bucket: bool,
     keys: BTreeSet<&'static str>,
     tokens: BTreeSet<&'static str>,
@@ -32,13 +32,13 @@ struct Editors {
 }
 
 impl Editors {
-    fn new() -> Editors {
+    pub(super) fn new() -> Editors {
         let (random, keys, tokens) = (StdRng::seed_from_u64(1), BTreeSet::new(), BTreeSet::new());
         Editors { random, has_bucket: true, keys, tokens, versioning: Versioning::Off }
     }
 
     /// Several, if it takes them to empty the bucket.
-    fn draw_with_versions(&mut self) -> Vec<Edit> {
+    pub(super) fn draw_with_versions(&mut self) -> Vec<Edit> {
         use Versioning::*;
         let (random, number) = (&mut self.random, 1..1000);
         let (key, number) = (KEYS[random.random_range(..2usize)], random.random_range(number));
@@ -74,15 +74,17 @@ impl Editors {
         let random = &mut self.random;
         let [editor, group, bucket] = [EDITORS, ["show", "trailer"], ["reels", "cuts"]]
             .map(|it| it[random.random_range(..2usize)]);
-        let change = match random.random_range(0..8) {
+        let change = match random.random_range(0..10) {
             0 => Allow(group, None),
+            8 => Limit(None),
+            9 => Limit(Some(random.random())),
             1..=3 => Allow(group, Some(bucket)),
             _ => Toggle(editor, group),
         };
         vec![IfAllowed(Box::leak(change.into())), self.draw()]
     }
 
-    fn draw(&mut self) -> Edit {
+    pub(super) fn draw(&mut self) -> Edit {
         let random = &mut self.random;
         let (key, editor) =
             (KEYS[random.random_range(..3usize)], EDITORS[random.random_range(..2usize)]);
@@ -168,9 +170,8 @@ async fn so_it_does_with_versions_locks_and_tags(db: &Scratch) {
 
 async fn so_it_does_with_groups_and_edits_of_tokens(db: &Scratch) {
     let rig = Rig::start_upgraded(db).await;
-    rebuild_on(&rig, 12, Editors::draw_with_rights).await;
-    let tokens = state(&rig, false).await.0["tokens"].clone();
-    assert!(tokens.contains("revision: Some") && tokens.contains("Permit"), "{tokens}");
+    let tokens = rebuild_on(&rig, 12, Editors::draw_with_rights).await;
+    assert!(tokens.contains("revision: Some") && tokens.contains("Permit"));
 }
 
 async fn state(rig: &Rig<'_>, is_exact: bool) -> (BTreeMap<String, String>, String, String) {
@@ -221,7 +222,7 @@ async fn rebuild_from_snapshots(db: &Scratch, draw: fn(&mut Editors) -> Vec<Edit
     }
 }
 
-/// Gives all the versions that were rebuilt.
+/// Gives all the versions and tokens that were rebuilt.
 async fn rebuild_after(db: &Scratch, rounds: usize, draw: fn(&mut Editors) -> Vec<Edit>) -> String {
     rebuild_on(&Rig::start(db).await, rounds, draw).await
 }
@@ -256,7 +257,7 @@ async fn rebuild_on(rig: &Rig<'_>, rounds: usize, draw: fn(&mut Editors) -> Vec<
         rig.rebuild(Consent::default()).await.unwrap();
         let after = state(rig, is_exact).await;
         assert_eq!(after, before, "round {round}, at {vouched} and {backed_up} of {made:?}");
-        seen += &after.2;
+        seen += &(after.2 + &after.0["tokens"]);
     }
     let hidden = hidden(db).await;
     let kinds = ["Deleted", "Overwritten", "Rewritten", "is_of_earlier_bucket: true"];
