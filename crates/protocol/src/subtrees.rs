@@ -57,7 +57,7 @@ impl Subtrees {
 
     /// Where the stretch was taken to begin.
     pub fn start(&self) -> u64 {
-        self.offset - self.skipped
+        self.offset.saturating_sub(self.skipped)
     }
 
     /// The bytes that they stand for.
