@@ -257,6 +257,7 @@ IDs in one row are the same bug. Those like `store-2` come from the reviews of t
 | [A9](A9.md) | fixed | An upload was certified though its beginning was lost | `an_upload_whose_beginning_is_lost_is_not_certified_though_the_margin_is_whole` | a round for uploads of several stripes |
 | [D9b](D9b.md) | fixed | A node that a rebuild left out could join once its identity had rotted | `a_node_that_a_rebuild_left_out_stays_out_though_it_has_lost_its_mark` | a field in checkpoints and in `Join` |
 | | | **Fixed: wrong answers** | | |
+| [reboot-margin](reboot-margin.md) | fixed | `maintenance` lets a rack go while one that has just rebooted still misses uploads | `no_rack_is_let_go_while_one_that_has_rebooted_still_misses_uploads` | it agrees a few seconds later |
 | [words-1b](words-1b.md) | fixed | A disk that failed every read could first pass for one that takes no writes | `a_page_that_fails_because_the_disk_gives_nothing_counts_as_a_failed_read` | a read after a failure |
 | [small-retire](small-retire.md) | fixed | `retire` underestimated a fleet of small blobs | `a_plan_allows_for_the_padding_of_small_blobs` | such a plan errs high |
 | [swapped](swapped.md) | fixed | `fsck` passed a rotten copy that had taken a directory's place during the job | `nothing_has_been_read_of_a_copy_that_takes_a_directorys_place` | a field in each scrub record |

@@ -110,10 +110,14 @@ impl LocalState {
             self.unreported.begin_epoch();
         }
         self.unreported.acknowledge(&response.assignments);
+        let has_restarted = self.is_surveying && self.asked.is_none();
         for volume in volumes {
             let is_new = switched || !self.volumes.contains_key(&volume);
             let followed = self.volumes.entry(volume);
-            let followed = followed.or_insert_with(|| FollowedVolume::new(response.page_size));
+            let followed = followed.or_insert_with(|| match has_restarted {
+                true => FollowedVolume::resumed(response.page_size),
+                false => FollowedVolume::new(response.page_size),
+            });
             if is_new {
                 let held = response.assignments.held.iter().filter(|slice| slice.volume == volume);
                 followed.begin_epoch(held.copied().collect());
@@ -607,6 +611,18 @@ pub(crate) mod tests {
         respond(&mut state, &SLICES, [WHOLE; 2], &SLICES);
         respond(&mut state, &[slice(0, 1), SLICES[1]], [WHOLE; 2], &SLICES);
         assert_eq!(report(&state), Some(vec![slice(0, 1)]));
+    }
+
+    #[test]
+    fn a_volume_that_opens_within_the_epoch_has_nothing_begun_anew() {
+        let mut state = LocalState::default();
+        let switches = [1, 2].map(|count| {
+            let mut response = response(CommitNumber(count as u64), &SLICES[..count]);
+            response.assignments.volume_count = Some(count);
+            state.adopt(response, vec![], Instant::now(), &|_, _| vec![]);
+            (state.unread.switches, state.volumes.len())
+        });
+        assert_eq!(switches, [(1, 1), (1, 2)]);
     }
 
     pub fn begin_change(state: &mut LocalState, bound: Duration) {

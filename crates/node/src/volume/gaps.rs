@@ -218,9 +218,9 @@ impl Gaps {
         &self.slices
     }
 
-    pub(super) fn behind(&self) -> BTreeSet<Slice> {
+    pub(super) fn behind(&self, at_once: bool) -> BTreeSet<Slice> {
         let lags = self.exposed.values().flatten();
-        lags.filter(|(_, lag)| lag.is_behind()).map(|(&slice, _)| slice).collect()
+        lags.filter(|(_, lag)| at_once || lag.is_behind()).map(|(&slice, _)| slice).collect()
     }
 
     pub(super) fn has_no_copy(&self) -> bool {

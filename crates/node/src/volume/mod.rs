@@ -48,6 +48,9 @@ pub struct FollowedVolume {
     /// The recount has been all the way round in this epoch (rule 3).
     is_counted: bool,
     behind: BTreeSet<Slice>,
+    /// The node has restarted, and has yet to lack nothing here. Gateways take seconds to find it
+    /// again, so it goes on missing uploads after it has fetched those that it came back without.
+    is_returning: bool,
     /// When it last forgot all that it had found out: at a switch, or to load its live set anew.
     began: Instant,
     /// When this epoch's survey of the previous holders began, once it has ended.
@@ -71,12 +74,18 @@ impl FollowedVolume {
             count_from: Extent(0),
             is_counted: false,
             behind: BTreeSet::new(),
+            is_returning: false,
             began: Instant::now(),
             surveyed: None,
             is_sure: false,
             windows: Windows::default(),
             dropped: StripeSet::new(),
         }
+    }
+
+    /// One that the node had before it restarted.
+    pub fn resumed(size: PageSize) -> FollowedVolume {
+        FollowedVolume { is_returning: true, ..FollowedVolume::new(size) }
     }
 
     pub fn live_set(&self) -> &LiveSet {
@@ -151,7 +160,9 @@ impl FollowedVolume {
             let has_shown = |began: Instant| !gaps.has_no_copy() || began.elapsed() > BEHIND_AFTER;
             gaps.slivers().all(|(_, count)| count == 0) || self.surveyed.is_some_and(has_shown)
         });
-        self.behind = self.gaps.behind();
+        self.behind = self.gaps.behind(self.is_returning);
+        let is_healed = |gaps: &Gaps| gaps.slivers().all(|(_, count)| count == 0);
+        self.is_returning &= !(self.behind.is_empty() && self.gaps().is_some_and(is_healed));
         if self.whole_at.elapsed() > BEHIND_AFTER {
             self.behind.extend(self.gaps.slices());
         }

@@ -193,7 +193,11 @@ async fn a_previous_holder_counts_as_asked_only_if_it_answered_for_every_window(
 
 /// Gives whether the node is behind after each step: a wait in seconds, and what it then lacks.
 async fn behind_after(steps: &[(u64, &[u64])]) -> Vec<bool> {
-    let (mut rig, mut behind) = (Rig::counted(0..0, 0..0), vec![]);
+    behind_in(Rig::counted(0..0, 0..0), steps).await
+}
+
+async fn behind_in(mut rig: Rig, steps: &[(u64, &[u64])]) -> Vec<bool> {
+    let mut behind = vec![];
     for &(seconds, lacking) in steps {
         sleep(Duration::from_secs(seconds)).await;
         rig.live |= set(lacking.iter().copied());
@@ -214,6 +218,14 @@ async fn a_node_that_always_lacks_the_newest_upload_is_not_behind() {
 async fn a_node_that_goes_on_lacking_one_upload_is_behind_until_it_has_it() {
     let steps: [(u64, &[u64]); 4] = [(2, &[1]), (2, &[1, 2]), (2, &[1, 3]), (2, &[])];
     assert_eq!(behind_after(&steps).await, [false, false, true, false]);
+}
+
+#[tokio::test(start_paused = true)]
+async fn a_node_that_has_restarted_is_behind_until_it_has_once_lacked_nothing() {
+    let mut rig = Rig { volume: FollowedVolume::resumed(SIZE), ..Rig::loading(0..1, 0..0) };
+    rig.volume.begin_epoch(vec![SLICE]);
+    let steps: [(u64, &[u64]); 5] = [(0, &[0]), (1, &[0, 1]), (1, &[1]), (1, &[]), (1, &[2])];
+    assert_eq!(behind_in(rig, &steps).await, [false, true, true, false, false]);
 }
 
 #[tokio::test(start_paused = true)]
