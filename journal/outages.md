@@ -18,11 +18,36 @@ A longer `dead-after` only made the stall longer. So the two decisions are now a
 - **Slices come back.** A switch notes on each failed node which slices it took. When nodes with over f/2 of those are well again, a change gives the planner those slices as previous holders' copies, which it prefers already. That works after their release too, since a node keeps what is released for three days. It supersedes only a change that is still replacing them.
 - **Flapping.** My first idea was to delay each further return. That leaves a sound rack empty for longer and longer. Instead each return doubles that node's next wait, so a rack that flaps soon just keeps what it has. One that comes and goes every two minutes makes six changes, and then none.
 
+In the simulator, with 30 nodes in ten racks (`scripts/simulate 1 --outage NAME`), by this change alone:
+
+| | before | now |
+| --- | --- | --- |
+| `blip`: away for 5 minutes, and a node's data takes a day | a change takes the rack's slices for good | no change. It fetches no more than it missed |
+| `back-in-a-change`, `back-after-a-change`: away for longer than the wait | the same | a second change within 15 s of its return. It fetches no more than it missed |
+
 ## Uploads: a detour
 
 [`detour.rs`](../crates/protocol/src/fleet/detour.rs). A gateway sends new extents only to volumes that have n − f shards by its own links. If there is none it calls `OpenDetour`. The coordinator probes the suspects, and counts a node as away only if that fails and no coordinator has heard it for 2 s. So a gateway that is itself cut off opens nothing. It then deals one empty volume over the other nodes, in one transaction, within the epoch.
 
 The floor is the two waits that tell silence from slowness: 1 s for the gateway, whose peers beat every 0.5 s, and 1 s for the probe. Confirming takes 1 s more until the nodes count as dead, as a round of marks waits that long for all but f.
+
+### The two designs
+
+The other was to switch at once, and put off the repair: [switch-at-once.patch](patches/switch-at-once.patch). On the same fleet, with an upload every half second:
+
+| two racks are away | | before | a switch | a detour |
+| --- | --- | --- | --- | --- |
+| `fifth`: for 20 s | slowest upload, s | 30.7 | **2.2** | 3.3 |
+| | changes | 1 | 6 | **0** |
+| | fetched by the other racks, kB | 2,189 | 432 | **0** |
+| | times that all was read back | 0.9 | 1.2 | **0.01** |
+| `flapping`: ten times for 8 s | slowest upload, s | 30.7 | 3.2 | 3.3 |
+| | changes; new volumes | 1; 0 | 58; 0 | **0; 1** |
+| `in-a-change` | times that it is superseded | | 6 | **0** |
+| | times that all was read back | | 2.0 | **1.1** |
+
+Before, an outage lasted until an upload had succeeded. Both designs have somewhere to write after 2.05 s. The switch is a second quicker, since it replaces the mark replicas too.
+The prototype is crude, and makes six changes where a finished one would make two. But two are too many. Rule 3 has each switch begin all reading back anew, so a rack that flaps daily would keep the archive's change from ever finishing. It also moves every volume's slices, voids every acknowledgement, and hands on the record of edits, all for nodes that will be back in a minute.
 
 ### What a volume within an epoch would have broken
 
@@ -31,13 +56,25 @@ Until now only a switch gave out slices, and much went by the epoch alone.
 | | the rule now |
 | --- | --- |
 | A node takes slivers before it hears of their volume, and its assignments of the same epoch then said that they were released. With no delay it deleted them | Assignments count the volumes, and release none beyond |
-| Any new slice had a node begin its reading back and healing anew, and so restarted a running change | A new volume doesn't |
-| A ledger that catches up took the fleet from the last switch's row | A detour has such a row. It is on the mark replicas before any sliver is sent, since the lease's mark takes it along |
+| Any new slice had a node begin its reading back and healing anew, and so restarted a running change | A new volume doesn't. I had expected it to read everything twice, but slices that have been reported stay so: 1.19 times, and now 1.10 |
+| A ledger that catches up took the fleet from the last switch's row | A detour has such a row. Without it the simulator's catch-up lost 26 blobs. It is on the mark replicas before any sliver is sent, since the lease's mark takes it along |
 | Two copies of the ledger might each open a volume of one number | The change lists its detours' commits. If two lists differ, it takes a scan |
 | A scan takes a volume for unused if no mark replica has counted it | Gateways send `Successors` again when the count grows |
 | A gateway asked for a newer view only if it might have missed a switch | Or a volume |
 
-The model check has a volume that opens before a change or in it: no violation in three searches of 0.5 to 0.7 million states. Without the first rule it loses a stripe in eight steps.
+The model check has a volume that opens before a change or in it: no violation in three searches of 0.5 to 0.7 million states. Without the first rule it loses a stripe in eight steps. `--case outages` draws detours among restores, failovers and the other faults.
+
+## On the packaged fleet
+
+The same faults as at the top, on a debug build at a load of 150 to 300, together with the upload's new path. Each is one run. No upload failed or got 503, and no sound node was left without shards.
+
+| fault | longest stall, s: before; now | changes |
+| --- | --- | --- |
+| a machine and a node frozen for 70 s | 31; 1.6 | 2 |
+| two machines cut off for 70 s | 31; 4.5 | 2 |
+| one cut off for 40 s, and 20 s later another | 30; 2.1 | 4 |
+
+That fleet stores so little that the wait is its least, 30 s. With two machines cut off for 20 s, four clients each sent 601 MB of 600, where they had sent 685 to 1,083 and one had failed. No change began.
 
 ## What is left
 

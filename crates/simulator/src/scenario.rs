@@ -88,6 +88,8 @@ pub struct FaultMix {
     pub fscks_rot: bool,
     /// Whether gateways get bursts of uploads whose editors hang up.
     pub floods: bool,
+    /// Whether the holders of over f shards often go away together, for seconds.
+    pub outages: bool,
 }
 
 const KINDS: [Kind; 21] = {
@@ -220,6 +222,7 @@ impl Scenario {
                 wipes_after_recovery: false,
                 fscks_rot: false,
                 floods: random_bool(0.25),
+                outages: false,
             },
         }
     }

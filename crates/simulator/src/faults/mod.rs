@@ -104,6 +104,7 @@ impl Faults {
             match random_range(0..60) {
                 0 if mix.every_role => self.take_ledger_away(),
                 1 if mix.every_role && mix.beyond_f => self.cut_all_power(),
+                2..12 if mix.outages => self.take_many_away(),
                 _ => self.deal_one(one_of(&mix.kinds)),
             }
         }
@@ -270,6 +271,20 @@ impl Faults {
 
     fn cut_all_power(self: &Rc<Self>) {
         self.begin_everywhere(self.cluster.servers(), Kind::PowerCut, self.draw_time());
+    }
+
+    /// Up to 2f shards, with those that are away already.
+    fn take_many_away(self: &Rc<Self>) {
+        let mut nodes = self.cluster.all(Role::Node);
+        rand::seq::SliceRandom::shuffle(&mut nodes[..], &mut rand::rng());
+        let (kind, time) =
+            (one_of(&[Kind::Kill, Kind::Freeze, Kind::Partition]), random_range(2.0..8.0));
+        for victim in nodes.into_iter().filter(|it| !it.has_fault(|_| true)) {
+            let is_away = |it: &Server| it.name() == victim.name() || it.has_fault(Kind::disables);
+            if budget::shards_with(&self.cluster, is_away) <= 2 * self.tolerance() {
+                self.begin(victim, kind, Some(seconds(time)));
+            }
+        }
     }
 
     fn take_ledger_away(&self) {

@@ -3,16 +3,16 @@
 
 mod halfway;
 
-use std::{rc::Rc, time::Duration};
+use std::{cell::RefCell, rc::Rc, time::Duration};
 
 use clap::ValueEnum;
 use futures::FutureExt;
 use protocol::{
-    Certificate, Epoch, Scheme,
+    Axis, Certificate, Epoch, Scheme, Shard, StripeId,
     fleet::Setting,
     fsck::FsckScope,
-    report::{NodeState, Status},
-    to_coordinator::ChangeSetting,
+    report::Status,
+    to_coordinator::{ChangeSetting, Maintain},
 };
 use testkit::fault::Role;
 use tokio::time::sleep;
@@ -56,6 +56,8 @@ pub enum Outage {
     ThenAFailover,
     /// After it the ledger is lost, and rebuilt from the nodes
     ThenARebuild,
+    /// A rack reboots, and the gateway is slow to find it again. Then the next is to go
+    RollingReboot,
 }
 
 impl Outage {
@@ -76,6 +78,7 @@ impl Outage {
                 self.one_rack(&cluster).await
             }
             Outage::Halfway => halfway::run(&cluster).await,
+            Outage::RollingReboot => rolling_reboot(&cluster).await,
             Outage::GatewayCutOff => gateway_cut_off(&cluster).await,
             _ => self.beyond_f(&cluster, shape.blobs).await,
         }
@@ -194,7 +197,7 @@ impl Outage {
         }
         drop(cuts);
         sleep(seconds(15.0)).await;
-        let without_shards = idle_nodes(&await_status(cluster, |_| true).await);
+        let without_shards = idle_nodes(cluster);
         set_rate(cluster, FAST).await;
         await_status(cluster, is_whole).await;
 
@@ -230,6 +233,55 @@ async fn gateway_cut_off(cluster: &Cluster) -> Option<Failure> {
         ("seconds by which the upload was too early", (45.0 - took).max(0.0), 0.0),
         ("changes or new volumes", u8::from(after != before).into(), 0.0),
     ])
+}
+
+async fn rolling_reboot(cluster: &Rc<Cluster>) -> Option<Failure> {
+    let (first, next) = (racks(cluster, 0..1), racks(cluster, 1..2));
+    let missed = RefCell::new(vec![]);
+    let load = async {
+        loop {
+            let blob = upload(cluster, BLOB_BYTES / 20).await;
+            missed.borrow_mut().extend(blob.stripes.iter().map(|it| it.stripe.id));
+            sleep(seconds(0.2)).await;
+        }
+    };
+    let names = Vec::from_iter(first.iter().map(|it| it.name().to_owned()));
+    let to_them = move |it: &Route| names.iter().any(|name| name == it.server);
+    let maintain =
+        Maintain { names: next.iter().map(|it| it.name().into()).collect(), seconds: 60 };
+    let agree = async || {
+        let maintain = maintain.clone();
+        cluster.ask(async move |client| client.command(maintain).await).await
+    };
+    let operate = async {
+        first.iter().for_each(|it| it.stop());
+        let cut = cluster.world.network.cut(cluster.console.name(), to_them);
+        sleep(seconds(3.0)).await;
+        first.iter().for_each(|it| it.start(cluster));
+        let reconnect = async {
+            sleep(seconds(8.0)).await;
+            drop(cut);
+        };
+        let lacked = async {
+            eventually("the next rack may go", 60.0, &agree).await;
+            let (fleet, missed) = (cluster.fleet().expect("it has uploaded"), missed.borrow());
+            let lacks = |node: &Rc<Server>, id: &StripeId| {
+                let (store, holder) = (node.store().expect("it runs"), fleet.find(node.name()));
+                (0..).map(Shard).zip(fleet.assignments(id.volume)).any(|(shard, it)| {
+                    Some(it.holder) == holder
+                        && !store.holds(id.slice(shard), Axis::Primary, id.number)
+                })
+            };
+            missed.iter().filter(|id| first.iter().all(|node| lacks(node, id))).count()
+        };
+        tokio::join!(lacked, reconnect).0
+    };
+    let lacked = tokio::select! {
+        biased;
+        lacked = operate => lacked,
+        never = load => never,
+    };
+    judge(&[("stripes that the whole rack lacked when the next was let go", lacked as f64, 0.0)])
 }
 
 async fn rebuild_from_nothing(cluster: &Rc<Cluster>) {
@@ -281,8 +333,9 @@ fn is_whole(status: &Status) -> bool {
     !status.changing && status.margin_shards == status.tolerate as i64
 }
 
-fn idle_nodes(status: &Status) -> f64 {
-    status.nodes.iter().filter(|it| it.state != NodeState::Active).count() as f64
+fn idle_nodes(cluster: &Cluster) -> f64 {
+    let shares = cluster.fleet().expect("it has uploaded").shares();
+    shares.iter().filter(|it| it.held == 0).count() as f64
 }
 
 /// On all the nodes together.
