@@ -14,7 +14,7 @@ A longer `dead-after` only made the stall longer. So the two decisions are now a
 
 [`absence.rs`](../crates/protocol/src/fleet/absence.rs). A change for failed nodes waits three times `dead-after` as before, and then a hundredth of the time that a node's data takes at the repair rate, up to 15 minutes. A hundredth makes that 14 minutes for a day, and nothing in a small fleet. A scheduled change waits too, since it would replace them as well.
 
-- **It goes by the margin, and not by who is away.** A stripe that was written while rack A was away has nothing to spare if B dies just as A returns. The margin counts A until it has healed. The wait shrinks in a line from a margin of 0 to nothing at −f.
+- **It goes by the margin, and not by who is away.** A stripe that was written while rack A was away has nothing to spare if B dies just as A returns. The margin counts A until it has healed. The wait shrinks in a line as the margin falls from 0 to −f, but only to a tenth. At first it went to nothing, and two racks that rebooted together would then have restarted the weekly change, to gain 90 s on a repair of days.
 - **Slices come back.** A switch notes on each failed node which slices it took. When nodes with over f/2 of those are well again, a change gives the planner those slices as previous holders' copies, which it prefers already. That works after their release too, since a node keeps what is released for three days. It supersedes only a change that is still replacing them.
 - **Flapping.** My first idea was to delay each further return. That leaves a sound rack empty for longer and longer. Instead each return doubles that node's next wait, so a rack that flaps soon just keeps what it has. One that comes and goes every two minutes makes six changes, and then none.
 
@@ -80,5 +80,5 @@ That fleet stores so little that the wait is its least, 30 s. With two machines 
 
 - **No volume ever closes.** So at most four open in an epoch, and a fleet gets no more than four times the volumes that it needs, and 16. In the archive that is about 100 outages beyond f, after which uploads wait for a change again. To close one, its stripes would have to be copied to new numbers.
 - **A detour is thick until the next change.** Round two racks of ten, each of the others has 125 shards of it. It is written only while no other volume will do, but `maintenance` of a whole rack is refused, and `ShardtideDomainOverF` fires. With `auto-epoch` at `never` that would last, so none opens.
-- With 2f shards away the wait is only three times `dead-after`, and that change does supersede a running one.
+- With 2f shards away the wait is two minutes at most, and that change does supersede a running one.
 - Nodes that heartbeat, but that neither gateways nor coordinators can call, are gone round only after `dead-after`.

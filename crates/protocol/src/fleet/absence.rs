@@ -18,6 +18,10 @@ const SHARE_OF_COST: f64 = 0.01;
 /// up to this. That outlasts a reboot, or a switch's restart.
 const LONGEST_WAIT: Duration = Duration::from_secs(15 * 60);
 
+/// This part of that is left with nothing to spare. It delays the repair by a thousandth of its time,
+/// and saves two racks that reboot together from restarting the weekly change.
+const LEAST_PART: f64 = 0.1;
+
 /// What a node has lost by failing.
 #[derive(Clone, Debug, Default, PartialEq, Eq, Hash, Serialize, Deserialize)]
 pub struct Absence {
@@ -44,7 +48,7 @@ impl Member {
 
 impl Fleet {
     /// The part of the wait that goes by what these slices store. It is whole while every stripe has
-    /// n − f shards, and gone when one may have only n − 2f. Missed writes count, so that is by the
+    /// n − f shards, and least when one may have only n − 2f. Missed writes count, so that is by the
     /// margin and not by who is away.
     pub(super) fn wait_for_cost(&self, evidence: &Evidence, slice_bytes: &[u64]) -> Duration {
         let mut stored = vec![0; self.members.len()];
@@ -55,7 +59,8 @@ impl Fleet {
         let Some(bytes) = failed.map(|(_, bytes)| bytes).max() else { return Duration::ZERO };
         let seconds = SHARE_OF_COST * bytes as f64 / self.repair_rate().max(1) as f64;
         let f = self.code.tolerance() as f64;
-        let to_spare = (1.0 + self.margin_by(evidence, |_| false) as f64 / f).clamp(0.0, 1.0);
+        let to_spare =
+            (1.0 + self.margin_by(evidence, |_| false) as f64 / f).clamp(LEAST_PART, 1.0);
         Duration::from_secs_f64(to_spare * seconds.min(LONGEST_WAIT.as_secs_f64()))
     }
 

@@ -56,7 +56,7 @@ fn the_wait_goes_by_the_cost_and_by_what_the_weakest_stripe_has_to_spare() {
         (DAY, 2, 894),
         (30 * DAY, 2, 930),
         (30 * DAY, 3, 480),
-        (30 * DAY, 4, 30),
+        (30 * DAY, 4, 120),
     ] {
         let mut racks = Racks::new(cost);
         racks.set_away(0..away, true);
@@ -70,7 +70,7 @@ fn a_rack_that_is_back_but_has_missed_writes_shortens_the_wait_for_the_next() {
     let of_last_rack = racks.fleet.committee.iter_mut().flatten().filter(|it| it.holder.0 >= 18);
     of_last_rack.for_each(|it| it.contents = Contents::Lacking);
     racks.set_away(0..2, true);
-    assert_eq!(racks.run(1000), Some((Trigger::Failures, 30)));
+    assert_eq!(racks.run(1000), Some((Trigger::Failures, 120)));
 }
 
 #[test]
