@@ -12,9 +12,9 @@ For a minute the slower nodes answer late, by 0.6 to 1.4 times the figure below.
 
 - **A wait that comes after the middle node's answer, or is the ledger's, is excused,** up to 3 s on top of the target.
 - **But not without bounds,** since in a steady overload of unequal disks only the slower ones have a queue. The excuse covers at most 1.5 times the rate that the gateway has lately had.
-  It ends as the middle node's own delay nears 0.75 s, and for a minute once an eighth of the work has been abandoned.
+  It doesn't grow while the gateway is congested. It ends as the middle node's own delay nears 0.75 s, and for a minute once an eighth of the work has been abandoned.
 - **A calm gateway keeps room for 3 s of its usual rate.** A round lasts as long as its stripes do, so the limit hears of a delay only after it has had to cover it. One late round doesn't take that room away.
-- **Any other delay is tested by the cuts themselves.** If the load has fallen by a quarter, to below the usual rate, and the delay is as before, the target moves above it.
+- **Any other delay is tested by the cuts themselves.** If the load has fallen by a quarter, to below half of the usual rate, and the delay is as before, the target moves above it.
 - **A crowd in which clients hang up is an overload.** After a stall, the door's line was as long as the clients' timeout, so each was let in just before it left. Such work was too brief to count as late,
   so the gateway never saw saturation, and in one run of two the backlog never drained.
 - **A silent coordinator is left in a quarter of a second,** and not in 1.25. After 80 ms of quiet the gateway [knocks](../crates/wire/src/any_of.rs) on it, and after 160 on the next. It moves only if that one answers and the first still hasn't.
@@ -30,14 +30,13 @@ One seed each, in the model. The least p99 that is possible is 1.4 times the wai
 | 2 s | 33; 5,678; 60 | 2.8; 0; 63 |
 | 3 s | 38; 16,600; 18 | 4.3; 0; 62 |
 | 4 s | 39; 19,472; 10 | 6.9; 0; 61 |
-| 5 s | 39; 19,382; 7 | **43; 3,011; 36** |
-| all nodes take 3 s | 38; 16,600; 18 | **16; 1,109;** 62 |
-| a stall of 9 s, and tries of 5 s | 39; 25,518; 10 | 13; 313; 64 |
+| 5 s | 39; 19,382; 7 | **44; 4,029; 35** |
+| all nodes take 3 s | 38; 16,600; 18 | **27; 2,600;** 59 |
+| a stall of 9 s, and tries of 5 s | 39; 25,518; 10 | 14; 277; 64 |
 | a flood of four times the capacity: the queue at the nodes, s; saved a second | 1.4; 102 | 1.4; 102 |
-| the same, if only the slower nodes have the queue | 1.4; 102 | **5.3;** 100 |
-| the capacity falls to half of the load, with tries of 5 s: saved a second | 32 | **22** |
+| the capacity falls to half of the load, with tries of 5 s: saved a second | 32 | **21 to 29** |
 
-The last two rows are what it costs. In the last, the room that was kept is 6 s of work, whose clients time out once.
+The last row is what it costs: the room that was kept is 6 s of work, whose clients time out once.
 
 ## What failed
 
@@ -50,6 +49,7 @@ We wanted a rule that needs no word of where the wait was. Each of three was foo
 | Keep room for 4 s, and test by cuts only | 7 to 9 s | A flood of 1.2 times lost up to three tenths, with tries of 5 s |
 | Excuse the tail, with no bound by the usual rate | 4.2 s | The limit doubled on old evidence, and a flood's queue reached 13 s |
 | The same with that bound, but whatever the middle node's delay | 4.3 s | The simulator's flood lost 0.68. Rounds of marks wait in the nodes' queue, and were taken for the ledger |
+| The same, with an excuse that may grow in a flood, and a test by cuts that needs only three quarters of the usual rate | 4.3 s | A flood's queue at the slower nodes was 5.3 s, and in the simulator two changes of three missed their bound. It did halve the p99 when all nodes were slow |
 
 ## Left
 

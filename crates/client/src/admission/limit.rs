@@ -149,7 +149,7 @@ impl Limit {
         next.cuts = is_cut.then_some(Cuts { at_least, ..cuts });
         next.target = match is_cut {
             // The cuts have cost throughput, and gained no time.
-            true if load < cuts.load.min(next.usual_load_for(delay)) * 3 / 4 => {
+            true if load < (cuts.load * 3 / 4).min(next.usual_load_for(delay) / 2) => {
                 (unexcused + TARGET).min(SLOWEST_TARGET)
             }
             true if at_least >= ROUNDS_AT_LEAST => {
@@ -173,7 +173,9 @@ impl Limit {
         let growth =
             (needed / round.load as f64).min(PROMPT.div_duration_f64(round.common_delay()));
         let bearable = round.delay.mul_f64(growth.min(8.0));
-        round.held_up.min(EXCUSED).min(bearable.saturating_sub(self.target))
+        // In a flood each excuse would lengthen the queue, and so earn the next.
+        let most = if self.is_congested() { self.excused } else { EXCUSED };
+        round.held_up.min(most).min(bearable.saturating_sub(self.target))
     }
 
     fn size_after(&self, round: Round, share: usize) -> usize {
@@ -300,12 +302,13 @@ mod tests {
     #[test]
     fn a_wait_for_others_is_excused_for_the_usual_rate_while_clients_put_up_with_it() {
         let usual = Usual { finished: 400.0 * FIXED_COST as f64, seconds: 20.0 };
-        for (why, (load, delay, held_up, was_abandoned), size) in [
-            ("slow nodes", (60, 2000, 1800, false), 85),
-            ("a queue at all of them", (60, 2000, 0, false), 30),
-            ("too slow for clients", (60, 2000, 1800, true), 30),
-            ("more than the usual rate needs", (120, 2000, 1800, false), 90),
-            ("beyond any excuse", (120, 4000, 3800, false), 90),
+        for (why, (load, delay, held_up, was_abandoned), late_rounds, size) in [
+            ("slow nodes", (60, 2000, 1800, false), 1, 85),
+            ("in a flood", (60, 2000, 1800, false), 2, 30),
+            ("a queue at all of them", (60, 2000, 0, false), 1, 30),
+            ("too slow for clients", (60, 2000, 1800, true), 1, 30),
+            ("more than the usual rate needs", (120, 2000, 1800, false), 1, 90),
+            ("beyond any excuse", (120, 4000, 3800, false), 1, 90),
         ] {
             let (delay, held_up) = (time(delay), time(held_up));
             let round = Round {
@@ -317,7 +320,7 @@ mod tests {
                 was_abandoned,
                 ..Round::default()
             };
-            let after = Limit { usual, ..limit((load, 1000, 2)) }.after(round, 0);
+            let after = Limit { usual, ..limit((load, 1000, late_rounds)) }.after(round, 0);
             assert_eq!((after.size + FIXED_COST / 2) / FIXED_COST, size, "{why}");
         }
     }
