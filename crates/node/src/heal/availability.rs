@@ -12,7 +12,7 @@ use protocol::{
 };
 use tokio::time::{Instant, sleep, timeout};
 
-use super::{contact::Contact, missing::MissingSet};
+use super::{contact::Contact, missing::MissingSet, speeds::Delay};
 use crate::{
     Node,
     help::IDLE_AFTER,
@@ -235,7 +235,7 @@ impl AvailabilityMap {
             };
             awaited.remove(&node);
             if matches!(&answer, Err(wire::Error::Refused(why)) if *why == hung()) {
-                me.healing.stuck_peers.note(node, Duration::ZERO);
+                me.healing.speeds.note(Delay::Stuck, node, Duration::ZERO);
             }
             let Ok(holdings) = answer else { continue };
             last = Instant::now();

@@ -1,10 +1,6 @@
 //! The course of a [`Pass`]: it asks its peers what they have, and then copies or rebuilds.
 
-use std::{
-    collections::BTreeSet,
-    sync::{Arc, atomic::Ordering::Relaxed},
-    time::Duration,
-};
+use std::{collections::BTreeSet, sync::Arc, time::Duration};
 
 use futures::future::join_all;
 use protocol::{Epoch, RpcError, Scheme, StripeId, Volume, to_coordinator::GetRoster};
@@ -13,9 +9,10 @@ use tokio::time::Instant;
 use super::{
     availability::AvailabilityMap,
     contact::{Contact, Describer},
+    course::{Offer, Outcome},
     describe::describers,
     missing::MissingSet,
-    pass::{PASS_FOR, Pass},
+    pass::{PASS_FOR, Pass, RoleInChange},
     strategy::{PAUSES, QUERIES_A_PASS},
 };
 use crate::{
@@ -29,42 +26,43 @@ use crate::{
 const HURRY_FOR: Duration = Duration::from_secs(3);
 
 impl Pass<'_> {
-    /// Returns whether it wrote anything. If what it presumed of its peers proves wrong, it begins
-    /// again at once and asks any suspects, and then all, so that this window of stripes gets every try.
-    pub async fn run(&self, missing: MissingSet) -> bool {
+    /// If what it presumed of its peers proves wrong, it begins again at once and asks any suspects, and
+    /// then all, so that this window of stripes gets every try.
+    pub async fn run(&self, missing: MissingSet) -> Outcome {
         let missing = self.missing.get_or_init(|| missing);
         let mut presumed = self.fetch(missing.clone()).await;
         let mut has_suspects = !self.suspects.lock().is_empty();
-        while presumed == Ok(true) && self.misled.load(Relaxed) {
-            self.upset.store(false, Relaxed);
-            self.misled.store(!std::mem::take(&mut has_suspects), Relaxed);
+        while presumed == Ok(true) && self.outcome().misled {
+            self.record(|it| (it.failed, it.misled) = (false, !std::mem::take(&mut has_suspects)));
             presumed = self.fetch(self.node.review(self.volume, missing).left).await;
         }
         self.note(presumed.map(drop));
-        self.progressed.load(Relaxed)
+        self.outcome()
     }
 
     /// The longest pause after this pass. If it only waits for others' copies, to ask them much more
     /// often than they finish a batch would be most of the traffic at a low rate.
     pub fn longest_pause(&self) -> Duration {
-        let only_waits = self.awaits_copies.load(Relaxed) && !self.upset.load(Relaxed);
-        let bytes = if only_waits { self.copy_batch_bytes() } else { 0 };
+        let Outcome { awaits_copies, failed, .. } = self.outcome();
+        let bytes = if awaits_copies && !failed { self.copy_batch_bytes() } else { 0 };
         PAUSES.1.max(Duration::from_secs_f64(bytes as f64 / self.node.receiving.rate() as f64))
     }
 
     /// Returns whether it presumed what some nodes have.
     async fn fetch(&self, mut missing: MissingSet) -> Result<bool, RpcError> {
         let roster = self.node.coordinators.call(&GetRoster(self.volume)).await?;
-        self.has_had_roster.store(true, Relaxed);
+        self.record(|it| it.had_roster = true);
         let describer =
             |(node, shard)| Describer { node, shard, contact: Contact::new(&roster, node) };
         *self.describers.lock() =
             describers(&roster, missing.shards()).into_iter().map(describer).collect();
-        self.is_troubled.store(roster.troubled.contains(&self.me), Relaxed);
+        let is_troubled = roster.troubled.contains(&self.me);
+        let is_hurried = self.brief.stalled.min(self.brief.stalled_before) < HURRY_FOR;
         let mut availability = AvailabilityMap::new(self.volume, missing.stripes(), roster)
-            .for_pass(self.repair.epoch, self.stalled.min(self.stalled_before) < HURRY_FOR);
+            .for_pass(self.repair.epoch, is_hurried);
         let is_handoff = self.is_handoff(&availability, &missing);
-        self.is_in_scan.store(is_handoff && self.code.scheme() == Scheme::RedStuff, Relaxed);
+        let is_in_scan = is_handoff && self.code.scheme() == Scheme::RedStuff;
+        *self.role.lock() = RoleInChange { is_in_scan, is_troubled };
 
         // A healthy handoff needs only the previous holders, and troubles nobody else.
         let previous_holders = availability
@@ -82,7 +80,7 @@ impl Pass<'_> {
         {
             self.found(Finding::NoCopy(missing.without_copies()));
         }
-        if !copies.is_empty() && self.would_go_round(&availability, &all) {
+        if !copies.is_empty() && self.turn_down_offer(&availability, &all) {
             copies.drain(..).for_each(|(_, has)| missing.merge(has));
         }
         if self.actions(&availability).doubt_copies {
@@ -93,21 +91,20 @@ impl Pass<'_> {
         Ok(presumes)
     }
 
-    /// Decides about copies that are on offer: they are rebuilt instead, or get until their time is up.
-    fn would_go_round(&self, availability: &AvailabilityMap, missing: &MissingSet) -> bool {
-        if !self.is_overdue() {
-            self.yields.store(true, Relaxed);
-        } else if self.is_handoff(availability, missing)
-            // The bound allows for the rebuild of f shards, and no more.
-            && (availability.shards_moving() <= self.code.tolerance() || self.source_trickles)
-        {
-            self.goes_round.store(true, Relaxed);
-        }
-        self.goes_round()
+    /// Decides about copies that are on offer, and says whether they are to be rebuilt instead.
+    fn turn_down_offer(&self, availability: &AvailabilityMap, missing: &MissingSet) -> bool {
+        let over_f_move = availability.shards_moving() > self.code.tolerance();
+        let is_handoff = self.is_handoff(availability, missing);
+        let offer = self.brief.about_an_offer(is_handoff, over_f_move, Instant::now());
+        self.record(|it| {
+            it.copied |= offer == Offer::CopyInTime;
+            it.went_round |= offer == Offer::Rebuild;
+        });
+        self.outcome().went_round
     }
 
     fn is_handoff(&self, availability: &AvailabilityMap, missing: &MissingSet) -> bool {
-        !self.is_for_missed && missing.shards().any(|it| availability.is_moving(it))
+        !self.brief.is_for_missed && missing.shards().any(|it| availability.is_moving(it))
     }
 
     /// Copying still gets its try, in case it is rebuilding that can't be done. If that brings
@@ -115,9 +112,9 @@ impl Pass<'_> {
     async fn try_copies(&self, copies: Vec<(Contact, MissingSet)>, missing: &mut MissingSet) {
         for (from, has) in copies {
             self.copy(from.peer(self.node), &has).await;
-            if !self.progressed.load(Relaxed) {
+            if !self.outcome().wrote {
                 missing.merge(has);
-                self.upset.store(false, Relaxed);
+                self.record(|it| it.failed = false);
             }
         }
     }
@@ -150,7 +147,7 @@ impl Pass<'_> {
             let mut rest = missing.clone();
             let late = availability.take_copies_but(&tried, &mut rest);
             // If going round brings nothing, copying gets its turn again.
-            if !late.is_empty() && !self.would_go_round(&availability, &missing) {
+            if !late.is_empty() && !self.turn_down_offer(&availability, &missing) {
                 missing = rest;
                 self.try_copies(late, &mut missing).await;
             }
@@ -172,18 +169,18 @@ impl Pass<'_> {
         // time.
         self.found(Finding::NoCopy(no_copy.without_copies()));
         // A previous holder that trickles may have answered only now.
-        match !copies.is_empty() && self.would_go_round(&availability, &missing) {
+        match !copies.is_empty() && self.turn_down_offer(&availability, &missing) {
             true => copies.clear(),
             false => missing = no_copy,
         }
         let availability = Arc::new(availability);
         tokio::join!(self.copy_all(copies), self.rebuild(&availability, &missing));
-        if !asks_everyone && !self.misled.load(Relaxed) {
+        if !asks_everyone && !self.outcome().misled {
             self.found(Finding::Lost(Lost::default()));
         }
         // Congestion silences a few helpers too, but repair gets on without those.
         if asks_everyone
-            && !self.progressed.load(Relaxed)
+            && !self.outcome().wrote
             && availability.shards_cut_off() > 0
             && availability.shards_out_of_reach() > self.code.tolerance()
         {
@@ -255,7 +252,10 @@ impl Node {
 
 #[cfg(test)]
 mod tests {
-    use std::{future::ready, sync::atomic::AtomicBool};
+    use std::{
+        future::ready,
+        sync::atomic::{AtomicBool, Ordering::Relaxed},
+    };
 
     use bytes::Bytes;
     use protocol::{
@@ -268,7 +268,7 @@ mod tests {
     use super::*;
     use crate::{
         answer::each,
-        heal::{log::RepairLog, stand_in, strategy::COPY_TIMEOUT},
+        heal::{course::Brief, log::RepairLog, stand_in, strategy::COPY_TIMEOUT},
     };
 
     #[tokio::test]
@@ -280,7 +280,7 @@ mod tests {
         roster.assignments[0].contents = protocol::fleet::Contents::Arriving;
         let availability = AvailabilityMap::new(Volume(0), StripeSet::new(), roster);
         let repair = RepairLog::default().begin(Volume(0), Epoch(1), &MissingSet::default());
-        let pass = Pass::new(&node, node.joined().unwrap(), &repair, Duration::ZERO, false);
+        let pass = Pass::new(&node, node.joined().unwrap(), &repair, Brief::default());
         pass.note_written(Purpose::Rebuild, 1);
         for survivor in 1..=10 {
             assert_eq!(node.state.lock().failed_in, None);
@@ -331,8 +331,12 @@ mod tests {
         let mut missing = MissingSet::default();
         missing.add(Axis::Primary, Shard(0), StripeSet::from([StripeNumber(0)]));
         let repair = RepairLog::default().begin(Volume(0), Epoch(1), &missing);
-        let pass = Pass::new(&node, node.joined().unwrap(), &repair, 2 * HURRY_FOR, false)
-            .following(Duration::ZERO);
+        let pass = Pass::new(
+            &node,
+            node.joined().unwrap(),
+            &repair,
+            Brief { stalled: 2 * HURRY_FOR, ..Brief::default() },
+        );
         let turns_to_others = async {
             assert_eq!(asked.recv().await, Some(leaver));
             while asked.recv().await == Some(leaver) {}
@@ -379,8 +383,9 @@ mod tests {
         let repair = RepairLog::default().begin(stripe.id.volume, Epoch(1), &missing);
         // On a busy machine a pass may not wait for every answer.
         for _ in 0..3 {
-            let pass = Pass::new(&node, node.joined().unwrap(), &repair, 2 * COPY_TIMEOUT, false);
-            pass.copying_until(copy_until).run(missing.clone()).await;
+            let stalled = 2 * COPY_TIMEOUT;
+            let brief = Brief { stalled, stalled_before: stalled, copy_until, ..Brief::default() };
+            Pass::new(&node, node.joined().unwrap(), &repair, brief).run(missing.clone()).await;
         }
         was_asked.load(Relaxed)
     }

@@ -22,7 +22,7 @@ use super::{
     availability::{AvailabilityMap, Role, Source},
     contact::Contact,
     pass::Pass,
-    slow_peers::{SLOW_AFTER, least_wait},
+    speeds::{Delay, SLOW_AFTER, least_wait},
 };
 use crate::{Node, watchdog::hung};
 
@@ -133,7 +133,7 @@ impl Node {
     ) -> Result<Primaries, RpcError> {
         let (mut primaries, mut failed) = (Primaries::new(), BTreeSet::new());
         let is_small = self.is_small_decode(code, stripe, availability);
-        let mut slow = BTreeSet::from_iter(self.healing.slow_for_decodes.slowest_first());
+        let mut slow = BTreeSet::from_iter(self.healing.speeds.slowest_first(Delay::InDecodes));
         while primaries.len() < stripe.layout(code).primaries_needed() {
             let have = primaries.clone();
             let choose = |failed: &_| choose(code, availability, stripe, &have, failed);
@@ -154,7 +154,9 @@ impl Node {
                 awaited.remove(&node);
                 failed.extend((!gave_all).then_some(node));
             }
-            awaited.iter().for_each(|&node| self.healing.slow_for_decodes.note(node, SLOW_AFTER));
+            awaited
+                .iter()
+                .for_each(|&node| self.healing.speeds.note(Delay::InDecodes, node, SLOW_AFTER));
             slow.append(&mut awaited);
         }
         Ok(primaries)
@@ -178,9 +180,7 @@ impl Node {
         };
         let calls = requests.into_iter().map(|(node, it)| (node, fetch(node, it))).collect();
         let mut answered = vec![];
-        for (node, (asked, given)) in
-            self.healing.late_peers.gather(calls, at_rate, are_spare).await
-        {
+        for (node, (asked, given)) in self.healing.speeds.gather(calls, at_rate, are_spare).await {
             answered.push((node, given.len() >= asked));
             primaries.extend(given.into_iter().map(|(_, shard, bytes)| (shard, bytes)));
         }

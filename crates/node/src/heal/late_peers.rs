@@ -1,30 +1,19 @@
 //! A survivor's wait for several peers at once. Only it can see which of them keeps the rest waiting,
 //! so it notes that for the holders, who [ask](GetLatePeers) when they fall behind.
 
-use std::{
-    collections::{BTreeMap, BTreeSet},
-    sync::Arc,
-    time::Duration,
-};
+use std::{collections::BTreeSet, sync::Arc, time::Duration};
 
 use futures::{FutureExt, StreamExt, stream::FuturesUnordered};
-use parking_lot::Mutex;
 use protocol::{
     NodeId, RpcError,
     to_survivor::{GetLatePeers, LatePeer},
 };
 use tokio::time::{Instant, timeout};
 
-use super::slow_peers::{SLOW_AFTER, TIMES_THE_USUAL};
+use super::speeds::{Delay, LOOK_EVERY, PeerSpeeds, SLOW_AFTER, TIMES_THE_USUAL};
 use crate::Node;
 
-const LOOK_EVERY: Duration = Duration::from_millis(125);
-
-/// How long each had been waited for, and when that was.
-#[derive(Default)]
-pub struct LatePeers(Mutex<BTreeMap<NodeId, (Duration, Instant)>>);
-
-impl LatePeers {
+impl PeerSpeeds {
     /// Gives the answers, for which a sound peer may need `at_rate`. It stops waiting for peers that
     /// are slow if they `are_spare`, which is told how long half of the peers took.
     pub async fn gather<T>(
@@ -48,7 +37,7 @@ impl LatePeers {
                     allowed.get_or_insert(TIMES_THE_USUAL * waited.max(at_rate));
                 }
             } else if let Some(late_by) = allowed.and_then(|it| waited.checked_sub(it)) {
-                self.note(&awaited, waited);
+                awaited.iter().for_each(|&it| self.note(Delay::Awaited, it, waited));
                 if late_by >= SLOW_AFTER
                     && are_spare(&awaited, (waited - late_by) / TIMES_THE_USUAL)
                 {
@@ -58,25 +47,6 @@ impl LatePeers {
         }
         answers
     }
-
-    fn note(&self, nodes: &BTreeSet<NodeId>, waited: Duration) {
-        let mut late = self.0.lock();
-        for &node in nodes {
-            if late.get(&node).is_none_or(|it| it.0 <= waited || !is_current(it.1)) {
-                late.insert(node, (waited, Instant::now()));
-            }
-        }
-    }
-
-    fn current(&self) -> Vec<LatePeer> {
-        let mut late = self.0.lock();
-        late.retain(|_, it| is_current(it.1));
-        late.iter().map(|(&node, &(waited, _))| LatePeer { node, waited }).collect()
-    }
-}
-
-fn is_current(noted: Instant) -> bool {
-    noted.elapsed() <= 3 * LOOK_EVERY
 }
 
 impl Node {
@@ -84,7 +54,8 @@ impl Node {
         self: Arc<Self>,
         _: GetLatePeers,
     ) -> Result<Vec<LatePeer>, RpcError> {
-        Ok(self.healing.late_peers.current())
+        let waits = self.healing.speeds.waits(Delay::Awaited).into_iter();
+        Ok(waits.map(|(node, waited)| LatePeer { node, waited }).collect())
     }
 }
 
@@ -105,16 +76,16 @@ mod tests {
             ([20, 30, 40, 60], 0, true, &[], 4),
             ([1, 1, 1, 60], 20, true, &[], 4),
         ] {
-            let peers = LatePeers::default();
+            let peers = PeerSpeeds::default();
             let calls = (0..).map(NodeId).zip(takes.map(Duration::from_secs).map(sleep)).collect();
             let (given, named) = tokio::join!(
                 peers.gather(calls, Duration::from_secs(at_rate), |_, _| are_spare),
-                sleep(Duration::from_secs(6)).map(|()| peers.current())
+                sleep(Duration::from_secs(6)).map(|()| peers.waits(Delay::Awaited))
             );
-            let named = Vec::from_iter(named.iter().map(|it| it.node.0));
+            let named = Vec::from_iter(named.iter().map(|it| it.0.0));
             assert_eq!((&named[..], given.len()), (late, answers), "{takes:?}");
             sleep(Duration::from_secs(1)).await;
-            assert!(peers.current().is_empty());
+            assert!(peers.waits(Delay::Awaited).is_empty());
         }
     }
 }

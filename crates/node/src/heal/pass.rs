@@ -1,14 +1,7 @@
 //! The state of one attempt to repair all that a volume is missing, which every method of repair
 //! shares. The [driver](super::driver) chooses among those.
 
-use std::{
-    collections::BTreeSet,
-    sync::{
-        OnceLock,
-        atomic::{AtomicBool, Ordering::Relaxed},
-    },
-    time::Duration,
-};
+use std::{collections::BTreeSet, sync::OnceLock, time::Duration};
 
 use parking_lot::Mutex;
 use protocol::{
@@ -21,6 +14,7 @@ use tokio::time::{Instant, timeout_at};
 use super::{
     availability::AvailabilityMap,
     contact::Describer,
+    course::{Brief, Outcome},
     log::Repair,
     missing::MissingSet,
     scheduler::Reservation,
@@ -44,152 +38,88 @@ pub struct Pass<'a> {
     pub code: Code,
     pub(super) repair: &'a Repair,
     pub volume: Volume,
-    /// How long earlier passes have made no progress on this volume, beyond what congestion
-    /// explains.
-    pub(super) stalled: Duration,
-    /// What that was when the previous pass began.
-    pub(super) stalled_before: Duration,
-    pub(super) is_for_missed: bool,
-    /// It is part of a change's [scan](crate::line).
-    pub(super) is_in_scan: AtomicBool,
-    /// This node has failed during the change.
-    pub(super) is_troubled: AtomicBool,
+    pub(super) brief: Brief,
+    outcome: Mutex<Outcome>,
     pub(super) ends: Mutex<Instant>,
-    /// Something has failed, so the plan may be wrong.
-    pub(super) upset: AtomicBool,
-    /// A rebuild has failed, or has found too few slivers.
-    pub(super) misled: AtomicBool,
+    /// All that the pass is for.
+    pub(super) missing: OnceLock<MissingSet>,
+    pub(super) role: Mutex<RoleInChange>,
+    pub(super) describers: Mutex<Vec<Describer>>,
     /// Survivors that have failed to give a sum.
     shunned: Mutex<BTreeSet<NodeId>>,
     /// The shards of those sums' terms.
     pub(super) suspects: Mutex<ShardSet>,
-    pub(super) progressed: AtomicBool,
-    pub(super) describers: Mutex<Vec<Describer>>,
-    /// It has left stripes until the leavers' successors have copied them.
-    pub(super) awaits_copies: AtomicBool,
-    /// When slow sources have had their time: see [`Detour`](super::detour::Detour).
-    copy_until: Option<Instant>,
-    /// It has found something to copy from them, and will end at that time.
-    pub(super) yields: AtomicBool,
-    /// That time is past, so it rebuilds what they offer.
-    pub(super) goes_round: AtomicBool,
-    /// They only trickle, so it does that however many shards are moving.
-    pub(super) source_trickles: bool,
-    /// Without one it has tried nothing, and so says nothing of its peers.
-    pub(super) has_had_roster: AtomicBool,
     /// The nodes that have left a call for symbols or sums unanswered.
     unanswering: Mutex<BTreeSet<NodeId>>,
-    /// There is one while a change runs.
-    timetable: Option<Timetable>,
-    /// All that the pass is for.
-    pub(super) missing: OnceLock<MissingSet>,
-    /// It has left work to the next pass, which will go round a slow peer.
-    put_off: AtomicBool,
+}
+
+/// What the roster says of this node.
+#[derive(Clone, Copy, Default)]
+pub struct RoleInChange {
+    /// Its repair is part of a change's [scan](crate::line).
+    pub is_in_scan: bool,
+    /// It has failed during the change.
+    pub is_troubled: bool,
 }
 
 impl<'a> Pass<'a> {
-    pub fn new(
-        node: &'a Node,
-        joined: Joined,
-        repair: &'a Repair,
-        stalled: Duration,
-        is_for_missed: bool,
-    ) -> Self {
-        let (me, code, ends) = (joined.node, joined.code, Mutex::new(Instant::now() + PASS_FOR));
-        let (is_in_scan, upset, misled, shunned, progressed, awaits_copies) = Default::default();
+    pub fn new(node: &'a Node, joined: Joined, repair: &'a Repair, brief: Brief) -> Self {
+        let (outcome, missing, role, describers, shunned, suspects, unanswering) =
+            Default::default();
         Pass {
             node,
-            me,
-            code,
+            me: joined.node,
+            code: joined.code,
             repair,
             volume: repair.volume,
-            stalled,
-            stalled_before: stalled,
-            is_for_missed,
-            is_in_scan,
-            is_troubled: AtomicBool::new(false),
-            ends,
-            upset,
-            misled,
+            brief,
+            outcome,
+            ends: Mutex::new(Instant::now() + PASS_FOR),
+            missing,
+            role,
+            describers,
             shunned,
-            suspects: Mutex::default(),
-            progressed,
-            describers: Mutex::default(),
-            awaits_copies,
-            copy_until: None,
-            yields: AtomicBool::new(false),
-            goes_round: AtomicBool::new(false),
-            has_had_roster: AtomicBool::new(false),
-            unanswering: Mutex::default(),
-            source_trickles: false,
-            timetable: None,
-            missing: OnceLock::new(),
-            put_off: AtomicBool::new(false),
+            suspects,
+            unanswering,
         }
     }
 
-    pub fn following(self, stalled_before: Duration) -> Self {
-        Pass { stalled_before, ..self }
+    pub fn outcome(&self) -> Outcome {
+        *self.outcome.lock()
     }
 
-    pub fn copying_until(self, copy_until: Option<Instant>) -> Self {
-        Pass { copy_until, ..self }
-    }
-
-    pub fn after_a_trickle(self, source_trickles: bool) -> Self {
-        Pass { source_trickles, ..self }
-    }
-
-    pub fn has_copied(&self) -> bool {
-        self.yields.load(Relaxed)
-    }
-
-    pub fn keeping_to(self, timetable: Option<Timetable>) -> Self {
-        Pass { timetable, ..self }
+    pub fn record(&self, change: impl FnOnce(&mut Outcome)) {
+        change(&mut self.outcome.lock());
     }
 
     /// How long a call may take before it is worth looking for a slow peer, if that is under `waited`.
     /// Going round one reads several times as much, so a change that is on time waits for it.
     pub fn patience_under(&self, waited: Duration) -> Option<Duration> {
-        let patience = self.timetable.map_or(PATIENCE_OUTSIDE_A_CHANGE, |_| PATIENCE_WHEN_BEHIND)
-            + self.node.network.timeout_allowance();
+        let patience =
+            self.brief.timetable.map_or(PATIENCE_OUTSIDE_A_CHANGE, |_| PATIENCE_WHEN_BEHIND)
+                + self.node.network.timeout_allowance();
         let arrived =
             |all: &MissingSet| all.slivers() - self.node.review(self.volume, all).left.slivers();
         let is_behind =
             |it: Timetable| it.is_behind(self.missing.get().map_or(0, arrived), Instant::now());
-        (patience <= waited && self.timetable.is_none_or(is_behind)).then_some(patience)
+        (patience <= waited && self.brief.timetable.is_none_or(is_behind)).then_some(patience)
     }
 
-    pub fn note_put_off(&self) {
-        self.put_off.store(true, Relaxed);
+    /// Whether these nodes and those that have failed have at most f shards. The bound has no time to
+    /// read for more.
+    pub fn can_do_without(&self, availability: &AvailabilityMap, nodes: &BTreeSet<NodeId>) -> bool {
+        availability.shards_out_of_reach_without(nodes) <= self.code.tolerance()
     }
 
-    pub fn has_put_off(&self) -> bool {
-        self.put_off.load(Relaxed)
-    }
-
-    pub fn has_had_roster(&self) -> bool {
-        self.has_had_roster.load(Relaxed)
-    }
-
-    pub fn goes_round(&self) -> bool {
-        self.goes_round.load(Relaxed)
-    }
-
-    /// Half of the change's time is up, so it waits for no slow source that it can do without.
     pub fn is_overdue(&self) -> bool {
-        self.copy_until.is_some_and(|until| Instant::now() >= until)
-    }
-
-    pub fn note_awaits_copies(&self) {
-        self.awaits_copies.store(true, Relaxed);
+        self.brief.is_overdue(Instant::now())
     }
 
     /// A link that drops large packets passes inventory queries, and brings no sliver.
     pub fn note_unanswered(&self, availability: &AvailabilityMap, node: NodeId) {
         let mut unanswering = self.unanswering.lock();
         if unanswering.insert(node)
-            && !self.progressed.load(Relaxed)
+            && !self.outcome().wrote
             && availability.shards_of_the_well(&unanswering) > self.code.tolerance()
         {
             self.note_cut_off();
@@ -218,8 +148,8 @@ impl<'a> Pass<'a> {
         State {
             copy_step: Duration::ZERO,
             scheme: self.code.scheme(),
-            stalled: self.stalled,
-            misled: self.misled.load(Relaxed),
+            stalled: self.brief.stalled,
+            misled: self.outcome().misled,
             disk_is_full: self.node.disk.condition().full,
             queried_in: availability.queried_in(),
             beyond_f: availability.healable_shards() < self.code.quorum().to_write(),
@@ -236,7 +166,7 @@ impl<'a> Pass<'a> {
 
     /// Notes that what the pass believes of its peers is wrong, or is not enough.
     pub fn note_misled(&self) {
-        self.misled.store(true, Relaxed);
+        self.record(|it| it.misled = true);
     }
 
     pub fn shun(&self, survivor: NodeId) {
@@ -253,26 +183,25 @@ impl<'a> Pass<'a> {
 
     pub fn note(&self, outcome: Result<(), RpcError>) {
         if let Err(why) = outcome
-            && !self.upset.swap(true, Relaxed)
+            && !std::mem::replace(&mut self.outcome.lock().failed, true)
         {
             tracing::info!(volume = self.volume.0, "healing will start over: {why}");
         }
     }
 
     pub fn is_void(&self) -> bool {
-        self.upset.load(Relaxed) || self.node.state.lock().assignments.epoch != self.repair.epoch
+        self.outcome().failed || self.node.state.lock().assignments.epoch != self.repair.epoch
     }
 
     pub fn is_over(&self) -> bool {
         self.is_void() || Instant::now() >= *self.ends.lock() || self.has_yielded()
     }
 
-    /// Copying has had its time, so the next pass may do better.
     pub fn has_yielded(&self) -> bool {
-        self.yields.load(Relaxed) && self.is_overdue()
+        self.outcome().has_yielded(&self.brief, Instant::now())
     }
 
-    /// Gives `None` at that time, since a source that trickles can take as long again over one call.
+    /// Gives `None` once it yields, since a source that trickles can take as long again over one call.
     /// But a call has the time that a sound source needs for these bytes, which at a low rate is long.
     pub async fn until_it_yields<T>(
         &self,
@@ -280,7 +209,7 @@ impl<'a> Pass<'a> {
         call: impl Future<Output = T>,
     ) -> Option<T> {
         let needed = self.node.receiving.time_for(bytes);
-        match self.copy_until.filter(|_| self.yields.load(Relaxed)) {
+        match self.brief.copy_until.filter(|_| self.outcome().copied) {
             Some(_) if self.is_overdue() => None,
             Some(until) => timeout_at(until.max(Instant::now() + needed), call).await.ok(),
             None => Some(call.await),
@@ -288,17 +217,17 @@ impl<'a> Pass<'a> {
     }
 
     pub fn is_stuck(&self) -> bool {
-        self.stalled > COPY_TIMEOUT
+        self.brief.stalled > COPY_TIMEOUT
     }
 
     pub fn is_troubled(&self) -> bool {
-        self.is_troubled.load(Relaxed)
+        self.role.lock().is_troubled
     }
 
     /// Where a batch that begins with this stripe is in the change's scan, if it is part of that.
     pub fn point(&self, first: StripeNumber) -> Option<ScanPoint> {
-        let state = self.node.state.lock();
-        let followed = state.volumes.get(&self.volume).filter(|_| self.is_in_scan.load(Relaxed))?;
+        let (is_in_scan, state) = (self.role.lock().is_in_scan, self.node.state.lock());
+        let followed = state.volumes.get(&self.volume).filter(|_| is_in_scan)?;
         Some(ScanPoint::of(first, followed.live_set().live()))
     }
 
@@ -319,7 +248,7 @@ impl<'a> Pass<'a> {
             let turn = scheduler.line.turn((self.volume, axis), point, 1).await;
             let _permit = scheduler.memory_permit(bytes).await;
             // One that is ahead of the scan may have waited until now, and had better wait on.
-            let is_late = point.is_some() && self.is_over() && self.progressed.load(Relaxed);
+            let is_late = point.is_some() && self.is_over() && self.outcome().wrote;
             if !self.is_void() && !is_late {
                 self.note(work(turn).await);
             }
@@ -342,7 +271,7 @@ impl<'a> Pass<'a> {
 
     pub fn note_written(&self, purpose: Purpose, bytes: usize) {
         self.repair.note_written(purpose, bytes);
-        self.progressed.store(true, Relaxed);
+        self.record(|it| it.wrote = true);
         self.node.healing.stall.set(false);
     }
 }

@@ -5,14 +5,14 @@
 //! and gets no work that another can do.
 
 use std::{
-    collections::{BTreeMap, BTreeSet, VecDeque},
+    collections::{BTreeMap, BTreeSet},
     time::Duration,
 };
 
 use futures::future::join_all;
 use parking_lot::Mutex;
 use protocol::{
-    Epoch, NodeId, RpcError,
+    NodeId, RpcError,
     to_survivor::{GetLatePeers, LatePeer},
 };
 use rand::seq::IteratorRandom;
@@ -24,7 +24,7 @@ use tokio::{
 use crate::heal::{
     availability::AvailabilityMap,
     pass::Pass,
-    slow_peers::{SLOW_AFTER, SlowPeers, TIMES_THE_USUAL, least_wait},
+    speeds::{Delay, Job, SLOW_AFTER, TIMES_THE_USUAL, least_wait},
 };
 
 /// A survivor that takes longer to say whom it waits for is no judge of others.
@@ -32,40 +32,6 @@ const LOOK_EVERY: Duration = Duration::from_millis(500);
 
 /// When a whole fleet is behind, more calls than this would take its clients' processors.
 const ASKED_A_LOOK: usize = 3;
-
-/// The usual time of a call is the median of so many.
-const CALLS_COMPARED: usize = 31;
-
-#[derive(Clone, Copy, PartialEq, Eq, PartialOrd, Ord)]
-pub enum Job {
-    Sums,
-    Decode,
-}
-
-/// What a node knows of the speed of the survivors that work for it.
-#[derive(Default)]
-pub struct SurvivorTimes {
-    pub slow: SlowPeers,
-    /// Held for a look. A node's volumes take turns, and share what they find.
-    looking: tokio::sync::Mutex<()>,
-    latest: Mutex<BTreeMap<(Epoch, Job), VecDeque<Duration>>>,
-}
-
-impl SurvivorTimes {
-    fn note(&self, epoch: Epoch, job: Job, took: Duration) {
-        let mut latest = self.latest.lock();
-        latest.retain(|of, _| of.0 >= epoch);
-        let times = latest.entry((epoch, job)).or_default();
-        times.push_front(took);
-        times.truncate(CALLS_COMPARED);
-    }
-
-    fn usual(&self, epoch: Epoch, job: Job) -> Option<Duration> {
-        let mut times = Vec::from(self.latest.lock().get(&(epoch, job))?.clone());
-        times.sort_unstable();
-        Some(times[(times.len() - 1) / 2])
-    }
-}
 
 #[derive(Clone, Copy, PartialEq)]
 struct Call {
@@ -88,14 +54,13 @@ pub struct Avoided {
 impl Avoided {
     fn now(pass: &Pass, availability: &AvailabilityMap) -> Avoided {
         let (healing, mut survivors) = (&pass.node.healing, BTreeSet::new());
-        let mut add = |slow: &SlowPeers| {
-            slow.add_within_f(&mut survivors, availability, pass.code);
+        let mut add = |delay| {
+            healing
+                .speeds
+                .add_slowest(delay, &mut survivors, |it| pass.can_do_without(availability, it));
             survivors.clone()
         };
-        Avoided {
-            helpers: add(&healing.slow_helpers),
-            survivors: add(&healing.survivor_times.slow),
-        }
+        Avoided { helpers: add(Delay::Helper), survivors: add(Delay::Survivor) }
     }
 }
 
@@ -127,7 +92,7 @@ impl<'a> Bypass<'a> {
             && !at_first.survivors.contains(&survivor)
             || now.helpers.difference(&at_first.helpers).any(|it| helpers.contains(it));
         if is_put_off {
-            self.pass.note_put_off();
+            self.pass.record(|it| it.put_off = true);
         }
         is_put_off
     }
@@ -160,7 +125,7 @@ impl<'a> Bypass<'a> {
             answer = answer => answer,
         };
         if answer.is_ok() {
-            node.healing.survivor_times.note(self.pass.epoch(), job, call.began.elapsed());
+            node.healing.speeds.note_call(self.pass.epoch(), job, call.began.elapsed());
         }
         Some(answer)
     }
@@ -172,21 +137,21 @@ impl<'a> Bypass<'a> {
             loop {
                 let ((), late) = tokio::join!(sleep(LOOK_EVERY), self.look());
                 for LatePeer { node, waited } in lateness.slow_of(late) {
-                    self.note_slow(&self.pass.node.healing.slow_helpers, node, waited);
+                    self.note_slow(Delay::Helper, node, waited);
                 }
             }
         };
         tokio::join!(look, self.follow_findings());
     }
 
-    fn note_slow(&self, among: &SlowPeers, node: NodeId, waited: Duration) {
-        let healing = &self.pass.node.healing;
-        let both = [&healing.slow_helpers, &healing.survivor_times.slow];
-        let slow = BTreeSet::from_iter(both.into_iter().flat_map(SlowPeers::slowest_first));
-        let usual = |job| healing.survivor_times.usual(self.pass.epoch(), job);
+    fn note_slow(&self, delay: Delay, node: NodeId, waited: Duration) {
+        let speeds = &self.pass.node.healing.speeds;
+        let slow = [Delay::Helper, Delay::Survivor].map(|it| speeds.slowest_first(it));
+        let slow = BTreeSet::from_iter(slow.concat());
+        let usual = |job| speeds.usual(self.pass.epoch(), job);
         let usual = [Job::Sums, Job::Decode].into_iter().filter_map(usual).min();
         if waited >= least_wait(slow.iter().filter(|&&it| it != node).count(), usual) {
-            among.note(node, waited);
+            speeds.note(delay, node, waited);
         }
     }
 
@@ -209,7 +174,7 @@ impl<'a> Bypass<'a> {
         let Bypass { pass, availability, .. } = self;
         let longest = self.calls.lock().iter().map(|it| it.began.elapsed()).max();
         let Some(patience) = longest.and_then(|it| pass.patience_under(it)) else { return vec![] };
-        let _turn = pass.node.healing.survivor_times.looking.lock().await;
+        let _turn = pass.node.healing.looking.lock().await;
         let mut calls = self.calls.lock().clone();
         calls.retain(|it| it.began.elapsed() >= patience);
         let survivors = BTreeSet::from_iter(calls.iter().map(|it| it.survivor));
@@ -218,7 +183,7 @@ impl<'a> Bypass<'a> {
         let (answers, ()) = tokio::join!(answers, sleep(LOOK_EVERY));
         let answers = BTreeMap::from_iter(survivors.into_iter().zip(answers));
 
-        let (times, epoch) = (&pass.node.healing.survivor_times, pass.epoch());
+        let (times, epoch) = (&pass.node.healing.speeds, pass.epoch());
         let allowed = |call: &Call| {
             // With nothing to compare it with, it has half of the change's time.
             let usual =
@@ -241,10 +206,10 @@ impl<'a> Bypass<'a> {
         let known = self.avoided().survivors;
         for (call, allowed) in late {
             if shards <= pass.code.tolerance() && !known.contains(&call.survivor) {
-                self.note_slow(&times.slow, call.survivor, call.began.elapsed());
+                self.note_slow(Delay::Survivor, call.survivor, call.began.elapsed());
                 // So if it is all survivors that have become slow, the next get longer.
-                if times.slow.slowest_first().contains(&call.survivor) {
-                    times.note(epoch, call.job, allowed);
+                if times.slowest_first(Delay::Survivor).contains(&call.survivor) {
+                    times.note_call(epoch, call.job, allowed);
                 }
             }
         }

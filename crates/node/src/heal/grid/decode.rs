@@ -193,7 +193,7 @@ impl Node {
                 })
             }));
         // Of fewer than ten it waits for all. So callers that fall behind must be able to leave one out.
-        let note_late = self.healing.late_peers.gather(tries, at_rate, |_, _| false);
+        let note_late = self.healing.speeds.gather(tries, at_rate, |_, _| false);
         tokio::join!(deliveries.count(), async {
             let mut awaited = awaited.subscribe();
             tokio::select! {

@@ -34,16 +34,17 @@ use tokio::{sync::Mutex, time::timeout};
 
 use self::{
     adders::{Demand, MANY_NODES},
-    bypass::{Avoided, Bypass, Job},
+    bypass::{Avoided, Bypass},
     plan::{AXIS, Action, DecoderPool, State, decoders_of, state_of, state_without},
     requests::Request,
     window::Window,
 };
-pub use self::{bypass::SurvivorTimes, decode::Survivor, inbox::Inbox, plan::DECODERS_TRIED};
+pub use self::{decode::Survivor, inbox::Inbox, plan::DECODERS_TRIED};
 use super::{
     availability::{AvailabilityMap, Role},
     missing::MissingSet,
     pass::Pass,
+    speeds::Job,
     strategy::{self, Actions},
 };
 
@@ -203,7 +204,7 @@ impl Rebuild<'_> {
                     lost: state.lost(),
                     left_out,
                 }),
-                Action::Wait => pass.note_awaits_copies(),
+                Action::Wait => pass.record(|it| it.awaits_copies = true),
                 Action::TooFew => pass.note_misled(),
             }
         }

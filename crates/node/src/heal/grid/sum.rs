@@ -39,8 +39,7 @@ impl Node {
             Some(self.fetch_for_job(node, &peer, fetch, is_small).await)
         };
         let calls = fetches.into_iter().map(|(node, it)| (node, fetch(node, it))).collect();
-        let answers =
-            self.healing.late_peers.gather(calls, self.reading.time_for(most), |_, _| false);
+        let answers = self.healing.speeds.gather(calls, self.reading.time_for(most), |_, _| false);
         let slivers = answers.await.into_iter().filter_map(|(_, it)| it).flatten();
         let inputs: Inputs = slivers.map(|(stripe, shard, it)| ((stripe.id, shard), it)).collect();
         let sums = move || Vec::from_iter(recipes.iter().map(|recipe| sum(code, recipe, &inputs)));

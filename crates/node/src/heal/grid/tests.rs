@@ -39,7 +39,7 @@ async fn calls_if_the_adder_makes(most_sums: usize) -> Vec<(NodeId, usize)> {
     node.receiving.set_rate(1 << 30);
     node.state.lock().assignments.epoch = Epoch(1);
     let repair = RepairLog::default().begin(Volume(0), Epoch(1), &missing);
-    let pass = Pass::new(&node, node.joined().unwrap(), &repair, Duration::ZERO, false);
+    let pass = Pass::new(&node, node.joined().unwrap(), &repair, Default::default());
     let availability = AvailabilityMap::new(Volume(0), StripeSet::new(), roster);
     let rebuild = Rebuild {
         bypass: Bypass::new(&pass, &availability),

@@ -21,6 +21,7 @@ use crate::heal::{
     availability::{AvailabilityMap, PeerHealth},
     pass::Pass,
     scheduler::Reservation,
+    speeds::Delay,
 };
 use crate::helper_schedule::HelperSchedule;
 
@@ -156,7 +157,11 @@ impl Batch<'_> {
                     && (self.pass.is_overdue() || self.pass.patience_under(waited).is_some())
                 {
                     for &place in &awaited {
-                        node.healing.slow_helpers.note(availability.sources()[place].node, waited);
+                        node.healing.speeds.note(
+                            Delay::Helper,
+                            availability.sources()[place].node,
+                            waited,
+                        );
                     }
                     if self.leave_out_if_spare(&awaited) {
                         return;

@@ -23,7 +23,7 @@ use super::gather::{Batch, Job, column, has_helpers};
 use crate::{
     Node,
     answer::{Answer, check_shards},
-    heal::{availability::AvailabilityMap, grid::DECODERS_TRIED},
+    heal::{availability::AvailabilityMap, grid::DECODERS_TRIED, speeds::Delay},
 };
 
 /// Checksums of so many columns are kept, in about 10 MB. In the archive that is twice a survivor's
@@ -80,7 +80,10 @@ impl Batch<'_> {
         let all = (0..code.shards() as u16).map(Shard);
         let columns = BTreeSet::from_iter(all.clone().map(|it| column(&it)));
         let mut slow = availability.slow();
-        pass.node.healing.slow_helpers.add_within_f(&mut slow, availability, code);
+        pass.node
+            .healing
+            .speeds
+            .add_slowest(Delay::Helper, &mut slow, |it| pass.can_do_without(availability, it));
         let call = DecodeChecksums {
             epoch: pass.epoch(),
             stripe,

@@ -205,6 +205,7 @@ mod tests {
     use crate::{
         answer::each,
         heal::{
+            course::Brief,
             log::RepairLog,
             stand_in::{self, ME},
         },
@@ -238,7 +239,7 @@ mod tests {
         let mut availability = AvailabilityMap::new(volume, all, roster);
         availability.query_unsettled(&node, &ShardSet::default(), &[ME].into()).await;
         let repair = RepairLog::default().begin(volume, Epoch(1), &missing);
-        let pass = Pass::new(&node, node.joined().unwrap(), &repair, Duration::ZERO, false);
+        let pass = Pass::new(&node, node.joined().unwrap(), &repair, Default::default());
         let first_calls = async {
             for _ in 0..PIPELINE {
                 assert_eq!(calls.recv().await, Some(Axis::Secondary));
@@ -279,7 +280,7 @@ mod tests {
         let mut availability = AvailabilityMap::new(volume, [stripe.id.number].into(), roster);
         availability.query_unsettled(&node, &ShardSet::default(), &[ME].into()).await;
         let repair = RepairLog::default().begin(volume, Epoch(1), &MissingSet::default());
-        let pass = &Pass::new(&node, node.joined().unwrap(), &repair, Duration::ZERO, false);
+        let pass = &Pass::new(&node, node.joined().unwrap(), &repair, Default::default());
         let (availability, shards, lost) = (&availability, vec![lost], &Runs::default());
         let batch = Batch {
             pass,
@@ -333,8 +334,12 @@ mod tests {
         let mut availability = AvailabilityMap::new(volume, [stripe.id.number].into(), roster);
         availability.query_unsettled(&node, &ShardSet::default(), &[ME].into()).await;
         let repair = RepairLog::default().begin(volume, Epoch(1), &MissingSet::default());
-        let pass = &Pass::new(&node, node.joined().unwrap(), &repair, Duration::ZERO, false)
-            .copying_until(Some(Instant::now()));
+        let pass = &Pass::new(
+            &node,
+            node.joined().unwrap(),
+            &repair,
+            Brief { copy_until: Some(Instant::now()), ..Brief::default() },
+        );
         let (availability, shards, lost) = (&availability, vec![lost], &Runs::default());
         let batch = Batch {
             pass,
