@@ -36,3 +36,42 @@ The bound is unchanged.
 
 `perf` on 2,000 nodes showed its rows being read *and written* a byte at a time, on the editors' threads. A page was copied whole only if all its rows had 128 bytes, to avoid one length that the format escapes, and usual rows are shorter.
 Now only a row of that one length is written by the byte. Reading back decodes [only a page's span](../crates/protocol/src/page_span.rs), on repair's threads. It still reads every block from the disk, and checks its checksum.
+
+## Measured
+
+**Processor time,** by `perf`, beyond the calm's. Both are single runs of lightly optimised builds on a machine with a load of 100 to 400, so they are only a guide. 400 nodes had a light load, 32 left, and 30 of those crashed.
+
+| | the change, s | dials | CPU s | repair's threads on the nodes that were there | on the new ones | blocking threads, mostly the record of edits |
+| --- | --- | --- | --- | --- | --- | --- |
+| before | 23.7 | 22,200 | 78 | 41 | 12 | 6.2 |
+| paced, with the record copied whole | 15.6 | 10,100 | 27 | 12.5 | 3.0 | 1.1 |
+
+Only the last column is surely the code's doing. The dials suggest that the first run's starved connections passed for failures, and the machine was not equally busy in both.
+One run of the old program on 2,000 nodes showed that loop plainly: late copies were gone round, failed sums had everyone asked, and the change took 166,000 dials and 690 CPU s. Of those, 94 were the record's, on blocking threads.
+No run of the new program on 2,000 nodes could be had on that machine. What is left on 400 is flat: no function has over 4% of repair's time. [The floor](sums-at-scale.md#the-least-that-it-can-cost) is 10 to 13 CPU s for 2,000 nodes.
+
+**fleet-rush,** release builds on a quiet machine of 32 cores, uploads' p50 / p99 in ms:
+
+| | calm | change | the changes, s, of a bound of 45 or 46 |
+| --- | --- | --- | --- |
+| before | 523 / 894 | 3,797 / 21,375 | 39; 40; 36 |
+| this alone | | p50 over 3,000 | 33; 32. A first run was disturbed, and collapsed |
+| with read leases, forked nodes and the new admission | 455 / 840 | 1,118 / 2,712 | 29; 30; 29 |
+
+So by itself it shortens that change, and doesn't cure its backlog: the calm leaves too few idle cores for any pace. Those runs also halved the speed of short work, which has since been dropped.
+A test that holds a change to 15 s under its bound could have failed by it on a busy machine, and the spread already covers such work.
+
+## A pass's brief and outcome
+
+A pass had ten atomic flags, and its loop four variables beside them. Now [`Course`](../crates/node/src/heal/course.rs) turns how things stand into a `Brief`, the pass returns an `Outcome`, and what to do about an offered copy is a function of the brief.
+[One table](../crates/node/src/heal/speeds.rs) has all that is measured of peers. No behaviour was meant to change.
+
+**It is not yet one function from what is missing to copies, sums and decodes.** The driver still interleaves its queries with those choices, and there are still four rules for calling a peer slow: for copies, sums, decodes and symbols.
+Each has its own evidence, since a holder sees only its own calls. Merging them changes behaviour, and [two earlier tries](slow-helpers.md#what-failed) at a simpler rule failed.
+
+## Left, and not built
+
+- **Don't go round a leaver while this node's own processors are full.** That is the loop above. Connections now starve less, but nothing breaks it.
+- **Ask only about the moving shards that a sum needs.** A rebuilder dials every leaver and successor, which by our count is 9,000 of a week's 14,400 dials.
+- **Small fetches for repair from the page cache,** as [this patch](patches/cached-repair-reads.patch) does. It saves a helper two wakings.
+- **Spreading a crashed leaver's slices over many successors** was ruled out by reasoning. Every successor would then rebuild, and each dials every moving node: 46,000 dials for those 9,000. It should follow the second item.

@@ -21,6 +21,8 @@ No setting keeps the bound on the narrower machine. And only answers raise the p
 **On the grid** the survivors make the connections, and 80 real nodes on four cores [keep the bound](../sums-at-scale.md#a-whole-machine). The simulator's machine, of 30 packets a second for each node, still misses it with either code.
 That is 435 packets for a node within the bound. Under Red Stuff 45 helpers take at least 8 each, and heartbeats and probes a quarter, so no pacing can do it. On the grid the calls for rosters time out, and are made again.
 
+**On full processors** repair now gets [an equal share](../pacing-a-change.md) once it is behind. That does nothing for a narrow link.
+
 **A fix to try.** Links that a machine's nodes share.
 
 **Test.** `successors_on_a_crowded_machine_are_ready_within_the_bound`, or `scripts/simulate 1 --red-stuff --crowd rebuilders`.
