@@ -5,7 +5,7 @@ use std::{collections::BTreeMap, sync::Arc};
 use bytes::Bytes;
 use futures::future::join_all;
 use protocol::{
-    CertifiedStripe, Manifest, NodeId, Sealed, Shard, Stripe, StripeId, encoding,
+    CertifiedStripe, Manifest, NodeId, Shard, Stripe, StripeId, encoding,
     to_coordinator::View,
     to_node::{Mend, Put},
 };
@@ -30,14 +30,14 @@ impl Client {
     /// have stored them.
     pub async fn mend(self: &Arc<Self>, found: &CertifiedStripe, id: StripeId) -> Result<u16> {
         let (stripe, fleet) = (Stripe { id, ..found.stripe }, self.view()?.fleet);
-        let body = self.clone().read(*found, 0..stripe.body_len()).await?;
+        let sealed = self.clone().read_sealed(*found).await?;
         let (code, mut shards) = (fleet.code, BTreeMap::<NodeId, Vec<Shard>>::new());
         for (shard, assignment) in (0..).map(Shard).zip(fleet.assignments(stripe.id.volume)) {
             shards.entry(assignment.holder).or_default().push(shard);
         }
         let lists = Vec::from_iter(shards.values().map(|it| slivers_of(code, &stripe, it)));
         let encode = move || {
-            let mut slivers = Sealed::from_body(body, stripe.data_len).slivers(&stripe, code)?;
+            let mut slivers = sealed.slivers(&stripe, code)?;
             let take = |list: Vec<_>| list.into_iter().map(|it| slivers.take(it).into()).collect();
             Ok(Vec::from_iter(lists.into_iter().map(take)))
         };

@@ -19,7 +19,8 @@ use protocol::{
     catalog::FindInScope,
     encoding::encode,
     fleet::Fleet,
-    removals::{GetRemovals, Removals},
+    keys::{DataKey, KeyId},
+    removals::{GetRemovals, Removals, disguise},
 };
 use quick_cache::sync::Cache;
 use tokio::time::{Instant, sleep, timeout_at};
@@ -44,6 +45,7 @@ pub struct Scopes {
 struct Round {
     /// Its place among those begun.
     number: u64,
+    key: Option<KeyId>,
     asked: BTreeSet<ContentId>,
     answers: Vec<(NodeId, Removals)>,
 }
@@ -60,7 +62,9 @@ impl Scopes {
         fleet: &Fleet,
         blob: ContentId,
         since: Moment,
+        key: Option<&DataKey>,
     ) -> bool {
+        let (blob, key) = (disguise(blob, key), key.map(DataKey::id));
         let too_early = self.begun.load(SeqCst);
         self.wanted.lock().insert(blob);
         let round = async {
@@ -70,10 +74,11 @@ impl Scopes {
             let mut asked = std::mem::take(&mut *self.wanted.lock());
             // A round that was cancelled may have taken it.
             asked.insert(blob);
-            let answers = ask_mark_replicas(network, fleet, &asked).await;
-            Arc::new(Round { number, asked, answers })
+            let answers = ask_mark_replicas(network, fleet, &asked, key).await;
+            Arc::new(Round { number, key, asked, answers })
         };
-        let will_do = |it: &Arc<Round>| it.number > too_early && it.asked.contains(&blob);
+        let will_do =
+            |it: &Arc<Round>| it.number > too_early && it.key == key && it.asked.contains(&blob);
         let (round, mut tally) = (self.rounds.get_or_run(will_do, round).await, fleet.mark_tally());
         for (node, _) in round.answers.iter().filter(|(_, it)| it.shows_none(blob, since)) {
             tally.count(*node);
@@ -88,6 +93,7 @@ async fn ask_mark_replicas(
     network: &Network,
     fleet: &Fleet,
     blobs: &BTreeSet<ContentId>,
+    key: Option<KeyId>,
 ) -> Vec<(NodeId, Removals)> {
     let (mut tally, mut answers, began) = (fleet.mark_tally(), vec![], Instant::now());
     let ask = |node| async move {
@@ -96,6 +102,7 @@ async fn ask_mark_replicas(
             cluster: fleet.cluster,
             node: member.profile.name.clone(),
             blobs: blobs.clone(),
+            key,
         };
         (node, network.member(member).call(&call).await)
     };
@@ -136,9 +143,11 @@ impl Client {
         };
         if is_away
             && let Some(since) = self.scopes.allowed.get(&question(token, find))
+            && let view = self.view()?
+            && let key = self.keys.current(&view).flatten()
             && self
                 .scopes
-                .has_lost_nothing(&self.reading, &self.view()?.fleet, find.id, since)
+                .has_lost_nothing(&self.reading, &view.fleet, find.id, since, key.as_deref())
                 .await
         {
             return Ok(());

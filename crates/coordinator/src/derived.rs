@@ -171,7 +171,8 @@ impl Derived {
             Watched { node, name: name.clone(), address: address.clone() }
         });
         let memo = Memo::new(&self.view.fleet, CommitNumber(0), node, assignments);
-        let view = NodeView { memo, watched: watched.collect() };
+        let keys = self.view.fleet.data_keys.stored().clone();
+        let view = NodeView { memo, watched: watched.collect(), keys };
         Some((*digest.get_or_init(|| Digest::of(&view)), view)).filter(|it| it.0 != known)
     }
 

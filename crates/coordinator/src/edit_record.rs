@@ -47,23 +47,25 @@ impl Coordinator {
             let tail = cache.tail().filter(|it| it.moment.commit_number >= since.commit_number);
             tail.filter(|_| rollback_check.covers(cache.instance()))?.clone()
         };
-        Some(Unsaved { moment, page: self.sign_rows(after, rows), has_more: false })
+        Some(Unsaved { moment, page: self.sign_rows(after, rows).ok()?, has_more: false })
     }
 
     /// A backup that is only being tried has the nodes' addresses too, and its mark would condemn the
     /// real ledger. So nothing is stored for one that they don't follow.
     pub(crate) async fn unsaved(self: Arc<Self>, _: GetUnsaved) -> Result<Unsaved, RpcError> {
+        self.await_current_key().await;
         let found = self.prove(vec![Prefetch::saved_edit()], |txn| {
             async move { Ok((last_commit(txn), txn.unsaved_edits().await?)) }.boxed()
         });
         let (moment, (saved, rows, has_more)) = found.await?;
-        Ok(Unsaved { moment, page: self.sign_rows(saved, rows), has_more })
+        Ok(Unsaved { moment, page: self.sign_rows(saved, rows)?, has_more })
     }
 
     pub(crate) async fn copy_edits(
         self: Arc<Self>,
         call: CopyEdits,
     ) -> Result<CopiedEdits, RpcError> {
+        self.await_current_key().await;
         let rebuilt = self.with_cache(|cache| cache.view().fleet.history.last_rebuild())?;
         let after = if call.rebuilt == rebuilt { call.after } else { RowId::default() };
         let (oldest, newest, rows) = self.ledger.reader().edits(call.seen, after).await?;
@@ -75,7 +77,7 @@ impl Coordinator {
                 "this coordinator has not yet heard from enough nodes",
             ));
         }
-        Ok(CopiedEdits { page: self.sign_rows(after, rows), oldest, newest })
+        Ok(CopiedEdits { page: self.sign_rows(after, rows)?, oldest, newest })
     }
 
     pub(crate) async fn copy_unsaved(
@@ -101,8 +103,12 @@ impl Coordinator {
         Ok(Ok(FoundEvents { unsaved: is_unsaved.then_some(moment), ..found }))
     }
 
-    fn sign_rows(&self, after: RowId, rows: Vec<StoredRow>) -> Option<RowPage> {
-        let fleet = self.ledger.cache().view().fleet.clone();
-        RowPage::sign(&self.notary, fleet.cluster, fleet.history.last_rebuild(), after, rows)
+    fn sign_rows(&self, after: RowId, rows: Vec<StoredRow>) -> Result<Option<RowPage>, RpcError> {
+        if rows.is_empty() {
+            return Ok(None);
+        }
+        let fleet = self.fleet();
+        let (key, rebuilt) = (self.current_key(&fleet)?, fleet.history.last_rebuild());
+        Ok(RowPage::sign_under(key.as_deref(), &self.notary, fleet.cluster, rebuilt, after, rows))
     }
 }

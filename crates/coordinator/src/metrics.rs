@@ -38,6 +38,10 @@ impl Coordinator {
             "Rows of edits that it lacked the last time",
             rows as f64,
         );
+        let keys = fleet.data_keys.status().keys;
+        sink.gauge("data_keys", "That the nodes have stored", keys.len() as f64);
+        let recovery_keys = keys.last().map_or(0, |it| it.recovery_keys.len());
+        sink.gauge("recovery_keys", "That open all the data keys", recovery_keys as f64);
         sink.gauge("tolerate_shards", "f", fleet.code.tolerance() as f64);
         // A coordinator without the ledger would keep alerts firing that the others have ended.
         if age > 5 * STALE_AFTER {

@@ -21,7 +21,7 @@ macro_rules! each_call {
         };
         $apply! {
             node: Put, Many<Put>, Fetch, FetchAhead, DegradedRead, Recheck, Withdraw, Handoff, FetchForDecode, Many<InventoryQuery>, Many<Symbols>, Scrub, Check, protocol::parity::Summarize, protocol::parity::Compare, Audit, IsGarbage, GetRevocations, protocol::removals::GetRemovals,
-                StoreMark, GetMarks, protocol::fence::Fence, Probe, Echo, HasJoined, GetFitness, ListLost, TakeInventory, ListHeld, ListEdits, Identify, SumRoots, DropStrays, NoteRootsChecked, Mend, DescribeHeld, AddUp, Decode, DecodeChecksums, Deliver, GetLatePeers;
+                StoreMark, GetMarks, protocol::fence::Fence, protocol::keys::StoreKeys, Probe, Echo, HasJoined, GetFitness, ListLost, TakeInventory, ListHeld, ListEdits, Identify, SumRoots, DropStrays, NoteRootsChecked, Mend, DescribeHeld, AddUp, Decode, DecodeChecksums, Deliver, GetLatePeers;
             node: protocol::read_leases::BeginRenewal, protocol::read_leases::Promise, protocol::read_leases::GrantLease,
                 protocol::read_leases::GetLeasedMarks, protocol::read_leases::TellMember;
             coordinator: Join, Heartbeat, GetRoster, TakeRepairTurn, EndRepairTurn, Describe, GetNewStripes, Watch, Renew, Certify, CertifyMany, Lookup,
@@ -34,7 +34,7 @@ macro_rules! each_call {
                 GetObject, ListObjects, ListMultiparts, GetMultipart, PeekMultipart, protocol::rehashed::KeepSubtrees, CheckDurable, GetStamp, StartPut, GetCompleted;
             coordinator: Idempotent<protocol::rights::EditToken>, Idempotent<protocol::rights::SetGroup>, protocol::rights::NoteUses, protocol::rights::GetUses;
             coordinator: Idempotent<protocol::usage::SetQuota>, protocol::usage::GetUsage, protocol::usage::CheckRoom;
-            coordinator: GetSnapshotTask, ReadCatalog, DescribePiece, AddPiece, FinishSnapshot;
+            coordinator: GetSnapshotTask, ReadCatalog, DescribePiece, AddPiece, FinishSnapshot, protocol::keys::ChangeKeys, protocol::keys::GetKeys;
             coordinator: Idempotent<RefuseWrite>, Idempotent<ConfirmObject>;
             coordinator: Idempotent<StartFsck>, Idempotent<CancelFsck>, GetFsck, ListFscks, ListFindings, SyncScrubs,
                 Idempotent<Undelete>, ListHidden, ListEvents, IsEtagTaken, FindInScope, GetFixity, ListFixity, Vouched<GetObject>;

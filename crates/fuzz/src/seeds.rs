@@ -13,7 +13,7 @@ use protocol::{
     fixity::*,
     fleet::{Condition, Loss, Profile, Readiness, Setting},
     fsck::*,
-    read_leases, rights,
+    keys, read_leases, rights,
     snapshot::*,
     to_coordinator::*,
     to_node::*,
@@ -302,6 +302,7 @@ fn to_coordinator(cluster: ClusterId) -> Vec<Vec<u8>> {
         spell(
             b'n',
             protocol::removals::GetRemovals {
+                key: None,
                 cluster,
                 node: "node-0".into(),
                 blobs: [protocol::ContentId([1; 32])].into(),
@@ -339,6 +340,12 @@ fn to_coordinator(cluster: ClusterId) -> Vec<Vec<u8>> {
         spell(b'c', FindEdit { key: Idempotent::new(CancelFsck { id: 1 }).0 }),
         spell(b'c', CheckMarks { node_marks: NodeMarks { cluster, epoch, marks: marks() } }),
         spell(b'c', GetUnsaved {}),
+        spell(b'n', keys::StoreKeys { cluster, node: "node-0".into(), ring: Default::default() }),
+        spell(b'c', keys::GetKeys {}),
+        spell(
+            b'c',
+            keys::ChangeKeys::AddRecovery { to: keys::Recipient::of(&Secret([3; 32])), era: 0 },
+        ),
         spell(b'c', GetSnapshotTask { worker: UPLOAD.session }),
         spell(b'c', ReadCatalog { since: commit_number, cursor: Default::default() }),
         spell(b'c', piece.clone()),

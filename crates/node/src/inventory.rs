@@ -62,10 +62,10 @@ impl Node {
         };
         // What it can't read for now must not pass for absent.
         let store = self.store.clone();
-        let is_unsure = unblock(move || store.is_salvaging() || store.are_edits_blank());
+        let read = unblock(move || (store.is_salvaging() || store.are_edits_blank(), store.keys()));
         // The caller knows only an address so far.
         let named = |why| RpcError::unavailable(format!("{}: {why}", self.profile.name));
-        let is_salvaging = self.downloads.watch(is_unsure).await.map_err(named)??;
+        let (is_salvaging, keys) = self.downloads.watch(read).await.map_err(named)??;
         let summary = |slice| SliceSummary {
             slice,
             primaries: self.store.held(slice, Axis::Primary).len(),
@@ -84,6 +84,7 @@ impl Node {
             last_rebuild: self.store.last_rebuild(),
             term: self.store.term(),
             allegiance,
+            keys,
             last_block: self
                 .store
                 .slices()

@@ -76,6 +76,7 @@ pub struct LocalState {
     pub unread: Unread,
     unreported: UnreportedDamage,
     pub handover: Handover,
+    pub keys: crate::keys::KeyHandover,
     pub unsaved_rows: crate::unsaved_rows::UnsavedRows,
     /// For [`Vitals::edits_bytes`](protocol::to_coordinator::Vitals::edits_bytes).
     pub edits_bytes: u64,
@@ -107,6 +108,7 @@ impl LocalState {
         if switched {
             self.unread.begin_anew();
             self.handover.begin_anew();
+            self.keys.begin_anew();
             self.unreported.begin_epoch();
         }
         self.unreported.acknowledge(&response.assignments);
@@ -300,7 +302,8 @@ impl LocalState {
         let is_read = |it| self.unread.is_read(it) && self.unread.is_restartable;
         let awaited = self.assignments.unread.iter().copied();
         readiness.unread = awaited.clone().filter(|&it| !is_read(it)).collect();
-        readiness.lacks_edits = awaited.filter(|&it| self.handover.holds_up(it)).collect();
+        let lacks = |&it: &Slice| self.handover.holds_up(it) || self.keys.holds_up();
+        readiness.lacks_edits = awaited.filter(lacks).collect();
         (readiness.scope_revision, readiness.damage) =
             (self.unread.scope_revision(), self.unreported.report());
         (readiness, slivers)

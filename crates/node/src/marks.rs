@@ -64,7 +64,7 @@ impl Node {
         self.check_addressee(call.cluster, &call.node)?;
         let (joined, heard) = (self.joined()?.commit_number, self.state.lock().assignments.epoch);
         let epoch = self.store.high_water_mark().map_or(heard, |it| it.epoch.max(heard));
-        Ok(self.removals.lock().among(&call.blobs, joined, epoch))
+        Ok(self.removals.lock().among(&call, joined, epoch))
     }
 
     /// Stores the high-water mark on the disk.

@@ -5,6 +5,7 @@
 //! replays those that its backup lacks.
 
 use std::{
+    borrow::Cow,
     collections::BTreeSet,
     fmt,
     ops::{Range, RangeInclusive},
@@ -21,9 +22,11 @@ use crate::{
         Attributes, Bucket, BucketSetting, CallId, DeleteMarker, Name, Object, ObjectLock, Removal,
         Retention, Subject, Tags,
     },
+    encrypted_rows::{self, Encryption},
     events::Event,
     fixity::Date,
     fleet::{Profile, Setting},
+    keys::{DataKey, DataKeys, MissingKey},
     snapshot::{Piece, Snapshot},
 };
 
@@ -436,7 +439,7 @@ pub struct RowPage {
     pub rebuilt: CommitNumber,
     pub after: RowId,
     pub through: RowId,
-    /// Each is a [`Row`], in the bytes that the ledger has.
+    /// Each is a [`Row`], in the bytes that the ledger has. Or one has them all, encrypted.
     #[serde(serialize_with = "serialize_rows")]
     pub rows: Vec<Vec<u8>>,
     key: PublicKey,
@@ -444,6 +447,9 @@ pub struct RowPage {
     /// A node's own note, which isn't signed: no page up to this one in its files has a later row.
     #[serde(default)]
     pub newest_stored: Option<RowId>,
+    /// From version 13.
+    #[serde(default)]
+    pub(crate) encryption: Option<Encryption>,
 }
 
 impl RowPage {
@@ -455,16 +461,42 @@ impl RowPage {
         after: RowId,
         rows: Vec<(RowId, Vec<u8>)>,
     ) -> Option<RowPage> {
+        RowPage::sign_under(None, notary, cluster, rebuilt, after, rows)
+    }
+
+    /// The same, and encrypts them if it is given a key.
+    pub fn sign_under(
+        data_key: Option<&DataKey>,
+        notary: &Notary,
+        cluster: ClusterId,
+        rebuilt: CommitNumber,
+        after: RowId,
+        rows: Vec<(RowId, Vec<u8>)>,
+    ) -> Option<RowPage> {
         let through = rows.last()?.0;
-        let rows = Vec::from_iter(rows.into_iter().map(|(_, row)| row));
-        let (key, signature) = (notary.public_key(), notary.signature(&message(cluster, &rows)));
-        Some(RowPage { rebuilt, after, through, rows, key, signature, newest_stored: None })
+        let (mut rows, mut encryption) = (Vec::from_iter(rows.into_iter().map(|it| it.1)), None);
+        if let Some(data_key) = data_key {
+            let (all, how) = encrypted_rows::encrypt(rows, data_key);
+            (rows, encryption) = (vec![all], Some(how));
+        }
+        let key = notary.public_key();
+        let signature = notary.signature(&message(cluster, &rows, encryption.as_ref()));
+        let newest_stored = None;
+        Some(RowPage { rebuilt, after, through, rows, key, signature, newest_stored, encryption })
     }
 
     /// Whether its rows are the cluster's own.
     pub fn is_signed(&self, cluster: ClusterId, trusted: &[PublicKey]) -> bool {
-        trusted.contains(&self.key)
-            && self.key.has_signed(&message(cluster, &self.rows), &self.signature)
+        let message = message(cluster, &self.rows, self.encryption.as_ref());
+        trusted.contains(&self.key) && self.key.has_signed(&message, &self.signature)
+    }
+
+    /// Each is a [`Row`]. The page is not at fault for a missing key, if it [is signed](RowPage::is_signed).
+    pub fn plain_rows(&self, keys: &DataKeys) -> Result<Cow<'_, [Vec<u8>]>, MissingKey> {
+        let Some(Encryption { key, .. }) = self.encryption else { return Ok(self.rows[..].into()) };
+        let opened = keys.get(key)?;
+        let rows = self.rows.first().and_then(|all| encrypted_rows::decrypt(all, opened));
+        rows.map(Cow::Owned).ok_or(MissingKey(key))
     }
 }
 
@@ -483,12 +515,13 @@ fn serialize_rows<S: serde::Serializer>(rows: &[Vec<u8>], to: S) -> Result<S::Ok
     to.collect_seq(rows.iter().map(|row| Whole(row)))
 }
 
-fn message(cluster: ClusterId, rows: &[Vec<u8>]) -> Vec<u8> {
+fn message(cluster: ClusterId, rows: &[Vec<u8>], encryption: Option<&Encryption>) -> Vec<u8> {
     let mut hasher = blake3::Hasher::new();
     for row in rows {
         hasher.update(&(row.len() as u64).to_le_bytes()).update(row);
     }
-    [&b"shardtide 1 edits"[..], &cluster.0, hasher.finalize().as_bytes()].concat()
+    let data_key = encryption.map_or(&[][..], |it| &it.key.0);
+    [&b"shardtide 1 edits"[..], &cluster.0, hasher.finalize().as_bytes(), data_key].concat()
 }
 
 /// Asks for a commit that covers the edit with this key and all before it. The answer is `None` if
@@ -588,6 +621,29 @@ mod tests {
         assert!(page.is_signed(cluster, &keys));
         assert!(!page.is_signed(cluster, &[]) && !page.is_signed(ClusterId([3; 16]), &keys));
         assert!(!RowPage { rows: vec![vec![1], vec![2]], ..page }.is_signed(cluster, &keys));
+    }
+
+    #[test]
+    fn an_encrypted_page_shows_no_row_and_tells_a_missing_key_from_a_forgery() {
+        let (notary, cluster, secrets) =
+            (Notary::new(&Secret([1; 32])), ClusterId([2; 16]), Secret([1; 32]).into());
+        let secrets = crate::keys::Unwrapper::new(&secrets);
+        let ring = crate::keys::LedgerKeys::default().complete(&secrets).unwrap().unwrap();
+        let (keys, trusted) = (DataKeys::of(&ring, &secrets), [notary.public_key()]);
+        let plain = [b"dailies/reel-4.mov".to_vec(), vec![]];
+        let rows = Vec::from_iter(plain.iter().map(|it| (RowId::MAX, it.clone())));
+        let (key, rebuilt) = (keys.iter().next().unwrap(), CommitNumber(0));
+        let page =
+            RowPage::sign_under(Some(key), &notary, cluster, rebuilt, RowId::default(), rows)
+                .unwrap();
+        assert!(crate::encoding::encode(&page).windows(7).all(|it| it != b"dailies"));
+        assert_eq!(*page.plain_rows(&keys).unwrap(), plain);
+        assert_eq!(page.plain_rows(&DataKeys::default()), Err(MissingKey(key.id())));
+        assert!(page.is_signed(cluster, &trusted));
+        for key in [None, Some(crate::keys::KeyId([0; 6]))] {
+            let encryption = key.map(|key| Encryption { key, removed: None });
+            assert!(!RowPage { encryption, ..page.clone() }.is_signed(cluster, &trusted));
+        }
     }
 
     #[test]

@@ -293,6 +293,9 @@ pub struct NodeView {
     pub memo: Memo,
     /// The peers that it is to [watch](crate::fleet::Fleet::watched).
     pub watched: Vec<Watched>,
+    /// For it to store.
+    #[serde(default)]
+    pub keys: crate::keys::Keyring,
 }
 
 #[derive(Clone, Debug, PartialEq, Eq, PartialOrd, Ord, Hash, Serialize, Deserialize)]

@@ -479,6 +479,8 @@ pub struct Inventory {
     /// The highest of which it has any sliver, in any volume.
     #[serde(default)]
     pub last_block: u32,
+    #[serde(default)]
+    pub keys: crate::keys::Keyring,
 }
 
 /// What a node has to do with any ledger.

@@ -12,6 +12,7 @@ use protocol::{
     ClusterId, ClusterVersion, CommitNumber, DiskId, PublicKey, Serial, TokenHash,
     edits::{Enrolled, ListEdits, Outcome, PROMISED_FOR, Place, Row, RowId, RowPage},
     encoding,
+    keys::{DataKeys, MissingKey},
 };
 
 use crate::{
@@ -169,7 +170,9 @@ impl Record {
             let mut new = vec![];
             for (node, listed) in try_join_all(lists).await? {
                 places.extend(listed.next.map(|next| (node, next)));
-                new.extend(listed.pages.iter().flat_map(|it| record.add(it, &node.profile.name)));
+                for page in &listed.pages {
+                    new.extend(record.add(page, &node.profile.name, &nodes.opened_keys)?);
+                }
             }
             if !new.is_empty() && !progress.has_edits {
                 remains.collect_edits(new, progress).await?;
@@ -250,9 +253,16 @@ impl Record {
     }
 
     /// Gives the rows that are new, each with its bytes.
-    fn add(&mut self, page: &RowPage, node: &str) -> Vec<(Row, Vec<u8>)> {
+    fn add(&mut self, page: &RowPage, node: &str, keys: &DataKeys) -> Result<Vec<(Row, Vec<u8>)>> {
+        let plain = match page.plain_rows(keys) {
+            Ok(plain) => plain,
+            Err(MissingKey(key)) if page.is_signed(self.cluster, &self.trusted) => {
+                return Err(crate::keys::missing(key));
+            }
+            Err(_) => return Ok(vec![]),
+        };
         self.unseen.remove(&page.through);
-        let rows = page.rows.iter().filter_map(|it| Some((encoding::decode::<Row>(it).ok()?, it)));
+        let rows = plain.iter().filter_map(|it| Some((encoding::decode::<Row>(it).ok()?, it)));
         let mut rows = Vec::from_iter(rows.filter(|(row, _)| row.id > self.vouched));
         let ids = Vec::from_iter(rows.iter().map(|(row, _)| row.id));
         // A rebuild's own may follow rows that it only couldn't verify.
@@ -260,12 +270,12 @@ impl Record {
         rows.retain(|(row, _)| !self.rows.contains_key(&row.id));
         if !rows.is_empty() && !page.is_signed(self.cluster, &self.trusted) {
             self.unsigned.extend(rows.iter().map(|(row, _)| (row.id, node.to_owned())));
-            return vec![];
+            return Ok(vec![]);
         }
         self.firsts.extend(first.filter(|_| page.after == RowId::default()));
         self.histories.add_page(page.rebuilt, page.after, page.through, ids);
         rows.iter().for_each(|(row, _)| self.note(row));
-        rows.into_iter().map(|(row, bytes)| (row, bytes.clone())).collect()
+        Ok(rows.into_iter().map(|(row, bytes)| (row, bytes.clone())).collect())
     }
 
     fn note(&mut self, row: &Row) {

@@ -214,7 +214,10 @@ pub fn recover(
     let mut fleet = Fleet::new(seen.cluster, seen.code, settings);
     // A rebuild neither finishes an upgrade nor undoes one.
     let versions = nodes.all.iter().map(|it| it.memo.version).chain(backup.map(|it| it.version));
-    fleet.version = versions.fold(progress.version, Ord::max);
+    fleet.data_keys = crate::keys::recover(nodes, backup, secrets)?;
+    fleet.data_keys.store_again();
+    fleet.version =
+        versions.fold(progress.version, Ord::max).max(crate::keys::least_version(&fleet.data_keys));
     fleet.version.check_known()?;
     fleet.spared = backup.map(|old| old.spared.clone()).unwrap_or_default();
     for node in nodes.members() {

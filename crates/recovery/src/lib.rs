@@ -25,6 +25,7 @@ mod date;
 mod edits;
 mod fleet;
 mod histories;
+mod keys;
 mod mend;
 mod nodes;
 #[cfg(test)]
@@ -274,6 +275,7 @@ impl Rebuild {
         nodes.high_water_mark = progress.high_water_mark;
 
         let backup = fleet::backup(&nodes, &remains)?;
+        nodes.opened_keys = keys::open(&keys::recover(&nodes, backup, secrets)?, secrets);
         if named.is_none() && !resumed {
             retired::check_known(&nodes, &remains)?;
         }
@@ -778,8 +780,7 @@ impl Rebuild {
                 return Ok(read.into_values().collect());
             }
             unread.sort_by_key(|it| it.stripe.id);
-            let (nodes, progress, client) = (&self.nodes, &self.progress, self.client.clone());
-            let scanner = Scanner { nodes, progress, given_up: &[], client, page: self.page };
+            let scanner = Scanner { given_up: &[], ..self.scanner() };
             let volumes = unread.chunk_by(|a, b| a.stripe.id.volume == b.stripe.id.volume);
             let counted = try_join_all(volumes.map(|it| scanner.read_back(it))).await;
             let counted = counted.context("run it again to go on")?.concat();

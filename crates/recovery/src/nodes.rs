@@ -14,6 +14,7 @@ use protocol::{
     Shard, Slice, Successors, Volume,
     edits::RowId,
     fleet::{Fleet, Profile},
+    keys::{DataKeys, KeyId, Keyring},
     to_node::{Allegiance, Inventory, TakeInventory},
 };
 use tokio::time::timeout;
@@ -40,6 +41,12 @@ pub struct Nodes {
     pub empty_with_secrets: Vec<(Profile, Serial)>,
     /// The fullest copy of each slice first.
     pub copies: BTreeMap<Slice, Vec<SliceCopy>>,
+    /// All the wraps that any of them has.
+    pub keys: Keyring,
+    /// Those of theirs and of the backup that the secrets [open](crate::keys::open).
+    pub opened_keys: DataKeys,
+    /// How many have each key.
+    key_holders: BTreeMap<KeyId, usize>,
 }
 
 pub struct Node {
@@ -279,8 +286,18 @@ impl Nodes {
         let newest = marks.max_by_key(|high_water_mark| high_water_mark.commit_number);
         let high_water_mark = newest.context("none of these nodes has ever joined a cluster")?;
         let (all, empty, empty_with_secrets, successors, copies) = Default::default();
-        let mut nodes =
-            Nodes { high_water_mark, all, empty, empty_with_secrets, successors, copies };
+        let (keys, opened_keys, key_holders) = Default::default();
+        let mut nodes = Nodes {
+            high_water_mark,
+            all,
+            empty,
+            empty_with_secrets,
+            successors,
+            copies,
+            keys,
+            opened_keys,
+            key_holders,
+        };
         for answer in members_first(answers)? {
             nodes.add(answer)?;
         }
@@ -317,6 +334,15 @@ impl Nodes {
         }
     }
 
+    /// The data keys that over a third of them have, so that no one node has made them up.
+    pub fn common_keys(&self) -> Vec<KeyId> {
+        self.key_holders
+            .iter()
+            .filter(|(_, count)| 3 * **count > self.all.len())
+            .map(|it| *it.0)
+            .collect()
+    }
+
     fn judge_retirements_again(&mut self) {
         let ended = BTreeSet::from_iter(self.remembered(|memo| memo.ended.serials.clone()));
         for node in self.all.iter_mut().filter(|it| !it.is_extra && !it.is_named_as_retired) {
@@ -329,6 +355,12 @@ impl Nodes {
         &mut self,
         Answer { inventory, serial, peer, has_retired, is_named_as_retired, address }: Answer,
     ) -> Result<()> {
+        self.keys.merge(&inventory.keys);
+        inventory
+            .keys
+            .ids()
+            .into_iter()
+            .for_each(|id| *self.key_holders.entry(id).or_default() += 1);
         let Inventory { term, allegiance, last_block, .. } = inventory;
         let Inventory { profile, high_water_mark, slices, memo, successors, .. } = inventory;
         let Inventory { is_salvaging, disk, disk_rate, last_edit, last_rebuild, .. } = inventory;

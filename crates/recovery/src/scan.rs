@@ -78,6 +78,9 @@ impl Scanner<'_> {
         let (gaps, mut found) = (Gaps::new(code, &held, &copies), Found::default());
         for Identified { stripe, strays } in stripes {
             let Some(shards) = gaps.shards_if_readable(&stripe) else { continue };
+            if let Some(key) = stripe.key().filter(|&it| !self.nodes.opened_keys.has(it)) {
+                return Err(crate::keys::missing(key));
+            }
             held.remove(stripe.id.number);
             let certified = CertifiedStripe { stripe, epoch, shards };
             found.stripes.push(certified);

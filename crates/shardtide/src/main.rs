@@ -33,6 +33,7 @@ mod forker;
 mod fsck;
 mod groups;
 mod holds;
+mod keys;
 mod ledger;
 mod listing;
 mod local;
@@ -113,6 +114,9 @@ enum Command {
     Group(groups::Command),
     #[command(flatten)]
     Usage(usage::Command),
+    /// Look after the keys that encrypt what the nodes store
+    #[command(subcommand)]
+    Key(keys::Command),
     /// Look after the ledger
     #[command(subcommand)]
     Ledger(ledger::Command),
@@ -159,6 +163,7 @@ fn main() {
         Command::Token(command) => block_on(command.run()),
         Command::Group(command) => block_on(command.run()),
         Command::Usage(command) => block_on(command.run()),
+        Command::Key(command) => block_on(command.run()),
         Command::Ledger(command) => {
             privacy::hide_new_files();
             block_on(command.run())

@@ -39,6 +39,7 @@ pub enum Name {
     Condemned,
     Marks,
     Spare,
+    Keys(u8),
 }
 
 impl fmt::Display for Name {
@@ -53,6 +54,7 @@ impl fmt::Display for Name {
             }
             Name::Index(generation) => write!(f, "index-{generation}"),
             Name::Reserve => write!(f, "reserve"),
+            Name::Keys(side) => write!(f, "keys-{side}"),
             Name::Spare => write!(f, "spare"),
             Name::Marks => write!(f, "marks"),
             Name::Condemned => write!(f, "condemned"),
@@ -81,6 +83,7 @@ impl Name {
             }
             ["index", generation] => Name::Index(generation.parse().ok()?),
             ["reserve"] => Name::Reserve,
+            ["keys", side] => Name::Keys(side.parse().ok()?),
             ["spare"] => Name::Spare,
             ["marks"] => Name::Marks,
             ["condemned"] => Name::Condemned,

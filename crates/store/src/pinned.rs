@@ -15,6 +15,6 @@ use crate::{
 fn stored_records_are_as_pinned() {
     pins::check! { "stored":
         identity::Saved, Checkpoint, Header, SliceFile, Vec<Piece>, Vec<Entry>, index_file::Frame,
-        (LatestMarks, Vec<RowPage>),
+        (LatestMarks, Vec<RowPage>), protocol::keys::Keyring,
     }
 }

@@ -142,7 +142,7 @@ pub fn recover(shared: Arc<Shared>) -> io::Result<Writer> {
             }
             Name::Index(_) => has_index && name == index.name(),
             Name::Identity(_) | Name::Checkpoint(_) | Name::Reserve => true,
-            Name::Edits(_) | Name::Condemned | Name::Marks | Name::Spare => true,
+            Name::Edits(_) | Name::Condemned | Name::Marks | Name::Spare | Name::Keys(_) => true,
         };
         if !is_needed {
             shared.discard(name);

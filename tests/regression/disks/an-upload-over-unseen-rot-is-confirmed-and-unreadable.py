@@ -19,7 +19,7 @@ cluster = Cluster("--nodes", "10", "--shards", "100", "--tolerate", "10", "--cod
 master = os.urandom(300_000)
 blob = cluster.put(master) or give_up(f"the upload failed: {cluster.last}")
 time.sleep(3)
-say(rot_everywhere(cluster, master), "bits are flipped")
+say(rot_everywhere(cluster), "bits are flipped")
 if CONTROL:
     say("a read gets", cluster.get(blob)[0])
     time.sleep(3)

@@ -19,7 +19,7 @@ master, file = os.urandom(300_000), Path(cluster.work, "master.mov")
 file.write_bytes(master)
 blob = cluster.put(master) or give_up(f"the upload failed: {cluster.last}")
 time.sleep(3)
-say(rot_everywhere(cluster, master), "bits are flipped")
+say(rot_everywhere(cluster), "bits are flipped")
 if CONTROL:
     say("a read gets", cluster.get(blob)[0])
     time.sleep(3)

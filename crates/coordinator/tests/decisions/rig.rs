@@ -15,6 +15,7 @@ use protocol::{
     RpcError, Secret, Secrets, Session, Shard, Stripe, StripeId, StripeSet, UploadId, Volume,
     catalog::{CommitBlob, Idempotent, Reference, Source},
     fleet::{Fleet, Profile, Settings},
+    keys::StoreKeys,
     to_coordinator::*,
     to_node::Probe,
 };
@@ -59,6 +60,7 @@ pub async fn cluster(db: &Scratch, dead_after: Duration) -> [Desk; 2] {
         eventually(async || {
             join_all(nodes.iter().map(|&node| desk.heartbeat(node))).await;
             desk.call(&Lookup(ContentId([0; 32]))).await.is_ok()
+                && desk.fleet().await.data_keys.current().is_some()
         })
         .await;
     }
@@ -96,7 +98,8 @@ pub static NODES_ADDRESS: LazyLock<String> = LazyLock::new(|| {
     let serve = async move {
         let listener = TcpListener::bind("127.0.0.1:0").await.unwrap();
         tell.send(listener.local_addr().unwrap().to_string()).unwrap();
-        let router = Router::new(Arc::new(())).call(|_, _: Probe| async { Ok(()) }).build();
+        let router = Router::new(Arc::new(())).call(|_, _: Probe| async { Ok(()) });
+        let router = router.call(|_, call: StoreKeys| async { Ok(call.ring) }).build();
         Network::new(&SECRET.into()).serve(listener, router).await
     };
     thread::spawn(|| Runtime::new().unwrap().block_on(serve));

@@ -113,7 +113,10 @@ async fn an_attestation_comes_with_the_row_that_the_nodes_must_store(db: &Scratc
     assert!(Some(brought.moment.commit_number) >= attested.recorded);
     let (brought, fetched) = (brought.page.unwrap(), unsaved().await.page.unwrap());
     assert_eq!(Some(brought.after), saved);
-    assert!(!brought.rows.is_empty() && fetched.rows.starts_with(&brought.rows));
+    let secrets = protocol::keys::Unwrapper::new(&crate::rig::SECRET.into());
+    let keys = protocol::keys::DataKeys::of(desk.fleet().await.data_keys.stored(), &secrets);
+    let [brought, fetched] = [&brought, &fetched].map(|it| it.plain_rows(&keys).unwrap());
+    assert!(!brought.is_empty() && fetched.starts_with(&brought));
 }
 
 async fn a_coordinator_that_saw_the_lost_commits_notices_however_far_others_have_gone(

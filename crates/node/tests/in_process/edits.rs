@@ -15,6 +15,7 @@ use protocol::{
     edits::{Outcome, Place, Row},
     encoding,
     fleet::Fault,
+    keys::{DataKeys, Unwrapper},
     to_coordinator::PlanEpoch,
 };
 use store::{Limits, Store, memory::MemoryDisk};
@@ -65,8 +66,10 @@ fn edited(store: &Store) -> BTreeSet<String> {
     let (mut found, mut from) = (BTreeSet::new(), Some(Place::default()));
     while let Some(place) = from {
         let listed = store.list_edits(place, Purpose::Control).unwrap();
-        let rows = listed.pages.iter().flat_map(|page| &page.rows);
-        for outcome in rows.flat_map(|row| encoding::decode::<Row>(row).unwrap().outcomes) {
+        let keys = DataKeys::of(&store.keys(), &Unwrapper::new(&crate::rig::SECRET.into()));
+        let rows =
+            listed.pages.iter().flat_map(|page| page.plain_rows(&keys).unwrap().into_owned());
+        for outcome in rows.flat_map(|row| encoding::decode::<Row>(&row).unwrap().outcomes) {
             match outcome {
                 Outcome::BucketMade { bucket } => found.insert(bucket.name),
                 Outcome::Unnamed { name, .. } => found.insert(name.key),

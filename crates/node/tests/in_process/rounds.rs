@@ -14,7 +14,12 @@ async fn an_answer_has_all_the_unsaved_rows_or_none() {
     let _running = stop.clone().drop_guard();
     let (_, client) = formed(&dir, &stop).await;
     let id = save(&client, vec![7; 1000]).await;
-    let rows = |it: Unsaved| it.page.map(|page| (page.after, page.through, page.rows));
+    let secrets = protocol::keys::Unwrapper::new(&crate::rig::SECRET.into());
+    let keys =
+        protocol::keys::DataKeys::of(client.view().unwrap().fleet.data_keys.stored(), &secrets);
+    let rows = |it: Unsaved| {
+        it.page.map(|page| (page.after, page.through, page.plain_rows(&keys).unwrap().into_owned()))
+    };
     // These stand for edits whose gateways have died, so nobody has their rows stored.
     for nth in 1..=40 {
         let reference = Reference::Hold(format!("editor-{nth}"));

@@ -58,6 +58,7 @@ async fn serve(proxy: Proxy) -> String {
         .exchange(pass_on::<Put>)
         .exchange(pass_on::<Probe>)
         .exchange(pass_on::<StoreMark>)
+        .exchange(pass_on::<protocol::keys::StoreKeys>)
         .exchange(pass_on::<GetMarks>)
         .exchange(pass_on::<FetchForDecode>)
         .exchange(pass_on::<Many<InventoryQuery>>);

@@ -25,6 +25,7 @@ impl Fleet {
             committee,
             history: self.history.clone(),
             keys: self.keys.clone(),
+            data_keys: self.data_keys.clone(),
             changes: self.changes.clone(),
             outgoing: self.outgoing.clone(),
             witnesses: self.witnesses.clone(),

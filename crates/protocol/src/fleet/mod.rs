@@ -130,6 +130,8 @@ pub struct Fleet {
     /// Where the nodes were that the last rebuild has left out, by name. It may lack some.
     #[serde(default)]
     pub left_out_profiles: BTreeMap<String, Profile>,
+    #[serde(default)]
+    pub data_keys: crate::keys::LedgerKeys,
 }
 
 /// What a node says of itself.
@@ -386,6 +388,7 @@ impl Fleet {
             cut_off: BTreeSet::new(),
             left_out: BTreeMap::new(),
             left_out_profiles: BTreeMap::new(),
+            data_keys: Default::default(),
             strangers: vec![],
             spared: Spared::default(),
             spared_since: Duration::ZERO,

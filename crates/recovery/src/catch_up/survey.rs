@@ -104,6 +104,8 @@ impl Survey {
             let progress = Progress::new(&nodes, Default::default()).with_guesses_of(earlier);
             let progress = Progress { terms, runner: run.runner, ..progress };
             remains.start_over(&progress).await?;
+            let mut data_keys = crate::keys::recover(&nodes, Some(&own), run.network.secrets())?;
+            nodes.opened_keys = crate::keys::open(&data_keys, run.network.secrets());
             let keys = crate::fleet::keys(&nodes, Some(&own), run.network.secrets());
             let record = Record::collect(&nodes, remains, keys, &progress).await?;
             nodes.all.iter_mut().for_each(|node| node.is_salvaging |= record.is_hidden_by(node));
@@ -112,6 +114,8 @@ impl Survey {
             let mut survey =
                 Survey { nodes, progress, fleet, finish: None, copies, rows_lacked: 0 };
             survey.find_last_switch(remains).await?;
+            data_keys.merge(&survey.fleet.data_keys);
+            survey.fleet.data_keys = data_keys;
             // Its new nodes may have later rows.
             addresses.extend(addresses_in(&survey.fleet).filter(|_| fenced.is_none()));
             if addresses == asked {
@@ -167,6 +171,11 @@ impl Survey {
         };
         if let Some(node) = self.nodes.all.iter().find(is_left_out) {
             return needs_scan(format!("an earlier scan has left out {}", node.profile.name));
+        }
+        let opened = crate::keys::open(&self.fleet.data_keys, run.network.secrets());
+        let used = self.fleet.data_keys.stored().ids().into_iter().chain(self.nodes.common_keys());
+        if let Some(key) = used.into_iter().find(|&it| !opened.has(it)) {
+            return needs_scan(format!("no secret opens the data key {key}, which may be needed"));
         }
         if !self.is_fenced_by(|node| !node.is_salvaging) {
             let why = "too few of the first volume's nodes answer to show every edit";

@@ -345,12 +345,8 @@ fn a_ledger_lost_mid_change_is_rebuilt(ledger: Ledger) {
 fn have_it_fetch_every_hold(cluster: &Cluster, node: &[String], blobs: &[Blob]) {
     cluster.kill(node);
     cluster.start(node);
-    // A node that is in a cluster lists its edits to nobody.
     eventually("the node has every hold", || {
-        let files = fs::read_dir(cluster.process(&node[0]).data_dir).unwrap().flatten();
-        let is_record = |name: &str| name == "marks" || name.starts_with("edits-");
-        let files = files.filter(|it| is_record(&it.file_name().to_string_lossy()));
-        let record = Vec::from_iter(files.flat_map(|it| fs::read(it.path()).unwrap_or_default()));
+        let record = crate::encryption::recorded_rows(cluster, &node[0]).concat();
         blobs.iter().all(|blob| {
             let ContentId(id) = blob.id.parse().unwrap();
             record.windows(id.len()).any(|it| it == id)
@@ -526,9 +522,9 @@ fn a_certificate_from_before_the_secret_was_changed_verifies_after_a_rebuild_wit
     let certificate = cluster.put(&Blob::random(1000)).certificate;
     // Some heartbeats, in which the nodes hear of the key.
     sleep(DEAD_AFTER);
+    crate::encryption::change_secret(&cluster, "new");
     cluster.kill(&cluster.names());
     db.lose();
-    shell(&cluster, "shardtide secret new; cp new cluster/secret");
     cluster.run("ledger rebuild --dir cluster").ok();
     certificate.verify(&cluster.status().public_keys).unwrap();
 }

@@ -18,6 +18,7 @@ mod delayed_deletion;
 mod deletion;
 mod discovery;
 mod editors_page;
+mod encryption;
 mod events;
 mod expect;
 mod extents;

@@ -479,14 +479,8 @@ fn a_token_that_the_join_secret_has_made_is_on_the_nodes_when_it_is_printed() {
     for name in ["first-of-three", "second-of-three", "third-of-three"] {
         cluster.run(&format!("token create {name} {flags}")).ok();
         let has_it = |node: &&String| {
-            let data = files(&cluster.path(&format!("cluster/data/{node}")));
-            let mut data = data.iter().filter_map(|path| {
-                let file = fs::read(path).ok()?;
-                // Each sector of that file has a header, which may fall inside the name.
-                let payloads = || file.chunks(512).flat_map(|it| &it[20..]).copied().collect();
-                Some(if path.ends_with("marks") { payloads() } else { file })
-            });
-            data.any(|file| file.windows(name.len()).any(|it| it == name.as_bytes()))
+            let rows = crate::encryption::recorded_rows(&cluster, node);
+            rows.iter().any(|row| row.windows(name.len()).any(|it| it == name.as_bytes()))
         };
         assert!(nodes(0..4).iter().filter(has_it).count() >= 3, "too few nodes have {name}");
     }

@@ -295,6 +295,9 @@ fn a_node_that_starts_under_another_clusters_ledger_joins_when_its_own_is_back()
     let (other, _) = up_with_a_blob("");
     other.local("down").ok();
     cluster.kill(&["coordinator-0".into(), "node-0".into()]);
+    // No coordinator starts on a ledger whose data keys it can't open.
+    fs::write(cluster.path("cluster/secret"), format!("{}\n{}", cluster.secret(), other.secret()))
+        .unwrap();
     let swap = || {
         let [ours, theirs] = [&cluster, &other].map(|it| it.path("cluster/ledger"));
         let aside = cluster.path("aside");

@@ -226,10 +226,7 @@ fn verify_takes_an_old_secrets_word_only_for_what_the_ledger_bears_out() {
     let (cluster, blob) = (Cluster::up(SMALL), Blob::random(1000));
     let genuine = cluster.put(&blob).certificate;
     let old: Secrets = cluster.secret().parse().unwrap();
-    cluster.kill(&cluster.names());
-    cluster.run("secret new").ok();
-    fs::write(cluster.path("cluster/secret"), fs::read(cluster.path("new")).unwrap()).unwrap();
-    cluster.start(&cluster.names());
+    crate::encryption::change_secret(&cluster, "new");
     eventually("the new key is in use", || cluster.status().public_keys.len() == 2);
 
     let verify = |certificate: &protocol::Certificate| {

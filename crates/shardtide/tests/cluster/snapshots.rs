@@ -13,7 +13,7 @@ on_both_ledgers!(an_old_lock_outlasts_the_ledger_every_backup_and_the_nodes_that
 const DAY: u64 = 24 * 3600;
 
 /// Also waits for the snapshot that is then due.
-fn pass_days(db: &Scratch, cluster: &Cluster, days: u64) {
+pub fn pass_days(db: &Scratch, cluster: &Cluster, days: u64) {
     let taken = || cluster.log("gateway-0").matches("took a snapshot").count();
     let before = taken();
     db.execute(&format!("UPDATE head SET clock_ms = clock_ms + {}", days * DAY * 1000));

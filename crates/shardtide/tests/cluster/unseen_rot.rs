@@ -2,22 +2,37 @@
 
 use std::{fs, os::unix::fs::FileExt};
 
-use protocol::report::BlobHealth;
+use protocol::{
+    Shard, Stripe,
+    report::{BlobHealth, NodeStatus},
+    to_node::{Fetch, Portion},
+};
 use reqwest::Method;
+use tokio::runtime::Runtime;
+use wire::Network;
 
 use crate::harness::{Blob, Cluster, Line, eventually, files};
 
 pub const FLASH: &str = "--nodes 10 --shards 10 --tolerate 2 --disk-kind flash";
 
-/// Flips a bit in every data sliver of a stripe that has these bytes, so that too few are left to read it.
-pub fn rot(cluster: &Cluster, data: &[u8]) {
+/// Flips a bit in every sliver of a stripe, so that too few are left to read it.
+pub fn rot(cluster: &Cluster, stripe: Stripe) {
+    let secrets = cluster.secret().parse().unwrap();
+    let wanted = vec![(stripe, (0..10).map(Shard).collect())];
+    let (fetch, runtime) = (Fetch { portion: Portion::Primary, wanted }, Runtime::new().unwrap());
+    let first_bytes = |node: &NodeStatus| {
+        let ask =
+            async { Network::new(&secrets).peer(&node.address).exchange(&fetch, vec![]).await };
+        runtime.block_on(ask).unwrap().1[..32].to_vec()
+    };
+    let marks = Vec::from_iter(cluster.status().nodes.iter().map(first_bytes));
     let folders = cluster.names().into_iter().filter(|it| it.starts_with("node"));
     for path in folders.flat_map(|name| files(&cluster.process(&name).data_dir)) {
         let (Ok(stored), Ok(file)) = (fs::read(&path), fs::File::options().write(true).open(&path))
         else {
             continue;
         };
-        for mark in data.chunks_exact(32).step_by(data.len() / 32 / 40) {
+        for mark in &marks {
             for at in memchr::memmem::find_iter(&stored, mark) {
                 file.write_all_at(&[!mark[0]], at as u64).unwrap();
             }
@@ -30,12 +45,7 @@ fn with_rot_near_the_end() -> (Cluster, Blob) {
         (Cluster::up(&format!("{FLASH} --stripe-size 100000")), Blob::random(2_000_000));
     let stripes = cluster.put(&blob).certificate.stripes;
     cluster.await_healed(std::slice::from_ref(&blob));
-    let [.., full, last] =
-        stripes.iter().map(|it| it.stripe.data_len as usize).collect::<Vec<_>>()[..]
-    else {
-        panic!("it has too few stripes");
-    };
-    rot(&cluster, &blob.bytes()[blob.len - last - full..blob.len - last]);
+    rot(&cluster, stripes[stripes.len() - 2].stripe);
     (cluster, blob)
 }
 

@@ -219,6 +219,8 @@ def goes_on():
         assert json.loads(cluster.run("upgrade", "--json"))["version"] == version
         check_all(saved)
         undelete_all(saved)
+    root = json.loads(cluster.http("PUT", "/v1/blobs", os.urandom(100))[1])["certificate"]["stripes"][0]["stripe"]["root"]
+    assert root.endswith("ae52566c3b9de101"), "a new blob is not encrypted"
 
 
 def is_rebuilt(ledger):

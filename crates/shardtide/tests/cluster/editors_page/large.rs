@@ -40,7 +40,9 @@ fn a_file_whose_blob_has_rotted_is_sent_again() {
     browser.choose("#files", &file);
     browser.sees("#progress", "1 of 1 file saved");
     cluster.await_healed(&blobs);
-    rot(&cluster, &blobs[0].bytes());
+    let ask = cluster.request(reqwest::Method::GET, &format!("{}/certificate", blobs[0].path()));
+    let certificate: protocol::Certificate = ask.send().unwrap().json().unwrap();
+    rot(&cluster, certificate.stripes[0].stripe);
 
     browser.reload();
     browser.choose("#files", &file);

@@ -1,0 +1,207 @@
+//! The format of an encrypted stripe. journal/encryption.md says why it is so.
+//!
+//! ```text
+//! payload = ciphertext of the body ‖ trailer
+//! trailer = salt ‖ a CRC-64 and a tag for each block ‖ ciphertext of (offset ‖ chaining values) ‖ tag
+//! root    = hash of the lengths, the key's ID and the trailer ‖ the key's ID ‖ MARK
+//! ```
+//!
+//! The stripe's own key comes from the salt and a data key. Each block is a message of AES-256-GCM. Its
+//! CRC is of the ciphertext, for those who have no key. The chaining values are BLAKE3's for the blocks of
+//! the data, as if that lay at the offset in its blob. If it does, they merge into the content ID.
+
+use std::borrow::Cow;
+
+use blake3::hazmat::{ChainingValue, HasherExt};
+use bytes::Bytes;
+use crc_fast::CrcAlgorithm::Crc64Nvme;
+use erasure::{Fold, Miscoded, Payload, WorkerPool};
+
+use super::{BLOCK, Damaged, Sealed, Tree, len_of};
+use crate::{
+    Root, StripeId, StripeNumber, Volume,
+    cipher::{Cipher, Tag},
+    encoding,
+    keys::{DataKey, KeyId, MissingKey},
+};
+
+/// Ends the root. That of a plain stripe ends so once in 2^64.
+const MARK: [u8; 8] = [0xae, 0x52, 0x56, 0x6c, 0x3b, 0x9d, 0xe1, 0x01];
+
+const HASH_LEN: usize = size_of::<Root>() - size_of::<KeyId>() - MARK.len();
+const SALT_LEN: usize = 32;
+const CRC_LEN: usize = size_of::<u64>();
+const ENTRY_LEN: usize = CRC_LEN + size_of::<Tag>();
+
+/// The blocks have their indexes.
+const NUMBER_OF_VALUES: u64 = u64::MAX;
+
+/// One job encrypts so many into one buffer.
+const BLOCKS_A_JOB: usize = 16;
+
+const PURPOSE: &str = "shardtide 1 stripe key";
+
+pub fn trailer_len(body_len: usize, data_len: usize) -> usize {
+    let values = size_of::<u64>() + data_len.div_ceil(BLOCK) * size_of::<ChainingValue>();
+    SALT_LEN + body_len.div_ceil(BLOCK) * ENTRY_LEN + values + size_of::<Tag>()
+}
+
+pub fn key_of(root: Root) -> Option<KeyId> {
+    root.0.strip_suffix(&MARK)?.last_chunk().copied().map(KeyId)
+}
+
+pub fn root_of(data_len: u32, manifest_len: u32, trailer: &[u8], key: KeyId) -> Root {
+    let mut hasher = blake3::Hasher::new_derive_key("shardtide 1 encrypted stripe root");
+    hasher.update(&data_len.to_le_bytes()).update(&manifest_len.to_le_bytes());
+    let hash = hasher.update(&key.0).update(trailer).finalize();
+    Root([&hash.as_bytes()[..HASH_LEN], &key.0, &MARK].concat().try_into().expect("they add up"))
+}
+
+fn checksum(block: &[u8]) -> [u8; CRC_LEN] {
+    crc_fast::checksum(Crc64Nvme, block).to_le_bytes()
+}
+
+/// A block's CRC, and then its tag.
+fn entry(trailer: &[u8], index: usize) -> &[u8] {
+    &trailer[SALT_LEN + index * ENTRY_LEN..][..ENTRY_LEN]
+}
+
+pub fn has_checksum(trailer: &[u8], index: usize, block: &[u8]) -> bool {
+    entry(trailer, index).starts_with(&checksum(block))
+}
+
+/// Where a stripe's data is taken to lie in its blob.
+#[derive(Clone, Copy)]
+struct Place {
+    offset: u64,
+    data_len: usize,
+}
+
+impl Place {
+    /// Of the data in one block of the body, unless that has only the manifest.
+    fn value(self, index: usize, block: &[u8]) -> Option<ChainingValue> {
+        let len = self.data_len.checked_sub(index * BLOCK).filter(|&len| len > 0)?;
+        let mut hasher = blake3::Hasher::new();
+        hasher.set_input_offset(self.offset + (index * BLOCK) as u64);
+        Some(hasher.update(&block[..len.min(block.len())]).finalize_non_root())
+    }
+}
+
+/// Some blocks that follow each other. Their folds are as of their place in the body.
+#[derive(Default)]
+struct Run {
+    ciphertext: Vec<u8>,
+    entries: Vec<u8>,
+    values: Vec<ChainingValue>,
+    fold: Fold,
+    plain_fold: Fold,
+}
+
+impl Run {
+    /// Nobody would notice a bit that flipped inside the cipher, until the blob was read. So each block
+    /// is decrypted again once its fold and its CRC have been taken, and that is what is hashed.
+    fn encrypt(cipher: &Cipher, place: Place, first: usize, blocks: &[Cow<[u8]>]) -> Option<Run> {
+        let ciphertext = Vec::with_capacity(blocks.iter().map(|it| it.len()).sum());
+        let (mut run, mut again) = (Run { ciphertext, ..Run::default() }, vec![0; blocks[0].len()]);
+        for (index, block) in (first..).zip(blocks) {
+            let start = run.ciphertext.len();
+            run.ciphertext.extend_from_slice(block);
+            let (ciphertext, again) = (&mut run.ciphertext[start..], &mut again[..block.len()]);
+            let tag = cipher.encrypt(index as u64, ciphertext);
+            run.fold ^= Fold::of(ciphertext).at(index * BLOCK);
+            run.entries.extend(checksum(ciphertext).into_iter().chain(tag));
+            let tag = run.entries.last_chunk().expect("it was just added");
+            cipher.decrypt_to(index as u64, ciphertext, tag, again).then_some(())?;
+            run.values.extend(place.value(index, again));
+            run.plain_fold ^= Fold::of(again).at(index * BLOCK);
+        }
+        Some(run)
+    }
+}
+
+pub fn seal(
+    body: &[Bytes],
+    arrived: Fold,
+    data_len: u32,
+    offset: u64,
+    key: &DataKey,
+) -> Result<Sealed, Miscoded> {
+    // Elsewhere its blocks would be no subtrees of the blob's hash.
+    let offset = if offset.is_multiple_of(BLOCK as u64) { offset } else { 0 };
+    let salt = key.salt(&encoding::encode(&(arrived, data_len, offset)));
+    let (cipher, place) =
+        (key.cipher(PURPOSE, &salt), Place { offset, data_len: data_len as usize });
+    let (body_len, blocks) = (len_of(body), body.runs(BLOCK));
+    let jobs = (0..).step_by(BLOCKS_A_JOB).zip(blocks.chunks(BLOCKS_A_JOB));
+    let runs = WorkerPool::hurrying(body_len as usize)
+        .map(jobs, |(first, blocks)| Run::encrypt(&cipher, place, first, blocks));
+
+    let (mut payload, mut fold, mut plain_fold) = (vec![], Fold::default(), Fold::default());
+    let (mut trailer, mut values) = (salt.to_vec(), offset.to_le_bytes().to_vec());
+    for run in runs {
+        let run = run.ok_or(Miscoded)?;
+        payload.push(Bytes::from(run.ciphertext));
+        trailer.extend(run.entries);
+        values.extend(run.values.as_flattened());
+        (fold, plain_fold) = (fold ^ run.fold, plain_fold ^ run.plain_fold);
+    }
+    let tag = cipher.encrypt(NUMBER_OF_VALUES, &mut values);
+    trailer.extend(values.into_iter().chain(tag));
+    fold ^= Fold::of(&trailer).at(body_len as usize);
+    let manifest_len = body_len - data_len;
+    let root = root_of(data_len, manifest_len, &trailer, key.id());
+    let trailer = Bytes::from(trailer);
+    payload.push(trailer.clone());
+    let sealed = Sealed { payload, fold, root, data_len, manifest_len };
+
+    // A reader makes the stripe's key anew, from the salt as it is stored.
+    let stripe = sealed.named(StripeId { volume: Volume(0), number: StripeNumber(0) });
+    let opens = Tree::verified(&stripe, &trailer).is_ok_and(|it| Decryptor::new(&it, key).is_ok());
+    if opens && plain_fold == arrived { Ok(sealed) } else { Err(Miscoded) }
+}
+
+/// Gives the plain bytes of an encrypted stripe.
+pub struct Decryptor<'a> {
+    trailer: &'a [u8],
+    body_len: usize,
+    cipher: Cipher,
+    place: Place,
+    values: Vec<ChainingValue>,
+}
+
+impl<'a> Decryptor<'a> {
+    /// The trailer has matched the root. So if it doesn't open, the key is wrong, and nothing has rotted.
+    pub fn new(tree: &Tree<'a>, key: &DataKey) -> Result<Decryptor<'a>, MissingKey> {
+        let (stripe, trailer) = (tree.stripe, tree.bytes);
+        let wrong = MissingKey(stripe.key().expect("the stripe is encrypted"));
+        let (body_len, data_len) = (stripe.body_len(), stripe.data_len as usize);
+        let cipher = key.cipher(PURPOSE, trailer.first_chunk().expect("its length was checked"));
+        let rest = &trailer[SALT_LEN + body_len.div_ceil(BLOCK) * ENTRY_LEN..];
+        let (values, tag) = rest.split_last_chunk().expect("its length was checked");
+        let mut values = values.to_vec();
+        if !cipher.decrypt(NUMBER_OF_VALUES, &mut values, tag) {
+            return Err(wrong);
+        }
+        let (offset, values) = values.split_first_chunk().expect("its length was checked");
+        let place = Place { offset: u64::from_le_bytes(*offset), data_len };
+        Ok(Decryptor { trailer, body_len, cipher, place, values: values.as_chunks().0.to_vec() })
+    }
+
+    /// Decrypts and verifies whole blocks of the body, the first of which lies at `start`.
+    pub fn decrypt(&self, start: usize, blocks: &mut [u8]) -> Result<(), Damaged> {
+        for (block, at) in blocks.chunks_mut(BLOCK).zip((start..).step_by(BLOCK)) {
+            let index = at / BLOCK;
+            let tag = || entry(self.trailer, index).last_chunk().expect("a tag ends it");
+            let is_sound = at < self.body_len
+                && self.cipher.decrypt(index as u64, block, tag())
+                && self.place.value(index, block).as_ref() == self.values.get(index);
+            if !is_sound {
+                return Err(Damaged(at..at + block.len()));
+            }
+        }
+        Ok(())
+    }
+}
+
+#[cfg(test)]
+mod tests;
