@@ -6,13 +6,15 @@ use protocol::{
 };
 use tokio_util::sync::CancellationToken;
 
-use crate::rig::{formed, save};
+use crate::rig::{await_status, formed, save};
 
 #[tokio::test(flavor = "multi_thread", worker_threads = 2)]
 async fn an_answer_has_all_the_unsaved_rows_or_none() {
     let (dir, stop) = (tempfile::tempdir().unwrap(), CancellationToken::new());
     let _running = stop.clone().drop_guard();
     let (_, client) = formed(&dir, &stop).await;
+    // The end of the first change is a row too.
+    await_status(&client, |status| !status.changing).await;
     let id = save(&client, vec![7; 1000]).await;
     let secrets = protocol::keys::Unwrapper::new(&crate::rig::SECRET.into());
     let keys =

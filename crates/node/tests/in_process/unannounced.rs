@@ -213,6 +213,8 @@ async fn a_lost_token_is_not_called_revoked() {
 async fn a_condition_is_attested_on_the_nodes_before_its_edit_is_confirmed() {
     let (db, name) = (Scratch::sqlite(), Name { bucket: "reels".into(), key: "master".into() });
     let edit = async |client: &Client| {
+        // The end of the first change is a row too.
+        crate::rig::await_status(client, |status| !status.changing).await;
         client.refresh_view().await.unwrap();
         client
             .edit(CreateBucket(Bucket { name: "reels".into(), created: host::now() }))

@@ -96,6 +96,8 @@ async fn every_edit_that_displaces_anything_is_attested_on_the_nodes_before_it_i
             let [.., edit, last] = &rows[..] else { panic!("{rows:?}") };
             assert!(last.attests.as_ref().unwrap().contains(&edit.commit_number.unwrap()));
         };
+        // The end of the first change is a row too.
+        crate::rig::await_status(client, |status| !status.changing).await;
         client.refresh_view().await.unwrap();
         client.edit(create()).await.unwrap();
         assert_attested().await;
